@@ -1,0 +1,85 @@
+// The guest's clock as a pure function of its counter: what the agent publishes and readers evaluate.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace cotime::clock {
+
+// Host nanoseconds per raw nanosecond, in units of 2^-40: steps of 0.001 ppb, up to 8 million times.
+struct Rate {
+  static constexpr int kShift = 40;
+  static constexpr std::int64_t kOne = std::int64_t{1} << kShift;
+
+  std::int64_t scaled = 0;
+
+  friend auto operator<=>(const Rate&, const Rate&) = default;
+};
+
+struct Line {
+  RawTime anchor{};
+  HostTime time{};
+  Rate rate{};
+
+  // Rounds down. Wide, because a fast slew that ended long ago is far beyond 64 bits.
+  [[nodiscard]] constexpr Int128 at(RawTime now) const {
+    return ns(time) + ((Int128{(now - anchor).count()} * rate.scaled) >> Rate::kShift);
+  }
+};
+
+// |target - reference| <= initial + growth x age + curve x age^2, where age counts from the target's anchor.
+struct Bound {
+  static constexpr int kCurveShift = 80;
+
+  Nanos initial = kUnbounded;
+  Rate growth{};
+  std::int64_t curve = 0;  // Per nanosecond, in units of 2^-80.
+};
+
+enum class Status : std::int32_t { kUnsynced = 0, kHoldover = 1, kSynced = 2 };
+
+struct Course {
+  // The best estimate of the reference.
+  Line target;
+  // Starts at the value that the previous course had at `slew.anchor`. The clock follows this line until
+  // it meets the target, so a slew ends unaided. Neither line's rate is negative.
+  Line slew;
+  Bound bound;
+  // The best status that this course may give. Readers lower kSynced as the bound ages.
+  Status ceiling = Status::kUnsynced;
+  // Names the timescale. The clock is continuous from one course to the next, except at its first setting
+  // and when the operator starts a new epoch.
+  std::uint64_t epoch = 0;
+};
+
+struct Reading {
+  HostTime time{};
+  Nanos error = kUnbounded;
+  Status status = Status::kUnsynced;
+};
+
+// Requires now >= slew.anchor. The least or greatest of two rising lines never falls.
+[[nodiscard]] constexpr HostTime time_at(const Course& course, RawTime now) {
+  const Int128 slew = course.slew.at(now);
+  const Int128 target = course.target.at(now);
+  const bool catching_up = course.slew.rate > course.target.rate;
+  return host_time(static_cast<std::int64_t>(catching_up ? std::min(slew, target) : std::max(slew, target)));
+}
+
+// Requires now >= both anchors. Rounds the error up, because a bound may only err wide.
+[[nodiscard]] constexpr Reading reading_at(const Course& course, RawTime now) {
+  if (course.ceiling == Status::kUnsynced) return {};
+  const HostTime time = time_at(course, now);
+  const Int128 age = (now - course.target.anchor).count();
+  const Int128 slope =
+      course.bound.growth.scaled + ((age * course.bound.curve) >> (Bound::kCurveShift - Rate::kShift)) + 1;
+  const Int128 unslewed = course.target.at(now) - ns(time);
+  const Int128 error = Int128{course.bound.initial.count()} + ((age * slope) >> Rate::kShift) + 1 +
+                       (unslewed < 0 ? -unslewed : unslewed);
+  const Nanos clamped{static_cast<std::int64_t>(std::min<Int128>(error, kUnbounded.count()))};
+  return {time, clamped, clamped <= kSyncedLimit ? course.ceiling : Status::kHoldover};
+}
+
+}  // namespace cotime::clock

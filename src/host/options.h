@@ -1,0 +1,27 @@
+// The daemon's settings. Each has a flag, and a key of the same name in the configuration file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "transport/regions.h"
+
+namespace cotime::host {
+
+enum class Mode : bool { kPoll, kWindows };
+
+struct Options {
+  std::filesystem::path regions{transport::kDefaultRegionFolder};  // --regions
+  std::filesystem::path state = "/var/lib/cotime-host";            // --state
+  std::string identity;                                            // --identity: by default the machine id.
+  std::string metrics = "127.0.0.1:9788";  // --metrics: an address and port, or "off".
+  Mode mode = Mode::kPoll;                 // --mode poll|windows
+  int cpu = -1;                            // --cpu: pins the timing thread.
+  std::string reference = "raw";           // --reference raw|monotonic|tai|/dev/ptpN
+  double steering_limit_ppm = 0;           // --steering-limit-ppm
+  std::filesystem::path counter;           // --counter
+  std::string fault_module;                // --fault-module
+  std::string fault_argument;              // --fault-argument
+};
+
+}  // namespace cotime::host

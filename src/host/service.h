@@ -1,0 +1,51 @@
+// The daemon's work besides timing: the second copy of each calibration, and metrics.
+// Each service has its own thread, and cannot delay the timing thread.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "host/options.h"
+#include "platform/mapping.h"
+#include "transport/records.h"
+
+namespace cotime::host {
+
+struct GuestView {
+  std::string name;
+  std::shared_ptr<const platform::Mapping> region;  // A transport::GuestRegion.
+};
+
+// Counts start with the daemon.
+struct DaemonReport {
+  transport::ReferenceState reference = transport::ReferenceState::kFine;
+  std::uint64_t reference_alarms = 0;
+  PerPath<std::uint64_t> requests;  // Answered.
+  std::uint64_t traffic = 0;        // Ring messages that were not time requests.
+  std::uint64_t rejected = 0;       // Damaged, or from no known guest.
+  std::uint64_t overflows = 0;      // Dropped because the queue was full.
+  HostTime time{};                  // The reference when the timing thread last wrote this.
+};
+
+// It outlives the services. Its functions may be called from any thread.
+struct ServiceContext {
+  const Options& options;
+  std::uint64_t host_id;
+  std::function<std::vector<GuestView>()> guests;
+  std::function<DaemonReport()> report;
+};
+
+// It runs from its construction to its destruction.
+class Service {
+ public:
+  Service() = default;
+  Service(const Service&) = delete;
+  Service& operator=(const Service&) = delete;
+  virtual ~Service() = default;
+};
+
+}  // namespace cotime::host

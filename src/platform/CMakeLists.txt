@@ -1,0 +1,1 @@
+cotime_library(platform ${CMAKE_DL_LIBS})

@@ -1,0 +1,75 @@
+// The free-running counter: a linear map of the TSC to nominal nanoseconds.
+//
+// On a real guest the map is one fixed scale. A hypervisor that virtualizes the counter, as the simulator
+// does, supplies a counter file instead: a CounterHeader and then its segments.
+#pragma once
+
+#include <x86intrin.h>
+
+#include <algorithm>
+#include <atomic>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace cotime::platform {
+
+// Waits for earlier loads, so a stamp taken after seeing something is never earlier than the sight.
+[[nodiscard]] inline std::uint64_t ordered_ticks() {
+  _mm_lfence();
+  return __rdtsc();
+}
+
+// Nanoseconds per tick, in units of 2^-56.
+constexpr int kTickShift = 56;
+
+[[nodiscard]] constexpr std::int64_t ticks_to_ns(std::uint64_t ticks, std::uint64_t scale) {
+  return static_cast<std::int64_t>((Uint128{ticks} * scale) >> kTickShift);
+}
+
+struct CounterSegment {
+  std::int64_t start_ns;
+  std::uint64_t scale;
+};
+
+struct alignas(64) CounterHeader {
+  static constexpr std::uint64_t kMagic = 0x31'52'54'4E'43'54'4F'43;  // "COTCNTR1"
+
+  std::uint64_t magic;
+  std::uint64_t origin_ticks;   // Not after any tick that is read.
+  std::uint64_t segment_shift;  // Each segment lasts 2^segment_shift ticks; the last lasts for ever.
+  std::uint64_t segment_count;
+  // Changes only while the whole guest is stopped. This is how the counter freezes or jumps.
+  std::atomic<std::int64_t> offset_ns;
+};
+
+class Counter {
+ public:
+  explicit Counter(std::uint64_t scale) : scale_(scale) {}
+  explicit Counter(const CounterHeader& header) : header_(&header) {}
+
+  [[nodiscard]] RawTime now() const {
+    if (header_ == nullptr) return raw_time(ticks_to_ns(ordered_ticks(), scale_));
+    for (;;) {
+      const std::int64_t offset = header_->offset_ns.load(std::memory_order_acquire);
+      const std::uint64_t ticks = ordered_ticks();
+      _mm_lfence();
+      // A thread that was stopped in between would otherwise pair new ticks with the old offset.
+      if (header_->offset_ns.load(std::memory_order_acquire) == offset)
+        return raw_time(offset + mapped(ticks));
+    }
+  }
+
+ private:
+  [[nodiscard]] std::int64_t mapped(std::uint64_t ticks) const {
+    const std::uint64_t elapsed = ticks - header_->origin_ticks;
+    const std::uint64_t index = std::min(elapsed >> header_->segment_shift, header_->segment_count - 1);
+    const CounterSegment& segment = reinterpret_cast<const CounterSegment*>(header_ + 1)[index];
+    return segment.start_ns + ticks_to_ns(elapsed - (index << header_->segment_shift), segment.scale);
+  }
+
+  std::uint64_t scale_ = 0;
+  const CounterHeader* header_ = nullptr;
+};
+
+}  // namespace cotime::platform

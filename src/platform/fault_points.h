@@ -1,0 +1,85 @@
+// Named points at which a module, loaded only by --fault-module, may delay, stall or divert the daemon or
+// the agent. In production they do nothing. A module never returns a number, so neither program can learn
+// an injected delay except by timing it.
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/packet.h"
+#include "base/path.h"
+#include "base/time.h"
+
+namespace cotime::platform {
+
+enum class Point : std::uint8_t {
+  // The agent's timing thread, in order.
+  kRoundBegin,
+  kExchangeBegin,
+  kBeforeSendStamp,  // The slot is claimed.
+  kAfterSendStamp,   // Time spent here is hidden delay to the host.
+  kAfterCommit,
+  kBeforeReceiveStamp,  // This exchange's Sync has been seen; time spent here is hidden delay to the guest.
+  kAfterReceiveStamp,
+  kExchangeEnd,
+  kPublishBegin,
+  kPublishWritten,  // The spare copy is filled.
+  kPublishFlipped,
+  kPublishSettling,
+  kPublishEnd,
+  // The daemon's timing thread, in order.
+  kBeforeArrivalStamp,  // A request is copied out.
+  kAfterArrivalStamp,
+  kBeforeServeStamp,  // t4, which is also t1.
+  kAfterServeStamp,
+  kBeforeDepartureStamp,
+  kAfterDepartureStamp,
+  kAfterSyncCommit,
+  kTrafficServed,  // A ring message that is not a time request was served.
+};
+
+// The daemon's two queues. Time spent in either is residence, which it measures.
+enum class Queue : std::uint8_t { kToHost, kToGuest };
+
+// A message inside the daemon.
+struct Parcel {
+  Packet packet;
+  HostTime entered{};
+  std::uint16_t port = 0;  // The guest's place in the daemon.
+  Path path = Path::kRing;
+};
+
+class FaultPoints {
+ public:
+  FaultPoints() = default;
+  FaultPoints(const FaultPoints&) = delete;
+  FaultPoints& operator=(const FaultPoints&) = delete;
+  virtual ~FaultPoints() = default;
+
+  // The path is meaningful inside an exchange. The port is meaningful in the daemon from
+  // kBeforeServeStamp on; a ring message's sender is not known before.
+  virtual void at(Point /*point*/, Path /*path*/ = Path::kRing, std::uint16_t /*port*/ = 0) {}
+
+  // The daemon gave a port to the guest of this name. Not called on the timing thread.
+  virtual void assigned(std::uint16_t /*port*/, const std::string& /*guest*/) {}
+
+  // Offered each Delay_Req when its turn in the queue comes, and each reply. True if the module keeps it;
+  // it may then hand it back later, twice, or never.
+  virtual bool divert(Queue /*queue*/, const Parcel& /*parcel*/) { return false; }
+  virtual bool release(Queue /*queue*/, Parcel& /*parcel*/) { return false; }
+
+  // True while the device behind the ring still works on the last message. The daemon keeps looking ahead.
+  virtual bool ring_occupied() { return false; }
+
+  // True to make the daemon's next check of its reference fail.
+  virtual bool reference_fails() { return false; }
+};
+
+// A module exports this function under the name kFaultModuleEntry. The result lives as long as the process.
+using FaultModuleEntry = FaultPoints* (*)(const char* argument);
+constexpr const char* kFaultModuleEntry = "cotime_fault_points";
+
+// Loads the module, or gives the empty points if `module` is empty.
+FaultPoints& load_fault_points(const std::string& module, const std::string& argument);
+
+}  // namespace cotime::platform

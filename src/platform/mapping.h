@@ -1,0 +1,66 @@
+// Files and devices mapped as shared memory.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstddef>
+#include <filesystem>
+#include <string_view>
+#include <utility>
+
+namespace cotime::platform {
+
+class Descriptor {
+ public:
+  Descriptor() = default;
+  explicit Descriptor(int number) : number_(number) {}
+  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(number_, other.number_);
+    return *this;
+  }
+  ~Descriptor();
+
+  // Adds O_CLOEXEC. Throws std::system_error.
+  static Descriptor open(const std::filesystem::path& path, int flags, mode_t mode = 0);
+
+  [[nodiscard]] int get() const { return number_; }
+
+ private:
+  int number_ = -1;
+};
+
+enum class Access : bool { kRead, kWrite };
+
+class Mapping {
+ public:
+  // Maps the first `size` bytes, or the whole file if `size` is 0. Throws BadInput if a regular file is
+  // shorter than that, and std::system_error otherwise.
+  Mapping(const std::filesystem::path& path, Access access, std::size_t size = 0);
+  Mapping(Mapping&& other) noexcept;
+  Mapping& operator=(Mapping&& other) noexcept;
+  ~Mapping();
+
+  template <class T>
+  [[nodiscard]] T& as(std::size_t offset = 0) const {
+    return *reinterpret_cast<T*>(static_cast<std::byte*>(address_) + offset);
+  }
+  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+
+  // True if the path now names another file, or none.
+  [[nodiscard]] bool replaced() const;
+
+ private:
+  std::filesystem::path path_;
+  void* address_ = nullptr;
+  std::size_t size_ = 0;
+  dev_t device_ = 0;
+  ino_t inode_ = 0;
+};
+
+// Creates the file, unless it exists, with `head` and then zeros up to `size`. Nobody ever sees it half
+// made. Returns true if this call created it.
+bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode);
+
+}  // namespace cotime::platform

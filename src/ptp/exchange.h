@@ -1,0 +1,49 @@
+// The guest's side of one four-message exchange. It does no I/O and reads no clock.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/packet.h"
+#include "ptp/message.h"
+#include "ptp/sample.h"
+
+namespace cotime::ptp {
+
+// Who talks to whom. The host's clock identity names its timescale.
+struct Association {
+  PortIdentity guest;
+  std::uint64_t timescale = 0;
+};
+
+class Exchange {
+ public:
+  Exchange(const Association& association, Path path, std::uint16_t sequence_id, std::uint64_t nonce);
+
+  // The Delay_Req, which also asks for a Sync.
+  [[nodiscard]] Packet request() const;
+
+  // Requires a stamp taken before any byte of the request became visible.
+  void sent_at(RawTime t3) { sample_.t3 = t3; }
+
+  // Takes replies in any order, and says why if it refuses one. `seen` was stamped after the reply was
+  // copied out; it matters for Sync only.
+  std::optional<Discard> accept(const Packet& reply, RawTime seen);
+
+  [[nodiscard]] bool has_sync() const { return sync_.has_value(); }
+  [[nodiscard]] bool complete() const { return sync_ && follow_up_ && has_delay_resp_; }
+
+  // Requires complete().
+  [[nodiscard]] Sample sample() const;
+
+ private:
+  Association association_;
+  std::uint16_t sequence_id_;
+  std::uint64_t nonce_;
+  Sample sample_;
+  std::optional<Message> sync_;
+  std::optional<Message> follow_up_;
+  bool has_delay_resp_ = false;
+};
+
+}  // namespace cotime::ptp

@@ -1,0 +1,55 @@
+// IEEE 1588's four delay request-response messages, and their wire format.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "base/packet.h"
+#include "base/time.h"
+
+namespace cotime::ptp {
+
+enum class MessageType : std::uint8_t { kSync = 0, kDelayReq = 1, kFollowUp = 8, kDelayResp = 9 };
+
+struct PortIdentity {
+  std::uint64_t clock = 0;
+  std::uint16_t port = 0;
+
+  friend bool operator==(const PortIdentity&, const PortIdentity&) = default;
+};
+
+// The correctionField: nanoseconds x 65536.
+struct Correction {
+  static constexpr int kShift = 16;
+
+  std::int64_t scaled = 0;
+
+  // Saturates at 39 hours, which understates a residence and so stays safe.
+  [[nodiscard]] static Correction of(Nanos residence);
+  [[nodiscard]] constexpr Nanos floor() const { return Nanos{scaled >> kShift}; }
+
+  friend bool operator==(const Correction&, const Correction&) = default;
+};
+
+struct Message {
+  MessageType type = MessageType::kSync;
+  Correction correction;
+  PortIdentity source;
+  std::uint16_t sequence_id = 0;
+  HostTime timestamp{};     // originTimestamp, preciseOriginTimestamp or receiveTimestamp; never negative.
+  PortIdentity requesting;  // Delay_Resp only.
+
+  friend bool operator==(const Message&, const Message&) = default;
+};
+
+[[nodiscard]] constexpr std::size_t wire_size(MessageType type) {
+  return type == MessageType::kDelayResp ? 54 : 44;
+}
+
+[[nodiscard]] Packet encode(const Message& message, std::uint64_t nonce);
+
+// Empty unless the bytes start with one of the four messages, in version 2, with a time that fits 62 bits.
+[[nodiscard]] std::optional<Message> decode(std::span<const std::uint8_t> bytes);
+
+}  // namespace cotime::ptp

@@ -1,0 +1,20 @@
+// The host's side of an exchange, as master and as transparent clock. It does no I/O and reads no clock.
+#pragma once
+
+#include <cstdint>
+
+#include "ptp/message.h"
+
+namespace cotime::ptp {
+
+// `entered` is when the host first saw the request whole; t4 is when it served it.
+[[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale, HostTime entered,
+                                     HostTime t4);
+
+// The sequence id is given as the Sync leaves the host, so each copy that leaves has its own Follow_Up.
+[[nodiscard]] Message sync_for(const PortIdentity& host, std::uint16_t sequence_id, HostTime t1);
+
+// Requires `left` to be stamped before any byte of the Sync became visible.
+[[nodiscard]] Message follow_up_for(const Message& sync, HostTime left);
+
+}  // namespace cotime::ptp

@@ -1,0 +1,36 @@
+// A packet's place in shared memory.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <cstring>
+
+#include "base/packet.h"
+#include "transport/sealed.h"
+
+namespace cotime::transport {
+
+// The first 48 bytes of a packet's message hold a whole Sync or Delay_Req. With the nonce and the seal they
+// fill one cache line, so a timed message costs one transfer.
+struct EventPacket {
+  std::uint64_t nonce = 0;
+  std::array<std::uint8_t, 48> bytes{};
+
+  [[nodiscard]] static EventPacket of(const Packet& packet) {
+    EventPacket event{.nonce = packet.nonce};
+    std::memcpy(event.bytes.data(), packet.bytes.data(), event.bytes.size());
+    return event;
+  }
+
+  [[nodiscard]] Packet widened() const {
+    Packet packet{.nonce = nonce};
+    std::memcpy(packet.bytes.data(), bytes.data(), bytes.size());
+    return packet;
+  }
+};
+static_assert(sizeof(Image<EventPacket>) == 64);
+
+using EventFrame = Sealed<EventPacket>;
+using GeneralFrame = Sealed<Packet>;
+
+}  // namespace cotime::transport

@@ -1,0 +1,68 @@
+// The two kinds of region, byte for byte. They hold no pointers, pids or locks, which mean nothing across
+// a VM's boundary, and the daemon trusts nothing that it reads from them.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/path.h"
+#include "platform/notice.h"
+#include "transport/frame.h"
+#include "transport/records.h"
+
+namespace cotime::transport {
+
+// The least size that libvirt accepts for a shared-memory device. Only the first pages are ever touched.
+constexpr std::size_t kRegionSize = std::size_t{1} << 20;
+constexpr std::uint64_t kRegionVersion = 1;
+
+struct alignas(128) RegionHeader {
+  std::atomic<std::uint64_t> magic;
+  std::atomic<std::uint64_t> version;
+};
+
+// The queue that all guests share. A sender claims a ticket and fills that ticket's slot. The daemon
+// watches every slot for a new seal and keeps no cursor here, so a slot that is never filled, or a ticket
+// counter full of rubbish, blocks nobody. A message that is overwritten unseen is lost, like any packet.
+struct RingRegion {
+  static constexpr std::uint64_t kMagic = 0x47'4E'49'52'4D'54'4F'43;  // "COTMRING"
+  static constexpr std::size_t kSlots = 64;
+
+  RegionHeader header;
+  alignas(128) std::atomic<std::uint64_t> tickets;
+  // How many messages wait in the daemon. Senders of other traffic pace themselves by it.
+  alignas(128) std::atomic<std::uint64_t> backlog;
+  std::array<EventFrame, kSlots> slots;
+
+  // Claims `count` tickets in a row, and returns the first.
+  std::uint64_t claim(std::uint64_t count = 1) { return tickets.fetch_add(count, std::memory_order_relaxed); }
+  EventFrame& slot(std::uint64_t ticket) { return slots[ticket % kSlots]; }
+};
+
+// The newest replies to requests that came by one path.
+struct Replies {
+  EventFrame sync;
+  GeneralFrame follow_up;
+  GeneralFrame delay_resp;
+};
+
+// What only one guest and the host map.
+struct GuestRegion {
+  static constexpr std::uint64_t kMagic = 0x54'53'45'47'4D'54'4F'43;  // "COTMGEST"
+
+  RegionHeader header;
+  platform::Notice notice;
+  Sealed<HostInfo> host;
+  EventFrame lane;
+  PerPath<Replies> replies;
+  Sealed<GuestReport> report;
+  // Two mailboxes, which the calibration store lays out. No timing thread touches them.
+  alignas(4096) std::array<std::byte, 4096> calibration;
+};
+
+static_assert(offsetof(GuestRegion, notice) == platform::kNoticeOffset);
+static_assert(sizeof(GuestRegion) == 8192);
+
+}  // namespace cotime::transport

@@ -1,0 +1,39 @@
+// The folder of regions: `ring`, and one `guest-NAME` for each guest.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "platform/mapping.h"
+#include "transport/layout.h"
+
+namespace cotime::transport {
+
+constexpr std::string_view kDefaultRegionFolder = "/dev/shm/cotime";
+
+[[nodiscard]] std::filesystem::path ring_path(const std::filesystem::path& folder);
+
+// Throws BadInput unless the name is 1 to 64 letters, digits, dots, dashes and underscores.
+[[nodiscard]] std::filesystem::path guest_path(const std::filesystem::path& folder, std::string_view name);
+
+// The file that the daemon locks as its owner.
+[[nodiscard]] std::filesystem::path daemon_lock_path(const std::filesystem::path& folder);
+
+// Sorted.
+[[nodiscard]] std::vector<std::string> guest_names(const std::filesystem::path& folder);
+
+// Creates a RingRegion or GuestRegion, private to this user, unless it exists. True if this call made it.
+template <class Region>
+bool create_region(const std::filesystem::path& path);
+
+// Throws BadInput, naming the file and both versions, unless the header is this build's.
+template <class Region>
+void check_header(const RegionHeader& header, const std::filesystem::path& path);
+
+// Maps a region and checks its header. Use `.as<Region>()` on the result.
+template <class Region>
+[[nodiscard]] platform::Mapping map_region(const std::filesystem::path& path, platform::Access access);
+
+}  // namespace cotime::transport
