@@ -10,7 +10,7 @@ namespace cotime {
 
 enum class Path : std::uint8_t { kRing, kLane };
 
-constexpr std::array kPaths{Path::kRing, Path::kLane};
+inline constexpr std::array kPaths{Path::kRing, Path::kLane};
 
 template <class T>
 struct PerPath {
