@@ -1,0 +1,68 @@
+/* libcotime: a guest's clock, with a proved bound on its error.
+ *
+ * No call waits for the agent or the host daemon, and an open handle keeps working when either restarts.
+ * Every call but cotime_close may be made by many threads at once on one handle. */
+#ifndef COTIME_H
+#define COTIME_H
+
+#include <stddef.h>
+#include <stdint.h>
+
+#ifdef __cplusplus
+extern "C" {
+#endif
+
+typedef struct cotime_clock cotime_clock;
+
+enum { COTIME_UNSYNCED = 0, COTIME_HOLDOVER = 1, COTIME_SYNCED = 2 };
+#define COTIME_UNBOUNDED INT64_MAX
+
+typedef struct {
+  int64_t time_ns;      /* On the host's reference timescale; 0 while UNSYNCED. */
+  int64_t error_ns;     /* |time_ns - reference| is at most this; may be COTIME_UNBOUNDED. */
+  int32_t status;       /* UNSYNCED only until the guest's first sync after it boots. */
+  uint32_t disruptions; /* Rises when the guest's counter froze or jumped. */
+  uint64_t epoch;       /* Names the timescale; times compare only within one. */
+} cotime_reading;
+
+/* Returns 0 or a negative errno. A null path means $COTIME_CLOCK, else /run/cotime/clock.
+ * -ENOENT: no agent has run. -EINVAL: not a clock page. -EPROTO: a page of another layout version.
+ * -ESTALE: a page from an earlier boot. */
+int cotime_open(const char *path, cotime_clock **clock);
+void cotime_close(cotime_clock *clock);
+
+/* What a negative result of any of these calls means, in a few words. */
+const char *cotime_strerror(int result);
+
+/* Never earlier than a reading that any thread or process of this guest took before, in the same epoch. */
+cotime_reading cotime_now(cotime_clock *clock);
+
+/* ON_TIME: the clock reads between the deadline and tolerance_ns after it. LATE: it reads later.
+ * UNTRUSTED outranks both, and returns early: error_ns passed max_error_ns, or a disruption came.
+ * -EINTR on a signal. After anything but ON_TIME, re-arm from a fresh reading. `woke` may be null. */
+enum { COTIME_ON_TIME = 0, COTIME_LATE = 1, COTIME_UNTRUSTED = 2 };
+int cotime_wait_until(cotime_clock *clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
+                      cotime_reading *woke);
+
+/* For sensor streams: note the raw counter now, and turn many stamps into readings later. */
+typedef struct {
+  uint64_t opaque[2];
+} cotime_stamp;
+
+cotime_stamp cotime_stamp_now(cotime_clock *clock);
+
+/* Each reading bounds the moment of its stamp, also across a disruption. A stamp that is older than the
+ * page's history, or that was taken while the clock could not be trusted, is HOLDOVER and unbounded. */
+void cotime_convert(cotime_clock *clock, const cotime_stamp *stamps, size_t count, cotime_reading *readings);
+
+/* The same moment in nanoseconds since 1970, as the host's CLOCK_REALTIME or CLOCK_TAI has it. The error
+ * grows by the translation's own; the status stays that of `reading`. Unlike the reference, these may step.
+ * Returns 0, -ENODATA if the host has published no translation, or -ESTALE if the epoch is another one. */
+int cotime_to_utc(cotime_clock *clock, const cotime_reading *reading, cotime_reading *utc);
+int cotime_to_tai(cotime_clock *clock, const cotime_reading *reading, cotime_reading *tai);
+
+#ifdef __cplusplus
+}
+#endif
+
+#endif /* COTIME_H */
