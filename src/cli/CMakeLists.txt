@@ -1,0 +1,11 @@
+cotime_library(cli
+  CLI11::CLI11
+  cotime_platform
+  fmt::fmt
+  nlohmann_json::nlohmann_json
+)
+
+add_executable(cotime_tool main.cpp)
+target_link_libraries(cotime_tool PRIVATE cotime_cli)
+set_target_properties(cotime_tool PROPERTIES OUTPUT_NAME cotime INSTALL_RPATH "$ORIGIN/../${CMAKE_INSTALL_LIBDIR}")
+install(TARGETS cotime_tool)

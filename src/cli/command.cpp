@@ -1,0 +1,80 @@
+#include "cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <cstdlib>
+#include <iostream>
+
+#include "base/errors.h"
+#include "transport/regions.h"
+
+namespace cotime::cli {
+
+int Command::main(int argc, char** argv, const std::function<void(Command&)>& declare) {
+  CLI::App app("The operator's tool for cotime, which keeps a host's guests within 1 us of its clock.",
+               "cotime");
+  app.set_version_flag("--version", "cotime " COTIME_VERSION);
+  Program program;
+  Command root(app, program);
+  declare(root);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kExitFine : kExitBadInput;
+  }
+  if (program.chosen) return program.chosen();
+  std::cerr << app.help();
+  return kExitBadInput;
+}
+
+Command Command::subcommand(const std::string& name, const std::string& help) {
+  app_->require_subcommand(0, 1);
+  return {*app_->add_subcommand(name, help), *program_};
+}
+
+template <class T>
+Command& Command::option(const std::string& name, T& value, const std::string& help) {
+  CLI::Option* option = app_->add_option(name, value, help);
+  if (value != T{}) option->capture_default_str();
+  return *this;
+}
+
+template <class T>
+Command& Command::required(const std::string& name, T& value, const std::string& help) {
+  app_->add_option(name, value, help)->required();
+  return *this;
+}
+
+template Command& Command::option(const std::string&, std::string&, const std::string&);
+template Command& Command::option(const std::string&, std::filesystem::path&, const std::string&);
+template Command& Command::option(const std::string&, std::int64_t&, const std::string&);
+template Command& Command::option(const std::string&, double&, const std::string&);
+template Command& Command::required(const std::string&, std::string&, const std::string&);
+template Command& Command::required(const std::string&, std::filesystem::path&, const std::string&);
+template Command& Command::required(const std::string&, std::int64_t&, const std::string&);
+template Command& Command::required(const std::string&, double&, const std::string&);
+
+Command& Command::flag(const std::string& name, bool& value, const std::string& help) {
+  app_->add_flag(name, value, help);
+  return *this;
+}
+
+Command& Command::json(bool& value) { return flag("--json", value, "Print JSON"); }
+
+Command& Command::clock(std::filesystem::path& page) {
+  const char* chosen = std::getenv("COTIME_CLOCK");  // NOLINT(concurrency-mt-unsafe): no threads yet.
+  page = chosen != nullptr && *chosen != '\0' ? chosen : "/run/cotime/clock";
+  return option("--clock", page, "The guest's clock page; $COTIME_CLOCK sets the default");
+}
+
+Command& Command::regions(std::filesystem::path& folder) {
+  folder = transport::kDefaultRegionFolder;
+  return option("--regions", folder, "The host's folder of regions");
+}
+
+bool Command::given(const std::string& name) const { return app_->count(name) > 0; }
+
+void Command::runs(Body body) {
+  app_->callback([program = program_, body = std::move(body)] { program->chosen = body; });
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,13 @@
+// Every command of the tool. Each is declared by its own NAME_command.cpp.
+#pragma once
+
+#include "cli/command.h"
+
+namespace cotime::cli {
+
+void add_sim_command(Command& tool);
+
+// Replaces this process with the simulator, which parses its own arguments. `arguments` starts with "sim".
+[[noreturn]] void become_simulator(char** arguments);
+
+}  // namespace cotime::cli

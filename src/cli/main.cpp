@@ -1,0 +1,13 @@
+// cotime: the operator's tool.
+#include <string_view>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+
+int main(int argc, char** argv) {
+  using namespace cotime::cli;
+  return cotime::exit_code_of("cotime", [&] {
+    if (argc > 1 && std::string_view(argv[1]) == "sim") become_simulator(argv + 1);
+    return Command::main(argc, argv, [](Command& tool) { add_sim_command(tool); });
+  });
+}
