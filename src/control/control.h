@@ -1,0 +1,64 @@
+// The agent's control socket, at CLOCK.sock. A connection carries one line of JSON each way:
+//   {"command": NAME, ...}   then   {"result": ANY}  or  {"error": TEXT, "bad_input": BOOL}
+#pragma once
+
+#include <chrono>
+#include <cstddef>
+#include <filesystem>
+#include <functional>
+#include <memory>
+#include <nlohmann/json.hpp>
+#include <stdexcept>
+#include <string>
+
+namespace cotime::control {
+
+constexpr std::size_t kMaxRequestBytes = 4096;
+
+// Takes the whole request. What it throws reaches the caller. Each call has a thread of its own, so it may
+// block, and may run beside other calls of itself.
+using Handler = std::function<nlohmann::json(const nlohmann::json&)>;
+
+enum class Allow : bool {
+  kOwner,   // Root and the agent's own user.
+  kAnyone,  // For commands that change nothing.
+};
+
+class Server {
+ public:
+  // Replaces any socket that is there, so construct it only while owning the clock page.
+  explicit Server(const std::filesystem::path& clock);
+  Server(const Server&) = delete;
+  Server& operator=(const Server&) = delete;
+  ~Server();
+
+  // From any thread, at any time. A later handler replaces an earlier one.
+  void add(const std::string& command, Handler handler, Allow allow = Allow::kOwner);
+
+  // Returns once no call of the command is running, so that what its handler uses may be destroyed.
+  void remove(const std::string& command);
+
+ private:
+  class State;
+  std::unique_ptr<State> state_;
+};
+
+// No agent is there, or it did not answer in time.
+struct Unreachable : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// The agent answered that the command failed.
+struct Failed : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
+// Returns the handler's result. Throws BadInput if the handler did, else Failed or Unreachable.
+[[nodiscard]] nlohmann::json call(const std::filesystem::path& clock, const nlohmann::json& request,
+                                  std::chrono::milliseconds timeout = std::chrono::seconds{2});
+
+[[nodiscard]] inline std::filesystem::path socket_path(std::filesystem::path clock) {
+  return clock += ".sock";
+}
+
+}  // namespace cotime::control

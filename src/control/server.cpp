@@ -1,0 +1,178 @@
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <condition_variable>
+#include <future>
+#include <list>
+#include <map>
+#include <mutex>
+#include <thread>
+
+#include "control/control.h"
+#include "control/wire.h"
+
+namespace cotime::control {
+namespace {
+
+using nlohmann::json;
+namespace fs = std::filesystem;
+
+// Counted apart for owners and for others, so that others cannot lock an owner out.
+constexpr std::ptrdiff_t kMaxConnections = 64;
+constexpr std::chrono::seconds kPatience{5};  // For a client to send its request, or to take its reply.
+
+bool is_owner(int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         (peer.uid == 0 || peer.uid == ::geteuid());
+}
+
+json read_request(Protocol::iostream& stream) {
+  std::array<char, kMaxRequestBytes + 1> line{};
+  stream.expires_after(kPatience);
+  stream.getline(line.data(), line.size());
+  json request = json::parse(line.data(), nullptr, false);
+  if (stream.fail() || !request.contains("command") || !request.at("command").is_string()) {
+    throw BadInput("a request is one line of JSON with a \"command\", of at most " +
+                   std::to_string(kMaxRequestBytes) + " bytes");
+  }
+  return request;
+}
+
+}  // namespace
+
+class Server::State {
+ public:
+  explicit State(fs::path path) : path_(std::move(path)) {
+    // Bound under a short name and then moved, so the socket appears listening and with its mode set.
+    const ShortName folder{fs::absolute(path_).parent_path()};
+    const std::string draft = folder.str() + "/.sock-" + std::to_string(::gettid());
+    fs::remove(draft);
+    try {
+      acceptor_ = Protocol::acceptor{io_, Protocol::endpoint{draft}};
+    } catch (const boost::system::system_error& error) {
+      throw std::runtime_error("cannot listen at " + path_.string() + ": " + error.code().message());
+    }
+    fs::permissions(draft, static_cast<fs::perms>(0666));
+    fs::rename(draft, path_);
+    listener_ = std::jthread([this](const std::stop_token& stop) { listen(stop); });
+  }
+
+  State(const State&) = delete;
+  State& operator=(const State&) = delete;
+
+  ~State() {
+    ::unlink(path_.c_str());
+    listener_.request_stop();
+    ::shutdown(acceptor_.native_handle(), SHUT_RDWR);
+    listener_.join();
+    for (const Connection& connection : connections_) ::shutdown(connection.socket, SHUT_RD);
+  }
+
+  void add(const std::string& name, Handler handler, Allow allow) {
+    const std::scoped_lock lock{mutex_};
+    commands_[name] = std::make_shared<Command>(Command{std::move(handler), allow});
+  }
+
+  void remove(const std::string& name) {
+    std::unique_lock lock{mutex_};
+    if (const auto removed = commands_.extract(name)) {
+      returned_.wait(lock, [&] { return removed.mapped()->running == 0; });
+    }
+  }
+
+ private:
+  struct Command {
+    Handler handler;
+    Allow allow;
+    int running = 0;
+  };
+
+  struct Connection {
+    Protocol::iostream stream;
+    int socket = -1;
+    bool owner = false;
+    std::future<void> served;  // Last, so that it is waited for first.
+  };
+
+  void listen(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      try {
+        admit(acceptor_.accept());
+      } catch (const std::exception&) {
+        // Out of descriptors or threads, unless this is the stop.
+        if (!stop.stop_requested()) std::this_thread::sleep_for(std::chrono::milliseconds{100});
+      }
+    }
+  }
+
+  void admit(Protocol::socket socket) {
+    connections_.remove_if([](const Connection& connection) {
+      return !connection.served.valid() ||
+             connection.served.wait_for(std::chrono::seconds{0}) == std::future_status::ready;
+    });
+    const int descriptor = socket.native_handle();
+    const bool owner = is_owner(descriptor);
+    if (std::ranges::count(connections_, owner, &Connection::owner) >= kMaxConnections) return;
+    Connection& connection = connections_.emplace_back(
+        Connection{.stream = Protocol::iostream{std::move(socket)}, .socket = descriptor, .owner = owner});
+    connection.served = std::async(std::launch::async, [this, &connection] { serve(connection); });
+  }
+
+  void serve(Connection& connection) {
+    json reply;
+    try {
+      reply = {{"result", run(read_request(connection.stream), connection.owner)}};
+    } catch (const std::exception& error) {
+      reply = {{"error", error.what()}, {"bad_input", dynamic_cast<const BadInput*>(&error) != nullptr}};
+    }
+    connection.stream.clear();
+    connection.stream.expires_after(kPatience);
+    send(connection.stream, reply);
+    ::shutdown(connection.socket, SHUT_RDWR);
+  }
+
+  json run(const json& request, bool owner) {
+    const auto name = request.at("command").get<std::string>();
+    std::unique_lock lock{mutex_};
+    const auto found = commands_.find(name);
+    if (found == commands_.end()) throw std::runtime_error("the agent has no command \"" + name + '"');
+    const std::shared_ptr<Command> command = found->second;
+    if (command->allow == Allow::kOwner && !owner) {
+      throw std::runtime_error("permission denied: only root or the agent's user may do this");
+    }
+
+    std::packaged_task<json(const json&)> task{std::ref(command->handler)};
+    ++command->running;
+    lock.unlock();
+    task(request);
+    lock.lock();
+    --command->running;
+    returned_.notify_all();
+    return task.get_future().get();
+  }
+
+  fs::path path_;
+  std::mutex mutex_;  // Guards the commands.
+  std::condition_variable returned_;
+  std::map<std::string, std::shared_ptr<Command>> commands_;
+  boost::asio::io_context io_;
+  Protocol::acceptor acceptor_{io_};
+  std::list<Connection> connections_;  // The listener's alone, until it has stopped.
+  std::jthread listener_;
+};
+
+Server::Server(const fs::path& clock) : state_(std::make_unique<State>(socket_path(clock))) {}
+
+Server::~Server() = default;
+
+void Server::add(const std::string& command, Handler handler, Allow allow) {
+  state_->add(command, std::move(handler), allow);
+}
+
+void Server::remove(const std::string& command) { state_->remove(command); }
+
+}  // namespace cotime::control

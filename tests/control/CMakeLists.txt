@@ -1,0 +1,1 @@
+cotime_test(control cotime_control)

@@ -1,0 +1,97 @@
+#include "control/control.h"
+
+#include <gmock/gmock.h>
+#include <sys/syscall.h>
+
+#include <future>
+#include <latch>
+#include <thread>
+
+#include "control/wire.h"
+#include "store/scratch_folder.h"
+
+namespace cotime::control {
+namespace {
+
+using nlohmann::json;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using namespace std::chrono_literals;
+
+struct Control : testing::Test {
+  Control() {
+    server->add("echo", [](const json& request) { return request; }, Allow::kAnyone);
+  }
+  json ask(const std::string& command, std::chrono::milliseconds timeout = 20s) {
+    return call(clock, {{"command", command}}, timeout);
+  }
+  Protocol::endpoint endpoint() { return {socket_path(clock).string()}; }
+
+  ScratchFolder folder;
+  std::filesystem::path clock = folder / "clock";
+  std::optional<Server> server{std::in_place, clock};
+};
+
+TEST_F(Control, WorksAtPathsTooLongForASocketAddress) {
+  clock = folder / std::string(200, 'f') / std::string(200, 'c');
+  std::filesystem::create_directory(clock.parent_path());
+  server.emplace(clock);
+  server->add("seven", [](const json&) { return 7; });
+  EXPECT_EQ(ask("seven"), 7);
+}
+
+TEST_F(Control, PassesFailuresOnWithTheirKind) {
+  server->add("bad", [](const json&) -> json { throw BadInput("no such key"); });
+  server->add("fail", [](const json&) -> json { throw std::runtime_error("disk \xff full"); });
+  EXPECT_THAT([&] { ask("bad"); }, ThrowsMessage<BadInput>("no such key"));
+  EXPECT_THAT([&] { ask("fail"); }, ThrowsMessage<Failed>(HasSubstr("full")));
+  EXPECT_THAT([&] { ask("other"); }, ThrowsMessage<Failed>(HasSubstr("no command \"other\"")));
+}
+
+TEST_F(Control, RefusesMalformedAndOversizedRequests) {
+  for (const std::string& line : {std::string{"{"}, std::string{"[]"}, std::string{R"({"command":1})"},
+                                  std::string(kMaxRequestBytes + 100, '[')}) {
+    Protocol::iostream stream{endpoint()};
+    stream << line << '\n' << std::flush;
+    std::string reply;
+    std::getline(stream, reply);
+    EXPECT_THAT(reply, HasSubstr("at most 4096 bytes"));
+  }
+}
+
+TEST_F(Control, SlowHandlersAndSilentClientsBlockNobody) {
+  std::latch entered{1};
+  std::latch release{1};
+  server->add("slow", [&](const json&) {
+    entered.count_down();
+    release.wait();
+    return 1;
+  });
+  const Protocol::iostream silent{endpoint()};
+  EXPECT_THAT([&] { ask("slow", 200ms); }, ThrowsMessage<Unreachable>(HasSubstr("timed out")));
+  entered.wait();
+  EXPECT_EQ(ask("echo").at("command"), "echo");
+
+  auto removed = std::async(std::launch::async, [&] { server->remove("slow"); });
+  EXPECT_EQ(removed.wait_for(50ms), std::future_status::timeout);
+  release.count_down();
+  removed.get();
+  EXPECT_THROW(ask("slow"), Failed);
+  server.reset();
+  EXPECT_THROW(ask("echo"), Unreachable);
+}
+
+TEST_F(Control, OtherUsersMayLookButNotChange) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
+  std::filesystem::permissions(folder.path(), static_cast<std::filesystem::perms>(0755));
+  server->add("change", [](const json&) { return 1; });
+  std::jthread([&] {
+    constexpr uid_t kNobody = 65534;
+    ASSERT_EQ(::syscall(SYS_setresuid, -1, kNobody, -1), 0);  // The bare call changes only this thread.
+    EXPECT_EQ(ask("echo").at("command"), "echo");
+    EXPECT_THAT([&] { ask("change"); }, ThrowsMessage<Failed>(HasSubstr("permission denied")));
+  }).join();
+}
+
+}  // namespace
+}  // namespace cotime::control
