@@ -1,0 +1,73 @@
+#include "guest/devices.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <stdexcept>
+#include <string_view>
+#include <vector>
+
+#include "platform/machine.h"
+#include "platform/mapping.h"
+#include "transport/layout.h"
+
+namespace cotime::guest {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The memory of each ivshmem device is its third PCI resource.
+std::vector<fs::path> shared_memories(const fs::path& pci_devices) {
+  std::vector<fs::path> memories;
+  std::error_code no_pci_bus;
+  for (const fs::path device : fs::directory_iterator{pci_devices, no_pci_bus}) {
+    if (platform::first_word_of(device / "vendor") == "0x1af4" &&
+        platform::first_word_of(device / "device") == "0x1110") {
+      memories.push_back(device / "resource2");
+    }
+  }
+  std::ranges::sort(memories);
+  return memories;
+}
+
+std::uint64_t magic_of(const fs::path& memory) {
+  const platform::Mapping head{memory, platform::Access::kRead, sizeof(transport::RegionHeader)};
+  return head.as<const transport::RegionHeader>().magic.load(std::memory_order_acquire);
+}
+
+fs::path the_only(const std::vector<fs::path>& found, std::string_view what, std::size_t devices) {
+  if (found.size() == 1) return found.front();
+  throw std::runtime_error(fmt::format(
+      "{} of this VM's {} ivshmem-plain devices hold cotime's {}, and exactly one must. On the host, run "
+      "`cotime provision NAME` before the VM starts, and give the VM the two devices that it prints. An "
+      "agent that runs on the host itself needs --regions and --name",
+      found.size(), devices, what));
+}
+
+void let_all_read(const fs::path& file) {
+  using fs::perms;
+  fs::permissions(file, perms::owner_read | perms::owner_write | perms::group_read | perms::others_read);
+}
+
+}  // namespace
+
+Devices claim_devices(const fs::path& root) {
+  const auto memories = shared_memories(root / "sys/bus/pci/devices");
+  std::vector<fs::path> rings;
+  std::vector<fs::path> regions;
+  for (const fs::path& memory : memories) {
+    const std::uint64_t magic = magic_of(memory);
+    if (magic == transport::RingRegion::kMagic) rings.push_back(memory);
+    if (magic == transport::GuestRegion::kMagic) regions.push_back(memory);
+  }
+  Devices devices{.ring = the_only(rings, "ring", memories.size()),
+                  .region = the_only(regions, "private region", memories.size())};
+  let_all_read(devices.region);
+  if (const fs::path vmclock = root / "dev/vmclock0"; fs::exists(vmclock)) {
+    let_all_read(vmclock);
+    devices.vmclock = vmclock;
+  }
+  return devices;
+}
+
+}  // namespace cotime::guest
