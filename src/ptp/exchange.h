@@ -30,19 +30,25 @@ class Exchange {
   // copied out; it matters for Sync only.
   std::optional<Discard> accept(const Packet& reply, RawTime seen);
 
-  [[nodiscard]] bool has_sync() const { return sync_.has_value(); }
-  [[nodiscard]] bool complete() const { return sync_ && follow_up_ && has_delay_resp_; }
+  [[nodiscard]] bool has_sync() const { return has_sync_; }
+  [[nodiscard]] bool complete() const { return has_sync_ && has_follow_up_ && has_delay_resp_; }
 
   // Requires complete().
   [[nodiscard]] Sample sample() const;
 
  private:
+  std::optional<Discard> accept_sync(const Message& sync, RawTime seen);
+  std::optional<Discard> accept_follow_up(const Message& follow_up);
+  std::optional<Discard> accept_delay_resp(const Message& delay_resp);
+
   Association association_;
   std::uint16_t sequence_id_;
   std::uint64_t nonce_;
   Sample sample_;
-  std::optional<Message> sync_;
-  std::optional<Message> follow_up_;
+  Message sync_;
+  Message follow_up_;
+  bool has_sync_ = false;
+  bool has_follow_up_ = false;
   bool has_delay_resp_ = false;
 };
 

@@ -1,0 +1,1 @@
+cotime_library(transport cotime_platform fmt::fmt)

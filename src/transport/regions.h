@@ -28,6 +28,21 @@ constexpr std::string_view kDefaultRegionFolder = "/dev/shm/cotime";
 template <class Region>
 bool create_region(const std::filesystem::path& path);
 
+// Makes the header this build's again, after a guest wrote over it.
+template <class Region>
+void restore_header(RegionHeader& header) {
+  if (header.magic.load() != Region::kMagic) header.magic = Region::kMagic;
+  if (header.version.load() != kRegionVersion) header.version = kRegionVersion;
+}
+
+// True if the header is whole but another release's, as opposed to written over.
+template <class Region>
+[[nodiscard]] bool from_another_release(const RegionHeader& header) {
+  constexpr std::uint64_t kPlausibleVersions = 65536;
+  const std::uint64_t version = header.version.load();
+  return header.magic.load() == Region::kMagic && version != kRegionVersion && version < kPlausibleVersions;
+}
+
 // Throws BadInput, naming the file and both versions, unless the header is this build's.
 template <class Region>
 void check_header(const RegionHeader& header, const std::filesystem::path& path);

@@ -1,0 +1,83 @@
+#include "transport/regions.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <type_traits>
+
+#include "base/errors.h"
+
+namespace cotime::transport {
+namespace {
+
+constexpr std::string_view kGuestPrefix = "guest-";
+constexpr std::size_t kMaxNameLength = 64;
+
+bool valid_name(std::string_view name) {
+  constexpr std::string_view kAllowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-";
+  return !name.empty() && name.size() <= kMaxNameLength &&
+         name.find_first_not_of(kAllowed) == std::string_view::npos;
+}
+
+}  // namespace
+
+std::filesystem::path ring_path(const std::filesystem::path& folder) { return folder / "ring"; }
+
+std::filesystem::path daemon_lock_path(const std::filesystem::path& folder) { return folder / "daemon.lock"; }
+
+std::filesystem::path guest_path(const std::filesystem::path& folder, std::string_view name) {
+  if (!valid_name(name)) {
+    throw BadInput(
+        fmt::format("the guest name {:?} must be 1 to {} letters, digits, dots, dashes and underscores", name,
+                    kMaxNameLength));
+  }
+  return folder / fmt::format("{}{}", kGuestPrefix, name);
+}
+
+std::vector<std::string> guest_names(const std::filesystem::path& folder) {
+  std::vector<std::string> names;
+  for (const auto& entry : std::filesystem::directory_iterator(folder)) {
+    const std::string file = entry.path().filename();
+    if (!file.starts_with(kGuestPrefix)) continue;
+    if (auto name = file.substr(kGuestPrefix.size()); valid_name(name)) names.push_back(std::move(name));
+  }
+  std::sort(names.begin(), names.end());
+  return names;
+}
+
+template <class Region>
+bool create_region(const std::filesystem::path& path) {
+  std::filesystem::create_directories(path.parent_path());
+  const std::array head{Region::kMagic, kRegionVersion};
+  return platform::create_whole(path, {reinterpret_cast<const char*>(head.data()), sizeof head}, kRegionSize,
+                                0600);
+}
+
+template <class Region>
+void check_header(const RegionHeader& header, const std::filesystem::path& path) {
+  if (header.magic.load() != Region::kMagic) {
+    throw BadInput(fmt::format("{} is not a cotime {}", path.string(),
+                               std::is_same_v<Region, RingRegion> ? "ring" : "guest region"));
+  }
+  if (const std::uint64_t version = header.version.load(); version != kRegionVersion) {
+    throw BadInput(fmt::format("{} has region version {}, but this program speaks region version {}",
+                               path.string(), version, kRegionVersion));
+  }
+}
+
+template <class Region>
+platform::Mapping map_region(const std::filesystem::path& path, platform::Access access) {
+  platform::Mapping mapping(path, access, sizeof(Region));
+  check_header<Region>(mapping.as<Region>().header, path);
+  return mapping;
+}
+
+template bool create_region<RingRegion>(const std::filesystem::path&);
+template bool create_region<GuestRegion>(const std::filesystem::path&);
+template void check_header<RingRegion>(const RegionHeader&, const std::filesystem::path&);
+template void check_header<GuestRegion>(const RegionHeader&, const std::filesystem::path&);
+template platform::Mapping map_region<RingRegion>(const std::filesystem::path&, platform::Access);
+template platform::Mapping map_region<GuestRegion>(const std::filesystem::path&, platform::Access);
+
+}  // namespace cotime::transport
