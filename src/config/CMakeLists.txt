@@ -1,0 +1,1 @@
+cotime_library(config tomlplusplus::tomlplusplus CLI11::CLI11 fmt::fmt)

@@ -1,0 +1,148 @@
+// Judges each reading of one reader as it is taken, and keeps what the final pass needs.
+//
+//   floor = maximum.load();  before = reference();  reading = cotime_now();  after = reference();
+//   maximum.raise(reading.time);  log.observe(...);
+//
+// The truth lies somewhere in [before, after]. A breach must hold at the near end of that bracket; the
+// error that is reported is taken at its far end.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <span>
+#include <type_traits>
+
+#include "clock/course.h"
+#include "sim/judge/histogram.h"
+#include "sim/scenario/scenario.h"
+
+namespace cotime::sim {
+
+// The latest time that any reader in one guest has seen. Zero it when the guest boots.
+struct alignas(64) SharedMaximum {
+  std::atomic<std::int64_t> time_ns{0};
+
+  // Pairs with raise(): a reading that is seen here was finished before the caller's next one began.
+  [[nodiscard]] HostTime load() const { return host_time(time_ns.load(std::memory_order_acquire)); }
+  void raise(HostTime time) {
+    std::int64_t seen = time_ns.load(std::memory_order_relaxed);
+    while (seen < ns(time) && !time_ns.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
+    }
+  }
+};
+
+struct Observation {
+  HostTime floor{};
+  HostTime before{};
+  HostTime after{};
+  clock::Reading reading;
+  std::uint32_t disruptions = 0;
+};
+
+enum class Check : std::uint8_t { kOrder, kSlewing, kSynced, kHoldover, kOvershoot };
+constexpr std::size_t kChecks = 5;
+
+// Breaches of one check that came close together.
+struct Episode {
+  Span span;
+  std::uint64_t readings = 0;
+  Nanos worst{};  // By how much the check was missed.
+};
+
+// A stretch outside SYNCED.
+struct Gap {
+  static constexpr Nanos kNever = Nanos::max();
+
+  Nanos last_synced = kNever;  // kNever if the gap began with the reader.
+  Span span{.until = kNever};  // From its first reading to the next SYNCED one.
+};
+
+// A slice of the run, for plots. Errors are the middles of narrow brackets, and the near ends of wide ones.
+struct Slice {
+  Nanos least_error = Nanos::max();
+  Nanos most_error = Nanos::min();
+  Nanos most_bound{};
+  std::uint8_t statuses = 0;  // Bit n is set if status n was read.
+};
+
+// When it is full, its last item takes what follows.
+template <class Item, std::size_t kCapacity>
+struct BoundedList {
+  std::array<Item, kCapacity> items{};
+  std::size_t size = 0;
+
+  [[nodiscard]] bool full() const { return size == kCapacity; }
+  [[nodiscard]] Item& back() { return items[size - 1]; }
+  [[nodiscard]] std::span<const Item> view() const { return {items.data(), size}; }
+  void push(const Item& item) {
+    items[size] = item;
+    std::atomic_signal_fence(std::memory_order_release);  // SIGKILL must not leave a counted item unwritten.
+    ++size;
+  }
+};
+
+// Plain data that never allocates, so it may live in shared memory and outlive its reader. One writer.
+class ReaderLog {
+ public:
+  static constexpr std::size_t kSlices = 500;
+  static constexpr Nanos kNarrowBracket{150};
+
+  // `start` is second 0 on the reference.
+  ReaderLog(HostTime start, Nanos length);
+
+  // Call when the reader starts, and so after each boot of its guest.
+  void begin();
+  void observe(const Observation& observation);
+
+  std::array<std::uint64_t, 3> readings{};  // By status.
+  Span observed{.at = Nanos::max()};        // From the first reading to the last.
+  std::array<BoundedList<Episode, 128>, kChecks> episodes;
+  BoundedList<Gap, 2048> gaps;
+  std::uint64_t unlisted_gaps = 0;  // Each counts as a dropout.
+  Histogram synced_error;           // Narrow brackets only.
+  Histogram synced_bound;
+  Nanos worst_holdover_bound{};  // Of those that were bounded.
+  Nanos worst_overshoot{};
+  std::array<Slice, kSlices> slices;
+
+ private:
+  // A reading, in the scenario's time. Its true error lies in [least_error, most_error].
+  struct Seen {
+    Nanos before{};
+    Nanos after{};
+    Nanos time{};
+    Nanos least_error{};
+    Nanos most_error{};
+    Nanos near_error{};  // The one of least size.
+    Nanos bound = kUnbounded;
+    clock::Status status = clock::Status::kUnsynced;
+    std::uint32_t disruptions = 0;
+  };
+
+  // What the checks remember from one reading to the next.
+  struct Memory {
+    bool started = false;
+    Seen previous;
+    Nanos fastest{};  // See check_rate().
+    Nanos slowest{};
+    Nanos peak_error{};  // Of the correction that is being watched; zero if none is.
+    Nanos watch_until = Nanos::max();
+  };
+
+  void check_bound(const Seen& seen);
+  void check_rate(const Seen& seen);
+  void check_slew(const Seen& seen);
+  void check_overshoot(const Seen& seen);
+  void track_gaps(const Seen& seen);
+  void measure(const Seen& seen);
+  void breach(Check check, const Seen& seen, Nanos by);
+
+  HostTime start_;
+  double slices_per_ns_;
+  Memory memory_;
+};
+
+static_assert(std::is_trivially_copyable_v<ReaderLog>);
+
+}  // namespace cotime::sim

@@ -1,0 +1,96 @@
+// The final pass: sets the readers' logs against the faults that landed.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "sim/judge/evidence.h"
+
+namespace cotime::sim {
+
+// The first five are the Checks, in their order.
+enum class Promise : std::uint8_t {
+  kOrder,
+  kSlewing,
+  kSynced,
+  kHoldover,
+  kOvershoot,
+  kRecovery,
+  kHerd,
+  kCalibration,
+  kFiring,
+};
+
+// The keys of "promises" in report.json.
+constexpr std::array<std::string_view, 9> kPromiseNames{
+    "never_backwards", "slews_only", "synced_within_1us",   "holdover_honest", "no_overshoot",
+    "recovery_3s",     "no_herd",    "calibration_durable", "firing_honest"};
+
+struct Breach {
+  Promise promise = Promise::kOrder;
+  std::optional<std::size_t> guest;
+  Nanos at{};
+  std::uint64_t count = 1;
+  std::string what;
+};
+
+struct Recovery {
+  std::string after;  // "boot", "pause", "daemon outage", ...
+  Nanos from{};
+  Nanos took{};
+};
+
+// A place where the scenario breaks what the promises assume.
+struct BrokenAssumption {
+  std::string what;
+  Nanos at{};
+  std::optional<Nanos> detected_after;  // Empty if the guest never left SYNCED.
+  std::uint64_t wrong_readings = 0;
+  Nanos wrong_for{};  // From `at` to the last of them.
+  Nanos worst_excess{};
+};
+
+struct GuestVerdict {
+  std::uint64_t readings = 0;
+  std::uint64_t dropouts = 0;
+  std::vector<Span> dropout_spans;
+  Nanos outside_synced{};
+  Quantiles error;  // While SYNCED.
+  Quantiles bound;  // Likewise.
+  Nanos worst_holdover_bound{};
+  Nanos worst_overshoot{};
+  std::vector<Recovery> recoveries;
+  std::optional<Nanos> boot_recovery;   // The slowest.
+  std::optional<Nanos> fault_recovery;  // The slowest after a pause or a daemon outage.
+  std::vector<BrokenAssumption> assumptions;
+  Quantiles scheduler_delay;               // Of firings, by the guest's own clock.
+  Quantiles lateness;                      // Of firings, in truth.
+  std::array<std::uint64_t, 3> firings{};  // By outcome.
+};
+
+// The spread among the guests that fired for one deadline.
+struct Skew {
+  Nanos deadline{};
+  Nanos total{};
+  Nanos clock{};
+  Nanos scheduler{};
+};
+
+struct Verdict {
+  std::vector<GuestVerdict> guests;
+  std::vector<Breach> breaches;  // In time order.
+  // How many readings, recoveries and so on each promise was checked on.
+  std::array<std::uint64_t, kPromiseNames.size()> checked{};
+  std::vector<Skew> skews;
+  std::vector<std::string> failures;
+
+  [[nodiscard]] bool held() const { return breaches.empty() && failures.empty(); }
+};
+
+[[nodiscard]] Verdict judge(const Scenario& scenario, const Evidence& evidence);
+
+}  // namespace cotime::sim

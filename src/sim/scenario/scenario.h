@@ -1,0 +1,182 @@
+// A scenario file, read and checked. Every time here counts from the scenario's second 0.
+#pragma once
+
+#include <bitset>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+#include "base/path.h"
+#include "base/time.h"
+#include "host/options.h"
+
+namespace cotime::sim {
+
+constexpr std::size_t kMaxGuests = 1024;
+constexpr std::size_t kMaxEvents = 4096;
+constexpr std::size_t kMaxOccurrences = 100'000;  // Of all events together.
+constexpr double kMaxSeconds = 86'400;
+
+using GuestSet = std::bitset<kMaxGuests>;
+
+[[nodiscard]] constexpr double in_seconds(Nanos span) { return static_cast<double>(span.count()) / 1e9; }
+
+struct Span {
+  Nanos at{};
+  Nanos until{};
+
+  [[nodiscard]] constexpr Nanos length() const { return until - at; }
+  [[nodiscard]] constexpr bool contains(Nanos time) const { return at <= time && time < until; }
+  // Ends count, so an instant may touch a span.
+  [[nodiscard]] constexpr bool touches(const Span& other) const {
+    return at <= other.until && other.at <= until;
+  }
+  friend bool operator==(const Span&, const Span&) = default;
+};
+
+// A range to draw from, or a ramp over each occurrence of an event.
+struct Range {
+  double from = 0;
+  double to = 0;
+
+  [[nodiscard]] constexpr double at(double fraction) const { return from + (to - from) * fraction; }
+  [[nodiscard]] constexpr double at(const Span& span, Nanos time) const {
+    return from == to ? from : at(in_seconds(time - span.at) / in_seconds(span.length()));
+  }
+};
+
+struct GuestSetup {
+  Nanos start{};
+  double sync_hz = 128;
+  double reads_per_s = 50'000;
+  double fires_per_s = 0;  // Actuator deadlines fall on second 0 + k / fires_per_s, for every guest alike.
+  Range frequency_ppm{-80, 80};
+  Range counter_start_s{0, 100'000};
+  double sine_ppm = 0.2;
+  double sine_period_s = 40;
+  double walk_ppb = 2;
+  Nanos floor_to_host{};
+  Nanos floor_to_guest{};
+};
+
+// Each enumeration lists its values in the order of the words in the file's reader.
+enum class Direction : std::uint8_t { kToHost, kToGuest };
+enum class Where : std::uint8_t { kQueue, kHidden };
+enum class Process : std::uint8_t { kHost, kAgent, kGuest };
+
+struct Stall {
+  double share = 0;
+  Range ms;
+  Process scope = Process::kGuest;
+};
+struct Delay {
+  Direction direction = Direction::kToHost;
+  Where where = Where::kQueue;
+  PerPath<bool> paths{.ring = true, .lane = true};
+  Range ns;
+  double jitter_ns = 0;
+  double share = 1;
+};
+struct Neighbours {
+  Range ns;
+};
+struct Messages {
+  double lose = 0;
+  double duplicate = 0;
+  double reorder = 0;
+};
+struct Pause {
+  bool frozen = false;
+  Nanos jump{};
+  double step_ppm = 0;
+  bool marker = true;
+
+  [[nodiscard]] constexpr bool disrupts() const { return frozen || jump != Nanos{0}; }
+  [[nodiscard]] constexpr bool bumps_marker() const { return marker && disrupts(); }
+};
+struct Frequency {
+  double step_ppm = 0;        // At `at`.
+  double ramp_ppm_per_s = 0;  // From `at` to `until`.
+};
+struct Reference {
+  double step_ppm = 0;
+};
+struct Kill {
+  Process process = Process::kHost;
+  bool recreate_regions = false;
+};
+struct Hang {
+  Process process = Process::kHost;
+};
+struct SecondHost {};
+struct Rogue {
+  enum class Does : std::uint8_t { kFlood, kScribble, kJam };
+  Does does = Does::kFlood;
+};
+struct Save {};
+struct Disk {
+  enum class Side : std::uint8_t { kGuest, kHost };
+  enum class Fault : std::uint8_t {
+    kSlow,
+    kFull,
+    kError,
+    kWiped,
+    kTruncated,
+    kBitFlip,
+    kCloned,
+    kRolledBack
+  };
+  Side side = Side::kGuest;
+  Fault fault = Fault::kSlow;
+
+  // Damage strikes once, at `at`; the other faults last.
+  [[nodiscard]] constexpr bool damages() const { return fault >= Fault::kWiped; }
+};
+struct PowerLoss {};
+
+using Action = std::variant<Stall, Delay, Neighbours, Messages, Pause, Frequency, Reference, Kill, Hang,
+                            SecondHost, Rogue, Save, Disk, PowerLoss>;
+
+struct Event {
+  Action action;
+  Span span;      // Ends no later than the scenario.
+  Nanos every{};  // Zero if it does not repeat.
+  Nanos lasts{};  // Zero for a repeated instant, such as `save`.
+  GuestSet guests;
+  int line = 0;
+
+  template <class Kind>
+  [[nodiscard]] const Kind* as() const {
+    return std::get_if<Kind>(&action);
+  }
+  [[nodiscard]] std::string_view kind() const;
+  // The kind and what tells it from its like, such as "kill host".
+  [[nodiscard]] std::string label() const;
+  [[nodiscard]] std::vector<Span> occurrences() const;
+  // The occurrence that holds `time`, or else the next one.
+  [[nodiscard]] std::optional<Span> occurrence_from(Nanos time) const;
+};
+
+struct Scenario {
+  std::string origin;  // The file's name.
+  std::string text;    // Its content.
+  Nanos length{};
+  std::uint64_t seed = 0;               // Below 2^53 if it was drawn, so that JSON readers keep it whole.
+  std::optional<PerPath<bool>> paths;   // Empty for the product's default.
+  std::optional<host::Mode> host_mode;  // Likewise.
+  std::vector<GuestSetup> guests;
+  std::vector<Event> events;
+
+  [[nodiscard]] PerPath<bool> paths_in_use() const;
+};
+
+// Both throw BadInput. `seed` overrides the file's; with neither, a fresh one is drawn.
+[[nodiscard]] Scenario parse_scenario(std::string text, std::string origin,
+                                      std::optional<std::uint64_t> seed);
+[[nodiscard]] Scenario load_scenario(const std::filesystem::path& file, std::optional<std::uint64_t> seed);
+
+}  // namespace cotime::sim
