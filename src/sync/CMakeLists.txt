@@ -1,0 +1,1 @@
+cotime_library(sync)

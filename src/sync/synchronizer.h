@@ -12,33 +12,18 @@
 #include "base/time.h"
 #include "clock/course.h"
 #include "ptp/sample.h"
+#include "sync/admission.h"
+#include "sync/approach.h"
+#include "sync/estimator.h"
+#include "sync/proof.h"
+#include "sync/settings.h"
 
 namespace cotime::sync {
-
-// What the counter's frequency may do against the reference. Over any span T it changes by at most
-// step_ppm + ramp_ppm_per_s x T.
-struct Envelope {
-  double max_ppm = 500;
-  double step_ppm = 0.25;
-  double ramp_ppm_per_s = 0.1;
-};
-
-// The least one-way delays, as the operator declares them.
-struct Floors {
-  Nanos to_host{};
-  Nanos to_guest{};
-};
-
-struct Settings {
-  Envelope envelope;
-  PerPath<Floors> floors;
-  Nanos period{7'812'500};
-};
 
 // The reference that samples are stamped on.
 struct Timescale {
   std::uint64_t id = 0;
-  double steering_limit_ppm = 0;  // Widens the envelope.
+  double steering_limit_ppm = 0;  // How far its rate may be from an unsteered one. Widens the envelope.
 };
 
 // The least corrected one-way delays in the last round that used the path, by the current estimate.
@@ -84,6 +69,29 @@ class Synchronizer {
   [[nodiscard]] clock::Course steer(const clock::Course& current, RawTime from);
 
   [[nodiscard]] Diagnostics diagnostics() const;
+
+ private:
+  enum class NewEpoch : std::uint8_t { kNotNeeded, kNeeded, kAllowed };
+
+  [[nodiscard]] Bracket bracket_of(const ptp::Sample& sample) const;
+  void contradict();
+  [[nodiscard]] clock::Course choose_course(const clock::Course& current, RawTime from, bool sampled);
+
+  Settings settings_;
+  Timescale timescale_;
+  bool following_ = false;
+  Nanos origin_{};  // See sync/lead.h.
+  RawTime evidence_since_{};
+  Proof proof_;
+  Estimator estimator_;
+  Approach approach_;
+  Admission admission_;
+  NewEpoch new_epoch_ = NewEpoch::kNotNeeded;
+
+  PerPath<bool> sampled_;      // In this round.
+  PerPath<Interval> nearest_;  // How far each path's best edges lay from the estimate, in its last round.
+  std::uint64_t contradictions_ = 0;
+  Nanos slew_left_{};
 };
 
 }  // namespace cotime::sync

@@ -1,0 +1,63 @@
+// The quantity that this part reasons about: the reference's lead over the raw counter,
+//
+//   lead(t) = reference(t) - t - origin,     drift = d lead / dt.
+//
+// The origin is a whole number chosen at each fresh start. It keeps leads small enough for a double to
+// resolve far less than a nanosecond. Leads are in nanoseconds, and drifts are plain ratios.
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace cotime::sync {
+
+constexpr double kPpm = 1e-6;
+constexpr double kPpb = 1e-9;
+
+[[nodiscard]] constexpr double real(Nanos span) { return static_cast<double>(span.count()); }
+
+// Turns a drift into the counter's frequency error, and the other way round.
+[[nodiscard]] constexpr double reciprocal_error(double error) { return -error / (1 + error); }
+
+struct Interval {
+  double low = 0;
+  double high = 0;
+
+  [[nodiscard]] constexpr bool empty() const { return low > high; }
+  [[nodiscard]] constexpr double width() const { return high - low; }
+  [[nodiscard]] constexpr double middle() const { return (low + high) / 2; }
+  [[nodiscard]] constexpr double clamp(double value) const { return std::min(std::max(value, low), high); }
+  [[nodiscard]] constexpr double farthest_from(double value) const {
+    return std::max(high - value, value - low);
+  }
+  [[nodiscard]] constexpr Interval intersect(const Interval& other) const {
+    return {std::max(low, other.low), std::min(high, other.high)};
+  }
+};
+
+// One exchange: lead(sent) <= lead.high, and lead(received) >= lead.low.
+struct Bracket {
+  RawTime sent{};
+  RawTime received{};
+  Interval lead;
+};
+
+// A guess at the lead, as a straight line.
+struct Track {
+  RawTime at{};
+  double lead = 0;
+  double drift = 0;
+
+  [[nodiscard]] constexpr double lead_at(RawTime time) const { return lead + drift * real(time - at); }
+};
+
+// What is proved at one moment. Later, each edge of `drift` moves outwards by at most `ramp` a nanosecond.
+struct Proved {
+  RawTime at{};
+  Interval lead;
+  Interval drift;
+  double ramp = 0;
+};
+
+}  // namespace cotime::sync

@@ -1,0 +1,69 @@
+// Proves where the lead and the drift lie. It assumes only that no message arrives before it is sent, and
+// that the oscillator keeps to its envelope. Nothing learned or stored enters here.
+//
+// Two intervals for the lead, a span T apart, confine the mean drift between them. The envelope then
+// confines the drift at every later moment:
+//
+//   |drift(later) - mean drift| <= step + ramp x (T / 2 + time since)
+//
+// The step counts once, however late the moment. So all such limits age alike, and only the best is kept.
+#pragma once
+
+#include <array>
+#include <cstddef>
+
+#include "sync/lead.h"
+#include "sync/settings.h"
+
+namespace cotime::sync {
+
+class Proof {
+ public:
+  // Forgets all evidence, and takes on these assumptions.
+  void restart(const Envelope& envelope, double steering_limit_ppm);
+
+  // Starts from what an earlier proof had found.
+  void inherit(RawTime at, const Interval& lead, const Interval& drift);
+
+  // Changes the assumptions for evidence that is still to come.
+  void assume(const Envelope& envelope, double steering_limit_ppm);
+
+  // What the bracket alone says of the lead when its reply came. Empty if no oscillator could explain it.
+  [[nodiscard]] Interval alone(const Bracket& bracket) const;
+
+  // Takes the first evidence.
+  void begin(const Bracket& bracket);
+
+  // These two require evidence, and return false on a contradiction, after which the proof must be restarted.
+  [[nodiscard]] bool add(const Bracket& bracket);
+  [[nodiscard]] bool end_round();
+
+  [[nodiscard]] bool has_evidence() const { return has_evidence_; }
+  [[nodiscard]] const Proved& latest() const { return proved_; }
+
+  // Requires evidence, and a time no earlier than latest().at.
+  [[nodiscard]] Proved at(RawTime time) const;
+
+ private:
+  struct Landmark {
+    RawTime at{};
+    Interval lead;
+  };
+
+  // They reach back 12 s. The best span is sqrt(2 x width / ramp): by default 4 s for a clean path, and
+  // 10 s for one with 4 us of hidden delay.
+  static constexpr std::size_t kLandmarks = 32;
+  static constexpr Nanos kWidestSpacing{400'000'000};
+
+  void leave_landmark();
+
+  double max_drift_ = 0;
+  double step_ = 0;
+  bool has_evidence_ = false;
+  Proved proved_;
+  RawTime first_landmark_{};
+  std::size_t landmarks_left_ = 0;  // Ever, since the restart; the array holds the newest.
+  std::array<Landmark, kLandmarks> landmarks_{};
+};
+
+}  // namespace cotime::sync

@@ -1,0 +1,29 @@
+// What the operator declares: the assumptions that the proof rests on, and the sync period.
+#pragma once
+
+#include "base/path.h"
+#include "base/time.h"
+
+namespace cotime::sync {
+
+// What the counter's frequency may do against the reference. Over any span T it changes by at most
+// step_ppm + ramp_ppm_per_s x T.
+struct Envelope {
+  double max_ppm = 500;
+  double step_ppm = 0.25;
+  double ramp_ppm_per_s = 0.1;
+};
+
+// The least one-way delays, as the operator declares them.
+struct Floors {
+  Nanos to_host{};
+  Nanos to_guest{};
+};
+
+struct Settings {
+  Envelope envelope;
+  PerPath<Floors> floors;
+  Nanos period{7'812'500};
+};
+
+}  // namespace cotime::sync

@@ -1,0 +1,100 @@
+#include "sync/steering.h"
+
+#include <algorithm>
+#include <cmath>
+#include <cstdlib>
+
+namespace cotime::sync {
+namespace {
+
+using clock::Course;
+using clock::Rate;
+
+constexpr double kRateOne = 0x1p40;
+constexpr double kCurveOne = 0x1p80;
+static_assert(Rate::kShift == 40 && clock::Bound::kCurveShift == 80);
+
+// Readers round the target down, and the reference is read in whole nanoseconds.
+constexpr Nanos kRounding{2};
+
+// A SYNCED clock runs within 500 ppm of the reference. Its target can be wrong by at most 1 us over the
+// 9 ms that the bound must last, which is 111 ppm, and the slew takes some of the rest.
+constexpr double kGentle = 250 * kPpm;
+
+// Outside SYNCED a gap closes in this time, within the limits below.
+constexpr double kCatchUpNs = 20e6;
+constexpr double kSlowestQuick = 0.01;
+constexpr double kFastest = 2e6;  // 15 hours in 27 ms; a Rate holds four times as much.
+
+// Rounds towards zero, which is as good as any way for a rate: the bound uses the rounded one.
+Rate to_rate(double ratio) { return {static_cast<std::int64_t>(ratio * kRateOne)}; }
+double to_ratio(Rate rate) { return static_cast<double>(rate.scaled) / kRateOne; }
+double drift_of(const clock::Line& line) { return to_ratio({line.rate.scaled - Rate::kOne}); }
+
+// Requires a value that is not negative.
+std::int64_t above(double value) { return static_cast<std::int64_t>(std::min(value, 0x1p62)) + 1; }
+
+Course with_slew(Course course, double extra) {
+  course.slew.rate.scaled =
+      course.target.rate.scaled + to_rate(gap(course) < Nanos{} ? -extra : extra).scaled;
+  return course;
+}
+
+}  // namespace
+
+Course course_along(const Track& aim, const Proved& proved, Nanos origin, std::uint64_t epoch) {
+  const Nanos lead{static_cast<std::int64_t>(aim.lead + std::copysign(0.5, aim.lead))};
+  const clock::Line target{
+      proved.at, host_time(ns(proved.at)) + origin + lead, {Rate::kOne + to_rate(aim.drift).scaled}};
+  const clock::Bound bound{Nanos{above(proved.lead.farthest_from(real(lead)))} + kRounding,
+                           {above(proved.drift.farthest_from(drift_of(target)) * kRateOne)},
+                           above(proved.ramp / 2 * kCurveOne)};
+  return {target, target, bound, clock::Status::kHoldover, epoch};
+}
+
+Course free_running(const Course& current, RawTime from, double drift) {
+  const clock::Line line{from, time_at(current, from), to_rate(1 + drift)};
+  return {line, line, {}, clock::Status::kHoldover, current.epoch};
+}
+
+Course joined_gently(Course course, const Course& current) {
+  course.slew.time = time_at(current, course.slew.anchor);
+  return with_slew(course, kGentle);
+}
+
+Course joined_quickly(Course course, const Course& current) {
+  const RawTime from = course.slew.anchor;
+  course.slew.time = time_at(current, from);
+  double extra = std::max(std::abs(real(gap(course))) / kCatchUpNs, kSlowestQuick);
+
+  // A slew that is under way keeps its pace. Dividing what is left anew each round would never finish.
+  const Int128 left = current.target.at(from) - ns(course.slew.time);
+  if (left != 0 && (left < 0) == (gap(course) < Nanos{})) {
+    extra = std::max(extra, std::abs(to_ratio(current.slew.rate) - to_ratio(current.target.rate)));
+  }
+
+  // Never below half the speed of the fastest reference that the proof allows, with room for ageing.
+  const double target = to_ratio(course.target.rate);
+  const double half_speed = (target + to_ratio(course.bound.growth)) * (0.5 + 500 * kPpm);
+  const double most = gap(course) < Nanos{} ? std::max(target - half_speed, kGentle) : kFastest;
+  return with_slew(course, std::min(extra, most));
+}
+
+Nanos gap(const Course& course) { return course.target.time - course.slew.time; }
+
+Nanos slew_time(const Course& course) {
+  if (gap(course) == Nanos{}) return {};
+  return Nanos{above(real(gap(course)) / to_ratio({course.slew.rate.scaled - course.target.rate.scaled}))};
+}
+
+Proved proof_within(const Course& course) {
+  const double error = real(course.bound.initial);
+  const double growth = to_ratio(course.bound.growth);
+  const double drift = drift_of(course.target);
+  return {course.target.anchor,
+          {-error, error},
+          {drift - growth, drift + growth},
+          2 * static_cast<double>(course.bound.curve) / kCurveOne};
+}
+
+}  // namespace cotime::sync

@@ -1,0 +1,31 @@
+// Builds courses: the step from real-valued leads to the integers that readers evaluate.
+#pragma once
+
+#include <cstdint>
+
+#include "clock/course.h"
+#include "sync/lead.h"
+
+namespace cotime::sync {
+
+// A HOLDOVER course that starts on `aim`, with the bound that `proved` gives it. Both are at one moment.
+[[nodiscard]] clock::Course course_along(const Track& aim, const Proved& proved, Nanos origin,
+                                         std::uint64_t epoch);
+
+// An unbounded course that carries on from `current` at the given drift.
+[[nodiscard]] clock::Course free_running(const clock::Course& current, RawTime from, double drift);
+
+// These make `course` start where `current` then is. A gentle slew is fit for SYNCED.
+[[nodiscard]] clock::Course joined_gently(clock::Course course, const clock::Course& current);
+[[nodiscard]] clock::Course joined_quickly(clock::Course course, const clock::Course& current);
+
+// How far the clock is behind its target when the course starts.
+[[nodiscard]] Nanos gap(const clock::Course& course);
+
+// How long the course's slew lasts.
+[[nodiscard]] Nanos slew_time(const clock::Course& course);
+
+// The inverse of course_along, with the target's own offset as the origin. Requires a bounded course.
+[[nodiscard]] Proved proof_within(const clock::Course& course);
+
+}  // namespace cotime::sync

@@ -1,0 +1,210 @@
+#include "sync/synchronizer.h"
+
+#include <cmath>
+
+#include "sync/steering.h"
+
+namespace cotime::sync {
+namespace {
+
+using namespace std::chrono_literals;
+using clock::Course;
+using clock::Status;
+
+// Each edge comes from two stamps and a residence time, all in whole nanoseconds.
+constexpr double kStampRounding = 2;
+
+// No queue or cache miss takes this long, so a longer round trip has met a stall.
+constexpr double kStalledNs = 100'000;
+
+// A sample this much older than the last one is no straggler: the counter has gone back.
+constexpr Nanos kStraggler = 10ms;
+
+// At half speed, this much is slewed away within the 3 s that recovery may take.
+constexpr Nanos kSlightlyBehind = 1s;
+
+// Keeps every sum of stamps within 64 bits. It admits a reference until 2116 and 18 years of uptime.
+bool in_range(const ptp::Sample& sample) {
+  constexpr std::int64_t kSpan = std::int64_t{1} << 59;
+  const auto small = [](std::int64_t value) { return -kSpan < value && value < kSpan; };
+  const auto host = [](HostTime time) { return -kSpan < ns(time) && ns(time) < 8 * kSpan; };
+  return host(sample.t1) && host(sample.t4) && small(ns(sample.t2)) && small(ns(sample.t3)) &&
+         small(sample.residence_to_guest.count()) && small(sample.residence_to_host.count());
+}
+
+Nanos offset_between(HostTime host, RawTime raw) { return host.time_since_epoch() - raw.time_since_epoch(); }
+
+}  // namespace
+
+Synchronizer::Synchronizer(const Settings& settings) : settings_(settings), admission_(settings.period) {
+  proof_.restart(settings_.envelope, 0);
+}
+
+void Synchronizer::resume(const Course& course) {
+  if (course.ceiling == Status::kUnsynced || course.bound.initial == kUnbounded) return;
+  const Proved proved = proof_within(course);
+  timescale_.id = course.epoch;
+  origin_ = offset_between(course.target.time, proved.at);
+  evidence_since_ = proved.at;
+  proof_.inherit(proved.at, proved.lead, proved.drift);
+  estimator_.inherit({proved.at, 0, proved.drift.middle()});
+  admission_.inherit(course);
+  // Outside SYNCED the target may have been an edge of the interval, which is no estimate.
+  if (course.ceiling != Status::kSynced) estimator_.restart();
+}
+
+void Synchronizer::adopt(const Calibration& calibration) {
+  if (std::abs(calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm) {
+    estimator_.adopt(calibration);
+  }
+}
+
+void Synchronizer::follow(const Timescale& timescale) {
+  const bool other_id = timescale.id != timescale_.id;
+  const bool other_limit = timescale.steering_limit_ppm != timescale_.steering_limit_ppm;
+  timescale_ = timescale;
+  if (other_id) new_epoch_ = NewEpoch::kNotNeeded;
+  if (other_id || (other_limit && following_)) {
+    disrupt();
+  } else if (other_limit) {
+    proof_.assume(settings_.envelope, timescale.steering_limit_ppm);  // A resumed proof allowed for it.
+  }
+  following_ = true;
+}
+
+void Synchronizer::disrupt() {
+  proof_.restart(settings_.envelope, timescale_.steering_limit_ppm);
+  estimator_.restart();
+  approach_.restart();
+  admission_.restart();
+  sampled_ = {};
+}
+
+void Synchronizer::start_new_epoch() {
+  if (new_epoch_ == NewEpoch::kNeeded) new_epoch_ = NewEpoch::kAllowed;
+}
+
+std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
+  if (!in_range(sample)) return ptp::Discard::kMalformed;
+  if (sample.t2 < sample.t3) return ptp::Discard::kImpossible;
+  if (proof_.has_evidence() && sample.t2 < proof_.latest().at) {
+    if (proof_.latest().at - sample.t2 < kStraggler) return ptp::Discard::kStale;
+    contradict();
+  }
+
+  if (!proof_.has_evidence()) origin_ = offset_between(sample.t1, sample.t2);
+  Bracket bracket = bracket_of(sample);
+  const Interval alone = proof_.alone(bracket);
+  if (alone.empty()) return ptp::Discard::kImpossible;
+
+  if (proof_.has_evidence()) {
+    if (alone.width() > kStalledNs) {
+      const Interval known = proof_.at(sample.t2).lead;
+      if (alone.width() > 2 * known.width() && !known.intersect(alone).empty()) return ptp::Discard::kStalled;
+    }
+    if (!proof_.add(bracket)) {
+      contradict();
+      origin_ = offset_between(sample.t1, sample.t2);
+      bracket = bracket_of(sample);
+    }
+  }
+  if (!proof_.has_evidence()) {
+    proof_.begin(bracket);
+    evidence_since_ = sample.t2;
+  }
+
+  const Interval edges = estimator_.add(bracket);
+  nearest_[sample.path] = sampled_[sample.path] ? nearest_[sample.path].intersect(edges) : edges;
+  sampled_[sample.path] = true;
+  return std::nullopt;
+}
+
+Course Synchronizer::steer(const Course& current, RawTime from) {
+  const bool sampled = sampled_.ring || sampled_.lane;
+  sampled_ = {};
+  if (proof_.has_evidence() && from < proof_.latest().at - kStraggler) {
+    contradict();
+  } else if (sampled) {
+    if (proof_.end_round()) {
+      estimator_.end_round(proof_.latest());
+    } else {
+      contradict();
+    }
+  }
+  const Course next = choose_course(current, from, sampled);
+  slew_left_ = slew_time(next);
+  return next;
+}
+
+Diagnostics Synchronizer::diagnostics() const {
+  Diagnostics result{.calibration = estimator_.calibration(),
+                     .frequency_bound_ppb = settings_.envelope.max_ppm * kPpm / kPpb +
+                                            std::abs(estimator_.calibration().frequency_ppb),
+                     .contradictions = contradictions_,
+                     .slew_left = slew_left_,
+                     .needs_new_epoch = new_epoch_ == NewEpoch::kNotNeeded ? 0U : 1U};
+  if (proof_.has_evidence()) {
+    const Proved& proved = proof_.latest();
+    const Interval frequency{reciprocal_error(proved.drift.high) / kPpb,
+                             reciprocal_error(proved.drift.low) / kPpb};
+    result.frequency_bound_ppb = frequency.farthest_from(result.calibration.frequency_ppb);
+    result.evidence_span = proved.at - evidence_since_;
+  }
+  for (const Path path : kPaths) {
+    if (nearest_[path].width() == 0) continue;
+    const Floors& floors = settings_.floors[path];
+    result.delays[path] = {floors.to_host + Nanos{std::llround(nearest_[path].high - kStampRounding)},
+                           floors.to_guest + Nanos{std::llround(-nearest_[path].low - kStampRounding)}};
+  }
+  return result;
+}
+
+// The inequalities are those of ptp/sample.h.
+Bracket Synchronizer::bracket_of(const ptp::Sample& sample) const {
+  const Floors& floors = settings_.floors[sample.path];
+  const HostTime earliest = sample.t1 + sample.residence_to_guest + floors.to_guest;
+  const HostTime latest = sample.t4 - sample.residence_to_host - floors.to_host;
+  return {sample.t3,
+          sample.t2,
+          {real(offset_between(earliest, sample.t2) - origin_) - kStampRounding,
+           real(offset_between(latest, sample.t3) - origin_) + kStampRounding}};
+}
+
+void Synchronizer::contradict() {
+  ++contradictions_;
+  disrupt();
+}
+
+Course Synchronizer::choose_course(const Course& current, RawTime from, bool sampled) {
+  const bool unset = current.ceiling == Status::kUnsynced;
+  const Track& track = estimator_.track();
+  if (!proof_.has_evidence()) {
+    return unset ? Course{.target{from}, .slew{from}} : free_running(current, from, track.drift);
+  }
+
+  const Proved proved = proof_.at(from);
+  const Track estimate{from, proved.lead.clamp(track.lead_at(from)), proved.drift.clamp(track.drift)};
+  if (unset || new_epoch_ == NewEpoch::kAllowed) {
+    new_epoch_ = NewEpoch::kNotNeeded;
+    approach_.finish();
+    admission_.restart();
+    return course_along(estimate, proved, origin_, timescale_.id);
+  }
+
+  const double clock = real(offset_between(time_at(current, from), from) - origin_);
+  if (current.epoch != timescale_.id && clock - proved.lead.high > real(kSlightlyBehind)) {
+    new_epoch_ = NewEpoch::kNeeded;
+    return free_running(current, from, estimate.drift);
+  }
+  new_epoch_ = NewEpoch::kNotNeeded;
+
+  const Track aim =
+      admission_.unbroken(current, from) ? estimate : approach_.aim(proved, estimate, clock, sampled);
+  const Course course = course_along(aim, proved, origin_, timescale_.id);
+  Course gentle = joined_gently(course, current);
+  if (!admission_.admit(current, gentle, approach_.done(), sampled)) return joined_quickly(course, current);
+  gentle.ceiling = Status::kSynced;
+  return gentle;
+}
+
+}  // namespace cotime::sync
