@@ -1,6 +1,7 @@
 cotime_library(cli
   CLI11::CLI11
   cotime_platform
+  cotime_transport
   fmt::fmt
   nlohmann_json::nlohmann_json
 )

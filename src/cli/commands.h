@@ -5,6 +5,8 @@
 
 namespace cotime::cli {
 
+void add_mark_command(Command& tool);
+void add_provision_command(Command& tool);
 void add_sim_command(Command& tool);
 
 // Replaces this process with the simulator, which parses its own arguments. `arguments` starts with "sim".

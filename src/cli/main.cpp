@@ -8,6 +8,10 @@ int main(int argc, char** argv) {
   using namespace cotime::cli;
   return cotime::exit_code_of("cotime", [&] {
     if (argc > 1 && std::string_view(argv[1]) == "sim") become_simulator(argv + 1);
-    return Command::main(argc, argv, [](Command& tool) { add_sim_command(tool); });
+    return Command::main(argc, argv, [](Command& tool) {
+      add_provision_command(tool);
+      add_mark_command(tool);
+      add_sim_command(tool);
+    });
   });
 }

@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <fstream>
 #include <stdexcept>
 #include <string_view>
 #include <vector>
 
 #include "platform/machine.h"
 #include "platform/mapping.h"
-#include "transport/layout.h"
+#include "transport/device.h"
 
 namespace cotime::guest {
 namespace {
@@ -20,9 +21,13 @@ namespace fs = std::filesystem;
 std::vector<fs::path> shared_memories(const fs::path& pci_devices) {
   std::vector<fs::path> memories;
   std::error_code no_pci_bus;
-  for (const fs::path device : fs::directory_iterator{pci_devices, no_pci_bus}) {
+  for (const auto& entry : fs::directory_iterator{pci_devices, no_pci_bus}) {
+    const fs::path& device = entry.path();
     if (platform::first_word_of(device / "vendor") == "0x1af4" &&
         platform::first_word_of(device / "device") == "0x1110") {
+      // UEFI firmware leaves a device that has no driver switched off. Where the agent's unit forbids this
+      // write, the package's udev rule has already made it.
+      if (platform::first_word_of(device / "enable") == "0") std::ofstream{device / "enable"} << 1;
       memories.push_back(device / "resource2");
     }
   }
@@ -56,9 +61,16 @@ Devices claim_devices(const fs::path& root) {
   std::vector<fs::path> rings;
   std::vector<fs::path> regions;
   for (const fs::path& memory : memories) {
-    const std::uint64_t magic = magic_of(memory);
-    if (magic == transport::RingRegion::kMagic) rings.push_back(memory);
-    if (magic == transport::GuestRegion::kMagic) regions.push_back(memory);
+    const auto size = fs::file_size(memory);
+    if (size == transport::kRingDeviceSize) rings.push_back(memory);
+    if (size == transport::kPrivateDeviceSize && magic_of(memory) == transport::GuestRegion::kMagic) {
+      regions.push_back(memory);
+    }
+  }
+  // A neighbour may have scribbled over the ring's magic, so it is consulted only to settle a tie.
+  if (rings.size() > 1) {
+    std::erase_if(rings,
+                  [](const fs::path& ring) { return magic_of(ring) != transport::RingRegion::kMagic; });
   }
   Devices devices{.ring = the_only(rings, "ring", memories.size()),
                   .region = the_only(regions, "private region", memories.size())};

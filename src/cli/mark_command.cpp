@@ -1,0 +1,61 @@
+// cotime mark: raises guests' disruption markers. It writes straight to the regions, so it needs no daemon.
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "transport/regions.h"
+
+namespace cotime::cli {
+namespace {
+
+struct Arguments {
+  std::string name;
+  bool all = false;
+  std::filesystem::path regions;
+  bool json = false;
+};
+
+// Returns the new marker.
+std::uint64_t raise_marker(const std::filesystem::path& folder, const std::string& name) {
+  const auto path = transport::guest_path(folder, name);
+  if (!std::filesystem::exists(path)) {
+    throw BadInput(fmt::format("{} has no guest named {}", folder.string(), name));
+  }
+  const auto region = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
+  return region.as<transport::GuestRegion>().notice.marker.fetch_add(1) + 1;
+}
+
+int mark(const Arguments& arguments) {
+  if (arguments.all == !arguments.name.empty()) throw BadInput("give either a guest's name or --all");
+  auto markers = nlohmann::json::object();
+  int worst = kExitFine;
+  for (const auto& name :
+       arguments.all ? transport::guest_names(arguments.regions) : std::vector{arguments.name}) {
+    // One guest that has ruined its own region must not leave the others unmarked.
+    worst = std::max(worst, exit_code_of("cotime", [&] {
+                       const std::uint64_t marker = raise_marker(arguments.regions, name);
+                       markers[name] = marker;
+                       if (!arguments.json) fmt::print("{}: marker {}\n", name, marker);
+                       return kExitFine;
+                     }));
+  }
+  if (arguments.json) fmt::print("{}\n", nlohmann::json{{"markers", markers}}.dump());
+  return worst;
+}
+
+}  // namespace
+
+void add_mark_command(Command& tool) {
+  auto command =
+      tool.subcommand("mark", "On a host, before a guest resumes: say that its counter froze or jumped");
+  auto& arguments = command.arguments<Arguments>();
+  command.option("name", arguments.name, "The guest")
+      .flag("--all", arguments.all, "Every guest")
+      .regions(arguments.regions)
+      .json(arguments.json)
+      .runs([&arguments] { return mark(arguments); });
+}
+
+}  // namespace cotime::cli

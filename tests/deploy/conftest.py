@@ -1,0 +1,31 @@
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+
+
+@pytest.fixture
+def regions():
+    """A folder directly in /dev/shm, where libvirt needs it."""
+    folder = Path(tempfile.mkdtemp(prefix="cotime-test-", dir="/dev/shm"))
+    yield folder
+    shutil.rmtree(folder)
+    for alias in folder.parent.glob(f"{folder.name}-*"):
+        alias.unlink()
+
+
+@pytest.fixture
+def start(regions):
+    """Starts processes, which end before their regions are removed."""
+    started = []
+
+    def start_one(command, **options):
+        started.append(subprocess.Popen([str(word) for word in command], **options))
+        return started[-1]
+
+    yield start_one
+    for process in started:
+        process.kill()
+        process.wait()
