@@ -1,0 +1,79 @@
+#include "guest/capture.h"
+
+#include <algorithm>
+#include <deque>
+#include <mutex>
+#include <vector>
+
+#include "control/control.h"
+
+namespace cotime::guest {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::size_t kKept = 2048;         // Two seconds at the default rate, in 650 KiB.
+constexpr std::size_t kMostPerReply = 128;  // As JSON they take twenty times the room.
+constexpr int kLeaseTicks = 50;             // Recording ends five seconds after the last call.
+
+json describe(const ExchangeRecord& exchange) {
+  return {
+      {"path", name(exchange.sample.path)},
+      {"messages",
+       {exchange.delay_req.bytes, exchange.sync.bytes, exchange.follow_up.bytes, exchange.delay_resp.bytes}},
+      // By the host's clock: when it first saw the request, and when its Sync left.
+      {"asked_ns", ns(exchange.sample.t4 - exchange.sample.residence_to_host)},
+      {"answered_ns", ns(exchange.sample.t1 + exchange.sample.residence_to_guest)}};
+}
+
+class Capture final : public Service {
+ public:
+  explicit Capture(control::Server& control) : control_(control) {
+    control_.add("capture", [this](const json& request) { return fetch(request); });
+  }
+  ~Capture() override { control_.remove("capture"); }
+
+  void on_round(const RoundRecord& round) override {
+    const std::scoped_lock lock(mutex_);
+    end_ += round.exchange_count;
+    if (lease_ == 0) return;
+    for (std::size_t i = 0; i < round.exchange_count; ++i) kept_.push_back(round.exchanges[i]);
+    while (kept_.size() > kKept) kept_.pop_front();
+  }
+
+  void tick() override {
+    const std::scoped_lock lock(mutex_);
+    if (lease_ > 0 && --lease_ == 0) kept_ = {};
+  }
+
+ private:
+  json fetch(const json& request) {
+    std::unique_lock lock(mutex_);
+    lease_ = kLeaseTicks;
+    const std::uint64_t oldest = end_ - kept_.size();
+    const std::uint64_t wanted = std::min(request.value("from", end_), end_);
+    const std::uint64_t from = std::max(wanted, oldest);
+    const std::uint64_t next = std::min(end_, from + kMostPerReply);
+    std::vector<ExchangeRecord> batch;
+    for (std::uint64_t number = from; number < next; ++number) batch.push_back(kept_[number - oldest]);
+    lock.unlock();
+
+    json exchanges = json::array();
+    for (const ExchangeRecord& exchange : batch) exchanges.push_back(describe(exchange));
+    return {{"next", next}, {"missed", from - wanted}, {"exchanges", std::move(exchanges)}};
+  }
+
+  control::Server& control_;
+  std::mutex mutex_;
+  int lease_ = 0;
+  std::uint64_t end_ = 0;  // The number of the next exchange; kept_ holds those just before it.
+  std::deque<ExchangeRecord> kept_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> start_capture(const ServiceContext& context) {
+  return std::make_unique<Capture>(context.control);
+}
+
+}  // namespace cotime::guest

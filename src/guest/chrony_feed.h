@@ -1,0 +1,17 @@
+// Feeds the host's UTC to chrony's SOCK refclock, so that unmodified applications gain from it too.
+//
+// That protocol has no room for an error bound, so the feed falls silent whenever the guest is not SYNCED.
+// The control command "chrony" returns {"socket": PATH, "state": "off" | "waiting" | "feeding" | "failing",
+// "detail": TEXT, "sent": N}.
+#pragma once
+
+#include <memory>
+
+#include "guest/service.h"
+
+namespace cotime::guest {
+
+// Throws BadInput if the socket's path is too long for a socket.
+[[nodiscard]] std::unique_ptr<Service> start_chrony_feed(const ServiceContext& context);
+
+}  // namespace cotime::guest

@@ -1,0 +1,33 @@
+// Finds the changes of status in a guest's rounds, and the cause of each. It does no I/O.
+#pragma once
+
+#include <boost/circular_buffer.hpp>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "guest/service.h"
+#include "monitor/sighting.h"
+
+namespace cotime::guest {
+
+class StatusChanges {
+ public:
+  // The events that this round reveals: usually none, and two for a lapse that it also ends.
+  [[nodiscard]] std::vector<nlohmann::json> observe(const RoundRecord& round);
+
+ private:
+  static constexpr std::size_t kExchangesKept = 24;  // Three rounds.
+
+  [[nodiscard]] std::string_view cause_of_loss(const RoundRecord& round) const;
+  [[nodiscard]] nlohmann::json event(const RoundRecord& round, monitor::State to,
+                                     std::string_view cause) const;
+
+  std::optional<transport::GuestReport> last_;
+  std::optional<monitor::State> state_;
+  std::size_t rounds_unanswered_ = 0;  // In a row, before this round.
+  boost::circular_buffer<ptp::Sample> recent_{kExchangesKept};
+};
+
+}  // namespace cotime::guest

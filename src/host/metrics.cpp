@@ -1,0 +1,101 @@
+#include "host/metrics.h"
+
+#include <prometheus/collectable.h>
+#include <prometheus/exposer.h>
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <regex>
+#include <thread>
+
+#include "base/errors.h"
+#include "host/metrics_families.h"
+#include "monitor/pulse.h"
+
+namespace cotime::host {
+namespace {
+
+using transport::GuestRegion;
+
+// Everything is worked out at the scrape, so the daemon pays nothing in between. What happens between
+// scrapes is not lost, because the agents count it.
+class Collector final : public prometheus::Collectable {
+ public:
+  explicit Collector(const ServiceContext& context) : context_(context) {}
+
+  std::vector<prometheus::MetricFamily> Collect() const override {
+    const std::scoped_lock lock(mutex_);
+    const std::vector<GuestView> views = context_.guests();
+    std::vector<monitor::Probe> probes;
+    probes.reserve(views.size());
+    for (const GuestView& view : views)
+      probes.push_back(monitor::agent_probe(view.name, view.region->as<GuestRegion>()));
+    const std::vector<bool> alive = pulse_.take(probes);
+
+    std::vector<NamedSighting> guests;
+    for (std::size_t i = 0; i < views.size(); ++i)
+      guests.push_back({views[i].name, monitor::sight(views[i].region->as<GuestRegion>(), alive[i])});
+    return metric_families(context_.options, context_.report(), guests);
+  }
+
+ private:
+  const ServiceContext& context_;
+  mutable std::mutex mutex_;
+  mutable monitor::Pulse pulse_;
+};
+
+class Metrics final : public Service {
+ public:
+  explicit Metrics(const ServiceContext& context)
+      : address_(context.options.metrics),
+        collector_(std::make_shared<Collector>(context)),
+        binder_([this](const std::stop_token& stop) { keep_trying(stop); }) {}
+
+ private:
+  // A predecessor may still hold the port, and time must be served whether or not it ever lets go.
+  void keep_trying(const std::stop_token& stop) {
+    std::mutex mutex;
+    std::unique_lock lock(mutex);
+    std::condition_variable_any stopped;
+    for (bool first = true; !stop.stop_requested(); first = false) {
+      try {
+        exposer_ = std::make_unique<prometheus::Exposer>(std::vector<std::string>{
+            "listening_ports", address_, "num_threads", "2", "request_timeout_ms", "5000"});
+        exposer_->RegisterCollectable(collector_);
+        spdlog::info("metrics are at http://{}/metrics", address_);
+        return;
+      } catch (const std::exception&) {
+        if (first)
+          spdlog::warn("no metrics until {} is free to listen on; time is served regardless", address_);
+      }
+      stopped.wait_for(lock, stop, std::chrono::seconds{1}, [] { return false; });
+    }
+  }
+
+  std::string address_;
+  std::shared_ptr<Collector> collector_;
+  std::unique_ptr<prometheus::Exposer> exposer_;
+  std::jthread binder_;
+};
+
+// The server would take a bare port to mean every interface, which nobody should get by accident.
+void check_address(const std::string& address) {
+  constexpr std::size_t kLongest = 300;
+  constexpr int kLastPort = 65535;
+  std::smatch parts;
+  if (address.size() > kLongest ||
+      !std::regex_match(address, parts, std::regex(R"(([\w.-]+|\[[[:xdigit:]:.]+\]):([1-9]\d{0,4}))")) ||
+      std::stoi(parts[2]) > kLastPort)
+    throw BadInput("metrics: \"" + address + "\" is neither ADDRESS:PORT, such as 127.0.0.1:9788, nor off");
+}
+
+}  // namespace
+
+std::unique_ptr<Service> start_metrics(const ServiceContext& context) {
+  if (context.options.metrics == "off") return std::make_unique<Service>();
+  check_address(context.options.metrics);
+  return std::make_unique<Metrics>(context);
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,128 @@
+#include "host/metrics_families.h"
+
+#include <algorithm>
+#include <chrono>
+#include <limits>
+#include <string_view>
+
+namespace cotime::host {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+
+double value_of(Nanos span) {
+  return span == kUnbounded ? std::numeric_limits<double>::infinity()
+                            : std::chrono::duration<double>(span).count();
+}
+
+template <class Number>
+double value_of(Number number) {
+  return static_cast<double>(number);
+}
+
+class Families {
+ public:
+  // What add() puts on each series from now on.
+  void label_all(Labels labels) { common_ = std::move(labels); }
+
+  // By Prometheus's convention, the name says whether it is a counter.
+  template <class Value>
+  void add(std::string_view name, std::string_view help, Value value, const Labels& labels = {}) {
+    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) {
+      const auto type =
+          name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
+      family = families_.insert(family, {std::string(name), std::string(help), type, {}});
+    }
+    prometheus::ClientMetric& series = family->metric.emplace_back();
+    series.label = common_;
+    series.label.insert(series.label.end(), labels.begin(), labels.end());
+    series.counter.value = series.gauge.value = value_of(value);
+  }
+
+  [[nodiscard]] std::vector<prometheus::MetricFamily> take() { return std::move(families_); }
+
+ private:
+  Labels common_;
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_daemon(Families& out, const Options& options, const DaemonReport& daemon) {
+  out.add("cotime_host_info", "The daemon's version and settings.", 1,
+          {{"version", COTIME_VERSION},
+           {"reference", options.reference},
+           {"mode", options.mode == Mode::kPoll ? "poll" : "windows"}});
+  out.add("cotime_host_reference_state", "0 fine, 1 unreadable, 2 stepped, 3 steered beyond its limit.",
+          static_cast<std::uint64_t>(daemon.reference));
+  out.add("cotime_host_reference_alarms_total", "Times that the reference broke.", daemon.reference_alarms);
+  for (const Path path : kPaths) {
+    out.add("cotime_host_requests_total", "Time requests answered.", daemon.requests[path],
+            {{"path", std::string(name(path))}});
+  }
+  out.add("cotime_host_traffic_total", "Ring messages that were not time requests.", daemon.traffic);
+  out.add("cotime_host_rejected_total", "Messages that were damaged or from no known guest.",
+          daemon.rejected);
+  out.add("cotime_host_overflows_total", "Messages dropped because the queue was full.", daemon.overflows);
+}
+
+// These stay true when the agent falls silent.
+void add_counts(Families& out, const transport::GuestReport& report) {
+  out.add("cotime_guest_rounds_total", "Sync rounds.", report.rounds);
+  out.add("cotime_guest_dropouts_total", "Times that the guest left SYNCED, for any cause.", report.dropouts);
+  out.add("cotime_guest_outside_synced_seconds_total", "Time outside SYNCED since the first SYNCED.",
+          report.outside_synced);
+  out.add("cotime_guest_disruptions_total", "Times that the counter froze or jumped.", report.disruptions);
+  out.add("cotime_guest_contradictions_total", "Times that the evidence proved an assumption false.",
+          report.sync.contradictions);
+  for (std::size_t i = 0; i < report.discards.size(); ++i) {
+    out.add("cotime_guest_discards_total", "Exchanges and replies thrown away.", report.discards[i],
+            {{"reason", std::string(ptp::kDiscardNames[i])}});
+  }
+  for (const Path path : kPaths) {
+    const prometheus::ClientMetric::Label label{"path", std::string(name(path))};
+    const transport::PathReport& sums = report.paths[path];
+    out.add("cotime_guest_exchanges_total", "Completed exchanges.", sums.exchanges, {label});
+    for (const auto& [direction, residence] :
+         {std::pair{"to_host", sums.residence_to_host}, std::pair{"to_guest", sums.residence_to_guest}}) {
+      out.add("cotime_guest_residence_seconds_total", "Time that the messages of those waited in the host.",
+              residence, {label, {"direction", direction}});
+    }
+  }
+}
+
+// These would be lies if they outlived the agent.
+void add_measurements(Families& out, const transport::GuestReport& report) {
+  out.add("cotime_guest_error_bound_seconds", "The proved bound after the last round.", report.error);
+  out.add("cotime_guest_widest_recent_error_bound_seconds",
+          "The widest bound that a reader could have got in the last 30 to 60 s.",
+          report.widest_recent_error);
+  out.add("cotime_guest_asymmetry_seconds", "Learned: half of the delay to the guest less that to the host.",
+          Nanos{report.sync.calibration.asymmetry_ns});
+  out.add("cotime_guest_frequency_error_ratio", "How fast the guest's counter runs against the reference.",
+          report.sync.calibration.frequency_ppb * 1e-9);
+  out.add("cotime_guest_slew_left_seconds", "How long the present slew will still take.",
+          report.sync.slew_left);
+  out.add("cotime_guest_needs_new_epoch", "1 while the guest waits for `cotime new-epoch`.",
+          report.sync.needs_new_epoch != 0);
+}
+
+}  // namespace
+
+std::vector<prometheus::MetricFamily> metric_families(const Options& options, const DaemonReport& daemon,
+                                                      const std::vector<NamedSighting>& guests) {
+  Families out;
+  add_daemon(out, options, daemon);
+  for (const auto& [name, sighting] : guests) {
+    out.label_all({{"guest", name}});
+    out.add("cotime_guest_status", "2 SYNCED, 1 HOLDOVER, 0 UNSYNCED, -1 stale, -2 garbled, -3 absent.",
+            static_cast<int>(sighting.state));
+    if (!sighting.report) continue;
+    out.add("cotime_guest_has_marker", "1 if the guest has a vmclock or has been marked.",
+            sighting.has_marker);
+    add_counts(out, *sighting.report);
+    if (sighting.current()) add_measurements(out, *sighting.report);
+  }
+  return out.take();
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,1 @@
+cotime_library(monitor nlohmann_json::nlohmann_json spdlog::spdlog)

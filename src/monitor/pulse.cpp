@@ -1,0 +1,58 @@
+#include "monitor/pulse.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace cotime::monitor {
+
+using namespace std::chrono_literals;
+
+namespace {
+
+constexpr Nanos kGrace = 400ms;       // What a guest's readers ride out, so any shorter silence is harmless.
+constexpr Nanos kLongestPeriod = 1s;  // Also limits how long a forged period can hold up a look.
+constexpr Nanos kDaemonPeriod = 100ms;
+constexpr Nanos kGlance = 4ms;
+
+}  // namespace
+
+Probe agent_probe(const std::string& guest, const transport::GuestRegion& region) {
+  const auto report = region.report.read();
+  const Nanos period = report ? std::clamp(report->period, Nanos{}, kLongestPeriod) : Nanos{};
+  return {"agent " + guest, [&region] { return region.report.seal(); }, period + kGrace};
+}
+
+Probe daemon_probe(const std::string& guest, const transport::GuestRegion& region) {
+  return {"daemon " + guest, [&region] { return region.host.seal(); }, kDaemonPeriod + kGrace};
+}
+
+std::vector<bool> Pulse::take(const std::vector<Probe>& probes) {
+  const auto start = std::chrono::steady_clock::now();
+  std::vector<Stillness> before;
+  for (const Probe& probe : probes) {
+    const std::uint64_t seal = probe.seal();
+    const auto known = still_.find(probe.key);
+    before.push_back(known != still_.end() && known->second.seal == seal ? known->second
+                                                                         : Stillness{seal, start});
+  }
+
+  std::vector<bool> alive(probes.size());
+  for (bool waiting = true; waiting;) {
+    std::this_thread::sleep_for(kGlance);
+    const auto now = std::chrono::steady_clock::now();
+    waiting = false;
+    for (std::size_t i = 0; i < probes.size(); ++i) {
+      if (alive[i]) continue;
+      alive[i] = probes[i].seal() != before[i].seal;
+      if (!alive[i] && before[i].seal != 0 && now - before[i].since < probes[i].patience) waiting = true;
+    }
+  }
+
+  still_.clear();
+  for (std::size_t i = 0; i < probes.size(); ++i) {
+    if (!alive[i]) still_.emplace(probes[i].key, before[i]);
+  }
+  return alive;
+}
+
+}  // namespace cotime::monitor

@@ -1,0 +1,74 @@
+#include "monitor/sighting.h"
+
+#include <cmath>
+#include <thread>
+
+namespace cotime::monitor {
+namespace {
+
+bool plausible(const transport::GuestReport& report) {
+  const auto synced = static_cast<std::int64_t>(State::kSynced);
+  return report.status >= 0 && report.status <= synced && report.error >= Nanos{} &&
+         (report.status != synced || report.error <= kSyncedLimit) && report.period > Nanos{} &&
+         report.outside_synced >= Nanos{} && std::isfinite(report.sync.calibration.frequency_ppb);
+}
+
+// A living agent may be descheduled half-way through its write, which does not make its report rubbish.
+std::optional<transport::GuestReport> read_patiently(const transport::GuestRegion& region) {
+  constexpr int kTries = 10;
+  for (int attempt = 0; attempt < kTries; ++attempt) {
+    if (auto report = region.report.read()) return report;
+    std::this_thread::sleep_for(std::chrono::milliseconds{2});
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string_view name(State state) {
+  switch (state) {
+    case State::kAbsent:
+      return "absent";
+    case State::kGarbled:
+      return "garbled";
+    case State::kStale:
+      return "stale";
+    case State::kUnsynced:
+      return "UNSYNCED";
+    case State::kHoldover:
+      return "HOLDOVER";
+    case State::kSynced:
+      return "SYNCED";
+  }
+  return "garbled";
+}
+
+std::string_view name(transport::ReferenceState state) {
+  switch (state) {
+    case transport::ReferenceState::kFine:
+      return "fine";
+    case transport::ReferenceState::kUnreadable:
+      return "unreadable";
+    case transport::ReferenceState::kStepped:
+      return "stepped";
+    case transport::ReferenceState::kOversteered:
+      return "oversteered";
+  }
+  return "unknown";
+}
+
+Sighting sight(const transport::GuestRegion& region, bool alive) {
+  if (region.report.seal() == 0) return {};
+  Sighting sighting{.report = alive ? read_patiently(region) : region.report.read()};
+  if (sighting.report && !plausible(*sighting.report)) sighting.report.reset();
+  if (!alive) {
+    sighting.state = State::kStale;
+  } else {
+    sighting.state = sighting.report ? static_cast<State>(sighting.report->status) : State::kGarbled;
+  }
+  sighting.has_marker = (sighting.report && sighting.report->has_vmclock != 0) ||
+                        region.notice.marker.load(std::memory_order_relaxed) != 0;
+  return sighting;
+}
+
+}  // namespace cotime::monitor
