@@ -22,26 +22,43 @@ using transport::GuestRegion;
 // scrapes is not lost, because the agents count it.
 class Collector final : public prometheus::Collectable {
  public:
-  explicit Collector(const ServiceContext& context) : context_(context) {}
+  explicit Collector(const ServiceContext& context) : options_(context.options), context_(&context) {}
 
   std::vector<prometheus::MetricFamily> Collect() const override {
-    const std::scoped_lock lock(mutex_);
-    const std::vector<GuestView> views = context_.guests();
+    std::unique_lock context_lock(context_mutex_);
+    if (context_ == nullptr) return {};
+    const std::vector<GuestView> views = context_->guests();
+    const DaemonReport daemon = context_->report();
+    context_lock.unlock();
+    return metric_families(options_, daemon, look_at(views));
+  }
+
+  // Does not wait for a scrape that is under way.
+  void forget_context() {
+    const std::scoped_lock lock(context_mutex_);
+    context_ = nullptr;
+  }
+
+ private:
+  std::vector<NamedSighting> look_at(const std::vector<GuestView>& views) const {
     std::vector<monitor::Probe> probes;
     probes.reserve(views.size());
     for (const GuestView& view : views)
       probes.push_back(monitor::agent_probe(view.name, view.region->as<GuestRegion>()));
+    const std::scoped_lock lock(pulse_mutex_);
     const std::vector<bool> alive = pulse_.take(probes);
 
     std::vector<NamedSighting> guests;
+    guests.reserve(views.size());
     for (std::size_t i = 0; i < views.size(); ++i)
       guests.push_back({views[i].name, monitor::sight(views[i].region->as<GuestRegion>(), alive[i])});
-    return metric_families(context_.options, context_.report(), guests);
+    return guests;
   }
 
- private:
-  const ServiceContext& context_;
-  mutable std::mutex mutex_;
+  Options options_;
+  mutable std::mutex context_mutex_;
+  const ServiceContext* context_;
+  mutable std::mutex pulse_mutex_;
   mutable monitor::Pulse pulse_;
 };
 
@@ -51,6 +68,13 @@ class Metrics final : public Service {
       : address_(context.options.metrics),
         collector_(std::make_shared<Collector>(context)),
         binder_([this](const std::stop_token& stop) { keep_trying(stop); }) {}
+
+  // The HTTP server takes up to two seconds to stop, and a restart of the daemon has 400 ms in all.
+  ~Metrics() override {
+    binder_ = {};
+    collector_->forget_context();
+    std::thread([exposer = std::move(exposer_)]() mutable { exposer.reset(); }).detach();
+  }
 
  private:
   // A predecessor may still hold the port, and time must be served whether or not it ever lets go.
