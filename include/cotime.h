@@ -46,7 +46,7 @@ int cotime_wait_until(cotime_clock *clock, int64_t deadline_ns, int64_t toleranc
 
 /* For sensor streams: note the raw counter now, and turn many stamps into readings later. */
 typedef struct {
-  uint64_t opaque[2];
+  uint64_t opaque[4];
 } cotime_stamp;
 
 cotime_stamp cotime_stamp_now(cotime_clock *clock);

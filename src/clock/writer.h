@@ -8,17 +8,15 @@
 
 #include "base/time.h"
 #include "clock/course.h"
+#include "clock/marks.h"
+#include "clock/page.h"
+#include "clock/surroundings.h"
+#include "clock/translation.h"
 #include "platform/counter.h"
 #include "platform/fault_points.h"
+#include "platform/mapping.h"
 
 namespace cotime::clock {
-
-// What readers map, read-only, besides the page.
-struct Sources {
-  std::filesystem::path counter;  // A counter file; empty for the TSC at its nominal rate.
-  std::filesystem::path vmclock;  // Empty if there is none.
-  std::filesystem::path region;   // The guest's private region, which holds the Notice.
-};
 
 enum class Disruption : std::uint8_t {
   kNone,
@@ -28,42 +26,56 @@ enum class Disruption : std::uint8_t {
   kAlarm,      // The daemon says that the reference broke.
 };
 
-// The host's UTC and TAI, as offsets from its reference.
-struct Translation {
-  Nanos utc_offset{};
-  Nanos tai_offset{};
-  Nanos error = kUnbounded;  // Of the offsets, when they were measured.
-  HostTime measured_at{};
-};
-
 class Writer {
  public:
   // Creates the page, or takes over and settles the one that an earlier agent left in this boot.
   // Throws if another agent owns it.
   Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults);
 
-  [[nodiscard]] const platform::Counter& counter() const;
+  [[nodiscard]] const platform::Counter& counter() const { return surroundings_.counter(); }
 
   // Reports each disruption once. Readers distrust the page from the disruption until the first publish()
   // after the check() that reported it, and current() is unbounded from that check() on.
   [[nodiscard]] Disruption check();
 
   // The course that the next one must continue.
-  [[nodiscard]] const Course& current() const;
+  [[nodiscard]] const Course& current() const { return entry_.course; }
 
   // Where the next course may take over.
   [[nodiscard]] RawTime next_switch() const;
 
-  // Requires course.slew.anchor to be the last next_switch().
+  // Requires course.slew.anchor to be the last next_switch(). If the clock has since left the course's slew,
+  // the slew restarts from where the clock is, and current() shows that.
   void publish(const Course& course);
 
   // Goes out with the next publish().
-  void translate(const Translation& translation);
+  void translate(const Translation& translation) { translation_ = translation; }
 
   // The private region's path now names another file. Readers follow by themselves.
   void region_replaced();
 
-  [[nodiscard]] std::uint32_t disruptions() const;
+  [[nodiscard]] std::uint32_t disruptions() const { return entry_.disruptions; }
+
+ private:
+  void follow_sources();
+  void hold(RawTime now, const Markers& markers);
+  void write_spare(const Entry& next);
+  void flip(bool settled);
+  void settle();
+
+  platform::FaultPoints& faults_;
+  Sources sources_;
+  platform::Descriptor lock_;
+  platform::Mapping mapping_;
+  Page& page_;
+  Surroundings surroundings_;
+  MarkFolder marks_;
+  Entry entry_;  // The one in force.
+  // These go out with the next entry.
+  Markers accounted_;
+  Translation translation_;
+  RawTime latest_{};                           // The counter's highest value since the last disruption.
+  Disruption unreported_ = Disruption::kNone;  // Seen in a region that has since been replaced.
 };
 
 }  // namespace cotime::clock

@@ -14,10 +14,20 @@
 
 namespace cotime::platform {
 
+[[nodiscard]] inline std::uint64_t unordered_ticks() { return __rdtsc(); }
+
 // Waits for earlier loads, so a stamp taken after seeing something is never earlier than the sight.
 [[nodiscard]] inline std::uint64_t ordered_ticks() {
   _mm_lfence();
   return __rdtsc();
+}
+
+// The same object, but loads from it wait for `value`. This orders them after a read of the TSC at a small
+// part of a fence's cost: the processor does not treat `and` with zero as breaking the dependency.
+template <class T>
+[[nodiscard]] inline const T& after(std::uint64_t value, const T& object) {
+  asm volatile("and $0, %0" : "+r"(value) : : "cc");
+  return *reinterpret_cast<const T*>(reinterpret_cast<const char*>(&object) + value);
 }
 
 // Nanoseconds per tick, in units of 2^-56.
@@ -26,6 +36,9 @@ constexpr int kTickShift = 56;
 [[nodiscard]] constexpr std::int64_t ticks_to_ns(std::uint64_t ticks, std::uint64_t scale) {
   return static_cast<std::int64_t>((Uint128{ticks} * scale) >> kTickShift);
 }
+
+// The TSC's nominal scale, from its frequency against the kernel's raw clock, rounded to 1 kHz. Takes 8 ms.
+[[nodiscard]] std::uint64_t nominal_tick_scale();
 
 struct CounterSegment {
   std::int64_t start_ns;
@@ -48,19 +61,27 @@ class Counter {
   explicit Counter(std::uint64_t scale) : scale_(scale) {}
   explicit Counter(const CounterHeader& header) : header_(&header) {}
 
-  [[nodiscard]] RawTime now() const {
-    if (header_ == nullptr) return raw_time(ticks_to_ns(ordered_ticks(), scale_));
+  [[nodiscard]] RawTime now() const { return read<ordered_ticks>(); }
+
+  // Cheaper, but may be taken before earlier instructions have finished.
+  [[nodiscard]] RawTime now_unordered() const { return read<unordered_ticks>(); }
+
+ private:
+  template <std::uint64_t (*kTicks)()>
+  [[nodiscard, gnu::always_inline]] RawTime read() const {
+    if (header_ == nullptr) [[likely]]
+      return raw_time(ticks_to_ns(kTicks(), scale_));
     for (;;) {
       const std::int64_t offset = header_->offset_ns.load(std::memory_order_acquire);
-      const std::uint64_t ticks = ordered_ticks();
-      _mm_lfence();
-      // A thread that was stopped in between would otherwise pair new ticks with the old offset.
+      const std::uint64_t ticks = kTicks();
+      // A thread that was stopped in between would otherwise pair new ticks with the old offset. Stopping
+      // happens between instructions, so program order is enough here.
+      std::atomic_signal_fence(std::memory_order_seq_cst);
       if (header_->offset_ns.load(std::memory_order_acquire) == offset)
         return raw_time(offset + mapped(ticks));
     }
   }
 
- private:
   [[nodiscard]] std::int64_t mapped(std::uint64_t ticks) const {
     const std::uint64_t elapsed = ticks - header_->origin_ticks;
     const std::uint64_t index = std::min(elapsed >> header_->segment_shift, header_->segment_count - 1);

@@ -1,0 +1,222 @@
+#include "clock/writer.h"
+
+#include <algorithm>
+#include <string_view>
+#include <system_error>
+
+#include "base/errors.h"
+#include "platform/owner_lock.h"
+
+namespace cotime::clock {
+namespace {
+
+using platform::Point;
+
+// Puts the first mark of an epoch well above every mark of the one before.
+constexpr Nanos kEpochMarkGap = std::chrono::hours{24};
+
+// Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
+platform::Descriptor lock_page(const std::filesystem::path& page) {
+  const auto lock = beside(page, ".lock");
+  std::filesystem::create_directories(lock.parent_path());
+  platform::create_whole(lock, {}, 0, 0600);
+  return platform::lock_as_owner(lock, "agent");
+}
+
+// The page that an earlier agent left, if its courses are in terms of this boot's counter.
+std::optional<platform::Mapping> inherit_page(const std::filesystem::path& path, const Sources& sources) {
+  try {
+    auto mapping = map_page(path, platform::Access::kWrite);
+    if (mapping.as<Page>().header.counter_inode == inode_of(sources.counter)) return mapping;
+  } catch (const std::system_error& error) {
+    const int code = error.code().value();
+    if (code == EINVAL) throw BadInput(path.string() + " exists and is not a clock page");
+    if (code != ENOENT && code != EPROTO && code != ESTALE) throw;
+  }
+  return std::nullopt;
+}
+
+platform::Mapping open_page(const std::filesystem::path& path, const Sources& sources) {
+  const MarkFolder marks(path);
+  marks.create();
+  if (auto mapping = inherit_page(path, sources)) return std::move(*mapping);
+  PageHeader header{.boot = this_boot(), .counter_inode = inode_of(sources.counter)};
+  header.counter.set(sources.counter);
+  if (sources.counter.empty()) {
+    header.tick_scale = platform::nominal_tick_scale();
+  } else {
+    static_cast<void>(map_counter_file(sources.counter));
+  }
+  std::filesystem::remove(path);
+  marks.clear();
+  // The zeros after the header are a settled entry of an unset clock.
+  platform::create_whole(path, {reinterpret_cast<const char*>(&header), sizeof header}, sizeof(Page), 0644);
+  return map_page(path, platform::Access::kWrite);
+}
+
+bool is_set(const Course& course) { return course.ceiling != Status::kUnsynced; }
+
+// A counter that went back leaves the clock at the course's start.
+HostTime held_time(const Course& course, RawTime now) {
+  return time_at(course, std::max(now, course.slew.anchor));
+}
+
+Disruption difference(const Markers& seen, const Markers& accounted) {
+  if (seen.vmclock != accounted.vmclock || seen.region != accounted.region) return Disruption::kMarker;
+  return seen.alarm != accounted.alarm ? Disruption::kAlarm : Disruption::kNone;
+}
+
+}  // namespace
+
+Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
+    : faults_(faults),
+      sources_(sources),
+      lock_(lock_page(page)),
+      mapping_(open_page(page, sources)),
+      page_(mapping_.as<Page>()),
+      surroundings_(page_),
+      marks_(page),
+      entry_(page_.load(page_.head().generation())),
+      accounted_(entry_.markers),
+      translation_(entry_.translation),
+      latest_(is_set(entry_.course) ? entry_.course.slew.anchor : RawTime::min()) {
+  if (!sources.vmclock.empty()) {
+    const platform::Mapping vmclock(sources.vmclock, platform::Access::kRead, sizeof(platform::VmclockPage));
+    if (vmclock.as<platform::VmclockPage>().magic != platform::VmclockPage::kMagic)
+      throw BadInput(sources.vmclock.string() + " is not a vmclock page");
+  }
+  follow_sources();
+  if (!page_.head().settled()) settle();
+  if (is_set(entry_.course)) return;
+  // What happened before the clock's first setting disrupts nothing.
+  entry_.course = {};
+  accounted_ = surroundings_.markers();
+  write_spare(entry_);
+  flip(true);
+}
+
+// A marker in a new file starts from zero, so any other value there is news.
+void Writer::follow_sources() {
+  const MarkerFiles files{inode_of(sources_.vmclock), inode_of(sources_.region)};
+  page_.vmclock.set(sources_.vmclock);
+  page_.region.set(sources_.region);
+  if (const int failure = surroundings_.follow(page_, files))
+    throw std::system_error(failure, std::generic_category(),
+                            "cannot map the markers of " + sources_.region.string());
+  if (files.vmclock != entry_.files.vmclock) accounted_.vmclock = 0;
+  if (files.region != entry_.files.region) accounted_.region = accounted_.alarm = 0;
+  entry_.files = files;
+}
+
+void Writer::region_replaced() {
+  if (unreported_ == Disruption::kNone) unreported_ = difference(surroundings_.markers(), accounted_);
+  follow_sources();
+  // Readers must not move on to the new file's markers as if nothing had happened in the old one.
+  if (unreported_ != Disruption::kNone) hold(counter().now(), surroundings_.markers());
+}
+
+Disruption Writer::check() {
+  const HostTime host = surroundings_.host_time();
+  const RawTime now = counter().now();
+  const Markers markers = surroundings_.markers();
+  Disruption found = difference(markers, accounted_);
+  if (found == Disruption::kNone && now < latest_) found = Disruption::kWentBack;
+  if (found == Disruption::kNone && host_is_ahead(host, reading_at(entry_.course, now)))
+    found = Disruption::kHostAhead;
+  latest_ = now;
+  // The counter is read again, since `now` may be from before the disruption that the markers show.
+  if (found != Disruption::kNone) hold(counter().now(), markers);
+  const Disruption earlier = std::exchange(unreported_, Disruption::kNone);
+  return found != Disruption::kNone ? found : earlier;
+}
+
+// Publishes an unbounded course that runs on from the highest reading that anyone has had.
+void Writer::hold(RawTime now, const Markers& markers) {
+  Entry next = entry_;
+  if (is_set(next.course)) {
+    const Line line{now, held_time(next.course, now), next.course.target.rate};
+    next.course = {.target = line, .slew = line, .ceiling = Status::kHoldover, .epoch = next.course.epoch};
+  }
+  ++next.disruptions;
+  next.rebased = 1;
+  accounted_ = markers;
+  latest_ = now;
+  write_spare(next);
+  flip(false);
+  settle();
+}
+
+RawTime Writer::next_switch() const {
+  const RawTime now = counter().now();
+  return is_set(entry_.course) ? std::max(now, entry_.course.slew.anchor) : now;
+}
+
+void Writer::publish(const Course& course) {
+  faults_.at(Point::kPublishBegin);
+  Entry next = entry_;
+  if (is_set(course)) next.course = course;
+  next.rebased = 0;
+  const RawTime now = std::max(counter().now(), next.course.slew.anchor);
+  const HostTime present = is_set(entry_.course) ? held_time(entry_.course, now) : HostTime{};
+  const bool continues = is_set(entry_.course) && next.course.epoch == entry_.course.epoch;
+  if (!continues && is_set(course)) {
+    next.mark_bias += (present - course.slew.time + kEpochMarkGap).count();
+  } else if (continues &&
+             std::chrono::abs(time_at(next.course, now) - present) > Nanos{2}) {  // Beyond rounding.
+    next.course = restarted(next.course, now, present);
+  }
+  latest_ = std::max(latest_, now);
+  write_spare(next);
+  faults_.at(Point::kPublishWritten);
+  flip(!continues);
+  faults_.at(Point::kPublishFlipped);
+  if (continues) settle();
+  faults_.at(Point::kPublishEnd);
+}
+
+void Writer::write_spare(const Entry& next) {
+  Entry entry = next;
+  entry.narrow_span = narrow_span(entry.course);
+  entry.markers = accounted_;
+  entry.markers_digest = accounted_.digest();
+  entry.files_digest = entry.files.digest();
+  entry.translation = translation_;
+  page_.store(page_.head().generation() + 1, entry);
+  entry_ = entry;
+}
+
+// Sequentially consistent, so that the counter and the marks are read only once all can see the new head.
+void Writer::flip(bool settled) {
+  page_.head_word.store(Head::of(page_.head().generation() + 1, settled).word);
+}
+
+void Writer::settle() {
+  const std::uint64_t generation = page_.head().generation();
+  const Course& course = entry_.course;
+  const RawTime flipped = counter().now();
+  // No reading of the old course is later than this, unless the counter went back. Then the markers keep
+  // readers looking at the marks until hold() has.
+  HostTime highest = held_time(page_.load(generation - 1).course, flipped);
+  faults_.at(Point::kPublishSettling);
+  if (is_set(course) && (entry_.rebased != 0 || highest - held_time(course, flipped) > kLongestWait)) {
+    const std::int64_t limit = entry_.rebased != 0 ? plausible_mark(entry_, surroundings_.host_time())
+                                                   : ns(highest) + entry_.mark_bias;
+    highest = host_time(marks_.highest(limit).offered - entry_.mark_bias);
+  }
+  for (RawTime now = counter().now(); is_set(course) && held_time(course, now) < highest;
+       now = counter().now()) {
+    if (highest - held_time(course, now) <= kLongestWait && now >= flipped &&
+        now - flipped < 4 * kLongestWait)
+      continue;
+    // A course that is nowhere below the one in force needs no settling, however late it comes.
+    Entry raised = entry_;
+    raised.course = restarted(course, std::max(now, course.slew.anchor), highest);
+    latest_ = std::max(latest_, now);
+    write_spare(raised);
+    flip(true);
+    return;
+  }
+  page_.head_word.store(Head::of(generation, true).word, std::memory_order_release);
+}
+
+}  // namespace cotime::clock
