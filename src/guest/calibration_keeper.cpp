@@ -1,0 +1,245 @@
+#include "guest/calibration_keeper.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "control/control.h"
+#include "guest/calibration_policy.h"
+#include "store/ledger.h"
+
+namespace cotime::guest {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using store::Health;
+using store::Record;
+using Steady = std::chrono::steady_clock;
+using Lock = std::unique_lock<std::mutex>;
+
+constexpr auto kSilence = 2s;       // The daemon writes to the region ten times a second.
+constexpr auto kEvidenceWait = 3s;  // As long as a guest may take to be SYNCED.
+constexpr auto kPatience = 40s;     // For a whole command, with both disks slow.
+constexpr auto kBusyPoll = 10ms;    // Of the mailbox, while a command waits.
+constexpr std::size_t kKeptNotes = 8;
+
+std::uint64_t random_ticket() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>{}(device);
+}
+
+// Three kinds of thread meet here under one mutex, which none holds while it waits for a disk: the shared
+// service thread, this service's disk thread, and one for each command.
+class CalibrationKeeper final : public Service {
+ public:
+  explicit CalibrationKeeper(const ServiceContext& context)
+      : context_(context), ledger_(store::guest_key(context.options.identity), random_ticket()) {
+    context.control.add("calibration.save", [this](const json&) { return save(); });
+    context.control.add("calibration.show", [this](const json&) { return show(); }, control::Allow::kAnyone);
+    disk_thread_ = std::jthread([this](const std::stop_token& stop) { keep_own_copy(stop); });
+  }
+
+  CalibrationKeeper(const CalibrationKeeper&) = delete;
+  CalibrationKeeper& operator=(const CalibrationKeeper&) = delete;
+
+  ~CalibrationKeeper() override {
+    disk_thread_.request_stop();
+    context_.control.remove("calibration.save");
+    context_.control.remove("calibration.show");
+  }
+
+  void tick() override {
+    const Lock lock{mutex_};
+    exchange();
+    const transport::GuestReport report = context_.report();
+    if (!saving_ && ledger_.heard_both() && automatic_.due(report, stored_calibration(), Steady::now())) {
+      draft(report.sync.calibration);
+    }
+  }
+
+ private:
+  void keep_own_copy(const std::stop_token& stop) {
+    store::Shelf shelf{context_.options.state};
+    while (!stop.stop_requested()) {
+      shelf.load();
+      Lock lock{mutex_};
+      ledger_.observe_own_disk(shelf.records(), std::nullopt);
+      exchange();
+      const Record newest = ledger_.newest();
+      lock.unlock();
+
+      const bool offered = newest.version > 0 && shelf.loaded();
+      store::Outcome outcome = shelf.sync({&newest, offered ? 1U : 0U});
+
+      lock.lock();
+      store::log_change(outcome_, outcome);
+      ledger_.observe_own_disk(shelf.records(), outcome);
+      outcome_ = std::move(outcome);
+      tried_ = newest;
+      exchange();
+      changed_.wait_for(lock, stop, store::kCheckPeriod, [&] { return ledger_.newest() != tried_; });
+    }
+  }
+
+  // Reads the region, acts on what the ledger has learned, and renews the offer.
+  void exchange() {
+    const auto mapping = context_.region();
+    if (!mapping) return;
+    auto& region = mapping->as<transport::GuestRegion>();
+    store::Mailboxes& mailboxes = store::mailboxes_of(region);
+    if (const auto host = region.host.read()) {
+      ledger_.locate(host->guest_id, host->host_id);
+      if (std::exchange(host_written_at_, host->written_at) != host->written_at) host_heard_ = Steady::now();
+    }
+    if (const auto receipt = mailboxes.receipt.read()) {
+      if (std::exchange(receipt_, *receipt) != *receipt) host_heard_ = Steady::now();
+      ledger_.observe_host(*receipt, silent_since(host_heard_));
+    }
+    store::post(mailboxes.offer, ledger_.offer());
+    if (ledger_.newest() != tried_) changed_.notify_all();
+
+    for (std::string& note : ledger_.take_notes()) {
+      spdlog::warn("calibration: {}", note);
+      notes_.push_back(std::move(note));
+      if (notes_.size() > kKeptNotes) notes_.pop_front();
+    }
+    if (const auto guess = ledger_.starting_guess(); guess && !drafted_ && guess->version > adopted_version_) {
+      context_.adopt(guess->calibration);
+      adopted_version_ = guess->version;
+      spdlog::info("calibration: starting from version {}", adopted_version_);
+    }
+  }
+
+  [[nodiscard]] bool silent_since(Steady::time_point since) const {
+    return Steady::now() > std::max(since, host_heard_) + kSilence;
+  }
+
+  [[nodiscard]] std::optional<Calibration> stored_calibration() const {
+    const auto guess = ledger_.starting_guess();
+    return guess ? std::optional{guess->calibration} : std::nullopt;
+  }
+
+  Record draft(const Calibration& calibration) {
+    const Record record = ledger_.draft(calibration);
+    drafted_ = true;
+    automatic_.saved(Steady::now());
+    exchange();
+    return record;
+  }
+
+  // Keeps the mailboxes moving until `done`, which may throw to give up.
+  template <class Done>
+  void await(Lock& lock, Steady::time_point begun, const char* what, Done done) {
+    for (exchange(); !done(); exchange()) {
+      if (disk_thread_.get_stop_token().stop_requested()) throw std::runtime_error("the agent is stopping");
+      if (Steady::now() > begun + kPatience) throw std::runtime_error(fmt::format("timed out waiting for {}", what));
+      changed_.wait_for(lock, kBusyPoll);
+    }
+  }
+
+  void await_both_copies(Lock& lock, Steady::time_point begun) {
+    await(lock, begun, "both copies to be read", [&] {
+      if (ledger_.host_copy() == "unknown" && silent_since(begun)) {
+        throw std::runtime_error("the daemon does not answer, and its copy may be newer than the guest's");
+      }
+      return ledger_.heard_both();
+    });
+  }
+
+  // Without fresh evidence, the stored values are still the best that are known.
+  Calibration await_calibration(Lock& lock, Steady::time_point begun) {
+    transport::GuestReport report;
+    await(lock, begun, "samples", [&] {
+      report = context_.report();
+      return has_evidence(report) || Steady::now() > begun + kEvidenceWait;
+    });
+    if (has_evidence(report)) return report.sync.calibration;
+    if (const auto stored = stored_calibration()) return *stored;
+    throw std::runtime_error("nothing has been learned yet");
+  }
+
+  // False if a copy turned out to hold a newer record.
+  bool await_flushes(Lock& lock, Steady::time_point begun, const Record& record) {
+    await(lock, begun, "both copies to be flushed", [&] {
+      if (ledger_.in_both(record) || ledger_.newest() != record) return true;
+      if (tried_ == record && outcome_.health != Health::kFine) {
+        throw std::runtime_error(fmt::format("the guest's disk is {} ({})", ledger_.own_copy(), outcome_.error));
+      }
+      if (const auto failure = ledger_.host_failure()) throw std::runtime_error(*failure);
+      if (receipt_.record != record && silent_since(begun)) {
+        throw std::runtime_error("the daemon does not answer, so there is no second copy");
+      }
+      return false;
+    });
+    return ledger_.in_both(record);
+  }
+
+  json save() try {
+    const auto begun = Steady::now();
+    Lock lock{mutex_};
+    await(lock, begun, "an earlier save", [&] { return !saving_; });
+    saving_ = true;
+    const std::unique_ptr<bool, void (*)(bool*)> turn{&saving_, [](bool* saving) { *saving = false; }};
+    await_both_copies(lock, begun);
+    const Calibration calibration = await_calibration(lock, begun);
+    Record record = draft(calibration);
+    while (!await_flushes(lock, begun, record)) {
+      await_both_copies(lock, begun);
+      record = draft(calibration);
+    }
+    return describe(record);
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(fmt::format("not saved: {}", error.what()));
+  }
+
+  // Null if there is no record.
+  json show() {
+    Lock lock{mutex_};
+    await_both_copies(lock, Steady::now());
+    if (ledger_.durable().version > 0) return describe(ledger_.durable());
+    if (outcome_.health != Health::kFine && receipt_.health != Health::kFine) {
+      throw std::runtime_error("neither disk works: " + outcome_.error);
+    }
+    return nullptr;
+  }
+
+  [[nodiscard]] json describe(const Record& record) const {
+    return {{"version", record.version},
+            {"frequency_ppb", record.calibration.frequency_ppb},
+            {"asymmetry_ns", record.calibration.asymmetry_ns},
+            {"host", fmt::format("{:016x}", record.host)},
+            {"guest_copy", ledger_.own_copy()},
+            {"host_copy", silent_since(host_heard_) ? "unreachable" : ledger_.host_copy()},
+            {"started_from", adopted_version_},
+            {"notes", notes_}};
+  }
+
+  const ServiceContext& context_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  store::Ledger ledger_;
+  AutomaticSaves automatic_;
+  Record tried_;            // The last that was taken to the guest's disk,
+  store::Outcome outcome_;  // and how that went.
+  store::Receipt receipt_;  // The last that was in the mailbox.
+  HostTime host_written_at_{};
+  Steady::time_point host_heard_ = Steady::now();
+  std::uint64_t adopted_version_ = 0;
+  bool drafted_ = false;
+  bool saving_ = false;
+  std::deque<std::string> notes_;
+  std::jthread disk_thread_;
+};
+
+}  // namespace
+
+std::unique_ptr<Service> start_calibration_keeper(const ServiceContext& context) {
+  return std::make_unique<CalibrationKeeper>(context);
+}
+
+}  // namespace cotime::guest

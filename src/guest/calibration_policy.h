@@ -1,0 +1,57 @@
+// When a calibration is worth saving.
+#pragma once
+
+#include <algorithm>
+#include <chrono>
+#include <cmath>
+#include <cstdlib>
+#include <optional>
+
+#include "base/calibration.h"
+#include "transport/records.h"
+
+namespace cotime::guest {
+
+// Whether the report's calibration rests on enough samples to replace a stored one when asked.
+[[nodiscard]] inline bool has_evidence(const transport::GuestReport& report) {
+  constexpr double kProvedPpb = 2000;
+  const auto status = static_cast<clock::Status>(report.status);
+  if (status == clock::Status::kUnsynced) return false;
+  // A steered reference keeps the proved bound wide, and a slow path keeps the guest out of SYNCED.
+  return report.sync.frequency_bound_ppb <= kProvedPpb ||
+         (report.sync.evidence_span >= std::chrono::seconds{1} && report.since_last_sample <= std::chrono::seconds{1});
+}
+
+// Saving unasked: early once, then ever more rarely, and only what has changed.
+class AutomaticSaves {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  [[nodiscard]] bool due(const transport::GuestReport& report, const std::optional<Calibration>& stored,
+                         Time now) const {
+    if (now < not_before_ || static_cast<clock::Status>(report.status) != clock::Status::kSynced ||
+        report.sync.evidence_span < kLeastEvidence) {
+      return false;
+    }
+    const Calibration& present = report.sync.calibration;
+    return !stored || std::abs(present.frequency_ppb - stored->frequency_ppb) >= kChangePpb ||
+           std::abs(present.asymmetry_ns - stored->asymmetry_ns) >= kChangeNs;
+  }
+
+  // Call it after any save, asked for or not.
+  void saved(Time now) {
+    not_before_ = now + gap_;
+    gap_ = std::min(2 * gap_, kLongestGap);
+  }
+
+ private:
+  static constexpr std::chrono::seconds kLeastEvidence{2};
+  static constexpr std::chrono::seconds kLongestGap{600};
+  static constexpr double kChangePpb = 100;  // A tenth of the SYNCED limit in a second.
+  static constexpr std::int64_t kChangeNs = 25;
+
+  std::chrono::seconds gap_{8};
+  Time not_before_{};
+};
+
+}  // namespace cotime::guest

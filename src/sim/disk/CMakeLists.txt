@@ -1,0 +1,1 @@
+cotime_library(sim_disk cotime_store)

@@ -1,0 +1,121 @@
+#include "store/database.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <sqlite3.h>
+#include <unistd.h>
+
+#include "base/errors.h"
+#include "platform/mapping.h"
+
+namespace cotime::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+void check(sqlite3* database, int code) {
+  if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) return;
+  throw DatabaseError(code, fmt::format("{}: {}", sqlite3_db_filename(database, "main"), sqlite3_errmsg(database)));
+}
+
+void flush_folder(const fs::path& folder) {
+  if (::fsync(platform::Descriptor::open(folder, O_RDONLY | O_DIRECTORY).get()) != 0) {
+    throw_errno(folder.string());
+  }
+}
+
+// A new folder lasts through a power cut only once its parent is flushed.
+void create_folder(const fs::path& folder) {
+  if (fs::exists(folder)) return;
+  create_folder(folder.parent_path());
+  fs::create_directory(folder);
+  flush_folder(folder.parent_path());
+}
+
+}  // namespace
+
+bool DatabaseError::full() const { return code_ == SQLITE_FULL; }
+
+// A flipped bit can also make the schema another one (ERROR) or the header forbid writing (READONLY).
+bool DatabaseError::damaged() const {
+  return code_ == SQLITE_CORRUPT || code_ == SQLITE_NOTADB || code_ == SQLITE_ERROR || code_ == SQLITE_READONLY;
+}
+
+Statement::Statement(sqlite3_stmt* handle) : handle_(handle, sqlite3_finalize) {}
+
+bool Statement::step() {
+  const int code = sqlite3_step(handle_.get());
+  check(sqlite3_db_handle(handle_.get()), code);
+  return code == SQLITE_ROW;
+}
+
+std::int64_t Statement::integer(int column) const { return sqlite3_column_int64(handle_.get(), column); }
+
+std::string Statement::bytes(int column) const {
+  const auto* data = static_cast<const char*>(sqlite3_column_blob(handle_.get(), column));
+  if (data == nullptr) return {};
+  return {data, static_cast<std::size_t>(sqlite3_column_bytes(handle_.get(), column))};
+}
+
+void Statement::reset() { sqlite3_reset(handle_.get()); }
+
+void Statement::bind(int place, std::int64_t value) {
+  check(sqlite3_db_handle(handle_.get()), sqlite3_bind_int64(handle_.get(), place, value));
+}
+
+void Statement::bind(int place, std::string_view text) {
+  check(sqlite3_db_handle(handle_.get()),
+        sqlite3_bind_text64(handle_.get(), place, text.data(), text.size(), SQLITE_TRANSIENT, SQLITE_UTF8));
+}
+
+void Statement::bind(int place, Blob blob) {
+  check(sqlite3_db_handle(handle_.get()),
+        sqlite3_bind_blob64(handle_.get(), place, blob.bytes.data(), blob.bytes.size(), SQLITE_TRANSIENT));
+}
+
+Database::Database(const fs::path& file) : handle_(nullptr, sqlite3_close_v2) {
+  const fs::path path = fs::absolute(file);
+  create_folder(path.parent_path());
+  sqlite3* opened = nullptr;
+  const int code = sqlite3_open_v2(path.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, nullptr);
+  handle_.reset(opened);
+  if (code != SQLITE_OK) {
+    throw DatabaseError(code, fmt::format("{}: {}", path.string(),
+                                          std::generic_category().message(sqlite3_system_errno(opened))));
+  }
+  sqlite3_busy_timeout(opened, 2000);
+  sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+
+  // An exclusive connection maps no index file, whose truncation would kill the process with SIGBUS.
+  execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON");
+  // An empty file has nothing for a rollback journal to protect, and one costs two more flushes.
+  if (fs::file_size(path) == 0) execute("PRAGMA page_size = 1024; PRAGMA journal_mode = OFF");
+  execute("PRAGMA journal_mode = WAL");
+}
+
+void Database::execute(const std::string& statements) {
+  check(handle_.get(), sqlite3_exec(handle_.get(), statements.c_str(), nullptr, nullptr, nullptr));
+}
+
+Statement Database::prepare(std::string_view statement) {
+  sqlite3_stmt* prepared = nullptr;
+  check(handle_.get(),
+        sqlite3_prepare_v2(handle_.get(), statement.data(), static_cast<int>(statement.size()), &prepared, nullptr));
+  return Statement{prepared};
+}
+
+void Database::checkpoint() {
+  check(handle_.get(),
+        sqlite3_wal_checkpoint_v2(handle_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
+}
+
+void Database::set_aside(const fs::path& file) {
+  const fs::path aside = fs::path{file} += ".damaged";
+  fs::remove(log_of(aside));
+  // The log goes first, so that a new database never meets it.
+  if (fs::exists(log_of(file))) fs::rename(log_of(file), log_of(aside));
+  if (fs::exists(file)) fs::rename(file, aside);
+  flush_folder(fs::absolute(file).parent_path());
+}
+
+}  // namespace cotime::store

@@ -1,0 +1,83 @@
+// A SQLite database whose commits are flushed before they return. One connection has it at a time.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+struct sqlite3;
+struct sqlite3_stmt;
+
+namespace cotime::store {
+
+class DatabaseError : public std::runtime_error {
+ public:
+  DatabaseError(int code, const std::string& what) : std::runtime_error(what), code_(code) {}
+
+  [[nodiscard]] bool full() const;
+  // The file's contents are at fault, so trying again cannot help.
+  [[nodiscard]] bool damaged() const;
+
+ private:
+  int code_;
+};
+
+struct Blob {
+  std::string_view bytes;
+};
+
+class Statement {
+ public:
+  // Starts the statement over, with these values for its `?`s.
+  template <class... Values>
+  Statement& with(const Values&... values) {
+    reset();
+    int place = 0;
+    (bind(++place, values), ...);
+    return *this;
+  }
+
+  // Runs to the next row. False when there is none.
+  bool step();
+
+  [[nodiscard]] std::int64_t integer(int column) const;
+  [[nodiscard]] std::string bytes(int column) const;  // Text or a blob.
+
+ private:
+  friend class Database;
+  explicit Statement(sqlite3_stmt* handle);
+
+  void reset();
+  void bind(int place, std::int64_t value);
+  void bind(int place, std::string_view text);
+  void bind(int place, Blob blob);
+
+  std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> handle_;
+};
+
+// Everything here throws DatabaseError, or std::system_error for the folder.
+class Database {
+ public:
+  // Creates the file and its folder if they are missing. Closing never waits for the disk, so the newest
+  // commits stay in FILE-wal, which is part of the database.
+  explicit Database(const std::filesystem::path& file);
+
+  void execute(const std::string& statements);
+  [[nodiscard]] Statement prepare(std::string_view statement);
+
+  // Moves the log into the main file, flushes that, and empties the log.
+  void checkpoint();
+
+  // Renames a closed database to FILE.damaged, in place of any earlier one.
+  static void set_aside(const std::filesystem::path& file);
+
+  [[nodiscard]] static std::filesystem::path log_of(std::filesystem::path file) { return file += "-wal"; }
+
+ private:
+  std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
+};
+
+}  // namespace cotime::store

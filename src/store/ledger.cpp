@@ -1,0 +1,128 @@
+#include "store/ledger.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <utility>
+
+namespace cotime::store {
+namespace {
+
+std::string describe(Health health, bool current) {
+  if (health == Health::kFine) return current ? "ok" : "behind";
+  return health == Health::kFull ? "full" : "failing";
+}
+
+}  // namespace
+
+void Ledger::locate(std::uint64_t region, std::uint64_t host) {
+  if (place_ && place_->region != region) {
+    newest_ = durable_ = {};
+    receipt_.reset();
+    first_ticket_ = ++ticket_;
+  }
+  place_ = Place{.region = region, .host = host};
+  reconcile();
+}
+
+void Ledger::observe_own_disk(const Records& records, const std::optional<Outcome>& outcome) {
+  own_records_ = records;
+  if (outcome) {
+    if (outcome->rebuilt) notes_.emplace_back("the guest's copy was damaged, and has been set aside");
+    if (!outcome->restored.empty()) notes_.emplace_back("the guest's disk lost its copy; it has been repaired");
+    own_outcome_ = outcome;
+  }
+  reconcile();
+}
+
+void Ledger::observe_host(const Receipt& receipt, bool daemon_silent) {
+  const bool for_this_agent = receipt.ticket - first_ticket_ <= ticket_ - first_ticket_;
+  if (!place_ || receipt.guest != guest_ || !(for_this_agent || daemon_silent)) return;
+  const Record& record = receipt.record;
+  if (record != Record{} && !(plausible(record) && record.guest == guest_ && record.region == place_->region)) {
+    return;
+  }
+  if (receipt.repaired_version != 0 && (!receipt_ || receipt_->repaired_version != receipt.repaired_version)) {
+    notes_.push_back(fmt::format("the host's copy lacked version {}; it has been repaired", receipt.repaired_version));
+  }
+  receipt_ = receipt;
+  reconcile();
+}
+
+Record Ledger::own_record() const {
+  if (!place_ || !own_records_) return {};
+  const auto found = own_records_->find(place_->region);
+  return found != own_records_->end() && found->second.guest == guest_ ? found->second : Record{};
+}
+
+Record Ledger::newest_on_own_disk() const {
+  Record newest;
+  for (const auto& [region, record] : own_records_.value_or(Records{})) {
+    if (record.guest == guest_ && record.version > newest.version) newest = record;
+  }
+  return newest;
+}
+
+void Ledger::prefer(const Record& record) {
+  newest_ = durable_ = record;
+  ++ticket_;
+}
+
+void Ledger::reconcile() {
+  if (!place_ || !own_records_) return;
+  const Record own = own_record();
+  if (own.version > newest_.version) prefer(own);
+
+  // The host wins a tie: it never takes a second record of one version, so only its own can be acknowledged.
+  if (receipt_ && receipt_->record.version >= newest_.version && receipt_->record != newest_) {
+    prefer(receipt_->record);
+    const char* const lack = own_records_->empty() ? "missing" : "another guest's";
+    notes_.push_back(fmt::format("the guest's copy was {}; caught up to version {} from the host's",
+                                 own.version > 0 ? fmt::format("at version {}", own.version) : lack, newest_.version));
+  }
+  if (in_both(newest_)) durable_ = newest_;
+}
+
+Record Ledger::draft(const Calibration& calibration) {
+  const Place& place = place_.value();
+  const Record record{.version = std::max(newest_.version, newest_on_own_disk().version) + 1,
+                      .guest = guest_,
+                      .region = place.region,
+                      .host = place.host,
+                      .calibration = calibration};
+  if (!plausible(record)) throw std::runtime_error("the calibration is out of range");
+  ++ticket_;
+  return newest_ = record;
+}
+
+Offer Ledger::offer() const {
+  return {.ticket = ticket_, .guest = guest_, .durable_version = durable_.version, .record = newest_};
+}
+
+bool Ledger::in_both(const Record& record) const {
+  return own_outcome_ && own_outcome_->health == Health::kFine && own_record() == record && receipt_ &&
+         receipt_->health == Health::kFine && receipt_->record == record;
+}
+
+std::optional<Record> Ledger::starting_guess() const {
+  const Record record = place_ ? newest_ : newest_on_own_disk();
+  if (record.version == 0 || (place_ && record.host != place_->host)) return std::nullopt;
+  return record;
+}
+
+std::string Ledger::own_copy() const {
+  return own_outcome_ ? describe(own_outcome_->health, own_record().version >= durable_.version) : "unknown";
+}
+
+std::string Ledger::host_copy() const {
+  return receipt_ ? describe(receipt_->health, receipt_->record.version >= durable_.version) : "unknown";
+}
+
+std::optional<std::string> Ledger::host_failure() const {
+  if (!receipt_ || receipt_->ticket != ticket_ || receipt_->health == Health::kFine) return std::nullopt;
+  return "the host's disk is " + host_copy();
+}
+
+std::vector<std::string> Ledger::take_notes() { return std::exchange(notes_, {}); }
+
+}  // namespace cotime::store

@@ -1,0 +1,75 @@
+// What an agent knows of its two copies, and which record both should hold. It does no I/O.
+//
+// An acknowledged record is in both copies, and at most one of them has since lost it. So once both have
+// been heard, the newer of the two is at least as new as anything acknowledged.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "store/mailboxes.h"
+#include "store/shelf.h"
+
+namespace cotime::store {
+
+class Ledger {
+ public:
+  // Tickets count up from `first_ticket`, which must be far from any earlier agent's.
+  Ledger(std::uint64_t guest, std::uint64_t first_ticket)
+      : guest_(guest), first_ticket_(first_ticket), ticket_(first_ticket) {}
+
+  void locate(std::uint64_t region, std::uint64_t host);
+  void observe_own_disk(const Records& records, const std::optional<Outcome>& outcome);
+
+  // The receipt in the mailbox. One left for an earlier agent counts only while the daemon is silent.
+  void observe_host(const Receipt& receipt, bool daemon_silent);
+
+  // Makes the next version the newest record. Requires heard_both().
+  Record draft(const Calibration& calibration);
+
+  [[nodiscard]] Offer offer() const;
+  [[nodiscard]] bool heard_both() const { return place_ && own_outcome_ && receipt_; }
+  [[nodiscard]] const Record& newest() const { return newest_; }
+  // Like newest(), but a draft counts only once both copies have it.
+  [[nodiscard]] const Record& durable() const { return durable_; }
+  [[nodiscard]] bool in_both(const Record& record) const;
+
+  // The newest record, if it was measured here. Until the place is known, any of this guest's.
+  [[nodiscard]] std::optional<Record> starting_guess() const;
+
+  // In words: "ok", "behind", "full", "failing" or "unknown".
+  [[nodiscard]] std::string own_copy() const;
+  [[nodiscard]] std::string host_copy() const;
+
+  // Why the host could not flush the newest record, if it has tried.
+  [[nodiscard]] std::optional<std::string> host_failure() const;
+
+  // What was found wrong and put right since the last call.
+  [[nodiscard]] std::vector<std::string> take_notes();
+
+ private:
+  struct Place {
+    std::uint64_t region;
+    std::uint64_t host;
+  };
+
+  [[nodiscard]] Record own_record() const;
+  [[nodiscard]] Record newest_on_own_disk() const;  // Of this guest, from any place.
+  void prefer(const Record& record);
+  void reconcile();
+
+  std::uint64_t guest_;
+  std::uint64_t first_ticket_;
+  std::uint64_t ticket_;
+  std::optional<Place> place_;
+  std::optional<Records> own_records_;
+  std::optional<Outcome> own_outcome_;
+  std::optional<Receipt> receipt_;
+  Record newest_;
+  Record durable_;
+  std::vector<std::string> notes_;
+};
+
+}  // namespace cotime::store

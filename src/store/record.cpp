@@ -1,0 +1,73 @@
+#include "store/record.h"
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include <boost/endian/arithmetic.hpp>
+#include <cmath>
+#include <cstring>
+
+namespace cotime::store {
+namespace {
+
+constexpr std::uint64_t kFormat = 1;
+
+// A later format may only append fields, so that every release can read every record.
+struct Stored {
+  boost::endian::little_uint64_t checksum;  // Of all the bytes after it.
+  boost::endian::little_uint64_t format;
+  boost::endian::little_uint64_t version;
+  boost::endian::little_uint64_t guest;
+  boost::endian::little_uint64_t region;
+  boost::endian::little_uint64_t host;
+  boost::endian::little_float64_t frequency_ppb;
+  boost::endian::little_int64_t asymmetry_ns;
+};
+static_assert(sizeof(Stored) == 64);
+
+std::uint64_t hash(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
+
+std::uint64_t checksum(std::string_view bytes) { return hash(bytes.substr(sizeof Stored::checksum)); }
+
+std::string bytes_of(const Stored& stored) { return {reinterpret_cast<const char*>(&stored), sizeof stored}; }
+
+}  // namespace
+
+std::uint64_t guest_key(std::string_view identity) { return hash(identity); }
+
+bool plausible(const Record& record) {
+  constexpr std::uint64_t kMaxVersion = std::uint64_t{1} << 53;  // Exact in any reader of JSON.
+  constexpr double kMaxFrequencyPpb = 1e8;
+  constexpr std::int64_t kMaxAsymmetryNs = 1'000'000'000;
+  const auto& [frequency_ppb, asymmetry_ns] = record.calibration;
+  return record.version > 0 && record.version <= kMaxVersion && std::abs(frequency_ppb) <= kMaxFrequencyPpb &&
+         asymmetry_ns >= -kMaxAsymmetryNs && asymmetry_ns <= kMaxAsymmetryNs;
+}
+
+std::string encode(const Record& record) {
+  Stored stored{.checksum = 0,
+                .format = kFormat,
+                .version = record.version,
+                .guest = record.guest,
+                .region = record.region,
+                .host = record.host,
+                .frequency_ppb = record.calibration.frequency_ppb,
+                .asymmetry_ns = record.calibration.asymmetry_ns};
+  stored.checksum = checksum(bytes_of(stored));
+  return bytes_of(stored);
+}
+
+std::optional<Record> decode(std::string_view bytes) {
+  Stored stored{};
+  if (bytes.size() < sizeof stored) return std::nullopt;
+  std::memcpy(&stored, bytes.data(), sizeof stored);
+  const Record record{.version = stored.version,
+                      .guest = stored.guest,
+                      .region = stored.region,
+                      .host = stored.host,
+                      .calibration = {.frequency_ppb = stored.frequency_ppb, .asymmetry_ns = stored.asymmetry_ns}};
+  if (stored.checksum != checksum(bytes) || !plausible(record)) return std::nullopt;
+  return record;
+}
+
+}  // namespace cotime::store

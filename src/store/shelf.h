@@ -1,0 +1,70 @@
+// The records in one state folder: one for each region. An agent and the daemon each have a shelf.
+//
+// The files may be lost, damaged or replaced at any moment, also while the program runs. So nothing stays
+// open: each sync reads the disk afresh, writes whatever it lacks, and reads that back.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/record.h"
+
+namespace cotime::store {
+
+constexpr std::string_view kShelfFile = "calibration.db";
+
+// How often an idle shelf is synced, to notice damage while the other copy is still whole.
+constexpr std::chrono::seconds kCheckPeriod{1};
+
+using Records = std::map<std::uint64_t, Record>;  // By region.
+
+enum class Health : std::uint64_t { kFine, kFull, kFailing };
+
+struct Outcome {
+  Health health = Health::kFine;
+  std::string error;                    // Unless it is fine.
+  bool rebuilt = false;                 // The files were damaged, and have been set aside.
+  std::vector<std::uint64_t> restored;  // Regions whose records the disk had lost.
+};
+
+// Says when the disk starts to fail, and when it works again.
+void log_change(const Outcome& before, const Outcome& after);
+
+class Shelf {
+ public:
+  explicit Shelf(const std::filesystem::path& folder) : file_(folder / kShelfFile) {}
+
+  // Reads the disk, unless that has been done. It never waits for a flush. False if it is unreadable.
+  bool load();
+  [[nodiscard]] bool loaded() const { return loaded_; }
+
+  // If the outcome is fine, `fresh` and all other records are flushed. However many, that takes one commit.
+  Outcome sync(std::span<const Record> fresh = {});
+
+  // What was loaded, and what has been flushed since.
+  [[nodiscard]] const Records& records() const { return records_; }
+
+ private:
+  struct Contents {
+    Records records;
+    bool damaged = false;
+  };
+
+  [[nodiscard]] Contents read() const;
+  void write(const Records& wanted, const Records& present) const;
+  void bring_up_to_date(std::span<const Record> fresh, Outcome& outcome);
+
+  std::filesystem::path file_;
+  Records records_;
+  bool loaded_ = false;
+  // False at first and after a failure: what can be read may then be only in the kernel's cache.
+  bool settled_ = false;
+};
+
+}  // namespace cotime::store

@@ -1,0 +1,80 @@
+#include "store/vault.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace cotime::store {
+
+Record Vault::held(std::uint64_t region, std::uint64_t guest) const {
+  const auto found = shelf_.records().find(region);
+  return found != shelf_.records().end() && found->second.guest == guest ? found->second : Record{};
+}
+
+// A newcomer to a region holds nothing, so its first record replaces its predecessor's.
+bool Vault::improves(const Offer& offer, std::uint64_t region) const {
+  const Record& record = offer.record;
+  return plausible(record) && record.region == region && record.guest == offer.guest &&
+         record.version > held(region, offer.guest).version;
+}
+
+void Vault::serve(std::span<const Tenant> tenants, Time now) {
+  bool due = now >= next_check_;
+  const bool loaded = shelf_.loaded() || (due && shelf_.load());
+  std::vector<Record> fresh;
+  std::vector<std::pair<const Tenant*, Offer>> offers;
+  for (const Tenant& tenant : tenants) {
+    const auto offer = tenant.mailboxes->offer.load().value();
+    if (!offer) continue;
+    Account& account = accounts_[tenant.region];
+    if (loaded && improves(*offer, tenant.region)) {
+      // An offer that has failed is tried again only with the next flush.
+      if (account.tried != offer || outcome_.health == Health::kFine) {
+        if (account.paid_until > now + (kBurst - 1) * kSpacing) continue;
+        account.paid_until = std::max(account.paid_until, now) + kSpacing;
+        account.tried = offer;
+        due = true;
+      }
+      if (held(tenant.region, offer->guest).version < offer->durable_version) {
+        account.repaired_version = offer->durable_version;
+      }
+      fresh.push_back(offer->record);
+    }
+    offers.emplace_back(&tenant, *offer);
+  }
+
+  if (due) {
+    flush(fresh);
+    next_check_ = now + kCheckPeriod;
+  }
+  for (const auto& [tenant, offer] : offers) answer(*tenant, offer, now);
+}
+
+void Vault::flush(std::span<const Record> fresh) {
+  const Outcome outcome = shelf_.sync(fresh);
+  log_change(outcome_, outcome);
+  outcome_ = outcome;
+  if (outcome.rebuilt) spdlog::warn("calibration: the host's copies were damaged, and have been set aside");
+  for (const std::uint64_t region : outcome.restored) {
+    accounts_[region].repaired_version = shelf_.records().at(region).version;
+  }
+}
+
+void Vault::answer(const Tenant& tenant, const Offer& offer, Time now) {
+  Account& account = accounts_[tenant.region];
+  const Record record = held(tenant.region, offer.guest);
+  const std::uint64_t repaired = record.version >= account.repaired_version ? account.repaired_version : 0;
+  if (repaired != 0 && repaired != account.logged_version && now >= account.quiet_until) {
+    spdlog::warn("calibration: the host's copy for {} lacked version {}; it has been repaired", tenant.name, repaired);
+    account.logged_version = repaired;
+    account.quiet_until = now + std::chrono::minutes{1};
+  }
+  post(tenant.mailboxes->receipt, Receipt{.ticket = offer.ticket,
+                                          .guest = offer.guest,
+                                          .health = outcome_.health,
+                                          .repaired_version = repaired,
+                                          .record = record});
+}
+
+}  // namespace cotime::store

@@ -1,0 +1,58 @@
+// The host's side of the second copy: takes every guest's offer, flushes them together, and answers.
+//
+// A guest can name only the one record of its own region, and has a budget of flushes.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "store/mailboxes.h"
+#include "store/shelf.h"
+
+namespace cotime::store {
+
+struct Tenant {
+  std::string_view name;
+  std::uint64_t region;  // As the daemon knows it, never as the guest says.
+  Mailboxes* mailboxes;
+};
+
+class Vault {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  // One guest may save kBurst records at once, and then one in each kSpacing.
+  static constexpr int kBurst = 100;
+  static constexpr std::chrono::milliseconds kSpacing{250};
+
+  explicit Vault(const std::filesystem::path& folder) : shelf_(folder) {}
+
+  // One pass over the mailboxes. It waits for the disk if there is something to flush.
+  void serve(std::span<const Tenant> tenants, Time now);
+
+ private:
+  struct Account {
+    Time paid_until{};
+    Time quiet_until{};                  // For the log.
+    std::optional<Offer> tried;          // The last that was taken to the disk.
+    std::uint64_t repaired_version = 0;
+    std::uint64_t logged_version = 0;
+  };
+
+  [[nodiscard]] Record held(std::uint64_t region, std::uint64_t guest) const;
+  [[nodiscard]] bool improves(const Offer& offer, std::uint64_t region) const;
+  void flush(std::span<const Record> fresh);
+  void answer(const Tenant& tenant, const Offer& offer, Time now);
+
+  Shelf shelf_;
+  Outcome outcome_;
+  Time next_check_{};
+  std::map<std::uint64_t, Account> accounts_;  // By region.
+};
+
+}  // namespace cotime::store
