@@ -1,5 +1,6 @@
 cotime_library(cli
   CLI11::CLI11
+  cotime_control
   cotime_platform
   cotime_transport
   fmt::fmt

@@ -47,7 +47,8 @@ void add(Command& calibration, const std::string& name, const std::string& help)
 }  // namespace
 
 void add_calibration_command(Command& tool) {
-  Command calibration = tool.subcommand("calibration", "Save or show this guest's stored frequency and asymmetry");
+  Command calibration =
+      tool.subcommand("calibration", "Save or show this guest's stored frequency and asymmetry");
   add(calibration, "save", "Save the present calibration, and print it once both copies are flushed");
   add(calibration, "show", "Print the newest durable calibration");
 }

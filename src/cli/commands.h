@@ -5,6 +5,7 @@
 
 namespace cotime::cli {
 
+void add_calibration_command(Command& tool);
 void add_mark_command(Command& tool);
 void add_provision_command(Command& tool);
 void add_sim_command(Command& tool);

@@ -9,6 +9,7 @@ int main(int argc, char** argv) {
   return cotime::exit_code_of("cotime", [&] {
     if (argc > 1 && std::string_view(argv[1]) == "sim") become_simulator(argv + 1);
     return Command::main(argc, argv, [](Command& tool) {
+      add_calibration_command(tool);
       add_provision_command(tool);
       add_mark_command(tool);
       add_sim_command(tool);

@@ -108,7 +108,8 @@ class CalibrationKeeper final : public Service {
       notes_.push_back(std::move(note));
       if (notes_.size() > kKeptNotes) notes_.pop_front();
     }
-    if (const auto guess = ledger_.starting_guess(); guess && !drafted_ && guess->version > adopted_version_) {
+    if (const auto guess = ledger_.starting_guess();
+        guess && !drafted_ && guess->version > adopted_version_) {
       context_.adopt(guess->calibration);
       adopted_version_ = guess->version;
       spdlog::info("calibration: starting from version {}", adopted_version_);
@@ -137,7 +138,8 @@ class CalibrationKeeper final : public Service {
   void await(Lock& lock, Steady::time_point begun, const char* what, Done done) {
     for (exchange(); !done(); exchange()) {
       if (disk_thread_.get_stop_token().stop_requested()) throw std::runtime_error("the agent is stopping");
-      if (Steady::now() > begun + kPatience) throw std::runtime_error(fmt::format("timed out waiting for {}", what));
+      if (Steady::now() > begun + kPatience)
+        throw std::runtime_error(fmt::format("timed out waiting for {}", what));
       changed_.wait_for(lock, kBusyPoll);
     }
   }
@@ -168,7 +170,8 @@ class CalibrationKeeper final : public Service {
     await(lock, begun, "both copies to be flushed", [&] {
       if (ledger_.in_both(record) || ledger_.newest() != record) return true;
       if (tried_ == record && outcome_.health != Health::kFine) {
-        throw std::runtime_error(fmt::format("the guest's disk is {} ({})", ledger_.own_copy(), outcome_.error));
+        throw std::runtime_error(
+            fmt::format("the guest's disk is {} ({})", ledger_.own_copy(), outcome_.error));
       }
       if (const auto failure = ledger_.host_failure()) throw std::runtime_error(*failure);
       if (receipt_.record != record && silent_since(begun)) {

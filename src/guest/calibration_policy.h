@@ -19,7 +19,8 @@ namespace cotime::guest {
   if (status == clock::Status::kUnsynced) return false;
   // A steered reference keeps the proved bound wide, and a slow path keeps the guest out of SYNCED.
   return report.sync.frequency_bound_ppb <= kProvedPpb ||
-         (report.sync.evidence_span >= std::chrono::seconds{1} && report.since_last_sample <= std::chrono::seconds{1});
+         (report.sync.evidence_span >= std::chrono::seconds{1} &&
+          report.since_last_sample <= std::chrono::seconds{1});
 }
 
 // Saving unasked: early once, then ever more rarely, and only what has changed.

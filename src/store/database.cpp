@@ -15,7 +15,8 @@ namespace fs = std::filesystem;
 
 void check(sqlite3* database, int code) {
   if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) return;
-  throw DatabaseError(code, fmt::format("{}: {}", sqlite3_db_filename(database, "main"), sqlite3_errmsg(database)));
+  throw DatabaseError(code,
+                      fmt::format("{}: {}", sqlite3_db_filename(database, "main"), sqlite3_errmsg(database)));
 }
 
 void flush_folder(const fs::path& folder) {
@@ -38,7 +39,8 @@ bool DatabaseError::full() const { return code_ == SQLITE_FULL; }
 
 // A flipped bit can also make the schema another one (ERROR) or the header forbid writing (READONLY).
 bool DatabaseError::damaged() const {
-  return code_ == SQLITE_CORRUPT || code_ == SQLITE_NOTADB || code_ == SQLITE_ERROR || code_ == SQLITE_READONLY;
+  return code_ == SQLITE_CORRUPT || code_ == SQLITE_NOTADB || code_ == SQLITE_ERROR ||
+         code_ == SQLITE_READONLY;
 }
 
 Statement::Statement(sqlite3_stmt* handle) : handle_(handle, sqlite3_finalize) {}
@@ -77,7 +79,8 @@ Database::Database(const fs::path& file) : handle_(nullptr, sqlite3_close_v2) {
   const fs::path path = fs::absolute(file);
   create_folder(path.parent_path());
   sqlite3* opened = nullptr;
-  const int code = sqlite3_open_v2(path.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, nullptr);
+  const int code =
+      sqlite3_open_v2(path.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, nullptr);
   handle_.reset(opened);
   if (code != SQLITE_OK) {
     throw DatabaseError(code, fmt::format("{}: {}", path.string(),
@@ -99,8 +102,8 @@ void Database::execute(const std::string& statements) {
 
 Statement Database::prepare(std::string_view statement) {
   sqlite3_stmt* prepared = nullptr;
-  check(handle_.get(),
-        sqlite3_prepare_v2(handle_.get(), statement.data(), static_cast<int>(statement.size()), &prepared, nullptr));
+  check(handle_.get(), sqlite3_prepare_v2(handle_.get(), statement.data(), static_cast<int>(statement.size()),
+                                          &prepared, nullptr));
   return Statement{prepared};
 }
 

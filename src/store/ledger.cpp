@@ -29,7 +29,8 @@ void Ledger::observe_own_disk(const Records& records, const std::optional<Outcom
   own_records_ = records;
   if (outcome) {
     if (outcome->rebuilt) notes_.emplace_back("the guest's copy was damaged, and has been set aside");
-    if (!outcome->restored.empty()) notes_.emplace_back("the guest's disk lost its copy; it has been repaired");
+    if (!outcome->restored.empty())
+      notes_.emplace_back("the guest's disk lost its copy; it has been repaired");
     own_outcome_ = outcome;
   }
   reconcile();
@@ -39,11 +40,14 @@ void Ledger::observe_host(const Receipt& receipt, bool daemon_silent) {
   const bool for_this_agent = receipt.ticket - first_ticket_ <= ticket_ - first_ticket_;
   if (!place_ || receipt.guest != guest_ || !(for_this_agent || daemon_silent)) return;
   const Record& record = receipt.record;
-  if (record != Record{} && !(plausible(record) && record.guest == guest_ && record.region == place_->region)) {
+  if (record != Record{} &&
+      !(plausible(record) && record.guest == guest_ && record.region == place_->region)) {
     return;
   }
-  if (receipt.repaired_version != 0 && (!receipt_ || receipt_->repaired_version != receipt.repaired_version)) {
-    notes_.push_back(fmt::format("the host's copy lacked version {}; it has been repaired", receipt.repaired_version));
+  if (receipt.repaired_version != 0 &&
+      (!receipt_ || receipt_->repaired_version != receipt.repaired_version)) {
+    notes_.push_back(
+        fmt::format("the host's copy lacked version {}; it has been repaired", receipt.repaired_version));
   }
   receipt_ = receipt;
   reconcile();
@@ -78,7 +82,8 @@ void Ledger::reconcile() {
     prefer(receipt_->record);
     const char* const lack = own_records_->empty() ? "missing" : "another guest's";
     notes_.push_back(fmt::format("the guest's copy was {}; caught up to version {} from the host's",
-                                 own.version > 0 ? fmt::format("at version {}", own.version) : lack, newest_.version));
+                                 own.version > 0 ? fmt::format("at version {}", own.version) : lack,
+                                 newest_.version));
   }
   if (in_both(newest_)) durable_ = newest_;
 }

@@ -27,7 +27,7 @@ struct Offer {
 struct Receipt {
   std::uint64_t ticket = 0;  // Of the offer that it answers.
   std::uint64_t guest = 0;
-  Health health = Health::kFine;  // If it is fine, `record` is flushed.
+  Health health = Health::kFine;       // If it is fine, `record` is flushed.
   std::uint64_t repaired_version = 0;  // The last that the host's disk had lost, or 0.
   Record record;
 

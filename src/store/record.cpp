@@ -61,11 +61,12 @@ std::optional<Record> decode(std::string_view bytes) {
   Stored stored{};
   if (bytes.size() < sizeof stored) return std::nullopt;
   std::memcpy(&stored, bytes.data(), sizeof stored);
-  const Record record{.version = stored.version,
-                      .guest = stored.guest,
-                      .region = stored.region,
-                      .host = stored.host,
-                      .calibration = {.frequency_ppb = stored.frequency_ppb, .asymmetry_ns = stored.asymmetry_ns}};
+  const Record record{
+      .version = stored.version,
+      .guest = stored.guest,
+      .region = stored.region,
+      .host = stored.host,
+      .calibration = {.frequency_ppb = stored.frequency_ppb, .asymmetry_ns = stored.asymmetry_ns}};
   if (stored.checksum != checksum(bytes) || !plausible(record)) return std::nullopt;
   return record;
 }

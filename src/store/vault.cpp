@@ -66,7 +66,8 @@ void Vault::answer(const Tenant& tenant, const Offer& offer, Time now) {
   const Record record = held(tenant.region, offer.guest);
   const std::uint64_t repaired = record.version >= account.repaired_version ? account.repaired_version : 0;
   if (repaired != 0 && repaired != account.logged_version && now >= account.quiet_until) {
-    spdlog::warn("calibration: the host's copy for {} lacked version {}; it has been repaired", tenant.name, repaired);
+    spdlog::warn("calibration: the host's copy for {} lacked version {}; it has been repaired", tenant.name,
+                 repaired);
     account.logged_version = repaired;
     account.quiet_until = now + std::chrono::minutes{1};
   }

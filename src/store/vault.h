@@ -38,8 +38,8 @@ class Vault {
  private:
   struct Account {
     Time paid_until{};
-    Time quiet_until{};                  // For the log.
-    std::optional<Offer> tried;          // The last that was taken to the disk.
+    Time quiet_until{};          // For the log.
+    std::optional<Offer> tried;  // The last that was taken to the disk.
     std::uint64_t repaired_version = 0;
     std::uint64_t logged_version = 0;
   };

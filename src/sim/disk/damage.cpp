@@ -72,7 +72,8 @@ bool flip_bit(const fs::path& state, std::uint64_t seed) {
 
 bool clone(const fs::path& state, const fs::path& from) {
   bool landed = false;
-  for (const fs::path& file : store_files(state)) landed |= overwrite(file, read_file(from / file.filename()));
+  for (const fs::path& file : store_files(state))
+    landed |= overwrite(file, read_file(from / file.filename()));
   return landed;
 }
 

@@ -98,7 +98,8 @@ int on_open(sqlite3_vfs* /*vfs*/, const char* name, sqlite3_file* file, int flag
   }
   const int code = real->xOpen(real, name, file, flags, opened_as);
   if (code != SQLITE_OK) return code;
-  Extra& extra = *new (&extra_of(file)) Extra{.methods = *file->pMethods, .real = file->pMethods, .name = name};
+  Extra& extra =
+      *new (&extra_of(file)) Extra{.methods = *file->pMethods, .real = file->pMethods, .name = name};
   extra.methods.xRead = on_read;
   extra.methods.xWrite = on_write;
   extra.methods.xTruncate = on_truncate;
