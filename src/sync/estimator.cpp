@@ -1,39 +1,109 @@
 #include "sync/estimator.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace cotime::sync {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kBlockSpan = 64ms;
+
+// A young track cannot wait for whole blocks. Each is kept to this fraction of the rounds before it.
+constexpr std::size_t kRoundsPerBlockRound = 6;
+
+// After this long a silence the track is young again.
+constexpr Nanos kSilence = 500ms;
+
+// However steady the round trip looks, a block is not trusted beyond this. Trusting it more would widen the
+// filter's bandwidth, and the noise in the drift would spoil holdover.
+constexpr double kBlockDeviation = 20;
+
+constexpr double kOutlierDeviations = 6;
+
+constexpr double square(double value) { return value * value; }
+
+// Wide enough that two rounds outweigh a wrong calibration.
+constexpr double kFreshLeadVariance = square(1e6);
+constexpr double kFreshDriftVariance = square(100 * kPpm);
+constexpr double kInheritedLeadVariance = square(20);
+constexpr double kInheritedDriftVariance = square(50 * kPpb);
+
+}  // namespace
+
+Estimator::Estimator(Nanos period)
+    : period_(period),
+      rounds_per_block_(std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds)) {}
 
 void Estimator::adopt(const Calibration& calibration) {
-  if (!started_) kalman_.move_to({{}, 0, reciprocal_error(calibration.frequency_ppb * kPpb)});
+  asymmetry_.adopt(static_cast<double>(calibration.asymmetry_ns));
+  if (!started_) kalman_.start({.drift = reciprocal_error(calibration.frequency_ppb * kPpb)}, 0, 0);
 }
 
 void Estimator::inherit(const Track& track) {
-  kalman_.start(track, 20, 50 * kPpb);
+  kalman_.start(track, kInheritedLeadVariance, kInheritedDriftVariance);
   started_ = true;
 }
 
-Interval Estimator::add(const Bracket& bracket) {
+void Estimator::restart() {
+  started_ = false;
+  round_.reset();
+  rounds_in_a_row_ = 0;
+  last_outlier_ = 0;
+  block_.clear();
+  asymmetry_.forget_track();
+}
+
+Delays Estimator::add(const Bracket& bracket) {
   if (!started_) {
-    kalman_.start({bracket.received, bracket.lead.middle(), track().drift}, 1e6, 100 * kPpm);
+    kalman_.start({bracket.received, bracket.lead.middle(), track().drift}, kFreshLeadVariance,
+                  kFreshDriftVariance);
     started_ = true;
-    in_round_ = false;
   }
-  const Interval edges{bracket.lead.low - track().lead_at(bracket.received),
-                       bracket.lead.high - track().lead_at(bracket.sent)};
-  round_ = in_round_ ? round_.intersect(edges) : edges;
-  in_round_ = true;
-  return edges;
+  const Delays delays{bracket.lead.high - track().lead_at(bracket.sent),
+                      track().lead_at(bracket.received) - bracket.lead.low};
+  round_ = round_.value_or(delays).least(delays);
+  return delays;
 }
 
 void Estimator::end_round(const Proved& proved) {
-  in_round_ = false;
-  usual_width_ = std::min(round_.width(), usual_width_ > 0 ? usual_width_ + 5 : round_.width());
-  const double excess = (round_.width() - usual_width_) / 2;
-  kalman_.update(proved.at, round_.middle(), 2500 + excess * excess);
-  kalman_.move_to({proved.at, proved.lead.clamp(track().lead), proved.drift.clamp(track().drift)});
+  if (!round_) return;
+  if (proved.at - last_round_ > period_ + kSilence) {
+    block_.clear();
+    rounds_in_a_row_ = 0;
+  }
+  last_round_ = proved.at;
+  block_.add(proved.at, *round_);
+  round_.reset();
+  ++rounds_in_a_row_;
+
+  const std::size_t wanted = std::min(rounds_in_a_row_ / kRoundsPerBlockRound, rounds_per_block_);
+  if (block_.rounds() < wanted && proved.at - block_.first() < 2 * kBlockSpan) return;
+  end_block();
+  kalman_.confine(proved);
 }
 
-Calibration Estimator::calibration() const { return {reciprocal_error(track().drift) / kPpb, 0}; }
+Calibration Estimator::calibration() const {
+  return {reciprocal_error(track().drift) / kPpb, std::llround(asymmetry_.value())};
+}
+
+void Estimator::end_block() {
+  const double span = real(std::max(block_.middle() - track().at, period_));
+  kalman_.advance(block_.middle());
+  const double noisiness = static_cast<double>(rounds_per_block_) / static_cast<double>(block_.rounds());
+  const Asymmetry::Finding finding =
+      asymmetry_.weigh({block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness});
+  block_.clear();
+
+  // A surprise far beyond the variances means that the track is wrong: once, in its lead; twice running
+  // and to the same side, in its drift too.
+  const double variance = finding.variance + noisiness * square(kBlockDeviation);
+  const double surprise = finding.surprise;
+  const bool outlier = square(surprise) > square(kOutlierDeviations) * (variance + kalman_.lead_variance());
+  if (outlier) kalman_.doubt(square(surprise), surprise * last_outlier_ > 0 ? square(surprise / span) : 0);
+  last_outlier_ = outlier ? surprise : 0;
+  kalman_.update(surprise, variance);
+}
 
 }  // namespace cotime::sync

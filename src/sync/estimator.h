@@ -1,7 +1,13 @@
-// The best guess at the lead, from the least delay in each direction.
+// The best guess at the lead. It takes the least delay in each direction over all paths, so a clean path
+// hides a dirty one; gathers rounds into blocks; allows for asymmetry; and feeds a Kalman filter.
 #pragma once
 
+#include <cstddef>
+#include <optional>
+
 #include "base/calibration.h"
+#include "sync/asymmetry.h"
+#include "sync/block.h"
 #include "sync/kalman.h"
 #include "sync/lead.h"
 
@@ -9,14 +15,18 @@ namespace cotime::sync {
 
 class Estimator {
  public:
+  explicit Estimator(Nanos period);
+
   void adopt(const Calibration& calibration);
+
+  // Carries on from an earlier agent's estimate.
   void inherit(const Track& track);
 
-  // Forgets the lead. The drift stays, as a guess.
-  void restart() { started_ = false; }
+  // Forgets the lead. The drift and the asymmetry stay, as guesses.
+  void restart();
 
-  // Returns how far the bracket's edges lie from the track.
-  Interval add(const Bracket& bracket);
+  // Returns the bracket's delays by the present track.
+  Delays add(const Bracket& bracket);
 
   // Requires a bracket since the last call.
   void end_round(const Proved& proved);
@@ -25,11 +35,18 @@ class Estimator {
   [[nodiscard]] Calibration calibration() const;
 
  private:
-  Kalman kalman_;
+  void end_block();
+
+  Nanos period_;
+  std::size_t rounds_per_block_;
   bool started_ = false;
-  bool in_round_ = false;
-  Interval round_;
-  double usual_width_ = 0;
+  std::optional<Delays> round_;
+  RawTime last_round_{};
+  std::size_t rounds_in_a_row_ = 0;
+  double last_outlier_ = 0;  // The last block's surprise, if it was far too large; else 0.
+  Block block_;
+  Asymmetry asymmetry_;
+  Kalman kalman_;
 };
 
 }  // namespace cotime::sync

@@ -7,16 +7,22 @@ namespace cotime::sync {
 
 class Kalman {
  public:
-  // The deviations are standard ones.
-  void start(const Track& track, double lead_deviation, double drift_deviation);
+  void start(const Track& track, double lead_variance, double drift_variance);
 
-  // `surprise` is a measurement of the lead at `time`, less track().lead_at(time).
-  void update(RawTime time, double surprise, double variance);
+  // Carries the track and its variances forward.
+  void advance(RawTime time);
 
-  // Moves the track, and keeps the variances.
-  void move_to(const Track& track);
+  // `surprise` is a measurement of the lead, less track().lead.
+  void update(double surprise, double variance);
+
+  // Admits that the track may be further off than its history suggests.
+  void doubt(double lead_variance, double drift_variance);
+
+  // Moves the track by the least amount that the proof demands.
+  void confine(const Proved& proved);
 
   [[nodiscard]] const Track& track() const { return track_; }
+  [[nodiscard]] double lead_variance() const { return lead_variance_; }
 
  private:
   Track track_;

@@ -58,6 +58,24 @@ struct Proved {
   Interval lead;
   Interval drift;
   double ramp = 0;
+
+  // The nearest track that this allows.
+  [[nodiscard]] constexpr Track confine(const Track& track) const {
+    return {at, lead.clamp(track.lead_at(at)), drift.clamp(track.drift)};
+  }
+};
+
+// One-way delays beyond the declared floors, as they would be if some track were the truth.
+struct Delays {
+  double to_host = 0;
+  double to_guest = 0;
+
+  [[nodiscard]] constexpr double round_trip() const { return to_host + to_guest; }
+  [[nodiscard]] constexpr double asymmetry() const { return (to_guest - to_host) / 2; }
+  [[nodiscard]] constexpr Delays if_lead_rose(double rise) const { return {to_host - rise, to_guest + rise}; }
+  [[nodiscard]] constexpr Delays least(const Delays& other) const {
+    return {std::min(to_host, other.to_host), std::min(to_guest, other.to_guest)};
+  }
 };
 
 }  // namespace cotime::sync

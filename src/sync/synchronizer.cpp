@@ -36,7 +36,8 @@ Nanos offset_between(HostTime host, RawTime raw) { return host.time_since_epoch(
 
 }  // namespace
 
-Synchronizer::Synchronizer(const Settings& settings) : settings_(settings), admission_(settings.period) {
+Synchronizer::Synchronizer(const Settings& settings)
+    : settings_(settings), estimator_(settings.period), admission_(settings.period) {
   proof_.restart(settings_.envelope, 0);
 }
 
@@ -113,8 +114,9 @@ std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
     evidence_since_ = sample.t2;
   }
 
-  const Interval edges = estimator_.add(bracket);
-  nearest_[sample.path] = sampled_[sample.path] ? nearest_[sample.path].intersect(edges) : edges;
+  const Delays delays = estimator_.add(bracket);
+  std::optional<Delays>& least = delays_[sample.path];
+  least = least && sampled_[sample.path] ? least->least(delays) : delays;
   sampled_[sample.path] = true;
   return std::nullopt;
 }
@@ -151,10 +153,11 @@ Diagnostics Synchronizer::diagnostics() const {
     result.evidence_span = proved.at - evidence_since_;
   }
   for (const Path path : kPaths) {
-    if (nearest_[path].width() == 0) continue;
+    const std::optional<Delays>& delays = delays_[path];
+    if (!delays) continue;
     const Floors& floors = settings_.floors[path];
-    result.delays[path] = {floors.to_host + Nanos{std::llround(nearest_[path].high - kStampRounding)},
-                           floors.to_guest + Nanos{std::llround(-nearest_[path].low - kStampRounding)}};
+    result.delays[path] = {floors.to_host + Nanos{std::llround(delays->to_host - kStampRounding)},
+                           floors.to_guest + Nanos{std::llround(delays->to_guest - kStampRounding)}};
   }
   return result;
 }
@@ -183,7 +186,7 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   }
 
   const Proved proved = proof_.at(from);
-  const Track estimate{from, proved.lead.clamp(track.lead_at(from)), proved.drift.clamp(track.drift)};
+  const Track estimate = proved.confine(track);
   if (unset || new_epoch_ == NewEpoch::kAllowed) {
     new_epoch_ = NewEpoch::kNotNeeded;
     approach_.finish();

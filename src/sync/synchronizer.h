@@ -88,8 +88,8 @@ class Synchronizer {
   Admission admission_;
   NewEpoch new_epoch_ = NewEpoch::kNotNeeded;
 
-  PerPath<bool> sampled_;      // In this round.
-  PerPath<Interval> nearest_;  // How far each path's best edges lay from the estimate, in its last round.
+  PerPath<bool> sampled_;                  // In this round.
+  PerPath<std::optional<Delays>> delays_;  // The least in each path's last round.
   std::uint64_t contradictions_ = 0;
   Nanos slew_left_{};
 };
