@@ -47,6 +47,7 @@ class Mapping {
   }
   [[nodiscard]] std::size_t size() const { return size_; }
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
+  [[nodiscard]] ino_t inode() const { return inode_; }
 
   // True if the path now names another file, or none.
   [[nodiscard]] bool replaced() const;

@@ -29,6 +29,11 @@ struct alignas(64) Notice {
   std::atomic<std::uint64_t> alarm;
   // A time that the reference has already passed, or 0. It is zeroed before `alarm` is raised.
   std::atomic<std::int64_t> host_time_ns;
+
+  void raise_alarm() {
+    host_time_ns.store(0);
+    alarm.fetch_add(1);
+  }
 };
 
 constexpr std::size_t kNoticeOffset = 128;

@@ -1,0 +1,74 @@
+#include "config/command_line.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "base/errors.h"
+#include "config/toml_file.h"
+
+namespace cotime::config {
+namespace {
+
+// The fault module is left out: only an explicit flag may load one.
+std::map<std::string, CLI::Option*> keys_of(CLI::App& app) {
+  std::map<std::string, CLI::Option*> keys;
+  for (CLI::Option* option : app.get_options()) {
+    std::string key = option->get_single_name();
+    if (key == "help" || key == "version" || key == "config" || key.starts_with("fault-")) continue;
+    std::replace(key.begin(), key.end(), '-', '_');
+    keys.emplace(key, option);
+  }
+  return keys;
+}
+
+void apply_file(CLI::App& app, const std::string& file) {
+  const toml::table document = parse_toml(read_text(file), file);
+  const Table table(document);
+  const auto keys = keys_of(app);
+  std::vector<std::string_view> names;
+  names.reserve(keys.size());
+  for (const auto& entry : keys) names.emplace_back(entry.first);
+  table.allow_only(names);
+
+  for (const auto& [key, option] : keys) {
+    const auto value = table.argument(key);
+    if (!value || option->count() > 0) continue;
+    try {
+      option->add_result(*value)->run_callback();
+    } catch (const CLI::Error& error) {
+      table.refuse(key, error.what());
+    }
+  }
+}
+
+}  // namespace
+
+bool parse_settings(CLI::App& app, int argc, const char* const* argv) {
+  std::string file;
+  app.add_option("--config", file, "A TOML file whose keys are these flags, with underscores");
+  app.set_version_flag("--version", COTIME_VERSION);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::Success& request) {
+    app.exit(request);
+    return false;
+  } catch (const CLI::Error& error) {
+    throw BadInput(fmt::format("{} (see --help)", error.what()));
+  }
+  if (!file.empty()) apply_file(app, file);
+  return true;
+}
+
+CLI::Validator between(double least, double most) {
+  const std::string range = fmt::format("{} to {}", least, most);
+  const auto check = [=](const std::string& text) {
+    double value = 0;
+    const bool fits = CLI::detail::lexical_cast(text, value) && value >= least && value <= most;
+    return fits ? std::string{} : fmt::format("{:?} is not a number from {}", text, range);
+  };
+  return {check, range};
+}
+
+}  // namespace cotime::config

@@ -1,0 +1,16 @@
+// The settings of the daemon and the agent. Each is declared once, as a flag; in the file that --config
+// names, it is the key of the same name with underscores. A flag overrides the file.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace cotime::config {
+
+// Adds --config and --version, then parses. False if it only printed help or the version.
+// Throws BadInput, with the file and line where there is one.
+[[nodiscard]] bool parse_settings(CLI::App& app, int argc, const char* const* argv);
+
+// Like CLI::Range, but it refuses "nan" too.
+[[nodiscard]] CLI::Validator between(double least, double most);
+
+}  // namespace cotime::config

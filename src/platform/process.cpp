@@ -1,0 +1,88 @@
+#include "platform/process.h"
+
+#include <poll.h>
+#include <pthread.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <array>
+#include <csignal>
+#include <cstdlib>
+#include <string>
+
+#include "base/errors.h"
+
+namespace cotime::platform {
+namespace {
+
+timespec as_timespec(Nanos time) {
+  constexpr std::int64_t kSecond = 1'000'000'000;
+  return {.tv_sec = time.count() / kSecond, .tv_nsec = time.count() % kSecond};
+}
+
+}  // namespace
+
+StopSignal::StopSignal() {
+  sigset_t stops;
+  sigemptyset(&stops);
+  sigaddset(&stops, SIGTERM);
+  sigaddset(&stops, SIGINT);
+  ::pthread_sigmask(SIG_BLOCK, &stops, nullptr);
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // A log reader that went away must not stop the time.
+  signals_ = Descriptor{::signalfd(-1, &stops, SFD_CLOEXEC)};
+  if (signals_.get() < 0) throw_errno("cannot catch signals");
+}
+
+bool StopSignal::wait(Nanos time, int also) const {
+  std::array<pollfd, 2> watched{{{.fd = signals_.get(), .events = POLLIN}, {.fd = also, .events = POLLIN}}};
+  const timespec timeout = as_timespec(time);
+  ::ppoll(watched.data(), watched.size(), &timeout, nullptr);
+  return watched[0].revents != 0;
+}
+
+// One datagram. libsystemd would do no more, and would tie every build to systemd's packages.
+void notify_supervisor(std::string_view state) {
+  const char* const variable = std::getenv("NOTIFY_SOCKET");
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::string_view path = variable == nullptr ? "" : variable;
+  if (path.empty() || path.size() > sizeof address.sun_path) return;
+  path.copy(address.sun_path, path.size());
+  if (path.front() == '@') address.sun_path[0] = '\0';
+  const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
+  ::sendto(socket.get(), state.data(), state.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+           static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path.size()));
+}
+
+void prepare_timing_thread(int cpu) {
+  ::prctl(PR_SET_NAME, "cotime-timing");
+  ::prctl(PR_SET_TIMERSLACK, 1UL);
+  if (cpu < 0) return;
+  cpu_set_t only;
+  CPU_ZERO(&only);
+  CPU_SET(cpu, &only);
+  ::sched_setaffinity(0, sizeof only, &only);
+}
+
+// An isolated CPU is outside the inherited mask but may still be asked for, so the test is to ask.
+void require_cpu(int cpu) {
+  cpu_set_t before;
+  cpu_set_t only;
+  CPU_ZERO(&only);
+  CPU_SET(cpu, &only);
+  if (::sched_getaffinity(0, sizeof before, &before) != 0) throw_errno("cannot read the CPU affinity");
+  if (::sched_setaffinity(0, sizeof only, &only) != 0) {
+    throw BadInput("CPU " + std::to_string(cpu) + " does not exist, or this process may not use it");
+  }
+  ::sched_setaffinity(0, sizeof before, &before);
+}
+
+void sleep_for(Nanos time) {
+  if (time <= Nanos::zero()) return;
+  const timespec span = as_timespec(time);
+  ::nanosleep(&span, nullptr);
+}
+
+}  // namespace cotime::platform

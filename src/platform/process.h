@@ -1,0 +1,34 @@
+// A daemon's dealings with the system: stop signals, its supervisor, and its timing thread's scheduling.
+#pragma once
+
+#include <string_view>
+
+#include "base/time.h"
+#include "platform/mapping.h"
+
+namespace cotime::platform {
+
+// Catches SIGTERM and SIGINT. Construct it before any other thread exists.
+class StopSignal {
+ public:
+  StopSignal();
+
+  // Waits until the time is up or `also` is readable, and then returns false; or until a signal comes.
+  [[nodiscard]] bool wait(Nanos time, int also = -1) const;
+
+ private:
+  Descriptor signals_;
+};
+
+// Sends a state such as "READY=1" or "WATCHDOG=1" to systemd, if that started this process.
+void notify_supervisor(std::string_view state);
+
+// Asks for punctual wake-ups, and pins the calling thread unless `cpu` is negative.
+void prepare_timing_thread(int cpu);
+
+// Throws BadInput unless this process may run on that CPU.
+void require_cpu(int cpu);
+
+void sleep_for(Nanos time);
+
+}  // namespace cotime::platform

@@ -1,0 +1,1 @@
+cotime_test(ptp cotime_ptp)

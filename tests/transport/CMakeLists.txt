@@ -1,0 +1,1 @@
+cotime_test(transport cotime_transport)
