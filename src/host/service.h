@@ -17,6 +17,7 @@ namespace cotime::host {
 
 struct GuestView {
   std::string name;
+  std::uint64_t id = 0;                             // HostInfo::guest_id, from the daemon's own record.
   std::shared_ptr<const platform::Mapping> region;  // A transport::GuestRegion.
 };
 

@@ -1,0 +1,135 @@
+#include "host/daemon.h"
+
+#include <spdlog/spdlog.h>
+
+#include <thread>
+
+#include "base/handoff.h"
+#include "host/calibration_vault.h"
+#include "host/metrics.h"
+#include "host/phase.h"
+#include "host/region_folder.h"
+#include "host/service.h"
+#include "host/timing_loop.h"
+#include "host/windows.h"
+#include "platform/machine.h"
+#include "platform/process.h"
+#include "platform/stable_counter.h"
+#include "transport/identity.h"
+
+namespace cotime::host {
+namespace {
+
+using transport::ReferenceState;
+
+constexpr Nanos kTickPeriod = std::chrono::milliseconds{100};
+
+std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
+  std::vector<std::unique_ptr<Service>> services;
+  services.push_back(start_calibration_vault(context));
+  services.push_back(start_metrics(context));
+  return services;
+}
+
+// Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
+void announce(const Roster& roster, transport::HostInfo info, Mode mode) {
+  if (mode == Mode::kWindows) {
+    info.window_period = Windows::kPeriod;
+    info.window_length = Windows::spread(roster.members.size());
+  }
+  transport::restore_header<transport::RingRegion>(roster.ring->as<transport::RingRegion>().header);
+  for (const Member& member : roster.members) {
+    info.guest_id = member.guest_id;
+    info.port = member.port;
+    info.phase = phase_of(member.port);
+    transport::restore_header<transport::GuestRegion>(member.region().header);
+    member.region().host.write(info);
+  }
+}
+
+void log_reference(ReferenceState state) {
+  switch (state) {
+    case ReferenceState::kFine:
+      return spdlog::info("the reference is fine again");
+    case ReferenceState::kUnreadable:
+      return spdlog::error("the reference cannot be read; guests hold over");
+    case ReferenceState::kStepped:
+      return spdlog::error("the reference stepped; guests hold over");
+    case ReferenceState::kOversteered:
+      return spdlog::error("the reference broke its steering limit; guests hold over");
+  }
+}
+
+// The guests already admitted are served on, whatever happens to the folder.
+class Admissions {
+ public:
+  Admissions(RegionFolder& folder, Handoff<Roster>& rosters) : folder_(folder), rosters_(rosters) {}
+
+  void update() {
+    try {
+      if (!folder_.refresh() && trouble_.empty()) return;
+      trouble_.clear();
+      rosters_.publish(std::make_shared<const Roster>(folder_.roster()));
+    } catch (const std::exception& error) {
+      if (std::exchange(trouble_, error.what()) != error.what()) spdlog::error("{}", trouble_);
+    }
+  }
+
+ private:
+  RegionFolder& folder_;
+  Handoff<Roster>& rosters_;
+  std::string trouble_;
+};
+
+std::vector<GuestView> views_of(const Roster& roster) {
+  std::vector<GuestView> views;
+  views.reserve(roster.members.size());
+  for (const Member& member : roster.members) views.push_back({member.name, member.guest_id, member.mapping});
+  return views;
+}
+
+}  // namespace
+
+void run_daemon(const Options& options) {
+  const platform::StopSignal stop;
+  platform::require_stable_counter();
+  if (options.cpu >= 0) platform::require_cpu(options.cpu);
+  const Reference reference(options.reference);
+  auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
+  RegionFolder folder(options.regions, reference.timescale(), faults);
+  Handoff<Roster> rosters(std::make_shared<const Roster>(folder.roster()));
+
+  transport::HostInfo info{
+      .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
+      .timescale = reference.timescale(),
+      .steering_limit_ppm = options.steering_limit_ppm,
+      .translation = reference.measure_translation(),
+      .written_at = reference.now()};
+
+  // Time is served first: after a crash, the guests' bounds are growing.
+  TimingLoop loop(options, reference, rosters, faults);
+  announce(folder.roster(), info, options.mode);
+  const std::jthread timing([&loop](const std::stop_token& token) { loop.run(token); });
+
+  const ServiceContext context{.options = options,
+                               .host_id = info.host_id,
+                               .guests = [&rosters] { return views_of(*rosters.latest()); },
+                               .report = [&loop] { return loop.report(); }};
+  const auto services = start_services(context);
+  spdlog::info("serving {} in {}", options.reference, options.regions.string());
+  platform::notify_supervisor("READY=1");
+
+  Admissions admissions(folder, rosters);
+  std::uint64_t heartbeats = 0;
+  while (!stop.wait(kTickPeriod, folder.changes())) {
+    admissions.update();
+    const ReferenceState state = loop.report().reference;
+    if (std::exchange(info.reference, state) != state) log_reference(state);
+    info.translation = reference.measure_translation();
+    info.written_at = std::max(reference.now(), HostTime{});
+    announce(*rosters.latest(), info, options.mode);
+    if (std::exchange(heartbeats, loop.heartbeats()) != heartbeats) platform::notify_supervisor("WATCHDOG=1");
+  }
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,54 @@
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "base/errors.h"
+#include "config/command_line.h"
+#include "host/daemon.h"
+
+namespace cotime::host {
+namespace {
+
+void declare(CLI::App& app, Options& options) {
+  app.option_defaults()->always_capture_default();
+  app.add_option("--regions", options.regions, "The folder of shared-memory regions");
+  app.add_option("--state", options.state, "The folder for the host's copy of each guest's calibration");
+  app.add_option("--identity", options.identity, "Names this host in calibration; by default the machine id");
+  app.add_option("--metrics", options.metrics, "ADDRESS:PORT for Prometheus, or off");
+  app.add_option_function<std::string>(
+         "--mode",
+         [&](const std::string& mode) { options.mode = mode == "poll" ? Mode::kPoll : Mode::kWindows; },
+         "Poll on a core of its own, or meet the guests in windows and sleep between them")
+      ->check(CLI::IsMember({"poll", "windows"}))
+      ->default_str("poll");
+  app.add_option("--cpu", options.cpu, "The CPU for the timing thread; -1 leaves it to the kernel")
+      ->check(config::between(-1, CPU_SETSIZE - 1));
+  app.add_option("--reference", options.reference, "raw, monotonic, tai, or a PTP device such as /dev/ptp0");
+  app.add_option("--steering-limit-ppm", options.steering_limit_ppm,
+                 "The most by which the reference is steered; needed for all but raw")
+      ->check(config::between(0, 100'000));
+  app.add_option("--counter", options.counter, "A counter file to watch the reference against");
+  app.add_option("--fault-module", options.fault_module, "For simulation: a module that injects faults");
+  app.add_option("--fault-argument", options.fault_argument, "Passed to the fault module");
+}
+
+int run(int argc, const char* const* argv) {
+  CLI::App app("Serves the host's reference clock to its guests over shared memory.", "cotime-host");
+  Options options;
+  declare(app, options);
+  if (!config::parse_settings(app, argc, argv)) return kExitFine;
+  if (options.reference != "raw" && options.steering_limit_ppm == 0) {
+    throw BadInput("the reference \"" + options.reference +
+                   "\" needs --steering-limit-ppm: only raw is never steered, and the choices are raw, "
+                   "monotonic, tai or a PTP device");
+  }
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("cotime-host"));
+  run_daemon(options);
+  return kExitFine;
+}
+
+}  // namespace
+}  // namespace cotime::host
+
+int main(int argc, char** argv) {
+  return cotime::exit_code_of("cotime-host", [&] { return cotime::host::run(argc, argv); });
+}

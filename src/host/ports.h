@@ -1,0 +1,120 @@
+// The timing thread's own state for each guest, and its watch on their lanes.
+//
+// Looking at a thousand lanes takes microseconds, and a request that waits unseen is hidden delay. But
+// guests send in bursts. So all lanes are swept a few at a time, which finds the first request of a burst
+// late, and that guest's lane is then watched on every pass until the burst is over.
+#pragma once
+
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+#include <cstdint>
+#include <vector>
+
+#include "base/path.h"
+#include "base/time.h"
+#include "host/roster.h"
+
+namespace cotime::host {
+
+// A cap on the messages taken from one guest by one path, so that a flood costs the others little.
+class Allowance {
+ public:
+  [[nodiscard]] bool spent(HostTime now) const { return used_ >= kMessages && current(now); }
+
+  void spend(HostTime now) {
+    if (!current(now)) *this = Allowance{now};
+    ++used_;
+  }
+
+  Allowance() = default;
+
+ private:
+  // Four times what a guest sends at the highest sync rate.
+  static constexpr int kMessages = 32;
+  static constexpr Nanos kSpan{1'000'000};
+
+  explicit Allowance(HostTime since) : since_(since) {}
+  [[nodiscard]] bool current(HostTime now) const { return now >= since_ && now - since_ < kSpan; }
+
+  HostTime since_{};
+  int used_ = 0;
+};
+
+struct Port {
+  transport::GuestRegion* region = nullptr;  // Null while the port is free.
+  std::uint64_t lane_seen = 0;
+  std::uint64_t guest_id = 0;
+  std::uint64_t serial = 0;
+  std::uint16_t number = 0;
+  std::uint16_t sync_id = 0;
+  HostTime last_request{};
+  PerPath<Allowance> allowance;
+
+  [[nodiscard]] bool lane_changed() const { return region->lane.seal() != lane_seen; }
+};
+
+class Ports {
+ public:
+  Ports() { members_.reserve(kMaxGuests); }
+
+  void adopt(const Roster& roster) {
+    for (Port* port : members_) port->region = nullptr;
+    members_.clear();
+    watched_.clear();
+    for (const Member& member : roster.members) {
+      Port& port = ports_[member.port];
+      if (port.serial != member.serial) {
+        port = {.lane_seen = member.region().lane.seal(),
+                .guest_id = member.guest_id,
+                .serial = member.serial,
+                .number = member.port};
+      }
+      port.region = &member.region();
+      members_.push_back(&port);
+    }
+  }
+
+  [[nodiscard]] Port* find(std::uint16_t number) {
+    return number < ports_.size() && ports_[number].region != nullptr ? &ports_[number] : nullptr;
+  }
+
+  [[nodiscard]] const std::vector<Port*>& members() const { return members_; }
+  [[nodiscard]] const auto& watched() const { return watched_; }
+
+  // Starts to watch the lanes, among the next `count`, that hold a new request.
+  void sweep(std::size_t count, HostTime now) {
+    for (count = std::min(count, members_.size()); count > 0; --count) {
+      cursor_ = cursor_ + 1 < members_.size() ? cursor_ + 1 : 0;
+      Port& port = *members_[cursor_];
+      // The allowance comes first: even a look at a flooded lane costs a cache miss.
+      if (!port.allowance.lane.spent(now) && port.lane_changed()) watch(port, now);
+    }
+  }
+
+  void watch(Port& port, HostTime now) {
+    port.last_request = now;
+    if (watched_.size() < watched_.capacity() &&
+        std::find(watched_.begin(), watched_.end(), &port) == watched_.end()) {
+      watched_.push_back(&port);
+    }
+  }
+
+  // Stops watching the lanes whose burst is over, or whose allowance is spent.
+  void release_idle(HostTime now) {
+    const auto idle = [now](const Port* port) {
+      return std::chrono::abs(now - port->last_request) > kBurstGap || port->allowance.lane.spent(now);
+    };
+    watched_.erase(std::remove_if(watched_.begin(), watched_.end(), idle), watched_.end());
+  }
+
+ private:
+  static constexpr Nanos kBurstGap{12'000};
+  static constexpr std::size_t kMostWatched = 32;
+
+  std::vector<Port> ports_{kMaxGuests + 1};  // By number.
+  std::vector<Port*> members_;
+  boost::container::static_vector<Port*, kMostWatched> watched_;
+  std::size_t cursor_ = 0;
+};
+
+}  // namespace cotime::host

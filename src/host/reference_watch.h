@@ -1,0 +1,46 @@
+// Checks the reference against the host's raw counter, by the same proof that guests use.
+//
+// A read of the reference between two reads of the counter is an exchange with a round trip of tens of
+// nanoseconds. So a step, or steering past the declared limit, contradicts this proof well before it takes
+// a guest out of its bound.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "host/options.h"
+#include "host/reference.h"
+#include "platform/counter.h"
+#include "platform/fault_points.h"
+#include "platform/mapping.h"
+#include "sync/proof.h"
+#include "transport/records.h"
+
+namespace cotime::host {
+
+class ReferenceWatch {
+ public:
+  ReferenceWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults);
+
+  // True if readers must be told, now, that their bounds are void.
+  [[nodiscard]] bool check();
+
+  [[nodiscard]] transport::ReferenceState state() const { return state_; }
+  [[nodiscard]] std::uint64_t alarms() const { return alarms_; }
+
+ private:
+  [[nodiscard]] RawTime counter_now() const;
+  [[nodiscard]] transport::ReferenceState judge(RawTime before, HostTime reference, RawTime after);
+
+  const Reference& reference_;
+  platform::FaultPoints& faults_;
+  double steering_limit_ppm_;
+  std::optional<platform::Mapping> counter_file_;
+  sync::Proof proof_;
+  std::int64_t origin_ = 0;
+  transport::ReferenceState state_ = transport::ReferenceState::kFine;
+  RawTime last_trouble_{};
+  std::uint64_t alarms_ = 0;
+};
+
+}  // namespace cotime::host

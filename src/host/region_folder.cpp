@@ -1,0 +1,151 @@
+#include "host/region_folder.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/inotify.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <bitset>
+#include <set>
+
+#include "base/errors.h"
+#include "platform/owner_lock.h"
+#include "transport/identity.h"
+#include "transport/regions.h"
+
+namespace cotime::host {
+namespace {
+
+using platform::Access;
+using platform::Mapping;
+using transport::GuestRegion;
+using transport::RingRegion;
+
+// The contents of the lock file, which no guest maps. Any guest can write over the ring's header, and that
+// must not keep a crashed daemon from coming back. So a ring is judged by its header only the first time.
+struct RingRecord {
+  std::uint64_t inode;
+  std::uint64_t version;
+};
+
+void move_to_timescale(GuestRegion& region, std::uint64_t timescale) {
+  const std::uint64_t before = region.header.timescale.load();
+  if (before == timescale) return;
+  if (before != 0) region.notice.raise_alarm();
+  region.header.timescale = timescale;
+}
+
+}  // namespace
+
+RegionFolder::RegionFolder(std::filesystem::path folder, std::uint64_t timescale,
+                           platform::FaultPoints& faults)
+    : folder_(std::move(folder)),
+      timescale_(timescale),
+      faults_(faults),
+      watch_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
+  if (std::filesystem::exists(folder_) && !std::filesystem::is_directory(folder_)) {
+    throw BadInput(folder_.string() + " is not a folder");
+  }
+  own();
+  open_ring();
+  refresh();
+}
+
+void RegionFolder::own() {
+  std::filesystem::create_directories(folder_);
+  const auto path = transport::daemon_lock_path(folder_);
+  platform::create_whole(path, {}, sizeof(RingRecord), 0644);
+  lock_ = platform::lock_as_owner(path, "cotime-host");
+  record_ = std::make_unique<Mapping>(path, Access::kWrite, sizeof(RingRecord));
+  constexpr std::uint32_t kEvents = IN_CREATE | IN_DELETE | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
+  if (::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0) {
+    throw_errno("cannot watch " + folder_.string());
+  }
+}
+
+void RegionFolder::open_ring() {
+  const auto path = transport::ring_path(folder_);
+  transport::create_region<RingRegion>(path);
+  auto ring = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(RingRegion));
+  auto& record = record_->as<RingRecord>();
+  if (record.inode != ring->inode() || record.version != transport::kRegionVersion) {
+    transport::check_header<RingRegion>(ring->as<RingRegion>().header, path);
+    record = {ring->inode(), transport::kRegionVersion};
+  }
+  roster_.ring = std::move(ring);
+}
+
+bool RegionFolder::drain_changes() const {
+  std::array<char, 4096> events{};
+  bool any = false;
+  while (::read(watch_.get(), events.data(), events.size()) > 0) any = true;
+  return any;
+}
+
+bool RegionFolder::refresh() {
+  if (!drain_changes() && !incomplete_) return false;
+  incomplete_ = true;
+  if (record_->replaced()) own();
+
+  bool changed = roster_.ring->replaced();
+  if (changed) open_ring();
+
+  changed |= std::erase_if(roster_.members, [](const Member& member) {
+               const bool gone = member.mapping->replaced();
+               if (gone) spdlog::info("guest {} left", member.name);
+               return gone;
+             }) > 0;
+
+  std::set<std::string> members;
+  for (const Member& member : roster_.members) members.insert(member.name);
+  const auto names = transport::guest_names(folder_);
+  std::erase_if(refusals_, [&](const auto& refusal) {
+    return !std::binary_search(names.begin(), names.end(), refusal.first);
+  });
+  for (const std::string& name : names) {
+    if (!members.contains(name)) changed |= admit(name);
+  }
+  incomplete_ = !refusals_.empty();
+  return changed;
+}
+
+// One guest's bad region must not stop the service of the others, so it is logged and left alone.
+bool RegionFolder::admit(const std::string& name) {
+  try {
+    const auto path = transport::guest_path(folder_, name);
+    Member member{.name = name,
+                  .guest_id = transport::identity_of(name),
+                  .port = free_port(),
+                  .serial = ++admissions_,
+                  .mapping = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(GuestRegion))};
+    auto& header = member.region().header;
+    if (transport::from_another_release<GuestRegion>(header))
+      transport::check_header<GuestRegion>(header, path);
+    if (header.magic.load() != GuestRegion::kMagic && header.timescale.load() == 0) {
+      transport::check_header<GuestRegion>(header, path);  // Never a region, as opposed to one written over.
+    }
+    move_to_timescale(member.region(), timescale_);
+    faults_.assigned(member.port, name);
+    spdlog::info("guest {} joined on port {}", name, member.port);
+    roster_.members.push_back(std::move(member));
+    refusals_.erase(name);
+    return true;
+  } catch (const std::exception& error) {
+    if (std::exchange(refusals_[name], error.what()) != error.what()) {
+      spdlog::error("guest {} is not served: {}", name, error.what());
+    }
+    return false;
+  }
+}
+
+std::uint16_t RegionFolder::free_port() const {
+  std::bitset<kMaxGuests + 1> taken;
+  for (const Member& member : roster_.members) taken.set(member.port);
+  for (std::uint16_t port = 1; port <= kMaxGuests; ++port) {
+    if (!taken[port]) return port;
+  }
+  throw BadInput("a daemon serves at most " + std::to_string(kMaxGuests) + " guests");
+}
+
+}  // namespace cotime::host

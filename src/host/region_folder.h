@@ -1,0 +1,49 @@
+// The daemon's ownership of the folder of regions: it admits guests as their files appear, and lets them
+// go as they vanish. A restarted daemon takes the same files over, because a hypervisor keeps its mapping.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <map>
+#include <memory>
+#include <string>
+
+#include "host/roster.h"
+#include "platform/fault_points.h"
+#include "platform/mapping.h"
+
+namespace cotime::host {
+
+class RegionFolder {
+ public:
+  // Throws if another daemon owns the folder, or its ring is bad.
+  RegionFolder(std::filesystem::path folder, std::uint64_t timescale, platform::FaultPoints& faults);
+
+  // Readable when the folder has changed.
+  [[nodiscard]] int changes() const { return watch_.get(); }
+
+  // Brings the roster up to date with the folder, and says whether it changed.
+  bool refresh();
+
+  [[nodiscard]] const Roster& roster() const { return roster_; }
+
+ private:
+  void own();
+  void open_ring();
+  [[nodiscard]] bool drain_changes() const;
+  [[nodiscard]] bool admit(const std::string& name);
+  [[nodiscard]] std::uint16_t free_port() const;
+
+  std::filesystem::path folder_;
+  std::uint64_t timescale_;
+  platform::FaultPoints& faults_;
+  platform::Descriptor watch_;
+  platform::Descriptor lock_;
+  std::unique_ptr<platform::Mapping> record_;
+  Roster roster_;
+  std::uint64_t admissions_ = 0;
+  std::map<std::string, std::string> refusals_;  // By guest; each is logged once, and tried again.
+  bool incomplete_ = true;
+};
+
+}  // namespace cotime::host

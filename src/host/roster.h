@@ -1,0 +1,32 @@
+// The regions that the daemon serves at one moment.
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "platform/mapping.h"
+#include "transport/layout.h"
+
+namespace cotime::host {
+
+constexpr std::size_t kMaxGuests = 4096;
+
+struct Member {
+  std::string name;
+  std::uint64_t guest_id = 0;
+  std::uint16_t port = 0;  // From 1, as in IEEE 1588.
+  std::uint64_t serial =
+      0;  // Differs for each admission, so that a newcomer on a used port inherits nothing.
+  std::shared_ptr<const platform::Mapping> mapping;
+
+  [[nodiscard]] transport::GuestRegion& region() const { return mapping->as<transport::GuestRegion>(); }
+};
+
+struct Roster {
+  std::shared_ptr<const platform::Mapping> ring;
+  std::vector<Member> members;
+};
+
+}  // namespace cotime::host

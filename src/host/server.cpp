@@ -1,0 +1,173 @@
+#include "host/server.h"
+
+#include <x86intrin.h>
+
+#include "ptp/responder.h"
+
+namespace cotime::host {
+namespace {
+
+using platform::Parcel;
+using platform::Point;
+using platform::Queue;
+
+constexpr int kPassesPerWork = 16;
+
+// A sweep delays the stamp of whatever arrives meanwhile, so most passes have none.
+constexpr std::size_t kSweptWhenIdle = 64;
+constexpr std::size_t kSweptInBurst = 16;
+
+// The ring counts as crowded for this long after a message that was not a guest's fair request.
+constexpr Nanos kCrowdedFor{20'000};
+
+ptp::MessageType type_of(const Packet& reply) { return static_cast<ptp::MessageType>(reply.bytes[0]); }
+
+}  // namespace
+
+void Server::adopt(const Roster& roster) {
+  ring_.attach(roster.ring->as<transport::RingRegion>());
+  ports_.adopt(roster);
+}
+
+DaemonReport Server::report() const {
+  DaemonReport report = counts_;
+  report.overflows = ring_.overflows();
+  return report;
+}
+
+void Server::work(HostTime now) {
+  now_ = now;
+  ports_.release_idle(now);
+  ports_.sweep(ports_.watched().empty() ? kSweptWhenIdle : kSweptInBurst, now);
+
+  // Each look at a crowded ring waits for cache misses. A burst on a lane goes first, so that no neighbour
+  // can delay it.
+  const bool lanes_first = !ports_.watched().empty() && std::chrono::abs(now - last_traffic_) < kCrowdedFor;
+  for (int pass = 0; pass < kPassesPerWork; ++pass) {
+    if (pass == 0 || !lanes_first) {
+      look_at_ring();
+      serve_ring();
+    }
+    for (Port* port : ports_.watched()) {
+      if (port->lane_changed()) serve_lane(*port);
+    }
+    serve_released();
+  }
+}
+
+HostTime Server::stamp_arrival(Path path) {
+  faults_.at(Point::kBeforeArrivalStamp, path);
+  const HostTime stamp = reference_.now();
+  faults_.at(Point::kAfterArrivalStamp, path);
+  return stamp;
+}
+
+void Server::look_at_ring() {
+  if (const std::size_t count = ring_.look(); count > 0) ring_.stamp(count, stamp_arrival(Path::kRing));
+}
+
+// In order, for as long as the device behind the ring is free, but never for long between two looks.
+void Server::serve_ring() {
+  constexpr int kMostBetweenLooks = 8;
+  bool traffic = false;
+  for (int served = 0; served < kMostBetweenLooks && !ring_.empty() && !faults_.ring_occupied(); ++served) {
+    const Arrival arrival = ring_.pop();
+    if (arrival.looks_like_request()) {
+      admit(arrival, Path::kRing, nullptr);
+      break;
+    }
+    traffic = true;
+    ++counts_.traffic;
+    faults_.at(Point::kTrafficServed);
+  }
+  if (!traffic) return;
+  last_traffic_ = now_;
+  ring_.publish_backlog();
+}
+
+void Server::serve_lane(Port& port) {
+  Arrival arrival{port.region->lane.load()};
+  arrival.entered = stamp_arrival(Path::kLane);
+  port.lane_seen = arrival.image.seal;
+  port.last_request = arrival.entered;
+  admit(arrival, Path::kLane, &port);
+}
+
+void Server::admit(const Arrival& arrival, Path path, Port* lane_owner) {
+  const auto event = arrival.image.value();
+  const auto request = event ? ptp::decode(event->bytes) : std::nullopt;
+  Port* const named = request ? ports_.find(request->source.port) : nullptr;
+  Port* const sender = path == Path::kLane ? lane_owner : named;
+
+  const bool allowed = sender != nullptr && !sender->allowance[path].spent(now_);
+  if (allowed) sender->allowance[path].spend(now_);
+  if (!allowed || named != sender || !event || !request || request->type != ptp::MessageType::kDelayReq ||
+      request->source.clock != sender->guest_id) {
+    ++counts_.rejected;
+    if (path == Path::kRing) last_traffic_ = now_;
+    return;
+  }
+
+  last_request_ = now_;
+  const Parcel parcel{event->widened(), arrival.entered, sender->number, path};
+  if (!faults_.divert(Queue::kToHost, parcel)) answer(parcel);
+}
+
+void Server::serve_released() {
+  if (faults_.release(Queue::kToHost, released_)) answer(released_);
+  if (faults_.release(Queue::kToGuest, released_)) deliver(released_);
+}
+
+void Server::answer(const Parcel& request) {
+  faults_.at(Point::kBeforeServeStamp, request.path, request.port);
+  const HostTime served = reference_.now();  // Both t4 and t1.
+  faults_.at(Point::kAfterServeStamp, request.path, request.port);
+  const auto delay_req = ptp::decode(request.packet.bytes);
+  if (!answering_ || !delay_req || ns(request.entered) < 0 || served < request.entered) return;
+
+  const auto reply = [&](const ptp::Message& message) {
+    send({ptp::encode(message, request.packet.nonce), served, request.port, request.path});
+  };
+  ++counts_.requests[request.path];
+  reply(ptp::delay_resp_for(*delay_req, reference_.timescale(), request.entered, served));
+  reply(ptp::sync_for({reference_.timescale(), request.port}, 0, served));
+}
+
+void Server::send(const Parcel& reply) {
+  if (!faults_.divert(Queue::kToGuest, reply)) deliver(reply);
+}
+
+void Server::deliver(const Parcel& reply) {
+  Port* const port = ports_.find(reply.port);
+  if (port == nullptr) return;
+  transport::Replies& replies = port->region->replies[reply.path];
+  switch (type_of(reply.packet)) {
+    case ptp::MessageType::kSync:
+      return deliver_sync(reply, *port);
+    case ptp::MessageType::kFollowUp:
+      return replies.follow_up.write(reply.packet);
+    default:
+      return replies.delay_resp.write(reply.packet);
+  }
+}
+
+void Server::deliver_sync(const Parcel& parcel, Port& port) {
+  const ptp::Message sync =
+      ptp::sync_for({reference_.timescale(), port.number}, ++port.sync_id, parcel.entered);
+  const auto image = transport::Image<transport::EventPacket>::of(
+      transport::EventPacket::of(ptp::encode(sync, parcel.packet.nonce)));
+  transport::EventFrame& frame = port.region->replies[parcel.path].sync;
+
+  faults_.at(Point::kBeforeDepartureStamp, parcel.path, port.number);
+  // Stores leave in order. Draining the earlier ones now makes their wait residence, not hidden delay.
+  _mm_mfence();
+  const HostTime left = reference_.now();
+  faults_.at(Point::kAfterDepartureStamp, parcel.path, port.number);
+  frame.store(image);
+  faults_.at(Point::kAfterSyncCommit, parcel.path, port.number);
+
+  if (left < sync.timestamp) return;
+  send({ptp::encode(ptp::follow_up_for(sync, left), parcel.packet.nonce), left, port.number, parcel.path});
+}
+
+}  // namespace cotime::host

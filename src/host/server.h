@@ -1,0 +1,60 @@
+// Serves the four-message exchange on the ring and the lanes, and is the transparent clock of both.
+// It runs on the timing thread: no allocation, lock, log or disk, and nothing waits for a guest.
+#pragma once
+
+#include <cstdint>
+
+#include "host/ports.h"
+#include "host/reference.h"
+#include "host/ring_watcher.h"
+#include "host/roster.h"
+#include "host/service.h"
+#include "platform/fault_points.h"
+#include "ptp/message.h"
+
+namespace cotime::host {
+
+class Server {
+ public:
+  Server(const Reference& reference, platform::FaultPoints& faults)
+      : reference_(reference), faults_(faults) {}
+
+  void adopt(const Roster& roster);
+
+  // Looks and serves for a microsecond or so. `now` is the reference, freshly read.
+  void work(HostTime now);
+
+  // Requests are taken but not answered while the reference cannot be trusted.
+  void set_answering(bool answering) { answering_ = answering; }
+
+  [[nodiscard]] const Ports& ports() const { return ports_; }
+  [[nodiscard]] HostTime last_request() const { return last_request_; }
+
+  // Its share of the fields.
+  [[nodiscard]] DaemonReport report() const;
+
+ private:
+  void look_at_ring();
+  void serve_ring();
+  void serve_lane(Port& port);
+  void serve_released();
+  void admit(const Arrival& arrival, Path path, Port* lane_owner);
+  void answer(const platform::Parcel& request);
+  void send(const platform::Parcel& reply);
+  void deliver(const platform::Parcel& reply);
+  void deliver_sync(const platform::Parcel& parcel, Port& port);
+  [[nodiscard]] HostTime stamp_arrival(Path path);
+
+  const Reference& reference_;
+  platform::FaultPoints& faults_;
+  RingWatcher ring_;
+  Ports ports_;
+  DaemonReport counts_;
+  platform::Parcel released_;
+  HostTime now_{};
+  HostTime last_request_{};
+  HostTime last_traffic_{};
+  bool answering_ = true;
+};
+
+}  // namespace cotime::host
