@@ -1,0 +1,111 @@
+#include "guest/exchanger.h"
+
+namespace cotime::guest {
+namespace {
+
+using platform::Point;
+
+// Looks between two reads of the counter. A read in the way of the Sync would be hidden delay.
+constexpr int kLooksPerCheck = 2048;
+
+std::uint64_t& count_of(ptp::DiscardCounts& counts, ptp::Discard reason) {
+  return counts[static_cast<std::size_t>(reason)];
+}
+
+}  // namespace
+
+Outcome Exchanger::run(const Link& link, const ptp::Association& association, const Attempt& attempt,
+                       std::uint64_t nonce, ExchangeRecord& record) {
+  const Path path = attempt.path;
+  const transport::Replies& replies = link.region().replies[path];
+  const std::uint64_t stale_before = count_of(discards_, ptp::Discard::kStale);
+  Seen& seen = seen_[path];
+  ptp::Exchange exchange(association, path, ++sequence_id_, nonce);
+  record.delay_req = exchange.request();
+
+  // Counts a reply that came too late for the last exchange, and has the line in the cache before the next.
+  if (replies.sync.seal() != seen.sync) take_sync(replies.sync, path, exchange, record);
+
+  faults_.at(Point::kExchangeBegin, path);
+  exchange.sent_at(send(link, path, record.delay_req));
+  const RawTime sent = counter_.now();
+
+  // The last look comes after the time is up, so that the guest's own stall does not count as a loss.
+  for (bool last = false; !exchange.complete();) {
+    for (int look = 0; look < kLooksPerCheck && !exchange.has_sync(); ++look) {
+      if (replies.sync.seal() != seen.sync) take_sync(replies.sync, path, exchange, record);
+    }
+    for (int look = 0; look < kLooksPerCheck && exchange.has_sync() && !exchange.complete(); ++look) {
+      take_general(replies.delay_resp, seen.delay_resp, exchange, record.delay_resp);
+      take_general(replies.follow_up, seen.follow_up, exchange, record.follow_up);
+    }
+    if (last) break;
+    last = std::chrono::abs(counter_.now() - sent) > attempt.patience;
+  }
+  faults_.at(Point::kExchangeEnd, path);
+
+  if (exchange.complete()) {
+    record.sample = exchange.sample();
+  } else {
+    ++count_of(discards_, ptp::Discard::kTimeout);
+  }
+  return {.completed = exchange.complete(),
+          .saw_late_reply = count_of(discards_, ptp::Discard::kStale) != stale_before,
+          .took = counter_.now() - sent};
+}
+
+// Claim, stamp, commit. The nonce is written only after the stamp, so a neighbour who copies it cannot make
+// the request arrive before it was sent.
+RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
+  const auto image = transport::Image<transport::EventPacket>::of(transport::EventPacket::of(request));
+  transport::EventFrame& frame =
+      path == Path::kRing ? link.ring().slot(link.ring().claim()) : link.region().lane;
+  faults_.at(Point::kBeforeSendStamp, path);
+  _mm_mfence();  // Earlier stores would hold this one up.
+  const RawTime t3 = counter_.now();
+  faults_.at(Point::kAfterSendStamp, path);
+  frame.store(image);
+  faults_.at(Point::kAfterCommit, path);
+  return t3;
+}
+
+void Exchanger::take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
+                          ExchangeRecord& record) {
+  const auto image = frame.load();
+  RawTime t2{};
+  if (image.words[0] == record.delay_req.nonce) {
+    faults_.at(Point::kBeforeReceiveStamp, path);
+    t2 = counter_.now();
+    faults_.at(Point::kAfterReceiveStamp, path);
+  }
+  seen_[path].sync = image.seal;
+  if (const auto event = image.value()) {
+    offer(exchange, event->widened(), t2, record.sync);
+  } else {
+    ++count_of(discards_, ptp::Discard::kMalformed);
+  }
+}
+
+void Exchanger::take_general(const transport::GeneralFrame& frame, std::uint64_t& seen,
+                             ptp::Exchange& exchange, Packet& kept) {
+  if (frame.seal() == seen) return;
+  const auto image = frame.load();
+  seen = image.seal;
+  const auto reply = image.value();
+  // Only take_sync() has a receive stamp to give.
+  if (reply && (reply->bytes[0] & 0x0FU) != static_cast<std::uint8_t>(ptp::MessageType::kSync)) {
+    offer(exchange, *reply, {}, kept);
+  } else {
+    ++count_of(discards_, ptp::Discard::kMalformed);
+  }
+}
+
+void Exchanger::offer(ptp::Exchange& exchange, const Packet& reply, RawTime seen, Packet& kept) {
+  if (const auto refusal = exchange.accept(reply, seen)) {
+    ++count_of(discards_, *refusal);
+  } else {
+    kept = reply;
+  }
+}
+
+}  // namespace cotime::guest

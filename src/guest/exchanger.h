@@ -1,0 +1,52 @@
+// Carries one exchange through shared memory, and takes the guest's two timestamps.
+#pragma once
+
+#include <cstdint>
+
+#include "guest/link.h"
+#include "guest/rounds.h"
+#include "guest/service.h"
+#include "platform/counter.h"
+#include "platform/fault_points.h"
+#include "ptp/exchange.h"
+
+namespace cotime::guest {
+
+struct Outcome {
+  bool completed = false;
+  bool saw_late_reply = false;
+  Nanos took{};
+};
+
+class Exchanger {
+ public:
+  Exchanger(const platform::Counter& counter, platform::FaultPoints& faults, ptp::DiscardCounts& discards)
+      : counter_(counter), faults_(faults), discards_(discards) {}
+
+  // Spins for at most the attempt's patience. Fills `record` if the exchange completes.
+  Outcome run(const Link& link, const ptp::Association& association, const Attempt& attempt,
+              std::uint64_t nonce, ExchangeRecord& record);
+
+ private:
+  // The seals of the replies that were last taken.
+  struct Seen {
+    std::uint64_t sync = 0;
+    std::uint64_t follow_up = 0;
+    std::uint64_t delay_resp = 0;
+  };
+
+  RawTime send(const Link& link, Path path, const Packet& request);
+  void take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
+                 ExchangeRecord& record);
+  void take_general(const transport::GeneralFrame& frame, std::uint64_t& seen, ptp::Exchange& exchange,
+                    Packet& kept);
+  void offer(ptp::Exchange& exchange, const Packet& reply, RawTime seen, Packet& kept);
+
+  const platform::Counter& counter_;
+  platform::FaultPoints& faults_;
+  ptp::DiscardCounts& discards_;
+  PerPath<Seen> seen_;
+  std::uint16_t sequence_id_ = 0;
+};
+
+}  // namespace cotime::guest

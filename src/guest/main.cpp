@@ -1,0 +1,86 @@
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include <cmath>
+
+#include "base/errors.h"
+#include "config/command_line.h"
+#include "guest/agent.h"
+
+namespace cotime::guest {
+namespace {
+
+void declare_floor(CLI::App& app, Path path, std::string_view towards, Nanos& floor) {
+  app.add_option_function<double>(
+         fmt::format("--{}-floor-to-{}-ns", name(path), towards),
+         [&floor](double value) { floor = Nanos{static_cast<std::int64_t>(value)}; },
+         fmt::format("The least delay to the {} by the {}; too high a value voids the bound", towards,
+                     name(path)))
+      ->check(config::between(0, 1e9))
+      ->default_str("0");
+}
+
+void declare_timing(CLI::App& app, Options& options) {
+  app.add_option_function<std::string>(
+         "--transport",
+         [&](const std::string& choice) {
+           options.paths = {.ring = choice != "lane", .lane = choice != "ring"};
+         },
+         "The shared ring, the private lane, or both")
+      ->check(CLI::IsMember({"ring", "lane", "both"}))
+      ->default_str("both");
+  app.add_option_function<double>(
+         "--sync-hz", [&](double hz) { options.sync.period = Nanos{std::llround(1e9 / hz)}; },
+         "Rounds a second")
+      ->check(config::between(1, 1024))
+      ->default_str("128");
+  for (const Path path : kPaths) {
+    declare_floor(app, path, "host", options.sync.floors[path].to_host);
+    declare_floor(app, path, "guest", options.sync.floors[path].to_guest);
+  }
+  sync::Envelope& envelope = options.sync.envelope;
+  app.add_option("--envelope-max-ppm", envelope.max_ppm, "The most by which the counter is fast or slow")
+      ->check(config::between(1, 10'000));
+  app.add_option("--envelope-step-ppm", envelope.step_ppm, "The most by which its frequency changes at once")
+      ->check(config::between(0, 1000));
+  app.add_option("--envelope-ramp-ppm-per-s", envelope.ramp_ppm_per_s, "The most by which it drifts besides")
+      ->check(config::between(0, 1000));
+}
+
+void declare(CLI::App& app, Options& options) {
+  app.option_defaults()->always_capture_default();
+  app.add_option("--regions", options.regions,
+                 "For a guest that is a process: the daemon's folder of regions");
+  app.add_option("--name", options.name, "With --regions: this guest's name");
+  app.add_option("--clock", options.clock, "Where to publish the clock");
+  app.add_option("--state", options.state, "The folder for calibration and the event log");
+  app.add_option("--identity", options.identity,
+                 "Names this guest in calibration; by default the machine id");
+  app.add_option("--chrony-socket", options.chrony_socket, "The socket of a chrony SOCK refclock to feed");
+  app.add_option("--vmclock", options.vmclock, "A vmclock page; in a VM, /dev/vmclock0 if it exists");
+  app.add_option("--counter", options.counter, "A counter file, where the hypervisor supplies one");
+  declare_timing(app, options);
+  app.add_option("--fault-module", options.fault_module, "For simulation: a module that injects faults");
+  app.add_option("--fault-argument", options.fault_argument, "Passed to the fault module");
+}
+
+int run(int argc, const char* const* argv) {
+  CLI::App app("Keeps this guest's clock within 1 us of its host's, and publishes it.", "cotime-guest");
+  Options options;
+  declare(app, options);
+  if (!config::parse_settings(app, argc, argv)) return kExitFine;
+  if (options.regions.empty() != options.name.empty()) {
+    throw BadInput("--regions and --name go together; in a VM, give neither");
+  }
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("cotime-guest"));
+  run_agent(options);
+  return kExitFine;
+}
+
+}  // namespace
+}  // namespace cotime::guest
+
+int main(int argc, char** argv) {
+  return cotime::exit_code_of("cotime-guest", [&] { return cotime::guest::run(argc, argv); });
+}

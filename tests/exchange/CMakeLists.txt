@@ -1,0 +1,1 @@
+cotime_test(exchange cotime_guest cotime_host)

@@ -1,0 +1,195 @@
+// The daemon's server and the agent's exchanger, over real regions, on one thread: the server runs at the
+// fault point after each commit. So these tests need no timing luck.
+#include "host/server.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <fstream>
+#include <functional>
+#include <random>
+
+#include "base/errors.h"
+#include "guest/exchanger.h"
+#include "host/region_folder.h"
+#include "store/scratch_folder.h"
+#include "transport/regions.h"
+
+namespace cotime {
+namespace {
+
+using platform::Point;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+using transport::EventPacket;
+
+struct Hooks : platform::FaultPoints {
+  void at(Point point, Path /*path*/, std::uint16_t /*port*/) override {
+    if (point == Point::kAfterCommit) after_commit();
+  }
+  bool ring_occupied() override { return occupied; }
+
+  std::function<void()> after_commit;
+  bool occupied = false;
+};
+
+class Served : public testing::Test {
+ protected:
+  Served() {
+    hooks_.after_commit = [this] { work(); };
+    restart_daemon();
+  }
+
+  void restart_daemon(std::uint64_t timescale = 0) {
+    folder_.reset();
+    folder_ = std::make_unique<host::RegionFolder>(
+        regions_, timescale == 0 ? reference_.timescale() : timescale, hooks_);
+    server_ = std::make_unique<host::Server>(reference_, hooks_);
+    server_->adopt(folder_->roster());
+  }
+
+  void work() {
+    for (int step = 0; step < 100; ++step) server_->work(reference_.now());
+  }
+
+  [[nodiscard]] ptp::Association association() const {
+    const host::Member& member = folder_->roster().members.at(0);
+    return {{member.guest_id, member.port}, reference_.timescale()};
+  }
+
+  bool exchange(Path path) {
+    return exchanger_.run(link_, association(), {path, Nanos{1000}}, random_(), record_).completed;
+  }
+
+  void send_traffic() { link_.ring().slot(link_.ring().claim()).write(EventPacket{random_(), {0x0F}}); }
+
+  ScratchFolder scratch_;
+  std::filesystem::path regions_ = scratch_.path() / "regions";
+  Hooks hooks_;
+  host::Reference reference_{"raw"};
+  guest::Link link_ = guest::Link::in_folder(regions_, "press");
+  std::unique_ptr<host::RegionFolder> folder_;
+  std::unique_ptr<host::Server> server_;
+  platform::Counter counter_{std::uint64_t{1} << platform::kTickShift};
+  ptp::DiscardCounts discards_{};
+  guest::Exchanger exchanger_{counter_, hooks_, discards_};
+  guest::ExchangeRecord record_;
+  std::mt19937_64 random_{std::random_device{}()};
+};
+
+TEST_F(Served, StampsLieBetweenSendingAndReceivingOnBothPaths) {
+  for (const Path path : kPaths) {
+    const HostTime before = reference_.now();
+    ASSERT_TRUE(exchange(path));
+    const ptp::Sample& sample = record_.sample;
+    EXPECT_GE(sample.t4 - sample.residence_to_host, before);
+    EXPECT_LE(sample.t1 + sample.residence_to_guest, reference_.now());
+    EXPECT_LT(sample.t3, sample.t2);
+  }
+  EXPECT_EQ(discards_, ptp::DiscardCounts{});
+}
+
+TEST_F(Served, TimeBehindOtherTrafficIsResidence) {
+  HostTime seen_by{};
+  HostTime freed{};
+  hooks_.occupied = true;
+  hooks_.after_commit = [&] {
+    work();
+    seen_by = reference_.now();
+    work();
+    freed = reference_.now();
+    hooks_.occupied = false;
+    work();
+  };
+  for (int message = 0; message < 16; ++message) send_traffic();
+  ASSERT_TRUE(exchange(Path::kRing));
+  EXPECT_LE(record_.sample.t4 - record_.sample.residence_to_host, seen_by);
+  EXPECT_GE(record_.sample.t4, freed);
+  EXPECT_EQ(server_->report().traffic, 16U);
+}
+
+TEST_F(Served, ClaimedSlotsThatAreNeverFilledBlockNobody) {
+  for (const std::uint64_t jammed : {1ULL, 17ULL, 64ULL, 1ULL << 63U}) {
+    link_.ring().claim(jammed);
+    EXPECT_TRUE(exchange(Path::kRing));
+  }
+}
+
+TEST_F(Served, AScribbledRingSurvivesADaemonRestart) {
+  for (auto& word :
+       std::span(reinterpret_cast<std::uint64_t*>(&link_.ring()), sizeof(transport::RingRegion) / 8)) {
+    word = random_();
+  }
+  EXPECT_TRUE(exchange(Path::kLane));
+  restart_daemon();
+  EXPECT_TRUE(exchange(Path::kRing));
+}
+
+TEST_F(Served, AReplyFromBeforeARestartIsIgnoredAndCounted) {
+  hooks_.after_commit = [] {};
+  EXPECT_FALSE(exchange(Path::kLane));
+  work();
+  restart_daemon();
+  EXPECT_FALSE(exchange(Path::kLane));
+  EXPECT_GT(discards_[static_cast<std::size_t>(ptp::Discard::kStale)], 0U);
+}
+
+TEST_F(Served, ALaneCannotSpeakForAnotherGuest) {
+  const auto other = guest::Link::in_folder(regions_, "rogue");
+  ASSERT_TRUE(folder_->refresh());
+  server_->adopt(folder_->roster());
+  other.region().lane.write(EventPacket::of(ptp::Exchange(association(), Path::kLane, 1, 1).request()));
+  work();
+  EXPECT_EQ(server_->report().rejected, 1U);
+  EXPECT_EQ(link_.region().replies.lane.sync.seal(), 0U);
+}
+
+TEST_F(Served, ANewcomerOnAUsedPortGetsNoneOfTheLeaversReplies) {
+  const Packet request = ptp::Exchange(association(), Path::kRing, 1, 1).request();
+  const host::Roster before = folder_->roster();
+  std::filesystem::remove(transport::guest_path(regions_, "press"));
+  const auto newcomer = guest::Link::in_folder(regions_, "lathe");
+  ASSERT_TRUE(folder_->refresh());
+  server_->adopt(folder_->roster());
+  ASSERT_EQ(association().guest.port, before.members.at(0).port);
+  link_.ring().slot(0).write(EventPacket::of(request));
+  work();
+  EXPECT_EQ(newcomer.region().replies.ring.sync.seal(), 0U);
+}
+
+TEST_F(Served, OnlyAnotherTimescaleRaisesTheAlarm) {
+  restart_daemon();
+  EXPECT_EQ(link_.region().notice.alarm.load(), 0U);
+  restart_daemon(12345);
+  EXPECT_EQ(link_.region().notice.alarm.load(), 1U);
+}
+
+TEST_F(Served, ASecondDaemonOrAgentIsRefusedByName) {
+  const std::string pid = "pid " + std::to_string(::getpid());
+  EXPECT_THAT([&] { host::RegionFolder(regions_, 1, hooks_); },
+              ThrowsMessage<std::runtime_error>(HasSubstr(pid)));
+  EXPECT_THAT([&] { static_cast<void>(guest::Link::in_folder(regions_, "press")); },
+              ThrowsMessage<std::runtime_error>(HasSubstr(pid)));
+}
+
+TEST_F(Served, ABadGuestRegionIsLeftOutAndTheRestAreServed) {
+  std::ofstream(transport::guest_path(regions_, "short")) << "rubbish";
+  const auto future = guest::Link::in_folder(regions_, "future");
+  future.region().header.version = transport::kRegionVersion + 1;
+  restart_daemon();
+  EXPECT_EQ(folder_->roster().members.size(), 1U);
+  EXPECT_TRUE(exchange(Path::kRing));
+}
+
+TEST_F(Served, AForeignRingIsRefused) {
+  const auto elsewhere = scratch_.path() / "elsewhere";
+  std::filesystem::create_directory(elsewhere);
+  std::ofstream(transport::ring_path(elsewhere)) << std::string(transport::kRegionSize, 'x');
+  EXPECT_THAT([&] { host::RegionFolder(elsewhere, 1, hooks_); },
+              ThrowsMessage<BadInput>(HasSubstr("not a cotime ring")));
+  EXPECT_THROW(static_cast<void>(guest::Link::in_folder(elsewhere, "press")), BadInput);
+}
+
+}  // namespace
+}  // namespace cotime
