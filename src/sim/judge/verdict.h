@@ -93,4 +93,7 @@ struct Verdict {
 
 [[nodiscard]] Verdict judge(const Scenario& scenario, const Evidence& evidence);
 
+// In the unit that suits it, such as "12.5 ms".
+[[nodiscard]] std::string spoken(Nanos span);
+
 }  // namespace cotime::sim

@@ -1,6 +1,7 @@
 // A scenario file, read and checked. Every time here counts from the scenario's second 0.
 #pragma once
 
+#include <algorithm>
 #include <bitset>
 #include <cstdint>
 #include <filesystem>
@@ -45,7 +46,8 @@ struct Range {
 
   [[nodiscard]] constexpr double at(double fraction) const { return from + (to - from) * fraction; }
   [[nodiscard]] constexpr double at(const Span& span, Nanos time) const {
-    return from == to ? from : at(in_seconds(time - span.at) / in_seconds(span.length()));
+    if (from == to) return from;
+    return at(std::clamp(in_seconds(time - span.at) / in_seconds(span.length()), 0.0, 1.0));
   }
 };
 
@@ -156,6 +158,8 @@ struct Event {
   [[nodiscard]] std::string_view kind() const;
   // The kind and what tells it from its like, such as "kill host".
   [[nodiscard]] std::string label() const;
+  // Whether it kills or hangs that process.
+  [[nodiscard]] bool stops(Process process) const;
   [[nodiscard]] std::vector<Span> occurrences() const;
   // The occurrence that holds `time`, or else the next one.
   [[nodiscard]] std::optional<Span> occurrence_from(Nanos time) const;
@@ -165,7 +169,7 @@ struct Scenario {
   std::string origin;  // The file's name.
   std::string text;    // Its content.
   Nanos length{};
-  std::uint64_t seed = 0;               // Below 2^53 if it was drawn, so that JSON readers keep it whole.
+  std::uint64_t seed = 0;
   std::optional<PerPath<bool>> paths;   // Empty for the product's default.
   std::optional<host::Mode> host_mode;  // Likewise.
   std::vector<GuestSetup> guests;

@@ -1,0 +1,1 @@
+cotime_library(sim_judge cotime_sim_oscillator)

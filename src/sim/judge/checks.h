@@ -1,0 +1,40 @@
+// The parts of the final pass. Each adds its findings to the verdict. Private to this folder.
+#pragma once
+
+#include "sim/judge/timeline.h"
+#include "sim/judge/verdict.h"
+
+namespace cotime::sim {
+
+// One guest before the judge.
+struct Hearing {
+  const Scenario& scenario;
+  const Evidence& all;
+  std::size_t guest;
+  Timeline timeline;
+  Verdict& verdict;
+
+  [[nodiscard]] const GuestEvidence& evidence() const { return all.guests.at(guest); }
+  [[nodiscard]] GuestVerdict& findings() const { return verdict.guests.at(guest); }
+
+  void checked(Promise promise, std::uint64_t count = 1) const {
+    verdict.checked.at(static_cast<std::size_t>(promise)) += count;
+  }
+  void breach(Promise promise, Nanos at, std::string what, std::uint64_t count = 1) const {
+    verdict.breaches.push_back({promise, guest, at, count, std::move(what)});
+  }
+};
+
+// The stretches in which any of the guest's readers was outside SYNCED, in order.
+[[nodiscard]] std::vector<Gap> gaps_of(const GuestEvidence& evidence);
+
+void judge_readings(const Hearing& hearing);
+void judge_availability(const Hearing& hearing);
+void judge_round_rate(const Hearing& hearing);
+void judge_calibration(const Hearing& hearing);
+void judge_firings(const Hearing& hearing);
+
+void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verdict& verdict);
+[[nodiscard]] std::vector<Skew> skews_of(const std::vector<Hearing>& hearings);
+
+}  // namespace cotime::sim

@@ -1,0 +1,112 @@
+#include "sim/judge/clean_samples.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A 1 us bound allows a round trip of 2 us. Half of that is left for the machine's own latency and for
+// ageing.
+constexpr double kHiddenBudgetNs = 1000;
+// Queueing does not widen a sample, but an agent cannot spin for ever waiting for the reply.
+constexpr double kQueueBudgetNs = 1e6;
+// With fewer clean exchanges than this, a guest at the default rate sees under 20 a second.
+constexpr double kLeastCleanShare = 0.02;
+constexpr Nanos kFinestStep = 10ms;
+constexpr int kMostSteps = 64;
+
+// Reckons one path at one moment.
+class Odds {
+ public:
+  Odds(const Scenario& scenario, std::size_t guest, Path path, Nanos time) {
+    const GuestSetup& setup = scenario.guests.at(guest);
+    hidden_ns_ = -static_cast<double>((setup.floor_to_host + setup.floor_to_guest).count());
+    for (const Event& event : scenario.events) {
+      const auto span = event.occurrence_from(time);
+      if (span && span->contains(time)) add(event, *span, guest, path, time);
+    }
+  }
+
+  [[nodiscard]] double hidden_ns() const { return hidden_ns_; }
+
+  // Takes the delays one by one, so it errs towards clean.
+  [[nodiscard]] double clean_share() const {
+    if (hidden_ns_ > kHiddenBudgetNs || queue_ns_ > kQueueBudgetNs) return 0;
+    double share = delivered_;
+    for (const Delay& delay : delays_) {
+      const double left =
+          delay.where == Where::kHidden ? kHiddenBudgetNs - hidden_ns_ : kQueueBudgetNs - queue_ns_;
+      const double room = left - (delay.share < 1 ? delay.ns.from : 0);
+      const double fits = room < 0 ? 0 : 1 - (delay.jitter_ns > 0 ? std::exp(-room / delay.jitter_ns) : 0);
+      share *= 1 - delay.share + delay.share * fits;
+    }
+    return share;
+  }
+
+ private:
+  void add(const Event& event, const Span& span, std::size_t guest, Path path, Nanos time) {
+    const auto* rogue = event.as<Rogue>();
+    if (rogue != nullptr && rogue->does == Rogue::Does::kScribble && path == Path::kRing) delivered_ = 0;
+    if (!event.guests[guest]) return;
+    if (const auto* messages = event.as<Messages>()) delivered_ *= std::pow(1 - messages->lose, 4);
+    if (const auto* stall = event.as<Stall>()) delivered_ *= 1 - stall->share;
+    if (const auto* delay = event.as<Delay>(); delay != nullptr && delay->paths[path]) {
+      const double now_ns = delay->ns.at(span, time);
+      delays_.emplace_back(*delay).ns = {now_ns, now_ns};
+      if (delay->share >= 1) (delay->where == Where::kHidden ? hidden_ns_ : queue_ns_) += now_ns;
+    }
+  }
+
+  double hidden_ns_ = 0;  // That every exchange suffers.
+  double queue_ns_ = 0;
+  double delivered_ = 1;
+  std::vector<Delay> delays_;
+};
+
+bool has_clean_path(const Scenario& scenario, std::size_t guest, PerPath<bool> in_use, Nanos time) {
+  return std::ranges::any_of(kPaths, [&](Path path) {
+    return in_use[path] && Odds(scenario, guest, path, time).clean_share() >= kLeastCleanShare;
+  });
+}
+
+// The starts and ends of whatever can spoil the guest's samples, in order.
+std::vector<Nanos> edges_of(const Scenario& scenario, std::size_t guest) {
+  std::vector<Nanos> edges;
+  for (const Event& event : scenario.events) {
+    const bool spoils =
+        event.as<Delay>() != nullptr || event.as<Messages>() != nullptr || event.as<Stall>() != nullptr;
+    if (!(spoils && event.guests[guest]) && event.as<Rogue>() == nullptr) continue;
+    for (const Span& span : event.occurrences()) edges.insert(edges.end(), {span.at, span.until});
+  }
+  std::ranges::sort(edges);
+  return edges;
+}
+
+}  // namespace
+
+std::vector<Span> spans_without_clean_samples(const Scenario& scenario, std::size_t guest) {
+  const std::vector<Nanos> edges = edges_of(scenario, guest);
+  const PerPath<bool> in_use = scenario.paths_in_use();
+  std::vector<Span> spans;
+  for (std::size_t i = 1; i < edges.size(); ++i) {
+    const Nanos step = std::max(kFinestStep, (edges[i] - edges[i - 1]) / kMostSteps);
+    for (Nanos at = edges[i - 1]; at < edges[i]; at += step) {
+      const Span span{at, std::min(at + step, edges[i])};
+      if (!has_clean_path(scenario, guest, in_use, at + span.length() / 2)) spans.push_back(span);
+    }
+  }
+  return spans;
+}
+
+Nanos hidden_error_at(const Scenario& scenario, std::size_t guest, Nanos time) {
+  double least = HUGE_VAL;
+  for (const Path path : kPaths) {
+    if (scenario.paths_in_use()[path]) least = std::min(least, Odds(scenario, guest, path, time).hidden_ns());
+  }
+  return Nanos{std::llround(std::max(least, 0.0) / 2)};
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,93 @@
+// Actuators: never early, never twice, and a missed deadline is reported.
+//
+//   true lateness = (woke - deadline) - clock_error = scheduler delay - clock error
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "sim/judge/checks.h"
+
+namespace cotime::sim {
+namespace {
+
+using Outcome = Firing::Outcome;
+
+Nanos delay_of(const Firing& firing) { return firing.woke - firing.deadline; }
+
+// A wait that spanned a pause says nothing about the scheduler.
+bool is_measurable(const Hearing& hearing, const Firing& firing) {
+  return firing.outcome != Outcome::kUntrusted &&
+         (firing.outcome == Outcome::kOnTime ||
+          !hearing.timeline.hindered(Cause::kPause, {firing.deadline, firing.woke}));
+}
+
+std::string_view fault_in(const Firing& firing, Nanos last_deadline) {
+  if (delay_of(firing) < Nanos{0}) return "fired early";
+  if (firing.deadline <= last_deadline) return "fired twice for one deadline";
+  if ((firing.outcome == Outcome::kOnTime) != (delay_of(firing) <= Firing::kTolerance))
+    return "was told wrongly whether it was late";
+  return {};
+}
+
+struct Extent {
+  Nanos least = Nanos::max();
+  Nanos most = Nanos::min();
+
+  void add(Nanos value) { *this = {std::min(least, value), std::max(most, value)}; }
+  [[nodiscard]] Nanos width() const { return most - least; }
+};
+
+}  // namespace
+
+void judge_firings(const Hearing& hearing) {
+  Histogram delay;
+  Histogram lateness;
+  Nanos last_deadline = Nanos::min();
+  std::map<std::string_view, std::pair<Nanos, std::uint64_t>> faults;
+  for (const Firing& firing : hearing.evidence().firings) {
+    ++hearing.findings().firings.at(static_cast<std::size_t>(firing.outcome));
+    if (firing.outcome == Outcome::kUntrusted) continue;
+    hearing.checked(Promise::kFiring);
+    const std::string_view fault = fault_in(firing, last_deadline);
+    if (!fault.empty() && !hearing.timeline.hindered(Cause::kRogue, {firing.deadline, firing.woke}))
+      ++faults.try_emplace(fault, firing.deadline, 0).first->second.second;
+    last_deadline = firing.deadline;
+    if (!is_measurable(hearing, firing)) continue;
+    delay.add(delay_of(firing));
+    lateness.add(delay_of(firing) - firing.clock_error);
+  }
+  for (const auto& [fault, first_and_count] : faults)
+    hearing.breach(Promise::kFiring, first_and_count.first, fmt::format("an actuator {}", fault),
+                   first_and_count.second);
+  hearing.findings().scheduler_delay = delay.quantiles();
+  hearing.findings().lateness = lateness.quantiles();
+}
+
+std::vector<Skew> skews_of(const std::vector<Hearing>& hearings) {
+  struct Volley {
+    std::size_t guests = 0;
+    Extent total;
+    Extent clock;
+    Extent scheduler;
+  };
+  std::map<Nanos, Volley> volleys;
+  for (const Hearing& hearing : hearings) {
+    for (const Firing& firing : hearing.evidence().firings) {
+      if (!is_measurable(hearing, firing)) continue;
+      Volley& volley = volleys[firing.deadline];
+      ++volley.guests;
+      volley.total.add(delay_of(firing) - firing.clock_error);
+      volley.clock.add(firing.clock_error);
+      volley.scheduler.add(delay_of(firing));
+    }
+  }
+  std::vector<Skew> skews;
+  for (const auto& [deadline, volley] : volleys) {
+    if (volley.guests > 1)
+      skews.push_back({deadline, volley.total.width(), volley.clock.width(), volley.scheduler.width()});
+  }
+  return skews;
+}
+
+}  // namespace cotime::sim

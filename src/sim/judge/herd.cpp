@@ -1,0 +1,83 @@
+// No herd: a guest does not hurry, and the guests do not bunch up after a shared fault.
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sim/judge/checks.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kWindow = 100ms;
+constexpr Nanos kSpreadSpan = 1s;
+constexpr std::size_t kLeastRounds = 256;
+constexpr std::size_t kLeastHerd = 8;
+
+// How many rounds start on the heels of each round, over how many would if they were spread at random.
+// Even phases give less than 1; 24 guests in step give 6.
+std::optional<double> crowding(const Evidence& evidence, const Span& span) {
+  constexpr Nanos kHeels = 500us;
+  std::vector<Nanos> starts;
+  for (const GuestEvidence& guest : evidence.guests) {
+    starts.insert(starts.end(), std::ranges::lower_bound(guest.round_starts, span.at),
+                  std::ranges::lower_bound(guest.round_starts, span.until));
+  }
+  if (starts.size() < kLeastRounds) return std::nullopt;
+  std::ranges::sort(starts);
+  double followers = 0;
+  for (auto start = starts.begin(); start != starts.end(); ++start)
+    followers += static_cast<double>(std::lower_bound(start, starts.end(), *start + kHeels) - start - 1);
+  const auto count = static_cast<double>(starts.size());
+  return followers / count / (count * in_seconds(kHeels) / in_seconds(span.length()));
+}
+
+// The outages and pauses that enough guests come out of together.
+std::vector<Span> shared_faults(const Scenario& scenario, const Evidence& evidence) {
+  std::vector<Span> spans;
+  for (const LandedFault& fault : evidence.faults) {
+    const Event& event = scenario.events.at(fault.event);
+    const bool interrupts = event.as<Pause>() != nullptr || event.as<Kill>() != nullptr ||
+                            event.as<Hang>() != nullptr || event.as<PowerLoss>() != nullptr;
+    if (interrupts && event.guests.count() >= kLeastHerd) spans.push_back(fault.span);
+  }
+  return joined(spans, kWindow);
+}
+
+}  // namespace
+
+void judge_round_rate(const Hearing& hearing) {
+  const std::vector<Nanos>& starts = hearing.evidence().round_starts;
+  const double usual = hearing.scenario.guests.at(hearing.guest).sync_hz * in_seconds(kWindow);
+  const auto allowed = static_cast<std::size_t>(4 * usual) + 8;
+  hearing.checked(Promise::kHerd, starts.size());
+  for (std::size_t i = allowed; i < starts.size(); ++i) {
+    const Span span{starts[i - allowed], starts[i]};
+    if (span.length() >= kWindow || hearing.timeline.hindered(Cause::kRogue, span)) continue;
+    hearing.breach(Promise::kHerd, span.at, fmt::format("more than {} rounds began within 100 ms", allowed));
+    return;
+  }
+}
+
+void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verdict& verdict) {
+  const std::vector<Span> faults = shared_faults(scenario, evidence);
+  for (std::size_t i = 0; i < faults.size(); ++i) {
+    const Span& fault = faults[i];
+    const Nanos calm_from = i > 0 ? faults[i - 1].until + kWindow : 0ns;
+    const Nanos calm_until = i + 1 < faults.size() ? faults[i + 1].at : scenario.length;
+    const Span before{std::max(fault.at - kSpreadSpan, calm_from), fault.at};
+    const Span after{fault.until + kWindow, std::min(fault.until + kWindow + kSpreadSpan, calm_until)};
+    if (before.length() < kWindow || after.length() < kWindow) continue;
+    const auto usual = crowding(evidence, before);
+    const auto now = crowding(evidence, after);
+    if (!usual || !now || *now <= 2 * std::max(*usual, 1.0)) continue;
+    verdict.breaches.push_back(
+        {.promise = Promise::kHerd,
+         .at = after.at,
+         .what = fmt::format("the guests' rounds bunched up: crowding rose from {:.1f} to {:.1f}", *usual,
+                             *now)});
+  }
+}
+
+}  // namespace cotime::sim

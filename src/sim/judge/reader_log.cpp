@@ -1,0 +1,173 @@
+#include "sim/judge/reader_log.h"
+
+#include <algorithm>
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+using clock::Status;
+
+constexpr Nanos kEpisodeGap = 250ms;
+// Two readings of two clocks, each rounded to a nanosecond.
+constexpr Nanos kRounding = 4ns;
+constexpr std::int64_t kRateDivisor = 2000;  // 500 ppm.
+// A correction counts as a step if most of it passes in less than this.
+constexpr Nanos kStepTime = 100us;
+// Smaller errors are not recoveries, and may drift across zero as they please.
+constexpr Nanos kCorrection = 10us;
+constexpr Nanos kOvershootLimit = 250ns;
+constexpr Nanos kOvershootWatch = 100ms;
+// Keeps the arithmetic within 64 bits whatever a broken clock says.
+constexpr std::int64_t kWildTime = std::int64_t{1} << 61;
+
+}  // namespace
+
+ReaderLog::ReaderLog(HostTime start, Nanos length)
+    : start_(start), slices_per_ns_(double{kSlices} / static_cast<double>(length.count())) {}
+
+void ReaderLog::begin() { memory_ = {}; }
+
+void ReaderLog::observe(const Observation& observation) {
+  const clock::Reading& reading = observation.reading;
+  Seen seen{.before = observation.before - start_,
+            .after = observation.after - start_,
+            .time = host_time(std::clamp(ns(reading.time), -kWildTime, kWildTime)) - start_,
+            .bound = reading.error,
+            .status = std::clamp(reading.status, Status::kUnsynced, Status::kSynced),
+            .disruptions = observation.disruptions};
+  const bool was_set = memory_.previous.status != Status::kUnsynced;
+
+  if (seen.status == Status::kUnsynced) {
+    if (was_set || ns(observation.floor) != 0 || ns(reading.time) != 0)
+      breach(Check::kOrder, seen, std::max(observation.floor.time_since_epoch(), 1ns));
+  } else {
+    seen.least_error = seen.time - seen.after;
+    seen.most_error = seen.time - seen.before;
+    seen.near_error = std::max(seen.least_error, std::min(seen.most_error, 0ns));
+    const Nanos floor = std::max(observation.floor - start_, was_set ? memory_.previous.time : Nanos::min());
+    if (seen.time < floor) breach(Check::kOrder, seen, floor - seen.time);
+    check_bound(seen);
+    if (seen.disruptions != memory_.previous.disruptions) memory_.peak_error = 0ns;
+    if (seen.status == Status::kSynced) check_rate(seen);
+    if (was_set) check_slew(seen);
+    check_overshoot(seen);
+  }
+  track_gaps(seen);
+  measure(seen);
+  memory_.previous = seen;
+  memory_.started = true;
+}
+
+void ReaderLog::check_bound(const Seen& seen) {
+  const Nanos error = abs(seen.near_error);
+  const bool synced = seen.status == Status::kSynced;
+  if (error > seen.bound) {
+    breach(synced ? Check::kSynced : Check::kHoldover, seen, error - std::max(seen.bound, 0ns));
+  } else if (synced && seen.bound > kSyncedLimit) {
+    breach(Check::kSynced, seen, seen.bound - kSyncedLimit);
+  }
+}
+
+// Between any two readings i < j of a stretch, the error may grow by (after_j - before_i) / 2000:
+//   2000 x least_error_j - after_j  <=  2000 x most_error_i - before_i
+// so the least right-hand side so far stands for every i. Likewise for shrinking.
+void ReaderLog::check_rate(const Seen& seen) {
+  const auto scaled = [](Nanos error) { return kRateDivisor * std::clamp<Nanos>(error, -1h, 1h); };
+  const Nanos fastest = scaled(seen.most_error) - seen.before;
+  const Nanos slowest = scaled(seen.least_error) + seen.before;
+  if (memory_.previous.status == Status::kSynced && memory_.previous.disruptions == seen.disruptions) {
+    const Nanos excess = std::max(scaled(seen.least_error) - seen.after - memory_.fastest,
+                                  memory_.slowest - scaled(seen.most_error) - seen.after);
+    if (excess <= scaled(kRounding)) {
+      memory_.fastest = std::min(memory_.fastest, fastest);
+      memory_.slowest = std::max(memory_.slowest, slowest);
+      return;
+    }
+    breach(Check::kSlewing, seen, excess / kRateDivisor);
+  }
+  memory_.fastest = fastest;
+  memory_.slowest = slowest;
+}
+
+// What a disrupted counter does to the clock is not a correction.
+void ReaderLog::check_slew(const Seen& seen) {
+  const Seen& previous = memory_.previous;
+  if (seen.disruptions != previous.disruptions || seen.bound == kUnbounded) return;
+  const Nanos advance = seen.time - previous.time;
+  const Nanos longest = seen.after - previous.before;
+  const Nanos shortest = seen.before - previous.after;
+  if (longest < kStepTime && advance - longest > std::max(kStepTime, abs(memory_.peak_error) / 2))
+    breach(Check::kSlewing, seen, advance - longest);
+  // Half speed is by the guest's counter, which may itself be slow.
+  const Nanos least_advance = shortest / 2 - shortest / kRateDivisor - kRounding;
+  if (previous.bound != kUnbounded && advance < least_advance)
+    breach(Check::kSlewing, seen, least_advance - advance);
+}
+
+// Watches a correction until a little after it arrives.
+void ReaderLog::check_overshoot(const Seen& seen) {
+  Nanos& peak = memory_.peak_error;
+  if (seen.before > memory_.watch_until) peak = 0ns;
+  if (peak == 0ns) {
+    memory_.watch_until = Nanos::max();
+    if (abs(seen.near_error) > kCorrection) peak = seen.near_error;
+    return;
+  }
+  const Nanos left = peak > 0ns ? seen.near_error : -seen.near_error;
+  if (left > abs(peak)) peak = seen.near_error;
+  if (left <= kSyncedLimit && seen.after - seen.before < kCorrection)
+    memory_.watch_until = std::min(memory_.watch_until, seen.after + kOvershootWatch);
+  worst_overshoot = std::max(worst_overshoot, -left);
+  if (-left > kOvershootLimit) breach(Check::kOvershoot, seen, -left - kOvershootLimit);
+}
+
+void ReaderLog::track_gaps(const Seen& seen) {
+  const bool synced = seen.status == Status::kSynced;
+  if (memory_.started && synced == (memory_.previous.status == Status::kSynced)) return;
+  const auto in_gap = [&] { return gaps.size > 0 && gaps.back().span.until == Gap::kNever; };
+  if (!in_gap() && (!synced || !memory_.started)) {
+    if (gaps.full()) {
+      ++unlisted_gaps;
+    } else if (memory_.started) {
+      gaps.push({memory_.previous.before, {seen.after, Gap::kNever}});
+    } else {
+      gaps.push({Gap::kNever, {observed.until, Gap::kNever}});
+    }
+  }
+  if (synced && in_gap()) gaps.back().span.until = seen.after;
+}
+
+void ReaderLog::measure(const Seen& seen) {
+  const auto status = static_cast<std::size_t>(seen.status);
+  ++readings[status];
+  observed = {std::min(observed.at, seen.after), seen.after};
+  const double place = static_cast<double>(seen.after.count()) * slices_per_ns_;
+  Slice& slice = slices[static_cast<std::size_t>(std::clamp(place, 0.0, kSlices - 1.0))];
+  slice.statuses |= static_cast<std::uint8_t>(1U << status);
+  if (seen.status == Status::kUnsynced) return;
+
+  const bool narrow = seen.after - seen.before <= kNarrowBracket;
+  if (narrow || seen.near_error != 0ns) {
+    const Nanos error = narrow ? (seen.least_error + seen.most_error) / 2 : seen.near_error;
+    slice.least_error = std::min(slice.least_error, error);
+    slice.most_error = std::max(slice.most_error, error);
+  }
+  slice.most_bound = std::max(slice.most_bound, seen.bound);
+  if (seen.status == Status::kSynced) {
+    synced_bound.add(seen.bound);
+    if (narrow) synced_error.add(std::max(seen.most_error, -seen.least_error));
+  } else if (seen.bound != kUnbounded) {
+    worst_holdover_bound = std::max(worst_holdover_bound, seen.bound);
+  }
+}
+
+void ReaderLog::breach(Check check, const Seen& seen, Nanos by) {
+  auto& list = episodes[static_cast<std::size_t>(check)];
+  if (list.size == 0 || (seen.after - list.back().span.until > kEpisodeGap && !list.full()))
+    list.push({.span = {seen.after, seen.after}});
+  Episode& episode = list.back();
+  episode = {{episode.span.at, seen.after}, episode.readings + 1, std::max(episode.worst, by)};
+}
+
+}  // namespace cotime::sim

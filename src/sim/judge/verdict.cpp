@@ -1,0 +1,39 @@
+#include "sim/judge/verdict.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "sim/judge/checks.h"
+
+namespace cotime::sim {
+
+std::string spoken(Nanos span) {
+  if (span == kUnbounded) return "unbounded";
+  const auto count = static_cast<double>(span.count());
+  if (std::abs(count) < 1e4) return fmt::format("{} ns", span.count());
+  if (std::abs(count) < 1e6) return fmt::format("{:.1f} us", count / 1e3);
+  if (std::abs(count) < 1e9) return fmt::format("{:.1f} ms", count / 1e6);
+  return fmt::format("{:.2f} s", count / 1e9);
+}
+
+Verdict judge(const Scenario& scenario, const Evidence& evidence) {
+  Verdict verdict{.guests = std::vector<GuestVerdict>(evidence.guests.size()), .failures = evidence.failures};
+  std::vector<Hearing> hearings;
+  for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest)
+    hearings.push_back({scenario, evidence, guest, Timeline(scenario, evidence, guest), verdict});
+  for (const Hearing& hearing : hearings) {
+    judge_readings(hearing);
+    judge_availability(hearing);
+    judge_round_rate(hearing);
+    judge_calibration(hearing);
+    judge_firings(hearing);
+  }
+  judge_round_spread(scenario, evidence, verdict);
+  verdict.skews = skews_of(hearings);
+  std::ranges::stable_sort(verdict.breaches, {}, &Breach::at);
+  return verdict;
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,1 @@
+cotime_library(sim_oscillator cotime_sim_scenario)

@@ -1,0 +1,147 @@
+#include "sim/oscillator/oscillator.h"
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <numbers>
+
+#include "sim/scenario/random.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t kHost = kMaxGuests;
+// Wander is a staircase with treads this long. At the default its risers are 1 ppb.
+constexpr Nanos kTread = 32ms;
+constexpr std::int64_t kMaxTreads = 32'768;
+// However many steps add up, the counter still counts forwards.
+constexpr double kMaxPpm = 400'000;
+
+struct Change {
+  double step_ppm = 0;
+  double ramp_ppm_per_s = 0;
+};
+
+// Every moment at which a new line starts.
+std::map<Nanos, Change> changes_of(const Scenario& scenario, std::size_t guest) {
+  std::map<Nanos, Change> changes;
+  const Nanos tread = std::max(kTread, scenario.length / kMaxTreads);
+  for (Nanos at{0}; at < scenario.length; at += tread) changes.emplace_hint(changes.end(), at, Change{});
+  for (const Event& event : scenario.events) {
+    if (const auto* reference = event.as<Reference>()) {
+      for (const Span& span : event.occurrences()) changes[span.at].step_ppm -= reference->step_ppm;
+    }
+    if (guest == kHost || !event.guests[guest]) continue;
+    if (const auto* frequency = event.as<Frequency>()) {
+      for (const Span& span : event.occurrences()) {
+        changes[span.at].step_ppm += frequency->step_ppm;
+        changes[span.at].ramp_ppm_per_s += frequency->ramp_ppm_per_s;
+        changes[span.until].ramp_ppm_per_s -= frequency->ramp_ppm_per_s;
+      }
+    }
+    // A little before the resume, so that the guest never runs on the old frequency afterwards.
+    if (const auto* pause = event.as<Pause>(); pause != nullptr && pause->step_ppm != 0) {
+      for (const Span& span : event.occurrences())
+        changes[span.until - std::min<Nanos>(span.length() / 2, 10ms)].step_ppm += pause->step_ppm;
+    }
+  }
+  return changes;
+}
+
+}  // namespace
+
+Oscillator::Oscillator(const Scenario& scenario, const GuestSetup& setup, std::size_t guest)
+    : length_(scenario.length) {
+  constexpr double kTurn = 2 * std::numbers::pi;
+  Random random(scenario.seed, {kOscillatorStream, guest});
+  double ppm = random.within(setup.frequency_ppm);
+  const double phase = random.fraction() * kTurn;
+  double ramp = 0;
+  Line last;
+  for (const auto& [at, change] : changes_of(scenario, guest)) {
+    const double passed = in_seconds(at - last.from);
+    ppm += ramp * passed + change.step_ppm + random.normal(setup.walk_ppb / 1000 * std::sqrt(passed));
+    ramp += change.ramp_ppm_per_s;
+    const double sine = setup.sine_ppm * std::sin(phase + kTurn * in_seconds(at) / setup.sine_period_s);
+    last = {at, last.gained_ns + last.ppm * passed * 1000, std::clamp(ppm + sine, -kMaxPpm, kMaxPpm)};
+    lines_.push_back(last);
+  }
+}
+
+Oscillator Oscillator::of_guest(const Scenario& scenario, std::size_t guest) {
+  return {scenario, scenario.guests.at(guest), guest};
+}
+
+Oscillator Oscillator::of_host(const Scenario& scenario) {
+  return {scenario, GuestSetup{.frequency_ppm = {}, .sine_ppm = 0, .walk_ppb = 0}, kHost};
+}
+
+const Oscillator::Line& Oscillator::line_at(Nanos time) const {
+  while (last_used_ + 1 < lines_.size() && lines_[last_used_ + 1].from <= time) ++last_used_;
+  while (last_used_ > 0 && lines_[last_used_].from > time) --last_used_;
+  return lines_[last_used_];
+}
+
+double Oscillator::gained_ns_at(Nanos time) const {
+  const Line& line = line_at(time);
+  return line.gained_ns + line.ppm * 1e-6 * static_cast<double>((time - line.from).count());
+}
+
+Nanos Oscillator::count_at(Nanos time) const {
+  return time + Nanos{static_cast<std::int64_t>(gained_ns_at(time))};
+}
+
+double Oscillator::ppm_at(Nanos time) const { return line_at(time).ppm; }
+
+std::vector<platform::CounterSegment> Oscillator::counter_segments(std::uint64_t tick_scale,
+                                                                   int segment_shift, Nanos origin) const {
+  const std::uint64_t ticks = std::uint64_t{1} << segment_shift;
+  const auto time_of = [&](std::size_t index) {
+    return origin + Nanos{platform::ticks_to_ns(index * ticks, tick_scale)};
+  };
+  std::vector<platform::CounterSegment> segments;
+  // Fractions of a nanosecond are carried over, so that the segments join and no error builds up.
+  Int128 start = Int128{count_at(origin).count()} << platform::kTickShift;
+  for (std::size_t index = 0; index == 0 || time_of(index - 1) < length_; ++index) {
+    const Span span{time_of(index), time_of(index + 1)};
+    const double gain = (gained_ns_at(span.until) - gained_ns_at(span.at)) / 1e9 / in_seconds(span.length());
+    const std::uint64_t scale =
+        tick_scale + static_cast<std::uint64_t>(std::llround(static_cast<double>(tick_scale) * gain));
+    segments.push_back({static_cast<std::int64_t>(start >> platform::kTickShift), scale});
+    start += Int128{scale} * ticks;
+  }
+  return segments;
+}
+
+// [least, most] holds the frequencies that every earlier line allows by now.
+std::vector<Nanos> Oscillator::excursions(const sync::Envelope& envelope,
+                                          const std::vector<Span>& fresh_starts) const {
+  std::vector<Nanos> moments;
+  auto fresh = fresh_starts.begin();
+  double least = -envelope.max_ppm;
+  double most = envelope.max_ppm;
+  const auto forget = [&] { std::tie(least, most) = std::pair{-envelope.max_ppm, envelope.max_ppm}; };
+  for (std::size_t i = 0; i < lines_.size(); ++i) {
+    const Line& line = lines_[i];
+    while (fresh != fresh_starts.end() && fresh->until < line.from) ++fresh;
+    if (fresh != fresh_starts.end() && fresh->at <= line.from) forget();
+    if (line.ppm < least || line.ppm > most) {
+      moments.push_back(line.from);
+      forget();
+    }
+    const Nanos until = i + 1 < lines_.size() ? lines_[i + 1].from : length_;
+    const double drift = envelope.ramp_ppm_per_s * in_seconds(until - line.from);
+    least = std::max({least - drift, line.ppm - envelope.step_ppm, -envelope.max_ppm});
+    most = std::min({most + drift, line.ppm + envelope.step_ppm, envelope.max_ppm});
+  }
+  return moments;
+}
+
+RawTime counter_at_boot(const Scenario& scenario, std::size_t guest, std::size_t boot) {
+  Random random(scenario.seed, {kBootStream, guest, boot});
+  return raw_time(std::llround(random.within(scenario.guests.at(guest).counter_start_s) * 1e9));
+}
+
+}  // namespace cotime::sim

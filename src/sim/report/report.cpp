@@ -1,0 +1,214 @@
+// report.json. Times are seconds from second 0; spans are nanoseconds, in keys that end in _ns.
+#include "sim/report/report.h"
+
+#include <algorithm>
+
+namespace cotime::sim {
+namespace {
+
+constexpr std::size_t kListed = 100;  // The most entries in any list of incidents.
+
+Json json_of(const std::optional<Nanos>& span) { return span ? Json(span->count()) : Json(); }
+
+Json json_of(const Quantiles& quantiles) {
+  if (quantiles.count == 0) return {};
+  return {{"count", quantiles.count},
+          {"p50", quantiles.p50.count()},
+          {"p99", quantiles.p99.count()},
+          {"worst", quantiles.worst.count()}};
+}
+
+Json json_of(const std::optional<Usage>& usage, Nanos length) {
+  if (!usage) return {};
+  return {{"cpu_percent", 100 * in_seconds(usage->cpu) / in_seconds(length)},
+          {"peak_memory_bytes", usage->peak_memory_bytes}};
+}
+
+Json json_of(const Span& span) { return {in_seconds(span.at), in_seconds(span.until)}; }
+
+Json json_of(const Recovery& recovery) {
+  return {{"after", recovery.after}, {"at", in_seconds(recovery.from)}, {"took_ns", recovery.took.count()}};
+}
+
+Json json_of(const Breach& breach) {
+  return {{"promise", kPromiseNames.at(static_cast<std::size_t>(breach.promise))},
+          {"guest", breach.guest ? Json(*breach.guest) : Json()},
+          {"at", in_seconds(breach.at)},
+          {"count", breach.count},
+          {"what", breach.what}};
+}
+
+template <class Item>
+Json listed(const std::vector<Item>& items) {
+  Json list = Json::array();
+  for (std::size_t i = 0; i < std::min(items.size(), kListed); ++i) list.push_back(json_of(items[i]));
+  return list;
+}
+
+Json promises_of(const Verdict& verdict) {
+  Json promises;
+  for (std::size_t i = 0; i < kPromiseNames.size(); ++i) {
+    std::uint64_t breaches = 0;
+    for (const Breach& breach : verdict.breaches)
+      breaches += static_cast<std::size_t>(breach.promise) == i ? breach.count : 0;
+    promises[kPromiseNames.at(i)] = {
+        {"held", breaches == 0}, {"checked", verdict.checked.at(i)}, {"breaches", breaches}};
+  }
+  return promises;
+}
+
+Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict& verdict) {
+  Json guests = Json::array();
+  for (const GuestVerdict& guest : verdict.guests) {
+    const std::size_t number = guests.size();
+    guests.push_back(
+        {{"guest", number},
+         {"readings", guest.readings},
+         {"rounds", evidence.guests.at(number).round_starts.size()},
+         {"dropouts", guest.dropouts},
+         {"dropout_spans", listed(guest.dropout_spans)},
+         {"outside_synced_ns", guest.outside_synced.count()},
+         {"error_ns", json_of(guest.error)},
+         {"bound_ns", json_of(guest.bound)},
+         {"holdover_bound_ns", guest.worst_holdover_bound.count()},
+         {"overshoot_ns", guest.worst_overshoot.count()},
+         {"boot_recovery_ns", json_of(guest.boot_recovery)},
+         {"recovery_ns", json_of(guest.fault_recovery)},
+         {"recoveries", listed(guest.recoveries)},
+         {"firings",
+          {{"on_time", guest.firings[0]}, {"late", guest.firings[1]}, {"untrusted", guest.firings[2]}}},
+         {"lateness_ns", json_of(guest.lateness)},
+         {"scheduler_delay_ns", json_of(guest.scheduler_delay)},
+         {"agent", json_of(evidence.guests.at(number).agent, scenario.length)}});
+  }
+  return guests;
+}
+
+// Each figure comes from whichever guest was worst at it.
+Json worst_of(const Json& guests) {
+  constexpr std::array<std::pair<const char*, const char*>, 15> kFigures{{
+      {"dropouts", "/dropouts"},
+      {"error_p50_ns", "/error_ns/p50"},
+      {"error_p99_ns", "/error_ns/p99"},
+      {"error_worst_ns", "/error_ns/worst"},
+      {"bound_p50_ns", "/bound_ns/p50"},
+      {"bound_worst_ns", "/bound_ns/worst"},
+      {"recovery_ns", "/recovery_ns"},
+      {"boot_recovery_ns", "/boot_recovery_ns"},
+      {"overshoot_ns", "/overshoot_ns"},
+      {"lateness_p50_ns", "/lateness_ns/p50"},
+      {"lateness_p99_ns", "/lateness_ns/p99"},
+      {"scheduler_delay_p50_ns", "/scheduler_delay_ns/p50"},
+      {"scheduler_delay_p99_ns", "/scheduler_delay_ns/p99"},
+      {"agent_cpu_percent", "/agent/cpu_percent"},
+      {"agent_peak_memory_bytes", "/agent/peak_memory_bytes"},
+  }};
+  Json worst = Json::object();
+  for (const auto& [name, place] : kFigures) {
+    const Json::json_pointer pointer(place);
+    for (const Json& guest : guests) {
+      if (!guest.contains(pointer) || guest[pointer].is_null()) continue;
+      if (!worst.contains(name) || guest[pointer] > worst[name]["value"])
+        worst[name] = {{"value", guest[pointer]}, {"guest", guest["guest"]}};
+    }
+  }
+  return worst;
+}
+
+Json assumptions_of(const Verdict& verdict) {
+  Json list = Json::array();
+  for (std::size_t guest = 0; guest < verdict.guests.size(); ++guest) {
+    for (const BrokenAssumption& each : verdict.guests[guest].assumptions) {
+      list.push_back({{"guest", guest},
+                      {"at", in_seconds(each.at)},
+                      {"what", each.what},
+                      {"detected_after_ns", json_of(each.detected_after)},
+                      {"wrong_readings", each.wrong_readings},
+                      {"wrong_for_ns", each.wrong_for.count()},
+                      {"worst_excess_ns", each.worst_excess.count()}});
+    }
+  }
+  return list;
+}
+
+Quantiles ring_residence_during(const Event& event, const Evidence& evidence) {
+  Histogram residence;
+  for (const GuestEvidence& guest : evidence.guests) {
+    for (const PathSample& sample : guest.paths) {
+      const auto span = event.occurrence_from(sample.at);
+      if (sample.path == Path::kRing && span && span->contains(sample.at))
+        residence.add(sample.residence_to_host);
+    }
+  }
+  return residence.quantiles();
+}
+
+Json faults_of(const Scenario& scenario, const Evidence& evidence) {
+  Json faults = Json::array();
+  for (const Event& event : scenario.events) {
+    const std::size_t index = faults.size();
+    std::uint64_t landed = index < evidence.hits.size() ? evidence.hits[index] : 0;
+    landed += static_cast<std::uint64_t>(std::ranges::count(evidence.faults, index, &LandedFault::event));
+    // These are built into the counters.
+    if (landed == 0 && (event.as<Frequency>() != nullptr || event.as<Reference>() != nullptr))
+      landed = event.occurrences().size();
+    Json fault{{"line", event.line},
+               {"kind", event.kind()},
+               {"label", event.label()},
+               {"at", in_seconds(event.span.at)},
+               {"until", in_seconds(event.span.until)},
+               {"landed", landed}};
+    if (event.as<Neighbours>() != nullptr)
+      fault["ring_residence_ns"] = json_of(ring_residence_during(event, evidence));
+    faults.push_back(std::move(fault));
+  }
+  return faults;
+}
+
+Json skew_of(const std::vector<Skew>& skews) {
+  if (skews.empty()) return {};
+  const auto spread = [&](Nanos Skew::* part) {
+    Histogram histogram;
+    for (const Skew& skew : skews) histogram.add(skew.*part);
+    return json_of(histogram.quantiles());
+  };
+  return {{"total_ns", spread(&Skew::total)},
+          {"clock_ns", spread(&Skew::clock)},
+          {"scheduler_ns", spread(&Skew::scheduler)}};
+}
+
+std::optional<Usage> all_agents(const Evidence& evidence) {
+  std::optional<Usage> total;
+  for (const GuestEvidence& guest : evidence.guests) {
+    if (!guest.agent) continue;
+    const Usage sum = total.value_or(Usage{});
+    total = {sum.cpu + guest.agent->cpu, sum.peak_memory_bytes + guest.agent->peak_memory_bytes};
+  }
+  return total;
+}
+
+}  // namespace
+
+Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict& verdict) {
+  const PerPath<bool> paths = scenario.paths_in_use();
+  Json guests = guests_of(scenario, evidence, verdict);
+  return {{"held", verdict.held()},
+          {"time", evidence.is_virtual ? "virtual" : "live"},
+          {"scenario", scenario.origin},
+          {"seed", scenario.seed},
+          {"seconds", in_seconds(scenario.length)},
+          {"hosts", 1},
+          {"transport", paths.ring && paths.lane ? "both" : name(paths.ring ? Path::kRing : Path::kLane)},
+          {"promises", promises_of(verdict)},
+          {"breaches", listed(verdict.breaches)},
+          {"failures", verdict.failures},
+          {"broken_assumptions", assumptions_of(verdict)},
+          {"worst", worst_of(guests)},
+          {"firing_skew", skew_of(verdict.skews)},
+          {"faults", faults_of(scenario, evidence)},
+          {"daemon", json_of(evidence.daemon, scenario.length)},
+          {"agents", json_of(all_agents(evidence), scenario.length)},
+          {"guests", std::move(guests)}};
+}
+
+}  // namespace cotime::sim

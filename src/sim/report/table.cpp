@@ -1,0 +1,164 @@
+// The report for a terminal.
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+
+#include "sim/report/report.h"
+
+namespace cotime::sim {
+namespace {
+
+constexpr std::size_t kMostBreaches = 10;
+constexpr std::size_t kMostFaults = 20;  // More are summed by kind.
+
+constexpr std::array<std::string_view, kPromiseNames.size()> kPromiseTitles{
+    "never backwards",        "corrections are slews", "SYNCED means 1 us", "HOLDOVER is honest",
+    "no overshoot",           "SYNCED again in 3 s",   "no herd",           "calibration is durable",
+    "actuators fire honestly"};
+
+constexpr std::array<std::pair<const char*, std::string_view>, 12> kFigureTitles{{
+    {"dropouts", "dropouts"},
+    {"error_p99_ns", "true error while SYNCED, p99"},
+    {"error_worst_ns", "true error while SYNCED, worst"},
+    {"bound_p50_ns", "bound while SYNCED, median"},
+    {"bound_worst_ns", "bound while SYNCED, worst"},
+    {"recovery_ns", "SYNCED after a pause or outage"},
+    {"boot_recovery_ns", "SYNCED after a boot"},
+    {"overshoot_ns", "overshoot"},
+    {"lateness_p50_ns", "firing lateness, median"},
+    {"lateness_p99_ns", "firing lateness, p99"},
+    {"scheduler_delay_p50_ns", "  its scheduler delay, median"},
+    {"scheduler_delay_p99_ns", "  its scheduler delay, p99"},
+}};
+
+std::string span_of(const Json& count) { return spoken(Nanos{count.get<std::int64_t>()}); }
+std::string text_of(const Json& value) { return value.is_string() ? value.get<std::string>() : value.dump(); }
+
+std::string who(const Json& entry) {
+  const std::string guest = entry["guest"].is_null() ? "all guests" : "guest " + entry["guest"].dump();
+  return entry.contains("seed") ? fmt::format("seed {}, {}", entry["seed"].dump(), guest) : guest;
+}
+
+std::string row(std::string_view title, std::string_view value, std::string_view note) {
+  return fmt::format("  {:<32}{:>12}{}{}\n", title, value, note.empty() ? "" : "   ", note);
+}
+
+std::string promises(const Json& report) {
+  std::string text = "\nPromises\n";
+  for (std::size_t i = 0; i < kPromiseNames.size(); ++i) {
+    const Json& promise = report["promises"][kPromiseNames.at(i)];
+    const std::string checks = promise["checked"].dump() + " checks";
+    if (promise["held"] != true) {
+      text +=
+          row(kPromiseTitles.at(i), "BROKEN", fmt::format("{} of {}", promise["breaches"].dump(), checks));
+    } else {
+      text += promise["checked"] == 0 ? row(kPromiseTitles.at(i), "not tested", "")
+                                      : row(kPromiseTitles.at(i), "held", checks);
+    }
+  }
+  return text;
+}
+
+std::string worst(const Json& report) {
+  std::string text = "\nThe worst guest for each figure\n";
+  for (const auto& [key, title] : kFigureTitles) {
+    if (!report["worst"].contains(key)) continue;
+    const Json& figure = report["worst"][key];
+    const Json& value = figure["value"];
+    text += row(title, std::string_view(key).ends_with("_ns") ? span_of(value) : value.dump(),
+                value == 0 ? "" : who(figure));
+  }
+  if (const Json& skew = report["firing_skew"]; !skew.is_null()) {
+    text += row("guest-to-guest skew, p99", span_of(skew["total_ns"]["p99"]),
+                fmt::format("clocks {}, scheduler {}", span_of(skew["clock_ns"]["p99"]),
+                            span_of(skew["scheduler_ns"]["p99"])));
+  }
+  return text;
+}
+
+std::string faults(const Json& report) {
+  if (report["faults"].empty()) return {};
+  std::string text = "\nFaults that landed\n";
+  if (report["faults"].size() > kMostFaults || report["hosts"] != 1) {
+    std::map<std::string, std::uint64_t> sums;
+    for (const Json& fault : report["faults"]) sums[fault["kind"]] += fault["landed"].get<std::uint64_t>();
+    for (const auto& [kind, sum] : sums) text += row(kind, fmt::to_string(sum), "");
+    return text;
+  }
+  for (const Json& fault : report["faults"]) {
+    std::string note = fmt::format("{:g} to {:g} s", fault["at"].get<double>(), fault["until"].get<double>());
+    if (const Json residence = fault.value("ring_residence_ns", Json()); !residence.is_null())
+      note += ", measured wait in the ring " + span_of(residence["p50"]);
+    text += row(text_of(fault["label"]), fault["landed"].dump(), note);
+  }
+  return text;
+}
+
+std::string cost(const Json& report) {
+  std::string text;
+  for (const char* key : {"daemon", "agents"}) {
+    const Json& usage = report[key];
+    if (usage.is_null()) continue;
+    text += row(key, fmt::format("{:.1f}%", usage["cpu_percent"].get<double>()),
+                fmt::format("of a core, {:.1f} MiB", usage["peak_memory_bytes"].get<double>() / (1 << 20)));
+  }
+  return text.empty() ? text : "\nCost\n" + text;
+}
+
+// One line for each kind: the case in which the clock was wrong for longest, or else noticed last.
+std::string assumptions(const Json& report) {
+  std::map<std::string, Json> worst_cases;
+  const auto badness = [](const Json& each) {
+    return std::pair{each["wrong_for_ns"], each["detected_after_ns"]};
+  };
+  for (const Json& each : report["broken_assumptions"]) {
+    Json& worst_case = worst_cases[each["what"]];
+    if (worst_case.is_null() || badness(worst_case) < badness(each)) worst_case = each;
+  }
+  std::string text =
+      worst_cases.empty() ? "" : "\nThe scenario breaks what the promises assume (worst case)\n";
+  for (const auto& [what, each] : worst_cases) {
+    const Json& detected = each["detected_after_ns"];
+    text += fmt::format(
+        "  {} at {:.3f} s, {}: {}; {}\n", what, each["at"].get<double>(), who(each),
+        detected.is_null() ? "stayed SYNCED" : "detected after " + span_of(detected),
+        each["wrong_readings"] == 0
+            ? "no reading was wrong"
+            : fmt::format("{} readings within {} were wrong, by up to {}", each["wrong_readings"].dump(),
+                          span_of(each["wrong_for_ns"]), span_of(each["worst_excess_ns"])));
+  }
+  return text;
+}
+
+std::string breaches(const Json& report) {
+  std::string text;
+  for (std::size_t i = 0; i < std::min(report["breaches"].size(), kMostBreaches); ++i) {
+    const Json& breach = report["breaches"][i];
+    text +=
+        fmt::format("  {:.3f} s, {}: {}\n", breach["at"].get<double>(), who(breach), text_of(breach["what"]));
+  }
+  for (const Json& failure : report["failures"]) text += fmt::format("  {}\n", text_of(failure));
+  return text.empty() ? text : "\nWhat went wrong first\n" + text;
+}
+
+std::string last_word(const Json& report) {
+  if (report["held"] != true) return "FAILED: a promise or a check was broken.";
+  if (report["promises"]["never_backwards"]["checked"] == 0)
+    return "No reading was checked, and nothing else failed.";
+  return "Every promise held.";
+}
+
+}  // namespace
+
+std::string table_of(const Json& report) {
+  const std::string hosts = report["hosts"] == 1 ? "" : report["hosts"].dump() + " hosts of ";
+  return fmt::format("{}: {}{} guests, {:g} s of {} time, transport {}, seed {}\n",
+                     text_of(report["scenario"]), hosts, report["guests"].size(),
+                     report["seconds"].get<double>(), report["time"] == "live" ? "real" : "VIRTUAL",
+                     text_of(report["transport"]), report["seed"].dump()) +
+         promises(report) + worst(report) + faults(report) + cost(report) + assumptions(report) +
+         breaches(report) + fmt::format("\n{}\n", last_word(report));
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,1 @@
+cotime_library(sim_scenario cotime_config Boost::boost)

@@ -1,0 +1,104 @@
+#include "sim/scenario/scenario.h"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "config/toml_file.h"
+#include "guest/options.h"
+#include "sim/scenario/keys.h"
+
+namespace cotime::sim {
+namespace {
+
+using config::Table;
+
+GuestSetup overridden(GuestSetup setup, const Table& group, Nanos length) {
+  const auto set = [&](std::string_view key, double& value, config::Limits limits) {
+    value = group.number(key, limits).value_or(value);
+  };
+  setup.start = seconds_key(group, "start").value_or(setup.start);
+  if (setup.start >= length) group.refuse("start", "must be before the scenario's end");
+  set("sync_hz", setup.sync_hz, {1, 4096});
+  set("reads_per_s", setup.reads_per_s, {0, 1e8});
+  set("fires_per_s", setup.fires_per_s, {0, 10'000});
+  set("sine_ppm", setup.sine_ppm, {0, 1000});
+  set("sine_period_s", setup.sine_period_s, {0.1, 1e7});
+  set("walk_ppb", setup.walk_ppb, {0, 1e5});
+  setup.frequency_ppm = range_key(group, "frequency_ppm", kPpmLimits).value_or(setup.frequency_ppm);
+  setup.counter_start_s = range_key(group, "counter_start_s", {0, 1e9}).value_or(setup.counter_start_s);
+  setup.floor_to_host = nanos_key(group, "floor_to_host_ns", {0, 1e6}).value_or(setup.floor_to_host);
+  setup.floor_to_guest = nanos_key(group, "floor_to_guest_ns", {0, 1e6}).value_or(setup.floor_to_guest);
+  return setup;
+}
+
+void apply_group(const Table& group, Scenario& scenario) {
+  group.allow_only({"guests", "start", "sync_hz", "reads_per_s", "fires_per_s", "frequency_ppm",
+                    "counter_start_s", "sine_ppm", "sine_period_s", "walk_ppb", "floor_to_host_ns",
+                    "floor_to_guest_ns"});
+  const GuestSet selected = guests_key(group, scenario.guests.size());
+  for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest) {
+    if (selected[guest]) scenario.guests[guest] = overridden(scenario.guests[guest], group, scenario.length);
+  }
+}
+
+void add_events(const Table& top, Scenario& scenario) {
+  std::int64_t occurrences = 0;
+  for (const Table& table : top.tables("event")) {
+    if (scenario.events.size() == kMaxEvents)
+      table.refuse("kind", fmt::format("begins one event more than the limit of {}", kMaxEvents));
+    const Event& event = scenario.events.emplace_back(read_event(table, scenario));
+    occurrences += event.every == Nanos{0} ? 1 : (event.span.length() - Nanos{1}) / event.every + 1;
+    if (std::cmp_greater(occurrences, kMaxOccurrences))
+      table.refuse("every",
+                   fmt::format("takes the events past the limit of {} occurrences", kMaxOccurrences));
+  }
+}
+
+std::uint64_t fresh_seed() { return std::random_device{}(); }
+
+}  // namespace
+
+std::optional<Span> Event::occurrence_from(Nanos time) const {
+  if (time >= span.until) return std::nullopt;
+  if (every == Nanos{0}) return span;
+  Nanos at = span.at + std::max(time - span.at, Nanos{0}) / every * every;
+  if (at < time && at + lasts <= time) at += every;
+  if (at >= span.until) return std::nullopt;
+  return Span{at, std::min(at + lasts, span.until)};
+}
+
+std::vector<Span> Event::occurrences() const {
+  if (every == Nanos{0}) return {span};
+  std::vector<Span> result;
+  for (Nanos at = span.at; at < span.until; at += every)
+    result.push_back({at, std::min(at + lasts, span.until)});
+  return result;
+}
+
+PerPath<bool> Scenario::paths_in_use() const { return paths ? *paths : guest::Options{}.paths; }
+
+Scenario parse_scenario(std::string text, std::string origin, std::optional<std::uint64_t> seed) {
+  const toml::table document = config::parse_toml(text, origin);
+  const Table top(document);
+  top.allow_only({"seconds", "guests", "seed", "transport", "host_mode", "group", "event"});
+  top.require("seconds");
+  top.require("guests");
+
+  Scenario scenario{.origin = std::move(origin), .text = std::move(text)};
+  scenario.length = seconds_key(top, "seconds", 0.1).value();
+  scenario.guests.resize(static_cast<std::size_t>(top.integer("guests", 1, kMaxGuests).value()));
+  const auto written_seed = top.integer("seed", 0, INT64_MAX);
+  scenario.seed = seed.value_or(written_seed ? static_cast<std::uint64_t>(*written_seed) : fresh_seed());
+  scenario.paths = paths_key(top, "transport", "both");
+  scenario.host_mode = word_key<host::Mode>(top, "host_mode", {"poll", "windows"});
+  for (const Table& group : top.tables("group")) apply_group(group, scenario);
+  add_events(top, scenario);
+  return scenario;
+}
+
+Scenario load_scenario(const std::filesystem::path& file, std::optional<std::uint64_t> seed) {
+  return parse_scenario(config::read_text(file), file.string(), seed);
+}
+
+}  // namespace cotime::sim
