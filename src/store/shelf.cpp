@@ -49,7 +49,6 @@ Shelf::Contents Shelf::read() const {
       }
     }
     contents.damaged |= first_value(database, "PRAGMA quick_check(1)") != "ok";
-    database.execute("BEGIN IMMEDIATE; ROLLBACK");  // Damage may forbid only writing.
   } catch (const DatabaseError& error) {
     if (!error.damaged()) throw;
     contents.damaged = true;
@@ -97,13 +96,20 @@ void Shelf::bring_up_to_date(std::span<const Record> fresh, Outcome& outcome) {
   }
   for (const Record& record : fresh) wanted[record.region] = record;
 
-  if (disk.damaged) {
+  const auto rebuild = [&] {
     Database::set_aside(file_);
     disk.records.clear();
     outcome.rebuilt = true;
-  }
+  };
+  if (disk.damaged) rebuild();
   if (!wanted.empty() && (!settled_ || wanted != disk.records)) {
-    write(wanted, disk.records);
+    try {
+      write(wanted, disk.records);
+    } catch (const DatabaseError& error) {
+      if (!error.damaged()) throw;
+      rebuild();  // Some damage shows only on writing.
+      write(wanted, disk.records);
+    }
     const Records back = read().records;
     for (const auto& [region, record] : wanted) {
       if (!holds(back, record)) throw std::runtime_error(file_.string() + ": it lost what was just written");

@@ -11,8 +11,9 @@ namespace cotime {
 // A new, empty folder that is removed with this object.
 class ScratchFolder {
  public:
-  ScratchFolder() {
-    std::string name = std::filesystem::temp_directory_path() / "cotime-test-XXXXXX";
+  ScratchFolder() : ScratchFolder(std::filesystem::temp_directory_path()) {}
+  explicit ScratchFolder(const std::filesystem::path& parent) {
+    std::string name = parent / "cotime-test-XXXXXX";
     if (::mkdtemp(name.data()) == nullptr) throw_errno(name);
     path_ = name;
   }

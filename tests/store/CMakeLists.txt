@@ -1,0 +1,15 @@
+cotime_test(store cotime_sim_disk cotime_store)
+target_compile_definitions(store_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
+
+add_library(cotime_planted_skipped_flush INTERFACE)
+target_sources(cotime_planted_skipped_flush INTERFACE skipped_flush.cpp)
+target_link_options(cotime_planted_skipped_flush INTERFACE LINKER:--wrap=sqlite3_exec)
+
+# The power-cut test must notice a store that does not flush.
+add_executable(store_skipped_flush power_test.cpp)
+target_include_directories(store_skipped_flush PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(store_skipped_flush PRIVATE cotime_planted_skipped_flush cotime_sim_disk GTest::gmock_main)
+set_target_properties(store_skipped_flush PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_test(NAME store_skipped_flush COMMAND store_skipped_flush --gtest_filter=*EachStep*)
+set_tests_properties(store_skipped_flush PROPERTIES
+  LABELS unit PASS_REGULAR_EXPRESSION "an acknowledged record was lost")

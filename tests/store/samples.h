@@ -1,0 +1,38 @@
+#pragma once
+
+#include <ostream>
+
+#include "sim/disk/disk.h"
+#include "store/shelf.h"
+
+namespace cotime::store {
+
+constexpr std::uint64_t kHost = 77;
+
+// Every field follows from the region and the version, so a mixture of two records is no sample.
+inline Record sample(std::uint64_t region, std::uint64_t version) {
+  return {.version = version,
+          .guest = region + 1000,
+          .region = region,
+          .host = kHost,
+          .calibration = {.frequency_ppb = -41234.5 + static_cast<double>(region * 7 + version),
+                          .asymmetry_ns = -static_cast<std::int64_t>(version)}};
+}
+
+inline Outcome put(Shelf& shelf, const Record& record) { return shelf.sync({&record, 1}); }
+
+inline Records stored_in(const std::filesystem::path& folder) {
+  Shelf shelf{folder};
+  shelf.load();
+  return shelf.records();
+}
+
+inline void set_faults(sim::disk::Faults faults) {
+  sim::disk::install([faults](auto, const auto&) { return faults; });
+}
+
+inline std::ostream& operator<<(std::ostream& out, const Record& record) {
+  return out << "version " << record.version << " of region " << record.region;
+}
+
+}  // namespace cotime::store

@@ -1,0 +1,242 @@
+// A ledger, a vault and their two disks, stepped by one thread through random faults.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <random>
+
+#include "store/ledger.h"
+#include "store/samples.h"
+#include "store/scratch_folder.h"
+#include "store/vault.h"
+
+namespace cotime::store {
+namespace {
+
+namespace disk = sim::disk;
+namespace fs = std::filesystem;
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+enum class Damage : std::uint8_t { kWiped, kTruncated, kBitFlip, kCloned, kRolledBack, kCount };
+
+struct Machine {
+  static constexpr std::uint64_t kRegion = 1;
+
+  explicit Machine(std::uint64_t seed = 0) : random(seed) {
+    spdlog::set_level(spdlog::level::off);
+    disk::install([this](disk::Operation operation, const fs::path& file) {
+      return file.parent_path() == ailing && disk::lands(faults, operation) && random() % 4 == 0
+                 ? faults
+                 : disk::Faults{};
+    });
+    Shelf neighbour{folder / "neighbour"};
+    put(neighbour, sample(2, 1000));
+    start_daemon();
+    start_agent();
+  }
+  Machine(const Machine&) = delete;
+  Machine& operator=(const Machine&) = delete;
+  ~Machine() { set_faults({}); }
+
+  void start_daemon() { vault.emplace(host_state); }
+  void start_agent(std::uint64_t guest = sample(kRegion, 1).guest, std::uint64_t host = kHost) {
+    shelf.emplace(guest_state);
+    ledger.emplace(guest, random());
+    ledger->locate(kRegion, host);
+  }
+  void lose_power() {
+    disk::lose_power(guest_state, 0.3, random());
+    disk::lose_power(host_state, 0.3, random());
+    mailboxes.emplace();
+    start_daemon();
+    start_agent();
+  }
+
+  void step_guest_disk() {
+    shelf->load();
+    ledger->observe_own_disk(shelf->records(), std::nullopt);
+    const Record newest = ledger->newest();
+    const Outcome outcome = shelf->sync({&newest, newest.version > 0 && shelf->loaded() ? 1U : 0U});
+    ledger->observe_own_disk(shelf->records(), outcome);
+  }
+  void step_mailbox() {
+    if (const auto receipt = mailboxes->receipt.read()) ledger->observe_host(*receipt, !vault);
+    post(mailboxes->offer, ledger->offer());
+  }
+  void step_daemon() {
+    if (vault) vault->serve(std::array{Tenant{"guest", kRegion, &*mailboxes}}, now += kCheckPeriod);
+  }
+  void settle() {
+    for (int i = 0; i < 3; ++i) {
+      step_guest_disk();
+      step_mailbox();
+      step_daemon();
+      step_mailbox();
+    }
+  }
+  Record draft() { return ledger->draft({.frequency_ppb = static_cast<double>(random() % 100'000)}); }
+  Record save() {
+    settle();
+    const Record record = draft();
+    settle();
+    EXPECT_TRUE(ledger->in_both(record));
+    return record;
+  }
+
+  bool damage(const fs::path& state, Damage kind) {
+    switch (kind) {
+      case Damage::kWiped:
+        return disk::wipe(state);
+      case Damage::kTruncated:
+        return disk::truncate(state, random());
+      case Damage::kBitFlip:
+        return disk::flip_bit(state, random());
+      case Damage::kCloned:
+        return disk::clone(state, folder / "neighbour");
+      default:
+        return disk::roll_back(state);
+    }
+  }
+
+  std::mt19937_64 random;
+  ScratchFolder folder{"/dev/shm"};
+  fs::path guest_state = folder / "guest";
+  fs::path host_state = folder / "host";
+  fs::path ailing;
+  disk::Faults faults;
+  std::optional<Mailboxes> mailboxes{std::in_place};
+  std::optional<Vault> vault;
+  std::optional<Shelf> shelf;
+  std::optional<Ledger> ledger;
+  Vault::Time now;
+};
+
+using EitherDisk = testing::TestWithParam<std::tuple<bool, int, bool>>;
+
+TEST_P(EitherDisk, IsRepairedFromTheOtherAndSaysSo) {
+  const auto [on_host, kind, while_running] = GetParam();
+  Machine machine;
+  machine.save();
+  machine.save();
+  const Record saved = machine.save();
+  EXPECT_THAT(machine.ledger->take_notes(), IsEmpty());
+
+  const fs::path& state = on_host ? machine.host_state : machine.guest_state;
+  ASSERT_TRUE(machine.damage(state, static_cast<Damage>(kind)));
+  if (!while_running) machine.lose_power();
+  machine.settle();
+
+  EXPECT_EQ(machine.ledger->durable(), saved);
+  EXPECT_EQ(machine.ledger->starting_guess(), saved);
+  EXPECT_THAT(machine.ledger->take_notes(),
+              Contains(HasSubstr(on_host ? "the host's copy lacked" : "the guest's")));
+  disk::lose_power(state);
+  EXPECT_EQ(stored_in(state)[Machine::kRegion], saved);
+  EXPECT_EQ(machine.save().version, saved.version + 1);
+}
+
+INSTANTIATE_TEST_SUITE_P(EveryDamage, EitherDisk,
+                         testing::Combine(testing::Bool(),
+                                          testing::Range(0, static_cast<int>(Damage::kCount)),
+                                          testing::Bool()));
+
+TEST(TwoCopies, ANewcomerWithAClonedDiskInheritsNothing) {
+  Machine machine;
+  machine.save();
+  machine.save();
+  machine.start_agent(42);
+  machine.settle();
+  EXPECT_EQ(machine.ledger->starting_guess(), std::nullopt);
+  EXPECT_EQ(machine.ledger->durable(), Record{});
+  EXPECT_EQ(machine.save().version, 1);
+}
+
+TEST(TwoCopies, OnAnotherHostTheVersionsGoOnButTheValuesAreNotUsed) {
+  Machine machine;
+  const Record saved = machine.save();
+  disk::wipe(machine.host_state);
+  machine.lose_power();
+  machine.start_agent(saved.guest, kHost + 1);
+  machine.settle();
+  EXPECT_EQ(machine.ledger->starting_guess(), std::nullopt);
+  EXPECT_EQ(machine.ledger->durable(), saved);
+  EXPECT_EQ(machine.save().version, saved.version + 1);
+}
+
+TEST(TwoCopies, WithTheDaemonDownItsLastReceiptStandsForItsCopy) {
+  Machine machine;
+  machine.save();
+  const Record saved = machine.save();
+  machine.vault.reset();
+  disk::roll_back(machine.guest_state);
+  machine.start_agent();
+  machine.settle();
+  EXPECT_EQ(machine.ledger->durable(), saved);
+
+  const Record unsaved = machine.draft();
+  machine.settle();
+  EXPECT_FALSE(machine.ledger->in_both(unsaved));
+  EXPECT_EQ(machine.ledger->durable(), saved);
+
+  machine.mailboxes.emplace();
+  machine.start_agent();
+  machine.settle();
+  EXPECT_FALSE(machine.ledger->heard_both());
+}
+
+// In each stretch one disk suffers everything, at any moment. Between stretches the copies are repaired.
+TEST(TwoCopies, NoScheduleOfFaultsLosesOrReusesAnAcknowledgedVersion) {
+  int acknowledgements = 0;
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Machine machine{seed};
+    Record acknowledged;
+    Record pending;
+    for (int stretch = 0; stretch < 8; ++stretch) {
+      machine.ailing = machine.random() % 2 == 0 ? machine.guest_state : machine.host_state;
+      for (int step = 0; step < 100; ++step) {
+        const std::uint64_t roll = machine.random() % 100;
+        if (roll < 20)
+          machine.step_guest_disk();
+        else if (roll < 50)
+          machine.step_mailbox();
+        else if (roll < 70)
+          machine.step_daemon();
+        else if (roll < 78) {
+          if (machine.ledger->heard_both()) pending = machine.draft();
+        } else if (roll < 84)
+          machine.damage(machine.ailing, static_cast<Damage>(machine.random() % 5));
+        else if (roll < 88)
+          machine.faults = {.full = machine.random() % 4 == 0, .error = machine.random() % 4 == 0};
+        else if (roll < 91)
+          machine.start_agent();
+        else if (roll < 95)
+          machine.start_daemon();
+        else if (roll < 96)
+          machine.vault.reset();
+        else if (roll < 98)
+          machine.mailboxes.emplace();
+        else
+          machine.lose_power();
+
+        if (pending.version > 0 && machine.ledger->in_both(pending)) {
+          ASSERT_GT(pending.version, acknowledged.version) << "seed " << seed;
+          acknowledged = std::exchange(pending, {});
+          ++acknowledgements;
+        }
+        if (machine.ledger->heard_both() && machine.ledger->durable().version <= acknowledged.version) {
+          ASSERT_EQ(machine.ledger->durable(), acknowledged)
+              << "seed " << seed << ", stretch " << stretch << ", step " << step;
+        }
+      }
+      machine.faults = {};
+      machine.start_daemon();
+      machine.settle();
+      ASSERT_TRUE(machine.ledger->in_both(machine.ledger->newest())) << "seed " << seed;
+    }
+  }
+  EXPECT_GT(acknowledgements, 200);
+}
+
+}  // namespace
+}  // namespace cotime::store

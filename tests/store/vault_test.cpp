@@ -1,0 +1,135 @@
+#include "store/vault.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <vector>
+
+#include "store/samples.h"
+#include "store/scratch_folder.h"
+
+namespace cotime::store {
+namespace {
+
+namespace disk = sim::disk;
+
+struct VaultTest : testing::Test {
+  static constexpr std::uint64_t kGuests = 1024;
+
+  VaultTest() {
+    for (std::uint64_t i = 0; i < kGuests; ++i) tenants.push_back({"guest", i, &mailboxes[i]});
+    disk::install([this](disk::Operation operation, const auto&) {
+      flushes += static_cast<int>(operation == disk::Operation::kFlush);
+      return faults;
+    });
+  }
+  ~VaultTest() override { set_faults({}); }
+
+  void offer(std::uint64_t region, const Record& record) {
+    mailboxes[region].offer.write({.ticket = ++ticket, .guest = record.guest, .record = record});
+  }
+  Receipt receipt(std::uint64_t region) { return mailboxes[region].receipt.read().value_or(Receipt{}); }
+  void serve() { vault.serve(tenants, now += std::chrono::milliseconds{50}); }
+
+  ScratchFolder folder;
+  std::vector<Mailboxes> mailboxes{kGuests};
+  std::vector<Tenant> tenants;
+  Vault vault{folder.path()};
+  Vault::Time now;
+  disk::Faults faults;
+  std::uint64_t ticket = 0;
+  int flushes = 0;
+};
+
+TEST_F(VaultTest, AllGuestsShareTheFlushes) {
+  for (std::uint64_t version = 1; version <= 3; ++version) {
+    flushes = 0;
+    for (std::uint64_t i = 0; i < kGuests; ++i) offer(i, sample(i, version));
+    serve();
+    EXPECT_LE(flushes, 4);
+    disk::lose_power(folder.path());
+    const Records stored = stored_in(folder.path());
+    for (std::uint64_t i = 0; i < kGuests; ++i) {
+      ASSERT_EQ(receipt(i).health, Health::kFine);
+      ASSERT_EQ(receipt(i).record, sample(i, version));
+      ASSERT_EQ(stored.at(i), sample(i, version));
+    }
+  }
+}
+
+TEST_F(VaultTest, AFailedFlushIsNotReceipted) {
+  faults.full = true;
+  offer(1, sample(1, 1));
+  serve();
+  EXPECT_EQ(receipt(1), (Receipt{.ticket = ticket, .guest = sample(1, 1).guest, .health = Health::kFull}));
+  faults.full = false;
+  now += kCheckPeriod;
+  serve();
+  EXPECT_EQ(receipt(1).record, sample(1, 1));
+}
+
+TEST_F(VaultTest, VersionsOnlyRise) {
+  offer(1, sample(1, 5));
+  serve();
+  Record rival = sample(1, 5);
+  rival.calibration.asymmetry_ns = 9;
+  for (const Record& record : {sample(1, 4), rival}) {
+    offer(1, record);
+    serve();
+    EXPECT_EQ(receipt(1).ticket, ticket);
+    EXPECT_EQ(receipt(1).record, sample(1, 5));
+  }
+}
+
+TEST_F(VaultTest, ANewcomerToARegionSeesNothingOfItsPredecessor) {
+  offer(1, sample(1, 5));
+  serve();
+  offer(1, {.guest = 42});
+  serve();
+  EXPECT_EQ(receipt(1), (Receipt{.ticket = ticket, .guest = 42}));
+  const Record first{.version = 1, .guest = 42, .region = 1};
+  offer(1, first);
+  serve();
+  EXPECT_EQ(receipt(1).record, first);
+}
+
+TEST_F(VaultTest, AGuestCanNeitherReadNorWriteAnothersRecordNorStoreNonsense) {
+  offer(1, sample(1, 5));
+  Record nonsense = sample(2, 1);
+  nonsense.calibration.frequency_ppb = NAN;
+  for (const Record& record : {sample(1, 6), sample(kGuests + 1, 1), nonsense}) {
+    offer(2, record);
+    serve();
+    EXPECT_EQ(receipt(2).record, Record{});
+  }
+  EXPECT_EQ(stored_in(folder.path()), (Records{{1, sample(1, 5)}}));
+}
+
+TEST_F(VaultTest, AFloodOfSavesIsPacedAndDelaysNobodyElse) {
+  constexpr int kPasses = 400;
+  int accepted = 0;
+  for (int pass = 1; pass <= kPasses; ++pass) {
+    Record record = sample(2, 1);
+    record.guest = pass;  // Posing as ever new guests earns no more room.
+    offer(2, record);
+    if (pass % 100 == 0) offer(1, sample(1, pass));
+    serve();
+    accepted += static_cast<int>(receipt(2).record == record);
+    EXPECT_EQ(receipt(1).record.version, pass / 100 * 100);
+  }
+  EXPECT_LE(accepted, Vault::kBurst + kPasses * std::chrono::milliseconds{50} / Vault::kSpacing);
+  EXPECT_EQ(stored_in(folder.path()).size(), 2);
+}
+
+TEST_F(VaultTest, RestoresTheCopiesOfGuestsThatAreOff) {
+  offer(1, sample(1, 5));
+  serve();
+  tenants.clear();
+  disk::wipe(folder.path());
+  now += kCheckPeriod;
+  serve();
+  EXPECT_EQ(stored_in(folder.path()), (Records{{1, sample(1, 5)}}));
+}
+
+}  // namespace
+}  // namespace cotime::store
