@@ -1,0 +1,131 @@
+// Hidden delays and stalls in one guest. They pass on the agent's own thread, so they hold up no other guest.
+//
+// Everything is drawn when an exchange begins. What is left between a stamp and the queue is one table
+// look-up, the same in both directions, since any difference would show as clock error.
+#include <csignal>
+#include <thread>
+#include <utility>
+
+#include "sim/injector/process_tree.h"
+#include "sim/injector/stage.h"
+#include "sim/injector/traffic.h"
+#include "sim/scenario/fault_draws.h"
+#include "transport/regions.h"
+
+namespace cotime::sim {
+namespace {
+
+using platform::Point;
+
+constexpr std::size_t index_of(Point point) { return static_cast<std::size_t>(point); }
+
+struct Plan {
+  std::uint64_t spin_ticks = 0;
+  bool has_more = false;
+};
+
+constexpr std::size_t kPoints = index_of(Point::kPublishEnd) + 1;
+constexpr std::array<Plan, kPoints> kIdle = [] {
+  std::array<Plan, kPoints> plans{};
+  for (const Point point :
+       {Point::kRoundBegin, Point::kExchangeBegin, Point::kExchangeEnd, Point::kPublishEnd})
+    plans[index_of(point)].has_more = true;
+  return plans;
+}();
+
+class AgentInjector final : public platform::FaultPoints {
+ public:
+  AgentInjector(Stage& stage, std::size_t guest)
+      : stage_(stage),
+        board_(stage.board.guest(guest)),
+        draws_(stage.scenario, guest, stage.board.next_stream(), board_.agent_hits),
+        traffic_(stage.board),
+        ring_(transport::ring_path(stage.workspace.regions())) {}
+
+  void at(Point point, Path path, std::uint16_t /*port*/) override {
+    const Plan& plan = plans_[index_of(point)];
+    if (plan.spin_ticks != 0) {
+      const std::uint64_t until = platform::ordered_ticks() + plan.spin_ticks;
+      while (platform::ordered_ticks() < until) {
+      }
+    }
+    if (plan.has_more) [[unlikely]]
+      do_more(point, path);
+  }
+
+ private:
+  // An exchange that times out skips some points, and so may a publication. A stall that was meant for
+  // one of those lands at the last point instead.
+  [[gnu::noinline]] void do_more(Point point, Path path) {
+    switch (point) {
+      case Point::kRoundBegin:
+        board_.round_starts.push(stage_.board.now());
+        return;
+      case Point::kExchangeBegin:
+        draw(path);
+        return;
+      case Point::kExchangeEnd:
+        land_stalls(Point::kBeforeSendStamp, point);
+        return;
+      case Point::kPublishEnd:
+        land_stalls(Point::kPublishBegin, point);
+        return;
+      default:
+        land_stalls(point, point);
+    }
+  }
+
+  void draw(Path path) {
+    const Nanos now = stage_.board.now();
+    const auto hidden = [&](Direction direction) {
+      return stage_.board.ticks_in(draws_.delay(now, direction, Where::kHidden, path));
+    };
+    plans_[index_of(Point::kAfterSendStamp)].spin_ticks = hidden(Direction::kToHost);
+    plans_[index_of(Point::kBeforeReceiveStamp)].spin_ticks = hidden(Direction::kToGuest);
+    if (const auto stall = draws_.stall_in_guest(now)) {
+      const auto point = index_of(point_between(Point::kBeforeSendStamp, Point::kPublishEnd, stall->place));
+      stalls_[point] = {stall->scope, stalls_[point].length + stall->length};
+      plans_[point].has_more = true;
+    }
+    if (path == Path::kRing && !stage_.board.senders_have_core) stand_in_for_neighbours(now);
+  }
+
+  void stand_in_for_neighbours(Nanos now) {
+    const Nanos wait = draws_.ring_backlog(now);
+    auto* const ring = wait > Nanos::zero() ? ring_.current<transport::RingRegion>() : nullptr;
+    if (ring != nullptr) count_traffic(stage_.scenario, now, traffic_.top_up(*ring, wait), board_.agent_hits);
+  }
+
+  void land_stalls(Point first, Point last) {
+    for (std::size_t point = index_of(first); point <= index_of(last); ++point) {
+      const DrawnStall stall = std::exchange(stalls_[point], {});
+      plans_[point].has_more = kIdle[point].has_more;
+      if (stall.length > Nanos::zero()) freeze(stall, first >= Point::kPublishBegin);
+    }
+  }
+
+  void freeze(const DrawnStall& stall, bool publishing) {
+    const auto until = std::chrono::steady_clock::now() + stall.length;
+    const auto applications = process_tree(stall.scope == Process::kGuest ? board_.applications.load() : 0);
+    signal_all(applications, SIGSTOP);
+    if (publishing) board_.bell.ring();
+    std::this_thread::sleep_until(until);
+    signal_all(applications, SIGCONT);
+  }
+
+  std::array<Plan, kPoints> plans_ = kIdle;
+  std::array<DrawnStall, kPoints> stalls_{};
+  Stage& stage_;
+  GuestBoard& board_;
+  FaultDraws draws_;
+  Traffic traffic_;
+  FollowedRegion ring_;
+};
+
+}  // namespace
+
+std::unique_ptr<platform::FaultPoints> make_agent_injector(Stage& stage, std::size_t guest) {
+  return std::make_unique<AgentInjector>(stage, guest);
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,138 @@
+// Queue delays, lost and repeated messages, stalls and the ring's device, in the daemon.
+//
+// A delayed message is set aside while the daemon serves others. Everything is drawn in divert(), whose
+// time the daemon counts as residence; the points around its stamps cost one comparison.
+#include <algorithm>
+#include <charconv>
+#include <thread>
+#include <utility>
+
+#include "sim/injector/stage.h"
+#include "sim/injector/traffic.h"
+#include "sim/scenario/fault_draws.h"
+
+namespace cotime::sim {
+namespace {
+
+using platform::Parcel;
+using platform::Point;
+using platform::Queue;
+
+// Long enough for the rest of an exchange, and often the next one, to overtake.
+constexpr Range kReorderNs{1'000, 50'000};
+
+// Messages that were set aside, soonest first. It does not allocate once constructed.
+class Siding {
+ public:
+  Siding() { held_.reserve(kCapacity); }
+
+  // A message is lost if there is no room.
+  void hold(std::uint64_t until_ticks, const Parcel& parcel) {
+    if (held_.size() == kCapacity) return;
+    held_.push_back({until_ticks, parcel});
+    std::ranges::push_heap(held_, std::greater{}, &Held::until_ticks);
+  }
+
+  bool release(Parcel& parcel) {
+    if (held_.empty() || __rdtsc() < held_.front().until_ticks) return false;
+    std::ranges::pop_heap(held_, std::greater{}, &Held::until_ticks);
+    parcel = held_.back().parcel;
+    held_.pop_back();
+    return true;
+  }
+
+ private:
+  static constexpr std::size_t kCapacity = 1 << 16;
+
+  struct Held {
+    std::uint64_t until_ticks;
+    Parcel parcel;
+  };
+
+  std::vector<Held> held_;
+};
+
+class DaemonInjector final : public platform::FaultPoints {
+ public:
+  explicit DaemonInjector(Stage& stage)
+      : board_(stage.board),
+        service_ticks_(board_.ticks_in(kServiceTime)),
+        random_(board_.seed, {kMachineStream, board_.next_stream()}) {
+    draws_.reserve(stage.scenario.guests.size());
+    for (std::size_t guest = 0; guest < stage.scenario.guests.size(); ++guest)
+      draws_.emplace_back(stage.scenario, guest, board_.next_stream(), board_.daemon_hits);
+  }
+
+  void at(Point point, Path /*path*/, std::uint16_t /*port*/) override {
+    if (point == Point::kTrafficServed) {
+      // The daemon looks at the device only between its scans. A device that fell idle in between makes up
+      // for that, so the mean stays one service time.
+      occupied_until_ =
+          std::max<std::uint64_t>(occupied_until_, __rdtsc() - 2 * service_ticks_) + service_ticks_;
+    } else if (point == stall_point_) [[unlikely]] {
+      stall_point_ = kNoPoint;
+      std::this_thread::sleep_for(std::exchange(stall_length_, {}));
+    }
+  }
+
+  bool ring_occupied() override { return __rdtsc() < occupied_until_; }
+
+  void assigned(std::uint16_t port, const std::string& name) override {
+    std::size_t guest = draws_.size();
+    std::from_chars(name.data(), name.data() + name.size(), guest);
+    by_port_[port].store(guest < draws_.size() ? &draws_[guest] : nullptr);
+  }
+
+  bool divert(Queue queue, const Parcel& parcel) override {
+    FaultDraws* const draws = by_port_[parcel.port].load();
+    if (draws == nullptr) return false;
+    const std::uint64_t offered = __rdtsc();
+    const Nanos now = parcel.entered - board_.start;
+    if (queue == Queue::kToHost) draw_stall(*draws, now);
+
+    const Fate fate = draws->fate(now);
+    if (fate.lost) return true;
+    const auto direction = queue == Queue::kToHost ? Direction::kToHost : Direction::kToGuest;
+    Nanos delay = draws->delay(now, direction, Where::kQueue, parcel.path);
+    if (fate.reordered) delay += reordering();
+    if (fate.duplicated) siding(queue).hold(offered + board_.ticks_in(delay + reordering()), parcel);
+    if (delay == Nanos::zero()) return false;
+    siding(queue).hold(offered + board_.ticks_in(delay), parcel);
+    return true;
+  }
+
+  bool release(Queue queue, Parcel& parcel) override { return siding(queue).release(parcel); }
+
+ private:
+  static constexpr Point kNoPoint = Point::kRoundBegin;  // The daemon never passes it.
+
+  Siding& siding(Queue queue) { return sidings_[static_cast<std::size_t>(queue)]; }
+
+  Nanos reordering() { return Nanos{static_cast<std::int64_t>(random_.within(kReorderNs))}; }
+
+  // The two points of arrival are already past, so a stall there strikes the next request.
+  void draw_stall(FaultDraws& draws, Nanos now) {
+    if (const auto stall = draws.stall_in_host(now)) {
+      stall_point_ = point_between(Point::kBeforeArrivalStamp, Point::kAfterSyncCommit, stall->place);
+      stall_length_ += stall->length;
+    }
+  }
+
+  Point stall_point_ = kNoPoint;
+  Nanos stall_length_{};
+  std::uint64_t occupied_until_ = 0;
+  Board& board_;
+  std::uint64_t service_ticks_;
+  Random random_;
+  std::array<Siding, 2> sidings_;
+  std::vector<FaultDraws> draws_;
+  std::array<std::atomic<FaultDraws*>, UINT16_MAX + 1> by_port_{};
+};
+
+}  // namespace
+
+std::unique_ptr<platform::FaultPoints> make_daemon_injector(Stage& stage) {
+  return std::make_unique<DaemonInjector>(stage);
+}
+
+}  // namespace cotime::sim

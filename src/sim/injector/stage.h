@@ -1,0 +1,32 @@
+// What an injector learns about its run from --fault-argument.
+#pragma once
+
+#include <memory>
+
+#include "platform/fault_points.h"
+#include "platform/mapping.h"
+#include "sim/injector/board.h"
+#include "sim/injector/workspace.h"
+
+namespace cotime::sim {
+
+struct Stage {
+  explicit Stage(const std::filesystem::path& root);
+
+  Workspace workspace;
+  platform::Mapping mapping;
+  Board& board;
+  Scenario scenario;
+};
+
+[[nodiscard]] std::unique_ptr<platform::FaultPoints> make_agent_injector(Stage& stage, std::size_t guest);
+[[nodiscard]] std::unique_ptr<platform::FaultPoints> make_daemon_injector(Stage& stage);
+
+// The point that a stall's draw picks, out of those from `first` to `last`.
+[[nodiscard]] constexpr platform::Point point_between(platform::Point first, platform::Point last,
+                                                      double place) {
+  const int count = static_cast<int>(last) - static_cast<int>(first) + 1;
+  return static_cast<platform::Point>(static_cast<int>(first) + static_cast<int>(place * count));
+}
+
+}  // namespace cotime::sim

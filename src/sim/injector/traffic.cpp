@@ -1,0 +1,50 @@
+#include "sim/injector/traffic.h"
+
+#include <algorithm>
+
+namespace cotime::sim {
+namespace {
+
+constexpr std::uint8_t kNotTime = 0x0F;  // No IEEE 1588 message has this type.
+
+// Half the ring, so that one turn never writes over a request that the daemon has yet to see.
+constexpr std::uint64_t kMostAtOnce = transport::RingRegion::kSlots / 2;
+
+}  // namespace
+
+bool FollowedRegion::refresh() {
+  if (mapping_ && !mapping_->replaced()) return true;
+  mapping_.reset();
+  try {
+    mapping_.emplace(path_, platform::Access::kWrite);
+  } catch (const std::system_error&) {
+    return false;
+  }
+  return true;
+}
+
+Traffic::Traffic(Board& board) : board_(board), random_(board.seed, {kMachineStream, board.next_stream()}) {}
+
+std::uint64_t Traffic::top_up(transport::RingRegion& ring, Nanos wait) {
+  const auto wanted = static_cast<std::uint64_t>((wait + kServiceTime / 2) / kServiceTime);
+  const std::uint64_t waiting = ring.backlog.load(std::memory_order_relaxed);
+  if (waiting >= wanted) return 0;
+  const std::uint64_t count = std::min(wanted - waiting, kMostAtOnce);
+  const std::uint64_t first = ring.claim(count);
+  for (std::uint64_t i = 0; i < count; ++i)
+    ring.slot(first + i).write({.nonce = random_(), .bytes = {kNotTime}});
+  // The backlog does not show these until the daemon has seen them.
+  const std::uint64_t give_up = platform::ordered_ticks() + board_.ticks_in(kServiceTime * count);
+  while (ring.backlog.load(std::memory_order_relaxed) <= waiting && platform::ordered_ticks() < give_up) {
+  }
+  return count;
+}
+
+void count_traffic(const Scenario& scenario, Nanos now, std::uint64_t messages, Hits& hits) {
+  for (std::size_t i = 0; i < scenario.events.size(); ++i) {
+    const Event& event = scenario.events[i];
+    if (event.as<Neighbours>() != nullptr && in_force(event, now)) hits[i] += messages;
+  }
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,54 @@
+// The neighbours' real messages in the shared ring.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+#include "platform/mapping.h"
+#include "sim/injector/board.h"
+#include "sim/scenario/random.h"
+#include "transport/layout.h"
+
+namespace cotime::sim {
+
+// What the device behind the ring takes for each.
+constexpr Nanos kServiceTime{250};
+
+// Follows a region's path to whatever file is there now. It does not look at the header, which a rogue may
+// have written over.
+class FollowedRegion {
+ public:
+  explicit FollowedRegion(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // Costs a system call. Null while there is no such file.
+  template <class Region>
+  [[nodiscard]] Region* current() {
+    return refresh() ? &mapping_->as<Region>() : nullptr;
+  }
+
+ private:
+  bool refresh();
+
+  std::filesystem::path path_;
+  std::optional<platform::Mapping> mapping_;
+};
+
+// Normally the neighbours' own processes call this without a break. They need a core for that, which a small
+// machine lacks. There, each agent's injector calls it just before an exchange, which then waits behind the
+// same messages.
+class Traffic {
+ public:
+  explicit Traffic(Board& board);
+
+  // Sends what the queue lacks for a wait of `wait`, and returns how many messages that was.
+  std::uint64_t top_up(transport::RingRegion& ring, Nanos wait);
+
+ private:
+  const Board& board_;
+  Random random_;
+};
+
+// Adds `messages` to the count of each neighbours event that is in force.
+void count_traffic(const Scenario& scenario, Nanos now, std::uint64_t messages, Hits& hits);
+
+}  // namespace cotime::sim

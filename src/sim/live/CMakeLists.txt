@@ -1,0 +1,9 @@
+cotime_library(sim_live
+  cotime::cotime
+  cotime_ptp
+  cotime_sim_injection
+  cotime_sim_judge
+  cotime_sim_oscillator
+  fmt::fmt
+  nlohmann_json::nlohmann_json
+)

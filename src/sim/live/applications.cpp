@@ -1,0 +1,82 @@
+#include "sim/live/applications.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "sim/live/readers.h"
+#include "sim/live/senders.h"
+
+namespace cotime::sim {
+namespace {
+
+// The checker cannot see the readings of --app, so it takes these of its own.
+constexpr double kWitnessReadsPerSecond = 2000;
+
+// Readers that share one handle.
+void read_in_threads(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs, bool fires) {
+  const GuestSetup& setup = setting.scenario.guests[guest];
+  const double reads_per_s =
+      setting.options.app.empty() ? setup.reads_per_s : std::min(setup.reads_per_s, kWitnessReadsPerSecond);
+  const OpenClock clock = open_clock(setting, guest);
+  std::vector<std::jthread> threads;
+  if (fires) threads.emplace_back([&] { fire_actuator(setting, guest, clock.get()); });
+  for (ReaderLog& log : logs) {
+    threads.emplace_back([&] {
+      yield_to_agents();
+      read_clock(setting, guest, clock.get(), log, reader_count(setting, guest), reads_per_s);
+    });
+  }
+}
+
+pid_t start_app(const Setting& setting, std::size_t guest) {
+  const OpenClock clock = open_clock(setting, guest);
+  if (setting.options.as_json) ::dup2(STDERR_FILENO, STDOUT_FILENO);
+  return Child::launch({.command = {"/bin/sh", "-c", setting.options.app},
+                        .environment = guest_environment(setting, guest)})
+      .pid();
+}
+
+void run_applications(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs) {
+  Child sender;
+  Child reader;
+  if (is_sender(setting.scenario, guest))
+    sender = Child::fork("cotime-sender", [&] { send_as_scheduled(setting, guest); });
+  if (!logs.empty())
+    reader = Child::fork("cotime-reader", [&] { read_in_threads(setting, guest, logs.first(1), false); });
+
+  pid_t app = 0;
+  if (setting.options.app.empty()) {
+    const bool fires = setting.scenario.guests[guest].fires_per_s > 0;
+    read_in_threads(setting, guest, logs.empty() ? logs : logs.subspan(1), fires);
+  } else {
+    app = start_app(setting, guest);
+  }
+
+  int status = 0;
+  for (pid_t ended = 0; (ended = ::wait(&status)) > 0;) {
+    if (ended == app) setting.board.guest(guest).app_wait_status = status;
+    if (ended == reader.pid()) setting.board.guest(guest).reader_wait_status = status;
+  }
+}
+
+}  // namespace
+
+std::size_t reader_count(const Setting& setting, std::size_t guest) {
+  if (setting.scenario.guests[guest].reads_per_s == 0) return 0;
+  return setting.options.app.empty() ? 3 : 1;
+}
+
+Child start_applications(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs) {
+  return Child::fork("cotime-apps", [&] { run_applications(setting, guest, logs); });
+}
+
+std::vector<std::string> guest_environment(const Setting& setting, std::size_t guest) {
+  return {"COTIME_CLOCK=" + Workspace::clock(setting.workspace.guest(guest)).string(),
+          "COTIME_SIM_GUEST=" + std::to_string(guest),
+          "COTIME_SIM_START_NS=" + std::to_string(ns(setting.board.start))};
+}
+
+}  // namespace cotime::sim

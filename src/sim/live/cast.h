@@ -1,0 +1,35 @@
+// The machines of one live run, and the instruments on each guest.
+#pragma once
+
+#include <deque>
+
+#include "sim/live/calibration_calls.h"
+#include "sim/live/guest_machine.h"
+#include "sim/live/host_machine.h"
+#include "sim/live/path_watch.h"
+#include "transport/regions.h"
+
+namespace cotime::sim {
+
+struct CastGuest {
+  CastGuest(const Setting& setting, std::size_t number)
+      : machine(setting, number),
+        calibration(setting, number),
+        paths(transport::guest_path(setting.workspace.regions(), std::to_string(number))) {}
+
+  GuestMachine machine;
+  CalibrationCalls calibration;
+  PathWatch paths;
+};
+
+struct Cast {
+  explicit Cast(const Setting& setting) : host(setting) {
+    for (std::size_t number = 0; number < setting.scenario.guests.size(); ++number)
+      guests.emplace_back(setting, number);
+  }
+
+  HostMachine host;
+  std::deque<CastGuest> guests;
+};
+
+}  // namespace cotime::sim

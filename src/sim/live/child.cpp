@@ -1,0 +1,160 @@
+#include "sim/live/child.h"
+
+#include <fcntl.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+#include <fstream>
+#include <thread>
+
+#include "base/errors.h"
+#include "platform/mapping.h"
+#include "sim/injector/process_tree.h"
+#include "sim/live/janitor.h"
+
+namespace cotime::sim {
+namespace {
+
+constexpr std::chrono::microseconds kRetryGap{100};
+
+// Undoes what the janitor set up. It makes only system calls, so it is safe after vfork.
+void become_child_of(pid_t parent) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) ::_exit(kExitCannotRun);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGPIPE})
+    static_cast<void>(std::signal(signal, SIG_DFL));
+}
+
+std::vector<char*> pointers_to(const std::vector<std::string>& texts) {
+  std::vector<char*> pointers;
+  pointers.reserve(texts.size() + 1);
+  for (const auto& text : texts) pointers.push_back(const_cast<char*>(text.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+std::vector<std::string> environment_with(const std::vector<std::string>& additions) {
+  auto environment = additions;
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text(*entry);
+    const auto name = text.substr(0, text.find('=') + 1);
+    if (std::ranges::none_of(additions, [&](const auto& added) { return added.starts_with(name); }))
+      environment.emplace_back(text);
+  }
+  return environment;
+}
+
+// posix_spawn cannot ask for a signal at the parent's death, and fork is slow in a large process.
+[[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int input, int output) {
+  const pid_t parent = ::getpid();
+  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  const pid_t pid = ::vfork();
+  if (pid != 0) return pid;
+  become_child_of(parent);
+  ::dup2(input, STDIN_FILENO);
+  if (output >= 0) {
+    ::dup2(output, STDOUT_FILENO);
+    ::dup2(output, STDERR_FILENO);
+  }
+  ::execve(arguments[0], arguments, environment);
+  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  ::_exit(kExitCannotRun);
+}
+
+}  // namespace
+
+Child::Child(pid_t pid) : pid_(pid) {
+  if (pid < 0) throw_errno("cannot start a process");
+}
+
+Child Child::launch(const Launch& launch) {
+  using platform::Descriptor;
+  const auto environment = environment_with(launch.environment);
+  const auto input = Descriptor::open("/dev/null", O_RDONLY);
+  const auto output =
+      launch.log.empty() ? Descriptor{} : Descriptor::open(launch.log, O_WRONLY | O_CREAT | O_APPEND, 0666);
+  return Child{
+      spawn(pointers_to(launch.command).data(), pointers_to(environment).data(), input.get(), output.get())};
+}
+
+Child Child::fork(const char* name, const std::function<void()>& body) {
+  const pid_t parent = ::getpid();
+  const pid_t pid = ::fork();
+  if (pid != 0) return Child{pid};
+  become_child_of(parent);
+  ::prctl(PR_SET_CHILD_SUBREAPER, 1);
+  ::prctl(PR_SET_NAME, name);
+  ::_exit(exit_code_of(name, [&] {
+    body();
+    return kExitFine;
+  }));
+}
+
+void Child::signal(int signal) const {
+  if (started()) ::kill(pid_, signal);
+}
+
+void Child::stop() {
+  while (!try_stop_tree(pid_)) {
+    throw_if_interrupted();
+    std::this_thread::sleep_for(kRetryGap);
+  }
+  stopped_ = process_tree(pid_);
+}
+
+void Child::resume() {
+  signal_all(stopped_.empty() ? process_tree(pid_) : stopped_, SIGCONT);
+  stopped_.clear();
+}
+
+void Child::kill() {
+  if (!started()) return;
+  // The root goes last, so that orphans stay in its tree.
+  while (!descendants_ended(pid_)) {
+    signal(SIGSTOP);
+    signal_all(descendants_of(pid_), SIGKILL);
+    std::this_thread::sleep_for(kRetryGap);
+  }
+  const auto tree = process_tree(pid_);
+  signal(SIGKILL);
+  for (const pid_t pid : tree) {
+    while (::waitpid(pid, nullptr, 0) < 0 && errno == EINTR) {
+    }
+  }
+  *this = {};
+}
+
+std::optional<int> Child::reap() {
+  int status = 0;
+  if (!started() || ::waitpid(pid_, &status, WNOHANG) != pid_) return std::nullopt;
+  *this = {};
+  return status;
+}
+
+Nanos Child::cpu_time() const {
+  clockid_t clock{};
+  timespec used{};
+  if (started() && ::clock_getcpuclockid(pid_, &clock) == 0) ::clock_gettime(clock, &used);
+  return std::chrono::seconds{used.tv_sec} + Nanos{used.tv_nsec};
+}
+
+// wait4's figure would include the parent's memory from before the exec.
+std::uint64_t Child::peak_memory_bytes() const {
+  std::ifstream status("/proc/" + std::to_string(pid_) + "/status");
+  std::uint64_t kibibytes = 0;
+  for (std::string word; status >> word;) {
+    if (word == "VmHWM:") status >> kibibytes;
+  }
+  return kibibytes * 1024;
+}
+
+std::string describe_ending(int wait_status) {
+  return WIFSIGNALED(wait_status) ? std::string("died: ") + ::strsignal(WTERMSIG(wait_status))
+                                  : "exited with code " + std::to_string(WEXITSTATUS(wait_status));
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,226 @@
+#include "sim/live/conductor.h"
+
+#include <algorithm>
+#include <thread>
+#include <tuple>
+
+#include "sim/disk/disk.h"
+#include "sim/live/janitor.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The longest that a resumed agent is held back, so that a reader comes first. It counts as recovery time.
+constexpr Nanos kWaitForFirstRead = 10ms;
+
+template <class... Kinds>
+bool is_one_of(const Event& event) {
+  return ((event.as<Kinds>() != nullptr) || ...);
+}
+
+}  // namespace
+
+Conductor::Conductor(const Setting& setting, Cast& cast, Evidence& evidence)
+    : setting_(setting),
+      cast_(cast),
+      evidence_(evidence),
+      random_(setting.scenario.seed, {kMachineStream, setting.board.next_stream()}) {
+  const Scenario& scenario = setting.scenario;
+  for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest)
+    cues_.push_back({.time = scenario.guests[guest].start, .edge = Edge::kEnd, .guest = guest});
+  cues_.push_back({.edge = Edge::kEnd});  // Launches the daemon, even if no guest boots yet.
+  for (std::size_t index = 0; index < scenario.events.size(); ++index) {
+    const Event& event = scenario.events[index];
+    if (!is_one_of<Pause, Kill, Hang, SecondHost, Rogue, Save, Disk, PowerLoss>(event)) continue;
+    for (const Span& span : event.occurrences()) {
+      if (span.at >= scenario.length) continue;
+      cues_.push_back({span.at, Edge::kBegin, faults_.size()});
+      cues_.push_back({span.until, Edge::kEnd, faults_.size()});
+      faults_.push_back({index, span});
+    }
+  }
+  std::ranges::stable_sort(cues_, {}, [](const Cue& cue) { return std::tuple(cue.time, cue.edge); });
+}
+
+Nanos Conductor::next_cue() const {
+  return next_ < cues_.size() ? std::min(cues_[next_].time, setting_.scenario.length)
+                              : setting_.scenario.length;
+}
+
+void Conductor::act() {
+  const Cue first = cues_[next_];
+  const std::size_t from = next_;
+  while (next_ < cues_.size() && cues_[next_].time == first.time && cues_[next_].edge == first.edge) ++next_;
+  const auto cues = std::span(cues_).subspan(from, next_ - from);
+  if (first.edge == Edge::kBegin) {
+    begin(cues);
+  } else {
+    end(cues);
+  }
+}
+
+void Conductor::begin(std::span<const Cue> cues) {
+  for (const Cue& cue : cues) {
+    LandedFault& fault = faults_[*cue.occurrence];
+    // Rogues and disks follow the schedule by themselves, so they may have begun already.
+    const Event& event = setting_.scenario.events[fault.event];
+    if (!is_one_of<Rogue, Disk>(event)) fault.span.at = setting_.board.now();
+    hold(event, 1);
+  }
+  strike_machines();
+  for (const Cue& cue : cues) after_strike(faults_[*cue.occurrence].event);
+}
+
+void Conductor::end(std::span<const Cue> cues) {
+  for (const Cue& cue : cues) {
+    if (cue.occurrence) {
+      const Event& event = setting_.scenario.events[faults_[*cue.occurrence].event];
+      hold(event, -1);
+      before_restore(event);
+    } else if (cue.guest) {
+      --cast_.guests[*cue.guest].machine.holds.off;
+    }
+  }
+  for (const Cue& cue : cues) {
+    if (!cue.occurrence) continue;
+    LandedFault& fault = faults_[*cue.occurrence];
+    fault.span.until = setting_.board.now();
+    evidence_.faults.push_back(fault);
+  }
+  restore_machines();
+}
+
+void Conductor::finish() {
+  for (const Cue& cue : std::span(cues_).subspan(next_)) {
+    if (!cue.occurrence || cue.edge != Edge::kEnd) continue;
+    const LandedFault& fault = faults_[*cue.occurrence];
+    evidence_.faults.push_back(fault);
+    const Event& event = setting_.scenario.events[fault.event];
+    if (!is_one_of<Pause>(event)) continue;
+    hold(event, -1);
+    before_restore(event);
+  }
+  for (auto& guest : cast_.guests) guest.machine.restore_applications();
+  std::ranges::stable_sort(evidence_.faults, {}, [](const LandedFault& fault) { return fault.span.at; });
+}
+
+void Conductor::for_each_guest(const Event& event, const std::function<void(std::size_t)>& visit) const {
+  for (std::size_t guest = 0; guest < cast_.guests.size(); ++guest) {
+    if (event.guests[guest]) visit(guest);
+  }
+}
+
+void Conductor::hold(const Event& event, int change) {
+  const auto* const kill = event.as<Kill>();
+  const auto* const hang = event.as<Hang>();
+  const auto* const pause = event.as<Pause>();
+  const bool power = is_one_of<PowerLoss>(event);
+  const auto by = [change](bool applies) { return applies ? change : 0; };
+  const auto hits = [](const auto* fault, Process process) {
+    return fault != nullptr && fault->process == process;
+  };
+
+  HostMachine::Holds& host = cast_.host.holds;
+  host.killed += by(power || hits(kill, Process::kHost));
+  host.hung += by(hits(hang, Process::kHost));
+  host.rivalled += by(is_one_of<SecondHost>(event));
+  for_each_guest(event, [&](std::size_t number) {
+    GuestMachine::Holds& guest = cast_.guests[number].machine.holds;
+    guest.off += by(power || hits(kill, Process::kGuest));
+    guest.agent_killed += by(hits(kill, Process::kAgent));
+    guest.agent_hung += by(hits(hang, Process::kAgent));
+    guest.paused += by(pause != nullptr);
+    guest.frozen += by(pause != nullptr && pause->frozen);
+  });
+}
+
+void Conductor::strike_machines() {
+  for (auto& guest : cast_.guests) guest.machine.begin_to_strike();
+  cast_.host.strike();
+  for (auto& guest : cast_.guests) guest.machine.strike();
+}
+
+void Conductor::restore_machines() {
+  cast_.host.restore();
+  std::vector<GuestMachine*> waiting;
+  for (auto& guest : cast_.guests) {
+    guest.machine.restore_applications();
+    waiting.push_back(&guest.machine);
+  }
+  const Nanos give_up = setting_.board.now() + kWaitForFirstRead;
+  for (;;) {
+    const bool patient = setting_.board.now() < give_up;
+    std::erase_if(waiting, [&](GuestMachine* guest) {
+      if (patient && guest->awaits_first_read()) return false;
+      throw_if_interrupted();
+      guest->restore_agent();
+      return true;
+    });
+    if (waiting.empty()) return;
+    std::this_thread::sleep_for(100us);
+  }
+}
+
+void Conductor::after_strike(std::size_t index) {
+  const Event& event = setting_.scenario.events[index];
+  const Workspace& workspace = setting_.workspace;
+  if (const auto* const fault = event.as<Disk>(); fault != nullptr && fault->damages()) damage(index, *fault);
+  if (is_one_of<Save>(event)) {
+    for_each_guest(event, [&](std::size_t guest) {
+      if (cast_.guests[guest].machine.agent_running()) cast_.guests[guest].calibration.save();
+    });
+  }
+  if (is_one_of<PowerLoss>(event)) {
+    cast_.host.remove_regions();
+    disk::lose_power(Workspace::disk(workspace.host()));
+    for_each_guest(event,
+                   [&](std::size_t guest) { disk::lose_power(Workspace::disk(workspace.guest(guest))); });
+  }
+}
+
+void Conductor::before_restore(const Event& event) {
+  if (const auto* const pause = event.as<Pause>())
+    for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.end_pause(*pause); });
+  if (const auto* const kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions)
+    cast_.host.remove_regions();
+  if (is_one_of<Rogue>(event)) {
+    for_each_guest(event, [&](std::size_t number) {
+      GuestMachine& guest = cast_.guests[number].machine;
+      ++guest.holds.off;
+      guest.strike();
+      --guest.holds.off;
+    });
+  }
+}
+
+void Conductor::damage(std::size_t index, const Disk& fault) {
+  // `next` is the disk to clone from. The host has none, and mixes up its guests' records instead.
+  const auto strike = [&](const std::filesystem::path& state, const std::filesystem::path& next) {
+    switch (fault.fault) {
+      case Disk::Fault::kWiped:
+        return disk::wipe(state);
+      case Disk::Fault::kTruncated:
+        return disk::truncate(state, random_());
+      case Disk::Fault::kBitFlip:
+        return disk::flip_bit(state, random_());
+      case Disk::Fault::kCloned:
+        return next.empty() ? disk::clone_rows(state) : disk::clone(state, next);
+      default:
+        return disk::roll_back(state);
+    }
+  };
+  const auto disk_of = [&](std::size_t guest) {
+    return Workspace::disk(setting_.workspace.guest(guest % cast_.guests.size()));
+  };
+  std::uint64_t& hits = evidence_.hits[index];
+  if (fault.side == Disk::Side::kHost) {
+    hits += strike(Workspace::disk(setting_.workspace.host()), {}) ? 1 : 0;
+    return;
+  }
+  for_each_guest(setting_.scenario.events[index],
+                 [&](std::size_t guest) { hits += strike(disk_of(guest), disk_of(guest + 1)) ? 1 : 0; });
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,168 @@
+#include "sim/live/guest_machine.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <utility>
+
+#include "base/errors.h"
+#include "sim/injector/process_tree.h"
+#include "sim/live/applications.h"
+#include "sim/live/mapped_file.h"
+
+namespace cotime::sim {
+namespace {
+
+Launch agent_launch(const Setting& setting, std::size_t guest) {
+  const GuestSetup& setup = setting.scenario.guests[guest];
+  const auto machine = setting.workspace.guest(guest);
+  Launch launch{.command = {setting.programs.agent},
+                .log = setting.logs() / fmt::format("guest-{}.log", guest)};
+  launch.add("--regions", setting.workspace.regions());
+  launch.add("--name", std::to_string(guest));
+  launch.add("--identity", fmt::format("simulated-guest-{}", guest));
+  launch.add("--clock", Workspace::clock(machine));
+  launch.add("--state", Workspace::disk(machine));
+  launch.add("--counter", Workspace::counter(machine));
+  launch.add("--vmclock", Workspace::vmclock(machine));
+  launch.add("--sync-hz", fmt::to_string(setup.sync_hz));
+  for (const Path path : kPaths) {
+    launch.add(fmt::format("--{}-floor-to-host-ns", name(path)), std::to_string(setup.floor_to_host.count()));
+    launch.add(fmt::format("--{}-floor-to-guest-ns", name(path)),
+               std::to_string(setup.floor_to_guest.count()));
+  }
+  if (const auto paths = setting.scenario.paths)
+    launch.add("--transport", paths->ring && paths->lane ? "both" : paths->ring ? "ring" : "lane");
+  launch.add("--fault-module", setting.programs.injector);
+  launch.add("--fault-argument", machine);
+  return launch;
+}
+
+platform::Mapping make_log_file(const std::filesystem::path& machine, std::size_t readers) {
+  return make_mapped_file(machine / "readers", {}, std::max<std::size_t>(1, readers * sizeof(ReaderLog)));
+}
+
+}  // namespace
+
+GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
+    : setting_(setting),
+      number_(number),
+      board_(setting.board.guest(number)),
+      counter_(setting.workspace.guest(number), Oscillator::of_guest(setting.scenario, number), setting.board,
+               setting.scenario.length),
+      agent_(fmt::format("the agent of guest {}", number), agent_launch(setting, number)),
+      log_file_(make_log_file(setting.workspace.guest(number), reader_count(setting, number))),
+      logs_(&log_file_.as<ReaderLog>(), reader_count(setting, number)) {
+  std::filesystem::create_directories(Workspace::disk(setting.workspace.guest(number)));
+}
+
+void GuestMachine::begin_to_strike() const {
+  if (holds.paused > 0 || holds.agent_hung > 0) agent_.begin_to_stop();
+}
+
+// The agent goes first: in the middle of a stall it has stopped the applications, and would resume them.
+void GuestMachine::strike() {
+  const bool was_running = agent_.running();
+  if (holds.off > 0 || holds.agent_killed > 0) agent_.kill();
+  if (holds.paused > 0 || holds.agent_hung > 0) agent_.set_stopped(true);
+
+  if (holds.off > 0) {
+    kill_applications();
+  } else if (holds.paused > 0) {
+    if (!std::exchange(paused_, true)) applications_.stop();
+    if (holds.frozen > 0 && !frozen_at_) frozen_at_ = counter_.now();
+  } else if (was_running && !agent_.running()) {
+    applications_.resume();
+  }
+}
+
+void GuestMachine::end_pause(const Pause& pause) {
+  if (holds.frozen == 0 && frozen_at_) counter_.set(*std::exchange(frozen_at_, std::nullopt));
+  counter_.add(pause.jump);
+  if (frozen_at_) *frozen_at_ += pause.jump;
+  if (pause.bumps_marker()) counter_.bump_marker();
+}
+
+void GuestMachine::restore_applications() {
+  if (holds.paused > 0 || !std::exchange(paused_, false)) return;
+  board_.bell.arm();
+  applications_.resume();
+}
+
+bool GuestMachine::awaits_first_read() const {
+  return agent_.launched() && !agent_.running() && holds.paused == 0 && holds.agent_hung == 0 &&
+         !logs_.empty() && !board_.bell.answered();
+}
+
+void GuestMachine::restore_agent() {
+  if (holds.off > 0 || holds.paused > 0) return;
+  if (!on_) boot();
+  if (holds.agent_killed == 0) agent_.launch();
+  agent_.set_stopped(holds.agent_hung > 0);
+}
+
+void GuestMachine::boot() {
+  const auto memory = Workspace::memory(setting_.workspace.guest(number_));
+  std::filesystem::remove_all(memory);
+  std::filesystem::create_directories(memory);
+  counter_.set(counter_at_boot(setting_.scenario, number_, boots_++));
+  board_.maximum.time_ns = 0;
+  if (!first_boot_) make_logs();
+  on_ = true;
+  applications_ = start_applications(setting_, number_, logs_);
+  board_.applications = applications_.pid();
+}
+
+void GuestMachine::make_logs() {
+  for (ReaderLog& log : logs_) std::construct_at(&log, setting_.board.start, setting_.scenario.length);
+  first_boot_ = setting_.board.now();
+}
+
+void GuestMachine::kill_applications() {
+  board_.applications = 0;
+  applications_.kill();
+  board_.last_status = clock::Status::kUnsynced;
+  on_ = paused_ = false;
+  frozen_at_.reset();
+}
+
+void GuestMachine::look_for_failures(Nanos now, std::vector<std::string>& failures) {
+  if (auto crash = agent_.crash(now)) {
+    failures.push_back(std::move(*crash));
+    if (!paused_) applications_.resume();
+  }
+  const std::optional<int> root_status = applications_.reap();
+  if (root_status) board_.applications = 0;
+  for (const int status : {root_status.value_or(0), board_.reader_wait_status.exchange(0)}) {
+    if (status == 0) continue;
+    failures.push_back(fmt::format("a reader of guest {} {} at {:.2f} s", number_, describe_ending(status),
+                                   in_seconds(now)));
+  }
+
+  const int status = board_.app_wait_status.exchange(0);
+  if (status == 0) return;
+  const auto what =
+      fmt::format("--app {} in guest {} at {:.2f} s", describe_ending(status), number_, in_seconds(now));
+  constexpr int kNotExecutable = 126;  // The shell's own codes.
+  constexpr int kNotFound = 127;
+  if (WIFEXITED(status) && (WEXITSTATUS(status) == kNotExecutable || WEXITSTATUS(status) == kNotFound))
+    throw BadInput(what + ": the shell could not run it");
+  fmt::print(stderr, "cotime sim: {}\n", what);
+}
+
+void GuestMachine::terminate_applications() { signal_all(descendants_of(applications_.pid()), SIGTERM); }
+
+bool GuestMachine::applications_ended() const { return descendants_ended(applications_.pid()); }
+
+void GuestMachine::shut_down(GuestEvidence& evidence) {
+  agent_.kill();
+  kill_applications();
+  evidence.booted = first_boot_.value_or(setting_.scenario.length);
+  evidence.agent = agent_.usage();
+  if (first_boot_) evidence.readers.assign(logs_.begin(), logs_.end());
+}
+
+bool GuestMachine::synced() const { return !paused_ && board_.last_status == clock::Status::kSynced; }
+
+}  // namespace cotime::sim

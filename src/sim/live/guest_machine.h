@@ -1,0 +1,72 @@
+// One simulated guest: its counter, its agent and its applications.
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "sim/live/setting.h"
+#include "sim/live/supervised.h"
+#include "sim/live/virtual_counter.h"
+
+namespace cotime::sim {
+
+class GuestMachine {
+ public:
+  // How many events ask for each state. They may overlap.
+  struct Holds {
+    int off = 1;  // Until it first boots.
+    int agent_killed = 0;
+    int agent_hung = 0;
+    int paused = 0;
+    int frozen = 0;
+  };
+
+  GuestMachine(const Setting& setting, std::size_t number);
+
+  void begin(std::uint64_t ticks) { counter_.begin(ticks); }
+
+  // Doing each step for every guest before the next makes many guests stop, or resume, together.
+  void begin_to_strike() const;
+  void strike();
+  void end_pause(const Pause& pause);
+  void restore_applications();
+  [[nodiscard]] bool awaits_first_read() const;  // It has resumed, and its agent should not run yet.
+  void restore_agent();
+
+  void look_for_failures(Nanos now, std::vector<std::string>& failures);
+
+  void terminate_applications();
+  [[nodiscard]] bool applications_ended() const;
+
+  // Kills what is left, and adds the readers' logs, the first boot and the agent's usage.
+  void shut_down(GuestEvidence& evidence);
+
+  [[nodiscard]] bool agent_running() const { return agent_.running(); }
+  [[nodiscard]] int agent_launches() const { return agent_.launches(); }
+  [[nodiscard]] bool synced() const;
+
+  Holds holds;
+
+ private:
+  void boot();
+  void make_logs();
+  void kill_applications();
+
+  const Setting& setting_;
+  std::size_t number_;
+  GuestBoard& board_;
+  VirtualCounter counter_;
+  Supervised agent_;
+  Child applications_;
+  platform::Mapping log_file_;
+  std::span<ReaderLog> logs_;
+  bool on_ = false;
+  bool paused_ = false;
+  std::optional<RawTime> frozen_at_;
+  std::size_t boots_ = 0;
+  std::optional<Nanos> first_boot_;
+};
+
+}  // namespace cotime::sim

@@ -1,0 +1,101 @@
+#include "sim/live/host_machine.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "platform/owner_lock.h"
+#include "transport/regions.h"
+
+namespace cotime::sim {
+namespace {
+
+constexpr Nanos kTimeToRefuse = std::chrono::seconds{2};
+
+std::optional<VirtualCounter> counter_if_steered(const Setting& setting) {
+  const auto steers = [](const Event& event) { return event.as<Reference>() != nullptr; };
+  if (std::ranges::none_of(setting.scenario.events, steers)) return std::nullopt;
+  return VirtualCounter(setting.workspace.host(), Oscillator::of_host(setting.scenario), setting.board,
+                        setting.scenario.length);
+}
+
+}  // namespace
+
+HostMachine::HostMachine(const Setting& setting)
+    : setting_(setting), counter_(counter_if_steered(setting)), daemon_("the daemon", launch_of("host")) {
+  std::filesystem::create_directories(setting.workspace.regions());
+  std::filesystem::create_directories(Workspace::disk(setting.workspace.host()));
+}
+
+Launch HostMachine::launch_of(const std::string& name) const {
+  const auto machine = setting_.workspace.host();
+  Launch launch{.command = {setting_.programs.daemon}, .log = setting_.logs() / (name + ".log")};
+  launch.add("--regions", setting_.workspace.regions());
+  launch.add("--state", Workspace::disk(machine));
+  launch.add("--identity", "simulated-host");
+  launch.add("--metrics", "off");
+  launch.add("--fault-module", setting_.programs.injector);
+  launch.add("--fault-argument", machine);
+  if (counter_) launch.add("--counter", Workspace::counter(machine));
+  if (const auto core = setting_.placement.daemon_core()) launch.add("--cpu", std::to_string(*core));
+  if (const auto mode = setting_.scenario.host_mode)
+    launch.add("--mode", *mode == host::Mode::kPoll ? "poll" : "windows");
+  return launch;
+}
+
+void HostMachine::begin(std::uint64_t ticks) {
+  if (counter_) counter_->begin(ticks);
+}
+
+void HostMachine::strike() {
+  if (holds.killed > 0 && daemon_.launched()) {
+    daemon_.kill();
+    rival_.kill();
+  }
+  if (holds.hung > 0) daemon_.set_stopped(true);
+  if (holds.rivalled > 0 && !std::exchange(rival_launched_, true)) {
+    // With the first daemon dead, the second may rightly take over. It never races a first that is starting.
+    const auto lock = transport::daemon_lock_path(setting_.workspace.regions());
+    const bool owned = std::filesystem::exists(lock) && platform::owner_of(lock);
+    rival_must_end_by_ = owned ? std::optional{setting_.board.now() + kTimeToRefuse} : std::nullopt;
+    if (owned || holds.killed > 0) rival_ = Child::launch(launch_of("second-host"));
+  }
+}
+
+void HostMachine::restore() {
+  if (holds.killed == 0 && !daemon_.launched()) {
+    rival_.kill();
+    daemon_.launch();
+  }
+  if (holds.rivalled == 0 && std::exchange(rival_launched_, false) && !rival_must_end_by_) rival_.kill();
+  daemon_.set_stopped(holds.hung > 0);
+}
+
+void HostMachine::remove_regions() const {
+  const auto& folder = setting_.workspace.regions();
+  std::filesystem::remove(transport::ring_path(folder));
+  for (const auto& name : transport::guest_names(folder))
+    std::filesystem::remove(transport::guest_path(folder, name));
+}
+
+void HostMachine::look_for_failures(Nanos now, std::vector<std::string>& failures) {
+  if (auto crash = daemon_.crash(now)) failures.push_back(std::move(*crash));
+  if (!rival_.started() || !rival_must_end_by_) return;
+  if (const auto status = rival_.reap()) {
+    if (WIFEXITED(*status) && WEXITSTATUS(*status) != 0) return;
+    failures.push_back(fmt::format("the second daemon {} instead of refusing", describe_ending(*status)));
+  } else if (now > *rival_must_end_by_) {
+    failures.push_back(fmt::format("a second daemon was still running at {:.2f} s", in_seconds(now)));
+    rival_.kill();
+  }
+}
+
+Usage HostMachine::shut_down() {
+  rival_.kill();
+  daemon_.kill();
+  return daemon_.usage();
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,51 @@
+// The simulated host: its daemon, its regions, and a rival daemon.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "sim/live/setting.h"
+#include "sim/live/supervised.h"
+#include "sim/live/virtual_counter.h"
+
+namespace cotime::sim {
+
+class HostMachine {
+ public:
+  // How many events ask for each state. They may overlap.
+  struct Holds {
+    int killed = 0;
+    int hung = 0;
+    int rivalled = 0;
+  };
+
+  explicit HostMachine(const Setting& setting);
+
+  void begin(std::uint64_t ticks);
+
+  // As for a guest: strike() does what `holds` newly asks for, and restore() undoes what it no longer does.
+  void strike();
+  void restore();
+
+  // Requires the daemon to be dead.
+  void remove_regions() const;
+
+  void look_for_failures(Nanos now, std::vector<std::string>& failures);
+
+  [[nodiscard]] Usage shut_down();
+
+  Holds holds;
+
+ private:
+  [[nodiscard]] Launch launch_of(const std::string& name) const;
+
+  const Setting& setting_;
+  std::optional<VirtualCounter> counter_;  // Only if the reference is steered.
+  Supervised daemon_;
+  Child rival_;
+  bool rival_launched_ = false;
+  std::optional<Nanos> rival_must_end_by_;  // Empty if the regions had no owner.
+};
+
+}  // namespace cotime::sim

@@ -1,0 +1,108 @@
+#include "sim/live/live_run.h"
+
+#include <algorithm>
+#include <regex>
+#include <thread>
+
+#include "sim/live/conductor.h"
+#include "sim/live/janitor.h"
+#include "sim/live/mapped_file.h"
+#include "sim/live/progress.h"
+#include "sim/live/recorder.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kWaitAfterSigterm = 5s;
+
+bool has_busy_senders(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.events, [](const Event& event) {
+    return event.as<Neighbours>() != nullptr || event.as<Rogue>() != nullptr;
+  });
+}
+
+// Only the logs of an earlier run are removed, since the folder may be one of the user's own.
+void prepare_logs(const std::filesystem::path& logs) {
+  std::filesystem::create_directories(logs);
+  for (const auto& entry : std::filesystem::directory_iterator(logs)) {
+    const auto name = entry.path().filename().string();
+    if (std::regex_match(name, std::regex("(host|second-host|guest-[0-9]+)\\.log")))
+      std::filesystem::remove(entry);
+  }
+}
+
+void begin_second_zero(Board& board, Cast& cast) {
+  const std::uint64_t ticks = platform::ordered_ticks();
+  board.start = true_now();
+  cast.host.begin(ticks);
+  for (auto& guest : cast.guests) guest.machine.begin(ticks);
+}
+
+void play(const Setting& setting, Cast& cast, Conductor& conductor, Recorder& recorder) {
+  Progress progress(setting.scenario);
+  begin_second_zero(setting.board, cast);
+  for (Nanos next_look = Recorder::kPeriod;;) {
+    throw_if_interrupted();
+    const Nanos now = setting.board.now();
+    const Nanos cue = conductor.next_cue();
+    if (now >= next_look) {
+      recorder.look();
+      const auto synced =
+          std::ranges::count_if(cast.guests, [](const auto& guest) { return guest.machine.synced(); });
+      progress.show(now, static_cast<std::size_t>(synced));
+      next_look = setting.board.now() + Recorder::kPeriod;
+    } else if (now < cue) {
+      std::this_thread::sleep_for(std::min(cue, next_look) - now);
+    } else if (cue < setting.scenario.length) {
+      conductor.act();
+    } else {
+      break;
+    }
+  }
+  recorder.look();
+  progress.finish();
+}
+
+// The clocks keep running meanwhile, for an application that reads as it ends.
+void end_applications(const Setting& setting, Cast& cast) {
+  for (auto& guest : cast.guests) guest.machine.terminate_applications();
+  const Nanos give_up = setting.board.now() + kWaitAfterSigterm;
+  for (const auto& guest : cast.guests) {
+    while (!guest.machine.applications_ended() && setting.board.now() < give_up) {
+      throw_if_interrupted();
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+}
+
+}  // namespace
+
+Evidence run_live(const Scenario& scenario, const LiveOptions& options,
+                  const std::filesystem::path& workspace) {
+  const Workspace folders{workspace};
+  const Placement placement(has_busy_senders(scenario));
+  const auto board_file = make_mapped_file(folders.board(), {}, Board::size_for(scenario.guests.size()));
+  auto& board = board_file.as<Board>();
+  board.seed = scenario.seed;
+  board.tick_scale = measure_tick_scale();
+  board.senders_have_core = placement.senders_core().has_value();
+  platform::create_whole(folders.scenario(), scenario.text, scenario.text.size(), 0600);
+
+  const Setting setting{scenario, options, Programs::beside_this_one(), folders, board, placement};
+  prepare_logs(setting.logs());
+  Cast cast(setting);
+  Evidence evidence;
+  Recorder recorder(setting, cast, evidence);
+  Conductor conductor(setting, cast, evidence);
+
+  play(setting, cast, conductor, recorder);
+  conductor.finish();
+  end_applications(setting, cast);
+  recorder.ask_last_questions();
+  recorder.shut_down();
+  return evidence;
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,19 @@
+#include "sim/live/mapped_file.h"
+
+#include <fcntl.h>
+
+#include "base/errors.h"
+
+namespace cotime::sim {
+
+platform::Mapping make_mapped_file(const std::filesystem::path& path, std::string_view head,
+                                   std::size_t size) {
+  std::filesystem::create_directories(path.parent_path());
+  platform::create_whole(path, head, size, 0600);
+  const auto file = platform::Descriptor::open(path, O_RDWR);
+  errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
+  if (errno != 0) throw_errno("cannot make room for " + path.string());
+  return {path, platform::Access::kWrite};
+}
+
+}  // namespace cotime::sim

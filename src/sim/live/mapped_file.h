@@ -1,0 +1,16 @@
+// Files in the workspace that the simulator keeps mapped.
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+#include "platform/mapping.h"
+
+namespace cotime::sim {
+
+// `head` and then zeros. All its pages are claimed now, so that a small /dev/shm is refused at the start
+// instead of ending the run with SIGBUS.
+[[nodiscard]] platform::Mapping make_mapped_file(const std::filesystem::path& path, std::string_view head,
+                                                 std::size_t size);
+
+}  // namespace cotime::sim

@@ -1,0 +1,24 @@
+// Reads one guest's delays and residences from the report that its agent leaves in its region.
+#pragma once
+
+#include <vector>
+
+#include "sim/injector/traffic.h"
+#include "sim/judge/evidence.h"
+#include "transport/records.h"
+
+namespace cotime::sim {
+
+class PathWatch {
+ public:
+  explicit PathWatch(const std::filesystem::path& region) : region_(region) {}
+
+  // Adds a sample for each path that was used since the last look. Its residences are means over that time.
+  void look(Nanos now, std::vector<PathSample>& samples);
+
+ private:
+  FollowedRegion region_;
+  transport::GuestReport last_;
+};
+
+}  // namespace cotime::sim

@@ -1,0 +1,123 @@
+#include "sim/live/readers.h"
+
+#include <algorithm>
+#include <cmath>
+#include <thread>
+#include <utility>
+
+#include "sim/scenario/random.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A wake-up costs as much as a thousand reads, so readers read in batches. Each guest gets one this often,
+// unless the wake-ups would then take more than about a fifth of the shared cores.
+Nanos gap_between_batches(const Setting& setting) {
+  constexpr Nanos kLeastGap = 4ms;
+  constexpr Nanos kGapPerGuestOnOneCore = 300us;
+  const auto guests = std::ssize(setting.scenario.guests);
+  return std::max(kLeastGap, kGapPerGuestOnOneCore * guests / std::ssize(setting.placement.shared_cores()));
+}
+
+clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& log) {
+  const HostTime floor = maximum.load();
+  const HostTime before = true_now();
+  const cotime_reading reading = cotime_now(clock);
+  const HostTime after = true_now();
+  maximum.raise(host_time(reading.time_ns));
+  const auto status = static_cast<clock::Status>(reading.status);
+  log.observe({.floor = floor,
+               .before = before,
+               .after = after,
+               .reading = {host_time(reading.time_ns), Nanos{reading.error_ns}, status},
+               .disruptions = reading.disruptions});
+  return status;
+}
+
+// Against the middle of the narrowest of a few brackets, since any one may be preempted.
+Nanos clock_error_now(cotime_clock* clock) {
+  Nanos narrowest = Nanos::max();
+  Nanos error{};
+  for (int i = 0; i < 4; ++i) {
+    const HostTime before = true_now();
+    const HostTime read = host_time(cotime_now(clock).time_ns);
+    const Nanos width = true_now() - before;
+    if (width >= narrowest) continue;
+    narrowest = width;
+    error = read - (before + width / 2);
+  }
+  return error;
+}
+
+}  // namespace
+
+OpenClock open_clock(const Setting& setting, std::size_t guest) {
+  const auto path = Workspace::clock(setting.workspace.guest(guest));
+  cotime_clock* clock = nullptr;
+  while (cotime_open(path.c_str(), &clock) != 0) std::this_thread::sleep_for(gap_between_batches(setting));
+  return {clock, cotime_close};
+}
+
+void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, ReaderLog& log,
+                std::size_t readers, double reads_per_s) {
+  constexpr std::int64_t kReadsAtBell = 200;  // Enough for the readers, who all wake, to overlap.
+  GuestBoard& board = setting.board.guest(guest);
+  Random random(setting.scenario.seed, {kMachineStream, setting.board.next_stream()});
+  const Nanos mean_gap = gap_between_batches(setting) * static_cast<std::int64_t>(readers);
+  const double rate = reads_per_s / static_cast<double>(readers);
+
+  log.begin();
+  std::uint32_t heard = board.bell.rings();
+  double owed = 1;
+  Nanos last = setting.board.now();
+  for (Nanos now = last; now < setting.scenario.length; now = setting.board.now()) {
+    // What was missed during a pause is not made up.
+    owed += rate * in_seconds(std::min(now - std::exchange(last, now), mean_gap * 4));
+    const std::uint32_t rings = board.bell.rings();
+    const bool rung = std::exchange(heard, rings) != rings;
+    const auto count = std::max(static_cast<std::int64_t>(owed), rung ? kReadsAtBell : 0);
+    for (std::int64_t i = 0; i < count; ++i) {
+      const clock::Status status = read_once(clock, board.maximum, log);
+      if (i > 0) continue;
+      board.bell.answer(heard);
+      board.last_status.store(status, std::memory_order_relaxed);
+    }
+    owed = std::max(0.0, owed - static_cast<double>(count));
+    // At random, so that batches meet every phase of the agent's period, and each other.
+    board.bell.wait(heard, std::chrono::round<Nanos>(mean_gap * random.within({0.5, 1.5})));
+  }
+}
+
+void fire_actuator(const Setting& setting, std::size_t guest, cotime_clock* clock) {
+  const double period_ns = 1e9 / setting.scenario.guests[guest].fires_per_s;
+  const HostTime start = setting.board.start;
+  std::int64_t tick = 0;
+  while (setting.board.now() < setting.scenario.length) {
+    // Re-arms from a fresh reading, so deadlines that passed during a pause are never fired.
+    const cotime_reading fresh = cotime_now(clock);
+    if (fresh.error_ns > Firing::kMaxError.count()) {
+      std::this_thread::sleep_for(gap_between_batches(setting));
+      continue;
+    }
+    const Nanos now = host_time(fresh.time_ns) - start;
+    tick = std::max(tick, static_cast<std::int64_t>(static_cast<double>(now.count()) / period_ns)) + 1;
+    const Nanos deadline{std::llround(static_cast<double>(tick) * period_ns)};
+    if (deadline >= setting.scenario.length) return;
+
+    cotime_reading woke{};
+    const int outcome = cotime_wait_until(clock, ns(start + deadline), Firing::kTolerance.count(),
+                                          Firing::kMaxError.count(), &woke);
+    if (outcome < 0) {
+      --tick;
+      continue;
+    }
+    setting.board.guest(guest).firings.push({.deadline = deadline,
+                                             .woke = host_time(woke.time_ns) - start,
+                                             .clock_error = clock_error_now(clock),
+                                             .outcome = static_cast<Firing::Outcome>(outcome)});
+  }
+}
+
+}  // namespace cotime::sim

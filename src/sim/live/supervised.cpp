@@ -1,0 +1,53 @@
+#include "sim/live/supervised.h"
+
+#include <fmt/format.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <fstream>
+#include <utility>
+
+namespace cotime::sim {
+
+void Supervised::launch() {
+  if (std::exchange(launched_, true)) return;
+  child_ = Child::launch(launch_);
+  ++launches_;
+}
+
+void Supervised::kill() {
+  usage_.cpu += child_.cpu_time();
+  usage_.peak_memory_bytes = std::max(usage_.peak_memory_bytes, child_.peak_memory_bytes());
+  child_.kill();
+  launched_ = stopped_ = false;
+}
+
+void Supervised::begin_to_stop() const { child_.signal(SIGSTOP); }
+
+void Supervised::set_stopped(bool stopped) {
+  if (!child_.started() || std::exchange(stopped_, stopped) == stopped) return;
+  if (stopped) {
+    child_.stop();
+  } else {
+    child_.resume();
+  }
+}
+
+std::optional<std::string> Supervised::crash(Nanos now) {
+  const auto status = child_.reap();
+  if (!status) return std::nullopt;
+  auto what = fmt::format("{} {} at {:.2f} s; the last line of {} is: {}", name_, describe_ending(*status),
+                          in_seconds(now), launch_.log.string(), last_line_of(launch_.log));
+  constexpr Nanos kStartingUp = std::chrono::seconds{1};
+  if (launches_ == 1 && now < kStartingUp && WIFEXITED(*status)) throw std::runtime_error(what);
+  return what;
+}
+
+std::string last_line_of(const std::filesystem::path& log) {
+  std::ifstream lines(log);
+  std::string last;
+  for (std::string line; std::getline(lines, line);) last = line;
+  return last;
+}
+
+}  // namespace cotime::sim

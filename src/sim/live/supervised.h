@@ -1,0 +1,47 @@
+// The daemon or an agent, through all its launches.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "sim/judge/evidence.h"
+#include "sim/live/child.h"
+
+namespace cotime::sim {
+
+class Supervised {
+ public:
+  Supervised(std::string name, Launch launch) : name_(std::move(name)), launch_(std::move(launch)) {}
+
+  // Each does nothing if it is already so. After a crash, launch() waits for a kill().
+  void launch();
+  void kill();
+  void set_stopped(bool stopped);
+
+  // Lets many programs begin to stop at once, ahead of set_stopped().
+  void begin_to_stop() const;
+
+  [[nodiscard]] bool launched() const { return launched_; }
+  [[nodiscard]] int launches() const { return launches_; }
+  [[nodiscard]] bool running() const { return child_.started() && !stopped_; }
+
+  // One sentence, once, if it ended by itself. Throws if it refused its very first launch.
+  [[nodiscard]] std::optional<std::string> crash(Nanos now);
+
+  // Complete after kill().
+  [[nodiscard]] const Usage& usage() const { return usage_; }
+
+ private:
+  std::string name_;
+  Launch launch_;
+  Child child_;
+  bool launched_ = false;
+  bool stopped_ = false;
+  int launches_ = 0;
+  Usage usage_;
+};
+
+// For a message that says why a program failed.
+[[nodiscard]] std::string last_line_of(const std::filesystem::path& log);
+
+}  // namespace cotime::sim

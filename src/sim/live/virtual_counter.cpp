@@ -1,0 +1,80 @@
+#include "sim/live/virtual_counter.h"
+
+#include <algorithm>
+#include <bit>
+#include <string>
+#include <thread>
+
+#include "platform/notice.h"
+#include "sim/injector/workspace.h"
+#include "sim/live/mapped_file.h"
+
+namespace cotime::sim {
+namespace {
+
+constexpr int kLeastSegmentShift = 23;  // About 3 ms.
+constexpr int kMostSegmentBits = 14;    // So a file has at most 256 KiB.
+constexpr std::size_t kPageSize = 4096;
+
+template <class T>
+std::string_view bytes_of(const T* items, std::size_t count = 1) {
+  return {reinterpret_cast<const char*>(items), count * sizeof(T)};
+}
+
+platform::Mapping make_counter(const std::filesystem::path& path, const Oscillator& oscillator,
+                               const Board& board, Nanos length) {
+  const int shift = std::max(kLeastSegmentShift,
+                             static_cast<int>(std::bit_width(board.ticks_in(length))) - kMostSegmentBits);
+  const auto segments = oscillator.counter_segments(board.tick_scale, shift, Nanos::zero());
+  const platform::CounterHeader header{.magic = platform::CounterHeader::kMagic,
+                                       .segment_shift = static_cast<std::uint64_t>(shift),
+                                       .segment_count = segments.size()};
+  const auto content = std::string(bytes_of(&header)).append(bytes_of(segments.data(), segments.size()));
+  return make_mapped_file(path, content, content.size());
+}
+
+platform::Mapping make_vmclock(const std::filesystem::path& path) {
+  constexpr std::uint8_t kNoCounter = 0xFF;
+  const platform::VmclockPage page{
+      .magic = platform::VmclockPage::kMagic, .size = kPageSize, .version = 1, .counter_id = kNoCounter};
+  return make_mapped_file(path, bytes_of(&page), kPageSize);
+}
+
+struct Crossing {
+  std::uint64_t ticks = 0;
+  HostTime time;
+};
+
+// The narrowest of many brackets.
+Crossing cross_clocks() {
+  Crossing best;
+  std::uint64_t narrowest = UINT64_MAX;
+  for (int i = 0; i < 1000; ++i) {
+    const std::uint64_t before = platform::ordered_ticks();
+    const HostTime time = true_now();
+    const std::uint64_t width = platform::ordered_ticks() - before;
+    if (width >= narrowest) continue;
+    narrowest = width;
+    best = {before + width / 2, time};
+  }
+  return best;
+}
+
+}  // namespace
+
+std::uint64_t measure_tick_scale() {
+  const Crossing first = cross_clocks();
+  std::this_thread::sleep_for(std::chrono::milliseconds{100});
+  const Crossing last = cross_clocks();
+  const auto elapsed = static_cast<Uint128>((last.time - first.time).count());
+  return static_cast<std::uint64_t>((elapsed << platform::kTickShift) / (last.ticks - first.ticks));
+}
+
+VirtualCounter::VirtualCounter(const std::filesystem::path& machine, const Oscillator& oscillator,
+                               const Board& board, Nanos length)
+    : counter_(make_counter(Workspace::counter(machine), oscillator, board, length)),
+      vmclock_(make_vmclock(Workspace::vmclock(machine))) {}
+
+void VirtualCounter::bump_marker() { ++vmclock_.as<platform::VmclockPage>().disruption_marker; }
+
+}  // namespace cotime::sim

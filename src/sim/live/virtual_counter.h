@@ -1,0 +1,40 @@
+// The hypervisor's side of one machine's counter file and vmclock page.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+#include "platform/counter.h"
+#include "platform/mapping.h"
+#include "sim/injector/board.h"
+#include "sim/oscillator/oscillator.h"
+
+namespace cotime::sim {
+
+// True nanoseconds per tick; see platform::kTickShift. Takes a tenth of a second.
+[[nodiscard]] std::uint64_t measure_tick_scale();
+
+class VirtualCounter {
+ public:
+  // Makes both files in `machine`.
+  VirtualCounter(const std::filesystem::path& machine, const Oscillator& oscillator, const Board& board,
+                 Nanos length);
+
+  // Call once, at second 0, before anything reads the counter.
+  void begin(std::uint64_t ticks) { header().origin_ticks = ticks; }
+
+  [[nodiscard]] RawTime now() const { return platform::Counter{header()}.now(); }
+
+  // Each requires that no thread of the machine can run.
+  void set(RawTime value) { add(value - now()); }
+  void add(Nanos jump) { header().offset_ns += jump.count(); }
+  void bump_marker();
+
+ private:
+  [[nodiscard]] platform::CounterHeader& header() const { return counter_.as<platform::CounterHeader>(); }
+
+  platform::Mapping counter_;
+  platform::Mapping vmclock_;
+};
+
+}  // namespace cotime::sim

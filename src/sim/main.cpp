@@ -1,0 +1,77 @@
+// `cotime sim`: runs a scenario, and checks every promise.
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <charconv>
+#include <optional>
+
+#include "base/errors.h"
+#include "sim/live/janitor.h"
+#include "sim/live/live_run.h"
+#include "sim/report/report.h"
+
+namespace cotime::sim {
+namespace {
+
+struct Arguments {
+  std::filesystem::path scenario;
+  std::optional<std::uint64_t> seed;
+  LiveOptions live{.out = "cotime-sim-out"};
+};
+
+// CLI11's own conversion would take -1 as a large number, and 010 as octal.
+std::uint64_t seed_from(const std::string& text) {
+  std::uint64_t seed = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), seed);
+  if (error != std::errc{} || end != text.data() + text.size())
+    throw BadInput("--seed must be a whole number from 0 to 2^64 - 1, not \"" + text + "\"");
+  return seed;
+}
+
+void declare(CLI::App& app, Arguments& arguments) {
+  app.add_option("scenario", arguments.scenario, "A scenario file")->required()->type_name("FILE");
+  app.add_option("--out", arguments.live.out, "The folder for report.json, report.html and the logs")
+      ->type_name("DIR")
+      ->capture_default_str();
+  app.add_option_function<std::string>(
+         "--seed", [&](const std::string& text) { arguments.seed = seed_from(text); },
+         "Overrides the file's seed; with neither, a fresh one is drawn")
+      ->type_name("N");
+  app.add_option("--app", arguments.live.app,
+                 "Runs in every guest, with sh -c, in place of the built-in readers")
+      ->type_name("COMMAND");
+  app.add_flag("--json", arguments.live.as_json, "Prints the report as JSON instead of a table");
+}
+
+// Before the run, so that a mistake here does not cost its results.
+void require_writable(const std::filesystem::path& out) {
+  std::error_code error;
+  std::filesystem::create_directories(out, error);
+  if (!error && ::access(out.c_str(), W_OK | X_OK) != 0) error = {errno, std::generic_category()};
+  if (error) throw BadInput("cannot write to --out \"" + out.string() + "\": " + error.message());
+}
+
+int run(int argc, const char* const* argv) {
+  CLI::App app("Runs a scenario on a simulated host, and checks every promise.", "cotime sim");
+  Arguments arguments;
+  declare(app, arguments);
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? kExitFine : kExitBadInput;
+  }
+
+  const LiveOptions& live = arguments.live;
+  const Scenario scenario = load_scenario(arguments.scenario, arguments.seed);
+  require_writable(live.out);
+  return run_with_janitor([&](const std::filesystem::path& workspace) {
+    return conclude(scenario, run_live(scenario, live, workspace), live.out, live.as_json);
+  });
+}
+
+}  // namespace
+}  // namespace cotime::sim
+
+int main(int argc, char** argv) {
+  return cotime::exit_code_of("cotime sim", [&] { return cotime::sim::run(argc, argv); });
+}
