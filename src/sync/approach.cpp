@@ -1,5 +1,7 @@
 #include "sync/approach.h"
 
+#include <cmath>
+
 namespace cotime::sync {
 namespace {
 
@@ -11,6 +13,10 @@ constexpr Nanos kShortest = 15ms;
 // On a path that never gets narrow, the estimate is in the end still a better place than an edge.
 constexpr Nanos kLongest = 10s;
 
+// While the drift is unproved, the near edge recedes by microseconds a round. A clock that was not this far
+// off would lose more by following it than it could overshoot, and runs at the estimated drift instead.
+constexpr double kFarNs = 2000;
+
 }  // namespace
 
 Track Approach::aim(const Proved& proved, const Track& estimate, double clock, bool sampled) {
@@ -19,6 +25,7 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, b
   if (state_ == State::kWaiting || (state_ == State::kDone && sampled && (behind || ahead))) {
     state_ = State::kInside;
     since_ = proved.at;
+    from_afar_ = false;
   }
   const bool narrow = proved.lead.width() <= 2 * real(kSyncedLimit);
   if (sampled && proved.at - since_ >= (narrow ? kShortest : kLongest)) state_ = State::kDone;
@@ -26,8 +33,10 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, b
 
   if (behind) state_ = State::kFromBehind;
   if (ahead) state_ = State::kFromAhead;
-  if (state_ == State::kFromBehind) return {proved.at, proved.lead.low, proved.drift.low};
-  if (state_ == State::kFromAhead) return {proved.at, proved.lead.high, proved.drift.high};
+  from_afar_ = from_afar_ || std::abs(clock - proved.lead.clamp(clock)) > kFarNs;
+  const Interval drift = from_afar_ ? proved.drift : Interval{estimate.drift, estimate.drift};
+  if (state_ == State::kFromBehind) return {proved.at, proved.lead.low, drift.low};
+  if (state_ == State::kFromAhead) return {proved.at, proved.lead.high, drift.high};
   return {proved.at, clock, estimate.drift};
 }
 

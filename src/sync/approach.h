@@ -28,6 +28,7 @@ class Approach {
 
   State state_ = State::kDone;
   RawTime since_{};
+  bool from_afar_ = false;
 };
 
 }  // namespace cotime::sync
