@@ -1,10 +1,16 @@
+pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET libpcap)
+
 cotime_library(cli
   CLI11::CLI11
+  cotime::cotime
   cotime_control
+  cotime_monitor
   cotime_platform
+  cotime_ptp
   cotime_transport
   fmt::fmt
   nlohmann_json::nlohmann_json
+  PkgConfig::PCAP
 )
 
 add_executable(cotime_tool main.cpp)

@@ -8,6 +8,12 @@ namespace cotime::cli {
 void add_calibration_command(Command& tool);
 void add_mark_command(Command& tool);
 void add_provision_command(Command& tool);
+void add_status_command(Command& tool);
+void add_now_command(Command& tool);
+void add_doctor_command(Command& tool);
+void add_events_command(Command& tool);
+void add_capture_command(Command& tool);
+void add_new_epoch_command(Command& tool);
 void add_sim_command(Command& tool);
 
 // Replaces this process with the simulator, which parses its own arguments. `arguments` starts with "sim".

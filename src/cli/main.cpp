@@ -9,7 +9,13 @@ int main(int argc, char** argv) {
   return cotime::exit_code_of("cotime", [&] {
     if (argc > 1 && std::string_view(argv[1]) == "sim") become_simulator(argv + 1);
     return Command::main(argc, argv, [](Command& tool) {
+      add_status_command(tool);
+      add_now_command(tool);
+      add_doctor_command(tool);
+      add_events_command(tool);
+      add_capture_command(tool);
       add_calibration_command(tool);
+      add_new_epoch_command(tool);
       add_provision_command(tool);
       add_mark_command(tool);
       add_sim_command(tool);

@@ -38,7 +38,7 @@ json status_of(const ServiceContext& context) {
   status["state_folder"] = std::filesystem::absolute(context.options.state).string();
   status["region"] = describe_region(*mapping);
   status["daemon"] = {{"serving", static_cast<bool>(alive[1])},
-                      {"reference", host ? monitor::name(host->reference) : "unknown"}};
+                      {"reference", host && alive[1] ? monitor::name(host->reference) : "unknown"}};
   return status;
 }
 

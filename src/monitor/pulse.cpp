@@ -22,8 +22,15 @@ Probe agent_probe(const std::string& guest, const transport::GuestRegion& region
   return {"agent " + guest, [&region] { return region.report.seal(); }, period + kGrace};
 }
 
+// The timing thread itself publishes the time. Without a reference it cannot, and the record that says so
+// has to do instead.
 Probe daemon_probe(const std::string& guest, const transport::GuestRegion& region) {
-  return {"daemon " + guest, [&region] { return region.host.seal(); }, kDaemonPeriod + kGrace};
+  const auto seal = [&region] {
+    const auto host = region.host.read();
+    if (host && host->reference != transport::ReferenceState::kFine) return region.host.seal();
+    return static_cast<std::uint64_t>(region.notice.host_time_ns.load(std::memory_order_relaxed));
+  };
+  return {"daemon " + guest, seal, kDaemonPeriod + kGrace};
 }
 
 std::vector<bool> Pulse::take(const std::vector<Probe>& probes) {

@@ -1,0 +1,66 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "cli/pcap_file.h"
+#include "cli/text.h"
+#include "control/control.h"
+
+namespace cotime::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Arguments {
+  std::filesystem::path clock;
+  std::filesystem::path file;
+  double seconds = 1;
+  bool json = false;
+};
+
+int capture(const Arguments& arguments) {
+  constexpr double kLongest = 86400;
+  if (!(arguments.seconds > 0 && arguments.seconds <= kLongest))
+    throw BadInput("--seconds must be above 0 and at most 86400");
+  const bool piped = arguments.file == "-";
+  if (piped && arguments.json) throw BadInput("--json and the capture cannot both go to stdout");
+
+  // Asked first, so that an agent that is not there costs nobody an earlier capture.
+  nlohmann::json reply = control::call(arguments.clock, {{"command", "capture"}});
+  PcapFile file(arguments.file);
+  std::uint64_t exchanges = 0;
+  std::uint64_t missed = 0;
+  const auto end = std::chrono::steady_clock::now() + std::chrono::duration<double>(arguments.seconds);
+  for (bool over = false; !over;) {
+    if (reply.at("exchanges").empty()) std::this_thread::sleep_for(100ms);  // The agent's own pace.
+    over = std::chrono::steady_clock::now() >= end;
+    reply = control::call(arguments.clock, {{"command", "capture"}, {"from", reply.at("next")}});
+    file.append(reply.at("exchanges"));
+    exchanges += reply.at("exchanges").size();
+    missed += reply.at("missed").get<std::uint64_t>();
+  }
+
+  if (arguments.json) {
+    print_json({{"file", arguments.file.string()}, {"exchanges", exchanges}, {"missed", missed}});
+  } else {
+    fmt::print(piped ? stderr : stdout, "Captured {} exchanges of four messages, and missed {}.\n", exchanges,
+               missed);
+  }
+  return exchanges > 0 ? kExitFine : kExitCheckFailed;
+}
+
+}  // namespace
+
+void add_capture_command(Command& tool) {
+  Command command = tool.subcommand("capture", "Record the guest's exchanges in a pcap file");
+  auto& arguments = command.arguments<Arguments>();
+  command.required("file", arguments.file, "Where to write, or - for stdout")
+      .option("--seconds", arguments.seconds, "For how long")
+      .clock(arguments.clock)
+      .json(arguments.json)
+      .runs([&arguments] { return capture(arguments); });
+}
+
+}  // namespace cotime::cli

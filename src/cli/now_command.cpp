@@ -1,0 +1,36 @@
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "cli/reading.h"
+#include "cli/text.h"
+
+namespace cotime::cli {
+namespace {
+
+struct Arguments {
+  std::filesystem::path clock;
+  bool json = false;
+};
+
+int show_now(const Arguments& arguments) {
+  const nlohmann::json reading = take_reading(arguments.clock);
+  if (arguments.json) {
+    print_json(reading);
+  } else {
+    fmt::print("{} s +/- {}  {}{}\n", seconds_text(reading.at("time_ns")), span_text(reading.at("error_ns")),
+               reading.at("status").get<std::string>(),
+               reading.contains("utc_ns") ? "  " + utc_text(reading.at("utc_ns")) : "");
+  }
+  return kExitFine;
+}
+
+}  // namespace
+
+void add_now_command(Command& tool) {
+  Command command = tool.subcommand("now", "Read the guest's clock once, as an application does");
+  auto& arguments = command.arguments<Arguments>();
+  command.clock(arguments.clock).json(arguments.json).runs([&arguments] { return show_now(arguments); });
+}
+
+}  // namespace cotime::cli

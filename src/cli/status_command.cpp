@@ -1,0 +1,60 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <thread>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "cli/reading.h"
+#include "cli/status_text.h"
+#include "cli/survey.h"
+#include "cli/text.h"
+
+namespace cotime::cli {
+namespace {
+
+struct Arguments {
+  Subject subject;
+  bool json = false;
+  bool watch = false;
+  double interval_s = 1;
+};
+
+void show(const nlohmann::json& survey, const Arguments& arguments) {
+  if (arguments.json) return print_json(survey);
+  if (!arguments.watch) return fmt::print("{}", status_text(survey));
+  const bool terminal = ::isatty(STDOUT_FILENO) != 0;
+  fmt::print("{}{}\n", terminal ? "\x1b[H\x1b[J" : "", status_text(survey));
+}
+
+int show_status(const Command& command, Arguments& arguments) {
+  constexpr double kShortest = 0.1;
+  constexpr double kLongest = 3600;
+  if (!(arguments.interval_s >= kShortest && arguments.interval_s <= kLongest))
+    throw BadInput("--interval must be from 0.1 to 3600 seconds");
+  for (;;) {
+    const nlohmann::json survey = arguments.subject.survey(command);
+    // With neither an agent nor a page there is nothing to describe, so fail as `cotime now` does.
+    if (!arguments.watch && survey.contains("agent_problem") && survey.contains("page_problem"))
+      static_cast<void>(take_reading(survey.at("clock").get<std::string>()));
+    show(survey, arguments);
+    if (std::fflush(stdout) != 0) throw_errno("cannot write the status");
+    if (!arguments.watch) return kExitFine;
+    std::this_thread::sleep_for(std::chrono::duration<double>(arguments.interval_s));
+  }
+}
+
+}  // namespace
+
+void add_status_command(Command& tool) {
+  Command command = tool.subcommand("status", "On a host, a row for each guest; in a guest, its own detail");
+  auto& arguments = command.arguments<Arguments>();
+  arguments.subject.declare(command);
+  command.json(arguments.json)
+      .flag("--watch", arguments.watch, "Keep it up to date until interrupted")
+      .option("--interval", arguments.interval_s, "Seconds between updates")
+      .runs([command, &arguments] { return show_status(command, arguments); });
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,105 @@
+#include "cli/status_text.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "cli/diagnosis.h"
+#include "cli/text.h"
+
+namespace cotime::cli {
+namespace {
+
+using nlohmann::json;
+
+std::string span(const json& facts, const char* key) {
+  return facts.contains(key) ? span_text(facts.at(key)) : "-";
+}
+
+std::string count(const json& facts, const char* key) {
+  return facts.contains(key) ? facts.at(key).dump() : "-";
+}
+
+std::string ppm(const json& facts) {
+  return facts.contains("frequency_ppb")
+             ? fmt::format("{:+.6g} ppm", facts.at("frequency_ppb").get<double>() / 1000)
+             : "-";
+}
+
+std::string host_text(const json& host) {
+  const json& daemon = host.at("daemon");
+  const json& guests = host.at("guests");
+  const auto synced =
+      std::ranges::count(guests, json("SYNCED"), [](const json& guest) { return guest.at("status"); });
+  const std::string state =
+      daemon.at("pid").is_null()
+          ? "not running"
+          : fmt::format("{} (pid {})", daemon.at("serving") == true ? "serving" : "silent",
+                        daemon.at("pid").dump());
+  std::vector<Row> rows{
+      {"GUEST", "STATUS", "BOUND", "WIDEST", "DROPOUTS", "OUTSIDE", "FREQUENCY", "ASYMMETRY", "DISCARDS"}};
+  for (const json& guest : guests) {
+    rows.push_back({guest.at("name"), guest.at("status"), span(guest, "error_ns"),
+                    span(guest, "widest_recent_error_ns"), count(guest, "dropouts"),
+                    span(guest, "outside_synced_ns"), ppm(guest), span(guest, "asymmetry_ns"),
+                    guest.contains("discards") ? counts_text(guest.at("discards")) : "-"});
+  }
+  return fmt::format("daemon {}, reference {}, {} of {} guests SYNCED\n\n{}", state,
+                     daemon.at("reference").get<std::string>(), synced, guests.size(), table(rows));
+}
+
+void add_measurements(std::vector<Row>& rows, const json& guest) {
+  const json& bound = guest.at("frequency_bound_ppb");
+  const std::int64_t slew = guest.at("slew_left_ns");
+  rows.push_back({"widest recent bound", span(guest, "widest_recent_error_ns")});
+  rows.push_back({"slew", slew == 0 ? "none" : "ends in " + span_text(slew)});
+  rows.push_back(
+      {"frequency",
+       ppm(guest) + (bound.is_number() ? fmt::format(" +/- {:.3f}", bound.get<double>() / 1000) : "")});
+  rows.push_back({"asymmetry", span(guest, "asymmetry_ns")});
+  rows.push_back({"rounds", count(guest, "rounds") + ", one every " + span(guest, "period_ns")});
+  for (const auto& entry : guest.at("paths").items()) {
+    const json& path = entry.value();
+    if (path.at("exchanges") == 0) continue;
+    rows.push_back(
+        {entry.key(), fmt::format("{} exchanges; delay {} to the host, {} back; mean residence {}, {}",
+                                  count(path, "exchanges"), span(path, "delay_to_host_ns"),
+                                  span(path, "delay_to_guest_ns"), span(path, "mean_residence_to_host_ns"),
+                                  span(path, "mean_residence_to_guest_ns"))});
+  }
+}
+
+std::string guest_text(const json& guest) {
+  std::vector<Row> rows{{"status", guest.at("status")}};
+  if (guest.contains("reading")) {
+    const json& reading = guest.at("reading");
+    rows.push_back({"applications read",
+                    fmt::format("{} s +/- {}, {}", seconds_text(reading.at("time_ns")),
+                                span(reading, "error_ns"), reading.at("status").get<std::string>())});
+    rows.push_back({"epoch", count(reading, "epoch")});
+  }
+  if (guest.contains("error_ns")) add_measurements(rows, guest);
+  if (guest.contains("dropouts")) {
+    rows.push_back(
+        {"dropouts", count(guest, "dropouts") + ", " + span(guest, "outside_synced_ns") + " in all"});
+    rows.push_back({"disruptions", count(guest, "disruptions")});
+    rows.push_back({"contradictions", count(guest, "contradictions")});
+    rows.push_back({"discards", counts_text(guest.at("discards"))});
+  }
+  if (guest.contains("chrony")) rows.push_back({"chrony feed", guest.at("chrony").at("state")});
+  return table(rows);
+}
+
+}  // namespace
+
+std::string status_text(const json& survey) {
+  std::string broken;
+  for (const Finding& finding : diagnose(survey)) {
+    if (finding.health == Health::kBroken)
+      broken += fmt::format("BROKEN {}: {}\n", finding.link, summary(finding));
+  }
+  return (survey.at("side") == "host" ? host_text(survey) : guest_text(survey)) +
+         (broken.empty() ? "" : "\n" + broken + "Run `cotime doctor` for the fix.\n");
+}
+
+}  // namespace cotime::cli

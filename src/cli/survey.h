@@ -1,0 +1,32 @@
+// Gathers the facts about a host or a guest, as JSON. Whatever is broken is a fact too, not an error.
+#pragma once
+
+#include <filesystem>
+#include <nlohmann/json.hpp>
+
+#include "cli/command.h"
+#include "monitor/pulse.h"
+
+namespace cotime::cli {
+
+// From the regions alone, so it needs neither the daemon nor the agents.
+[[nodiscard]] nlohmann::json survey_host(const std::filesystem::path& regions, monitor::Pulse& pulse);
+
+// From the clock page and the agent's control socket.
+[[nodiscard]] nlohmann::json survey_guest(const std::filesystem::path& clock);
+
+// The host or guest that a command's --regions and --clock name. With neither, it is the guest if
+// $COTIME_CLOCK is set, and else whichever this machine is.
+class Subject {
+ public:
+  void declare(Command& command) { command.regions(regions_).clock(clock_); }
+
+  [[nodiscard]] nlohmann::json survey(const Command& command);
+
+ private:
+  std::filesystem::path regions_;
+  std::filesystem::path clock_;
+  monitor::Pulse pulse_;
+};
+
+}  // namespace cotime::cli

@@ -1,0 +1,31 @@
+// Figures and tables for people.
+#pragma once
+
+#include <cstdint>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+namespace cotime::cli {
+
+// Three digits and a unit, such as "1.25 ms", or "unbounded".
+[[nodiscard]] std::string span_text(std::int64_t nanoseconds);
+
+// Every digit, such as "86400.000000125".
+[[nodiscard]] std::string seconds_text(std::int64_t nanoseconds);
+
+// Such as "2027-01-05T12:00:00.000000125Z".
+[[nodiscard]] std::string utc_text(std::int64_t nanoseconds_since_1970);
+
+// The counts that are not zero, such as "stalled 12, timeout 3", or "none".
+[[nodiscard]] std::string counts_text(const nlohmann::json& counts);
+
+using Row = std::vector<std::string>;
+
+// Left-aligned columns. A row's last cell may overhang without widening its column.
+[[nodiscard]] std::string table(const std::vector<Row>& rows);
+
+// On one line, to stdout.
+void print_json(const nlohmann::json& value);
+
+}  // namespace cotime::cli
