@@ -8,6 +8,8 @@
 
 namespace cotime::sim {
 
+constexpr std::size_t kMaxHosts = 10'000;
+
 struct FleetOptions {
   std::size_t hosts = 1;       // --hosts: host n runs with seed + n.
   bool random_faults = false;  // --random-faults: see with_random_faults().

@@ -1,0 +1,73 @@
+#include "sim/report/fleet_report.h"
+
+#include <tuple>
+
+namespace cotime::sim {
+namespace {
+
+constexpr std::size_t kListed = 1000;
+
+auto badness(const Json& report) {
+  return std::tuple{report["held"] != true, report["worst"]["dropouts"]["value"], report["seed"]};
+}
+
+void add_to(Json& sum, const Json& term) {
+  sum = (sum.is_null() ? 0 : sum.get<std::uint64_t>()) + term.get<std::uint64_t>();
+}
+
+Json with_seed(Json entry, const Json& host) {
+  entry["seed"] = host["seed"];
+  return entry;
+}
+
+void merge(const Json& host, Json& fleet) {
+  fleet["each_host"].push_back(
+      {{"seed", host["seed"]}, {"held", host["held"]}, {"dropouts", host["worst"]["dropouts"]["value"]}});
+  for (const auto& [name, promise] : host["promises"].items()) {
+    Json& sum = fleet["promises"][name];
+    add_to(sum["checked"], promise["checked"]);
+    add_to(sum["breaches"], promise["breaches"]);
+    sum["held"] = sum["breaches"] == 0;
+  }
+  for (const auto& [name, figure] : host["worst"].items()) {
+    Json& worst = fleet["worst"][name];
+    if (worst.is_null() || figure["value"] > worst["value"]) worst = with_seed(figure, host);
+  }
+  for (const char* list : {"breaches", "broken_assumptions"}) {
+    for (const Json& entry : host[list]) {
+      if (fleet[list].size() < kListed) fleet[list].push_back(with_seed(entry, host));
+    }
+  }
+  for (const Json& fault : host["faults"]) {
+    Json& faults = fleet["faults"];
+    auto sum = std::ranges::find(faults, fault["kind"], [](const Json& each) { return each["kind"]; });
+    if (sum == faults.end()) sum = faults.insert(sum, Json{{"kind", fault["kind"]}});
+    add_to((*sum)["landed"], fault["landed"]);
+  }
+}
+
+}  // namespace
+
+void FleetReport::add(Json report, const std::function<Json()>& plots) {
+  if (worst_.is_null() || badness(report) > badness(worst_)) {
+    worst_ = report;
+    worst_plots_ = plots();
+  }
+  report.erase("guests");
+  const std::uint64_t seed = report["seed"];
+  summaries_[seed] = std::move(report);
+}
+
+Json FleetReport::report() const {
+  if (hosts() == 1) return worst_;
+  Json fleet = worst_;
+  fleet["hosts"] = hosts();
+  fleet["seed"] = summaries_.begin()->first;
+  fleet["worst_host_seed"] = worst_["seed"];
+  for (const char* key : {"promises", "worst", "breaches", "broken_assumptions", "faults"})
+    fleet[key].clear();
+  for (const auto& [seed, host] : summaries_) merge(host, fleet);
+  return fleet;
+}
+
+}  // namespace cotime::sim

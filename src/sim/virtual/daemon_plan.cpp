@@ -1,0 +1,118 @@
+#include "sim/virtual/daemon_plan.h"
+
+#include "guest/rounds.h"
+#include "host/windows.h"
+#include "sim/judge/timeline.h"
+#include "sim/oscillator/oscillator.h"
+#include "sim/scenario/random.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The model's figures for what the real daemon does.
+constexpr Nanos kStartUp = 5ms;
+constexpr Nanos kReplacedRegionsFound = 100ms;
+constexpr Nanos kReferenceCheckGap = 250us;
+constexpr Nanos kProbation = 200ms;
+constexpr Nanos kPublishingGap = 2ms;
+constexpr Nanos kWakeUp = 70us;
+
+// The stalls that other guests' exchanges draw. A guest's own are drawn as it runs.
+void add_others_stalls(const Scenario& scenario, const Event& event, Random& random,
+                       std::vector<Span>& stops) {
+  const Stall& stall = *event.as<Stall>();
+  double exchanges_per_s = 0;
+  for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest)
+    exchanges_per_s += event.guests[guest] ? scenario.guests[guest].sync_hz * guest::Burst::kExchanges : 0;
+  const double per_s =
+      stall.share * exchanges_per_s * (1 - 1.0 / static_cast<double>(scenario.guests.size()));
+  if (per_s <= 0) return;
+  const auto whole = [](double count) { return Nanos{static_cast<std::int64_t>(std::min(count, 1e18))}; };
+  for (const Span& span : event.occurrences()) {
+    for (Nanos at = span.at; (at += whole(random.exponential(1e9 / per_s))) < span.until;
+         at = stops.back().until)
+      stops.push_back({at, at + whole(random.within(stall.ms) * 1e6)});
+  }
+}
+
+template <class Select>
+std::vector<Span> spans_where(const Scenario& scenario, Select select) {
+  std::vector<Span> spans;
+  for (const Event& event : scenario.events) {
+    if (select(event)) std::ranges::copy(event.occurrences(), std::back_inserter(spans));
+  }
+  return spans;
+}
+
+std::vector<Span> rogue_spans(const Scenario& scenario, Rogue::Does does) {
+  return spans_where(scenario, [&](const Event& event) {
+    return event.as<Rogue>() != nullptr && event.as<Rogue>()->does == does;
+  });
+}
+
+std::vector<Span> deaths(const Scenario& scenario) {
+  std::vector<Span> spans;
+  for (const Event& event : scenario.events) {
+    const auto* kill = event.as<Kill>();
+    if (event.as<PowerLoss>() == nullptr && (kill == nullptr || kill->process != Process::kHost)) continue;
+    const Nanos return_time = kill != nullptr && kill->recreate_regions ? kReplacedRegionsFound : kStartUp;
+    for (const Span& span : event.occurrences()) spans.push_back({span.at, span.until + return_time});
+  }
+  return spans;
+}
+
+std::vector<Span> stops(const Scenario& scenario) {
+  std::vector<Span> spans = spans_where(scenario, [](const Event& event) {
+    return event.as<Hang>() != nullptr && event.stops(Process::kHost);
+  });
+  Random random(scenario.seed, {kMachineStream});
+  for (const Event& event : scenario.events) {
+    if (event.as<Stall>() != nullptr && event.as<Stall>()->scope == Process::kHost)
+      add_others_stalls(scenario, event, random, spans);
+  }
+  return spans;
+}
+
+}  // namespace
+
+SpanCursor::SpanCursor(std::vector<Span> spans) : spans_(joined(std::move(spans), 0ns)) {}
+
+DaemonPlan::DaemonPlan(const Scenario& scenario)
+    : stopped_(stops(scenario)),
+      flooded_(rogue_spans(scenario, Rogue::Does::kFlood)),
+      scribbled_(rogue_spans(scenario, Rogue::Does::kScribble)) {
+  if (scenario.host_mode.value_or(host::Options{}.mode) == host::Mode::kWindows)
+    window_length_ = host::Windows::spread(scenario.guests.size());
+  std::vector<Span> silences = deaths(scenario);
+  silent_ = SpanCursor(silences);
+  for (const Nanos excursion : Oscillator::of_host(scenario).excursions({}, {})) {
+    const auto seen = next_running(excursion + kReferenceCheckGap);
+    if (!seen) continue;
+    alarms_.push_back(*seen);
+    silences.push_back({*seen, *seen + kProbation});
+  }
+  silent_ = SpanCursor(silences);
+}
+
+std::optional<Nanos> DaemonPlan::next_running(Nanos time) {
+  using host::Windows;
+  if (silent_.holding(time) != nullptr) return std::nullopt;
+  if (window_length_ > 0ns) {
+    const Nanos into = (kVirtualStart + time - kWakeUp).time_since_epoch() % Windows::kPeriod;
+    if (into > window_length_ + Windows::kGrace + Windows::kQuiet) time += Windows::kPeriod - into;
+  }
+  const Span* stop = stopped_.holding(time);
+  return stop != nullptr ? stop->until : time;
+}
+
+HostTime DaemonPlan::published_at(Nanos time) {
+  for (SpanCursor* absences : {&silent_, &stopped_}) {
+    if (const Span* absence = absences->holding(time)) time = absence->at;
+  }
+  const HostTime now = kVirtualStart + time;
+  return now - now.time_since_epoch() % (window_length_ > 0ns ? host::Windows::kPeriod : kPublishingGap);
+}
+
+}  // namespace cotime::sim

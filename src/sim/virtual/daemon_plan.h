@@ -1,0 +1,58 @@
+// When a virtual host's daemon is there to answer. It is settled before any guest runs, so that each guest
+// can then be simulated alone, from start to end.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "sim/scenario/scenario.h"
+
+namespace cotime::sim {
+
+// Second 0 on a virtual host's reference: 200 days up, beyond what a double holds to the nanosecond.
+constexpr HostTime kVirtualStart{std::chrono::days{200}};
+
+// Sorted spans that do not overlap. Quick when asked about times near the last.
+class SpanCursor {
+ public:
+  SpanCursor() = default;
+  explicit SpanCursor(std::vector<Span> spans);
+
+  [[nodiscard]] const Span* holding(Nanos time) {
+    while (next_ < spans_.size() && spans_[next_].until <= time) ++next_;
+    while (next_ > 0 && spans_[next_ - 1].until > time) --next_;
+    return next_ < spans_.size() && spans_[next_].at <= time ? &spans_[next_] : nullptr;
+  }
+
+ private:
+  std::vector<Span> spans_;
+  std::size_t next_ = 0;
+};
+
+class DaemonPlan {
+ public:
+  explicit DaemonPlan(const Scenario& scenario);
+
+  // When the daemon next runs, from `time` on. Empty if it dies, or will not answer, with what it holds.
+  [[nodiscard]] std::optional<Nanos> next_running(Nanos time);
+  // The time that it has last written into the regions.
+  [[nodiscard]] HostTime published_at(Nanos time);
+
+  [[nodiscard]] bool ring_flooded(Nanos time) { return flooded_.holding(time) != nullptr; }
+  [[nodiscard]] bool ring_scribbled(Nanos time) { return scribbled_.holding(time) != nullptr; }
+
+  // The moments at which it finds that the reference broke its limits.
+  [[nodiscard]] const std::vector<Nanos>& alarms() const { return alarms_; }
+  // Zero if it polls.
+  [[nodiscard]] Nanos window_length() const { return window_length_; }
+
+ private:
+  SpanCursor silent_;
+  SpanCursor stopped_;
+  SpanCursor flooded_;
+  SpanCursor scribbled_;
+  std::vector<Nanos> alarms_;
+  Nanos window_length_{};
+};
+
+}  // namespace cotime::sim

@@ -1,0 +1,105 @@
+#include "sim/virtual/machine.h"
+
+#include <algorithm>
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Error and bound are at their worst where a course begins or ends, and readings are always taken there and
+// on both sides of each fault. These others fill in.
+constexpr Range kReadingGapNs{2e6, 14e6};
+constexpr Nanos kAgentStartUp = 5ms;
+
+}  // namespace
+
+Machine::Machine(const Scenario& scenario, std::size_t guest, DaemonPlan& daemon, ReaderLog& log)
+    : scenario_(scenario),
+      guest_(guest),
+      daemon_(daemon),
+      log_(log),
+      oscillator_(Oscillator::of_guest(scenario, guest)),
+      random_(scenario.seed, {kMachineStream, guest}) {
+  edges_.push_back({scenario.guests.at(guest).start + kAgentStartUp, kOff, -1});
+  for (const Event& event : scenario.events) {
+    if (event.guests[guest]) plan(event);
+  }
+  for (const Nanos alarm : daemon.alarms()) edges_.push_back({alarm, kAlarm});
+  // Where one hold ends as another begins, the guest does not run in between.
+  std::ranges::stable_sort(edges_, {}, [](const Edge& edge) { return std::pair{edge.at, -edge.change}; });
+  edges_.push_back({Nanos::max(), kAlarm});
+}
+
+void Machine::plan(const Event& event) {
+  const auto hold = [&](Hold kind, Nanos start_up) {
+    for (const Span& span : event.occurrences()) {
+      // A rogue's own clock is not promised anything, so only its reboot matters here.
+      edges_.push_back({event.as<Rogue>() != nullptr ? span.until : span.at, kind, 1, event.as<Pause>()});
+      edges_.push_back({span.until + start_up, kind, -1, event.as<Pause>()});
+    }
+  };
+  if (event.as<Pause>() != nullptr) hold(kPaused, 0ns);
+  if (event.stops(Process::kAgent) && event.as<Hang>() != nullptr) hold(kAgentHung, 0ns);
+  if (event.stops(Process::kAgent) && event.as<Kill>() != nullptr) hold(kAgentDead, kAgentStartUp);
+  if (event.stops(Process::kGuest) || event.as<PowerLoss>() != nullptr || event.as<Rogue>() != nullptr)
+    hold(kOff, kAgentStartUp);
+}
+
+void Machine::run_through_events(Nanos time) {
+  for (;;) {
+    const Edge& edge = edges_[next_edge_];
+    undisturbed_until_ = std::min({edge.at, next_reading_, scenario_.length});
+    const bool held = holds_ != decltype(holds_){};
+    if (!held && time < undisturbed_until_) break;
+    now_ = std::max(now_, undisturbed_until_);
+    if (over()) break;
+    read();
+    if (edge.at <= now_) {
+      const std::uint64_t deaths = deaths_;
+      cross(edge);
+      ++next_edge_;
+      read();
+      if (deaths != deaths_) time = now_;  // Its successor does not finish its sleep.
+    } else {
+      next_reading_ = now_ + Nanos{static_cast<std::int64_t>(random_.within(kReadingGapNs))};
+    }
+  }
+  now_ = std::max(now_, time);
+}
+
+void Machine::cross(const Edge& edge) {
+  if (edge.hold == kAlarm) {
+    ++markers_;
+    return;
+  }
+  holds_.at(edge.hold) += edge.change;
+  if (edge.pause != nullptr) cross_pause(*edge.pause, edge.change);
+  if (edge.change > 0 && (edge.hold == kOff || edge.hold == kAgentDead)) ++deaths_;
+  if (edge.hold == kOff && holds_[kOff] == 0) boot();
+}
+
+void Machine::cross_pause(const Pause& pause, int change) {
+  if (pause.frozen && freezes_ == 0) frozen_since_ = oscillator_.count_at(now_);
+  if (pause.frozen) freezes_ += change;
+  if (change > 0) return;
+  if (pause.frozen && freezes_ == 0) counter_base_ -= oscillator_.count_at(now_) - frozen_since_;
+  counter_base_ += pause.jump;
+  if (pause.bumps_marker()) ++markers_;
+}
+
+void Machine::boot() {
+  frozen_since_ = oscillator_.count_at(now_);
+  counter_base_ = counter_at_boot(scenario_, guest_, boots_++) - frozen_since_;
+  page_ = {};
+  log_.begin();
+}
+
+void Machine::read() {
+  if (holds_[kOff] > 0 || holds_[kPaused] > 0 || over()) return;
+  const clock::Reading reading = page_.read(sight());
+  const HostTime truth = kVirtualStart + now_;
+  log_.observe({.before = truth, .after = truth, .reading = reading, .disruptions = page_.disruptions()});
+}
+
+}  // namespace cotime::sim

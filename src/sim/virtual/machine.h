@@ -1,0 +1,81 @@
+// One guest in virtual time: its counter, its readers, and the pauses, kills and boots that befall it.
+// Time moves only when its agent asks, and the agent gets control back only when it may run.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "sim/judge/reader_log.h"
+#include "sim/oscillator/oscillator.h"
+#include "sim/scenario/random.h"
+#include "sim/virtual/daemon_plan.h"
+#include "sim/virtual/page_model.h"
+
+namespace cotime::sim {
+
+class Machine {
+ public:
+  Machine(const Scenario& scenario, std::size_t guest, DaemonPlan& daemon, ReaderLog& log);
+
+  // True time. The agent's logic never gets to see it.
+  [[nodiscard]] Nanos now() const { return now_; }
+  [[nodiscard]] bool over() const { return now_ >= scenario_.length; }
+  // Rises when the agent is killed, so that the caller can tell that its work is void.
+  [[nodiscard]] std::uint64_t deaths() const { return deaths_; }
+
+  [[nodiscard]] RawTime counter() const { return counter_base_ + oscillator_.count_at(now_); }
+  [[nodiscard]] Sight sight() const { return {counter(), daemon_.published_at(now_), markers_}; }
+  [[nodiscard]] PageModel& page() { return page_; }
+
+  // May return much later than asked.
+  void run_until(Nanos time) {
+    if (time < undisturbed_until_) {
+      now_ = std::max(now_, time);
+    } else {
+      run_through_events(time);
+    }
+  }
+  void run_for(Nanos span) { run_until(now_ + span); }
+
+  // Takes a reading, and judges it.
+  void read();
+
+ private:
+  // Each may be on several times over, since events overlap.
+  enum Hold : std::uint8_t { kOff, kPaused, kAgentDead, kAgentHung, kHolds, kAlarm = kHolds };
+
+  struct Edge {
+    Nanos at{};
+    Hold hold = kOff;
+    int change = 0;
+    const Pause* pause = nullptr;
+  };
+
+  void plan(const Event& event);
+  void run_through_events(Nanos time);
+  void cross(const Edge& edge);
+  void cross_pause(const Pause& pause, int change);
+  void boot();
+
+  const Scenario& scenario_;
+  std::size_t guest_;
+  DaemonPlan& daemon_;
+  ReaderLog& log_;
+  Oscillator oscillator_;
+  Random random_;
+  std::vector<Edge> edges_;
+  std::size_t next_edge_ = 0;
+  std::array<int, kHolds> holds_{1};  // Off, until the first boot.
+  int freezes_ = 0;
+  Nanos frozen_since_{};
+  Nanos now_{};
+  Nanos next_reading_{};
+  Nanos undisturbed_until_{};
+  RawTime counter_base_{};
+  std::uint64_t markers_ = 0;
+  std::uint64_t deaths_ = 0;
+  std::size_t boots_ = 0;
+  PageModel page_;
+};
+
+}  // namespace cotime::sim

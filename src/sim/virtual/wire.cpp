@@ -1,0 +1,157 @@
+#include "sim/virtual/wire.h"
+
+#include <algorithm>
+
+#include "ptp/responder.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The machine at rest: a cache line takes a floor and an exponential extra to cross between cores.
+constexpr Nanos kLeastCrossing = 200ns;
+constexpr double kCrossingJitterNs = 40;
+constexpr double kColdJitterNs = 400;
+constexpr Nanos kWork = 60ns;  // To handle one message.
+// While it serves a backlog, the daemon looks at the ring only this often.
+constexpr double kLookAheadNs = 250;
+constexpr Nanos kFloodBacklog = 20us;
+constexpr double kScribbledShare = 0.9;
+// A second copy, or a reordered message, is held for up to this long: long enough to meet a later exchange.
+constexpr double kMostHeldNs = 10'000;
+// A region holds few replies, so a backlog of them is overwritten.
+constexpr std::size_t kMostInFlight = 12;
+
+enum AgentPoint : std::uint8_t {
+  kBeforeSendStamp,
+  kAfterSendStamp,
+  kAfterCommit,
+  kBeforeReceiveStamp,
+  kAfterReceiveStamp,
+  kPublishing,
+  kAgentPoints
+};
+enum HostPoint : std::uint8_t {
+  kBeforeArrivalStamp,
+  kAfterArrivalStamp,
+  kAfterServeStamp,
+  kAfterDepartureStamp,
+  kAfterSyncCommit,
+  kHostPoints
+};
+
+Nanos whole(double count) { return Nanos{static_cast<std::int64_t>(count)}; }
+
+}  // namespace
+
+Wire::Wire(const Scenario& scenario, std::size_t guest, Machine& machine, DaemonPlan& daemon,
+           std::span<std::uint64_t> hits)
+    : machine_(machine),
+      daemon_(daemon),
+      draws_(scenario, guest, 0, hits),
+      random_(scenario.seed, {kMachineStream, guest, 1}),
+      association_{{guest + 1, static_cast<std::uint16_t>(guest)}, kVirtualTimescale} {}
+
+Wire::Outcome Wire::exchange(const guest::Attempt& attempt, bool cold) {
+  path_ = attempt.path;
+  cold_ = cold;
+  ptp::Exchange exchange(association_, path_, ++sequence_id_, random_());
+  const Packet request = exchange.request();
+  const Freeze freeze(draws_.stall_in_guest(machine_.now()), kAgentPoints);
+
+  machine_.run_for(kWork + freeze.at(kBeforeSendStamp));
+  exchange.sent_at(machine_.counter());
+  machine_.run_for(freeze.at(kAfterSendStamp) +
+                   draws_.delay(machine_.now(), Direction::kToHost, Where::kHidden, path_));
+  carry(request);
+  machine_.run_for(freeze.at(kAfterCommit));
+
+  const Nanos sent = machine_.now();
+  const bool saw_late_reply = collect(exchange, request.nonce, sent + attempt.patience, freeze);
+  return {exchange.complete() ? std::optional{exchange.sample()} : std::nullopt, saw_late_reply,
+          machine_.now() - sent, freeze.at(kPublishing)};
+}
+
+Nanos Wire::crossing() {
+  return kLeastCrossing + whole(random_.exponential(cold_ ? kColdJitterNs : kCrossingJitterNs));
+}
+
+// Calls `deliver` with the time at which each copy, if any, leaves one of the daemon's queues.
+template <class Deliver>
+void Wire::through_queue(Nanos entered, Direction direction, Deliver deliver) {
+  const Nanos now = machine_.now();
+  const Fate fate = draws_.fate(now);
+  if (fate.lost) return;
+  const Nanos due = entered + kWork + draws_.delay(now, direction, Where::kQueue, path_);
+  const auto held = [&] { return whole(random_.fraction() * kMostHeldNs); };
+  deliver(fate.reordered ? due + held() : due);
+  if (fate.duplicated) deliver(due + held());
+}
+
+void Wire::carry(const Packet& request) {
+  const Nanos now = machine_.now();
+  Nanos arrives = now + crossing();
+  Nanos backlog{};
+  if (path_ == Path::kRing) {
+    if (daemon_.ring_scribbled(now) && random_.chance(kScribbledShare)) return;
+    backlog = draws_.ring_backlog(now) + (daemon_.ring_flooded(now) ? kFloodBacklog : 0ns);
+    const Nanos unseen = backlog > 0ns ? std::min(backlog, whole(random_.fraction() * kLookAheadNs)) : 0ns;
+    arrives += unseen;
+    backlog -= unseen;
+  }
+  const auto seen = daemon_.next_running(arrives);
+  if (!seen) return;
+  const Freeze freeze(draws_.stall_in_host(now), kHostPoints);
+  const Nanos entered = *seen + freeze.at(kBeforeArrivalStamp);
+  through_queue(entered + backlog + freeze.at(kAfterArrivalStamp), Direction::kToHost,
+                [&](Nanos served) { answer(request, entered, served, freeze); });
+}
+
+void Wire::answer(const Packet& request, Nanos entered, Nanos served, const Freeze& freeze) {
+  const auto delay_req = ptp::decode(request.bytes);
+  if (!delay_req) return;
+  const auto send = [&](Nanos from, const ptp::Message& message) {
+    through_queue(from, Direction::kToGuest, [&](Nanos left) { post(left, message, request.nonce); });
+  };
+  const HostTime stamp = kVirtualStart + served;
+  const Nanos queued = served + freeze.at(kAfterServeStamp);
+  send(queued, ptp::delay_resp_for(*delay_req, kVirtualTimescale, kVirtualStart + entered, stamp));
+  through_queue(queued, Direction::kToGuest, [&](Nanos left) {
+    const ptp::Message sync = ptp::sync_for({kVirtualTimescale, association_.guest.port}, ++sync_id_, stamp);
+    const Nanos committed = left + freeze.at(kAfterDepartureStamp);
+    post(committed, sync, request.nonce);
+    send(committed + freeze.at(kAfterSyncCommit), ptp::follow_up_for(sync, kVirtualStart + left));
+  });
+}
+
+void Wire::post(Nanos left, const ptp::Message& message, std::uint64_t nonce) {
+  std::vector<Reply>& replies = in_flight_[path_];
+  if (replies.size() == kMostInFlight) replies.erase(replies.begin());
+  const bool is_sync = message.type == ptp::MessageType::kSync;
+  replies.push_back({left + (is_sync ? crossing() : kLeastCrossing), is_sync, ptp::encode(message, nonce)});
+}
+
+// Returns whether a reply to an earlier exchange was seen.
+bool Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline, const Freeze& freeze) {
+  std::vector<Reply>& replies = in_flight_[path_];
+  bool saw_late_reply = false;
+  while (!exchange.complete()) {
+    const auto reply = std::ranges::min_element(replies, {}, &Reply::visible);
+    machine_.run_until(reply == replies.end() ? deadline : std::min(reply->visible, deadline));
+    if (reply == replies.end() || reply->visible > machine_.now()) break;
+    RawTime seen{};
+    if (reply->is_sync && reply->packet.nonce == nonce) {
+      machine_.run_for(freeze.at(kBeforeReceiveStamp) +
+                       draws_.delay(machine_.now(), Direction::kToGuest, Where::kHidden, path_));
+      seen = machine_.counter();
+      machine_.run_for(freeze.at(kAfterReceiveStamp));
+    }
+    saw_late_reply |= exchange.accept(reply->packet, seen) == ptp::Discard::kStale;
+    *reply = replies.back();
+    replies.pop_back();
+  }
+  return saw_late_reply;
+}
+
+}  // namespace cotime::sim
