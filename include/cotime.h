@@ -28,38 +28,38 @@ typedef struct {
 /* Returns 0 or a negative errno. A null path means $COTIME_CLOCK, else /run/cotime/clock.
  * -ENOENT: no agent has run. -EINVAL: not a clock page. -EPROTO: a page of another layout version.
  * -ESTALE: a page from an earlier boot. */
-int cotime_open(const char *path, cotime_clock **clock);
-void cotime_close(cotime_clock *clock);
+int cotime_open(const char* path, cotime_clock** clock);
+void cotime_close(cotime_clock* clock);
 
 /* What a negative result of any of these calls means, in a few words. */
-const char *cotime_strerror(int result);
+const char* cotime_strerror(int result);
 
 /* Never earlier than a reading that any thread or process of this guest took before, in the same epoch. */
-cotime_reading cotime_now(cotime_clock *clock);
+cotime_reading cotime_now(cotime_clock* clock);
 
 /* ON_TIME: the clock reads between the deadline and tolerance_ns after it. LATE: it reads later.
  * UNTRUSTED outranks both, and returns early: error_ns passed max_error_ns, or a disruption came.
  * -EINTR on a signal. After anything but ON_TIME, re-arm from a fresh reading. `woke` may be null. */
 enum { COTIME_ON_TIME = 0, COTIME_LATE = 1, COTIME_UNTRUSTED = 2 };
-int cotime_wait_until(cotime_clock *clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
-                      cotime_reading *woke);
+int cotime_wait_until(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
+                      cotime_reading* woke);
 
 /* For sensor streams: note the raw counter now, and turn many stamps into readings later. */
 typedef struct {
   uint64_t opaque[4];
 } cotime_stamp;
 
-cotime_stamp cotime_stamp_now(cotime_clock *clock);
+cotime_stamp cotime_stamp_now(cotime_clock* clock);
 
 /* Each reading bounds the moment of its stamp, also across a disruption. A stamp that is older than the
  * page's history, or that was taken while the clock could not be trusted, is HOLDOVER and unbounded. */
-void cotime_convert(cotime_clock *clock, const cotime_stamp *stamps, size_t count, cotime_reading *readings);
+void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t count, cotime_reading* readings);
 
 /* The same moment in nanoseconds since 1970, as the host's CLOCK_REALTIME or CLOCK_TAI has it. The error
  * grows by the translation's own; the status stays that of `reading`. Unlike the reference, these may step.
  * Returns 0, -ENODATA if the host has published no translation, or -ESTALE if the epoch is another one. */
-int cotime_to_utc(cotime_clock *clock, const cotime_reading *reading, cotime_reading *utc);
-int cotime_to_tai(cotime_clock *clock, const cotime_reading *reading, cotime_reading *tai);
+int cotime_to_utc(cotime_clock* clock, const cotime_reading* reading, cotime_reading* utc);
+int cotime_to_tai(cotime_clock* clock, const cotime_reading* reading, cotime_reading* tai);
 
 #ifdef __cplusplus
 }

@@ -77,6 +77,11 @@ template <class Sum = Int128>
   return host_time(static_cast<std::int64_t>(catching_up ? std::min(slew, target) : std::max(slew, target)));
 }
 
+// A counter that went back leaves the clock at the course's start.
+[[nodiscard]] constexpr HostTime held_time(const Course& course, RawTime now) {
+  return time_at(course, std::max(now, course.slew.anchor));
+}
+
 // Requires now >= both anchors. Rounds the error up, because a bound may only err wide.
 template <class Sum = Int128>
 [[nodiscard]] constexpr Reading reading_at(const Course& course, RawTime now) {

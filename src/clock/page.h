@@ -25,6 +25,8 @@ namespace cotime::clock {
 // If the old course is ahead by no more than this, it is quicker to let the new one pass it than to look up
 // what readers really saw.
 constexpr Nanos kLongestWait{2000};
+// Ends such a wait even if the counter stands still. At half speed it takes under 300 reads.
+constexpr int kMostWaitingReads = 400;
 
 // The words that outsiders raise to void the clock.
 struct Markers {

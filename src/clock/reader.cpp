@@ -150,12 +150,11 @@ std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
 bool Reader::outwait_old_course(const Entry& entry, const Stamp& stamp, std::int64_t& limit) const {
   const Course old = page_.load(stamp.head.generation() - 1).course;
   if (page_.head() != stamp.head) return false;
-  const HostTime highest = time_at(old, std::max(stamp.counter, old.slew.anchor));
+  const HostTime highest = held_time(old, stamp.counter);
   limit = ns(highest) + entry.mark_bias;
   if (highest - time_at(entry.course, stamp.counter) > kLongestWait) return false;
-  for (RawTime now = stamp.counter; now >= stamp.counter; now = surroundings_.counter().now()) {
-    if (time_at(entry.course, now) >= highest) return true;
-    if (now - stamp.counter > 4 * kLongestWait) break;
+  for (int reads = 0; reads < kMostWaitingReads; ++reads) {
+    if (held_time(entry.course, surroundings_.counter().now()) >= highest) return true;
   }
   return false;
 }
@@ -183,7 +182,7 @@ Stamp Reader::stamp_carefully() noexcept {
     const Entry current = entry();
     const bool blind = surroundings_.follow(page_, current.files) != 0;
     Stamp stamp = ordered_stamp(head);
-    if (blind) stamp.markers_digest = ~current.markers_digest;
+    if (blind || doubted_.load() == head.generation()) stamp.markers_digest = ~current.markers_digest;
     if (page_.head() == head) return stamp;
   }
 }

@@ -62,9 +62,10 @@ class Reader {
 
   [[nodiscard, gnu::always_inline]] Stamp stamp() noexcept {
     const Head head = page_.head();
-    if (page_.load_word(head.generation(), offsetof(Entry, files_digest)) != surroundings_.files_digest())
-        [[unlikely]]
+    if (page_.load_word(head.generation(), offsetof(Entry, files_digest)) != surroundings_.files_digest() ||
+        doubted_.load(std::memory_order_relaxed) == head.generation()) [[unlikely]] {
       return stamp_carefully();
+    }
     const HostTime host = surroundings_.host_time();
     const RawTime counter = surroundings_.counter().now_unordered();
     std::atomic_signal_fence(std::memory_order_seq_cst);

@@ -56,11 +56,6 @@ platform::Mapping open_page(const std::filesystem::path& path, const Sources& so
 
 bool is_set(const Course& course) { return course.ceiling != Status::kUnsynced; }
 
-// A counter that went back leaves the clock at the course's start.
-HostTime held_time(const Course& course, RawTime now) {
-  return time_at(course, std::max(now, course.slew.anchor));
-}
-
 Disruption difference(const Markers& seen, const Markers& accounted) {
   if (seen.vmclock != accounted.vmclock || seen.region != accounted.region) return Disruption::kMarker;
   return seen.alarm != accounted.alarm ? Disruption::kAlarm : Disruption::kNone;
@@ -90,6 +85,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   if (is_set(entry_.course)) return;
   // What happened before the clock's first setting disrupts nothing.
   entry_.course = {};
+  translation_ = {};
   accounted_ = surroundings_.markers();
   write_spare(entry_);
   flip(true);
@@ -193,21 +189,10 @@ void Writer::flip(bool settled) {
 void Writer::settle() {
   const std::uint64_t generation = page_.head().generation();
   const Course& course = entry_.course;
-  const RawTime flipped = counter().now();
-  // No reading of the old course is later than this, unless the counter went back. Then the markers keep
-  // readers looking at the marks until hold() has.
-  HostTime highest = held_time(page_.load(generation - 1).course, flipped);
-  faults_.at(Point::kPublishSettling);
-  if (is_set(course) && (entry_.rebased != 0 || highest - held_time(course, flipped) > kLongestWait)) {
-    const std::int64_t limit = entry_.rebased != 0 ? plausible_mark(entry_, surroundings_.host_time())
-                                                   : ns(highest) + entry_.mark_bias;
-    highest = host_time(marks_.highest(limit).offered - entry_.mark_bias);
-  }
-  for (RawTime now = counter().now(); is_set(course) && held_time(course, now) < highest;
-       now = counter().now()) {
-    if (highest - held_time(course, now) <= kLongestWait && now >= flipped &&
-        now - flipped < 4 * kLongestWait)
-      continue;
+  const HostTime highest = is_set(course) ? highest_old_reading() : HostTime::min();
+  RawTime now = counter().now();
+  for (int reads = 0; held_time(course, now) < highest; ++reads, now = counter().now()) {
+    if (highest - held_time(course, now) <= kLongestWait && reads < kMostWaitingReads) continue;
     // A course that is nowhere below the one in force needs no settling, however late it comes.
     Entry raised = entry_;
     raised.course = restarted(course, std::max(now, course.slew.anchor), highest);
@@ -217,6 +202,18 @@ void Writer::settle() {
     return;
   }
   page_.head_word.store(Head::of(generation, true).word, std::memory_order_release);
+}
+
+// No reading of the old course is later than its value after the flip, unless the counter has gone back. In
+// that case the markers keep readers looking at the marks until hold() has done so.
+HostTime Writer::highest_old_reading() {
+  const RawTime flipped = counter().now();
+  const HostTime most = held_time(page_.load(page_.head().generation() - 1).course, flipped);
+  faults_.at(Point::kPublishSettling);
+  if (entry_.rebased == 0 && most - held_time(entry_.course, flipped) <= kLongestWait) return most;
+  const std::int64_t limit =
+      entry_.rebased != 0 ? plausible_mark(entry_, surroundings_.host_time()) : ns(most) + entry_.mark_bias;
+  return host_time(marks_.highest(limit).offered - entry_.mark_bias);
 }
 
 }  // namespace cotime::clock

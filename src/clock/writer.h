@@ -62,6 +62,7 @@ class Writer {
   void write_spare(const Entry& next);
   void flip(bool settled);
   void settle();
+  [[nodiscard]] HostTime highest_old_reading();
 
   platform::FaultPoints& faults_;
   Sources sources_;

@@ -1,0 +1,111 @@
+// The cost of a read through libcotime.so, beside clock_gettime and the bare counter, from 1 and 16 threads.
+//
+//   bench/with-clock build build/bench/bench_reads
+//
+// The contenders take turns in short batches, so all meet the same machine. `ns` is the median batch's time
+// for a call. The quantiles time single calls, and so include one ordered read of the counter.
+#include <array>
+#include <barrier>
+#include <ctime>
+#include <iostream>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <thread>
+
+#include "application.h"
+#include "base/errors.h"
+#include "platform/counter.h"
+
+namespace cotime::bench {
+namespace {
+
+constexpr int kTurns = 100;
+constexpr int kBatch = 20'000;
+
+struct Timings {
+  std::vector<double> batches;  // Ticks for each call.
+  std::vector<std::uint32_t> singles;
+};
+using Results = std::map<std::string, Timings>;
+
+template <class T>
+void keep(const T& value) {
+  asm volatile("" : : "r"(&value) : "memory");
+}
+
+template <class Call>
+[[gnu::noinline]] void take_turn(Timings& timings, std::barrier<>& together, Call call) {
+  const std::size_t done = timings.singles.size();
+  timings.singles.resize(done + kBatch);
+  together.arrive_and_wait();
+  const std::uint64_t start = platform::ordered_ticks();
+  for (int i = 0; i < kBatch; ++i) keep(call());
+  std::uint64_t last = platform::ordered_ticks();
+  timings.batches.push_back(static_cast<double>(last - start) / kBatch);
+  last = platform::ordered_ticks();
+  for (int i = 0; i < kBatch; ++i) {
+    keep(call());
+    const std::uint64_t ticks = platform::ordered_ticks();
+    timings.singles[done + i] = static_cast<std::uint32_t>(ticks - std::exchange(last, ticks));
+  }
+}
+
+void run_thread(cotime_clock* clock, std::barrier<>& together, Results& results) {
+  for (int turn = 0; turn < kTurns; ++turn) {
+    take_turn(results["ordered_counter"], together, [] { return platform::ordered_ticks(); });
+    take_turn(results["unordered_counter"], together, [] { return platform::unordered_ticks(); });
+    take_turn(results["clock_gettime"], together, [] {
+      timespec time;
+      return ::clock_gettime(CLOCK_MONOTONIC, &time);
+    });
+    take_turn(results["cotime_now"], together, [clock] { return cotime_now(clock); });
+    take_turn(results["cotime_stamp_now"], together, [clock] { return cotime_stamp_now(clock); });
+    take_turn(results["cotime_convert"], together, [clock, stamp = cotime_stamp_now(clock)] {
+      cotime_reading reading;
+      cotime_convert(clock, &stamp, 1, &reading);
+      return reading.status;
+    });
+  }
+}
+
+nlohmann::json measure(cotime_clock* clock, int thread_count, double ns_per_tick) {
+  std::vector<Results> results(thread_count);
+  std::barrier together(thread_count);
+  std::vector<std::jthread> threads;
+  threads.reserve(results.size());
+  for (Results& own : results) threads.emplace_back([&] { run_thread(clock, together, own); });
+  threads.clear();
+
+  nlohmann::json row{{"threads", thread_count}};
+  for (const auto& [name, unused] : results.front()) {
+    Timings all;
+    for (const Results& own : results) {
+      const Timings& part = own.at(name);
+      all.batches.insert(all.batches.end(), part.batches.begin(), part.batches.end());
+      all.singles.insert(all.singles.end(), part.singles.begin(), part.singles.end());
+    }
+    row[name] = {{"ns", quantile(all.batches, 0.5) * ns_per_tick},
+                 {"p99_ns", std::lround(quantile(all.singles, 0.99) * ns_per_tick)},
+                 {"p99_99_ns", std::lround(quantile(all.singles, 0.9999) * ns_per_tick)}};
+  }
+  const auto cost = [&](const char* name) { return row[name]["ns"].get<double>(); };
+  row["now_over_clock_gettime"] = cost("cotime_now") / cost("clock_gettime");
+  row["stamp_over_now"] = cost("cotime_stamp_now") / cost("cotime_now");
+  return row;
+}
+
+int run() {
+  const Clock clock = open_clock();
+  const double ns_per_tick =
+      std::ldexp(static_cast<double>(platform::nominal_tick_scale()), -platform::kTickShift);
+  const nlohmann::json report{
+      {"cores", std::thread::hardware_concurrency()},
+      {"runs", {measure(clock.get(), 1, ns_per_tick), measure(clock.get(), 16, ns_per_tick)}}};
+  std::cout << report.dump(2) << '\n';
+  return kExitFine;
+}
+
+}  // namespace
+}  // namespace cotime::bench
+
+int main() { return cotime::exit_code_of("bench_reads", cotime::bench::run); }

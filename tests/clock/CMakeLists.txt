@@ -1,0 +1,1 @@
+cotime_test(clock cotime_clock cotime::cotime)

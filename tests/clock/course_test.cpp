@@ -1,0 +1,101 @@
+#include "clock/course.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+std::int64_t any(std::int64_t least, std::int64_t most) {
+  return *rc::gen::resize(100, rc::gen::inRange(least, most + 1));
+}
+
+// Slews from half speed to a million times, with targets up to a day away, on a clock as large as TAI.
+Course any_course() {
+  const RawTime anchor = raw_time(any(-1'000'000'000'000, 1'000'000'000'000'000'000));
+  const Line target{anchor,
+                    host_time(any(100'000'000'000'000, 2'000'000'000'000'000'000)),
+                    {any(ppm(-500).scaled, ppm(500).scaled)}};
+  const Nanos gap{any(0, std::int64_t{1} << any(0, 46))};
+  const std::int64_t speed = any(1, std::int64_t{1} << any(0, 60));
+  const Line slew =
+      *rc::gen::arbitrary<bool>()
+          ? Line{anchor, target.time - gap, {target.rate.scaled + speed}}
+          : Line{anchor, target.time + gap, {target.rate.scaled - std::min(speed, Rate::kOne / 2)}};
+  const Bound bound{Nanos{any(0, 2000)}, {any(0, Rate::kOne / 1000)}, any(0, 100'000'000)};
+  return {target, slew, bound, Status::kSynced, 1};
+}
+
+Nanos any_span(int most_bits) { return Nanos{any(0, std::int64_t{1} << any(0, most_bits))}; }
+
+TEST(Course, SignedRatesAgreeWithDecimalArithmetic) {
+  for (const std::int64_t ppb : {-500'000, -41'234, -1, 0, 1, 41'234, 500'000}) {
+    const Rate rate{Rate::kOne + static_cast<std::int64_t>(Int128{ppb} * Rate::kOne / 1'000'000'000)};
+    const Line line{raw_time(-5), HostTime{200 * 24h}, rate};
+    for (const Nanos span : {0ns, 1ns, Nanos{8ms}, Nanos{1s}, Nanos{15h}}) {
+      const Int128 exact = ns(line.time) + span.count() + Int128{span.count()} * ppb / 1'000'000'000;
+      const auto difference = static_cast<std::int64_t>(line.at(line.anchor + span) - exact);
+      EXPECT_LE(std::abs(difference), 1 + (span.count() >> Rate::kShift))
+          << ppb << " ppb, " << span.count() << " ns";
+    }
+  }
+  EXPECT_EQ(Line({}, {}, ppm(-0.001)).at<std::int64_t>(RawTime{100s}), 100'000'000'000 - 100);
+}
+
+TEST(Course, NeverFallsAndNeverPassesItsTarget) {
+  EXPECT_TRUE(rc::check([] {
+    const Course course = any_course();
+    const RawTime first = course.slew.anchor + any_span(56);
+    const RawTime second = first + any_span(56);
+    RC_ASSERT(ns(time_at(course, first)) <= ns(time_at(course, second)));
+    const Int128 left = course.target.at(second) - ns(time_at(course, second));
+    RC_ASSERT((course.slew.rate > course.target.rate ? left >= 0 : left <= 0));
+  }));
+}
+
+TEST(Course, TheErrorCoversTheBoundAndWhatIsLeftToSlew) {
+  EXPECT_TRUE(rc::check([] {
+    const Course course = any_course();
+    const Nanos age = any_span(46);
+    const Reading reading = reading_at(course, course.slew.anchor + age);
+    const long double t = age.count();
+    const long double bound = course.bound.initial.count() + std::ldexp(t * course.bound.growth.scaled, -40) +
+                              std::ldexp(t * t * course.bound.curve, -80);
+    const auto left =
+        static_cast<std::int64_t>(course.target.at(course.slew.anchor + age) - ns(reading.time));
+    RC_ASSERT(reading.error.count() >= bound + std::abs(left));
+    RC_ASSERT((reading.status == Status::kSynced) == (reading.error <= kSyncedLimit));
+  }));
+}
+
+TEST(Course, NarrowSumsEqualWideOnesWithinTheSpan) {
+  EXPECT_TRUE(rc::check([] {
+    const Course course = any_course();
+    RC_PRE(narrow_span(course) > 0ns);
+    const RawTime at = course.slew.anchor + std::min(any_span(43), narrow_span(course));
+    const Reading narrow = reading_at<std::int64_t>(course, at);
+    const Reading wide = reading_at(course, at);
+    RC_ASSERT(narrow.time == wide.time && narrow.error == wide.error && narrow.status == wide.status);
+  }));
+}
+
+TEST(Course, ARestartIsContinuousAndOneFromAboveIsNowhereLower) {
+  EXPECT_TRUE(rc::check([] {
+    const Course course = any_course();
+    const RawTime from = course.slew.anchor + any_span(34);
+    const Nanos shift = any_span(36) + 1ns;
+    const HostTime below = time_at(course, from) - shift;
+    const HostTime above = time_at(course, from) + shift;
+    RC_ASSERT(time_at(restarted(course, from, below), from) == below);
+    const Course raised = restarted(course, from, above);
+    RC_ASSERT(time_at(raised, from) == above);
+    RC_ASSERT(raised.slew.rate.scaled >= std::min(course.slew.rate.scaled, course.target.rate.scaled / 2));
+    const RawTime later = from + any_span(46);
+    RC_ASSERT(time_at(raised, later) >= time_at(course, later));
+  }));
+}
+
+}  // namespace
+}  // namespace cotime::clock

@@ -1,0 +1,236 @@
+// Opening, taking over and publishing, on a counter that moves by hand.
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+using platform::Point;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+int open_result(const std::filesystem::path& path) {
+  cotime_clock* clock = nullptr;
+  const int result = cotime_open(path.c_str(), &clock);
+  cotime_close(clock);
+  return result;
+}
+
+PageHeader& header_of(const platform::Mapping& page) { return page.as<PageHeader>(); }
+
+TEST(Page, IsUnsyncedUntilTheFirstSetting) {
+  Rig rig;
+  const Handle clock = rig.open();
+  rig.mark();
+  EXPECT_EQ(now(clock).status, COTIME_UNSYNCED);
+  EXPECT_EQ(now(clock).time_ns, 0);
+  EXPECT_EQ(now(clock).error_ns, COTIME_UNBOUNDED);
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+  EXPECT_EQ(now(clock).status, COTIME_UNSYNCED);
+  rig.set(HostTime{42s});
+  rig.advance(1ms);
+  EXPECT_EQ(now(clock).time_ns, 42'001'000'000);
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+  EXPECT_EQ(now(clock).epoch, Rig::kEpoch);
+}
+
+TEST(Page, ADeadAgentBecomesHoldoverAndItsSlewEndsUnaided) {
+  Rig rig;
+  rig.set(HostTime{1s});
+  rig.steer(400ns, ppm(400));
+  rig.writer.reset();
+  const Handle clock = rig.open();
+  EXPECT_GE(now(clock).error_ns, 500);
+  rig.advance(5s);
+  EXPECT_EQ(now(clock).time_ns, 6'000'000'400);
+  EXPECT_EQ(now(clock).status, COTIME_HOLDOVER);
+  EXPECT_NEAR(now(clock).error_ns, 5100, 3);
+  rig.advance(15h);
+  EXPECT_EQ(now(clock).time_ns, 6'000'000'400 + Nanos{15h}.count());
+  EXPECT_NEAR(now(clock).error_ns, 54'005'100, 100);
+}
+
+TEST(Page, LoweredTrustShowsAtOnce) {
+  Rig rig;
+  rig.set();
+  const Handle clock = rig.open();
+  rig.hook.action = [&](Point point) {
+    EXPECT_EQ(now(clock).status, point < Point::kPublishFlipped ? COTIME_SYNCED : COTIME_HOLDOVER);
+  };
+  rig.steer(0ns, ppm(0), Status::kHoldover);
+}
+
+TEST(Page, ARestartedAgentContinuesUnderOpenHandles) {
+  Rig rig;
+  rig.set(HostTime{9s});
+  const Handle clock = rig.open();
+  rig.advance(100ms);
+  rig.start_agent();
+  EXPECT_EQ(rig.writer->check(), Disruption::kNone);
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+  rig.advance(2s);
+  rig.steer();
+  EXPECT_EQ(now(clock).time_ns, 11'100'000'000);
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+}
+
+TEST(Page, ANewEpochMaySetTheClockBackAndOldMarksDoNotHoldIt) {
+  Rig rig;
+  rig.set(HostTime{1000h});
+  const Handle clock = rig.open();
+  const Handle idle = rig.open();
+  EXPECT_EQ(now(clock).time_ns, now(idle).time_ns);
+  rig.set(HostTime{3s}, 8);
+  EXPECT_EQ(now(clock).time_ns, 3'000'000'000);
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+  EXPECT_EQ(now(clock).epoch, 8);
+  rig.mark();
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+  EXPECT_EQ(now(clock).time_ns, 3'000'000'000);
+}
+
+TEST(Page, ASecondAgentIsRefusedByNameButAReadersLockStopsNone) {
+  Rig rig;
+  EXPECT_THAT(
+      [&] { Writer second(rig.page, rig.sources, rig.hook); },
+      ThrowsMessage<std::runtime_error>(HasSubstr("another agent, pid " + std::to_string(::getpid()))));
+  rig.writer.reset();
+  const auto file = platform::Descriptor::open(rig.page, O_RDONLY);
+  struct flock whole{};
+  whole.l_type = F_RDLCK;
+  ASSERT_EQ(::fcntl(file.get(), F_OFD_SETLK, &whole), 0);
+  EXPECT_NO_THROW(rig.start_agent());
+}
+
+TEST(Page, OneFromAnotherBootOrVersionIsRefusedAndNotContinued) {
+  for (const int expected : {-ESTALE, -EPROTO}) {
+    Rig rig;
+    rig.set();
+    rig.writer.reset();
+    const platform::Mapping page(rig.page, platform::Access::kWrite);
+    if (expected == -ESTALE) header_of(page).boot[0] = '?';
+    if (expected == -EPROTO) ++header_of(page).version;
+    EXPECT_EQ(open_result(rig.page), expected);
+    rig.start_agent();
+    EXPECT_EQ(now(rig.open()).status, COTIME_UNSYNCED);
+  }
+  EXPECT_THAT(cotime_strerror(-EPROTO), HasSubstr("version"));
+}
+
+TEST(Page, OtherFilesAreRefusedAndLeftAlone) {
+  Rig rig;
+  const auto notes = rig.folder / "notes";
+  std::ofstream(notes) << "something that a person wrote";
+  ASSERT_EQ(::mkfifo((rig.folder / "pipe").c_str(), 0600), 0);
+  EXPECT_EQ(open_result(rig.folder / "missing"), -ENOENT);
+  EXPECT_EQ(open_result(notes), -EINVAL);
+  EXPECT_EQ(open_result(rig.folder / "pipe"), -EINVAL);
+  EXPECT_EQ(open_result(rig.folder.path()), -EINVAL);
+  EXPECT_THROW(Writer(notes, rig.sources, rig.hook), BadInput);
+  EXPECT_THROW(Writer(rig.folder / "a", {.counter = notes}, rig.hook), BadInput);
+  EXPECT_THROW(Writer(rig.folder / "b", {.vmclock = notes}, rig.hook), BadInput);
+  EXPECT_EQ(std::filesystem::file_size(notes), 29);
+  rig.writer.reset();
+  std::filesystem::resize_file(rig.page, 5000);
+  EXPECT_EQ(open_result(rig.page), -EINVAL);
+}
+
+TEST(Page, TheRealCountersScaleIsNominalAndOutlastsTheAgent) {
+  Rig rig;
+  rig.sources.counter.clear();
+  rig.start_agent();
+  const auto scale = [&] { return header_of({rig.page, platform::Access::kRead}).tick_scale; };
+  const std::uint64_t first = scale();
+  EXPECT_NEAR(static_cast<double>(platform::nominal_tick_scale()) / static_cast<double>(first), 1, 100e-6);
+  rig.set();
+  rig.start_agent();
+  EXPECT_EQ(scale(), first);
+  EXPECT_NE(now(rig.open()).status, COTIME_UNSYNCED);
+}
+
+TEST(Page, TranslatesToUtcAndTai) {
+  Rig rig;
+  rig.set(HostTime{10s});
+  const Handle clock = rig.open();
+  cotime_reading reading = now(clock);
+  cotime_reading utc{};
+  cotime_reading tai{};
+  EXPECT_EQ(cotime_to_utc(clock.get(), &reading, &utc), -ENODATA);
+  rig.writer->translate({1'800'000'000s, 1'800'000'037s, 50ns, HostTime{10s - 2ms}});
+  rig.steer();
+  ASSERT_EQ(cotime_to_utc(clock.get(), &reading, &utc), 0);
+  ASSERT_EQ(cotime_to_tai(clock.get(), &reading, &tai), 0);
+  EXPECT_EQ(utc.time_ns, 1'800'000'010'000'000'000);
+  EXPECT_EQ(tai.time_ns, 1'800'000'047'000'000'000);
+  EXPECT_EQ(utc.error_ns, reading.error_ns + 50 + 1000 + 1);
+  reading.error_ns = COTIME_UNBOUNDED;
+  ASSERT_EQ(cotime_to_utc(clock.get(), &reading, &utc), 0);
+  EXPECT_EQ(utc.error_ns, COTIME_UNBOUNDED);
+  ++reading.epoch;
+  EXPECT_EQ(cotime_to_utc(clock.get(), &reading, &utc), -ESTALE);
+}
+
+struct Died {};
+
+struct Change {
+  Nanos offset;
+  Rate rate;
+};
+
+// The writer stalls 8 ms, or dies, at each step of each change of slew. The counter does not move during a
+// read, so a reader that waited for the writer or for the clock would never return.
+TEST(Page, OrderHoldsThroughAStallOrDeathAtEachStep) {
+  const std::array<Change, 6> changes{{{800ns, ppm(500)},
+                                       {-800ns, ppm(-500)},
+                                       {1s, ppm(500)},
+                                       {-1s, ppm(-500)},
+                                       {30s, times(1000)},
+                                       {-30s, times(0.5)}}};
+  for (const Change& before : changes) {
+    for (const Change& after : changes) {
+      for (const Point stop : kPublishPoints) {
+        for (const bool dies : {false, true}) {
+          Rig rig;
+          rig.set();
+          rig.steer(before.offset, before.rate);
+          const std::array clocks{rig.open(), rig.open(), rig.open()};
+          std::size_t turn = 0;
+          std::int64_t last = 0;
+          const auto read_for = [&](int milliseconds) {
+            for (int step = 0; step < 2 * milliseconds + 2; ++step) {
+              const cotime_reading reading = now(clocks[turn++ % clocks.size()]);
+              ASSERT_GE(reading.time_ns, last) << "at point " << static_cast<int>(stop) << ", dies " << dies;
+              ASSERT_EQ(reading.disruptions, 0);
+              ASSERT_NE(reading.error_ns, COTIME_UNBOUNDED);
+              last = reading.time_ns;
+              if (step % 2 == 1 && milliseconds > 0) rig.advance(1ms);
+            }
+          };
+          rig.hook.action = [&](Point point) {
+            read_for(point == stop ? 8 : 0);
+            if (point == stop && dies) throw Died{};
+          };
+          try {
+            rig.steer(after.offset, after.rate);
+          } catch (const Died&) {
+            rig.hook.action = {};
+            rig.start_agent();
+          }
+          read_for(0);
+          read_for(2);
+          EXPECT_EQ(rig.writer->check(), Disruption::kNone);
+          EXPECT_EQ(ns(time_at(rig.writer->current(), rig.counter())), now(clocks[0]).time_ns);
+        }
+      }
+    }
+  }
+}
+
+}  // namespace
+}  // namespace cotime::clock

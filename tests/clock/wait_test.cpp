@@ -1,0 +1,117 @@
+#include <gtest/gtest.h>
+#include <pthread.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "clock/rig.h"
+#include "clock/waiter.h"
+
+namespace cotime::clock {
+namespace {
+
+struct Wait : testing::Test {
+  Wait() { rig.set(HostTime{10s}); }
+
+  // The counter stands still, so the wait goes on until `event` ends it.
+  int wait_through(const std::function<void()>& event, std::int64_t max_error = COTIME_UNBOUNDED) {
+    std::promise<void> begun;
+    auto result = std::async(std::launch::async, [&] {
+      now(clock);
+      begun.set_value();
+      return cotime_wait_until(clock.get(), kDeadline, 1000, max_error, &woke);
+    });
+    begun.get_future().wait();
+    EXPECT_EQ(result.wait_for(100ms), std::future_status::timeout);
+    event();
+    return result.get();
+  }
+
+  static constexpr std::int64_t kDeadline = 12'000'000'000;
+  Rig rig;
+  Handle clock = rig.open();
+  cotime_reading woke{};
+};
+
+TEST_F(Wait, IsOnTimeFromTheDeadlineToTheEndOfTheTolerance) {
+  rig.advance(2s - 1ns);
+  EXPECT_EQ(wait_through([&] { rig.advance(1ns); }), COTIME_ON_TIME);
+  EXPECT_EQ(woke.time_ns, kDeadline);
+  rig.advance(1000ns);
+  EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, 1000, COTIME_UNBOUNDED, nullptr), COTIME_ON_TIME);
+  EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, 999, COTIME_UNBOUNDED, nullptr), COTIME_LATE);
+  EXPECT_EQ(cotime_wait_until(clock.get(), INT64_MIN, INT64_MAX, COTIME_UNBOUNDED, nullptr), COTIME_LATE);
+  EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, 1000, 10, nullptr), COTIME_UNTRUSTED);
+  EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, -1, 10, nullptr), -EINVAL);
+}
+
+TEST_F(Wait, IsLateAfterAPauseWithARunningCounter) {
+  EXPECT_EQ(wait_through([&] { rig.advance(30s); }), COTIME_LATE);
+}
+
+TEST_F(Wait, IsUntrustedAfterAFrozenPauseWhateverErrorIsAllowed) {
+  EXPECT_EQ(wait_through([&] { rig.mark(); }), COTIME_UNTRUSTED);
+  EXPECT_LT(woke.time_ns, kDeadline);
+}
+
+TEST_F(Wait, IsUntrustedOnceTheBoundHasAged) {
+  EXPECT_EQ(wait_through([&] { rig.advance(1s); }, 1000), COTIME_UNTRUSTED);
+  EXPECT_GT(woke.error_ns, 1000);
+}
+
+TEST_F(Wait, IsUntrustedInANewEpoch) {
+  EXPECT_EQ(wait_through([&] { rig.set(host_time(kDeadline), 99); }), COTIME_UNTRUSTED);
+}
+
+TEST_F(Wait, IsUntrustedOnAnUnsetClock) {
+  const Rig unset;
+  EXPECT_EQ(cotime_wait_until(unset.open().get(), 0, 0, COTIME_UNBOUNDED, nullptr), COTIME_UNTRUSTED);
+}
+
+TEST_F(Wait, EndsOnOneSignalAndLeavesTheMaskAsItWas) {
+  struct sigaction action{};
+  action.sa_handler = [](int) {};
+  action.sa_flags = SA_RESTART;
+  ASSERT_EQ(::sigaction(SIGUSR1, &action, nullptr), 0);
+  const std::jthread sender([waiter = ::pthread_self()] {
+    std::this_thread::sleep_for(100ms);
+    ::pthread_kill(waiter, SIGUSR1);
+  });
+  EXPECT_EQ(cotime_wait_until(clock.get(), INT64_MAX, 0, COTIME_UNBOUNDED, &woke), -EINTR);
+  EXPECT_EQ(woke.status, COTIME_SYNCED);
+  sigset_t mask;
+  ::pthread_sigmask(SIG_BLOCK, nullptr, &mask);
+  EXPECT_EQ(::sigismember(&mask, SIGUSR1), 0);
+}
+
+TEST(RunningWait, IsNeverEarlyAtAnyRate) {
+  Rig rig(Ticking::kRunning);
+  rig.set();
+  const Handle clock = rig.open();
+  for (int shot = 0; shot < 200; ++shot) {
+    rig.steer(shot % 2 == 0 ? 1s : -1s, shot % 2 == 0 ? times(3) : times(0.5));
+    const std::int64_t deadline = now(clock).time_ns + shot * 7000;
+    cotime_reading woke{};
+    const int result = cotime_wait_until(clock.get(), deadline, 5000, COTIME_UNBOUNDED, &woke);
+    ASSERT_GE(woke.time_ns, deadline);
+    ASSERT_EQ(result, woke.time_ns - deadline <= 5000 ? COTIME_ON_TIME : COTIME_LATE);
+  }
+}
+
+TEST(SpinMargin, SettlesNearTheLatestWakeUps) {
+  for (const int latest : {40'000, 400'000}) {
+    SpinMargin margin;
+    int missed = 0;
+    for (int wake = 0; wake < 40'000; ++wake) {
+      const Nanos lateness{std::int64_t{wake} * 7919 % latest};
+      if (wake >= 20'000 && lateness > margin.get()) ++missed;
+      margin.learn(lateness);
+    }
+    EXPECT_LT(missed, 100);
+    EXPECT_LT(margin.get(), Nanos{latest} * 3 / 2);
+  }
+}
+
+}  // namespace
+}  // namespace cotime::clock
