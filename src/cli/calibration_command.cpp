@@ -1,6 +1,8 @@
 // cotime calibration save|show
 #include <fmt/core.h>
 
+#include <thread>
+
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "control/control.h"
@@ -14,6 +16,18 @@ struct Arguments {
   std::filesystem::path clock;
   bool json = false;
 };
+
+// An agent publishes its clock a moment before it listens, and may be restarting.
+nlohmann::json ask(const std::filesystem::path& clock, const std::string& command) {
+  const auto give_up = std::chrono::steady_clock::now() + std::chrono::seconds{1};
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds{20})) {
+    try {
+      return control::call(clock, {{"command", command}}, kTimeout);
+    } catch (const control::Unreachable&) {
+      if (std::chrono::steady_clock::now() > give_up) throw;
+    }
+  }
+}
 
 void print(const nlohmann::json& record) {
   const auto started_from = record.at("started_from").get<std::uint64_t>();
@@ -30,7 +44,7 @@ void add(Command& calibration, const std::string& name, const std::string& help)
   Command command = calibration.subcommand(name, help);
   auto& arguments = command.arguments<Arguments>();
   command.clock(arguments.clock).json(arguments.json).runs([&arguments, name] {
-    const auto record = control::call(arguments.clock, {{"command", "calibration." + name}}, kTimeout);
+    const auto record = ask(arguments.clock, "calibration." + name);
     if (record.is_null()) {
       fmt::print(stderr, "cotime: no calibration has been saved\n");
       return kExitCheckFailed;

@@ -21,7 +21,8 @@ namespace fs = std::filesystem;
 
 // Counted apart for owners and for others, so that others cannot lock an owner out.
 constexpr std::ptrdiff_t kMaxConnections = 64;
-constexpr std::chrono::seconds kPatience{5};  // For a client to send its request, or to take its reply.
+constexpr std::chrono::seconds kPatience{5};        // For a client to send its request, or to take its reply.
+constexpr std::chrono::milliseconds kStartUp{500};  // For the agent to add its commands.
 
 bool is_owner(int socket) {
   ucred peer{};
@@ -75,12 +76,13 @@ class Server::State {
   void add(const std::string& name, Handler handler, Allow allow) {
     const std::scoped_lock lock{mutex_};
     commands_[name] = std::make_shared<Command>(Command{std::move(handler), allow});
+    changed_.notify_all();
   }
 
   void remove(const std::string& name) {
     std::unique_lock lock{mutex_};
     if (const auto removed = commands_.extract(name)) {
-      returned_.wait(lock, [&] { return removed.mapped()->running == 0; });
+      changed_.wait(lock, [&] { return removed.mapped()->running == 0; });
     }
   }
 
@@ -138,6 +140,7 @@ class Server::State {
   json run(const json& request, bool owner) {
     const auto name = request.at("command").get<std::string>();
     std::unique_lock lock{mutex_};
+    changed_.wait_until(lock, started_ + kStartUp, [&] { return commands_.contains(name); });
     const auto found = commands_.find(name);
     if (found == commands_.end()) throw std::runtime_error("the agent has no command \"" + name + '"');
     const std::shared_ptr<Command> command = found->second;
@@ -151,13 +154,14 @@ class Server::State {
     task(request);
     lock.lock();
     --command->running;
-    returned_.notify_all();
+    changed_.notify_all();
     return task.get_future().get();
   }
 
   fs::path path_;
+  std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::mutex mutex_;  // Guards the commands.
-  std::condition_variable returned_;
+  std::condition_variable changed_;
   std::map<std::string, std::shared_ptr<Command>> commands_;
   boost::asio::io_context io_;
   Protocol::acceptor acceptor_{io_};

@@ -11,6 +11,7 @@
 #include "control/control.h"
 #include "guest/calibration_policy.h"
 #include "store/ledger.h"
+#include "transport/identity.h"
 
 namespace cotime::guest {
 namespace {
@@ -38,7 +39,7 @@ std::uint64_t random_ticket() {
 class CalibrationKeeper final : public Service {
  public:
   explicit CalibrationKeeper(const ServiceContext& context)
-      : context_(context), ledger_(store::guest_key(context.options.identity), random_ticket()) {
+      : context_(context), ledger_(transport::identity_of(context.options.identity), random_ticket()) {
     context.control.add("calibration.save", [this](const json&) { return save(); });
     context.control.add("calibration.show", [this](const json&) { return show(); }, control::Allow::kAnyone);
     disk_thread_ = std::jthread([this](const std::stop_token& stop) { keep_own_copy(stop); });

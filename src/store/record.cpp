@@ -25,15 +25,14 @@ struct Stored {
 };
 static_assert(sizeof(Stored) == 64);
 
-std::uint64_t hash(std::string_view bytes) { return XXH3_64bits(bytes.data(), bytes.size()); }
-
-std::uint64_t checksum(std::string_view bytes) { return hash(bytes.substr(sizeof Stored::checksum)); }
+std::uint64_t checksum(std::string_view bytes) {
+  bytes.remove_prefix(sizeof Stored::checksum);
+  return XXH3_64bits(bytes.data(), bytes.size());
+}
 
 std::string bytes_of(const Stored& stored) { return {reinterpret_cast<const char*>(&stored), sizeof stored}; }
 
 }  // namespace
-
-std::uint64_t guest_key(std::string_view identity) { return hash(identity); }
 
 bool plausible(const Record& record) {
   constexpr std::uint64_t kMaxVersion = std::uint64_t{1} << 53;  // Exact in any reader of JSON.

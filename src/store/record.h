@@ -13,15 +13,13 @@ namespace cotime::store {
 // Fixed-width and free of padding, since it also crosses shared memory.
 struct Record {
   std::uint64_t version = 0;  // 0 stands for no record.
-  std::uint64_t guest = 0;    // guest_key() of the agent's identity.
+  std::uint64_t guest = 0;    // From the agent's identity.
   std::uint64_t region = 0;   // HostInfo::guest_id.
   std::uint64_t host = 0;     // HostInfo::host_id where it was measured.
   Calibration calibration;
 
   friend bool operator==(const Record&, const Record&) = default;
 };
-
-[[nodiscard]] std::uint64_t guest_key(std::string_view identity);
 
 // False for no record, and for values that no agent would write.
 [[nodiscard]] bool plausible(const Record& record);

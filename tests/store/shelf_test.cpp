@@ -6,6 +6,7 @@
 #include "sim/disk/platter.h"
 #include "store/samples.h"
 #include "store/scratch_folder.h"
+#include "transport/identity.h"
 
 namespace cotime::store {
 namespace {
@@ -51,7 +52,7 @@ struct ShelfTest : testing::Test {
 TEST_F(ShelfTest, OpensFormatOne) {
   disk::clone(state, FIXTURES "/format-1");
   const Record in_main{.version = 7,
-                       .guest = guest_key("0123456789abcdef0123456789abcdef"),
+                       .guest = transport::identity_of("0123456789abcdef0123456789abcdef"),
                        .region = 0xFEDC'BA98'7654'3210,
                        .host = 0x0102'0304'0506'0708,
                        .calibration = {.frequency_ppb = -41234.5, .asymmetry_ns = -52}};

@@ -1,0 +1,228 @@
+// The agent's keeper and the daemon's vault on their own threads, with a made-up timing thread.
+#include <gmock/gmock.h>
+#include <spdlog/spdlog.h>
+
+#include <future>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "control/control.h"
+#include "guest/calibration_keeper.h"
+#include "guest/calibration_policy.h"
+#include "host/calibration_vault.h"
+#include "store/samples.h"
+#include "store/scratch_folder.h"
+#include "transport/regions.h"
+
+namespace cotime {
+namespace {
+
+namespace disk = sim::disk;
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+constexpr Calibration kLearned{.frequency_ppb = -41234.5, .asymmetry_ns = -52};
+
+transport::GuestReport synced_for(Nanos span, const Calibration& calibration = kLearned) {
+  return {.status = static_cast<std::int64_t>(clock::Status::kSynced),
+          .since_last_sample = 0s,
+          .sync = {.calibration = calibration, .frequency_bound_ppb = 1500, .evidence_span = span}};
+}
+
+template <class Condition>
+bool eventually(Condition holds) {
+  for (int i = 0; i < 3000 && !holds(); ++i) std::this_thread::sleep_for(10ms);
+  return holds();
+}
+
+class Services : public testing::Test {
+ protected:
+  Services() {
+    spdlog::set_level(spdlog::level::off);
+    store::set_faults({});
+    transport::create_region<transport::GuestRegion>(folder_ / "region");
+    region_ = std::make_shared<platform::Mapping>(folder_ / "region", platform::Access::kWrite);
+    start_daemon();
+    start_agent();
+  }
+
+  void start_daemon() {
+    stop_daemon();
+    vault_ = host::start_calibration_vault(host_context_);
+    announcer_ = repeat([this] {
+      region_->as<transport::GuestRegion>().host.write(
+          {.host_id = 7, .guest_id = 1, .written_at = host_time(++announcements_)});
+    });
+  }
+  void stop_daemon() {
+    announcer_ = {};
+    vault_.reset();
+  }
+  void start_agent() {
+    stop_agent();
+    keeper_ = guest::start_calibration_keeper(guest_context_);
+    ticker_ = repeat([this] { keeper_->tick(); });
+  }
+  void stop_agent() {
+    ticker_ = {};
+    keeper_.reset();
+  }
+
+  void set_report(const transport::GuestReport& report) {
+    const std::scoped_lock lock{mutex_};
+    report_ = report;
+  }
+  std::vector<Calibration> adopted() {
+    const std::scoped_lock lock{mutex_};
+    return adopted_;
+  }
+  static void afflict(const fs::path& state, disk::Faults faults) {
+    disk::install(
+        [=](auto, const fs::path& file) { return file.parent_path() == state ? faults : disk::Faults{}; });
+  }
+
+  json save() { return control::call(folder_ / "clock", {{"command", "calibration.save"}}, 60s); }
+  json show() { return control::call(folder_ / "clock", {{"command", "calibration.show"}}, 60s); }
+  void expect_refusal(const std::string& why) {
+    EXPECT_THAT([this] { save(); }, ThrowsMessage<control::Failed>(HasSubstr("not saved: " + why)));
+  }
+  [[nodiscard]] const fs::path& guest_state() const { return guest_options_.state; }
+  [[nodiscard]] const fs::path& host_state() const { return host_options_.state; }
+
+ private:
+  static std::jthread repeat(std::function<void()> step) {
+    return std::jthread([step = std::move(step)](const std::stop_token& stop) {
+      for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) step();
+    });
+  }
+
+  ScratchFolder folder_;
+  std::shared_ptr<platform::Mapping> region_;
+  std::mutex mutex_;
+  transport::GuestReport report_ = synced_for(1s);  // Enough to save when asked, but not unasked.
+  std::vector<Calibration> adopted_;
+  std::int64_t announcements_ = 0;
+  host::Options host_options_{.state = folder_ / "host"};
+  guest::Options guest_options_{.state = folder_ / "guest", .identity = "one"};
+  control::Server control_{folder_ / "clock"};
+  host::ServiceContext host_context_{.options = host_options_, .host_id = 7, .guests = [this] {
+                                       return std::vector<host::GuestView>{{"one", 1, region_}};
+                                     }};
+  guest::ServiceContext guest_context_{.options = guest_options_,
+                                       .control = control_,
+                                       .region = [this] { return region_; },
+                                       .report =
+                                           [this] {
+                                             const std::scoped_lock lock{mutex_};
+                                             return report_;
+                                           },
+                                       .adopt =
+                                           [this](const Calibration& calibration) {
+                                             const std::scoped_lock lock{mutex_};
+                                             adopted_.push_back(calibration);
+                                           }};
+  std::unique_ptr<host::Service> vault_;
+  std::unique_ptr<guest::Service> keeper_;
+  std::jthread announcer_;
+  std::jthread ticker_;
+};
+
+TEST_F(Services, ASaveIsUsedAtTheNextStartEvenWithoutTheDaemon) {
+  EXPECT_EQ(show(), nullptr);
+  const json saved = save();
+  EXPECT_EQ(saved.at("version"), 1);
+  EXPECT_EQ(saved.at("frequency_ppb"), kLearned.frequency_ppb);
+  EXPECT_EQ(saved.at("asymmetry_ns"), kLearned.asymmetry_ns);
+  EXPECT_THAT(adopted(), ElementsAre());
+
+  stop_daemon();
+  start_agent();
+  EXPECT_EQ(show().at("started_from"), 1);
+  EXPECT_THAT(adopted(), ElementsAre(kLearned));
+  expect_refusal("the daemon does not answer");
+  EXPECT_EQ(show().at("version"), 1);
+  EXPECT_EQ(show().at("host_copy"), "unreachable");
+}
+
+TEST_F(Services, AFailedSaveSaysWhyAndIsNotShown) {
+  for (const auto& [state, side] : {std::pair{guest_state(), "guest"}, std::pair{host_state(), "host"}}) {
+    for (const auto& [faults, word] :
+         {std::pair{disk::Faults{.full = true}, "full"}, std::pair{disk::Faults{.error = true}, "failing"}}) {
+      afflict(state, {});
+      const json saved = save();
+      afflict(state, faults);
+      expect_refusal(fmt::format("the {}'s disk is {}", side, word));
+      EXPECT_EQ(show().at("version"), saved.at("version"));
+    }
+  }
+}
+
+TEST_F(Services, AGuestWhoseDiskIsDeadStartsFromTheHostsCopy) {
+  save();
+  stop_agent();
+  afflict(guest_state(), {.error = true});
+  start_agent();
+  EXPECT_EQ(show().at("version"), 1);
+  EXPECT_THAT(adopted(), ElementsAre(kLearned));
+}
+
+TEST_F(Services, NeitherStartWaitsForADisk) {
+  save();
+  stop_agent();
+  stop_daemon();
+  std::promise<void> release;
+  disk::install([released = release.get_future().share()](disk::Operation operation, const auto&) {
+    if (operation == disk::Operation::kFlush) released.wait();
+    return disk::Faults{};
+  });
+  start_daemon();
+  start_agent();
+  EXPECT_TRUE(eventually([&] { return adopted().size() == 1; }));
+  auto saved = std::async(std::launch::async, [this] { return save(); });
+  EXPECT_EQ(saved.wait_for(3s), std::future_status::timeout);
+  release.set_value();
+  EXPECT_EQ(saved.get().at("version"), 2);
+}
+
+TEST_F(Services, SavesAtOnceEachGetTheirOwnVersion) {
+  std::array<std::future<json>, 8> saves;
+  for (auto& saved : saves) saved = std::async(std::launch::async, [this] { return save(); });
+  std::set<int> versions;
+  for (auto& saved : saves) versions.insert(saved.get().at("version").get<int>());
+  EXPECT_THAT(versions, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
+}
+
+TEST_F(Services, ItSavesByItselfButNeverReplacesKnowledgeWithAGuess) {
+  set_report({});
+  expect_refusal("nothing has been learned yet");
+  set_report(synced_for(3s));
+  ASSERT_TRUE(eventually([&] { return show() != nullptr; }));
+  set_report({});
+  EXPECT_EQ(save().at("frequency_ppb"), kLearned.frequency_ppb);
+}
+
+TEST(AutomaticSaves, NeedEvidenceAndAChangeAndGrowRare) {
+  guest::AutomaticSaves policy;
+  guest::AutomaticSaves::Time now{1h};
+  auto holdover = synced_for(1h);
+  holdover.status = static_cast<std::int64_t>(clock::Status::kHoldover);
+  EXPECT_FALSE(policy.due(holdover, std::nullopt, now));
+  EXPECT_FALSE(policy.due(synced_for(1s), std::nullopt, now));
+  EXPECT_FALSE(policy.due(synced_for(1h), kLearned, now));
+
+  int saves = 0;
+  for (const auto end = now + 24h; now < end; now += 1s) {
+    if (!policy.due(synced_for(1h), Calibration{}, now)) continue;
+    policy.saved(now);
+    ++saves;
+  }
+  EXPECT_NEAR(saves, 150, 2);
+}
+
+}  // namespace
+}  // namespace cotime
