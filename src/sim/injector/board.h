@@ -75,6 +75,7 @@ struct alignas(64) Board {
   std::uint64_t tick_scale;  // True nanoseconds per tick; see platform::kTickShift.
   bool senders_have_core;    // Otherwise each agent's injector sends the neighbours' traffic; see Traffic.
   std::atomic<std::uint64_t> streams;
+  alignas(64) std::atomic<Nanos> traffic_trim;  // See Traffic.
   alignas(64) Hits daemon_hits;
 
   [[nodiscard]] static std::size_t size_for(std::size_t guests) {

@@ -89,6 +89,7 @@ class DaemonInjector final : public platform::FaultPoints {
     const std::uint64_t offered = __rdtsc();
     const Nanos now = parcel.entered - board_.start;
     if (queue == Queue::kToHost) draw_stall(*draws, now);
+    if (queue == Queue::kToHost && parcel.path == Path::kRing) trim_traffic(draws->ring_backlog(now), parcel);
 
     const Fate fate = draws->fate(now);
     if (fate.lost) return true;
@@ -110,6 +111,15 @@ class DaemonInjector final : public platform::FaultPoints {
 
   Nanos reordering() { return Nanos{static_cast<std::int64_t>(random_.within(kReorderNs))}; }
 
+  void trim_traffic(Nanos wanted, const Parcel& request) {
+    if (wanted == Nanos::zero()) return;
+    trim_ = trimmed(trim_, wanted, true_now() - request.entered);
+    // Each store costs the senders a cache miss.
+    if (std::chrono::abs(trim_ - told_trim_) < kServiceTime / 4) return;
+    told_trim_ = trim_;
+    board_.traffic_trim.store(trim_, std::memory_order_relaxed);
+  }
+
   // The two points of arrival are already past, so a stall there strikes the next request.
   void draw_stall(FaultDraws& draws, Nanos now) {
     if (const auto stall = draws.stall_in_host(now)) {
@@ -121,6 +131,8 @@ class DaemonInjector final : public platform::FaultPoints {
   Point stall_point_ = kNoPoint;
   Nanos stall_length_{};
   std::uint64_t occupied_until_ = 0;
+  Nanos trim_{};
+  Nanos told_trim_{};
   Board& board_;
   std::uint64_t service_ticks_;
   Random random_;

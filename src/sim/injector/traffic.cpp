@@ -26,7 +26,9 @@ bool FollowedRegion::refresh() {
 Traffic::Traffic(Board& board) : board_(board), random_(board.seed, {kMachineStream, board.next_stream()}) {}
 
 std::uint64_t Traffic::top_up(transport::RingRegion& ring, Nanos wait) {
-  const auto wanted = static_cast<std::uint64_t>((wait + kServiceTime / 2) / kServiceTime);
+  const Nanos aim =
+      std::clamp(wait + board_.traffic_trim.load(std::memory_order_relaxed), wait / 2, wait * 2);
+  const auto wanted = static_cast<std::uint64_t>((aim + kServiceTime / 2) / kServiceTime);
   const std::uint64_t waiting = ring.backlog.load(std::memory_order_relaxed);
   if (waiting >= wanted) return 0;
   const std::uint64_t count = std::min(wanted - waiting, kMostAtOnce);
@@ -38,6 +40,12 @@ std::uint64_t Traffic::top_up(transport::RingRegion& ring, Nanos wait) {
   while (ring.backlog.load(std::memory_order_relaxed) <= waiting && platform::ordered_ticks() < give_up) {
   }
   return count;
+}
+
+Nanos trimmed(Nanos trim, Nanos wanted, Nanos waited) {
+  constexpr int kRequestsToSettle = 128;
+  const Nanos miss = std::clamp(wanted - waited, -wanted, wanted);  // The rest was a stall.
+  return std::clamp(trim + miss / kRequestsToSettle, -wanted / 2, wanted);
 }
 
 void count_traffic(const Scenario& scenario, Nanos now, std::uint64_t messages, Hits& hits) {

@@ -33,6 +33,9 @@ class FollowedRegion {
   std::optional<platform::Mapping> mapping_;
 };
 
+// The queue drains while a sender's view of it crosses between cores, so a request would wait less than was
+// asked for. The daemon's injector therefore times each wait, and trims what the senders aim at.
+//
 // Normally the neighbours' own processes call this without a break. They need a core for that, which a small
 // machine lacks. There, each agent's injector calls it just before an exchange, which then waits behind the
 // same messages.
@@ -47,6 +50,9 @@ class Traffic {
   const Board& board_;
   Random random_;
 };
+
+// The trim after one more request that `waited` where `wanted` was asked for.
+[[nodiscard]] Nanos trimmed(Nanos trim, Nanos wanted, Nanos waited);
 
 // Adds `messages` to the count of each neighbours event that is in force.
 void count_traffic(const Scenario& scenario, Nanos now, std::uint64_t messages, Hits& hits);

@@ -1,0 +1,78 @@
+"""Runs `cotime sim`, several at once where there are cores to give each its own."""
+
+import json
+import os
+import queue
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+PREFIX = Path(os.environ["COTIME_PREFIX"])
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
+CORES_FOR_A_RUN = 4
+
+
+@dataclass
+class Run:
+    code: int
+    output: str
+    report: dict
+
+    def broken(self):
+        return {name for name, promise in self.report["promises"].items() if not promise["held"]}
+
+    def dropouts(self):
+        return {guest["guest"]: guest["dropout_spans"] for guest in self.report["guests"] if guest["dropouts"]}
+
+    def faults(self, kind):
+        return [fault for fault in self.report["faults"] if fault["kind"] == kind]
+
+    def assert_held(self):
+        assert self.code == 0, self.output
+        assert self.report["promises"]["synced_within_1us"]["checked"] > 0, self.output
+        assert all(fault["landed"] > 0 for fault in self.report["faults"]), self.output
+
+
+class Lab:
+    def __init__(self, folder):
+        self.folder = folder
+        cores = sorted(os.sched_getaffinity(0))
+        benches = max(1, len(cores) // CORES_FOR_A_RUN)
+        self.free = queue.SimpleQueue()
+        for bench in range(benches):
+            self.free.put(cores[bench * len(cores) // benches : (bench + 1) * len(cores) // benches])
+        self.pool = ThreadPoolExecutor(benches)
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *_):
+        self.pool.shutdown(cancel_futures=True)
+
+    def start(self, name, scenario, prefix=PREFIX, environment=None):
+        """Returns a future Run."""
+        return self.pool.submit(self._run, self.folder / name, scenario, prefix, environment or {})
+
+    def _run(self, out, scenario, prefix, environment):
+        cores = self.free.get()
+        try:
+            pinned = ["taskset", "-c", ",".join(map(str, cores))]
+            result = subprocess.run(
+                [*pinned, prefix / "bin/cotime", "sim", scenario, "--out", out],
+                env=os.environ | environment,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                text=True,
+                check=False,
+            )
+        finally:
+            self.free.put(cores)
+        assert result.returncode in (0, 1), result.stdout
+        return Run(result.returncode, result.stdout, json.loads((out / "report.json").read_text()))
+
+
+def chosen(request, parameter):
+    """The values of a parameter among the tests that were selected, so that only those are run."""
+    calls = (item.callspec.params for item in request.session.items if hasattr(item, "callspec"))
+    return list(dict.fromkeys(call[parameter] for call in calls if parameter in call))

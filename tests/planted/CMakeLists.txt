@@ -1,0 +1,34 @@
+# The defects are linked around the product's own objects, or preloaded. None of this is ever installed.
+set(planted ${PROJECT_BINARY_DIR}/tests/planted)
+
+function(planted_program name part)
+  add_executable(${name} ${PROJECT_SOURCE_DIR}/src/${part}/main.cpp)
+  target_link_libraries(${name} PRIVATE cotime_${part} cotime_config ${ARGN})
+  set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${planted})
+endfunction()
+
+planted_program(unflushed-host host cotime_planted_skipped_flush)
+planted_program(unflushed-guest guest cotime_planted_skipped_flush)
+
+planted_program(defective-guest guest)
+target_sources(defective-guest PRIVATE agent_defects.cpp)
+foreach(wrap IN ITEMS
+    OBSERVE=_ZN6cotime4sync12Synchronizer7observeERKNS_3ptp6SampleE
+    STEER=_ZN6cotime4sync12Synchronizer5steerERKNS_5clock6CourseENSt6chrono10time_pointINS_8RawClockENS6_8durationIlSt5ratioILl1ELl1000000000EEEEEE
+    WRITER=_ZN6cotime5clock6WriterC1ERKNSt10filesystem7__cxx114pathERKNS0_7SourcesERNS_8platform11FaultPointsE)
+  string(REGEX MATCH "(.*)=(.*)" _ ${wrap})
+  target_compile_definitions(defective-guest PRIVATE ${CMAKE_MATCH_1}="${CMAKE_MATCH_2}")
+  target_link_options(defective-guest PRIVATE LINKER:--wrap=${CMAKE_MATCH_2})
+endforeach()
+
+add_library(defective-reads MODULE read_defects.cpp)
+target_include_directories(defective-reads PRIVATE ${PROJECT_SOURCE_DIR}/include)
+set_target_properties(defective-reads PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${planted})
+
+foreach(name IN ITEMS planted_defects boundaries)
+  add_test(NAME ${name}
+    COMMAND /usr/bin/python3 -B -m pytest -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
+  set_tests_properties(${name} PROPERTIES LABELS live TIMEOUT 900
+    ENVIRONMENT "COTIME_PREFIX=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/live")
+endforeach()
+set_tests_properties(planted_defects PROPERTIES RUN_SERIAL ON)

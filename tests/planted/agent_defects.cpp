@@ -1,0 +1,87 @@
+// Defects in the agent. The linker puts these functions between the timing loop and the real ones.
+#include <cmath>
+
+#include "clock/writer.h"
+#include "planted.h"
+#include "sync/synchronizer.h"
+
+namespace cotime {
+
+using Observe = std::optional<ptp::Discard>(sync::Synchronizer*, const ptp::Sample&);
+using Steer = clock::Course(sync::Synchronizer*, const clock::Course&, RawTime);
+using MakeWriter = void(clock::Writer*, const std::filesystem::path&, const clock::Sources&,
+                        platform::FaultPoints&);
+
+Observe real_observe asm("__real_" OBSERVE);
+Observe planted_observe asm("__wrap_" OBSERVE);
+Steer real_steer asm("__real_" STEER);
+Steer planted_steer asm("__wrap_" STEER);
+MakeWriter real_writer asm("__real_" WRITER);
+MakeWriter planted_writer asm("__wrap_" WRITER);
+
+namespace {
+
+// The textbook PI servo, with linuxptp's gains for hardware stamps at 128 Hz. It believes every sample, and
+// says SYNCED once it has locked.
+class NaiveServo {
+ public:
+  void observe(const ptp::Sample& sample) {
+    if (!rate_) return;
+    const auto guest = [&](RawTime stamp) { return host_time(static_cast<std::int64_t>(line_.at(stamp))); };
+    const Nanos down = guest(sample.t2) - sample.t1 - sample.residence_to_guest;
+    const Nanos up = sample.t4 - guest(sample.t3) - sample.residence_to_host;
+    offset_ns_ = static_cast<double>((down - up).count()) / 2;
+  }
+
+  // The real synchronizer brings it to lock.
+  clock::Course steer(const clock::Course& current, RawTime from, clock::Course course) {
+    if (!rate_ && course.ceiling != clock::Status::kSynced) return course;
+    if (!rate_) rate_ = static_cast<double>(course.target.rate.scaled) / clock::Rate::kOne;
+    *rate_ -= 0.0431e-9 * offset_ns_;
+    line_ = {from, time_at(current, from), {std::llround((*rate_ - 3e-9 * offset_ns_) * clock::Rate::kOne)}};
+    return {line_, line_, {.initial = Nanos{900}}, clock::Status::kSynced, course.epoch};
+  }
+
+ private:
+  std::optional<double> rate_;
+  clock::Line line_;
+  double offset_ns_ = 0;
+};
+
+NaiveServo naive_servo;
+
+}  // namespace
+
+std::optional<ptp::Discard> planted_observe(sync::Synchronizer* self, const ptp::Sample& sample) {
+  ptp::Sample taken = sample;
+  if (planted("no_correction_field")) taken.residence_to_host = taken.residence_to_guest = {};
+  if (planted("bias")) {
+    taken.t1 += Nanos{1200};
+    taken.t4 += Nanos{1200};
+  }
+  naive_servo.observe(taken);
+  return real_observe(self, taken);
+}
+
+clock::Course planted_steer(sync::Synchronizer* self, const clock::Course& current, RawTime from) {
+  static clock::Bound first_synced;
+  clock::Course course = real_steer(self, current, from);
+  if (planted("naive_servo")) return naive_servo.steer(current, from, course);
+  if (planted("frozen_bound")) {
+    if (course.ceiling == clock::Status::kSynced && first_synced.initial == kUnbounded)
+      first_synced.initial = course.bound.initial;
+    if (first_synced.initial == kUnbounded) return course;
+    course.bound = first_synced;
+    course.ceiling = clock::Status::kSynced;
+  }
+  return course;
+}
+
+void planted_writer(clock::Writer* self, const std::filesystem::path& page, const clock::Sources& sources,
+                    platform::FaultPoints& faults) {
+  clock::Sources taken = sources;
+  if (planted("ignored_marker")) taken.vmclock.clear();
+  real_writer(self, page, taken, faults);
+}
+
+}  // namespace cotime
