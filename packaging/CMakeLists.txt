@@ -1,0 +1,18 @@
+# A manual page takes its options from the program's own --help, so the two cannot disagree.
+function(cotime_manual program section)
+  set(page ${CMAKE_CURRENT_BINARY_DIR}/${program}.${section})
+  set(template ${CMAKE_CURRENT_SOURCE_DIR}/man/${program}.${section}.in)
+  set(script ${CMAKE_CURRENT_SOURCE_DIR}/man/render.cmake)
+  add_custom_command(OUTPUT ${page}
+    COMMAND ${CMAKE_COMMAND} -DPROGRAM=${PROJECT_BINARY_DIR}/bin/${program} -DVERSION=${PROJECT_VERSION}
+      -DTEMPLATE=${template} -DPAGE=${page} -P ${script}
+    DEPENDS ${template} ${script} ${ARGN})
+  add_custom_target(${program}_manual ALL DEPENDS ${page})
+  install(FILES ${page} DESTINATION ${CMAKE_INSTALL_MANDIR}/man${section})
+endfunction()
+
+cotime_manual(cotime 1 cotime_tool)
+cotime_manual(cotime-host 8 cotime-host)
+cotime_manual(cotime-guest 8 cotime-guest)
+
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)

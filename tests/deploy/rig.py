@@ -1,6 +1,8 @@
 """Runs the built programs by hand."""
 
+import json
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -8,6 +10,8 @@ from pathlib import Path
 SOURCE = Path(__file__).resolve().parents[2]
 PREFIX = Path(os.environ.get("COTIME_PREFIX", SOURCE / "build")).resolve()
 WITNESS = PREFIX / "tests/witness"
+PACKAGES = PREFIX / "packages"
+LIBRARIES = "usr/lib/x86_64-linux-gnu"
 
 
 def run(*command, expect=0, **options):
@@ -39,3 +43,30 @@ def daemon_command(regions, folder):
 def agent_command(regions, folder):
     return [PREFIX / "bin/cotime-guest", "--regions", regions, "--name", "press", "--clock", folder / "clock",
             "--state", folder / "guest"]
+
+
+class Witness:
+    """A judge of witness.cpp. Each tally that it returns has been checked for honesty and order."""
+
+    def __init__(self, start, role, path):
+        self.process = start([WITNESS, role, path], stdout=subprocess.PIPE)
+        self.process.stdout.readline()
+
+    def tally(self):
+        self.process.send_signal(signal.SIGUSR1)
+        tally = json.loads(self.process.stdout.readline())
+        assert tally["dishonest"] == 0 and tally["backwards"] == 0, tally
+        return tally
+
+    def watch(self, seconds):
+        """The tally of the coming seconds alone."""
+        self.tally()
+        time.sleep(seconds)
+        return self.tally()
+
+
+def extract_packages(root, *names):
+    for name in names:
+        [package] = PACKAGES.glob(f"{name}_*.deb")
+        run("dpkg-deb", "--extract", package, root)
+    return root

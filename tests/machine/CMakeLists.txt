@@ -1,0 +1,1 @@
+cotime_test(machine cotime_guest cotime_platform cotime_transport)
