@@ -16,3 +16,5 @@ cotime_manual(cotime-host 8 cotime-host)
 cotime_manual(cotime-guest 8 cotime-guest)
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime
+  PATTERN "*test*" EXCLUDE)
