@@ -25,6 +25,7 @@ void merge(const Json& host, Json& fleet) {
       {{"seed", host["seed"]}, {"held", host["held"]}, {"dropouts", host["worst"]["dropouts"]["value"]}});
   for (const auto& [name, promise] : host["promises"].items()) {
     Json& sum = fleet["promises"][name];
+    sum["title"] = promise["title"];
     add_to(sum["checked"], promise["checked"]);
     add_to(sum["breaches"], promise["breaches"]);
     sum["held"] = sum["breaches"] == 0;

@@ -8,6 +8,11 @@ namespace {
 
 constexpr std::size_t kListed = 100;  // The most entries in any list of incidents.
 
+constexpr std::array<std::string_view, kPromiseNames.size()> kPromiseTitles{
+    "never backwards",        "corrections are slews", "SYNCED means 1 us", "HOLDOVER is honest",
+    "no overshoot",           "SYNCED again in 3 s",   "no herd",           "calibration is durable",
+    "actuators fire honestly"};
+
 Json json_of(const std::optional<Nanos>& span) { return span ? Json(span->count()) : Json(); }
 
 Json json_of(const Quantiles& quantiles) {
@@ -51,8 +56,10 @@ Json promises_of(const Verdict& verdict) {
     std::uint64_t breaches = 0;
     for (const Breach& breach : verdict.breaches)
       breaches += static_cast<std::size_t>(breach.promise) == i ? breach.count : 0;
-    promises[kPromiseNames.at(i)] = {
-        {"held", breaches == 0}, {"checked", verdict.checked.at(i)}, {"breaches", breaches}};
+    promises[kPromiseNames.at(i)] = {{"title", kPromiseTitles.at(i)},
+                                     {"held", breaches == 0},
+                                     {"checked", verdict.checked.at(i)},
+                                     {"breaches", breaches}};
   }
   return promises;
 }

@@ -12,11 +12,6 @@ namespace {
 constexpr std::size_t kMostBreaches = 10;
 constexpr std::size_t kMostFaults = 20;  // More are summed by kind.
 
-constexpr std::array<std::string_view, kPromiseNames.size()> kPromiseTitles{
-    "never backwards",        "corrections are slews", "SYNCED means 1 us", "HOLDOVER is honest",
-    "no overshoot",           "SYNCED again in 3 s",   "no herd",           "calibration is durable",
-    "actuators fire honestly"};
-
 constexpr std::array<std::pair<const char*, std::string_view>, 12> kFigureTitles{{
     {"dropouts", "dropouts"},
     {"error_p99_ns", "true error while SYNCED, p99"},
@@ -36,7 +31,8 @@ std::string span_of(const Json& count) { return spoken(Nanos{count.get<std::int6
 std::string text_of(const Json& value) { return value.is_string() ? value.get<std::string>() : value.dump(); }
 
 std::string who(const Json& entry) {
-  const std::string guest = entry["guest"].is_null() ? "all guests" : "guest " + entry["guest"].dump();
+  const std::string guest =
+      entry["guest"].is_null() ? "all guests" : fmt::format("guest {}", entry["guest"].dump());
   return entry.contains("seed") ? fmt::format("seed {}, {}", entry["seed"].dump(), guest) : guest;
 }
 
@@ -46,15 +42,13 @@ std::string row(std::string_view title, std::string_view value, std::string_view
 
 std::string promises(const Json& report) {
   std::string text = "\nPromises\n";
-  for (std::size_t i = 0; i < kPromiseNames.size(); ++i) {
-    const Json& promise = report["promises"][kPromiseNames.at(i)];
+  for (const Json& promise : report["promises"]) {
+    const std::string title = promise["title"];
     const std::string checks = promise["checked"].dump() + " checks";
     if (promise["held"] != true) {
-      text +=
-          row(kPromiseTitles.at(i), "BROKEN", fmt::format("{} of {}", promise["breaches"].dump(), checks));
+      text += row(title, "BROKEN", fmt::format("{} of {}", promise["breaches"].dump(), checks));
     } else {
-      text += promise["checked"] == 0 ? row(kPromiseTitles.at(i), "not tested", "")
-                                      : row(kPromiseTitles.at(i), "held", checks);
+      text += promise["checked"] == 0 ? row(title, "not tested", "") : row(title, "held", checks);
     }
   }
   return text;
