@@ -9,8 +9,6 @@
 namespace cotime::host {
 namespace {
 
-constexpr std::chrono::milliseconds kPollPeriod{50};
-
 class CalibrationVault final : public Service {
  public:
   explicit CalibrationVault(const ServiceContext& context)
@@ -32,7 +30,7 @@ class CalibrationVault final : public Service {
                            .mailboxes = &store::mailboxes_of(guest.region->as<transport::GuestRegion>())});
       }
       vault.serve(tenants, std::chrono::steady_clock::now());
-      never.wait_for(lock, stop, kPollPeriod, [] { return false; });
+      never.wait_for(lock, stop, store::Vault::kPollPeriod, [] { return false; });
     }
   }
 

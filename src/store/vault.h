@@ -26,6 +26,9 @@ class Vault {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
+  // How often to call serve().
+  static constexpr std::chrono::milliseconds kPollPeriod{50};
+
   // One guest may save kBurst records at once, and then one in each kSpacing.
   static constexpr int kBurst = 100;
   static constexpr std::chrono::milliseconds kSpacing{250};

@@ -1,0 +1,4 @@
+add_executable(bench_calibration main.cpp)
+set_target_properties(bench_calibration PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+target_link_libraries(bench_calibration PRIVATE cotime_sim_disk)
+target_include_directories(bench_calibration PRIVATE ${PROJECT_SOURCE_DIR}/tests)

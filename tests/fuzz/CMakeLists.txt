@@ -1,0 +1,36 @@
+# libFuzzer needs clang, so the first test builds the fuzzers in a tree of their own. That tree comes back
+# to this file, and takes the first branch.
+set(fuzzers exchange mailboxes regions server)
+list(TRANSFORM fuzzers APPEND _fuzzer OUTPUT_VARIABLE targets)
+
+if(COTIME_SANITIZE MATCHES fuzzer)
+  foreach(target IN LISTS targets)
+    add_executable(${target} ${target}.cpp)
+    target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+    target_link_options(${target} PRIVATE -fsanitize=fuzzer)
+  endforeach()
+  target_link_libraries(exchange_fuzzer PRIVATE cotime_ptp)
+  target_link_libraries(mailboxes_fuzzer PRIVATE cotime_store)
+  target_link_libraries(regions_fuzzer PRIVATE cotime_host cotime_transport)
+  target_link_libraries(server_fuzzer PRIVATE cotime_host)
+  return()
+endif()
+
+# Never built. It puts the sources in compile_commands.json, for the linter.
+list(TRANSFORM targets APPEND .cpp OUTPUT_VARIABLE sources)
+add_library(fuzzer_sources OBJECT EXCLUDE_FROM_ALL ${sources})
+target_include_directories(fuzzer_sources PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(fuzzer_sources PRIVATE cotime_host)
+
+set(tree ${CMAKE_CURRENT_BINARY_DIR}/tree)
+add_test(NAME fuzz_build
+  COMMAND ${PROJECT_SOURCE_DIR}/scripts/build ${tree} -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
+          -DCOTIME_TESTS=ON -DCOTIME_SANITIZE=fuzzer-no-link,address,undefined -DCMAKE_BUILD_TYPE=Debug
+          "-DCMAKE_CXX_FLAGS_DEBUG=-O1 -D_GLIBCXX_ASSERTIONS" ${targets})
+set_tests_properties(fuzz_build PROPERTIES LABELS fuzz FIXTURES_SETUP fuzzers TIMEOUT 1800)
+
+foreach(name IN LISTS fuzzers)
+  add_test(NAME fuzz_${name}
+    COMMAND setarch --addr-no-randomize ${tree}/bin/${name}_fuzzer -max_total_time=10 -max_len=2048 -timeout=20)
+  set_tests_properties(fuzz_${name} PROPERTIES LABELS fuzz FIXTURES_REQUIRED fuzzers TIMEOUT 120)
+endforeach()

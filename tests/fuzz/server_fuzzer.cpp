@@ -1,0 +1,102 @@
+// The daemon's server, while one guest writes anything over the ring and its own region. Afterwards
+// another guest must still be answered, by both paths.
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "fuzz/input.h"
+#include "host/region_folder.h"
+#include "host/server.h"
+#include "ptp/exchange.h"
+#include "store/scratch_folder.h"
+#include "transport/regions.h"
+
+namespace cotime::fuzz {
+namespace {
+
+using transport::EventPacket;
+using transport::GuestRegion;
+using transport::RingRegion;
+
+struct Machine {
+  Machine() {
+    spdlog::set_level(spdlog::level::off);
+    for (const char* name : {"honest", "rogue"}) {
+      transport::create_region<GuestRegion>(transport::guest_path(folder.path(), name));
+    }
+    roster = host::RegionFolder{folder.path(), reference.timescale(), no_faults}.roster();
+  }
+
+  [[nodiscard]] ptp::Exchange exchange(const host::Member& member, Path path, std::uint64_t nonce) const {
+    return {{{member.guest_id, member.port}, reference.timescale()}, path, 1, nonce};
+  }
+  [[nodiscard]] RingRegion& ring() const { return roster.ring->as<RingRegion>(); }
+
+  ScratchFolder folder{"/dev/shm"};
+  host::Reference reference{"raw"};
+  platform::FaultPoints no_faults;
+  host::Roster roster;
+};
+
+void send(const Machine& machine, const host::Member& from, Path path, const Packet& packet) {
+  (path == Path::kLane ? from.region().lane : machine.ring().slot(machine.ring().claim()))
+      .write(EventPacket::of(packet));
+}
+
+void misbehave(Input& input, const Machine& machine, const host::Member& rogue) {
+  const Path path = input.ConsumeBool() ? Path::kRing : Path::kLane;
+  switch (input.choice(3)) {
+    case 0:
+      return input.scribble(machine.ring());
+    case 1:
+      return input.scribble(rogue.region());
+    default:  // Well sealed, and perhaps in the other guest's name.
+      const Packet request = machine.exchange(machine.roster.members.at(input.choice(2)), path, 0).request();
+      Packet packet = input.mutated(request);
+      for (int copies = 1 + input.choice(80); copies > 0; --copies, ++packet.nonce)
+        send(machine, rogue, path, packet);
+  }
+}
+
+void serve(Input& input) {
+  static Machine machine;
+  const host::Member& honest = machine.roster.members.at(0);
+  const host::Member& rogue = machine.roster.members.at(1);
+  std::memset(static_cast<void*>(&machine.ring()), 0, sizeof(RingRegion));
+  for (const host::Member& member : machine.roster.members) {
+    std::memset(static_cast<void*>(&member.region()), 0, sizeof(GuestRegion));
+  }
+
+  const auto server = std::make_unique<host::Server>(machine.reference, machine.no_faults);
+  server->adopt(machine.roster);
+  HostTime now = machine.reference.now();
+  const auto work = [&](int steps) {
+    for (; steps > 0; --steps) server->work(now += std::chrono::microseconds{200});
+  };
+  while (input.more()) {
+    misbehave(input, machine, rogue);
+    work(input.choice(2));
+  }
+  require(honest.region().replies.lane.sync.seal() == 0, "nobody can speak on another's lane");
+
+  work(80);
+  for (const Path path : kPaths) {
+    ptp::Exchange exchange = machine.exchange(honest, path, static_cast<std::uint64_t>(ns(now)));
+    send(machine, honest, path, exchange.request());
+    work(40);
+    const transport::Replies& replies = honest.region().replies[path];
+    exchange.accept(replies.sync.read().value_or(EventPacket{}).widened(), {});
+    exchange.accept(replies.follow_up.read().value_or(Packet{}), {});
+    exchange.accept(replies.delay_resp.read().value_or(Packet{}), {});
+    require(exchange.complete(), "an honest guest is answered");
+  }
+}
+
+}  // namespace
+}  // namespace cotime::fuzz
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  cotime::fuzz::Input input{data, size};
+  cotime::fuzz::serve(input);
+  return 0;
+}
