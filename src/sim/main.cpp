@@ -9,6 +9,7 @@
 #include "sim/live/janitor.h"
 #include "sim/live/live_run.h"
 #include "sim/report/report.h"
+#include "sim/virtual/fleet.h"
 
 namespace cotime::sim {
 namespace {
@@ -17,6 +18,8 @@ struct Arguments {
   std::filesystem::path scenario;
   std::optional<std::uint64_t> seed;
   LiveOptions live{.out = "cotime-sim-out"};
+  bool is_virtual = false;
+  FleetOptions fleet;
 };
 
 // CLI11's own conversion would take -1 as a large number, and 010 as octal.
@@ -37,10 +40,18 @@ void declare(CLI::App& app, Arguments& arguments) {
          "--seed", [&](const std::string& text) { arguments.seed = seed_from(text); },
          "Overrides the file's seed; with neither, a fresh one is drawn")
       ->type_name("N");
-  app.add_option("--app", arguments.live.app,
-                 "Runs in every guest, with sh -c, in place of the built-in readers")
-      ->type_name("COMMAND");
+  auto* const own_app = app.add_option("--app", arguments.live.app,
+                                       "Runs in every guest, with sh -c, in place of the built-in readers")
+                            ->type_name("COMMAND");
   app.add_flag("--json", arguments.live.as_json, "Prints the report as JSON instead of a table");
+  auto* const is_virtual =
+      app.add_flag("--virtual", arguments.is_virtual, "Runs in seeded virtual time instead of real processes")
+          ->excludes(own_app);
+  app.add_option("--hosts", arguments.fleet.hosts, "Runs this many hosts; host n has seed + n")
+      ->check(CLI::Range(std::size_t{1}, kMaxHosts))
+      ->needs(is_virtual);
+  app.add_flag("--random-faults", arguments.fleet.random_faults, "Adds faults drawn from each host's seed")
+      ->needs(is_virtual);
 }
 
 // Before the run, so that a mistake here does not cost its results.
@@ -64,6 +75,11 @@ int run(int argc, const char* const* argv) {
   const LiveOptions& live = arguments.live;
   const Scenario scenario = load_scenario(arguments.scenario, arguments.seed);
   require_writable(live.out);
+  if (arguments.is_virtual) {
+    arguments.fleet.out = live.out;
+    arguments.fleet.as_json = live.as_json;
+    return run_virtual(scenario, arguments.fleet);
+  }
   return run_with_janitor([&](const std::filesystem::path& workspace) {
     return conclude(scenario, run_live(scenario, live, workspace), live.out, live.as_json);
   });

@@ -55,7 +55,7 @@ void HostMachine::strike() {
     rival_.kill();
   }
   if (holds.hung > 0) daemon_.set_stopped(true);
-  if (holds.rivalled > 0 && !std::exchange(rival_launched_, true)) {
+  if (holds.rivalled > 0 && !std::exchange(rival_launched_, true) && !rival_.started()) {
     // With the first daemon dead, the second may rightly take over. It never races a first that is starting.
     const auto lock = transport::daemon_lock_path(setting_.workspace.regions());
     const bool owned = std::filesystem::exists(lock) && platform::owner_of(lock);
