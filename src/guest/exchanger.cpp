@@ -18,13 +18,14 @@ Outcome Exchanger::run(const Link& link, const ptp::Association& association, co
                        std::uint64_t nonce, ExchangeRecord& record) {
   const Path path = attempt.path;
   const transport::Replies& replies = link.region().replies[path];
+  const transport::EventFrame& sync = link.region().sync[path];
   const std::uint64_t stale_before = count_of(discards_, ptp::Discard::kStale);
   Seen& seen = seen_[path];
   ptp::Exchange exchange(association, path, ++sequence_id_, nonce);
   record.delay_req = exchange.request();
 
   // Counts a reply that came too late for the last exchange, and has the line in the cache before the next.
-  if (replies.sync.seal() != seen.sync) take_sync(replies.sync, path, exchange, record);
+  if (sync.seal() != seen.sync) take_sync(sync, path, exchange, record);
 
   faults_.at(Point::kExchangeBegin, path);
   exchange.sent_at(send(link, path, record.delay_req));
@@ -33,7 +34,7 @@ Outcome Exchanger::run(const Link& link, const ptp::Association& association, co
   // The last look comes after the time is up, so that the guest's own stall does not count as a loss.
   for (bool last = false; !exchange.complete();) {
     for (int look = 0; look < kLooksPerCheck && !exchange.has_sync(); ++look) {
-      if (replies.sync.seal() != seen.sync) take_sync(replies.sync, path, exchange, record);
+      if (sync.seal() != seen.sync) take_sync(sync, path, exchange, record);
     }
     for (int look = 0; look < kLooksPerCheck && exchange.has_sync() && !exchange.complete(); ++look) {
       take_general(replies.delay_resp, seen.delay_resp, exchange, record.delay_resp);

@@ -156,7 +156,7 @@ void Server::deliver_sync(const Parcel& parcel, Port& port) {
       ptp::sync_for({reference_.timescale(), port.number}, ++port.sync_id, parcel.entered);
   const auto image = transport::Image<transport::EventPacket>::of(
       transport::EventPacket::of(ptp::encode(sync, parcel.packet.nonce)));
-  transport::EventFrame& frame = port.region->replies[parcel.path].sync;
+  transport::EventFrame& frame = port.region->sync[parcel.path];
 
   faults_.at(Point::kBeforeDepartureStamp, parcel.path, port.number);
   // Stores leave in order. Draining the earlier ones now makes their wait residence, not hidden delay.

@@ -43,9 +43,8 @@ struct RingRegion {
   EventFrame& slot(std::uint64_t ticket) { return slots[ticket % kSlots]; }
 };
 
-// The newest replies to requests that came by one path.
+// The newest untimed replies to requests that came by one path.
 struct Replies {
-  EventFrame sync;
   GeneralFrame follow_up;
   GeneralFrame delay_resp;
 };
@@ -57,14 +56,17 @@ struct GuestRegion {
   RegionHeader header;
   platform::Notice notice;
   Sealed<HostInfo> host;
-  EventFrame lane;
   PerPath<Replies> replies;
   Sealed<GuestReport> report;
+  // Each direction's timed frames have a page to themselves. Beside other writes, the CPU's prefetcher
+  // sometimes takes the line early, and a message that is quick in one direction only shows as offset.
+  alignas(4096) EventFrame lane;
+  alignas(4096) PerPath<EventFrame> sync;
   // Two mailboxes, which the calibration store lays out. No timing thread touches them.
   alignas(4096) std::array<std::byte, 4096> calibration;
 };
 
 static_assert(offsetof(GuestRegion, notice) == platform::kNoticeOffset);
-static_assert(sizeof(GuestRegion) == 8192);
+static_assert(sizeof(GuestRegion) == 16384);
 
 }  // namespace cotime::transport
