@@ -10,7 +10,6 @@ from pathlib import Path
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
-CORES_FOR_A_RUN = 4
 
 
 @dataclass
@@ -35,10 +34,10 @@ class Run:
 
 
 class Lab:
-    def __init__(self, folder):
+    def __init__(self, folder, cores_for_a_run=4):
         self.folder = folder
         cores = sorted(os.sched_getaffinity(0))
-        benches = max(1, len(cores) // CORES_FOR_A_RUN)
+        benches = max(1, len(cores) // cores_for_a_run)
         self.free = queue.SimpleQueue()
         for bench in range(benches):
             self.free.put(cores[bench * len(cores) // benches : (bench + 1) * len(cores) // benches])

@@ -39,7 +39,7 @@ Launch HostMachine::launch_of(const std::string& name) const {
   launch.add("--fault-module", setting_.programs.injector);
   launch.add("--fault-argument", machine);
   if (counter_) launch.add("--counter", Workspace::counter(machine));
-  if (const auto core = setting_.placement.daemon_core()) launch.add("--cpu", std::to_string(*core));
+  launch.add("--cpu", std::to_string(setting_.placement.daemon_core()));
   if (const auto mode = setting_.scenario.host_mode)
     launch.add("--mode", *mode == host::Mode::kPoll ? "poll" : "windows");
   return launch;

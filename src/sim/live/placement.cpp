@@ -10,24 +10,31 @@
 namespace cotime::sim {
 namespace {
 
-// A reservation is a read lock on byte kFirstByte + core of /dev/shm itself. So it needs no file, every
-// user can see it, and it ends with its process.
+// A reservation is a read lock on one byte of /dev/shm itself. So it needs no file, every user can see it,
+// and it ends with its process. Each core has several, for when runs outnumber cores.
 constexpr off_t kFirstByte = 0xC071'0000;
+constexpr int kTurnsForCore = 64;
 
-struct flock lock_for(int core, short type) {
+struct flock lock_for(int core, int turn, short type) {
   struct flock range{};
   range.l_type = type;
-  range.l_start = kFirstByte + core;
+  range.l_start = kFirstByte + core * kTurnsForCore + turn;
   range.l_len = 1;
   return range;
 }
 
-bool reserved_by_another(const platform::Descriptor& folder, int core) {
-  auto range = lock_for(core, F_WRLCK);
+platform::Descriptor open_register() { return platform::Descriptor::open("/dev/shm", O_RDONLY); }
+
+bool reserved_by_another(const platform::Descriptor& folder, int core, int turn) {
+  auto range = lock_for(core, turn, F_WRLCK);
   return ::fcntl(folder.get(), F_OFD_GETLK, &range) == 0 && range.l_type != F_UNLCK;
 }
 
-platform::Descriptor open_register() { return platform::Descriptor::open("/dev/shm", O_RDONLY); }
+std::vector<int> unreserved(std::vector<int> cores) {
+  const auto folder = open_register();
+  std::erase_if(cores, [&](int core) { return reserved_by_another(folder, core, 0); });
+  return cores;
+}
 
 std::vector<int> inherited_cores() {
   cpu_set_t allowed;
@@ -42,30 +49,28 @@ std::vector<int> inherited_cores() {
 }  // namespace
 
 Placement::Placement(bool has_busy_senders) : shared_(inherited_cores()) {
-  const auto folder = open_register();
-  auto unreserved = shared_;
-  std::erase_if(unreserved, [&](int core) { return reserved_by_another(folder, core); });
-  // With one core left, the daemon and the agents could never run at once. So share all of them instead.
-  if (unreserved.size() < 2) return;
-  shared_ = unreserved;
+  if (shared_.size() < 2) throw std::runtime_error("the daemon and its guests need two cores between them");
   daemon_core_ = reserve();
-  if (has_busy_senders && shared_.size() > 2) senders_core_ = reserve();
+  if (has_busy_senders && unreserved(shared_).size() > 2) senders_core_ = reserve();
+  if (auto quiet = unreserved(shared_); !quiet.empty()) shared_ = std::move(quiet);
   confine_to(shared_);
 }
 
-// Locks first and looks second, so two runs that start together cannot both keep one core.
-std::optional<int> Placement::reserve() {
-  while (shared_.size() > 1) {
-    const int core = shared_.back();
-    shared_.pop_back();
-    auto folder = open_register();
-    auto range = lock_for(core, F_RDLCK);
-    ::fcntl(folder.get(), F_OFD_SETLK, &range);
-    if (reserved_by_another(folder, core)) continue;
-    reservations_.push_back(std::move(folder));
-    return core;
+// Locks first and looks second, so two runs that start together cannot both keep one place.
+int Placement::reserve() {
+  for (int turn = 0; turn < kTurnsForCore; ++turn) {
+    for (auto place = shared_.rbegin(); place != shared_.rend(); ++place) {
+      const int core = *place;
+      auto folder = open_register();
+      auto range = lock_for(core, turn, F_RDLCK);
+      if (::fcntl(folder.get(), F_OFD_SETLK, &range) != 0) throw_errno("cannot reserve a core");
+      if (reserved_by_another(folder, core, turn)) continue;
+      reservations_.push_back(std::move(folder));
+      std::erase(shared_, core);
+      return core;
+    }
   }
-  return std::nullopt;
+  throw std::runtime_error("too many simulations are running");
 }
 
 void confine_to(const std::vector<int>& cores) {

@@ -11,11 +11,11 @@ namespace cotime::sim {
 class Placement {
  public:
   // Divides the inherited cores, and confines this process, and so its children, to the shared ones.
-  // It avoids cores that other simulations have reserved.
+  // It avoids cores that other simulations have reserved, as long as there are others.
   explicit Placement(bool has_busy_senders);
 
-  // For the daemon's timing thread alone. Empty on one core, or if every core is reserved.
-  [[nodiscard]] std::optional<int> daemon_core() const { return daemon_core_; }
+  // For the daemon's timing thread. No agent runs there, since it would wait for a reply that cannot come.
+  [[nodiscard]] int daemon_core() const { return daemon_core_; }
 
   // For neighbours and rogues, which never sleep. Empty if that would leave the agents under two cores.
   [[nodiscard]] std::optional<int> senders_core() const { return senders_core_; }
@@ -23,11 +23,11 @@ class Placement {
   [[nodiscard]] const std::vector<int>& shared_cores() const { return shared_; }
 
  private:
-  std::optional<int> reserve();
+  int reserve();
 
   std::vector<int> shared_;
   std::vector<platform::Descriptor> reservations_;
-  std::optional<int> daemon_core_;
+  int daemon_core_ = 0;
   std::optional<int> senders_core_;
 };
 

@@ -1,0 +1,6 @@
+foreach(name IN ITEMS scenarios scale simulator)
+  add_test(NAME live_${name}
+    COMMAND /usr/bin/python3 -B -m pytest -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
+  set_tests_properties(live_${name} PROPERTIES
+    LABELS live RUN_SERIAL ON TIMEOUT 1800 ENVIRONMENT COTIME_PREFIX=${PROJECT_BINARY_DIR})
+endforeach()

@@ -1,0 +1,163 @@
+"""`cotime sim` as a user meets it: arguments, --app, and what it leaves behind."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from lab import PREFIX
+
+COTIME = PREFIX / "bin/cotime"
+
+# It leaves its process group, as a daemon would, and notes the true time until SIGTERM.
+TICKER = """
+import os, signal, sys, time
+os.setsid()
+start = int(os.environ["COTIME_SIM_START_NS"])
+log = open(f"guest-{os.environ['COTIME_SIM_GUEST']}.txt", "a", buffering=1)
+def note(word):
+    print(word, (time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) - start) / 1e9, file=log)
+def end(*_):
+    note("term")
+    sys.exit()
+signal.signal(signal.SIGTERM, end)
+note("start")
+while True:
+    time.sleep(0.02)
+    note("tick")
+"""
+
+
+@pytest.fixture
+def sim(tmp_path):
+    started = []
+
+    def start(scenario, *arguments):
+        file = tmp_path / f"scenario-{len(started)}.toml"
+        file.write_text(scenario)
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        command = [COTIME, "sim", file, *arguments]
+        started.append(subprocess.Popen(command, cwd=tmp_path, start_new_session=True, **pipes))
+        return started[-1]
+
+    yield start
+    for process in started:
+        process.terminate()
+        process.communicate()
+
+
+def finished(process, code):
+    out, errors = process.communicate(timeout=60)
+    assert process.returncode == code, out + errors
+    return out, errors
+
+
+def wait_for(condition):
+    deadline = time.monotonic() + 20
+    while not condition():
+        assert time.monotonic() < deadline
+        time.sleep(0.02)
+
+
+def children_of(pid):
+    return [int(child) for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
+
+
+def tree_of(pid):
+    return [pid] + [each for child in children_of(pid) for each in tree_of(child)]
+
+
+def alive(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+@pytest.mark.parametrize(
+    ("scenario", "arguments", "message"),
+    [
+        ("seconds = 60\nguest = 2\n", [], "scenario-0.toml:2"),
+        ("seconds = 60\nguests = 2\n", ["--seed", "-1"], "--seed"),
+        ("seconds = 60\nguests = 2\n", ["--out", "scenario-0.toml/out"], "--out"),
+        ("seconds = 60\nguests = 2\n", ["--hosts", "2"], "--virtual"),
+        ("seconds = 60\nguests = 2\n", ["--app", "./missing"], "--app"),
+    ],
+)
+def test_bad_input_is_refused_at_once(sim, scenario, arguments, message):
+    began = time.monotonic()
+    assert message in finished(sim(scenario, *arguments), 2)[1]
+    assert time.monotonic() - began < 30
+
+
+def test_json_is_the_report_and_nothing_else(sim, tmp_path):
+    out, errors = finished(sim("seconds = 1\nguests = 2\n", "--json", "--seed", "7", "--app", "echo hello"), 0)
+    assert json.loads(out) == json.loads((tmp_path / "cotime-sim-out/report.json").read_text())
+    assert json.loads(out)["seed"] == 7
+    assert errors.count("hello") == 2
+
+
+def test_an_app_reads_its_own_guests_clock(sim):
+    out, _ = finished(sim("seconds = 2\nguests = 1\n", "--app", f"sleep 1; '{COTIME}' now"), 0)
+    assert "SYNCED" in out.splitlines()[0]
+
+
+def test_an_app_and_its_children_are_paused_killed_and_restarted_with_their_guest(sim, tmp_path):
+    (tmp_path / "ticker.py").write_text(TICKER)
+    events = [("0", 'kind = "pause"\ncounter = "frozen"'), ("1", 'kind = "kill"\nprocess = "guest"')]
+    events += [("2", 'kind = "kill"\nprocess = "agent"')]
+    scenario = "seconds = 4\nguests = 3\n"
+    scenario += "".join(f'[[event]]\n{kind}\nguests = "{guest}"\nat = 1.5\nuntil = 2.5\n' for guest, kind in events)
+    finished(sim(scenario, "--app", "/usr/bin/python3 ticker.py &"), 0)
+
+    for guest, (starts, runs_on) in enumerate([(1, False), (2, False), (1, True)]):
+        notes = [line.split() for line in (tmp_path / f"guest-{guest}.txt").read_text().splitlines()]
+        words = [word for word, _ in notes]
+        assert (words.count("start"), words.count("term"), words[-1]) == (starts, 1, "term")
+        assert any(1.7 < float(second) < 2.5 for _, second in notes) == runs_on
+        assert any(2.5 < float(second) < 4 for _, second in notes)
+
+
+def start_with_a_paused_guest(sim, tmp_path, seconds):
+    scenario = f'seconds = {seconds}\nguests = 2\n[[event]]\nkind = "pause"\nguests = "0"\ncounter = "frozen"\nat = 1\n'
+    process = sim(scenario, "--app", 'trap "" TERM; echo "$COTIME_CLOCK" > clock; setsid sleep 100 & wait')
+    wait_for(lambda: "pause" in process.stderr.readline())
+    workspace = Path((tmp_path / "clock").read_text().strip()).parents[2]
+    processes = tree_of(process.pid)
+    assert workspace.exists()
+    assert len(processes) >= 13
+    return process, workspace, processes
+
+
+@pytest.mark.parametrize("ending", ["by itself", "ctrl-c", "sigterm", "sigkill", "sigkill of the worker"])
+def test_nothing_is_left_behind(sim, tmp_path, ending):
+    process, workspace, processes = start_with_a_paused_guest(sim, tmp_path, 3 if ending == "by itself" else 600)
+    code = {"by itself": 0, "ctrl-c": -2, "sigterm": -15, "sigkill": -9, "sigkill of the worker": 3}[ending]
+    if code < 0:
+        os.killpg(process.pid, -code)
+    elif code > 0:
+        os.kill(children_of(process.pid)[0], signal.SIGKILL)
+    assert process.wait(timeout=60) == code
+    if ending == "sigkill":
+        wait_for(lambda: not any(map(alive, processes)))
+    assert not any(map(alive, processes))
+    assert not workspace.exists()
+
+
+def test_a_crashed_agent_fails_the_run(sim):
+    process = sim("seconds = 3\nguests = 1\n")
+    wait_for(lambda: "SYNCED" in process.stderr.readline())
+    (agent,) = (pid for pid in tree_of(process.pid) if Path(f"/proc/{pid}/comm").read_text() == "cotime-guest\n")
+    os.kill(agent, signal.SIGKILL)
+    assert "the agent of guest 0 died" in finished(process, 1)[0]
+
+
+def test_several_run_at_once(sim, tmp_path):
+    processes = [sim("seconds = 2\nguests = 2\n", "--out", f"out-{run}") for run in range(3)]
+    for run, process in enumerate(processes):
+        finished(process, 0)
+        report = json.loads((tmp_path / f"out-{run}/report.json").read_text())
+        assert all(guest["readings"] > 0 for guest in report["guests"])
