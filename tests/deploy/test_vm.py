@@ -1,6 +1,8 @@
 """The packaged programs under their own units, in an emulated VM."""
 
 import json
+import os
+import signal
 import time
 
 import pytest
@@ -8,7 +10,7 @@ import pytest
 from rig import Witness, cotime, daemon_command, wait_for
 from vm import Vm, make_image
 
-# Emulation is far too slow for SYNCED. A bound this narrow still shows that exchanges are completing.
+# Emulation reaches SYNCED only with cores to spare. This bound still shows that exchanges are completing.
 WORKING_BOUND_NS = 1_000_000
 
 
@@ -37,7 +39,12 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(image, regions
         return tally
 
     def stop_and_continue(mark):
+        # The emulator freezes the TSC a moment before it halts the CPU, which no hardware does. So the guest
+        # takes no reading in that moment, but takes its next as soon as it continues.
+        witness.process.send_signal(signal.SIGSTOP)
+        os.waitpid(witness.process.pid, os.WUNTRACED)
         vm.qmp("stop")
+        witness.process.send_signal(signal.SIGCONT)
         time.sleep(2)  # The emulated TSC stands still meanwhile.
         if mark:
             cotime("mark", "press", "--regions", regions)

@@ -17,12 +17,10 @@ FILES = {
     "etc/group": "root:x:0:\nnogroup:x:65534:\nlibvirt-qemu:x:64055:\n",
     "etc/machine-id": "0123456789abcdef0123456789abcdef\n",
     "etc/os-release": "ID=debian\n",
-    "etc/systemd/system/test.service": """
-[Service]
-ExecStart=/bin/sh -c 'stty -echo -onlcr; echo END 0; cat | sh 2>&1'
-StandardInput=tty
-TTYPath=/dev/ttyS1
-""",
+    "etc/systemd/system/test.service":
+        "[Service]\nExecStart=/bin/sh /etc/obey\nStandardInput=tty\nTTYPath=/dev/ttyS1\n"
+        "Environment=SYSTEMD_PAGER= SYSTEMD_COLORS=0\n",
+    "etc/obey": 'stty -echo -onlcr; while echo END $?; read -r line; do (eval "$line") </dev/null; done',
 }
 
 
@@ -102,10 +100,10 @@ class Vm:
         return text[:end.start()].decode().strip(), int(end[1])
 
     def attempt(self, command):
-        self.process.stdin.write(f"({command}) </dev/null; echo END $?\n".encode())
+        self.process.stdin.write(f"{command}\n".encode())
         return self.output_and_status()
 
     def sh(self, command):
         output, status = self.attempt(command)
-        assert status == 0, f"{command}\n{output}\n{self.attempt('journalctl -n 40 | cat')[0]}"
+        assert status == 0, f"{command}\n{output}\n{self.attempt('journalctl -n 40')[0]}"
         return output

@@ -62,7 +62,12 @@ class Judge {
     ++tally_.readings;
     tally_.synced += synced;
     tally_.bounded += bounded;
-    tally_.dishonest += (bounded && least_error > reading.error_ns) || (synced && reading.error_ns > 1000);
+    if ((bounded && least_error > reading.error_ns) || (synced && reading.error_ns > 1000)) {
+      if (++tally_.dishonest <= 10) {
+        fmt::print(stderr, "read {} +- {} ns, {} ns after the last, in a bracket from {} to {}\n",
+                   reading.time_ns, reading.error_ns, reading.time_ns - latest_ns_, before, after);
+      }
+    }
     tally_.backwards += reading.time_ns < latest_ns_;
     tally_.last_bound_ns = reading.error_ns;
     tally_.least_bound_ns = std::min(tally_.least_bound_ns, reading.error_ns);
