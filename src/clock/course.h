@@ -18,22 +18,14 @@ struct Rate {
   friend auto operator<=>(const Rate&, const Rate&) = default;
 };
 
-// The arithmetic below sums in `Sum`. Int128 is always enough; std::int64_t is quicker, and gives the same
-// results for as long as narrow_span() says.
-template <class Sum>
-[[nodiscard]] constexpr Sum scale_by(Sum value, std::int64_t factor) {
-  return static_cast<Sum>((Int128{value} * factor) >> Rate::kShift);
-}
-
 struct Line {
   RawTime anchor{};
   HostTime time{};
   Rate rate{};
 
   // Rounds down. Wide, because a fast slew that ended long ago is far beyond 64 bits.
-  template <class Sum = Int128>
-  [[nodiscard]] constexpr Sum at(RawTime now) const {
-    return ns(time) + scale_by<Sum>((now - anchor).count(), rate.scaled);
+  [[nodiscard]] constexpr Int128 at(RawTime now) const {
+    return ns(time) + ((Int128{(now - anchor).count()} * rate.scaled) >> Rate::kShift);
   }
 };
 
@@ -69,10 +61,9 @@ struct Reading {
 };
 
 // Requires now >= slew.anchor. The least or greatest of two rising lines never falls.
-template <class Sum = Int128>
 [[nodiscard]] constexpr HostTime time_at(const Course& course, RawTime now) {
-  const Sum slew = course.slew.at<Sum>(now);
-  const Sum target = course.target.at<Sum>(now);
+  const Int128 slew = course.slew.at(now);
+  const Int128 target = course.target.at(now);
   const bool catching_up = course.slew.rate > course.target.rate;
   return host_time(static_cast<std::int64_t>(catching_up ? std::min(slew, target) : std::max(slew, target)));
 }
@@ -83,31 +74,17 @@ template <class Sum = Int128>
 }
 
 // Requires now >= both anchors. Rounds the error up, because a bound may only err wide.
-template <class Sum = Int128>
 [[nodiscard]] constexpr Reading reading_at(const Course& course, RawTime now) {
-  static_assert(Bound::kCurveShift == 2 * Rate::kShift);
   if (course.ceiling == Status::kUnsynced) return {};
-  const HostTime time = time_at<Sum>(course, now);
-  const std::int64_t age = (now - course.target.anchor).count();
-  const Sum slope = course.bound.growth.scaled + scale_by<Sum>(age, course.bound.curve) + 1;
-  const Sum unslewed = course.target.at<Sum>(now) - ns(time);
-  const Sum error =
-      course.bound.initial.count() + scale_by<Sum>(slope, age) + 1 + (unslewed < 0 ? -unslewed : unslewed);
-  const Nanos clamped{static_cast<std::int64_t>(std::min<Sum>(error, kUnbounded.count()))};
+  const HostTime time = time_at(course, now);
+  const Int128 age = (now - course.target.anchor).count();
+  const Int128 slope =
+      course.bound.growth.scaled + ((age * course.bound.curve) >> (Bound::kCurveShift - Rate::kShift)) + 1;
+  const Int128 unslewed = course.target.at(now) - ns(time);
+  const Int128 error = Int128{course.bound.initial.count()} + ((age * slope) >> Rate::kShift) + 1 +
+                       (unslewed < 0 ? -unslewed : unslewed);
+  const Nanos clamped{static_cast<std::int64_t>(std::min<Int128>(error, kUnbounded.count()))};
   return {time, clamped, clamped <= kSyncedLimit ? course.ceiling : Status::kHoldover};
-}
-
-// For how long after slew.anchor 64-bit sums cannot overflow. Zero if the course is unset or unbounded.
-[[nodiscard]] constexpr Nanos narrow_span(const Course& course) {
-  constexpr Nanos kSpan = std::chrono::hours{1};
-  constexpr Int128 kRoom = Int128{1} << 62;
-  const RawTime end = course.slew.anchor + kSpan;
-  const auto fits = [](Int128 value) { return value >= 0 && value < kRoom; };
-  const bool safe = course.ceiling != Status::kUnsynced && fits(ns(course.slew.time)) &&
-                    fits(course.slew.at(end)) && fits(ns(course.target.time)) &&
-                    fits(course.target.at(end)) && course.target.anchor <= course.slew.anchor &&
-                    reading_at(course, end).error < std::chrono::hours{24};
-  return safe ? kSpan : Nanos{0};
 }
 
 // The same target and bound, approached from `value` at `from`. The slew turns round if `value` lies on the

@@ -105,7 +105,8 @@ std::int64_t plausible_mark(const Entry& entry, HostTime host) {
   const Course& course = entry.course;
   const Int128 ahead = std::max<Int128>(0, ns(course.slew.time) - course.target.at(course.slew.anchor));
   const Int128 vouched = std::max<Int128>(ns(course.slew.time), ns(host) + ahead);
-  return static_cast<std::int64_t>(std::min<Int128>(vouched + kGrace.count() + entry.mark_bias, INT64_MAX));
+  return static_cast<std::int64_t>(
+      std::min<Int128>(vouched + kGrace.count() + entry.terms.mark_bias, INT64_MAX));
 }
 
 MarkFolder::MarkFolder(const std::filesystem::path& page) : path_(beside(page, ".marks")) {}

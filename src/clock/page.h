@@ -17,6 +17,7 @@
 #include <string>
 
 #include "clock/course.h"
+#include "clock/shortcut.h"
 #include "clock/translation.h"
 #include "platform/mapping.h"
 
@@ -48,18 +49,23 @@ struct MarkerFiles {
   [[nodiscard]] std::uint64_t digest() const { return vmclock + std::rotl(region, 32); }
 };
 
-// An ordinary read touches the first two cache lines only.
-struct alignas(64) Entry {
-  Course course;
-  Nanos narrow_span{};
+// What an ordinary read needs besides the shortcut.
+struct Terms {
+  std::uint64_t epoch = 0;  // The course's.
   std::uint64_t markers_digest = 0;
   std::uint64_t files_digest = 0;
   // A mark is a time plus this. It makes marks keep rising when a new epoch sets the clock back.
   std::int64_t mark_bias = 0;
   std::uint32_t disruptions = 0;
-  // 1 if it is the first after a disruption, so that the entry before says nothing of what readers saw.
-  std::uint32_t rebased = 0;
+  Status ceiling = Status::kUnsynced;  // The course's.
+};
 
+struct alignas(64) Entry {
+  Terms terms;
+  Shortcut shortcut;
+  Course course;
+  // 1 if it is the first after a disruption, so that the entry before says nothing of what readers saw.
+  std::uint64_t rebased = 0;
   Markers markers;  // The values that the course accounts for.
   MarkerFiles files;
   Translation translation;
@@ -116,22 +122,18 @@ struct Page {
   // Pairs with the writer's store, which follows the entry's words.
   [[nodiscard]] Head head() const { return {head_word.load(std::memory_order_acquire)}; }
 
-  // The result is whole only if holds(generation) afterwards. `kWords` limits the copy to the first words.
-  template <std::size_t kWords = kEntryWords>
-  [[nodiscard, gnu::always_inline]] Entry load(std::uint64_t generation) const {
-    const auto& source = entries[generation % kEntries];
-    Entry entry;
-#pragma GCC unroll 32
-    for (std::size_t i = 0; i < kWords; ++i) {
+  // The entry, or its part at `offset`. The result is whole only if holds(generation) afterwards.
+  template <class Part = Entry>
+  [[nodiscard, gnu::always_inline]] Part load(std::uint64_t generation, std::size_t offset = 0) const {
+    const auto* source = &entries[generation % kEntries][offset / 8];
+    Part part;
+#pragma GCC unroll 64
+    for (std::size_t i = 0; i < sizeof part / 8; ++i) {
       // Pairs with store(): whoever sees a newer word also sees the head that made this entry the spare.
       const std::uint64_t word = source[i].load(std::memory_order_acquire);
-      std::memcpy(reinterpret_cast<std::byte*>(&entry) + i * sizeof word, &word, sizeof word);
+      std::memcpy(reinterpret_cast<std::byte*>(&part) + i * sizeof word, &word, sizeof word);
     }
-    return entry;
-  }
-
-  [[nodiscard]] std::uint64_t load_word(std::uint64_t generation, std::size_t offset) const {
-    return entries[generation % kEntries][offset / 8].load(std::memory_order_acquire);
+    return part;
   }
 
   [[nodiscard]] bool holds(std::uint64_t generation) const {
@@ -146,7 +148,7 @@ struct Page {
   }
 };
 
-static_assert(sizeof(Entry) == 256 && offsetof(Entry, markers) == 128);
+static_assert(sizeof(Entry) == 320 && offsetof(Entry, shortcut) == 40 && offsetof(Entry, course) == 144);
 static_assert(offsetof(Page, head_word) == 4096 && offsetof(Page, entries) == 8192);
 
 // The running kernel's boot.

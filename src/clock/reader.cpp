@@ -34,7 +34,7 @@ struct Verdict {
 Verdict judge(const Entry& entry, const Stamp& stamp) {
   const Course& course = entry.course;
   const Reading reading = reading_at(course, std::max(stamp.counter, course.slew.anchor));
-  return {reading, stamp.markers_digest != entry.markers_digest || stamp.counter < course.slew.anchor ||
+  return {reading, stamp.markers_digest != entry.terms.markers_digest || stamp.counter < course.slew.anchor ||
                        host_is_ahead(stamp.host, reading)};
 }
 
@@ -64,7 +64,7 @@ Reader::Reader(const std::filesystem::path& page)
     throw std::system_error(failure, std::generic_category(), "cannot map the markers of " + page.string());
   // Takes the page faults now, not in reads.
   for (std::size_t i = 0; i < Page::kEntries; i += 4096 / sizeof(Entry))
-    static_cast<void>(page_.load_word(i, 0));
+    static_cast<void>(page_.load<std::uint64_t>(i));
 }
 
 Entry Reader::entry() const noexcept {
@@ -96,16 +96,16 @@ std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
   const Entry entry = page_.load(head.generation());
   if (page_.head() != head) return std::nullopt;
   const bool blind = surroundings_.follow(page_, entry.files) != 0;
-  if (entry.course.ceiling == Status::kUnsynced) return to_c({}, entry, entry.disruptions);
+  if (entry.course.ceiling == Status::kUnsynced) return to_c({}, entry.terms, entry.terms.disruptions);
 
   Mark& mark = marks_[number];
   const std::int64_t own_mark = mark.given.load();
   Stamp stamp = ordered_stamp(head);
   if (page_.head() != head) return std::nullopt;
   const std::uint64_t markers = stamp.markers_digest;
-  if (blind) stamp.markers_digest = entry.markers_digest;
+  if (blind) stamp.markers_digest = entry.terms.markers_digest;
   auto [reading, disrupted] = judge(entry, stamp);
-  std::int64_t value = ns(reading.time) + entry.mark_bias;
+  std::int64_t value = ns(reading.time) + entry.terms.mark_bias;
   disrupted = disrupted || (head.settled() && value < own_mark) || doubted_.load() == head.generation();
 
   // Never 0, and different for each state that could hide a reading ahead of the course.
@@ -125,10 +125,10 @@ std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
     const RawTime later = surroundings_.counter().now();
     if (later < stamp.counter) return std::nullopt;
     reading = reading_at(entry.course, std::max(later, entry.course.slew.anchor));
-    value = ns(reading.time) + entry.mark_bias;
+    value = ns(reading.time) + entry.terms.mark_bias;
     if (std::max(all.offered, own.offered) <= value) cleared_.store(state);
     value = std::max({value, all.given, own.given});
-    move_to(reading, host_time(value - entry.mark_bias));
+    move_to(reading, host_time(value - entry.terms.mark_bias));
     if (page_.head() != head) return std::nullopt;
   }
 
@@ -142,7 +142,7 @@ std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
 
   if (disrupted) doubted_.store(head.generation());
   if (disrupted || blind) distrust(reading);
-  return to_c(reading, entry, count_disruptions(entry, stamp, disrupted));
+  return to_c(reading, entry.terms, count_disruptions(entry, stamp, disrupted));
 }
 
 // No reading of the old course is later than its value now, which becomes `limit`. True once the new course
@@ -151,7 +151,7 @@ bool Reader::outwait_old_course(const Entry& entry, const Stamp& stamp, std::int
   const Course old = page_.load(stamp.head.generation() - 1).course;
   if (page_.head() != stamp.head) return false;
   const HostTime highest = held_time(old, stamp.counter);
-  limit = ns(highest) + entry.mark_bias;
+  limit = ns(highest) + entry.terms.mark_bias;
   if (highest - time_at(entry.course, stamp.counter) > kLongestWait) return false;
   for (int reads = 0; reads < kMostWaitingReads; ++reads) {
     if (held_time(entry.course, surroundings_.counter().now()) >= highest) return true;
@@ -164,7 +164,7 @@ std::uint32_t Reader::count_disruptions(const Entry& entry, const Stamp& stamp, 
                     counted_markers_.exchange(stamp.markers_digest) != stamp.markers_digest;
   for (Count seen = count_.load();;) {
     Count next = seen;
-    const std::uint32_t known = entry.disruptions + seen.extra;
+    const std::uint32_t known = entry.terms.disruptions + seen.extra;
     if (disrupted) {
       next.reported = std::max(known + 1, seen.reported + (news ? 1 : 0));
     } else if (known < seen.reported && doubted_.load() < stamp.head.generation()) {
@@ -182,7 +182,7 @@ Stamp Reader::stamp_carefully() noexcept {
     const Entry current = entry();
     const bool blind = surroundings_.follow(page_, current.files) != 0;
     Stamp stamp = ordered_stamp(head);
-    if (blind || doubted_.load() == head.generation()) stamp.markers_digest = ~current.markers_digest;
+    if (blind || doubted_.load() == head.generation()) stamp.markers_digest = ~current.terms.markers_digest;
     if (page_.head() == head) return stamp;
   }
 }
@@ -195,10 +195,10 @@ cotime_reading Reader::convert(const Stamp& stamp) const noexcept {
     const Entry current = entry();
     const Int128 guess = current.course.target.at(stamp.counter);
     const Reading reading{host_time(static_cast<std::int64_t>(guess)), kUnbounded, Status::kHoldover};
-    return to_c(current.course.ceiling == Status::kUnsynced ? Reading{} : reading, current,
-                current.disruptions + extra);
+    return to_c(current.course.ceiling == Status::kUnsynced ? Reading{} : reading, current.terms,
+                current.terms.disruptions + extra);
   }
-  if (then.course.ceiling == Status::kUnsynced) return to_c({}, then, then.disruptions);
+  if (then.course.ceiling == Status::kUnsynced) return to_c({}, then.terms, then.terms.disruptions);
   // A counter just short of the course's start was read early. The start lies within the call all the same,
   // since the call saw this entry.
   Stamp in_order = stamp;
@@ -206,7 +206,7 @@ cotime_reading Reader::convert(const Stamp& stamp) const noexcept {
   if (stamp.counter < start && stamp.counter >= start - kStampLead) in_order.counter = start;
   auto [reading, disrupted] = judge(then, in_order);
   if (disrupted) distrust(reading);
-  return to_c(reading, then, then.disruptions + extra + (disrupted ? 1 : 0));
+  return to_c(reading, then.terms, then.terms.disruptions + extra + (disrupted ? 1 : 0));
 }
 
 }  // namespace cotime::clock

@@ -30,39 +30,53 @@ class Reader {
 
   // The usual case of read_carefully(): a settled, bounded entry, and nothing amiss.
   [[nodiscard, gnu::always_inline]] cotime_reading now() noexcept {
-    const std::uint32_t number = marks_.known_number();
-    Mark& mark = marks_[number];
-    const Head head = page_.head();
-    const Entry entry = page_.load<offsetof(Entry, markers) / 8>(head.generation());
-    const Count count = count_.load(std::memory_order_relaxed);
-    const std::uint32_t disruptions = entry.disruptions + count.extra;
-    if (number == MarkFile::kShared || !head.settled() || disruptions < count.reported ||
-        entry.files_digest != surroundings_.files_digest()) [[unlikely]] {
-      return read_carefully();
-    }
+    // The fence in the counter's read waits for all before it, so all that can comes after.
+    const Page& page = page_;
+    const Head head = page.head();
     const HostTime host = surroundings_.host_time();
     const RawTime counter = surroundings_.counter().now();
-    const auto elapsed = static_cast<std::uint64_t>(ns(counter)) - ns(entry.course.slew.anchor);
-    if (elapsed >= static_cast<std::uint64_t>(entry.narrow_span.count()) ||
-        platform::after(elapsed, page_).head() != head) [[unlikely]] {
+    const auto part = [&]<class Part>(std::size_t offset, Part /*type*/) {
+      return page.load<Part>(head.generation(), offset);
+    };
+
+    const auto elapsed = static_cast<std::uint64_t>(ns(counter)) - part(offsetof(Entry, shortcut.start), 0UL);
+    if (!head.settled() || elapsed >= part(offsetof(Entry, shortcut.span), 0UL)) [[unlikely]]
+      return read_carefully();
+    Leg leg;
+    if (elapsed < part(offsetof(Entry, shortcut.turn), 0UL)) {
+      leg = part(offsetof(Entry, shortcut.slew), Leg{});
+    } else {
+      leg = part(offsetof(Entry, shortcut.target), Leg{});
+      asm volatile(
+          "");  // Keeps this a branch, which is foreseen, so that the loads do not wait for the counter.
+    }
+    const Terms terms = part(offsetof(Entry, terms), Terms{});
+    if (platform::after(elapsed, page).head() != head) [[unlikely]]
+      return read_carefully();
+
+    const Reading reading = leg.at(counter, terms.ceiling);
+    const std::int64_t value = ns(reading.time) + terms.mark_bias;
+    const Count count = count_.load(std::memory_order_relaxed);
+    const std::uint32_t disruptions = terms.disruptions + count.extra;
+    const std::uint32_t number = marks_.known_number();
+    Mark& mark = marks_[number];
+    if (host > reading.time + reading.error || disruptions < count.reported ||
+        terms.files_digest != surroundings_.files_digest() || number == MarkFile::kShared ||
+        value < mark.given.load(std::memory_order_relaxed)) [[unlikely]] {
       return read_carefully();
     }
-    const Reading reading = reading_at<std::int64_t>(entry.course, counter);
-    const std::int64_t value = ns(reading.time) + entry.mark_bias;
-    if (host > reading.time + reading.error || value < mark.given.load(std::memory_order_relaxed))
-        [[unlikely]]
-      return read_carefully();
     mark.offered.store(value, std::memory_order_relaxed);
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    if (surroundings_.markers().digest() != entry.markers_digest || page_.head() != head) [[unlikely]]
+    if (surroundings_.markers().digest() != terms.markers_digest || page.head() != head) [[unlikely]]
       return read_carefully();
     mark.given.store(value, std::memory_order_relaxed);
-    return to_c(reading, entry, disruptions);
+    return to_c(reading, terms, disruptions);
   }
 
   [[nodiscard, gnu::always_inline]] Stamp stamp() noexcept {
     const Head head = page_.head();
-    if (page_.load_word(head.generation(), offsetof(Entry, files_digest)) != surroundings_.files_digest() ||
+    if (page_.load<std::uint64_t>(head.generation(), offsetof(Entry, terms.files_digest)) !=
+            surroundings_.files_digest() ||
         doubted_.load(std::memory_order_relaxed) == head.generation()) [[unlikely]] {
       return stamp_carefully();
     }
@@ -89,10 +103,10 @@ class Reader {
     std::uint32_t reported;  // The highest that was given out ahead of the agent.
   };
 
-  [[nodiscard]] static cotime_reading to_c(const Reading& reading, const Entry& entry,
+  [[nodiscard]] static cotime_reading to_c(const Reading& reading, const Terms& terms,
                                            std::uint32_t disruptions) {
     return {ns(reading.time), reading.error.count(), static_cast<std::int32_t>(reading.status), disruptions,
-            entry.course.epoch};
+            terms.epoch};
   }
 
   [[nodiscard]] cotime_reading read_carefully() noexcept;

@@ -31,7 +31,11 @@ std::optional<platform::Mapping> inherit_page(const std::filesystem::path& path,
   } catch (const std::system_error& error) {
     const int code = error.code().value();
     if (code == EINVAL) throw BadInput(path.string() + " exists and is not a clock page");
-    if (code != ENOENT && code != EPROTO && code != ESTALE) throw;
+    // Replacing it would strand the applications that have it open.
+    if (code == EPROTO)
+      throw BadInput(std::string(error.what()) +
+                     "; go back to the earlier release, or stop the applications and delete it");
+    if (code != ENOENT && code != ESTALE) throw;
   }
   return std::nullopt;
 }
@@ -133,7 +137,7 @@ void Writer::hold(RawTime now, const Markers& markers) {
     const Line line{now, held_time(next.course, now), next.course.target.rate};
     next.course = {.target = line, .slew = line, .ceiling = Status::kHoldover, .epoch = next.course.epoch};
   }
-  ++next.disruptions;
+  ++next.terms.disruptions;
   next.rebased = 1;
   accounted_ = markers;
   latest_ = now;
@@ -156,7 +160,7 @@ void Writer::publish(const Course& course) {
   const HostTime present = is_set(entry_.course) ? held_time(entry_.course, now) : HostTime{};
   const bool continues = is_set(entry_.course) && next.course.epoch == entry_.course.epoch;
   if (!continues && is_set(course)) {
-    next.mark_bias += (present - course.slew.time + kEpochMarkGap).count();
+    next.terms.mark_bias += (present - course.slew.time + kEpochMarkGap).count();
   } else if (continues &&
              std::chrono::abs(time_at(next.course, now) - present) > Nanos{2}) {  // Beyond rounding.
     next.course = restarted(next.course, now, present);
@@ -172,10 +176,12 @@ void Writer::publish(const Course& course) {
 
 void Writer::write_spare(const Entry& next) {
   Entry entry = next;
-  entry.narrow_span = narrow_span(entry.course);
+  entry.shortcut = shortcut_of(entry.course);
+  entry.terms.epoch = entry.course.epoch;
+  entry.terms.ceiling = entry.course.ceiling;
   entry.markers = accounted_;
-  entry.markers_digest = accounted_.digest();
-  entry.files_digest = entry.files.digest();
+  entry.terms.markers_digest = accounted_.digest();
+  entry.terms.files_digest = entry.files.digest();
   entry.translation = translation_;
   page_.store(page_.head().generation() + 1, entry);
   entry_ = entry;
@@ -211,9 +217,9 @@ HostTime Writer::highest_old_reading() {
   const HostTime most = held_time(page_.load(page_.head().generation() - 1).course, flipped);
   faults_.at(Point::kPublishSettling);
   if (entry_.rebased == 0 && most - held_time(entry_.course, flipped) <= kLongestWait) return most;
-  const std::int64_t limit =
-      entry_.rebased != 0 ? plausible_mark(entry_, surroundings_.host_time()) : ns(most) + entry_.mark_bias;
-  return host_time(marks_.highest(limit).offered - entry_.mark_bias);
+  const std::int64_t limit = entry_.rebased != 0 ? plausible_mark(entry_, surroundings_.host_time())
+                                                 : ns(most) + entry_.terms.mark_bias;
+  return host_time(marks_.highest(limit).offered - entry_.terms.mark_bias);
 }
 
 }  // namespace cotime::clock

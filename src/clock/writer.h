@@ -54,7 +54,7 @@ class Writer {
   // The private region's path now names another file. Readers follow by themselves.
   void region_replaced();
 
-  [[nodiscard]] std::uint32_t disruptions() const { return entry_.disruptions; }
+  [[nodiscard]] std::uint32_t disruptions() const { return entry_.terms.disruptions; }
 
  private:
   void follow_sources();

@@ -41,7 +41,7 @@ TEST(Course, SignedRatesAgreeWithDecimalArithmetic) {
           << ppb << " ppb, " << span.count() << " ns";
     }
   }
-  EXPECT_EQ(Line({}, {}, ppm(-0.001)).at<std::int64_t>(RawTime{100s}), 100'000'000'000 - 100);
+  EXPECT_EQ(Line({}, {}, ppm(-0.001)).at(RawTime{100s}), Int128{100'000'000'000 - 100});
 }
 
 TEST(Course, NeverFallsAndNeverPassesItsTarget) {
@@ -70,15 +70,25 @@ TEST(Course, TheErrorCoversTheBoundAndWhatIsLeftToSlew) {
   }));
 }
 
-TEST(Course, NarrowSumsEqualWideOnesWithinTheSpan) {
-  EXPECT_TRUE(rc::check([] {
-    const Course course = any_course();
-    RC_PRE(narrow_span(course) > 0ns);
-    const RawTime at = course.slew.anchor + std::min(any_span(43), narrow_span(course));
-    const Reading narrow = reading_at<std::int64_t>(course, at);
-    const Reading wide = reading_at(course, at);
-    RC_ASSERT(narrow.time == wide.time && narrow.error == wide.error && narrow.status == wide.status);
-  }));
+TEST(Course, TheShortcutGivesTheSameTimeAndNoSmallerError) {
+  const auto property = [] {
+    Course course = any_course();
+    const RawTime from = course.slew.anchor + any_span(34);
+    course = restarted(course, from, time_at(course, from));
+    const Shortcut shortcut = shortcut_of(course);
+    RC_PRE(shortcut.span > 0ns);
+    for (const Nanos wanted : {0ns, any_span(28), shortcut.turn - 1ns, shortcut.turn, shortcut.span}) {
+      const Nanos elapsed = std::clamp(wanted, 0ns, shortcut.span - 1ns);
+      const Reading quick =
+          (elapsed < shortcut.turn ? shortcut.slew : shortcut.target).at(from + elapsed, course.ceiling);
+      const Reading exact = reading_at(course, from + elapsed);
+      RC_ASSERT(ns(quick.time) == ns(exact.time));
+      RC_ASSERT(quick.error.count() >= exact.error.count());
+      RC_ASSERT(quick.error.count() <= exact.error.count() + 10);
+      RC_ASSERT((quick.status == Status::kSynced) == (quick.error <= kSyncedLimit));
+    }
+  };
+  EXPECT_TRUE(rc::check(property));
 }
 
 TEST(Course, ARestartIsContinuousAndOneFromAboveIsNowhereLower) {

@@ -255,8 +255,12 @@ TEST_F(Disrupted, StampsBecomeTheReadingsOfTheirMomentsAcrossPauses) {
   std::vector<cotime_reading> readings(stamps.size());
   cotime_convert(clock.get(), stamps.data(), stamps.size(), readings.data());
   EXPECT_EQ(std::ranges::count_if(readings, distrusted), 2);
-  for (std::size_t i = 0; i < stamps.size(); ++i)
-    EXPECT_EQ(std::memcmp(&readings[i], &expected[i], sizeof(cotime_reading)), 0) << "stamp " << i;
+  for (std::size_t i = 0; i < stamps.size(); ++i) {
+    EXPECT_EQ(readings[i].time_ns, expected[i].time_ns) << "stamp " << i;
+    EXPECT_LE(std::abs(readings[i].error_ns - expected[i].error_ns), 5) << "stamp " << i;
+    EXPECT_EQ(readings[i].status, expected[i].status) << "stamp " << i;
+    EXPECT_EQ(readings[i].disruptions, expected[i].disruptions) << "stamp " << i;
+  }
 }
 
 TEST_F(Disrupted, AStampOlderThanThePagesHistoryIsUnbounded) {

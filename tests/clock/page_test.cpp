@@ -108,18 +108,20 @@ TEST(Page, ASecondAgentIsRefusedByNameButAReadersLockStopsNone) {
   EXPECT_NO_THROW(rig.start_agent());
 }
 
-TEST(Page, OneFromAnotherBootOrVersionIsRefusedAndNotContinued) {
-  for (const int expected : {-ESTALE, -EPROTO}) {
-    Rig rig;
-    rig.set();
-    rig.writer.reset();
-    const platform::Mapping page(rig.page, platform::Access::kWrite);
-    if (expected == -ESTALE) header_of(page).boot[0] = '?';
-    if (expected == -EPROTO) ++header_of(page).version;
-    EXPECT_EQ(open_result(rig.page), expected);
-    rig.start_agent();
-    EXPECT_EQ(now(rig.open()).status, COTIME_UNSYNCED);
-  }
+TEST(Page, OneFromAnotherBootIsRefusedAndNotContinued) {
+  Rig rig;
+  rig.set();
+  header_of({rig.page, platform::Access::kWrite}).boot[0] = '?';
+  EXPECT_EQ(open_result(rig.page), -ESTALE);
+  rig.start_agent();
+  EXPECT_EQ(now(rig.open()).status, COTIME_UNSYNCED);
+}
+
+TEST(Page, AnotherVersionIsRefusedByName) {
+  Rig rig;
+  header_of({rig.page, platform::Access::kWrite}).version = 99;
+  EXPECT_THAT([&] { rig.start_agent(); }, ThrowsMessage<BadInput>(HasSubstr("version 99")));
+  EXPECT_EQ(open_result(rig.page), -EPROTO);
   EXPECT_THAT(cotime_strerror(-EPROTO), HasSubstr("version"));
 }
 

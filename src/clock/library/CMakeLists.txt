@@ -1,6 +1,8 @@
 add_library(cotime SHARED api.cpp)
 add_library(cotime::cotime ALIAS cotime)
 target_link_libraries(cotime PRIVATE cotime_clock)
+# Pairing two results into one vector store makes it wait for both, through memory.
+target_compile_options(cotime PRIVATE -fno-tree-slp-vectorize)
 target_include_directories(cotime PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                          $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 # nodelete, because threads that outlive a dlclose still run the library's destructor of their marks.
