@@ -22,6 +22,9 @@ struct Sample {
   HostTime t4{};               // The host received it.
   Nanos residence_to_guest{};  // The correction fields of Sync and Follow_Up, rounded down.
   Nanos residence_to_host{};   // The correction field of Delay_Resp, rounded down.
+  // Each sender took the cache line before its stamp. That often saves over half of the crossing, but in one
+  // direction as readily as in both. So the sample is sound proof, and no guide to the estimate.
+  bool hurried = false;
 };
 
 enum class Discard : std::uint8_t {
