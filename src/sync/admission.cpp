@@ -14,7 +14,8 @@ using namespace std::chrono_literals;
 constexpr Nanos kPreemption = 52ms;
 constexpr Nanos kTwoStalls = 17ms;
 constexpr Nanos kOneStall = 9ms;
-constexpr Nanos kRecoveryPatience = 75ms;  // Recovery should take under 100 ms.
+constexpr Nanos kFullPatience = 55ms;  // Recovery should take under 100 ms, wake-ups included.
+constexpr int kPatienceLoss = 2;       // After that, the demand falls this many times as fast as time passes.
 constexpr Nanos kLastPatience = 1s;
 
 // The clock must be this near the estimate, plus what it wanders in a period.
@@ -73,8 +74,9 @@ bool Admission::admit(const clock::Course& current, const clock::Course& next, b
 bool Admission::would_last(const clock::Course& next) const {
   const RawTime now = next.slew.anchor;
   const Nanos waited = now - flowing_since_;
-  Nanos spare = kPreemption;
-  if (waited >= kRecoveryPatience) spare = waited < kLastPatience ? kTwoStalls : kOneStall;
+  const Nanos least_spare = waited < kLastPatience ? kTwoStalls : kOneStall;
+  const Nanos spare =
+      std::clamp(kPreemption - kPatienceLoss * (waited - kFullPatience), least_spare, kPreemption);
   const Nanos limit = probation_ > Nanos{} ? kSyncedLimit - kProbationRoom : kSyncedLimit;
   return reading_at(next, now).error <= limit && reading_at(next, now + period_ + spare).error <= limit;
 }

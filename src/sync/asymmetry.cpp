@@ -2,82 +2,96 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace cotime::sync {
 namespace {
 
 using namespace std::chrono_literals;
 
-// The round trip has changed once it is this far from its level.
-constexpr double kLeastChange = 50;
-constexpr double kChangeInDeviations = 4;
+// The least change of the round trip that is looked into. Left alone, a smaller one costs half its size.
+constexpr double kLeastChange = 150;
+constexpr double kChangeInJitters = 9;
+
+// On an even path, one block starts a belief only if it is this far off. A smaller change must last, and is
+// then judged like a ramp, by an older track.
+constexpr double kStepInThresholds = 4;
+constexpr double kRampInThresholds = 1.3;
 
 // A direction stood still if it made less than this share of the change.
-constexpr double kStillShare = 0.3;
+constexpr double kStillShare = 0.25;
+
+// Moves between cores are abrupt, common and not quite even, so an abrupt change must be clearer than that.
+constexpr double kAbruptShare = 0.2;
 
 // Both directions can change at once and leave the round trip as it was. The lead then seems to jump, by
 // more than any drift in this range could explain.
-constexpr double kJumpInThresholds = 4;
+constexpr double kJumpInThresholds = 2;
 constexpr double kPlausibleDrift = 1 * kPpm;
 
-// An older baseline says more about the oscillator's wander than about the path.
-constexpr Nanos kOldestBaseline = 2s;
+// A baseline is taken only after this many blocks near the level.
+constexpr std::int64_t kCalmBlocks = 8;
 
-// Under a steady round trip, an asymmetry below this share of the threshold is taken for noise.
-constexpr Nanos kSteadyAfter = 1s;
-constexpr double kNegligibleShare = 0.75;
+// A belief ends when the two directions differ by less than this.
+constexpr double kEvenInThresholds = 0.8;
 
 // A stored value may be out of date, and this much of it fades, at 10 ns a second.
 constexpr double kMostUnwitnessed = 250;
 constexpr double kFading = 10 * kPpb;
 
-constexpr double kLevelBlocks = 8;
-constexpr double kJitterBlocks = 32;
+// How far the steadier direction moved.
+double slip(const Delays& before, const Delays& now) {
+  return std::min(std::abs(now.to_host - before.to_host), std::abs(now.to_guest - before.to_guest));
+}
 
 }  // namespace
 
 void Asymmetry::adopt(double asymmetry) {
-  if (!begun_) value_ = asymmetry;
+  if (!measured_at_) value_ = asymmetry;
 }
 
 Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   const Delays& delays = measurement.delays;
-  const double round_trip = delays.round_trip();
-  if (!begun_) begin(round_trip);
-  const double deviation = jitter_ * std::sqrt(measurement.noisiness);
-  const double threshold = std::max(kLeastChange, kChangeInDeviations * deviation);
-  const double rise = round_trip - level_;
-  const double jump = std::abs(implied_by(round_trip) - delays.asymmetry());
-  const double plausible_jump = kJumpInThresholds * (threshold + measurement.track_deviation) +
-                                kPlausibleDrift * real(measurement.track.at - measured_at_);
+  const RawTime now = measurement.track.at;
+  if (!measured_at_) begin(delays);
+  const double jitter = history_.jitter();
+  const double threshold = std::max(kLeastChange, kChangeInJitters * jitter);
+  const double noise = threshold * std::sqrt(measurement.noisiness);
+  const Delays before = divide(history_.level());
+  const double rise = delays.round_trip() - before.round_trip();
+  const double jump = divide(delays.round_trip()).asymmetry() - delays.asymmetry();
+  const double plausible_jump = kJumpInThresholds * (noise + 2 * measurement.track_deviation) +
+                                kPlausibleDrift * real(now - measured_at_.value_or(now));
+  const double least_step =
+      following_ == Follow::kBoth ? std::max(noise, kStepInThresholds * threshold) : noise;
 
-  double unplaced = 0;
-  if (std::abs(rise) > threshold || jump > plausible_jump) {
-    if (!place_change(measurement, threshold) && following_ == Follow::kBoth) unplaced = std::max(rise, 0.0);
-    level_ = round_trip;
-    level_weight_ = 1 / measurement.noisiness;
-    changed_at_ = measurement.track.at;
-    baseline_ = {measurement.track, delays};
+  Finding finding{.variance = jitter * jitter * measurement.noisiness};
+  history_.add(delays, measurement.noisiness);
+  if (std::abs(rise) <= least_step && std::abs(jump) <= plausible_jump) {
+    finding.undisturbed = place_ramp(measurement, threshold);
+  } else if (place_step(measurement, before, noise)) {
+    history_.start_level(delays.round_trip());
   } else {
-    const bool stale = !baseline_ || measurement.track.at - baseline_->track.at > kOldestBaseline;
-    if (stale) level_weight_ = 0;
-    if (level_weight_ < kLevelBlocks) {
-      level_weight_ += 1 / measurement.noisiness;
-      level_ += rise / measurement.noisiness / level_weight_;
-    }
-    if (stale || std::abs(rise) < threshold / 4) baseline_ = {measurement.track, delays};
+    history_.forget_tracks();
   }
-  measure_jitter(measurement);
+  // A block that is off the level may be lopsided by as much. A change that lasts soon becomes the level.
+  const double unexplained = (delays.round_trip() - history_.level()) / 2;
+  if (following_ == Follow::kBoth) finding.variance += unexplained * unexplained;
   settle(measurement, threshold);
-  measured_at_ = measurement.track.at;
+  calm_blocks_ = std::abs(rise) < threshold * 2 / 3 && !finding.undisturbed ? calm_blocks_ + 1 : 0;
+  if (calm_blocks_ >= kCalmBlocks && measurement.track_deviation < kStillShare * threshold) {
+    history_.remember(measurement.track, divide(history_.level()));
+  }
+  measured_at_ = now;
 
-  value_ = implied_by(round_trip);
-  return {value_ - delays.asymmetry(), (deviation * deviation + unplaced * unplaced) / 4};
+  value_ = divide(delays.round_trip()).asymmetry();
+  finding.lead = measurement.track.lead + value_ - delays.asymmetry();
+  return finding;
 }
 
-void Asymmetry::begin(double round_trip) {
-  begun_ = true;
-  level_ = last_round_trip_ = round_trip;
+void Asymmetry::begin(const Delays& delays) {
+  const double round_trip = delays.round_trip();
+  history_.start_level(round_trip);
   // No delay is negative, so a round trip that is too short for the stored value refutes it.
   if (2 * std::abs(value_) >= round_trip) value_ = 0;
   least_round_trip_ = round_trip - 2 * std::abs(value_);
@@ -86,60 +100,77 @@ void Asymmetry::begin(double round_trip) {
   unwitnessed_ = std::min(std::abs(value_), kMostUnwitnessed);
 }
 
-// From second differences, which a ramp does not raise; and clipped, so that a step hardly does.
-void Asymmetry::measure_jitter(const Measurement& measurement) {
-  const double rise = measurement.delays.round_trip() - last_round_trip_;
-  const double deviation = std::abs(rise - last_rise_) / 2 / std::sqrt(measurement.noisiness);
-  jitter_ += (std::min(deviation, 3 * jitter_ + 1) - jitter_) / kJitterBlocks;
-  last_round_trip_ += rise;
-  last_rise_ = rise;
-}
-
 // Returns false if the track is too uncertain to say which direction moved.
-bool Asymmetry::place_change(const Measurement& measurement, double threshold) {
-  if (!baseline_) return false;
-  // The track has since been pulled by the change itself, so judge by the track as it was.
-  const Delays now = measurement.delays.if_lead_rose(baseline_->track.lead_at(measurement.track.at) -
-                                                     measurement.track.lead);
-  const double to_host = std::abs(now.to_host - baseline_->delays.to_host);
-  const double to_guest = std::abs(now.to_guest - baseline_->delays.to_guest);
-  const double still = kStillShare * (to_host + to_guest);
-  if (measurement.track_deviation > still) return false;
+bool Asymmetry::place_step(const Measurement& measurement, const Delays& before, double threshold) {
+  const Delays& now = measurement.delays;
+  const double moved = std::abs(now.to_host - before.to_host) + std::abs(now.to_guest - before.to_guest);
+  if (measurement.track_deviation > kStillShare * moved) return false;
 
-  const Follow steadier = to_host < to_guest ? Follow::kToHost : Follow::kToGuest;
-  if (std::min(to_host, to_guest) < std::min(still, threshold + 3 * measurement.track_deviation)) {
-    if (following_ != steadier) follow(steadier, baseline_->delays);
+  // However large the change, the direction that stood still did not move by much.
+  const Follow still = stood_still(before, now);
+  if (still != Follow::kBoth && slip(before, now) < threshold / 2 + 3 * measurement.track_deviation) {
+    follow(still, before);
     return true;
   }
   if (measurement.track_deviation > threshold) return false;
 
-  // Both moved. A move to another core changes them alike, and the even split then still holds.
-  if (following_ == Follow::kBoth && std::abs(now.asymmetry()) < threshold) return true;
-  follow(steadier, now);
+  // Both moved. A move to another core changes them alike, which leaves the asymmetry as it was.
+  if (std::abs(now.asymmetry() - before.asymmetry()) < threshold * 2 / 3) {
+    followed_delay_ += (now.round_trip() - before.round_trip()) / 2;
+    return true;
+  }
+  follow(now.asymmetry() < 0 ? Follow::kToGuest : Follow::kToHost, now);
   unwitnessed_ = std::min(unwitnessed_ + threshold / 4, kMostUnwitnessed);
   return true;
 }
 
+std::optional<Track> Asymmetry::place_ramp(const Measurement& measurement, double threshold) {
+  const RawTime now = measurement.track.at;
+  const Follow suspected = std::exchange(suspected_, Follow::kBoth);
+  const std::optional<PathHistory::Change> change = history_.change(now, threshold / 2);
+  if (!change) return std::nullopt;
+
+  // A fall in one direction usually makes a path more even, so it starts no belief.
+  const Delays& before = change->from.delays;
+  const double rise = std::min(history_.level(), measurement.delays.round_trip()) - before.round_trip();
+  if ((following_ == Follow::kBoth ? rise : std::abs(rise) / 2) < kRampInThresholds * threshold) {
+    return std::nullopt;
+  }
+
+  // The track has since been pulled by the change itself, so judge by the track as it was.
+  const Track undisturbed = change->from.carried_to(now);
+  const Delays after = measurement.delays.if_lead_rose(undisturbed.lead - measurement.track.lead);
+  const Follow still = stood_still(before, after);
+  if (still == Follow::kBoth || still == following_) return std::nullopt;
+  if (change->abrupt && slip(before, after) > kAbruptShare * (std::abs(rise) - threshold))
+    return std::nullopt;
+  suspected_ = still;
+  if (still != suspected) return std::nullopt;
+  follow(still, before);
+  history_.forget_tracks();
+  return undisturbed;
+}
+
 // Draws the belief back towards an even split, as far as the evidence allows.
 void Asymmetry::settle(const Measurement& measurement, double threshold) {
-  const double round_trip = measurement.delays.round_trip();
-  least_round_trip_ = std::min(least_round_trip_, round_trip);
+  const double level = history_.level();
+  least_round_trip_ = std::min(least_round_trip_, level);
   if (following_ == Follow::kBoth) return;
 
-  const double size = std::abs(implied_by(round_trip));
-  const double excess = round_trip - least_round_trip_;
-  const bool steady = measurement.track.at - changed_at_ > kSteadyAfter;
-  if (excess < threshold / 2 || (steady && std::abs(implied_by(level_)) < kNegligibleShare * threshold)) {
+  // Even if all the excess over the cleanest round trip lies in one direction, the asymmetry is only half.
+  const double size = std::abs(divide(level).asymmetry());
+  const double most = (level - least_round_trip_) / 2;
+  if (2 * std::min(size, most) < kEvenInThresholds * threshold) {
     following_ = Follow::kBoth;
     unwitnessed_ = 0;
     return;
   }
-  const Nanos elapsed = std::clamp<Nanos>(measurement.track.at - measured_at_, 0s, 1s);
-  const double faded = std::min({unwitnessed_, size, kFading * real(elapsed)});
+  const RawTime now = measurement.track.at;
+  const double elapsed = real(std::clamp<Nanos>(now - measured_at_.value_or(now), 0s, 1s));
+  const double faded = std::min(unwitnessed_, kFading * elapsed);
   unwitnessed_ -= faded;
-  // Even if all the excess lies in one direction, the asymmetry is only half of it.
-  const double impossible = size - (excess + threshold) / 2;
-  followed_delay_ += std::copysign(std::max(faded, impossible), round_trip / 2 - followed_delay_);
+  const double impossible = size - most - threshold / 4;
+  followed_delay_ += std::copysign(std::max(faded, impossible), level / 2 - followed_delay_);
 }
 
 void Asymmetry::follow(Follow direction, const Delays& delays) {
@@ -147,9 +178,17 @@ void Asymmetry::follow(Follow direction, const Delays& delays) {
   followed_delay_ = direction == Follow::kToHost ? delays.to_host : delays.to_guest;
 }
 
-double Asymmetry::implied_by(double round_trip) const {
-  if (following_ == Follow::kBoth) return 0;
-  return following_ == Follow::kToHost ? round_trip / 2 - followed_delay_ : followed_delay_ - round_trip / 2;
+Delays Asymmetry::divide(double round_trip) const {
+  if (following_ == Follow::kToHost) return {followed_delay_, round_trip - followed_delay_};
+  if (following_ == Follow::kToGuest) return {round_trip - followed_delay_, followed_delay_};
+  return {round_trip / 2, round_trip / 2};
+}
+
+Asymmetry::Follow Asymmetry::stood_still(const Delays& before, const Delays& now) {
+  const double to_host = std::abs(now.to_host - before.to_host);
+  const double to_guest = std::abs(now.to_guest - before.to_guest);
+  if (std::min(to_host, to_guest) >= kStillShare * (to_host + to_guest)) return Follow::kBoth;
+  return to_host < to_guest ? Follow::kToHost : Follow::kToGuest;
 }
 
 }  // namespace cotime::sync

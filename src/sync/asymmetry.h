@@ -3,13 +3,15 @@
 // One exchange cannot tell asymmetry from offset, but a change can be told apart: the round trip does not
 // depend on the clocks, so when it moves, the path has changed, and the oscillator's recent course shows
 // which direction moved. The estimate then follows the other direction alone, whatever the first goes on to
-// do. The cleanest round trip ever seen is taken to be even, so every belief ends when the path is clean.
+// do. Real paths are nearly even most of the time, so a belief needs a large, clear change, and ends as soon
+// as the path looks even again.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
 #include "sync/lead.h"
+#include "sync/path_history.h"
 
 namespace cotime::sync {
 
@@ -23,15 +25,16 @@ class Asymmetry {
   };
 
   struct Finding {
-    double surprise;  // The lead that the delays imply, less the track's.
-    double variance;  // Of that, from the path's jitter and from changes that could not be placed.
+    double lead = 0;      // What the delays imply.
+    double variance = 0;  // Of that, from the path's jitter and from changes that could not be placed.
+    std::optional<Track> undisturbed;  // If a ramp has been pulling the track: where it would be otherwise.
   };
 
   // A stored value, in the sign of base/time.h. Only the first measurement uses it.
   void adopt(double asymmetry);
 
   // The track has started afresh, so its past says nothing about the next change.
-  void forget_track() { baseline_.reset(); }
+  void forget_track() { history_.forget_tracks(); }
 
   [[nodiscard]] Finding weigh(const Measurement& measurement);
 
@@ -40,35 +43,27 @@ class Asymmetry {
  private:
   enum class Follow : std::uint8_t { kBoth, kToHost, kToGuest };
 
-  // The last moment at which the round trip was at its level.
-  struct Baseline {
-    Track track;
-    Delays delays;
-  };
-
-  void begin(double round_trip);
-  void measure_jitter(const Measurement& measurement);
-  [[nodiscard]] bool place_change(const Measurement& measurement, double threshold);
+  void begin(const Delays& delays);
+  [[nodiscard]] bool place_step(const Measurement& measurement, const Delays& before, double threshold);
+  [[nodiscard]] std::optional<Track> place_ramp(const Measurement& measurement, double threshold);
   void settle(const Measurement& measurement, double threshold);
   void follow(Follow direction, const Delays& delays);
-  [[nodiscard]] double implied_by(double round_trip) const;
+
+  // How the present belief divides this round trip.
+  [[nodiscard]] Delays divide(double round_trip) const;
+
+  // The direction that made little of the change, or kBoth.
+  [[nodiscard]] static Follow stood_still(const Delays& before, const Delays& now);
 
   Follow following_ = Follow::kBoth;
+  Follow suspected_ = Follow::kBoth;  // What the last block alone would have had us follow.
   double followed_delay_ = 0;
   double value_ = 0;
   double unwitnessed_ = 0;  // The part of the belief that is hearsay or noise, and so fades.
-
-  bool begun_ = false;
+  std::optional<RawTime> measured_at_;
   double least_round_trip_ = 0;
-  double level_ = 0;  // The round trip since its last change.
-  double level_weight_ = 0;
-  RawTime changed_at_{};
-  RawTime measured_at_{};
-  std::optional<Baseline> baseline_;
-
-  double jitter_ = 15;  // The standard deviation of a whole block's round trip.
-  double last_round_trip_ = 0;
-  double last_rise_ = 0;
+  std::int64_t calm_blocks_ = 0;
+  PathHistory history_;
 };
 
 }  // namespace cotime::sync

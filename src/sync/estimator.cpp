@@ -95,11 +95,12 @@ void Estimator::end_block() {
   const Asymmetry::Finding finding =
       asymmetry_.weigh({block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness});
   block_.clear();
+  if (finding.undisturbed) inherit(*finding.undisturbed);
 
   // A surprise far beyond the variances means that the track is wrong: once, in its lead; twice running
   // and to the same side, in its drift too.
   const double variance = finding.variance + noisiness * square(kBlockDeviation);
-  const double surprise = finding.surprise;
+  const double surprise = finding.lead - track().lead;
   const bool outlier = square(surprise) > square(kOutlierDeviations) * (variance + kalman_.lead_variance());
   if (outlier) kalman_.doubt(square(surprise), surprise * last_outlier_ > 0 ? square(surprise / span) : 0);
   last_outlier_ = outlier ? surprise : 0;

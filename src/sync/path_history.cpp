@@ -1,0 +1,87 @@
+#include "sync/path_history.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace cotime::sync {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kBaselineSpacing = 180ms;
+
+// An older baseline says more about the oscillator's wander than about the path.
+constexpr Nanos kOldestBaseline = 2800ms;
+constexpr Nanos kFreshStep = 800ms;
+
+// The filter has no state for a thermal ramp, so its drift trails one by this long.
+constexpr Nanos kFilterLag = 550ms;
+constexpr Nanos kRampMemory = 2s;
+constexpr double kSteepestRamp = 0.15 * kPpm * 1e-9;
+
+constexpr double kMostOfTheWay = 0.92;
+constexpr double kJitterBlocks = 32;
+
+}  // namespace
+
+Track PathHistory::Baseline::carried_to(RawTime time) const {
+  const double age = real(time - track.at);
+  return {time, track.lead_at(time) + ramp * age * (real(kFilterLag) + age / 2), track.drift + ramp * age};
+}
+
+// From second differences, which a ramp does not raise; and clipped, so that a step hardly does.
+void PathHistory::Jitter::add(double delay, double scale) {
+  const double rise = delay - last;
+  deviation +=
+      (std::min(std::abs(rise - last_rise) / 2 / scale, 2 * deviation + 1) - deviation) / kJitterBlocks;
+  last = delay;
+  last_rise = rise;
+}
+
+void PathHistory::add(const Delays& delays, double noisiness) {
+  const double scale = std::sqrt(noisiness);
+  to_host_.add(delays.to_host, scale);
+  to_guest_.add(delays.to_guest, scale);
+  round_trips_[added_++ % kLevelBlocks] = delays.round_trip();
+  auto sorted = round_trips_;
+  std::ranges::sort(sorted);
+  level_ = sorted[kLevelBlocks / 2];
+}
+
+void PathHistory::start_level(double round_trip) {
+  round_trips_.fill(round_trip);
+  level_ = round_trip;
+  forget_tracks();
+}
+
+void PathHistory::remember(const Track& track, const Delays& delays) {
+  if (remembered_ > 0) {
+    const Track& last = baselines_[(remembered_ - 1) % kBaselines].track;
+    const Nanos span = track.at - last.at;
+    if (span < kBaselineSpacing) return;
+    const double ramp = std::clamp((track.drift - last.drift) / real(span), -kSteepestRamp, kSteepestRamp);
+    ramp_ += (ramp - ramp_) * real(span) / real(span + kRampMemory);
+  }
+  baselines_[remembered_++ % kBaselines] = {track, delays, ramp_};
+}
+
+std::optional<PathHistory::Change> PathHistory::change(RawTime now, double least_step) const {
+  std::optional<Change> chosen;
+  double farthest = 0;
+  double later = level_;
+  bool stepped = false;
+  for (std::size_t back = 1; back <= std::min(remembered_, kBaselines); ++back) {
+    const Baseline& baseline = baselines_[(remembered_ - back) % kBaselines];
+    const double round_trip = baseline.delays.round_trip();
+    stepped = stepped || std::abs(std::exchange(later, round_trip) - round_trip) > least_step;
+    if (now - baseline.track.at > (stepped ? kFreshStep : kOldestBaseline)) break;
+    const double distance = std::abs(level_ - round_trip);
+    if (distance * kMostOfTheWay <= farthest) continue;
+    farthest = distance;
+    chosen = {baseline, stepped};
+  }
+  return chosen;
+}
+
+}  // namespace cotime::sync

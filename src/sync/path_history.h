@@ -1,0 +1,67 @@
+// What the path has been like lately: its round trip, its jitter, and how things stood a moment ago.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <optional>
+
+#include "sync/lead.h"
+
+namespace cotime::sync {
+
+class PathHistory {
+ public:
+  struct Baseline {
+    Track track;
+    Delays delays;
+    double ramp = 0;  // How fast the drift had been changing.
+
+    [[nodiscard]] Track carried_to(RawTime time) const;
+  };
+
+  struct Change {
+    Baseline from;  // The last one before the round trip went most of the way.
+    bool abrupt = false;
+  };
+
+  // `noisiness` is the variance of `delays`, relative to that of a whole block.
+  void add(const Delays& delays, double noisiness);
+
+  // The round trip has stepped, so nothing earlier describes the path.
+  void start_level(double round_trip);
+
+  void remember(const Track& track, const Delays& delays);
+  void forget_tracks() { remembered_ = 0; }
+
+  // The round trip: the median of the last few.
+  [[nodiscard]] double level() const { return level_; }
+
+  // The standard deviation of the steadier direction, in a whole block.
+  [[nodiscard]] double jitter() const { return std::min(to_host_.deviation, to_guest_.deviation); }
+
+  // How the round trip came to its level. An abrupt change is reported only while it is fresh.
+  [[nodiscard]] std::optional<Change> change(RawTime now, double least_step) const;
+
+ private:
+  struct Jitter {
+    double deviation = 10;
+    double last = 0;
+    double last_rise = 0;
+
+    void add(double delay, double scale);
+  };
+
+  static constexpr std::size_t kLevelBlocks = 5;
+  static constexpr std::size_t kBaselines = 16;
+
+  Jitter to_host_;
+  Jitter to_guest_;
+  double level_ = 0;
+  double ramp_ = 0;
+  std::size_t added_ = 0;
+  std::array<double, kLevelBlocks> round_trips_{};
+  std::size_t remembered_ = 0;  // Ever, since they were last forgotten; the array holds the newest.
+  std::array<Baseline, kBaselines> baselines_{};
+};
+
+}  // namespace cotime::sync

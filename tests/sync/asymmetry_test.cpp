@@ -1,0 +1,129 @@
+// Hidden delay that comes and goes, and the status while the bound is near its limit.
+#include "sync/fixture.h"
+
+namespace cotime::sync::rig {
+namespace {
+
+using namespace std::chrono_literals;
+using clock::Status;
+
+class Hidden : public SettledGuest, public testing::WithParamInterface<bool> {
+ protected:
+  World::Delay& direction() { return GetParam() ? rig.world.to_host : rig.world.to_guest; }
+  World::Delay& other_direction() { return GetParam() ? rig.world.to_guest : rig.world.to_host; }
+
+  // From now on, a delay that goes from one value to another in the given time.
+  World::Delay ramp(double from, double to, double duration_s) {
+    return [=, start = rig.world.elapsed()](World& world, Path) {
+      return 300 + world.exponential(100) +
+             std::lerp(from, to, std::min((world.elapsed() - start) / duration_s, 1.0));
+    };
+  }
+  World::Delay extra(double delay) { return ramp(delay, delay, 1); }
+
+  Tally expect_accurate(double duration_s) {
+    Tally tally = rig.run(duration_s);
+    EXPECT_EQ(tally.broken(), 0);
+    EXPECT_LE(tally.worst(), 150) << "at second " << rig.world.elapsed();
+    return tally;
+  }
+  double learned() { return static_cast<double>(rig.synchronizer().diagnostics().calibration.asymmetry_ns); }
+};
+
+TEST_P(Hidden, AStepEndsInHoldoverWithTheErrorSmall) {
+  direction() = extra(4000);
+  EXPECT_EQ(expect_accurate(3).dropouts, 1);
+  const Tally holdover = expect_accurate(9);
+  EXPECT_TRUE(holdover.synced_errors.empty());
+  EXPECT_LE(holdover.widest_bound, 5us);
+  EXPECT_NEAR(learned(), GetParam() ? -2000 : 2000, 100);
+
+  direction() = extra(0);
+  EXPECT_LE(expect_accurate(3).synced_after.value_or(kUnbounded), 250ms);
+  EXPECT_EQ(learned(), 0);
+}
+
+TEST_P(Hidden, RampsAreFollowedUpAndDown) {
+  for (const double duration_s : {0.5, 5.0, 20.0}) {
+    direction() = ramp(0, 4000, duration_s);
+    EXPECT_EQ(expect_accurate(duration_s + 3).dropouts, 1);
+    direction() = ramp(4000, 0, duration_s);
+    EXPECT_EQ(expect_accurate(duration_s + 5).dropouts, 0);
+  }
+}
+
+TEST_P(Hidden, TheDelayMayChangeDirectionAtOnce) {
+  direction() = extra(4000);
+  expect_accurate(5);
+  direction() = extra(0);
+  other_direction() = extra(4000);
+  expect_accurate(5);
+}
+
+TEST_P(Hidden, DelaysInBothDirectionsMayOverlap) {
+  direction() = extra(4000);
+  expect_accurate(3);
+  other_direction() = extra(4000);
+  expect_accurate(3);
+  direction() = extra(0);
+  expect_accurate(3);
+}
+
+TEST_P(Hidden, ACleanPathHidesADirtyOne) {
+  rig.burst[0] = rig.burst[1] = Path::kRing;
+  direction() = [dirty = ramp(0, 4000, 6), clean = extra(0)](World& world, Path path) {
+    return (path == Path::kRing ? dirty : clean)(world, path);
+  };
+  EXPECT_EQ(expect_accurate(8).dropouts, 0);
+  const PathDelays ring = rig.synchronizer().diagnostics().delays.ring;
+  EXPECT_GE(GetParam() ? ring.to_host : ring.to_guest, 4200ns);
+}
+
+TEST_P(Hidden, AFewCleanSamplesAreEnough) {
+  for (const double share : {0.8, 0.98}) {
+    direction() = [=](World& world, Path) {
+      return 300 + world.exponential(100) + (world.chance(share) ? 4000 : 0);
+    };
+    EXPECT_EQ(expect_accurate(10).dropouts, 0);
+  }
+}
+
+TEST_P(Hidden, ABeliefFromADirtyStartEndsWhenThePathIsClean) {
+  rig = Rig(2);
+  direction() = extra(4000);
+  EXPECT_EQ(rig.run(5).broken(), 0);
+  direction() = extra(0);
+  rig.run(0.3);
+  EXPECT_EQ(rig.reading().status, Status::kSynced);
+  expect_accurate(3);
+}
+
+TEST_P(Hidden, AStoredValueThatIsOutOfDateFades) {
+  rig = Rig(2);
+  rig.synchronizer().adopt({.frequency_ppb = 50'000, .asymmetry_ns = GetParam() ? 200 : -200});
+  EXPECT_EQ(rig.run(30).broken(), 0);
+  expect_accurate(1);
+  EXPECT_EQ(learned(), 0);
+}
+
+TEST_P(Hidden, MovesBetweenCoresAreNotTakenForAsymmetry) {
+  for (int move = 0; move < 100; ++move) {
+    direction() = other_direction() = extra(rig.world.uniform(-200, 150));
+    EXPECT_EQ(expect_accurate(rig.world.uniform(0.02, 1)).dropouts, 0);
+  }
+}
+
+TEST_P(Hidden, ABoundThatHoversAtTheLimitDoesNotFlap) {
+  direction() = other_direction() = [](World& world, Path) {
+    return 960 + 100 * std::sin(10 * world.elapsed()) + world.exponential(100);
+  };
+  const Tally tally = rig.run(60);
+  EXPECT_EQ(tally.broken(), 0);
+  EXPECT_LE(tally.dropouts, 4);  // The delay crosses the limit 95 times.
+}
+
+INSTANTIATE_TEST_SUITE_P(Direction, Hidden, testing::Bool(),
+                         [](const auto& test) { return test.param ? "ToHost" : "ToGuest"; });
+
+}  // namespace
+}  // namespace cotime::sync::rig

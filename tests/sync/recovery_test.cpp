@@ -1,0 +1,215 @@
+// Outages, pauses, jumps and restarts.
+#include "sync/fixture.h"
+
+namespace cotime::sync::rig {
+namespace {
+
+using namespace std::chrono_literals;
+using clock::Status;
+using Recovery = SettledGuest;
+
+constexpr std::int64_t kOvershoot = 250;
+
+void expect_recovery(const Tally& tally, Nanos within) {
+  EXPECT_EQ(tally.broken(), 0);
+  EXPECT_LE(tally.synced_after.value_or(kUnbounded).count(), within.count());
+}
+
+TEST(Boot, IsUnsyncedUntilTheDaemonAnswers) {
+  Rig rig(1);
+  EXPECT_EQ(rig.run_without_daemon(1).readings, 0);
+  expect_recovery(rig.run(1), 100ms);
+}
+
+TEST(Boot, AWrongCalibrationGivesNoEarlySyncedAndIsOutweighed) {
+  Rig rig(1);
+  rig.synchronizer().adopt({.frequency_ppb = 90'000});
+  EXPECT_EQ(rig.run_without_daemon(1).readings, 0);
+  const Tally tally = rig.run(2);
+  expect_recovery(tally, 100ms);
+  EXPECT_LE(quantile(tally.synced_errors, 1), 100);
+  EXPECT_NEAR(rig.synchronizer().diagnostics().calibration.frequency_ppb, 50'000, 50);
+}
+
+TEST(Boot, AStoredFrequencyIsUsedFromTheFirstRound) {
+  Rig rig(1);
+  rig.synchronizer().adopt({.frequency_ppb = 50'000});
+  EXPECT_LE(rig.run(0.005).worst(), 100);  // Without it, 50 ppm costs 390 ns a round.
+}
+
+TEST(Boot, RidesOut400MillisecondsAfterOneSecond) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Rig rig(seed);
+    rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return 430 + world.exponential(100); };
+    rig.run(1);
+    EXPECT_EQ(rig.run_without_daemon(0.4).dropouts + rig.run(1).dropouts, 0) << "seed " << seed;
+  }
+}
+
+TEST(Boot, SyncedSurvivesAPreemptedDaemonAtOnce) {
+  Rig rig(1);
+  while (rig.reading().status != Status::kSynced) rig.run(0.001);
+  EXPECT_EQ(rig.run_without_daemon(0.045).dropouts + rig.run(1).dropouts, 0);
+}
+
+TEST_F(Recovery, HoldsOverHonestlyAndWithin50MicrosecondsFor20Seconds) {
+  const Tally outage = rig.run_without_daemon(20);
+  EXPECT_EQ(outage.broken(), 0);
+  EXPECT_EQ(rig.reading().status, Status::kHoldover);
+  EXPECT_LT(outage.widest_bound, 50us);
+  expect_recovery(rig.run(1), 100ms);
+}
+
+TEST_F(Recovery, CatchesUpAFrozenPauseWithoutOvershoot) {
+  for (const double pause_s : {1e-6, 0.005, 1.5, 30.0, 15 * 3600.0}) {
+    SCOPED_TRACE(pause_s);
+    rig.freeze(pause_s);
+    const Tally tally = rig.run(1);
+    expect_recovery(tally, 100ms);
+    EXPECT_LE(tally.most_ahead, kOvershoot);
+  }
+}
+
+TEST_F(Recovery, DoesNotOvershootWhenThePauseAlsoChangesFrequencyAndAsymmetry) {
+  rig.freeze(0.001);
+  rig.world.ppm = -400;
+  rig.world.to_host = [](World& world, Path) { return 4300 + world.exponential(100); };
+  const Tally tally = rig.run(3);
+  EXPECT_EQ(tally.broken(), 0);
+  EXPECT_LE(tally.most_ahead, kOvershoot);
+}
+
+TEST_F(Recovery, FindsAPauseThatHadNoMarker) {
+  rig.freeze(0.005, 0ns, false);
+  rig.run(0.001);  // Until this round, nothing inside the guest can know.
+  EXPECT_EQ(rig.synchronizer().diagnostics().contradictions, 1U);
+  expect_recovery(rig.run(1), 100ms);
+}
+
+TEST_F(Recovery, LastingShiftsOfTheReferenceNeedNoRestart) {
+  std::uint64_t shifts = 0;
+  for (const Nanos shift : std::initializer_list<Nanos>{5us, -5us, 5ms, -5ms, 5s, -5s}) {
+    SCOPED_TRACE(shift.count());
+    rig.world.jump_reference(shift);
+    EXPECT_EQ(rig.run(0.001).backwards, 0);
+    EXPECT_EQ(rig.reading().status, Status::kHoldover);
+    EXPECT_EQ(rig.synchronizer().diagnostics().contradictions, ++shifts);
+    const Tally tally = rig.run(12);
+    expect_recovery(tally, 120ms + std::max<Nanos>(-2 * shift, 0ns));
+    EXPECT_LE(shift > 0ns ? tally.most_ahead : tally.most_behind, kOvershoot);
+  }
+}
+
+TEST_F(Recovery, ACounterThatLeapsAheadIsSlewedAwayAtHalfSpeed) {
+  rig.freeze(0, 30s);
+  EXPECT_EQ(rig.run(1).broken(), 0);
+  EXPECT_NEAR(real(rig.synchronizer().diagnostics().slew_left), 59e9, 0.2e9);
+  const Tally tally = rig.run(61);
+  expect_recovery(tally, 59200ms);
+  EXPECT_LE(tally.most_behind, kOvershoot);
+}
+
+TEST_F(Recovery, ACounterThatGoesBackIsReanchored) {
+  rig.freeze(2, -1000s);
+  EXPECT_EQ(rig.run_without_daemon(1).broken(), 0);
+  EXPECT_EQ(rig.reading().error, kUnbounded);
+  expect_recovery(rig.run(1), 100ms);
+}
+
+TEST_F(Recovery, AnAgentStoppedInMidSlewDoesNotOvershoot) {
+  rig.freeze(30);
+  rig.run(0.001);
+  ASSERT_LT(rig.error(), -1'000'000'000);
+  const Tally stopped = rig.run_without_agent(5);
+  EXPECT_EQ(stopped.broken(), 0);
+  const Tally after = rig.run(1);
+  expect_recovery(after, 100ms);
+  EXPECT_LE(std::max(stopped.most_ahead, after.most_ahead), kOvershoot);
+}
+
+TEST_F(Recovery, AnAgentRestartCostsNeitherADropoutNorTheRideThrough) {
+  for (int restart = 0; restart < 20; ++restart) {
+    int dropouts = rig.run_without_agent(0.1).dropouts;
+    rig.restart_agent();
+    const Tally tally = rig.run(0.05 * restart + 0.01);
+    dropouts +=
+        tally.dropouts + rig.run_without_daemon(restart < 5 ? 0.4 : 0).dropouts + rig.run(0.1).dropouts;
+    EXPECT_EQ(dropouts + tally.broken(), 0) << "restart " << restart;
+    EXPECT_LE(tally.worst(), 100);
+  }
+}
+
+TEST_F(Recovery, ARestartedAgentKeepsTheBoundWithoutADaemon) {
+  rig.restart_agent();
+  EXPECT_EQ(rig.run_without_daemon(0.4).dropouts, 0);
+}
+
+TEST_F(Recovery, AFrequencyStepOf20PpmCostsLessThanAMicrosecond) {
+  for (const double step : {20, -20, -20, 20}) {
+    rig.world.ppm += step;
+    const Tally tally = rig.run(3.01);
+    EXPECT_EQ(tally.backwards, 0);
+    EXPECT_LT(tally.worst(), 1000);
+    EXPECT_LE(tally.synced_after.value_or(kUnbounded), 300ms);
+  }
+}
+
+TEST_F(Recovery, AHostThatIsAheadOrSlightlyBehindIsSlewedTo) {
+  for (const Nanos jump : std::initializer_list<Nanos>{1h, -900ms}) {
+    rig.world.jump_reference(jump);
+    ++rig.timescale.id;
+    const HostTime before = rig.reading().time;
+    const RawTime then = rig.world.raw();
+    rig.run(0.001);
+    EXPECT_GT(rig.reading().time, before + (rig.world.raw() - then) / 3);
+    expect_recovery(rig.run(3), 2s);
+    EXPECT_EQ(rig.course().epoch, rig.timescale.id);
+  }
+}
+
+TEST_F(Recovery, AHostThatIsFarBehindWaitsForTheOperator) {
+  rig.synchronizer().start_new_epoch();  // Too early to count.
+  rig.world.jump_reference(-1h);
+  rig.timescale.id = 2;
+  rig.run(0.001);
+  const Tally waiting = rig.run(5);
+  EXPECT_EQ(waiting.broken(), 0);
+  EXPECT_TRUE(waiting.synced_errors.empty());
+  EXPECT_EQ(rig.course().epoch, 1U);
+  EXPECT_EQ(rig.synchronizer().diagnostics().needs_new_epoch, 1U);
+
+  rig.synchronizer().start_new_epoch();
+  expect_recovery(rig.run(1), 100ms);
+  EXPECT_EQ(rig.course().epoch, 2U);
+  EXPECT_EQ(rig.synchronizer().diagnostics().needs_new_epoch, 0U);
+}
+
+TEST(Steering, ADeclaredLimitKeepsTheBoundHonestWhileTheReferenceSwings) {
+  Rig rig(1);
+  rig.timescale.steering_limit_ppm = 5;
+  rig.world.wander = [](double time) { return std::fmod(time, 1.4) < 0.7 ? 5 : -5; };
+  const Tally tally = rig.run(10);
+  expect_recovery(tally, 1s);
+  EXPECT_EQ(rig.synchronizer().diagnostics().contradictions, 0U);
+}
+
+class Rates : public testing::TestWithParam<int> {};
+
+TEST_P(Rates, StaySyncedAndRecoverFromAPause) {
+  const Nanos period = Nanos{1s} / GetParam();
+  Rig rig(1, {.period = period});
+  rig.world.wander = thermal_sine(2);
+  rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return 150 + world.exponential(50); };
+  for (int pass = 0; pass < 2; ++pass) {
+    const Tally tally = rig.run(30);
+    expect_recovery(tally, 100ms + 3 * period);
+    EXPECT_EQ(tally.dropouts, 0);
+    EXPECT_LE(quantile(tally.synced_errors, 1), 250);
+    rig.freeze(30);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Hertz, Rates, testing::Values(1, 2, 16, 128, 1024));
+
+}  // namespace
+}  // namespace cotime::sync::rig
