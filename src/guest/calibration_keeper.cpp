@@ -59,7 +59,11 @@ class CalibrationKeeper final : public Service {
     exchange();
     const transport::GuestReport report = context_.report();
     if (!saving_ && ledger_.heard_both() && automatic_.due(report, stored_calibration(), Steady::now())) {
-      draft(report.sync.calibration);
+      try {
+        draft(report.sync.calibration);
+      } catch (const std::runtime_error& error) {
+        spdlog::error("calibration: not saved: {}", error.what());
+      }
     }
   }
 
@@ -127,9 +131,9 @@ class CalibrationKeeper final : public Service {
   }
 
   Record draft(const Calibration& calibration) {
+    automatic_.saved(Steady::now());
     const Record record = ledger_.draft(calibration);
     drafted_ = true;
-    automatic_.saved(Steady::now());
     exchange();
     return record;
   }

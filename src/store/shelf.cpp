@@ -11,7 +11,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uintmax_t kMaxLogBytes = 64 << 10;  // Each opening reads the whole log.
+// Each opening reads the whole log, but emptying it costs three flushes. This lets about ten commits of
+// every record pass between checkpoints.
+std::uintmax_t max_log_bytes(const Records& records) { return (64 + records.size()) << 10; }
 
 bool holds(const Records& records, const Record& record) {
   const auto found = records.find(record.region);
@@ -61,7 +63,7 @@ void Shelf::write(const Records& wanted, const Records& present) const {
   if (present.empty()) fs::remove(file_);
   Database database{file_};
   // After a failed flush Linux forgets that the pages were dirty, so appending to that log is not safe.
-  if (!present.empty() && (!settled_ || fs::file_size(Database::log_of(file_)) > kMaxLogBytes)) {
+  if (!present.empty() && (!settled_ || fs::file_size(Database::log_of(file_)) > max_log_bytes(present))) {
     database.checkpoint();
   }
   database.execute(

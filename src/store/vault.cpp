@@ -64,6 +64,7 @@ void Vault::flush(std::span<const Record> fresh) {
 void Vault::answer(const Tenant& tenant, const Offer& offer, Time now) {
   Account& account = accounts_[tenant.region];
   const Record record = held(tenant.region, offer.guest);
+  if (offer.durable_version > account.repaired_version) account.repaired_version = 0;  // Old news by now.
   const std::uint64_t repaired = record.version >= account.repaired_version ? account.repaired_version : 0;
   if (repaired != 0 && repaired != account.logged_version && now >= account.quiet_until) {
     spdlog::warn("calibration: the host's copy for {} lacked version {}; it has been repaired", tenant.name,

@@ -19,11 +19,13 @@ class Machine:
         self.running = {}
 
     def start(self, name, identity=None):
-        common = ["--regions", self.folder / "regions", "--state", self.folder / name, "--identity", identity or name]
+        common = ["--regions", self.folder / "regions", "--state", self.folder / name]
+        common += ["--identity", identity or name]
         if name == "host":
             command = [BIN / "cotime-host", *common, "--metrics", "off"]
         else:
-            command = [BIN / "cotime-guest", *common, "--name", name, "--clock", self.folder / f"{name}.clock"]
+            clock = self.folder / f"{name}.clock"
+            command = [BIN / "cotime-guest", *common, "--name", name, "--clock", clock]
         with open(self.folder / f"{name}.log", "a") as log:
             self.running[name] = subprocess.Popen(command, stderr=log)
 
@@ -110,7 +112,8 @@ def test_each_disk_in_turn_is_repaired_from_the_other(machine, damage, first, se
             if shown["guest_copy"] == shown["host_copy"] == "ok":
                 break
             assert time.monotonic() < deadline, shown
-        assert any(("the host's copy lacked" if side == "host" else "caught up") in note for note in shown["notes"])
+        expected = "the host's copy lacked" if side == "host" else "caught up"
+        assert any(expected in note for note in shown["notes"])
         assert "calibration: the" in (machine.folder / f"{side}.log").read_text()
 
 

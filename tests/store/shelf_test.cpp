@@ -32,7 +32,7 @@ RC_GTEST_PROP(Record, SurvivesEncodingButNoFlippedBitOrCut, (std::uint32_t regio
 
 TEST(Record, ImpossibleValuesAreRefused) {
   for (const Calibration& values :
-       {Calibration{.frequency_ppb = NAN}, Calibration{.frequency_ppb = -INFINITY},
+       {Calibration{.frequency_ppb = std::nan("")}, Calibration{.frequency_ppb = -HUGE_VAL},
         Calibration{.asymmetry_ns = INT64_MIN}}) {
     EXPECT_FALSE(decode(encode({.version = 1, .calibration = values})));
   }

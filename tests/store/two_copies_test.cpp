@@ -99,6 +99,26 @@ struct Machine {
     }
   }
 
+  void step_at_random(Record& pending) {
+    const std::uint64_t roll = random() % 100;
+    if (roll < 20) return step_guest_disk();
+    if (roll < 50) return step_mailbox();
+    if (roll < 70) return step_daemon();
+    if (roll < 73) return start_agent();
+    if (roll < 77) return start_daemon();
+    if (roll < 78) return vault.reset();
+    if (roll < 80) return lose_power();
+    if (roll < 82) {
+      mailboxes.emplace();
+    } else if (roll < 88) {
+      damage(ailing, static_cast<Damage>(random() % static_cast<int>(Damage::kCount)));
+    } else if (roll < 92) {
+      faults = {.full = random() % 4 == 0, .error = random() % 4 == 0};
+    } else if (ledger->heard_both()) {
+      pending = draft();
+    }
+  }
+
   std::mt19937_64 random;
   ScratchFolder folder{"/dev/shm"};
   fs::path guest_state = folder / "guest";
@@ -195,30 +215,7 @@ TEST(TwoCopies, NoScheduleOfFaultsLosesOrReusesAnAcknowledgedVersion) {
     for (int stretch = 0; stretch < 8; ++stretch) {
       machine.ailing = machine.random() % 2 == 0 ? machine.guest_state : machine.host_state;
       for (int step = 0; step < 100; ++step) {
-        const std::uint64_t roll = machine.random() % 100;
-        if (roll < 20)
-          machine.step_guest_disk();
-        else if (roll < 50)
-          machine.step_mailbox();
-        else if (roll < 70)
-          machine.step_daemon();
-        else if (roll < 78) {
-          if (machine.ledger->heard_both()) pending = machine.draft();
-        } else if (roll < 84)
-          machine.damage(machine.ailing, static_cast<Damage>(machine.random() % 5));
-        else if (roll < 88)
-          machine.faults = {.full = machine.random() % 4 == 0, .error = machine.random() % 4 == 0};
-        else if (roll < 91)
-          machine.start_agent();
-        else if (roll < 95)
-          machine.start_daemon();
-        else if (roll < 96)
-          machine.vault.reset();
-        else if (roll < 98)
-          machine.mailboxes.emplace();
-        else
-          machine.lose_power();
-
+        machine.step_at_random(pending);
         if (pending.version > 0 && machine.ledger->in_both(pending)) {
           ASSERT_GT(pending.version, acknowledged.version) << "seed " << seed;
           acknowledged = std::exchange(pending, {});

@@ -96,7 +96,7 @@ TEST_F(VaultTest, ANewcomerToARegionSeesNothingOfItsPredecessor) {
 TEST_F(VaultTest, AGuestCanNeitherReadNorWriteAnothersRecordNorStoreNonsense) {
   offer(1, sample(1, 5));
   Record nonsense = sample(2, 1);
-  nonsense.calibration.frequency_ppb = NAN;
+  nonsense.calibration.frequency_ppb = std::nan("");
   for (const Record& record : {sample(1, 6), sample(kGuests + 1, 1), nonsense}) {
     offer(2, record);
     serve();
