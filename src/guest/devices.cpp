@@ -35,9 +35,13 @@ std::vector<fs::path> shared_memories(const fs::path& pci_devices) {
   return memories;
 }
 
-std::uint64_t magic_of(const fs::path& memory) {
+std::uint64_t magic_of(const fs::path& memory) try {
   const platform::Mapping head{memory, platform::Access::kRead, sizeof(transport::RegionHeader)};
   return head.as<const transport::RegionHeader>().magic.load(std::memory_order_acquire);
+} catch (const std::system_error& error) {
+  throw std::runtime_error(fmt::format(
+      "{}. The agent must be root, and the kernel must not be in lockdown, which Secure Boot turns on",
+      error.what()));
 }
 
 fs::path the_only(const std::vector<fs::path>& found, std::string_view what, std::size_t devices) {
