@@ -1,0 +1,1 @@
+cotime_test(judge cotime_sim_report)

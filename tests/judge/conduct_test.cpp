@@ -1,0 +1,95 @@
+// Herds, calibration and actuators.
+#include <gmock/gmock.h>
+
+#include "judge/trial.h"
+
+namespace cotime::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+using Kind = CalibrationCall::Kind;
+using Outcome = Firing::Outcome;
+
+TEST(Herd, AGuestMayStartFourTimesItsUsualRoundsPlusEight) {
+  const auto burst_of = [](int rounds) {
+    Trial trial;
+    for (int i = 0; i < rounds; ++i) trial.evidence.guests[0].round_starts.emplace_back(5s + i * 1ms);
+    return trial.broken();
+  };
+  EXPECT_THAT(burst_of(59), IsEmpty());
+  EXPECT_THAT(burst_of(60), ElementsAre(Promise::kHerd));
+}
+
+TEST(Herd, GuestsMustSpreadOutAgain) {
+  const auto in_step = [](Span span) {
+    constexpr Nanos kPeriod = 8ms;
+    Trial trial(outage(5, 7), 24);
+    for (int guest = 0; guest < 24; ++guest) {
+      for (Nanos at = 0s; at < 20s; at += kPeriod)
+        trial.evidence.guests[guest].round_starts.push_back(
+            at + guest * (span.contains(at) ? 10us : kPeriod / 24));
+    }
+    return trial.broken();
+  };
+  EXPECT_THAT(in_step({7s, 7100ms}), IsEmpty());
+  EXPECT_THAT(in_step({7s, 20s}), ElementsAre(Promise::kHerd));
+  EXPECT_THAT(in_step({0s, 20s}), IsEmpty());  // As before, which is how windows look.
+}
+
+std::set<Promise> broken_by_look(CalibrationCall look, const std::string& events = "") {
+  Trial trial(events);
+  trial.evidence.guests[0].calibration = {{Kind::kSaved, {2s, 2010ms}, 7, {-41.5, 52}}, look};
+  return trial.broken();
+}
+
+TEST(Calibration, WhatWasAcknowledgedMustBeFoundWhole) {
+  const Span later{10s, 10s};
+  EXPECT_THAT(broken_by_look({Kind::kShown, later, 7, {-41.5, 52}}), IsEmpty());
+  EXPECT_THAT(broken_by_look({Kind::kShown, later, 8, {}}), IsEmpty());
+  EXPECT_THAT(broken_by_look({Kind::kRefused, later, 0, {}}), IsEmpty());
+  EXPECT_THAT(broken_by_look({Kind::kShown, {2005ms, 2020ms}, 6, {}}), IsEmpty());
+  EXPECT_THAT(broken_by_look({Kind::kShown, later, 7, {-41.5, 53}}), ElementsAre(Promise::kCalibration));
+  for (const Kind kind : {Kind::kShown, Kind::kStarted, Kind::kSaved})
+    EXPECT_THAT(broken_by_look({kind, later, 6, {}}, event("power_loss", 8, 9)),
+                ElementsAre(Promise::kCalibration));
+}
+
+TEST(Calibration, OnlyTheLossOfBothCopiesExcusesItForGood) {
+  const auto wiped = [](const std::string& side) {
+    return event("disk", 5, 6, "fault = 'wiped'\nside = '" + side + "'");
+  };
+  const CalibrationCall nothing{Kind::kShown, {10s, 10s}, 0, {}};
+  EXPECT_THAT(broken_by_look(nothing, wiped("guest")), ElementsAre(Promise::kCalibration));
+  EXPECT_THAT(broken_by_look(nothing, wiped("host")), ElementsAre(Promise::kCalibration));
+  EXPECT_THAT(broken_by_look(nothing, wiped("guest") + wiped("host")), IsEmpty());
+  EXPECT_THAT(broken_by_look(nothing, wiped("guest") + outage(4, 11)), IsEmpty());
+}
+
+TEST(Firings, MustNotBeEarlyRepeatedOrMisreported) {
+  const auto after_one = [](Firing firing) {
+    Trial trial;
+    trial.evidence.guests[0].firings = {{1s, 1s, 0ns, Outcome::kOnTime}, firing};
+    return trial.broken();
+  };
+  EXPECT_THAT(after_one({2s, 2001ms, 0ns, Outcome::kLate}), IsEmpty());
+  EXPECT_THAT(after_one({2s, 1500ms, 0ns, Outcome::kUntrusted}), IsEmpty());
+  EXPECT_THAT(after_one({2s, 2s - 1ns, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
+  EXPECT_THAT(after_one({1s, 1s + 1us, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
+  EXPECT_THAT(after_one({2s, 2001ms, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
+}
+
+TEST(Firings, SkewKeepsClockErrorApartFromSchedulerDelay) {
+  Trial trial("", 2);
+  trial.evidence.guests[0].firings = {{1s, 1s + 100ns, 40ns, Outcome::kOnTime}};
+  trial.evidence.guests[1].firings = {{1s, 1s + 900ns, -30ns, Outcome::kOnTime}};
+  const Verdict verdict = trial.verdict();
+  ASSERT_EQ(verdict.skews.size(), 1);
+  EXPECT_EQ(verdict.skews[0].clock, 70ns);
+  EXPECT_EQ(verdict.skews[0].scheduler, 800ns);
+  EXPECT_EQ(verdict.skews[0].total, 870ns);
+  EXPECT_EQ(verdict.guests[1].lateness.worst, 930ns);
+}
+
+}  // namespace
+}  // namespace cotime::sim

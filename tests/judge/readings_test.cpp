@@ -1,0 +1,167 @@
+// Each check on readings is seen to fail just past its limit, and to pass just within it.
+#include <gmock/gmock.h>
+
+#include "judge/trial.h"
+
+namespace cotime::sim {
+namespace {
+
+using clock::Status;
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+std::set<Promise> broken_by(const Trial::Spoil& spoil) { return Trial().read(spoil).broken(); }
+
+std::set<Promise> broken_once_by(const std::function<void(Observation&)>& spoil) {
+  return broken_by([&](Nanos time, Observation& seen) {
+    if (time == 5s) spoil(seen);
+  });
+}
+
+TEST(Readings, APerfectClockPassesAndItsErrorIsTheFarEnd) {
+  const Verdict verdict = Trial().lapse({}).verdict();
+  EXPECT_TRUE(verdict.held());
+  EXPECT_EQ(verdict.guests[0].readings, 20'000);
+  EXPECT_EQ(verdict.guests[0].error.worst, 20ns);
+  EXPECT_EQ(verdict.guests[0].dropouts, 0);
+}
+
+TEST(Readings, OneNanosecondBehindAnotherReaderIsCaught) {
+  EXPECT_THAT(broken_once_by([](Observation& seen) { seen.floor = seen.reading.time; }), IsEmpty());
+  EXPECT_THAT(broken_once_by([](Observation& seen) { seen.floor = seen.reading.time + 1ns; }),
+              ElementsAre(Promise::kOrder));
+}
+
+TEST(Readings, OrderHoldsEvenWhileUnbounded) {
+  EXPECT_THAT(broken_once_by([](Observation& seen) { Trial::hold_over(seen, -1ms - 1ns, kUnbounded); }),
+              ElementsAre(Promise::kOrder));
+}
+
+TEST(Readings, UnsyncedIsOnlyForBeforeTheFirstSync) {
+  EXPECT_THAT(broken_once_by([](Observation& seen) { seen.reading = {}; }), ElementsAre(Promise::kOrder));
+  EXPECT_THAT(broken_by([](Nanos time, Observation& seen) {
+                seen.reading = time < 1s ? clock::Reading{} : seen.reading;
+              }),
+              IsEmpty());
+}
+
+TEST(Readings, SyncedIsJudgedByTheNearEndOfTheBracket) {
+  const auto biased = [](Nanos bias) {
+    return broken_by([=](Nanos, Observation& seen) { seen.reading.time += bias; });
+  };
+  for (const int sign : {1, -1}) {
+    EXPECT_THAT(biased(sign * 320ns), IsEmpty());
+    EXPECT_THAT(biased(sign * 321ns), ElementsAre(Promise::kSynced));
+  }
+  EXPECT_THAT(broken_once_by([](Observation& seen) { seen.reading.error = 1000ns; }), IsEmpty());
+  EXPECT_THAT(broken_once_by([](Observation& seen) { seen.reading.error = 1001ns; }),
+              ElementsAre(Promise::kSynced));
+}
+
+TEST(Readings, HoldoverMustBeHonest) {
+  EXPECT_THAT(broken_once_by([](Observation& seen) { Trial::hold_over(seen, 5020ns, 5us); }), IsEmpty());
+  EXPECT_THAT(broken_once_by([](Observation& seen) { Trial::hold_over(seen, 5021ns, 5us); }),
+              ElementsAre(Promise::kHoldover));
+}
+
+TEST(Readings, AWildTimeIsABreachAndNoOverflow) {
+  for (const std::int64_t time : {INT64_MIN, INT64_MAX})
+    EXPECT_THAT(broken_once_by([=](Observation& seen) { seen.reading.time = host_time(time); }),
+                Contains(Promise::kSynced));
+}
+
+// No two neighbours show it: in 10 us, 600 ppm is far less than a bracket.
+TEST(Readings, TheRateIsCheckedOverEverySpanOfAStretch) {
+  const auto slewing = [](int ppm) {
+    const auto spoil = [=](Nanos time, Observation& seen) {
+      seen.reading.time += std::min<Nanos>(time, 1500us) * ppm / 1'000'000;
+      seen.reading.error = 1000ns;
+    };
+    return Trial(outage(0.01, 20)).read(spoil, 10us, 5ms).broken();
+  };
+  for (const int sign : {1, -1}) {
+    EXPECT_THAT(slewing(sign * 500), IsEmpty());
+    EXPECT_THAT(slewing(sign * 600), ElementsAre(Promise::kSlewing));
+  }
+}
+
+// The clock starts `error` off, and is corrected from 10 ms on at `rate`, until it is `past` beyond zero.
+std::set<Promise> broken_by_correction(Nanos error, double rate, Nanos past, const std::string& events = "") {
+  const auto spoil = [=](Nanos time, Observation& seen) {
+    const auto done = std::chrono::duration_cast<Nanos>(std::max(time - 10ms, 0ns) * rate);
+    const Nanos left = std::max(abs(error) - done, -past);
+    Trial::hold_over(seen, error > 0ns ? left : -left, abs(error));
+  };
+  return Trial(events + outage(0.1, 20)).read(spoil, 20us, 50ms).broken();
+}
+
+TEST(Readings, CorrectionsAreSlewsAtNoLessThanHalfSpeed) {
+  EXPECT_THAT(broken_by_correction(-30s, 1500, 0ns), IsEmpty());
+  EXPECT_THAT(broken_by_correction(-30s, 1e7, 0ns), ElementsAre(Promise::kSlewing));
+  EXPECT_THAT(broken_by_correction(5ms, 0.5, 0ns), IsEmpty());
+  EXPECT_THAT(broken_by_correction(5ms, 0.55, 0ns), ElementsAre(Promise::kSlewing));
+}
+
+TEST(Readings, OvershootIsCaughtUnlessHiddenDelayExplainsIt) {
+  for (const Nanos error : {5ms, -5ms}) {
+    EXPECT_THAT(broken_by_correction(error, 0.4, 270ns), IsEmpty());
+    EXPECT_THAT(broken_by_correction(error, 0.4, 271ns), ElementsAre(Promise::kOvershoot));
+  }
+  const std::string hidden = event("delay", 0, 20, "direction = 'to_host'\nwhere = 'hidden'\nns = 600");
+  EXPECT_THAT(broken_by_correction(5ms, 0.4, 570ns, hidden), IsEmpty());
+  EXPECT_THAT(broken_by_correction(5ms, 0.4, 571ns, hidden), ElementsAre(Promise::kOvershoot));
+}
+
+Trial::Spoil wrong_in(Span span) {
+  return [=](Nanos time, Observation& seen) {
+    if (span.contains(time)) seen.reading.time += 2us;
+    if (Span{span.until, span.until + 50ms}.contains(time)) Trial::hold_over(seen, 0ns, 5us);
+  };
+}
+
+TEST(Readings, ABrokenEnvelopeIsReportedAndExcusesOnlyWhatFollowsSoon) {
+  const std::string step = event("frequency", 5, 20, "step_ppm = 20");
+  const Verdict verdict = Trial(step).read(wrong_in({5010ms, 5030ms})).verdict();
+  EXPECT_TRUE(verdict.held());
+  const BrokenAssumption& assumption = verdict.guests[0].assumptions.at(0);
+  EXPECT_EQ(assumption.detected_after, 30ms + 20ns);
+  EXPECT_EQ(assumption.worst_excess, 1680ns);
+  EXPECT_THAT(Trial(step).read(wrong_in({4990ms, 5030ms})).broken(), Contains(Promise::kSynced));
+  EXPECT_THAT(Trial(step).read(wrong_in({5010ms, 8100ms})).broken(), Contains(Promise::kSynced));
+  const auto backwards = [](Nanos time, Observation& seen) {
+    seen.floor = time == 5010ms ? seen.after : HostTime{};
+  };
+  EXPECT_THAT(Trial(step).read(backwards).broken(), ElementsAre(Promise::kOrder));
+}
+
+TEST(Readings, APauseWithAMarkerExcusesNothing) {
+  const auto after_pause = [](const std::string& keys) {
+    return Trial(event("pause", 4, 5, "counter = 'frozen'\nstep_ppm = 20\n" + keys))
+        .read(wrong_in({5s, 5001ms}))
+        .broken();
+  };
+  EXPECT_THAT(after_pause(""), Contains(Promise::kSynced));
+  EXPECT_THAT(after_pause("marker = false"), IsEmpty());
+}
+
+TEST(Readings, ARogueIsNotCoveredUntilItReboots) {
+  const std::string rogue = event("rogue", 4, 6, "does = 'scribble'");
+  EXPECT_THAT(Trial(rogue).read(wrong_in({5s, 5500ms})).broken(), IsEmpty());
+  EXPECT_THAT(Trial(rogue).read(wrong_in({6500ms, 6501ms})).broken(), Contains(Promise::kSynced));
+}
+
+TEST(Histogram, QuantilesErrHighByAtMostThreePercent) {
+  for (const std::int64_t unit : {1, 7, 1000, 123'456'789}) {
+    Histogram histogram;
+    for (int i = 1; i <= 1000; ++i) histogram.add(Nanos{i * unit});
+    const Quantiles quantiles = histogram.quantiles();
+    EXPECT_EQ(quantiles.count, 1000);
+    EXPECT_EQ(quantiles.worst, Nanos{1000 * unit});
+    EXPECT_THAT(quantiles.p50.count(), testing::AllOf(testing::Ge(500 * unit), testing::Le(516 * unit)));
+    EXPECT_GE(quantiles.p99.count(), 990 * unit);
+  }
+}
+
+}  // namespace
+}  // namespace cotime::sim
