@@ -55,7 +55,7 @@ TEST(Calibration, WhatWasAcknowledgedMustBeFoundWhole) {
                 ElementsAre(Promise::kCalibration));
 }
 
-TEST(Calibration, OnlyTheLossOfBothCopiesExcusesItForGood) {
+TEST(Calibration, OnlyTheLossOfBothCopiesExcusesIt) {
   const auto wiped = [](const std::string& side) {
     return event("disk", 5, 6, "fault = 'wiped'\nside = '" + side + "'");
   };
@@ -63,7 +63,8 @@ TEST(Calibration, OnlyTheLossOfBothCopiesExcusesItForGood) {
   EXPECT_THAT(broken_by_look(nothing, wiped("guest")), ElementsAre(Promise::kCalibration));
   EXPECT_THAT(broken_by_look(nothing, wiped("host")), ElementsAre(Promise::kCalibration));
   EXPECT_THAT(broken_by_look(nothing, wiped("guest") + wiped("host")), IsEmpty());
-  EXPECT_THAT(broken_by_look(nothing, wiped("guest") + outage(4, 11)), IsEmpty());
+  EXPECT_THAT(broken_by_look(nothing, wiped("guest") + outage(4, 11)), ElementsAre(Promise::kCalibration));
+  EXPECT_THAT(broken_by_look({Kind::kStarted, {10s, 10s}, 0, {}}, wiped("guest")), IsEmpty());
 }
 
 TEST(Firings, MustNotBeEarlyRepeatedOrMisreported) {

@@ -10,30 +10,22 @@ namespace {
 
 using Kind = CalibrationCall::Kind;
 
-// The first fault of that side's disk in the span. The host keeps all guests' copies in one store.
-std::optional<Nanos> disk_fault(const Hearing& hearing, Disk::Side side, const Span& during) {
-  for (const LandedFault& fault : hearing.all.faults) {
+// Whether that side's copy was damaged, or could not be read. The host keeps all guests' in one store.
+bool harmed(const Hearing& hearing, Disk::Side side, const Span& during) {
+  return std::ranges::any_of(hearing.all.faults, [&](const LandedFault& fault) {
     const auto* disk = hearing.scenario.events.at(fault.event).as<Disk>();
-    if (disk == nullptr || disk->side != side) continue;
-    if (side == Disk::Side::kGuest && !(disk->damages() && strikes(fault, hearing.scenario, hearing.guest)))
-      continue;
-    if (during.touches({fault.span.at, disk->damages() ? fault.span.at : fault.span.until}))
-      return fault.span.at;
-  }
-  return std::nullopt;
+    if (disk == nullptr || disk->side != side) return false;
+    if (side == Disk::Side::kGuest && !strikes(fault, hearing.scenario, hearing.guest)) return false;
+    return disk->damages() ? during.touches({fault.span.at, fault.span.at})
+                           : disk->fault == Disk::Fault::kError && during.touches(fault.span);
+  });
 }
 
-// A record may be missing only after damage to the guest's disk: for good if the host's copy was harmed or
-// could not be made, and otherwise while the guest has not had the usual time to fetch it.
+// Only harm to both copies may lose a record. An agent starts from its own without waiting for the host's.
 bool may_be_missing(const Hearing& hearing, const CalibrationCall& saved, const CalibrationCall& later) {
-  const Timeline& timeline = hearing.timeline;
   const Span since{saved.span.at, later.span.until};
-  const auto damaged = disk_fault(hearing, Disk::Side::kGuest, since);
-  if (!damaged) return false;
-  const bool never_copied =
-      timeline.hindered(Cause::kDaemonOutage, saved.span) && timeline.settled_after(saved.span.at) > *damaged;
-  return never_copied || disk_fault(hearing, Disk::Side::kHost, since) ||
-         timeline.settled_after(std::max(*damaged, later.span.at - kRecoveryLimit)) > later.span.at;
+  return harmed(hearing, Disk::Side::kGuest, since) &&
+         (later.kind == Kind::kStarted || harmed(hearing, Disk::Side::kHost, since));
 }
 
 }  // namespace

@@ -1,0 +1,70 @@
+// The faults of virtual time really happen, and the judge really sees the clock.
+#include "sim/virtual/host_run.h"
+
+#include <gmock/gmock.h>
+
+#include "judge/trial.h"
+#include "sim/report/report.h"
+#include "sim/scenario/random_faults.h"
+
+namespace cotime::sim {
+namespace {
+
+Verdict verdict_on(const std::string& events) {
+  const Scenario scenario = scenario_with(events, 1);
+  return judge(scenario, run_host(scenario));
+}
+
+TEST(VirtualHost, ReplaysFromItsSeed) {
+  const auto plots = [](std::uint64_t seed) {
+    const Scenario scenario = with_random_faults(parse_scenario("seconds = 5\nguests = 2", "s", seed));
+    const Evidence evidence = run_host(scenario);
+    return plots_of(scenario, evidence, judge(scenario, evidence));
+  };
+  EXPECT_TRUE(plots(1) == plots(1));
+  EXPECT_FALSE(plots(1) == plots(2));
+}
+
+TEST(VirtualHost, AFalseFloorBreaksAPromise) {
+  const Verdict verdict =
+      verdict_on("[[group]]\nfloor_to_host_ns = 1200\n" +
+                 event("delay", 0, 20, "direction = 'to_guest'\nwhere = 'hidden'\nns = 1200"));
+  ASSERT_FALSE(verdict.held());
+  EXPECT_EQ(verdict.breaches[0].promise, Promise::kSynced);
+}
+
+TEST(VirtualHost, AFrozenCounterWithNoMarkerAndNoDaemonGoesUnseen) {
+  const Verdict verdict =
+      verdict_on(outage(4, 8) + event("pause", 4.1, 5.1, "counter = 'frozen'\nmarker = false"));
+  EXPECT_TRUE(verdict.held());
+  EXPECT_NEAR(in_seconds(verdict.guests[0].assumptions.at(0).worst_excess), 1, 0.001);
+}
+
+TEST(VirtualHost, AMarkerOrARunningDaemonRevealsIt) {
+  EXPECT_TRUE(verdict_on(outage(4, 8) + event("pause", 4.1, 5.1, "counter = 'frozen'")).held());
+  const Verdict verdict = verdict_on(event("pause", 4.1, 5.1, "counter = 'frozen'\nmarker = false"));
+  EXPECT_EQ(verdict.guests[0].assumptions.at(0).wrong_readings, 0);
+}
+
+TEST(VirtualHost, ReadersAgeTheBoundWhileTheAgentOrDaemonIsAway) {
+  for (const char* kind : {"kill", "hang"}) {
+    const Verdict no_agent = verdict_on(event(kind, 5, 10, "process = 'agent'"));
+    const Verdict no_daemon = verdict_on(event(kind, 5, 10, "process = 'host'"));
+    EXPECT_TRUE(no_agent.held() && no_daemon.held());
+    EXPECT_EQ(no_agent.guests[0].dropouts, 1);
+    EXPECT_EQ(no_daemon.guests[0].dropouts, 0);
+    EXPECT_GT(no_daemon.guests[0].outside_synced, 3s);
+  }
+}
+
+TEST(VirtualHost, NeighboursShowAsResidenceAndNotAsError) {
+  const Scenario scenario = scenario_with("transport = 'ring'\n" + event("neighbours", 5, 20, "ns = 4000"));
+  const Evidence evidence = run_host(scenario);
+  const Json report = report_of(scenario, evidence, judge(scenario, evidence));
+  EXPECT_NEAR(report["faults"][0]["ring_residence_ns"]["p50"].get<double>(), 4000, 200);
+  EXPECT_LT(report["worst"]["error_worst_ns"]["value"], 250);
+  EXPECT_EQ(report["worst"]["dropouts"]["value"], 0);
+}
+
+}  // namespace
+}  // namespace cotime::sim

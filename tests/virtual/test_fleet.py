@@ -1,0 +1,57 @@
+"""Fixed-seed slices of `cotime sim --virtual`."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+COTIME = Path(os.environ["COTIME_PREFIX"]) / "bin" / "cotime"
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
+
+
+def sim(*arguments):
+    return subprocess.run([COTIME, "sim", *map(str, arguments)], capture_output=True, text=True)
+
+
+def run_virtual(scenario, out, *arguments):
+    result = sim(scenario, "--virtual", "--out", out, *arguments)
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert "VIRTUAL" in result.stdout
+    return json.loads((out / "report.json").read_text())
+
+
+def written(folder, text):
+    (folder / "scenario.toml").write_text(text)
+    return folder / "scenario.toml"
+
+
+@pytest.mark.parametrize("mode", ["poll", "windows"])
+@pytest.mark.parametrize("transport", ["ring", "lane", "both"])
+def test_random_faults_break_no_promise(tmp_path, transport, mode):
+    scenario = written(tmp_path, f"seconds = 120\nguests = 8\ntransport = '{transport}'\nhost_mode = '{mode}'\n")
+    report = run_virtual(scenario, tmp_path, "--random-faults", "--hosts", 16, "--seed", 1)
+    assert len(report["each_host"]) == 16
+    assert report["broken_assumptions"] == []
+    assert report["promises"]["recovery_3s"]["checked"] > 500
+
+
+@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry"])
+def test_no_dropout_in_the_shipped_scenarios(tmp_path, name):
+    report = run_virtual(SCENARIOS / f"{name}.toml", tmp_path, "--hosts", 8, "--seed", 1)
+    assert report["worst"]["dropouts"]["value"] == 0
+
+
+def test_a_printed_schedule_replays_one_host_of_a_fleet(tmp_path):
+    base = written(tmp_path, "seconds = 20\nguests = 3\n")
+    fleet = run_virtual(base, tmp_path, "--random-faults", "--hosts", 3, "--seed", 5)
+    seed = fleet["worst_host_seed"]
+    printed = sim(base, "--random-faults", "--print-scenario", "--seed", seed).stdout
+    assert run_virtual(written(tmp_path, printed), tmp_path, "--seed", seed)["guests"] == fleet["guests"]
+
+
+def test_a_run_too_large_for_memory_is_refused_at_once(tmp_path):
+    result = sim(written(tmp_path, "seconds = 86400\nguests = 1024\n"), "--virtual", "--out", tmp_path)
+    assert result.returncode == 2
+    assert "the limit is" in result.stderr
