@@ -9,6 +9,7 @@
 #include "sim/live/janitor.h"
 #include "sim/live/live_run.h"
 #include "sim/report/report.h"
+#include "sim/scenario/random_faults.h"
 #include "sim/virtual/fleet.h"
 
 namespace cotime::sim {
@@ -19,6 +20,7 @@ struct Arguments {
   std::optional<std::uint64_t> seed;
   LiveOptions live{.out = "cotime-sim-out"};
   bool is_virtual = false;
+  bool print_scenario = false;
   FleetOptions fleet;
 };
 
@@ -50,8 +52,9 @@ void declare(CLI::App& app, Arguments& arguments) {
   app.add_option("--hosts", arguments.fleet.hosts, "Runs this many hosts; host n has seed + n")
       ->check(CLI::Range(std::size_t{1}, kMaxHosts))
       ->needs(is_virtual);
-  app.add_flag("--random-faults", arguments.fleet.random_faults, "Adds faults drawn from each host's seed")
-      ->needs(is_virtual);
+  app.add_flag("--random-faults", arguments.fleet.random_faults, "Adds faults drawn from each host's seed");
+  app.add_flag("--print-scenario", arguments.print_scenario,
+               "Prints the scenario with the drawn faults, and stops");
 }
 
 // Before the run, so that a mistake here does not cost its results.
@@ -73,12 +76,15 @@ int run(int argc, const char* const* argv) {
   }
 
   const LiveOptions& live = arguments.live;
-  const Scenario scenario = load_scenario(arguments.scenario, arguments.seed);
+  const Scenario base = load_scenario(arguments.scenario, arguments.seed);
+  const Scenario scenario = arguments.fleet.random_faults ? with_random_faults(base) : base;
+  if (arguments.print_scenario)
+    return std::fputs(scenario.text.c_str(), stdout) < 0 ? kExitCannotRun : kExitFine;
   require_writable(live.out);
   if (arguments.is_virtual) {
     arguments.fleet.out = live.out;
     arguments.fleet.as_json = live.as_json;
-    return run_virtual(scenario, arguments.fleet);
+    return run_virtual(base, arguments.fleet);
   }
   return run_with_janitor([&](const std::filesystem::path& workspace) {
     return conclude(scenario, run_live(scenario, live, workspace), live.out, live.as_json);

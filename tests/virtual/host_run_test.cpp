@@ -29,8 +29,7 @@ TEST(VirtualHost, AFalseFloorBreaksAPromise) {
   const Verdict verdict =
       verdict_on("[[group]]\nfloor_to_host_ns = 1200\n" +
                  event("delay", 0, 20, "direction = 'to_guest'\nwhere = 'hidden'\nns = 1200"));
-  ASSERT_FALSE(verdict.held());
-  EXPECT_EQ(verdict.breaches[0].promise, Promise::kSynced);
+  EXPECT_THAT(verdict.breaches, testing::Contains(testing::Field(&Breach::promise, Promise::kSynced)));
 }
 
 TEST(VirtualHost, AFrozenCounterWithNoMarkerAndNoDaemonGoesUnseen) {

@@ -148,7 +148,7 @@ void ReaderLog::measure(const Seen& seen) {
   if (seen.status == Status::kUnsynced) return;
 
   const bool narrow = seen.after - seen.before <= kNarrowBracket;
-  if (narrow || seen.near_error != 0ns) {
+  if (narrow || abs(seen.near_error) > std::min(seen.bound, 8 * (seen.after - seen.before))) {
     const Nanos error = narrow ? (seen.least_error + seen.most_error) / 2 : seen.near_error;
     slice.least_error = std::min(slice.least_error, error);
     slice.most_error = std::max(slice.most_error, error);

@@ -58,7 +58,8 @@ struct Gap {
   Span span{.until = kNever};  // From its first reading to the next SYNCED one.
 };
 
-// A slice of the run, for plots. Errors are the middles of narrow brackets, and the near ends of wide ones.
+// A slice of the run, for plots. Errors are the middles of narrow brackets. A wide one counts, by its near
+// end, only if that is a breach or dwarfs the bracket.
 struct Slice {
   Nanos least_error = Nanos::max();
   Nanos most_error = Nanos::min();
