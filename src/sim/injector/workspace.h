@@ -21,6 +21,7 @@ struct Workspace {
   [[nodiscard]] static File disk(const File& machine) { return machine / "disk"; }
   [[nodiscard]] static File counter(const File& machine) { return machine / "counter"; }
   [[nodiscard]] static File vmclock(const File& machine) { return machine / "vmclock"; }
+  [[nodiscard]] static File reader_logs(const File& machine) { return machine / "readers"; }
   [[nodiscard]] static File memory(const File& machine) { return machine / "run"; }  // Lost at a reboot.
   [[nodiscard]] static File clock(const File& machine) { return memory(machine) / "clock"; }
 };

@@ -4,8 +4,10 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <span>
 #include <thread>
 
+#include "sim/live/mapped_file.h"
 #include "sim/live/readers.h"
 #include "sim/live/senders.h"
 
@@ -39,7 +41,19 @@ pid_t start_app(const Setting& setting, std::size_t guest) {
       .pid();
 }
 
-void run_applications(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs) {
+platform::Mapping map_logs(const Setting& setting, std::size_t guest) {
+  return {Workspace::reader_logs(setting.workspace.guest(guest)), platform::Access::kWrite};
+}
+
+void run_applications(const Setting& setting, std::size_t guest) {
+  const auto file = map_logs(setting, guest);
+  const std::span logs(&file.as<ReaderLog>(), reader_count(setting, guest));
+  GuestBoard& board = setting.board.guest(guest);
+  if (!board.logs_begun) {
+    for (ReaderLog& log : logs) std::construct_at(&log, setting.board.start, setting.scenario.length);
+    board.logs_begun = true;
+  }
+
   Child sender;
   Child reader;
   if (is_sender(setting.scenario, guest))
@@ -57,8 +71,8 @@ void run_applications(const Setting& setting, std::size_t guest, std::span<Reade
 
   int status = 0;
   for (pid_t ended = 0; (ended = ::wait(&status)) > 0;) {
-    if (ended == app) setting.board.guest(guest).app_wait_status = status;
-    if (ended == reader.pid()) setting.board.guest(guest).reader_wait_status = status;
+    if (ended == app) board.app_wait_status = status;
+    if (ended == reader.pid()) board.reader_wait_status = status;
   }
 }
 
@@ -69,8 +83,20 @@ std::size_t reader_count(const Setting& setting, std::size_t guest) {
   return setting.options.app.empty() ? 3 : 1;
 }
 
-Child start_applications(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs) {
-  return Child::fork("cotime-apps", [&] { run_applications(setting, guest, logs); });
+void make_reader_logs(const Setting& setting, std::size_t guest) {
+  const std::size_t size = std::max<std::size_t>(1, reader_count(setting, guest) * sizeof(ReaderLog));
+  static_cast<void>(make_mapped_file(Workspace::reader_logs(setting.workspace.guest(guest)), {}, size));
+}
+
+std::vector<ReaderLog> reader_logs(const Setting& setting, std::size_t guest) {
+  if (!setting.board.guest(guest).logs_begun) return {};
+  const auto file = map_logs(setting, guest);
+  const std::span logs(&file.as<ReaderLog>(), reader_count(setting, guest));
+  return {logs.begin(), logs.end()};
+}
+
+Child start_applications(const Setting& setting, std::size_t guest) {
+  return Child::fork("cotime-apps", [&] { run_applications(setting, guest); });
 }
 
 std::vector<std::string> guest_environment(const Setting& setting, std::size_t guest) {

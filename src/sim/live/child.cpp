@@ -98,6 +98,8 @@ void Child::signal(int signal) const {
   if (started()) ::kill(pid_, signal);
 }
 
+void Child::begin_to_stop() const { signal_all(process_tree(pid_), SIGSTOP); }
+
 void Child::stop() {
   while (!try_stop_tree(pid_)) {
     throw_if_interrupted();

@@ -37,6 +37,9 @@ class Child {
 
   void signal(int signal) const;
 
+  // Lets many begin to stop at once, ahead of stop().
+  void begin_to_stop() const;
+
   // Returns once none of the threads of this process or its descendants can run.
   void stop();
 

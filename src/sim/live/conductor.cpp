@@ -1,8 +1,11 @@
 #include "sim/live/conductor.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <thread>
 #include <tuple>
+#include <utility>
 
 #include "sim/disk/disk.h"
 #include "sim/live/janitor.h"
@@ -14,6 +17,9 @@ using namespace std::chrono_literals;
 
 // The longest that a resumed agent is held back, so that a reader comes first. It counts as recovery time.
 constexpr Nanos kWaitForFirstRead = 10ms;
+
+// Beyond this, the run is no longer the one that the scenario describes.
+constexpr Nanos kMostLateness = 1s;
 
 template <class... Kinds>
 bool is_one_of(const Event& event) {
@@ -51,6 +57,12 @@ Nanos Conductor::next_cue() const {
 
 void Conductor::act() {
   const Cue first = cues_[next_];
+  if (const Nanos late = setting_.board.now() - first.time;
+      late > kMostLateness && !std::exchange(fell_behind_, true)) {
+    evidence_.failures.push_back(
+        fmt::format("this machine is too small for the scenario: what was due at {:g} s came {:.1f} s late",
+                    in_seconds(first.time), in_seconds(late)));
+  }
   const std::size_t from = next_;
   while (next_ < cues_.size() && cues_[next_].time == first.time && cues_[next_].edge == first.edge) ++next_;
   const auto cues = std::span(cues_).subspan(from, next_ - from);
@@ -139,7 +151,8 @@ void Conductor::hold(const Event& event, int change) {
 void Conductor::strike_machines() {
   for (auto& guest : cast_.guests) guest.machine.begin_to_strike();
   cast_.host.strike();
-  for (auto& guest : cast_.guests) guest.machine.strike();
+  for (auto& guest : cast_.guests) guest.machine.strike_agent();
+  for (auto& guest : cast_.guests) guest.machine.strike_applications();
 }
 
 void Conductor::restore_machines() {
@@ -185,14 +198,8 @@ void Conductor::before_restore(const Event& event) {
     for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.end_pause(*pause); });
   if (const auto* const kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions)
     cast_.host.remove_regions();
-  if (is_one_of<Rogue>(event)) {
-    for_each_guest(event, [&](std::size_t number) {
-      GuestMachine& guest = cast_.guests[number].machine;
-      ++guest.holds.off;
-      guest.strike();
-      --guest.holds.off;
-    });
-  }
+  if (is_one_of<Rogue>(event))
+    for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.power_off(); });
 }
 
 void Conductor::damage(std::size_t index, const Disk& fault) {

@@ -55,6 +55,7 @@ class Conductor {
   std::vector<LandedFault> faults_;  // At their planned times until they land.
   std::vector<Cue> cues_;
   std::size_t next_ = 0;
+  bool fell_behind_ = false;
 };
 
 }  // namespace cotime::sim

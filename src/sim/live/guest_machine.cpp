@@ -9,7 +9,6 @@
 #include "base/errors.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/applications.h"
-#include "sim/live/mapped_file.h"
 
 namespace cotime::sim {
 namespace {
@@ -39,10 +38,6 @@ Launch agent_launch(const Setting& setting, std::size_t guest) {
   return launch;
 }
 
-platform::Mapping make_log_file(const std::filesystem::path& machine, std::size_t readers) {
-  return make_mapped_file(machine / "readers", {}, std::max<std::size_t>(1, readers * sizeof(ReaderLog)));
-}
-
 }  // namespace
 
 GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
@@ -51,10 +46,9 @@ GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
       board_(setting.board.guest(number)),
       counter_(setting.workspace.guest(number), Oscillator::of_guest(setting.scenario, number), setting.board,
                setting.scenario.length),
-      agent_(fmt::format("the agent of guest {}", number), agent_launch(setting, number)),
-      log_file_(make_log_file(setting.workspace.guest(number), reader_count(setting, number))),
-      logs_(&log_file_.as<ReaderLog>(), reader_count(setting, number)) {
+      agent_(fmt::format("the agent of guest {}", number), agent_launch(setting, number)) {
   std::filesystem::create_directories(Workspace::disk(setting.workspace.guest(number)));
+  make_reader_logs(setting, number);
 }
 
 void GuestMachine::begin_to_strike() const {
@@ -62,19 +56,29 @@ void GuestMachine::begin_to_strike() const {
 }
 
 // The agent goes first: in the middle of a stall it has stopped the applications, and would resume them.
-void GuestMachine::strike() {
+void GuestMachine::strike_agent() {
   const bool was_running = agent_.running();
   if (holds.off > 0 || holds.agent_killed > 0) agent_.kill();
   if (holds.paused > 0 || holds.agent_hung > 0) agent_.set_stopped(true);
+  if (holds.off > 0 || holds.paused > 0) {
+    if (!paused_) applications_.begin_to_stop();
+  } else if (was_running && !agent_.running()) {
+    applications_.resume();
+  }
+}
 
+void GuestMachine::strike_applications() {
   if (holds.off > 0) {
     kill_applications();
   } else if (holds.paused > 0) {
     if (!std::exchange(paused_, true)) applications_.stop();
     if (holds.frozen > 0 && !frozen_at_) frozen_at_ = counter_.now();
-  } else if (was_running && !agent_.running()) {
-    applications_.resume();
   }
+}
+
+void GuestMachine::power_off() {
+  agent_.kill();
+  kill_applications();
 }
 
 void GuestMachine::end_pause(const Pause& pause) {
@@ -92,7 +96,7 @@ void GuestMachine::restore_applications() {
 
 bool GuestMachine::awaits_first_read() const {
   return agent_.launched() && !agent_.running() && holds.paused == 0 && holds.agent_hung == 0 &&
-         !logs_.empty() && !board_.bell.answered();
+         reader_count(setting_, number_) > 0 && !board_.bell.answered();
 }
 
 void GuestMachine::restore_agent() {
@@ -108,15 +112,10 @@ void GuestMachine::boot() {
   std::filesystem::create_directories(memory);
   counter_.set(counter_at_boot(setting_.scenario, number_, boots_++));
   board_.maximum.time_ns = 0;
-  if (!first_boot_) make_logs();
+  if (!first_boot_) first_boot_ = setting_.board.now();
   on_ = true;
-  applications_ = start_applications(setting_, number_, logs_);
+  applications_ = start_applications(setting_, number_);
   board_.applications = applications_.pid();
-}
-
-void GuestMachine::make_logs() {
-  for (ReaderLog& log : logs_) std::construct_at(&log, setting_.board.start, setting_.scenario.length);
-  first_boot_ = setting_.board.now();
 }
 
 void GuestMachine::kill_applications() {
@@ -156,11 +155,10 @@ void GuestMachine::terminate_applications() { signal_all(descendants_of(applicat
 bool GuestMachine::applications_ended() const { return descendants_ended(applications_.pid()); }
 
 void GuestMachine::shut_down(GuestEvidence& evidence) {
-  agent_.kill();
-  kill_applications();
+  power_off();
   evidence.booted = first_boot_.value_or(setting_.scenario.length);
   evidence.agent = agent_.usage();
-  if (first_boot_) evidence.readers.assign(logs_.begin(), logs_.end());
+  evidence.readers = reader_logs(setting_, number_);
 }
 
 bool GuestMachine::synced() const { return !paused_ && board_.last_status == clock::Status::kSynced; }

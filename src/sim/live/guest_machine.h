@@ -2,7 +2,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 #include <string>
 #include <vector>
 
@@ -29,11 +28,15 @@ class GuestMachine {
 
   // Doing each step for every guest before the next makes many guests stop, or resume, together.
   void begin_to_strike() const;
-  void strike();
+  void strike_agent();
+  void strike_applications();
   void end_pause(const Pause& pause);
   void restore_applications();
   [[nodiscard]] bool awaits_first_read() const;  // It has resumed, and its agent should not run yet.
   void restore_agent();
+
+  // Unless it is held off, the next restore_agent() boots it again.
+  void power_off();
 
   void look_for_failures(Nanos now, std::vector<std::string>& failures);
 
@@ -51,7 +54,6 @@ class GuestMachine {
 
  private:
   void boot();
-  void make_logs();
   void kill_applications();
 
   const Setting& setting_;
@@ -60,8 +62,6 @@ class GuestMachine {
   VirtualCounter counter_;
   Supervised agent_;
   Child applications_;
-  platform::Mapping log_file_;
-  std::span<ReaderLog> logs_;
   bool on_ = false;
   bool paused_ = false;
   std::optional<RawTime> frozen_at_;

@@ -1,6 +1,7 @@
 #include "sim/live/mapped_file.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 
 #include "base/errors.h"
 
@@ -14,6 +15,10 @@ platform::Mapping make_mapped_file(const std::filesystem::path& path, std::strin
   errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
   if (errno != 0) throw_errno("cannot make room for " + path.string());
   return {path, platform::Access::kWrite};
+}
+
+void keep_from_children(const platform::Mapping& mapping) {
+  ::madvise(&mapping.as<std::byte>(), mapping.size(), MADV_DONTFORK);
 }
 
 }  // namespace cotime::sim

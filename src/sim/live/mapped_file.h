@@ -13,4 +13,7 @@ namespace cotime::sim {
 [[nodiscard]] platform::Mapping make_mapped_file(const std::filesystem::path& path, std::string_view head,
                                                  std::size_t size);
 
+// Forked children do not get this mapping. A fork pays for each one, and a full host has thousands.
+void keep_from_children(const platform::Mapping& mapping);
+
 }  // namespace cotime::sim

@@ -22,7 +22,9 @@ void Supervised::kill() {
   launched_ = stopped_ = false;
 }
 
-void Supervised::begin_to_stop() const { child_.signal(SIGSTOP); }
+void Supervised::begin_to_stop() const {
+  if (running()) child_.signal(SIGSTOP);
+}
 
 void Supervised::set_stopped(bool stopped) {
   if (!child_.started() || std::exchange(stopped_, stopped) == stopped) return;

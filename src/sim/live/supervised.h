@@ -18,7 +18,7 @@ class Supervised {
   void kill();
   void set_stopped(bool stopped);
 
-  // Lets many programs begin to stop at once, ahead of set_stopped().
+  // Lets many begin to stop at once, ahead of set_stopped(). These programs have no children.
   void begin_to_stop() const;
 
   [[nodiscard]] bool launched() const { return launched_; }

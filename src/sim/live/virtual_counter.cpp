@@ -73,7 +73,10 @@ std::uint64_t measure_tick_scale() {
 VirtualCounter::VirtualCounter(const std::filesystem::path& machine, const Oscillator& oscillator,
                                const Board& board, Nanos length)
     : counter_(make_counter(Workspace::counter(machine), oscillator, board, length)),
-      vmclock_(make_vmclock(Workspace::vmclock(machine))) {}
+      vmclock_(make_vmclock(Workspace::vmclock(machine))) {
+  keep_from_children(counter_);
+  keep_from_children(vmclock_);
+}
 
 void VirtualCounter::bump_marker() { ++vmclock_.as<platform::VmclockPage>().disruption_marker; }
 
