@@ -33,7 +33,7 @@ Finding check_reference(const json& daemon) {
   }
   if (state == "oversteered") {
     return {"reference", kBroken, "the reference clock is steered beyond its declared limit",
-            "Lower chrony's maxslewrate on the host, raise steering-limit-ppm, or use reference = \"raw\"."};
+            "Lower chrony's maxslewrate on the host, raise steering_limit_ppm, or use reference = \"raw\"."};
   }
   if (state == "unknown") return {"reference", kUnknown, "no daemon reports on it"};
   return {"reference", kOk, "the daemon reads it"};

@@ -36,6 +36,7 @@ std::string explanation(const std::string& cause) {
       {"new_epoch", "a new epoch began"},
       {"contradiction", "new exchanges contradicted old ones, so an assumption was false"},
       {"agent_held_up", "the agent, or its whole guest, did not run for too long"},
+      {"unseen", "it happened in rounds that the log fell too far behind to see"},
       {"daemon_silent", "the daemon did not answer"},
       {"no_clean_sample", "the exchanges were too slow to prove 1 us"}};
   const auto known = explanations.find(cause);
@@ -69,20 +70,24 @@ std::string event_text(const json& event, bool with_exchanges) {
 }
 
 std::filesystem::path state_folder(const Arguments& arguments) {
-  if (!arguments.state.empty()) return arguments.state;
+  if (!arguments.state.empty()) {
+    if (!std::filesystem::is_directory(arguments.state))
+      throw BadInput(arguments.state.string() + " is not a folder");
+    return arguments.state;
+  }
   try {
     return control::call(arguments.clock, {{"command", "status"}}).at("state_folder").get<std::string>();
-  } catch (const control::Unreachable&) {
-    return guest::Options{}.state;
+  } catch (const control::Unreachable& error) {
+    const guest::Options defaults;
+    if (arguments.clock == defaults.clock && std::filesystem::is_directory(defaults.state))
+      return defaults.state;
+    throw std::runtime_error(std::string(error.what()) + "; name its state folder with --state");
   }
 }
 
 int show_events(const Arguments& arguments) {
   if (arguments.last < 0) throw BadInput("--last must not be negative");
-  const std::filesystem::path state = state_folder(arguments);
-  if (!std::filesystem::is_directory(state))
-    throw BadInput(state.string() + " is not a folder; name the agent's state folder with --state");
-  std::vector<json> events = monitor::read_events(state);
+  std::vector<json> events = monitor::read_events(state_folder(arguments));
   if (arguments.last > 0 && arguments.last < std::ssize(events))
     events.erase(events.begin(), events.end() - arguments.last);
 

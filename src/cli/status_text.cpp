@@ -22,7 +22,7 @@ std::string count(const json& facts, const char* key) {
 
 std::string ppm(const json& facts) {
   return facts.contains("frequency_ppb")
-             ? fmt::format("{:+.6g} ppm", facts.at("frequency_ppb").get<double>() / 1000)
+             ? fmt::format("{:+.3f} ppm", facts.at("frequency_ppb").get<double>() / 1000)
              : "-";
 }
 

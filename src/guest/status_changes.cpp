@@ -30,7 +30,9 @@ std::vector<json> StatusChanges::observe(const RoundRecord& round) {
     state_ = to;
   };
   const auto now = static_cast<State>(round.report.status);
-  const bool interrupted = round.lapsed || round.disruption != clock::Disruption::kNone;
+  // The count also reveals a dropout in rounds that the services fell too far behind to see.
+  const bool interrupted = round.lapsed || round.disruption != clock::Disruption::kNone ||
+                           (last_ && round.report.dropouts > last_->dropouts);
   if (!last_) {
     change(interrupted && now == State::kSynced ? State::kHoldover : now, "agent_started");
   } else if (state_ == State::kSynced && (interrupted || now != State::kSynced)) {
@@ -63,6 +65,7 @@ std::string_view StatusChanges::cause_of_loss(const RoundRecord& round) const {
   if (round.host.reference != transport::ReferenceState::kFine) return "reference_broke";
   if (round.report.sync.needs_new_epoch != 0) return "host_behind";
   if (round.report.sync.contradictions > last_->sync.contradictions) return "contradiction";
+  if (!round.lapsed && round.report.rounds > last_->rounds + 1) return "unseen";
   // No bound ages out in a few periods, so a lapse after a gap of more than that is the agent's own absence.
   constexpr int kFewPeriods = 8;
   if (round.lapsed && round.report.time - last_->time > kFewPeriods * round.report.period)

@@ -127,6 +127,7 @@ void run_daemon(const Options& options) {
     if (std::exchange(info.reference, state) != state) log_reference(state);
     info.translation = reference.measure_translation();
     info.written_at = std::max(reference.now(), HostTime{});
+    ++info.serial;
     announce(*rosters.latest(), info, options.mode);
     if (std::exchange(heartbeats, loop.heartbeats()) != heartbeats) platform::notify_supervisor("WATCHDOG=1");
   }

@@ -28,7 +28,9 @@ Probe daemon_probe(const std::string& guest, const transport::GuestRegion& regio
   const auto seal = [&region] {
     const auto host = region.host.read();
     if (host && host->reference != transport::ReferenceState::kFine) return region.host.seal();
-    return static_cast<std::uint64_t>(region.notice.host_time_ns.load(std::memory_order_relaxed));
+    // An alarm zeroes the time, which must not pass for a region that was never served.
+    const auto time = static_cast<std::uint64_t>(region.notice.host_time_ns.load(std::memory_order_relaxed));
+    return time == 0 && host ? 1 : time;
   };
   return {"daemon " + guest, seal, kDaemonPeriod + kGrace};
 }

@@ -10,7 +10,7 @@ bool plausible(const transport::GuestReport& report) {
   const auto synced = static_cast<std::int64_t>(State::kSynced);
   return report.status >= 0 && report.status <= synced && report.error >= Nanos{} &&
          (report.status != synced || report.error <= kSyncedLimit) && report.period > Nanos{} &&
-         report.outside_synced >= Nanos{} && std::isfinite(report.sync.calibration.frequency_ppb);
+         report.outside_synced >= Nanos{} && std::abs(report.sync.calibration.frequency_ppb) < 1e9;
 }
 
 // A living agent may be descheduled half-way through its write, which does not make its report rubbish.

@@ -28,6 +28,7 @@ struct HostInfo {
   double phase = 0;  // The guest's place in its period or window, from 0 to 1.
   clock::Translation translation;
   HostTime written_at{};
+  std::uint64_t serial = 0;  // Rises with each write, so it shows life even without a reference.
 };
 
 struct PathReport {
