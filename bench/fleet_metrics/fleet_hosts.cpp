@@ -1,0 +1,97 @@
+// fleet_hosts FOLDER GUESTS ADDRESS...: the daemon's own metrics service on each address, over made-up
+// reports.
+//
+// Every value moves as it does on a live guest, since Prometheus stores a constant almost for free. On every
+// hundredth host, guest 0 drops out now and then and guest 1's agent is dead.
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <random>
+#include <span>
+
+#include "base/errors.h"
+#include "host/metrics.h"
+#include "platform/process.h"
+#include "transport/regions.h"
+
+namespace {
+
+using namespace cotime;
+using transport::GuestRegion;
+
+constexpr Nanos kPeriod{7'812'500};
+
+void advance(transport::GuestReport& report, std::minstd_rand& random, bool drops_out) {
+  const auto around = [&](std::int64_t middle, std::int64_t spread) {
+    return middle + std::uniform_int_distribution<std::int64_t>(-spread, spread)(random);
+  };
+  ++report.rounds;
+  report.error = Nanos{around(400, 50)};
+  report.widest_recent_error = Nanos{around(500, 40)};
+  report.sync.calibration = {static_cast<double>(around(41'000'000, 200'000)) / 1000, around(0, 30)};
+  for (const Path path : kPaths) {
+    report.paths[path].exchanges += 4;
+    report.paths[path].residence_to_host += Nanos{around(800, 300)};
+    report.paths[path].residence_to_guest += Nanos{around(200, 100)};
+  }
+  if (random() % 50 == 0) ++report.discards[static_cast<std::size_t>(ptp::Discard::kStalled)];
+  if (random() % 200 == 0) ++report.discards[static_cast<std::size_t>(ptp::Discard::kTimeout)];
+  if (drops_out && report.rounds % 512 == 0) {
+    ++report.dropouts;
+    report.outside_synced += std::chrono::milliseconds{50};
+  }
+}
+
+class Host {
+ public:
+  Host(const std::filesystem::path& folder, std::size_t guests, const std::string& address, bool troubled)
+      : options_{.metrics = address},
+        troubled_(troubled),
+        reports_(guests, {.period = kPeriod, .status = 2, .error = Nanos{400}, .has_vmclock = 1}) {
+    for (std::size_t i = 0; i < guests; ++i) {
+      const std::string name = fmt::format("cell-{:02}", i);
+      const auto path = transport::guest_path(folder, name);
+      transport::create_region<GuestRegion>(path);
+      views_.push_back({.name = name,
+                        .region = std::make_shared<const platform::Mapping>(
+                            transport::map_region<GuestRegion>(path, platform::Access::kWrite))});
+      std::filesystem::remove(path);
+    }
+    metrics_ = host::start_metrics(context_);
+  }
+
+  void run_round(std::minstd_rand& random) {
+    for (std::size_t i = 0; i < views_.size(); ++i) {
+      if (troubled_ && i == 1 && reports_[i].rounds > 0) continue;
+      advance(reports_[i], random, troubled_ && i == 0);
+      views_[i].region->as<GuestRegion>().report.write(reports_[i]);
+    }
+  }
+
+ private:
+  host::Options options_;
+  bool troubled_;
+  std::vector<transport::GuestReport> reports_;
+  std::vector<host::GuestView> views_;
+  host::ServiceContext context_{options_, 0, [this] { return views_; }, [] { return host::DaemonReport{}; }};
+  std::unique_ptr<host::Service> metrics_;
+};
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return exit_code_of("fleet_hosts", [&] {
+    if (argc < 4) throw BadInput("usage: fleet_hosts FOLDER GUESTS ADDRESS...");
+    const platform::StopSignal stop;
+    spdlog::set_level(spdlog::level::warn);
+    std::deque<Host> hosts;
+    for (const char* address : std::span(argv + 3, argv + argc))
+      hosts.emplace_back(argv[1], std::stoul(argv[2]), address, hosts.size() % 100 == 0);
+    std::minstd_rand random;
+    do {
+      for (Host& host : hosts) host.run_round(random);
+    } while (!stop.wait(kPeriod));
+    return kExitFine;
+  });
+}
