@@ -1,0 +1,76 @@
+"""A real daemon and real agents on the real counter, which a test may stop, kill and start again."""
+
+import json
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from rig import PREFIX, cotime, wait_for
+
+
+class Plant:
+    def __init__(self, folder, regions):
+        self.folder = folder
+        self.regions = regions
+        self.processes = []
+        self.agents = {}
+
+    @staticmethod
+    def free_address():
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            return f"127.0.0.1:{probe.getsockname()[1]}"
+
+    def start(self, *command, **options):
+        self.processes.append(subprocess.Popen([str(word) for word in command], **options))
+        return self.processes[-1]
+
+    def start_daemon(self, metrics="off", *flags, **options):
+        self.daemon = self.start(PREFIX / "bin/cotime-host", "--regions", self.regions,
+                                 "--state", self.folder / "host", "--metrics", metrics, *flags, **options)
+
+    def start_agent(self, name, *flags):
+        self.agents[name] = self.start(PREFIX / "bin/cotime-guest", "--regions", self.regions, "--name", name,
+                                       "--clock", self.clock(name), "--state", self.folder / name, *flags)
+
+    def boot(self, name, *flags):
+        self.start_agent(name, *flags)
+        self.wait_until(name, "SYNCED")
+
+    @staticmethod
+    def kill(process):
+        process.kill()
+        process.wait()
+
+    def clock(self, name):
+        return self.folder / f"{name}.clock"
+
+    def in_guest(self, name, *arguments, expect=0):
+        return json.loads(cotime(*arguments, "--clock", self.clock(name), "--json", expect=expect).stdout)
+
+    def on_host(self, *arguments, expect=0):
+        return json.loads(cotime(*arguments, "--regions", self.regions, "--json", expect=expect).stdout)
+
+    def wait_until(self, name, status):
+        """Until the agent, through its control socket, gives that status."""
+        def reached():
+            command = [PREFIX / "bin/cotime", "status", "--json", "--clock", self.clock(name)]
+            result = subprocess.run(command, capture_output=True, check=False)
+            return result.returncode == 0 and json.loads(result.stdout)["status"] == status
+
+        wait_for(reached, 20, status)
+
+    def wait_until_readers_hold_over(self, name):
+        wait_for(lambda: self.in_guest(name, "now")["status"] == "HOLDOVER", 20, "HOLDOVER")
+
+
+@pytest.fixture
+def plant():
+    # Short paths, since chronyd's socket must fit a socket address.
+    with tempfile.TemporaryDirectory(prefix="cotime-test-") as folder, \
+            tempfile.TemporaryDirectory(prefix="cotime-test-", dir="/dev/shm") as regions:
+        plant = Plant(Path(folder), Path(regions))
+        yield plant
+        for process in plant.processes:
+            plant.kill(process)

@@ -1,0 +1,53 @@
+#include "monitor/event_files.h"
+
+#include <gtest/gtest.h>
+
+#include "store/scratch_folder.h"
+
+namespace cotime::monitor {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::string event(int number) {
+  return nlohmann::json{{"n", number}, {"pad", std::string(4000, 'x')}}.dump();
+}
+
+TEST(EventFiles, StayWithinTheirBoundAndKeepTheNewestInOrder) {
+  const ScratchFolder state;
+  int written = 0;
+  for (int batch = 0; batch < 20; ++batch) {
+    std::vector<std::string> lines(50);
+    for (std::string& line : lines) line = event(written++);
+    append_events(state.path(), lines);
+  }
+
+  std::uintmax_t bytes = 0;
+  for (const auto& file : fs::directory_iterator(state.path())) bytes += file.file_size();
+  EXPECT_LE(bytes, 2 << 20);
+  const auto events = read_events(state.path());
+  ASSERT_GT(events.size(), 380);
+  int expected = written - static_cast<int>(events.size());
+  for (const nlohmann::json& kept : events) ASSERT_EQ(kept.at("n"), expected++);
+}
+
+TEST(EventFiles, ALineThatWasCutShortCostsOnlyItself) {
+  const ScratchFolder state;
+  append_events(state.path(), {event(0), event(1)});
+  fs::resize_file(state / "events.jsonl", fs::file_size(state / "events.jsonl") - 100);
+  append_events(state.path(), {event(2)});
+
+  const auto events = read_events(state.path());
+  ASSERT_EQ(events.size(), 2);
+  EXPECT_EQ(events[0].at("n"), 0);
+  EXPECT_EQ(events[1].at("n"), 2);
+}
+
+TEST(EventFiles, AFullDiskIsAnError) {
+  const ScratchFolder state;
+  fs::create_symlink("/dev/full", state / "events.jsonl");
+  EXPECT_ANY_THROW(append_events(state.path(), {"{}"}));
+}
+
+}  // namespace
+}  // namespace cotime::monitor

@@ -1,0 +1,116 @@
+#include "monitor/sighting.h"
+
+#include <gmock/gmock.h>
+#include <prometheus/text_serializer.h>
+#include <rapidcheck.h>
+
+#include "cli/status_text.h"
+#include "host/metrics_families.h"
+#include "monitor/describe.h"
+#include "monitor/pulse.h"
+#include "ops/fake_agent.h"
+
+namespace cotime::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+using testing::HasSubstr;
+using testing::Not;
+using transport::GuestReport;
+
+class SightingTest : public testing::Test {
+ protected:
+  Sighting look() { return sight(*region, pulse.take({agent_probe("press", *region)})[0]); }
+
+  static std::string exposition(const Sighting& sighting) {
+    return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {{"press", sighting}}));
+  }
+
+  std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
+  Pulse pulse;
+};
+
+TEST_F(SightingTest, AnUnusedRegionIsAbsent) { EXPECT_EQ(look().state, State::kAbsent); }
+
+TEST_F(SightingTest, AnAgentIsItsStatusOnlyWhileItWrites) {
+  auto agent = fake_agent(*region, synced_report());
+  EXPECT_EQ(look().state, State::kSynced);
+  agent = {};
+  EXPECT_EQ(look().state, State::kStale);
+  agent = fake_agent(*region, synced_report());
+  EXPECT_EQ(look().state, State::kSynced);
+}
+
+TEST_F(SightingTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
+  GuestReport report = synced_report();
+  report.dropouts = 3;
+  report.host_time = HostTime::max();  // No date can vouch for it.
+  region->report.write(report);
+  const Sighting sighting = look();
+
+  EXPECT_EQ(describe(sighting).at("status"), "stale");
+  EXPECT_EQ(describe(sighting).at("dropouts"), 3);
+  EXPECT_FALSE(describe(sighting).contains("error_ns"));
+  EXPECT_THAT(exposition(sighting), HasSubstr("cotime_guest_status{guest=\"press\"} -1\n"));
+  EXPECT_THAT(exposition(sighting), HasSubstr("cotime_guest_dropouts_total{guest=\"press\"} 3\n"));
+  EXPECT_THAT(exposition(sighting), Not(HasSubstr("error_bound")));
+}
+
+TEST_F(SightingTest, AForgedPeriodCannotHoldUpALook) {
+  GuestReport report = synced_report();
+  report.period = Nanos::max();
+  region->report.write(report);
+  EXPECT_LT(agent_probe("press", *region).patience, 2s);
+}
+
+TEST_F(SightingTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
+  Probe probe{"key", [] { return 1; }, 100ms};
+  EXPECT_FALSE(pulse.take({probe})[0]);
+  int glances = 0;
+  probe.seal = [&] { return ++glances > 0; };
+  EXPECT_FALSE(pulse.take({probe})[0]);
+  EXPECT_EQ(glances, 2);
+}
+
+TEST_F(SightingTest, SyncedWithAWideBoundIsGarbled) {
+  GuestReport report = synced_report();
+  report.error = 1001ns;
+  const auto agent = fake_agent(*region, report);
+  EXPECT_EQ(look().state, State::kGarbled);
+}
+
+TEST_F(SightingTest, AnUnboundedErrorIsInfinite) {
+  GuestReport report = synced_report();
+  report.status = 1;
+  report.error = kUnbounded;
+  region->report.write(report);
+  EXPECT_THAT(exposition(sight(*region, true)),
+              HasSubstr("cotime_guest_error_bound_seconds{guest=\"press\"} +Inf"));
+}
+
+// Random words almost never pass as plausible, so the few fields that are checked are put right.
+TEST_F(SightingTest, AnyWellSealedRubbishCanBeShown) {
+  using Words = transport::Image<GuestReport>::Words;
+  const auto word = rc::gen::oneOf(rc::gen::resize(100, rc::gen::arbitrary<std::uint64_t>()),
+                                   rc::gen::element<std::uint64_t>(0, 1, ~0ULL, 1ULL << 63, ~0ULL >> 1));
+  EXPECT_TRUE(rc::check([&] {
+    auto report = std::bit_cast<GuestReport>(*rc::gen::container<Words>(word));
+    report.status = 1;
+    report.error = report.period = report.outside_synced = 1ns;
+    report.sync.calibration.frequency_ppb = *rc::gen::element(0.0, 9e8, -9e8);
+    region->report.write(report);
+    const Sighting sighting = sight(*region, true);
+
+    nlohmann::json guest = nlohmann::json::parse(describe(sighting).dump());
+    guest.update({{"name", "press"}, {"region", nlohmann::json::object()}});
+    nlohmann::json survey{{"side", "host"},
+                          {"daemon", {{"pid", 1}, {"serving", true}, {"reference", "fine"}}},
+                          {"ring", nlohmann::json::object()},
+                          {"guests", nlohmann::json::array({guest})}};
+    RC_ASSERT(cli::status_text(survey).find("press  HOLDOVER") != std::string::npos);
+    RC_ASSERT(exposition(sighting).find("cotime_guest_status{guest=\"press\"} 1\n") != std::string::npos);
+  }));
+}
+
+}  // namespace
+}  // namespace cotime::monitor

@@ -1,0 +1,58 @@
+"""tshark, which shares no code with cotime, decodes what cotime captures."""
+
+import time
+from decimal import Decimal
+
+from rig import PREFIX, run
+
+DELAY_REQ, SYNC, FOLLOW_UP, DELAY_RESP = 1, 0, 8, 9
+STAMPS = {SYNC: "ptp.v2.sdr.origintimestamp", FOLLOW_UP: "ptp.v2.fu.preciseorigintimestamp",
+          DELAY_REQ: "ptp.v2.sdr.origintimestamp", DELAY_RESP: "ptp.v2.dr.receivetimestamp"}
+FIELDS = ["eth.src", "ptp.v2.versionptp", "ptp.v2.messagetype", "ptp.v2.sequenceid", "ptp.v2.correction.ns",
+          "ptp.v2.correction.subns", "_ws.expert", "_ws.malformed",
+          *(f"{stamp}.{unit}" for stamp in set(STAMPS.values()) for unit in ("seconds", "nanoseconds"))]
+
+
+def decode(file):
+    table = run("tshark", "-n", "-r", file, "-T", "fields", *(f"-e{field}" for field in FIELDS)).stdout
+    messages = []
+    for fields in (dict(zip(FIELDS, line.split("\t"))) for line in table.splitlines()):
+        assert fields["ptp.v2.versionptp"] == "2"
+        assert not fields["_ws.expert"] and not fields["_ws.malformed"], fields
+        kind = int(fields["ptp.v2.messagetype"], 0)
+        stamp = STAMPS[kind]
+        # tshark 4.0 prints this field unsigned.
+        whole = (int(fields["ptp.v2.correction.ns"]) + 2**63) % 2**64 - 2**63
+        messages.append({
+            "kind": kind, "source": fields["eth.src"], "sequence": int(fields["ptp.v2.sequenceid"]),
+            "correction": whole + Decimal(fields["ptp.v2.correction.subns"]),
+            "time": int(fields[f"{stamp}.seconds"]) * 10**9 + int(fields[f"{stamp}.nanoseconds"])})
+    return messages
+
+
+def test_correction_fields_and_timestamps_read_the_same(tmp_path):
+    run(PREFIX / "tests/correction_vectors", tmp_path / "vectors.pcap")
+    messages = decode(tmp_path / "vectors.pcap")
+    assert [message["correction"] for message in messages] == [
+        value for value in (1000, -1000, Decimal("0.5"), 30 * 10**9) for _ in range(4)]
+    assert {message["time"] for message in messages} == {4_400_000_000_999_999_999}
+
+
+def test_a_live_capture_holds_whole_exchanges_on_the_true_time(plant):
+    plant.start_daemon()
+    plant.boot("press", "--transport", "both")
+    start = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    result = plant.in_guest("press", "capture", plant.folder / "live.pcap")
+    end = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+
+    messages = decode(plant.folder / "live.pcap")
+    assert len(messages) == 4 * result["exchanges"] > 0 and result["missed"] == 0
+    exchanges = list(zip(*[iter(messages)] * 4))
+    for request, sync, follow_up, response in exchanges:
+        assert [message["kind"] for message in (request, sync, follow_up, response)] == [
+            DELAY_REQ, SYNC, FOLLOW_UP, DELAY_RESP]
+        assert request["sequence"] == response["sequence"] and sync["sequence"] == follow_up["sequence"]
+        assert start - 10**9 < response["time"] <= follow_up["time"] < end  # The agent hands over in batches.
+    assert len({request["sequence"] for request, *_ in exchanges}) == len(exchanges)
+    assert {request["source"] for request, *_ in exchanges} == {"02:00:00:00:00:01", "02:00:00:00:00:02"}
+    assert any(response["correction"] > 0 for *_, response in exchanges)

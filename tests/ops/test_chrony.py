@@ -1,0 +1,74 @@
+"""A real chronyd, which cannot touch the machine's clock: it has -x, and no CAP_SYS_TIME."""
+
+import getpass
+import os
+import statistics
+import time
+
+from rig import unpack, wait_for
+
+
+def start_chronyd(plant):
+    root = unpack("chrony")
+    (plant.folder / "chrony.conf").write_text(f"""
+        refclock SOCK {plant.folder}/feed.sock refid COTM poll 0 precision 1e-7
+        port 0
+        cmdport 0
+        bindcmdaddress /
+        pidfile {plant.folder}/chronyd.pid
+        logdir {plant.folder}
+        log refclocks tracking
+        logbanner 0
+    """)
+    drop = ["setpriv", "--bounding-set=-sys_time", "--inh-caps=-sys_time"] if os.geteuid() == 0 else []
+    return plant.start(*drop, root / "usr/sbin/chronyd", "-x", "-d", "-U", "-u", getpass.getuser(),
+                       "-f", plant.folder / "chrony.conf",
+                       env={**os.environ, "LD_LIBRARY_PATH": str(root / "usr/lib/x86_64-linux-gnu")})
+
+
+def log(plant, name):
+    path = plant.folder / f"{name}.log"
+    return [line.split() for line in path.read_text().split("\n")[:-1]] if path.exists() else []
+
+
+def raw_offsets(plant):
+    return [float(row[6]) for row in log(plant, "refclocks") if row[6] != "-"]
+
+
+def feed(plant):
+    return plant.in_guest("press", "status")["chrony"]
+
+
+def broken_links(plant):
+    links = plant.in_guest("press", "doctor", expect=1)["links"]
+    return [link["link"] for link in links if link["health"] == "BROKEN"]
+
+
+def test_chronyd_follows_the_feed_only_while_synced(plant):
+    plant.start_daemon()
+    plant.boot("press", "--chrony-socket", plant.folder / "feed.sock")
+    wait_for(lambda: feed(plant)["state"] == "failing", 10, "failing feed")
+    assert broken_links(plant) == ["chrony"]
+
+    chronyd = start_chronyd(plant)
+    wait_for(lambda: any(row[2] == "COTM" for row in log(plant, "tracking")), 60, "selection by chronyd")
+    assert plant.in_guest("press", "doctor")["ok"]
+    # Host and guest share one system clock here, so the true offset is 0.
+    assert statistics.median(map(abs, raw_offsets(plant))) < 1e-6
+
+    plant.kill(plant.daemon)
+    plant.wait_until("press", "HOLDOVER")
+    wait_for(lambda: feed(plant)["state"] == "waiting", 10, "silent feed")
+    samples = len(raw_offsets(plant))
+    time.sleep(1)
+    assert len(raw_offsets(plant)) == samples
+    assert broken_links(plant) == ["daemon"]
+
+    plant.start_daemon()
+    wait_for(lambda: len(raw_offsets(plant)) > samples, 20, "sample after the outage")
+
+    chronyd.terminate()
+    chronyd.wait()
+    wait_for(lambda: feed(plant)["state"] == "failing", 10, "failing feed")
+    start_chronyd(plant)
+    wait_for(lambda: feed(plant)["state"] == "feeding", 10, "feed to the new chronyd")

@@ -1,0 +1,75 @@
+"""Each link is broken in turn, and it alone must be named. The chrony feed's turn is in test_chrony.py."""
+
+import os
+import signal
+
+import pytest
+from rig import PREFIX, cotime
+
+
+def links(report, health):
+    found = [link for link in report["links"] if link["health"] == health]
+    assert all(link["fix"] for link in found)
+    return [(link["link"], *link["guests"]) for link in found]
+
+
+def broken_on_host(plant):
+    return links(plant.on_host("doctor", expect=1), "BROKEN")
+
+
+def broken_in_guest(plant):
+    return links(plant.in_guest("press", "doctor", expect=1), "BROKEN")
+
+
+@pytest.fixture
+def healthy(plant):
+    switch = plant.folder / "reference-switch"
+    switch.write_bytes(b"\0")
+    plant.start_daemon(env={**os.environ, "REFERENCE_SWITCH": str(switch),
+                            "LD_PRELOAD": str(PREFIX / "tests/libfailing_reference.so")})
+    plant.boot("lathe")
+    plant.boot("press")
+    return plant
+
+
+def test_a_guest_without_a_marker_is_flagged_until_it_has_been_marked(healthy):
+    assert links(healthy.on_host("doctor"), "warning") == [("marker", "lathe", "press")]
+    assert links(healthy.in_guest("press", "doctor"), "warning") == [("marker",)]
+    cotime("mark", "press", "--regions", healthy.regions)
+    healthy.wait_until("press", "SYNCED")
+    assert links(healthy.on_host("doctor"), "warning") == [("marker", "lathe")]
+    assert {link["health"] for link in healthy.in_guest("press", "doctor")["links"]} == {"ok"}
+
+
+def test_reference(healthy):
+    with open(healthy.folder / "reference-switch", "r+b") as switch:
+        switch.write(b"\1")
+    healthy.wait_until("press", "HOLDOVER")
+    assert broken_on_host(healthy) == broken_in_guest(healthy) == [("reference",)]
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+def test_daemon(healthy, how):
+    healthy.daemon.send_signal(how)
+    healthy.wait_until("press", "HOLDOVER")
+    assert broken_on_host(healthy) == broken_in_guest(healthy) == [("daemon",)]
+    assert "BROKEN daemon" in cotime("status", "--clock", healthy.clock("press")).stdout
+
+
+def test_region(healthy):
+    (healthy.regions / "stump").write_bytes(b"cut short")
+    (healthy.regions / "stump").rename(healthy.regions / "guest-press")
+    healthy.wait_until("press", "HOLDOVER")
+    assert broken_on_host(healthy) == [("region", "press")]
+    assert broken_in_guest(healthy) == [("region",)]
+
+
+def test_agent(healthy):
+    healthy.kill(healthy.agents["press"])
+    healthy.wait_until_readers_hold_over("press")
+    assert broken_on_host(healthy) == [("agent", "press")]
+    assert broken_in_guest(healthy) == [("agent",)]
+
+
+def test_a_guest_where_no_agent_has_ever_run(plant):
+    assert broken_in_guest(plant) == [("agent",)]

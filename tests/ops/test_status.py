@@ -1,0 +1,130 @@
+import json
+import os
+import random
+import signal
+import subprocess
+import threading
+import time
+
+import pytest
+from rig import PREFIX, cotime, run, wait_for
+
+
+def statuses(survey):
+    return {guest["name"]: guest["status"] for guest in survey["guests"]}
+
+
+@pytest.fixture
+def two_guests(plant):
+    plant.start_daemon()
+    plant.boot("lathe")
+    plant.boot("press")
+    return plant
+
+
+def test_now_is_the_reference_within_its_bound(two_guests):
+    before = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW), time.time_ns()
+    environment = {**os.environ, "COTIME_CLOCK": str(two_guests.clock("press"))}
+    reading = json.loads(run(PREFIX / "bin/cotime", "now", "--json", env=environment).stdout)
+    assert before[0] < reading["time_ns"] < time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    assert before[1] < reading["utc_ns"] < time.time_ns()
+    assert reading["status"] == "SYNCED" and reading["error_ns"] <= 1000
+
+
+def test_a_host_has_a_row_for_each_guest_and_a_guest_its_detail(two_guests):
+    table = cotime("status", "--regions", two_guests.regions).stdout
+    assert "2 of 2 guests SYNCED" in table
+    assert [line.split()[:2] for line in table.splitlines()[3:]] == [["lathe", "SYNCED"], ["press", "SYNCED"]]
+    detail = two_guests.in_guest("press", "status")
+    assert detail["pid"] == two_guests.agents["press"].pid
+    assert {"timeout", "stalled"} < detail["discards"].keys()
+    assert "discards" in cotime("status", "--clock", two_guests.clock("press")).stdout
+
+
+@pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_silent_agent_is_stale_at_once(two_guests, how):
+    two_guests.agents["press"].send_signal(how)
+    os.waitid(os.P_PID, two_guests.agents["press"].pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
+    assert statuses(two_guests.on_host("status")) == {"lathe": "SYNCED", "press": "stale"}
+    assert two_guests.in_guest("press", "status")["status"] == "stale"
+
+
+def test_the_host_table_needs_no_daemon(two_guests):
+    two_guests.kill(two_guests.daemon)
+    two_guests.kill(two_guests.agents["press"])
+    two_guests.wait_until("lathe", "HOLDOVER")
+    survey = two_guests.on_host("status")
+    assert survey["daemon"] == {"pid": None, "serving": False, "reference": "unknown"}
+    assert statuses(survey) == {"lathe": "HOLDOVER", "press": "stale"}
+
+
+def test_a_guest_that_scribbles_spoils_only_its_own_row(two_guests):
+    two_guests.kill(two_guests.agents["press"])
+    done = threading.Event()
+
+    def scribble():
+        with open(two_guests.regions / "guest-press", "r+b", buffering=0) as region:
+            while not done.wait(0.005):
+                os.pwrite(region.fileno(), random.randbytes(8192 - 128), 128)
+
+    scribbler = threading.Thread(target=scribble)
+    scribbler.start()
+    try:
+        survey = two_guests.on_host("status")
+    finally:
+        done.set()
+        scribbler.join()
+    assert statuses(survey) == {"lathe": "SYNCED", "press": "garbled"}
+    assert survey["daemon"]["reference"] == "fine"
+
+
+def test_watch_follows_a_change(two_guests):
+    watch = two_guests.start(PREFIX / "bin/cotime", "status", "--regions", two_guests.regions, "--watch",
+                             "--json", "--interval", "0.1", stdout=subprocess.PIPE)
+    assert statuses(json.loads(watch.stdout.readline()))["press"] == "SYNCED"
+    two_guests.kill(two_guests.agents["press"])
+    wait_for(lambda: statuses(json.loads(watch.stdout.readline()))["press"] == "stale", 10, "stale row")
+
+
+def test_new_epoch_leaves_a_healthy_guest_alone(two_guests):
+    epoch = two_guests.in_guest("press", "now")["epoch"]
+    assert two_guests.in_guest("press", "new-epoch", expect=1) == {"started": False, "epoch": epoch}
+
+
+def test_new_epoch_frees_a_guest_whose_host_is_far_behind(plant):
+    """TAI is decades ahead of the raw clock, so the change of reference is like a reboot of the host."""
+    plant.start_daemon("off", "--reference", "tai", "--steering-limit-ppm", 500)
+    plant.start_agent("press")
+    wait_for(plant.clock("press").exists, 20, "page")
+    wait_for(lambda: plant.in_guest("press", "now")["status"] != "UNSYNCED", 20, "first sync")
+    plant.kill(plant.daemon)
+    plant.start_daemon()
+    wait_for(lambda: plant.in_guest("press", "status").get("needs_new_epoch"), 20, "wait for a new epoch")
+    assert "cotime new-epoch" in cotime("doctor", "--clock", plant.clock("press"), expect=1).stdout
+
+    assert plant.in_guest("press", "new-epoch")["started"]
+    plant.wait_until("press", "SYNCED")
+    wait_for(lambda: any(event["cause"] == "new_epoch" for event in plant.in_guest("press", "events")), 10,
+             "event")
+
+
+def test_exit_codes(tmp_path):
+    (tmp_path / "text").write_text("not a clock page\n" * 100_000)
+    for expect, arguments in [
+        (0, ["--help"]),
+        (2, []),
+        (2, ["statsu"]),
+        (2, ["status", "--regions", tmp_path / "missing"]),
+        (2, ["status", "--regions", tmp_path, "--clock", tmp_path / "missing"]),
+        (2, ["status", "--regions", tmp_path, "--watch", "--interval", "nan"]),
+        (2, ["now", "--clock", tmp_path / "text"]),
+        (2, ["events", "--state", tmp_path / "missing"]),
+        (2, ["capture", tmp_path / "out", "--seconds", "-1", "--clock", tmp_path / "missing"]),
+        (3, ["now", "--clock", tmp_path / "missing"]),
+        (3, ["status", "--clock", tmp_path / "missing"]),
+        (3, ["new-epoch", "--clock", tmp_path / "missing"]),
+        (3, ["capture", tmp_path / "out", "--clock", tmp_path / "missing"]),
+    ]:
+        result = cotime(*arguments, expect=expect)
+        assert bool(result.stderr) == (expect != 0)
+    assert not (tmp_path / "out").exists()
