@@ -100,6 +100,8 @@ std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
 
   Mark& mark = marks_[number];
   const std::int64_t own_mark = mark.given.load();
+  // Before the counter: what another thread found speaks only for later values of it.
+  const std::uint64_t cleared = cleared_.load();
   Stamp stamp = ordered_stamp(head);
   if (page_.head() != head) return std::nullopt;
   const std::uint64_t markers = stamp.markers_digest;
@@ -111,8 +113,7 @@ std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
   // Never 0, and different for each state that could hide a reading ahead of the course.
   const std::uint64_t state = (head.word + std::rotl(markers, 11)) * 4 + (disrupted ? 3 : 1);
   const bool in_doubt = disrupted || blind || !head.settled();
-  if (value < own_mark ||
-      (in_doubt && (cleared_.load() != state || stamp.counter < entry.course.slew.anchor))) {
+  if (value < own_mark || (in_doubt && (cleared != state || stamp.counter < entry.course.slew.anchor))) {
     std::int64_t limit = plausible_mark(entry, stamp.host);
     if (!disrupted && !blind && entry.rebased == 0 && outwait_old_course(entry, stamp, limit) &&
         limit >= own_mark) {

@@ -1,0 +1,53 @@
+/* Samples at 50 kHz. The loop only notes a stamp; each block of them becomes readings afterwards.
+ *
+ *   sampler [SECONDS]
+ *
+ * It prints a line for each block: first and last time, widest error, and how many samples were SYNCED. */
+#include <cotime.h>
+#include <inttypes.h>
+#include <stdio.h>
+#include <stdlib.h>
+
+enum { kPeriodNs = 20000, kBlock = 250, kBlocksPerSecond = 200 };
+
+/* Stands in for a converter that has a sample ready every 20 us. */
+static void await_sample(cotime_clock* clock) {
+  const int64_t next = (cotime_now(clock).time_ns / kPeriodNs + 1) * kPeriodNs;
+  cotime_wait_until(clock, next, kPeriodNs, COTIME_UNBOUNDED, NULL);
+}
+
+static void report(const cotime_reading* readings) {
+  int64_t widest = 0;
+  int synced = 0;
+  for (int i = 0; i < kBlock; ++i) {
+    if (readings[i].error_ns > widest) widest = readings[i].error_ns;
+    synced += readings[i].status == COTIME_SYNCED;
+  }
+  printf("%" PRId64 " %" PRId64 " %" PRId64 " %d\n", readings[0].time_ns, readings[kBlock - 1].time_ns,
+         widest, synced);
+}
+
+int main(int argc, char** argv) {
+  const double seconds = argc > 1 ? strtod(argv[1], NULL) : 1;
+  if (argc > 2 || !(seconds > 0 && seconds < 1e9)) {
+    (void)fputs("usage: sampler [SECONDS]\n", stderr);
+    return 2;
+  }
+  cotime_clock* clock = NULL;
+  const int failure = cotime_open(NULL, &clock);
+  if (failure != 0) {
+    (void)fprintf(stderr, "sampler: %s\n", cotime_strerror(failure));
+    return 3;
+  }
+  cotime_stamp stamps[kBlock];
+  cotime_reading readings[kBlock];
+  for (long blocks = (long)(seconds * kBlocksPerSecond); blocks > 0; --blocks) {
+    for (int i = 0; i < kBlock; ++i) {
+      await_sample(clock);
+      stamps[i] = cotime_stamp_now(clock);
+    }
+    cotime_convert(clock, stamps, kBlock, readings);
+    report(readings);
+  }
+  cotime_close(clock);
+}

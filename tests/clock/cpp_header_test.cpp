@@ -1,0 +1,43 @@
+#include <gtest/gtest.h>
+
+#include <cotime.hpp>
+#include <cstdlib>
+
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+static_assert(std::chrono::is_clock_v<reference_clock>);
+
+TEST(CppHeader, ReadsWaitsAndTranslates) {
+  Rig rig;
+  rig.writer->translate({1'800'000'000s, 1'800'000'037s, 50ns, HostTime{10s}});
+  rig.set(HostTime{10s});
+  const Clock clock(rig.page.c_str());
+  const cotime_stamp stamp = clock.stamp();
+  rig.advance(1ms);
+  const Clock::Reading reading = clock.now();
+  EXPECT_EQ(reading.time.time_since_epoch(), 10'001ms);
+  EXPECT_EQ(reading.status, Clock::Status::synced);
+  EXPECT_EQ(reading.epoch, Rig::kEpoch);
+  EXPECT_EQ(reading.time - clock.convert(stamp).time, 1ms);
+  EXPECT_EQ(clock.to_utc(reading).time.time_since_epoch(), 1'800'000'010'001ms);
+  EXPECT_EQ(clock.wait_until(reading.time, 0ns, 1us).outcome, Clock::Outcome::on_time);
+  EXPECT_EQ(clock.wait_until(reading.time - 1ns, 0ns, 1us).outcome, Clock::Outcome::late);
+  EXPECT_EQ(clock.wait_until(reading.time + 1h, 0ns, 1ns).outcome, Clock::Outcome::untrusted);
+  EXPECT_THROW(static_cast<void>(clock.wait_until(reading.time, -1ns, 1us)), std::system_error);
+}
+
+TEST(CppHeader, TheChronoClockOpensTheDefaultPageOnceItCan) {
+  Rig rig;
+  rig.set(HostTime{10s});
+  ::setenv("COTIME_CLOCK", (rig.folder / "missing").c_str(), 1);
+  EXPECT_THROW(reference_clock::now(), std::system_error);
+  ::setenv("COTIME_CLOCK", rig.page.c_str(), 1);
+  EXPECT_EQ(reference_clock::now().time_since_epoch(), 10s);
+  ::unsetenv("COTIME_CLOCK");
+}
+
+}  // namespace
+}  // namespace cotime::clock

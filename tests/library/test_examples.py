@@ -1,0 +1,56 @@
+import re
+import signal
+import subprocess
+import sys
+import time
+from itertools import pairwise
+from pathlib import Path
+
+ROOT = Path(__file__).parents[2]
+MS = 1_000_000
+
+
+def output(*command):
+    return subprocess.run(command, check=True, text=True, stdout=subprocess.PIPE).stdout
+
+
+def test_now_prints_the_reference(prefix, clock):
+    for command in [prefix / "examples/now"], [sys.executable, "-B", ROOT / "examples/now.py"]:
+        before, text, after = clock.now(), output(*command), clock.now()
+        assert before.time_ns <= int(text.split()[0]) <= after.time_ns
+
+
+def test_the_sampler_stamps_at_50_khz(prefix, clock):
+    blocks = [list(map(int, line.split())) for line in output(prefix / "examples/sampler", "0.5").splitlines()]
+    assert len(blocks) == 100
+    assert all(earlier[1] < later[0] for earlier, later in pairwise(blocks))
+    assert abs(min(last - first for first, last, _, _ in blocks) - 249 * 20_000) <= 20_000
+    assert any(synced == 250 and widest <= 1000 for _, _, widest, synced in blocks)
+
+
+def test_the_actuator_goes_safe_in_a_pause_and_fires_no_burst(prefix, clock, mark):
+    with subprocess.Popen([prefix / "examples/actuator"], stdout=subprocess.PIPE, text=True) as actuator:
+        time.sleep(0.4)
+        actuator.send_signal(signal.SIGSTOP)
+        time.sleep(0.2)
+        mark()
+        resumed = clock.now().time_ns
+        actuator.send_signal(signal.SIGCONT)
+        time.sleep(1)
+        actuator.terminate()
+        events = [(word, int(at)) for word, at in map(str.split, actuator.stdout)]
+    assert actuator.returncode == 0
+    fired = [at for word, at in events if word == "fired"]
+    assert fired[0] < resumed < fired[-1]
+    assert all(at % MS <= 50_000 for at in fired)
+    assert len({at // MS for at in fired}) == len(fired)
+    assert next(word for word, at in events if at >= resumed and word != "armed") == "safe"
+    assert re.fullmatch("(a[fm]*s)+", "".join(word[0] for word, _ in events))
+
+
+def test_the_library_exports_the_header_and_needs_only_the_runtime(prefix):
+    library = prefix / "lib/libcotime.so"
+    exported = set(re.findall(r" [A-Zu](?<!A) (\w+)", output("nm", "-D", "--defined-only", library)))
+    assert exported == set(re.findall(r"(cotime_\w+)\(", (ROOT / "include/cotime.h").read_text()))
+    needed = re.findall(r"NEEDED.*\[([\w+-]+)", output("readelf", "-d", library))
+    assert set(needed) <= {"libc", "libm", "libstdc++", "libgcc_s", "ld-linux-x86-64"}
