@@ -42,11 +42,10 @@ bool Admission::unbroken(const clock::Course& current, RawTime from) const {
   return synced_ && reading_at(current, from).status == clock::Status::kSynced;
 }
 
-bool Admission::admit(const clock::Course& current, const clock::Course& next, bool on_estimate,
-                      bool sampled) {
+bool Admission::admit(const clock::Course& current, const clock::Course& next, const Round& round) {
   const RawTime now = next.slew.anchor;
   const bool outage = !last_sampled_ || now - *last_sampled_ > 2 * period_ + kOutage;
-  if (sampled) last_sampled_ = now;
+  if (round.sampled) last_sampled_ = now;
   if (outage) {
     flowing_since_ = now;
     probation_ = {};
@@ -60,14 +59,14 @@ bool Admission::admit(const clock::Course& current, const clock::Course& next, b
     fit_since_.reset();
   }
 
-  if (!on_estimate || !would_last(next)) {
+  if (!round.on_estimate || !would_last(next)) {
     fit_since_.reset();
     return false;
   }
   if (!fit_since_) fit_since_ = now;
   entered_ = now;
-  synced_ =
-      sampled && now - *fit_since_ >= probation_ && abs(gap(next)) <= kNear + period_ / kPeriodsPerWander;
+  const bool ready = round.sampled && (round.trusted || now - flowing_since_ >= kLastPatience);
+  synced_ = ready && now - *fit_since_ >= probation_ && abs(gap(next)) <= kNear + period_ / kPeriodsPerWander;
   return synced_;
 }
 

@@ -22,10 +22,14 @@ class Admission {
   // Whether the clock has been SYNCED without a break up to `from`.
   [[nodiscard]] bool unbroken(const clock::Course& current, RawTime from) const;
 
-  // Call once a round. `next` continues `current` with a gentle slew. `on_estimate` says that its target is
-  // the estimate, and `sampled` that the round brought evidence.
-  [[nodiscard]] bool admit(const clock::Course& current, const clock::Course& next, bool on_estimate,
-                           bool sampled);
+  struct Round {
+    bool sampled;      // It brought evidence.
+    bool on_estimate;  // The target is the estimate, and no edge of the interval.
+    bool trusted;      // The estimate is steady and agrees with the proof.
+  };
+
+  // Call once a round. `next` continues `current` with a gentle slew.
+  [[nodiscard]] bool admit(const clock::Course& current, const clock::Course& next, const Round& round);
 
  private:
   [[nodiscard]] bool would_last(const clock::Course& next) const;

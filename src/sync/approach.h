@@ -18,8 +18,10 @@ class Approach {
   // The clock was set on the estimate, or is SYNCED: it has nowhere to come back from.
   void finish() { state_ = State::kDone; }
 
-  // `clock` is the clock's own lead at proved.at. `sampled` says whether this round brought evidence.
-  [[nodiscard]] Track aim(const Proved& proved, const Track& estimate, double clock, bool sampled);
+  // `clock` is the clock's own lead at proved.at. `sampled` says whether this round brought evidence, and
+  // `trusted` whether the estimate is steady and agrees with the proof.
+  [[nodiscard]] Track aim(const Proved& proved, const Track& estimate, double clock, bool sampled,
+                          bool trusted);
 
   [[nodiscard]] bool done() const { return state_ == State::kDone; }
 

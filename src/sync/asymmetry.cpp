@@ -46,14 +46,10 @@ double slip(const Delays& before, const Delays& now) {
 
 }  // namespace
 
-void Asymmetry::adopt(double asymmetry) {
-  if (!measured_at_) value_ = asymmetry;
-}
-
 Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   const Delays& delays = measurement.delays;
   const RawTime now = measurement.track.at;
-  if (!measured_at_) begin(delays);
+  if (!measured_at_) begin(measurement);
   const double jitter = history_.jitter();
   const double threshold = std::max(kLeastChange, kChangeInJitters * jitter);
   const double noise = threshold * std::sqrt(measurement.noisiness);
@@ -75,7 +71,9 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
     history_.forget_tracks();
   }
   // A block that is off the level may be lopsided by as much. A change that lasts soon becomes the level.
-  const double unexplained = (delays.round_trip() - history_.level()) / 2;
+  // So may one that is far wider than what other samples have lately proved.
+  const double usual = std::min(history_.level(), measurement.proved_width + kStepInThresholds * threshold);
+  const double unexplained = (delays.round_trip() - usual) / 2;
   if (following_ == Follow::kBoth) finding.variance += unexplained * unexplained;
   settle(measurement, threshold);
   calm_blocks_ = std::abs(rise) < threshold * 2 / 3 && !finding.undisturbed ? calm_blocks_ + 1 : 0;
@@ -89,8 +87,13 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   return finding;
 }
 
-void Asymmetry::begin(const Delays& delays) {
-  const double round_trip = delays.round_trip();
+void Asymmetry::begin(const Measurement& measurement) {
+  const double round_trip = measurement.delays.round_trip();
+  if (measurement.track_deviation < kLeastChange) {
+    // So good a track comes from an earlier agent, and shows what that agent had learned.
+    const double seen = measurement.delays.asymmetry();
+    value_ = std::abs(seen) > kLeastChange ? seen : 0;
+  }
   history_.start_level(round_trip);
   // No delay is negative, so a round trip that is too short for the stored value refutes it.
   if (2 * std::abs(value_) >= round_trip) value_ = 0;

@@ -22,6 +22,7 @@ class Asymmetry {
     Track track;             // At the time of the measurement.
     double track_deviation;  // How wrong its lead may well be.
     double noisiness;        // The variance of `delays`, relative to that of a whole block.
+    double proved_width;
   };
 
   struct Finding {
@@ -30,8 +31,8 @@ class Asymmetry {
     std::optional<Track> undisturbed;  // If a ramp has been pulling the track: where it would be otherwise.
   };
 
-  // A stored value, in the sign of base/time.h. Only the first measurement uses it.
-  void adopt(double asymmetry);
+  // `stored` has the sign of base/time.h.
+  explicit Asymmetry(double stored = 0) : value_(stored) {}
 
   // The track has started afresh, so its past says nothing about the next change.
   void forget_track() { history_.forget_tracks(); }
@@ -43,7 +44,7 @@ class Asymmetry {
  private:
   enum class Follow : std::uint8_t { kBoth, kToHost, kToGuest };
 
-  void begin(const Delays& delays);
+  void begin(const Measurement& measurement);
   [[nodiscard]] bool place_step(const Measurement& measurement, const Delays& before, double threshold);
   [[nodiscard]] std::optional<Track> place_ramp(const Measurement& measurement, double threshold);
   void settle(const Measurement& measurement, double threshold);
@@ -58,7 +59,7 @@ class Asymmetry {
   Follow following_ = Follow::kBoth;
   Follow suspected_ = Follow::kBoth;  // What the last block alone would have had us follow.
   double followed_delay_ = 0;
-  double value_ = 0;
+  double value_;
   double unwitnessed_ = 0;  // The part of the belief that is hearsay or noise, and so fades.
   std::optional<RawTime> measured_at_;
   double least_round_trip_ = 0;

@@ -20,6 +20,11 @@ constexpr Nanos kSilence = 500ms;
 // filter's bandwidth, and the noise in the drift would spoil holdover.
 constexpr double kBlockDeviation = 20;
 
+// Six good rounds at the default rate are steady, and three outweigh a stored drift.
+constexpr Nanos kFewRounds = 30ms;
+constexpr double kSteadyDeviation = 100;
+constexpr std::size_t kRoundsForDrift = 3;
+
 constexpr double kOutlierDeviations = 6;
 
 constexpr double square(double value) { return value * value; }
@@ -37,8 +42,10 @@ Estimator::Estimator(Nanos period)
       rounds_per_block_(std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds)) {}
 
 void Estimator::adopt(const Calibration& calibration) {
-  asymmetry_.adopt(static_cast<double>(calibration.asymmetry_ns));
-  if (!started_) kalman_.start({.drift = reciprocal_error(calibration.frequency_ppb * kPpb)}, 0, 0);
+  if (rounds_in_a_row_ < kRoundsForDrift)
+    kalman_.set_drift(reciprocal_error(calibration.frequency_ppb * kPpb));
+  asymmetry_ = Asymmetry(static_cast<double>(calibration.asymmetry_ns));
+  restart();
 }
 
 void Estimator::inherit(const Track& track) {
@@ -55,16 +62,14 @@ void Estimator::restart() {
   asymmetry_.forget_track();
 }
 
-Delays Estimator::add(const Bracket& bracket) {
+Delays Estimator::delays_of(const Bracket& bracket) {
   if (!started_) {
     kalman_.start({bracket.received, bracket.lead.middle(), track().drift}, kFreshLeadVariance,
                   kFreshDriftVariance);
     started_ = true;
   }
-  const Delays delays{bracket.lead.high - track().lead_at(bracket.sent),
-                      track().lead_at(bracket.received) - bracket.lead.low};
-  round_ = round_.value_or(delays).least(delays);
-  return delays;
+  return {bracket.lead.high - track().lead_at(bracket.sent),
+          track().lead_at(bracket.received) - bracket.lead.low};
 }
 
 void Estimator::end_round(const Proved& proved) {
@@ -80,20 +85,27 @@ void Estimator::end_round(const Proved& proved) {
 
   const std::size_t wanted = std::min(rounds_in_a_row_ / kRoundsPerBlockRound, rounds_per_block_);
   if (block_.rounds() < wanted && proved.at - block_.first() < 2 * kBlockSpan) return;
-  end_block();
-  kalman_.confine(proved);
+  end_block(proved);
+  // The lead is not confined here. If the proof held it away from the measurements, the drift would wind up.
+  kalman_.set_drift(proved.drift.clamp(track().drift));
+}
+
+bool Estimator::steady() const {
+  Kalman later = kalman_;
+  later.advance(track().at + kFewRounds);
+  return started_ && later.lead_variance() < square(kSteadyDeviation);
 }
 
 Calibration Estimator::calibration() const {
   return {reciprocal_error(track().drift) / kPpb, std::llround(asymmetry_.value())};
 }
 
-void Estimator::end_block() {
+void Estimator::end_block(const Proved& proved) {
   const double span = real(std::max(block_.middle() - track().at, period_));
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(rounds_per_block_) / static_cast<double>(block_.rounds());
-  const Asymmetry::Finding finding =
-      asymmetry_.weigh({block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness});
+  const Asymmetry::Finding finding = asymmetry_.weigh(
+      {block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
   block_.clear();
   if (finding.undisturbed) inherit(*finding.undisturbed);
 

@@ -17,6 +17,7 @@ class Estimator {
  public:
   explicit Estimator(Nanos period);
 
+  // Starts afresh from a stored calibration. A drift that has been measured already is kept.
   void adopt(const Calibration& calibration);
 
   // Carries on from an earlier agent's estimate.
@@ -25,17 +26,20 @@ class Estimator {
   // Forgets the lead. The drift and the asymmetry stay, as guesses.
   void restart();
 
-  // Returns the bracket's delays by the present track.
-  Delays add(const Bracket& bracket);
+  // The bracket's delays by the present track. If there is no track, one is started from the bracket.
+  [[nodiscard]] Delays delays_of(const Bracket& bracket);
 
-  // Requires a bracket since the last call.
+  void add(const Delays& delays) { round_ = least_of(round_, delays); }
   void end_round(const Proved& proved);
+
+  // Whether the track rests on enough rounds to stay good through a few lost ones.
+  [[nodiscard]] bool steady() const;
 
   [[nodiscard]] const Track& track() const { return kalman_.track(); }
   [[nodiscard]] Calibration calibration() const;
 
  private:
-  void end_block();
+  void end_block(const Proved& proved);
 
   Nanos period_;
   std::size_t rounds_per_block_;

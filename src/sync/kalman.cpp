@@ -41,9 +41,4 @@ void Kalman::doubt(double lead_variance, double drift_variance) {
   drift_variance_ += drift_variance;
 }
 
-void Kalman::confine(const Proved& proved) {
-  const Track confined = proved.confine(track_);
-  track_ = {track_.at, confined.lead_at(track_.at), confined.drift};
-}
-
 }  // namespace cotime::sync

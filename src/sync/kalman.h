@@ -18,8 +18,8 @@ class Kalman {
   // Admits that the track may be further off than its history suggests.
   void doubt(double lead_variance, double drift_variance);
 
-  // Moves the track by the least amount that the proof demands.
-  void confine(const Proved& proved);
+  // Changes the drift from the track's own moment on.
+  void set_drift(double drift) { track_.drift = drift; }
 
   [[nodiscard]] const Track& track() const { return track_; }
   [[nodiscard]] double lead_variance() const { return lead_variance_; }

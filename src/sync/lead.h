@@ -7,6 +7,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 
 #include "base/time.h"
 
@@ -73,9 +74,11 @@ struct Delays {
   [[nodiscard]] constexpr double round_trip() const { return to_host + to_guest; }
   [[nodiscard]] constexpr double asymmetry() const { return (to_guest - to_host) / 2; }
   [[nodiscard]] constexpr Delays if_lead_rose(double rise) const { return {to_host - rise, to_guest + rise}; }
-  [[nodiscard]] constexpr Delays least(const Delays& other) const {
-    return {std::min(to_host, other.to_host), std::min(to_guest, other.to_guest)};
-  }
 };
+
+[[nodiscard]] constexpr Delays least_of(const std::optional<Delays>& so_far, const Delays& next) {
+  if (!so_far) return next;
+  return {std::min(so_far->to_host, next.to_host), std::min(so_far->to_guest, next.to_guest)};
+}
 
 }  // namespace cotime::sync

@@ -23,6 +23,11 @@ constexpr Nanos kStraggler = 10ms;
 // At half speed, this much is slewed away within the 3 s that recovery may take.
 constexpr Nanos kSlightlyBehind = 1s;
 
+// An estimate this far outside the proved interval is not trusted.
+constexpr double kDisagreementNs = 250;
+
+constexpr double kMatureDriftWidth = 10 * kPpm;
+
 // Keeps every sum of stamps within 64 bits. It admits a reference until 2116 and 18 years of uptime.
 bool in_range(const ptp::Sample& sample) {
   constexpr std::int64_t kSpan = std::int64_t{1} << 59;
@@ -37,7 +42,10 @@ Nanos offset_between(HostTime host, RawTime raw) { return host.time_since_epoch(
 }  // namespace
 
 Synchronizer::Synchronizer(const Settings& settings)
-    : settings_(settings), estimator_(settings.period), admission_(settings.period) {
+    : settings_(settings),
+      estimator_(settings.period),
+      reserve_(settings.period),
+      admission_(settings.period) {
   proof_.restart(settings_.envelope, 0);
 }
 
@@ -50,12 +58,13 @@ void Synchronizer::resume(const Course& course) {
   proof_.inherit(proved.at, proved.lead, proved.drift);
   estimator_.inherit({proved.at, 0, proved.drift.middle()});
   admission_.inherit(course);
-  // Outside SYNCED the target may have been an edge of the interval, which is no estimate.
-  if (course.ceiling != Status::kSynced) estimator_.restart();
+  // While the drift was barely proved, the target may have been an edge of the interval, and no estimate.
+  wants_calibration_ = course.ceiling != Status::kSynced && proved.drift.width() > kMatureDriftWidth;
+  if (wants_calibration_) estimator_.restart();
 }
 
 void Synchronizer::adopt(const Calibration& calibration) {
-  if (std::abs(calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm) {
+  if (wants_calibration_ && std::abs(calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm) {
     estimator_.adopt(calibration);
   }
 }
@@ -78,7 +87,8 @@ void Synchronizer::disrupt() {
   estimator_.restart();
   approach_.restart();
   admission_.restart();
-  sampled_ = {};
+  round_ = {};
+  round_by_path_ = {};
 }
 
 void Synchronizer::start_new_epoch() {
@@ -114,25 +124,27 @@ std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
     evidence_since_ = sample.t2;
   }
 
-  const Delays delays = estimator_.add(bracket);
-  std::optional<Delays>& least = delays_[sample.path];
-  least = least && sampled_[sample.path] ? least->least(delays) : delays;
-  sampled_[sample.path] = true;
+  estimate_from(sample, bracket);
   return std::nullopt;
 }
 
 Course Synchronizer::steer(const Course& current, RawTime from) {
-  const bool sampled = sampled_.ring || sampled_.lane;
-  sampled_ = {};
+  const bool sampled = round_.has_value();
   if (proof_.has_evidence() && from < proof_.latest().at - kStraggler) {
     contradict();
   } else if (sampled) {
     if (proof_.end_round()) {
       estimator_.end_round(proof_.latest());
+      reserve_.note_round(from, round_->round_trip());
     } else {
       contradict();
     }
   }
+  for (const Path path : kPaths) {
+    if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
+  }
+  round_ = {};
+  round_by_path_ = {};
   const Course next = choose_course(current, from, sampled);
   slew_left_ = slew_time(next);
   return next;
@@ -153,7 +165,7 @@ Diagnostics Synchronizer::diagnostics() const {
     result.evidence_span = proved.at - evidence_since_;
   }
   for (const Path path : kPaths) {
-    const std::optional<Delays>& delays = delays_[path];
+    const std::optional<Delays>& delays = last_by_path_[path];
     if (!delays) continue;
     const Floors& floors = settings_.floors[path];
     result.delays[path] = {floors.to_host + Nanos{std::llround(delays->to_host - kStampRounding)},
@@ -171,6 +183,14 @@ Bracket Synchronizer::bracket_of(const ptp::Sample& sample) const {
           sample.t2,
           {real(offset_between(earliest, sample.t2) - origin_) - kStampRounding,
            real(offset_between(latest, sample.t3) - origin_) + kStampRounding}};
+}
+
+void Synchronizer::estimate_from(const ptp::Sample& sample, const Bracket& bracket) {
+  const Delays delays = estimator_.delays_of(bracket);
+  round_ = least_of(round_, delays);
+  if (sample.hurried) return;
+  estimator_.add(delays);
+  round_by_path_[sample.path] = least_of(round_by_path_[sample.path], delays);
 }
 
 void Synchronizer::contradict() {
@@ -201,11 +221,14 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   }
   new_epoch_ = NewEpoch::kNotNeeded;
 
-  const Track aim =
-      admission_.unbroken(current, from) ? estimate : approach_.aim(proved, estimate, clock, sampled);
+  const bool trusted = estimator_.steady() && std::abs(estimate.lead - track.lead_at(from)) < kDisagreementNs;
+  Track aim = reserve_.keep(estimate, proved, from - evidence_since_);
+  if (!admission_.unbroken(current, from)) aim = approach_.aim(proved, aim, clock, sampled, trusted);
   const Course course = course_along(aim, proved, origin_, timescale_.id);
   Course gentle = joined_gently(course, current);
-  if (!admission_.admit(current, gentle, approach_.done(), sampled)) return joined_quickly(course, current);
+  if (!admission_.admit(current, gentle, {sampled, approach_.done(), trusted}))
+    return joined_quickly(course, current);
+  wants_calibration_ = false;
   gentle.ceiling = Status::kSynced;
   return gentle;
 }

@@ -16,6 +16,7 @@
 #include "sync/approach.h"
 #include "sync/estimator.h"
 #include "sync/proof.h"
+#include "sync/reserve.h"
 #include "sync/settings.h"
 
 namespace cotime::sync {
@@ -50,7 +51,8 @@ class Synchronizer {
   // Takes over the proof that an earlier agent left in the page, so that a restart costs no dropout.
   void resume(const clock::Course& course);
 
-  // A stored calibration as the starting guess. Fresh evidence outweighs it.
+  // A stored calibration as the starting guess. Fresh evidence outweighs it, so it is ignored after a
+  // resume, and once the clock has been SYNCED.
   void adopt(const Calibration& calibration);
 
   // Call before a round's samples. Another id voids all evidence.
@@ -74,22 +76,27 @@ class Synchronizer {
   enum class NewEpoch : std::uint8_t { kNotNeeded, kNeeded, kAllowed };
 
   [[nodiscard]] Bracket bracket_of(const ptp::Sample& sample) const;
+  void estimate_from(const ptp::Sample& sample, const Bracket& bracket);
   void contradict();
   [[nodiscard]] clock::Course choose_course(const clock::Course& current, RawTime from, bool sampled);
 
   Settings settings_;
+  bool wants_calibration_ = true;
   Timescale timescale_;
   bool following_ = false;
   Nanos origin_{};  // See sync/lead.h.
   RawTime evidence_since_{};
   Proof proof_;
   Estimator estimator_;
+  Reserve reserve_;
   Approach approach_;
   Admission admission_;
   NewEpoch new_epoch_ = NewEpoch::kNotNeeded;
 
-  PerPath<bool> sampled_;                  // In this round.
-  PerPath<std::optional<Delays>> delays_;  // The least in each path's last round.
+  // The least delays in this round: of all samples, and of each path's unhurried ones.
+  std::optional<Delays> round_;
+  PerPath<std::optional<Delays>> round_by_path_;
+  PerPath<std::optional<Delays>> last_by_path_;
   std::uint64_t contradictions_ = 0;
   Nanos slew_left_{};
 };

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include <limits>
+#include <tuple>
 
 #include "sync/synchronizer.h"
 
@@ -77,9 +78,20 @@ TEST(Arithmetic, StoredAsymmetryThatTheRoundTripRefutesIsDropped) {
 TEST(Arithmetic, ReportsEachPathsDelays) {
   Synchronizer synchronizer({.floors = {.ring = {.to_host = 200ns}}});
   synchronizer.observe(exchange(500, 300));
+  std::ignore = synchronizer.steer({}, raw_time(9000));
   EXPECT_EQ(synchronizer.diagnostics().delays.ring.to_host, 500ns);
   EXPECT_EQ(synchronizer.diagnostics().delays.ring.to_guest, 300ns);
   EXPECT_EQ(synchronizer.diagnostics().delays.lane.to_host, 0ns);
+}
+
+TEST(Arithmetic, AHurriedExchangeNarrowsTheBoundAndLeavesTheEstimate) {
+  Synchronizer synchronizer({});
+  synchronizer.observe(exchange(300, 300));
+  ptp::Sample hurried = exchange(100, 200, 6000);
+  hurried.hurried = true;
+  synchronizer.observe(hurried);
+  const clock::Reading reading = reading_at(synchronizer.steer({}, hurried.t2), hurried.t2);
+  expect({static_cast<double>(ns(reading.time) - ns(hurried.t2) - kLead), real(reading.error)}, 0, 200);
 }
 
 TEST(Discards, ARoundTripBelowTheFloorsIsImpossible) {

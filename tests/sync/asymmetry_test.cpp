@@ -44,12 +44,34 @@ TEST_P(Hidden, AStepEndsInHoldoverWithTheErrorSmall) {
 }
 
 TEST_P(Hidden, RampsAreFollowedUpAndDown) {
+  // Below 1.4 us the path can still prove SYNCED, and the clock gives up accuracy to keep it.
+  constexpr std::int64_t kWhileKeepingSynced = 700;
   for (const double duration_s : {0.5, 5.0, 20.0}) {
     direction() = ramp(0, 4000, duration_s);
-    EXPECT_EQ(expect_accurate(duration_s + 3).dropouts, 1);
+    const Tally rising = rig.run(duration_s * 0.4 + 1);
+    EXPECT_LE(rising.worst(), kWhileKeepingSynced);
+    EXPECT_EQ(rising.dropouts + expect_accurate(duration_s * 0.6 + 3).dropouts, 1);
+
     direction() = ramp(4000, 0, duration_s);
-    EXPECT_EQ(expect_accurate(duration_s + 5).dropouts, 0);
+    expect_accurate(duration_s * 0.6);
+    const Tally falling = rig.run(duration_s * 0.4 + 0.5);
+    EXPECT_LE(falling.worst(), kWhileKeepingSynced);
+    EXPECT_EQ(rising.broken() + falling.broken() + falling.dropouts + expect_accurate(5).dropouts, 0);
   }
+}
+
+TEST_P(Hidden, ALopsidedPathThatCanProveAMicrosecondCostsNoDropout) {
+  direction() = extra(700);
+  EXPECT_EQ(rig.run(5).dropouts + rig.run_without_daemon(0.4).dropouts + rig.run(1).dropouts, 0);
+  direction() = extra(1100);
+  EXPECT_EQ(rig.run(5).dropouts, 0);
+}
+
+TEST_P(Hidden, ARestartedAgentKeepsWhatWasLearned) {
+  direction() = extra(4000);
+  rig.run(5);
+  rig.restart_agent();
+  expect_accurate(5);
 }
 
 TEST_P(Hidden, TheDelayMayChangeDirectionAtOnce) {

@@ -37,6 +37,16 @@ TEST(Boot, AStoredFrequencyIsUsedFromTheFirstRound) {
   EXPECT_LE(rig.run(0.005).worst(), 100);  // Without it, 50 ppm costs 390 ns a round.
 }
 
+TEST(Boot, AStoredCalibrationMayComeAfterTheFirstRound) {
+  Rig rig(1);
+  rig.world.to_host = [](World& world, Path) { return 4300 + world.exponential(100); };
+  rig.run(0.005);
+  rig.synchronizer().adopt({.frequency_ppb = 50'000, .asymmetry_ns = -2000});
+  EXPECT_NEAR(rig.synchronizer().diagnostics().calibration.frequency_ppb, 50'000, 1);
+  rig.run(0.02);
+  EXPECT_LE(rig.run(3).worst(), 100);
+}
+
 TEST(Boot, RidesOut400MillisecondsAfterOneSecond) {
   for (int seed = 0; seed < 20; ++seed) {
     Rig rig(seed);

@@ -1,0 +1,29 @@
+// Trades accuracy for staying SYNCED, when a lopsided path forces the choice.
+//
+// The bound is the distance from the target to the interval's far edge. A good estimate near one edge can
+// thus lose SYNCED where the middle would keep it. So while the path can still prove a microsecond, the
+// target is drawn towards the middle by just enough to ride out an outage. Once it cannot, SYNCED is lost
+// anyway, and the estimate is left alone.
+#pragma once
+
+#include <optional>
+
+#include "sync/lead.h"
+
+namespace cotime::sync {
+
+class Reserve {
+ public:
+  explicit Reserve(Nanos period) : period_(period) {}
+
+  // `width` is that of the interval which one round gave by itself.
+  void note_round(RawTime time, double width);
+
+  [[nodiscard]] Track keep(const Track& estimate, const Proved& proved, Nanos evidence_span) const;
+
+ private:
+  Nanos period_;
+  std::optional<RawTime> last_narrow_round_;
+};
+
+}  // namespace cotime::sync
