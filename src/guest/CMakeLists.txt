@@ -3,4 +3,5 @@ cotime_library(guest cotime_clock cotime_control cotime_monitor cotime_platform 
 
 add_executable(cotime-guest main.cpp)
 target_link_libraries(cotime-guest PRIVATE cotime_guest cotime_config)
+set_target_properties(cotime-guest PROPERTIES INSTALL_RPATH "$ORIGIN/../${CMAKE_INSTALL_LIBDIR}")
 install(TARGETS cotime-guest)
