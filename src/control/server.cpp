@@ -119,8 +119,10 @@ class Server::State {
     const int descriptor = socket.native_handle();
     const bool owner = is_owner(descriptor);
     if (std::ranges::count(connections_, owner, &Connection::owner) >= kMaxConnections) return;
-    Connection& connection = connections_.emplace_back(
-        Connection{.stream = Protocol::iostream{std::move(socket)}, .socket = descriptor, .owner = owner});
+    Connection& connection = connections_.emplace_back();
+    connection.stream.socket() = std::move(socket);
+    connection.socket = descriptor;
+    connection.owner = owner;
     connection.served = std::async(std::launch::async, [this, &connection] { serve(connection); });
   }
 

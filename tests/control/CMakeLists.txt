@@ -1,1 +1,2 @@
 cotime_test(control cotime_control)
+target_compile_definitions(control_test PRIVATE BOOST_ASIO_DISABLE_FENCED_BLOCK)  # As in the library.

@@ -10,6 +10,7 @@ add_executable(store_skipped_flush power_test.cpp)
 target_include_directories(store_skipped_flush PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(store_skipped_flush PRIVATE cotime_planted_skipped_flush cotime_sim_disk GTest::gmock_main)
 set_target_properties(store_skipped_flush PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_dependencies(unit_tests store_skipped_flush)
 add_test(NAME store_skipped_flush COMMAND store_skipped_flush --gtest_filter=*EachStep*)
 set_tests_properties(store_skipped_flush PROPERTIES
   LABELS unit PASS_REGULAR_EXPRESSION "an acknowledged record was lost")
