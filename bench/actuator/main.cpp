@@ -3,7 +3,8 @@
 //
 //   bench/with-clock build build/bench/bench_actuator
 //
-// The three take turns on one thread. Lateness is by a fresh reading after the wait has returned.
+// The three take turns on one thread. Lateness is by a fresh reading after the wait has returned;
+// `woke` is by the reading that ended the wait.
 #include <chrono>
 #include <cstdlib>
 #include <ctime>
@@ -39,6 +40,8 @@ std::int64_t thread_cpu_ns() {
 nlohmann::json fire(cotime_clock* clock, std::int64_t period_ns, int turns) {
   constexpr std::int64_t kTurnNs = 200'000'000;
   const auto now = [clock] { return cotime_now(clock).time_ns; };
+  std::int64_t woke_late = 0;
+  std::vector<std::int64_t> inside;
   std::vector<Method> methods{{"spin",
                                [&](std::int64_t deadline) {
                                  while (now() < deadline) {
@@ -49,7 +52,9 @@ nlohmann::json fire(cotime_clock* clock, std::int64_t period_ns, int turns) {
                                  std::this_thread::sleep_for(std::chrono::nanoseconds{deadline - now()});
                                }},
                               {"cotime_wait_until", [&](std::int64_t deadline) {
-                                 cotime_wait_until(clock, deadline, 0, COTIME_UNBOUNDED, nullptr);
+                                 cotime_reading woke;
+                                 cotime_wait_until(clock, deadline, 0, COTIME_UNBOUNDED, &woke);
+                                 woke_late = woke.time_ns - deadline;
                                }}};
   for (int turn = 0; turn < turns; ++turn) {
     for (Method& method : methods) {
@@ -58,6 +63,7 @@ nlohmann::json fire(cotime_clock* clock, std::int64_t period_ns, int turns) {
       for (std::int64_t deadline = start + period_ns; deadline <= start + kTurnNs; deadline += period_ns) {
         method.wait(deadline);
         method.lateness.push_back(now() - deadline);
+        if (&method == &methods.back()) inside.push_back(woke_late);
       }
       method.cpu_ns += thread_cpu_ns();
     }
@@ -71,6 +77,8 @@ nlohmann::json fire(cotime_clock* clock, std::int64_t period_ns, int turns) {
         {"worst_ns", quantile(method.lateness, 1)},
         {"cpu_share", static_cast<double>(method.cpu_ns) / static_cast<double>(kTurnNs * turns)}};
   }
+  row["cotime_wait_until"]["woke_p50_ns"] = quantile(inside, 0.5);
+  row["cotime_wait_until"]["woke_p99_ns"] = quantile(inside, 0.99);
   return row;
 }
 

@@ -29,6 +29,8 @@ void include(HighestMarks& highest, std::int64_t offered, std::int64_t given) {
 
 void include_file(HighestMarks& highest, int folder, const char* name, std::int64_t limit) {
   const platform::Descriptor file{::openat(folder, name, O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC)};
+  if (file.get() < 0 && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
+    include(highest, limit, limit);
   struct stat facts{};
   if (::fstat(file.get(), &facts) != 0 || !S_ISREG(facts.st_mode) || facts.st_nlink != 1) return;
   std::array<std::int64_t, kFileSize / 8> words;
@@ -125,6 +127,7 @@ void MarkFolder::clear() const {
 HighestMarks MarkFolder::highest(std::int64_t limit) const noexcept {
   HighestMarks highest;
   const platform::Descriptor folder{::open(path_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  if (folder.get() < 0) return {limit, limit};
   alignas(dirent64) std::array<char, 1024> names;
   for (int files = 0; files < kMostFiles;) {
     const ssize_t size = ::getdents64(folder.get(), names.data(), names.size());

@@ -39,7 +39,8 @@ class MarkFolder {
   void create() const;
   void clear() const;
 
-  // Marks in files of other users, who may lie, count up to `limit` only. It does not allocate.
+  // Marks in files of other users, who may lie, count up to `limit` only. Marks that the caller is
+  // unable to look at count as `limit`. It does not allocate.
   [[nodiscard]] HighestMarks highest(std::int64_t limit) const noexcept;
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }

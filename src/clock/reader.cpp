@@ -1,6 +1,6 @@
 #include "clock/reader.h"
 
-#include <sys/mman.h>
+#include <pthread.h>
 
 #include <algorithm>
 #include <bit>
@@ -38,16 +38,20 @@ Verdict judge(const Entry& entry, const Stamp& stamp) {
                        host_is_ahead(stamp.host, reading)};
 }
 
-// Applications may read the clock between a failed call and their look at errno.
-class KeepErrno {
+// Hides a read's rare system calls from the caller: errno stays, and the thread is not cancelled in them.
+class Unobtrusive {
  public:
-  KeepErrno() = default;
-  KeepErrno(const KeepErrno&) = delete;
-  KeepErrno& operator=(const KeepErrno&) = delete;
-  ~KeepErrno() { errno = saved_; }
+  Unobtrusive() { ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_); }
+  Unobtrusive(const Unobtrusive&) = delete;
+  Unobtrusive& operator=(const Unobtrusive&) = delete;
+  ~Unobtrusive() {
+    ::pthread_setcancelstate(cancel_state_, nullptr);
+    errno = errno_;
+  }
 
  private:
-  int saved_ = errno;
+  int errno_ = errno;
+  int cancel_state_ = PTHREAD_CANCEL_ENABLE;
 };
 
 }  // namespace
@@ -83,7 +87,7 @@ Stamp Reader::ordered_stamp(Head head) const {
 }
 
 cotime_reading Reader::read_carefully() noexcept {
-  const KeepErrno keep;
+  const Unobtrusive unobtrusive;
   const std::uint32_t number = marks_.number();
   // A try fails only if the writer, the hypervisor or the clock itself has made progress.
   for (;;) {
@@ -177,7 +181,7 @@ std::uint32_t Reader::count_disruptions(const Entry& entry, const Stamp& stamp, 
 }
 
 Stamp Reader::stamp_carefully() noexcept {
-  const KeepErrno keep;
+  const Unobtrusive unobtrusive;
   for (;;) {
     const Head head = page_.head();
     const Entry current = entry();

@@ -20,6 +20,8 @@ constexpr Nanos kLeastMargin = microseconds{5};
 // Beyond this a thread is being kept off the CPU, which spinning does not cure. It also leaves a 1 kHz loop
 // room to sleep, without which the margin could never learn to shrink.
 constexpr Nanos kMostMargin = microseconds{700};
+// Several margins' worth. A clock that still has not got there is holding, and may for long.
+constexpr int kMostSpins = 200'000;
 
 // Signals are let in only while asleep, so that one which comes between two slices still ends the wait.
 class Sleeper {
@@ -66,12 +68,17 @@ void SpinMargin::learn(Nanos lateness) {
 int wait_until(Reader& reader, SpinMargin& margin, const Appointment& appointment, cotime_reading& woke) {
   const cotime_reading first = reader.now();
   std::optional<Sleeper> sleeper;
+  int spins = 0;
   for (woke = first;; woke = reader.now()) {
     if (const auto result = outcome(appointment, first, woke)) return *result;
-    const Int128 spare = Int128{appointment.deadline_ns} - woke.time_ns - margin.get().count();
+    Int128 spare = Int128{appointment.deadline_ns} - woke.time_ns - margin.get().count();
     if (spare < kShortestSleep.count()) {
-      sleeper.reset();
-      continue;
+      if (spins < kMostSpins) {
+        ++spins;
+        sleeper.reset();
+        continue;
+      }
+      spare = kSlice.count() - 1;
     }
     if (!sleeper) sleeper.emplace();
     // Equal slices, so that the last is not a sliver that costs a whole wake-up.

@@ -195,6 +195,17 @@ TEST_F(Disrupted, AnotherUsersFalseMarkAddsAQuarterSecondAtMost) {
   expect_noticed(Disruption::kMarker);
 }
 
+TEST_F(Disrupted, AReaderThatCannotLookAtTheMarksErrsForward) {
+  rig.advance(1ms);
+  const std::int64_t elsewhere = now(rig.open()).time_ns;
+  rig.advance(-1s);
+  rig.mark();
+  std::filesystem::rename(MarkFolder(rig.page).path(), rig.folder / "hidden");
+  errno = EDOM;
+  EXPECT_GE(now(clock).time_ns, elsewhere);
+  EXPECT_EQ(errno, EDOM);
+}
+
 TEST_F(Disrupted, AReplacedRegionCostsNothingAndItsMarkerIsWatched) {
   rig.mark();
   expect_noticed(Disruption::kMarker);

@@ -85,6 +85,17 @@ TEST_F(Wait, EndsOnOneSignalAndLeavesTheMaskAsItWas) {
   EXPECT_EQ(::sigismember(&mask, SIGUSR1), 0);
 }
 
+TEST_F(Wait, DoesNotSpinForEverOnAClockThatHolds) {
+  const std::clock_t start = std::clock();
+  rig.advance(2s - 1ns);
+  const std::jthread mover([&] {
+    std::this_thread::sleep_for(2s);
+    rig.advance(1ns);
+  });
+  EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, 0, COTIME_UNBOUNDED, nullptr), COTIME_ON_TIME);
+  EXPECT_LT(std::clock() - start, CLOCKS_PER_SEC * 3 / 2);
+}
+
 TEST(RunningWait, IsNeverEarlyAtAnyRate) {
   Rig rig(Ticking::kRunning);
   rig.set();

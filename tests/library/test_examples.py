@@ -21,7 +21,8 @@ def test_now_prints_the_reference(prefix, clock):
 
 
 def test_the_sampler_stamps_at_50_khz(prefix, clock):
-    blocks = [list(map(int, line.split())) for line in output(prefix / "examples/sampler", "0.5").splitlines()]
+    lines = output(prefix / "examples/sampler", "0.5").splitlines()
+    blocks = [list(map(int, line.split())) for line in lines]
     assert len(blocks) == 100
     assert all(earlier[1] < later[0] for earlier, later in pairwise(blocks))
     assert abs(min(last - first for first, last, _, _ in blocks) - 249 * 20_000) <= 20_000
