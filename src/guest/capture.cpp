@@ -43,7 +43,8 @@ class Capture final : public Service {
 
   void tick() override {
     const std::scoped_lock lock(mutex_);
-    if (lease_ > 0 && --lease_ == 0) kept_ = {};
+    if (lease_ == 1) kept_ = {};
+    if (lease_ > 0) --lease_;
   }
 
  private:

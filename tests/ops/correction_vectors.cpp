@@ -4,11 +4,12 @@
 #include "cli/pcap_file.h"
 #include "ptp/message.h"
 
-int main(int argc, char** argv) {
+namespace {
+
+int write_vectors(const char* file) {
   using namespace cotime;
   using enum ptp::MessageType;
   using namespace std::chrono_literals;
-  if (argc != 2) return kExitBadInput;
 
   nlohmann::json exchanges;
   for (const ptp::Correction correction : {ptp::Correction::of(1us), ptp::Correction::of(-1us),
@@ -21,5 +22,13 @@ int main(int argc, char** argv) {
     }
     exchanges.push_back({{"path", "ring"}, {"messages", messages}, {"asked_ns", 1}, {"answered_ns", 2}});
   }
-  cli::PcapFile(argv[1]).append(exchanges);
+  cli::PcapFile(file).append(exchanges);
+  return kExitFine;
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  if (argc != 2) return cotime::kExitBadInput;
+  return cotime::exit_code_of("correction_vectors", [&] { return write_vectors(argv[1]); });
 }
