@@ -21,6 +21,7 @@ Outcome Exchanger::run(const Link& link, const ptp::Association& association, co
   const transport::EventFrame& sync = link.region().sync[path];
   const std::uint64_t stale_before = count_of(discards_, ptp::Discard::kStale);
   Seen& seen = seen_[path];
+  nonce = attempt.hurried ? nonce | transport::kHurriedBit : nonce & ~transport::kHurriedBit;
   ptp::Exchange exchange(association, path, ++sequence_id_, nonce);
   record.delay_req = exchange.request();
 
@@ -47,6 +48,7 @@ Outcome Exchanger::run(const Link& link, const ptp::Association& association, co
 
   if (exchange.complete()) {
     record.sample = exchange.sample();
+    record.sample.hurried = attempt.hurried;
   } else {
     ++count_of(discards_, ptp::Discard::kTimeout);
   }
@@ -62,6 +64,7 @@ RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
   transport::EventFrame& frame =
       path == Path::kRing ? link.ring().slot(link.ring().claim()) : link.region().lane;
   faults_.at(Point::kBeforeSendStamp, path);
+  transport::take_line_if_hurried(frame, request.nonce);
   _mm_mfence();  // Earlier stores would hold this one up.
   const RawTime t3 = counter_.now();
   faults_.at(Point::kAfterSendStamp, path);

@@ -45,6 +45,7 @@ class Schedule {
 struct Attempt {
   Path path;
   Nanos patience;  // How long to spin for the replies.
+  bool hurried = false;  // See ptp::Sample.
 };
 
 // The exchanges of each round. The first of a burst meets cold caches, and the best of the rest comes close
@@ -80,7 +81,9 @@ class Burst {
       if (state.tried == state.share || state.spent >= state.usual * 2) continue;
       // Once the host has answered, a much longer wait means that a message was lost.
       const Nanos patience = state.completed > 0 ? state.slowest * 2 + kLossMargin : state.usual;
-      return Attempt{path, std::min(patience, state.usual)};
+      // Only once the round has a sample for the estimate.
+      const bool hurried = state.completed > 0 && state.share > kHurried && state.share - state.tried <= kHurried;
+      return Attempt{path, std::min(patience, state.usual), hurried};
     }
     return std::nullopt;
   }
@@ -99,6 +102,7 @@ class Burst {
   }
 
  private:
+  static constexpr int kHurried = 2;  // The last of the main path's share.
   static constexpr Nanos kLeastPatience{80'000};
   static constexpr Nanos kMostPatience{1'280'000};
   static constexpr Nanos kLossMargin{15'000};

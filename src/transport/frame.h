@@ -30,7 +30,17 @@ struct EventPacket {
 };
 static_assert(sizeof(Image<EventPacket>) == 64);
 
+// A nonce's lowest bit asks both senders to take their frame's line before they stamp: see Sample::hurried.
+constexpr std::uint64_t kHurriedBit = 1;
+
 using EventFrame = Sealed<EventPacket>;
 using GeneralFrame = Sealed<Packet>;
+
+// Without a branch: a wrongly predicted one would fetch the line too, and hurry a message that must not be.
+inline void take_line_if_hurried(EventFrame& frame, std::uint64_t nonce) {
+  EventFrame decoy;
+  const std::array<EventFrame* volatile, 2> targets{&decoy, &frame};
+  targets[nonce & kHurriedBit]->take_line();
+}
 
 }  // namespace cotime::transport

@@ -53,6 +53,10 @@ class alignas(128) Sealed {
     seal_.store(image.seal, std::memory_order_release);  // Pairs with seal(): the words come first.
   }
 
+  // Spoils the value without changing its seal, only so that this core owns the cache line. A store()
+  // within about 100 ns then lands before the reader's next look takes the line back.
+  void take_line() { words_[0].store(0, std::memory_order_relaxed); }
+
   [[nodiscard]] Image<T> load() const {
     Image<T> image{.seal = seal()};
     for (std::size_t i = 0; i < words_.size(); ++i)
