@@ -44,7 +44,7 @@ class Schedule {
 
 struct Attempt {
   Path path;
-  Nanos patience;  // How long to spin for the replies.
+  Nanos patience;        // How long to spin for the replies.
   bool hurried = false;  // See ptp::Sample.
 };
 
@@ -82,7 +82,8 @@ class Burst {
       // Once the host has answered, a much longer wait means that a message was lost.
       const Nanos patience = state.completed > 0 ? state.slowest * 2 + kLossMargin : state.usual;
       // Only once the round has a sample for the estimate.
-      const bool hurried = state.completed > 0 && state.share > kHurried && state.share - state.tried <= kHurried;
+      const bool hurried =
+          state.completed > 0 && state.share > kHurried && state.share - state.tried <= kHurried;
       return Attempt{path, std::min(patience, state.usual), hurried};
     }
     return std::nullopt;
