@@ -1,0 +1,70 @@
+# Monitoring that cannot flatter
+
+## The problem
+
+Two reports would mislead an operator most: SYNCED for a guest whose agent is dead, and no trace of a dropout that
+fell between two scrapes. Both come from one fact, that the host knows a guest only by a record which that guest
+writes, and which stays as it was when the writer stops.
+
+## Is the agent alive?
+
+The report was designed with a date for this, `host_time`. Comparing it with the reference was rejected on paper,
+before it was built:
+
+- With the daemon dead, `cotime status` has no reference to compare with, and does not know which clock was chosen.
+- An agent that has never heard from the host has no date, and would look dead.
+- A hostile guest can write any date.
+
+So a status is shown only if the record's checksum changes while the asker watches (`monitor/pulse.h`). That costs a
+scrape one period of waiting, and 400 ms the first time that it meets a silent guest. Guests known to be silent are not
+waited for again, so a VM that is switched off does not slow every scrape. With 400 hosts scraped every 15 s, on a busy
+machine, a scrape took 14 ms at the median and 61 ms at worst.
+
+The same test was first applied to the daemon's own record. Reading the daemon's code showed that another thread writes
+that record, so a stuck timing thread would have passed. The probe now watches the published time.
+
+That broke the case of a lost reference twice, and the test that breaks each link in turn caught both. First, the alarm
+zeroes the published time, and zero meant "never written, do not wait". Second, without a reference nothing in the
+daemon's record changed, so a living daemon was blamed in place of its clock. The record gained a serial number.
+
+## Who keeps the counts?
+
+The first plan had each agent count from zero. Prometheus copes with a counter that resets, but 1, a restart, and then
+1 again looks like no change: exactly the dropout that a restart causes is lost. Two cures were weighed, on paper.
+
+| cure | trouble |
+|---|---|
+| The daemon watches the reports and adds up the agents' lives | It needs a timer, loses what an agent counted just before dying, and after its own restart falls to a count above zero, which Prometheus reads as that many new dropouts |
+| A new agent continues the counts that it finds in the region | None found. A reboot resets them, and has an alert of its own |
+
+The second was built, and leaves the metrics with no state but the list of silent guests. Adding a presumed dropout to
+a stale guest's counter was also considered and dropped: if the agent came back within its bound, the counter would
+fall, and a fall reads as a reset.
+
+## The HTTP server
+
+The server library can take seconds to stop, and a restart of the daemon has 400 ms in all. So the service cuts the
+server off from the daemon and leaves it to end on its own thread. Binding is retried on a thread too, since a
+predecessor may hold the port, and time must never wait for that.
+
+## 400 hosts
+
+A guest has 27 series, and no histograms: its status is one number rather than a series for each state, and residence
+is a sum beside a count. `bench/fleet_metrics/run.py` had Prometheus 2.42 scrape 400 copies of the real metrics service.
+All three runs shared 14 cores with compilers. Speed 10 shrinks every interval and window tenfold, but for Prometheus's
+five-minute look-back, to gather an hour of samples in six minutes.
+
+| run | load average at its end | series | scrape p50, p99 | failed scrapes | Prometheus | slowest panel, median of 5 |
+|---|---|---|---|---|---|---|
+| 3 minutes in real time | 42 | 268,396 | 14 ms, 42 ms | 0 of 4,798 | 0.20 cores, 865 MiB | 0.18 s |
+| an hour at speed 10 | 110 | 268,396 | 36 ms, 157 ms | 0 of 95,978 | 1.06 cores, 2,012 MiB | 17.8 s |
+| the same, moved to 6 idle cores for the queries | 113 | 269,153 | 79 ms, 3,109 ms | 1,450 of 92,582 | 1.15 cores, 1,565 MiB | 0.64 s |
+
+The 17.8 s fell to 0.37 s on idle cores. The failed scrapes had a timeout of 1.5 s on cores that were oversubscribed
+eightfold; there was no run on an idle machine. In every run the alerts named the eight faulty guests and no others.
+
+A fleet graph over an hour of the guests' own series took 0.97 to 1.44 s, and the same graph from a recording rule with
+a series for each host took 17 to 22 ms. So the fleet's graphs read recording rules. Its instant panels still read the
+guests' series, since they must name guests or count them now, and they are the slowest that remain.
+
+Neither Debian nor conda-forge had Grafana, so the dashboard's queries have been run but it has never been drawn.
