@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <grp.h>
+#include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -51,22 +52,29 @@ void require_same_ring_group(const fs::path& ring, std::optional<gid_t> wanted) 
   }
 }
 
-// The daemon owns the folder, and so must own what is in it.
-void set_size_and_owners(const fs::path& file, std::size_t size, std::optional<gid_t> qemu_group) {
+// Root makes them as the folder's owner, who is the daemon's user and opens them the moment they appear.
+void create_regions(const fs::path& ring, const fs::path& region) {
+  fs::create_directories(ring.parent_path());
+  const int before = ::setfsuid(facts_of(ring.parent_path()).st_uid);  // Has no effect for other users.
+  transport::create_region<transport::RingRegion>(ring);
+  transport::create_region<transport::GuestRegion>(region);
+  ::setfsuid(static_cast<uid_t>(before));
+}
+
+void set_size_and_group(const fs::path& file, std::size_t size, std::optional<gid_t> qemu_group) {
   // We may be root, in a folder that another user can write.
   const auto opened = platform::Descriptor::open(file, O_RDWR | O_NOFOLLOW);
   if (fs::file_size(file) < size && ::ftruncate(opened.get(), static_cast<off_t>(size)) != 0)
     throw_errno("cannot extend " + file.string());
-  const uid_t daemon = ::geteuid() == 0 ? facts_of(file.parent_path()).st_uid : static_cast<uid_t>(-1);
-  if (::fchown(opened.get(), daemon, qemu_group.value_or(static_cast<gid_t>(-1))) != 0 ||
-      (qemu_group && ::fchmod(opened.get(), 0660) != 0)) {
-    throw_errno("cannot set the owners of " + file.string());
+  if (qemu_group && (::fchown(opened.get(), static_cast<uid_t>(-1), *qemu_group) != 0 ||
+                     ::fchmod(opened.get(), 0660) != 0)) {
+    throw_errno("cannot set the group of " + file.string());
   }
 }
 
 // Returns the name by which QEMU opens the region.
 fs::path share(const fs::path& file, std::size_t size, std::optional<gid_t> qemu_group) {
-  set_size_and_owners(file, size, qemu_group);
+  set_size_and_group(file, size, qemu_group);
   const auto alias = libvirt_alias(file);
   if (!alias) return file;
   // A hard link, so that QEMU needs no way into the folder. Anything else by that name is left over: from
@@ -102,8 +110,7 @@ int provision(const Arguments& arguments) {
   const auto group = group_named(arguments.group);
   const auto ring_group = arguments.ring_group.empty() ? group : group_named(arguments.ring_group);
   require_same_ring_group(ring, ring_group);
-  transport::create_region<transport::RingRegion>(ring);
-  transport::create_region<transport::GuestRegion>(region);
+  create_regions(ring, region);
   // The ring's header is not checked, since a neighbour that scribbles must not keep this VM from starting.
   static_cast<void>(transport::map_region<transport::GuestRegion>(region, platform::Access::kRead));
   const VmFiles files{.ring = share(ring, transport::kRingDeviceSize, ring_group),

@@ -25,7 +25,7 @@ std::vector<fs::path> shared_memories(const fs::path& pci_devices) {
     const fs::path& device = entry.path();
     if (platform::first_word_of(device / "vendor") == "0x1af4" &&
         platform::first_word_of(device / "device") == "0x1110") {
-      // UEFI firmware leaves a device that has no driver switched off. Where the agent's unit forbids this
+      // No driver switches on a device that was plugged in after boot. Where the agent's unit forbids this
       // write, the package's udev rule has already made it.
       if (platform::first_word_of(device / "enable") == "0") std::ofstream{device / "enable"} << 1;
       memories.push_back(device / "resource2");

@@ -32,7 +32,7 @@ target_link_libraries(application PRIVATE cotime::cotime)
 @pytest.fixture(scope="module")
 def root(tmp_path_factory):
     return extract_packages(tmp_path_factory.mktemp("root"), "cotime-host", "cotime-guest", "cotime-tools",
-                            "cotime-sim", "libcotime0", "libcotime-dev")
+                            "cotime-sim", "libcotime0", "libcotime-dev", "python3-cotime")
 
 
 @pytest.fixture
@@ -91,6 +91,14 @@ def test_an_application_builds_with_fetch_content(check_application, tmp_path):
                 f"FetchContent_Declare(cotime GIT_REPOSITORY file://{repository} GIT_TAG main)\n"
                 "FetchContent_MakeAvailable(cotime)")
     check_application(build_with_cmake(tmp_path, fetching, environment), environment)
+
+
+def test_the_python_package_reads_the_clock(root, installed, check_application, tmp_path):
+    program = tmp_path / "application.py"
+    program.write_text("#!/usr/bin/python3\nimport cotime\n"
+                       "print('status', int(cotime.Clock().now().status), end='')")
+    program.chmod(0o755)
+    check_application(program, {**installed, "PYTHONPATH": root / "usr/lib/python3/dist-packages"})
 
 
 @pytest.mark.parametrize("role", ["host", "guest"])

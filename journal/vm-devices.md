@@ -1,0 +1,45 @@
+# How an agent finds its regions in a VM, and how that was tested
+
+## Telling the ring from the private region
+
+The guest sees two ivshmem devices with the same PCI ids.
+
+1. **By magic,** the first version. It has a hole: every neighbour can write the ring. One that scribbles keeps other
+   agents from starting, and one that writes the private region's magic there makes two candidates.
+2. **By PCI address.** Not built: libvirt picks the addresses, and an operator would have to repeat them in the guest.
+3. **By size,** chosen. The ring's device is 2 MiB and a private one 1 MiB. No guest can change a device's size, and the
+   extra megabyte is never touched. Magic is still used to ignore other programs' devices.
+
+libvirt takes only a name directly in /dev/shm, and the daemon wants one folder to watch. Hard links give both, and let
+the folder stay 0700. `provision` first created a region as root and then changed its owner. Under real libvirt the daemon
+logged "Permission denied" in between, and admitted the guest 13 ms later. Regions are now created as the folder's owner.
+
+## A stable counter
+
+A test of our own would have to put a thread on every CPU. Moving one thread takes tens of microseconds, which hides the
+skew that matters, and racing two disturbs real-time cores and lengthens a restart that has 400 ms in all. So none was
+built. The programs ask whether the kernel, which does race the CPUs, still offers `tsc` as a clock source.
+
+## What emulation showed
+
+The guess was that QEMU's software emulation would be far too slow for SYNCED. It is not: the emulated TSC is the host's
+plus an offset, and the device is plain host memory. With spare cores the guest was SYNCED for every reading of a settled
+second, about a million of them, with bounds of 100 to 350 ns. On 2 cores it was SYNCED in three phases of five, and in the others
+had bounds of 0.2 to 1.6 ms.
+
+The guest posts each reading through a third device, and a process on the host brackets it, at best within 280 ns. That judge
+found two things.
+
+- **Dishonest readings at `stop`:** 3 in 1.5 million, then 1 in another run. The second was printed: it was taken at the
+  moment of the stop, not at the resume, and was 389 ns behind its bracket with a bound of 348. So the emulator
+  stops the TSC a little before it halts the CPU. No marker can announce that. The test now lets no reading start while
+  `stop` is in progress, and still judges the first one after `cont`.
+- **Nothing at the resume,** marked or not, with or without the daemon.
+
+With 3 vCPUs the agent reported a contradiction every few seconds. chrony, running in that guest, was the first suspect.
+Without chrony there were none in 24 s of idleness, and at least five in 15 s once two shell loops ran. QEMU's
+`cpu_get_ticks` adds to the TSC's offset for good whenever one read of the host's TSC is below the last, which would
+explain it; we did not measure the offset. The test uses one vCPU.
+
+Another wrong guess: that UEFI leaves a driverless device switched off. Under OVMF the devices worked untouched. The udev rule
+that switches them on stays, for devices plugged in after boot, which was tried once and reached SYNCED.
