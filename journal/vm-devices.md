@@ -34,7 +34,7 @@ found two things.
   moment of the stop, not at the resume, and was 389 ns behind its bracket with a bound of 348. So the emulator
   stops the TSC a little before it halts the CPU. No marker can announce that. The test now lets no reading start while
   `stop` is in progress, and still judges the first one after `cont`.
-- **Nothing at the resume,** marked or not, with or without the daemon.
+- **Nothing at the resume,** whether marked, unmarked with a polling daemon, or marked with no daemon.
 
 With 3 vCPUs the agent reported a contradiction every few seconds. chrony, running in that guest, was the first suspect.
 Without chrony there were none in 24 s of idleness, and at least five in 15 s once two shell loops ran. QEMU's
