@@ -14,7 +14,7 @@ def names_in(pattern):
     return sorted(str(file.relative_to(SCENARIOS).with_suffix("")) for file in SCENARIOS.glob(pattern))
 
 
-HEADLINE = ["ferrowind", "hidden-asymmetry", "demo"]
+HEADLINE = ["ferrowind", "hidden-asymmetry", "demo", "actuators"]
 EVERY = HEADLINE + names_in("isolation/*.toml") + names_in("dropouts/*.toml") + names_in("cases/*.toml")
 WITHOUT_DROPOUTS = [name for name in EVERY if not name.startswith("cases/") and name != "isolation/ring-alone"]
 

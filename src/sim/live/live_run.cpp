@@ -17,12 +17,6 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kWaitAfterSigterm = 5s;
 
-bool has_busy_senders(const Scenario& scenario) {
-  return std::ranges::any_of(scenario.events, [](const Event& event) {
-    return event.as<Neighbours>() != nullptr || event.as<Rogue>() != nullptr;
-  });
-}
-
 // Only the logs of an earlier run are removed, since the folder may be one of the user's own.
 void prepare_logs(const std::filesystem::path& logs) {
   std::filesystem::create_directories(logs);
@@ -82,7 +76,7 @@ void end_applications(const Setting& setting, Cast& cast) {
 Evidence run_live(const Scenario& scenario, const LiveOptions& options,
                   const std::filesystem::path& workspace) {
   const Workspace folders{workspace};
-  const Placement placement(has_busy_senders(scenario));
+  const Placement placement(scenario);
   const auto board_file = make_mapped_file(folders.board(), {}, Board::size_for(scenario.guests.size()));
   auto& board = board_file.as<Board>();
   board.seed = scenario.seed;

@@ -46,12 +46,29 @@ std::vector<int> inherited_cores() {
   return cores;
 }
 
+bool has_busy_senders(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.events, [](const Event& event) {
+    return event.as<Neighbours>() != nullptr || event.as<Rogue>() != nullptr;
+  });
+}
+
 }  // namespace
 
-Placement::Placement(bool has_busy_senders) : shared_(inherited_cores()) {
+Placement::Placement(const Scenario& scenario)
+    : shared_(inherited_cores()), actuator_cores_(scenario.guests.size()) {
   if (shared_.size() < 2) throw std::runtime_error("the daemon and its guests need two cores between them");
   daemon_core_ = reserve();
-  if (has_busy_senders && unreserved(shared_).size() > 2) senders_core_ = reserve();
+  if (has_busy_senders(scenario) && unreserved(shared_).size() > 2) senders_core_ = reserve();
+
+  constexpr std::ptrdiff_t kGuestsForSharedCore = 16;
+  const auto fires = [](const GuestSetup& guest) { return guest.fires_per_s > 0; };
+  const auto spare = std::ssize(unreserved(shared_)) - 1 - std::ssize(scenario.guests) / kGuestsForSharedCore;
+  if (std::ranges::count_if(scenario.guests, fires) <= spare) {
+    for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest) {
+      if (fires(scenario.guests[guest])) actuator_cores_[guest] = reserve();
+    }
+  }
+
   if (auto quiet = unreserved(shared_); !quiet.empty()) shared_ = std::move(quiet);
   confine_to(shared_);
 }

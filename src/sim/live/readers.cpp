@@ -91,6 +91,7 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
 }
 
 void fire_actuator(const Setting& setting, std::size_t guest, cotime_clock* clock) {
+  if (const auto core = setting.placement.actuator_core(guest)) confine_to({*core});
   const double period_ns = 1e9 / setting.scenario.guests[guest].fires_per_s;
   const HostTime start = setting.board.start;
   std::int64_t tick = 0;
