@@ -45,6 +45,22 @@ std::string shown(std::string_view text) { return fmt::format("{:?}", text.subst
   throw BadInput(fmt::format("{}:{}: {}", where.path ? *where.path : "", where.begin.line, cause));
 }
 
+// toml++ limits the nesting of brackets, but not of dotted keys, which can overflow its stack.
+void require_shallow(std::string_view text, const std::string& origin) {
+  constexpr int kMostDotsInLine = 1000;
+  int line = 1;
+  int dots = 0;
+  for (const char letter : text) {
+    if (letter == '\n') {
+      ++line;
+      dots = 0;
+    } else if (letter == '.' && ++dots > kMostDotsInLine) {
+      throw BadInput(
+          fmt::format("{}:{}: more than the limit of {} dots in a line", origin, line, kMostDotsInLine));
+    }
+  }
+}
+
 }  // namespace
 
 std::string read_text(const std::filesystem::path& file) {
@@ -62,6 +78,7 @@ std::string read_text(const std::filesystem::path& file) {
 toml::table parse_toml(std::string_view text, const std::string& origin) {
   if (text.find('\0') != std::string_view::npos)
     throw BadInput(origin + ":1: this is UTF-16 or binary; save the file as UTF-8 text");
+  require_shallow(text, origin);
   try {
     return toml::parse(text, origin);
   } catch (const toml::parse_error& error) {

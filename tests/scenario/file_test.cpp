@@ -80,10 +80,13 @@ TEST(ScenarioFile, RefusalsNameTheLineAndTheCause) {
       {kill + "every = 2", "s.toml:3: lasts is missing"},
       {kill + "every = 2\nlasts = 3", "s.toml:7: lasts must not be longer than every"},
       {"[[event]]\nkind = 'save'\nevery = 0.0001", "s.toml:5: every takes the events past the limit"},
+      {boost::replace_all_copy(std::string(400'000, 'a'), "a", "a.") + "b = 1",
+       "s.toml:3: more than the limit"},
       {std::string("\0s", 2), "save the file as UTF-8"},
   };
   for (const auto& [rest, message] : cases)
-    EXPECT_THAT([&rest] { scenario_with(rest); }, ThrowsMessage<BadInput>(HasSubstr(message))) << rest;
+    EXPECT_THAT([&rest] { scenario_with(rest); }, ThrowsMessage<BadInput>(HasSubstr(message)))
+        << rest.substr(0, 80);
   EXPECT_THAT([] { scenario_with("", 1025); },
               ThrowsMessage<BadInput>(HasSubstr("s.toml:2: guests must be")));
 }

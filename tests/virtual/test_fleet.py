@@ -30,7 +30,8 @@ def written(folder, text):
 @pytest.mark.parametrize("mode", ["poll", "windows"])
 @pytest.mark.parametrize("transport", ["ring", "lane", "both"])
 def test_random_faults_break_no_promise(tmp_path, transport, mode):
-    scenario = written(tmp_path, f"seconds = 120\nguests = 8\ntransport = '{transport}'\nhost_mode = '{mode}'\n")
+    text = f"seconds = 120\nguests = 8\ntransport = '{transport}'\nhost_mode = '{mode}'\n"
+    scenario = written(tmp_path, text)
     report = run_virtual(scenario, tmp_path, "--random-faults", "--hosts", 16, "--seed", 1)
     assert len(report["each_host"]) == 16
     assert report["broken_assumptions"] == []
