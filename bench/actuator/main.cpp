@@ -3,7 +3,7 @@
 //
 //   bench/with-clock build build/bench/bench_actuator
 //
-// The three take turns on one thread. Lateness is by a fresh reading after the wait has returned;
+// They take turns on one thread. Lateness is by a fresh reading after the wait has returned;
 // `woke` is by the reading that ended the wait.
 #include <chrono>
 #include <cstdlib>
@@ -26,8 +26,10 @@ using namespace std::chrono_literals;
 
 struct Method {
   const char* name;
-  std::function<void(std::int64_t)> wait;
+  std::function<std::int64_t(std::int64_t)> wait;  // Returns the time of the reading that ended it.
+  std::int64_t rehearsal_ns = 0;                   // First goes through it all this much earlier.
   std::vector<std::int64_t> lateness;
+  std::vector<std::int64_t> woke;
   std::int64_t cpu_ns = 0;
 };
 
@@ -37,33 +39,42 @@ std::int64_t thread_cpu_ns() {
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 
+[[gnu::noinline]] std::pair<std::int64_t, std::int64_t> fire_once(cotime_clock* clock, const Method& method,
+                                                                  std::int64_t deadline) {
+  const std::int64_t woke = method.wait(deadline);
+  return {woke - deadline, cotime_now(clock).time_ns - deadline};
+}
+
 nlohmann::json fire(cotime_clock* clock, std::int64_t period_ns, int turns) {
   constexpr std::int64_t kTurnNs = 200'000'000;
   const auto now = [clock] { return cotime_now(clock).time_ns; };
-  std::int64_t woke_late = 0;
-  std::vector<std::int64_t> inside;
-  std::vector<Method> methods{{"spin",
-                               [&](std::int64_t deadline) {
-                                 while (now() < deadline) {
-                                 }
-                               }},
-                              {"sleep",
-                               [&](std::int64_t deadline) {
-                                 std::this_thread::sleep_for(std::chrono::nanoseconds{deadline - now()});
-                               }},
-                              {"cotime_wait_until", [&](std::int64_t deadline) {
-                                 cotime_reading woke;
-                                 cotime_wait_until(clock, deadline, 0, COTIME_UNBOUNDED, &woke);
-                                 woke_late = woke.time_ns - deadline;
-                               }}};
+  const auto spin = [&](std::int64_t deadline) {
+    for (;;) {
+      if (const std::int64_t time = now(); time >= deadline) return time;
+    }
+  };
+  const auto sleep = [&](std::int64_t deadline) {
+    std::this_thread::sleep_for(std::chrono::nanoseconds{deadline - now()});
+    return now();
+  };
+  const auto wait = [clock](std::int64_t deadline) {
+    cotime_reading woke{};
+    cotime_wait_until(clock, deadline, 0, COTIME_UNBOUNDED, &woke);
+    return woke.time_ns;
+  };
+  std::vector<Method> methods{{"spin", spin},
+                              {"sleep", sleep},
+                              {"cotime_wait_until", wait},
+                              {"cotime_wait_until_rehearsed", wait, 30'000}};
   for (int turn = 0; turn < turns; ++turn) {
     for (Method& method : methods) {
       method.cpu_ns -= thread_cpu_ns();
       const std::int64_t start = now();
       for (std::int64_t deadline = start + period_ns; deadline <= start + kTurnNs; deadline += period_ns) {
-        method.wait(deadline);
-        method.lateness.push_back(now() - deadline);
-        if (&method == &methods.back()) inside.push_back(woke_late);
+        if (method.rehearsal_ns != 0) fire_once(clock, method, deadline - method.rehearsal_ns);
+        const auto [woke, late] = fire_once(clock, method, deadline);
+        method.woke.push_back(woke);
+        method.lateness.push_back(late);
       }
       method.cpu_ns += thread_cpu_ns();
     }
@@ -75,10 +86,10 @@ nlohmann::json fire(cotime_clock* clock, std::int64_t period_ns, int turns) {
         {"p50_ns", quantile(method.lateness, 0.5)},
         {"p99_ns", quantile(method.lateness, 0.99)},
         {"worst_ns", quantile(method.lateness, 1)},
+        {"woke_p50_ns", quantile(method.woke, 0.5)},
+        {"woke_p99_ns", quantile(method.woke, 0.99)},
         {"cpu_share", static_cast<double>(method.cpu_ns) / static_cast<double>(kTurnNs * turns)}};
   }
-  row["cotime_wait_until"]["woke_p50_ns"] = quantile(inside, 0.5);
-  row["cotime_wait_until"]["woke_p99_ns"] = quantile(inside, 0.99);
   return row;
 }
 
