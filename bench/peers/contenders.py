@@ -81,10 +81,10 @@ class Chrony(Contender):
         self.launch(self.program, "-x", "-d", "-4", "-f", configuration, namespace=namespace)
 
     def start_server(self) -> None:
-        self.run("server", "local stratum 1", "allow 10.77.0.0/16")
+        self.run("server", "local stratum 1", "allow 192.168.0.0/16")
 
     def start_client(self, client: int) -> None:
-        server = f"server 10.77.{client}.1 minpoll -7 maxpoll -7 xleave"
+        server = f"server 192.168.{client}.1 minpoll -7 maxpoll -7 xleave"
         lines = [f"{server} maxdelayquant 0.1 minsamples 64", "maxclockerror 0.1"] if self.tuned else [server]
         self.run(f"client{client}", *lines, f"logdir {self.folder}/{client}", "log tracking", "logbanner 0",
                  namespace=f"client{client}")

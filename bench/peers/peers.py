@@ -32,8 +32,8 @@ def make_network(clients: int) -> None:
     for n in range(clients):
         for command in (f"netns add client{n}",
                         f"link add to{n} up type veth peer name eth0 netns client{n}",
-                        f"address add 10.77.{n}.1/24 dev to{n}",
-                        f"-n client{n} address add 10.77.{n}.2/24 dev eth0",
+                        f"address add 192.168.{n}.1/24 dev to{n}",
+                        f"-n client{n} address add 192.168.{n}.2/24 dev eth0",
                         f"-n client{n} link set eth0 up"):
             subprocess.run(["ip", *command.split()], check=True)
 
@@ -89,7 +89,7 @@ def measure(contender: Contender, settle_s: float, measure_s: float) -> dict[str
         "fewest_samples": min(map(len, kept)),
     }
     if isinstance(contender, Cotime):
-        figures["error_far_end_ns"] = worst_client(kept, lambda each: abs(each.error_ns) + each.uncertainty_ns)
+        figures["error_far_end_ns"] = worst_client(kept, lambda s: abs(s.error_ns) + s.uncertainty_ns)
         figures["bound_ns"] = worst_client(kept, lambda sample: sample.bound_ns or 0)
         figures["samples_not_synced"] = sum(not each.claims_sync for samples in kept for each in samples)
     return figures
@@ -103,7 +103,8 @@ def make_contender(name: str, arguments: argparse.Namespace) -> Contender:
         return Chrony(folder, arguments.clients, unpack("chrony") / "usr/sbin/chronyd", variant == "tuned")
     if family == "ptp4l":
         return Ptp4l(folder, arguments.clients, unpack("linuxptp") / "usr/sbin/ptp4l")
-    return Cotime(folder, arguments.clients, arguments.build.resolve(), ["--mode", variant] if variant else [])
+    host_options = ["--mode", variant] if variant else []
+    return Cotime(folder, arguments.clients, arguments.build.resolve(), host_options)
 
 
 def main() -> None:

@@ -83,7 +83,7 @@ def test_an_application_builds_with_find_package(installed, check_application, t
 
 def test_an_application_builds_with_fetch_content(check_application, tmp_path):
     repository = tmp_path / "cotime"
-    shutil.copytree(SOURCE, repository, symlinks=True, ignore=shutil.ignore_patterns(".*", "build", "build-*"))
+    shutil.copytree(SOURCE, repository, symlinks=True, ignore=shutil.ignore_patterns(".*", "build*"))
     environment = {"PATH": os.defpath}
     run("sh", "-c", "git init -qb main && git add . && git -c user.name=t -c user.email=t@t commit -qm t",
         cwd=repository, env=environment)
@@ -102,7 +102,7 @@ def test_the_python_package_reads_the_clock(root, installed, check_application, 
 
 
 @pytest.mark.parametrize("role", ["host", "guest"])
-def test_every_key_in_the_default_configuration_is_understood(role, root, installed, regions, start, tmp_path):
+def test_every_key_in_the_default_configuration_is_known(role, root, installed, regions, start, tmp_path):
     shipped = (root / f"etc/cotime/{role}.toml").read_text()
     configuration = tmp_path / "all.toml"
     configuration.write_text(re.sub(r"^#(?=\w+ = )", "", shipped, flags=re.MULTILINE))

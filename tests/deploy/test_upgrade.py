@@ -23,9 +23,8 @@ def test_replacing_a_program_causes_no_dropout(replaced, regions, start, tmp_pat
     commands = {command[0].name: command
                 for command in (daemon_command(regions, tmp_path), agent_command(regions, tmp_path))}
     running = {name: start(command) for name, command in commands.items()}
-    wait_for((tmp_path / "clock").exists, 10, "clock page")
-    witness = wait_for(lambda: (tmp_path / "clock.marks").exists() and Witness(start, "local", tmp_path / "clock"),
-                       10, "agent")
+    wait_for((tmp_path / "clock.sock").exists, 10, "agent")
+    witness = Witness(start, "local", tmp_path / "clock")
     wait_for(lambda: witness.watch(0.1)["synced"], 10, "SYNCED")
     time.sleep(3)
 

@@ -117,7 +117,8 @@ def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, t
         assert seconds_to_return(unit, "kill -STOP $pid", 2.5) < 2.5
         assert seconds_to_return(unit, f"systemctl restart {unit}", 0) < 0.4
         assert vm.sh(f"ls -i {files}") == inodes
-        assert vm.sh(f"grep CapEff /proc/$(systemctl show --value -p MainPID {unit})/status").endswith("0" * 16)
+        capabilities = vm.sh(f"grep CapEff /proc/$(systemctl show --value -p MainPID {unit})/status")
+        assert capabilities.endswith("0" * 16)
         vm.sh(f"systemctl stop {unit}")
 
     vm.sh("echo 'nonsense = 1' >> /etc/cotime/host.toml; systemctl start --no-block cotime-host; sleep 3")
