@@ -77,7 +77,7 @@ void serve(Input& input) {
     misbehave(input, machine, rogue);
     work(input.choice(2));
   }
-  require(honest.region().replies.lane.sync.seal() == 0, "nobody can speak on another's lane");
+  require(honest.region().sync.lane.seal() == 0, "nobody can speak on another's lane");
 
   work(80);
   for (const Path path : kPaths) {
@@ -85,7 +85,7 @@ void serve(Input& input) {
     send(machine, honest, path, exchange.request());
     work(40);
     const transport::Replies& replies = honest.region().replies[path];
-    exchange.accept(replies.sync.read().value_or(EventPacket{}).widened(), {});
+    exchange.accept(honest.region().sync[path].read().value_or(EventPacket{}).widened(), {});
     exchange.accept(replies.follow_up.read().value_or(Packet{}), {});
     exchange.accept(replies.delay_resp.read().value_or(Packet{}), {});
     require(exchange.complete(), "an honest guest is answered");
