@@ -1,0 +1,39 @@
+# Publishing the clock without going backwards or waiting
+
+## The problem
+
+The agent may stall or die between any two instructions, readers may not wait for it, and the clock may not fall. A store that *lowers* a
+course can land at any later moment, by when readers of the old course are ahead of the new one. So with a read-only page, either readers
+wait for the new course to catch up, or they leave a record of what they saw. Only a course that is nowhere lower is safe to publish blind.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Two copies, flip, nothing more | Goes backwards. Spin finds it in 1,945 states (`page.pml`, `NAIVE`). |
+| Two copies with a future switch point; a reader of an unsettled copy waits until the new course passes the old one's present value | The starting plan. Rejected on arithmetic, not built whole. The wait is tiny for slews of ppm, but an 8 ms stall while ending a 1000× catch-up leaves the old course 8 s ahead, and behind a dead writer the gap grows without end. It survives as the case of gaps up to 2 µs. |
+| Unsettled readers take the greater of both courses | No wait, but settling is then the same late store again. |
+| One shared maximum, or one shared file of slots | Not built. Any application could write a huge value, or truncate the file and kill every reader with SIGBUS. |
+| A mark for each thread, in a file for each handle, read with `pread` and only when in doubt | Chosen. A backward jump needs such a record anyway, so the late writer gets it free. |
+
+With marks, the future switch point had no use left. A course now starts at the moment that it is made, and a lowered bound shows at once.
+
+A mark is two words. With one, a value stored just before a failed recheck is seen by some readers and not others, and they disagree on where to
+hold. The agent must count such offers, though: with `NO_OFFERS` the model goes backwards.
+
+Opening fails if the mark file cannot be made. Carrying on without it would weaken the order promise in silence.
+
+## What the checks found
+
+- A handle remembers that the course has passed all marks. The first version loaded that note *after* reading the counter, so a thread
+  stopped in between could use it for an older counter value. The stress tests passed with this fault. It was noticed while writing the model,
+  which then confirmed it (`LATE_CLEARED`), but only with three ticks of the counter: with two, 1.6 million states were clean. Small bounds hide faults.
+- A fresh page is all zeros, and a zero error read as a perfect translation to UTC.
+- A stamp taken after an unmarked pause was trusted once the host's time had gone stale, though readings on that handle were not.
+- The agent first replaced a page of another version, which strands running applications on the old one. It now refuses.
+
+The largest clean search is a jump during a publication: 25.9 million states, 3.6 GB. Stalls with three reads take 8.3 million, a death and
+restart 13.9 million, and two publications 11.6 million. All faults at once were not searched.
+
+The ring's model is clean for three senders on two slots, and for two senders with a rogue that writes twice. Three senders with that rogue did not
+finish in 40 s on a busy machine. Serving tickets in order, stamping before copying and skipping the checksum are each found within 7,000 states.
