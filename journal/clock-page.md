@@ -10,7 +10,7 @@ wait for the new course to catch up, or they leave a record of what they saw. On
 
 | Option | Outcome |
 |---|---|
-| Two copies, flip, nothing more | Goes backwards. Spin finds it in 1,945 states (`page.pml`, `NAIVE`). |
+| Two copies, flip, nothing more | Goes backwards: 77,836 of 6.8 million reads in the stress test, against none. Spin finds it in 1,945 states (`page.pml`, `NAIVE`). |
 | Two copies with a future switch point; a reader of an unsettled copy waits until the new course passes the old one's present value | The starting plan. Rejected on arithmetic, not built whole. The wait is tiny for slews of ppm, but an 8 ms stall while ending a 1000× catch-up leaves the old course 8 s ahead, and behind a dead writer the gap grows without end. It survives as the case of gaps up to 2 µs. |
 | Unsettled readers take the greater of both courses | No wait, but settling is then the same late store again. |
 | One shared maximum, or one shared file of slots | Not built. Any application could write a huge value, or truncate the file and kill every reader with SIGBUS. |
