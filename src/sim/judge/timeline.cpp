@@ -76,8 +76,8 @@ void Timeline::add_clocks_ahead(const Scenario& scenario, const Evidence& eviden
   }
   std::ranges::sort(leaps);
   for (const auto& [resume, ahead] : leaps) {
-    std::vector<Span> busy;
-    for (const Hindrance& each : hindrances_) busy.push_back(each.span);
+    std::vector<Span> busy(hindrances_.size());
+    std::ranges::transform(hindrances_, busy.begin(), &Hindrance::span);
     Nanos from = resume;
     for (const Span& span : joined(busy, 0ns)) {
       if (span.contains(from)) from = span.until;

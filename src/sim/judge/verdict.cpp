@@ -21,6 +21,7 @@ std::string spoken(Nanos span) {
 Verdict judge(const Scenario& scenario, const Evidence& evidence) {
   Verdict verdict{.guests = std::vector<GuestVerdict>(evidence.guests.size()), .failures = evidence.failures};
   std::vector<Hearing> hearings;
+  hearings.reserve(evidence.guests.size());
   for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest)
     hearings.push_back({scenario, evidence, guest, Timeline(scenario, evidence, guest), verdict});
   for (const Hearing& hearing : hearings) {

@@ -21,7 +21,7 @@ class Drawer {
     const double length = in_seconds(base_.length);
     const double mean_gap = std::max(std::min(kMeanGapSeconds, length / 8), 2 * length / kMaxEvents);
     std::string text;
-    for (at_ = random_.exponential(mean_gap); at_ < length - 0.01; at_ += random_.exponential(mean_gap)) {
+    while ((at_ += random_.exponential(mean_gap)) < length - 0.01) {
       const Fault fault = draw();
       text += fmt::format("\n[[event]]\nkind = \"{}\"\nat = {:.4f}\nuntil = {:.4f}\n{}", fault.kind, at_,
                           std::min(at_ + fault.seconds, length - 0.001), fault.keys);

@@ -10,9 +10,12 @@ namespace {
 using namespace std::chrono_literals;
 
 // The machine at rest: a cache line takes a floor and an exponential extra to cross between cores.
-constexpr Nanos kLeastCrossing = 200ns;
+constexpr Nanos kLeastCrossing = 270ns;
 constexpr double kCrossingJitterNs = 40;
 constexpr double kColdJitterNs = 400;
+// A hurried sender often owns the line already, in each direction by itself.
+constexpr Nanos kLeastOwnedCrossing = 100ns;
+constexpr double kOwnedShare = 0.6;
 constexpr Nanos kWork = 60ns;  // To handle one message.
 // While it serves a backlog, the daemon looks at the ring only this often.
 constexpr double kLookAheadNs = 250;
@@ -56,6 +59,7 @@ Wire::Wire(const Scenario& scenario, std::size_t guest, Machine& machine, Daemon
 Wire::Outcome Wire::exchange(const guest::Attempt& attempt, bool cold) {
   path_ = attempt.path;
   cold_ = cold;
+  hurried_ = attempt.hurried;
   ptp::Exchange exchange(association_, path_, ++sequence_id_, random_());
   const Packet request = exchange.request();
   const Freeze freeze(draws_.stall_in_guest(machine_.now()), kAgentPoints);
@@ -69,12 +73,14 @@ Wire::Outcome Wire::exchange(const guest::Attempt& attempt, bool cold) {
 
   const Nanos sent = machine_.now();
   const bool saw_late_reply = collect(exchange, request.nonce, sent + attempt.patience, freeze);
-  return {exchange.complete() ? std::optional{exchange.sample()} : std::nullopt, saw_late_reply,
-          machine_.now() - sent, freeze.at(kPublishing)};
+  Outcome outcome{{}, saw_late_reply, machine_.now() - sent, freeze.at(kPublishing)};
+  if (exchange.complete()) outcome.sample.emplace(exchange.sample()).hurried = hurried_;
+  return outcome;
 }
 
 Nanos Wire::crossing() {
-  return kLeastCrossing + whole(random_.exponential(cold_ ? kColdJitterNs : kCrossingJitterNs));
+  const Nanos least = hurried_ && random_.chance(kOwnedShare) ? kLeastOwnedCrossing : kLeastCrossing;
+  return least + whole(random_.exponential(cold_ ? kColdJitterNs : kCrossingJitterNs));
 }
 
 // Calls `deliver` with the time at which each copy, if any, leaves one of the daemon's queues.

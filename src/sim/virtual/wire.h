@@ -65,6 +65,7 @@ class Wire {
   std::uint16_t sync_id_ = 0;
   Path path_ = Path::kRing;
   bool cold_ = false;
+  bool hurried_ = false;
   PerPath<std::vector<Reply>> in_flight_;
 };
 
