@@ -113,6 +113,17 @@ TEST(Readings, OvershootIsCaughtUnlessHiddenDelayExplainsIt) {
   EXPECT_THAT(broken_by_correction(5ms, 0.4, 571ns, hidden), ElementsAre(Promise::kOvershoot));
 }
 
+TEST(Readings, WanderDuringAPauseIsNoOvershootButASlewThatRanOnIs) {
+  const auto found_at = [](Nanos error) {
+    const auto spoil = [=](Nanos time, Observation& seen) {
+      Trial::hold_over(seen, time == 0s ? -5ms : error, 1s);
+    };
+    return Trial(event("pause", 0.1, 10, "counter = 'running'") + outage(10, 20)).read(spoil, 10s).broken();
+  };
+  EXPECT_THAT(found_at(7us), IsEmpty());
+  EXPECT_THAT(found_at(8us), ElementsAre(Promise::kOvershoot));
+}
+
 Trial::Spoil wrong_in(Span span) {
   return [=](Nanos time, Observation& seen) {
     if (span.contains(time)) seen.reading.time += 2us;

@@ -1,6 +1,9 @@
 #include "sim/judge/reader_log.h"
 
 #include <algorithm>
+#include <cmath>
+
+#include "sync/settings.h"
 
 namespace cotime::sim {
 namespace {
@@ -20,6 +23,13 @@ constexpr Nanos kOvershootLimit = 250ns;
 constexpr Nanos kOvershootWatch = 100ms;
 // Keeps the arithmetic within 64 bits whatever a broken clock says.
 constexpr std::int64_t kWildTime = std::int64_t{1} << 61;
+
+// How far the default envelope lets a perfectly set clock wander in this time.
+Nanos wander_in(Nanos span) {
+  constexpr sync::Envelope kEnvelope;
+  const double seconds = in_seconds(span);
+  return Nanos{std::llround(1000 * seconds * (kEnvelope.step_ppm + kEnvelope.ramp_ppm_per_s * seconds / 2))};
+}
 
 }  // namespace
 
@@ -109,6 +119,9 @@ void ReaderLog::check_slew(const Seen& seen) {
 void ReaderLog::check_overshoot(const Seen& seen) {
   Nanos& peak = memory_.peak_error;
   if (seen.before > memory_.watch_until) peak = 0ns;
+  // It may have arrived while the guest was paused, and wandered since.
+  const Nanos unseen = seen.after - memory_.previous.before;
+  if (unseen > kOvershootWatch && abs(seen.near_error) <= wander_in(unseen)) peak = 0ns;
   if (peak == 0ns) {
     memory_.watch_until = Nanos::max();
     if (abs(seen.near_error) > kCorrection) peak = seen.near_error;
