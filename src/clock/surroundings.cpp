@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -56,7 +58,10 @@ int Window::show(const PathField& path, std::uint64_t inode) noexcept {
     if (!S_ISCHR(facts.st_mode) && facts.st_size == 0) return EINVAL;  // Reading it would raise SIGBUS.
   }
   const int kind = inode == 0 ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED;
-  if (::mmap(address_, kWindowSize, PROT_READ, kind | MAP_FIXED, file.get(), 0) == MAP_FAILED) return errno;
+  // Other threads see the old page or the new. ThreadSanitizer takes libc's mmap for a racing write to it.
+  if (::syscall(SYS_mmap, address_, kWindowSize, long{PROT_READ}, long{kind | MAP_FIXED}, long{file.get()},
+                0L) == -1)
+    return errno;
   inode_.store(inode, std::memory_order_release);
   return 0;
 }

@@ -23,7 +23,7 @@ struct Tally {
   std::atomic<std::int64_t> synced;
   std::atomic<std::int64_t> dishonest;
   std::atomic<std::int64_t> rounds;
-  std::atomic<bool> stalled;
+  std::atomic<std::int64_t> stalls;
 };
 
 class Stress : public testing::Test {
@@ -84,8 +84,11 @@ class Stress : public testing::Test {
     }
   }
 
-  void wait_for(const std::atomic<std::int64_t>& count, std::int64_t more) {
-    const std::int64_t goal = count + more;
+  static void wait_for(const std::atomic<std::int64_t>& count, std::int64_t more) {
+    wait_to_reach(count, count + more);
+  }
+
+  static void wait_to_reach(const std::atomic<std::int64_t>& count, std::int64_t goal) {
     const auto deadline = std::chrono::steady_clock::now() + 30s;
     while (count < goal && std::chrono::steady_clock::now() < deadline) std::this_thread::sleep_for(200us);
     ASSERT_GE(count, goal) << "no progress";
@@ -107,26 +110,25 @@ TEST_F(Stress, SlewsFlipWhileTheAgentStallsAndIsKilledAtEachStep) {
   const std::array<std::pair<Nanos, Rate>, 4> slews{
       {{1ms, ppm(500)}, {-1ms, ppm(-500)}, {30s, times(1000)}, {-30s, times(0.5)}}};
   start_readers();
-  for (std::size_t life = 0; life < 60; ++life) {
+  for (std::size_t life = 0; life < 60 && !HasFailure(); ++life) {
     const platform::Point stop = kPublishPoints[life % kPublishPoints.size()];
-    tally.stalled = false;
     start([&] {
       rig.start_agent();
       std::size_t round = life;
       rig.hook.action = [&](platform::Point point) {
         if (point != stop) return;
         if (round % 101 == 0) std::this_thread::sleep_for(8ms);
-        tally.stalled = round == life + 200;
-        if (tally.stalled) ::pause();
+        if (round < life + 200) return;
+        ++tally.stalls;
+        ::pause();
       };
-      for (;; ++round, ++tally.rounds) {
+      for (;; ++round) {
         const auto [offset, rate] = slews[round % slews.size()];
         if (rig.writer->check() != Disruption::kNone) ::_exit(1);
         rig.steer(offset, rate);
       }
     });
-    wait_for(tally.rounds, 200);
-    while (!tally.stalled && !HasFailure()) std::this_thread::sleep_for(100us);
+    wait_to_reach(tally.stalls, static_cast<std::int64_t>(life) + 1);
     wait_for(tally.reads, 2000);  // Nobody waits for a stalled agent,
     end_last();
     wait_for(tally.reads, 2000);  // or a dead one.
@@ -156,7 +158,7 @@ TEST_F(Stress, ReadingsStayHonestAndOrderedThroughFrozenPausesAndJumps) {
   start_readers();
   std::mt19937 random(1);
   const std::array<Nanos, 6> jumps{0ns, -50ns, -20us, -1h, 200us, 1ms};
-  for (int pause = 0; pause < 400; ++pause) {
+  for (int pause = 0; pause < 400 && !HasFailure(); ++pause) {
     if (pause % 4 == 0) wait_for(tally.synced, 100);  // The other pauses land in a recovery.
     std::this_thread::sleep_for(Nanos{random() % 200'000});
     for (const pid_t child : children) ::kill(child, SIGSTOP);
