@@ -22,7 +22,7 @@ class Run:
         return {name for name, promise in self.report["promises"].items() if not promise["held"]}
 
     def dropouts(self):
-        return {guest["guest"]: guest["dropout_spans"] for guest in self.report["guests"] if guest["dropouts"]}
+        return {each["guest"]: each["dropout_spans"] for each in self.report["guests"] if each["dropouts"]}
 
     def faults(self, kind):
         return [fault for fault in self.report["faults"] if fault["kind"] == kind]
@@ -40,7 +40,7 @@ class Lab:
         benches = max(1, len(cores) // cores_for_a_run)
         self.free = queue.SimpleQueue()
         for bench in range(benches):
-            self.free.put(cores[bench * len(cores) // benches : (bench + 1) * len(cores) // benches])
+            self.free.put(cores[bench * len(cores) // benches:(bench + 1) * len(cores) // benches])
         self.pool = ThreadPoolExecutor(benches)
 
     def __enter__(self):

@@ -1,4 +1,4 @@
-"""A daemon and an agent outside the simulator, on the real counter, for faults that no scenario can describe."""
+"""A daemon and an agent on the real counter, for faults that no scenario can describe."""
 
 import ctypes
 import mmap
@@ -38,8 +38,8 @@ class Pair:
             self.offset = ctypes.c_int64.from_buffer(mmap.mmap(file.fileno(), 8))
         self.offset.value = FIRST_OFFSET
         self.folder = folder
-        self.daemon_command = [PREFIX / "bin/cotime-host", "--regions", folder / "regions", "--metrics", "off"]
-        self.daemon_command += ["--state", folder / "host", "--cpu", str(daemon_core)]
+        self.daemon_command = [PREFIX / "bin/cotime-host", "--regions", folder / "regions"]
+        self.daemon_command += ["--state", folder / "host", "--cpu", str(daemon_core), "--metrics", "off"]
         self.daemon_command += ["--reference", "tai", "--steering-limit-ppm", "1"]
         preload = {"LD_PRELOAD": str(PREFIX / "tests/steppable-tai.so"), "TAI_OFFSET": str(folder / "offset")}
         self.daemon = subprocess.Popen(self.daemon_command, env=os.environ | preload)
@@ -51,8 +51,8 @@ class Pair:
 
     def agent_command(self, clock):
         pinned = ["taskset", "-c", ",".join(map(str, self.cores)), PREFIX / "bin/cotime-guest"]
-        places = ["--regions", self.folder / "regions", "--clock", self.folder / clock, "--state", self.folder / "guest"]
-        return [*pinned, *places, "--name", "press"]
+        places = ["--regions", self.folder / "regions", "--clock", self.folder / clock]
+        return [*pinned, *places, "--state", self.folder / "guest", "--name", "press"]
 
     def open(self):
         give_up = raw_ns() + 10 * SECOND
@@ -107,7 +107,8 @@ def test_a_reference_that_cannot_be_read_ends_synced_until_it_is_back(pair):
 
 @pytest.mark.parametrize("second", ["daemon", "agent on the page", "agent on the region"])
 def test_a_second_owner_is_refused_by_naming_the_first(pair, second):
-    command = pair.daemon_command if second == "daemon" else pair.agent_command("clock" if "page" in second else "other")
+    clock = "clock" if "page" in second else "other"
+    command = pair.daemon_command if second == "daemon" else pair.agent_command(clock)
     result = subprocess.run(command, capture_output=True, text=True, timeout=10, check=False)
     assert result.returncode == 3
     assert f"pid {(pair.daemon if second == 'daemon' else pair.agent).pid}" in result.stderr

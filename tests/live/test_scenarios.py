@@ -1,4 +1,4 @@
-"""Every scenario that ships, with real processes and a fresh seed: no promise breaks, and each fault lands."""
+"""The scenarios, with real processes and a fresh seed: no promise breaks, and each fault lands."""
 
 import tomllib
 
@@ -16,7 +16,7 @@ def names_in(pattern):
 
 HEADLINE = ["ferrowind", "hidden-asymmetry", "demo", "actuators"]
 EVERY = HEADLINE + names_in("isolation/*.toml") + names_in("dropouts/*.toml") + names_in("cases/*.toml")
-WITHOUT_DROPOUTS = [name for name in EVERY if not name.startswith("cases/") and name != "isolation/ring-alone"]
+WITHOUT_DROPOUTS = [name for name in EVERY if not name.startswith(("cases/", "isolation/ring-alone"))]
 
 
 @pytest.fixture(scope="module")

@@ -63,7 +63,8 @@ def wait_for(condition):
 
 
 def children_of(pid):
-    return [int(child) for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
+    files = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for file in files for child in file.read_text().split()]
 
 
 def tree_of(pid):
@@ -94,7 +95,8 @@ def test_bad_input_is_refused_at_once(sim, scenario, arguments, message):
 
 
 def test_json_is_the_report_and_nothing_else(sim, tmp_path):
-    out, errors = finished(sim("seconds = 1\nguests = 2\n", "--json", "--seed", "7", "--app", "echo hello"), 0)
+    process = sim("seconds = 1\nguests = 2\n", "--json", "--seed", "7", "--app", "echo hello")
+    out, errors = finished(process, 0)
     assert json.loads(out) == json.loads((tmp_path / "cotime-sim-out/report.json").read_text())
     assert json.loads(out)["seed"] == 7
     assert errors.count("hello") == 2
@@ -110,7 +112,8 @@ def test_an_app_and_its_children_are_paused_killed_and_restarted_with_their_gues
     events = [("0", 'kind = "pause"\ncounter = "frozen"'), ("1", 'kind = "kill"\nprocess = "guest"')]
     events += [("2", 'kind = "kill"\nprocess = "agent"')]
     scenario = "seconds = 4\nguests = 3\n"
-    scenario += "".join(f'[[event]]\n{kind}\nguests = "{guest}"\nat = 1.5\nuntil = 2.5\n' for guest, kind in events)
+    for guest, kind in events:
+        scenario += f'[[event]]\n{kind}\nguests = "{guest}"\nat = 1.5\nuntil = 2.5\n'
     finished(sim(scenario, "--app", "/usr/bin/python3 ticker.py &"), 0)
 
     for guest, (starts, runs_on) in enumerate([(1, False), (2, False), (1, True)]):
@@ -122,7 +125,8 @@ def test_an_app_and_its_children_are_paused_killed_and_restarted_with_their_gues
 
 
 def start_with_a_paused_guest(sim, tmp_path, seconds):
-    scenario = f'seconds = {seconds}\nguests = 2\n[[event]]\nkind = "pause"\nguests = "0"\ncounter = "frozen"\nat = 1\n'
+    scenario = f'seconds = {seconds}\nguests = 2\n'
+    scenario += '[[event]]\nkind = "pause"\nguests = "0"\ncounter = "frozen"\nat = 1\n'
     process = sim(scenario, "--app", 'trap "" TERM; echo "$COTIME_CLOCK" > clock; setsid sleep 100 & wait')
     wait_for(lambda: "pause" in process.stderr.readline())
     workspace = Path((tmp_path / "clock").read_text().strip()).parents[2]
@@ -134,7 +138,8 @@ def start_with_a_paused_guest(sim, tmp_path, seconds):
 
 @pytest.mark.parametrize("ending", ["by itself", "ctrl-c", "sigterm", "sigkill", "sigkill of the worker"])
 def test_nothing_is_left_behind(sim, tmp_path, ending):
-    process, workspace, processes = start_with_a_paused_guest(sim, tmp_path, 3 if ending == "by itself" else 600)
+    seconds = 3 if ending == "by itself" else 600
+    process, workspace, processes = start_with_a_paused_guest(sim, tmp_path, seconds)
     code = {"by itself": 0, "ctrl-c": -2, "sigterm": -15, "sigkill": -9, "sigkill of the worker": 3}[ending]
     if code < 0:
         os.killpg(process.pid, -code)
@@ -150,8 +155,8 @@ def test_nothing_is_left_behind(sim, tmp_path, ending):
 def test_a_crashed_agent_fails_the_run(sim):
     process = sim("seconds = 3\nguests = 1\n")
     wait_for(lambda: "SYNCED" in process.stderr.readline())
-    (agent,) = (pid for pid in tree_of(process.pid) if Path(f"/proc/{pid}/comm").read_text() == "cotime-guest\n")
-    os.kill(agent, signal.SIGKILL)
+    pids = {Path(f"/proc/{pid}/comm").read_text().strip(): pid for pid in tree_of(process.pid)}
+    os.kill(pids["cotime-guest"], signal.SIGKILL)
     assert "the agent of guest 0 died" in finished(process, 1)[0]
 
 

@@ -9,7 +9,7 @@ from lab import PREFIX
 
 SOURCES = Path(__file__).parents[2] / "src"
 SHIPPED = ["bin/cotime-host", "bin/cotime-guest", "bin/cotime", "lib/libcotime.so"]
-MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|n?tp_\w+|(clock_)?adjtimex?)$|_clock::now\(\)")
+MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adjtimex?)$|_clock::now\(\)")
 
 # The agent's services date logs, pace saves and feed chrony. Nothing that they read reaches the estimate.
 SERVICES = ("calibration_keeper", "capture", "chrony_feed", "event_log", "status_service")

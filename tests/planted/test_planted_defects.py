@@ -1,4 +1,4 @@
-"""The checker names the right promise for each planted defect, and passes the honest build on the same scenario."""
+"""The checker names the right promise for each planted defect, and passes the honest build."""
 
 import shutil
 from pathlib import Path
