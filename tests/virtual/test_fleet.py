@@ -56,3 +56,10 @@ def test_a_run_too_large_for_memory_is_refused_at_once(tmp_path):
     result = sim(written(tmp_path, "seconds = 86400\nguests = 1024\n"), "--virtual", "--out", tmp_path)
     assert result.returncode == 2
     assert "the limit is" in result.stderr
+
+
+@pytest.mark.parametrize("counter", ["frozen", "running"])
+def test_recovers_from_a_pause_of_15_hours(tmp_path, counter):
+    pause = f"[[event]]\nkind = 'pause'\ncounter = '{counter}'\nat = 10\nuntil = 54010\n"
+    report = run_virtual(written(tmp_path, f"seconds = 54020\nguests = 2\n{pause}"), tmp_path, "--seed", 1)
+    assert [recovery["after"] for recovery in report["guests"][0]["recoveries"]] == ["boot", "pause"]
