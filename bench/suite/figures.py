@@ -1,0 +1,36 @@
+"""What a case of the suite gives back."""
+
+from dataclasses import dataclass, field
+
+
+@dataclass(frozen=True)
+class Figure:
+    """Lower is always better. A value of None could not be measured, and so misses its target."""
+
+    name: str
+    value: float | None
+    unit: str = ""
+    target: float | None = None
+    beside: str = ""  # The floor or peer, from the same run.
+
+    @property
+    def met(self) -> bool | None:
+        return None if self.target is None else self.value is not None and self.value <= self.target
+
+
+@dataclass
+class Outcome:
+    figures: list[Figure] = field(default_factory=list)
+    checked: bool = False  # Whether any promise was checked.
+    broken: list[str] = field(default_factory=list)  # Promises, and whatever else voids the figures.
+    raw: dict[str, object] = field(default_factory=dict)  # All that the measuring programs printed.
+
+    def __add__(self, other: "Outcome") -> "Outcome":
+        return Outcome(self.figures + other.figures, self.checked or other.checked,
+                       self.broken + other.broken, self.raw | other.raw)
+
+
+def spoken(value: float | None) -> str:
+    if value is None:
+        return "none"
+    return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"

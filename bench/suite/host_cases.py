@@ -1,0 +1,105 @@
+"""The cases that run a whole host."""
+
+import os
+import subprocess
+import time
+from contextlib import ExitStack
+
+from by_hand import cost
+from figures import Figure, Outcome, spoken
+from rig import Rig, Variant, round_trip
+from simulation import Simulation
+
+FERROWIND = "scenarios/ferrowind.toml"
+OWN = "bench/suite/scenarios"
+ERRORS = ("error_p99_ns", "error_worst_ns")
+
+
+def ferrowind(variant: Variant, rig: Rig) -> Outcome:
+    run = Simulation(rig, FERROWIND, variant)
+    waits = [fault["ring_residence_ns"]["p50"]
+             for fault in run.report["faults"] if fault.get("ring_residence_ns")]
+    return run.outcome(*run.goals("dropouts", *ERRORS, "recovery_ns", "boot_recovery_ns"),
+                       run.worst("bound_p50_ns"),
+                       Figure("wait in the saturated ring, median", max(waits, default=None), "ns"),
+                       run.faults_that_missed())
+
+
+def dropouts(scenario: str, variant: Variant, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"scenarios/dropouts/{scenario}.toml", variant, guests=24)
+    return run.outcome(*run.goals("dropouts"), *map(run.worst, ERRORS), run.faults_that_missed())
+
+
+def resume(variant: Variant, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"{OWN}/resume.toml", variant)
+    return run.outcome(*run.goals("dropouts", "recovery_ns"), *map(run.worst, ERRORS))
+
+
+def holdover(variant: Variant, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"{OWN}/holdover.toml", variant)
+    widest = max(guest["holdover_bound_ns"] for guest in run.report["guests"])
+    return run.outcome(Figure("bound after 20 s without a daemon", widest / 1000, "us", 50),
+                       run.faults_that_missed())
+
+
+def bound(variant: Variant, rig: Rig) -> Outcome:
+    trips = round_trip()
+    run = Simulation(rig, f"{OWN}/calm.toml", variant)
+    two, one = trips["two_lines"], trips["one_line"]
+    beside = (f"round trip {spoken(two['median_ns'])} ns ({spoken(two['nearest_ns'])} to "
+              f"{spoken(two['farthest_ns'])}); on one shared line {spoken(one['median_ns'])}")
+    figure = run.worst("bound_p50_ns", 1.25 * two["median_ns"] / 2, beside)
+    return run.outcome(figure, *map(run.worst, ERRORS)) + Outcome(raw={"round_trip": trips})
+
+
+def modes(variant: Variant, rig: Rig) -> Outcome:
+    run = Simulation(rig, FERROWIND, variant)
+    keys = ("dropouts", *ERRORS, "recovery_ns", "boot_recovery_ns", "bound_p50_ns")
+    daemon_target = 10 if variant.host_mode == "windows" else None
+    return run.outcome(*map(run.worst, keys)) + cost(rig, 24, variant, daemon_target)
+
+
+def scale(guests: int, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"{OWN}/calm.toml", guests=guests, seconds=6)
+    return run.outcome(*map(run.worst, ("dropouts", *ERRORS, "bound_p50_ns"))) + cost(rig, guests, Variant())
+
+
+def crowd(variant: Variant, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"{OWN}/crowd.toml", variant)
+    return run.outcome(*run.goals("dropouts", *ERRORS), run.worst("bound_p50_ns"), run.faults_that_missed())
+
+
+def uneven(scenario: str, variant: Variant, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"{OWN}/{scenario}.toml", variant)
+    return run.outcome(*run.goals("dropouts"), *map(run.worst, (*ERRORS, "recovery_ns")),
+                       run.faults_that_missed())
+
+
+def busy_cores(variant: Variant, rig: Rig) -> Outcome:
+    """An endless loop competes for every core, the daemon's too."""
+    with ExitStack() as stack:
+        for core in os.sched_getaffinity(0):
+            loop = stack.enter_context(
+                subprocess.Popen(["taskset", "--cpu-list", str(core), "sh", "-c", "while :; do :; done"]))
+            stack.callback(loop.kill)
+        outcome = uneven("bursts", variant, rig)
+    return outcome
+
+
+def skew(rig: Rig) -> Outcome:
+    run = Simulation(rig, "scenarios/actuators.toml")
+    spread = run.report["firing_skew"]
+    skews = [Figure(f"skew between guests, {part}, {share}", spread[f"{part}_ns"][share], "ns")
+             for part in ("total", "clock") for share in ("p50", "p99")]
+    return run.outcome(run.worst("lateness_p50_ns"), run.worst("lateness_p99_ns"), *skews)
+
+
+def fleet(rig: Rig) -> Outcome:
+    hosts = 400
+    start = time.monotonic()
+    run = Simulation(rig, "scenarios/fleet.toml", Variant(), "--virtual", "--random-faults",
+                     "--hosts", str(hosts))
+    took = time.monotonic() - start
+    speed = hosts * run.report["seconds"] / took / len(os.sched_getaffinity(0))
+    return run.outcome(Figure(f"{hosts} hosts in virtual time: real time taken", took, "s",
+                              beside=f"{spoken(speed)} times real time for a host on one core"))

@@ -1,0 +1,28 @@
+"""The suite's printed table."""
+
+from figures import Outcome, spoken
+
+COLUMNS = "  {:46} {:>13} {:>13}  {:6}  {}"
+VERDICTS = {None: "", True: "met", False: "MISSED"}
+
+
+def print_heading() -> None:
+    print(COLUMNS.format("", "target", "figure", "", "floor or peer"))
+
+
+def print_case(name: str, outcome: Outcome) -> None:
+    promises = "BROKEN" if outcome.broken else "promises held" if outcome.checked else "promises not checked"
+    print(f"{name}: {promises}")
+    for problem in outcome.broken:
+        print(f"  ! {problem}")
+    for figure in outcome.figures:
+        target = "" if figure.target is None else f"{spoken(figure.target)} {figure.unit:3}"
+        value = f"{spoken(figure.value)} {figure.unit:3}"
+        print(COLUMNS.format(figure.name, target, value, VERDICTS[figure.met], figure.beside).rstrip())
+
+
+def print_totals(outcomes: dict[str, Outcome]) -> None:
+    verdicts = [figure.met for outcome in outcomes.values() for figure in outcome.figures]
+    broken = ", ".join(name for name, outcome in outcomes.items() if outcome.broken)
+    print(f"\n{verdicts.count(True)} targets met, {verdicts.count(False)} missed; "
+          f"broken: {broken or 'nothing'}")
