@@ -10,12 +10,6 @@
 
 enum { kPeriodNs = 20000, kBlock = 250, kBlocksPerSecond = 200 };
 
-/* Stands in for a converter that has a sample ready every 20 us. */
-static void await_sample(cotime_clock* clock) {
-  const int64_t next = (cotime_now(clock).time_ns / kPeriodNs + 1) * kPeriodNs;
-  cotime_wait_until(clock, next, kPeriodNs, COTIME_UNBOUNDED, NULL);
-}
-
 static void report(const cotime_reading* readings) {
   int64_t widest = 0;
   int synced = 0;
@@ -42,8 +36,10 @@ int main(int argc, char** argv) {
   cotime_stamp stamps[kBlock];
   cotime_reading readings[kBlock];
   for (long blocks = (long)(seconds * kBlocksPerSecond); blocks > 0; --blocks) {
+    const int64_t start = (cotime_now(clock).time_ns / kPeriodNs + 1) * kPeriodNs;
     for (int i = 0; i < kBlock; ++i) {
-      await_sample(clock);
+      /* Stands in for a converter that queues a sample every 20 us. */
+      cotime_wait_until(clock, start + (int64_t)i * kPeriodNs, kPeriodNs, COTIME_UNBOUNDED, NULL);
       stamps[i] = cotime_stamp_now(clock);
     }
     cotime_convert(clock, stamps, kBlock, readings);

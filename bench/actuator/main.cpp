@@ -35,7 +35,7 @@ struct Method {
 
 std::int64_t thread_cpu_ns() {
   timespec time{};
-  ::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  static_cast<void>(::clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time));
   return time.tv_sec * 1'000'000'000 + time.tv_nsec;
 }
 

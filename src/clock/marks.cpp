@@ -29,8 +29,10 @@ void include(HighestMarks& highest, std::int64_t offered, std::int64_t given) {
 
 void include_file(HighestMarks& highest, int folder, const char* name, std::int64_t limit) {
   const platform::Descriptor file{::openat(folder, name, O_RDONLY | O_NONBLOCK | O_NOFOLLOW | O_CLOEXEC)};
-  if (file.get() < 0 && (errno == EMFILE || errno == ENFILE || errno == ENOMEM))
-    include(highest, limit, limit);
+  if (file.get() < 0) {
+    if (errno == EMFILE || errno == ENFILE || errno == ENOMEM) include(highest, limit, limit);
+    return;
+  }
   struct stat facts{};
   if (::fstat(file.get(), &facts) != 0 || !S_ISREG(facts.st_mode) || facts.st_nlink != 1) return;
   std::array<std::int64_t, kFileSize / 8> words;

@@ -124,17 +124,10 @@ std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
       cleared_.store(state);
       return std::nullopt;
     }
-    const HighestMarks all = folder_.highest(limit);
-    const HighestMarks own = marks_.highest();
-    // Other threads' marks rise while they are looked up, so they are compared with a later value.
-    const RawTime later = surroundings_.counter().now();
-    if (later < stamp.counter) return std::nullopt;
-    reading = reading_at(entry.course, std::max(later, entry.course.slew.anchor));
+    const auto lifted = above_marks(entry, stamp, limit, state);
+    if (!lifted) return std::nullopt;
+    reading = *lifted;
     value = ns(reading.time) + entry.terms.mark_bias;
-    if (std::max(all.offered, own.offered) <= value) cleared_.store(state);
-    value = std::max({value, all.given, own.given});
-    move_to(reading, host_time(value - entry.terms.mark_bias));
-    if (page_.head() != head) return std::nullopt;
   }
 
   if (number == MarkFile::kShared) {
@@ -148,6 +141,21 @@ std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
   if (disrupted) doubted_.store(head.generation());
   if (disrupted || blind) distrust(reading);
   return to_c(reading, entry.terms, count_disruptions(entry, stamp, disrupted));
+}
+
+// A fresh reading, lifted to the highest that any thread has given out. Empty if the read must start again.
+std::optional<Reading> Reader::above_marks(const Entry& entry, const Stamp& stamp, std::int64_t limit,
+                                           std::uint64_t state) {
+  const HighestMarks all = folder_.highest(limit);
+  const HighestMarks own = marks_.highest();
+  // Other threads' marks rise while they are looked up, so they are compared with a later value.
+  const RawTime later = surroundings_.counter().now();
+  if (later < stamp.counter || page_.head() != stamp.head) return std::nullopt;
+  Reading reading = reading_at(entry.course, std::max(later, entry.course.slew.anchor));
+  const std::int64_t value = ns(reading.time) + entry.terms.mark_bias;
+  if (std::max(all.offered, own.offered) <= value) cleared_.store(state);
+  move_to(reading, host_time(std::max({value, all.given, own.given}) - entry.terms.mark_bias));
+  return reading;
 }
 
 // No reading of the old course is later than its value now, which becomes `limit`. True once the new course

@@ -113,6 +113,8 @@ class Reader {
   [[nodiscard]] Stamp stamp_carefully() noexcept;
   [[nodiscard]] Stamp ordered_stamp(Head head) const;
   [[nodiscard]] std::optional<cotime_reading> try_read(std::uint32_t number);
+  [[nodiscard]] std::optional<Reading> above_marks(const Entry& entry, const Stamp& stamp, std::int64_t limit,
+                                                   std::uint64_t state);
   [[nodiscard]] bool outwait_old_course(const Entry& entry, const Stamp& stamp, std::int64_t& limit) const;
   [[nodiscard]] std::uint32_t count_disruptions(const Entry& entry, const Stamp& stamp, bool disrupted);
 

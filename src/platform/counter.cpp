@@ -23,7 +23,7 @@ Pairing pair_with_kernel() {
   std::array<Bracket, 1024> brackets{};
   for (Bracket& bracket : brackets) {
     bracket.start = ordered_ticks();
-    ::clock_gettime(CLOCK_MONOTONIC_RAW, &bracket.time);
+    static_cast<void>(::clock_gettime(CLOCK_MONOTONIC_RAW, &bracket.time));
     bracket.width = ordered_ticks() - bracket.start;
   }
   std::ranges::sort(brackets, {}, &Bracket::width);

@@ -158,6 +158,7 @@ TEST_F(Disrupted, ManyThreadsAndHandlesExhaustNothing) {
   constexpr int kThreads = 3 * MarkFile::kMarks;
   std::latch all_read(kThreads);
   std::vector<std::thread> threads;
+  threads.reserve(kThreads);
   for (int i = 0; i < kThreads; ++i) {
     threads.emplace_back([&] {
       rig.advance(1us);

@@ -185,6 +185,39 @@ struct Change {
   Rate rate;
 };
 
+void expect_order(const Change& before, const Change& after, Point stop, bool dies) {
+  Rig rig;
+  rig.set();
+  rig.steer(before.offset, before.rate);
+  const std::array clocks{rig.open(), rig.open(), rig.open()};
+  std::size_t turn = 0;
+  std::int64_t last = 0;
+  const auto read_for = [&](int milliseconds) {
+    for (int step = 0; step < 2 * milliseconds + 2; ++step) {
+      const cotime_reading reading = now(clocks[turn++ % clocks.size()]);
+      ASSERT_GE(reading.time_ns, last) << "at point " << static_cast<int>(stop) << ", dies " << dies;
+      ASSERT_EQ(reading.disruptions, 0);
+      ASSERT_NE(reading.error_ns, COTIME_UNBOUNDED);
+      last = reading.time_ns;
+      if (step % 2 == 1 && milliseconds > 0) rig.advance(1ms);
+    }
+  };
+  rig.hook.action = [&](Point point) {
+    read_for(point == stop ? 8 : 0);
+    if (point == stop && dies) throw Died{};
+  };
+  try {
+    rig.steer(after.offset, after.rate);
+  } catch (const Died&) {
+    rig.hook.action = {};
+    rig.start_agent();
+  }
+  read_for(0);
+  read_for(2);
+  EXPECT_EQ(rig.writer->check(), Disruption::kNone);
+  EXPECT_EQ(ns(time_at(rig.writer->current(), rig.counter())), now(clocks[0]).time_ns);
+}
+
 // The writer stalls 8 ms, or dies, at each step of each change of slew. The counter does not move during a
 // read, so a reader that waited for the writer or for the clock would never return.
 TEST(Page, OrderHoldsThroughAStallOrDeathAtEachStep) {
@@ -198,36 +231,7 @@ TEST(Page, OrderHoldsThroughAStallOrDeathAtEachStep) {
     for (const Change& after : changes) {
       for (const Point stop : kPublishPoints) {
         for (const bool dies : {false, true}) {
-          Rig rig;
-          rig.set();
-          rig.steer(before.offset, before.rate);
-          const std::array clocks{rig.open(), rig.open(), rig.open()};
-          std::size_t turn = 0;
-          std::int64_t last = 0;
-          const auto read_for = [&](int milliseconds) {
-            for (int step = 0; step < 2 * milliseconds + 2; ++step) {
-              const cotime_reading reading = now(clocks[turn++ % clocks.size()]);
-              ASSERT_GE(reading.time_ns, last) << "at point " << static_cast<int>(stop) << ", dies " << dies;
-              ASSERT_EQ(reading.disruptions, 0);
-              ASSERT_NE(reading.error_ns, COTIME_UNBOUNDED);
-              last = reading.time_ns;
-              if (step % 2 == 1 && milliseconds > 0) rig.advance(1ms);
-            }
-          };
-          rig.hook.action = [&](Point point) {
-            read_for(point == stop ? 8 : 0);
-            if (point == stop && dies) throw Died{};
-          };
-          try {
-            rig.steer(after.offset, after.rate);
-          } catch (const Died&) {
-            rig.hook.action = {};
-            rig.start_agent();
-          }
-          read_for(0);
-          read_for(2);
-          EXPECT_EQ(rig.writer->check(), Disruption::kNone);
-          EXPECT_EQ(ns(time_at(rig.writer->current(), rig.counter())), now(clocks[0]).time_ns);
+          expect_order(before, after, stop, dies);
         }
       }
     }

@@ -26,8 +26,7 @@ struct Tally {
   std::atomic<std::int64_t> stalls;
 };
 
-class Stress : public testing::Test {
- protected:
+struct Stress : testing::Test {
   Stress() {
     rig.set(reference());
     rig.writer.reset();
@@ -176,9 +175,9 @@ TEST_F(Stress, ReadingsStayHonestAndOrderedThroughFrozenPausesAndJumps) {
 TEST_F(Stress, ThreadsShareOneHandleWhileTheRegionIsReplaced) {
   rig.start_agent();
   const Handle clock = rig.open();
-  std::vector<std::jthread> threads;
-  for (int i = 0; i < 3; ++i) {
-    threads.emplace_back([&](const std::stop_token& stop) {
+  std::vector<std::jthread> threads(3);
+  for (std::jthread& thread : threads) {
+    thread = std::jthread([&](const std::stop_token& stop) {
       for (; !stop.stop_requested(); ++tally.reads) {
         const std::int64_t highest = tally.highest;
         const std::int64_t time = now(clock).time_ns;

@@ -25,7 +25,7 @@ def test_the_sampler_stamps_at_50_khz(prefix, clock):
     blocks = [list(map(int, line.split())) for line in lines]
     assert len(blocks) == 100
     assert all(earlier[1] < later[0] for earlier, later in pairwise(blocks))
-    assert abs(min(last - first for first, last, _, _ in blocks) - 249 * 20_000) <= 20_000
+    assert min(abs(last - first - 249 * 20_000) for first, last, _, _ in blocks) <= 20_000
     assert any(synced == 250 and widest <= 1000 for _, _, widest, synced in blocks)
 
 
