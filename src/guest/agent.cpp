@@ -36,7 +36,7 @@ Link connect(Options& options) {
   if (!options.regions.empty()) return Link::in_folder(options.regions, options.name);
   const Devices devices = claim_devices();
   if (options.vmclock.empty()) options.vmclock = devices.vmclock;
-  return {devices.ring, devices.region};
+  return Link::of_devices(devices);
 }
 
 // Readers open these by themselves, from other working folders.

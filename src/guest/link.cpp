@@ -1,9 +1,10 @@
 #include "guest/link.h"
 
-#include "base/errors.h"
+#include <optional>
+
 #include "platform/owner_lock.h"
-#include "platform/process.h"
 #include "transport/regions.h"
+#include "transport/vouchers.h"
 
 namespace cotime::guest {
 
@@ -14,27 +15,13 @@ using transport::RingRegion;
 
 Link::Link(const std::filesystem::path& ring, const std::filesystem::path& region)
     : ring_(std::make_shared<const Mapping>(ring, Access::kWrite, sizeof(RingRegion))),
-      region_(std::make_shared<const Mapping>(region, Access::kWrite, sizeof(GuestRegion))) {
-  check_headers();
-}
+      region_(std::make_shared<const Mapping>(region, Access::kWrite, sizeof(GuestRegion))) {}
 
-// Headers can be written over: the ring's by any neighbour, this guest's by its own last life. The daemon
-// mends them ten times a second, so a bad header is refused only if it stays bad.
-void Link::check_headers() const {
-  constexpr int kTries = 25;
-  constexpr Nanos kPause = std::chrono::milliseconds{20};
-  for (int attempt = 1;; ++attempt) {
-    try {
-      transport::check_header<GuestRegion>(region().header, region_->path());
-      // A daemon that has served this region has vouched for the ring.
-      if (region().header.timescale.load() == 0)
-        transport::check_header<RingRegion>(ring().header, ring_->path());
-      return;
-    } catch (const BadInput&) {
-      if (attempt == kTries) throw;
-    }
-    platform::sleep_for(kPause);
-  }
+// Any neighbour can write over the ring's header. The daemon that serves the private region has judged it.
+Link Link::of_devices(const Devices& devices) {
+  Link link(devices.ring, devices.region);
+  transport::check_header<GuestRegion>(link.region().header, devices.region);
+  return link;
 }
 
 Link Link::in_folder(const std::filesystem::path& folder, const std::string& name, const Link* before) {
@@ -43,6 +30,15 @@ Link Link::in_folder(const std::filesystem::path& folder, const std::string& nam
   transport::create_region<RingRegion>(ring);
   transport::create_region<GuestRegion>(region);
   Link link(ring, region);
+
+  std::optional<Mapping> record;
+  if (const auto lock = transport::daemon_lock_path(folder); std::filesystem::exists(lock)) {
+    record.emplace(lock, Access::kRead, sizeof(transport::Vouchers));
+  }
+  const auto* const vouchers = record ? &record->as<transport::Vouchers>() : nullptr;
+  transport::check_region<GuestRegion>(*link.region_, vouchers);
+  transport::check_region<RingRegion>(*link.ring_, vouchers);
+
   if (before != nullptr && !before->region_->replaced()) {
     link.region_ = before->region_;
     link.lock_ = before->lock_;

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "guest/devices.h"
 #include "platform/mapping.h"
 #include "transport/layout.h"
 
@@ -11,8 +12,7 @@ namespace cotime::guest {
 
 class Link {
  public:
-  // A VM's devices.
-  Link(const std::filesystem::path& ring, const std::filesystem::path& region);
+  [[nodiscard]] static Link of_devices(const Devices& devices);
 
   // Files in the daemon's folder, which are created if missing. Throws if another agent has the region.
   // `before` is the link that this one replaces, if any.
@@ -26,7 +26,7 @@ class Link {
   [[nodiscard]] bool replaced() const { return ring_->replaced() || region_->replaced(); }
 
  private:
-  void check_headers() const;
+  Link(const std::filesystem::path& ring, const std::filesystem::path& region);
 
   std::shared_ptr<const platform::Mapping> ring_;
   std::shared_ptr<const platform::Mapping> region_;

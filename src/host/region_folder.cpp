@@ -13,6 +13,7 @@
 #include "platform/owner_lock.h"
 #include "transport/identity.h"
 #include "transport/regions.h"
+#include "transport/vouchers.h"
 
 namespace cotime::host {
 namespace {
@@ -21,13 +22,7 @@ using platform::Access;
 using platform::Mapping;
 using transport::GuestRegion;
 using transport::RingRegion;
-
-// The contents of the lock file, which no guest maps. Any guest can write over the ring's header, and that
-// must not keep a crashed daemon from coming back. So a ring is judged by its header only the first time.
-struct RingRecord {
-  std::uint64_t inode;
-  std::uint64_t version;
-};
+using transport::Vouchers;
 
 void move_to_timescale(GuestRegion& region, std::uint64_t timescale) {
   const std::uint64_t before = region.header.timescale.load();
@@ -55,9 +50,9 @@ RegionFolder::RegionFolder(std::filesystem::path folder, std::uint64_t timescale
 void RegionFolder::own() {
   std::filesystem::create_directories(folder_);
   const auto path = transport::daemon_lock_path(folder_);
-  platform::create_whole(path, {}, sizeof(RingRecord), 0644);
+  platform::create_whole(path, {}, sizeof(Vouchers), 0644);
   lock_ = platform::lock_as_owner(path, "cotime-host");
-  record_ = std::make_unique<Mapping>(path, Access::kWrite, sizeof(RingRecord));
+  record_ = std::make_unique<Mapping>(path, Access::kWrite, sizeof(Vouchers));
   constexpr std::uint32_t kEvents = IN_CREATE | IN_DELETE | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
   if (::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0) {
     throw_errno("cannot watch " + folder_.string());
@@ -68,11 +63,9 @@ void RegionFolder::open_ring() {
   const auto path = transport::ring_path(folder_);
   transport::create_region<RingRegion>(path);
   auto ring = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(RingRegion));
-  auto& record = record_->as<RingRecord>();
-  if (record.inode != ring->inode() || record.version != transport::kRegionVersion) {
-    transport::check_header<RingRegion>(ring->as<RingRegion>().header, path);
-    record = {ring->inode(), transport::kRegionVersion};
-  }
+  transport::check_region<RingRegion>(*ring, &record_->as<Vouchers>());
+  if (roster_.ring) record_->as<Vouchers>().remove(*roster_.ring);
+  record_->as<Vouchers>().add(*ring);
   roster_.ring = std::move(ring);
 }
 
@@ -91,11 +84,7 @@ bool RegionFolder::refresh() {
   bool changed = roster_.ring->replaced();
   if (changed) open_ring();
 
-  changed |= std::erase_if(roster_.members, [](const Member& member) {
-               const bool gone = member.mapping->replaced();
-               if (gone) spdlog::info("guest {} left", member.name);
-               return gone;
-             }) > 0;
+  changed |= std::erase_if(roster_.members, [this](const Member& member) { return has_left(member); }) > 0;
 
   std::set<std::string> members;
   for (const Member& member : roster_.members) members.insert(member.name);
@@ -110,6 +99,13 @@ bool RegionFolder::refresh() {
   return changed;
 }
 
+bool RegionFolder::has_left(const Member& member) {
+  if (!member.mapping->replaced()) return false;
+  record_->as<Vouchers>().remove(*member.mapping);
+  spdlog::info("guest {} left", member.name);
+  return true;
+}
+
 // One guest's bad region must not stop the service of the others, so it is logged and left alone.
 bool RegionFolder::admit(const std::string& name) {
   try {
@@ -119,12 +115,8 @@ bool RegionFolder::admit(const std::string& name) {
                   .port = free_port(),
                   .serial = ++admissions_,
                   .mapping = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(GuestRegion))};
-    auto& header = member.region().header;
-    if (transport::from_another_release<GuestRegion>(header))
-      transport::check_header<GuestRegion>(header, path);
-    if (header.magic.load() != GuestRegion::kMagic && header.timescale.load() == 0) {
-      transport::check_header<GuestRegion>(header, path);  // Never a region, as opposed to one written over.
-    }
+    transport::check_region<GuestRegion>(*member.mapping, &record_->as<Vouchers>());
+    record_->as<Vouchers>().add(*member.mapping);
     move_to_timescale(member.region(), timescale_);
     faults_.assigned(member.port, name);
     spdlog::info("guest {} joined on port {}", name, member.port);

@@ -31,6 +31,7 @@ class RegionFolder {
   void own();
   void open_ring();
   [[nodiscard]] bool drain_changes() const;
+  [[nodiscard]] bool has_left(const Member& member);
   [[nodiscard]] bool admit(const std::string& name);
   [[nodiscard]] std::uint16_t free_port() const;
 

@@ -34,22 +34,18 @@ class RingWatcher {
     ring.backlog.store(0, std::memory_order_relaxed);
   }
 
-  // Copies out every slot with a new seal, and returns how many. stamp() must follow if there are any.
-  std::size_t look() {
-    const std::size_t before = queue_.size();
+  // Queues every slot that has a new seal. A request gets its stamp at once, not at the end of the look.
+  template <class Stamp>
+  void look(Stamp stamp) {
+    const auto& slots = ring_->slots;
 #pragma GCC unroll 8
     for (std::size_t slot = 0; slot < seen_.size(); ++slot) {
-      if (ring_->slots[slot].seal() != seen_[slot]) [[unlikely]] {
-        take(slot);
+      if (slots[slot].seal() != seen_[slot]) [[unlikely]] {
+        Arrival arrival{slots[slot].load()};
+        if (arrival.looks_like_request()) arrival.entered = stamp();
+        seen_[slot] = arrival.image.seal;
+        enqueue(arrival);
       }
-    }
-    return queue_.size() - before;
-  }
-
-  void stamp(std::size_t count, HostTime now) {
-    for (auto arrival = queue_.end() - static_cast<std::ptrdiff_t>(count); arrival != queue_.end();
-         ++arrival) {
-      arrival->entered = now;
     }
   }
 
@@ -71,9 +67,7 @@ class RingWatcher {
   static constexpr std::size_t kCapacity = 1024;
   static constexpr std::size_t kTrafficLimit = 768;
 
-  void take(std::size_t slot) {
-    const Arrival arrival{ring_->slots[slot].load()};
-    seen_[slot] = arrival.image.seal;
+  void enqueue(const Arrival& arrival) {
     if (queue_.size() < (arrival.looks_like_request() ? kCapacity : kTrafficLimit)) {
       queue_.push_back(arrival);
     } else {

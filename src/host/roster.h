@@ -11,7 +11,7 @@
 
 namespace cotime::host {
 
-constexpr std::size_t kMaxGuests = 4096;
+using transport::kMaxGuests;
 
 struct Member {
   std::string name;

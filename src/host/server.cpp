@@ -63,7 +63,7 @@ HostTime Server::stamp_arrival(Path path) {
 }
 
 void Server::look_at_ring() {
-  if (const std::size_t count = ring_.look(); count > 0) ring_.stamp(count, stamp_arrival(Path::kRing));
+  ring_.look([this] { return stamp_arrival(Path::kRing); });
 }
 
 // In order, for as long as the device behind the ring is free, but never for long between two looks.

@@ -17,6 +17,7 @@ namespace cotime::transport {
 // The least size that libvirt accepts for a shared-memory device. Only the first pages are ever touched.
 constexpr std::size_t kRegionSize = std::size_t{1} << 20;
 constexpr std::uint64_t kRegionVersion = 1;
+constexpr std::size_t kMaxGuests = 4096;
 
 struct alignas(128) RegionHeader {
   std::atomic<std::uint64_t> magic;

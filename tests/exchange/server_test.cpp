@@ -126,6 +126,19 @@ TEST_F(Served, AScribbledRingSurvivesADaemonRestart) {
   EXPECT_TRUE(exchange(Path::kRing));
 }
 
+TEST_F(Served, AGuestThatScribbledOnItsRegionComesBackWhileTheDaemonIsDown) {
+  {
+    const auto rogue = guest::Link::in_folder(regions_, "rogue");
+    ASSERT_TRUE(folder_->refresh());
+    folder_.reset();
+    rogue.region().header.magic = random_();
+    rogue.ring().header.magic = random_();
+  }
+  EXPECT_NO_THROW(static_cast<void>(guest::Link::in_folder(regions_, "rogue")));
+  restart_daemon();
+  EXPECT_EQ(folder_->roster().members.size(), 2U);
+}
+
 TEST_F(Served, AReplyFromBeforeARestartIsIgnoredAndCounted) {
   hooks_.after_commit = [] {};
   EXPECT_FALSE(exchange(Path::kLane));
