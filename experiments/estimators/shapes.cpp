@@ -85,7 +85,26 @@ std::vector<Shape> tuning_shapes() {
   };
 }
 
-std::vector<Shape> fresh_shapes() { return {}; }
+std::vector<Shape> fresh_shapes() {
+  const Draw calm = jittery(60);
+  const Draw log_normal = [](World& world) { return 250 + 120 * std::exp(world.normal(0.8)); };
+  const Draw pareto = [](World& world) { return 200 + 100 * std::exp(world.exponential(1 / 1.3)); };
+  const Draw swell = [](World& world) { return 1000 * (1 - std::cos(std::max(world.elapsed() - 5, 0.0))); };
+  const Draw stairs = [](World& world) { return 250 * std::floor(world.elapsed() / 7); };
+  const Draw bursts = [](World& world) {
+    return world.elapsed() > 3 && std::fmod(world.elapsed(), 0.7) < 0.25 ? world.uniform(1000, 9000) : 0;
+  };
+  return {
+      both_ways("log-normal", log_normal),
+      both_ways("Pareto 1.3", pareto),
+      both_ways("normal 80", [](World& world) { return std::max(0.0, 450 + world.normal(80)); }),
+      both_ways("100 ns polling", [=](World& world) { return 100 * std::ceil(calm(world) / 100); }),
+      each_way("bursts one way", plus(log_normal, bursts), log_normal),
+      each_way("swell of 2000 in 3 s", calm, plus(calm, swell)),
+      each_way("stairs of 250", plus(pareto, stairs), pareto),
+      each_way("ramp 12 s, log-normal", log_normal, plus(log_normal, trapezium(3000, 12))),
+  };
+}
 
 Shape recorded_shape(const std::filesystem::path& file) {
   std::ifstream text(file);

@@ -42,7 +42,7 @@ bool Admission::unbroken(const clock::Course& current, RawTime from) const {
   return synced_ && reading_at(current, from).status == clock::Status::kSynced;
 }
 
-bool Admission::admit(const clock::Course& current, const clock::Course& next, const Round& round) {
+bool Admission::admit(const clock::Course& next, const Round& round, bool arrived) {
   const RawTime now = next.slew.anchor;
   const bool outage = !last_sampled_ || now - *last_sampled_ > 2 * period_ + kOutage;
   if (round.sampled) last_sampled_ = now;
@@ -52,14 +52,14 @@ bool Admission::admit(const clock::Course& current, const clock::Course& next, c
   }
 
   if (synced_) {
-    synced_ = unbroken(current, now) && reading_at(next, now).error <= kSyncedLimit;
+    synced_ = round.synced && reading_at(next, now).error <= kSyncedLimit;
     if (synced_) return true;
     if (now - entered_ > kForgivenAfter) probation_ = {};
     if (!outage) probation_ = std::clamp(2 * probation_, kFirstProbation, kLongestProbation);
     fit_since_.reset();
   }
 
-  if (!round.on_estimate || !would_last(next)) {
+  if (!arrived || !would_last(next)) {
     fit_since_.reset();
     return false;
   }

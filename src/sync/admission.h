@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "clock/course.h"
+#include "sync/round.h"
 
 namespace cotime::sync {
 
@@ -22,14 +23,9 @@ class Admission {
   // Whether the clock has been SYNCED without a break up to `from`.
   [[nodiscard]] bool unbroken(const clock::Course& current, RawTime from) const;
 
-  struct Round {
-    bool sampled;      // It brought evidence.
-    bool on_estimate;  // The target is the estimate, and no edge of the interval.
-    bool trusted;      // The estimate is steady and agrees with the proof.
-  };
-
-  // Call once a round. `next` continues `current` with a gentle slew.
-  [[nodiscard]] bool admit(const clock::Course& current, const clock::Course& next, const Round& round);
+  // Call once a round. `next` starts with a gentle slew. `arrived` says that its target is no
+  // longer an edge of the interval.
+  [[nodiscard]] bool admit(const clock::Course& next, const Round& round, bool arrived);
 
  private:
   [[nodiscard]] bool would_last(const clock::Course& next) const;

@@ -1,5 +1,6 @@
 #include "sync/approach.h"
 
+#include <algorithm>
 #include <cmath>
 
 namespace cotime::sync {
@@ -13,6 +14,9 @@ constexpr Nanos kShortest = 15ms;
 // A clock is recovering only if it is this far outside the interval.
 constexpr double kOffNs = 100;
 
+// It is recovering too while only stalled samples have come: an estimate from those would send it to and fro.
+constexpr double kVagueNs = 10'000;
+
 // Even if it is never trusted, or the path never gets narrow, the estimate is in the end still a better place
 // than an edge.
 constexpr Nanos kUntrusted = 1s;
@@ -22,27 +26,55 @@ constexpr Nanos kLongest = 10s;
 // off would lose more by following it than it could overshoot, and runs at the estimated drift instead.
 constexpr double kFarNs = 2000;
 
+// While the estimate matures, a clock that came from afar stays this near its edge. The truth is beyond the
+// edge, so the clock cannot pass it by more.
+constexpr Nanos kRunOut = 300ms;
+constexpr double kRunOutNs = 220;
+
 }  // namespace
 
-Track Approach::aim(const Proved& proved, const Track& estimate, double clock, bool sampled, bool trusted) {
-  const double outside = std::abs(clock - proved.lead.clamp(clock));
-  if (state_ == State::kWaiting || (state_ == State::kDone && sampled && outside > kOffNs)) {
-    state_ = State::kInside;
+Track Approach::aim(const Proved& proved, const Track& estimate, double clock, const Round& round) {
+  const Interval& lead = proved.lead;
+  const double outside = std::abs(clock - lead.clamp(clock));
+  const bool vague = lead.width() > kVagueNs;
+  vague_for_good_ = vague_for_good_ && vague;
+  const bool lost = outside > kOffNs || (vague && !vague_for_good_);
+  if (stage_ == Stage::kWaiting || (arrived() && round.sampled && !round.synced && lost)) {
+    from_afar_ = from_afar_ && stage_ == Stage::kRunOut;
+    stage_ = Stage::kOnTheEdge;
     since_ = proved.at;
-    from_afar_ = false;
+    side_ = Side::kInside;
   }
-  Nanos patience = trusted ? kShortest : kUntrusted;
-  if (proved.lead.width() > 2 * real(kSyncedLimit)) patience = kLongest;
-  if (sampled && proved.at - since_ >= patience) state_ = State::kDone;
-  if (state_ == State::kDone) return estimate;
+  if (stage_ == Stage::kOnTheEdge) {
+    if (outside > 0) side_ = clock < lead.low ? Side::kBehind : Side::kAhead;
+    from_afar_ = from_afar_ || outside > kFarNs;
+  }
+  move_on(proved, round);
 
-  if (clock < proved.lead.low) state_ = State::kFromBehind;
-  if (clock > proved.lead.high) state_ = State::kFromAhead;
-  from_afar_ = from_afar_ || outside > kFarNs;
+  if (stage_ == Stage::kDone) return estimate;
+  if (stage_ == Stage::kRunOut) {
+    const double held = side_ == Side::kBehind ? std::min(estimate.lead, lead.low + kRunOutNs)
+                                               : std::max(estimate.lead, lead.high - kRunOutNs);
+    return {proved.at, held, estimate.drift};
+  }
   const Interval drift = from_afar_ ? proved.drift : Interval{estimate.drift, estimate.drift};
-  if (state_ == State::kFromBehind) return {proved.at, proved.lead.low, drift.low};
-  if (state_ == State::kFromAhead) return {proved.at, proved.lead.high, drift.high};
+  if (side_ == Side::kBehind) return {proved.at, lead.low, drift.low};
+  if (side_ == Side::kAhead) return {proved.at, lead.high, drift.high};
   return {proved.at, clock, estimate.drift};
+}
+
+void Approach::move_on(const Proved& proved, const Round& round) {
+  if (!round.sampled) return;
+  const Nanos spent = proved.at - since_;
+  if (stage_ == Stage::kRunOut && spent >= kRunOut) stage_ = Stage::kDone;
+
+  Nanos patience = round.trusted ? kShortest : kUntrusted;
+  if (proved.lead.width() > 2 * real(kSyncedLimit)) patience = kLongest;
+  if (stage_ == Stage::kOnTheEdge && spent >= patience) {
+    stage_ = from_afar_ ? Stage::kRunOut : Stage::kDone;
+    vague_for_good_ = patience == kLongest;
+    since_ = proved.at;
+  }
 }
 
 }  // namespace cotime::sync

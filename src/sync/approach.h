@@ -7,30 +7,35 @@
 #include <cstdint>
 
 #include "sync/lead.h"
+#include "sync/round.h"
 
 namespace cotime::sync {
 
 class Approach {
  public:
   // The evidence was voided, so the clock may be anywhere.
-  void restart() { state_ = State::kWaiting; }
+  void restart() { stage_ = Stage::kWaiting; }
 
-  // The clock was set on the estimate, or is SYNCED: it has nowhere to come back from.
-  void finish() { state_ = State::kDone; }
+  // The clock was set on the estimate, so it has nowhere to come back from.
+  void finish() { stage_ = Stage::kDone; }
 
-  // `clock` is the clock's own lead at proved.at. `sampled` says whether this round brought evidence, and
-  // `trusted` whether the estimate is steady and agrees with the proof.
-  [[nodiscard]] Track aim(const Proved& proved, const Track& estimate, double clock, bool sampled,
-                          bool trusted);
+  // `clock` is the clock's own lead at proved.at.
+  [[nodiscard]] Track aim(const Proved& proved, const Track& estimate, double clock, const Round& round);
 
-  [[nodiscard]] bool done() const { return state_ == State::kDone; }
+  // Whether the aim has left the edge, so that the clock may be SYNCED.
+  [[nodiscard]] bool arrived() const { return stage_ == Stage::kRunOut || stage_ == Stage::kDone; }
 
  private:
-  enum class State : std::uint8_t { kDone, kWaiting, kInside, kFromBehind, kFromAhead };
+  enum class Stage : std::uint8_t { kWaiting, kOnTheEdge, kRunOut, kDone };
+  enum class Side : std::uint8_t { kInside, kBehind, kAhead };
 
-  State state_ = State::kDone;
-  RawTime since_{};
+  void move_on(const Proved& proved, const Round& round);
+
+  Stage stage_ = Stage::kDone;
+  RawTime since_{};  // The start of this stage.
+  Side side_ = Side::kInside;
   bool from_afar_ = false;
+  bool vague_for_good_ = false;  // The path itself is slow, so waiting for a narrow interval is no use.
 };
 
 }  // namespace cotime::sync

@@ -16,7 +16,7 @@ class Block {
   static constexpr std::size_t kMostRounds = 8;
 
   // Requires fewer than kMostRounds rounds so far.
-  void add(RawTime time, const Delays& least);
+  void add(RawTime time, const Delays& least, std::size_t exchanges);
   void clear() { rounds_ = 0; }
 
   [[nodiscard]] std::size_t rounds() const { return rounds_; }
@@ -26,8 +26,12 @@ class Block {
   [[nodiscard]] RawTime middle() const { return first_ + (last_ - first_) / 2; }
   [[nodiscard]] Delays floor() const;
 
+  // How many full rounds it is worth.
+  [[nodiscard]] double weight() const { return weight_; }
+
  private:
   std::size_t rounds_ = 0;
+  double weight_ = 0;
   RawTime first_{};
   RawTime last_{};
   std::array<double, kMostRounds> to_host_{};

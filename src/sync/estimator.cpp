@@ -72,6 +72,11 @@ Delays Estimator::delays_of(const Bracket& bracket) {
           track().lead_at(bracket.received) - bracket.lead.low};
 }
 
+void Estimator::add(const Delays& delays) {
+  exchanges_ = round_ ? exchanges_ + 1 : 1;
+  round_ = least_of(round_, delays);
+}
+
 void Estimator::end_round(const Proved& proved) {
   if (!round_) return;
   if (proved.at - last_round_ > period_ + kSilence) {
@@ -79,7 +84,7 @@ void Estimator::end_round(const Proved& proved) {
     rounds_in_a_row_ = 0;
   }
   last_round_ = proved.at;
-  block_.add(proved.at, *round_);
+  block_.add(proved.at, *round_, exchanges_);
   round_.reset();
   ++rounds_in_a_row_;
 
@@ -106,12 +111,13 @@ void Estimator::end_block(const Proved& proved) {
   const double noisiness = static_cast<double>(rounds_per_block_) / static_cast<double>(block_.rounds());
   const Asymmetry::Finding finding = asymmetry_.weigh(
       {block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
+  const double thinness = static_cast<double>(rounds_per_block_) / block_.weight();
   block_.clear();
   if (finding.undisturbed) inherit(*finding.undisturbed);
 
   // A surprise far beyond the variances means that the track is wrong: once, in its lead; twice running
   // and to the same side, in its drift too.
-  const double variance = finding.variance + noisiness * square(kBlockDeviation);
+  const double variance = finding.variance + thinness * square(kBlockDeviation);
   const double surprise = finding.lead - track().lead;
   const bool outlier = square(surprise) > square(kOutlierDeviations) * (variance + kalman_.lead_variance());
   if (outlier) kalman_.doubt(square(surprise), surprise * last_outlier_ > 0 ? square(surprise / span) : 0);

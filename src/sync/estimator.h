@@ -29,7 +29,7 @@ class Estimator {
   // The bracket's delays by the present track. If there is no track, one is started from the bracket.
   [[nodiscard]] Delays delays_of(const Bracket& bracket);
 
-  void add(const Delays& delays) { round_ = least_of(round_, delays); }
+  void add(const Delays& delays);
   void end_round(const Proved& proved);
 
   // Whether the track rests on enough rounds to stay good through a few lost ones.
@@ -45,6 +45,7 @@ class Estimator {
   std::size_t rounds_per_block_;
   bool started_ = false;
   std::optional<Delays> round_;
+  std::size_t exchanges_ = 0;  // In this round.
   RawTime last_round_{};
   std::size_t rounds_in_a_row_ = 0;
   double last_outlier_ = 0;  // The last block's surprise, if it was far too large; else 0.

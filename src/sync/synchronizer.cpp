@@ -221,13 +221,15 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   }
   new_epoch_ = NewEpoch::kNotNeeded;
 
-  const bool trusted = estimator_.steady() && std::abs(estimate.lead - track.lead_at(from)) < kDisagreementNs;
-  Track aim = reserve_.keep(estimate, proved, from - evidence_since_);
-  if (!admission_.unbroken(current, from)) aim = approach_.aim(proved, aim, clock, sampled, trusted);
+  const Round round{
+      .sampled = sampled,
+      .trusted = estimator_.steady() && std::abs(estimate.lead - track.lead_at(from)) < kDisagreementNs,
+      .synced = admission_.unbroken(current, from)};
+  const Track aim =
+      approach_.aim(proved, reserve_.keep(estimate, proved, from - evidence_since_), clock, round);
   const Course course = course_along(aim, proved, origin_, timescale_.id);
   Course gentle = joined_gently(course, current);
-  if (!admission_.admit(current, gentle, {sampled, approach_.done(), trusted}))
-    return joined_quickly(course, current);
+  if (!admission_.admit(gentle, round, approach_.arrived())) return joined_quickly(course, current);
   wants_calibration_ = false;
   gentle.ceiling = Status::kSynced;
   return gentle;

@@ -47,6 +47,20 @@ TEST(Boot, AStoredCalibrationMayComeAfterTheFirstRound) {
   EXPECT_LE(rig.run(3).worst(), 100);
 }
 
+TEST(Boot, AClockSetFromStalledSamplesDoesNotOvershoot) {
+  for (int seed = 0; seed < 100; ++seed) {
+    Rig rig(seed);
+    rig.burst.resize(1);
+    rig.world.stall_share = 1.5;
+    rig.run(0.001);
+    const std::int64_t first = rig.error();
+    const Tally tally = rig.run(0.1);
+    if (std::abs(first) > 100'000) {
+      EXPECT_LE(first > 0 ? tally.most_behind : tally.most_ahead, 1000) << "seed " << seed;
+    }
+  }
+}
+
 TEST(Boot, RidesOut400MillisecondsAfterOneSecond) {
   for (int seed = 0; seed < 20; ++seed) {
     Rig rig(seed);
@@ -87,6 +101,17 @@ TEST_F(Recovery, DoesNotOvershootWhenThePauseAlsoChangesFrequencyAndAsymmetry) {
   const Tally tally = rig.run(3);
   EXPECT_EQ(tally.broken(), 0);
   EXPECT_LE(tally.most_ahead, kOvershoot);
+}
+
+TEST_F(Recovery, DoesNotOvershootOnFewAndLopsidedSamples) {
+  rig.burst.resize(2);
+  rig.world.to_host = [](World& world, Path) {
+    return 300 + world.exponential(400) + (world.chance(0.4) ? 4000 : 0);
+  };
+  for (int pause = 0; pause < 200; ++pause) {
+    rig.freeze(0.03);
+    EXPECT_LE(rig.run(0.3).most_ahead, kOvershoot) << "pause " << pause;
+  }
 }
 
 TEST_F(Recovery, FindsAPauseThatHadNoMarker) {

@@ -1,0 +1,12 @@
+// What steering and status need to know about the round that has just ended.
+#pragma once
+
+namespace cotime::sync {
+
+struct Round {
+  bool sampled = false;  // It brought evidence.
+  bool trusted = false;  // The estimate is steady and agrees with the proof.
+  bool synced = false;   // The clock was SYNCED up to now.
+};
+
+}  // namespace cotime::sync
