@@ -20,6 +20,7 @@ constexpr Nanos kLastPatience = 1s;
 
 // The clock must be this near the estimate, plus what it wanders in a period.
 constexpr Nanos kNear = 60ns;
+constexpr Nanos kNearEnough = 120ns;  // Once recovery is short of time.
 constexpr int kPeriodsPerWander = 2'000'000;
 
 constexpr Nanos kOutage = 30ms;
@@ -65,8 +66,9 @@ bool Admission::admit(const clock::Course& next, const Round& round, bool arrive
   }
   if (!fit_since_) fit_since_ = now;
   entered_ = now;
+  const Nanos near = now - flowing_since_ < kFullPatience ? kNear : kNearEnough;
   const bool ready = round.sampled && (round.trusted || now - flowing_since_ >= kLastPatience);
-  synced_ = ready && now - *fit_since_ >= probation_ && abs(gap(next)) <= kNear + period_ / kPeriodsPerWander;
+  synced_ = ready && now - *fit_since_ >= probation_ && abs(gap(next)) <= near + period_ / kPeriodsPerWander;
   return synced_;
 }
 

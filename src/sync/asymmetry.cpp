@@ -145,7 +145,7 @@ std::optional<Track> Asymmetry::place_ramp(const Measurement& measurement, doubl
   const Delays after = measurement.delays.if_lead_rose(undisturbed.lead - measurement.track.lead);
   const Follow still = stood_still(before, after);
   if (still == Follow::kBoth || still == following_) return std::nullopt;
-  if (change->abrupt && slip(before, after) > kAbruptShare * (std::abs(rise) - threshold))
+  if (change->abrupt && slip(before, after) > kAbruptShare * (std::abs(rise) - 2 * threshold))
     return std::nullopt;
   suspected_ = still;
   if (still != suspected) return std::nullopt;

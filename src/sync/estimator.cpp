@@ -56,6 +56,7 @@ void Estimator::inherit(const Track& track) {
 void Estimator::restart() {
   started_ = false;
   round_.reset();
+  scatter_ = {};
   rounds_in_a_row_ = 0;
   last_outlier_ = 0;
   block_.clear();
@@ -72,13 +73,27 @@ Delays Estimator::delays_of(const Bracket& bracket) {
           track().lead_at(bracket.received) - bracket.lead.low};
 }
 
-void Estimator::add(const Delays& delays) {
+void Estimator::add(const Delays& delays, Path path) {
+  if (path == Path::kRing) {
+    scatter_.add(delays);
+  } else {
+    scatter_ = {};
+  }
   exchanges_ = round_ ? exchanges_ + 1 : 1;
   round_ = least_of(round_, delays);
 }
 
 void Estimator::end_round(const Proved& proved) {
   if (!round_) return;
+  scatter_.end_round();
+  if (round_->round_trip() > kStalledNs) {
+    // All that such a round says is that the lead lies somewhere within it.
+    kalman_.advance(proved.at);
+    kalman_.update(-round_->asymmetry(), square(round_->round_trip()));
+    round_.reset();
+    block_.clear();
+    return;
+  }
   if (proved.at - last_round_ > period_ + kSilence) {
     block_.clear();
     rounds_in_a_row_ = 0;
@@ -109,8 +124,9 @@ void Estimator::end_block(const Proved& proved) {
   const double span = real(std::max(block_.middle() - track().at, period_));
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(rounds_per_block_) / static_cast<double>(block_.rounds());
-  const Asymmetry::Finding finding = asymmetry_.weigh(
-      {block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
+  const Asymmetry::Finding finding =
+      asymmetry_.weigh({block_.floor().if_lead_rose(-scatter_.above_floor().asymmetry()), track(),
+                        std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
   const double thinness = static_cast<double>(rounds_per_block_) / block_.weight();
   block_.clear();
   if (finding.undisturbed) inherit(*finding.undisturbed);

@@ -14,9 +14,6 @@ using clock::Status;
 // Each edge comes from two stamps and a residence time, all in whole nanoseconds.
 constexpr double kStampRounding = 2;
 
-// No queue or cache miss takes this long, so a longer round trip has met a stall.
-constexpr double kStalledNs = 100'000;
-
 // A sample this much older than the last one is no straggler: the counter has gone back.
 constexpr Nanos kStraggler = 10ms;
 
@@ -189,7 +186,7 @@ void Synchronizer::estimate_from(const ptp::Sample& sample, const Bracket& brack
   const Delays delays = estimator_.delays_of(bracket);
   round_ = least_of(round_, delays);
   if (sample.hurried) return;
-  estimator_.add(delays);
+  estimator_.add(delays, sample.path);
   round_by_path_[sample.path] = least_of(round_by_path_[sample.path], delays);
 }
 

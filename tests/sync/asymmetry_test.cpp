@@ -101,6 +101,14 @@ TEST_P(Hidden, ACleanPathHidesADirtyOne) {
   EXPECT_GE(GetParam() ? ring.to_host : ring.to_guest, 4200ns);
 }
 
+TEST_P(Hidden, JitterInOneDirectionOfTheRingHardlyMovesTheClock) {
+  rig.burst.assign(6, Path::kRing);
+  direction() = [](World& world, Path) { return 300 + world.uniform(0, 400); };
+  other_direction() = [](World& world, Path) { return 300 + world.uniform(0, 20); };
+  rig.run(3);
+  EXPECT_LE(quantile(rig.run(10).synced_errors, 0.5), 40);
+}
+
 TEST_P(Hidden, AFewCleanSamplesAreEnough) {
   for (const double share : {0.8, 0.98}) {
     direction() = [=](World& world, Path) {
