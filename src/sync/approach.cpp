@@ -14,9 +14,6 @@ constexpr Nanos kShortest = 15ms;
 // A clock is recovering only if it is this far outside the interval.
 constexpr double kOffNs = 100;
 
-// It is recovering too while only stalled samples have come: an estimate from those would send it to and fro.
-constexpr double kVagueNs = 10'000;
-
 // Even if it is never trusted, or the path never gets narrow, the estimate is in the end still a better place
 // than an edge.
 constexpr Nanos kUntrusted = 1s;
@@ -36,6 +33,7 @@ constexpr double kRunOutNs = 220;
 Track Approach::aim(const Proved& proved, const Track& estimate, double clock, const Round& round) {
   const Interval& lead = proved.lead;
   const double outside = std::abs(clock - lead.clamp(clock));
+  // An estimate from stalled samples alone would send the clock to and fro.
   const bool vague = lead.width() > kVagueNs;
   vague_for_good_ = vague_for_good_ && vague;
   const bool lost = outside > kOffNs || (vague && !vague_for_good_);

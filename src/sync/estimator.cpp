@@ -86,7 +86,7 @@ void Estimator::add(const Delays& delays, Path path) {
 void Estimator::end_round(const Proved& proved) {
   if (!round_) return;
   scatter_.end_round();
-  if (round_->round_trip() > kStalledNs) {
+  if (round_->round_trip() > kVagueNs && (round_->round_trip() > kStalledNs || !steady())) {
     // All that such a round says is that the lead lies somewhere within it.
     kalman_.advance(proved.at);
     kalman_.update(-round_->asymmetry(), square(round_->round_trip()));

@@ -19,6 +19,9 @@ constexpr double kPpb = 1e-9;
 // No queue or cache miss takes this long, so a longer round trip has met a stall.
 constexpr double kStalledNs = 100'000;
 
+// An interval this wide is no basis for an estimate.
+constexpr double kVagueNs = 10'000;
+
 [[nodiscard]] constexpr double real(Nanos span) { return static_cast<double>(span.count()); }
 
 // Turns a drift into the counter's frequency error, and the other way round.
