@@ -1,6 +1,7 @@
 """Runs `cotime sim`, several at once where there are cores to give each its own."""
 
 import json
+import math
 import os
 import queue
 import subprocess
@@ -17,6 +18,7 @@ class Run:
     code: int
     output: str
     report: dict
+    page: Path
 
     def broken(self):
         return {name for name, promise in self.report["promises"].items() if not promise["held"]}
@@ -26,6 +28,14 @@ class Run:
 
     def faults(self, kind):
         return [fault for fault in self.report["faults"] if fault["kind"] == kind]
+
+    def plotted(self, guest, series, start_s, end_s):
+        """What the page plots for one guest, in the slices of the run that lie within the span."""
+        text = self.page.read_text()
+        plots = json.JSONDecoder().raw_decode(text, text.index('{"report"'))[0]["plots"]
+        per_second = plots["slices"] / self.report["seconds"]
+        values = plots["guests"][guest][series][math.ceil(start_s * per_second):int(end_s * per_second)]
+        return [value for value in values if value not in (None, "0")]
 
     def assert_held(self):
         assert self.code == 0, self.output
@@ -68,7 +78,8 @@ class Lab:
         finally:
             self.free.put(cores)
         assert result.returncode in (0, 1), result.stdout
-        return Run(result.returncode, result.stdout, json.loads((out / "report.json").read_text()))
+        report = json.loads((out / "report.json").read_text())
+        return Run(result.returncode, result.stdout, report, out / "report.html")
 
 
 def chosen(request, parameter):

@@ -9,15 +9,20 @@
 
 #include "platform/mapping.h"
 
+namespace {
+
 using cotime::platform::Mapping;
+
+// Never unmapped, since the daemon reads the time until the very end.
+const Mapping* const kOffset = new Mapping(std::getenv("TAI_OFFSET"), cotime::platform::Access::kRead);
+
+}  // namespace
 
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
 extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   static const auto real = reinterpret_cast<decltype(&clock_gettime)>(::dlsym(RTLD_NEXT, "clock_gettime"));
   if (clock != CLOCK_TAI) return real(clock, time);
-  // Never unmapped, since the daemon reads the time until the very end.
-  static const auto* const file = new Mapping(std::getenv("TAI_OFFSET"), cotime::platform::Access::kRead);
-  const std::int64_t offset = file->as<std::atomic<std::int64_t>>();
+  const std::int64_t offset = kOffset->as<std::atomic<std::int64_t>>();
   if (offset < 0) {
     errno = ENODEV;
     return -1;

@@ -14,6 +14,7 @@ def names_in(pattern):
     return sorted(str(file.relative_to(SCENARIOS).with_suffix("")) for file in SCENARIOS.glob(pattern))
 
 
+ONLY_HOLDOVER = "2"  # In the page's plots, one bit for each status that was read.
 HEADLINE = ["ferrowind", "hidden-asymmetry", "demo", "actuators"]
 EVERY = HEADLINE + names_in("isolation/*.toml") + names_in("dropouts/*.toml") + names_in("cases/*.toml")
 WITHOUT_DROPOUTS = [name for name in EVERY if not name.startswith(("cases/", "isolation/ring-alone"))]
@@ -47,9 +48,12 @@ def test_the_neighbours_really_cost_about_4_us(run):
 
 
 @pytest.mark.parametrize("name", ["hidden-asymmetry"])
-def test_with_no_clean_sample_the_bound_stays_under_5_us(run):
-    assert all(guest["outside_synced_ns"] >= 9e9 for guest in run.report["guests"]), run.output
-    assert max(guest["holdover_bound_ns"] for guest in run.report["guests"]) <= 5000, run.output
+def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(run):
+    for guest in range(len(run.report["guests"])):
+        assert set(run.plotted(guest, "statuses", 23, 32)) == {ONLY_HOLDOVER}
+        assert max(run.plotted(guest, "bound", 20, 36)) <= 5000
+        assert min(run.plotted(guest, "least", 20, 36)) > -1000
+        assert max(run.plotted(guest, "most", 20, 36)) < 1000
 
 
 @pytest.mark.parametrize("name", ["cases/no-marker"])

@@ -9,7 +9,7 @@ namespace cotime::sim {
 
 [[nodiscard]] inline HostTime true_now() {
   timespec now{};
-  ::clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+  static_cast<void>(::clock_gettime(CLOCK_MONOTONIC_RAW, &now));
   return HostTime{std::chrono::seconds{now.tv_sec} + Nanos{now.tv_nsec}};
 }
 

@@ -2,7 +2,6 @@
 
 #include <sys/wait.h>
 
-#include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -28,9 +27,11 @@ CalibrationCall call_from(Kind kind, const Span& span, const nlohmann::json& rec
 // started from, so the values are taken from the last call that saw that version.
 CalibrationCall start_from(const Span& span, std::uint64_t version,
                            const std::vector<CalibrationCall>& calls) {
-  const auto seen =
-      std::find_if(calls.rbegin(), calls.rend(), [&](const auto& call) { return call.version == version; });
-  return {Kind::kStarted, span, version, seen == calls.rend() ? Calibration{} : seen->calibration};
+  CalibrationCall start{.kind = Kind::kStarted, .span = span, .version = version};
+  for (const CalibrationCall& call : calls) {
+    if (call.version == version) start.calibration = call.calibration;
+  }
+  return start;
 }
 
 }  // namespace

@@ -51,7 +51,7 @@ std::vector<std::string> environment_with(const std::vector<std::string>& additi
 // posix_spawn cannot ask for a signal at the parent's death, and fork is slow in a large process.
 [[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int input, int output) {
   const pid_t parent = ::getpid();
-  // NOLINTBEGIN(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-unix.Vfork)
   const pid_t pid = ::vfork();
   if (pid != 0) return pid;
   become_child_of(parent);
@@ -61,7 +61,7 @@ std::vector<std::string> environment_with(const std::vector<std::string>& additi
     ::dup2(output, STDERR_FILENO);
   }
   ::execve(arguments[0], arguments, environment);
-  // NOLINTEND(clang-analyzer-security.insecureAPI.vfork,clang-analyzer-unix.Vfork)
+  // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-unix.Vfork)
   ::_exit(kExitCannotRun);
 }
 
@@ -140,7 +140,7 @@ std::optional<int> Child::reap() {
 Nanos Child::cpu_time() const {
   clockid_t clock{};
   timespec used{};
-  if (started() && ::clock_getcpuclockid(pid_, &clock) == 0) ::clock_gettime(clock, &used);
+  if (started() && ::clock_getcpuclockid(pid_, &clock) == 0) static_cast<void>(::clock_gettime(clock, &used));
   return std::chrono::seconds{used.tv_sec} + Nanos{used.tv_nsec};
 }
 

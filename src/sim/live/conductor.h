@@ -43,9 +43,9 @@ class Conductor {
   void hold(const Event& event, int change);
   void strike_machines();
   void restore_machines();
-  void after_strike(std::size_t event);
+  void after_strike(std::size_t index);
   void before_restore(const Event& event);
-  void damage(std::size_t event, const Disk& fault);
+  void damage(std::size_t index, const Disk& fault);
   void for_each_guest(const Event& event, const std::function<void(std::size_t)>& visit) const;
 
   const Setting& setting_;

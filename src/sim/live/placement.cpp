@@ -76,8 +76,7 @@ Placement::Placement(const Scenario& scenario)
 // Locks first and looks second, so two runs that start together cannot both keep one place.
 int Placement::reserve() {
   for (int turn = 0; turn < kTurnsForCore; ++turn) {
-    for (auto place = shared_.rbegin(); place != shared_.rend(); ++place) {
-      const int core = *place;
+    for (const int core : std::vector(shared_.rbegin(), shared_.rend())) {
       auto folder = open_register();
       auto range = lock_for(core, turn, F_RDLCK);
       if (::fcntl(folder.get(), F_OFD_SETLK, &range) != 0) throw_errno("cannot reserve a core");

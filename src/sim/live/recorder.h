@@ -30,7 +30,7 @@ class Recorder {
     std::optional<Nanos> launched;  // Empty once it has been asked.
   };
 
-  void inquire(std::size_t guest, Nanos now);
+  void inquire(std::size_t number, Nanos now);
   void collect(std::size_t guest);
 
   const Setting& setting_;
