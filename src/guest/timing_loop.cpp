@@ -96,7 +96,7 @@ bool TimingLoop::disrupted() {
 void TimingLoop::exchange() {
   round_.exchange_count = 0;
   const transport::HostInfo& host = round_.host;
-  if (host.timescale == 0) return;
+  if (host.timescale == 0 || missed_window()) return;
   const ptp::Association association{{host.guest_id, static_cast<std::uint16_t>(host.port)}, host.timescale};
   const auto nonces = drawn_at_random<std::array<std::uint64_t, Burst::kExchanges>>();
   burst_.begin_round();
@@ -150,6 +150,12 @@ void TimingLoop::wait_for_next_round(const std::stop_token& stop) {
        left > Nanos::zero() && !stop.stop_requested(); left -= kSlice) {
     platform::sleep_for(std::min(left, kSlice));
   }
+}
+
+bool TimingLoop::missed_window() const {
+  const Nanos period = round_.host.window_period;
+  const HostTime now = schedule_.host_time_at(writer_.counter().now());
+  return period > Nanos::zero() && ns(now + period / 16) < link_->region().asleep_until_ns.load();
 }
 
 // The daemon publishes its time as each window opens. Returns true at that moment.

@@ -44,6 +44,7 @@ class TimingLoop {
   void estimate();
   void publish();
   void wait_for_next_round(const std::stop_token& stop);
+  [[nodiscard]] bool missed_window() const;
   [[nodiscard]] bool find_window();
 
   Handoff<Link>& links_;

@@ -36,7 +36,7 @@ void TimingLoop::run(const std::stop_token& stop) {
       keep_house(now);
       platform::sleep_for(kHousePeriod);
     } else if (options_.mode == Mode::kWindows) {
-      platform::sleep_for(Windows::kPeriod - now.time_since_epoch() % Windows::kPeriod);
+      platform::sleep_for(Windows::next_opening(now) - now);
       serve_window();
     } else {
       step(now);
@@ -58,8 +58,12 @@ void TimingLoop::serve_window() {
   const Nanos length = Windows::spread(guests) + Windows::kGrace;
   for (HostTime now = opened; ns(now) >= 0; now = reference_.now()) {
     const bool quiet = due(now, server_.last_request(), Windows::kQuiet);
-    if (due(now, opened, quiet ? length : length + Windows::kMostOvertime)) return;
+    if (due(now, opened, quiet ? length : length + Windows::most_overtime(guests))) break;
     step(now);
+  }
+  const HostTime next = Windows::next_opening(reference_.now());
+  for (const Port* port : server_.ports().members()) {
+    port->region->asleep_until_ns.store(ns(next), std::memory_order_relaxed);
   }
 }
 

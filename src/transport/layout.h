@@ -57,6 +57,8 @@ struct GuestRegion {
   RegionHeader header;
   platform::Notice notice;
   Sealed<HostInfo> host;
+  // In windows mode, when the daemon will next listen, so that a guest that comes late does not spin.
+  alignas(128) std::atomic<std::int64_t> asleep_until_ns;
   PerPath<Replies> replies;
   Sealed<GuestReport> report;
   // Each direction's timed frames have a page to themselves. Beside other writes, the CPU's prefetcher
