@@ -21,8 +21,10 @@ constexpr double kRampInThresholds = 1.3;
 // A direction stood still if it made less than this share of the change.
 constexpr double kStillShare = 0.25;
 
-// Moves between cores are abrupt, common and not quite even, so an abrupt change must be clearer than that.
+// Moves between cores are abrupt, common and not quite even, so an abrupt change must be clearer than that,
+// most of all if it has stopped.
 constexpr double kAbruptShare = 0.2;
+constexpr double kNoSlip = 10;
 
 // Both directions can change at once and leave the round trip as it was. The lead then seems to jump, by
 // more than any drift in this range could explain.
@@ -145,8 +147,9 @@ std::optional<Track> Asymmetry::place_ramp(const Measurement& measurement, doubl
   const Delays after = measurement.delays.if_lead_rose(undisturbed.lead - measurement.track.lead);
   const Follow still = stood_still(before, after);
   if (still == Follow::kBoth || still == following_) return std::nullopt;
-  if (change->abrupt && slip(before, after) > kAbruptShare * (std::abs(rise) - 2 * threshold))
-    return std::nullopt;
+  const bool going_on = measurement.delays.round_trip() - history_.level() > threshold / 4;
+  const double most_slip = kAbruptShare * (std::abs(rise) - (going_on ? 1 : 2) * threshold);
+  if (change->abrupt && slip(before, after) > std::max(most_slip, kNoSlip)) return std::nullopt;
   suspected_ = still;
   if (still != suspected) return std::nullopt;
   follow(still, before);

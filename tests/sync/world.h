@@ -38,6 +38,7 @@ class World {
 
   [[nodiscard]] RawTime raw() const { return raw_; }
   [[nodiscard]] HostTime reference() const { return reference_; }
+  [[nodiscard]] double present_ppm() const { return ppm + varying_ppm_; }
   [[nodiscard]] Nanos uptime() const { return uptime_; }
   [[nodiscard]] double elapsed() const { return static_cast<double>(uptime_.count()) * 1e-9; }
 
