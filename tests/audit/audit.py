@@ -1,0 +1,179 @@
+#!/usr/bin/python3 -B
+"""Records what applications get from an installed cotime while things fail, and checks every promise.
+
+With no scenario it runs the whole check. The exit code is 1 if a promise was broken.
+"""
+
+import argparse
+import json
+import os
+import random
+import shlex
+import shutil
+import subprocess
+import sys
+import tempfile
+import tomllib
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from queue import Queue
+
+import by_hand
+import verdict
+from timeline import occurrences
+
+HERE = Path(__file__).resolve().parent
+CORES_FOR_RUN = 6
+
+
+def build_tools(prefix, folder):
+    """Compiles against the installation alone, as a customer would."""
+    compiler = ["c++", "-std=c++20", "-O2", "-pthread", f"-I{prefix}/include"]
+    library = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lcotime"]
+    for name, more in (("recorder", library), ("inspector", [])):
+        subprocess.run([*compiler, HERE / f"{name}.cpp", "-o", folder / f"audit-{name}", *more], check=True)
+
+
+def recorder_command(options):
+    rates = [str(options.reads_per_s), str(options.calls_per_s)]
+    return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rates]
+
+
+def serving_metrics(prefix, address, folder):
+    """A copy of the installation whose daemon has metrics, which the simulator turns off."""
+    for part in ("bin", "lib", "libexec"):
+        shutil.copytree(prefix / part, folder / part, symlinks=True)
+    real = shlex.quote(str(prefix / "bin/cotime-host"))
+    script = f'#!/bin/bash\nexec {real} "${{@/#off/{address}}}"\n'
+    (folder / "bin/cotime-host").write_text(script)
+    return folder
+
+
+def simulate(options, file, seed, random_faults, folder):
+    prefix = options.prefix
+    if options.metrics != "off":
+        prefix = serving_metrics(prefix, options.metrics, folder / "prefix")
+    sim = [prefix / "bin/cotime", "sim", "--seed", str(seed)]
+    printing = [*sim, file, "--print-scenario", *(["--random-faults"] if random_faults else [])]
+    text = subprocess.run(printing, check=True, capture_output=True, text=True).stdout
+    (folder / "scenario.toml").write_text(text)
+    program, _, *rest = (shlex.quote(str(word)) for word in recorder_command(options)(""))
+    app = f'cd {shlex.quote(str(folder))}; g=guest-$COTIME_SIM_GUEST; mkdir -p $g; '
+    app += f'echo $COTIME_SIM_START_NS >>start; exec {program} $g {" ".join(rest)}'
+    with open(folder / "sim.log", "w") as log:
+        command = [*sim, folder / "scenario.toml", "--out", folder / "sim", "--app", app]
+        code = subprocess.run(command, stdout=log, stderr=log).returncode
+    if code not in (0, 1):
+        raise RuntimeError((folder / "sim.log").read_text())
+    # The simulator's verdict is not used. Only it can see one of its programs exit, though.
+    failures = json.loads((folder / "sim/report.json").read_text())["failures"]
+    faults = {**tomllib.loads(text), "start_ns": int((folder / "start").read_text().split()[0])}
+    (folder / "faults.json").write_text(json.dumps({**faults, "crashes": [(0, what) for what in failures]}))
+
+
+def run_by_hand(options, file, seed, random_faults, folder):
+    scenario = tomllib.loads(file.read_text())
+    events = [{"process": "guest", **event} for event in occurrences(scenario)]
+    if random_faults:
+        events += by_hand.random_faults(scenario["seconds"], scenario["guests"], seed)
+    memory = Path(tempfile.mkdtemp(prefix="cotime-audit-", dir="/dev/shm"))
+    # As the manual advises, the daemon gets a core of its own.
+    *others, own = cores = sorted(os.sched_getaffinity(0))
+    host = ["--metrics", options.metrics, "--cpu", own]
+    state = options.state or folder / "state"
+    recorder = recorder_command(options)
+    machine = by_hand.Machine(options.prefix, recorder, folder, memory, state, scenario, host)
+    machine.host.command[:0] = ["taskset", "-c", ",".join(map(str, cores))]
+    os.sched_setaffinity(0, others)
+    try:
+        machine.run(events)
+    finally:
+        os.sched_setaffinity(0, cores)
+
+
+def run(options, file, folder, hand=False, random_faults=False):
+    seed = random.randrange(2**31) if options.seed is None else options.seed
+    folder.mkdir(parents=True, exist_ok=hand)
+    (run_by_hand if hand else simulate)(options, file, seed, random_faults, folder)
+    result = {"name": folder.name, "seed": seed, **verdict.judge(options.tools / "audit-inspector", folder)}
+    (folder / "verdict.json").write_text(json.dumps(result))
+    if not result["breaches"] and not options.keep:
+        for records in folder.glob("guest-*/*.rec"):
+            records.unlink()
+    worst = ", ".join(f"{key} {value} (guest {guest})" for key, (value, guest) in result["worst"].items())
+    lines = [f"{folder.name}, seed {seed}: {len(result['breaches'])} breaches; worst {worst}"]
+    lines += ["  {promise}, guest {guest} at {at} s: {what:.300}".format(**b) for b in result["breaches"][:8]]
+    print("\n".join(lines), flush=True)
+    return result
+
+
+def whole_check(options):
+    """Runs side by side, each on its own cores."""
+    shipped = HERE.parent.parent / "scenarios"
+    runs = [(shipped / "ferrowind.toml", False, False), (shipped / "hidden-asymmetry.toml", False, False)]
+    for file in sorted((HERE / "scenarios").glob("*.toml")):
+        runs.append((file, "hand" in file.stem, "random" in file.stem))
+    cores = sorted(os.sched_getaffinity(0))
+    lanes, free = max(1, len(cores) // CORES_FOR_RUN), Queue()
+    for lane in range(lanes):
+        free.put(cores[lane * len(cores) // lanes:(lane + 1) * len(cores) // lanes])
+
+    def run_in_lane(file, hand, random_faults):
+        mine = free.get()
+        os.sched_setaffinity(0, mine)
+        try:
+            return run(options, file, options.out / file.stem, hand, random_faults)
+        finally:
+            free.put(mine)
+
+    with ThreadPoolExecutor(lanes) as pool:
+        return list(pool.map(run_in_lane, *zip(*runs)))
+
+
+def print_totals(results):
+    checked = sum((Counter(result["checked"]) for result in results), Counter())
+    broken = Counter(breach["promise"] for result in results for breach in result["breaches"])
+    for promise in sorted(checked | broken):
+        print(f"{promise:20} {checked[promise]:15,} checked {broken[promise]:6} broken")
+
+
+def parse(arguments):
+    def path(text):
+        return Path(text).resolve()
+
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("prefix", type=path, help="where cotime is installed")
+    parser.add_argument("scenario", type=path, nargs="?")
+    parser.add_argument("--out", type=path, help="for the records; default: a new temporary folder")
+    parser.add_argument("--tools", type=path, help="holds the recorder and inspector; default: build them")
+    parser.add_argument("--by-hand", action="store_true", help="no simulator: only kill, hang and pause")
+    parser.add_argument("--random-faults", action="store_true")
+    parser.add_argument("--seed", type=int)
+    parser.add_argument("--state", type=path, help="with --by-hand, where the programs keep calibration")
+    parser.add_argument("--metrics", default="off", help="an address for the daemon's metrics")
+    parser.add_argument("--reads-per-s", type=float, default=50000, help="in each guest")
+    parser.add_argument("--calls-per-s", type=float, default=0.5, help="to `cotime calibration`, likewise")
+    parser.add_argument("--keep", action="store_true", help="keep the readings even if all is well")
+    return parser.parse_intermixed_args(arguments)
+
+
+def main():
+    options = parse(sys.argv[1:])
+    options.out = options.out or Path(tempfile.mkdtemp(prefix="cotime-audit-"))
+    options.out.mkdir(parents=True, exist_ok=True)
+    if not options.tools:
+        options.tools = options.out
+        build_tools(options.prefix, options.tools)
+    if options.scenario:
+        folder = options.out / options.scenario.stem
+        results = [run(options, options.scenario, folder, options.by_hand, options.random_faults)]
+    else:
+        results = whole_check(options)
+    print_totals(results)
+    print(f"Records are in {options.out}")
+    return any(result["breaches"] for result in results)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

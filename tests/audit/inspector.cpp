@@ -1,0 +1,248 @@
+// Checks every record of one thread against the promises that need no knowledge of the faults, and prints
+// what the others need. Times are the truth, in nanoseconds. verdict.py reads the output:
+//
+//   checked PROMISE COUNT
+//   breach PROMISE FROM UNTIL COUNT WORST_NS
+//   gap LAST_SYNCED FIRST LAST NEXT_SYNCED    readings that were not SYNCED; 0 for "none"
+//   seen FROM UNTIL                           readings with no silence of 0.5 s
+//   disrupted LAST_BEFORE FIRST_AFTER
+//   error NS COUNT                            true error while SYNCED, at the far end of narrow brackets
+//   certain NS                                the most by which a SYNCED reading lay outside its bracket
+//   leap NS                                   the largest advance that no slew explains
+#include <cotime.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <fstream>
+#include <iostream>
+#include <sstream>
+#include <utility>
+#include <vector>
+
+#include "records.h"
+
+namespace audit {
+namespace {
+
+using Ns = std::int64_t;
+
+struct Reading {
+  Reading() = default;
+  explicit Reading(const Record& record)
+      : before(record[kBefore]),
+        after(before + record[kWidth]),
+        time(before + record[kOffset]),
+        error(record[kError]),
+        status(record[kStatus]),
+        disruptions(record[kDisruptions]),
+        epoch(record[kEpoch]) {}
+
+  // The least error that it can have had, signed.
+  [[nodiscard]] Ns off() const { return time - std::clamp(time, before, after); }
+  [[nodiscard]] bool set() const { return status != COTIME_UNSYNCED; }
+  [[nodiscard]] bool synced() const { return status == COTIME_SYNCED; }
+  [[nodiscard]] bool bounded() const { return set() && error != COTIME_UNBOUNDED; }
+
+  Ns before = 0, after = 0, time = 0, error = 0;
+  std::int64_t status = 0, disruptions = 0, epoch = 0;
+};
+
+// From one reading to the next. All 0 if they are far apart.
+struct Stride {
+  double advance = 0, most_elapsed = 0, most_pace = 0;
+  Ns error_before = 0;
+};
+
+// Counts one promise's checks, and joins breaches that come close together.
+class Tally {
+ public:
+  explicit Tally(const char* name) : name_(name) {}
+  Tally(const Tally&) = delete;
+  Tally& operator=(const Tally&) = delete;
+  ~Tally() {
+    print_breach();
+    std::cout << "checked " << name_ << ' ' << checked_ << '\n';
+  }
+
+  // An excess above 0 is a breach.
+  void check(Ns at, Ns excess) {
+    ++checked_;
+    if (excess <= 0) return;
+    if (std::abs(at - until_) > 100'000'000) print_breach();
+    if (count_++ == 0) from_ = at;
+    until_ = at;
+    worst_ = std::max(worst_, excess);
+  }
+
+ private:
+  void print_breach() {
+    if (count_ > 0)
+      std::cout << "breach " << name_ << ' ' << from_ << ' ' << until_ << ' ' << count_ << ' ' << worst_
+                << '\n';
+    count_ = worst_ = 0;
+  }
+
+  const char* name_;
+  std::int64_t checked_ = 0, count_ = 0;
+  Ns from_ = 0, until_ = 0, worst_ = 0;
+};
+
+class Inspector {
+ public:
+  void take(const Record& record) {
+    const Reading reading(record);
+    const Ns dishonesty = reading.bounded() ? std::abs(reading.off()) - reading.error : 0;
+    const Ns over_1us = reading.synced() ? reading.error - 1000 : 0;
+    if (record[kKind] == kUtc) return utc_.check(last_.after, dishonesty);
+    if (record[kKind] == kStamp) return stamps_.check(reading.before, std::max(dishonesty, over_1us));
+
+    if (reading.synced()) synced_.check(reading.after, std::max(dishonesty, over_1us));
+    if (reading.status == COTIME_HOLDOVER) holdover_.check(reading.after, dishonesty);
+    order_.check(reading.after, std::max(record[kFloor], last_.time) - reading.time);
+    check_fields(reading);
+    if (record[kKind] == kWait) {
+      waits_.check(reading.after, wait_is_right(record, reading) ? 0 : 1);
+    }
+    const bool continues = last_.set() && reading.disruptions == last_.disruptions;
+    check_rate(reading, continues);
+    check_step(reading, continues);
+    check_overshoot(reading, continues);
+    note(reading);
+    last_ = reading;
+  }
+
+  void finish() const {
+    if (gap_first_ != 0) print_gap(0);
+    if (seen_from_ != 0) std::cout << "seen " << seen_from_ << ' ' << last_.after << '\n';
+    for (std::size_t ns = 0; ns < errors_.size(); ++ns) {
+      if (errors_[ns] > 0) std::cout << "error " << ns << ' ' << errors_[ns] << '\n';
+    }
+    std::cout << "certain " << certain_ << "\nleap " << largest_leap_ << '\n';
+  }
+
+ private:
+  void check_fields(const Reading& reading) {
+    const bool right = reading.status >= COTIME_UNSYNCED && reading.status <= COTIME_SYNCED &&
+                       reading.error >= 0 && (reading.set() || reading.time == 0) &&
+                       reading.disruptions >= last_.disruptions &&
+                       (!last_.set() || reading.epoch == last_.epoch);
+    fields_.check(reading.after, right ? 0 : 1);
+  }
+
+  [[nodiscard]] bool wait_is_right(const Record& wait, const Reading& woke) const {
+    const Ns late = woke.time - wait[kDeadline];
+    if (!woke.set() || woke.error > wait[kMaxError]) return wait[kResult] == COTIME_UNTRUSTED;
+    // A disruption may fall between the reading before the call and the call itself. The wait then starts
+    // unbounded, so it is UNTRUSTED all the same unless the agent has recovered in that instant.
+    if (woke.disruptions != last_.disruptions) return wait[kResult] == COTIME_UNTRUSTED;
+    return late >= 0 && wait[kResult] == (late <= wait[kTolerance] ? COTIME_ON_TIME : COTIME_LATE);
+  }
+
+  // Compares with every earlier reading of the stretch, by keeping the one that is tightest on each side.
+  // Times are whole nanoseconds, hence 2 to spare.
+  void check_rate(const Reading& reading, bool continues) {
+    constexpr Ns kPer = 2000;  // 500 ppm is one part in this.
+    const auto gained = [&](const Reading& from) {
+      const Ns most = reading.after - from.before;
+      return reading.time - from.time - most - most / kPer;
+    };
+    const auto lost = [&](const Reading& from) {
+      const Ns least = reading.before - from.after;
+      return least - least / kPer - (reading.time - from.time);
+    };
+    if (continues && last_.bounded() && reading.bounded())
+      half_speed_.check(reading.after, lost(last_) - (reading.before - last_.after) / 2 - 2);
+    if (!continues || !last_.synced() || !reading.synced()) {
+      lowest_ = highest_ = reading;
+      return;
+    }
+    rate_.check(reading.after, std::max(gained(lowest_), lost(highest_)) - 2);
+    if (gained(reading) >= gained(lowest_)) lowest_ = reading;
+    if (lost(reading) >= lost(highest_)) highest_ = reading;
+  }
+
+  // A leap is an advance between two close readings that the pace just before and after cannot explain. It
+  // is a step if it makes over half of the correction.
+  void check_step(const Reading& reading, bool continues) {
+    Stride stride;
+    if (continues && reading.after - last_.before < 20'000) {
+      const auto advance = static_cast<double>(reading.time - last_.time);
+      stride = {advance, static_cast<double>(reading.after - last_.before),
+                std::max(1.0, advance / static_cast<double>(std::max<Ns>(1, reading.before - last_.after))),
+                std::abs(last_.off())};
+    }
+    const auto [earlier, middle] = strides_;
+    strides_ = {middle, stride};
+    if (earlier.most_pace == 0 || middle.most_pace == 0 || stride.most_pace == 0) return;
+    const double pace = std::max(earlier.most_pace, stride.most_pace);
+    const auto leap = static_cast<Ns>(std::max(0.0, middle.advance - pace * middle.most_elapsed));
+    largest_leap_ = std::max(largest_leap_, leap);
+    steps_.check(reading.after, leap - std::max<Ns>(1000, middle.error_before / 2));
+  }
+
+  // From an error of over 10 us, until 100 ms after it has first come within 1 us. An unbounded clock is not
+  // correcting: it may hold while the truth passes it.
+  void check_overshoot(const Reading& reading, bool continues) {
+    if (!continues || !reading.bounded() || (arrived_ != 0 && reading.before - arrived_ > 100'000'000))
+      side_ = 0;
+    if (!reading.set()) return;
+    if (side_ == 0 && std::abs(reading.off()) > 10'000) {
+      side_ = reading.off() > 0 ? 1 : -1;
+      arrived_ = 0;
+    }
+    if (side_ == 0) return;
+    overshoot_.check(reading.after, -side_ * reading.off() - 250);
+    if (arrived_ == 0 && side_ * reading.off() < 1000) arrived_ = reading.after;
+  }
+
+  void note(const Reading& reading) {
+    if (seen_from_ != 0 && reading.after - last_.after > 500'000'000) {
+      std::cout << "seen " << seen_from_ << ' ' << last_.after << '\n';
+      seen_from_ = reading.after;
+    }
+    if (seen_from_ == 0) seen_from_ = reading.after;
+    if (last_.after != 0 && reading.disruptions != last_.disruptions)
+      std::cout << "disrupted " << last_.before << ' ' << reading.after << '\n';
+    if (!reading.synced()) {
+      if (gap_first_ == 0) gap_first_ = reading.after;
+      return;
+    }
+    if (gap_first_ != 0) print_gap(reading.after);
+    gap_first_ = 0;
+    last_synced_ = reading.before;
+    certain_ = std::max(certain_, std::abs(reading.off()));
+    const Ns far = std::max(std::abs(reading.time - reading.before), std::abs(reading.time - reading.after));
+    if (reading.after - reading.before <= 150) ++errors_[std::min<std::size_t>(far, errors_.size() - 1)];
+  }
+
+  void print_gap(Ns next_synced) const {
+    std::cout << "gap " << last_synced_ << ' ' << gap_first_ << ' ' << std::max(gap_first_, last_.before)
+              << ' ' << next_synced << '\n';
+  }
+
+  Tally order_{"never_backwards"}, synced_{"synced_within_1us"}, holdover_{"holdover_honest"};
+  Tally rate_{"rate_500ppm"}, half_speed_{"half_speed"}, steps_{"no_step"}, overshoot_{"no_overshoot"};
+  Tally fields_{"fields"}, waits_{"waits"}, stamps_{"stamps"}, utc_{"utc"};
+  Reading last_, lowest_, highest_;
+  std::pair<Stride, Stride> strides_;
+  Ns largest_leap_ = 0, side_ = 0, arrived_ = 0;
+  Ns seen_from_ = 0, last_synced_ = 0, gap_first_ = 0, certain_ = 0;
+  std::vector<std::int64_t> errors_ = std::vector<std::int64_t>(1200);
+};
+
+}  // namespace
+}  // namespace audit
+
+int main(int argc, char** argv) {
+  std::ifstream file(argc == 2 ? argv[1] : "", std::ios::binary);
+  if (!file) {
+    std::cerr << "usage: audit-inspector FILE.rec\n";
+    return 2;
+  }
+  std::ostringstream whole;
+  whole << file.rdbuf();
+  std::string_view bytes = whole.view();
+  audit::Inspector inspector;
+  for (audit::Record record{}; audit::decode(bytes, record);) inspector.take(record);
+  inspector.finish();
+}

@@ -1,0 +1,227 @@
+// One guest's applications: three processes that use the clock in every way, and write down what they got.
+// It judges nothing.
+//
+//   audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S
+#include <cotime.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include <x86intrin.h>
+
+#include <atomic>
+#include <cmath>
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <random>
+#include <thread>
+#include <utility>
+#include <vector>
+
+#include "records.h"
+
+namespace audit {
+namespace {
+
+std::int64_t truth(clockid_t clock = CLOCK_MONOTONIC_RAW) {
+  timespec now{};
+  ::clock_gettime(clock, &now);
+  return now.tv_sec * 1'000'000'000 + now.tv_nsec;
+}
+
+[[noreturn]] void fail(const char* what) {
+  std::perror(what);
+  std::_Exit(3);
+}
+
+void nap(double seconds) { std::this_thread::sleep_for(std::chrono::duration<double>(seconds)); }
+
+// Each decade is as likely as the next.
+double spread(double least, double most) {
+  thread_local std::mt19937_64 random(static_cast<std::uint64_t>(truth()));
+  return least * std::pow(most / least, std::generate_canonical<double, 53>(random));
+}
+
+int open_to_append(const std::string& path) {
+  const int file = ::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+  if (file < 0) fail(path.c_str());
+  return file;
+}
+
+void append(int file, const std::string& bytes) {
+  if (::write(file, bytes.data(), bytes.size()) != std::ssize(bytes)) fail("cannot write a record");
+}
+
+cotime_clock* open_clock() {
+  cotime_clock* clock = nullptr;
+  while (cotime_open(nullptr, &clock) != 0) nap(0.002);
+  return clock;
+}
+
+Record record_of(Kind kind, std::int64_t before, std::int64_t after, const cotime_reading& reading) {
+  return {before,
+          after - before,
+          reading.time_ns - before,
+          reading.error_ns,
+          0,
+          kind,
+          reading.status,
+          reading.disruptions,
+          static_cast<std::int64_t>(reading.epoch)};
+}
+
+class Application {
+ public:
+  Application(cotime_clock* clock, std::atomic<std::int64_t>& highest, const std::string& path)
+      : clock_(clock), highest_(&highest), file_(open_to_append(path)) {}
+
+  // Bursts of 4 to 1,200 reads, 210 on average. After a disruption they come closer, to watch the slew.
+  [[noreturn]] void read(double reads_per_s) {
+    const double pause = 210 / reads_per_s;
+    for (int hurry = 0;; --hurry) {
+      const std::uint32_t disruptions = last_.disruptions;
+      for (auto left = std::lround(spread(4, 1200)); left > 0; --left) now();
+      stamp();
+      if (last_.status != COTIME_UNSYNCED) utc();
+      if (last_.disruptions != disruptions) hurry = 30;
+      flush();
+      nap(hurry > 0 ? spread(0.0005, 0.004) : pause * spread(0.4, 2));
+    }
+  }
+
+  [[noreturn]] void fire() {
+    for (;;) {
+      now();
+      const std::int64_t deadline = last_.time_ns + std::llround(spread(2e4, 3e7)) - 50'000;
+      const std::int64_t tolerance = std::llround(spread(100, 1e6));
+      const std::int64_t max_error = spread(1, 100) < 10 ? 1000 : std::llround(spread(200, 1e6));
+      int result = 0;
+      Record record = observe(kWait, [&] {
+        cotime_reading woke{};
+        result = cotime_wait_until(clock_, deadline, tolerance, max_error, &woke);
+        return woke;
+      });
+      record[kDeadline] = deadline;
+      record[kTolerance] = tolerance;
+      record[kMaxError] = max_error;
+      record[kResult] = result;
+      encoder_.add(record);
+      flush();
+      nap(spread(0.03, 0.3));
+    }
+  }
+
+ private:
+  template <class Call>
+  Record observe(Kind kind, const Call& call) {
+    std::int64_t floor = highest_->load();
+    const std::int64_t before = truth();
+    const cotime_reading reading = call();
+    Record record = record_of(kind, before, truth(), reading);
+    record[kFloor] = floor > last_.time_ns ? floor : 0;
+    last_ = reading;
+    while (floor < reading.time_ns && !highest_->compare_exchange_weak(floor, reading.time_ns)) {
+    }
+    return record;
+  }
+
+  void now() {
+    encoder_.add(observe(kNow, [&] { return cotime_now(clock_); }));
+  }
+
+  void utc() {
+    const std::int64_t before = truth(CLOCK_REALTIME);
+    const cotime_reading reading = cotime_now(clock_);
+    const std::int64_t after = truth(CLOCK_REALTIME);
+    cotime_reading utc{};
+    if (cotime_to_utc(clock_, &reading, &utc) == 0) encoder_.add(record_of(kUtc, before, after, utc));
+  }
+
+  // Some are converted at once, and some when they are older than the page's history.
+  void stamp() {
+    const std::int64_t before = truth();
+    _mm_lfence();  // The stamp has no fence of its own.
+    stamps_.push_back(cotime_stamp_now(clock_));
+    brackets_.emplace_back(before, truth());
+    if (before < convert_at_) return;
+    std::vector<cotime_reading> readings(stamps_.size());
+    cotime_convert(clock_, stamps_.data(), stamps_.size(), readings.data());
+    for (std::size_t i = 0; i < readings.size(); ++i)
+      encoder_.add(record_of(kStamp, brackets_[i].first, brackets_[i].second, readings[i]));
+    stamps_.clear();
+    brackets_.clear();
+    convert_at_ = before + std::llround(spread(1e7, 1.2e10));
+  }
+
+  void flush() {
+    append(file_, encoder_.bytes);
+    encoder_.bytes.clear();
+  }
+
+  cotime_clock* clock_;
+  std::atomic<std::int64_t>* highest_;
+  int file_;
+  Encoder encoder_;
+  cotime_reading last_{};
+  std::vector<cotime_stamp> stamps_;
+  std::vector<std::pair<std::int64_t, std::int64_t>> brackets_;
+  std::int64_t convert_at_ = 0;
+};
+
+// A line for each call: the verb, the truth before and after, the exit code, and what it printed.
+[[noreturn]] void call_calibration(const std::string& path, const std::string& tool, double calls_per_s) {
+  const int file = open_to_append(path);
+  if (::setenv("AUDIT_TOOL", tool.c_str(), 1) != 0) fail("setenv");
+  nap(spread(0.2, 1));
+  for (bool saves = false;; saves = !saves) {
+    const std::string verb = saves ? "save" : "show";
+    const std::int64_t before = truth();
+    FILE* pipe = ::popen(("exec \"$AUDIT_TOOL\" calibration " + verb + " --json 2>&1").c_str(), "r");
+    if (pipe == nullptr) fail("popen");
+    std::string line = " ";
+    for (int c = 0; (c = std::fgetc(pipe)) != EOF;) line += c == '\n' ? ' ' : static_cast<char>(c);
+    const int status = ::pclose(pipe);
+    line.insert(0, verb + " " + std::to_string(before) + " " + std::to_string(truth()) + " " +
+                       std::to_string(WIFEXITED(status) ? WEXITSTATUS(status) : -WTERMSIG(status)));
+    append(file, line + "\n");
+    nap(spread(0.4, 2) / calls_per_s);
+  }
+}
+
+}  // namespace
+}  // namespace audit
+
+int main(int argc, char** argv) {
+  using audit::Application;
+  const std::vector<std::string> arguments(argv, argv + argc);
+  if (arguments.size() != 5) {
+    std::fputs("usage: audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S\n", stderr);
+    return 2;
+  }
+  const std::string boot = arguments[1] + "/" + std::to_string(audit::truth());
+  const double each = std::stod(arguments[3]) / 4;
+  void* shared = ::mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (shared == MAP_FAILED) audit::fail("mmap");
+  auto& highest = *new (shared) std::atomic<std::int64_t>(0);
+
+  cotime_clock* clock = audit::open_clock();
+  if (::fork() == 0)
+    audit::call_calibration(arguments[1] + "/calibration", arguments[2], std::stod(arguments[4]));
+  if (::fork() == 0) Application(clock, highest, boot + "-inherited.rec").read(each);
+  if (::fork() == 0) {
+    cotime_clock* own = audit::open_clock();
+    const std::jthread other([&] { Application(own, highest, boot + "-second-a.rec").read(each); });
+    Application(own, highest, boot + "-second-b.rec").read(each);
+  }
+  const std::jthread actuator([&] { Application(clock, highest, boot + "-actuator.rec").fire(); });
+  const std::jthread reader([&] { Application(clock, highest, boot + "-first.rec").read(each); });
+
+  // The children never end by themselves. A sweep that kills them first ends this process within a moment.
+  int status = 0;
+  ::wait(&status);
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  if (signal != SIGKILL && signal != SIGTERM)
+    audit::append(audit::open_to_append(arguments[1] + "/crashes"), std::to_string(audit::truth()) + "\n");
+  std::_Exit(0);
+}

@@ -1,0 +1,85 @@
+// The recorder's files. Each thread appends to its own, so a kill costs at most the burst in hand.
+//
+// A record is a mask of the fields that differ from the record before, and then each difference, all as
+// varints. Every reading is kept, in about six bytes. A last record that was cut short is ignored.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+namespace audit {
+
+enum Field : std::uint8_t {
+  kBefore,  // The truth, just before the call.
+  kWidth,   // From there to the truth just after it.
+  kOffset,  // The reading's time, less kBefore.
+  kError,
+  kFloor,  // The highest time that another thread had been given before the call, if above this one's last.
+  kKind,
+  kStatus,
+  kDisruptions,
+  kEpoch,
+  kDeadline,  // The rest describe a wait.
+  kTolerance,
+  kMaxError,
+  kResult,
+  kFieldCount
+};
+
+// The truth is CLOCK_MONOTONIC_RAW, but for kUtc it is CLOCK_REALTIME. A kWait directly follows the kNow
+// from which its deadline was taken.
+enum Kind : std::uint8_t { kNow, kWait, kStamp, kUtc };
+
+using Record = std::array<std::int64_t, kFieldCount>;
+
+class Encoder {
+ public:
+  void add(const Record& record) {
+    std::uint64_t mask = 0;
+    for (std::size_t i = 0; i < kFieldCount; ++i) mask |= record[i] != last_[i] ? 1U << i : 0;
+    put(mask);
+    for (std::size_t i = 0; i < kFieldCount; ++i) {
+      const std::uint64_t step = static_cast<std::uint64_t>(record[i]) - static_cast<std::uint64_t>(last_[i]);
+      if (step != 0) put((step << 1) ^ (0 - (step >> 63)));
+    }
+    last_ = record;
+  }
+
+  std::string bytes;
+
+ private:
+  void put(std::uint64_t value) {
+    for (; value >= 0x80; value >>= 7) bytes.push_back(static_cast<char>(value | 0x80));
+    bytes.push_back(static_cast<char>(value));
+  }
+
+  Record last_{};
+};
+
+// Turns the record before into the next one. False at the end.
+inline bool decode(std::string_view& bytes, Record& record) {
+  const auto take = [&](std::uint64_t& value) {
+    value = 0;
+    for (int shift = 0; !bytes.empty() && shift < 64; shift += 7) {
+      const auto byte = static_cast<unsigned char>(bytes.front());
+      bytes.remove_prefix(1);
+      value |= std::uint64_t{byte & 0x7FU} << shift;
+      if (byte < 0x80) return true;
+    }
+    return false;
+  };
+  std::uint64_t mask = 0;
+  if (!take(mask)) return false;
+  for (std::size_t i = 0; i < kFieldCount && mask != 0; ++i, mask >>= 1) {
+    std::uint64_t step = 0;
+    if ((mask & 1) != 0 && !take(step)) return false;
+    record[i] =
+        static_cast<std::int64_t>(static_cast<std::uint64_t>(record[i]) + ((step >> 1) ^ (0 - (step & 1))));
+  }
+  return true;
+}
+
+}  // namespace audit

@@ -1,0 +1,210 @@
+"""A short slice of the independent check, and proof that it fails on doctored records."""
+
+import json
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+import audit
+import verdict
+
+PREFIX = Path(os.environ["COTIME_PREFIX"])
+FIELDS = "before width offset error floor kind status disruptions epoch".split()
+FIELDS += "deadline tolerance max_error result".split()
+NOW, WAIT, STAMP, UTC = range(4)
+HOLDOVER, SYNCED = 1, 2
+
+
+def run(scenario, out, *more):
+    arguments = [PREFIX, scenario, "--tools", PREFIX / "tests", "--reads-per-s", 20000, "--calls-per-s", 4]
+    options = audit.parse([*map(str, arguments), "--keep"])
+    return audit.run(options, scenario, out, *more)
+
+
+@pytest.fixture(scope="module")
+def recorded(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("audit") / "slice"
+    return folder, run(audit.HERE / "slice.toml", folder)
+
+
+def test_every_promise_is_tried_and_holds(recorded):
+    _, result = recorded
+    assert result["breaches"] == []
+    assert set(result["checked"]) >= {promise for promise, *_ in READINGS + CALLS} | {"ride_through"}
+
+
+def test_signals_without_the_simulator_break_none(tmp_path):
+    scenario = tmp_path / "signals.toml"
+    scenario.write_text("""seconds = 9
+guests = 3
+event = [
+  {kind = "kill", process = "host", at = 2.5, until = 2.7},
+  {kind = "hang", process = "agent", guests = "0", at = 4, until = 5},
+  {kind = "kill", process = "agent", guests = "1", at = 4, until = 5},
+  {kind = "pause", guests = "2", mark = true, at = 4, until = 5},
+]""")
+    result = run(scenario, tmp_path / "run", True)
+    assert result["breaches"] == []
+    assert result["checked"]["holdover_honest"] and result["checked"]["calibration_used"]
+
+
+def read_records(file):
+    numbers, value, shift = [], 0, 0
+    for byte in file.read_bytes():
+        value, shift = value | (byte & 0x7F) << shift, shift + 7
+        if byte < 0x80:
+            numbers.append(value)
+            value = shift = 0
+    record, steps = dict.fromkeys(FIELDS, 0), iter(numbers)
+    for mask in steps:
+        for bit, field in enumerate(FIELDS):
+            step = next(steps, 0) if mask >> bit & 1 else 0
+            record[field] = (record[field] + (step >> 1 ^ -(step & 1)) + 2**63) % 2**64 - 2**63
+        yield dict(record)
+
+
+def write_records(file, records):
+    last, data = dict.fromkeys(FIELDS, 0), bytearray()
+    for record in records:
+        steps = [(record[field] - last[field] + 2**63) % 2**64 - 2**63 for field in FIELDS]
+        mask = sum(1 << bit for bit, step in enumerate(steps) if step)
+        for value in [mask, *(step << 1 ^ step >> 63 for step in steps if step)]:
+            while value >= 0x80:
+                data.append(value & 0x7F | 0x80)
+                value >>= 7
+            data.append(value)
+        last = record
+    file.write_bytes(data)
+
+
+def time_of(record):
+    return record["before"] + record["offset"]
+
+
+def burst(records, length=6):
+    """Consecutive SYNCED readings, close together."""
+    for i in range(len(records) - length):
+        some = records[i:i + length]
+        synced = all((each["kind"], each["status"]) == (NOW, SYNCED) for each in some)
+        if synced and some[-1]["before"] - some[0]["before"] < 5000:
+            return some
+
+
+def first(records, **fields):
+    return next(each for each in records if fields.items() <= each.items())
+
+
+def shift(some, ns, **fields):
+    """Puts the readings that far outside their brackets."""
+    for each in some:
+        each.update(offset=ns + (each["width"] if ns > 0 else 0), **fields)
+
+
+def just_outside(record):
+    shift([record], record["error"] + 1)
+
+
+def step_back(records):
+    earlier, later, *_ = burst(records)
+    later["offset"] = time_of(earlier) - 1 - later["before"]
+
+
+def overshoot(records):
+    behind, ahead, *_ = burst(records)
+    shift([behind], -20000, status=HOLDOVER, error=10**7)
+    shift([ahead], 251, status=HOLDOVER, error=10**7)
+
+
+def hold(records):
+    """Stops the clock for the pause between two bursts."""
+    now = [each for each in records if each["kind"] == NOW and each["status"] == SYNCED]
+    earlier, later = next((a, b) for a, b in zip(now, now[1:]) if b["before"] - a["before"] > 10**6)
+    later.update(offset=time_of(earlier) - later["before"], status=HOLDOVER, error=10**10)
+
+
+def fire_early(records):
+    fired = first(records, kind=WAIT, result=0)
+    fired["deadline"] = time_of(fired) + 1
+
+
+def hold_over(since, until):
+    def doctor(records):
+        for each in records:
+            if each["kind"] == NOW and each["status"] == SYNCED and since < each["second"] < until:
+                each["status"] = HOLDOVER
+
+    return doctor
+
+
+def keep_disruptions(records):
+    for each in records:
+        each["disruptions"] = 0
+
+
+# The promise, which of guest 0's files to doctor, and how.
+READINGS = [
+    ("never_backwards", "first", step_back),
+    ("never_backwards", "first", lambda records: (r := burst(records)[0]).update(floor=time_of(r) + 1)),
+    ("synced_within_1us", "first", lambda records: just_outside(burst(records)[0])),
+    ("synced_within_1us", "first", lambda records: burst(records)[0].update(error=1001)),
+    ("holdover_honest", "first", lambda records: shift(burst(records)[:1], -5001, status=1, error=5000)),
+    ("rate_500ppm", "first", lambda records: shift(burst(records)[3:], 900, error=1000)),
+    ("half_speed", "first", hold),
+    ("no_step", "first", lambda records: shift(burst(records)[:3], -10**6, status=1, error=10**7)),
+    ("no_overshoot", "first", overshoot),
+    ("fields", "first", lambda records: burst(records)[1].update(epoch=1)),
+    ("stamps", "first", lambda records: just_outside(first(records, kind=STAMP, status=SYNCED))),
+    ("utc", "first", lambda records: just_outside(first(records, kind=UTC, status=SYNCED))),
+    ("waits", "actuator", fire_early),
+    ("waits", "actuator", lambda records: first(records, kind=WAIT, result=0).update(max_error=1)),
+    ("recovery_3s", "first", hold_over(11, 14.2)),
+    ("ride_through", "first", hold_over(3.1, 3.3)),
+    ("disruptions_rise", "*", keep_disruptions),
+]
+
+# The promise, and a change to the last record that `show` printed.
+CALLS = [
+    ("calibration_durable", lambda record: {"version": 1}),
+    ("calibration_durable", lambda record: {"asymmetry_ns": record["asymmetry_ns"] + 1}),
+    ("calibration_used", lambda record: {"started_from": 0}),
+]
+
+
+def broken_in(folder):
+    result = verdict.judge(PREFIX / "tests/audit-inspector", folder)
+    return {breach["promise"] for breach in result["breaches"]}
+
+
+@pytest.fixture
+def copy(recorded, tmp_path):
+    return shutil.copytree(recorded[0], tmp_path / "copy")
+
+
+@pytest.mark.parametrize("promise, thread, doctor", READINGS)
+def test_a_doctored_reading_is_caught(copy, promise, thread, doctor):
+    start_ns = json.loads((copy / "faults.json").read_text())["start_ns"]
+    for file in copy.glob(f"guest-0/*-{thread}.rec"):
+        records = [{**each, "second": (each["before"] - start_ns) / 1e9} for each in read_records(file)]
+        doctor(records)
+        write_records(file, records)
+    assert promise in broken_in(copy)
+
+
+def test_rewriting_alone_changes_nothing(recorded, copy):
+    for file in copy.glob("guest-0/*-first.rec"):
+        write_records(file, list(read_records(file)))
+    assert verdict.judge(PREFIX / "tests/audit-inspector", copy)["checked"] == recorded[1]["checked"]
+    assert broken_in(copy) == set()
+
+
+@pytest.mark.parametrize("promise, change", CALLS)
+def test_a_doctored_calibration_is_caught(copy, promise, change):
+    file = copy / "guest-0/calibration"
+    calls = [line.split(" ", 4) for line in file.read_text().splitlines()]
+    save = [call for call in calls if call[0] == "save" and call[3] == "0"][-1]
+    record = json.loads(save[4])
+    show = ["show", save[2], save[2], "0", json.dumps({**record, **change(record)})]
+    file.write_text("".join(" ".join(call) + "\n" for call in [*calls[:calls.index(save) + 1], show]))
+    assert promise in broken_in(copy)

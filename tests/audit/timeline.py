@@ -1,0 +1,126 @@
+"""What stood in a guest's way and when, from the faults as planned or as dealt. Times are in seconds."""
+
+from typing import NamedTuple
+
+# A fault lands a little after its planned time, and a new daemon or agent needs a moment to start.
+SLACK = 0.15
+# The documented limit: with more hidden delay than this in each exchange, no clean sample exists.
+CLEAN_NS = 1000
+DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
+
+
+class Span(NamedTuple):
+    at: float
+    until: float
+    what: str = ""
+
+    def touches(self, at, until):
+        return self.at <= until and at <= self.until
+
+
+def merged(spans):
+    result = []
+    for span in sorted(spans):
+        if result and span.at <= result[-1].until:
+            result[-1] = result[-1]._replace(until=max(span.until, result[-1].until))
+        else:
+            result.append(span)
+    return result
+
+
+def outside(spans, end):
+    """The parts of the run that none of the spans covers."""
+    edges = [0, *(edge for span in merged(spans) for edge in span[:2]), end]
+    return [Span(at, min(until, end)) for at, until in zip(edges[::2], edges[1::2]) if at < min(until, end)]
+
+
+def selects(table, guest):
+    parts = (part.split("-") for part in str(table.get("guests", guest)).split(","))
+    return any(int(part[0]) <= guest <= int(part[-1]) for part in parts)
+
+
+def occurrences(scenario):
+    for event in scenario.get("event", []):
+        at, until = event.get("at", 0), event.get("until", scenario["seconds"])
+        while "every" in event and at < until:
+            yield {**event, "at": at, "until": min(at + event.get("lasts", 0), until)}
+            at += event["every"]
+        if "every" not in event:
+            yield {**event, "at": at, "until": until}
+
+
+class Timeline:
+    def __init__(self, scenario, guest):
+        self.end = scenario["seconds"]
+        self.setup = {}
+        for group in scenario.get("group", []):
+            self.setup.update(group if selects(group, guest) else {})
+        transport = scenario.get("transport", "both")
+        self.paths = ["ring", "lane"] if transport == "both" else [transport]
+        self.all_events = list(occurrences(scenario))
+        self.events = [event for event in self.all_events if selects(event, guest)]
+        self._hidden = [e for e in self.events if e["kind"] == "delay" and e["where"] == "hidden"]
+
+        stops = self.spans("kill") + self.spans("hang")
+        self.boots = [Span(0, self.setup.get("start", 0), "boot")] + [
+            span._replace(what="boot")
+            for span in self.spans("kill", process="guest") + self.spans("power_loss") + self.spans("rogue")
+        ]
+        self.pauses = self.spans("pause")
+        self.outages = [span for span in stops if span.what in ("host", "agent")]
+        self.unclean = self._unclean()
+        self.hindrances = self.boots + self.pauses + self.outages + self.unclean
+        self.hindrances += self._waits_after_jumps()
+        self.free = outside(self.hindrances, self.end)
+
+    def spans(self, kind, **keys):
+        return [
+            Span(event["at"], event["until"], event.get("process", kind))
+            for event in self.events
+            if event["kind"] == kind and keys.items() <= event.items()
+        ]
+
+    def hidden_ns(self, time, path):
+        """The hidden delay that no exchange on the path escapes, beyond the declared floors."""
+        total = -self.setup.get("floor_to_host_ns", 0) - self.setup.get("floor_to_guest_ns", 0)
+        for event in self._hidden:
+            applies = event.get("path", "all") in ("all", path) and event.get("share", 1) == 1
+            if applies and event["at"] <= time < event["until"]:
+                ns = event.get("ns", 0)
+                first, last = ns if isinstance(ns, list) else (ns, ns)
+                total += first + (last - first) * (time - event["at"]) / (event["until"] - event["at"])
+        return max(total, 0)
+
+    def least_hidden_ns(self, time):
+        return min(self.hidden_ns(time, path) for path in self.paths)
+
+    def harmed(self, side, at, until):
+        """Whether that side's calibration was damaged, or could not be read, at some time between."""
+        for event in self.all_events if side == "host" else self.events:
+            if event["kind"] == "disk" and event["side"] == side and event["fault"] not in ("slow", "full"):
+                last = event["at"] if event["fault"] in DAMAGE else event["until"]
+                if Span(event["at"], last + SLACK).touches(at, until):
+                    return True
+        return False
+
+    def _unclean(self):
+        scribbles = [Span(e["at"], e["until"]) for e in self.all_events if e.get("does") == "scribble"]
+
+        def spoilt(time, path):
+            scribbled = path == "ring" and any(span.touches(time, time) for span in scribbles)
+            return scribbled or self.hidden_ns(time, path) > CLEAN_NS
+
+        times = (step / 20 for step in range(int(self.end * 20)))
+        bad = (time for time in times if all(spoilt(time, path) for path in self.paths))
+        return merged(Span(time - 0.05, time + 0.05, "no clean sample") for time in bad)
+
+    def _waits_after_jumps(self):
+        """A clock that is ahead by A needs 2A, while nothing else is in its way."""
+        waits = []
+        for event in sorted(self.events, key=lambda event: event["until"]):
+            left = 2 * event.get("jump_ns", 0) / 1e9
+            for free in outside(self.hindrances + waits, self.end) if left > 0 else []:
+                if free.at >= event["until"] and left > 0:
+                    waits.append(Span(free.at, min(free.until, free.at + left), "forward jump"))
+                    left -= free.until - free.at
+        return waits

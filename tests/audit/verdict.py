@@ -1,0 +1,209 @@
+"""Judges a folder of records against every promise. It knows the faults, but nothing of the programs."""
+
+import json
+import os
+import subprocess
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+
+from timeline import SLACK, Span, Timeline, merged, outside
+
+RIDE_THROUGH = 0.4
+# The daemon measures the offset to UTC anew well within this.
+WALL_STEP_NOTICED = 2
+
+
+class Hearing:
+    """One guest."""
+
+    def __init__(self, inspector, folder, scenario, guest):
+        self.folder, self.guest = folder / f"guest-{guest}", guest
+        self.timeline = Timeline(scenario, guest)
+        self.start_ns = scenario["start_ns"]
+        self.checked, self.errors = Counter(), Counter()
+        self.breaches, self.dropouts, self.recoveries = [], [], []
+        self.gaps, self.seen, self.disrupted, self.leavings = [], [], [], []
+        self.largest = Counter()
+        for file in self.folder.glob("*.rec"):
+            facts = subprocess.run([inspector, file], capture_output=True, text=True, check=True).stdout
+            for line in facts.splitlines():
+                self.take(*line.split())
+        self.gaps = merged(self.gaps)
+        for line in self.lines("crashes"):
+            self.check("no_crash", False, self.time(line), "an application crashed")
+        self.judge_recovery()
+        self.judge_dropouts()
+        self.judge_ride_through()
+        self.judge_disruptions()
+        self.judge_calibration()
+
+    def lines(self, name):
+        file = self.folder / name
+        return file.read_text().split("\n")[:-1] if file.exists() else []
+
+    def time(self, ns):
+        return (int(ns) - self.start_ns) / 1e9
+
+    def check(self, promise, held, at, what):
+        self.checked[promise] += 1
+        covered = not any(span.touches(at - SLACK, at) for span in self.timeline.spans("rogue"))
+        if covered and not held:
+            self.breaches.append({"promise": promise, "guest": self.guest, "at": round(at, 4), "what": what})
+
+    def take(self, fact, *words):
+        if fact == "checked":
+            self.checked[words[0]] += int(words[1])
+        elif fact == "breach":
+            self.take_breach(words[0], self.time(words[1]), self.time(words[2]), *map(int, words[3:]))
+        elif fact == "gap":
+            last_synced, first, last, _ = map(self.time, words)
+            self.gaps.append(Span(first, last))
+            self.leavings += [Span(last_synced, first)] if words[0] != "0" else []
+        elif fact in ("seen", "disrupted"):
+            getattr(self, fact).append(Span(*map(self.time, words)))
+        elif fact == "error":
+            self.errors[int(words[0])] += int(words[1])
+        elif fact in ("certain", "leap"):
+            self.largest[fact] = max(self.largest[fact], int(words[0]))
+
+    def take_breach(self, promise, at, until, count, worst_ns):
+        timeline = self.timeline
+        if promise == "utc":
+            steps = timeline.spans("wall_step")
+            if any(step.at - SLACK <= at and until <= step.at + WALL_STEP_NOTICED for step in steps):
+                return
+        if promise == "no_overshoot":
+            unclean = any(span.touches(at - SLACK, until) for span in timeline.unclean)
+            if unclean or worst_ns <= timeline.least_hidden_ns(at) / 2:
+                return
+        what = f"{count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
+        self.check(promise, False, at, what)
+
+    def judge_recovery(self):
+        """Silence is no evidence, so it counts as time outside SYNCED. A SYNCED must last 1 s."""
+        gaps = merged(self.gaps + outside(self.seen, self.timeline.end))
+        for free in self.timeline.free:
+            recovered = free.at
+            for gap in (gap for gap in gaps if gap.touches(free.at, free.until)):
+                until = min(gap.until, free.until)
+                if gap.at - recovered < 1:
+                    recovered = until
+                elif until - gap.at > 3:
+                    self.check("recovery_3s", False, gap.at, f"not SYNCED for {until - gap.at:.2f} s")
+            took = recovered - free.at
+            if recovered < free.until or took > 3:
+                self.check("recovery_3s", took <= 3, free.at, f"no lasting SYNCED for {took:.2f} s")
+                self.recoveries.append((round(took, 3), round(free.at, 2)))
+
+    def judge_dropouts(self):
+        """Leavings of SYNCED that no boot, pause, long outage or lack of clean samples accounts for."""
+        timeline = self.timeline
+        owed = self.owed_outages()
+        causes = [span for span in timeline.hindrances if span not in owed]
+        for gap in self.gaps:
+            leavings = [span for span in self.leavings if span.until == gap.at]
+            if leavings and not any(span.touches(leavings[0].at - SLACK, gap.at) for span in causes):
+                self.dropouts.append((round(gap.at, 3), round(gap.until - gap.at, 3)))
+
+    def owed_outages(self):
+        """Those of at most 400 ms that come alone, after a whole second of SYNCED with nothing in the way."""
+        return [
+            outage
+            for outage in self.timeline.outages
+            if outage.until - outage.at <= RIDE_THROUGH + 1e-6
+            and not any(gap.touches(outage.at - 1, outage.at) for gap in self.gaps)
+            and not any(
+                other is not outage and other.touches(outage.at - 1 - SLACK, outage.until + SLACK)
+                for other in self.timeline.hindrances
+            )
+        ]
+
+    def judge_ride_through(self):
+        for at, until, what in self.owed_outages():
+            left = [gap.at - at for gap in self.gaps if gap.touches(at, at + RIDE_THROUGH)]
+            said = f"left SYNCED {min(left, default=0):.3f} s into {until - at:.3f} s without the {what}"
+            self.check("ride_through", not left, at, said)
+
+    def judge_disruptions(self):
+        timeline = self.timeline
+        for event in timeline.events:
+            at, until = event["at"], event["until"]
+            others = [span for span in timeline.boots + timeline.pauses if span.touches(at - 1, until + 1)]
+            watched = any(span.touches(at - 1, at - SLACK) for span in self.seen) and until < timeline.end - 1
+            if (event.get("counter") == "frozen" or event.get("jump_ns")) and len(others) == 1 and watched:
+                rose = any(span.touches(until, until + 1) for span in self.disrupted)
+                self.check("disruptions_rise", rose, until, "the count of disruptions did not rise")
+
+    def judge_calibration(self):
+        timeline = self.timeline
+        lives = outside(timeline.boots + timeline.spans("kill", process="agent"), timeline.end + 1)
+        acknowledged, values = [], {}
+        for line in self.lines("calibration"):
+            verb, before, after, code, output = line.split(" ", 4)
+            at, until, code = self.time(before), self.time(after), int(code)
+            self.check("no_crash", code in (0, 1, 3, -9, -15), at, f"{verb} ended with {code}: {output}")
+            if code != 0 and (verb, code) != ("show", 1):
+                continue
+            record = json.loads(output) if code == 0 else {"version": 0}
+            version, value = record["version"], (record.get("frequency_ppb"), record.get("asymmetry_ns"))
+            if acknowledged:
+                saved, last = acknowledged[-1]
+                least = last + (verb == "save")
+                kept = version >= least and values.get(version, value) == value
+                if not kept and all(timeline.harmed(side, saved.at, until) for side in ("guest", "host")):
+                    acknowledged, values, kept = [], {}, True
+                self.check("calibration_durable", kept, at, f"after version {last}, {verb} gave {output}")
+            values[version] = value
+
+            life = next((life for life in lives if life.at < at and until < life.until), None)
+            earlier = [each for each in acknowledged if life and each[0].until < life.at]
+            if earlier and code == 0 and not timeline.harmed("guest", earlier[-1][0].at, until):
+                used = record["started_from"] >= earlier[-1][1]
+                self.check("calibration_used", used, at, f"after version {earlier[-1][1]}: {output}")
+            if verb == "save":
+                acknowledged.append((Span(at, until), version))
+                self.checked["acknowledgements"] += 1
+
+    def error_ns(self, share):
+        left = share * self.errors.total()
+        for ns, count in sorted(self.errors.items()):
+            left -= count
+            if left <= 0:
+                return ns
+        return 0
+
+    def figures(self):
+        return {
+            "dropouts": len(self.dropouts),
+            "error_p99_ns": self.error_ns(0.99),
+            "error_worst_ns": self.error_ns(1),
+            "error_certain_ns": self.largest["certain"],
+            "leap_ns": self.largest["leap"],
+            "recovery_s": max(self.recoveries, default=(0,))[0],
+        }
+
+
+def judge(inspector, folder):
+    """The folder holds faults.json, which is a scenario plus `start_ns`, and a folder for each guest."""
+    scenario = json.loads((folder / "faults.json").read_text())
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
+        guests = list(pool.map(lambda n: Hearing(inspector, folder, scenario, n), range(scenario["guests"])))
+    figures = [guest.figures() for guest in guests]
+    breaches = [breach for guest in guests for breach in guest.breaches] + [
+        {"promise": "no_crash", "guest": None, "at": at, "what": what}
+        for at, what in scenario.get("crashes", [])
+    ]
+    return {
+        "checked": dict(sum((guest.checked for guest in guests), Counter())),
+        "breaches": sorted(breaches, key=lambda breach: breach["at"]),
+        "worst": {key: max((each[key], n) for n, each in enumerate(figures)) for key in figures[0]},
+        "guests": [
+            {
+                **figures[guest.guest],
+                "dropout_spans": guest.dropouts,
+                "slowest_recoveries": sorted(guest.recoveries)[-3:],
+                "gaps": [(round(gap.at, 3), round(gap.until, 3)) for gap in guest.gaps],
+            }
+            for guest in guests
+        ],
+    }
