@@ -44,7 +44,7 @@ std::atomic<bool> tally_wanted;
 
 std::int64_t truth_ns() {
   timespec now{};
-  ::clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+  static_cast<void>(::clock_gettime(CLOCK_MONOTONIC_RAW, &now));
   return now.tv_sec * 1'000'000'000 + now.tv_nsec;
 }
 
