@@ -40,6 +40,12 @@ def recorder_command(options):
     return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rates]
 
 
+def with_capture(recorder):
+    """A capture ends with its agent, so another is started."""
+    loop = 'for ((n = 0; ; n++)); do "$3" capture "$2/$$-$n.pcap" --seconds 600; sleep 0.05; done & exec "$@"'
+    return lambda home: ["bash", "-c", loop, "bash", *recorder(home)]
+
+
 def serving_metrics(prefix, address, folder):
     """A copy of the installation whose daemon has metrics, which the simulator turns off."""
     for part in ("bin", "lib", "libexec"):
@@ -82,7 +88,7 @@ def run_by_hand(options, file, seed, random_faults, folder):
     *others, own = cores = sorted(os.sched_getaffinity(0))
     host = ["--metrics", options.metrics, "--cpu", own]
     state = options.state or folder / "state"
-    recorder = recorder_command(options)
+    recorder = with_capture(recorder_command(options)) if options.capture else recorder_command(options)
     machine = by_hand.Machine(options.prefix, recorder, folder, memory, state, scenario, host)
     machine.host.command[:0] = ["taskset", "-c", ",".join(map(str, cores))]
     os.sched_setaffinity(0, others)
@@ -99,7 +105,7 @@ def run(options, file, folder, hand=False, random_faults=False):
     result = {"name": folder.name, "seed": seed, **verdict.judge(options.tools / "audit-inspector", folder)}
     (folder / "verdict.json").write_text(json.dumps(result))
     if not result["breaches"] and not options.keep:
-        for records in folder.glob("guest-*/*.rec"):
+        for records in [*folder.glob("guest-*/*.rec"), *folder.glob("guest-*/*.pcap")]:
             records.unlink()
     worst = ", ".join(f"{key} {value} (guest {guest})" for key, (value, guest) in result["worst"].items())
     lines = [f"{folder.name}, seed {seed}: {len(result['breaches'])} breaches; worst {worst}"]
@@ -110,6 +116,7 @@ def run(options, file, folder, hand=False, random_faults=False):
 
 def whole_check(options):
     """Runs side by side, each on its own cores."""
+    options.capture = True
     shipped = HERE.parent.parent / "scenarios"
     runs = [(shipped / "ferrowind.toml", False, False), (shipped / "hidden-asymmetry.toml", False, False)]
     for file in sorted((HERE / "scenarios").glob("*.toml")):
@@ -151,6 +158,7 @@ def parse(arguments):
     parser.add_argument("--random-faults", action="store_true")
     parser.add_argument("--seed", type=int)
     parser.add_argument("--state", type=path, help="with --by-hand, where the programs keep calibration")
+    parser.add_argument("--capture", action="store_true", help="with --by-hand, also look for a herd")
     parser.add_argument("--metrics", default="off", help="an address for the daemon's metrics")
     parser.add_argument("--reads-per-s", type=float, default=50000, help="in each guest")
     parser.add_argument("--calls-per-s", type=float, default=0.5, help="to `cotime calibration`, likewise")

@@ -3,6 +3,7 @@
 import json
 import os
 import shutil
+import struct
 from pathlib import Path
 
 import pytest
@@ -19,7 +20,7 @@ HOLDOVER, SYNCED = 1, 2
 
 def run(scenario, out, *more):
     arguments = [PREFIX, scenario, "--tools", PREFIX / "tests", "--reads-per-s", 20000, "--calls-per-s", 4]
-    options = audit.parse([*map(str, arguments), "--keep"])
+    options = audit.parse([*map(str, arguments), "--keep", "--capture"])
     return audit.run(options, scenario, out, *more)
 
 
@@ -48,6 +49,7 @@ event = [
     result = run(scenario, tmp_path / "run", True)
     assert result["breaches"] == []
     assert result["checked"]["holdover_honest"] and result["checked"]["calibration_used"]
+    assert result["checked"]["no_herd"] == 3
 
 
 def read_records(file):
@@ -208,3 +210,13 @@ def test_a_doctored_calibration_is_caught(copy, promise, change):
     show = ["show", save[2], save[2], "0", json.dumps({**record, **change(record)})]
     file.write_text("".join(" ".join(call) + "\n" for call in [*calls[:calls.index(save) + 1], show]))
     assert promise in broken_in(copy)
+
+
+def test_a_doctored_capture_is_caught(copy):
+    """Rounds in step, after the daemon's first restart."""
+    start_ns = json.loads((copy / "faults.json").read_text())["start_ns"] + 3_250_000_000
+    for guest in range(3):
+        times = (start_ns + n * 7_812_500 + k * 210_000 for n in range(40) for k in range(5))
+        frames = (struct.pack("<4I14xB", *divmod(time, 10**9), 15, 15, 1) for time in times)
+        (copy / f"guest-{guest}/0.pcap").write_bytes(bytes(24) + b"".join(frames))
+    assert broken_in(copy) == {"no_herd", "rounds_spread"}

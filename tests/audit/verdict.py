@@ -6,6 +6,7 @@ import subprocess
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
+import herd
 from timeline import SLACK, Span, Timeline, merged, outside
 
 RIDE_THROUGH = 0.4
@@ -36,6 +37,10 @@ class Hearing:
         self.judge_ride_through()
         self.judge_disruptions()
         self.judge_calibration()
+        self.rounds = herd.rounds_in(self.folder)
+        if self.rounds:
+            count, at = herd.busiest(self.rounds, 10**8)
+            self.check("no_herd", count <= herd.MOST_IN_100_MS, self.time(at), f"{count} rounds in 100 ms")
 
     def lines(self, name):
         file = self.folder / name
@@ -183,11 +188,23 @@ class Hearing:
         }
 
 
+def judge_spread(guests):
+    """From 100 ms after each pause or outage, no part of the period may have twice its share of rounds."""
+    rounds = sorted(time for guest in guests for time in guest.rounds)
+    ends = {span.until: guest for guest in guests for span in guest.timeline.pauses + guest.timeline.outages}
+    for end, guest in ends.items():
+        at_ns = guest.start_ns + round((end + 0.1) * 1e9)
+        if crowding := herd.crowding(rounds, at_ns, at_ns + 10**8):
+            guest.check("rounds_spread", crowding <= 2, end, f"{crowding:.1f} times as crowded as even")
+
+
 def judge(inspector, folder):
     """The folder holds faults.json, which is a scenario plus `start_ns`, and a folder for each guest."""
     scenario = json.loads((folder / "faults.json").read_text())
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         guests = list(pool.map(lambda n: Hearing(inspector, folder, scenario, n), range(scenario["guests"])))
+    if scenario.get("host_mode") != "windows":
+        judge_spread(guests)
     figures = [guest.figures() for guest in guests]
     breaches = [breach for guest in guests for breach in guest.breaches] + [
         {"promise": "no_crash", "guest": None, "at": at, "what": what}
