@@ -23,8 +23,8 @@ constexpr Nanos kLongest = 10s;
 // off would lose more by following it than it could overshoot, and runs at the estimated drift instead.
 constexpr double kFarNs = 2000;
 
-// While the estimate matures, a clock that came from afar stays this near its edge. The truth is beyond the
-// edge, so the clock cannot pass it by more.
+// While an estimate from rough rounds matures, a clock that came from afar stays this near its edge. The
+// truth is beyond the edge, so the clock cannot pass it by more.
 constexpr Nanos kRunOut = 300ms;
 constexpr double kRunOutNs = 220;
 
@@ -49,7 +49,7 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
   }
   move_on(proved, round);
 
-  if (stage_ == Stage::kDone) return estimate;
+  if (stage_ == Stage::kDone || (stage_ == Stage::kRunOut && round.trusted && round.smooth)) return estimate;
   if (stage_ == Stage::kRunOut) {
     const double held = side_ == Side::kBehind ? std::min(estimate.lead, lead.low + kRunOutNs)
                                                : std::max(estimate.lead, lead.high - kRunOutNs);

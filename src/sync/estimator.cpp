@@ -25,6 +25,10 @@ constexpr Nanos kFewRounds = 30ms;
 constexpr double kSteadyDeviation = 100;
 constexpr std::size_t kRoundsForDrift = 3;
 
+constexpr double kPlainRoundTrip = 1300;
+constexpr double kSmoothDeviations = 3;
+constexpr double kSmoothNs = 300;  // A move between cores shifts each direction by less.
+
 constexpr double kOutlierDeviations = 6;
 
 constexpr double square(double value) { return value * value; }
@@ -58,6 +62,7 @@ void Estimator::restart() {
   round_.reset();
   scatter_ = {};
   rounds_in_a_row_ = 0;
+  smooth_ = true;
   last_outlier_ = 0;
   block_.clear();
   asymmetry_.forget_track();
@@ -97,6 +102,7 @@ void Estimator::end_round(const Proved& proved) {
   if (proved.at - last_round_ > period_ + kSilence) {
     block_.clear();
     rounds_in_a_row_ = 0;
+    smooth_ = true;
   }
   last_round_ = proved.at;
   block_.add(proved.at, *round_, exchanges_);
@@ -127,6 +133,7 @@ void Estimator::end_block(const Proved& proved) {
   const Asymmetry::Finding finding =
       asymmetry_.weigh({block_.floor().if_lead_rose(-scatter_.above_floor().asymmetry()), track(),
                         std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
+  const bool plain = asymmetry_.value() == 0 && block_.floor().round_trip() < kPlainRoundTrip;
   const double thinness = static_cast<double>(rounds_per_block_) / block_.weight();
   block_.clear();
   if (finding.undisturbed) inherit(*finding.undisturbed);
@@ -137,6 +144,9 @@ void Estimator::end_block(const Proved& proved) {
   const double surprise = finding.lead - track().lead;
   const bool outlier = square(surprise) > square(kOutlierDeviations) * (variance + kalman_.lead_variance());
   if (outlier) kalman_.doubt(square(surprise), surprise * last_outlier_ > 0 ? square(surprise / span) : 0);
+  smooth_ = smooth_ && plain && thinness < 2 * noisiness && finding.variance < square(kSmoothNs) &&
+            square(surprise) <
+                square(kSmoothDeviations) * (noisiness * square(kBlockDeviation) + kalman_.lead_variance());
   last_outlier_ = outlier ? surprise : 0;
   kalman_.update(surprise, variance);
 }

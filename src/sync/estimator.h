@@ -37,6 +37,9 @@ class Estimator {
   // Whether the track rests on enough rounds to stay good through a few lost ones.
   [[nodiscard]] bool steady() const;
 
+  // Whether every block since the track was last young has been full, and much as expected.
+  [[nodiscard]] bool smooth() const { return smooth_; }
+
   [[nodiscard]] const Track& track() const { return kalman_.track(); }
   [[nodiscard]] Calibration calibration() const;
 
@@ -46,6 +49,7 @@ class Estimator {
   Nanos period_;
   std::size_t rounds_per_block_;
   bool started_ = false;
+  bool smooth_ = true;
   std::optional<Delays> round_;
   std::size_t exchanges_ = 0;  // In this round.
   RawTime last_round_{};

@@ -6,6 +6,7 @@ namespace cotime::sync {
 struct Round {
   bool sampled = false;  // It brought evidence.
   bool trusted = false;  // The estimate is steady and agrees with the proof.
+  bool smooth = false;   // No round since the estimate was young has been thin or out of line.
   bool synced = false;   // The clock was SYNCED up to now.
 };
 

@@ -221,6 +221,7 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   const Round round{
       .sampled = sampled,
       .trusted = estimator_.steady() && std::abs(estimate.lead - track.lead_at(from)) < kDisagreementNs,
+      .smooth = estimator_.smooth(),
       .synced = admission_.unbroken(current, from)};
   const Track aim =
       approach_.aim(proved, reserve_.keep(estimate, proved, from - evidence_since_), clock, round);

@@ -1,0 +1,42 @@
+# Learning asymmetry
+
+Hidden delay of 4 µs in one direction puts any midpoint estimate 2 µs off. No exchange can reveal that, but its arrival can
+be seen: the round trip rises, and against the oscillator's recent course one direction has stood still.
+
+## The first version believed too much
+
+It looked into every change of the round trip above 50 ns, and followed the steadier direction. On the peers' model it was
+superb: 8 ns through the square wave, and 31 ns through 20 s ramps. Live, on the Ferrowind scenario, the worst guest's p99 was
+191 to 455 ns. Recording the true delays showed why. The real path is even to about 30 ns, but both directions drop by 200 ns
+whenever two processes share a die, for anything from one round to seconds. Blocks that straddled such a move, and lucky samples,
+started beliefs that then stuck.
+
+Worst p99 over recorded guests, replayed in virtual time (a plain Kalman filter gave 40 and 50):
+
+| version | with lanes | ring |
+|---|---|---|
+| threshold 150 ns, baselines up to 2.2 s old | 201 | 227 |
+| one block starts a belief only above 600 ns; smaller changes must show twice | 211 | 232 |
+| baselines only after 8 calm blocks; abrupt changes must be much clearer than ramps | 45 | 49 |
+
+The wrong guess was that the threshold was the trouble. It was the baselines: one taken just after a move carries a track
+that the move has disturbed. Two false beliefs remained in five more recorded runs (p99 up to 141 ns). Demanding a larger abrupt
+change removed them and also lost fast ramps (2,068 ns on a rough 5 s ramp), so the demand now applies only once the change has
+stopped.
+
+## What it cannot do
+
+A ramp is judged by extrapolating a track from before it began. Thermal wander of 30 ppb/s spoils that by about 100 ns in 2 s.
+So a one-way ramp of 50 ns/s is not learned (510 ns of error on 1,000), and a ramp of 50 ns/s in both directions can be taken
+for a one-way one (514 ns). We kept the second failure to have ramps from 100 ns/s, since a one-way ramp is the plant's case.
+With one exchange a round, a ramp of 200 ns/s is missed too.
+
+The extrapolation uses the recent slope of the drift. Freezing that slope while the round trip moves seemed
+safer and was worse: 491 ns against 54 on a 20 s ramp.
+
+## Accuracy against dropouts
+
+A correct belief puts the target near one edge of the interval, and the bound is the distance to the other. The fleet
+simulation found guests stuck in HOLDOVER under 720 ns of one-way delay, where the interval's middle would have been SYNCED.
+Dropouts come first, so the target now yields towards the middle while the path can prove 1 µs. On a ramp to 4 µs that raises
+the worst error from 8 to 668 ns, all of it within the bound and before HOLDOVER. A step to 4 µs is unaffected.

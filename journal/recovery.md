@@ -1,0 +1,38 @@
+# Recovering without overshoot
+
+After a frozen pause the clock must catch up 30 s within 100 ms, and never pass the reference by more than 250 ns. The
+frequency is unknown again, so the first interval grows by 4 µs a round on each side.
+
+| what the clock aimed at | what went wrong |
+|---|---|
+| the near edge, with the edge's own slope, for 15 ms | After a 20 ppm step the clock was only 400 ns off, and following the receding edge took it to 4,804 ns. A clock within 2 µs now keeps the estimated slope. |
+| ... then the estimate | With 16 to 30% of messages lost, it rested on two or three cold samples: overshoots of 2 µs in the fleet simulation. |
+| ... once the filter's variance is small | 539 ns. The variance took a round of one sample for a full one. |
+| ... with thin rounds counting for less | 254 ns under loss, and 747 ns with 84% of samples late. Statistics alone would not keep a promise. |
+| ... and then no more than 220 ns past the edge for 300 ms | 52 and 123 ns in 40 virtual hosts. But on clean paths it raised the worst error while SYNCED from 90 to 174 ns in virtual time. |
+| that last limit only once a round was thin or out of line | 852 ns with 84% of samples late: rounds that are all late agree with each other. |
+| ... or had a long round trip, or a belief in asymmetry | Kept. At most 210 ns in 90 virtual hosts with late samples, and 98 ns of worst error on clean paths. |
+
+A clock that was first set from stalled samples also swung to and fro, by up to 4.4 ms on starved cores. It now holds still
+inside an interval wider than 10 µs, and such rounds do not start the estimate.
+
+## When to say SYNCED
+
+With frequency proved over a span T and a half-width h, the bound after a further D is h x (1 + 2D / T). To survive a 50 ms
+preemption at h = 400 ns takes T = 80 ms, and the goal for recovery is 100 ms including wake-ups. Insisting on it for 75 ms gave
+live recoveries of 102 to 106 ms. The demand now falls away from 55 ms on, which leaves a guest on a slow path open to a
+preemption for a round or two.
+
+Counting the envelope's step once, inside the proved frequency interval, makes every limit age at the same rate. So the proof
+keeps one interval and not a history, and a restarted agent can read all of it back from the page.
+
+## Live
+
+On six cores of a heavily loaded machine, one Ferrowind run each, just before the last row above; worst guest, with the reader's bracket:
+
+| | p99 | worst | SYNCED after the 6 s outage | after 20 guests resume at once |
+|---|---|---|---|---|
+| default | 131 ns | 240 ns | 62 ms | 135 ms |
+| ring alone | 147 ns | 341 ns | 59 ms | 186 ms |
+
+With the limit always on, the worst errors had been 400 and 285 ns. In virtual time the same recovery takes at most 64 ms.
