@@ -50,8 +50,19 @@ template <class Call>
   }
 }
 
+// Shares no memory and keeps the core's adders full, so it slows only when two threads share a physical core.
+std::uint64_t arithmetic() {
+  std::array<std::uint64_t, 6> sums{};
+  asm volatile(".rept 32; add %6, %0; add %6, %1; add %6, %2; add %6, %3; add %6, %4; add %6, %5; .endr"
+               : "+r"(sums[0]), "+r"(sums[1]), "+r"(sums[2]), "+r"(sums[3]), "+r"(sums[4]), "+r"(sums[5])
+               : "r"(std::uint64_t{1})
+               : "cc");
+  return sums[0];
+}
+
 void run_thread(cotime_clock* clock, std::barrier<>& together, Results& results) {
   for (int turn = 0; turn < kTurns; ++turn) {
+    take_turn(results["arithmetic"], together, [] { return arithmetic(); });
     take_turn(results["ordered_counter"], together, [] { return platform::ordered_ticks(); });
     take_turn(results["unordered_counter"], together, [] { return platform::unordered_ticks(); });
     take_turn(results["clock_gettime"], together, [] {

@@ -4,10 +4,11 @@ import os
 import subprocess
 import time
 from contextlib import ExitStack
+from statistics import median
 
 from by_hand import cost
 from figures import Figure, Outcome, spoken
-from rig import Rig, Variant, round_trip
+from rig import Rig, Variant, floor
 from simulation import Simulation
 
 FERROWIND = "scenarios/ferrowind.toml"
@@ -15,12 +16,20 @@ OWN = "bench/suite/scenarios"
 ERRORS = ("error_p99_ns", "error_worst_ns")
 
 
+def error_goals(run: Simulation) -> list[Figure]:
+    perfect = floor("bench_bracket")
+    typical = median(guest["error_ns"]["p99"] for guest in run.report["guests"] if guest["error_ns"])
+    return [run.worst("error_p99_ns", 100, f"a perfect clock shows {perfect['p99_ns']}"),
+            run.worst("error_worst_ns", 250, f"a perfect clock shows {perfect['worst_ns']}"),
+            Figure("true error, p99, median guest", typical, "ns")]
+
+
 def ferrowind(variant: Variant, rig: Rig) -> Outcome:
     run = Simulation(rig, FERROWIND, variant)
     waits = [fault["ring_residence_ns"]["p50"]
              for fault in run.report["faults"] if fault.get("ring_residence_ns")]
-    return run.outcome(*run.goals("dropouts", *ERRORS, "recovery_ns", "boot_recovery_ns"),
-                       run.worst("bound_p50_ns"),
+    return run.outcome(*run.goals("dropouts"), *error_goals(run),
+                       *run.goals("recovery_ns", "boot_recovery_ns"), run.worst("bound_p50_ns"),
                        Figure("wait in the saturated ring, median", max(waits, default=None), "ns"),
                        run.faults_that_missed())
 
@@ -43,7 +52,7 @@ def holdover(variant: Variant, rig: Rig) -> Outcome:
 
 
 def bound(variant: Variant, rig: Rig) -> Outcome:
-    trips = round_trip()
+    trips = floor("bench_round_trip")
     run = Simulation(rig, f"{OWN}/calm.toml", variant)
     two, one = trips["two_lines"], trips["one_line"]
     beside = (f"round trip {spoken(two['median_ns'])} ns ({spoken(two['nearest_ns'])} to "
@@ -66,7 +75,8 @@ def scale(guests: int, rig: Rig) -> Outcome:
 
 def crowd(variant: Variant, rig: Rig) -> Outcome:
     run = Simulation(rig, f"{OWN}/crowd.toml", variant)
-    return run.outcome(*run.goals("dropouts", *ERRORS), run.worst("bound_p50_ns"), run.faults_that_missed())
+    return run.outcome(*run.goals("dropouts"), *error_goals(run), run.worst("bound_p50_ns"),
+                       run.faults_that_missed())
 
 
 def uneven(scenario: str, variant: Variant, rig: Rig) -> Outcome:

@@ -8,6 +8,7 @@ from rig import SOURCE, Rig, json_from
 # The least worst error of chrony and ptp4l, in any tuning, on the same model under clknetsim.
 BEST_PEER_NS = {"calm": 16, "stalls": 14, "hidden_square_to_host": 106, "silent_30s": 213}
 BEST_PEER_BACK_S = 0.05  # After a frozen pause, by stepping.
+WAITS = {"cotime_wait_until": "wait", "cotime_wait_until_rehearsed": "rehearsed wait"}
 
 
 def application(rig: Rig, program: str) -> Any:
@@ -36,7 +37,7 @@ def actuator(rig: Rig) -> Outcome:
     for run in report["runs"]:
         rate = f"{1e9 / run['period_ns']:.0f} Hz"
         spin, sleep = run["spin"], run["sleep"]
-        waits = {"wait": run["cotime_wait_until"], "rehearsed wait": run["cotime_wait_until_rehearsed"]}
+        waits = {name: run[key] for key, name in WAITS.items() if key in run}
         for name, wait in waits.items():
             figures += [Figure(f"{name} at {rate}, {key[:3]} lateness", wait[key], "ns", spin[key] + 1000,
                                f"spin {spoken(spin[key])}, sleep {spoken(sleep[key])}")

@@ -31,6 +31,6 @@ def json_from(*command: str | Path) -> Any:
     return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
 
 
-def round_trip() -> Any:
-    """The floor belongs to the machine, so this checkout's program measures it for any build."""
-    return json_from(SOURCE / "build/bench/bench_round_trip")
+def floor(program: str) -> Any:
+    """A floor belongs to the machine, so this checkout's program measures it for any build."""
+    return json_from(SOURCE / "build/bench" / program)

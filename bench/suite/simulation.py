@@ -21,8 +21,7 @@ WORST_GUEST = {
     "lateness_p50_ns": ("true lateness, median", "ns", 1),
     "lateness_p99_ns": ("true lateness, p99", "ns", 1),
 }
-GOALS = {"dropouts": 0, "error_p99_ns": 100, "error_worst_ns": 250, "recovery_ns": 100,
-         "boot_recovery_ns": 1000}
+GOALS = {"dropouts": 0, "recovery_ns": 100, "boot_recovery_ns": 1000}
 
 
 def with_top_level(text: str, keys: Mapping[str, object]) -> str:
