@@ -35,4 +35,10 @@ On six cores of a heavily loaded machine, one Ferrowind run each, just before th
 | default | 131 ns | 240 ns | 62 ms | 135 ms |
 | ring alone | 147 ns | 341 ns | 59 ms | 186 ms |
 
+The slow resumes were our own doing. Replayed, one recorded run took 69 to 122 ms, because rounds that mix dies count for less
+and the estimate was slow to be called steady. Asking for a deviation of 170 ns and not 100 made that 51 to 71 ms at the same
+error. It also brought back overshoots of 290 ns with late samples, since the edge recedes between rounds; the limit now allows
+for that (at most 167 ns in 100 virtual hosts). The price is a worst error of 241 ns, not 98, on Ferrowind in virtual time, at an
+unchanged p99 of 67. This has not been measured live.
+
 With the limit always on, the worst errors had been 400 and 285 ns. In virtual time the same recovery takes at most 64 ms.

@@ -26,7 +26,8 @@ constexpr double kFarNs = 2000;
 // While an estimate from rough rounds matures, a clock that came from afar stays this near its edge. The
 // truth is beyond the edge, so the clock cannot pass it by more.
 constexpr Nanos kRunOut = 300ms;
-constexpr double kRunOutNs = 220;
+constexpr double kRunOutNs = 245;
+constexpr Nanos kNextRound = 8ms;  // The edge recedes meanwhile.
 
 }  // namespace
 
@@ -51,8 +52,11 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
 
   if (stage_ == Stage::kDone || (stage_ == Stage::kRunOut && round.trusted && round.smooth)) return estimate;
   if (stage_ == Stage::kRunOut) {
-    const double held = side_ == Side::kBehind ? std::min(estimate.lead, lead.low + kRunOutNs)
-                                               : std::max(estimate.lead, lead.high - kRunOutNs);
+    const bool behind = side_ == Side::kBehind;
+    const double receding = behind ? estimate.drift - proved.drift.low : proved.drift.high - estimate.drift;
+    const double room = std::max(kRunOutNs - receding * real(kNextRound), 0.0);
+    const double held =
+        behind ? std::min(estimate.lead, lead.low + room) : std::max(estimate.lead, lead.high - room);
     return {proved.at, held, estimate.drift};
   }
   const Interval drift = from_afar_ ? proved.drift : Interval{estimate.drift, estimate.drift};

@@ -20,13 +20,14 @@ constexpr Nanos kSilence = 500ms;
 // filter's bandwidth, and the noise in the drift would spoil holdover.
 constexpr double kBlockDeviation = 20;
 
-// Six good rounds at the default rate are steady, and three outweigh a stored drift.
+// Four good rounds at the default rate are steady, and three outweigh a stored drift.
 constexpr Nanos kFewRounds = 30ms;
-constexpr double kSteadyDeviation = 100;
+constexpr double kSteadyDeviation = 170;
 constexpr std::size_t kRoundsForDrift = 3;
 
 constexpr double kPlainRoundTrip = 1300;
-constexpr double kSmoothDeviations = 3;
+constexpr double kSmoothDeviation = 100;
+constexpr double kSurpriseDeviations = 3;
 constexpr double kSmoothNs = 300;  // A move between cores shifts each direction by less.
 
 constexpr double kOutlierDeviations = 6;
@@ -116,10 +117,14 @@ void Estimator::end_round(const Proved& proved) {
   kalman_.set_drift(proved.drift.clamp(track().drift));
 }
 
-bool Estimator::steady() const {
+bool Estimator::steady() const { return stays_within(kSteadyDeviation); }
+
+bool Estimator::smooth() const { return smooth_ && stays_within(kSmoothDeviation); }
+
+bool Estimator::stays_within(double deviation) const {
   Kalman later = kalman_;
   later.advance(track().at + kFewRounds);
-  return started_ && later.lead_variance() < square(kSteadyDeviation);
+  return started_ && later.lead_variance() < square(deviation);
 }
 
 Calibration Estimator::calibration() const {
@@ -146,7 +151,7 @@ void Estimator::end_block(const Proved& proved) {
   if (outlier) kalman_.doubt(square(surprise), surprise * last_outlier_ > 0 ? square(surprise / span) : 0);
   smooth_ = smooth_ && plain && thinness < 2 * noisiness && finding.variance < square(kSmoothNs) &&
             square(surprise) <
-                square(kSmoothDeviations) * (noisiness * square(kBlockDeviation) + kalman_.lead_variance());
+                square(kSurpriseDeviations) * (noisiness * square(kBlockDeviation) + kalman_.lead_variance());
   last_outlier_ = outlier ? surprise : 0;
   kalman_.update(surprise, variance);
 }

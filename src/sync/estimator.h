@@ -38,12 +38,13 @@ class Estimator {
   [[nodiscard]] bool steady() const;
 
   // Whether every block since the track was last young has been full, and much as expected.
-  [[nodiscard]] bool smooth() const { return smooth_; }
+  [[nodiscard]] bool smooth() const;
 
   [[nodiscard]] const Track& track() const { return kalman_.track(); }
   [[nodiscard]] Calibration calibration() const;
 
  private:
+  [[nodiscard]] bool stays_within(double deviation) const;
   void end_block(const Proved& proved);
 
   Nanos period_;
