@@ -33,6 +33,9 @@ The first 100 hosts broke no bound and no order, and two other promises. Neither
 
 A later run also found a false accusation by the checker; see [checker.md](checker.md).
 
+With all three fixed, at commit 4551d79, seeds 1 to 400 broke no promise in 2.0 billion readings. The slowest recovery took 1.10 s and the worst overshoot was 141 ns. The worst guest
+had 4 dropouts; on the one host examined, all 64 came while the guest's own agent was dead or hung.
+
 ## The model was too kind at first
 
 Crossings began as 200 ns plus jitter, a guess. Live traces then showed two modes, about 290 ns and about 105 ns, and the model now has both. Even so, the first virtual ferrowind.toml run
