@@ -15,6 +15,12 @@ using platform::Point;
 // Puts the first mark of an epoch well above every mark of the one before.
 constexpr Nanos kEpochMarkGap = std::chrono::hours{24};
 
+constexpr Nanos kRounding{2};
+
+// At the pace of a SYNCED slew, this much lateness makes a step of under a nanosecond.
+constexpr Nanos kFreshFor{2000};
+constexpr int kMostRewrites = 3;
+
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
 platform::Descriptor lock_page(const std::filesystem::path& page) {
   const auto lock = beside(page, ".lock");
@@ -151,27 +157,37 @@ RawTime Writer::next_switch() const {
   return is_set(entry_.course) ? std::max(now, entry_.course.slew.anchor) : now;
 }
 
+// A slew runs from its start whether or not readers can see it yet, so whatever time passes before the flip
+// reaches them as a step. A spare that has waited is therefore written afresh.
 void Writer::publish(const Course& course) {
   faults_.at(Point::kPublishBegin);
-  Entry next = entry_;
-  if (is_set(course)) next.course = course;
-  next.rebased = 0;
-  const RawTime now = std::max(counter().now(), next.course.slew.anchor);
-  const HostTime present = is_set(entry_.course) ? held_time(entry_.course, now) : HostTime{};
-  const bool continues = is_set(entry_.course) && next.course.epoch == entry_.course.epoch;
-  if (!continues && is_set(course)) {
-    next.terms.mark_bias += (present - course.slew.time + kEpochMarkGap).count();
-  } else if (continues &&
-             std::chrono::abs(time_at(next.course, now) - present) > Nanos{2}) {  // Beyond rounding.
-    next.course = restarted(next.course, now, present);
-  }
-  latest_ = std::max(latest_, now);
-  write_spare(next);
+  const Entry before = entry_;
+  const bool continues = is_set(before.course) && (!is_set(course) || course.epoch == before.course.epoch);
+  RawTime written = write_successor(before, course, continues);
   faults_.at(Point::kPublishWritten);
+  for (int again = 0; again < kMostRewrites && counter().now() - written > kFreshFor; ++again) {
+    written = write_successor(before, course, continues);
+  }
   flip(!continues);
   faults_.at(Point::kPublishFlipped);
   if (continues) settle();
   faults_.at(Point::kPublishEnd);
+}
+
+RawTime Writer::write_successor(const Entry& before, const Course& course, bool continues) {
+  Entry next = before;
+  if (is_set(course)) next.course = course;
+  next.rebased = 0;
+  const RawTime now = std::max(counter().now(), next.course.slew.anchor);
+  const HostTime present = is_set(before.course) ? held_time(before.course, now) : HostTime{};
+  if (!continues && is_set(course)) {
+    next.terms.mark_bias += (present - course.slew.time + kEpochMarkGap).count();
+  } else if (continues && std::chrono::abs(time_at(next.course, now) - present) > kRounding) {
+    next.course = restarted(next.course, now, present);
+  }
+  latest_ = std::max(latest_, now);
+  write_spare(next);
+  return now;
 }
 
 void Writer::write_spare(const Entry& next) {

@@ -59,6 +59,8 @@ class Writer {
  private:
   void follow_sources();
   void hold(RawTime now, const Markers& markers);
+  // Fills the spare with `course`, joined to `before` at the moment that it returns.
+  RawTime write_successor(const Entry& before, const Course& course, bool continues);
   void write_spare(const Entry& next);
   void flip(bool settled);
   void settle();

@@ -218,6 +218,22 @@ void expect_order(const Change& before, const Change& after, Point stop, bool di
   EXPECT_EQ(ns(time_at(rig.writer->current(), rig.counter())), now(clocks[0]).time_ns);
 }
 
+TEST(Page, AStallBeforeTheFlipDoesNotTurnASlewIntoAStep) {
+  for (const Point stop : {Point::kPublishBegin, Point::kPublishWritten}) {
+    Rig rig;
+    rig.set();
+    const auto clock = rig.open();
+    std::int64_t before_flip = 0;
+    rig.hook.action = [&](Point point) {
+      if (point != stop) return;
+      rig.advance(8ms);
+      before_flip = now(clock).time_ns;
+    };
+    rig.steer(30s, times(1000), Status::kHoldover);
+    EXPECT_EQ(now(clock).time_ns, before_flip);
+  }
+}
+
 // The writer stalls 8 ms, or dies, at each step of each change of slew. The counter does not move during a
 // read, so a reader that waited for the writer or for the clock would never return.
 TEST(Page, OrderHoldsThroughAStallOrDeathAtEachStep) {
