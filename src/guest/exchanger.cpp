@@ -97,7 +97,7 @@ void Exchanger::take_general(const transport::GeneralFrame& frame, std::uint64_t
   seen = image.seal;
   const auto reply = image.value();
   // Only take_sync() has a receive stamp to give.
-  if (reply && (reply->bytes[0] & 0x0FU) != static_cast<std::uint8_t>(ptp::MessageType::kSync)) {
+  if (reply && ptp::type_in(reply->bytes[0]) != ptp::MessageType::kSync) {
     offer(exchange, *reply, {}, kept);
   } else {
     ++count_of(discards_, ptp::Discard::kMalformed);

@@ -63,10 +63,12 @@ class Burst {
   }
 
   void begin_round() {
+    const bool answered = states_.ring.completed + states_.lane.completed > 0;
     for (const Path path : kPaths) {
       State& state = states_[path];
       // Replies that keep coming too late show a long queue, whose residence the host can still measure.
-      if (state.completed == 0 && state.late) {
+      // It is worth the spinning only if no other path answers.
+      if (!answered && state.late) {
         state.usual = std::min(state.usual * 2, kMostPatience);
       } else if (state.completed == 0 || state.slowest * 4 < state.usual) {
         state.usual = std::max(state.usual / 2, kLeastPatience);
@@ -76,7 +78,8 @@ class Burst {
   }
 
   [[nodiscard]] std::optional<Attempt> next() const {
-    for (const Path path : kPaths) {
+    // The lane goes first, so that a wait for the ring cannot make it miss the daemon's window.
+    for (const Path path : {Path::kLane, Path::kRing}) {
       const State& state = states_[path];
       if (state.tried == state.share || state.spent >= state.usual * 2) continue;
       // Once the host has answered, a much longer wait means that a message was lost.

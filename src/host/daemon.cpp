@@ -43,6 +43,7 @@ void announce(const Roster& roster, transport::HostInfo info, Mode mode) {
     info.port = member.port;
     info.phase = phase_of(member.port);
     transport::restore_header<transport::GuestRegion>(member.region().header);
+    member.region().header.timescale.store(info.timescale, std::memory_order_relaxed);
     member.region().host.write(info);
   }
 }

@@ -13,6 +13,9 @@ using platform::Queue;
 
 constexpr int kPassesPerWork = 16;
 
+// A flood makes each pass slow, and must not put off the next sweep of the lanes.
+constexpr std::size_t kMostTakenPerWork = 32;
+
 // A sweep delays the stamp of whatever arrives meanwhile, so most passes have none.
 constexpr std::size_t kSweptWhenIdle = 64;
 constexpr std::size_t kSweptInBurst = 16;
@@ -20,7 +23,10 @@ constexpr std::size_t kSweptInBurst = 16;
 // The ring counts as crowded for this long after a message that was not a guest's fair request.
 constexpr Nanos kCrowdedFor{20'000};
 
-ptp::MessageType type_of(const Packet& reply) { return static_cast<ptp::MessageType>(reply.bytes[0]); }
+// Before validation, so only a hint. The first word is the nonce.
+bool looks_like_request(const EventImage& image) {
+  return ptp::type_in(static_cast<std::uint8_t>(image.words[1])) == ptp::MessageType::kDelayReq;
+}
 
 }  // namespace
 
@@ -42,10 +48,11 @@ void Server::work(HostTime now) {
 
   // Each look at a crowded ring waits for cache misses. A burst on a lane goes first, so that no neighbour
   // can delay it.
-  const bool lanes_first = !ports_.watched().empty() && std::chrono::abs(now - last_traffic_) < kCrowdedFor;
-  for (int pass = 0; pass < kPassesPerWork; ++pass) {
+  const bool lanes_first = !ports_.watched().empty() && std::chrono::abs(now - last_crowded_) < kCrowdedFor;
+  std::size_t taken = 0;
+  for (int pass = 0; pass < kPassesPerWork && (lanes_first || taken < kMostTakenPerWork); ++pass) {
     if (pass == 0 || !lanes_first) {
-      look_at_ring();
+      taken += ring_.look([this](const EventImage& image) { take_from_ring(image); });
       serve_ring();
     }
     for (Port* port : ports_.watched()) {
@@ -62,8 +69,16 @@ HostTime Server::stamp_arrival(Path path) {
   return stamp;
 }
 
-void Server::look_at_ring() {
-  ring_.look([this] { return stamp_arrival(Path::kRing); });
+// Rubbish and floods are dropped here, so that they take no room in the queue.
+void Server::take_from_ring(const EventImage& image) {
+  if (looks_like_request(image)) {
+    if (const auto request = admit(image, stamp_arrival(Path::kRing), nullptr)) return ring_.push(*request);
+  } else if (image.value()) {
+    ring_.push({.port = RingWatcher::kTrafficPort});
+  } else {
+    ++counts_.rejected;
+  }
+  last_crowded_ = now_;
 }
 
 // In order, for as long as the device behind the ring is free, but never for long between two looks.
@@ -71,46 +86,46 @@ void Server::serve_ring() {
   constexpr int kMostBetweenLooks = 8;
   bool traffic = false;
   for (int served = 0; served < kMostBetweenLooks && !ring_.empty() && !faults_.ring_occupied(); ++served) {
-    const Arrival arrival = ring_.pop();
-    if (arrival.looks_like_request()) {
-      admit(arrival, Path::kRing, nullptr);
+    const Parcel parcel = ring_.pop();
+    if (parcel.port != RingWatcher::kTrafficPort) {
+      serve(parcel);
       break;
     }
     traffic = true;
     ++counts_.traffic;
     faults_.at(Point::kTrafficServed);
   }
-  if (!traffic) return;
-  last_traffic_ = now_;
-  ring_.publish_backlog();
+  if (traffic) ring_.publish_backlog();
 }
 
 void Server::serve_lane(Port& port) {
-  Arrival arrival{port.region->lane.load()};
-  arrival.entered = stamp_arrival(Path::kLane);
-  port.lane_seen = arrival.image.seal;
-  port.last_request = arrival.entered;
-  admit(arrival, Path::kLane, &port);
+  const EventImage image = port.region->lane.load();
+  port.last_request = stamp_arrival(Path::kLane);
+  port.lane_seen = image.seal;
+  if (const auto request = admit(image, port.last_request, &port)) serve(*request);
 }
 
-void Server::admit(const Arrival& arrival, Path path, Port* lane_owner) {
-  const auto event = arrival.image.value();
+// `lane_owner` is null for the ring, where a request is charged to the guest that it names.
+std::optional<Parcel> Server::admit(const EventImage& image, HostTime entered, Port* lane_owner) {
+  const Path path = lane_owner != nullptr ? Path::kLane : Path::kRing;
+  const auto event = image.value();
   const auto request = event ? ptp::decode(event->bytes) : std::nullopt;
   Port* const named = request ? ports_.find(request->source.port) : nullptr;
-  Port* const sender = path == Path::kLane ? lane_owner : named;
+  Port* const sender = lane_owner != nullptr ? lane_owner : named;
 
   const bool allowed = sender != nullptr && !sender->allowance[path].spent(now_);
   if (allowed) sender->allowance[path].spend(now_);
   if (!allowed || named != sender || !event || !request || request->type != ptp::MessageType::kDelayReq ||
       request->source.clock != sender->guest_id) {
     ++counts_.rejected;
-    if (path == Path::kRing) last_traffic_ = now_;
-    return;
+    return std::nullopt;
   }
-
   last_request_ = now_;
-  const Parcel parcel{event->widened(), arrival.entered, sender->number, path};
-  if (!faults_.divert(Queue::kToHost, parcel)) answer(parcel);
+  return Parcel{event->widened(), entered, sender->number, path};
+}
+
+void Server::serve(const Parcel& request) {
+  if (!faults_.divert(Queue::kToHost, request)) answer(request);
 }
 
 void Server::serve_released() {
@@ -141,7 +156,7 @@ void Server::deliver(const Parcel& reply) {
   Port* const port = ports_.find(reply.port);
   if (port == nullptr) return;
   transport::Replies& replies = port->region->replies[reply.path];
-  switch (type_of(reply.packet)) {
+  switch (ptp::type_in(reply.packet.bytes[0])) {
     case ptp::MessageType::kSync:
       return deliver_sync(reply, *port);
     case ptp::MessageType::kFollowUp:

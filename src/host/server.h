@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "host/ports.h"
 #include "host/reference.h"
@@ -34,11 +35,13 @@ class Server {
   [[nodiscard]] DaemonReport report() const;
 
  private:
-  void look_at_ring();
+  void take_from_ring(const EventImage& image);
   void serve_ring();
   void serve_lane(Port& port);
   void serve_released();
-  void admit(const Arrival& arrival, Path path, Port* lane_owner);
+  [[nodiscard]] std::optional<platform::Parcel> admit(const EventImage& image, HostTime entered,
+                                                      Port* lane_owner);
+  void serve(const platform::Parcel& request);
   void answer(const platform::Parcel& request);
   void send(const platform::Parcel& reply);
   void deliver(const platform::Parcel& reply);
@@ -53,7 +56,7 @@ class Server {
   platform::Parcel released_;
   HostTime now_{};
   HostTime last_request_{};
-  HostTime last_traffic_{};
+  HostTime last_crowded_{};
   bool answering_ = true;
 };
 

@@ -103,7 +103,7 @@ std::optional<Message> decode(std::span<const std::uint8_t> bytes) {
     std::memcpy(&wire, bytes.data(), wire_size(MessageType::kSync));
   }
 
-  const auto type = static_cast<MessageType>(wire.type & 0x0FU);
+  const auto type = type_in(wire.type);
   if (!control_field(type) || (wire.version & 0x0FU) != kVersion) return std::nullopt;
   if (wire.length.value() < wire_size(type) || wire.length.value() > bytes.size()) return std::nullopt;
   if (wire.seconds.value() > kMaxSeconds || wire.nanoseconds.value() >= kSecond) return std::nullopt;

@@ -109,6 +109,23 @@ TEST_F(Served, TimeBehindOtherTrafficIsResidence) {
   EXPECT_EQ(server_->report().traffic, 16U);
 }
 
+TEST_F(Served, AFloodOfRequestsTakesNoRoomInTheQueue) {
+  const auto flooder = guest::Link::in_folder(regions_, "rogue");
+  ASSERT_TRUE(folder_->refresh());
+  server_->adopt(folder_->roster());
+  const host::Member& rogue = folder_->roster().members.at(1);
+  const HostTime instant = reference_.now();
+  hooks_.occupied = true;
+  for (int message = 0; message < 5000; ++message) {
+    const ptp::Exchange request({{rogue.guest_id, rogue.port}, 0}, Path::kRing, 0, random_());
+    flooder.ring().slot(flooder.ring().claim()).write(EventPacket::of(request.request()));
+    server_->work(instant);
+  }
+  EXPECT_EQ(server_->report().overflows, 0U);
+  hooks_.occupied = false;
+  EXPECT_TRUE(exchange(Path::kRing));
+}
+
 TEST_F(Served, ClaimedSlotsThatAreNeverFilledBlockNobody) {
   for (const std::uint64_t jammed : {1ULL, 17ULL, 64ULL, 1ULL << 63U}) {
     link_.ring().claim(jammed);
