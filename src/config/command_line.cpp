@@ -17,7 +17,7 @@ std::map<std::string, CLI::Option*> keys_of(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
     std::string key = option->get_single_name();
     if (key == "help" || key == "version" || key == "config" || key.starts_with("fault-")) continue;
-    std::replace(key.begin(), key.end(), '-', '_');
+    std::ranges::replace(key, '-', '_');
     keys.emplace(key, option);
   }
   return keys;

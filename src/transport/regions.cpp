@@ -42,7 +42,7 @@ std::vector<std::string> guest_names(const std::filesystem::path& folder) {
     if (!file.starts_with(kGuestPrefix)) continue;
     if (auto name = file.substr(kGuestPrefix.size()); valid_name(name)) names.push_back(std::move(name));
   }
-  std::sort(names.begin(), names.end());
+  std::ranges::sort(names);
   return names;
 }
 

@@ -6,7 +6,6 @@
 namespace cotime::sim {
 namespace {
 
-using clock::Status;
 using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;

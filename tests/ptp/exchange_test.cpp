@@ -32,7 +32,7 @@ std::array<Packet, 3> replies_to(const Exchange& exchange, const Answer& answer 
 
 TEST(Exchange, GivesTheSameSampleInEveryOrder) {
   std::array order{0, 1, 2};
-  for (bool more = true; more; more = std::next_permutation(order.begin(), order.end())) {
+  for (bool more = true; more; more = std::ranges::next_permutation(order).found) {
     Exchange exchange(kAssociation, Path::kLane, 9, kNonce);
     exchange.sent_at(raw_time(10));
     const auto replies = replies_to(exchange);

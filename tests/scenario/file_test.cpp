@@ -55,9 +55,9 @@ TEST(ScenarioFile, TheSeedOptionOutranksTheFile) { EXPECT_EQ(scenario_with("seed
 TEST(ScenarioFile, RefusalsNameTheLineAndTheCause) {
   const std::string kill = "[[event]]\nkind = 'kill'\nprocess = 'agent'\n";
   const std::vector<std::pair<std::string, std::string>> cases{
-      {"trasnport = 'ring'", "s.toml:3: unknown key \"trasnport\"; did you mean \"transport\"?"},
-      {"transport = 'rign'", "s.toml:3: transport cannot be \"rign\"; did you mean \"ring\"?"},
-      {"[[group]]\nSync-Hz = 1", "s.toml:4: unknown key \"Sync-Hz\"; did you mean \"sync_hz\"?"},
+      {"trasnport = 'ring'", R"(s.toml:3: unknown key "trasnport"; did you mean "transport"?)"},
+      {"transport = 'rign'", R"(s.toml:3: transport cannot be "rign"; did you mean "ring"?)"},
+      {"[[group]]\nSync-Hz = 1", R"(s.toml:4: unknown key "Sync-Hz"; did you mean "sync_hz"?)"},
       {"[[group]]\nsync_hz = '64'", "s.toml:4: sync_hz must be a number, without quotes"},
       {"[[group]]\nsync_hz = nan", "s.toml:4: sync_hz must be from 1 to 4096, not nan"},
       {"[[group]]\nguests = '0-2'", "s.toml:4: guests selects guest 2, but they are numbered 0 to 1"},
@@ -68,11 +68,11 @@ TEST(ScenarioFile, RefusalsNameTheLineAndTheCause) {
       {"[group]\nsync_hz = 1", "s.toml:3: group must be written [[group]]"},
       {"seed = 1.5", "s.toml:3: seed must be a whole number"},
       {"seed = = 1", "s.toml:3: "},
-      {"[[event]]\nknid = 'save'", "s.toml:4: unknown key \"knid\"; did you mean \"kind\"?"},
-      {"[[event]]\nkind = 'stal'", "s.toml:4: kind cannot be \"stal\"; did you mean \"stall\"?"},
+      {"[[event]]\nknid = 'save'", R"(s.toml:4: unknown key "knid"; did you mean "kind"?)"},
+      {"[[event]]\nkind = 'stal'", R"(s.toml:4: kind cannot be "stal"; did you mean "stall"?)"},
       {"[[event]]\nkind = 'stall'\nshare = 0.1", "s.toml:3: ms is missing"},
       {"[[event]]\nkind = 'stall'\nms = 1\nshare = 2", "s.toml:6: share must be from 0 to 1, not 2"},
-      {"[[event]]\nkind = 'hang'\nprocess = 'guest'", "s.toml:5: process cannot be \"guest\""},
+      {"[[event]]\nkind = 'hang'\nprocess = 'guest'", R"(s.toml:5: process cannot be "guest")"},
       {"[[event]]\nkind = 'kill'\nprocess = 'host'\nguests = '0'", "s.toml:6: guests does not go with"},
       {kill + "region = 'kept'", "s.toml:6: region goes with"},
       {kill + "at = 20", "s.toml:6: at must be before the scenario's end"},

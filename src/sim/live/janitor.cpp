@@ -35,6 +35,7 @@ void remove_abandoned_workspaces() {
     if (!entry.path().filename().string().starts_with(kPrefix)) continue;
     const platform::Descriptor folder{
         ::open(entry.path().c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC)};
+    if (folder.get() < 0) continue;
     struct stat facts{};
     if (::fstat(folder.get(), &facts) == 0 && facts.st_uid == ::geteuid() &&
         !fs::is_empty(entry.path(), ignored) && ::flock(folder.get(), LOCK_EX | LOCK_NB) == 0) {
