@@ -10,6 +10,9 @@ using transport::ReferenceState;
 
 constexpr Nanos kHousePeriod{250'000};
 
+// With no guest to serve, or no reference to serve them, the core is given back.
+constexpr Nanos kIdlePeriod{5'000'000};
+
 // Readers without a marker can see a pause only if it is longer than this.
 constexpr Nanos kPublishingGap{2'000'000};
 constexpr std::size_t kToldAtOnce = 4;
@@ -32,9 +35,9 @@ void TimingLoop::run(const std::stop_token& stop) {
   keep_house(reference_.now());
   while (!stop.stop_requested()) {
     const HostTime now = reference_.now();
-    if (ns(now) < 0) {
-      keep_house(now);
-      platform::sleep_for(kHousePeriod);
+    if (ns(now) < 0 || server_.ports().members().empty()) {
+      platform::sleep_for(kIdlePeriod);
+      keep_house(reference_.now());
     } else if (options_.mode == Mode::kWindows) {
       platform::sleep_for(Windows::next_opening(now) - now);
       serve_window();
