@@ -150,7 +150,7 @@ class PlainKalman : public Candidate {
 class Product : public Candidate {
  public:
   Track update(std::span<const Bracket> round, const Proved& proved) override {
-    for (const Bracket& bracket : round) estimator_.add(estimator_.delays_of(bracket), Path::kLane);
+    for (const Bracket& bracket : round) estimator_.add(estimator_.delays_of(bracket));
     estimator_.end_round(proved);
     return estimator_.track();
   }

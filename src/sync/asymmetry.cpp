@@ -37,6 +37,11 @@ constexpr std::int64_t kCalmBlocks = 8;
 // A belief ends when the two directions differ by less than this.
 constexpr double kEvenInThresholds = 0.8;
 
+// It also ends when the round trip is back at its usual level. The least level ever seen cannot say so, since
+// both directions are shorter while guest and daemon share a die.
+constexpr double kMoveBetweenDies = 450;
+constexpr double kEvenMemoryBlocks = 256;
+
 // A stored value may be out of date, and this much of it fades, at 10 ns a second.
 constexpr double kMostUnwitnessed = 250;
 constexpr double kFading = 10 * kPpb;
@@ -161,12 +166,19 @@ std::optional<Track> Asymmetry::place_ramp(const Measurement& measurement, doubl
 void Asymmetry::settle(const Measurement& measurement, double threshold) {
   const double level = history_.level();
   least_round_trip_ = std::min(least_round_trip_, level);
-  if (following_ == Follow::kBoth) return;
+  even_round_trip_ = std::min(even_round_trip_, level + kMoveBetweenDies);
+  if (following_ == Follow::kBoth) {
+    if (calm_blocks_ >= kCalmBlocks) {
+      even_blocks_ = std::min(even_blocks_ + 1, kEvenMemoryBlocks);
+      even_round_trip_ += (level - even_round_trip_) / even_blocks_;
+    }
+    return;
+  }
 
   // Even if all the excess over the cleanest round trip lies in one direction, the asymmetry is only half.
   const double size = std::abs(divide(level).asymmetry());
   const double most = (level - least_round_trip_) / 2;
-  if (2 * std::min(size, most) < kEvenInThresholds * threshold) {
+  if (std::min({2 * size, 2 * most, level - even_round_trip_}) < kEvenInThresholds * threshold) {
     following_ = Follow::kBoth;
     unwitnessed_ = 0;
     return;

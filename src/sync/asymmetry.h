@@ -63,6 +63,8 @@ class Asymmetry {
   double unwitnessed_ = 0;  // The part of the belief that is hearsay or noise, and so fades.
   std::optional<RawTime> measured_at_;
   double least_round_trip_ = 0;
+  double even_round_trip_ = 0;  // The usual level while there is no belief.
+  double even_blocks_ = 0;
   std::int64_t calm_blocks_ = 0;
   PathHistory history_;
 };

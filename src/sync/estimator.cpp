@@ -61,7 +61,6 @@ void Estimator::inherit(const Track& track) {
 void Estimator::restart() {
   started_ = false;
   round_.reset();
-  scatter_ = {};
   rounds_in_a_row_ = 0;
   smooth_ = true;
   last_outlier_ = 0;
@@ -79,19 +78,13 @@ Delays Estimator::delays_of(const Bracket& bracket) {
           track().lead_at(bracket.received) - bracket.lead.low};
 }
 
-void Estimator::add(const Delays& delays, Path path) {
-  if (path == Path::kRing) {
-    scatter_.add(delays);
-  } else {
-    scatter_ = {};
-  }
+void Estimator::add(const Delays& delays) {
   exchanges_ = round_ ? exchanges_ + 1 : 1;
   round_ = least_of(round_, delays);
 }
 
 void Estimator::end_round(const Proved& proved) {
   if (!round_) return;
-  scatter_.end_round();
   if (round_->round_trip() > kVagueNs && (round_->round_trip() > kStalledNs || !steady())) {
     // All that such a round says is that the lead lies somewhere within it.
     kalman_.advance(proved.at);
@@ -135,9 +128,8 @@ void Estimator::end_block(const Proved& proved) {
   const double span = real(std::max(block_.middle() - track().at, period_));
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(rounds_per_block_) / static_cast<double>(block_.rounds());
-  const Asymmetry::Finding finding =
-      asymmetry_.weigh({block_.floor().if_lead_rose(-scatter_.above_floor().asymmetry()), track(),
-                        std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
+  const Asymmetry::Finding finding = asymmetry_.weigh(
+      {block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
   const bool plain = asymmetry_.value() == 0 && block_.floor().round_trip() < kPlainRoundTrip;
   const double thinness = static_cast<double>(rounds_per_block_) / block_.weight();
   block_.clear();

@@ -11,7 +11,6 @@
 #include "sync/block.h"
 #include "sync/kalman.h"
 #include "sync/lead.h"
-#include "sync/scatter.h"
 
 namespace cotime::sync {
 
@@ -31,7 +30,7 @@ class Estimator {
   // The bracket's delays by the present track. If there is no track, one is started from the bracket.
   [[nodiscard]] Delays delays_of(const Bracket& bracket);
 
-  void add(const Delays& delays, Path path);
+  void add(const Delays& delays);
   void end_round(const Proved& proved);
 
   // Whether the track rests on enough rounds to stay good through a few lost ones.
@@ -57,7 +56,6 @@ class Estimator {
   std::size_t rounds_in_a_row_ = 0;
   double last_outlier_ = 0;  // The last block's surprise, if it was far too large; else 0.
   Block block_;
-  Scatter scatter_;  // Of the ring, while it is the only path that answers.
   Asymmetry asymmetry_;
   Kalman kalman_;
 };

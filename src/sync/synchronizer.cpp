@@ -186,7 +186,7 @@ void Synchronizer::estimate_from(const ptp::Sample& sample, const Bracket& brack
   const Delays delays = estimator_.delays_of(bracket);
   round_ = least_of(round_, delays);
   if (sample.hurried) return;
-  estimator_.add(delays, sample.path);
+  estimator_.add(delays);
   round_by_path_[sample.path] = least_of(round_by_path_[sample.path], delays);
 }
 

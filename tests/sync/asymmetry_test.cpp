@@ -43,6 +43,24 @@ TEST_P(Hidden, AStepEndsInHoldoverWithTheErrorSmall) {
   EXPECT_EQ(learned(), 0);
 }
 
+TEST_P(Hidden, SlowRoundsAfterAPauseLeaveNoBelief) {
+  direction() = other_direction() = extra(-200);  // A while on the daemon's die.
+  rig.run(1);
+  direction() = other_direction() = extra(0);
+  for (int pause = 0; pause < 40; ++pause) {
+    rig.run(3);
+    rig.freeze(1.5);
+    for (int round = 0; round < 4; ++round) {
+      direction() = extra(rig.world.chance(0.5) ? rig.world.uniform(0, 1500) : 0);
+      other_direction() = extra(rig.world.chance(0.3) ? rig.world.uniform(0, 1500) : 0);
+      rig.run(0.0078);
+    }
+    direction() = other_direction() = extra(0);
+    rig.run(0.5);
+    ASSERT_EQ(learned(), 0) << "after pause " << pause;
+  }
+}
+
 TEST_P(Hidden, RampsAreFollowedUpAndDown) {
   // Below 1.4 us the path can still prove SYNCED, and the clock gives up accuracy to keep it.
   constexpr std::int64_t kWhileKeepingSynced = 700;

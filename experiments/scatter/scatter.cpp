@@ -1,4 +1,4 @@
-#include "sync/scatter.h"
+#include "scatter.h"
 
 #include <algorithm>
 #include <utility>

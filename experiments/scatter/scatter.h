@@ -1,3 +1,5 @@
+// Set aside: the daemon now stamps a ring request at once, which removed the bias that this corrected.
+//
 // Estimates how far a burst's least delay still lies above the floor, in each direction.
 //
 // On a busy ring the host notices a request late, by a random amount, so that direction's least delay is

@@ -1,0 +1,2 @@
+add_library(scatter_experiment OBJECT scatter.cpp)
+target_link_libraries(scatter_experiment PRIVATE cotime_base)
