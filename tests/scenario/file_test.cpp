@@ -59,7 +59,7 @@ TEST(ScenarioFile, RefusalsNameTheLineAndTheCause) {
       {"transport = 'rign'", R"(s.toml:3: transport cannot be "rign"; did you mean "ring"?)"},
       {"[[group]]\nSync-Hz = 1", R"(s.toml:4: unknown key "Sync-Hz"; did you mean "sync_hz"?)"},
       {"[[group]]\nsync_hz = '64'", "s.toml:4: sync_hz must be a number, without quotes"},
-      {"[[group]]\nsync_hz = nan", "s.toml:4: sync_hz must be from 1 to 4096, not nan"},
+      {"[[group]]\nsync_hz = nan", "s.toml:4: sync_hz must be from 1 to 1024, not nan"},
       {"[[group]]\nguests = '0-2'", "s.toml:4: guests selects guest 2, but they are numbered 0 to 1"},
       {"[[group]]\nguests = '1-0'", "s.toml:4: guests must be a selection"},
       {"[[group]]\nguests = '0 1'", "s.toml:4: guests must be a selection"},

@@ -19,7 +19,7 @@ GuestSetup overridden(GuestSetup setup, const Table& group, Nanos length) {
   };
   setup.start = seconds_key(group, "start").value_or(setup.start);
   if (setup.start >= length) group.refuse("start", "must be before the scenario's end");
-  set("sync_hz", setup.sync_hz, {1, 4096});
+  set("sync_hz", setup.sync_hz, {1, 1024});
   set("reads_per_s", setup.reads_per_s, {0, 1e8});
   set("fires_per_s", setup.fires_per_s, {0, 10'000});
   set("sine_ppm", setup.sine_ppm, {0, 1000});
