@@ -21,8 +21,8 @@ lies inside an excuse. When a list is full, its last episode grows, which makes 
   each, so one running minimum and one running maximum check all pairs of a stretch in constant time.
 - **A step.** A legal slew may run millions of times too fast, so no rate limit tells it from a step. We call it a step if over half of a correction passes in 100 µs.
 - **Overshoot.** Any error crosses zero sooner or later in holdover. So only a correction of over 10 µs is watched, and only until 100 ms after it arrives.
-- **"No clean sample".** It is worked out from the scenario and never from what the agent says, or an agent that gave up would excuse itself. The line is 1 µs of hidden
-  delay that no exchange escapes. That strictness found a real defect at 720 ns; see [virtual-time.md](virtual-time.md).
+- **"No clean sample".** It is worked out from the scenario and never from what the agent says, or an agent that gave up would excuse itself. The line is 1.3 µs of hidden
+  delay that no exchange escapes ([design-review.md](design-review.md) says why). At its first value, 1 µs, it found a real defect at 720 ns; see [virtual-time.md](virtual-time.md).
 - **Herd.** "Spread as before" is the number of rounds that start within 500 µs after each round, against the same figure before the fault. A fixed limit would fail the
   daemon's windows, which bunch the guests on purpose.
 

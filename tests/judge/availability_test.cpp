@@ -28,12 +28,23 @@ TEST(Dropouts, FlappingAfterAnOutageCounts) {
   EXPECT_EQ(dropouts(outage(5, 7), {{6s, 7050ms}, {7200ms, 7210ms}}), 1);
 }
 
-TEST(Dropouts, APauseExcusesItsOwnGuestUntilItHasRecovered) {
+TEST(Dropouts, APauseExcusesItsOwnGuestOnce) {
   const std::string pause = event("pause", 5, 6, "counter = 'frozen'");
   const GuestVerdict findings = Trial(pause).lapse({{6s, 6050ms}, {6100ms, 6200ms}, {8s, 8010ms}}).findings();
-  EXPECT_EQ(findings.dropouts, 1);
+  EXPECT_EQ(findings.dropouts, 2);  // SYNCED that does not last is both a dropout and no recovery.
   EXPECT_EQ(findings.fault_recovery, 200ms + 20ns);
   EXPECT_EQ(Trial(pause + "guests = '1'", 2).lapse({{6s, 6050ms}}).findings().dropouts, 1);
+}
+
+TEST(Dropouts, APauseMayShowItsCostOnlyAtTheFirstRound) {
+  const std::string pause = event("pause", 5, 6, "counter = 'running'");
+  EXPECT_EQ(dropouts(pause, {{6020ms, 6100ms}}), 0);
+  EXPECT_EQ(dropouts(pause, {{6040ms, 6100ms}}), 1);
+  EXPECT_EQ(dropouts(pause + outage(5.9, 6.2), {{6210ms, 6300ms}}), 0);
+}
+
+TEST(Dropouts, ARecoveryThatNeverLastsExcusesNothingFurther) {
+  EXPECT_EQ(dropouts(event("pause", 18, 19, "counter = 'frozen'"), {{19s, 19'100ms}, {19'500ms, 20s}}), 1);
 }
 
 TEST(Dropouts, ADeadAgentIsNoExcuse) {
@@ -48,6 +59,8 @@ TEST(Dropouts, HiddenDelayExcusesOnlyWhenNoPathHasACleanSample) {
   EXPECT_EQ(with("where = 'hidden'\nns = 4000\nshare = 0.8"), 1);
   EXPECT_EQ(with("where = 'hidden'\nns = 4000\npath = 'ring'"), 1);
   EXPECT_EQ(with("where = 'hidden'\nns = [0, 2400]"), 1);  // 800 ns at second 6.
+  EXPECT_EQ(with("where = 'hidden'\nns = 1300"), 1);
+  EXPECT_EQ(with("where = 'hidden'\nns = 1301"), 0);
   EXPECT_EQ(with("where = 'queue'\nns = 4000"), 1);
 }
 

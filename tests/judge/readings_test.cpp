@@ -123,6 +123,31 @@ TEST(Readings, WanderDuringAPauseIsNoOvershootButASlewThatRanOnIs) {
   EXPECT_THAT(found_at(8us), ElementsAre(Promise::kOvershoot));
 }
 
+TEST(Readings, TheTruthMayPassAnUnboundedClockButACorrectionFromThereIsWatched) {
+  const auto then = [](Nanos error, Nanos bound) {
+    const auto spoil = [=](Nanos time, Observation& seen) {
+      Trial::hold_over(seen, time == 0s ? 500us : error, time == 0s ? kUnbounded : bound);
+    };
+    return Trial(outage(0.1, 20)).read(spoil, 1ms, 5ms).broken();
+  };
+  EXPECT_THAT(then(-400us, kUnbounded), IsEmpty());
+  EXPECT_THAT(then(-400us, 1ms), ElementsAre(Promise::kOvershoot));
+}
+
+TEST(Readings, OvershootWithNoCleanSampleIsReportedAsExcusedOnlyIfItBeganThere) {
+  const auto dirty_from = [](double at) {
+    const auto spoil = [](Nanos time, Observation& seen) {
+      Trial::hold_over(seen, time < 10ms ? -50us : 2020ns, 1ms);
+    };
+    const std::string dirt =
+        event("delay", at, 20, "direction = 'to_host'\nwhere = 'hidden'\njitter_ns = 2e6");
+    return Trial(dirt).read(spoil, 1ms, 50ms).verdict();
+  };
+  EXPECT_TRUE(dirty_from(0).held());
+  EXPECT_EQ(dirty_from(0).guests[0].excused_overshoot, 2us);
+  EXPECT_FALSE(dirty_from(0.02).held());
+}
+
 Trial::Spoil wrong_in(Span span) {
   return [=](Nanos time, Observation& seen) {
     if (span.contains(time)) seen.reading.time += 2us;

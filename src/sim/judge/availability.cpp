@@ -38,8 +38,7 @@ void note_recovery(const Hearing& hearing, const FreeStretch& stretch, Nanos too
   if (cause == Cause::kPause || cause == Cause::kDaemonOutage) keep_slowest(findings.fault_recovery);
 }
 
-// Returns when the guest had recovered.
-Nanos judge_stretch(const Hearing& hearing, const FreeStretch& stretch, const std::vector<Gap>& gaps) {
+void judge_stretch(const Hearing& hearing, const FreeStretch& stretch, const std::vector<Gap>& gaps) {
   const Nanos recovered = recovered_in(stretch.span, gaps);
   const Nanos waited = std::min(recovered, stretch.span.until) - stretch.span.at;
   if (recovered <= stretch.span.until || waited > kRecoveryLimit) {
@@ -57,25 +56,28 @@ Nanos judge_stretch(const Hearing& hearing, const FreeStretch& stretch, const st
       hearing.breach(Promise::kRecovery, gap.span.at,
                      fmt::format("outside SYNCED for {} with nothing in its way", spoken(stuck)));
   }
-  return recovered;
 }
 
-// `recoveries` has an entry for each free stretch.
-Nanos recovered_from(const Hindrance& hindrance, const Timeline& timeline,
-                     const std::vector<Nanos>& recoveries) {
-  for (std::size_t i = 0; i < recoveries.size(); ++i) {
-    const Span& stretch = timeline.free_stretches()[i].span;
-    if (stretch.at >= hindrance.span.until && recoveries[i] <= stretch.until) return recoveries[i];
+// When the guest must have had its first exchange since. Until then it may not know what the hindrance cost
+// it.
+Nanos first_round_after(const Hearing& hearing, const Hindrance& hindrance) {
+  const std::chrono::duration<double> period{1.0 / hearing.scenario.guests.at(hearing.guest).sync_hz};
+  const Nanos needed = kFirstRound + std::chrono::ceil<Nanos>(period);
+  for (const FreeStretch& stretch : hearing.timeline.free_stretches()) {
+    if (stretch.span.at >= hindrance.span.until && stretch.span.length() >= needed)
+      return stretch.span.at + needed;
   }
-  return Nanos::max();
+  return hindrance.span.until + needed;
 }
 
-// The spans in which leaving SYNCED is not a dropout.
-std::vector<Span> exempt_spans(const Timeline& timeline, const std::vector<Nanos>& recoveries) {
+// The spans in which leaving SYNCED is not a dropout. They excuse the gap that begins there, however long,
+// but not the next one.
+std::vector<Span> exempt_spans(const Hearing& hearing) {
+  const Timeline& timeline = hearing.timeline;
   std::vector<Span> spans;
   for (const Hindrance& each : timeline.hindrances()) {
     if (each.cause == Cause::kBoot || each.cause == Cause::kRogue || each.cause == Cause::kPause) {
-      spans.push_back({each.span.at, recovered_from(each, timeline, recoveries)});
+      spans.push_back({each.span.at, first_round_after(hearing, each)});
     } else if (each.cause == Cause::kNoCleanSample ||
                (each.cause == Cause::kDaemonOutage &&
                 (each.span.length() > kRideThrough ||
@@ -126,10 +128,8 @@ void judge_availability(const Hearing& hearing) {
       (gaps.empty() || gaps.back().span.until != Gap::kNever))
     gaps.push_back({Gap::kNever, {last_reading, Gap::kNever}});
 
-  std::vector<Nanos> recoveries;
-  for (const FreeStretch& stretch : hearing.timeline.free_stretches())
-    recoveries.push_back(judge_stretch(hearing, stretch, gaps));
-  count_dropouts(hearing, gaps, exempt_spans(hearing.timeline, recoveries));
+  for (const FreeStretch& stretch : hearing.timeline.free_stretches()) judge_stretch(hearing, stretch, gaps);
+  count_dropouts(hearing, gaps, exempt_spans(hearing));
 }
 
 }  // namespace cotime::sim

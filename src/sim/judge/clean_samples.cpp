@@ -8,9 +8,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A 1 us bound allows a round trip of 2 us. Half of that is left for the machine's own latency and for
-// ageing.
-constexpr double kHiddenBudgetNs = 1000;
+// A 1 us bound allows a round trip of 2 us. 700 ns are left for the machine's own, and for ageing.
+constexpr double kHiddenBudgetNs = 1300;
 // Queueing does not widen a sample, but an agent cannot spin for ever waiting for the reply.
 constexpr double kQueueBudgetNs = 1e6;
 // With fewer clean exchanges than this, a guest at the default rate sees under 20 a second.

@@ -19,7 +19,6 @@ constexpr std::int64_t kRateDivisor = 2000;  // 500 ppm.
 constexpr Nanos kStepTime = 100us;
 // Smaller errors are not recoveries, and may drift across zero as they please.
 constexpr Nanos kCorrection = 10us;
-constexpr Nanos kOvershootLimit = 250ns;
 constexpr Nanos kOvershootWatch = 100ms;
 // Keeps the arithmetic within 64 bits whatever a broken clock says.
 constexpr std::int64_t kWildTime = std::int64_t{1} << 61;
@@ -118,7 +117,8 @@ void ReaderLog::check_slew(const Seen& seen) {
 // Watches a correction until a little after it arrives.
 void ReaderLog::check_overshoot(const Seen& seen) {
   Nanos& peak = memory_.peak_error;
-  if (seen.before > memory_.watch_until) peak = 0ns;
+  // An unbounded clock is not being corrected: it holds or coasts, and the truth may pass it.
+  if (seen.before > memory_.watch_until || seen.bound == kUnbounded) peak = 0ns;
   // It may have arrived while the guest was paused, and wandered since.
   const Nanos unseen = seen.after - memory_.previous.before;
   if (unseen > kOvershootWatch && abs(seen.near_error) <= wander_in(unseen)) peak = 0ns;

@@ -88,6 +88,7 @@ class ReaderLog {
  public:
   static constexpr std::size_t kSlices = 500;
   static constexpr Nanos kNarrowBracket{150};
+  static constexpr Nanos kOvershootLimit{250};
 
   // `start` is second 0 on the reference.
   ReaderLog(HostTime start, Nanos length);

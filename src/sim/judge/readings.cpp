@@ -79,7 +79,7 @@ bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode
   if (std::ranges::any_of(hearing.timeline.hindrances(), as_rogue)) return true;
   // Four timestamps cannot tell hidden delay from offset, so no clock could know where zero is.
   return check == Check::kOvershoot &&
-         (hearing.timeline.hindered(Cause::kNoCleanSample, episode.span) ||
+         (hearing.timeline.hindered(Cause::kNoCleanSample, {episode.span.at, episode.span.at}) ||
           episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at));
 }
 
@@ -92,10 +92,15 @@ void judge_readings(const Hearing& hearing) {
     for (std::size_t i = 0; i < kChecks; ++i) {
       const auto check = static_cast<Check>(i);
       for (const Episode& episode : log.episodes.at(i).view()) {
-        if (is_not_promised(hearing, check, episode)) continue;
-        if (check != Check::kOrder && charge_to_assumption(hearing, excuses, episode)) continue;
-        hearing.breach(static_cast<Promise>(i), episode.span.at,
-                       fmt::format(fmt::runtime(kMisses.at(i)), spoken(episode.worst)), episode.readings);
+        const bool excused = is_not_promised(hearing, check, episode) ||
+                             (check != Check::kOrder && charge_to_assumption(hearing, excuses, episode));
+        if (!excused) {
+          hearing.breach(static_cast<Promise>(i), episode.span.at,
+                         fmt::format(fmt::runtime(kMisses.at(i)), spoken(episode.worst)), episode.readings);
+        } else if (check == Check::kOvershoot) {
+          std::optional<Nanos>& worst = hearing.findings().excused_overshoot;
+          worst = std::max(worst.value_or(Nanos{0}), ReaderLog::kOvershootLimit + episode.worst);
+        }
       }
     }
   }

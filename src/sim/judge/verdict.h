@@ -63,6 +63,7 @@ struct GuestVerdict {
   Quantiles bound;  // Likewise.
   Nanos worst_holdover_bound{};
   Nanos worst_overshoot{};
+  std::optional<Nanos> excused_overshoot;  // The worst of those past the limit that were not promised.
   std::vector<Recovery> recoveries;
   std::optional<Nanos> boot_recovery;   // The slowest.
   std::optional<Nanos> fault_recovery;  // The slowest after a pause or a daemon outage.

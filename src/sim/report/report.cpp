@@ -79,6 +79,7 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
          {"bound_ns", json_of(guest.bound)},
          {"holdover_bound_ns", guest.worst_holdover_bound.count()},
          {"overshoot_ns", guest.worst_overshoot.count()},
+         {"excused_overshoot_ns", json_of(guest.excused_overshoot)},
          {"boot_recovery_ns", json_of(guest.boot_recovery)},
          {"recovery_ns", json_of(guest.fault_recovery)},
          {"recoveries", listed(guest.recoveries)},
@@ -93,7 +94,7 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
 
 // Each figure comes from whichever guest was worst at it.
 Json worst_of(const Json& guests) {
-  constexpr std::array<std::pair<const char*, const char*>, 15> kFigures{{
+  constexpr std::array<std::pair<const char*, const char*>, 16> kFigures{{
       {"dropouts", "/dropouts"},
       {"error_p50_ns", "/error_ns/p50"},
       {"error_p99_ns", "/error_ns/p99"},
@@ -103,6 +104,7 @@ Json worst_of(const Json& guests) {
       {"recovery_ns", "/recovery_ns"},
       {"boot_recovery_ns", "/boot_recovery_ns"},
       {"overshoot_ns", "/overshoot_ns"},
+      {"excused_overshoot_ns", "/excused_overshoot_ns"},
       {"lateness_p50_ns", "/lateness_ns/p50"},
       {"lateness_p99_ns", "/lateness_ns/p99"},
       {"scheduler_delay_p50_ns", "/scheduler_delay_ns/p50"},

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMostBreaches = 10;
 constexpr std::size_t kMostFaults = 20;  // More are summed by kind.
 
-constexpr std::array<std::pair<const char*, std::string_view>, 12> kFigureTitles{{
+constexpr std::array<std::pair<const char*, std::string_view>, 13> kFigureTitles{{
     {"dropouts", "dropouts"},
     {"error_p99_ns", "true error while SYNCED, p99"},
     {"error_worst_ns", "true error while SYNCED, worst"},
@@ -21,6 +21,7 @@ constexpr std::array<std::pair<const char*, std::string_view>, 12> kFigureTitles
     {"recovery_ns", "SYNCED after a pause or outage"},
     {"boot_recovery_ns", "SYNCED after a boot"},
     {"overshoot_ns", "overshoot"},
+    {"excused_overshoot_ns", "  past 250 ns, but not promised"},
     {"lateness_p50_ns", "firing lateness, median"},
     {"lateness_p99_ns", "firing lateness, p99"},
     {"scheduler_delay_p50_ns", "  its scheduler delay, median"},
