@@ -269,7 +269,10 @@ TEST_F(Disrupted, StampsBecomeTheReadingsOfTheirMomentsAcrossPauses) {
   EXPECT_EQ(std::ranges::count_if(readings, distrusted), 2);
   for (std::size_t i = 0; i < stamps.size(); ++i) {
     EXPECT_EQ(readings[i].time_ns, expected[i].time_ns) << "stamp " << i;
-    EXPECT_LE(std::abs(readings[i].error_ns - expected[i].error_ns), 5) << "stamp " << i;
+    // cotime_now rounds its error up; a conversion works it out exactly.
+    EXPECT_LE(readings[i].error_ns, expected[i].error_ns) << "stamp " << i;
+    EXPECT_GE(readings[i].error_ns, expected[i].error_ns - 5) << "stamp " << i;
+    EXPECT_EQ(readings[i].epoch, expected[i].epoch) << "stamp " << i;
     EXPECT_EQ(readings[i].status, expected[i].status) << "stamp " << i;
     EXPECT_EQ(readings[i].disruptions, expected[i].disruptions) << "stamp " << i;
   }

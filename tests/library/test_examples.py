@@ -25,6 +25,8 @@ def test_the_sampler_stamps_at_50_khz(prefix, clock):
     blocks = [list(map(int, line.split())) for line in lines]
     assert len(blocks) == 100
     assert all(earlier[1] < later[0] for earlier, later in pairwise(blocks))
+    # A late first stamp shortens a block, but no block ends sooner than 249 periods after the one before.
+    assert all(later[1] - earlier[1] >= 249 * 20_000 for earlier, later in pairwise(blocks))
     assert min(abs(last - first - 249 * 20_000) for first, last, _, _ in blocks) <= 20_000
     assert any(synced == 250 and widest <= 1000 for _, _, widest, synced in blocks)
 

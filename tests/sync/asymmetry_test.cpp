@@ -66,7 +66,11 @@ TEST_P(Hidden, RampsAreFollowedUpAndDown) {
   constexpr std::int64_t kWhileKeepingSynced = 700;
   for (const double duration_s : {0.5, 5.0, 20.0}) {
     direction() = ramp(0, 4000, duration_s);
-    const Tally rising = rig.run(duration_s * 0.4 + 1);
+    // Up to 600 ns: no worse than a clock that learns nothing, which is off by half the delay and its noise.
+    const Tally early = rig.run(duration_s * 0.15);
+    EXPECT_LE(early.worst(), 350);
+    EXPECT_EQ(early.broken() + early.dropouts, 0);
+    const Tally rising = rig.run(duration_s * 0.25 + 1);
     EXPECT_LE(rising.worst(), kWhileKeepingSynced);
     EXPECT_EQ(rising.dropouts + expect_accurate(duration_s * 0.6 + 3).dropouts, 1);
 
