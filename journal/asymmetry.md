@@ -40,3 +40,10 @@ A correct belief puts the target near one edge of the interval, and the bound is
 simulation found guests stuck in HOLDOVER under 720 ns of one-way delay, where the interval's middle would have been SYNCED.
 Dropouts come first, so the target now yields towards the middle while the path can prove 1 µs. On a ramp to 4 µs that raises
 the worst error from 8 to 668 ns, all of it within the bound and before HOLDOVER. A step to 4 µs is unaffected.
+
+## Beliefs that began after a pause
+
+In two of two later live runs on the ring, one guest kept a false belief of about 250 ns, for 2 s and for 19 s. Both began in the first
+rounds after a silence, when 24 guests wake together and the track is young. They lasted because a belief was limited by the excess over the *least*
+round trip ever seen, and a guest that has once shared the daemon's die has seen one 400 ns shorter than usual. A belief now also ends when the round trip is back at its
+usual level. `SlowRoundsAfterAPauseLeaveNoBelief` fails at its first pause without that rule.
