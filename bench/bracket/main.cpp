@@ -22,7 +22,7 @@ constexpr std::int64_t kWidestNs = 150;
 
 std::int64_t reference_ns() {
   timespec now{};
-  ::clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+  static_cast<void>(::clock_gettime(CLOCK_MONOTONIC_RAW, &now));
   return now.tv_sec * 1'000'000'000 + now.tv_nsec;
 }
 

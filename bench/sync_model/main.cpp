@@ -10,6 +10,7 @@
 #include <iostream>
 #include <nlohmann/json.hpp>
 
+#include "base/errors.h"
 #include "sync/rig.h"
 
 namespace cotime::sync::rig {
@@ -117,14 +118,16 @@ double nanoseconds_per_round() {
   return real(std::chrono::steady_clock::now() - start) / kRounds;
 }
 
-}  // namespace
-}  // namespace cotime::sync::rig
-
-int main() {
-  using namespace cotime::sync::rig;
+int run() {
   const Json result{{"time", "virtual"},
                     {"eight_exchanges_a_round", rows(8)},
                     {"one_exchange_a_round", rows(1)},
                     {"real_cpu_ns_per_round", nanoseconds_per_round()}};
   std::cout << result.dump(2) << '\n';
+  return kExitFine;
 }
+
+}  // namespace
+}  // namespace cotime::sync::rig
+
+int main() { return cotime::exit_code_of("bench_sync_model", cotime::sync::rig::run); }

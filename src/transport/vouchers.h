@@ -22,13 +22,14 @@ struct Vouchers {
 
   [[nodiscard]] bool cover(const platform::Mapping& file) const {
     return version.load() == kRegionVersion &&
-           std::any_of(inodes.begin(), inodes.end(),
-                       [&](const auto& inode) { return inode == file.inode(); });
+           std::ranges::any_of(inodes, [&](const auto& inode) { return inode == file.inode(); });
   }
 
   void add(const platform::Mapping& file) {
     if (cover(file)) return;
-    if (version.exchange(kRegionVersion) != kRegionVersion) std::fill(inodes.begin(), inodes.end(), 0);
+    if (version.exchange(kRegionVersion) != kRegionVersion) {
+      for (auto& inode : inodes) inode = 0;
+    }
     replace(0, file.inode());
   }
 
@@ -36,7 +37,7 @@ struct Vouchers {
 
  private:
   void replace(std::uint64_t before, std::uint64_t after) {
-    auto* const entry = std::find(inodes.begin(), inodes.end(), before);
+    auto* const entry = std::ranges::find_if(inodes, [&](const auto& inode) { return inode == before; });
     if (entry != inodes.end()) *entry = after;
   }
 };

@@ -47,7 +47,7 @@ void Progress::show(Nanos now, std::size_t synced_guests) {
   shown_at_ = now;
   shown_ = state;
   const auto line = fmt::format("{:7.1f} s   {}", in_seconds(now), state);
-  say(on_terminal_ ? "\r" + line.substr(0, terminal_width() - 1) + "\033[K" : line + "\n");
+  say(on_terminal_ ? fmt::format("\r{}\033[K", line.substr(0, terminal_width() - 1)) : line + "\n");
 }
 
 void Progress::finish() const { say(on_terminal_ ? "\r\033[K\n" : "\n"); }
