@@ -93,8 +93,7 @@ class Ports {
 
   void watch(Port& port, HostTime now) {
     port.last_request = now;
-    if (watched_.size() < watched_.capacity() &&
-        std::find(watched_.begin(), watched_.end(), &port) == watched_.end()) {
+    if (watched_.size() < watched_.capacity() && std::ranges::find(watched_, &port) == watched_.end()) {
       watched_.push_back(&port);
     }
   }
@@ -104,7 +103,7 @@ class Ports {
     const auto idle = [now](const Port* port) {
       return std::chrono::abs(now - port->last_request) > kBurstGap || port->allowance.lane.spent(now);
     };
-    watched_.erase(std::remove_if(watched_.begin(), watched_.end(), idle), watched_.end());
+    std::erase_if(watched_, idle);
   }
 
  private:

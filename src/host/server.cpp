@@ -84,18 +84,18 @@ void Server::take_from_ring(const EventImage& image) {
 // In order, for as long as the device behind the ring is free, but never for long between two looks.
 void Server::serve_ring() {
   constexpr int kMostBetweenLooks = 8;
-  bool traffic = false;
+  bool shrank = false;
   for (int served = 0; served < kMostBetweenLooks && !ring_.empty() && !faults_.ring_occupied(); ++served) {
     const Parcel parcel = ring_.pop();
+    shrank = true;
     if (parcel.port != RingWatcher::kTrafficPort) {
       serve(parcel);
       break;
     }
-    traffic = true;
     ++counts_.traffic;
     faults_.at(Point::kTrafficServed);
   }
-  if (traffic) ring_.publish_backlog();
+  if (shrank) ring_.publish_backlog();
 }
 
 void Server::serve_lane(Port& port) {

@@ -109,6 +109,13 @@ TEST_F(Served, TimeBehindOtherTrafficIsResidence) {
   EXPECT_EQ(server_->report().traffic, 16U);
 }
 
+// Senders wait for the backlog to fall, so one that stayed high would stop them for good.
+TEST_F(Served, TheBacklogIsZeroOnceTheRequestsBehindTheLastTrafficAreServed) {
+  send_traffic();
+  ASSERT_TRUE(exchange(Path::kRing));
+  EXPECT_EQ(link_.ring().backlog, 0U);
+}
+
 TEST_F(Served, AFloodOfRequestsTakesNoRoomInTheQueue) {
   const auto flooder = guest::Link::in_folder(regions_, "rogue");
   ASSERT_TRUE(folder_->refresh());
