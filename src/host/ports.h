@@ -103,7 +103,7 @@ class Ports {
     const auto idle = [now](const Port* port) {
       return std::chrono::abs(now - port->last_request) > kBurstGap || port->allowance.lane.spent(now);
     };
-    std::erase_if(watched_, idle);
+    watched_.erase(std::ranges::remove_if(watched_, idle).begin(), watched_.end());
   }
 
  private:
