@@ -144,10 +144,12 @@ class Ptp4l(Contender):
 class Cotime(Contender):
     SYNCED = 2
 
-    def __init__(self, folder: Path, clients: int, build: Path, host_options: list[str]) -> None:
+    def __init__(self, folder: Path, clients: int, build: Path, host_options: list[str],
+                 guest_options: list[str]) -> None:
         super().__init__(folder, clients)
         self.build = build
         self.host_options = host_options
+        self.guest_options = guest_options
         self.readings = Tail(folder / "readings")
         pages = [folder / f"clock{client}" for client in self.clients]
         with (folder / "readings").open("a") as output:
@@ -160,7 +162,8 @@ class Cotime(Contender):
     def start_client(self, client: int) -> None:
         self.launch(self.build / "bin/cotime-guest", "--regions", self.folder / "regions",
                     "--name", f"g{client}", "--identity", f"g{client}",
-                    "--clock", self.folder / f"clock{client}", "--state", self.folder / f"g{client}")
+                    "--clock", self.folder / f"clock{client}", "--state", self.folder / f"g{client}",
+                    *self.guest_options)
 
     def samples(self) -> Iterator[Sample]:
         for row in self.readings.rows():

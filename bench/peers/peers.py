@@ -17,7 +17,7 @@ from pathlib import Path
 from contenders import Chrony, Contender, Cotime, Ptp4l, Sample
 
 SOURCE = Path(__file__).resolve().parents[2]
-NAMES = ["chrony-plain", "chrony-tuned", "ptp4l", "cotime", "cotime-poll", "cotime-windows"]
+NAMES = ["chrony-plain", "chrony-tuned", "ptp4l", "cotime", "cotime-ring", "cotime-poll", "cotime-windows"]
 SAMPLING_PERIOD_S = 0.02
 CPU_SECONDS = 2
 
@@ -103,8 +103,9 @@ def make_contender(name: str, arguments: argparse.Namespace) -> Contender:
         return Chrony(folder, arguments.clients, unpack("chrony") / "usr/sbin/chronyd", variant == "tuned")
     if family == "ptp4l":
         return Ptp4l(folder, arguments.clients, unpack("linuxptp") / "usr/sbin/ptp4l")
-    host_options = ["--mode", variant] if variant else []
-    return Cotime(folder, arguments.clients, arguments.build.resolve(), host_options)
+    host_options = ["--mode", variant] if variant in ("poll", "windows") else []
+    guest_options = ["--transport", variant] if variant == "ring" else []
+    return Cotime(folder, arguments.clients, arguments.build.resolve(), host_options, guest_options)
 
 
 def main() -> None:

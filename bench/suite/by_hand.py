@@ -5,16 +5,15 @@ import os
 import subprocess
 import tempfile
 import time
-from collections import Counter, defaultdict
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 from figures import Figure, Outcome
-from rig import Rig, Variant
+from rig import Rig, Variant, json_from
+from samples import judge_samples
 
 Process = subprocess.Popen[bytes]
-SYNCED = 2
 
 
 def cpu_seconds(process: Process) -> float:
@@ -33,9 +32,10 @@ def flag(name: str, value: str | None) -> list[str]:
 
 
 class Host:
-    """The daemon has the last core to itself, as in the simulator."""
+    """If `pinned`, the daemon has the last core to itself, as in the simulator."""
 
-    def __init__(self, rig: Rig, stack: ExitStack, guests: int, variant: Variant, metrics: str) -> None:
+    def __init__(self, rig: Rig, stack: ExitStack, guests: int, variant: Variant, metrics: str,
+                 pinned: bool) -> None:
         self.rig = rig
         self.stack = stack
         self.shared = Path(stack.enter_context(tempfile.TemporaryDirectory("", "cotime-bench-", "/dev/shm")))
@@ -45,10 +45,11 @@ class Host:
         self.clocks = [self.shared / f"clock{guest}" for guest in range(guests)]
 
         cores = os.sched_getaffinity(0)
-        stack.callback(os.sched_setaffinity, 0, cores)
-        os.sched_setaffinity(0, cores - {max(cores)})
+        if pinned:
+            stack.callback(os.sched_setaffinity, 0, cores)
+            os.sched_setaffinity(0, cores - {max(cores)})
         self.daemon = self.launch("cotime-host", "--state", self.disk / "host", "--metrics", metrics,
-                                  "--cpu", str(max(cores)), *flag("--mode", variant.host_mode))
+                                  f"--cpu={max(cores) if pinned else -1}", *flag("--mode", variant.host_mode))
         self.agents = [self.launch_agent(guest) for guest in range(guests)]
 
     def launch(self, program: str, *options: str | Path) -> Process:
@@ -77,27 +78,16 @@ class Host:
             raise ChildProcessError(f"a program ended early; see {self.log.name}")
 
     def judge(self) -> Outcome:
-        """Breaches are by the near end of each bracket, and errors by the far end."""
-        errors: defaultdict[int, Counter[int]] = defaultdict(Counter)
-        readings = outside_synced = breaches = 0
         with (self.disk / "readings").open() as lines:
-            for line in lines:
-                if not line.endswith("\n"):
-                    break
-                guest, status, error, half_bracket, bound = map(int, line.split())
-                readings += 1
-                outside_synced += status != SYNCED
-                breaches += abs(error) - half_bracket - 1 > bound or (status == SYNCED and bound > 1000)
-                if status == SYNCED and half_bracket <= 75:
-                    errors[guest][abs(error) + half_bracket] += 1
-        ordered = (sorted(counts.elements()) for counts in errors.values())
-        p99 = max((values[len(values) * 99 // 100] for values in ordered), default=None)
-        broken = [f"by hand, {breaches} of {readings} readings broke their bound"] if breaches else []
-        if len(errors) < len(self.agents):
-            broken.append(f"by hand, only {len(errors)} of {len(self.agents)} guests were ever SYNCED")
-        figures = [Figure("by hand: true error, p99", p99, "ns"),
-                   Figure("by hand: readings outside SYNCED", 100 * outside_synced / max(readings, 1), "%")]
-        return Outcome(figures, True, broken, {"readings_by_hand": readings})
+            return judge_samples(lines, len(self.agents))
+
+    def timeouts(self) -> Figure:
+        """An agent spins until each of them, so they explain most CPU above the usual."""
+        status = json_from(self.rig.prefix / "bin/cotime", "status", "--regions", self.shared / "regions",
+                           "--json")
+        guests = [guest for guest in status["guests"] if "rounds" in guest]
+        timeouts = sum(guest["discards"]["timeout"] for guest in guests)
+        return Figure("timeouts in a round", timeouts / max(1, sum(guest["rounds"] for guest in guests)))
 
     def memory(self) -> list[Figure]:
         return [Figure("daemon's peak memory", memory_mib(self.daemon), "MiB", 64),
@@ -105,15 +95,17 @@ class Host:
 
 
 @contextmanager
-def running_host(rig: Rig, guests: int, variant: Variant, metrics: str = "off") -> Iterator[Host]:
+def running_host(rig: Rig, guests: int, variant: Variant, metrics: str = "off",
+                 pinned: bool = True) -> Iterator[Host]:
     with ExitStack() as stack:
-        host = Host(rig, stack, guests, variant, metrics)
+        host = Host(rig, stack, guests, variant, metrics, pinned)
         time.sleep(2 + guests / 250)  # Starting up is not part of the steady cost.
         yield host
 
 
-def cost(rig: Rig, guests: int, variant: Variant, daemon_target: float | None = None) -> Outcome:
-    with running_host(rig, guests, variant) as host:
+def cost(rig: Rig, guests: int, variant: Variant, pinned: bool = True) -> Outcome:
+    daemon_target = 10 if variant.host_mode == "windows" else None
+    with running_host(rig, guests, variant, pinned=pinned) as host:
         processes = [host.daemon, *host.agents]
         with host.sampled():
             start, before = time.monotonic(), [cpu_seconds(process) for process in processes]
@@ -123,4 +115,5 @@ def cost(rig: Rig, guests: int, variant: Variant, daemon_target: float | None = 
                                for process, earlier in zip(processes, before))
         return Outcome([Figure("daemon's CPU, of one core", daemon, "%", daemon_target),
                         Figure("all agents' CPU", sum(agents), "%"),
-                        Figure("CPU in all", daemon + sum(agents), "%"), *host.memory()]) + host.judge()
+                        Figure("CPU in all", daemon + sum(agents), "%"),
+                        host.timeouts(), *host.memory()]) + host.judge()

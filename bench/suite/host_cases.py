@@ -64,8 +64,11 @@ def bound(variant: Variant, rig: Rig) -> Outcome:
 def modes(variant: Variant, rig: Rig) -> Outcome:
     run = Simulation(rig, FERROWIND, variant)
     keys = ("dropouts", *ERRORS, "recovery_ns", "boot_recovery_ns", "bound_p50_ns")
-    daemon_target = 10 if variant.host_mode == "windows" else None
-    return run.outcome(*map(run.worst, keys)) + cost(rig, 24, variant, daemon_target)
+    return run.outcome(*map(run.worst, keys)) + cost(rig, 24, variant)
+
+
+def unpinned(rig: Rig) -> Outcome:
+    return cost(rig, 24, Variant(host_mode="windows"), pinned=False)
 
 
 def scale(guests: int, rig: Rig) -> Outcome:

@@ -41,6 +41,7 @@ def all_cases() -> dict[str, Case]:
     cases |= {"reads": program_cases.reads, "actuator": program_cases.actuator, "skew": host_cases.skew}
     cases |= {f"modes/{mode}/{transport}": partial(host_cases.modes, Variant(transport, mode))
               for mode in ("poll", "windows") for transport in ("ring", "lane", "both")}
+    cases["modes/unpinned-windows"] = host_cases.unpinned
     cases |= both_ways("crowd", host_cases.crowd)
     cases |= {f"scale/{guests}": partial(host_cases.scale, guests) for guests in (1, 24, 256, 1024)}
     for scenario in ("mixed", "bursts"):

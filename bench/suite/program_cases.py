@@ -52,7 +52,7 @@ def actuator(rig: Rig) -> Outcome:
 
 
 def peers(rig: Rig) -> Outcome:
-    rivals, own = ["chrony-plain", "chrony-tuned", "ptp4l"], ["cotime-poll", "cotime-windows"]
+    rivals, own = ["chrony-plain", "chrony-tuned", "ptp4l"], ["cotime", "cotime-ring", "cotime-windows"]
     report = json_from(SOURCE / "bench/peers/peers.py", "--build", rig.prefix, "--seconds", "10",
                        "--only", *rivals, *own)
     results = report["results"]
