@@ -11,7 +11,6 @@ using namespace std::chrono_literals;
 
 // How long past its next round a bound must hold. We ask for a preempted daemon's worth while there is
 // time to wait for it, then for two stalls, and on a path that cannot give that, for one.
-constexpr Nanos kPreemption = 52ms;
 constexpr Nanos kTwoStalls = 17ms;
 constexpr Nanos kOneStall = 9ms;
 constexpr Nanos kFullPatience = 55ms;  // Recovery should take under 100 ms, wake-ups included.

@@ -23,10 +23,15 @@ constexpr Nanos kLongest = 10s;
 // off would lose more by following it than it could overshoot, and runs at the estimated drift instead.
 constexpr double kFarNs = 2000;
 
+// A clock that is this far ahead needs more than a round at half speed. If the agent dies meanwhile, the slew
+// ends wherever its target has drifted to, so the target stays on the edge.
+constexpr double kLongSlewNs = 4e6;
+
 // While an estimate from rough rounds matures, a clock that came from afar stays this near its edge. The
 // truth is beyond the edge, so the clock cannot pass it by more.
 constexpr Nanos kRunOut = 300ms;
 constexpr double kRunOutNs = 245;
+constexpr double kWidestInRunOutNs = 850;
 constexpr Nanos kNextRound = 8ms;  // The edge recedes meanwhile.
 
 }  // namespace
@@ -48,7 +53,7 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
     if (outside > 0) side_ = clock < lead.low ? Side::kBehind : Side::kAhead;
     from_afar_ = from_afar_ || outside > kFarNs;
   }
-  move_on(proved, round);
+  if (side_ != Side::kAhead || outside < kLongSlewNs) move_on(proved, round);
 
   if (stage_ == Stage::kDone || (stage_ == Stage::kRunOut && round.trusted && round.smooth)) return estimate;
   if (stage_ == Stage::kRunOut) {
@@ -63,6 +68,10 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
   if (side_ == Side::kBehind) return {proved.at, lead.low, drift.low};
   if (side_ == Side::kAhead) return {proved.at, lead.high, drift.high};
   return {proved.at, clock, estimate.drift};
+}
+
+bool Approach::allows_synced(const Proved& proved) const {
+  return stage_ == Stage::kDone || (stage_ == Stage::kRunOut && proved.lead.width() < kWidestInRunOutNs);
 }
 
 void Approach::move_on(const Proved& proved, const Round& round) {

@@ -22,13 +22,14 @@ class Approach {
   // `clock` is the clock's own lead at proved.at.
   [[nodiscard]] Track aim(const Proved& proved, const Track& estimate, double clock, const Round& round);
 
-  // Whether the aim has left the edge, so that the clock may be SYNCED.
-  [[nodiscard]] bool arrived() const { return stage_ == Stage::kRunOut || stage_ == Stage::kDone; }
+  // Whether the aim has left the edge, and cannot be drawn so near it again that the far edge is past 1 us.
+  [[nodiscard]] bool allows_synced(const Proved& proved) const;
 
  private:
   enum class Stage : std::uint8_t { kWaiting, kOnTheEdge, kRunOut, kDone };
   enum class Side : std::uint8_t { kInside, kBehind, kAhead };
 
+  [[nodiscard]] bool arrived() const { return stage_ == Stage::kRunOut || stage_ == Stage::kDone; }
   void move_on(const Proved& proved, const Round& round);
 
   Stage stage_ = Stage::kDone;

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sync/round.h"
+
 namespace cotime::sync {
 namespace {
 
@@ -10,7 +12,8 @@ using namespace std::chrono_literals;
 // The limit, less room for rounding and for a slew in progress.
 constexpr double kWidestBound = real(kSyncedLimit) - 30;
 
-// An outage of 400 ms must be ridden out after 1 s of exchanges. A younger proof only allows for stalls.
+// An outage of 400 ms must be ridden out after 1 s of exchanges. A younger proof only allows for a preempted
+// daemon.
 constexpr Nanos kRideThrough = 410ms;
 constexpr Nanos kMature = 900ms;
 constexpr Nanos kStalls = 20ms;
@@ -29,7 +32,7 @@ Track Reserve::keep(const Track& estimate, const Proved& proved, Nanos evidence_
   if (since > period_ + kGivenUpAfter) return estimate;
 
   const double ahead =
-      real(period_ + (evidence_span < kMature ? kStalls : std::max(kRideThrough - since, kStalls)));
+      real(period_ + (evidence_span < kMature ? kPreemption : std::max(kRideThrough - since, kStalls)));
   const double growth = (proved.drift.farthest_from(estimate.drift) + proved.ramp * ahead / 2) * ahead;
   const double reach = std::max(kWidestBound - growth, proved.lead.width() / 2);
   const Interval allowed{proved.lead.high - reach, proved.lead.low + reach};

@@ -1,7 +1,12 @@
 // What steering and status need to know about the round that has just ended.
 #pragma once
 
+#include "base/time.h"
+
 namespace cotime::sync {
+
+// The daemon may be kept off its core for 50 ms, and that must not cost a dropout.
+constexpr Nanos kPreemption{52'000'000};
 
 struct Round {
   bool sampled = false;  // It brought evidence.

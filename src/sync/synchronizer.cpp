@@ -227,7 +227,8 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
       approach_.aim(proved, reserve_.keep(estimate, proved, from - evidence_since_), clock, round);
   const Course course = course_along(aim, proved, origin_, timescale_.id);
   Course gentle = joined_gently(course, current);
-  if (!admission_.admit(gentle, round, approach_.arrived())) return joined_quickly(course, current);
+  if (!admission_.admit(gentle, round, approach_.allows_synced(proved)))
+    return joined_quickly(course, current);
   wants_calibration_ = false;
   gentle.ceiling = Status::kSynced;
   return gentle;

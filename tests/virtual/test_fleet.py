@@ -38,7 +38,7 @@ def test_random_faults_break_no_promise(tmp_path, transport, mode):
     assert report["promises"]["recovery_3s"]["checked"] > 500
 
 
-@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry"])
+@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry", "cases/lopsided-resume"])
 def test_no_dropout_in_the_shipped_scenarios(tmp_path, name):
     report = run_virtual(SCENARIOS / f"{name}.toml", tmp_path, "--hosts", 8, "--seed", 1)
     assert report["worst"]["dropouts"]["value"] == 0
