@@ -13,6 +13,8 @@ using clock::Status;
 // After this many rounds without an answer, the guest no longer trusts its idea of the daemon's windows.
 constexpr int kLostAfterRounds = 4;
 
+constexpr Nanos kGiveWay{20'000};
+
 template <class T>
 T drawn_at_random() {
   T value;
@@ -100,13 +102,22 @@ void TimingLoop::exchange() {
   const ptp::Association association{{host.guest_id, static_cast<std::uint16_t>(host.port)}, host.timescale};
   const auto nonces = drawn_at_random<std::array<std::uint64_t, Burst::kExchanges>>();
   burst_.begin_round();
+  bool gave_way = false;
   for (const std::uint64_t nonce : nonces) {
     const auto attempt = burst_.next();
     if (!attempt) break;
     const Outcome outcome =
         exchanger_.run(*link_, association, *attempt, nonce, round_.exchanges[round_.exchange_count]);
-    burst_.finished(*attempt, outcome.completed, outcome.took, outcome.saw_late_reply);
-    if (outcome.completed) ++round_.exchange_count;
+    burst_.finished(*attempt, outcome.completed, outcome.took,
+                    outcome.saw_late_reply && host.window_period == Nanos::zero());
+    if (outcome.completed) {
+      ++round_.exchange_count;
+    } else if (round_.exchange_count == 0 && host.window_period > Nanos::zero()) {
+      // A daemon without a core of its own may be waiting for this one.
+      if (std::exchange(gave_way, true)) break;
+      platform::sleep_for(kGiveWay);
+      if (missed_window()) break;
+    }
   }
 }
 
