@@ -8,8 +8,8 @@
 
 #include "base/errors.h"
 #include "store/samples.h"
-#include "store/scratch_folder.h"
 #include "store/vault.h"
+#include "support/scratch_folder.h"
 
 namespace cotime::store {
 namespace {

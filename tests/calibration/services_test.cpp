@@ -12,7 +12,7 @@
 #include "guest/calibration_policy.h"
 #include "host/calibration_vault.h"
 #include "store/samples.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 #include "transport/regions.h"
 
 namespace cotime {

@@ -9,7 +9,7 @@
 #include <system_error>
 
 #include "clock/writer.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 
 namespace cotime::clock {
 

@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "control/wire.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 
 namespace cotime::control {
 namespace {

@@ -13,7 +13,7 @@
 #include "base/errors.h"
 #include "guest/exchanger.h"
 #include "host/region_folder.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 #include "transport/regions.h"
 
 namespace cotime {

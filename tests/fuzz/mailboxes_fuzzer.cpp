@@ -4,8 +4,8 @@
 #include "fuzz/input.h"
 #include "store/ledger.h"
 #include "store/samples.h"
-#include "store/scratch_folder.h"
 #include "store/vault.h"
+#include "support/scratch_folder.h"
 
 namespace cotime::fuzz {
 namespace {

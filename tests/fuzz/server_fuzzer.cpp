@@ -8,7 +8,7 @@
 #include "host/region_folder.h"
 #include "host/server.h"
 #include "ptp/exchange.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 #include "transport/regions.h"
 
 namespace cotime::fuzz {

@@ -7,7 +7,7 @@
 
 #include "guest/devices.h"
 #include "platform/stable_counter.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 #include "transport/device.h"
 
 namespace cotime {

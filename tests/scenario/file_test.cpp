@@ -8,7 +8,7 @@
 #include "config/toml_file.h"
 #include "scenario/sample_scenario.h"
 #include "sim/scenario/random_faults.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 
 namespace cotime::sim {
 namespace {

@@ -7,7 +7,7 @@
 #include <functional>
 
 #include "store/samples.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 
 namespace cotime::store {
 namespace {

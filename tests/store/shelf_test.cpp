@@ -5,7 +5,7 @@
 
 #include "sim/disk/platter.h"
 #include "store/samples.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 #include "transport/identity.h"
 
 namespace cotime::store {

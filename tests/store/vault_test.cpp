@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "store/samples.h"
-#include "store/scratch_folder.h"
+#include "support/scratch_folder.h"
 
 namespace cotime::store {
 namespace {
