@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/text.h"
 #include "control/control.h"
 
 namespace cotime::cli {
@@ -50,7 +51,7 @@ void add(Command& calibration, const std::string& name, const std::string& help)
       return kExitCheckFailed;
     }
     if (arguments.json) {
-      fmt::print("{}\n", record.dump());
+      print_json(record);
     } else {
       print(record);
     }

@@ -4,6 +4,7 @@
 #include <cstdlib>
 #include <iostream>
 
+#include "base/default_paths.h"
 #include "base/errors.h"
 #include "transport/regions.h"
 
@@ -62,7 +63,7 @@ Command& Command::json(bool& value) { return flag("--json", value, "Print JSON")
 
 Command& Command::clock(std::filesystem::path& page) {
   const char* chosen = std::getenv("COTIME_CLOCK");  // NOLINT(concurrency-mt-unsafe): no threads yet.
-  page = chosen != nullptr && *chosen != '\0' ? chosen : "/run/cotime/clock";
+  page = chosen != nullptr && *chosen != '\0' ? chosen : kDefaultClockPage;
   return option("--clock", page, "The guest's clock page; $COTIME_CLOCK sets the default");
 }
 

@@ -3,11 +3,12 @@
 #include <algorithm>
 #include <map>
 
+#include "base/default_paths.h"
 #include "base/errors.h"
+#include "base/time.h"
 #include "cli/commands.h"
 #include "cli/text.h"
 #include "control/control.h"
-#include "guest/options.h"
 #include "monitor/event_files.h"
 
 namespace cotime::cli {
@@ -78,9 +79,8 @@ std::filesystem::path state_folder(const Arguments& arguments) {
   try {
     return control::call(arguments.clock, {{"command", "status"}}).at("state_folder").get<std::string>();
   } catch (const control::Unreachable& error) {
-    const guest::Options defaults;
-    if (arguments.clock == defaults.clock && std::filesystem::is_directory(defaults.state))
-      return defaults.state;
+    if (arguments.clock == kDefaultClockPage && std::filesystem::is_directory(kDefaultGuestState))
+      return kDefaultGuestState;
     throw std::runtime_error(std::string(error.what()) + "; name its state folder with --state");
   }
 }

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/text.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
@@ -41,7 +42,7 @@ int mark(const Arguments& arguments) {
                        return kExitFine;
                      }));
   }
-  if (arguments.json) fmt::print("{}\n", nlohmann::json{{"markers", markers}}.dump());
+  if (arguments.json) print_json({{"markers", markers}});
   return worst;
 }
 

@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/text.h"
 #include "cli/vm_snippets.h"
 #include "transport/device.h"
 #include "transport/regions.h"
@@ -96,8 +97,11 @@ int remove_guest(const Arguments& arguments, const fs::path& region) {
     throw BadInput(fmt::format("{} has no guest named {}", region.parent_path().string(), arguments.name));
   }
   if (const auto alias = libvirt_alias(region)) fs::remove(*alias);
-  fmt::print("{}\n", arguments.json ? nlohmann::json{{"removed", arguments.name}}.dump()
-                                    : "Removed " + region.string());
+  if (arguments.json) {
+    print_json({{"removed", arguments.name}});
+  } else {
+    fmt::print("Removed {}\n", region.string());
+  }
   return kExitFine;
 }
 
@@ -121,7 +125,7 @@ int provision(const Arguments& arguments) {
     nlohmann::json result{
         {"name", arguments.name}, {"region", region}, {"qemu", qemu_arguments(files)}, {"libvirt", nullptr}};
     if (for_libvirt) result["libvirt"] = libvirt_devices(files);
-    fmt::print("{}\n", result.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
+    print_json(result);
     return kExitFine;
   }
   fmt::print("{} is ready.{}\n\n", region.string(),

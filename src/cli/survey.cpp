@@ -4,10 +4,10 @@
 #include <map>
 #include <optional>
 
+#include "base/default_paths.h"
 #include "base/errors.h"
 #include "cli/reading.h"
 #include "control/control.h"
-#include "guest/options.h"
 #include "monitor/describe.h"
 #include "platform/owner_lock.h"
 #include "transport/regions.h"
@@ -101,7 +101,7 @@ json survey_guest(const fs::path& clock) {
 json Subject::survey(const Command& command) {
   if (command.given("--regions") && command.given("--clock"))
     throw BadInput("give --regions for a host or --clock for a guest, not both");
-  const bool clock_chosen = command.given("--clock") || clock_ != guest::Options{}.clock;
+  const bool clock_chosen = command.given("--clock") || clock_ != kDefaultClockPage;
   const bool host =
       command.given("--regions") || (!clock_chosen && !fs::exists(clock_) && fs::exists(regions_));
   return host ? survey_host(regions_, pulse_) : survey_guest(clock_);

@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 
+#include "base/default_paths.h"
 #include "base/path.h"
 #include "sync/synchronizer.h"
 
@@ -13,13 +14,13 @@ namespace cotime::guest {
 struct Options {
   std::filesystem::path regions;  // --regions: with `name`, for a guest that is a process on the host.
   std::string name;               // --name
-  std::filesystem::path clock = "/run/cotime/clock";  // --clock
-  std::filesystem::path state = "/var/lib/cotime";    // --state: calibration and the event log.
-  std::string identity;                               // --identity: by default the machine id.
-  std::filesystem::path counter;                      // --counter
-  std::filesystem::path vmclock;                      // --vmclock
-  std::filesystem::path chrony_socket;                // --chrony-socket: empty for no feed.
-  PerPath<bool> paths{.ring = true, .lane = true};    // --transport ring|lane|both
+  std::filesystem::path clock = kDefaultClockPage;   // --clock
+  std::filesystem::path state = kDefaultGuestState;  // --state: calibration and the event log.
+  std::string identity;                              // --identity: by default the machine id.
+  std::filesystem::path counter;                     // --counter
+  std::filesystem::path vmclock;                     // --vmclock
+  std::filesystem::path chrony_socket;               // --chrony-socket: empty for no feed.
+  PerPath<bool> paths{.ring = true, .lane = true};   // --transport ring|lane|both
   sync::Settings sync;         // --sync-hz, --{ring,lane}-floor-to-{host,guest}-ns, --envelope-*
   std::string fault_module;    // --fault-module
   std::string fault_argument;  // --fault-argument

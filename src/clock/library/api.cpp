@@ -8,6 +8,7 @@
 #include <new>
 #include <system_error>
 
+#include "base/default_paths.h"
 #include "clock/reader.h"
 #include "clock/waiter.h"
 
@@ -27,7 +28,7 @@ namespace {
 
 const char* default_path() {
   const char* const named = ::secure_getenv("COTIME_CLOCK");
-  return named != nullptr && *named != '\0' ? named : "/run/cotime/clock";
+  return named != nullptr && *named != '\0' ? named : cotime::kDefaultClockPage;
 }
 
 int translate(cotime_clock* clock, const cotime_reading* reading, Nanos Translation::* offset,
