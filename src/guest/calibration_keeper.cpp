@@ -99,7 +99,7 @@ class CalibrationKeeper final : public Service {
     store::Mailboxes& mailboxes = store::mailboxes_of(region);
     if (const auto host = region.host.read()) {
       ledger_.locate(host->guest_id, host->host_id);
-      if (std::exchange(host_written_at_, host->written_at) != host->written_at) host_heard_ = Steady::now();
+      if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
     }
     if (const auto receipt = mailboxes.receipt.read()) {
       if (std::exchange(receipt_, *receipt) != *receipt) host_heard_ = Steady::now();
@@ -235,7 +235,7 @@ class CalibrationKeeper final : public Service {
   Record tried_;            // The last that was taken to the guest's disk,
   store::Outcome outcome_;  // and how that went.
   store::Receipt receipt_;  // The last that was in the mailbox.
-  HostTime host_written_at_{};
+  std::uint64_t host_serial_ = 0;
   Steady::time_point host_heard_ = Steady::now();
   std::uint64_t adopted_version_ = 0;
   bool drafted_ = false;

@@ -56,7 +56,7 @@ class Services : public testing::Test {
     vault_ = host::start_calibration_vault(host_context_);
     announcer_ = repeat([this] {
       region_->as<transport::GuestRegion>().host.write(
-          {.host_id = 7, .guest_id = 1, .written_at = host_time(++announcements_)});
+          {.host_id = 7, .guest_id = 1, .serial = ++announcements_});
     });
   }
   void stop_daemon() {
@@ -106,7 +106,7 @@ class Services : public testing::Test {
   std::mutex mutex_;
   transport::GuestReport report_ = synced_for(1s);  // Enough to save when asked, but not unasked.
   std::vector<Calibration> adopted_;
-  std::int64_t announcements_ = 0;
+  std::uint64_t announcements_ = 0;
   host::Options host_options_{.state = folder_ / "host"};
   guest::Options guest_options_{.state = folder_ / "guest", .identity = "one"};
   control::Server control_{folder_ / "clock"};
