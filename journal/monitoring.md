@@ -67,4 +67,4 @@ A fleet graph over an hour of the guests' own series took 0.97 to 1.44 s, and th
 a series for each host took 17 to 22 ms. So the fleet's graphs read recording rules. Its instant panels still read the
 guests' series, since they must name guests or count them now, and they are the slowest that remain.
 
-Neither Debian nor conda-forge had Grafana, so the dashboard's queries have been run but it has never been drawn.
+Debian has no Grafana package, so the dashboard's queries have been run but it has never been drawn.
