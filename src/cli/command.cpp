@@ -6,6 +6,7 @@
 
 #include "base/default_paths.h"
 #include "base/errors.h"
+#include "config/command_line.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
@@ -35,6 +36,7 @@ Command Command::subcommand(const std::string& name, const std::string& help) {
 template <class T>
 Command& Command::option(const std::string& name, T& value, const std::string& help) {
   CLI::Option* option = app_->add_option(name, value, help);
+  if constexpr (std::is_same_v<T, std::filesystem::path>) option->check(config::not_empty());
   if (value != T{}) option->capture_default_str();
   return *this;
 }

@@ -55,7 +55,7 @@ void require_same_ring_group(const fs::path& ring, std::optional<gid_t> wanted) 
 
 // Root makes them as the folder's owner, who is the daemon's user and opens them the moment they appear.
 void create_regions(const fs::path& ring, const fs::path& region) {
-  fs::create_directories(ring.parent_path());
+  transport::create_folder(ring.parent_path());
   const int before = ::setfsuid(facts_of(ring.parent_path()).st_uid);  // Has no effect for other users.
   transport::create_region<transport::RingRegion>(ring);
   transport::create_region<transport::GuestRegion>(region);

@@ -48,7 +48,7 @@ std::string reference_state(const std::vector<platform::Mapping>& mappings) {
 }  // namespace
 
 json survey_host(const fs::path& regions, monitor::Pulse& pulse) {
-  if (!fs::is_directory(regions)) throw BadInput(regions.string() + " is not a folder of regions");
+  const std::vector<std::string> names = transport::guest_names(regions);
   json host{{"side", "host"}, {"regions", regions.string()}, {"guests", json::array()}};
   static_cast<void>(try_mapping<transport::RingRegion>(transport::ring_path(regions), host["ring"]));
 
@@ -56,7 +56,7 @@ json survey_host(const fs::path& regions, monitor::Pulse& pulse) {
   std::vector<platform::Mapping> mappings;
   std::vector<std::size_t> rows;  // Of each mapping's guest.
   std::vector<monitor::Probe> probes;
-  for (const std::string& name : transport::guest_names(regions)) {
+  for (const std::string& name : names) {
     guests.push_back({{"name", name}, {"status", "unusable"}});
     auto mapping = try_mapping<GuestRegion>(transport::guest_path(regions, name), guests.back()["region"]);
     if (!mapping) continue;

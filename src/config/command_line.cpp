@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/erase.hpp>
 #include <map>
 
 #include "base/errors.h"
@@ -38,7 +39,8 @@ void apply_file(CLI::App& app, const std::string& file) {
     try {
       option->add_result(*value)->run_callback();
     } catch (const CLI::Error& error) {
-      table.refuse(key, error.what());
+      // CLI11 begins with the flag, which the file does not have.
+      table.refuse(key, boost::erase_first_copy(std::string(error.what()), option->get_name() + ": "));
     }
   }
 }
@@ -47,7 +49,8 @@ void apply_file(CLI::App& app, const std::string& file) {
 
 bool parse_settings(CLI::App& app, int argc, const char* const* argv) {
   std::string file;
-  app.add_option("--config", file, "A TOML file whose keys are these flags, with underscores");
+  app.add_option("--config", file, "A TOML file whose keys are these flags, with underscores")
+      ->check(not_empty());
   app.set_version_flag("--version", COTIME_VERSION);
   try {
     app.parse(argc, argv);
@@ -69,6 +72,14 @@ CLI::Validator between(double least, double most) {
     return fits ? std::string{} : fmt::format("{:?} is not a number from {}", text, range);
   };
   return {check, range};
+}
+
+CLI::Validator one_of(const std::vector<std::string>& words) {
+  const auto check = [=](const std::string& text) {
+    const bool known = std::ranges::find(words, text) != words.end();
+    return known ? std::string{} : fmt::format("{:?} is not one of {}", text, fmt::join(words, ", "));
+  };
+  return {check, fmt::to_string(fmt::join(words, "|"))};
 }
 
 }  // namespace cotime::config

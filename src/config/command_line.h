@@ -3,6 +3,8 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <string>
+#include <vector>
 
 namespace cotime::config {
 
@@ -12,5 +14,12 @@ namespace cotime::config {
 
 // Like CLI::Range, but it refuses "nan" too.
 [[nodiscard]] CLI::Validator between(double least, double most);
+
+[[nodiscard]] CLI::Validator one_of(const std::vector<std::string>& words);
+
+// For a path. An empty one is usually a shell variable that was never set, and would mean the working folder.
+[[nodiscard]] inline CLI::Validator not_empty() {
+  return {[](const std::string& text) { return std::string(text.empty() ? "must not be empty" : ""); }, ""};
+}
 
 }  // namespace cotime::config

@@ -28,7 +28,7 @@ void declare_timing(CLI::App& app, Options& options) {
            options.paths = {.ring = choice != "lane", .lane = choice != "ring"};
          },
          "The shared ring, the private lane, or both")
-      ->check(CLI::IsMember({"ring", "lane", "both"}))
+      ->check(config::one_of({"ring", "lane", "both"}))
       ->default_str("both");
   app.add_option_function<double>(
          "--sync-hz", [&](double hz) { options.sync.period = Nanos{std::llround(1e9 / hz)}; },
@@ -53,8 +53,9 @@ void declare(CLI::App& app, Options& options) {
   app.add_option("--regions", options.regions,
                  "For a guest that is a process: the daemon's folder of regions");
   app.add_option("--name", options.name, "With --regions: this guest's name");
-  app.add_option("--clock", options.clock, "Where to publish the clock");
-  app.add_option("--state", options.state, "The folder for calibration and the event log");
+  app.add_option("--clock", options.clock, "Where to publish the clock")->check(config::not_empty());
+  app.add_option("--state", options.state, "The folder for calibration and the event log")
+      ->check(config::not_empty());
   app.add_option("--identity", options.identity,
                  "Names this guest in calibration; by default the machine id");
   app.add_option("--chrony-socket", options.chrony_socket, "The socket of a chrony SOCK refclock to feed");

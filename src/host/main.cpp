@@ -10,15 +10,17 @@ namespace {
 
 void declare(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
-  app.add_option("--regions", options.regions, "The folder of shared-memory regions");
-  app.add_option("--state", options.state, "The folder for the host's copy of each guest's calibration");
+  app.add_option("--regions", options.regions, "The folder of shared-memory regions")
+      ->check(config::not_empty());
+  app.add_option("--state", options.state, "The folder for the host's copy of each guest's calibration")
+      ->check(config::not_empty());
   app.add_option("--identity", options.identity, "Names this host in calibration; by default the machine id");
   app.add_option("--metrics", options.metrics, "ADDRESS:PORT for Prometheus, or off");
   app.add_option_function<std::string>(
          "--mode",
          [&](const std::string& mode) { options.mode = mode == "poll" ? Mode::kPoll : Mode::kWindows; },
          "Poll on a core of its own, or meet the guests in windows and sleep between them")
-      ->check(CLI::IsMember({"poll", "windows"}))
+      ->check(config::one_of({"poll", "windows"}))
       ->default_str("poll");
   app.add_option("--cpu", options.cpu, "The CPU for the timing thread; -1 leaves it to the kernel")
       ->check(config::between(-1, CPU_SETSIZE - 1));

@@ -39,16 +39,13 @@ RegionFolder::RegionFolder(std::filesystem::path folder, std::uint64_t timescale
       timescale_(timescale),
       faults_(faults),
       watch_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
-  if (std::filesystem::exists(folder_) && !std::filesystem::is_directory(folder_)) {
-    throw BadInput(folder_.string() + " is not a folder");
-  }
   own();
   open_ring();
   refresh();
 }
 
 void RegionFolder::own() {
-  std::filesystem::create_directories(folder_);
+  transport::create_folder(folder_);
   const auto path = transport::daemon_lock_path(folder_);
   platform::create_whole(path, {}, sizeof(Vouchers), 0644);
   lock_ = platform::lock_as_owner(path, "cotime-host");

@@ -36,6 +36,7 @@ std::filesystem::path guest_path(const std::filesystem::path& folder, std::strin
 }
 
 std::vector<std::string> guest_names(const std::filesystem::path& folder) {
+  if (!std::filesystem::is_directory(folder)) throw BadInput(folder.string() + " is not a folder of regions");
   std::vector<std::string> names;
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {
     const std::string file = entry.path().filename();
@@ -46,9 +47,16 @@ std::vector<std::string> guest_names(const std::filesystem::path& folder) {
   return names;
 }
 
+void create_folder(const std::filesystem::path& folder) {
+  std::error_code error;
+  std::filesystem::create_directories(folder, error);
+  if (error == std::errc::not_a_directory) throw BadInput(folder.string() + " is not a folder");
+  if (error) throw std::system_error(error, "cannot create " + folder.string());
+}
+
 template <class Region>
 bool create_region(const std::filesystem::path& path) {
-  std::filesystem::create_directories(path.parent_path());
+  create_folder(path.parent_path());
   const std::array head{Region::kMagic, kRegionVersion};
   return platform::create_whole(path, {reinterpret_cast<const char*>(head.data()), sizeof head}, kRegionSize,
                                 0600);

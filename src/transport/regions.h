@@ -21,8 +21,11 @@ constexpr std::string_view kDefaultRegionFolder = "/dev/shm/cotime";
 // The file that the daemon locks as its owner.
 [[nodiscard]] std::filesystem::path daemon_lock_path(const std::filesystem::path& folder);
 
-// Sorted.
+// Sorted. Throws BadInput if there is no such folder.
 [[nodiscard]] std::vector<std::string> guest_names(const std::filesystem::path& folder);
+
+// Unless it exists. Throws BadInput if a file is in the way.
+void create_folder(const std::filesystem::path& folder);
 
 // Creates a RingRegion or GuestRegion, private to this user, unless it exists. True if this call made it.
 template <class Region>
