@@ -149,6 +149,13 @@ TEST_F(Services, ASaveIsUsedAtTheNextStartEvenWithoutTheDaemon) {
   EXPECT_EQ(show().at("host_copy"), "unreachable");
 }
 
+// The announcements of this fixture carry no time, like those of a daemon that cannot read its reference.
+TEST_F(Services, AnIdleDaemonWithoutAReferenceIsStillReachable) {
+  save();
+  std::this_thread::sleep_for(2500ms);
+  EXPECT_EQ(show().at("host_copy"), "ok");
+}
+
 TEST_F(Services, AFailedSaveSaysWhyAndIsNotShown) {
   for (const auto& [state, side] : {std::pair{guest_state(), "guest"}, std::pair{host_state(), "host"}}) {
     for (const auto& [faults, word] :
