@@ -104,8 +104,7 @@ void run_daemon(const Options& options) {
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
       .timescale = reference.timescale(),
       .steering_limit_ppm = options.steering_limit_ppm,
-      .translation = reference.measure_translation(),
-      .written_at = reference.now()};
+      .translation = reference.measure_translation()};
 
   // Time is served first: after a crash, the guests' bounds are growing.
   TimingLoop loop(options, reference, rosters, faults);
@@ -127,7 +126,6 @@ void run_daemon(const Options& options) {
     const ReferenceState state = loop.report().reference;
     if (std::exchange(info.reference, state) != state) log_reference(state);
     info.translation = reference.measure_translation();
-    info.written_at = std::max(reference.now(), HostTime{});
     ++info.serial;
     announce(*rosters.latest(), info, options.mode);
     if (std::exchange(heartbeats, loop.heartbeats()) != heartbeats) platform::notify_supervisor("WATCHDOG=1");

@@ -3,14 +3,12 @@
 #include <cmath>
 
 #include "clock/surroundings.h"
+#include "host/cadence.h"
 
 namespace cotime::host {
 namespace {
 
 using transport::ReferenceState;
-
-// The reference must behave for this long before it is served again.
-constexpr Nanos kProbation = std::chrono::milliseconds{200};
 
 // A counter may move in steps of 10 ns, and each clock rounds in its own way.
 constexpr double kResolutionNs = 15;

@@ -1,5 +1,6 @@
 #include "host/timing_loop.h"
 
+#include "host/cadence.h"
 #include "host/windows.h"
 #include "platform/process.h"
 
@@ -8,13 +9,9 @@ namespace {
 
 using transport::ReferenceState;
 
-constexpr Nanos kHousePeriod{250'000};
-
 // With no guest to serve, or no reference to serve them, the core is given back.
 constexpr Nanos kIdlePeriod{5'000'000};
 
-// Readers without a marker can see a pause only if it is longer than this.
-constexpr Nanos kPublishingGap{2'000'000};
 constexpr std::size_t kToldAtOnce = 4;
 
 // The reference may have stepped back, so time passes in either direction.

@@ -27,7 +27,6 @@ struct HostInfo {
   Nanos window_length{};
   double phase = 0;  // The guest's place in its period or window, from 0 to 1.
   clock::Translation translation;
-  HostTime written_at{};
   std::uint64_t serial = 0;  // Rises with each write, so it shows life even without a reference.
 };
 

@@ -1,6 +1,7 @@
 #include "sim/virtual/daemon_plan.h"
 
 #include "guest/rounds.h"
+#include "host/cadence.h"
 #include "host/windows.h"
 #include "sim/judge/timeline.h"
 #include "sim/oscillator/oscillator.h"
@@ -14,9 +15,6 @@ using namespace std::chrono_literals;
 // The model's figures for what the real daemon does.
 constexpr Nanos kStartUp = 5ms;
 constexpr Nanos kReplacedRegionsFound = 100ms;
-constexpr Nanos kReferenceCheckGap = 250us;
-constexpr Nanos kProbation = 200ms;
-constexpr Nanos kPublishingGap = 2ms;
 constexpr Nanos kWakeUp = 70us;
 
 // The stalls that other guests' exchanges draw. A guest's own are drawn as it runs.
@@ -88,10 +86,10 @@ DaemonPlan::DaemonPlan(const Scenario& scenario)
   std::vector<Span> silences = deaths(scenario);
   silent_ = SpanCursor(silences);
   for (const Nanos excursion : Oscillator::of_host(scenario).excursions({}, {})) {
-    const auto seen = next_running(excursion + kReferenceCheckGap);
+    const auto seen = next_running(excursion + host::kHousePeriod);
     if (!seen) continue;
     alarms_.push_back(*seen);
-    silences.push_back({*seen, *seen + kProbation});
+    silences.push_back({*seen, *seen + host::kProbation});
   }
   silent_ = SpanCursor(silences);
 }
@@ -112,7 +110,8 @@ HostTime DaemonPlan::published_at(Nanos time) {
     if (const Span* absence = absences->holding(time)) time = absence->at;
   }
   const HostTime now = kVirtualStart + time;
-  return now - now.time_since_epoch() % (window_length_ > 0ns ? host::Windows::kPeriod : kPublishingGap);
+  return now -
+         now.time_since_epoch() % (window_length_ > 0ns ? host::Windows::kPeriod : host::kPublishingGap);
 }
 
 }  // namespace cotime::sim
