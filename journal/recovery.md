@@ -42,3 +42,18 @@ for that (at most 167 ns in 100 virtual hosts). The price is a worst error of 24
 unchanged p99 of 67. This has not been measured live.
 
 With the limit always on, the worst errors had been 400 and 285 ns. In virtual time the same recovery takes at most 64 ms.
+
+## A wide path, and an agent that dies early
+
+Two independent checks found cases that the first design missed.
+
+- With 800 ns of steady hidden delay, a resumed guest became SYNCED and dropped out within 300 ms: the run-out drew its aim to the near edge, and the far edge was then over
+  1 µs away. Letting the reserve override the run-out removed the dropout, but overshot by up to 330 ns on lopsided samples, and overshoot is a promise. So on an interval wider than
+  850 ns the guest now waits out the run-out. In virtual time that gives no dropouts, and recovery in 220 ms at 600 ns of delay and 410 ms at 1,200.
+- An agent that died 20 ms into a slew of a second left it aimed along a barely known frequency, and the clock ended 760 ns past the reference. A long slew now stays aimed at the edge (17 ns).
+
+## What is left of the error
+
+On later live traces of the ring, the worst guest's true p99 was 83 and 87 ns, where a settled filter on the same delays gives 57 and 61. We put the difference down to the first few hundred milliseconds after each
+of a guest's three recoveries, which are more than 1% of its readings. Five other block statistics and a bandwidth of 1.5 rad/s moved the settled figure by 10 ns or less on one trace and made another worse, so nothing changed. A tighter
+prior on the frequency after a marker is the untried way forward.
