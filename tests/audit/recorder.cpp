@@ -26,7 +26,7 @@ namespace {
 
 std::int64_t truth(clockid_t clock = CLOCK_MONOTONIC_RAW) {
   timespec now{};
-  ::clock_gettime(clock, &now);
+  static_cast<void>(::clock_gettime(clock, &now));
   return now.tv_sec * 1'000'000'000 + now.tv_nsec;
 }
 
@@ -196,7 +196,8 @@ int main(int argc, char** argv) {
   using audit::Application;
   const std::vector<std::string> arguments(argv, argv + argc);
   if (arguments.size() != 5) {
-    std::fputs("usage: audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S\n", stderr);
+    static_cast<void>(
+        std::fputs("usage: audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S\n", stderr));
     return 2;
   }
   const std::string boot = arguments[1] + "/" + std::to_string(audit::truth());
