@@ -23,6 +23,7 @@ parts of `src/sync` and of the live simulator.
 - **A pause excused too much:** everything until a SYNCED that lasted 1 s, or the rest of the run if none did. It now excuses one spell. That at once showed a
   fault of the product's which had been booked as recovery time. Under 800 to 1,300 ns of steady hidden delay, a resumed guest was SYNCED, dropped out
   0.26 to 0.9 s after the resume, and came back at 1.0 s. At 1,000 ns, live, all six guests did.
+- **A guest whose readers never opened the clock passed,** since it had no reading to be wrong. It now breaks the recovery promise.
 - **Hidden delay excused too much.** The limit was 1,000 ns. The synchronizer's own tests suggested 1,400, and virtual time held there. Live, one run of 8 guests
   each:
 

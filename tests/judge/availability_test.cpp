@@ -85,6 +85,7 @@ TEST(Recovery, AClockThatIsAheadGetsTwiceItsLead) {
 TEST(Recovery, AGuestThatStaysOutOrFallsSilentBreaksIt) {
   EXPECT_THAT(Trial().lapse({{10s, 20s}}).broken(), ElementsAre(Promise::kRecovery));
   EXPECT_THAT(Trial().read([](Nanos, Observation&) {}, 1ms, 10s).broken(), ElementsAre(Promise::kRecovery));
+  EXPECT_THAT(Trial().read([](Nanos, Observation&) {}, 1ms, 0s).broken(), ElementsAre(Promise::kRecovery));
 }
 
 }  // namespace

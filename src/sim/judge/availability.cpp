@@ -118,14 +118,15 @@ std::vector<Gap> gaps_of(const GuestEvidence& evidence) {
 }
 
 void judge_availability(const Hearing& hearing) {
-  if (hearing.findings().readings == 0) return;
+  if (hearing.evidence().readers.empty()) return;
   std::vector<Gap> gaps = gaps_of(hearing.evidence());
   Nanos last_reading{0};
   for (const ReaderLog& log : hearing.evidence().readers)
     last_reading = std::max(last_reading, log.observed.until);
-  // Readers that fell silent prove nothing.
-  if (hearing.scenario.length - last_reading > kRecoveryLimit &&
-      (gaps.empty() || gaps.back().span.until != Gap::kNever))
+  // Readers that fell silent, or never could open the clock, prove nothing.
+  const bool silent =
+      hearing.findings().readings == 0 || hearing.scenario.length - last_reading > kRecoveryLimit;
+  if (silent && (gaps.empty() || gaps.back().span.until != Gap::kNever))
     gaps.push_back({Gap::kNever, {last_reading, Gap::kNever}});
 
   for (const FreeStretch& stretch : hearing.timeline.free_stretches()) judge_stretch(hearing, stretch, gaps);
