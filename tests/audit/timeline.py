@@ -5,7 +5,7 @@ from typing import NamedTuple
 # A fault lands a little after its planned time, and a new daemon or agent needs a moment to start.
 SLACK = 0.15
 # The documented limit: with more hidden delay than this in each exchange, no clean sample exists.
-CLEAN_NS = 1000
+CLEAN_NS = 1300
 DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
 
 
