@@ -1,0 +1,48 @@
+# The independent check
+
+**The problem.** The simulator's judge was written beside the product, by people who shared its picture of what can go wrong. So the promises were checked
+again from the documents alone, with a recorder and a checker that share no code with either (`tests/audit`).
+
+**Keep every reading, or judge in the reader?** A reader that judges needs no files, but cannot be shown a doctored record, and a breach cannot be studied
+afterwards. Stored as differences, a reading takes about 6 bytes, or some 4 GB for 24 guests at 50,000 a second over 10 minutes. We kept them all. The
+step, the false disruption and each of our own false alarms below were explained by printing the readings around them.
+
+**Bursts.** A wake-up costs far more than a read, so each thread reads in bursts of 4 to 1,200. That covers little of the time, but puts readings 100 ns apart,
+which is what showed the step.
+
+## What it found
+
+In about 1.6 billion readings on one machine, none ran backwards or lay outside its bound, and no acknowledged calibration was lost. The rest:
+
+| finding | figure | after the fix |
+|---|---|---|
+| On the ring alone, one flooding guest broke the 3 s recovery of the others. The product's own scenario flooded for only 1.5 s | 28 of 77 recoveries; 4.3 s at 128 Hz, 9.8 s at 32 Hz | 0.22 s |
+| A quick slew started before it was published, so readers got its first part as a step. The judge reads too sparsely to see it | 66 µs with no stall; 68 ms with one | 2.2 µs, at 2 million reads a second |
+| A guest that had scribbled on its region and rebooted dropped out at the next daemon restart, 28 s later. Found by random faults | 1 dropout in a 351 ms outage | none |
+| In `windows` mode, rogues on the ring cost guests that had a lane | 4 dropouts, recovery 1.8 s, overshoot 287 ns | none, 0.15 s |
+| An agent that died 20 ms into a long slew left it aimed along a barely known frequency | overshoot 390 ns live, 760 ns in virtual time | 16 ns in virtual time |
+| Two jumps in one unbounded spell may raise `disruptions` once | seen once | not changed |
+| The judge took a held clock for an overshoot, hid dropouts within 1 s of a recovery, and excused hidden delay from 1,000 ns | | fixed; the limit is 1,300 ns |
+
+## Our own wrong guesses
+
+- **That any advance at over twice the reference's pace is a step.** A 2.5-fold slew with uneven brackets gave 148 alarms, nearly all false. A leap is now
+  measured against the pace just before and after it.
+- **That any crossing of zero is an overshoot.** With a dead agent and a counter that jumped back, the clock holds and the truth passes it. The judge made the
+  same mistake. Later the unchanged `disruptions` made a second jump look like a 7 ms overshoot. The checker now starts afresh when a clock comes out of an
+  unbounded spell over 10 µs on the other side; it still finds the 390 ns case in the kept records.
+
+## The whole check
+
+Two runs of `tests/audit/audit.py`, each 5 minutes and 478 million readings, on 12 cores that were also compiling (load 50 to 90 on the 32). The first found the
+dead agent's overshoot, and the second only the false alarm above. On those starved cores the worst guest had up to 3 dropouts in a run, and took up to
+2.7 s to recover. On quiet cores `ferrowind.toml` and `hidden-asymmetry.toml` had none.
+
+## Tests that their authors changed
+
+- **The store's bit flips are fewer:** in zero bytes past the header it flips one bit in nine, and some of those bytes have a meaning. We ran the full sweep
+  again, and it passed, in 55 s.
+- **The asymmetry ramps were loosened** to 700 ns while the clock gives up accuracy to stay SYNCED. That follows a design decision, and the ramp's start has since
+  got its own limit.
+- **The hidden-asymmetry test** leaves out the bound before second 20, but now checks status and true error too. It is stricter where the scenario makes its claim.
+- **The VM test takes no reading while the emulator stops.** That is weaker, and the manual says so.
