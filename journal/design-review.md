@@ -22,7 +22,10 @@ parts of `src/sync` and of the live simulator.
   only starts the watch afresh.
 - **A pause excused too much:** everything until a SYNCED that lasted 1 s, or the rest of the run if none did. It now excuses one spell. That at once showed a
   fault of the product's which had been booked as recovery time. Under 800 to 1,300 ns of steady hidden delay, a resumed guest was SYNCED, dropped out
-  0.26 to 0.9 s after the resume, and came back at 1.0 s. At 1,000 ns, live, all six guests did.
+  0.26 to 0.9 s after the resume, and came back at 1.0 s. At 1,000 ns, live, all six guests did. [recovery.md](recovery.md) has the first cause and its cure.
+  After that virtual time was clean from 800 ns up, but seven of seven live runs still had a dropout. A trace showed the aim jumping 150 to 270 ns towards an edge in one round,
+  which counts twice: in the bound, and as error yet to slew. With each round's move limited to what the bound can bear, four of four had none. At 600 ns, 3 of 40 virtual hosts
+  dropped out 0.1 s after the resume; that was not looked into.
 - **A guest whose readers never opened the clock passed,** since it had no reading to be wrong. It now breaks the recovery promise.
 - **Hidden delay excused too much.** The limit was 1,000 ns. The synchronizer's own tests suggested 1,400, and virtual time held there. Live, one run of 8 guests
   each:
@@ -56,7 +59,7 @@ Every failure on the list from other time services has a test.
 ## Structure
 
 The folders' includes follow the order in docs/architecture.md, with no cycle. The tool had included the agent's options for two default paths, one of which the
-library and the tool also spelt out. They are now in `base`. The tool printed JSON in three ways, and the tests' scratch folder lived among the store's tests.
+library and the tool also spelt out. They are now in `base`. The daemon and its virtual model each had their own copy of three periods, and now share `host/cadence.h`. The tool printed JSON in three ways, and the tests' scratch folder lived among the store's tests.
 
 A search for repeated code found 20 pairs of places. Eighteen only have the same shape, and the others are 6 and 8 lines. A search for unused names in headers found only
 fields of the kernel's vmclock layout and one function that tests use.
