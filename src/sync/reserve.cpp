@@ -39,4 +39,12 @@ Track Reserve::keep(const Track& estimate, const Proved& proved, Nanos evidence_
   return {estimate.at, allowed.clamp(estimate.lead), estimate.drift};
 }
 
+// A reading's error is the aim's distance to the far edge, plus the clock's to the aim. For an aim above the
+// clock that is (aim - low) + (aim - clock), and likewise below.
+Track within_reach(const Track& aim, const Interval& lead, double clock) {
+  if (lead.farthest_from(clock) > kWidestBound) return aim;
+  const Interval allowed{(lead.high + clock - kWidestBound) / 2, (lead.low + clock + kWidestBound) / 2};
+  return {aim.at, allowed.clamp(aim.lead), aim.drift};
+}
+
 }  // namespace cotime::sync

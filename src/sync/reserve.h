@@ -26,4 +26,8 @@ class Reserve {
   std::optional<RawTime> last_narrow_round_;
 };
 
+// As far towards `aim` as a SYNCED clock can be sent in one round. What it has yet to slew counts as error,
+// so a sudden move towards an edge would cost SYNCED, though both its ends are well within the limit.
+[[nodiscard]] Track within_reach(const Track& aim, const Interval& lead, double clock);
+
 }  // namespace cotime::sync
