@@ -1,16 +1,18 @@
 # The independent check
 
-**The problem.** The simulator's judge was written beside the product, by people who shared its picture of what can go wrong. So the promises were checked
+**The problem.** The simulator's judge was written beside the product, and shares its picture of what can go wrong. So the promises were checked
 again from the documents alone, with a recorder and a checker that share no code with either (`tests/audit`).
 
 **Keep every reading, or judge in the reader?** A reader that judges needs no files, but cannot be shown a doctored record, and a breach cannot be studied
-afterwards. Stored as differences, a reading takes about 6 bytes, or some 4 GB for 24 guests at 50,000 a second over 10 minutes. We kept them all. The
+afterwards. Stored as differences, a reading takes under 5 bytes, or 3 GB for 24 guests at 50,000 a second over 10 minutes. We kept them all. The
 step, the false disruption and each of our own false alarms below were explained by printing the readings around them.
 
 **Bursts.** A wake-up costs far more than a read, so each thread reads in bursts of 4 to 1,200. That covers little of the time, but puts readings 100 ns apart,
 which is what showed the step.
 
 ## What it found
+
+The run on separate machines, and what only it found, is in [fleet.md](fleet.md).
 
 In about 1.6 billion readings on one machine, none ran backwards or lay outside its bound, and no acknowledged calibration was lost. The rest:
 

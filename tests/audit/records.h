@@ -1,7 +1,7 @@
 // The recorder's files. Each thread appends to its own, so a kill costs at most the burst in hand.
 //
 // A record is a mask of the fields that differ from the record before, and then each difference, all as
-// varints. Every reading is kept, in about six bytes. A last record that was cut short is ignored.
+// varints. Every reading is kept, in about five bytes. A last record that was cut short is ignored.
 #pragma once
 
 #include <array>
