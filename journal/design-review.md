@@ -19,7 +19,8 @@ parts of `src/sync` and of the live simulator.
 ## The checker
 
 - **A false accusation.** An unbounded clock that merely held, while the truth passed it, was charged with a 600 ms overshoot. Such a reading now
-  only starts the watch afresh.
+  only starts the watch afresh. That could in turn blame the clock for a second jump in the same unbounded spell, so a crossing is excused if a
+  freeze or jump came between its two readings.
 - **A pause excused too much:** everything until a SYNCED that lasted 1 s, or the rest of the run if none did. It now excuses one spell. That at once showed a
   fault of the product's which had been booked as recovery time. Under 800 to 1,300 ns of steady hidden delay, a resumed guest was SYNCED, dropped out
   0.26 to 0.9 s after the resume, and came back at 1.0 s. At 1,000 ns, live, all six guests did. [recovery.md](recovery.md) has the first cause and its cure.

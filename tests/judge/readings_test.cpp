@@ -134,6 +134,18 @@ TEST(Readings, TheTruthMayPassAnUnboundedClockButACorrectionFromThereIsWatched) 
   EXPECT_THAT(then(-400us, 1ms), ElementsAre(Promise::kOvershoot));
 }
 
+TEST(Readings, AJumpAcrossZeroBetweenTwoReadingsIsNoOvershoot) {
+  const auto paused_until = [](double until) {
+    const auto spoil = [](Nanos time, Observation& seen) {
+      Trial::hold_over(seen, time <= 1s ? 5ms : -5ms, time <= 1s ? kUnbounded : 10ms);
+    };
+    const std::string jump = event("pause", 0.2, until, "counter = 'running'\njump_ns = -1e7");
+    return Trial(jump + outage(0.1, 20)).read(spoil, 1s, 3s).broken();
+  };
+  EXPECT_THAT(paused_until(1.5), IsEmpty());
+  EXPECT_THAT(paused_until(0.5), ElementsAre(Promise::kOvershoot));
+}
+
 TEST(Readings, OvershootWithNoCleanSampleIsReportedAsExcusedOnlyIfItBeganThere) {
   const auto dirty_from = [](double at) {
     const auto spoil = [](Nanos time, Observation& seen) {

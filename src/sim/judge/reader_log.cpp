@@ -178,9 +178,10 @@ void ReaderLog::measure(const Seen& seen) {
 void ReaderLog::breach(Check check, const Seen& seen, Nanos by) {
   auto& list = episodes[static_cast<std::size_t>(check)];
   if (list.size == 0 || (seen.after - list.back().span.until > kEpisodeGap && !list.full()))
-    list.push({.span = {seen.after, seen.after}});
+    list.push({.span = {seen.after, seen.after}, .read_before = memory_.previous.before});
   Episode& episode = list.back();
-  episode = {{episode.span.at, seen.after}, episode.readings + 1, std::max(episode.worst, by)};
+  episode = {
+      {episode.span.at, seen.after}, episode.readings + 1, std::max(episode.worst, by), episode.read_before};
 }
 
 }  // namespace cotime::sim

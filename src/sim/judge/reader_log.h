@@ -47,7 +47,8 @@ constexpr std::size_t kChecks = 5;
 struct Episode {
   Span span;
   std::uint64_t readings = 0;
-  Nanos worst{};  // By how much the check was missed.
+  Nanos worst{};        // By how much the check was missed.
+  Nanos read_before{};  // The reading before its first.
 };
 
 // A stretch outside SYNCED.

@@ -77,10 +77,17 @@ bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode
     return each.cause == Cause::kRogue && within(episode.span, each.span);
   };
   if (std::ranges::any_of(hearing.timeline.hindrances(), as_rogue)) return true;
+  if (check != Check::kOvershoot) return false;
+  // The counter carried the clock across zero. Two jumps in one unbounded spell may count as one disruption,
+  // so the reader could not tell.
+  const auto jumped = [&](const Hindrance& each) {
+    return each.cause == Cause::kPause && each.voids_evidence &&
+           within({each.span.until, each.span.until}, {episode.read_before, episode.span.at});
+  };
+  if (std::ranges::any_of(hearing.timeline.hindrances(), jumped)) return true;
   // Four timestamps cannot tell hidden delay from offset, so no clock could know where zero is.
-  return check == Check::kOvershoot &&
-         (hearing.timeline.hindered(Cause::kNoCleanSample, {episode.span.at, episode.span.at}) ||
-          episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at));
+  return hearing.timeline.hindered(Cause::kNoCleanSample, {episode.span.at, episode.span.at}) ||
+         episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at);
 }
 
 }  // namespace
