@@ -33,7 +33,7 @@ rule, and it does not depend on the order of stores, which a write-combining dev
 - **The ring before the lane.** Under a flood, a guest's two ring exchanges used up the daemon's window, and its lane exchanges came too late: 3 or 4
   dropouts in 14 s with lossy messages. With the lane first there were none in 4 runs.
 - **Trusting the header.** A scribbled magic kept a rebooted agent from starting while the daemon was down. Refusing bad files and surviving scribbles
-  conflict unless something outside the guests' reach remembers which files were good. The daemon's lock file now lists them.
+  conflict unless something outside the guests' reach remembers which files were good. The daemon's lock file now lists them. At first only the daemon added to that list. The fleet test then found regions that agents had made during an outage, and a rogue had scribbled on, locking out all 23 innocent guests. Whoever makes a region now lists it, before the file has a name.
 
 ## Lanes
 

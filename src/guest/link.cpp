@@ -1,7 +1,5 @@
 #include "guest/link.h"
 
-#include <optional>
-
 #include "platform/owner_lock.h"
 #include "transport/regions.h"
 #include "transport/vouchers.h"
@@ -27,17 +25,12 @@ Link Link::of_devices(const Devices& devices) {
 Link Link::in_folder(const std::filesystem::path& folder, const std::string& name, const Link* before) {
   const auto ring = transport::ring_path(folder);
   const auto region = transport::guest_path(folder, name);
-  transport::create_region<RingRegion>(ring);
-  transport::create_region<GuestRegion>(region);
+  transport::Vouchers vouchers(folder);
+  vouchers.create<RingRegion>(ring);
+  vouchers.create<GuestRegion>(region);
   Link link(ring, region);
-
-  std::optional<Mapping> record;
-  if (const auto lock = transport::daemon_lock_path(folder); std::filesystem::exists(lock)) {
-    record.emplace(lock, Access::kRead, sizeof(transport::Vouchers));
-  }
-  const auto* const vouchers = record ? &record->as<transport::Vouchers>() : nullptr;
-  transport::check_region<GuestRegion>(*link.region_, vouchers);
-  transport::check_region<RingRegion>(*link.ring_, vouchers);
+  vouchers.accept<GuestRegion>(*link.region_);
+  vouchers.accept<RingRegion>(*link.ring_);
 
   if (before != nullptr && !before->region_->replaced()) {
     link.region_ = before->region_;

@@ -13,7 +13,6 @@
 #include "platform/owner_lock.h"
 #include "transport/identity.h"
 #include "transport/regions.h"
-#include "transport/vouchers.h"
 
 namespace cotime::host {
 namespace {
@@ -45,11 +44,9 @@ RegionFolder::RegionFolder(std::filesystem::path folder, std::uint64_t timescale
 }
 
 void RegionFolder::own() {
-  transport::create_folder(folder_);
-  const auto path = transport::daemon_lock_path(folder_);
-  platform::create_whole(path, {}, sizeof(Vouchers), 0644);
-  lock_ = platform::lock_as_owner(path, "cotime-host");
-  record_ = std::make_unique<Mapping>(path, Access::kWrite, sizeof(Vouchers));
+  auto vouchers = std::make_unique<Vouchers>(folder_);
+  lock_ = platform::lock_as_owner(transport::daemon_lock_path(folder_), "cotime-host");
+  vouchers_ = std::move(vouchers);
   constexpr std::uint32_t kEvents = IN_CREATE | IN_DELETE | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
   if (::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0) {
     throw_errno("cannot watch " + folder_.string());
@@ -58,11 +55,10 @@ void RegionFolder::own() {
 
 void RegionFolder::open_ring() {
   const auto path = transport::ring_path(folder_);
-  transport::create_region<RingRegion>(path);
+  vouchers_->create<RingRegion>(path);
   auto ring = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(RingRegion));
-  transport::check_region<RingRegion>(*ring, &record_->as<Vouchers>());
-  if (roster_.ring) record_->as<Vouchers>().remove(*roster_.ring);
-  record_->as<Vouchers>().add(*ring);
+  vouchers_->accept<RingRegion>(*ring);
+  if (roster_.ring) vouchers_->forget(*roster_.ring);
   roster_.ring = std::move(ring);
 }
 
@@ -76,7 +72,7 @@ bool RegionFolder::drain_changes() const {
 bool RegionFolder::refresh() {
   if (!drain_changes() && !incomplete_) return false;
   incomplete_ = true;
-  if (record_->replaced()) own();
+  if (vouchers_->replaced()) own();
 
   bool changed = roster_.ring->replaced();
   if (changed) open_ring();
@@ -98,7 +94,7 @@ bool RegionFolder::refresh() {
 
 bool RegionFolder::has_left(const Member& member) {
   if (!member.mapping->replaced()) return false;
-  record_->as<Vouchers>().remove(*member.mapping);
+  vouchers_->forget(*member.mapping);
   spdlog::info("guest {} left", member.name);
   return true;
 }
@@ -112,8 +108,7 @@ bool RegionFolder::admit(const std::string& name) {
                   .port = free_port(),
                   .serial = ++admissions_,
                   .mapping = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(GuestRegion))};
-    transport::check_region<GuestRegion>(*member.mapping, &record_->as<Vouchers>());
-    record_->as<Vouchers>().add(*member.mapping);
+    vouchers_->accept<GuestRegion>(*member.mapping);
     move_to_timescale(member.region(), timescale_);
     faults_.assigned(member.port, name);
     spdlog::info("guest {} joined on port {}", name, member.port);

@@ -59,11 +59,13 @@ bool Mapping::replaced() const {
   return ::stat(path_.c_str(), &facts) != 0 || facts.st_dev != device_ || facts.st_ino != inode_;
 }
 
-bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode) {
+bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode,
+                  const BeforeLinking& before_linking) {
   if (std::filesystem::exists(path)) return false;
   std::string draft = (path.parent_path() / ".new-XXXXXX").string();
   const Descriptor file{::mkostemp(draft.data(), O_CLOEXEC)};
   if (file.get() < 0) throw_errno("cannot create " + path.string());
+  if (struct stat facts{}; before_linking && ::fstat(file.get(), &facts) == 0) before_linking(facts.st_ino);
   const bool linked = ::fchmod(file.get(), mode) == 0 &&
                       ::write(file.get(), head.data(), head.size()) == static_cast<ssize_t>(head.size()) &&
                       ::ftruncate(file.get(), static_cast<off_t>(size)) == 0 &&

@@ -5,6 +5,7 @@
 
 #include <cstddef>
 #include <filesystem>
+#include <functional>
 #include <string_view>
 #include <utility>
 
@@ -60,8 +61,12 @@ class Mapping {
   ino_t inode_ = 0;
 };
 
+// Told the inode of a new file that does not yet have its name.
+using BeforeLinking = std::function<void(ino_t)>;
+
 // Creates the file, unless it exists, with `head` and then zeros up to `size`. Nobody ever sees it half
 // made. Returns true if this call created it.
-bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode);
+bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode,
+                  const BeforeLinking& before_linking = {});
 
 }  // namespace cotime::platform

@@ -55,11 +55,11 @@ void create_folder(const std::filesystem::path& folder) {
 }
 
 template <class Region>
-bool create_region(const std::filesystem::path& path) {
+bool create_region(const std::filesystem::path& path, const platform::BeforeLinking& before_linking) {
   create_folder(path.parent_path());
   const std::array head{Region::kMagic, kRegionVersion};
   return platform::create_whole(path, {reinterpret_cast<const char*>(head.data()), sizeof head}, kRegionSize,
-                                0600);
+                                0600, before_linking);
 }
 
 template <class Region>
@@ -81,8 +81,8 @@ platform::Mapping map_region(const std::filesystem::path& path, platform::Access
   return mapping;
 }
 
-template bool create_region<RingRegion>(const std::filesystem::path&);
-template bool create_region<GuestRegion>(const std::filesystem::path&);
+template bool create_region<RingRegion>(const std::filesystem::path&, const platform::BeforeLinking&);
+template bool create_region<GuestRegion>(const std::filesystem::path&, const platform::BeforeLinking&);
 template void check_header<RingRegion>(const RegionHeader&, const std::filesystem::path&);
 template void check_header<GuestRegion>(const RegionHeader&, const std::filesystem::path&);
 template platform::Mapping map_region<RingRegion>(const std::filesystem::path&, platform::Access);

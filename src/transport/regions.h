@@ -29,7 +29,7 @@ void create_folder(const std::filesystem::path& folder);
 
 // Creates a RingRegion or GuestRegion, private to this user, unless it exists. True if this call made it.
 template <class Region>
-bool create_region(const std::filesystem::path& path);
+bool create_region(const std::filesystem::path& path, const platform::BeforeLinking& before_linking = {});
 
 // Makes the header this build's again, after a guest wrote over it.
 template <class Region>

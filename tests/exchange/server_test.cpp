@@ -163,6 +163,19 @@ TEST_F(Served, AGuestThatScribbledOnItsRegionComesBackWhileTheDaemonIsDown) {
   EXPECT_EQ(folder_->roster().members.size(), 2U);
 }
 
+TEST_F(Served, RegionsScribbledBeforeAnyDaemonSawThemAreStillAccepted) {
+  regions_ = scratch_.path() / "fresh";
+  {
+    const auto rogue = guest::Link::in_folder(regions_, "rogue");
+    rogue.region().header.magic = random_();
+    rogue.ring().header.magic = random_();
+  }
+  EXPECT_NO_THROW(static_cast<void>(guest::Link::in_folder(regions_, "innocent")));
+  EXPECT_NO_THROW(static_cast<void>(guest::Link::in_folder(regions_, "rogue")));
+  restart_daemon();
+  EXPECT_EQ(folder_->roster().members.size(), 2U);
+}
+
 TEST_F(Served, AReplyFromBeforeARestartIsIgnoredAndCounted) {
   hooks_.after_commit = [] {};
   EXPECT_FALSE(exchange(Path::kLane));

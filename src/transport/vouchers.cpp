@@ -1,0 +1,83 @@
+#include "transport/vouchers.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <type_traits>
+
+#include "transport/regions.h"
+
+namespace cotime::transport {
+namespace {
+
+using platform::Access;
+
+struct Record {
+  std::atomic<std::uint64_t> version;
+  std::array<std::atomic<std::uint64_t>, 2 * kMaxGuests> inodes;  // 0 where free.
+};
+
+Access create_record(const std::filesystem::path& folder) {
+  create_folder(folder);
+  const auto path = daemon_lock_path(folder);
+  platform::create_whole(path, {reinterpret_cast<const char*>(&kRegionVersion), sizeof kRegionVersion},
+                         sizeof(Record), 0644);
+  return ::access(path.c_str(), W_OK) == 0 ? Access::kWrite : Access::kRead;
+}
+
+}  // namespace
+
+Vouchers::Vouchers(const std::filesystem::path& folder)
+    : access_(create_record(folder)), file_(daemon_lock_path(folder), access_, sizeof(Record)) {}
+
+template <class Region>
+void Vouchers::create(const std::filesystem::path& path) {
+  ino_t draft = 0;
+  const bool created = create_region<Region>(path, [&](ino_t inode) {
+    draft = inode;
+    add(inode);
+  });
+  if (!created && draft != 0) replace(draft, 0);  // Another process was quicker.
+}
+
+template <class Region>
+void Vouchers::accept(const platform::Mapping& file) {
+  const RegionHeader& header = file.as<Region>().header;
+  // Any guest could forge another release's header in the ring, but only its own in its region.
+  const bool foreign = std::is_same_v<Region, GuestRegion> && from_another_release<Region>(header);
+  if (foreign || !cover(file.inode())) check_header<Region>(header, file.path());
+  add(file.inode());
+}
+
+bool Vouchers::cover(ino_t inode) const {
+  const auto& record = file_.as<Record>();
+  return record.version.load() == kRegionVersion &&
+         std::ranges::any_of(record.inodes, [inode](const auto& entry) { return entry == inode; });
+}
+
+void Vouchers::add(ino_t inode) {
+  if (access_ == Access::kRead || cover(inode)) return;
+  auto& record = file_.as<Record>();
+  if (record.version.exchange(kRegionVersion) != kRegionVersion) {
+    for (auto& entry : record.inodes) entry = 0;
+  }
+  // A full record is mostly of files that were deleted while no daemon ran.
+  if (!replace(0, inode)) record.inodes[inode % record.inodes.size()] = inode;
+}
+
+bool Vouchers::replace(ino_t before, ino_t after) {
+  return access_ == Access::kWrite && std::ranges::any_of(file_.as<Record>().inodes, [&](auto& entry) {
+           std::uint64_t expected = before;
+           return entry.load() == before && entry.compare_exchange_strong(expected, after);
+         });
+}
+
+template void Vouchers::create<RingRegion>(const std::filesystem::path&);
+template void Vouchers::create<GuestRegion>(const std::filesystem::path&);
+template void Vouchers::accept<RingRegion>(const platform::Mapping&);
+template void Vouchers::accept<GuestRegion>(const platform::Mapping&);
+
+}  // namespace cotime::transport
