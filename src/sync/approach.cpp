@@ -34,6 +34,15 @@ constexpr double kRunOutNs = 245;
 constexpr double kWidestInRunOutNs = 850;
 constexpr Nanos kNextRound = 8ms;  // The edge recedes meanwhile.
 
+Track near_edge(const Proved& proved, const Track& estimate, bool behind) {
+  const Interval& lead = proved.lead;
+  const double receding = behind ? estimate.drift - proved.drift.low : proved.drift.high - estimate.drift;
+  const double room = std::max(kRunOutNs - receding * real(kNextRound), 0.0);
+  const double held =
+      behind ? std::min(estimate.lead, lead.low + room) : std::max(estimate.lead, lead.high - room);
+  return {proved.at, held, estimate.drift};
+}
+
 }  // namespace
 
 Track Approach::aim(const Proved& proved, const Track& estimate, double clock, const Round& round) {
@@ -56,14 +65,7 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
   if (side_ != Side::kAhead || outside < kLongSlewNs) move_on(proved, round);
 
   if (stage_ == Stage::kDone || (stage_ == Stage::kRunOut && round.trusted && round.smooth)) return estimate;
-  if (stage_ == Stage::kRunOut) {
-    const bool behind = side_ == Side::kBehind;
-    const double receding = behind ? estimate.drift - proved.drift.low : proved.drift.high - estimate.drift;
-    const double room = std::max(kRunOutNs - receding * real(kNextRound), 0.0);
-    const double held =
-        behind ? std::min(estimate.lead, lead.low + room) : std::max(estimate.lead, lead.high - room);
-    return {proved.at, held, estimate.drift};
-  }
+  if (stage_ == Stage::kRunOut) return near_edge(proved, estimate, side_ == Side::kBehind);
   const Interval drift = from_afar_ ? proved.drift : Interval{estimate.drift, estimate.drift};
   if (side_ == Side::kBehind) return {proved.at, lead.low, drift.low};
   if (side_ == Side::kAhead) return {proved.at, lead.high, drift.high};
