@@ -151,7 +151,8 @@ class Application {
       encoder_.add(record_of(kStamp, brackets_[i].first, brackets_[i].second, readings[i]));
     stamps_.clear();
     brackets_.clear();
-    convert_at_ = before + std::llround(spread(1e7, 1.2e10));
+    // No longer than the reader has lived, so that a short life has conversions too.
+    convert_at_ = before + std::min<std::int64_t>(std::llround(spread(1e7, 1.2e10)), before - born_);
   }
 
   void flush() {
@@ -166,6 +167,7 @@ class Application {
   cotime_reading last_{};
   std::vector<cotime_stamp> stamps_;
   std::vector<std::pair<std::int64_t, std::int64_t>> brackets_;
+  std::int64_t born_ = truth();
   std::int64_t convert_at_ = 0;
 };
 
