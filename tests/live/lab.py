@@ -24,7 +24,19 @@ class Run:
         return {name for name, promise in self.report["promises"].items() if not promise["held"]}
 
     def dropouts(self):
-        return {each["guest"]: each["dropout_spans"] for each in self.report["guests"] if each["dropouts"]}
+        """Those that break the promise to ride out 400 ms after a second of exchanges.
+
+        Within that second, a hypervisor that takes the daemon's core away can cause one. So the tests in
+        virtual time, where nothing does, are the ones that allow none at all.
+        """
+        found = {}
+        for guest in self.report["guests"]:
+            assert guest["dropouts"] == len(guest["dropout_spans"]), self.output
+            fresh_starts = [each["at"] for each in guest["recoveries"] if each["after"] in ("boot", "pause")]
+            for span in guest["dropout_spans"]:
+                if not any(start <= span[0] < start + 1 for start in fresh_starts):
+                    found.setdefault(guest["guest"], []).append(span)
+        return found
 
     def faults(self, kind):
         return [fault for fault in self.report["faults"] if fault["kind"] == kind]

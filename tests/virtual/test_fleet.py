@@ -9,6 +9,12 @@ import pytest
 
 COTIME = Path(os.environ["COTIME_PREFIX"]) / "bin" / "cotime"
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
+WITHOUT_DROPOUTS = [
+    *(SCENARIOS / f"{name}.toml" for name in ("ferrowind", "hidden-asymmetry", "demo", "actuators")),
+    SCENARIOS / "cases/lopsided-resume.toml",
+    *sorted(SCENARIOS.glob("dropouts/*.toml")),
+    *sorted(file for file in SCENARIOS.glob("isolation/*.toml") if file.stem != "ring-alone"),
+]
 
 
 def sim(*arguments):
@@ -38,10 +44,22 @@ def test_random_faults_break_no_promise(tmp_path, transport, mode):
     assert report["promises"]["recovery_3s"]["checked"] > 500
 
 
-@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry", "cases/lopsided-resume"])
-def test_no_dropout_in_the_shipped_scenarios(tmp_path, name):
-    report = run_virtual(SCENARIOS / f"{name}.toml", tmp_path, "--hosts", 8, "--seed", 1)
+@pytest.mark.parametrize("scenario", WITHOUT_DROPOUTS, ids=lambda file: file.stem)
+def test_no_dropout_in_the_shipped_scenarios(tmp_path, scenario):
+    report = run_virtual(scenario, tmp_path, "--hosts", 8, "--seed", 1)
     assert report["worst"]["dropouts"]["value"] == 0
+
+
+def test_no_dropout_when_half_of_a_full_host_resumes_at_once(tmp_path):
+    events = """seconds = 9
+guests = 256
+group = [{guests = "0-3", sync_hz = 32}, {guests = "4-5", sync_hz = 512}]
+event = [
+  {kind = "stall", share = 0.001, ms = [2, 8]},
+  {kind = "kill", process = "host", at = 4, until = 4.2},
+  {kind = "pause", guests = "0-127", counter = "frozen", at = 6, until = 7},
+]"""
+    assert run_virtual(written(tmp_path, events), tmp_path, "--seed", 1)["worst"]["dropouts"]["value"] == 0
 
 
 def test_a_printed_schedule_replays_one_host_of_a_fleet(tmp_path):
