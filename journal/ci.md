@@ -32,10 +32,10 @@ are promised only after a second of exchanges. We did not record the stolen span
 |---|---|
 | retry, or fix the seed | hides real faults, and a seed does not fix the hypervisor's timing |
 | skip when time was stolen | the test would check nothing just when the daemon is tried hardest |
-| live, allow no dropout after a guest's first second; in virtual time, allow none at all | chosen |
+| live, allow no dropout after a guest's first second; in virtual time, allow none at all | tried; an independent check found it weaker, since one real defect had shown only live and only in that second |
+| as that, but excuse a dropout in the first second only if the kernel counted 30 ms stolen from one of the run's cores at that moment | chosen |
 
-The virtual test grew from 3 scenarios to 18, and a host of 256 guests. What is lost: a dropout in the first second
-that only the real programs show no longer fails a test. `scripts/bench` still counts it.
+The virtual test grew from 3 scenarios to 18, and a host of 256 guests.
 
 ## The guest that stayed silent
 

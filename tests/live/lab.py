@@ -5,9 +5,12 @@ import math
 import os
 import queue
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
+
+from stolen_time import Freezes
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -19,22 +22,25 @@ class Run:
     output: str
     report: dict
     page: Path
+    freezes: list  # For each, the earliest and latest second of the scenario at which it can have been noted.
 
     def broken(self):
         return {name for name, promise in self.report["promises"].items() if not promise["held"]}
 
     def dropouts(self):
-        """Those that break the promise to ride out 400 ms after a second of exchanges.
+        """Every dropout, but for one in a guest's first second while a core was measurably frozen.
 
-        Within that second, a hypervisor that takes the daemon's core away can cause one. So the tests in
-        virtual time, where nothing does, are the ones that allow none at all.
+        That is an outage which the scenario does not know of, and riding one out is owed only after a
+        second of exchanges.
         """
         found = {}
         for guest in self.report["guests"]:
             assert guest["dropouts"] == len(guest["dropout_spans"]), self.output
             fresh_starts = [each["at"] for each in guest["recoveries"] if each["after"] in ("boot", "pause")]
             for span in guest["dropout_spans"]:
-                if not any(start <= span[0] < start + 1 for start in fresh_starts):
+                young = any(start <= span[0] < start + 1 for start in fresh_starts)
+                frozen = any(first - 0.3 <= span[0] <= last + 0.1 for first, last in self.freezes)
+                if not (young and frozen):
                     found.setdefault(guest["guest"], []).append(span)
         return found
 
@@ -79,19 +85,24 @@ class Lab:
         cores = self.free.get()
         try:
             pinned = ["taskset", "-c", ",".join(map(str, cores))]
-            result = subprocess.run(
-                [*pinned, prefix / "bin/cotime", "sim", scenario, "--out", out],
-                env=os.environ | environment,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-                text=True,
-                check=False,
-            )
+            launched = time.monotonic()
+            with Freezes(cores) as freezes:
+                result = subprocess.run(
+                    [*pinned, prefix / "bin/cotime", "sim", scenario, "--out", out],
+                    env=os.environ | environment,
+                    stdout=subprocess.PIPE,
+                    stderr=subprocess.STDOUT,
+                    text=True,
+                    check=False,
+                )
+            ended = time.monotonic()
         finally:
             self.free.put(cores)
         assert result.returncode in (0, 1), result.stdout
         report = json.loads((out / "report.json").read_text())
-        return Run(result.returncode, result.stdout, report, out / "report.html")
+        latest_start = ended - report["seconds"]
+        seconds = [(moment - latest_start, moment - launched) for moment in freezes.moments]
+        return Run(result.returncode, result.stdout, report, out / "report.html", seconds)
 
 
 def chosen(request, parameter):

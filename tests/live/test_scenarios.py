@@ -38,7 +38,7 @@ def test_every_promise_holds(run):
 
 
 @pytest.mark.parametrize("name", WITHOUT_DROPOUTS)
-def test_no_guest_drops_out_after_a_second_of_exchanges(run):
+def test_no_guest_drops_out(run):
     assert run.dropouts() == {}, run.output
 
 
