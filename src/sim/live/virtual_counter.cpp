@@ -13,7 +13,9 @@ namespace cotime::sim {
 namespace {
 
 constexpr int kLeastSegmentShift = 23;  // About 3 ms.
-constexpr int kMostSegmentBits = 14;    // So a file has at most 256 KiB.
+// So a file has at most 2 MiB, and a segment of a ten-minute run ends within the 10 ms by which a pause's
+// frequency step comes before the resume.
+constexpr int kMostSegmentBits = 17;
 constexpr std::size_t kPageSize = 4096;
 
 template <class T>
