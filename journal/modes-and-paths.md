@@ -1,0 +1,34 @@
+# Polling or windows; ring, lane or both
+
+A polling daemon costs a core, and plants have few. So both daemons were built, and each was run with each path on
+ferrowind.toml (`scripts/bench modes`). CPU comes from programs run by hand, since the injector spins to make its delays.
+[performance.md](../docs/performance.md#modes-and-paths-modes) has the last three runs. These are six earlier ones, at commit
+5040083 and its parent, on an idle 32-vCPU VM. None had a dropout.
+
+| | p99, ns | SYNCED again, ms | CPU in all, % |
+|---|---|---|---|
+| poll, ring | 171 to 195 | 86 to 112 | 118 to 120 |
+| poll, lane | 147 to 179 | 87 to 107 | 117 to 120 |
+| poll, both | 121 to 207 | 85 to 109 | 118 to 120 |
+| windows, ring | 143 to 243 | 99 to 161 | 26 to 29 |
+| windows, lane | 103 to 211 | 106 to 171 | 25 to 30 |
+| windows, both | 109 to 183 | 103 to 186 | 25 to 31 |
+
+## Pinning hid the cost of windows
+
+The same runs had windows at 62 to 74% beside chrony's 42 to 53%. The difference was that the peers' benchmark pins nothing. Counting
+timeouts showed why: 0.20 a round unpinned, 0.10 with the daemon pinned but agents allowed on its core, and 0.03 with them kept off it, on six busy cores.
+On idle cores it was 0.6 to 0.7. An agent that wakes on the daemon's core spins for a reply that it is itself holding up.
+Raising the daemon's priority to nice -15 gave 0.14, so that was no cure. The agent now gives way to the daemon, and unpinned
+windows fell from 64 to 68% to between 31 and 40%. The baseline's own figure ranged from 30 to 94% on different VMs, so only the timeouts' fall, to between 0.16 and 0.28, is firm.
+The suite gained an unpinned case.
+
+## The choice
+
+**Polling stays the default.** Windows cost a quarter of the CPU and had no more error, which we had not expected. But they
+recover later, 106 to 119 ms with both paths against 83 to 99. And unpinned, as a default must be, they left SYNCED in two of three runs with no fault at
+all, and once took 0.96 s to sync. Dropouts come first. With the daemon pinned and guests kept off its core, windows are
+the better choice where no core can be spared.
+
+**Both paths stay the default.** The paths cost the same CPU, and their errors overlap. So the choice rests on faults: no
+neighbour can delay or forge a lane, and the ring remains if the lane fails.
