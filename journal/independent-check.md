@@ -40,6 +40,29 @@ Two runs of `tests/audit/audit.py`, each 5 minutes and 478 million readings, on 
 dead agent's overshoot, and the second only the false alarm above. On those starved cores the worst guest had up to 3 dropouts in a run, and took up to
 2.7 s to recover. On quiet cores `ferrowind.toml` and `hidden-asymmetry.toml` had none.
 
+## The repeat, after the last fixes
+
+On `e88f174`, on otherwise idle 8-core cloud VMs (AMD EPYC; speeds may differ between them). Each was run once, on fresh seeds.
+
+The whole check took 9 minutes, and its 11 scenarios had no breach and no dropout, `unvouched-regions.toml` among them. That was 513 million readings, 1,333 recoveries,
+224 short outages, 2,320 acknowledged saves and 61 checks for a herd. The slowest recovery took 0.36 s, and the largest leap was 2.9 µs. The twenty machines
+were [run again too](fleet.md#the-repeat), and found a defect of the simulator.
+
+`ferrowind.toml` under the simulator's own judge held every promise in all ten runs. The figures are the worst guest's:
+
+| transport | seed | dropouts | p99, ns | worst, ns | recovery, ms | wait in the saturated ring, ns |
+|---|---|---|---|---|---|---|
+| default | 749211688 | 0 | 135 | 231 | 74.6 | 4,095 |
+| default | 623620724 | 0 | 109 | 208 | 87.8 | 4,095 |
+| default | 173027948 | 0 | 143 | 239 | 93.9 | 4,095 |
+| default | 592280576 | 0 | 115 | 221 | 100.4 | 4,095 |
+| default | 855820089 | 0 | 125 | 233 | 96.0 | 4,095 |
+| ring | 35574110 | 0 | 123 | 222 | 100.2 | 4,223 |
+| ring | 535536509 | 0 | 123 | 218 | 91.1 | 4,095 |
+| ring | 162652088 | 0 | 135 | 228 | 99.4 | 4,223 |
+| ring | 430756864 | 0 | 123 | 209 | 91.0 | 4,223 |
+| ring | 97637337 | 0 | 123 | 277 | 96.9 | 4,223 |
+
 ## Tests that their authors changed
 
 - **The store's bit flips are fewer:** in zero bytes past the header it flips one bit in nine, and some of those bytes have a meaning. We ran the full sweep
@@ -48,3 +71,15 @@ dead agent's overshoot, and the second only the false alarm above. On those star
   got its own limit.
 - **The hidden-asymmetry test** leaves out the bound before second 20, but now checks status and true error too. It is stricter where the scenario makes its claim.
 - **The VM test takes no reading while the emulator stops.** That is weaker, and the manual says so.
+
+At the repeat, the later changes:
+
+| change | verdict |
+|---|---|
+| Our inspector starts afresh when a clock leaves an unbounded spell over 10 µs on the other side | **Weaker.** It does not ask whether the counter jumped, so it misses a real overshoot of over 10 µs if a thread's first bounded reading is already past zero. On made-up records it missed 50 µs, but found 5 µs, and found 50 µs after one bounded reading on the near side. It hid nothing in the fleet's repeat: without that line, the 13.7 billion readings still had no overshoot |
+| The judge fails a guest whose readers never open the clock | Stricter |
+| The judge excuses a crossing between two readings that a freeze or jump came between | Slightly weaker, and right. It needs the fault to have ended just there, and reports what it excused. It does not compare the jump with the crossing, and for the next 100 ms the correction back is not watched |
+| The live tests excused every dropout in a guest's first second | **Weaker,** in the very span where a defect had shown only live. It was replaced by the next |
+| They excuse one there only if the kernel counted 30 ms stolen from one of the run's cores at about that time | As strict as at first where nothing is stolen. "About" is 0.4 s plus the simulator's starting and ending time, and any of the run's cores counts, so a much disturbed machine excuses more. Virtual time now allows no dropout in 18 scenarios, not 3. Judged by reading it |
+| Our recorder holds a stamp no longer than the reader has lived | As strict. A short life gets more conversions, of younger stamps, and after 12 s nothing differs |
+| `.ci/run` lints beside the sanitizers; edits of tests for lint | As strict: all three stages must still pass, and no assertion changed |
