@@ -20,7 +20,8 @@ The same runs had windows at 62 to 74% beside chrony's 42 to 53%. The difference
 timeouts showed why: 0.20 a round unpinned, 0.10 with the daemon pinned but agents allowed on its core, and 0.03 with them kept off it, on six busy cores.
 On idle cores it was 0.6 to 0.7. An agent that wakes on the daemon's core spins for a reply that it is itself holding up.
 Raising the daemon's priority to nice -15 gave 0.14, so that was no cure. The agent now gives way to the daemon, and unpinned
-windows fell from 64 to 68% to between 31 and 40%. The baseline's own figure ranged from 30 to 94% on different VMs, so only the timeouts' fall, to between 0.16 and 0.28, is firm.
+windows fell from 64 to 68% to between 31 and 40%. But those were different VMs, and the unchanged baseline fell as much between them.
+On the second VM its CPU was no higher, though it had 0.27 to 0.53 timeouts a round against 0.16 to 0.28. So a gain in CPU is not shown.
 The suite gained an unpinned case.
 
 ## The choice
