@@ -48,3 +48,7 @@ suspect that the scheduler kept the two together, but did not show it.
 On 14 busy cores, clang-tidy took 62 CPU-minutes and the ASan build and run 27. No check dominates clang-tidy: the
 dearest is 6% of the time, and nearly all of it goes on other people's headers. So we kept every check, and run it beside
 the sanitizers, whose last long compilations and tests leave most cores idle.
+
+The first whole run, in a fresh clone on 32 cores, passed in 16 min 33 s: 556 s for the tests, then 422 s for the
+sanitizers with 325 s of lint beside them. Other builds took 40 CPU-minutes during those two. It used 191 CPU-minutes,
+so on 2 cores it would take about an hour and a half; we have not run that.
