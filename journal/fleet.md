@@ -109,3 +109,15 @@ The guest's counter file had +15.5 ppm from 534.933 s and +24.2 ppm only from 53
 The guest did what the manual says of a false envelope: an exchange contradicted it 0.14 s later, and it started afresh. The first run had the same faults, and no such breach.
 
 `5a15209` makes those segments 6.5 ms long, and the same file then has the whole step by 534.952 s.
+
+To test the explanation, 8 guests got 48 frozen pauses of 0.5 s in their first 100 s, each with a step of 24 ppm, and only the run's length or the simulator was changed:
+
+| simulator | length | segment | SYNCED readings outside their bound |
+|---|---|---|---|
+| before | 100 s | 6.5 ms | 0 |
+| before | 215 s | 26 ms | 0 |
+| before | 430 s | 52 ms | 9,639 |
+| `5a15209` | 430 s | 6.5 ms | 0 |
+
+The host with seed 111 was then run once more on `5a15209`, alone, on 4 cores of another machine. Every promise held, in 681,737,859 readings and 1,139 recoveries.
+The other 19 were not run again. The simulator can still do this in longer runs and very short pauses, as its manual says.
