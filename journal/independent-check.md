@@ -76,7 +76,7 @@ At the repeat, the later changes:
 
 | change | verdict |
 |---|---|
-| Our inspector starts afresh when a clock leaves an unbounded spell over 10 µs on the other side | **Weaker.** It does not ask whether the counter jumped, so it misses a real overshoot of over 10 µs if a thread's first bounded reading is already past zero. On made-up records it missed 50 µs, but found 5 µs, and found 50 µs after one bounded reading on the near side. It hid nothing in the fleet's repeat: without that line, the 13.7 billion readings still had no overshoot |
+| Our inspector starts afresh when a clock leaves an unbounded spell over 10 µs on the other side | **Weaker.** It does not ask whether the counter jumped, so it misses a real overshoot of over 10 µs if a thread's first bounded reading is already past zero. On made-up records it missed 50 µs, but found 5 µs, and found 50 µs after one bounded reading on the near side. It hid nothing in the fleet's repeat: without that line, the 13.7 billion readings still had no overshoot. So the line was taken out again, and two jumps in one unbounded spell can raise a false alarm |
 | The judge fails a guest whose readers never open the clock | Stricter |
 | The judge excuses a crossing between two readings that a freeze or jump came between | Slightly weaker, and right. It needs the fault to have ended just there, and reports what it excused. It does not compare the jump with the crossing, and for the next 100 ms the correction back is not watched |
 | The live tests excused every dropout in a guest's first second | **Weaker,** in the very span where a defect had shown only live. It was replaced by the next |

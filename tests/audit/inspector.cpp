@@ -185,8 +185,6 @@ class Inspector {
   void check_overshoot(const Reading& reading, bool continues) {
     if (!continues || !reading.bounded() || (arrived_ != 0 && reading.before - arrived_ > 100'000'000))
       side_ = 0;
-    // A second jump in one unbounded spell may leave the count as it is, and the clock far on the other side.
-    if (!last_.bounded() && side_ * reading.off() < -10'000) side_ = 0;
     if (!reading.set()) return;
     if (side_ == 0 && std::abs(reading.off()) > 10'000) {
       side_ = reading.off() > 0 ? 1 : -1;
