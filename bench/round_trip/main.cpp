@@ -2,8 +2,6 @@
 //
 // The last of the inherited cores answers, as the simulator's daemon does, and each other core asks in turn.
 // With `two_lines` each side writes a cache line of its own, as a lane does. With `one_line` they share one.
-#include <sched.h>
-
 #include <atomic>
 #include <chrono>
 #include <iostream>
@@ -23,16 +21,6 @@ constexpr int kTripsInBatch = 100;
 struct alignas(128) Line {  // Processors fetch lines in pairs.
   std::atomic<int> value{0};
 };
-
-std::vector<int> inherited_cores() {
-  cpu_set_t allowed;
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) throw_errno("cannot read the CPU affinity");
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
-  }
-  return cores;
-}
 
 void await(const Line& line, int value) {
   while (line.value.load(std::memory_order_acquire) != value) {
@@ -76,7 +64,7 @@ nlohmann::json over_pairs(const std::vector<int>& cores, Line& question, Line& a
 }
 
 int run() {
-  const std::vector<int> cores = inherited_cores();
+  const std::vector<int> cores = platform::inherited_cores();
   if (cores.size() < 2) throw std::runtime_error("a round trip needs two cores");
   Line first;
   Line second;

@@ -57,6 +57,16 @@ void notify_supervisor(std::string_view state) {
            static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path.size()));
 }
 
+std::vector<int> inherited_cores() {
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) throw_errno("cannot read the CPU affinity");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
+
 void prepare_timing_thread(int cpu) {
   ::prctl(PR_SET_NAME, "cotime-timing");
   ::prctl(PR_SET_TIMERSLACK, 1UL);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "base/time.h"
 #include "platform/mapping.h"
@@ -22,6 +23,9 @@ class StopSignal {
 
 // Sends a state such as "READY=1" or "WATCHDOG=1" to systemd, if that started this process.
 void notify_supervisor(std::string_view state);
+
+// The cores that the calling thread may run on, in order.
+[[nodiscard]] std::vector<int> inherited_cores();
 
 // Asks for punctual wake-ups, and pins the calling thread unless `cpu` is negative.
 void prepare_timing_thread(int cpu);

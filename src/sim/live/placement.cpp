@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
+#include "platform/process.h"
 
 namespace cotime::sim {
 namespace {
@@ -36,16 +37,6 @@ std::vector<int> unreserved(std::vector<int> cores) {
   return cores;
 }
 
-std::vector<int> inherited_cores() {
-  cpu_set_t allowed;
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) throw_errno("cannot read the CPU affinity");
-  std::vector<int> cores;
-  for (int core = 0; core < CPU_SETSIZE; ++core) {
-    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
-  }
-  return cores;
-}
-
 bool has_busy_senders(const Scenario& scenario) {
   return std::ranges::any_of(scenario.events, [](const Event& event) {
     return event.as<Neighbours>() != nullptr || event.as<Rogue>() != nullptr;
@@ -55,7 +46,7 @@ bool has_busy_senders(const Scenario& scenario) {
 }  // namespace
 
 Placement::Placement(const Scenario& scenario)
-    : shared_(inherited_cores()), actuator_cores_(scenario.guests.size()) {
+    : shared_(platform::inherited_cores()), actuator_cores_(scenario.guests.size()) {
   if (shared_.size() < 2) throw std::runtime_error("the daemon and its guests need two cores between them");
   daemon_core_ = reserve();
   if (has_busy_senders(scenario) && unreserved(shared_).size() > 2) senders_core_ = reserve();
