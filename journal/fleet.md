@@ -120,4 +120,8 @@ To test the explanation, 8 guests got 48 frozen pauses of 0.5 s in their first 1
 | `5a15209` | 430 s | 6.5 ms | 0 |
 
 The host with seed 111 was then run once more on `5a15209`, alone, on 4 cores of another machine. Every promise held, in 681,737,859 readings and 1,139 recoveries.
-The other 19 were not run again. The simulator can still do this in longer runs and very short pauses, as its manual says.
+The other 19 were not run again.
+
+Finer segments only moved the limit, to runs of 14 minutes and pauses of a few milliseconds; a pause that struck late could also have its step before it. So the table no longer
+holds those steps, and the simulator rewrites it while the guest is stopped. `scenarios/cases/brief-migrations.toml`, with pauses of 0.2 and 1 ms, had 160 readings outside their
+bound before that and none after, in one run each.

@@ -52,7 +52,8 @@ struct alignas(64) CounterHeader {
   std::uint64_t origin_ticks;   // Not after any tick that is read.
   std::uint64_t segment_shift;  // Each segment lasts 2^segment_shift ticks; the last lasts for ever.
   std::uint64_t segment_count;
-  // Changes only while the whole guest is stopped. This is how the counter freezes or jumps.
+  // Changes only while the whole guest is stopped. This is how the counter freezes or jumps. The segments
+  // may be rewritten then too, but only along with this.
   std::atomic<std::int64_t> offset_ns;
 };
 
@@ -73,12 +74,11 @@ class Counter {
       return raw_time(ticks_to_ns(kTicks(), scale_));
     for (;;) {
       const std::int64_t offset = header_->offset_ns.load(std::memory_order_acquire);
-      const std::uint64_t ticks = kTicks();
-      // A thread that was stopped in between would otherwise pair new ticks with the old offset. Stopping
-      // happens between instructions, so program order is enough here.
+      const std::int64_t count = mapped(kTicks());
+      // A thread that was stopped in between would otherwise mix the old offset with new ticks or segments.
+      // Stopping happens between instructions, so program order is enough here.
       std::atomic_signal_fence(std::memory_order_seq_cst);
-      if (header_->offset_ns.load(std::memory_order_acquire) == offset)
-        return raw_time(offset + mapped(ticks));
+      if (header_->offset_ns.load(std::memory_order_acquire) == offset) return raw_time(offset + count);
     }
   }
 

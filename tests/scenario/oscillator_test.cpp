@@ -47,6 +47,19 @@ TEST(Oscillator, ItsCounterFileFollowsItAndNeverGoesBack) {
   }
 }
 
+TEST(Oscillator, AStepMadeInTheFileLeadsWhereThePlannedOneDoes) {
+  constexpr int kShift = 22;
+  constexpr auto kScale = static_cast<std::uint64_t>(0x1p56 / 2.6);
+  const Scenario scenario =
+      scenario_with("[[event]]\nkind = 'pause'\ncounter = 'frozen'\nat = 3\nuntil = 4\nstep_ppm = -20");
+  const auto planned = Oscillator::of_guest(scenario, 0).counter_segments(kScale, kShift, 0s);
+  auto made = Oscillator::of_guest_unpaused(scenario, 0).counter_segments(kScale, kShift, 0s);
+  const auto resume = static_cast<std::size_t>(4e9 * 2.6) >> kShift;
+  step_frequency(std::span(made).subspan(resume), kScale, kShift, -20);
+  for (std::size_t i = resume; i < made.size(); ++i)
+    ASSERT_NEAR(made[i].start_ns - made[resume].start_ns, planned[i].start_ns - planned[resume].start_ns, 2);
+}
+
 TEST(Oscillator, FindsWhereItLeavesTheEnvelope) {
   const auto excursions = [](const std::string& event) { return steady_with(event).excursions({}, {}); };
   EXPECT_THAT(excursions("kind = 'frequency'\nat = 3\nstep_ppm = 0.24"), IsEmpty());

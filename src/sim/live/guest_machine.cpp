@@ -44,8 +44,8 @@ GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
     : setting_(setting),
       number_(number),
       board_(setting.board.guest(number)),
-      counter_(setting.workspace.guest(number), Oscillator::of_guest(setting.scenario, number), setting.board,
-               setting.scenario.length),
+      counter_(setting.workspace.guest(number), Oscillator::of_guest_unpaused(setting.scenario, number),
+               setting.board, setting.scenario.length),
       agent_(fmt::format("the agent of guest {}", number), agent_launch(setting, number)) {
   std::filesystem::create_directories(Workspace::disk(setting.workspace.guest(number)));
   make_reader_logs(setting, number);
@@ -82,6 +82,7 @@ void GuestMachine::power_off() {
 }
 
 void GuestMachine::end_pause(const Pause& pause) {
+  if (pause.step_ppm != 0) counter_.step_frequency(pause.step_ppm);
   if (holds.frozen == 0 && frozen_at_) counter_.set(*std::exchange(frozen_at_, std::nullopt));
   counter_.add(pause.jump);
   if (frozen_at_) *frozen_at_ += pause.jump;

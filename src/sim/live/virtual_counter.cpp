@@ -13,9 +13,7 @@ namespace cotime::sim {
 namespace {
 
 constexpr int kLeastSegmentShift = 23;  // About 3 ms.
-// So a file has at most 2 MiB, and a segment of a ten-minute run ends within the 10 ms by which a pause's
-// frequency step comes before the resume.
-constexpr int kMostSegmentBits = 17;
+constexpr int kMostSegmentBits = 17;    // So a file has at most 2 MiB.
 constexpr std::size_t kPageSize = 4096;
 
 template <class T>
@@ -27,7 +25,9 @@ platform::Mapping make_counter(const std::filesystem::path& path, const Oscillat
                                const Board& board, Nanos length) {
   const int shift = std::max(kLeastSegmentShift,
                              static_cast<int>(std::bit_width(board.ticks_in(length))) - kMostSegmentBits);
-  const auto segments = oscillator.counter_segments(board.tick_scale, shift, Nanos::zero());
+  // A segment has the mean frequency of its span. The file lags by one, so no change comes before its time.
+  const Nanos lag{platform::ticks_to_ns(std::uint64_t{1} << shift, board.tick_scale)};
+  const auto segments = oscillator.counter_segments(board.tick_scale, shift, -lag);
   const platform::CounterHeader header{.magic = platform::CounterHeader::kMagic,
                                        .segment_shift = static_cast<std::uint64_t>(shift),
                                        .segment_count = segments.size()};
@@ -74,10 +74,25 @@ std::uint64_t measure_tick_scale() {
 
 VirtualCounter::VirtualCounter(const std::filesystem::path& machine, const Oscillator& oscillator,
                                const Board& board, Nanos length)
-    : counter_(make_counter(Workspace::counter(machine), oscillator, board, length)),
+    : tick_scale_(board.tick_scale),
+      counter_(make_counter(Workspace::counter(machine), oscillator, board, length)),
       vmclock_(make_vmclock(Workspace::vmclock(machine))) {
   keep_from_children(counter_);
   keep_from_children(vmclock_);
+}
+
+void VirtualCounter::step_frequency(double ppm) {
+  platform::CounterHeader& file = header();
+  const std::uint64_t elapsed = platform::ordered_ticks() - file.origin_ticks;
+  const std::uint64_t index = std::min(elapsed >> file.segment_shift, file.segment_count - 1);
+  const auto rest =
+      std::span(reinterpret_cast<platform::CounterSegment*>(&file + 1), file.segment_count).subspan(index);
+  const auto into_segment = [&] {
+    return Nanos{platform::ticks_to_ns(elapsed - (index << file.segment_shift), rest.front().scale)};
+  };
+  const Nanos before = into_segment();
+  sim::step_frequency(rest, tick_scale_, static_cast<int>(file.segment_shift), ppm);
+  add(before - into_segment());
 }
 
 void VirtualCounter::bump_marker() { ++vmclock_.as<platform::VmclockPage>().disruption_marker; }

@@ -28,11 +28,13 @@ class VirtualCounter {
   // Each requires that no thread of the machine can run.
   void set(RawTime value) { add(value - now()); }
   void add(Nanos jump) { header().offset_ns += jump.count(); }
+  void step_frequency(double ppm);  // From now on, with no jump.
   void bump_marker();
 
  private:
   [[nodiscard]] platform::CounterHeader& header() const { return counter_.as<platform::CounterHeader>(); }
 
+  std::uint64_t tick_scale_;
   platform::Mapping counter_;
   platform::Mapping vmclock_;
 };

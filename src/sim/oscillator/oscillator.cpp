@@ -25,7 +25,7 @@ struct Change {
 };
 
 // Every moment at which a new line starts.
-std::map<Nanos, Change> changes_of(const Scenario& scenario, std::size_t guest) {
+std::map<Nanos, Change> changes_of(const Scenario& scenario, std::size_t guest, bool with_pauses) {
   std::map<Nanos, Change> changes;
   const Nanos tread = std::max(kTread, scenario.length / kMaxTreads);
   for (Nanos at{0}; at < scenario.length; at += tread) changes.emplace_hint(changes.end(), at, Change{});
@@ -44,15 +44,29 @@ std::map<Nanos, Change> changes_of(const Scenario& scenario, std::size_t guest) 
     // A little before the resume, so that the guest never runs on the old frequency afterwards.
     if (const auto* pause = event.as<Pause>(); pause != nullptr && pause->step_ppm != 0) {
       for (const Span& span : event.occurrences())
-        changes[span.until - std::min<Nanos>(span.length() / 2, 10ms)].step_ppm += pause->step_ppm;
+        changes[span.until - std::min<Nanos>(span.length() / 2, 10ms)].step_ppm +=
+            with_pauses ? pause->step_ppm : 0;
     }
   }
   return changes;
 }
 
+std::uint64_t scale_with(std::uint64_t tick_scale, double gain) {
+  return tick_scale + static_cast<std::uint64_t>(std::llround(static_cast<double>(tick_scale) * gain));
+}
+
+// Starts each segment where the last one ends. Fractions of a nanosecond are carried, so no error builds up.
+void join(std::span<platform::CounterSegment> segments, int segment_shift) {
+  Int128 start = Int128{segments.front().start_ns} << platform::kTickShift;
+  for (platform::CounterSegment& segment : segments) {
+    segment.start_ns = static_cast<std::int64_t>(start >> platform::kTickShift);
+    start += Int128{segment.scale} << segment_shift;
+  }
+}
+
 }  // namespace
 
-Oscillator::Oscillator(const Scenario& scenario, const GuestSetup& setup, std::size_t guest)
+Oscillator::Oscillator(const Scenario& scenario, const GuestSetup& setup, std::size_t guest, bool with_pauses)
     : length_(scenario.length) {
   constexpr double kTurn = 2 * std::numbers::pi;
   Random random(scenario.seed, {kOscillatorStream, guest});
@@ -60,7 +74,7 @@ Oscillator::Oscillator(const Scenario& scenario, const GuestSetup& setup, std::s
   const double phase = random.fraction() * kTurn;
   double ramp = 0;
   Line last;
-  for (const auto& [at, change] : changes_of(scenario, guest)) {
+  for (const auto& [at, change] : changes_of(scenario, guest, with_pauses)) {
     const double passed = in_seconds(at - last.from);
     ppm += ramp * passed + change.step_ppm + random.normal(setup.walk_ppb / 1000 * std::sqrt(passed));
     ramp += change.ramp_ppm_per_s;
@@ -71,11 +85,15 @@ Oscillator::Oscillator(const Scenario& scenario, const GuestSetup& setup, std::s
 }
 
 Oscillator Oscillator::of_guest(const Scenario& scenario, std::size_t guest) {
-  return {scenario, scenario.guests.at(guest), guest};
+  return {scenario, scenario.guests.at(guest), guest, true};
+}
+
+Oscillator Oscillator::of_guest_unpaused(const Scenario& scenario, std::size_t guest) {
+  return {scenario, scenario.guests.at(guest), guest, false};
 }
 
 Oscillator Oscillator::of_host(const Scenario& scenario) {
-  return {scenario, GuestSetup{.frequency_ppm = {}, .sine_ppm = 0, .walk_ppb = 0}, kHost};
+  return {scenario, GuestSetup{.frequency_ppm = {}, .sine_ppm = 0, .walk_ppb = 0}, kHost, false};
 }
 
 const Oscillator::Line& Oscillator::line_at(Nanos time) const {
@@ -102,16 +120,13 @@ std::vector<platform::CounterSegment> Oscillator::counter_segments(std::uint64_t
     return origin + Nanos{platform::ticks_to_ns(index * ticks, tick_scale)};
   };
   std::vector<platform::CounterSegment> segments;
-  // Fractions of a nanosecond are carried over, so that the segments join and no error builds up.
-  Int128 start = Int128{count_at(origin).count()} << platform::kTickShift;
   for (std::size_t index = 0; index == 0 || time_of(index - 1) < length_; ++index) {
     const Span span{time_of(index), time_of(index + 1)};
     const double gain = (gained_ns_at(span.until) - gained_ns_at(span.at)) / 1e9 / in_seconds(span.length());
-    const std::uint64_t scale =
-        tick_scale + static_cast<std::uint64_t>(std::llround(static_cast<double>(tick_scale) * gain));
-    segments.push_back({static_cast<std::int64_t>(start >> platform::kTickShift), scale});
-    start += Int128{scale} * ticks;
+    segments.push_back({.scale = scale_with(tick_scale, gain)});
   }
+  segments.front().start_ns = count_at(origin).count();
+  join(segments, segment_shift);
   return segments;
 }
 
@@ -137,6 +152,16 @@ std::vector<Nanos> Oscillator::excursions(const sync::Envelope& envelope,
     most = std::min({most + drift, line.ppm + envelope.step_ppm, envelope.max_ppm});
   }
   return moments;
+}
+
+void step_frequency(std::span<platform::CounterSegment> segments, std::uint64_t tick_scale, int segment_shift,
+                    double ppm) {
+  const auto step = static_cast<std::int64_t>(static_cast<double>(tick_scale) * ppm * 1e-6);
+  const std::uint64_t least = scale_with(tick_scale, -kMaxPpm * 1e-6);
+  const std::uint64_t most = scale_with(tick_scale, kMaxPpm * 1e-6);
+  for (platform::CounterSegment& segment : segments)
+    segment.scale = std::clamp(segment.scale + static_cast<std::uint64_t>(step), least, most);
+  join(segments, segment_shift);
 }
 
 RawTime counter_at_boot(const Scenario& scenario, std::size_t guest, std::size_t boot) {

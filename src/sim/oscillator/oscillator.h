@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "platform/counter.h"
@@ -14,6 +15,8 @@ namespace cotime::sim {
 class Oscillator {
  public:
   [[nodiscard]] static Oscillator of_guest(const Scenario& scenario, std::size_t guest);
+  // The same, less the pauses' steps of frequency. A live run makes those itself, while the guest is stopped.
+  [[nodiscard]] static Oscillator of_guest_unpaused(const Scenario& scenario, std::size_t guest);
   // Exact, except for `reference` events.
   [[nodiscard]] static Oscillator of_host(const Scenario& scenario);
 
@@ -23,7 +26,6 @@ class Oscillator {
 
   // The segments of a counter file that counts as count_at() does. `tick_scale` is true nanoseconds per tick
   // (see platform::kTickShift), and `origin` is the time of the file's origin_ticks, which may be negative.
-  // A pause's step_ppm falls inside the pause if that lasts at least two segments.
   [[nodiscard]] std::vector<platform::CounterSegment> counter_segments(std::uint64_t tick_scale,
                                                                        int segment_shift, Nanos origin) const;
 
@@ -42,12 +44,16 @@ class Oscillator {
   [[nodiscard]] const Line& line_at(Nanos time) const;
   [[nodiscard]] double gained_ns_at(Nanos time) const;
 
-  Oscillator(const Scenario& scenario, const GuestSetup& setup, std::size_t guest);
+  Oscillator(const Scenario& scenario, const GuestSetup& setup, std::size_t guest, bool with_pauses);
 
   Nanos length_{};
   std::vector<Line> lines_;
   mutable std::size_t last_used_ = 0;  // So an oscillator is for one thread.
 };
+
+// Makes the segments run `ppm` faster from the first one's start, and joins them up again.
+void step_frequency(std::span<platform::CounterSegment> segments, std::uint64_t tick_scale, int segment_shift,
+                    double ppm);
 
 // The counter's value when the guest boots for the (boot + 1)th time.
 [[nodiscard]] RawTime counter_at_boot(const Scenario& scenario, std::size_t guest, std::size_t boot);
