@@ -37,3 +37,36 @@ restart 13.9 million, and two publications 11.6 million. All faults at once were
 
 The ring's model is clean for three senders on two slots, and for two senders with a rogue that writes twice. Three senders with that rogue did not
 finish in 40 s on a busy machine. Serving tickets in order, stamping before copying and skipping the checksum are each found within 7,000 states.
+
+## The late flip that shows as a step
+
+One fleet run saw a leap of 6.4 µs, half of what a 1% slew had left to correct. The writer looked at the counter, found its spare fresh, and
+was then held up before the store. The injector could not aim there. A test that interrupts the writer every 50 µs, at whatever instruction,
+and moves the counter 8 ms, found 500 steps in 20,000 stalls.
+
+**No page can close this whole while readers keep no shared state.** A reading is a function of the page and the counter. A store can land at
+any later moment, so it makes no step only if the function is the same before and after at every later moment; then the clock is never steered.
+What is left is to tie the store to time, or to let readers agree on when it landed.
+
+| Option | Outcome |
+|---|---|
+| Cap what one publication can add | Rejected on arithmetic: 30 s in steps of 1 µs is 30 million publications, in a recovery of 100 ms. |
+| Start the slew in the future | Rejected: a longer stall steps all the same, and released readers take a counter below the start for a jump back. |
+| Readers work out the flip's moment from each other's marks | Not built. It could close the gap, but each handle would read the folder whenever it met an unsettled entry, a liar could void any correction, and released libraries would not take part. |
+| A restartable sequence (rseq) | Ends the steps in the test: 0 in 20,000. But the kernel does not know when the hypervisor takes the processor away, and on a VM that is most stalls. |
+| That, and a timer of 20 µs whose signal abandons the sequence | Chosen. A timer that ran out during the stall interrupts as soon as the processor is back. |
+
+`experiments/late_store` widens the window to 3 µs and counts this VM's own stalls in it, for 12 s, while other cores were building.
+
+| Stores that landed late | of | over 5 µs | over 30 µs | over 100 µs | worst |
+|---|---|---|---|---|---|
+| plain, on a core of its own | 344,618 | 328 | 272 | 113 | 265 µs |
+| sequence | 345,992 | 204 | 165 | 63 | 340 µs |
+| sequence and timer | 342,920 | 6 | 0 | 0 | 7.5 µs |
+| plain, beside an endless loop | 154,913 | 170 | 139 | 99 | 8,065 µs |
+| sequence | 155,441 | 74 | 41 | 3 | 870 µs |
+| sequence and timer | 152,382 | 5 | 0 | 0 | 15.6 µs |
+
+The timer costs six system calls, so a course that could add 50 ns at most goes without. The old loop also gave up after three rewrites and
+flipped whatever the time; now each attempt doubles the allowance. The holding course after a disruption, and the raised one after a late flip,
+had no last look at all, and go the same way now.

@@ -5,6 +5,7 @@
 #include <system_error>
 
 #include "base/errors.h"
+#include "clock/prompt_store.h"
 #include "platform/owner_lock.h"
 
 namespace cotime::clock {
@@ -19,7 +20,12 @@ constexpr Nanos kRounding{2};
 
 // At the pace of a SYNCED slew, this much lateness makes a step of under a nanosecond.
 constexpr Nanos kFreshFor{2000};
-constexpr int kMostRewrites = 3;
+// Leaves time to set the timer, which on a VM leaves the guest.
+constexpr int kFuseOverFreshness = 10;
+// Each attempt allows twice the lateness of the last, so that the slowest machine gets through.
+constexpr Nanos kMostAllowed = std::chrono::seconds{1};
+// A course that cannot add more than this is not worth a fuse. Few do while the clock is SYNCED.
+constexpr Nanos kSlightStep{50};
 
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
 platform::Descriptor lock_page(const std::filesystem::path& page) {
@@ -66,6 +72,16 @@ platform::Mapping open_page(const std::filesystem::path& path, const Sources& so
 
 bool is_set(const Course& course) { return course.ceiling != Status::kUnsynced; }
 
+// Whether `next`, shown up to a second late, could be more than slightly ahead of `shown`.
+bool could_step(const Course& shown, const Course& next) {
+  if (!is_set(shown) || !is_set(next) || shown.epoch != next.epoch) return false;
+  for (Nanos late = std::chrono::seconds{1}; late > kFreshFor; late /= 8) {
+    const RawTime then = next.slew.anchor + late;
+    if (time_at(next, then) - held_time(shown, then) > kSlightStep) return true;
+  }
+  return false;
+}
+
 Disruption difference(const Markers& seen, const Markers& accounted) {
   if (seen.vmclock != accounted.vmclock || seen.region != accounted.region) return Disruption::kMarker;
   return seen.alarm != accounted.alarm ? Disruption::kAlarm : Disruption::kNone;
@@ -98,7 +114,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   translation_ = {};
   accounted_ = surroundings_.markers();
   write_spare(entry_);
-  flip(true);
+  page_.head_word.store(Head::of(page_.head().generation() + 1, true).word);
 }
 
 // A marker in a new file starts from zero, so any other value there is news.
@@ -118,7 +134,7 @@ void Writer::region_replaced() {
   if (unreported_ == Disruption::kNone) unreported_ = difference(surroundings_.markers(), accounted_);
   follow_sources();
   // Readers must not move on to the new file's markers as if nothing had happened in the old one.
-  if (unreported_ != Disruption::kNone) hold(counter().now(), surroundings_.markers());
+  if (unreported_ != Disruption::kNone) hold(surroundings_.markers());
 }
 
 Disruption Writer::check() {
@@ -130,25 +146,41 @@ Disruption Writer::check() {
   if (found == Disruption::kNone && host_is_ahead(host, reading_at(entry_.course, now)))
     found = Disruption::kHostAhead;
   latest_ = now;
-  // The counter is read again, since `now` may be from before the disruption that the markers show.
-  if (found != Disruption::kNone) hold(counter().now(), markers);
+  if (found != Disruption::kNone) hold(markers);
   const Disruption earlier = std::exchange(unreported_, Disruption::kNone);
   return found != Disruption::kNone ? found : earlier;
 }
 
-// Publishes an unbounded course that runs on from the highest reading that anyone has had.
-void Writer::hold(RawTime now, const Markers& markers) {
-  Entry next = entry_;
-  if (is_set(next.course)) {
-    const Line line{now, held_time(next.course, now), next.course.target.rate};
-    next.course = {.target = line, .slew = line, .ceiling = Status::kHoldover, .epoch = next.course.epoch};
+// A slew runs from its start whether or not readers can see it yet, so whatever time passes before the flip
+// reaches them as a step. A spare that has waited is therefore written afresh.
+template <class Write>
+void Writer::flip_promptly(bool settled, bool fused, Write write) {
+  const Head next = Head::of(page_.head().generation() + 1, settled);
+  for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
+    PromptStore store(fused ? std::optional{kFuseOverFreshness * allowed} : std::nullopt);
+    const RawTime written = write();
+    PromptStore::watch();
+    // The counter and the marks are read only once all can see the new head.
+    if (counter().now() - written <= allowed && store.commit(page_.head_word, next.word)) return;
   }
-  ++next.terms.disruptions;
-  next.rebased = 1;
+}
+
+// Publishes an unbounded course that runs on from the highest reading that anyone has had.
+void Writer::hold(const Markers& markers) {
+  const Entry before = entry_;
   accounted_ = markers;
-  latest_ = now;
-  write_spare(next);
-  flip(false);
+  flip_promptly(false, true, [&] {
+    Entry next = before;
+    latest_ = counter().now();
+    if (is_set(next.course)) {
+      const Line line{latest_, held_time(next.course, latest_), next.course.target.rate};
+      next.course = {.target = line, .slew = line, .ceiling = Status::kHoldover, .epoch = next.course.epoch};
+    }
+    ++next.terms.disruptions;
+    next.rebased = 1;
+    write_spare(next);
+    return latest_;
+  });
   settle();
 }
 
@@ -157,18 +189,14 @@ RawTime Writer::next_switch() const {
   return is_set(entry_.course) ? std::max(now, entry_.course.slew.anchor) : now;
 }
 
-// A slew runs from its start whether or not readers can see it yet, so whatever time passes before the flip
-// reaches them as a step. A spare that has waited is therefore written afresh.
 void Writer::publish(const Course& course) {
   faults_.at(Point::kPublishBegin);
   const Entry before = entry_;
   const bool continues = is_set(before.course) && (!is_set(course) || course.epoch == before.course.epoch);
-  RawTime written = write_successor(before, course, continues);
+  const auto write = [&] { return write_successor(before, course, continues); };
+  write();  // Fetches the spare's cache lines, so that the write that counts is quick.
   faults_.at(Point::kPublishWritten);
-  for (int again = 0; again < kMostRewrites && counter().now() - written > kFreshFor; ++again) {
-    written = write_successor(before, course, continues);
-  }
-  flip(!continues);
+  flip_promptly(!continues, could_step(before.course, entry_.course), write);
   faults_.at(Point::kPublishFlipped);
   if (continues) settle();
   faults_.at(Point::kPublishEnd);
@@ -203,11 +231,6 @@ void Writer::write_spare(const Entry& next) {
   entry_ = entry;
 }
 
-// Sequentially consistent, so that the counter and the marks are read only once all can see the new head.
-void Writer::flip(bool settled) {
-  page_.head_word.store(Head::of(page_.head().generation() + 1, settled).word);
-}
-
 void Writer::settle() {
   const std::uint64_t generation = page_.head().generation();
   const Course& course = entry_.course;
@@ -215,15 +238,24 @@ void Writer::settle() {
   RawTime now = counter().now();
   for (int reads = 0; held_time(course, now) < highest; ++reads, now = counter().now()) {
     if (highest - held_time(course, now) <= kLongestWait && reads < kMostWaitingReads) continue;
-    // A course that is nowhere below the one in force needs no settling, however late it comes.
-    Entry raised = entry_;
-    raised.course = restarted(course, std::max(now, course.slew.anchor), highest);
-    latest_ = std::max(latest_, now);
-    write_spare(raised);
-    flip(true);
+    raise(highest);
     return;
   }
   page_.head_word.store(Head::of(generation, true).word, std::memory_order_release);
+}
+
+// A course that is nowhere below the one in force needs no settling.
+void Writer::raise(HostTime value) {
+  const Entry before = entry_;
+  flip_promptly(true, true, [&] {
+    const RawTime now = counter().now();
+    Entry raised = before;
+    if (held_time(before.course, now) < value)
+      raised.course = restarted(before.course, std::max(now, before.course.slew.anchor), value);
+    latest_ = std::max(latest_, now);
+    write_spare(raised);
+    return now;
+  });
 }
 
 // No reading of the old course is later than its value after the flip, unless the counter has gone back. In

@@ -58,12 +58,16 @@ class Writer {
 
  private:
   void follow_sources();
-  void hold(RawTime now, const Markers& markers);
+  void hold(const Markers& markers);
   // Fills the spare with `course`, joined to `before` at the moment that it returns.
   RawTime write_successor(const Entry& before, const Course& course, bool continues);
   void write_spare(const Entry& next);
-  void flip(bool settled);
+  // Calls `write`, which fills the spare and returns the moment that it is meant for, until a flip follows
+  // at once.
+  template <class Write>
+  void flip_promptly(bool settled, bool fused, Write write);
   void settle();
+  void raise(HostTime value);
   [[nodiscard]] HostTime highest_old_reading();
 
   platform::FaultPoints& faults_;

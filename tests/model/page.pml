@@ -5,7 +5,8 @@
  * returned before it began, and no reader ever blocks.
  *
  * Options that plant a fault: NAIVE (two copies, no settling), NO_MARKS, NO_OFFERS, LATE_CLEARED.
- * Not modelled: weak memory ordering, the ring of entries wrapping round, error bounds. */
+ * Not modelled: weak memory ordering, the ring of entries wrapping round, error bounds, and the dropping of a
+ * late flip. That only takes schedules away, and order must hold without it. */
 
 #ifndef JUMPS
 #define JUMPS 0

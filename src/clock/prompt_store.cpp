@@ -1,0 +1,95 @@
+#include "clock/prompt_store.h"
+
+#include <pthread.h>
+#include <sys/rseq.h>
+#include <unistd.h>
+
+#include <csignal>
+
+// The kernel clears a thread's pointer to this description whenever it holds the thread up, and if the thread
+// is inside the sequence, resumes it at the label behind the signature. The arguments are the word, the
+// value, and the address of that pointer.
+extern "C" const rseq_cs cotime_store_sequence;
+extern "C" bool cotime_store_if_watched(std::atomic<std::uint64_t>*, std::uint64_t, const volatile void*);
+static_assert(RSEQ_SIG == 0x53053053);
+asm(R"(
+  .pushsection .text
+  .type cotime_store_if_watched, @function
+cotime_store_if_watched:
+1:  cmpq $0, (%rdx)
+    je 3f
+    xchgq %rsi, (%rdi)
+2:  movl $1, %eax
+    ret
+    .long 0x53053053
+3:  xorl %eax, %eax
+    ret
+  .size cotime_store_if_watched, . - cotime_store_if_watched
+  .popsection
+  .pushsection .data.rel.ro, "aw"
+  .balign 32
+cotime_store_sequence:
+    .long 0, 0
+    .quad 1b, 2b - 1b, 3b
+  .popsection
+)");
+
+namespace cotime::clock {
+namespace {
+
+// The last one is Valgrind's.
+int fuse_signal() { return SIGRTMAX - 1; }
+
+// The C library registers each thread's area. Where it could not, nothing clears the pointer.
+volatile auto& watched_sequence() {
+  return reinterpret_cast<volatile rseq*>(static_cast<char*>(__builtin_thread_pointer()) + __rseq_offset)
+      ->rseq_cs;
+}
+
+void admit_fuse_signal() {
+  struct sigaction action{};
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  action.sa_sigaction = [](int /*signal*/, siginfo_t* info, void* /*context*/) {
+    if (info->si_code == SI_TIMER) static_cast<std::atomic<bool>*>(info->si_value.sival_ptr)->store(true);
+  };
+  ::sigaction(fuse_signal(), &action, nullptr);
+  sigset_t only;
+  ::sigemptyset(&only);
+  ::sigaddset(&only, fuse_signal());
+  ::pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
+}
+
+}  // namespace
+
+PromptStore::PromptStore(std::optional<Nanos> fuse) {
+  if (!fuse) return;
+  admit_fuse_signal();
+  sigevent event{};
+  event.sigev_notify = SIGEV_THREAD_ID;
+  event.sigev_signo = fuse_signal();
+  event.sigev_value.sival_ptr = &burnt_;
+  event._sigev_un._tid = ::gettid();
+  // A user who has run out of timers is better served by a store without a fuse than by none.
+  if (timer_t timer{}; ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) {
+    timer_ = timer;
+    const itimerspec once{{}, {fuse->count() / 1'000'000'000, fuse->count() % 1'000'000'000}};
+    ::timer_settime(timer, 0, &once, nullptr);
+  }
+}
+
+// A signal that is still due arrives as timer_delete() returns, while `burnt_` lives.
+PromptStore::~PromptStore() {
+  watched_sequence() = 0;
+  if (timer_) ::timer_delete(*timer_);
+}
+
+void PromptStore::watch() {
+  watched_sequence() = reinterpret_cast<std::uintptr_t>(&cotime_store_sequence);
+  std::atomic_signal_fence(std::memory_order_seq_cst);
+}
+
+bool PromptStore::commit(std::atomic<std::uint64_t>& word, std::uint64_t value) {
+  return !burnt_.load() && cotime_store_if_watched(&word, value, &watched_sequence());
+}
+
+}  // namespace cotime::clock

@@ -1,0 +1,38 @@
+// A store that is dropped if its thread is held up on the way to it.
+//
+// It is the last instruction of a restartable sequence, which the kernel abandons when it preempts, stops or
+// signals the thread. The kernel knows nothing of a stall in the hypervisor. But a timer that ran out
+// meanwhile interrupts the processor as soon as it runs again, so a fuse turns that stall into a signal.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <ctime>
+#include <optional>
+
+#include "base/time.h"
+
+namespace cotime::clock {
+
+// For one attempt, on one thread.
+class PromptStore {
+ public:
+  // A fuse costs six system calls, and takes SIGRTMAX - 1 for its own.
+  explicit PromptStore(std::optional<Nanos> fuse);
+  PromptStore(const PromptStore&) = delete;
+  PromptStore& operator=(const PromptStore&) = delete;
+  ~PromptStore();
+
+  // Make no system call between this and commit(): some kernels overlook what happens in one.
+  static void watch();
+
+  // False, with nothing stored, if the thread was held up since watch() or the fuse has burnt down.
+  // Otherwise a sequentially consistent store.
+  [[nodiscard]] bool commit(std::atomic<std::uint64_t>& word, std::uint64_t value);
+
+ private:
+  std::optional<timer_t> timer_;
+  std::atomic<bool> burnt_{false};
+};
+
+}  // namespace cotime::clock

@@ -1,0 +1,91 @@
+// A publication that comes late must not show its slew as a step.
+#include <gtest/gtest.h>
+#include <sys/time.h>
+
+#include <csignal>
+
+#include "clock/prompt_store.h"
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+// Runs `stall` on this thread every 50 us, at whatever instruction it has reached.
+class Interruptions {
+ public:
+  explicit Interruptions(std::function<void()> stall) {
+    action = std::move(stall);
+    struct sigaction handler{};
+    handler.sa_flags = SA_RESTART;
+    handler.sa_handler = [](int) {
+      action();
+      if (running) arm(50);
+    };
+    ::sigaction(SIGALRM, &handler, nullptr);
+    running = true;
+    arm(50);
+  }
+  Interruptions(const Interruptions&) = delete;
+  Interruptions& operator=(const Interruptions&) = delete;
+  ~Interruptions() {
+    running = false;
+    arm(0);
+  }
+
+ private:
+  static void arm(int microseconds) {
+    const itimerval once{{}, {0, microseconds}};
+    ::setitimer(ITIMER_REAL, &once, nullptr);
+  }
+
+  static inline std::function<void()> action;
+  static inline std::atomic<bool> running;
+};
+
+// The counter moves only in stalls, and each ends with a reading. So any other change of the clock is a step.
+TEST(Step, NoneFromAStallAtAnyInstructionOfAPublication) {
+  Rig rig;
+  rig.set();
+  const Handle clock = rig.open();
+  std::atomic<std::int64_t> last = now(clock).time_ns;
+  std::atomic<bool> publishing = false;
+  std::atomic<int> stalls = 0;
+  std::atomic<int> steps = 0;
+  const auto look = [&] { steps += now(clock).time_ns - last > 2 ? 1 : 0; };
+  const Interruptions interruptions([&] {
+    if (!publishing.exchange(false)) return;
+    look();
+    rig.advance(8ms);
+    last = now(clock).time_ns;
+    ++stalls;
+  });
+  // From 1% to 1,000 times the speed, a gentle slew too small for a fuse, and back to none.
+  const std::array<std::pair<Nanos, Rate>, 3> slews{
+      {{12us, times(1.01)}, {30s, times(1000)}, {40ns, ppm(250)}}};
+  for (std::size_t round = 0; stalls < 20'000; ++round) {
+    const auto [offset, rate] = slews[round % slews.size()];
+    publishing = true;
+    rig.steer(offset, rate, Status::kHoldover);
+    publishing = false;
+    look();
+    rig.steer();
+    last = now(clock).time_ns;
+  }
+  EXPECT_EQ(steps, 0) << "in " << stalls << " stalls";
+}
+
+// Spinning stands in for the hypervisor: the kernel sees a thread that runs.
+TEST(PromptStore, IsDroppedAfterAStallThatOnlyItsFuseSees) {
+  std::atomic<std::uint64_t> word = 0;
+  for (int trial = 0; trial < 20; ++trial) {
+    PromptStore store(20us);
+    PromptStore::watch();
+    for (const auto end = std::chrono::steady_clock::now() + 20ms; std::chrono::steady_clock::now() < end;) {
+    }
+    EXPECT_FALSE(store.commit(word, 1));
+  }
+  EXPECT_EQ(word, 0);
+}
+
+}  // namespace
+}  // namespace cotime::clock
