@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <boost/endian/buffers.hpp>
-#include <cstring>
 #include <limits>
+#include <new>
 
 namespace cotime::ptp {
 namespace {
@@ -15,7 +15,9 @@ struct WirePort {
   endian::big_uint16_buf_t port;
 };
 
-// Delay_Resp. The other three messages end before `requesting`.
+// What all four messages start with. Delay_Resp goes on with the requesting port.
+//
+// Both are used in place. Copying one that was just written field by field would stall the processor.
 struct Wire {
   std::uint8_t type;
   std::uint8_t version;
@@ -29,12 +31,12 @@ struct Wire {
   endian::big_uint16_buf_t sequence_id;
   std::uint8_t control;
   std::uint8_t log_interval;
-  endian::big_uint48_buf_t seconds;
+  endian::big_uint16_buf_t seconds_high;
+  endian::big_uint32_buf_t seconds_low;
   endian::big_uint32_buf_t nanoseconds;
-  WirePort requesting;
 };
-static_assert(sizeof(Wire) == wire_size(MessageType::kDelayResp));
-static_assert(offsetof(Wire, requesting) == wire_size(MessageType::kSync));
+static_assert(alignof(Wire) == 1 && sizeof(Wire) == wire_size(MessageType::kSync));
+static_assert(sizeof(Wire) + sizeof(WirePort) == wire_size(MessageType::kDelayResp));
 
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint16_t kTwoStepFlag = 0x0200;
@@ -43,7 +45,7 @@ constexpr std::uint8_t kNoInterval = 0x7F;
 constexpr std::int64_t kSecond = 1'000'000'000;
 
 // Leaves room to add or subtract two times without overflow. The limit is in the year 2116 on TAI.
-constexpr std::uint64_t kMaxSeconds = (std::int64_t{1} << 62) / kSecond - 1;
+constexpr std::int64_t kMaxSeconds = (std::int64_t{1} << 62) / kSecond - 1;
 
 constexpr std::optional<std::uint8_t> control_field(MessageType type) {
   switch (type) {
@@ -74,7 +76,8 @@ Correction Correction::of(Nanos residence) {
 }
 
 Packet encode(const Message& message, std::uint64_t nonce) {
-  Wire wire{};
+  Packet packet{.nonce = nonce};
+  Wire& wire = *new (packet.bytes.data()) Wire{};
   wire.type = static_cast<std::uint8_t>(message.type);
   wire.version = kVersion;
   wire.length = static_cast<std::uint16_t>(wire_size(message.type));
@@ -84,38 +87,32 @@ Packet encode(const Message& message, std::uint64_t nonce) {
   wire.sequence_id = message.sequence_id;
   wire.control = control_field(message.type).value_or(0);
   wire.log_interval = kNoInterval;
-  wire.seconds = static_cast<std::uint64_t>(ns(message.timestamp) / kSecond);
+  const std::int64_t seconds = ns(message.timestamp) / kSecond;
+  wire.seconds_high = static_cast<std::uint16_t>(seconds >> 32);
+  wire.seconds_low = static_cast<std::uint32_t>(seconds);
   wire.nanoseconds = static_cast<std::uint32_t>(ns(message.timestamp) % kSecond);
-  if (message.type == MessageType::kDelayResp) put(wire.requesting, message.requesting);
-
-  Packet packet{.nonce = nonce};
-  std::memcpy(packet.bytes.data(), &wire, sizeof wire);
+  if (message.type == MessageType::kDelayResp)
+    put(*new (packet.bytes.data() + sizeof wire) WirePort{}, message.requesting);
   return packet;
 }
 
 std::optional<Message> decode(std::span<const std::uint8_t> bytes) {
   if (bytes.size() < wire_size(MessageType::kSync)) return std::nullopt;
-  Wire wire{};
-  // Two fixed sizes, so that each copy is a few moves.
-  if (bytes.size() >= sizeof wire) {
-    std::memcpy(&wire, bytes.data(), sizeof wire);
-  } else {
-    std::memcpy(&wire, bytes.data(), wire_size(MessageType::kSync));
-  }
-
+  const auto& wire = *reinterpret_cast<const Wire*>(bytes.data());
+  const std::int64_t seconds = std::int64_t{wire.seconds_high.value()} << 32 | wire.seconds_low.value();
   const auto type = type_in(wire.type);
   if (!control_field(type) || (wire.version & 0x0FU) != kVersion) return std::nullopt;
   if (wire.length.value() < wire_size(type) || wire.length.value() > bytes.size()) return std::nullopt;
-  if (wire.seconds.value() > kMaxSeconds || wire.nanoseconds.value() >= kSecond) return std::nullopt;
+  if (seconds > kMaxSeconds || wire.nanoseconds.value() >= kSecond) return std::nullopt;
 
   return Message{
       .type = type,
       .correction = {wire.correction.value()},
       .source = get(wire.source),
       .sequence_id = wire.sequence_id.value(),
-      .timestamp =
-          host_time(static_cast<std::int64_t>(wire.seconds.value()) * kSecond + wire.nanoseconds.value()),
-      .requesting = type == MessageType::kDelayResp ? get(wire.requesting) : PortIdentity{},
+      .timestamp = host_time(seconds * kSecond + wire.nanoseconds.value()),
+      .requesting = type == MessageType::kDelayResp ? get(*reinterpret_cast<const WirePort*>(&wire + 1))
+                                                    : PortIdentity{},
   };
 }
 

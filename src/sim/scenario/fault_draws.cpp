@@ -20,10 +20,6 @@ FaultDraws::FaultDraws(const Scenario& scenario, std::size_t guest, std::uint64_
   reserve(neighbours_);
 }
 
-void FaultDraws::refresh(Nanos now) {
-  if (!unchanged_.contains(now)) rebuild(now);
-}
-
 void FaultDraws::rebuild(Nanos now) {
   unchanged_ = {now, Nanos::max()};
   const auto collect = [&]<class Kind>(std::vector<Active<Kind>>& list) {
@@ -48,8 +44,7 @@ void FaultDraws::rebuild(Nanos now) {
   collect(neighbours_);
 }
 
-Nanos FaultDraws::delay(Nanos now, Direction direction, Where where, Path path) {
-  refresh(now);
+Nanos FaultDraws::draw_delay(Nanos now, Direction direction, Where where, Path path) {
   double total = 0;
   for (const auto& [delay, span, hits] : delays_) {
     if (delay.direction != direction || delay.where != where || !delay.paths[path]) continue;
@@ -60,8 +55,7 @@ Nanos FaultDraws::delay(Nanos now, Direction direction, Where where, Path path) 
   return Nanos{static_cast<std::int64_t>(total)};
 }
 
-Fate FaultDraws::fate(Nanos now) {
-  refresh(now);
+Fate FaultDraws::draw_fate() {
   Fate fate;
   for (const auto& [messages, span, hits] : messages_) {
     const Fate drawn{random_.chance(messages.lose), random_.chance(messages.duplicate),

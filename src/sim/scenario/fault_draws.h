@@ -32,8 +32,14 @@ class FaultDraws {
              std::span<std::uint64_t> hits);
 
   // Ask once for each message.
-  [[nodiscard]] Nanos delay(Nanos now, Direction direction, Where where, Path path);
-  [[nodiscard]] Fate fate(Nanos now);
+  [[nodiscard]] Nanos delay(Nanos now, Direction direction, Where where, Path path) {
+    refresh(now);
+    return delays_.empty() ? Nanos{} : draw_delay(now, direction, where, path);
+  }
+  [[nodiscard]] Fate fate(Nanos now) {
+    refresh(now);
+    return messages_.empty() ? Fate{} : draw_fate();
+  }
 
   // Ask each once for each exchange. The first draws the scopes "guest" and "agent".
   [[nodiscard]] std::optional<DrawnStall> stall_in_guest(Nanos now);
@@ -50,8 +56,12 @@ class FaultDraws {
     std::uint64_t* hits;
   };
 
-  void refresh(Nanos now);
+  void refresh(Nanos now) {
+    if (!unchanged_.contains(now)) rebuild(now);
+  }
   void rebuild(Nanos now);
+  Nanos draw_delay(Nanos now, Direction direction, Where where, Path path);
+  Fate draw_fate();
   std::optional<DrawnStall> stall(Nanos now, bool in_host);
 
   const Scenario* scenario_;

@@ -135,7 +135,7 @@ void Wire::post(Nanos left, const ptp::Message& message, std::uint64_t nonce) {
   std::vector<Reply>& replies = in_flight_[path_];
   if (replies.size() == kMostInFlight) replies.erase(replies.begin());
   const bool is_sync = message.type == ptp::MessageType::kSync;
-  replies.push_back({left + (is_sync ? crossing() : kLeastCrossing), is_sync, ptp::encode(message, nonce)});
+  replies.emplace_back(left + (is_sync ? crossing() : kLeastCrossing), message, nonce);
 }
 
 // Returns whether a reply to an earlier exchange was seen.

@@ -30,8 +30,14 @@ class Wire {
 
  private:
   struct Reply {
-    Nanos visible{};
-    bool is_sync = false;
+    // Encodes in place, since copying a packet that was just written stalls the processor.
+    Reply(Nanos when, const ptp::Message& message, std::uint64_t nonce)
+        : visible(when),
+          is_sync(message.type == ptp::MessageType::kSync),
+          packet(ptp::encode(message, nonce)) {}
+
+    Nanos visible;
+    bool is_sync;
     Packet packet;
   };
 
