@@ -74,7 +74,11 @@ platform::Descriptor claim_file(const std::filesystem::path& folder) {
 struct ThreadNumbers {
   static_assert(MarkFile::kMarks == 64 && MarkFile::kShared == 0);
   static inline std::atomic<std::uint64_t> taken{1};
+  static inline std::atomic<std::uint64_t> forks{0};
   static inline pthread_key_t key;
+
+  static std::uint64_t place_of(std::uint32_t number) { return forks << 32U | number * sizeof(Mark); }
+  static std::uint32_t mine() { return static_cast<std::uint32_t>(MarkFile::thread_place) / sizeof(Mark); }
 
   static void prepare() {
     static const int failure = [] {
@@ -88,20 +92,22 @@ struct ThreadNumbers {
     for (std::uint64_t seen = taken.load(); ~seen != 0;) {
       const int number = std::countr_one(seen);
       if (!taken.compare_exchange_weak(seen, seen | std::uint64_t{1} << number)) continue;
-      MarkFile::thread_number = static_cast<std::uint32_t>(number);
+      MarkFile::thread_place = place_of(static_cast<std::uint32_t>(number));
       if (::pthread_setspecific(key, &key) != 0) release(nullptr);
       return;
     }
   }
 
   static void release(void* /*value*/) {
-    const std::uint64_t bit = std::uint64_t{1} << std::exchange(MarkFile::thread_number, MarkFile::kShared);
+    const std::uint64_t bit = std::uint64_t{1} << mine();
+    MarkFile::thread_place = 0;
     taken.fetch_and(~bit | 1U);
   }
 
   static void forked() {
-    ++MarkFile::forks;
-    taken = 1U | std::uint64_t{1} << MarkFile::thread_number;
+    ++forks;
+    MarkFile::thread_place = place_of(mine());
+    taken = 1U | std::uint64_t{1} << mine();
   }
 };
 
@@ -143,7 +149,7 @@ HighestMarks MarkFolder::highest(std::int64_t limit) const noexcept {
   return highest;
 }
 
-MarkFile::MarkFile(const MarkFolder& folder) : forks_at_open_(forks.load()) {
+MarkFile::MarkFile(const MarkFolder& folder) : first_place_(ThreadNumbers::place_of(1)) {
   ThreadNumbers::prepare();
   const auto file = claim_file(folder.path());
   void* const address = ::mmap(nullptr, kFileSize, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
@@ -155,8 +161,8 @@ MarkFile::MarkFile(const MarkFolder& folder) : forks_at_open_(forks.load()) {
 MarkFile::~MarkFile() { ::munmap(marks_, kFileSize); }
 
 std::uint32_t MarkFile::number() const noexcept {
-  if (thread_number == kShared) ThreadNumbers::take();
-  return known_number();
+  if (ThreadNumbers::mine() == kShared) ThreadNumbers::take();
+  return has_own() ? ThreadNumbers::mine() : kShared;
 }
 
 HighestMarks MarkFile::highest() const noexcept {

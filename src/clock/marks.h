@@ -60,11 +60,13 @@ class MarkFile {
   MarkFile& operator=(const MarkFile&) = delete;
   ~MarkFile();
 
-  // The calling thread's number, if it has one yet; otherwise kShared.
-  [[nodiscard]] std::uint32_t known_number() const {
-    return forks_at_open_ == forks.load(std::memory_order_relaxed) ? thread_number : kShared;
+  // Whether the calling thread has a mark to itself yet, and that mark.
+  [[nodiscard]] bool has_own() const { return own_offset() < (kMarks - 1) * sizeof(Mark); }
+  [[nodiscard]] Mark& own() const {
+    return *reinterpret_cast<Mark*>(reinterpret_cast<std::byte*>(marks_ + 1) + own_offset());
   }
-  // The same, after trying to get it one.
+
+  // The calling thread's number, after trying to get it one; otherwise kShared.
   [[nodiscard]] std::uint32_t number() const noexcept;
 
   [[nodiscard]] Mark& operator[](std::uint32_t number) const { return marks_[number]; }
@@ -74,11 +76,15 @@ class MarkFile {
 
  private:
   friend struct ThreadNumbers;
-  [[gnu::tls_model("initial-exec")]] static inline thread_local std::uint32_t thread_number = kShared;
-  static inline std::atomic<std::uint32_t> forks{0};
+
+  // A place is a mark's offset in the file, with the count of forks in its upper half. So one comparison
+  // tells both that a thread has a number and that the handle is this process's own.
+  [[nodiscard]] std::uint64_t own_offset() const { return thread_place - first_place_; }
+
+  [[gnu::tls_model("initial-exec")]] static inline thread_local std::uint64_t thread_place = 0;
 
   Mark* marks_ = nullptr;
-  std::uint32_t forks_at_open_;
+  std::uint64_t first_place_;  // Of number 1, in the process that opened the handle.
 };
 
 // For words that several threads may write.

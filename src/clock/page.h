@@ -112,28 +112,39 @@ struct Page {
   static constexpr std::size_t kEntryWords = sizeof(Entry) / 8;
   using Words = std::array<std::uint64_t, kEntryWords>;
 
+  struct Slot {
+    std::array<std::atomic<std::uint64_t>, kEntryWords> words;
+
+    // The entry, or its part at `offset`. The result is whole only if the page holds() it afterwards.
+    template <class Part>
+    [[nodiscard, gnu::always_inline]] Part load(std::size_t offset) const {
+      const auto* source = &words[offset / 8];
+      Part part;
+#pragma GCC unroll 64
+      for (std::size_t i = 0; i < sizeof part / 8; ++i) {
+        // Pairs with store(): whoever sees a newer word also sees the head that made this entry the spare.
+        const std::uint64_t word = source[i].load(std::memory_order_acquire);
+        std::memcpy(reinterpret_cast<std::byte*>(&part) + i * sizeof word, &word, sizeof word);
+      }
+      return part;
+    }
+  };
+
   PageHeader header;
   // A reader that catches these half-written finds no file with the entry's inode, and tries again.
   PathField vmclock;
   PathField region;
   alignas(4096) std::atomic<std::uint64_t> head_word;
-  alignas(4096) std::array<std::array<std::atomic<std::uint64_t>, kEntryWords>, kEntries> entries;
+  alignas(4096) std::array<Slot, kEntries> entries;
 
   // Pairs with the writer's store, which follows the entry's words.
   [[nodiscard]] Head head() const { return {head_word.load(std::memory_order_acquire)}; }
 
-  // The entry, or its part at `offset`. The result is whole only if holds(generation) afterwards.
+  [[nodiscard]] const Slot& slot(std::uint64_t generation) const { return entries[generation % kEntries]; }
+
   template <class Part = Entry>
   [[nodiscard, gnu::always_inline]] Part load(std::uint64_t generation, std::size_t offset = 0) const {
-    const auto* source = &entries[generation % kEntries][offset / 8];
-    Part part;
-#pragma GCC unroll 64
-    for (std::size_t i = 0; i < sizeof part / 8; ++i) {
-      // Pairs with store(): whoever sees a newer word also sees the head that made this entry the spare.
-      const std::uint64_t word = source[i].load(std::memory_order_acquire);
-      std::memcpy(reinterpret_cast<std::byte*>(&part) + i * sizeof word, &word, sizeof word);
-    }
-    return part;
+    return slot(generation).load<Part>(offset);
   }
 
   [[nodiscard]] bool holds(std::uint64_t generation) const {
@@ -143,7 +154,7 @@ struct Page {
   void store(std::uint64_t generation, const Entry& entry) {
     Words words;
     std::memcpy(words.data(), &entry, sizeof entry);
-    auto& target = entries[generation % kEntries];
+    auto& target = entries[generation % kEntries].words;
     for (std::size_t i = 0; i < kEntryWords; ++i) target[i].store(words[i], std::memory_order_release);
   }
 };

@@ -86,6 +86,14 @@ Stamp Reader::ordered_stamp(Head head) const {
   return {head, host, counter, surroundings_.markers().digest()};
 }
 
+void Reader::read_otherwise(cotime_reading& result) noexcept {
+  if (!read_quickly(counter(), result)) result = read_carefully();
+}
+
+void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
+  if (!stamp_quickly(counter(), result)) result = std::bit_cast<cotime_stamp>(stamp_carefully());
+}
+
 cotime_reading Reader::read_carefully() noexcept {
   const Unobtrusive unobtrusive;
   const std::uint32_t number = marks_.number();

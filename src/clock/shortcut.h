@@ -4,7 +4,9 @@
 // the chord of reading_at()'s, which curves upward, so it is never smaller and at most a few ns larger.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
+#include <utility>
 
 #include "clock/course.h"
 
@@ -17,15 +19,18 @@ struct Leg {
   Nanos error{};
   Rate error_rate{};
 
-  // Requires 0 <= now - anchor < 2^39 ns. Shifting first leaves each result in the product's upper half.
-  [[nodiscard, gnu::always_inline]] constexpr Reading at(RawTime now, Status ceiling) const {
-    const auto age =
-        static_cast<std::int64_t>(static_cast<std::uint64_t>((now - anchor).count()) << (64 - Rate::kShift));
-    const auto times = [age](Rate factor) {
-      return Nanos{static_cast<std::int64_t>((Int128{age} * factor.scaled) >> 64)};
+  // The time and error of the leg whose word at each offset `word` gives. It asks for each only as it needs
+  // it. Requires 0 <= now - anchor < 2^39 ns. Shifting first leaves each result in the product's upper half.
+  template <class Word>
+  [[nodiscard, gnu::always_inline]] static std::pair<HostTime, Nanos> at(RawTime now, Word word) {
+    const auto age = static_cast<std::int64_t>(
+        static_cast<std::uint64_t>(ns(now) - word(offsetof(Leg, anchor))) << (64 - Rate::kShift));
+    const auto along = [&](std::size_t start, std::size_t slope) {
+      const auto rise = static_cast<std::int64_t>((Int128{age} * word(slope)) >> 64);
+      return rise + word(start);
     };
-    const Nanos aged = error + times(error_rate);
-    return {time + times(rate), aged, aged <= kSyncedLimit ? ceiling : Status::kHoldover};
+    return {host_time(along(offsetof(Leg, time), offsetof(Leg, rate))),
+            Nanos{along(offsetof(Leg, error), offsetof(Leg, error_rate))}};
   }
 };
 

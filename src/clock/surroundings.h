@@ -64,8 +64,9 @@ class Surroundings {
 
   // Read these after the counter: they are raised before a guest runs again.
   [[nodiscard]] Markers markers() const {
+    const platform::Notice& told = notice();
     return {vmclock().disruption_marker.load(std::memory_order_acquire),
-            notice().marker.load(std::memory_order_acquire), notice().alarm.load(std::memory_order_acquire)};
+            told.marker.load(std::memory_order_acquire), told.alarm.load(std::memory_order_acquire)};
   }
 
   // Read this before the counter, or it may be later than the reading for no fault of the clock's.

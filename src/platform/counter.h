@@ -57,10 +57,24 @@ struct alignas(64) CounterHeader {
   std::atomic<std::int64_t> offset_ns;
 };
 
+// A Counter's usual case, with the same values in the fewest instructions: no file, and a TSC above 1 GHz.
+struct PlainCounter {
+  std::uint64_t scale = 0;  // Nanoseconds per tick, in units of 2^-64. Zero in any other case.
+
+  [[nodiscard]] RawTime now() const { return at(ordered_ticks()); }
+  [[nodiscard]] RawTime now_unordered() const { return at(unordered_ticks()); }
+  [[nodiscard]] RawTime at(std::uint64_t ticks) const {
+    return raw_time(static_cast<std::int64_t>((Uint128{ticks} * scale) >> 64));
+  }
+};
+
 class Counter {
  public:
-  explicit Counter(std::uint64_t scale) : scale_(scale) {}
+  explicit Counter(std::uint64_t scale)
+      : scale_(scale), plain_{scale >> kTickShift == 0 ? scale << (64 - kTickShift) : 0} {}
   explicit Counter(const CounterHeader& header) : header_(&header) {}
+
+  [[nodiscard]] PlainCounter plain() const { return plain_; }
 
   [[nodiscard]] RawTime now() const { return read<ordered_ticks>(); }
 
@@ -90,6 +104,7 @@ class Counter {
   }
 
   std::uint64_t scale_ = 0;
+  PlainCounter plain_;
   const CounterHeader* header_ = nullptr;
 };
 

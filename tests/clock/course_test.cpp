@@ -79,16 +79,27 @@ TEST(Course, TheShortcutGivesTheSameTimeAndNoSmallerError) {
     RC_PRE(shortcut.span > 0ns);
     for (const Nanos wanted : {0ns, any_span(28), shortcut.turn - 1ns, shortcut.turn, shortcut.span}) {
       const Nanos elapsed = std::clamp(wanted, 0ns, shortcut.span - 1ns);
-      const Reading quick =
-          (elapsed < shortcut.turn ? shortcut.slew : shortcut.target).at(from + elapsed, course.ceiling);
+      const auto words = std::bit_cast<std::array<std::int64_t, sizeof(Leg) / 8>>(
+          elapsed < shortcut.turn ? shortcut.slew : shortcut.target);
+      const auto [time, error] =
+          Leg::at(from + elapsed, [&](std::size_t offset) { return words[offset / 8]; });
       const Reading exact = reading_at(course, from + elapsed);
-      RC_ASSERT(ns(quick.time) == ns(exact.time));
-      RC_ASSERT(quick.error.count() >= exact.error.count());
-      RC_ASSERT(quick.error.count() <= exact.error.count() + 10);
-      RC_ASSERT((quick.status == Status::kSynced) == (quick.error <= kSyncedLimit));
+      RC_ASSERT(ns(time) == ns(exact.time));
+      RC_ASSERT(error.count() >= exact.error.count());
+      RC_ASSERT(error.count() <= exact.error.count() + 10);
     }
   };
   EXPECT_TRUE(rc::check(property));
+}
+
+TEST(PlainCounter, GivesTheCountersValuesOrStandsAside) {
+  EXPECT_TRUE(rc::check([] {
+    const auto ticks = *rc::gen::resize(100, rc::gen::inRange(std::uint64_t{0}, std::uint64_t{1} << 62));
+    const auto scale = *rc::gen::resize(100, rc::gen::inRange(std::uint64_t{1}, std::uint64_t{1} << 57));
+    const platform::PlainCounter plain = platform::Counter(scale).plain();
+    RC_ASSERT((plain.scale == 0) == (scale >= std::uint64_t{1} << platform::kTickShift));
+    RC_ASSERT(plain.scale == 0 || ns(plain.at(ticks)) == platform::ticks_to_ns(ticks, scale));
+  }));
 }
 
 TEST(Course, ARestartIsContinuousAndOneFromAboveIsNowhereLower) {

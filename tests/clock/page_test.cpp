@@ -56,6 +56,18 @@ TEST(Page, ADeadAgentBecomesHoldoverAndItsSlewEndsUnaided) {
   EXPECT_NEAR(now(clock).error_ns, 54'005'100, 100);
 }
 
+TEST(Page, AnOrdinaryReadIsSyncedUpToExactlyOneMicrosecond) {
+  Rig rig;
+  rig.set();
+  const Line line = rig.writer->current().target;
+  rig.writer->publish({line, line, {980ns, {Rate::kOne / 1'000'000}, 0}, Status::kSynced, Rig::kEpoch});
+  const Handle clock = rig.open();
+  ASSERT_EQ(now(clock).status, COTIME_SYNCED);
+  for (int step = 0; step < 100; ++step, rig.advance(500us))
+    EXPECT_EQ(now(clock).status, now(clock).error_ns <= 1000 ? COTIME_SYNCED : COTIME_HOLDOVER);
+  EXPECT_EQ(now(clock).status, COTIME_HOLDOVER);
+}
+
 TEST(Page, LoweredTrustShowsAtOnce) {
   Rig rig;
   rig.set();

@@ -96,9 +96,7 @@ int cotime_wait_until(cotime_clock* clock, int64_t deadline_ns, int64_t toleranc
                                    woke != nullptr ? *woke : unwanted);
 }
 
-cotime_stamp cotime_stamp_now(cotime_clock* clock) {
-  return std::bit_cast<cotime_stamp>(clock->reader.stamp());
-}
+cotime_stamp cotime_stamp_now(cotime_clock* clock) { return clock->reader.stamp(); }
 
 void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t count, cotime_reading* readings) {
   for (size_t i = 0; i < count; ++i) readings[i] = clock->reader.convert(std::bit_cast<Stamp>(stamps[i]));
