@@ -17,6 +17,13 @@ constexpr Nanos kFullPatience = 55ms;  // Recovery should take under 100 ms, wak
 constexpr int kPatienceLoss = 2;       // After that, the demand falls this many times as fast as time passes.
 constexpr Nanos kLastPatience = 1s;
 
+// A bound this wide is at the mercy of the next few samples, and no haste would meet the goal for recovery.
+// So the demand stays whole for as long as the promise of 3 s allows, and the lesser one must then be met for
+// a while.
+constexpr Nanos kWide = 800ns;
+constexpr Nanos kWidePatience = 2s;
+constexpr Nanos kWideProbation = 400ms;
+
 // The clock must be this near the estimate, plus what it wanders in a period.
 constexpr Nanos kNear = 60ns;
 constexpr Nanos kNearEnough = 120ns;  // Once recovery is short of time.
@@ -25,7 +32,7 @@ constexpr int kPeriodsPerWander = 2'000'000;
 constexpr Nanos kOutage = 30ms;
 
 // Losing SYNCED while samples come means that the bound hovers at the limit. Each such loss doubles the
-// probation, and one under probation must leave some room too.
+// probation, and one under probation must leave some room too: this much, or on a wide path the whole demand.
 constexpr Nanos kFirstProbation = 100ms;
 constexpr Nanos kLongestProbation = 1600ms;
 constexpr Nanos kProbationRoom = 50ns;
@@ -59,7 +66,7 @@ bool Admission::admit(const clock::Course& next, const Round& round, bool arrive
     fit_since_.reset();
   }
 
-  if (!arrived || !would_last(next)) {
+  if (!arrived || !would_last(next, spare_for(next))) {
     fit_since_.reset();
     return false;
   }
@@ -67,17 +74,24 @@ bool Admission::admit(const clock::Course& next, const Round& round, bool arrive
   entered_ = now;
   const Nanos near = now - flowing_since_ < kFullPatience ? kNear : kNearEnough;
   const bool ready = round.sampled && (round.trusted || now - flowing_since_ >= kLastPatience);
-  synced_ = ready && now - *fit_since_ >= probation_ && abs(gap(next)) <= near + period_ / kPeriodsPerWander;
+  const bool marginal = next.bound.initial > kWide && !would_last(next, kPreemption);
+  const Nanos probation = marginal ? std::max(probation_, kWideProbation) : probation_;
+  synced_ = ready && now - *fit_since_ >= probation && abs(gap(next)) <= near + period_ / kPeriodsPerWander;
   return synced_;
 }
 
-bool Admission::would_last(const clock::Course& next) const {
+Nanos Admission::spare_for(const clock::Course& next) const {
+  const Nanos waited = next.slew.anchor - flowing_since_;
+  if (next.bound.initial > kWide)
+    return waited < kWidePatience || probation_ > Nanos{} ? kPreemption : kTwoStalls;
+  const Nanos least = waited < kLastPatience ? kTwoStalls : kOneStall;
+  return std::clamp(kPreemption - kPatienceLoss * (waited - kFullPatience), least, kPreemption);
+}
+
+bool Admission::would_last(const clock::Course& next, Nanos spare) const {
   const RawTime now = next.slew.anchor;
-  const Nanos waited = now - flowing_since_;
-  const Nanos least_spare = waited < kLastPatience ? kTwoStalls : kOneStall;
-  const Nanos spare =
-      std::clamp(kPreemption - kPatienceLoss * (waited - kFullPatience), least_spare, kPreemption);
-  const Nanos limit = probation_ > Nanos{} ? kSyncedLimit - kProbationRoom : kSyncedLimit;
+  const Nanos limit =
+      probation_ > Nanos{} && next.bound.initial <= kWide ? kSyncedLimit - kProbationRoom : kSyncedLimit;
   return reading_at(next, now).error <= limit && reading_at(next, now + period_ + spare).error <= limit;
 }
 

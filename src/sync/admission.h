@@ -28,7 +28,9 @@ class Admission {
   [[nodiscard]] bool admit(const clock::Course& next, const Round& round, bool arrived);
 
  private:
-  [[nodiscard]] bool would_last(const clock::Course& next) const;
+  // How long past its next round the bound must hold.
+  [[nodiscard]] Nanos spare_for(const clock::Course& next) const;
+  [[nodiscard]] bool would_last(const clock::Course& next, Nanos spare) const;
 
   Nanos period_;
   bool synced_ = false;

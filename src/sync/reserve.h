@@ -21,13 +21,14 @@ class Reserve {
 
   [[nodiscard]] Track keep(const Track& estimate, const Proved& proved, Nanos evidence_span) const;
 
+  // As far towards `aim` as a SYNCED clock can be sent in one round. What it has yet to slew counts as error,
+  // so a sudden move towards an edge would cost SYNCED, though both its ends are well within the limit. Nor
+  // is it sent outwards to where a preempted daemon would cost SYNCED.
+  [[nodiscard]] Track within_reach(const Track& aim, const Proved& proved, double clock) const;
+
  private:
   Nanos period_;
   std::optional<RawTime> last_narrow_round_;
 };
-
-// As far towards `aim` as a SYNCED clock can be sent in one round. What it has yet to slew counts as error,
-// so a sudden move towards an edge would cost SYNCED, though both its ends are well within the limit.
-[[nodiscard]] Track within_reach(const Track& aim, const Interval& lead, double clock);
 
 }  // namespace cotime::sync

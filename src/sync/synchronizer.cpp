@@ -225,7 +225,7 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
       .synced = admission_.unbroken(current, from)};
   const Track aim =
       approach_.aim(proved, reserve_.keep(estimate, proved, from - evidence_since_), clock, round);
-  const Course course = course_along(round.synced ? within_reach(aim, proved.lead, clock) : aim, proved,
+  const Course course = course_along(round.synced ? reserve_.within_reach(aim, proved, clock) : aim, proved,
                                      origin_, timescale_.id);
   Course gentle = joined_gently(course, current);
   if (!admission_.admit(gentle, round, approach_.allows_synced(proved)))

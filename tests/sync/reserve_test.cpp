@@ -7,17 +7,28 @@
 namespace cotime::sync {
 namespace {
 
+const Reserve kReserve{Nanos{8'000'000}};
+
 TEST(Reserve, ASuddenMoveOfTheAimNeverCostsSynced) {
   const Interval lead{-650, 650};
   for (int clock = -300; clock <= 300; clock += 50) {
     for (int wanted = -650; wanted <= 650; wanted += 50) {
       const auto error_with = [&](double aim) { return lead.farthest_from(aim) + std::abs(aim - clock); };
-      const double aim = within_reach({.lead = static_cast<double>(wanted)}, lead, clock).lead;
+      const double aim =
+          kReserve.within_reach({.lead = static_cast<double>(wanted)}, {.lead = lead}, clock).lead;
       EXPECT_LT(error_with(aim), 1000);
       EXPECT_LE(std::abs(aim - wanted), std::abs(clock - wanted));
       EXPECT_TRUE(aim == wanted || error_with(wanted) > 950);
     }
   }
+}
+
+TEST(Reserve, AYoungProofKeepsASyncedClockFromTheEdge) {
+  // 8 ppm for 60 ms leaves 490 of the 970 ns.
+  const Proved proved{.lead = {-400, 400}, .drift = {-8 * kPpm, 8 * kPpm}};
+  EXPECT_NEAR(kReserve.within_reach({.lead = -300}, proved, 0).lead, -90, 1);
+  EXPECT_EQ(kReserve.within_reach({.lead = -300}, proved, -200).lead, -200);
+  EXPECT_EQ(kReserve.within_reach({.lead = -150}, proved, -200).lead, -150);
 }
 
 }  // namespace

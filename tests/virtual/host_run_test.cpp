@@ -56,6 +56,25 @@ TEST(VirtualHost, ReadersAgeTheBoundWhileTheAgentOrDaemonIsAway) {
   }
 }
 
+TEST(VirtualHost, AResumeOnAWidePathCostsNoDropoutUpToTheLimit) {
+  for (const auto& [hidden_ns, seed] : {std::pair{550, 1175}, {600, 1056}, {1500, 31}, {1600, 31}}) {
+    const Scenario scenario = parse_scenario(
+        "seconds = 15\nguests = 8\n" +
+            event("delay", 2, 15,
+                  "direction = 'to_host'\nwhere = 'hidden'\nns = " + std::to_string(hidden_ns)) +
+            event("stall", 0, 15, "share = 0.001\nms = [2, 8]") + event("pause", 7, 8, "counter = 'frozen'"),
+        "s", seed);
+    const Evidence evidence = run_host(scenario);
+    EXPECT_TRUE(judge(scenario, evidence).held()) << hidden_ns;
+    // Counted here, since the judge excuses the widest.
+    for (const GuestEvidence& guest : evidence.guests) {
+      const auto gaps = guest.readers.at(0).gaps.view();
+      ASSERT_EQ(gaps.size(), 2) << hidden_ns;  // The boot and the pause.
+      EXPECT_LT(gaps.back().span.until, 8s + 3s) << hidden_ns;
+    }
+  }
+}
+
 TEST(VirtualHost, NeighboursShowAsResidenceAndNotAsError) {
   const Scenario scenario = scenario_with("transport = 'ring'\n" + event("neighbours", 5, 20, "ns = 4000"));
   const Evidence evidence = run_host(scenario);
