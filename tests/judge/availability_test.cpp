@@ -64,6 +64,18 @@ TEST(Dropouts, HiddenDelayExcusesOnlyWhenNoPathHasACleanSample) {
   EXPECT_EQ(with("where = 'queue'\nns = 4000"), 1);
 }
 
+TEST(Dropouts, VirtualTimeExcusesLessHiddenDelayOnTheMainPath) {
+  const auto with = [](const std::string& keys) {
+    Trial trial(event("delay", 5, 8, "direction = 'to_host'\nwhere = 'hidden'\n" + keys));
+    trial.evidence.is_virtual = true;
+    return trial.lapse({{6s, 8050ms}}).findings().dropouts;
+  };
+  EXPECT_EQ(with("ns = 1500"), 1);
+  EXPECT_EQ(with("ns = 1501"), 0);
+  EXPECT_EQ(with("ns = 1400\njitter_ns = 100"), 1);
+  EXPECT_EQ(with("ns = 1400\njitter_ns = 200"), 0);
+}
+
 TEST(Recovery, MustComeWithinThreeSecondsAndLast) {
   EXPECT_THAT(Trial(outage(5, 7)).lapse({{6s, 9990ms}}).broken(), IsEmpty());
   EXPECT_THAT(Trial(outage(5, 7)).lapse({{6s, 10'010ms}}).broken(), ElementsAre(Promise::kRecovery));

@@ -10,6 +10,11 @@ using namespace std::chrono_literals;
 
 // A 1 us bound allows a round trip of 2 us. 700 ns are left for the machine's own, and for ageing.
 constexpr double kHiddenBudgetNs = 1300;
+// Virtual time's own round trip is known: little over 200 ns for the hurried exchanges, which only the main
+// path makes. So there a path is also clean with this much, if that leaves half its exchanges at the default
+// rate.
+constexpr double kVirtualHiddenBudgetNs = 1500;
+constexpr double kLeastVirtualCleanPerSecond = 64;
 // Queueing does not widen a sample, but an agent cannot spin for ever waiting for the reply.
 constexpr double kQueueBudgetNs = 1e6;
 // With fewer clean exchanges than this, a guest at the default rate sees under 20 a second.
@@ -32,12 +37,12 @@ class Odds {
   [[nodiscard]] double hidden_ns() const { return hidden_ns_; }
 
   // Takes the delays one by one, so it errs towards clean.
-  [[nodiscard]] double clean_share() const {
-    if (hidden_ns_ > kHiddenBudgetNs || queue_ns_ > kQueueBudgetNs) return 0;
+  [[nodiscard]] double clean_share(double hidden_budget_ns) const {
+    if (hidden_ns_ > hidden_budget_ns || queue_ns_ > kQueueBudgetNs) return 0;
     double share = delivered_;
     for (const Delay& delay : delays_) {
       const double left =
-          delay.where == Where::kHidden ? kHiddenBudgetNs - hidden_ns_ : kQueueBudgetNs - queue_ns_;
+          delay.where == Where::kHidden ? hidden_budget_ns - hidden_ns_ : kQueueBudgetNs - queue_ns_;
       const double room = left - (delay.share < 1 ? delay.ns.from : 0);
       const double fits = room < 0 ? 0 : 1 - (delay.jitter_ns > 0 ? std::exp(-room / delay.jitter_ns) : 0);
       share *= 1 - delay.share + delay.share * fits;
@@ -65,9 +70,16 @@ class Odds {
   std::vector<Delay> delays_;
 };
 
-bool has_clean_path(const Scenario& scenario, std::size_t guest, PerPath<bool> in_use, Nanos time) {
+bool has_clean_path(const Scenario& scenario, std::size_t guest, bool is_virtual, Nanos time) {
+  const PerPath<bool> in_use = scenario.paths_in_use();
   return std::ranges::any_of(kPaths, [&](Path path) {
-    return in_use[path] && Odds(scenario, guest, path, time).clean_share() >= kLeastCleanShare;
+    if (!in_use[path]) return false;
+    const Odds odds(scenario, guest, path, time);
+    if (odds.clean_share(kHiddenBudgetNs) >= kLeastCleanShare) return true;
+    const bool is_main = path == Path::kLane || !in_use.lane;
+    return is_virtual && is_main &&
+           odds.clean_share(kVirtualHiddenBudgetNs) * scenario.guests.at(guest).sync_hz >=
+               kLeastVirtualCleanPerSecond;
   });
 }
 
@@ -86,15 +98,14 @@ std::vector<Nanos> edges_of(const Scenario& scenario, std::size_t guest) {
 
 }  // namespace
 
-std::vector<Span> spans_without_clean_samples(const Scenario& scenario, std::size_t guest) {
+std::vector<Span> spans_without_clean_samples(const Scenario& scenario, std::size_t guest, bool is_virtual) {
   const std::vector<Nanos> edges = edges_of(scenario, guest);
-  const PerPath<bool> in_use = scenario.paths_in_use();
   std::vector<Span> spans;
   for (std::size_t i = 1; i < edges.size(); ++i) {
     const Nanos step = std::max(kFinestStep, (edges[i] - edges[i - 1]) / kMostSteps);
     for (Nanos at = edges[i - 1]; at < edges[i]; at += step) {
       const Span span{at, std::min(at + step, edges[i])};
-      if (!has_clean_path(scenario, guest, in_use, at + span.length() / 2)) spans.push_back(span);
+      if (!has_clean_path(scenario, guest, is_virtual, at + span.length() / 2)) spans.push_back(span);
     }
   }
   return spans;

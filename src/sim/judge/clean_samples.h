@@ -7,7 +7,8 @@
 
 namespace cotime::sim {
 
-[[nodiscard]] std::vector<Span> spans_without_clean_samples(const Scenario& scenario, std::size_t guest);
+[[nodiscard]] std::vector<Span> spans_without_clean_samples(const Scenario& scenario, std::size_t guest,
+                                                            bool is_virtual);
 
 // The least error that an estimate must risk: half the hidden delay, beyond the declared floors, that every
 // message suffers on the guest's best path.

@@ -47,7 +47,7 @@ Timeline::Timeline(const Scenario& scenario, const Evidence& evidence, std::size
     add_landed(event, fault.span);
   }
   add_joined(daemon_outages, 0ns, Cause::kDaemonOutage);
-  add_joined(spans_without_clean_samples(scenario, guest), 0ns, Cause::kNoCleanSample);
+  add_joined(spans_without_clean_samples(scenario, guest, evidence.is_virtual), 0ns, Cause::kNoCleanSample);
   add_clocks_ahead(scenario, evidence, guest);
   add_excursions(scenario, guest);
   std::ranges::stable_sort(hindrances_, {}, [](const Hindrance& each) { return each.span.at; });
