@@ -13,6 +13,9 @@ using platform::Queue;
 
 constexpr int kPassesPerWork = 16;
 
+// One look at a crowded ring takes as long as a hundred passes over a lane.
+constexpr int kPassesOverLanesAlone = 256;
+
 // A flood makes each pass slow, and must not put off the next sweep of the lanes.
 constexpr std::size_t kMostTakenPerWork = 32;
 
@@ -50,7 +53,8 @@ void Server::work(HostTime now) {
   // can delay it.
   const bool lanes_first = !ports_.watched().empty() && std::chrono::abs(now - last_crowded_) < kCrowdedFor;
   std::size_t taken = 0;
-  for (int pass = 0; pass < kPassesPerWork && (lanes_first || taken < kMostTakenPerWork); ++pass) {
+  const int passes = lanes_first ? kPassesOverLanesAlone : kPassesPerWork;
+  for (int pass = 0; pass < passes && (lanes_first || taken < kMostTakenPerWork); ++pass) {
     if (pass == 0 || !lanes_first) {
       taken += ring_.look([this](const EventImage& image) { take_from_ring(image); });
       serve_ring();
