@@ -8,6 +8,9 @@ using platform::Point;
 // Looks between two reads of the counter. A read in the way of the Sync would be hidden delay.
 constexpr int kLooksPerCheck = 2048;
 
+// A look at the ring, and a read from memory.
+constexpr Nanos kFetchBack{500};
+
 std::uint64_t& count_of(ptp::DiscardCounts& counts, ptp::Discard reason) {
   return counts[static_cast<std::size_t>(reason)];
 }
@@ -63,6 +66,7 @@ RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
   const auto image = transport::Image<transport::EventPacket>::of(transport::EventPacket::of(request));
   transport::EventFrame& frame =
       path == Path::kRing ? link.ring().slot(link.ring().claim()) : link.region().lane;
+  if (path == Path::kRing && (request.nonce & transport::kHurriedBit) == 0) leave_to_daemon(frame);
   faults_.at(Point::kBeforeSendStamp, path);
   transport::take_line_if_hurried(frame, request.nonce);
   _mm_mfence();  // Earlier stores would hold this one up.
@@ -71,6 +75,16 @@ RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
   frame.store(image);
   faults_.at(Point::kAfterCommit, path);
   return t3;
+}
+
+// Earlier senders still hold copies of a ring slot. Evicting those after the stamp would delay the request,
+// and no reply has such a delay. So the line is flushed first, and the daemon given time to fetch it back.
+void Exchanger::leave_to_daemon(const transport::EventFrame& slot) const {
+  _mm_clflush(&slot);
+  _mm_mfence();
+  const RawTime flushed = counter_.now();
+  while (std::chrono::abs(counter_.now() - flushed) < kFetchBack) {
+  }
 }
 
 void Exchanger::take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
