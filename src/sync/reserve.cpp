@@ -21,6 +21,10 @@ constexpr Nanos kStalls = 20ms;
 
 constexpr Nanos kGivenUpAfter = 900ms;
 
+// A clock that is kept from a receding edge still runs at a young estimate's drift, which could carry it past
+// the reference. So it may give way by this share of what is unproved, unless a stall would then cost SYNCED.
+constexpr double kDoubtedShare = 0.25;
+
 // Where a target with this drift keeps its bound for so long. If there is no such place, the middle.
 Interval lasting(const Proved& proved, double drift, Nanos span) {
   const double ahead = real(span);
@@ -50,10 +54,13 @@ Track Reserve::keep(const Track& estimate, const Proved& proved, Nanos evidence_
 Track Reserve::within_reach(const Track& aim, const Proved& proved, double clock) const {
   const Interval& lead = proved.lead;
   const Interval safe = lasting(proved, aim.drift, period_ + kPreemption);
-  const Interval no_worse{std::min(safe.low, clock), std::max(safe.high, clock)};
+  const Interval brink = lasting(proved, aim.drift, period_ + kStalls);
+  const double slip = kDoubtedShare * proved.drift.farthest_from(aim.drift) * real(period_);
+  const Interval outwards{std::min({safe.low, clock, std::max(clock - slip, brink.low)}),
+                          std::max({safe.high, clock, std::min(clock + slip, brink.high)})};
   const double limit = std::max(kWidestBound, lead.farthest_from(clock));
   const Interval allowed{(lead.high + clock - limit) / 2, (lead.low + clock + limit) / 2};
-  return {aim.at, allowed.clamp(no_worse.clamp(aim.lead)), aim.drift};
+  return {aim.at, allowed.clamp(outwards.clamp(aim.lead)), aim.drift};
 }
 
 }  // namespace cotime::sync

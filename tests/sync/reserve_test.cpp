@@ -27,7 +27,8 @@ TEST(Reserve, AYoungProofKeepsASyncedClockFromTheEdge) {
   // 8 ppm for 60 ms leaves 490 of the 970 ns.
   const Proved proved{.lead = {-400, 400}, .drift = {-8 * kPpm, 8 * kPpm}};
   EXPECT_NEAR(kReserve.within_reach({.lead = -300}, proved, 0).lead, -90, 1);
-  EXPECT_EQ(kReserve.within_reach({.lead = -300}, proved, -200).lead, -200);
+  EXPECT_NEAR(kReserve.within_reach({.lead = -300}, proved, -200).lead, -216, 1);
+  EXPECT_EQ(kReserve.within_reach({.lead = -400}, proved, -350).lead, -350);
   EXPECT_EQ(kReserve.within_reach({.lead = -150}, proved, -200).lead, -150);
 }
 
