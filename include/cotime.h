@@ -5,6 +5,7 @@
 #ifndef COTIME_H
 #define COTIME_H
 
+#include <errno.h>
 #include <stddef.h>
 #include <stdint.h>
 
@@ -43,6 +44,34 @@ cotime_reading cotime_now(cotime_clock* clock);
 enum { COTIME_ON_TIME = 0, COTIME_LATE = 1, COTIME_UNTRUSTED = 2 };
 int cotime_wait_until(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
                       cotime_reading* woke);
+
+/* Code that has slept is cold, and getting back to it takes microseconds. So a call of cotime_wait_until is
+ * compiled as the loop below, which spins in the caller's own function. Nothing else should use these. */
+typedef struct {
+  int64_t deadline_ns;
+  int64_t tolerance_ns;
+  int64_t max_error_ns;
+  uint64_t opaque[4]; /* Zero at first. */
+} cotime_wait;
+
+/* Judges `reading`, and sleeps if there is time. Returns COTIME_WAITING to ask for a fresh one. */
+enum { COTIME_WAITING = 3 };
+int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading);
+
+static inline __attribute__((always_inline)) int cotime_wait_here(cotime_clock* clock, int64_t deadline_ns,
+                                                                  int64_t tolerance_ns, int64_t max_error_ns,
+                                                                  cotime_reading* woke) {
+  cotime_wait wait = {deadline_ns, tolerance_ns, max_error_ns, {0, 0, 0, 0}};
+  int result = COTIME_WAITING;
+  if (!clock || tolerance_ns < 0 || max_error_ns < 0) return -EINVAL;
+  while (result == COTIME_WAITING) {
+    cotime_reading reading = cotime_now(clock);
+    result = cotime_wait_step(clock, &wait, &reading);
+    if (woke) *woke = reading;
+  }
+  return result;
+}
+#define cotime_wait_until(...) cotime_wait_here(__VA_ARGS__)
 
 /* For sensor streams: note the raw counter now, and turn many stamps into readings later. */
 typedef struct {

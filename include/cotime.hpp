@@ -70,7 +70,8 @@ class Clock {
 
   [[nodiscard]] Reading now() const noexcept { return typed(cotime_now(handle())); }
 
-  [[nodiscard]] Wake wait_until(time_point deadline, duration tolerance, duration max_error) const {
+  [[nodiscard, gnu::always_inline]] Wake wait_until(time_point deadline, duration tolerance,
+                                                    duration max_error) const {
     cotime_reading woke{};
     const int result = cotime_wait_until(handle(), deadline.time_since_epoch().count(), tolerance.count(),
                                          max_error.count(), &woke);

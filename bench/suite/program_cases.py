@@ -44,6 +44,12 @@ def actuator(rig: Rig) -> Outcome:
                         for key in ("p50_ns", "p99_ns")]
             figures.append(Figure(f"{name} at {rate}, CPU", 100 * wait["cpu_share"], "%",
                                   beside=f"spin {spoken(100 * spin['cpu_share'])}"))
+            if "share_over_1us" in wait:
+                figures.append(Figure(f"{name} at {rate}, over 1 us late", 100 * wait["share_over_1us"], "%",
+                                      beside=f"spin {spoken(100 * spin['share_over_1us'])}"))
+    if skew := report.get("skew"):
+        figures += [Figure(f"skew between four threads, {key[:3]}", skew["cotime_wait_until"][key], "ns",
+                           beside=f"spin {spoken(skew['spin'][key])}") for key in ("p50_ns", "p99_ns")]
     notice = report["untrusted_after"]
     figures.append(Figure("UNTRUSTED after a marker, worst", notice["worst_ns"] / 1000, "us", 1000,
                           f"its own p99 {spoken(notice['p99_ns'] / 1000)}"))

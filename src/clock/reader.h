@@ -138,11 +138,13 @@ class Reader {
         rarely(doubted_.load(std::memory_order_relaxed) == head.generation())) {
       return false;
     }
-    note(offsetof(Stamp, head), head);
-    note(offsetof(Stamp, host), surroundings_.host_time());
-    note(offsetof(Stamp, counter), source.now_unordered());
+    const HostTime host = surroundings_.host_time();
+    const RawTime counter = source.now_unordered();
     std::atomic_signal_fence(std::memory_order_seq_cst);
     note(offsetof(Stamp, markers_digest), surroundings_.markers().digest());
+    note(offsetof(Stamp, head), head);
+    note(offsetof(Stamp, host), host);
+    note(offsetof(Stamp, counter), counter);
     return !rarely(page.head() != head);
   }
 

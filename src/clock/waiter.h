@@ -21,13 +21,7 @@ class SpinMargin {
   std::atomic<Nanos> margin_{std::chrono::microseconds{200}};
 };
 
-struct Appointment {
-  std::int64_t deadline_ns;
-  std::int64_t tolerance_ns;
-  std::int64_t max_error_ns;
-};
-
-// As cotime_wait_until.
-int wait_until(Reader& reader, SpinMargin& margin, const Appointment& appointment, cotime_reading& woke);
+// As cotime_wait_step.
+int wait_step(Reader& reader, SpinMargin& margin, cotime_wait& wait, cotime_reading& reading);
 
 }  // namespace cotime::clock

@@ -46,6 +46,18 @@ TEST_F(Wait, IsOnTimeFromTheDeadlineToTheEndOfTheTolerance) {
   EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, -1, 10, nullptr), -EINVAL);
 }
 
+// Programs in other languages, and those built on an earlier header, call this.
+TEST_F(Wait, IsAlsoASymbolOfTheLibrary) {
+  const auto by_symbol = &cotime_wait_until;
+  const std::jthread mover([&] {
+    std::this_thread::sleep_for(20ms);
+    rig.advance(2s);
+  });
+  EXPECT_EQ(by_symbol(clock.get(), kDeadline, 0, COTIME_UNBOUNDED, &woke), COTIME_ON_TIME);
+  EXPECT_EQ(woke.time_ns, kDeadline);
+  EXPECT_EQ(by_symbol(nullptr, kDeadline, 0, COTIME_UNBOUNDED, &woke), -EINVAL);
+}
+
 TEST_F(Wait, IsLateAfterAPauseWithARunningCounter) {
   EXPECT_EQ(wait_through([&] { rig.advance(30s); }), COTIME_LATE);
 }

@@ -54,6 +54,7 @@ def test_the_actuator_goes_safe_in_a_pause_and_fires_no_burst(prefix, clock, mar
 def test_the_library_exports_the_header_and_needs_only_the_runtime(prefix):
     library = prefix / "lib/libcotime.so"
     exported = set(re.findall(r" [A-Zu](?<!A) (\w+)", output("nm", "-D", "--defined-only", library)))
-    assert exported == set(re.findall(r"(cotime_\w+)\(", (ROOT / "include/cotime.h").read_text()))
+    declared = set(re.findall(r"(cotime_\w+)\(", (ROOT / "include/cotime.h").read_text()))
+    assert exported == declared - {"cotime_wait_here"}  # The header defines that one.
     needed = re.findall(r"NEEDED.*\[([\w+-]+)", output("readelf", "-d", library))
     assert set(needed) <= {"libc", "libm", "libstdc++", "libgcc_s", "ld-linux-x86-64"}

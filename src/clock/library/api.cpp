@@ -88,12 +88,14 @@ const char* cotime_strerror(int result) {
 
 cotime_reading cotime_now(cotime_clock* clock) { return clock->reader.now(); }
 
-int cotime_wait_until(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
-                      cotime_reading* woke) {
-  if (clock == nullptr || tolerance_ns < 0 || max_error_ns < 0) return -EINVAL;
-  cotime_reading unwanted;
-  return cotime::clock::wait_until(clock->reader, clock->margin, {deadline_ns, tolerance_ns, max_error_ns},
-                                   woke != nullptr ? *woke : unwanted);
+int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading) {
+  return cotime::clock::wait_step(clock->reader, clock->margin, *wait, *reading);
+}
+
+// For callers that do not compile the header.
+int(cotime_wait_until)(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
+                       cotime_reading* woke) {
+  return cotime_wait_here(clock, deadline_ns, tolerance_ns, max_error_ns, woke);
 }
 
 cotime_stamp cotime_stamp_now(cotime_clock* clock) { return clock->reader.stamp(); }
