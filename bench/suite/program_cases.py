@@ -6,7 +6,7 @@ from figures import Figure, Outcome, spoken
 from rig import SOURCE, Rig, json_from
 
 # The least worst error of chrony and ptp4l, in any tuning, on the same model under clknetsim.
-BEST_PEER_NS = {"calm": 16, "stalls": 14, "hidden_square_to_host": 106, "silent_30s": 213}
+BEST_PEER_NS = {"calm": 16, "stalls": 14, "hidden_square_to_host": 106}
 BEST_PEER_BACK_S = 0.05  # After a frozen pause, by stepping.
 WAITS = {"cotime_wait_until": "wait", "cotime_wait_until_rehearsed": "rehearsed wait"}
 
@@ -83,7 +83,11 @@ def model(rig: Rig) -> Outcome:
     figures = [Figure(f"virtual time: {name}", row["worst_error_ns"], "ns", BEST_PEER_NS.get(name),
                       f"with one exchange a round {spoken(single[name]['worst_error_ns'])}")
                for name, row in rows.items() if name != "frozen_30s"]
-    figures += [Figure("virtual time: within 1 us after frozen_30s", rows["frozen_30s"]["within_1us_after_s"],
+    silent = report["silent_30s_over_seeds"]["eight_exchanges_a_round"]
+    figures += [Figure("virtual time: silent_30s, median of 100 groups of seeds", silent["cotime"]["median_ns"],
+                       "ns", silent["regression"]["median_ns"],
+                       f"the target is chrony's method on the same runs; an oracle {silent['oracle']['median_ns']}"),
+                Figure("virtual time: within 1 us after frozen_30s", rows["frozen_30s"]["within_1us_after_s"],
                        "s", BEST_PEER_BACK_S),
                 Figure("virtual time: SYNCED while wrong",
                        sum(row["synced_while_wrong_s"] for row in rows.values()), "s", 0)]

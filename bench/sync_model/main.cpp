@@ -11,6 +11,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "silence.h"
 #include "sync/rig.h"
 
 namespace cotime::sync::rig {
@@ -63,20 +64,6 @@ std::function<double(double)> ramps(double rise_s) {
   };
 }
 
-// The floor for the silent row: a clock that knew the exact offset and frequency when the server fell silent.
-Tally oracle_through_silence(Rig& rig) {
-  const RawTime raw = rig.world.raw();
-  const HostTime reference = rig.world.reference();
-  const double rate = 1 / (1 + rig.world.present_ppm() * kPpm);
-  Tally tally;
-  for (int second = 0; second < 30; ++second) {
-    rig.run_without_daemon(1);
-    const double error = real(rig.world.raw() - raw) * rate - real(rig.world.reference() - reference);
-    tally.most_ahead = std::max<std::int64_t>(tally.most_ahead, std::llround(std::abs(error)));
-  }
-  return tally;
-}
-
 Json rows(std::size_t exchanges) {
   const auto row = [&](const Script& script) { return worst_of_seeds(exchanges, script); };
   return {{"calm", row([](Rig& rig) { return rig.run(120); })},
@@ -90,7 +77,6 @@ Json rows(std::size_t exchanges) {
           {"hidden_5s_ramps_to_guest", row(hidden(&World::to_guest, ramps(5)))},
           {"hidden_20s_ramps_to_host", row(hidden(&World::to_host, ramps(20)))},
           {"silent_30s", row([](Rig& rig) { return rig.run_without_daemon(30); })},
-          {"silent_30s_oracle", row(oracle_through_silence)},
           {"frozen_30s", row([](Rig& rig) {
              rig.freeze(30);
              return rig.run(90);
@@ -122,6 +108,9 @@ int run() {
   const Json result{{"time", "virtual"},
                     {"eight_exchanges_a_round", rows(8)},
                     {"one_exchange_a_round", rows(1)},
+                    {"silent_30s_over_seeds",
+                     {{"eight_exchanges_a_round", compare_through_silence(8)},
+                      {"one_exchange_a_round", compare_through_silence(1)}}},
                     {"real_cpu_ns_per_round", nanoseconds_per_round()}};
   std::cout << result.dump(2) << '\n';
   return kExitFine;

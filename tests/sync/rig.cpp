@@ -40,7 +40,11 @@ Tally Rig::run(double duration_s, bool agent, bool daemon) {
   for (Nanos next = start + settings_.period; world.uptime() - start < seconds(duration_s);) {
     if (daemon) {
       synchronizer().follow(timescale);
-      for (const Path path : burst) synchronizer().observe(world.exchange(path));
+      for (const Path path : burst) {
+        const ptp::Sample sample = world.exchange(path);
+        on_sample(sample);
+        synchronizer().observe(sample);
+      }
     }
     world.advance(1us);
     judge(tally, start);

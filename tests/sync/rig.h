@@ -42,6 +42,7 @@ class Rig {
   World world;
   Timescale timescale{.id = 1};
   std::vector<Path> burst = std::vector(8, Path::kLane);
+  std::function<void(const ptp::Sample&)> on_sample = [](const ptp::Sample&) {};
 
   Tally run(double duration_s) { return run(duration_s, true, true); }
   Tally run_without_daemon(double duration_s) { return run(duration_s, true, false); }
