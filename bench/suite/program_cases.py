@@ -84,7 +84,7 @@ def model(rig: Rig) -> Outcome:
                       f"with one exchange a round {spoken(single[name]['worst_error_ns'])}")
                for name, row in rows.items() if name != "frozen_30s"]
     silent = report["silent_30s_over_seeds"]["eight_exchanges_a_round"]
-    figures += [Figure("virtual time: silent_30s, median of 100 groups of seeds", silent["cotime"]["median_ns"],
+    figures += [Figure("virtual time: silent_30s, median group", silent["cotime"]["median_ns"],
                        "ns", silent["regression"]["median_ns"],
                        f"the target is chrony's method on the same runs; an oracle {silent['oracle']['median_ns']}"),
                 Figure("virtual time: within 1 us after frozen_30s", rows["frozen_30s"]["within_1us_after_s"],
