@@ -27,17 +27,17 @@ constexpr double kFarNs = 2000;
 // ends wherever its target has drifted to, so the target stays on the edge.
 constexpr double kLongSlewNs = 4e6;
 
-// While an estimate from rough rounds matures, a clock that came from afar stays this near its edge. The
+// While the estimate matures, a clock that came from afar stays this near its edge. The
 // truth is beyond the edge, so the clock cannot pass it by more.
 constexpr Nanos kRunOut = 300ms;
 constexpr double kRunOutNs = 245;
 constexpr double kWidestInRunOutNs = 850;
-constexpr Nanos kNextRound = 8ms;  // The edge recedes meanwhile.
+constexpr Nanos kNextRound = 8ms;  // After rough rounds, the truth may recede with the edge meanwhile.
 
-Track near_edge(const Proved& proved, const Track& estimate, bool behind) {
+Track near_edge(const Proved& proved, const Track& estimate, bool behind, bool smooth) {
   const Interval& lead = proved.lead;
   const double receding = behind ? estimate.drift - proved.drift.low : proved.drift.high - estimate.drift;
-  const double room = std::max(kRunOutNs - receding * real(kNextRound), 0.0);
+  const double room = std::max(kRunOutNs - (smooth ? 0 : receding * real(kNextRound)), 0.0);
   const double held =
       behind ? std::min(estimate.lead, lead.low + room) : std::max(estimate.lead, lead.high - room);
   return {proved.at, held, estimate.drift};
@@ -64,8 +64,9 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
   }
   if (side_ != Side::kAhead || outside < kLongSlewNs) move_on(proved, round);
 
-  if (stage_ == Stage::kDone || (stage_ == Stage::kRunOut && round.trusted && round.smooth)) return estimate;
-  if (stage_ == Stage::kRunOut) return near_edge(proved, estimate, side_ == Side::kBehind);
+  if (stage_ == Stage::kDone) return estimate;
+  if (stage_ == Stage::kRunOut)
+    return near_edge(proved, estimate, side_ == Side::kBehind, round.trusted && round.smooth);
   const Interval drift = from_afar_ ? proved.drift : Interval{estimate.drift, estimate.drift};
   if (side_ == Side::kBehind) return {proved.at, lead.low, drift.low};
   if (side_ == Side::kAhead) return {proved.at, lead.high, drift.high};

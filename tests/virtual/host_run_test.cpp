@@ -75,6 +75,16 @@ TEST(VirtualHost, AResumeOnAWidePathCostsNoDropoutUpToTheLimit) {
   }
 }
 
+TEST(VirtualHost, RoundsThatAreAllLateInOneDirectionCauseNoOvershoot) {
+  for (const char* keys : {"ns = 1\njitter_ns = 1200", "ns = 650\nshare = 0.9"}) {
+    const Scenario scenario =
+        scenario_with(event("delay", 2, 20, std::string("direction = 'to_host'\nwhere = 'hidden'\n") + keys) +
+                          event("pause", 3, 19, "counter = 'frozen'\nevery = 1.5\nlasts = 0.2"),
+                      48);
+    EXPECT_THAT(judge(scenario, run_host(scenario)).breaches, testing::IsEmpty()) << keys;
+  }
+}
+
 TEST(VirtualHost, NeighboursShowAsResidenceAndNotAsError) {
   const Scenario scenario = scenario_with("transport = 'ring'\n" + event("neighbours", 5, 20, "ns = 4000"));
   const Evidence evidence = run_host(scenario);
