@@ -3,6 +3,7 @@ pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET libpcap)
 cotime_library(cli
   CLI11::CLI11
   cotime::cotime
+  cotime_config
   cotime_control
   cotime_monitor
   cotime_platform

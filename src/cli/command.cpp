@@ -37,13 +37,16 @@ template <class T>
 Command& Command::option(const std::string& name, T& value, const std::string& help) {
   CLI::Option* option = app_->add_option(name, value, help);
   if constexpr (std::is_same_v<T, std::filesystem::path>) option->check(config::not_empty());
+  if constexpr (std::is_integral_v<T>) option->transform(config::decimal());
   if (value != T{}) option->capture_default_str();
   return *this;
 }
 
 template <class T>
 Command& Command::required(const std::string& name, T& value, const std::string& help) {
-  app_->add_option(name, value, help)->required();
+  CLI::Option* option = app_->add_option(name, value, help);
+  if constexpr (std::is_integral_v<T>) option->transform(config::decimal());
+  option->required();
   return *this;
 }
 

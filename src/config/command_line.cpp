@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <boost/algorithm/string/erase.hpp>
+#include <cctype>
 #include <map>
 
 #include "base/errors.h"
@@ -72,6 +73,16 @@ CLI::Validator between(double least, double most) {
     return fits ? std::string{} : fmt::format("{:?} is not a number from {}", text, range);
   };
   return {check, range};
+}
+
+CLI::Validator decimal() {
+  const auto drop_leading_zeros = [](std::string& text) {
+    const std::size_t first = std::min(text.find_first_not_of(" \t+-"), text.size());
+    while (text[first] == '0' && std::isdigit(static_cast<unsigned char>(text[first + 1])) != 0)
+      text.erase(first, 1);
+    return std::string{};
+  };
+  return {drop_leading_zeros, ""};
 }
 
 CLI::Validator one_of(const std::vector<std::string>& words) {

@@ -15,6 +15,9 @@ namespace cotime::config {
 // Like CLI::Range, but it refuses "nan" too.
 [[nodiscard]] CLI::Validator between(double least, double most);
 
+// A transform for whole numbers, which CLI11 would read as octal after a leading zero.
+[[nodiscard]] CLI::Validator decimal();
+
 [[nodiscard]] CLI::Validator one_of(const std::vector<std::string>& words);
 
 // For a path. An empty one is usually a shell variable that was never set, and would mean the working folder.

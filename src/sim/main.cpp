@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "base/errors.h"
+#include "config/command_line.h"
 #include "sim/live/janitor.h"
 #include "sim/live/live_run.h"
 #include "sim/report/report.h"
@@ -50,6 +51,7 @@ void declare(CLI::App& app, Arguments& arguments) {
       app.add_flag("--virtual", arguments.is_virtual, "Runs in seeded virtual time instead of real processes")
           ->excludes(own_app);
   app.add_option("--hosts", arguments.fleet.hosts, "Runs this many hosts; host n has seed + n")
+      ->transform(config::decimal())
       ->check(CLI::Range(std::size_t{1}, kMaxHosts))
       ->needs(is_virtual);
   app.add_flag("--random-faults", arguments.fleet.random_faults, "Adds faults drawn from each host's seed");

@@ -55,3 +55,9 @@ def test_a_file_as_windows_saves_it_works_and_a_flag_overrides_it(plant):
     plant.boot("lathe", "--config", file, "--sync-hz", 250)
     assert plant.in_guest("press", "status")["period_ns"] == 15_625_000
     assert plant.in_guest("lathe", "status")["period_ns"] == 4_000_000
+
+
+def test_a_number_with_a_leading_zero_is_decimal(tmp_path):
+    assert "CPU 999 does not exist" in refusal(tmp_path, "host", "--cpu", "0999")
+    (tmp_path / "my.toml").write_text('cpu = "01000"\n')
+    assert "CPU 1000 does not exist" in refusal(tmp_path, "host", "--config", "my.toml")
