@@ -22,6 +22,7 @@ namespace cotime::guest {
 namespace {
 
 constexpr Nanos kTickPeriod = std::chrono::milliseconds{100};
+constexpr int kLooksInSilentTick = 10;
 
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
@@ -99,12 +100,23 @@ void run_agent(Options options) {
   platform::notify_supervisor("READY=1");
 
   std::string trouble;
+  bool answered = true;
+  // A daemon that has fallen silent may come back with new regions, and the bound grows until they are found.
+  const auto wait_for_tick = [&] {
+    const int looks = answered || options.regions.empty() ? 1 : kLooksInSilentTick;
+    for (int look = 0; look < looks; ++look) {
+      if (stop.wait(kTickPeriod / looks)) return false;
+      follow_replacement(options, links, trouble);
+    }
+    return true;
+  };
   // The supervisor hears from an agent for as long as its rounds are on time.
   const auto ticks_per_round = options.sync.period / kTickPeriod + 1;
-  for (std::int64_t idle_ticks = 0; !stop.wait(kTickPeriod); ++idle_ticks) {
-    follow_replacement(options, links, trouble);
+  for (std::int64_t idle_ticks = 0; wait_for_tick(); ++idle_ticks) {
+    loop.supervise();
     loop.drain_rounds([&](const RoundRecord& round) {
       idle_ticks = 0;
+      answered = round.report.since_last_sample < kTickPeriod / 2;
       for (const auto& service : services) service->on_round(round);
     });
     for (const auto& service : services) service->tick();

@@ -23,14 +23,18 @@ class Schedule {
 
   [[nodiscard]] HostTime host_time_at(RawTime now) const { return host_time(ns(now) + offset_); }
 
+  [[nodiscard]] static Nanos place_in(Nanos span, const transport::HostInfo& host) {
+    return Nanos{static_cast<std::int64_t>(host.phase * static_cast<double>(span.count()))};
+  }
+
   [[nodiscard]] RawTime next_round(RawTime now, const transport::HostInfo& host) const {
     Nanos period = period_;
     Nanos spread = period_;
     if (host.window_period > Nanos::zero()) {
-      period = host.window_period * std::max<std::int64_t>(1, period_ / host.window_period);
-      spread = host.window_length;
+      period = transport::period_within(period_, host.window_period);
+      spread = host.sleeps() ? host.window_length : period;
     }
-    const auto phase = static_cast<std::int64_t>(host.phase * static_cast<double>(spread.count()));
+    const std::int64_t phase = place_in(spread, host).count();
     // A round that ends just before its own slot does not run again in that slot.
     const RawTime earliest = now + period / 4;
     const Nanos past_slot{(ns(host_time_at(earliest)) - phase) % period.count()};

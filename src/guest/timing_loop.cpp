@@ -1,8 +1,10 @@
 #include "guest/timing_loop.h"
 
+#include <algorithm>
 #include <cstdlib>
 
 #include "platform/process.h"
+#include "ptp/message.h"
 
 namespace cotime::guest {
 namespace {
@@ -14,6 +16,29 @@ using clock::Status;
 constexpr int kLostAfterRounds = 4;
 
 constexpr Nanos kGiveWay{20'000};
+
+// Far beyond any crossing, and less than a thread takes to come back after it has lost its core.
+constexpr Nanos kQuickRoundTrip{20'000};
+
+// A guest as slow as this can spare no round.
+constexpr Nanos kSlowPeriod = std::chrono::milliseconds{30};
+
+bool was_quick(const ExchangeRecord& record) {
+  const ptp::Sample& sample = record.sample;
+  return sample.t2 - sample.t3 - sample.residence_to_host - sample.residence_to_guest < kQuickRoundTrip;
+}
+
+// A reply is late either because it was queued, which its residence shows, or because the daemon was not
+// running. Spinning for longer helps only the first, and may be the cause of the second.
+bool were_queued(const transport::Replies& replies) {
+  Nanos residence{};
+  for (const transport::GeneralFrame* frame : {&replies.delay_resp, &replies.follow_up}) {
+    const auto packet = frame->read();
+    if (const auto reply = packet ? ptp::decode(packet->bytes) : std::nullopt)
+      residence += reply->correction.floor();
+  }
+  return residence > kQuickRoundTrip;
+}
 
 template <class T>
 T drawn_at_random() {
@@ -68,6 +93,12 @@ void TimingLoop::run(const std::stop_token& stop) {
   }
 }
 
+void TimingLoop::supervise() {
+  constexpr Nanos kMargin = std::chrono::milliseconds{70};
+  const transport::GuestReport latest = report();
+  cores_.supervise(latest.rounds, latest.period + kMargin);
+}
+
 void TimingLoop::take_requests() {
   link_ = &links_.acquire();
   if (std::exchange(region_, &link_->region()) != region_) writer_.region_replaced();
@@ -97,26 +128,48 @@ bool TimingLoop::disrupted() {
 
 void TimingLoop::exchange() {
   round_.exchange_count = 0;
+  if (round_.host.timescale == 0) return;
+  if (round_.host.sleeps()) {
+    meet_in_window();
+  } else {
+    burst_.begin_round();
+    run_burst();
+  }
+}
+
+void TimingLoop::meet_in_window() {
+  if (unanswered_rounds_ == kLostAfterRounds && !presence().listening() && !find_window()) return;
+  WindowWait wait(host_now(), round_.host, urgent());
+  std::optional<HostTime> window;
+  for (;;) {
+    const Presence daemon = presence();
+    const auto nap = wait.next(host_now(), daemon);
+    if (!nap) return;
+    platform::sleep_for(*nap);
+    if (*nap > Nanos::zero()) continue;
+    if (std::exchange(window, daemon.published) != daemon.published) burst_.begin_round();
+    run_burst();
+    if (round_.exchange_count > 0) return;
+    wait.unanswered();
+    if (attendance_.trusts(platform::current_core()) || !change_core()) platform::sleep_for(kGiveWay);
+  }
+}
+
+// With a daemon that sleeps, it breaks off at the first sign that the daemon is not there.
+void TimingLoop::run_burst() {
   const transport::HostInfo& host = round_.host;
-  if (host.timescale == 0 || missed_window()) return;
   const ptp::Association association{{host.guest_id, static_cast<std::uint16_t>(host.port)}, host.timescale};
-  const auto nonces = drawn_at_random<std::array<std::uint64_t, Burst::kExchanges>>();
-  burst_.begin_round();
-  bool gave_way = false;
-  for (const std::uint64_t nonce : nonces) {
+  for (const std::uint64_t nonce : drawn_at_random<std::array<std::uint64_t, Burst::kExchanges>>()) {
     const auto attempt = burst_.next();
-    if (!attempt) break;
+    if (!attempt) return;
     const Outcome outcome =
         exchanger_.run(*link_, association, *attempt, nonce, round_.exchanges[round_.exchange_count]);
     burst_.finished(*attempt, outcome.completed, outcome.took,
-                    outcome.saw_late_reply && host.window_period == Nanos::zero());
+                    outcome.saw_late_reply && !host.sleeps() && were_queued(region_->replies[attempt->path]));
     if (outcome.completed) {
       ++round_.exchange_count;
-    } else if (round_.exchange_count == 0 && host.window_period > Nanos::zero()) {
-      // A daemon without a core of its own may be waiting for this one.
-      if (std::exchange(gave_way, true)) break;
-      platform::sleep_for(kGiveWay);
-      if (missed_window()) break;
+    } else if (host.sleeps() && (round_.exchange_count == 0 || !presence().listening())) {
+      return;
     }
   }
 }
@@ -152,37 +205,57 @@ void TimingLoop::publish() {
 }
 
 void TimingLoop::wait_for_next_round(const std::stop_token& stop) {
-  const bool lost = round_.host.window_period > Nanos::zero() && unanswered_rounds_ == kLostAfterRounds;
-  if (lost && find_window()) return;
+  const auto exchanges = std::span(round_.exchanges).first(round_.exchange_count);
+  const bool served = std::ranges::any_of(exchanges, was_quick);
+  if (attendance_.note_round(served, presence().published, platform::current_core())) change_core();
+
+  const RawTime now = writer_.counter().now();
+  const RawTime next = schedule_.next_round(now, round_.host);
+  say_waiting_since(attendance_.waiting_since(schedule_.host_time_at(next), urgent()));
   // In slices, so that a slow guest still stops promptly.
   constexpr Nanos kSlice = std::chrono::milliseconds{100};
-  const RawTime now = writer_.counter().now();
-  for (Nanos left = schedule_.next_round(now, round_.host) - now;
-       left > Nanos::zero() && !stop.stop_requested(); left -= kSlice) {
+  for (Nanos left = next - now; left > Nanos::zero() && !stop.stop_requested(); left -= kSlice) {
     platform::sleep_for(std::min(left, kSlice));
   }
 }
 
-bool TimingLoop::missed_window() const {
-  const Nanos period = round_.host.window_period;
-  const HostTime now = schedule_.host_time_at(writer_.counter().now());
-  return period > Nanos::zero() && ns(now + period / 16) < link_->region().asleep_until_ns.load();
-}
-
-// The daemon publishes its time as each window opens. Returns true at that moment.
+// Watches for the next window to open, learns the host's time from it, and waits for its own place there.
 bool TimingLoop::find_window() {
-  constexpr Nanos kNap{100'000};
-  const auto& published = link_->region().notice.host_time_ns;
-  const std::int64_t before = published.load();
-  if (std::exchange(last_host_time_ns_, before) == before) return false;  // No daemon; look again next round.
-  for (Nanos waited{}; waited < round_.host.window_period * 2; waited += kNap) {
-    platform::sleep_for(kNap);
-    if (const std::int64_t opened = published.load(); opened != before) {
-      schedule_.heard(writer_.counter().now(), host_time(opened));
+  const HostTime before = presence().published;
+  if (std::exchange(searched_after_, before) == before) return false;  // No daemon since the last search.
+  say_waiting_since(before);
+  for (Nanos waited{}; waited < round_.host.window_period * 2; waited += WindowWait::kNap) {
+    platform::sleep_for(WindowWait::kNap);
+    if (const HostTime opened = presence().published; opened != before) {
+      schedule_.heard(writer_.counter().now(), opened);
+      platform::sleep_for(Schedule::place_in(round_.host.window_length, round_.host) / 2);
       return true;
     }
   }
   return false;
 }
+
+bool TimingLoop::change_core() {
+  const bool moved = cores_.leave_core();
+  if (moved) attendance_.changed_core();
+  return moved;
+}
+
+bool TimingLoop::urgent() const {
+  return attendance_.missed_last_round() || writer_.current().ceiling != Status::kSynced ||
+         round_.report.period > kSlowPeriod;
+}
+
+// An unchanged line stays in the daemon's cache.
+void TimingLoop::say_waiting_since(HostTime since) {
+  auto& said = link_->region().waiting_since_ns;
+  if (said.load(std::memory_order_relaxed) != ns(since)) said.store(ns(since), std::memory_order_relaxed);
+}
+
+Presence TimingLoop::presence() const {
+  return {host_time(region_->notice.host_time_ns.load()), host_time(region_->asleep_until_ns.load())};
+}
+
+HostTime TimingLoop::host_now() const { return schedule_.host_time_at(writer_.counter().now()); }
 
 }  // namespace cotime::guest

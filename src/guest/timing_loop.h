@@ -11,8 +11,10 @@
 #include "guest/exchanger.h"
 #include "guest/ledger.h"
 #include "guest/link.h"
+#include "guest/meeting.h"
 #include "guest/options.h"
 #include "guest/rounds.h"
+#include "platform/core_changer.h"
 #include "sync/synchronizer.h"
 #include "transport/latest.h"
 
@@ -35,17 +37,24 @@ class TimingLoop {
   void drain_rounds(Visit visit) {
     rounds_.consume_all(visit);
   }
+  void supervise();
 
  private:
   void take_requests();
   void read_host();
   [[nodiscard]] bool disrupted();
   void exchange();
+  void meet_in_window();
+  void run_burst();
   void estimate();
   void publish();
   void wait_for_next_round(const std::stop_token& stop);
-  [[nodiscard]] bool missed_window() const;
   [[nodiscard]] bool find_window();
+  bool change_core();
+  [[nodiscard]] bool urgent() const;
+  void say_waiting_since(HostTime since);
+  [[nodiscard]] Presence presence() const;
+  [[nodiscard]] HostTime host_now() const;
 
   Handoff<Link>& links_;
   const Link* link_;
@@ -54,12 +63,14 @@ class TimingLoop {
   sync::Synchronizer synchronizer_;
   Schedule schedule_;
   Burst burst_;
+  Attendance attendance_;
+  platform::CoreChanger cores_;
   Ledger ledger_;
   Exchanger exchanger_;
   RoundRecord round_;
   const transport::GuestRegion* region_;
   int unanswered_rounds_ = 0;
-  std::int64_t last_host_time_ns_ = 0;
+  HostTime searched_after_{};
   std::uint64_t adopted_seal_ = 0;
 
   transport::Latest<transport::GuestReport> report_;

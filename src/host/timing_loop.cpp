@@ -1,7 +1,6 @@
 #include "host/timing_loop.h"
 
 #include "host/cadence.h"
-#include "host/windows.h"
 #include "platform/process.h"
 
 namespace cotime::host {
@@ -13,6 +12,9 @@ using transport::ReferenceState;
 constexpr Nanos kIdlePeriod{5'000'000};
 
 constexpr std::size_t kToldAtOnce = 4;
+
+// A guest that can change its own core has done so by then.
+constexpr Nanos kWaitBeforeMoving = Windows::kPeriod * 7 / 2;
 
 // The reference may have stepped back, so time passes in either direction.
 bool due(HostTime now, HostTime last, Nanos period) { return std::chrono::abs(now - last) >= period; }
@@ -29,18 +31,19 @@ TimingLoop::TimingLoop(const Options& options, const Reference& reference, Hando
 
 void TimingLoop::run(const std::stop_token& stop) {
   platform::prepare_timing_thread(options_.cpu);
-  keep_house(reference_.now());
+  moved_ = reference_.now();
+  keep_house(moved_);
   while (!stop.stop_requested()) {
     const HostTime now = reference_.now();
     if (ns(now) < 0 || server_.ports().members().empty()) {
       platform::sleep_for(kIdlePeriod);
       keep_house(reference_.now());
-    } else if (options_.mode == Mode::kWindows) {
-      platform::sleep_for(Windows::next_opening(now) - now);
-      serve_window();
+    } else if (sleeps(options_.mode, server_.ports().members().size())) {
+      serve_period(Windows::next_opening(now));
     } else {
       step(now);
       if (due(now, time_published_, publishing_step_)) publish_time(now, kToldAtOnce);
+      if (due(now, waits_checked_, Windows::kPeriod)) make_way(now, longest_wait(now));
     }
   }
 }
@@ -50,21 +53,69 @@ void TimingLoop::step(HostTime now) {
   server_.work(now);
 }
 
-void TimingLoop::serve_window() {
+void TimingLoop::serve_period(HostTime opening) {
+  // Guests learn to avoid its core, which is of no use if the kernel picks another at each wake-up.
+  if (options_.cpu < 0) cores_.keep_core();
+  Nanos length = Windows::spread(server_.ports().members().size()) + Windows::kGrace;
+  for (int extra = 0;; ++extra, length = Windows::kExtraLength) {
+    const HostTime now = reference_.now();
+    if (ns(now) < 0) return;
+    platform::sleep_for(std::min(opening - now, Windows::kPeriod));
+    const HostTime closed = serve_window(length);
+    if (ns(closed) < 0) return;
+    const auto waited = longest_wait(closed);
+    const bool again = waited && extra < Windows::kMostExtra;
+    opening = again ? Windows::extra_opening(closed) : Windows::next_opening(closed);
+    announce_sleep(opening);
+    make_way(closed, waited);
+    if (opening == Windows::next_opening(closed)) return;
+  }
+}
+
+// Time for which the daemon was not running does not count as quiet: it may have kept the guests away.
+HostTime TimingLoop::serve_window(Nanos length) {
   const HostTime opened = reference_.now();
   keep_house(opened);
   const std::size_t guests = server_.ports().members().size();
   publish_time(opened, guests);
-  const Nanos length = Windows::spread(guests) + Windows::kGrace;
-  for (HostTime now = opened; ns(now) >= 0; now = reference_.now()) {
+  announce_sleep(opened);
+  for (HostTime last = opened;;) {
+    const HostTime now = reference_.now();
+    if (due(now, std::exchange(last, now), Windows::kQuiet))
+      length = std::max(length, std::min(now - opened + Windows::kQuiet, Windows::kPeriod / 2));
     const bool quiet = due(now, server_.last_request(), Windows::kQuiet);
-    if (due(now, opened, quiet ? length : length + Windows::most_overtime(guests))) break;
+    if (ns(now) < 0 || due(now, opened, quiet ? length : length + Windows::most_overtime(guests))) return now;
     step(now);
   }
-  const HostTime next = Windows::next_opening(reference_.now());
+}
+
+void TimingLoop::announce_sleep(HostTime until) {
   for (const Port* port : server_.ports().members()) {
-    port->region->asleep_until_ns.store(ns(next), std::memory_order_relaxed);
+    port->region->asleep_until_ns.store(ns(until), std::memory_order_relaxed);
   }
+}
+
+std::optional<Nanos> TimingLoop::longest_wait(HostTime now) {
+  waits_checked_ = now;
+  std::optional<Nanos> longest;
+  if (watch_.state() != ReferenceState::kFine) return longest;
+  for (const Port* port : server_.ports().members()) {
+    const HostTime since = host_time(port->region->waiting_since_ns.load(std::memory_order_relaxed));
+    if (ns(since) > 0 && since <= now && now - since < transport::kLongestWait)
+      longest = std::max(longest.value_or(Nanos::zero()), now - since);
+  }
+  return longest;
+}
+
+// Each move makes other guests look for a new core, so a wait that moving does not end gets ever fewer.
+// A guest that runs on a polling daemon's core must have preempted it. Without that evidence, a guest's word
+// alone could drive the daemon off a quiet core.
+void TimingLoop::make_way(HostTime now, std::optional<Nanos> waited) {
+  if (options_.cpu >= 0 || !waited || *waited < kWaitBeforeMoving ||
+      !due(now, moved_, std::max(kWaitBeforeMoving, *waited * 2 / 3)))
+    return;
+  moved_ = now;
+  if (options_.mode == Mode::kWindows || cores_.was_preempted()) cores_.leave_core();
 }
 
 void TimingLoop::keep_house(HostTime now) {

@@ -2,15 +2,22 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <stop_token>
 
 #include "base/handoff.h"
 #include "host/options.h"
 #include "host/reference_watch.h"
 #include "host/server.h"
+#include "host/windows.h"
+#include "platform/core_changer.h"
 #include "transport/latest.h"
 
 namespace cotime::host {
+
+[[nodiscard]] constexpr bool sleeps(Mode mode, std::size_t guests) {
+  return mode == Mode::kWindows && Windows::leave_time_to_sleep(guests);
+}
 
 class TimingLoop {
  public:
@@ -22,10 +29,15 @@ class TimingLoop {
   // For other threads.
   [[nodiscard]] DaemonReport report() { return report_.read(); }
   [[nodiscard]] std::uint64_t heartbeats() const { return heartbeats_.load(std::memory_order_relaxed); }
+  void supervise() { cores_.supervise(heartbeats(), Windows::kPeriod * 8); }
 
  private:
   void step(HostTime now);
-  void serve_window();
+  void serve_period(HostTime opening);
+  [[nodiscard]] HostTime serve_window(Nanos length);
+  void announce_sleep(HostTime until);
+  [[nodiscard]] std::optional<Nanos> longest_wait(HostTime now);
+  void make_way(HostTime now, std::optional<Nanos> waited);
   void keep_house(HostTime now);
   void publish_time(HostTime now, std::size_t count);
 
@@ -38,6 +50,9 @@ class TimingLoop {
   HostTime house_kept_{};
   HostTime time_published_{};
   HostTime last_fine_{};
+  HostTime waits_checked_{};
+  HostTime moved_{};
+  platform::CoreChanger cores_;
   Nanos publishing_step_{};
   std::size_t next_told_ = 0;
   transport::Latest<DaemonReport> report_;

@@ -29,6 +29,21 @@ struct Windows {
   [[nodiscard]] static constexpr Nanos most_overtime(std::size_t guests) {
     return std::min(kQuiet * static_cast<std::int64_t>(guests), kPeriod);
   }
+
+  // With more guests than this, a sleep between windows would be too short to save anything.
+  [[nodiscard]] static constexpr bool leave_time_to_sleep(std::size_t guests) {
+    return spread(guests) < kPeriod * 2 / 3;
+  }
+
+  // For a guest that is still waiting when a window closes, there is an extra one. The pause before it
+  // lets guests run that were queued for the daemon's core.
+  static constexpr Nanos kExtraLength{300'000};
+  static constexpr int kMostExtra = 3;
+  [[nodiscard]] static constexpr HostTime extra_opening(HostTime closed) {
+    constexpr Nanos kPause{700'000};
+    const HostTime regular = next_opening(closed);
+    return regular - closed > kPeriod / 2 ? closed + kPause : regular;
+  }
 };
 
 }  // namespace cotime::host

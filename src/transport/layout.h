@@ -61,6 +61,9 @@ struct GuestRegion {
   alignas(128) std::atomic<std::int64_t> asleep_until_ns;
   PerPath<Replies> replies;
   Sealed<GuestReport> report;
+  // The host's time of the first round that the guest badly needs and has not had, or 0. Once that time has
+  // passed, a daemon that sleeps holds extra windows, and later an unpinned one tries another core.
+  alignas(128) std::atomic<std::int64_t> waiting_since_ns;
   // Each direction's timed frames have a page to themselves. Beside other writes, the CPU's prefetcher
   // sometimes takes the line early, and a message that is quick in one direction only shows as offset.
   alignas(4096) EventFrame lane;

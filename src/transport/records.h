@@ -2,6 +2,7 @@
 // pattern may come from a hostile guest.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/path.h"
@@ -23,12 +24,23 @@ struct HostInfo {
   double steering_limit_ppm = 0;
   ReferenceState reference = ReferenceState::kFine;  // The daemon answers only while it is fine.
   // The daemon listens from each multiple of window_period, for window_length. Both are 0 if it always does.
+  // If they are equal, it always listens too, and no guest may have more than one round in that period.
   Nanos window_period{};
   Nanos window_length{};
   double phase = 0;  // The guest's place in its period or window, from 0 to 1.
   clock::Translation translation;
   std::uint64_t serial = 0;  // Rises with each write, so it shows life even without a reference.
+
+  [[nodiscard]] bool sleeps() const { return window_length < window_period; }
 };
+
+// A guest's period, as a whole number of the daemon's.
+[[nodiscard]] constexpr Nanos period_within(Nanos wanted, Nanos window_period) {
+  return window_period * std::max<std::int64_t>(1, wanted / window_period);
+}
+
+// An older GuestRegion::waiting_since_ns was left by an agent that has died.
+constexpr Nanos kLongestWait = std::chrono::seconds{1};
 
 struct PathReport {
   std::uint64_t exchanges = 0;  // Completed.

@@ -16,7 +16,7 @@ function(ops_test name label)
     ENVIRONMENT "COTIME_PREFIX=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/deploy:${PROJECT_SOURCE_DIR}/bench/fleet_metrics")
 endfunction()
 
-foreach(name IN ITEMS settings status doctor events metrics)
+foreach(name IN ITEMS settings shared_cores status doctor events metrics)
   ops_test(${name} live)
 endforeach()
 foreach(name IN ITEMS capture chrony prometheus)
