@@ -13,10 +13,10 @@ namespace cotime::bench {
 
 using Clock = std::unique_ptr<cotime_clock, decltype(&cotime_close)>;
 
-// Opens $COTIME_CLOCK.
-inline Clock open_clock() {
+// Opens $COTIME_CLOCK by default.
+inline Clock open_clock(const char* page = nullptr) {
   cotime_clock* clock = nullptr;
-  if (const int failure = cotime_open(nullptr, &clock))
+  if (const int failure = cotime_open(page, &clock))
     throw std::runtime_error(std::string(cotime_strerror(failure)) + " (bench/with-clock provides one)");
   return {clock, cotime_close};
 }

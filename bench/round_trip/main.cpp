@@ -1,11 +1,15 @@
-// The bare round trip between two spinning cores: the floor under a bound that is proved by messages.
+// The bare round trip between two spinning cores, which is the floor under a bound that is proved by
+// messages, beside the bounds of the clocks whose pages are the arguments.
 //
-// The last of the inherited cores answers, as the simulator's daemon does, and each other core asks in turn.
+// The first of the inherited cores asks and the last answers; the agents and the daemon should be on those.
+// A hypervisor may move a core to another die whenever it sleeps. So each look comes after a sleep, as a
+// round does, borrows the daemon's core for a moment, and is compared only with the bounds of that moment.
 // With `two_lines` each side writes a cache line of its own, as a lane does. With `one_line` they share one.
 #include <atomic>
 #include <chrono>
 #include <iostream>
 #include <nlohmann/json.hpp>
+#include <span>
 #include <thread>
 
 #include "application.h"
@@ -15,8 +19,10 @@
 namespace cotime::bench {
 namespace {
 
-constexpr int kBatches = 200;
-constexpr int kTripsInBatch = 100;
+constexpr int kLooks = 150;
+constexpr std::chrono::milliseconds kBetweenLooks{27};
+constexpr int kBatches = 9;
+constexpr int kTripsInBatch = 20;
 
 struct alignas(128) Line {  // Processors fetch lines in pairs.
   std::atomic<int> value{0};
@@ -51,25 +57,38 @@ double round_trip_ns(int asking_core, int answering_core, Line& question, Line& 
   return quantile(batches, 0.5);
 }
 
-nlohmann::json over_pairs(const std::vector<int>& cores, Line& question, Line& answer) {
-  std::vector<double> pairs;
-  for (int pass = 0; pass < 3; ++pass) {
-    for (const int core : cores) {
-      if (core != cores.back()) pairs.push_back(round_trip_ns(core, cores.back(), question, answer));
-    }
-  }
-  return {{"nearest_ns", quantile(pairs, 0)},
-          {"median_ns", quantile(pairs, 0.5)},
-          {"farthest_ns", quantile(pairs, 1)}};
+nlohmann::json spread_of(std::vector<double> values) {
+  return {{"p10", quantile(values, 0.1)}, {"p50", quantile(values, 0.5)}, {"p90", quantile(values, 0.9)}};
 }
 
-int run() {
+struct Guest {
+  Clock clock;
+  std::vector<double> bounds;
+  std::vector<double> ratios;  // Of its bound to half the round trip.
+};
+
+int run(std::span<char*> pages) {
   const std::vector<int> cores = platform::inherited_cores();
   if (cores.size() < 2) throw std::runtime_error("a round trip needs two cores");
+  std::vector<Guest> guests;
+  for (const char* page : pages) guests.push_back({.clock = open_clock(page)});
+
   Line first;
   Line second;
-  const nlohmann::json report{{"two_lines", over_pairs(cores, first, second)},
-                              {"one_line", over_pairs(cores, first, first)}};
+  std::vector<double> two_lines;
+  std::vector<double> one_line;
+  for (int look = 0; look < kLooks; ++look) {
+    platform::sleep_for(kBetweenLooks);
+    for (Guest& guest : guests)
+      guest.bounds.push_back(static_cast<double>(cotime_now(guest.clock.get()).error_ns));
+    two_lines.push_back(round_trip_ns(cores.front(), cores.back(), first, second));
+    one_line.push_back(round_trip_ns(cores.front(), cores.back(), first, first));
+    for (Guest& guest : guests) guest.ratios.push_back(guest.bounds.back() / (two_lines.back() / 2));
+  }
+
+  nlohmann::json report{{"two_lines_ns", spread_of(two_lines)}, {"one_line_ns", spread_of(one_line)}};
+  for (const Guest& guest : guests)
+    report["guests"].push_back({{"bound_ns", spread_of(guest.bounds)}, {"ratio", spread_of(guest.ratios)}});
   std::cout << report.dump(2) << '\n';
   return kExitFine;
 }
@@ -77,4 +96,7 @@ int run() {
 }  // namespace
 }  // namespace cotime::bench
 
-int main() { return cotime::exit_code_of("bench_round_trip", cotime::bench::run); }
+int main(int argc, char** argv) {
+  return cotime::exit_code_of("bench_round_trip",
+                              [&] { return cotime::bench::run({argv + 1, argv + argc}); });
+}

@@ -9,8 +9,8 @@ from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from figures import Figure, Outcome
-from rig import Rig, Variant, json_from
+from figures import Figure, Outcome, spoken
+from rig import SOURCE, Rig, Variant, json_from
 from samples import judge_samples
 
 Process = subprocess.Popen[bytes]
@@ -117,3 +117,22 @@ def cost(rig: Rig, guests: int, variant: Variant, pinned: bool = True) -> Outcom
                         Figure("all agents' CPU", sum(agents), "%"),
                         Figure("CPU in all", daemon + sum(agents), "%"),
                         host.timeouts(), *host.memory()]) + host.judge()
+
+
+def bound_beside_round_trip(rig: Rig, variant: Variant) -> Outcome:
+    """Both on one pair of cores and at one time, since a crossing between dies takes four times as long."""
+    cores = os.sched_getaffinity(0)
+    pair = {min(cores), max(cores)}
+    with ExitStack() as stack:
+        stack.callback(os.sched_setaffinity, 0, cores)
+        os.sched_setaffinity(0, pair)
+        host = stack.enter_context(running_host(rig, 24, variant))
+        report = json_from("taskset", "--cpu-list", ",".join(map(str, pair)),
+                           SOURCE / "build/bench/bench_round_trip", *host.clocks)
+    worst = max(report["guests"], key=lambda guest: guest["ratio"]["p50"])
+    trip = report["two_lines_ns"]
+    beside = (f"bound {spoken(worst['bound_ns']['p50'])} ns; round trip {spoken(trip['p50'])} "
+              f"({spoken(trip['p10'])} to {spoken(trip['p90'])}); "
+              f"on one shared line {spoken(report['one_line_ns']['p50'])}")
+    return Outcome([Figure("bound over half the round trip, median", worst["ratio"]["p50"], "", 1.25, beside)],
+                   raw={"round_trip": report})

@@ -6,7 +6,7 @@ import time
 from contextlib import ExitStack
 from statistics import median
 
-from by_hand import cost
+from by_hand import bound_beside_round_trip, cost
 from figures import Figure, Outcome, spoken
 from rig import Rig, Variant, floor
 from simulation import Simulation
@@ -52,13 +52,8 @@ def holdover(variant: Variant, rig: Rig) -> Outcome:
 
 
 def bound(variant: Variant, rig: Rig) -> Outcome:
-    trips = floor("bench_round_trip")
     run = Simulation(rig, f"{OWN}/calm.toml", variant)
-    two, one = trips["two_lines"], trips["one_line"]
-    beside = (f"round trip {spoken(two['median_ns'])} ns ({spoken(two['nearest_ns'])} to "
-              f"{spoken(two['farthest_ns'])}); on one shared line {spoken(one['median_ns'])}")
-    figure = run.worst("bound_p50_ns", 1.25 * two["median_ns"] / 2, beside)
-    return run.outcome(figure, *map(run.worst, ERRORS)) + Outcome(raw={"round_trip": trips})
+    return bound_beside_round_trip(rig, variant) + run.outcome(*map(run.worst, ("bound_p50_ns", *ERRORS)))
 
 
 def modes(variant: Variant, rig: Rig) -> Outcome:
