@@ -94,11 +94,22 @@ applied only while the ring was the only path. The share was fitted to these run
 | calm | 16 ns | 5 | 14 |
 | stalls | 14 ns | 4 | 15 |
 | hidden 4 µs square wave, to the host (to the guest) | 106 ns | 8 (6) | 75 (282) |
-| server silent for 30 s | 213 ns | **252** | 277 |
+| server silent for 30 s | 213 ns | 252 | 277 |
 | ... a clock that knew its exact frequency | | 243 | 236 |
 | within 1 µs after a 30 s frozen pause | 0.05 s, by stepping | 0.016 s, by slewing | 0.031 s |
 
-The silent row is missed. The oscillator's own walk is all but 9 ns of it, and the peers' five seeds were other ones.
+The silent row looked like a miss, but the oscillator's own walk is all but 9 ns of it, and the peers' five seeds were other ones. So the benchmark now runs 100 groups of five seeds,
+and gives the same exchanges to a regression that works as the tuned chrony does. It is our model of chrony, and not chrony.
+
+| 30 s of silence, worst of 5 seeds, ns | p10 | median | p90 | groups within 213 | rms of all 500 seeds |
+|---|---|---|---|---|---|
+| exact time and frequency | 94 | 158 | 221 | 84 | 101.2 |
+| the product | 99 | 167 | 234 | 78 | 106.9 |
+| ... with a quarter of the filter's wander | 99 | 162 | 231 | 84 | 104.7 |
+| chrony's method | 104 | 175 | 238 | 76 | 112.2 |
+
+Chrony's 213 is an ordinary draw from its row. On our own first five seeds its method gives 232, and so does beat our 252; over all seeds it is 5% worse. With one exchange a round, as chrony makes, we are
+the worse by 11% (123 against 111). The narrower filter gains 2%, and would trail a thermal ramp twice as far, so it was not taken.
 
 A round of 8 exchanges cost 335 ns of CPU early on, on a quiet core, and 660 to 1,630 ns later with the machine three times
 oversubscribed.

@@ -22,6 +22,10 @@ CPU time for 100 hosts of scenarios/fleet.toml, on a machine that was busy with 
 a larger synchronizer and a heavier load; the two causes were not separated. `ptp::encode` is the largest item, at 22%. Encoding in place gave 0.92 to 0.99 s for 100 s of one host, against 0.99 to 1.11 s, which is
 within the noise. A shortcut in the draw of a message's fate gave nothing. Neither was kept.
 
+A later look at single instructions showed that the 22% was not work but stalls: a message written field by field was at once copied with wide loads, first inside `encode` and then by its caller. Presumably the first attempt had only moved the stall
+to the next copy. With `encode`, `decode` and the queue of replies all working in place, and the test for "no fault is active" inlined, one host took 3.9 s and not 5.9 (155 times real time, not 101), with the very same findings.
+No function now takes more than 7%.
+
 ## What it found
 
 The first 100 hosts broke no bound and no order, and two other promises. Neither shows in the shipped scenarios.

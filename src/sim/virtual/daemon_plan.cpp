@@ -14,7 +14,10 @@ using namespace std::chrono_literals;
 
 // The model's figures for what the real daemon does.
 constexpr Nanos kStartUp = 5ms;
-constexpr Nanos kReplacedRegionsFound = 100ms;
+// An agent looks for new regions ten times a second, and every 10 ms once it has noticed the silence.
+constexpr Nanos kSlowLook = 100ms;
+constexpr Nanos kQuickLook = 10ms;
+constexpr Nanos kSilenceNoticed = 150ms;
 constexpr Nanos kWakeUp = 70us;
 
 // The stalls that other guests' exchanges draw. A guest's own are drawn as it runs.
@@ -55,8 +58,11 @@ std::vector<Span> deaths(const Scenario& scenario) {
   for (const Event& event : scenario.events) {
     const auto* kill = event.as<Kill>();
     if (event.as<PowerLoss>() == nullptr && (kill == nullptr || kill->process != Process::kHost)) continue;
-    const Nanos return_time = kill != nullptr && kill->recreate_regions ? kReplacedRegionsFound : kStartUp;
-    for (const Span& span : event.occurrences()) spans.push_back({span.at, span.until + return_time});
+    for (const Span& span : event.occurrences()) {
+      const Nanos look = std::clamp(kSilenceNoticed - span.length(), kQuickLook, kSlowLook);
+      spans.push_back(
+          {span.at, span.until + kStartUp + (kill != nullptr && kill->recreate_regions ? look : 0ns)});
+    }
   }
   return spans;
 }
