@@ -41,7 +41,7 @@ class WindowWait {
     if (daemon.asleep_until > deadline_ || daemon.asleep_until < now - period_) return std::nullopt;
     const Nanos ahead = daemon.asleep_until - now;
     if (ahead <= Nanos::zero()) return std::max(kNap, std::min(-ahead, deadline_ - now));
-    return urgent_ || ahead < kSoon ? std::optional{ahead + kNap} : std::nullopt;
+    return urgent_ || ahead < kSoon ? std::optional{ahead + kNap / 2} : std::nullopt;
   }
 
   // The daemon seemed to listen, and did not answer.

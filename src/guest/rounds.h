@@ -8,6 +8,7 @@
 
 #include "base/path.h"
 #include "base/time.h"
+#include "ptp/sample.h"
 #include "transport/records.h"
 
 namespace cotime::guest {
@@ -21,11 +22,14 @@ class Schedule {
 
   void heard(RawTime now, HostTime host) { offset_ = ns(host) - ns(now); }
 
-  [[nodiscard]] HostTime host_time_at(RawTime now) const { return host_time(ns(now) + offset_); }
-
-  [[nodiscard]] static Nanos place_in(Nanos span, const transport::HostInfo& host) {
-    return Nanos{static_cast<std::int64_t>(host.phase * static_cast<double>(span.count()))};
+  // A stalled exchange is milliseconds wide, and either end of it would put the guest outside every window.
+  void heard(const ptp::Sample& sample) {
+    const std::int64_t least = ns(sample.t1 + sample.residence_to_guest) - ns(sample.t2);
+    const std::int64_t most = ns(sample.t4 - sample.residence_to_host) - ns(sample.t3);
+    offset_ = std::max(least, std::min(offset_, most));
   }
+
+  [[nodiscard]] HostTime host_time_at(RawTime now) const { return host_time(ns(now) + offset_); }
 
   [[nodiscard]] RawTime next_round(RawTime now, const transport::HostInfo& host) const {
     Nanos period = period_;
@@ -34,7 +38,7 @@ class Schedule {
       period = transport::period_within(period_, host.window_period);
       spread = host.sleeps() ? host.window_length : period;
     }
-    const std::int64_t phase = place_in(spread, host).count();
+    const auto phase = static_cast<std::int64_t>(host.phase * static_cast<double>(spread.count()));
     // A round that ends just before its own slot does not run again in that slot.
     const RawTime earliest = now + period / 4;
     const Nanos past_slot{(ns(host_time_at(earliest)) - phase) % period.count()};

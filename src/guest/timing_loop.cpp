@@ -185,7 +185,7 @@ void TimingLoop::estimate() {
     if (discard) ++ledger_.report().discards[static_cast<std::size_t>(*discard)];
     if (void_round) continue;
     unanswered_rounds_ = 0;
-    schedule_.heard(sample.t2, sample.t1 + sample.residence_to_guest);
+    schedule_.heard(sample);
   }
 }
 
@@ -219,16 +219,16 @@ void TimingLoop::wait_for_next_round(const std::stop_token& stop) {
   }
 }
 
-// Watches for the next window to open, learns the host's time from it, and waits for its own place there.
+// Watches for the next window to open, and learns the host's time from it.
 bool TimingLoop::find_window() {
   const HostTime before = presence().published;
   if (std::exchange(searched_after_, before) == before) return false;  // No daemon since the last search.
   say_waiting_since(before);
   for (Nanos waited{}; waited < round_.host.window_period * 2; waited += WindowWait::kNap) {
+    const RawTime looked = writer_.counter().now();
     platform::sleep_for(WindowWait::kNap);
     if (const HostTime opened = presence().published; opened != before) {
-      schedule_.heard(writer_.counter().now(), opened);
-      platform::sleep_for(Schedule::place_in(round_.host.window_length, round_.host) / 2);
+      schedule_.heard(looked, opened);  // A guest that is early can wait; one that is late cannot.
       return true;
     }
   }

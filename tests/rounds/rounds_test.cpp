@@ -33,6 +33,19 @@ TEST(Schedule, KeepsEveryRateInsideTheDaemonsWindows) {
   }
 }
 
+TEST(Schedule, IsNotMovedByAnExchangeThatStalledInEitherDirection) {
+  Schedule schedule(kPeriod);
+  const auto hear = [&](std::int64_t sent, std::int64_t served, std::int64_t received) {
+    schedule.heard(
+        {.t1 = host_time(served), .t2 = raw_time(received), .t3 = raw_time(sent), .t4 = host_time(served)});
+    return static_cast<double>(ns(schedule.host_time_at(raw_time(0))));
+  };
+  EXPECT_NEAR(hear(0, 1'000'000'500, 1000), 1e9, 500);
+  EXPECT_NEAR(hear(2000, 1'000'002'500, 5'000'000), 1e9, 500);
+  EXPECT_NEAR(hear(6'000'000, 1'009'000'500, 9'001'000), 1e9, 500);
+  EXPECT_NEAR(hear(10'000'000, 910'000'500, 10'001'000), 9e8, 500);
+}
+
 TEST(Phase, SpreadsAnyNumberOfGuests) {
   std::set<double> phases{0.0, 1.0};
   for (std::uint16_t port = 1; port <= 1024; ++port) {

@@ -99,7 +99,7 @@ class GuestRun {
     if (disrupted(agent)) samples_.clear();
     for (const ptp::Sample& sample : samples_) {
       static_cast<void>(agent.synchronizer.observe(sample));
-      agent.schedule.heard(sample.t2, sample.t1 + sample.residence_to_guest);
+      agent.schedule.heard(sample);
     }
     machine_.run_for(kThinking);
   }
