@@ -68,8 +68,8 @@ RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
       path == Path::kRing ? link.ring().slot(link.ring().claim()) : link.region().lane;
   if (path == Path::kRing && (request.nonce & transport::kHurriedBit) == 0) leave_to_daemon(frame);
   faults_.at(Point::kBeforeSendStamp, path);
-  transport::take_line_if_hurried(frame, request.nonce);
   _mm_mfence();  // Earlier stores would hold this one up.
+  transport::take_line_if_hurried(frame, request.nonce);
   const RawTime t3 = counter_.now();
   faults_.at(Point::kAfterSendStamp, path);
   frame.store(image);

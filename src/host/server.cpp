@@ -178,9 +178,9 @@ void Server::deliver_sync(const Parcel& parcel, Port& port) {
   transport::EventFrame& frame = port.region->sync[parcel.path];
 
   faults_.at(Point::kBeforeDepartureStamp, parcel.path, port.number);
-  transport::take_line_if_hurried(frame, parcel.packet.nonce);
   // Stores leave in order. Draining the earlier ones now makes their wait residence, not hidden delay.
   _mm_mfence();
+  transport::take_line_if_hurried(frame, parcel.packet.nonce);
   const HostTime left = reference_.now();
   faults_.at(Point::kAfterDepartureStamp, parcel.path, port.number);
   frame.store(image);

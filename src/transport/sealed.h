@@ -55,7 +55,7 @@ class alignas(128) Sealed {
 
   // Spoils the value without changing its seal, only so that this core owns the cache line. A store()
   // within about 100 ns then lands before the reader's next look takes the line back.
-  void take_line() { words_[0].store(0, std::memory_order_relaxed); }
+  void take_line() { words_[0].exchange(0); }
 
   [[nodiscard]] Image<T> load() const {
     Image<T> image{.seal = seal()};
