@@ -24,10 +24,15 @@ constexpr Nanos kWide = 800ns;
 constexpr Nanos kWidePatience = 2s;
 constexpr Nanos kWideProbation = 400ms;
 
-// The clock must be this near the estimate, plus what it wanders in a period.
-constexpr Nanos kNear = 60ns;
-constexpr Nanos kNearEnough = 120ns;  // Once recovery is short of time.
+// The clock must be this near the estimate and its aim, plus what it wanders in a period.
+constexpr Nanos kNear = 100ns;
+constexpr Nanos kNearAim = 200ns;
+constexpr int kWaitPerLeeway =
+    200'000;  // Once recovery is short of time, the limit widens by 5 ns a millisecond.
 constexpr int kPeriodsPerWander = 2'000'000;
+
+// The first rounds after a silence are cold and thin.
+constexpr Nanos kFirstRounds = 22ms;
 
 constexpr Nanos kOutage = 30ms;
 
@@ -72,11 +77,15 @@ bool Admission::admit(const clock::Course& next, const Round& round, bool arrive
   }
   if (!fit_since_) fit_since_ = now;
   entered_ = now;
-  const Nanos near = now - flowing_since_ < kFullPatience ? kNear : kNearEnough;
-  const bool ready = round.sampled && (round.trusted || now - flowing_since_ >= kLastPatience);
+  const Nanos waited = now - flowing_since_;
+  const Nanos wander = period_ / kPeriodsPerWander;
+  const Nanos leeway = std::max(waited - kFullPatience, Nanos{}) / kWaitPerLeeway;
+  const bool near = round.astray <= real(kNear + wander + leeway) && abs(gap(next)) <= kNearAim + wander;
+  const bool ready =
+      round.sampled && waited + period_ >= kFirstRounds && (round.trusted || waited >= kLastPatience);
   const bool marginal = next.bound.initial > kWide && !would_last(next, kPreemption);
   const Nanos probation = marginal ? std::max(probation_, kWideProbation) : probation_;
-  synced_ = ready && now - *fit_since_ >= probation && abs(gap(next)) <= near + period_ / kPeriodsPerWander;
+  synced_ = ready && now - *fit_since_ >= probation && near;
   return synced_;
 }
 

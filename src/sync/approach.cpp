@@ -30,8 +30,9 @@ constexpr double kLongSlewNs = 4e6;
 // While the estimate matures, a clock that came from afar stays this near its edge. The
 // truth is beyond the edge, so the clock cannot pass it by more.
 constexpr Nanos kRunOut = 300ms;
+constexpr Nanos kSmoothRunOut = 130ms;
 constexpr double kRunOutNs = 245;
-constexpr double kWidestInRunOutNs = 850;
+constexpr double kWidestInRunOutNs = 950;
 constexpr Nanos kNextRound = 8ms;  // After rough rounds, the truth may recede with the edge meanwhile.
 
 Track near_edge(const Proved& proved, const Track& estimate, bool behind, bool smooth) {
@@ -65,8 +66,7 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
   if (side_ != Side::kAhead || outside < kLongSlewNs) move_on(proved, round);
 
   if (stage_ == Stage::kDone) return estimate;
-  if (stage_ == Stage::kRunOut)
-    return near_edge(proved, estimate, side_ == Side::kBehind, round.trusted && round.smooth);
+  if (stage_ == Stage::kRunOut) return near_edge(proved, estimate, side_ == Side::kBehind, round.smooth);
   const Interval drift = from_afar_ ? proved.drift : Interval{estimate.drift, estimate.drift};
   if (side_ == Side::kBehind) return {proved.at, lead.low, drift.low};
   if (side_ == Side::kAhead) return {proved.at, lead.high, drift.high};
@@ -80,7 +80,7 @@ bool Approach::allows_synced(const Proved& proved) const {
 void Approach::move_on(const Proved& proved, const Round& round) {
   if (!round.sampled) return;
   const Nanos spent = proved.at - since_;
-  if (stage_ == Stage::kRunOut && spent >= kRunOut) stage_ = Stage::kDone;
+  if (stage_ == Stage::kRunOut && spent >= (round.smooth ? kSmoothRunOut : kRunOut)) stage_ = Stage::kDone;
 
   Nanos patience = round.trusted ? kShortest : kUntrusted;
   if (proved.lead.width() > 2 * real(kSyncedLimit)) patience = kLongest;

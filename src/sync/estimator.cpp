@@ -55,15 +55,18 @@ void Estimator::adopt(const Calibration& calibration) {
 
 void Estimator::inherit(const Track& track) {
   kalman_.start(track, kInheritedLeadVariance, kInheritedDriftVariance);
+  forecast_ = {};
   started_ = true;
 }
 
 void Estimator::restart() {
   started_ = false;
   round_.reset();
+  scatter_ = {};
   rounds_in_a_row_ = 0;
   smooth_ = true;
   last_outlier_ = 0;
+  forecast_ = {};
   block_.clear();
   asymmetry_.forget_track();
 }
@@ -81,10 +84,12 @@ Delays Estimator::delays_of(const Bracket& bracket) {
 void Estimator::add(const Delays& delays) {
   exchanges_ = round_ ? exchanges_ + 1 : 1;
   round_ = least_of(round_, delays);
+  scatter_.add(delays);
 }
 
 void Estimator::end_round(const Proved& proved) {
   if (!round_) return;
+  scatter_.end_round();
   if (round_->round_trip() > kVagueNs && (round_->round_trip() > kStalledNs || !steady())) {
     // All that such a round says is that the lead lies somewhere within it.
     kalman_.advance(proved.at);
@@ -108,6 +113,11 @@ void Estimator::end_round(const Proved& proved) {
   end_block(proved);
   // The lead is not confined here. If the proof held it away from the measurements, the drift would wind up.
   kalman_.set_drift(proved.drift.clamp(track().drift));
+  forecast_.add(track());
+}
+
+Track Estimator::guess(RawTime time) const {
+  return {time, track().lead_at(time), forecast_.drift().value_or(track().drift)};
 }
 
 bool Estimator::steady() const { return stays_within(kSteadyDeviation); }
@@ -132,13 +142,14 @@ void Estimator::end_block(const Proved& proved) {
       {block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
   const bool plain = asymmetry_.value() == 0 && block_.floor().round_trip() < kPlainRoundTrip;
   const double thinness = static_cast<double>(rounds_per_block_) / block_.weight();
+  const double lead = finding.lead + scatter_.asymmetry(block_.rounds());
   block_.clear();
   if (finding.undisturbed) inherit(*finding.undisturbed);
 
   // A surprise far beyond the variances means that the track is wrong: once, in its lead; twice running
   // and to the same side, in its drift too.
   const double variance = finding.variance + thinness * square(kBlockDeviation);
-  const double surprise = finding.lead - track().lead;
+  const double surprise = lead - track().lead;
   const bool outlier = square(surprise) > square(kOutlierDeviations) * (variance + kalman_.lead_variance());
   if (outlier) kalman_.doubt(square(surprise), surprise * last_outlier_ > 0 ? square(surprise / span) : 0);
   smooth_ = smooth_ && plain && thinness < 2 * noisiness && finding.variance < square(kSmoothNs) &&

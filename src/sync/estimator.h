@@ -1,5 +1,5 @@
 // The best guess at the lead. It takes the least delay in each direction over all paths, so a clean path
-// hides a dirty one; gathers rounds into blocks; allows for asymmetry; and feeds a Kalman filter.
+// hides a dirty one; gathers rounds into blocks; allows for asymmetry and scatter; and feeds a Kalman filter.
 #pragma once
 
 #include <cstddef>
@@ -9,8 +9,10 @@
 #include "base/path.h"
 #include "sync/asymmetry.h"
 #include "sync/block.h"
+#include "sync/forecast.h"
 #include "sync/kalman.h"
 #include "sync/lead.h"
+#include "sync/scatter.h"
 
 namespace cotime::sync {
 
@@ -39,6 +41,9 @@ class Estimator {
   // Whether every block since the track was last young has been full, and much as expected.
   [[nodiscard]] bool smooth() const;
 
+  // The lead at that time, and the drift to run at from then on.
+  [[nodiscard]] Track guess(RawTime time) const;
+
   [[nodiscard]] const Track& track() const { return kalman_.track(); }
   [[nodiscard]] Calibration calibration() const;
 
@@ -56,8 +61,10 @@ class Estimator {
   std::size_t rounds_in_a_row_ = 0;
   double last_outlier_ = 0;  // The last block's surprise, if it was far too large; else 0.
   Block block_;
+  Scatter scatter_;
   Asymmetry asymmetry_;
   Kalman kalman_;
+  Forecast forecast_;
 };
 
 }  // namespace cotime::sync

@@ -21,6 +21,10 @@ constexpr Nanos kStalls = 20ms;
 
 constexpr Nanos kGivenUpAfter = 900ms;
 
+// A young proof on a narrow path has room to spare within a few rounds, so little accuracy is traded for it.
+constexpr double kNarrowNs = 850;
+constexpr double kYoungTradeNs = 60;
+
 // A clock that is kept from a receding edge still runs at a young estimate's drift, which could carry it past
 // the reference. So it may give way by this share of what is unproved, unless a stall would then cost SYNCED.
 constexpr double kDoubtedShare = 0.25;
@@ -36,7 +40,9 @@ Interval lasting(const Proved& proved, double drift, Nanos span) {
 }  // namespace
 
 void Reserve::note_round(RawTime time, double width) {
-  if (width <= kWidestInterval) last_narrow_round_ = time;
+  if (width > kWidestInterval) return;
+  if (last_narrow_round_ && time - *last_narrow_round_ > period_ + kGivenUpAfter) resumed_ = time;
+  last_narrow_round_ = time;
 }
 
 Track Reserve::keep(const Track& estimate, const Proved& proved, Nanos evidence_span) const {
@@ -44,8 +50,11 @@ Track Reserve::keep(const Track& estimate, const Proved& proved, Nanos evidence_
   const Nanos since = proved.at - *last_narrow_round_;
   if (since > period_ + kGivenUpAfter) return estimate;
 
-  const Nanos outage = evidence_span < kMature ? kPreemption : std::max(kRideThrough - since, kStalls);
-  return {estimate.at, lasting(proved, estimate.drift, period_ + outage).clamp(estimate.lead),
+  const bool young = evidence_span < kMature || (resumed_ && abs(proved.at - *resumed_) < kMature);
+  const Nanos outage = young ? kPreemption : std::max(kRideThrough - since, kStalls);
+  const double lead = lasting(proved, estimate.drift, period_ + outage).clamp(estimate.lead);
+  if (!young || proved.lead.width() > kNarrowNs) return {estimate.at, lead, estimate.drift};
+  return {estimate.at, std::clamp(lead, estimate.lead - kYoungTradeNs, estimate.lead + kYoungTradeNs),
           estimate.drift};
 }
 

@@ -29,6 +29,7 @@ class Reserve {
  private:
   Nanos period_;
   std::optional<RawTime> last_narrow_round_;
+  std::optional<RawTime> resumed_;  // When narrow rounds last came back after it had given up.
 };
 
 }  // namespace cotime::sync

@@ -203,7 +203,7 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   }
 
   const Proved proved = proof_.at(from);
-  const Track estimate = proved.confine(track);
+  const Track estimate = proved.confine(estimator_.guess(from));
   if (unset || new_epoch_ == NewEpoch::kAllowed) {
     new_epoch_ = NewEpoch::kNotNeeded;
     approach_.finish();
@@ -218,11 +218,12 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   }
   new_epoch_ = NewEpoch::kNotNeeded;
 
-  const Round round{
-      .sampled = sampled,
-      .trusted = estimator_.steady() && std::abs(estimate.lead - track.lead_at(from)) < kDisagreementNs,
-      .smooth = estimator_.smooth(),
-      .synced = admission_.unbroken(current, from)};
+  const bool trusted = estimator_.steady() && std::abs(estimate.lead - track.lead_at(from)) < kDisagreementNs;
+  const Round round{.sampled = sampled,
+                    .trusted = trusted,
+                    .smooth = trusted && estimator_.smooth(),
+                    .synced = admission_.unbroken(current, from),
+                    .astray = std::abs(clock - estimate.lead)};
   const Track aim =
       approach_.aim(proved, reserve_.keep(estimate, proved, from - evidence_since_), clock, round);
   const Course course = course_along(round.synced ? reserve_.within_reach(aim, proved, clock) : aim, proved,

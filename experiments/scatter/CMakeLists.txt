@@ -1,2 +1,0 @@
-add_library(scatter_experiment OBJECT scatter.cpp)
-target_link_libraries(scatter_experiment PRIVATE cotime_base)

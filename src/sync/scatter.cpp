@@ -1,0 +1,45 @@
+#include "sync/scatter.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+namespace cotime::sync {
+namespace {
+
+// A wider span reaches into stalls or hidden delay, and says nothing about the floor.
+constexpr double kWidestSpan = 500;
+
+// The average starts from nothing, as if it had the lesser number of rounds already.
+constexpr double kLeastMemory = 8;
+constexpr double kMostMemory = 32;
+
+// On real paths one round's least delay lies about a span above the floor, and a block's low value comes
+// nearer by this power of its rounds.
+constexpr double kNearing = -0.4;
+
+}  // namespace
+
+void Scatter::add(Delays delays) {
+  for (std::size_t rank = 0; rank < std::min(exchanges_, kLeast); ++rank) {
+    if (delays.to_host < least_[rank].to_host) std::swap(delays.to_host, least_[rank].to_host);
+    if (delays.to_guest < least_[rank].to_guest) std::swap(delays.to_guest, least_[rank].to_guest);
+  }
+  if (exchanges_ < kLeast) least_[exchanges_] = delays;
+  ++exchanges_;
+}
+
+void Scatter::end_round() {
+  if (std::exchange(exchanges_, 0) <= kLeast) return;
+  const Delays span{least_.back().to_host - least_.front().to_host,
+                    least_.back().to_guest - least_.front().to_guest};
+  if (std::max(span.to_host, span.to_guest) > kWidestSpan) return;
+  rounds_ = std::min(rounds_ + 1, kMostMemory);
+  lopsidedness_ += (span.asymmetry() - lopsidedness_) / std::max(rounds_, kLeastMemory);
+}
+
+double Scatter::asymmetry(std::size_t rounds) const {
+  return lopsidedness_ * std::pow(static_cast<double>(rounds), kNearing);
+}
+
+}  // namespace cotime::sync
