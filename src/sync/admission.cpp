@@ -21,6 +21,8 @@ constexpr Nanos kLastPatience = 1s;
 // So the demand stays whole for as long as the promise of 3 s allows, and the lesser one must then be met for
 // a while.
 constexpr Nanos kWide = 800ns;
+constexpr Nanos kHalfWide = 550ns;  // Counts as wide once haste can gain nothing.
+constexpr Nanos kGoalMissed = 90ms;
 constexpr Nanos kWidePatience = 2s;
 constexpr Nanos kWideProbation = 400ms;
 
@@ -91,7 +93,7 @@ bool Admission::admit(const clock::Course& next, const Round& round, bool arrive
 
 Nanos Admission::spare_for(const clock::Course& next) const {
   const Nanos waited = next.slew.anchor - flowing_since_;
-  if (next.bound.initial > kWide)
+  if (next.bound.initial > (waited < kGoalMissed ? kWide : kHalfWide))
     return waited < kWidePatience || probation_ > Nanos{} ? kPreemption : kTwoStalls;
   const Nanos least = waited < kLastPatience ? kTwoStalls : kOneStall;
   return std::clamp(kPreemption - kPatienceLoss * (waited - kFullPatience), least, kPreemption);
