@@ -11,7 +11,7 @@ All figures are from virtual time.
 | the guest's own agent had been dead or hung for over 1 s | 4,286 | yes |
 | ... for less | 284 | mostly: those looked at had a proof a few tenths of a second old, or a wide path |
 | the daemon had come back, with new regions | 493 | no |
-| anything else | 12 | a 50 ms stall of the daemon, or a growing delay, just after an entry to SYNCED |
+| anything else | 12 | no: a stalled daemon or a wide path, just after an entry to SYNCED |
 
 With no agent there are no exchanges. On a 220 ns round trip the proved frequency is good to 0.46 ppm at best, so the bound passes 1 µs after 1.63 s. The usual time seen was 1.57 to 1.63 s.
 Only a narrower envelope would add to it. Such a loss still counts as a dropout, since an axis stops all the same.
@@ -37,7 +37,10 @@ and the far one does too, so the bound grew twice as fast as admission had recko
 A clock that is held runs at the estimated frequency, and a young estimate that is settling on a lopsided path is wrong in just the direction that overshoots. On fresh seeds the last row
 gave 0 and 0 again. With a quarter of all messages lost (`late-samples.toml`), 2,400 resumes had 6 dropouts before and 1 after, and 2,400 fresh ones had none.
 
-That scenario also showed an older overshoot: 260 times, up to 475 ns. Rounds that agreed with each other had excused the clock from the run-out, and rounds that are all late in one direction agree.
+Letting the run-out be SYNCED on intervals up to 950 ns, and not 850, took 14 ms off the slowest recovery on a recorded live run. It also brought such dropouts back: 12 in 14,400 resumes with 600 to 725 ns of delay.
+They had entered SYNCED in haste, mostly when the goal of 100 ms was already lost. With no haste after 90 ms for a bound over 550 ns, 3 are left, and those resumes take 0.11 to 0.29 s on average, not 0.09 to 0.17.
+
+`one-way-samples.toml` also showed an older overshoot: 260 times, up to 475 ns. Rounds that agreed with each other had excused the clock from the run-out, and rounds that are all late in one direction agree.
 The random faults had hardly ever met this. Smooth rounds now only waive the allowance for a receding edge, which left the error and the slowest recovery on Ferrowind as they were.
 
 ## The slowest path
