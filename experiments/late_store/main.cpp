@@ -32,7 +32,7 @@ struct Tally {
 };
 
 void store_once(Way way, const platform::Counter& counter, std::atomic<std::uint64_t>& word) {
-  PromptStore store(way == kFused ? std::optional<Nanos>{20us} : std::nullopt);
+  const PromptStore attempt(way == kFused ? std::optional<Nanos>{20us} : std::nullopt);
   PromptStore::watch();
   const RawTime looked = counter.now();
   while (counter.now() - looked < kWindow) {
@@ -41,7 +41,7 @@ void store_once(Way way, const platform::Counter& counter, std::atomic<std::uint
   if (way == kPlain) {
     word.store(value);
   } else {
-    static_cast<void>(store.commit(word, value));
+    static_cast<void>(PromptStore::commit(word, value));
   }
 }
 

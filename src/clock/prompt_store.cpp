@@ -37,6 +37,8 @@ cotime_store_sequence:
 namespace cotime::clock {
 namespace {
 
+thread_local std::atomic<bool> burnt{false};
+
 // The last one is Valgrind's.
 int fuse_signal() { return SIGRTMAX - 1; }
 
@@ -48,10 +50,8 @@ volatile auto& watched_sequence() {
 
 void admit_fuse_signal() {
   struct sigaction action{};
-  action.sa_flags = SA_SIGINFO | SA_RESTART;
-  action.sa_sigaction = [](int /*signal*/, siginfo_t* info, void* /*context*/) {
-    if (info->si_code == SI_TIMER) static_cast<std::atomic<bool>*>(info->si_value.sival_ptr)->store(true);
-  };
+  action.sa_flags = SA_RESTART;
+  action.sa_handler = [](int /*signal*/) { burnt = true; };
   ::sigaction(fuse_signal(), &action, nullptr);
   sigset_t only;
   ::sigemptyset(&only);
@@ -62,25 +62,24 @@ void admit_fuse_signal() {
 }  // namespace
 
 PromptStore::PromptStore(std::optional<Nanos> fuse) {
+  burnt = false;
   if (!fuse) return;
   admit_fuse_signal();
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
   event.sigev_signo = fuse_signal();
-  event.sigev_value.sival_ptr = &burnt_;
   event._sigev_un._tid = ::gettid();
   // A user who has run out of timers is better served by a store without a fuse than by none.
   if (timer_t timer{}; ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) {
     timer_ = timer;
     const itimerspec once{{}, {fuse->count() / 1'000'000'000, fuse->count() % 1'000'000'000}};
-    ::timer_settime(timer, 0, &once, nullptr);
+    static_cast<void>(::timer_settime(timer, 0, &once, nullptr));
   }
 }
 
-// A signal that is still due arrives as timer_delete() returns, while `burnt_` lives.
 PromptStore::~PromptStore() {
   watched_sequence() = 0;
-  if (timer_) ::timer_delete(*timer_);
+  if (timer_) static_cast<void>(::timer_delete(*timer_));
 }
 
 void PromptStore::watch() {
@@ -89,7 +88,7 @@ void PromptStore::watch() {
 }
 
 bool PromptStore::commit(std::atomic<std::uint64_t>& word, std::uint64_t value) {
-  return !burnt_.load() && cotime_store_if_watched(&word, value, &watched_sequence());
+  return !burnt && cotime_store_if_watched(&word, value, &watched_sequence());
 }
 
 }  // namespace cotime::clock

@@ -14,7 +14,7 @@
 
 namespace cotime::clock {
 
-// For one attempt, on one thread.
+// The scope of one attempt, on one thread. The two calls belong inside it.
 class PromptStore {
  public:
   // A fuse costs six system calls, and takes SIGRTMAX - 1 for its own.
@@ -28,11 +28,10 @@ class PromptStore {
 
   // False, with nothing stored, if the thread was held up since watch() or the fuse has burnt down.
   // Otherwise a sequentially consistent store.
-  [[nodiscard]] bool commit(std::atomic<std::uint64_t>& word, std::uint64_t value);
+  [[nodiscard]] static bool commit(std::atomic<std::uint64_t>& word, std::uint64_t value);
 
  private:
   std::optional<timer_t> timer_;
-  std::atomic<bool> burnt_{false};
 };
 
 }  // namespace cotime::clock

@@ -157,11 +157,11 @@ template <class Write>
 void Writer::flip_promptly(bool settled, bool fused, Write write) {
   const Head next = Head::of(page_.head().generation() + 1, settled);
   for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
-    PromptStore store(fused ? std::optional{kFuseOverFreshness * allowed} : std::nullopt);
+    const PromptStore attempt(fused ? std::optional{kFuseOverFreshness * allowed} : std::nullopt);
     const RawTime written = write();
     PromptStore::watch();
     // The counter and the marks are read only once all can see the new head.
-    if (counter().now() - written <= allowed && store.commit(page_.head_word, next.word)) return;
+    if (counter().now() - written <= allowed && PromptStore::commit(page_.head_word, next.word)) return;
   }
 }
 

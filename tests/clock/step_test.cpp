@@ -78,11 +78,11 @@ TEST(Step, NoneFromAStallAtAnyInstructionOfAPublication) {
 TEST(PromptStore, IsDroppedAfterAStallThatOnlyItsFuseSees) {
   std::atomic<std::uint64_t> word = 0;
   for (int trial = 0; trial < 20; ++trial) {
-    PromptStore store(20us);
+    const PromptStore attempt(20us);
     PromptStore::watch();
     for (const auto end = std::chrono::steady_clock::now() + 20ms; std::chrono::steady_clock::now() < end;) {
     }
-    EXPECT_FALSE(store.commit(word, 1));
+    EXPECT_FALSE(PromptStore::commit(word, 1));
   }
   EXPECT_EQ(word, 0);
 }
