@@ -44,6 +44,9 @@ class Interruptions {
 
 // The counter moves only in stalls, and each ends with a reading. So any other change of the clock is a step.
 TEST(Step, NoneFromAStallAtAnyInstructionOfAPublication) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "ThreadSanitizer puts handlers off, so they cannot stall where the signal came";
+#endif
   Rig rig;
   rig.set();
   const Handle clock = rig.open();
