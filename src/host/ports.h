@@ -55,6 +55,8 @@ struct Port {
 
 class Ports {
  public:
+  static constexpr Nanos kBurstGap{12'000};
+
   Ports() { members_.reserve(kMaxGuests); }
 
   void adopt(const Roster& roster) {
@@ -107,7 +109,6 @@ class Ports {
   }
 
  private:
-  static constexpr Nanos kBurstGap{12'000};
   static constexpr std::size_t kMostWatched = 32;
 
   std::vector<Port> ports_{kMaxGuests + 1};  // By number.

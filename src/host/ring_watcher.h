@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <bitset>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
 
@@ -32,15 +33,26 @@ class RingWatcher {
     std::size_t found = 0;
     const auto& slots = ring_->slots;
 #pragma GCC unroll 8
-    for (std::size_t slot = 0; slot < seen_.size(); ++slot) {
+    for (std::size_t slot = 0; slot < kSlots; ++slot) {
       if (slots[slot].seal() != seen_[slot]) [[unlikely]] {
-        const EventImage image = slots[slot].load();
-        take(image);
-        seen_[slot] = image.seal;
+        take_from(slot, take);
         ++found;
       }
     }
+    follow_tickets();
     return found;
+  }
+
+  // Watches for about 150 ns the one slot that should be filled next. A request there is then found as
+  // promptly as a guest finds its reply.
+  template <class Take>
+  void dwell(Take take) {
+    constexpr int kLooks = 256;
+    const transport::EventFrame& frame = ring_->slots[expected_];
+    const std::uint64_t seen = seen_[expected_];
+    for (int look = 0; look < kLooks; ++look) {
+      if (frame.seal() != seen) return take_from(expected_, take);
+    }
   }
 
   void push(const platform::Parcel& parcel) {
@@ -65,12 +77,40 @@ class RingWatcher {
   [[nodiscard]] std::uint64_t overflows() const { return overflows_; }
 
  private:
+  static constexpr std::size_t kSlots = transport::RingRegion::kSlots;
+
+  template <class Take>
+  void take_from(std::size_t slot, Take take) {
+    const EventImage image = ring_->slots[slot].load();
+    take(image);
+    seen_[slot] = image.seal;
+    filled_.set(slot);
+    last_filled_ = slot;
+  }
+
+  // Only a guess, so a slot that stays empty while later ones are filled is soon given up.
+  void follow_tickets() {
+    constexpr int kMostLooksAtHole = 8;
+    for (; filled_.test(expected_); expected_ = (expected_ + 1) % kSlots) {
+      filled_.reset(expected_);
+      looks_at_hole_ = 0;
+    }
+    if (filled_.none() || ++looks_at_hole_ < kMostLooksAtHole) return;
+    filled_.reset();
+    looks_at_hole_ = 0;
+    expected_ = (last_filled_ + 1) % kSlots;
+  }
+
   // Other traffic may not fill the queue, so that time requests still find room under a flood.
   static constexpr std::size_t kCapacity = 1024;
   static constexpr std::size_t kTrafficLimit = 768;
 
   transport::RingRegion* ring_ = nullptr;
-  std::array<std::uint64_t, transport::RingRegion::kSlots> seen_{};
+  std::array<std::uint64_t, kSlots> seen_{};
+  std::size_t expected_ = 0;
+  std::bitset<kSlots> filled_;  // Out of turn.
+  std::size_t last_filled_ = 0;
+  int looks_at_hole_ = 0;
   boost::circular_buffer<platform::Parcel> queue_{kCapacity};
   std::uint64_t overflows_ = 0;
 };

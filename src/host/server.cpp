@@ -12,6 +12,7 @@ using platform::Point;
 using platform::Queue;
 
 constexpr int kPassesPerWork = 16;
+constexpr int kPassesThatDwell = 6;
 
 // One look at a crowded ring takes as long as a hundred passes over a lane.
 constexpr int kPassesOverLanesAlone = 256;
@@ -53,10 +54,14 @@ void Server::work(HostTime now) {
   // can delay it.
   const bool lanes_first = !ports_.watched().empty() && std::chrono::abs(now - last_crowded_) < kCrowdedFor;
   std::size_t taken = 0;
-  const int passes = lanes_first ? kPassesOverLanesAlone : kPassesPerWork;
+  const bool ring_burst =
+      ports_.watched().empty() && std::chrono::abs(now - last_ring_request_) < Ports::kBurstGap;
+  const auto take = [this](const EventImage& image) { take_from_ring(image); };
+  const int passes = lanes_first ? kPassesOverLanesAlone : (ring_burst ? kPassesThatDwell : kPassesPerWork);
   for (int pass = 0; pass < passes && (lanes_first || taken < kMostTakenPerWork); ++pass) {
     if (pass == 0 || !lanes_first) {
-      taken += ring_.look([this](const EventImage& image) { take_from_ring(image); });
+      if (ring_burst) ring_.dwell(take);
+      taken += ring_.look(take);
       serve_ring();
     }
     for (Port* port : ports_.watched()) {
@@ -76,7 +81,10 @@ HostTime Server::stamp_arrival(Path path) {
 // Rubbish and floods are dropped here, so that they take no room in the queue.
 void Server::take_from_ring(const EventImage& image) {
   if (looks_like_request(image)) {
-    if (const auto request = admit(image, stamp_arrival(Path::kRing), nullptr)) return ring_.push(*request);
+    if (const auto request = admit(image, stamp_arrival(Path::kRing), nullptr)) {
+      last_ring_request_ = now_;
+      return ring_.push(*request);
+    }
   } else if (image.value()) {
     ring_.push({.port = RingWatcher::kTrafficPort});
   } else {

@@ -56,6 +56,7 @@ class Server {
   platform::Parcel released_;
   HostTime now_{};
   HostTime last_request_{};
+  HostTime last_ring_request_{};
   HostTime last_crowded_{};
   bool answering_ = true;
 };
