@@ -18,6 +18,8 @@ constexpr double kChangeInJitters = 9;
 constexpr double kStepInThresholds = 4;
 constexpr double kRampInThresholds = 1.3;
 
+constexpr double kYoungNoisiness = 3;
+
 // A direction stood still if it made less than this share of the change.
 constexpr double kStillShare = 0.25;
 
@@ -70,9 +72,13 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
 
   Finding finding{.variance = jitter * jitter * measurement.noisiness};
   history_.add(delays, measurement.noisiness);
-  if (std::abs(rise) <= least_step && std::abs(jump) <= plausible_jump) {
+  const bool stepped = std::abs(rise) > least_step || std::abs(jump) > plausible_jump;
+  // A young block is a round or two, which may just have been cold.
+  const bool believable = std::exchange(stepped_, stepped) || measurement.noisiness <= kYoungNoisiness ||
+                          following_ != Follow::kBoth;
+  if (!stepped) {
     finding.undisturbed = place_ramp(measurement, threshold);
-  } else if (place_step(measurement, before, noise)) {
+  } else if (believable && place_step(measurement, before, noise)) {
     history_.start_level(delays.round_trip());
   } else {
     history_.forget_tracks();

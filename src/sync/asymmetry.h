@@ -57,6 +57,7 @@ class Asymmetry {
   [[nodiscard]] static Follow stood_still(const Delays& before, const Delays& now);
 
   Follow following_ = Follow::kBoth;
+  bool stepped_ = false;              // In the last block.
   Follow suspected_ = Follow::kBoth;  // What the last block alone would have had us follow.
   double followed_delay_ = 0;
   double value_;
