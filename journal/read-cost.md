@@ -22,3 +22,26 @@ and stamps use.
 
 A stamp was first meant to be 16 bytes. But an unmarked pause shows only in the host's time *at the stamp*, so it holds every input of a read,
 32 bytes, and conversion is the same judgement made later. It costs 12 to 14 ns, within 1 ns of a bare `rdtsc`.
+
+## Sixteen threads
+
+From 16 threads the ratio was 1.22, and a stamp cost 0.51 of a read. They share physical cores here: a loop of additions slows from 15 ns to 28.
+A thread alone hides spare instructions behind the fence and `rdtsc`; two on one core compete for them. The ordinary path had about 140.
+
+| Try | Outcome |
+|---|---|
+| Counter files out of line, results stored as they are made, one comparison to find a thread's mark | Slower: 1.06 against 1.04 on one thread. The compiler still spilled the 128-bit product and laid the usual path out as taken branches. |
+| That, with each of a leg's words loaded where it is used, every check marked rare, and the TSC's scale shifted so that the counter is a product's upper half | Chosen: about 115 instructions and no spills. |
+| A copy of the entry for each thread, with the checks folded in | Not built. It might reach 55 instructions, but a signal handler that reads the clock could rewrite the copy under its thread. The target was met without it. |
+
+The stamp had a fault of its own: four 8-byte stores to the stack, copied out by two 16-byte loads, which cannot be forwarded. It now goes straight
+to the caller. Storing its first words before `rdtsc` gave 0.46 to 0.50 of a read; storing all four afterwards gave 0.45 to 0.47.
+
+| `bench_reads` on an idle 32-vCPU VM | before, 5 runs | after, 6 runs on another such VM |
+|---|---|---|
+| `cotime_now` ÷ `clock_gettime`, 1 thread | 1.07 | 1.04 to 1.06 |
+| the same, 16 threads | 1.22 to 1.24 | 1.06 to 1.08 |
+| stamp ÷ `cotime_now`, 1 thread | 0.39 | 0.41 to 0.43 |
+| the same, 16 threads | 0.51 | 0.45 to 0.47 |
+
+On one thread a stamp got dearer, from 11.1 ns to 12.0; that was not traced. The page did not change, and the released library reads a new agent's.
