@@ -117,7 +117,8 @@ void Estimator::end_round(const Proved& proved) {
 }
 
 Track Estimator::guess(RawTime time) const {
-  return {time, track().lead_at(time), forecast_.drift().value_or(track().drift)};
+  const Track coasting{track().at, track().lead, forecast_.drift().value_or(track().drift)};
+  return {time, coasting.lead_at(time), coasting.drift};
 }
 
 bool Estimator::steady() const { return stays_within(kSteadyDeviation); }

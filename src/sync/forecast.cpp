@@ -10,6 +10,9 @@ constexpr double kMemoryNs = 0.7e9;
 // The filter's lag behind a ramp, and half of the time for which a clock can coast and stay SYNCED.
 constexpr double kAheadNs = 1.2e9;
 
+// A gentler trend is more likely noise than warmth.
+constexpr double kIdleTrend = 8 * kPpb * 1e-9;
+
 // A drift this far from the trend has stepped, or is still being found.
 constexpr double kStep = 150 * kPpb;
 
@@ -32,7 +35,9 @@ void Forecast::add(const Track& track) {
 
 std::optional<double> Forecast::drift() const {
   if (!last_) return std::nullopt;
-  return level_ + trend_ * kAheadNs;
+  // A trend that is not believed is also taken back out of the level, which leaves a plain average.
+  const double belief = trend_ * trend_ / (trend_ * trend_ + kIdleTrend * kIdleTrend);
+  return level_ + trend_ * (belief * kAheadNs - (1 - belief) * kMemoryNs);
 }
 
 }  // namespace cotime::sync
