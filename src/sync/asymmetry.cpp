@@ -18,8 +18,6 @@ constexpr double kChangeInJitters = 9;
 constexpr double kStepInThresholds = 4;
 constexpr double kRampInThresholds = 1.3;
 
-constexpr double kYoungNoisiness = 3;
-
 // A direction stood still if it made less than this share of the change.
 constexpr double kStillShare = 0.25;
 
@@ -33,8 +31,10 @@ constexpr double kNoSlip = 10;
 constexpr double kJumpInThresholds = 2;
 constexpr double kPlausibleDrift = 1 * kPpm;
 
-// A baseline is taken only after this many blocks near the level.
+// A baseline is taken only after this many blocks near the level, and with a drift that can be carried
+// forward.
 constexpr std::int64_t kCalmBlocks = 8;
+constexpr double kSettledDrift = 45 * kPpb;
 
 // A belief ends when the two directions differ by less than this.
 constexpr double kEvenInThresholds = 0.8;
@@ -73,9 +73,9 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   Finding finding{.variance = jitter * jitter * measurement.noisiness};
   history_.add(delays, measurement.noisiness);
   const bool stepped = std::abs(rise) > least_step || std::abs(jump) > plausible_jump;
-  // A young block is a round or two, which may just have been cold.
-  const bool believable = std::exchange(stepped_, stepped) || measurement.noisiness <= kYoungNoisiness ||
-                          following_ != Follow::kBoth;
+  // The first round after a silence may just be cold, and the track is then too vague to tell.
+  const bool believable = std::exchange(stepped_, stepped) || measurement.noisiness <= 1 ||
+                          measurement.track_deviation < kLeastChange || following_ != Follow::kBoth;
   if (!stepped) {
     finding.undisturbed = place_ramp(measurement, threshold);
   } else if (believable && place_step(measurement, before, noise)) {
@@ -90,7 +90,8 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   if (following_ == Follow::kBoth) finding.variance += unexplained * unexplained;
   settle(measurement, threshold);
   calm_blocks_ = std::abs(rise) < threshold * 2 / 3 && !finding.undisturbed ? calm_blocks_ + 1 : 0;
-  if (calm_blocks_ >= kCalmBlocks && measurement.track_deviation < kStillShare * threshold) {
+  if (calm_blocks_ >= kCalmBlocks && measurement.track_deviation < kStillShare * threshold &&
+      measurement.drift_deviation < kSettledDrift) {
     history_.remember(measurement.track, divide(history_.level()));
   }
   measured_at_ = now;

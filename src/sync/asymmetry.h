@@ -23,6 +23,7 @@ class Asymmetry {
     double track_deviation;  // How wrong its lead may well be.
     double noisiness;        // The variance of `delays`, relative to that of a whole block.
     double proved_width;
+    double drift_deviation;
   };
 
   struct Finding {

@@ -139,11 +139,13 @@ void Estimator::end_block(const Proved& proved) {
   const double span = real(std::max(block_.middle() - track().at, period_));
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(rounds_per_block_) / static_cast<double>(block_.rounds());
-  const Asymmetry::Finding finding = asymmetry_.weigh(
-      {block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness, proved.lead.width()});
+  const Asymmetry::Finding finding =
+      asymmetry_.weigh({block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness,
+                        proved.lead.width(), std::sqrt(kalman_.drift_variance())});
   const bool plain = asymmetry_.value() == 0 && block_.floor().round_trip() < kPlainRoundTrip;
   const double thinness = static_cast<double>(rounds_per_block_) / block_.weight();
-  const double lead = finding.lead + scatter_.asymmetry(block_.rounds());
+  // A belief rests on one direction alone, so the other's scatter does not matter.
+  const double lead = finding.lead + (asymmetry_.value() == 0 ? scatter_.asymmetry(block_.rounds()) : 0);
   block_.clear();
   if (finding.undisturbed) inherit(*finding.undisturbed);
 

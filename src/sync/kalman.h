@@ -22,6 +22,7 @@ class Kalman {
   void set_drift(double drift) { track_.drift = drift; }
 
   [[nodiscard]] const Track& track() const { return track_; }
+  [[nodiscard]] double drift_variance() const { return drift_variance_; }
   [[nodiscard]] double lead_variance() const { return lead_variance_; }
 
  private:
