@@ -129,10 +129,11 @@ def bound_beside_round_trip(rig: Rig, variant: Variant) -> Outcome:
         host = stack.enter_context(running_host(rig, 24, variant))
         report = json_from("taskset", "--cpu-list", ",".join(map(str, pair)),
                            SOURCE / "build/bench/bench_round_trip", *host.clocks)
-    worst = max(report["guests"], key=lambda guest: guest["ratio"]["p50"])
+    guests: list[dict[str, dict[str, float]]] = report["guests"]
+    worst = max(guests, key=lambda guest: guest["ratio"]["p50"])
     trip = report["two_lines_ns"]
     beside = (f"bound {spoken(worst['bound_ns']['p50'])} ns; round trip {spoken(trip['p50'])} "
               f"({spoken(trip['p10'])} to {spoken(trip['p90'])}); "
               f"on one shared line {spoken(report['one_line_ns']['p50'])}")
-    return Outcome([Figure("bound over half the round trip, median", worst["ratio"]["p50"], "", 1.25, beside)],
-                   raw={"round_trip": report})
+    figure = Figure("bound over half the round trip, median", worst["ratio"]["p50"], "", 1.25, beside)
+    return Outcome([figure], raw={"round_trip": report})

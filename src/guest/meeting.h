@@ -62,6 +62,19 @@ class WindowWait {
   int failures_ = 0;
 };
 
+// Spinning for a daemon that is down would, summed over the guests, starve the one that is starting.
+class Vigil {
+ public:
+  // Once, as each round begins. A daemon that answers also publishes its time, unless it says that it sleeps.
+  [[nodiscard]] bool worth_trying(bool last_answered, const Presence& daemon, bool sleeps) {
+    const bool moved = std::exchange(published_, daemon.published) != daemon.published;
+    return last_answered || moved || (sleeps && !daemon.listening());
+  }
+
+ private:
+  HostTime published_{};
+};
+
 // What rounds without a quick exchange call for. One missed round harms nobody, so the remedies come in
 // order of what they cost others: an extra window, another core for the guest, another for the daemon.
 class Attendance {

@@ -127,8 +127,9 @@ bool TimingLoop::disrupted() {
 }
 
 void TimingLoop::exchange() {
-  round_.exchange_count = 0;
-  if (round_.host.timescale == 0) return;
+  const bool last_answered = std::exchange(round_.exchange_count, 0) > 0;
+  if (round_.host.timescale == 0 || !vigil_.worth_trying(last_answered, presence(), round_.host.sleeps()))
+    return;
   if (round_.host.sleeps()) {
     meet_in_window();
   } else {

@@ -63,6 +63,7 @@ class TimingLoop {
   sync::Synchronizer synchronizer_;
   Schedule schedule_;
   Burst burst_;
+  Vigil vigil_;
   Attendance attendance_;
   platform::CoreChanger cores_;
   Ledger ledger_;

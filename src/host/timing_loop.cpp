@@ -33,6 +33,7 @@ void TimingLoop::run(const std::stop_token& stop) {
   platform::prepare_timing_thread(options_.cpu);
   moved_ = reference_.now();
   keep_house(moved_);
+  publish_time(moved_, server_.ports().members().size());  // Guests send nothing until they see it move.
   while (!stop.stop_requested()) {
     const HostTime now = reference_.now();
     if (ns(now) < 0 || server_.ports().members().empty()) {

@@ -52,6 +52,17 @@ TEST(WindowWait, EndsWithinThePeriodWhateverTheRegionHolds) {
   }));
 }
 
+TEST(Vigil, SendsNothingToADaemonThatIsDownUntilItsTimeMoves) {
+  for (const bool sleeps : {false, true}) {
+    Vigil vigil;
+    EXPECT_TRUE(vigil.worth_trying(false, {kOpening}, sleeps));
+    EXPECT_TRUE(vigil.worth_trying(true, {kOpening}, sleeps));
+    EXPECT_FALSE(vigil.worth_trying(false, {kOpening}, sleeps));
+    EXPECT_TRUE(vigil.worth_trying(false, {kOpening + 1s}, sleeps));
+    EXPECT_EQ(vigil.worth_trying(false, {kOpening + 1s, kOpening + 1s + kPeriod}, sleeps), sleeps);
+  }
+}
+
 TEST(Attendance, LeavesACoreThatNeverServedAtOnceAndForgivesOneThatDid) {
   Attendance attendance;
   HostTime published = kOpening;
