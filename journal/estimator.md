@@ -111,5 +111,8 @@ and gives the same exchanges to a regression that works as the tuned chrony does
 Chrony's 213 is an ordinary draw from its row. On our own first five seeds its method gives 232, and so does beat our 252; over all seeds it is 5% worse. With one exchange a round, as chrony makes, we are
 the worse by 11% (123 against 111). The narrower filter gains 2%, and would trail a thermal ramp twice as far, so it was not taken.
 
+The correction for scatter later made the product's rms 110.8. The forecast of the drift should have smoothed that away, and changed nothing: it set only the published rate, while every round of an outage carried the lead on at the
+filter's own drift. Coasting along the forecast gave 120.6, since its trend is all noise on this model, and ignoring trends under 8 ppb/s gave 106.8 (median 159; 114.9 with one exchange a round). It also took Ferrowind's virtual p99 from 58 to 40 ns.
+
 A round of 8 exchanges cost 335 ns of CPU early on, on a quiet core, and 660 to 1,630 ns later with the machine three times
 oversubscribed.
