@@ -86,7 +86,7 @@ def model(rig: Rig) -> Outcome:
     silent = report["silent_30s_over_seeds"]["eight_exchanges_a_round"]
     figures += [Figure("virtual time: silent_30s, median group", silent["cotime"]["median_ns"],
                        "ns", silent["regression"]["median_ns"],
-                       f"the target is chrony's method on the same runs; an oracle {silent['oracle']['median_ns']}"),
+                       f"target: chrony's method, same runs; oracle {silent['oracle']['median_ns']}"),
                 Figure("virtual time: within 1 us after frozen_30s", rows["frozen_30s"]["within_1us_after_s"],
                        "s", BEST_PEER_BACK_S),
                 Figure("virtual time: SYNCED while wrong",
