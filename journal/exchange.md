@@ -39,3 +39,10 @@ branch-free. Later traces showed that most of those quick rounds were a guest sh
 
 With 24 guests on one core, the last ones missed a window of fixed length, spun 320 µs for their replies, and made the rest late in turn: SYNCED took 2.1 s after boot. The
 daemon now stays while requests keep coming, and says when it has gone to sleep so that a late guest skips its round. That gave 0.4 to 0.5 s, for 11% of a core against 7%.
+
+## The floor under the bound
+
+The bare round trip was at first the median over all pairs of cores, taken before the run. It was 461 to 534 ns in five runs and 128 ns in a sixth, since the hypervisor
+moves cores between dies, so the target could belong to another placement than the bound. Now the agents have one core and the daemon another. Every 27 ms the benchmark reads the
+bounds, and then measures the round trip on those two cores. On a busy VM the worst guest's median ratio to half the round trip was 0.42 to 0.43 in four runs,
+with bounds of 144 to 150 ns and round trips of 672 to 693 ns. It is under 1 because of hurried messages. No run had both cores on one die.

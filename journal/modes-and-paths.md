@@ -27,9 +27,9 @@ The suite gained an unpinned case.
 ## The choice
 
 **Polling stays the default.** Windows cost a quarter of the CPU and had no more error, which we had not expected. But they
-recover later, 106 to 119 ms with both paths against 83 to 99. And unpinned, as a default must be, they left SYNCED in two of three runs with no fault at
-all, and once took 0.96 s to sync. Dropouts come first. With the daemon pinned and guests kept off its core, windows are
-the better choice where no core can be spared.
+recovered later, 106 to 119 ms with both paths against 83 to 99. And unpinned, as a default must be, they left SYNCED in two of three runs with no fault at
+all, and once took 0.96 s to sync. [That was later cured](sharing-cores.md). What remains is that a resumed guest waits for the next window,
+that no guest gets over 128 rounds a second, and that an unmarked pause must be four times as long to be seen.
 
 **Both paths stay the default.** The paths cost the same CPU, and their errors overlap. So the choice rests on faults: no
 neighbour can delay or forge a lane, and the ring remains if the lane fails.

@@ -133,6 +133,10 @@ void TimingLoop::exchange() {
   if (round_.host.sleeps()) {
     meet_in_window();
   } else {
+    // Without samples, this is all that a guest has by which to date its wait.
+    const HostTime published = presence().published;
+    if (unanswered_rounds_ == kLostAfterRounds && published != HostTime{})
+      schedule_.heard(writer_.counter().now(), published);
     burst_.begin_round();
     run_burst();
   }

@@ -22,7 +22,7 @@ void declare(CLI::App& app, Options& options) {
          "Poll on a core of its own, or meet the guests in windows and sleep between them")
       ->check(config::one_of({"poll", "windows"}))
       ->default_str("poll");
-  app.add_option("--cpu", options.cpu, "The CPU for the timing thread; -1 leaves it to the kernel")
+  app.add_option("--cpu", options.cpu, "The CPU for the timing thread; -1 lets it move")
       ->transform(config::decimal())
       ->check(config::between(-1, CPU_SETSIZE - 1));
   app.add_option("--reference", options.reference, "raw, monotonic, tai, or a PTP device such as /dev/ptp0");

@@ -25,6 +25,8 @@ def test_an_unpinned_daemon_serves_a_guest_that_is_tied_to_each_of_its_cores(pla
     for core in cores:
         with launching_on(core):
             plant.start_agent(f"on{core}")
+            # With no idle core in sight, the kernel does not move the daemon of its own accord.
+            plant.start("nice", "-n", "10", "sh", "-c", "while :; do :; done")
     for core in cores:
         plant.wait_until(f"on{core}", "SYNCED")
 
