@@ -36,6 +36,10 @@ constexpr int kPeriodsPerWander = 2'000'000;
 // The first rounds after a silence are cold and thin.
 constexpr Nanos kFirstRounds = 22ms;
 
+// A new agent is in no such haste, and first gathers this many rounds, or this long's worth.
+constexpr int kRoundsAtStart = 8;
+constexpr Nanos kLongestStart = 300ms;
+
 constexpr Nanos kOutage = 30ms;
 
 // Losing SYNCED while samples come means that the bound hovers at the limit. Each such loss doubles the
@@ -59,7 +63,10 @@ bool Admission::unbroken(const clock::Course& current, RawTime from) const {
 bool Admission::admit(const clock::Course& next, const Round& round, bool arrived) {
   const RawTime now = next.slew.anchor;
   const bool outage = !last_sampled_ || now - *last_sampled_ > 2 * period_ + kOutage;
-  if (round.sampled) last_sampled_ = now;
+  if (round.sampled) {
+    last_sampled_ = now;
+    rounds_ = std::min(rounds_ + 1, kRoundsAtStart);
+  }
   if (outage) {
     flowing_since_ = now;
     probation_ = {};
@@ -83,8 +90,9 @@ bool Admission::admit(const clock::Course& next, const Round& round, bool arrive
   const Nanos wander = period_ / kPeriodsPerWander;
   const Nanos leeway = std::max(waited - kFullPatience, Nanos{}) / kWaitPerLeeway;
   const bool near = round.astray <= real(kNear + wander + leeway) && abs(gap(next)) <= kNearAim + wander;
-  const bool ready =
-      round.sampled && waited + period_ >= kFirstRounds && (round.trusted || waited >= kLastPatience);
+  const bool warm =
+      waited + period_ >= kFirstRounds && (rounds_ == kRoundsAtStart || rounds_ * period_ >= kLongestStart);
+  const bool ready = round.sampled && warm && (round.trusted || waited >= kLastPatience);
   const bool marginal = next.bound.initial > kWide && !would_last(next, kPreemption);
   const Nanos probation = marginal ? std::max(probation_, kWideProbation) : probation_;
   synced_ = ready && now - *fit_since_ >= probation && near;

@@ -33,6 +33,7 @@ class Admission {
   [[nodiscard]] bool would_last(const clock::Course& next, Nanos spare) const;
 
   Nanos period_;
+  int rounds_ = 0;  // With samples, since the agent started.
   bool synced_ = false;
   RawTime entered_{};
   std::optional<RawTime> last_sampled_;

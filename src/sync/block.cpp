@@ -8,9 +8,9 @@ namespace {
 // The least of n delays scatters as 1 / n, and a round's first exchanges are its slowest.
 constexpr double kFullRound = 5;
 
-// The second least of five or more, which one lucky round cannot move.
+// The second least of four or more, which one lucky round cannot move.
 double low_value(std::array<double, Block::kMostRounds> values, std::size_t count) {
-  const auto rank = static_cast<std::ptrdiff_t>(count > 4 ? 1 : 0);
+  const auto rank = static_cast<std::ptrdiff_t>(count > 3 ? 1 : 0);
   std::partial_sort(values.begin(), values.begin() + rank + 1, values.begin() + count);
   return values[rank];
 }

@@ -118,7 +118,8 @@ void Estimator::end_round(const Proved& proved) {
 
 Track Estimator::guess(RawTime time) const {
   const Track coasting{track().at, track().lead, forecast_.drift().value_or(track().drift)};
-  return {time, coasting.lead_at(time), coasting.drift};
+  // The bound grows least at a drift that is central to the proved one, and the forecast is not.
+  return {time, coasting.lead_at(time), track().drift};
 }
 
 bool Estimator::steady() const { return stays_within(kSteadyDeviation); }

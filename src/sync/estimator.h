@@ -41,7 +41,7 @@ class Estimator {
   // Whether every block since the track was last young has been full, and much as expected.
   [[nodiscard]] bool smooth() const;
 
-  // The lead at that time, and the drift to run at from then on.
+  // The lead at that time, however long ago the last round was.
   [[nodiscard]] Track guess(RawTime time) const;
 
   [[nodiscard]] const Track& track() const { return kalman_.track(); }

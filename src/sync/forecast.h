@@ -1,4 +1,4 @@
-// The drift to run at if no more rounds come.
+// The drift that carries the estimate on while no rounds come.
 //
 // The filter's own drift is quick, and so noisy, and it trails a thermal ramp. Neither matters while rounds
 // come, but a SYNCED clock may coast for over a second. So this smooths it, and follows its trend.

@@ -7,8 +7,9 @@
 namespace cotime::sync {
 namespace {
 
-// A wider span reaches into stalls or hidden delay, and says nothing about the floor.
-constexpr double kWidestSpan = 500;
+// A wider span reaches into stalls, hidden delay or a wait for another guest, and says nothing about the
+// floor.
+constexpr double kWidestSpan = 250;
 
 // The average starts from nothing, as if it had the lesser number of rounds already.
 constexpr double kLeastMemory = 8;

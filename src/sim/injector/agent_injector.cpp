@@ -48,9 +48,9 @@ class AgentInjector final : public platform::FaultPoints {
       const std::uint64_t until = platform::ordered_ticks() + plan.spin_ticks;
       while (platform::ordered_ticks() < until) {
       }
-      // Else the processor guesses the loop's end and fetches the frame's line, so part of the delay is lost.
-      _mm_lfence();
     }
+    // Else the processor guesses past the spin and fetches the frame's line, so part of the delay is lost.
+    _mm_lfence();
     if (plan.has_more) [[unlikely]]
       do_more(point, path);
   }
