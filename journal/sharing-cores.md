@@ -51,6 +51,9 @@ and 17 to 22% on 2, against 8 to 11% before, while the total falls.
 
 The last row was not explained: on the busy VM the same comparison gave 23 to 25% before and 21 to 24% after, with 1.05 to 1.09 wake-ups a round.
 
+Windows still recover later. In 24 resumes of 20 guests under ferrowind's delays and stalls, on the busy VM, the last guest took a median of 98 ms
+against polling's 89, and over 100 ms 7 times against 3. That is about one period, and a resumed guest must wait up to that long for a window. We did not isolate that wait.
+
 Of the agents' CPU, about 85% is the timing thread, 9% the services' tick and 6% the check of the stored calibration once a second. A round takes
 35 µs between waking and sleeping, 22 of them in its exchanges; the kernel's sleep and wake-up cost about as much again.
 
