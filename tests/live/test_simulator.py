@@ -166,3 +166,16 @@ def test_several_run_at_once(sim, tmp_path):
         finished(process, 0)
         report = json.loads((tmp_path / f"out-{run}/report.json").read_text())
         assert all(guest["readings"] > 0 for guest in report["guests"])
+
+
+def test_an_unmarked_pause_keeps_its_length_when_the_simulator_is_held_up(sim):
+    """Cut short, it would be too brief for the host's time to reveal."""
+    process = sim('seconds = 3\nguests = 1\n[[event]]\nkind = "pause"\ncounter = "frozen"\nmarker = false\n'
+                  "at = 1.5\nuntil = 1.55\n", "--json")
+    assert any("1 of 1 SYNCED" in line for line in process.stderr)
+    conductor, = children_of(process.pid)
+    os.kill(conductor, signal.SIGSTOP)
+    time.sleep(0.8)
+    os.kill(conductor, signal.SIGCONT)
+    pause, = json.loads(finished(process, 0)[0])["broken_assumptions"]
+    assert pause["wrong_readings"] == 0

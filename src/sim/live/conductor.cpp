@@ -45,6 +45,7 @@ Conductor::Conductor(const Setting& setting, Cast& cast, Evidence& evidence)
       cues_.push_back({span.at, Edge::kBegin, faults_.size()});
       cues_.push_back({span.until, Edge::kEnd, faults_.size()});
       faults_.push_back({index, span});
+      earliest_ends_.emplace_back();
     }
   }
   std::ranges::stable_sort(cues_, {}, [](const Cue& cue) { return std::tuple(cue.time, cue.edge); });
@@ -82,12 +83,20 @@ void Conductor::begin(std::span<const Cue> cues) {
     hold(event, 1);
   }
   strike_machines();
-  for (const Cue& cue : cues) after_strike(faults_[*cue.occurrence].event);
+  for (const Cue& cue : cues) {
+    const LandedFault& fault = faults_[*cue.occurrence];
+    // Whether an unmarked pause can be seen depends on its length, so a late start must not shorten it.
+    const auto* const pause = setting_.scenario.events[fault.event].as<Pause>();
+    if (pause != nullptr && !pause->marker)
+      earliest_ends_[*cue.occurrence] = setting_.board.now() + (fault.span.until - cue.time);
+    after_strike(fault.event);
+  }
 }
 
 void Conductor::end(std::span<const Cue> cues) {
   for (const Cue& cue : cues) {
     if (cue.occurrence) {
+      std::this_thread::sleep_for(earliest_ends_[*cue.occurrence] - setting_.board.now());
       const Event& event = setting_.scenario.events[faults_[*cue.occurrence].event];
       hold(event, -1);
       before_restore(event);

@@ -52,7 +52,8 @@ class Conductor {
   Cast& cast_;
   Evidence& evidence_;
   Random random_;
-  std::vector<LandedFault> faults_;  // At their planned times until they land.
+  std::vector<LandedFault> faults_;   // At their planned times until they land.
+  std::vector<Nanos> earliest_ends_;  // For each of them.
   std::vector<Cue> cues_;
   std::size_t next_ = 0;
   bool fell_behind_ = false;
