@@ -38,7 +38,7 @@ constexpr Nanos kFirstRounds = 22ms;
 
 // A new agent is in no such haste, and first gathers this many rounds, or this long's worth.
 constexpr int kRoundsAtStart = 8;
-constexpr Nanos kLongestStart = 300ms;
+constexpr Nanos kLongestStart = 250ms;
 
 constexpr Nanos kOutage = 30ms;
 
