@@ -58,9 +58,11 @@ typedef struct {
 enum { COTIME_WAITING = 3 };
 int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading);
 
-static inline __attribute__((always_inline)) int cotime_wait_here(cotime_clock* clock, int64_t deadline_ns,
-                                                                  int64_t tolerance_ns, int64_t max_error_ns,
-                                                                  cotime_reading* woke) {
+static __inline__ __attribute__((always_inline)) int cotime_wait_here(cotime_clock* clock,
+                                                                      int64_t deadline_ns,
+                                                                      int64_t tolerance_ns,
+                                                                      int64_t max_error_ns,
+                                                                      cotime_reading* woke) {
   cotime_wait wait = {deadline_ns, tolerance_ns, max_error_ns, {0, 0, 0, 0}};
   int result = COTIME_WAITING;
   if (!clock || tolerance_ns < 0 || max_error_ns < 0) return -EINVAL;
