@@ -21,6 +21,7 @@ from queue import Queue
 
 import by_hand
 import verdict
+from by_hand import Release
 from timeline import occurrences
 
 HERE = Path(__file__).resolve().parent
@@ -29,6 +30,7 @@ CORES_FOR_RUN = 6
 
 def build_tools(prefix, folder):
     """Compiles against the installation alone, as a customer would."""
+    folder.mkdir(exist_ok=True)
     compiler = ["c++", "-std=c++20", "-O2", "-pthread", f"-I{prefix}/include"]
     library = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lcotime"]
     for name, more in (("recorder", library), ("inspector", [])):
@@ -37,13 +39,21 @@ def build_tools(prefix, folder):
 
 def recorder_command(options):
     rates = [str(options.reads_per_s), str(options.calls_per_s)]
-    return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rates]
+    return lambda home, using: [using.tools / "audit-recorder", home, using.prefix / "bin/cotime", *rates]
+
+
+def releases(options):
+    """With an older one: as it is, its applications on the new library, and all new."""
+    new, old_tools = Release(options.prefix, options.tools), options.tools / "older"
+    if not options.older:
+        return [new]
+    return [Release(options.older, old_tools), Release(options.prefix, old_tools), new]
 
 
 def with_capture(recorder):
     """A capture ends with its agent, so another is started."""
     loop = 'for ((n = 0; ; n++)); do "$3" capture "$2/$$-$n.pcap" --seconds 600; sleep 0.05; done & exec "$@"'
-    return lambda home: ["bash", "-c", loop, "bash", *recorder(home)]
+    return lambda *where: ["bash", "-c", loop, "bash", *recorder(*where)]
 
 
 def serving_metrics(prefix, address, folder):
@@ -64,7 +74,8 @@ def simulate(options, file, seed, random_faults, folder):
     printing = [*sim, file, "--print-scenario", *(["--random-faults"] if random_faults else [])]
     text = subprocess.run(printing, check=True, capture_output=True, text=True).stdout
     (folder / "scenario.toml").write_text(text)
-    program, _, *rest = (shlex.quote(str(word)) for word in recorder_command(options)(""))
+    words = recorder_command(options)("", releases(options)[-1])
+    program, _, *rest = (shlex.quote(str(word)) for word in words)
     app = f'cd {shlex.quote(str(folder))}; g=guest-$COTIME_SIM_GUEST; mkdir -p $g; '
     app += f'echo $COTIME_SIM_START_NS >>start; exec {program} $g {" ".join(rest)}'
     with open(folder / "sim.log", "w") as log:
@@ -84,18 +95,10 @@ def run_by_hand(options, file, seed, random_faults, folder):
     if random_faults:
         events += by_hand.random_faults(scenario["seconds"], scenario["guests"], seed)
     memory = Path(tempfile.mkdtemp(prefix="cotime-audit-", dir="/dev/shm"))
-    # As the manual advises, the daemon gets a core of its own.
-    *others, own = cores = sorted(os.sched_getaffinity(0))
-    host = ["--metrics", options.metrics, "--cpu", own]
     state = options.state or folder / "state"
     recorder = with_capture(recorder_command(options)) if options.capture else recorder_command(options)
-    machine = by_hand.Machine(options.prefix, recorder, folder, memory, state, scenario, host)
-    machine.host.command[:0] = ["taskset", "-c", ",".join(map(str, cores))]
-    os.sched_setaffinity(0, others)
-    try:
-        machine.run(events)
-    finally:
-        os.sched_setaffinity(0, cores)
+    host = ["--metrics", options.metrics]
+    by_hand.Machine(releases(options), recorder, folder, memory, state, scenario, host).run(events)
 
 
 def run(options, file, folder, hand=False, random_faults=False):
@@ -155,6 +158,7 @@ def parse(arguments):
     parser.add_argument("--out", type=path, help="for the records; default: a new temporary folder")
     parser.add_argument("--tools", type=path, help="holds the recorder and inspector; default: build them")
     parser.add_argument("--by-hand", action="store_true", help="no simulator: only kill, hang and pause")
+    parser.add_argument("--older", type=path, help="by hand, an earlier installation to mix in")
     parser.add_argument("--random-faults", action="store_true")
     parser.add_argument("--seed", type=int)
     parser.add_argument("--state", type=path, help="with --by-hand, where the programs keep calibration")
@@ -173,6 +177,8 @@ def main():
     if not options.tools:
         options.tools = options.out
         build_tools(options.prefix, options.tools)
+        if options.older:
+            build_tools(options.older, options.tools / "older")
     if options.scenario:
         folder = options.out / options.scenario.stem
         results = [run(options, options.scenario, folder, options.by_hand, options.random_faults)]

@@ -11,18 +11,35 @@ import shutil
 import signal
 import subprocess
 import time
+from contextlib import suppress
+from functools import partial
+from itertools import cycle
+from pathlib import Path
+from typing import NamedTuple
 
 
 def now_ns():
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
 
 
-class Program:
-    """A process group that is off or stopped while any fault says so."""
+class Release(NamedTuple):
+    """An installation, and the folder of a recorder that may have been built against an older one."""
 
-    def __init__(self, command, log, environment=None):
-        self.command, self.log, self.environment = [str(word) for word in command], log, environment
+    prefix: Path
+    tools: Path
+
+    def environment(self, **more):
+        libraries = [str(self.prefix / "lib"), *filter(None, [os.environ.get("LD_LIBRARY_PATH")])]
+        return {**os.environ, "LD_LIBRARY_PATH": ":".join(libraries), **more}
+
+
+class Program:
+    """A process group that is off or stopped while any fault says so. Each launch is of the next release."""
+
+    def __init__(self, releases, command, cores, log, **variables):
+        self.releases, self.command, self.log, self.variables = cycle(releases), command, log, variables
         self.process, self.off, self.stopped = None, 0, 0
+        self.cores = set(cores)
 
     def follow(self):
         if self.off and self.process:
@@ -30,12 +47,21 @@ class Program:
             self.process.wait()
             self.process = None
         if not self.off and not self.stopped and not self.process:
+            release = next(self.releases)
+            command = ["taskset", "-c", ",".join(map(str, self.cores)), *map(str, self.command(release))]
             with open(self.log, "a") as log:
-                self.process = subprocess.Popen(
-                    self.command, stdout=log, stderr=log, env=self.environment, process_group=0
-                )
+                print("launching", *release, file=log, flush=True)
+                env = release.environment(**self.variables)
+                self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env, process_group=0)
         if self.process:
             os.killpg(self.process.pid, signal.SIGSTOP if self.stopped else signal.SIGCONT)
+
+    def strays(self):
+        """Whether a thread may run on a core that the program was not given. The first is taskset's too."""
+        threads = {int(name) for name in os.listdir(f"/proc/{self.process.pid}/task")} - {self.process.pid}
+        with suppress(ProcessLookupError):
+            return any(os.sched_getaffinity(thread) - self.cores for thread in threads)
+        return False
 
 
 def random_faults(seconds, guests, seed):
@@ -52,29 +78,41 @@ def random_faults(seconds, guests, seed):
         yield {**event, "mark": kind == "pause" and draw.random() < 0.5}
 
 
+def installed(program, *arguments):
+    return lambda release: [release.prefix / "bin" / program, *arguments]
+
+
+def rotated(items, by):
+    return items[by % len(items):] + items[:by % len(items)]
+
+
 class Machine:
-    def __init__(self, prefix, recorder, folder, memory, state, scenario, host_options=()):
-        """`recorder` gives the command for a guest's folder. `memory` should be on a tmpfs."""
-        self.tool, self.folder, self.memory = prefix / "bin/cotime", folder, memory
+    def __init__(self, releases, recorder, folder, memory, state, scenario, host_options=()):
+        """`recorder` gives the command for a guest's folder and a release. `memory` should be on a tmpfs."""
+        self.tool, self.folder, self.memory = releases[-1].prefix / "bin/cotime", folder, memory
+        installations = list({release.prefix: release for release in releases}.values())
         self.regions = memory / "regions"
         self.scenario = scenario
-        self.host = Program(
-            [prefix / "bin/cotime-host", "--regions", self.regions, "--state", state / "host"]
-            + ["--identity", "host", "--mode", scenario.get("host_mode", "poll"), *host_options],
-            folder / "host.log",
-        )
+        words = ["--regions", self.regions, "--state", state / "host", "--identity", "host"]
+        words += ["--mode", scenario.get("host_mode", "poll"), *host_options]
+        *others, own = cores = sorted(os.sched_getaffinity(0))
+        placement = scenario.get("placement", "own")
+        words += ["--cpu", own] if placement == "own" else []
+        self.host = Program(installations, installed("cotime-host", *words), cores, folder / "host.log")
         self.agents, self.applications = [], []
         for guest in range(scenario["guests"]):
             home, clock = folder / f"guest-{guest}", memory / str(guest) / "clock"
             home.mkdir(parents=True, exist_ok=True)
-            command = [prefix / "bin/cotime-guest", "--regions", self.regions, "--name", guest]
-            command += ["--identity", guest, "--clock", clock, "--state", state / f"guest-{guest}"]
-            command += ["--transport", scenario.get("transport", "both")]
-            self.agents.append(Program(command, home / "agent.log"))
-            environment = {**os.environ, "COTIME_CLOCK": str(clock)}
-            self.applications.append(Program(recorder(home), home / "recorder.log", environment))
+            words = ["--regions", self.regions, "--name", guest, "--identity", guest, "--clock", clock]
+            words += ["--state", state / f"guest-{guest}", "--transport", scenario.get("transport", "both")]
+            agent, application = installed("cotime-guest", *words), partial(recorder, home)
+            mine = {"own": others, "shared": cores, "tied": rotated(cores, guest)[:1]}[placement]
+            self.agents.append(Program(rotated(installations, guest), agent, mine, home / "agent.log"))
+            order, log = rotated(releases, guest), home / "recorder.log"
+            self.applications.append(Program(order, application, mine, log, COTIME_CLOCK=str(clock)))
         self.programs = [self.host, *self.agents, *self.applications]
         self.log = {**scenario, "start_ns": now_ns(), "event": [], "crashes": [], "alive": 0}
+        self.log |= {"looks_at_cores": 0, "strays": {}}
 
     def now(self):
         return (now_ns() - self.log["start_ns"]) / 1e9
@@ -123,6 +161,10 @@ class Machine:
                     what = f"{program.log} ended with {program.process.returncode}"
                     self.log["crashes"].append((self.now(), what))
                     program.process = None
+                if program.process and program not in self.applications:
+                    self.log["looks_at_cores"] += 1
+                    if program.strays():
+                        self.log["strays"].setdefault(str(program.log), self.now())
             if self.now() - self.log["alive"] > 2:
                 self.log["event"].append({"kind": "pause", "at": self.log["alive"], "until": self.now()})
             self.write_log()

@@ -91,7 +91,7 @@ class Application {
   }
 
   [[noreturn]] void fire() {
-    for (;;) {
+    for (bool by_address = false;; by_address = !by_address) {
       now();
       const std::int64_t deadline = last_.time_ns + std::llround(spread(2e4, 3e7)) - 50'000;
       const std::int64_t tolerance = std::llround(spread(100, 1e6));
@@ -99,7 +99,9 @@ class Application {
       int result = 0;
       Record record = observe(kWait, [&] {
         cotime_reading woke{};
-        result = cotime_wait_until(clock_, deadline, tolerance, max_error, &woke);
+        // A plain call is compiled from the header. Other languages call the library's function.
+        result = by_address ? (&cotime_wait_until)(clock_, deadline, tolerance, max_error, &woke)
+                            : cotime_wait_until(clock_, deadline, tolerance, max_error, &woke);
         return woke;
       });
       record[kDeadline] = deadline;

@@ -4,11 +4,14 @@ import json
 import os
 import shutil
 import struct
+import sys
+import time
 from pathlib import Path
 
 import pytest
 
 import audit
+import by_hand
 import verdict
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
@@ -50,6 +53,21 @@ event = [
     assert result["breaches"] == []
     assert result["checked"]["holdover_honest"] and result["checked"]["calibration_used"]
     assert result["checked"]["no_herd"] == 3
+    assert result["checked"]["keeps_to_cores"]
+
+
+def test_a_thread_that_leaves_its_cores_is_caught(tmp_path):
+    cores = sorted(os.sched_getaffinity(0))
+    stray = f"lambda: (os.sched_setaffinity(0, {cores}), time.sleep(60))"
+    command = [sys.executable, "-c", f"import os, threading, time; threading.Thread(target={stray}).start()"]
+    releases = [by_hand.Release(PREFIX, PREFIX)]
+    program = by_hand.Program(releases, lambda _: command, cores[:1], tmp_path / "log")
+    program.follow()
+    try:
+        assert any(time.sleep(0.05) or program.strays() for _ in range(200))
+    finally:
+        program.off = 1
+        program.follow()
 
 
 def read_records(file):

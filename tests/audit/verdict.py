@@ -210,8 +210,13 @@ def judge(inspector, folder):
         {"promise": "no_crash", "guest": None, "at": at, "what": what}
         for at, what in scenario.get("crashes", [])
     ]
+    breaches += [
+        {"promise": "keeps_to_cores", "guest": None, "at": at, "what": what}
+        for what, at in scenario.get("strays", {}).items()
+    ]
+    looks = Counter(keeps_to_cores=scenario.get("looks_at_cores", 0))
     return {
-        "checked": dict(sum((guest.checked for guest in guests), Counter())),
+        "checked": dict(sum((guest.checked for guest in guests), looks)),
         "breaches": sorted(breaches, key=lambda breach: breach["at"]),
         "worst": {key: max((each[key], n) for n, each in enumerate(figures)) for key in figures[0]},
         "guests": [
