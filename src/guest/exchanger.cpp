@@ -66,7 +66,8 @@ RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
   const auto image = transport::Image<transport::EventPacket>::of(transport::EventPacket::of(request));
   transport::EventFrame& frame =
       path == Path::kRing ? link.ring().slot(link.ring().claim()) : link.region().lane;
-  if (path == Path::kRing && (request.nonce & transport::kHurriedBit) == 0) leave_to_daemon(frame);
+  if (path == Path::kRing && (request.nonce & transport::kHurriedBit) == 0)
+    leave_to_readers(frame, link.region().sync.ring);
   faults_.at(Point::kBeforeSendStamp, path);
   _mm_mfence();  // Earlier stores would hold this one up.
   transport::take_line_if_hurried(frame, request.nonce);
@@ -77,14 +78,15 @@ RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
   return t3;
 }
 
-// Earlier senders still hold copies of a ring slot. Evicting those after the stamp would delay the request,
-// and no reply has such a delay. So the line is flushed first, and the daemon given time to fetch it back.
-void Exchanger::leave_to_daemon(const transport::EventFrame& slot) const {
+// Earlier senders still hold copies of a ring slot, and evicting those after the stamp would delay the
+// request. So its line is flushed first, and the daemon given time to fetch it back. The Sync's line is
+// treated alike, so that each direction starts from the same state.
+void Exchanger::leave_to_readers(const transport::EventFrame& slot, const transport::EventFrame& sync) const {
   _mm_clflush(&slot);
+  _mm_clflush(&sync);
   _mm_mfence();
   const RawTime flushed = counter_.now();
-  while (std::chrono::abs(counter_.now() - flushed) < kFetchBack) {
-  }
+  while (std::chrono::abs(counter_.now() - flushed) < kFetchBack) static_cast<void>(sync.seal());
 }
 
 void Exchanger::take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,

@@ -36,7 +36,7 @@ class Exchanger {
   };
 
   RawTime send(const Link& link, Path path, const Packet& request);
-  void leave_to_daemon(const transport::EventFrame& slot) const;
+  void leave_to_readers(const transport::EventFrame& slot, const transport::EventFrame& sync) const;
   void take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
                  ExchangeRecord& record);
   void take_general(const transport::GeneralFrame& frame, std::uint64_t& seen, ptp::Exchange& exchange,
