@@ -31,8 +31,7 @@ void declare_timing(CLI::App& app, Options& options) {
       ->check(config::one_of({"ring", "lane", "both"}))
       ->default_str("both");
   app.add_option_function<double>(
-         "--sync-hz", [&](double hz) { options.sync.period = Nanos{std::llround(1e9 / hz)}; },
-         "Rounds a second")
+         "--sync-hz", [&](double hz) { options.sync.period = sync::period_for(hz); }, "Rounds a second")
       ->check(config::between(1, 1024))
       ->default_str("128");
   for (const Path path : kPaths) {

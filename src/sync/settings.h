@@ -1,6 +1,9 @@
 // What the operator declares: the assumptions that the proof rests on, and the sync period.
 #pragma once
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/path.h"
 #include "base/time.h"
 
@@ -19,6 +22,13 @@ struct Floors {
   Nanos to_host{};
   Nanos to_guest{};
 };
+
+// Slower rounds would take over 3 s to prove a frequency that lasts from one to the next.
+constexpr double kLeastRoundsPerSecond = 4;
+
+[[nodiscard]] inline Nanos period_for(double rounds_per_second) {
+  return Nanos{std::llround(1e9 / std::max(rounds_per_second, kLeastRoundsPerSecond))};
+}
 
 struct Settings {
   Envelope envelope;

@@ -85,6 +85,12 @@ TEST(VirtualHost, RoundsThatAreAllLateInOneDirectionCauseNoOvershoot) {
   }
 }
 
+TEST(VirtualHost, TheSlowestRateStillRecoversInTime) {
+  const Scenario scenario =
+      scenario_with("[[group]]\nsync_hz = 1\n" + event("pause", 6, 8, "counter = 'frozen'"), 48);
+  EXPECT_THAT(judge(scenario, run_host(scenario)).breaches, testing::IsEmpty());
+}
+
 TEST(VirtualHost, NeighboursShowAsResidenceAndNotAsError) {
   const Scenario scenario = scenario_with("transport = 'ring'\n" + event("neighbours", 5, 20, "ns = 4000"));
   const Evidence evidence = run_host(scenario);

@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "sim/judge/checks.h"
+#include "sync/settings.h"
 
 namespace cotime::sim {
 namespace {
@@ -61,8 +62,8 @@ void judge_stretch(const Hearing& hearing, const FreeStretch& stretch, const std
 // When the guest must have had its first exchange since. Until then it may not know what the hindrance cost
 // it.
 Nanos first_round_after(const Hearing& hearing, const Hindrance& hindrance) {
-  const std::chrono::duration<double> period{1.0 / hearing.scenario.guests.at(hearing.guest).sync_hz};
-  const Nanos needed = kFirstRound + std::chrono::ceil<Nanos>(period);
+  const Nanos period = sync::period_for(hearing.scenario.guests.at(hearing.guest).sync_hz);
+  const Nanos needed = kFirstRound + period;
   for (const FreeStretch& stretch : hearing.timeline.free_stretches()) {
     if (stretch.span.at >= hindrance.span.until && stretch.span.length() >= needed)
       return stretch.span.at + needed;

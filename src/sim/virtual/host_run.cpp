@@ -19,7 +19,7 @@ constexpr Nanos kLookGap = 100ms;
 
 sync::Settings settings_of(const GuestSetup& setup) {
   const sync::Floors floors{setup.floor_to_host, setup.floor_to_guest};
-  return {.floors = {floors, floors}, .period = Nanos{static_cast<std::int64_t>(1e9 / setup.sync_hz)}};
+  return {.floors = {floors, floors}, .period = sync::period_for(setup.sync_hz)};
 }
 
 // One guest, whose agent takes the steps of guest::TimingLoop in the same order.
