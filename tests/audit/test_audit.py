@@ -202,14 +202,30 @@ def copy(recorded, tmp_path):
     return shutil.copytree(recorded[0], tmp_path / "copy")
 
 
-@pytest.mark.parametrize("promise, thread, doctor", READINGS)
-def test_a_doctored_reading_is_caught(copy, promise, thread, doctor):
-    start_ns = json.loads((copy / "faults.json").read_text())["start_ns"]
-    for file in copy.glob(f"guest-0/*-{thread}.rec"):
+def rewrite(folder, thread, doctor):
+    start_ns = json.loads((folder / "faults.json").read_text())["start_ns"]
+    for file in folder.glob(f"guest-0/*-{thread}.rec"):
         records = [{**each, "second": (each["before"] - start_ns) / 1e9} for each in read_records(file)]
         doctor(records)
         write_records(file, records)
+
+
+@pytest.mark.parametrize("promise, thread, doctor", READINGS)
+def test_a_doctored_reading_is_caught(copy, promise, thread, doctor):
+    rewrite(copy, thread, doctor)
     assert promise in broken_in(copy)
+
+
+@pytest.mark.parametrize("since, caught", [(3.2, True), (3.31, False)])
+def test_a_pause_after_an_outage_excuses_only_what_follows_it(copy, since, caught):
+    faults = json.loads((copy / "faults.json").read_text())
+    faults["event"] = [event for event in faults["event"] if event.get("at") != 3] + [
+        {"kind": "kill", "process": "host", "at": 3, "until": 3.1},
+        {"kind": "pause", "guests": "0", "at": 3.3, "until": 3.31},
+    ]
+    (copy / "faults.json").write_text(json.dumps(faults))
+    rewrite(copy, "*", hold_over(since, 3.45))
+    assert ("ride_through" in broken_in(copy)) == caught
 
 
 def test_rewriting_alone_changes_nothing(recorded, copy):

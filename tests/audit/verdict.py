@@ -124,8 +124,11 @@ class Hearing:
         ]
 
     def judge_ride_through(self):
+        """For 400 ms from the outage's start, or until the guest is itself paused or rebooted."""
+        own = [span.at for span in self.timeline.pauses + self.timeline.boots]
         for at, until, what in self.owed_outages():
-            left = [gap.at - at for gap in self.gaps if gap.touches(at, at + RIDE_THROUGH)]
+            end = min([at + RIDE_THROUGH, *(start for start in own if start > at)])
+            left = [gap.at - at for gap in self.gaps if gap.touches(at, end)]
             said = f"left SYNCED {min(left, default=0):.3f} s into {until - at:.3f} s without the {what}"
             self.check("ride_through", not left, at, said)
 
