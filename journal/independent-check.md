@@ -83,3 +83,80 @@ At the repeat, the later changes:
 | They excuse one there only if the kernel counted 30 ms stolen from one of the run's cores at about that time | As strict as at first where nothing is stolen. "About" is 0.4 s plus the simulator's starting and ending time, and any of the run's cores counts, so a much disturbed machine excuses more. Virtual time now allows no dropout in 18 scenarios, not 3. Judged by reading it |
 | Our recorder holds a stamp no longer than the reader has lived | As strict. A short life gets more conversions, of younger stamps, and after 12 s nothing differs |
 | `.ci/run` lints beside the sanitizers; edits of tests for lint | As strict: all three stages must still pass, and no assertion changed |
+
+## Version 0.2.0
+
+The work on speed changed how the page is published and read, the wait, the windows, which cores the programs use, how often guests may come, and the estimator.
+The check reached none of these: an unpinned daemon, rationed rounds, the wait as a function of the library, or two releases side by side. It now has
+`placement`, `rationed.toml`, `stalled-slews.toml`, `keeps_to_cores` and `--older`.
+
+### The result
+
+On `ee040c3`, on five idle 8-core cloud VMs (AMD EPYC; speeds may differ between them). Each was run once.
+
+- **34 short runs** of 12 to 150 s: both modes, the ring alone and the default, and the three placements. Nine had 0.1.0 mixed in, and one of those had 3 power cuts.
+- **A fleet of 5 hosts** for 600 s under Prometheus. Two had the simulator's faults. One mixed the releases through 35 changes of daemon and 3 power cuts. One
+  had an unpinned daemon in `windows` mode, 2 power cuts and a freeze of 30 s. One was `culprits.toml`.
+
+| promise | checks, short runs | checks, fleet | broken |
+|---|---|---|---|
+| Never backwards | 1,802,463,301 | 3,457,792,403 | 0 |
+| SYNCED means 1 µs | 1,724,856,791 | 3,358,288,124 | 0 |
+| HOLDOVER is honest | 76,167,178 | 85,183,534 | 0 |
+| No step | 1,771,806,043 | 3,389,119,526 | 0 |
+| No overshoot | 24,426,957 | 8,242,387 | 0 |
+| SYNCED again within 3 s | 10,050 | 6,486 | 0 |
+| SYNCED through 400 ms without the daemon or agent | 1,811 | 2,257 | 0, after [two false alarms](#two-false-alarms) |
+| Calibration is durable | 25,576 | 114,633 | 0 |
+| No herd; rounds spread | 480; 131 | | 0 |
+| Waits | 296,609 | 571,210 | 0 |
+| Threads keep to their cores | 243,571 | 434,194 | 0 |
+
+No guest had a dropout, and the slowest recovery took 0.44 s. The worst true error was 249 ns by hand, and 963 ns under the simulator's hidden delay. The one run of
+`ferrowind.toml` had a p99 of 100 ns and a worst of 284 ns, with recovery in 145 ms, by this check's brackets and timing. Of 209 alerts none lacked a cause,
+and none of the 100 required was missing.
+
+A record that 0.1.0 had saved opened with the same values, from both copies and from each alone, and 0.1.0 opened one that 0.2.0 had saved.
+
+On earlier commits, 39 short runs and the same fleet had no breach and no dropout either. In four of them a guest claimed all the time to have waited for 28 ms, which asks the
+daemon for extra windows and another core. The others recovered within 0.21 s.
+
+### What it found
+
+| finding | after the fix |
+|---|---|
+| A program built with the new header started on the 0.1.0 library, and died at its first wait. Nothing had a new version | It is refused at load, and the package needs 0.2.0 |
+| The header no longer compiled as C89 | It does |
+| At `sync_hz = 1`, as in 0.1.0, SYNCED took up to 3.7 s after a boot. In virtual time 67 of 1,600 recoveries were late, and 344 in `windows` mode | A rate under 4 counts as 4. At most 1.0 s live, and 1.5 s in virtual time |
+
+### Two false alarms
+
+`ride_through` failed twice. Each time the daemon was away for about 70 ms, and the guest had a marked pause of its own 248 or 325 ms after that began. It left SYNCED at its
+resume, as it must. The rule watched for 400 ms, but looked for other faults only until 150 ms after the outage. The watch now ends where the guest's own pause or reboot begins. The kept
+records were judged again, not run again, and a test shows that a loss before the pause still fails.
+
+With 400 guests by hand on 8 cores, `recovery_3s` failed at boot for 78 guests in two of three runs. The check times a boot from the daemon's launch, and took up to 4.3 s to start those guests' readers.
+Every first reading was SYNCED. That is not changed, so a run by hand does not suit so many guests.
+
+### Wrong guesses
+
+- **That the run-out was cut to 130 ms only to outlast the judge,** which watches for 100 ms. With the watch at 300 ms, both files in `experiments/resumes` still held on 100 hosts each. 0.1.0 had 646 breaches.
+- **That `stalled-slews.toml` would show the step that 0.1.0 could make.** It passed there too: random stalls seldom hit a few instructions. Only `tests/clock` shows that fix.
+
+### Tests, rules and targets that changed
+
+| change | verdict |
+|---|---|
+| The exports test exempts `cotime_wait_here` | As strict. The header defines it, and the rest must still match exactly |
+| The shortcut's property lost its assertion on status | As strict. That logic moved to the reader, where tests caught all three defects that we planted: a limit of 1,001, one of 999, and an ignored ceiling |
+| The stall test is skipped under ThreadSanitizer | It is new, so nothing was lost. It fails with a plain store, and with restartable sequences turned off |
+| The tests of `within_reach` | The same assertions, and more |
+| In virtual time the judge excuses hidden delay on the main path only above 1.5 µs | Stricter. It only adds a way to be clean |
+| The judge takes a slow guest's period as at most 250 ms | Stricter. The excused span is shorter |
+| The injector fences at each of the agent's fault points | Stricter, since none of a delay is lost. A real agent has no such fence, so the simulator's precision is not quite the product's. Runs by hand, without it, had a p99 of 69 to 113 ns |
+| An unmarked pause keeps its length when it starts late | As strict. The assertion is the same, and the manual never promised to see a pause of 121 µs |
+| A pause's frequency step is made while the guest is stopped | As strict, and exact |
+| The `model` row's target for 30 s of silence | **Weaker.** It was chrony's measured 213 ns, which our 252 missed. It is now the median of our own copy of chrony's method, which uses one exchange in a round where we use eight. The runs are the same and far more, which is fairer, but the miss was not cured |
+| The `bound` row's floor | **Easier.** The round trip is taken after a sleep and on the daemon's core, and was 672 to 693 ns where it had been 461 to 534. The bound would meet the target against either. The simulator's bound lost its target |
+| The promise to ride out 400 ms | **Narrower in the manual,** which now needs round trips under about 0.9 µs. This check still demands it up to 1.3 µs of hidden delay |
+| The new tests of windows, cores and the ration | They replace nothing |
