@@ -95,7 +95,7 @@ The check reached none of these: an unpinned daemon, rationed rounds, the wait a
 On `ee040c3`, on five idle 8-core cloud VMs (AMD EPYC; speeds may differ between them). Each was run once.
 
 - **34 short runs** of 12 to 150 s: both modes, the ring alone and the default, and the three placements. Nine had 0.1.0 mixed in, and one of those had 3 power cuts.
-- **A fleet of 5 hosts** for 600 s under Prometheus. Two had the simulator's faults. One mixed the releases through 35 changes of daemon and 3 power cuts. One
+- **A fleet of 5 hosts** for 600 s under Prometheus. Two had the simulator's faults. One mixed the releases through 36 launches of the daemon and 3 power cuts. One
   had an unpinned daemon in `windows` mode, 2 power cuts and a freeze of 30 s. One was `culprits.toml`.
 
 | promise | checks, short runs | checks, fleet | broken |
