@@ -61,6 +61,18 @@ TEST(Boot, AClockSetFromStalledSamplesDoesNotOvershoot) {
   }
 }
 
+TEST(Boot, AClockSetFromStalledSamplesIsOnTheEstimateBeforeItIsSynced) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Rig rig(seed);
+    rig.world.to_host = [](World& /*world*/, Path) { return 20'000.0; };
+    rig.run(0.001);
+    rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return 400 + world.exponential(50); };
+    const Tally tally = rig.run(1);
+    EXPECT_TRUE(tally.synced_after) << "seed " << seed;
+    EXPECT_LE(quantile(tally.synced_errors, 1), 100) << "seed " << seed;
+  }
+}
+
 TEST(Boot, RidesOut400MillisecondsAfterOneSecond) {
   for (int seed = 0; seed < 20; ++seed) {
     Rig rig(seed);
