@@ -6,7 +6,7 @@ from figures import Figure, Outcome, spoken
 from rig import SOURCE, Rig, json_from
 
 # The least worst error of chrony and ptp4l, in any tuning, on the same model under clknetsim.
-BEST_PEER_NS = {"calm": 16, "stalls": 14, "hidden_square_to_host": 106}
+BEST_PEER_NS = {"calm": 16, "stalls": 14, "hidden_square_to_host": 106, "silent_30s": 213}
 BEST_PEER_BACK_S = 0.05  # After a frozen pause, by stepping.
 WAITS = {"cotime_wait_until": "wait", "cotime_wait_until_rehearsed": "rehearsed wait"}
 

@@ -73,14 +73,18 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
   return {proved.at, clock, estimate.drift};
 }
 
-bool Approach::allows_synced(const Proved& proved) const {
+bool Approach::allows_synced(const Proved& proved, bool in_haste) const {
+  if (!in_haste) return stage_ == Stage::kDone && proved.at != since_;  // The last slew is over too.
   return stage_ == Stage::kDone || (stage_ == Stage::kRunOut && proved.lead.width() < kWidestInRunOutNs);
 }
 
 void Approach::move_on(const Proved& proved, const Round& round) {
   if (!round.sampled) return;
   const Nanos spent = proved.at - since_;
-  if (stage_ == Stage::kRunOut && spent >= (round.smooth ? kSmoothRunOut : kRunOut)) stage_ = Stage::kDone;
+  if (stage_ == Stage::kRunOut && spent >= (round.smooth ? kSmoothRunOut : kRunOut)) {
+    stage_ = Stage::kDone;
+    since_ = proved.at;
+  }
 
   Nanos patience = round.trusted ? kShortest : kUntrusted;
   if (proved.lead.width() > 2 * real(kSyncedLimit)) patience = kLongest;

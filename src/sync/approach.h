@@ -23,7 +23,8 @@ class Approach {
   [[nodiscard]] Track aim(const Proved& proved, const Track& estimate, double clock, const Round& round);
 
   // Whether the aim has left the edge, and cannot be drawn so near it again that the far edge is past 1 us.
-  [[nodiscard]] bool allows_synced(const Proved& proved) const;
+  // With no haste, it must have reached the estimate.
+  [[nodiscard]] bool allows_synced(const Proved& proved, bool in_haste) const;
 
  private:
   enum class Stage : std::uint8_t { kWaiting, kOnTheEdge, kRunOut, kDone };

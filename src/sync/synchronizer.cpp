@@ -206,6 +206,7 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   const Track estimate = proved.confine(estimator_.guess(from));
   if (unset || new_epoch_ == NewEpoch::kAllowed) {
     new_epoch_ = NewEpoch::kNotNeeded;
+    booting_ = unset;
     approach_.finish();
     admission_.restart();
     return course_along(estimate, proved, origin_, timescale_.id);
@@ -229,9 +230,10 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   const Course course = course_along(round.synced ? reserve_.within_reach(aim, proved, clock) : aim, proved,
                                      origin_, timescale_.id);
   Course gentle = joined_gently(course, current);
-  if (!admission_.admit(gentle, round, approach_.allows_synced(proved)))
+  if (!admission_.admit(gentle, round, approach_.allows_synced(proved, !booting_)))
     return joined_quickly(course, current);
   wants_calibration_ = false;
+  booting_ = false;
   gentle.ceiling = Status::kSynced;
   return gentle;
 }

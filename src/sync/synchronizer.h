@@ -82,6 +82,7 @@ class Synchronizer {
 
   Settings settings_;
   bool wants_calibration_ = true;
+  bool booting_ = false;  // From the clock's first setting until it is SYNCED.
   Timescale timescale_;
   bool following_ = false;
   Nanos origin_{};  // See sync/lead.h.
