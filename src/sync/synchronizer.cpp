@@ -23,6 +23,9 @@ constexpr Nanos kSlightlyBehind = 1s;
 // An estimate this far outside the proved interval is not trusted.
 constexpr double kDisagreementNs = 250;
 
+// A boot has time to spare, so a clock that is held this far from the estimate waits until it is let go.
+constexpr double kAstrayNs = 50;
+
 constexpr double kMatureDriftWidth = 10 * kPpm;
 
 // Keeps every sum of stamps within 64 bits. It admits a reference until 2116 and 18 years of uptime.
@@ -229,8 +232,9 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
       approach_.aim(proved, reserve_.keep(estimate, proved, from - evidence_since_), clock, round);
   const Course course = course_along(round.synced ? reserve_.within_reach(aim, proved, clock) : aim, proved,
                                      origin_, timescale_.id);
+  const bool patient = booting_ && round.astray > kAstrayNs;
   Course gentle = joined_gently(course, current);
-  if (!admission_.admit(gentle, round, approach_.allows_synced(proved, !booting_)))
+  if (!admission_.admit(gentle, round, approach_.allows_synced(proved, !patient)))
     return joined_quickly(course, current);
   wants_calibration_ = false;
   booting_ = false;
