@@ -160,3 +160,9 @@ Every first reading was SYNCED. That is not changed, so a run by hand does not s
 | The `bound` row's floor | **Easier.** The round trip is taken after a sleep and on the daemon's core, and was 672 to 693 ns where it had been 461 to 534. The bound would meet the target against either. The simulator's bound lost its target |
 | The promise to ride out 400 ms | **Narrower in the manual,** which now needs round trips under about 0.9 µs. This check still demands it up to 1.3 µs of hidden delay |
 | The new tests of windows, cores and the ration | They replace nothing |
+
+### After the change at boot
+
+On `44702fa`, run once each, the whole check (16 scenarios, 735 million readings) had no breach and no dropout, and 100 virtual hosts with random faults (seed 66371184) held every promise.
+A sweep of faults during a boot in the `tests/sync` rig found a regression at 4 Hz: after a wide path narrowed, 1 of 40,000 boots took just over 3 s, where `ee040c3` took at most 1.25 s.
+The run-out starts again whenever the clock is 100 ns outside the interval, so the new wait has no limit. In a trial that ended it after 1 s of evidence, the same boots took at most 1.26 s.
