@@ -25,6 +25,7 @@ constexpr double kDisagreementNs = 250;
 
 // A boot has time to spare, so a clock that is held this far from the estimate waits until it is let go.
 constexpr double kAstrayNs = 50;
+constexpr Nanos kBootPatience = 1s;
 
 constexpr double kMatureDriftWidth = 10 * kPpm;
 
@@ -232,7 +233,7 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
       approach_.aim(proved, reserve_.keep(estimate, proved, from - evidence_since_), clock, round);
   const Course course = course_along(round.synced ? reserve_.within_reach(aim, proved, clock) : aim, proved,
                                      origin_, timescale_.id);
-  const bool patient = booting_ && round.astray > kAstrayNs;
+  const bool patient = booting_ && round.astray > kAstrayNs && from - evidence_since_ < kBootPatience;
   Course gentle = joined_gently(course, current);
   if (!admission_.admit(gentle, round, approach_.allows_synced(proved, !patient)))
     return joined_quickly(course, current);
