@@ -26,6 +26,25 @@ The gains that lie outside the baseline's range are the ring's error, both bound
 and recovery on ferrowind.toml overlap it, and reads did not change. The one dropout of all these runs was the later build's,
 with 256 guests on the ring.
 
+## After the work on precision
+
+Four more runs each, in turn, against 44702fa. No promise broke, and neither build had a dropout. The baseline keeps its own injector, which
+[loses part of the hidden delay](precision.md#the-injector-lost-part-of-its-delay), so some of the gain is a fairer test.
+
+| | baseline, ring | 44702fa, ring | baseline, default | 44702fa, default |
+|---|---|---|---|---|
+| ferrowind.toml, p99, ns | 115, 195, 187, 195 | 91, 87, 97, 81 | 159, 125, 187, 199 | 93, 91, 107, 85 |
+| worst, ns | 208, 266, 296, 289 | 205, 167, 208, 190 | 245, 218, 264, 263 | 171, 182, 207, 182 |
+| SYNCED again, ms | 137, 115, 97, 94 | 92, 89, 93, 94 | 145, 90, 103, 103 | 85, 86, 83, 98 |
+| median bound, ns | 327 to 351 | 311 to 375 | 327 to 343 | 335 to 375 |
+| 128 guests resume, ms | 97 to 118 | 86 to 91 | 95 to 114 | 87 to 91 |
+| 256 guests, p99, ns | 143 to 179 | 93 to 113 | 123 to 163 | 99 to 119 |
+| how many of them passed 100 ns | 69 to 175 | 0 to 4 | 24 to 121 | 0 to 7 |
+| their slowest boot, ms | 163 to 229 | 336 to 437 | 156 to 227 | 331 to 360 |
+
+An earlier comparison, at 4e28126, had 81 to 123 ns on the ring and 89 to 113 by default. In its worst run the VM waited 186 s for its host. Three runs of 256 guests at ee040c3 had
+109 to 171 ns and once 367; that one was not recorded, so we cannot say that the later change at boot cured it.
+
 ## What we did not expect
 
 - The baseline's own figures are worse here than on the 8-core VMs of [baseline.md](baseline.md), where its p99 was mostly

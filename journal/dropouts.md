@@ -19,8 +19,8 @@ Only a narrower envelope would add to it. Such a loss still counts as a dropout,
 The third row was ours. An agent looked for new regions ten times a second, so an outage that ended just inside those 1.6 s cost SYNCED anyway. It now looks every 10 ms while the daemon
 is silent. Live, 8 guests were SYNCED 113 ms after such a daemon's launch before, and 55 ms after (worst of five outages, one run each).
 
-With all the changes on this page, the same 400 hosts had 4,787 dropouts: 4,492, 289, 6 and 0 in the rows above, and still 4 at most for one guest. The first row grew because the clock now runs at a forecast frequency, which lies further from the middle
-of the proved one. That halves its error while it coasts (p99 18 ns, not 41), and shortens the median 1.60 s to 1.54.
+With all the changes on this page, the same 400 hosts had 4,787 dropouts: 4,492, 289, 6 and 0 in the rows above, and still 4 at most for one guest. The first row grew because the clock then ran at a forecast frequency, which lies further from the middle
+of the proved one. That halves its error while it coasts (p99 18 ns, not 41), and shortens the median 1.60 s to 1.54. Dropouts come first, so the published rate is the filter's again.
 
 Every recovery over 0.3 s had 0.7 µs or more of hidden delay. Up to about 1.3 µs, 300 ms of that is the [run-out](recovery.md), which the promise of no overshoot forces and the bound does not.
 

@@ -83,7 +83,7 @@ least of six delays stays about 100 ns further above its floor than the reply's 
 delays measures that without a clock. Taking off 0.75 of that span brought the median guest's p99 from 76, 72, 73 to
 59, 53, 51. A share of 1.0 gave 63, 55, 55. With lanes the same correction did harm (30 became 45 at a share of 0.5), so it
 applied only while the ring was the only path. The share was fitted to these runs. The bias was then
-[removed at its source](ring.md), and this correction moved to `experiments/scatter`.
+[removed at its source](ring.md), and this correction was dropped. It [came back](precision.md#the-estimate) once a fault in the injector was found.
 
 ## Against chrony and ptp4l, on their model
 

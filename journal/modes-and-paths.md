@@ -31,5 +31,7 @@ recovered later, 106 to 119 ms with both paths against 83 to 99. And unpinned, a
 all, and once took 0.96 s to sync. [That was later cured](sharing-cores.md). What remains is that a resumed guest waits for the next window,
 that no guest gets over 128 rounds a second, and that an unmarked pause must be four times as long to be seen.
 
+[Later work](sharing-cores.md) cured the unpinned dropouts. Windows still recover later, up to 127 ms against 98, and take more of a small machine, so the default stands.
+
 **Both paths stay the default.** The paths cost the same CPU, and their errors overlap. So the choice rests on faults: no
 neighbour can delay or forge a lane, and the ring remains if the lane fails.

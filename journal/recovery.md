@@ -56,5 +56,5 @@ Two independent checks found cases that the first design missed.
 
 On later live traces of the ring, the median guest's true p99 was 53 and 55 ns, and the worst guest's 83 and 87. We guessed that the moments after a recovery set these figures.
 That is so only for the worst guest (50 ns without the first second after each recovery). The rest is the path: the error sits at about -15 ns, and at +50 while a guest shares the daemon's die. Five
-other block statistics and a bandwidth of 1.5 rad/s gained at most 10 ns on one ring trace and lost up to 20 on the other, so nothing changed. The checker's bracket adds 40 to 60 ns on top. A tighter
-prior on the frequency after a marker is untried.
+other block statistics and a bandwidth of 1.5 rad/s gained at most 10 ns on one ring trace and lost up to 20 on the other, so nothing changed. The checker's bracket adds 40 to 60 ns on top. Most of this
+later proved [curable](precision.md).

@@ -25,8 +25,8 @@ rule, and it does not depend on the order of stores, which a write-combining dev
 
 - **Stamping once after the whole scan.** With neighbours, the scan takes in several frames, each a cache miss. Median of each round's
   least delay under 4 µs of queueing, less the declared floors: 331 to 448 ns to the host against 170 to 402 back, a clock error of about +30 ns. We
-  first corrected that in the estimator, from the spacing of a burst's least delays (`experiments/scatter`). Stamping each request the moment it
-  is found removed the cause (402 against 403 ns), and then the two fixes together gave an error of -35 ns. The estimator's one went.
+  first corrected that in the estimator, from the spacing of a burst's least delays. Stamping each request the moment it
+  is found removed the cause (402 against 403 ns), and then the two fixes together gave an error of -35 ns. The estimator's one went, [for a time](precision.md).
 - **Validating at service time.** It seemed right to keep the look-ahead lean. But one guest's flood of well-formed requests then filled the queue, and
   on the ring alone 28 of 77 recoveries took over 3 s, up to 9.8 s. Requests are now checked against their sender's allowance as they are found. The same
   scenario recovers in 228 ms, at 32 Hz.
