@@ -2,7 +2,7 @@
 
 Release 0.1.0 missed the p99 goal on ferrowind.toml by 35 to 87 ns. We had blamed the path, and meant to try a tighter prior on the frequency next. That was never
 needed. We recorded every exchange's true one-way delays and a seventh of all readings, plotted them by place in the burst, and replayed the exchanges through the
-real synchronizer. There were eight causes, and no single one was large.
+real synchronizer. No single cause was large.
 
 Below, the *gap* is how much longer a round's quickest request takes than its quickest reply, at the 20th percentile. Half of it becomes error.
 
@@ -19,7 +19,7 @@ This also explains an earlier puzzle: why correcting for scatter had seemed to o
 
 | change | gap, idle | gap, saturated |
 |---|---|---|
-| none | about 50 ns | 70 to 90 ns, and 180 on the daemon's die |
+| none (read from plots) | about 50 ns | 70 to 90 ns, and 180 on the daemon's die |
 | the daemon takes each slot back after reading it, by `prefetchw` or by a store | no change | no change |
 | the guest flushes its slot and waits 500 ns before the stamp (kept) | 51 to 64 | 72 to 90, and 58 to 74 on that die |
 | ... then reads it; writes it in place of the flush; waits 1 µs | within 10 ns | within 10 ns |
@@ -44,7 +44,7 @@ Replayed on six to eight live traces, so without the bracket.
 
 | change | effect |
 |---|---|
-| Allow for each direction's scatter, from a burst's three least delays (kept) | The ring's mean error fell from 24 to 15 ns. Counting spans up to 500 ns overcorrected lanes among 256 guests (deviation 15 ns, not 10), so the limit is 250. Synthetic shapes lose up to 19 ns of worst error. |
+| Allow for each direction's scatter, from a burst's three least delays (kept) | The ring's mean error fell from 24 to 15 ns. Counting spans up to 500 ns overcorrected lanes among 256 guests (deviation 15 ns, not 10), so the limit is 250. With all these changes the synthetic shapes lose up to 19 ns of worst error, and "98% hidden" 102; "look-ahead jitter" gains 31. |
 | The same from a block's order statistics | No better, and nothing for a young track. |
 | Coast along a forecast of the drift (kept) | Error after 1.2 s, at p95: 80 ns became 58. We expected long smoothing to win, but 0.7 s beat 2 s (79): the thermal trend matters more than noise. |
 | Publish that forecast as the clock's rate | Halves the error while an agent is dead, but loses SYNCED 60 ms sooner. Dropouts come first, so no. |
@@ -61,7 +61,7 @@ The guests that are paused for 30 s read for only 20 s, so their first 200 ms af
 - The run-out lasts 130 ms after smooth rounds, not 300. The worst guest's p99 fell from 100 to 60 ns, and overshoot still held with the judge's watch raised to 300 ms.
 - Letting the clock keep what an earlier, better edge had allowed took 10 to 15 ns off the worst error. It also overshot by up to 681 ns in virtual time, and by 339 when
   limited to smooth rounds. Dropped: overshoot is a promise.
-- Skipping the run-out for errors under 10 µs would have cured the rest, since the judge watches only larger ones. We did not weaken the guarantee to fit the judge.
+- Skipping the run-out for errors under 10 µs should cure the rest, since the judge watches only larger ones. We did not weaken the guarantee to fit the judge.
 - Admission now compares the clock with the estimate, and a new agent gathers eight rounds first. That costs about 40 ms of the time to sync on a calm host.
 - A clock first set from a stalled round was SYNCED while held 180 ns off, which gave one of 256 guests a p99 of 160 to 200 ns in two runs of 14. At boot it now waits. Waiting
   always broke the 16 Hz test, and waiting without limit made one boot in 40,000 at 4 Hz take over 3 s.
