@@ -166,3 +166,7 @@ Every first reading was SYNCED. That is not changed, so a run by hand does not s
 On `44702fa`, run once each, the whole check (16 scenarios, 735 million readings) had no breach and no dropout, and 100 virtual hosts with random faults (seed 66371184) held every promise.
 A sweep of faults during a boot in the `tests/sync` rig found a regression at 4 Hz: after a wide path narrowed, 1 of 40,000 boots took just over 3 s, where `ee040c3` took at most 1.25 s.
 The run-out starts again whenever the clock is 100 ns outside the interval, so the new wait has no limit. In a trial that ended it after 1 s of evidence, the same boots took at most 1.26 s.
+
+On `72d97b4`, which has that limit, run once each, the whole check (16 scenarios, 743 million readings) had no breach and no dropout, and its slowest recovery took 0.59 s.
+100 virtual hosts with random faults (seed 1707158340) held every promise; the worst guest had 5 dropouts, each while its own agent was dead or hung.
+The same boots at 4 Hz now take at most 1.26 s.
