@@ -2,8 +2,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include <cmath>
-
 #include "base/errors.h"
 #include "config/command_line.h"
 #include "guest/agent.h"
