@@ -1,4 +1,4 @@
-cotime_test(store cotime_sim_disk cotime_store)
+cotime_test(store cotime_guest cotime_host cotime_sim_disk cotime_store)
 target_compile_definitions(store_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 
 add_library(cotime_planted_skipped_flush INTERFACE)
@@ -14,3 +14,6 @@ add_dependencies(unit_tests store_skipped_flush)
 add_test(NAME store_skipped_flush COMMAND store_skipped_flush --gtest_filter=*EachStep*)
 set_tests_properties(store_skipped_flush PROPERTIES
   LABELS unit PASS_REGULAR_EXPRESSION "an acknowledged record was lost")
+
+cotime_pytest(calibration live)
+cotime_pytest(disks live)

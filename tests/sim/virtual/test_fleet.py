@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 COTIME = Path(os.environ["COTIME_PREFIX"]) / "bin" / "cotime"
-SCENARIOS = Path(__file__).parents[2] / "scenarios"
+SCENARIOS = Path(__file__).parents[3] / "scenarios"
 WITHOUT_DROPOUTS = [
     *(SCENARIOS / f"{name}.toml" for name in ("ferrowind", "hidden-asymmetry", "demo", "actuators")),
     SCENARIOS / "cases/lopsided-resume.toml",

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "ops/fake_agent.h"
+#include "support/fake_agent.h"
 
 namespace cotime::guest {
 namespace {

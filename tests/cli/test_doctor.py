@@ -26,7 +26,7 @@ def healthy(plant):
     switch = plant.folder / "reference-switch"
     switch.write_bytes(b"\0")
     plant.start_daemon(env={**os.environ, "REFERENCE_SWITCH": str(switch),
-                            "LD_PRELOAD": str(PREFIX / "tests/libfailing_reference.so")})
+                            "LD_PRELOAD": str(PREFIX / "tests/failing_reference.so")})
     plant.boot("lathe")
     plant.boot("press")
     return plant

@@ -8,7 +8,7 @@
 #include "host/metrics_families.h"
 #include "monitor/describe.h"
 #include "monitor/pulse.h"
-#include "ops/fake_agent.h"
+#include "support/fake_agent.h"
 
 namespace cotime::monitor {
 namespace {

@@ -25,10 +25,5 @@ add_library(defective-reads MODULE read_defects.cpp)
 target_include_directories(defective-reads PRIVATE ${PROJECT_SOURCE_DIR}/include)
 set_target_properties(defective-reads PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${planted})
 
-foreach(name IN ITEMS planted_defects boundaries)
-  add_test(NAME ${name}
-    COMMAND /usr/bin/python3 -B -m pytest -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
-  set_tests_properties(${name} PROPERTIES LABELS live TIMEOUT 900
-    ENVIRONMENT "COTIME_PREFIX=${PROJECT_BINARY_DIR};PYTHONPATH=${PROJECT_SOURCE_DIR}/tests/live")
-endforeach()
-set_tests_properties(planted_defects PROPERTIES RUN_SERIAL ON)
+cotime_pytest(planted_defects live)
+cotime_pytest(boundaries model)

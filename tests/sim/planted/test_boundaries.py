@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from lab import PREFIX
 
-SOURCES = Path(__file__).parents[2] / "src"
+SOURCES = Path(__file__).parents[3] / "src"
 SHIPPED = ["bin/cotime-host", "bin/cotime-guest", "bin/cotime", "lib/libcotime.so"]
 MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adjtimex?)$|_clock::now\(\)")
 

@@ -5,7 +5,7 @@
 #include "cli/status_text.h"
 #include "cli/text.h"
 #include "monitor/describe.h"
-#include "ops/fake_agent.h"
+#include "support/fake_agent.h"
 
 namespace cotime::cli {
 namespace {

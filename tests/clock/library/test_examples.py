@@ -6,7 +6,7 @@ import time
 from itertools import pairwise
 from pathlib import Path
 
-ROOT = Path(__file__).parents[2]
+ROOT = Path(__file__).parents[3]
 MS = 1_000_000
 
 

@@ -1,0 +1,1 @@
+cotime_pytest(settings live)

@@ -1,1 +1,0 @@
-cotime_test(exchange cotime_guest cotime_host)

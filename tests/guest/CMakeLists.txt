@@ -1,0 +1,3 @@
+cotime_test(guest cotime_guest)
+
+cotime_pytest(chrony system)

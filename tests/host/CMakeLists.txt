@@ -1,0 +1,5 @@
+cotime_test(host cotime_guest cotime_host)
+
+cotime_test_module(steppable-tai steppable_tai.cpp)
+cotime_pytest(by_hand live)
+cotime_pytest(shared_cores live)

@@ -1,1 +1,0 @@
-cotime_test(machine cotime_guest cotime_platform cotime_transport)

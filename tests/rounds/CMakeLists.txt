@@ -1,1 +1,0 @@
-cotime_test(rounds cotime_guest)

@@ -1,0 +1,1 @@
+cotime_pytest(page system)
