@@ -5,6 +5,7 @@ include(GNUInstallDirs)
 include(cmake/Settings.cmake)
 
 add_subdirectory(src/base)
+add_subdirectory(src/records)
 add_subdirectory(src/platform)
 add_subdirectory(src/clock)
 

@@ -13,6 +13,7 @@
 #include "base/errors.h"
 #include "host/metrics.h"
 #include "platform/process.h"
+#include "ptp/sample.h"
 #include "transport/regions.h"
 
 namespace {
@@ -22,7 +23,7 @@ using transport::GuestRegion;
 
 constexpr Nanos kPeriod{7'812'500};
 
-void advance(transport::GuestReport& report, std::minstd_rand& random, bool drops_out) {
+void advance(records::GuestReport& report, std::minstd_rand& random, bool drops_out) {
   const auto around = [&](std::int64_t middle, std::int64_t spread) {
     return middle + std::uniform_int_distribution<std::int64_t>(-spread, spread)(random);
   };
@@ -72,7 +73,7 @@ class Host {
  private:
   host::Options options_;
   bool troubled_;
-  std::vector<transport::GuestReport> reports_;
+  std::vector<records::GuestReport> reports_;
   std::vector<host::GuestView> views_;
   host::ServiceContext context_{options_, 0, [this] { return views_; }, [] { return host::DaemonReport{}; }};
   std::unique_ptr<host::Service> metrics_;

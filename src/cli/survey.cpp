@@ -37,7 +37,7 @@ std::optional<platform::Mapping> try_mapping(const fs::path& path, json& facts) 
 
 // A guest can forge the daemon's record in its own region, so the regions vote.
 std::string reference_state(const std::vector<platform::Mapping>& mappings) {
-  std::map<transport::ReferenceState, int> votes;
+  std::map<records::ReferenceState, int> votes;
   for (const platform::Mapping& mapping : mappings) {
     if (const auto host = mapping.as<GuestRegion>().host.read()) ++votes[host->reference];
   }

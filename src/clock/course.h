@@ -52,6 +52,10 @@ struct Course {
   // Names the timescale. The clock is continuous from one course to the next, except at its first setting
   // and when the operator starts a new epoch.
   std::uint64_t epoch = 0;
+  // A shared oscillator is trusted only so long after its last exchange. From then on the clock is not
+  // SYNCED, and its bound is `unchecked`, which is never narrower.
+  RawTime trusted_until = RawTime::max();
+  Bound unchecked;
 };
 
 struct Reading {
@@ -78,13 +82,14 @@ struct Reading {
   if (course.ceiling == Status::kUnsynced) return {};
   const HostTime time = time_at(course, now);
   const Int128 age = (now - course.target.anchor).count();
-  const Int128 slope =
-      course.bound.growth.scaled + ((age * course.bound.curve) >> (Bound::kCurveShift - Rate::kShift)) + 1;
+  const bool trusted = now < course.trusted_until;
+  const Bound& bound = trusted ? course.bound : course.unchecked;
+  const Int128 slope = bound.growth.scaled + ((age * bound.curve) >> (Bound::kCurveShift - Rate::kShift)) + 1;
   const Int128 unslewed = course.target.at(now) - ns(time);
-  const Int128 error = Int128{course.bound.initial.count()} + ((age * slope) >> Rate::kShift) + 1 +
+  const Int128 error = Int128{bound.initial.count()} + ((age * slope) >> Rate::kShift) + 1 +
                        (unslewed < 0 ? -unslewed : unslewed);
   const Nanos clamped{static_cast<std::int64_t>(std::min<Int128>(error, kUnbounded.count()))};
-  return {time, clamped, clamped <= kSyncedLimit ? course.ceiling : Status::kHoldover};
+  return {time, clamped, trusted && clamped <= kSyncedLimit ? course.ceiling : Status::kHoldover};
 }
 
 // The same target and bound, approached from `value` at `from`. The slew turns round if `value` lies on the

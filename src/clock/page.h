@@ -18,8 +18,8 @@
 
 #include "clock/course.h"
 #include "clock/shortcut.h"
-#include "clock/translation.h"
 #include "platform/mapping.h"
+#include "records/translation.h"
 
 namespace cotime::clock {
 
@@ -68,7 +68,7 @@ struct alignas(64) Entry {
   std::uint64_t rebased = 0;
   Markers markers;  // The values that the course accounts for.
   MarkerFiles files;
-  Translation translation;
+  records::Translation translation;
 };
 
 struct Head {
@@ -97,7 +97,7 @@ using BootId = std::array<char, 40>;
 // Fixed when the page is made. Every layout version starts with the same two words.
 struct PageHeader {
   static constexpr std::uint64_t kMagic = 0x4B'43'4C'43'4D'54'4F'43;  // "COTMCLCK"
-  static constexpr std::uint64_t kVersion = 1;
+  static constexpr std::uint64_t kVersion = 2;
 
   std::uint64_t magic = kMagic;
   std::uint64_t version = kVersion;
@@ -159,7 +159,7 @@ struct Page {
   }
 };
 
-static_assert(sizeof(Entry) == 320 && offsetof(Entry, shortcut) == 40 && offsetof(Entry, course) == 144);
+static_assert(sizeof(Entry) == 384 && offsetof(Entry, shortcut) == 40 && offsetof(Entry, course) == 144);
 static_assert(offsetof(Page, head_word) == 4096 && offsetof(Page, entries) == 8192);
 
 // The running kernel's boot.

@@ -43,7 +43,7 @@ Leg leg_of(const Course& course, const Line& line, RawTime first, RawTime last) 
 Shortcut shortcut_of(const Course& course) {
   const RawTime start = course.slew.anchor;
   const RawTime end = start + kSpan;
-  if (course.ceiling == Status::kUnsynced || course.target.anchor > start ||
+  if (course.ceiling == Status::kUnsynced || course.target.anchor > start || course.trusted_until <= end ||
       start - course.target.anchor > kOldestAnchor ||
       std::max(reading_at(course, start).error, reading_at(course, end).error) > kWidestError) {
     return {};

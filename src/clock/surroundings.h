@@ -9,7 +9,7 @@
 #include "clock/page.h"
 #include "platform/counter.h"
 #include "platform/mapping.h"
-#include "platform/notice.h"
+#include "records/notice.h"
 
 namespace cotime::clock {
 
@@ -60,11 +60,11 @@ class Surroundings {
   [[nodiscard]] std::uint64_t files_digest() const { return files_digest_.load(std::memory_order_acquire); }
 
   [[nodiscard]] const platform::Counter& counter() const { return counter_; }
-  [[nodiscard]] const platform::VmclockPage& vmclock() const { return vmclock_.as<platform::VmclockPage>(); }
+  [[nodiscard]] const records::VmclockPage& vmclock() const { return vmclock_.as<records::VmclockPage>(); }
 
   // Read these after the counter: they are raised before a guest runs again.
   [[nodiscard]] Markers markers() const {
-    const platform::Notice& told = notice();
+    const records::Notice& told = notice();
     return {vmclock().disruption_marker.load(std::memory_order_acquire),
             told.marker.load(std::memory_order_acquire), told.alarm.load(std::memory_order_acquire)};
   }
@@ -75,8 +75,8 @@ class Surroundings {
   }
 
  private:
-  [[nodiscard]] const platform::Notice& notice() const {
-    return region_.as<platform::Notice>(platform::kNoticeOffset);
+  [[nodiscard]] const records::Notice& notice() const {
+    return region_.as<records::Notice>(records::kNoticeOffset);
   }
 
   std::optional<platform::Mapping> counter_file_;

@@ -102,8 +102,8 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
       translation_(entry_.translation),
       latest_(is_set(entry_.course) ? entry_.course.slew.anchor : RawTime::min()) {
   if (!sources.vmclock.empty()) {
-    const platform::Mapping vmclock(sources.vmclock, platform::Access::kRead, sizeof(platform::VmclockPage));
-    if (vmclock.as<platform::VmclockPage>().magic != platform::VmclockPage::kMagic)
+    const platform::Mapping vmclock(sources.vmclock, platform::Access::kRead, sizeof(records::VmclockPage));
+    if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
       throw BadInput(sources.vmclock.string() + " is not a vmclock page");
   }
   follow_sources();

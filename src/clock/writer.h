@@ -11,10 +11,10 @@
 #include "clock/marks.h"
 #include "clock/page.h"
 #include "clock/surroundings.h"
-#include "clock/translation.h"
 #include "platform/counter.h"
 #include "platform/fault_points.h"
 #include "platform/mapping.h"
+#include "records/translation.h"
 
 namespace cotime::clock {
 
@@ -49,7 +49,7 @@ class Writer {
   void publish(const Course& course);
 
   // Goes out with the next publish().
-  void translate(const Translation& translation) { translation_ = translation; }
+  void translate(const records::Translation& translation) { translation_ = translation; }
 
   // The private region's path now names another file. Readers follow by themselves.
   void region_replaced();
@@ -80,7 +80,7 @@ class Writer {
   Entry entry_;  // The one in force.
   // These go out with the next entry.
   Markers accounted_;
-  Translation translation_;
+  records::Translation translation_;
   RawTime latest_{};                           // The counter's highest value since the last disruption.
   Disruption unreported_ = Disruption::kNone;  // Seen in a region that has since been replaced.
 };

@@ -62,7 +62,7 @@ void follow_replacement(const Options& options, Handoff<Link>& links, std::strin
 }
 
 nlohmann::json start_new_epoch(TimingLoop& loop) {
-  const transport::GuestReport before = loop.report();
+  const records::GuestReport before = loop.report();
   if (before.sync.needs_new_epoch == 0) return {{"started", false}, {"epoch", before.epoch}};
   loop.start_new_epoch();
   constexpr int kPolls = 150;

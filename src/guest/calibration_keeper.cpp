@@ -57,7 +57,7 @@ class CalibrationKeeper final : public Service {
   void tick() override {
     const Lock lock{mutex_};
     exchange();
-    const transport::GuestReport report = context_.report();
+    const records::GuestReport report = context_.report();
     if (!saving_ && ledger_.heard_both() && automatic_.due(report, stored_calibration(), Steady::now())) {
       try {
         draft(report.sync.calibration);
@@ -160,7 +160,7 @@ class CalibrationKeeper final : public Service {
 
   // Without fresh evidence, the stored values are still the best that are known.
   Calibration await_calibration(Lock& lock, Steady::time_point begun) {
-    transport::GuestReport report;
+    records::GuestReport report;
     await(lock, begun, "samples", [&] {
       report = context_.report();
       return has_evidence(report) || Steady::now() > begun + kEvidenceWait;

@@ -8,12 +8,13 @@
 #include <optional>
 
 #include "base/calibration.h"
-#include "transport/records.h"
+#include "records/guest_report.h"
+#include "records/host_info.h"
 
 namespace cotime::guest {
 
 // Whether the report's calibration rests on enough samples to replace a stored one when asked.
-[[nodiscard]] inline bool has_evidence(const transport::GuestReport& report) {
+[[nodiscard]] inline bool has_evidence(const records::GuestReport& report) {
   constexpr double kProvedPpb = 2000;
   const auto status = static_cast<clock::Status>(report.status);
   if (status == clock::Status::kUnsynced) return false;
@@ -28,7 +29,7 @@ class AutomaticSaves {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
-  [[nodiscard]] bool due(const transport::GuestReport& report, const std::optional<Calibration>& stored,
+  [[nodiscard]] bool due(const records::GuestReport& report, const std::optional<Calibration>& stored,
                          Time now) const {
     if (now < not_before_ || static_cast<clock::Status>(report.status) != clock::Status::kSynced ||
         report.sync.evidence_span < kLeastEvidence) {

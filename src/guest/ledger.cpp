@@ -21,9 +21,9 @@ Nanos synced_span(const clock::Course& course, RawTime end) {
 
 }  // namespace
 
-Ledger::Ledger(std::uint64_t agent_id, const std::optional<transport::GuestReport>& earlier,
+Ledger::Ledger(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
                const clock::Course& course)
-    : report_(earlier.value_or(transport::GuestReport{})),
+    : report_(earlier.value_or(records::GuestReport{})),
       earlier_contradictions_(report_.sync.contradictions),
       published_(course),
       ever_synced_(course.ceiling == Status::kSynced || report_.dropouts > 0),
@@ -32,7 +32,7 @@ Ledger::Ledger(std::uint64_t agent_id, const std::optional<transport::GuestRepor
 }
 
 void Ledger::count_sample(const ptp::Sample& sample) {
-  transport::PathReport& path = report_.paths[sample.path];
+  records::PathReport& path = report_.paths[sample.path];
   ++path.exchanges;
   path.residence_to_host += sample.residence_to_host;
   path.residence_to_guest += sample.residence_to_guest;
@@ -40,7 +40,7 @@ void Ledger::count_sample(const ptp::Sample& sample) {
 }
 
 bool Ledger::count_round(const clock::Course& before, const clock::Course& next,
-                         const sync::Diagnostics& diagnostics) {
+                         const records::SyncReport& diagnostics) {
   const RawTime now = next.slew.anchor;
   const Nanos elapsed = std::max(now - published_.slew.anchor, Nanos::zero());
   const clock::Reading aged = clock::reading_at(before, now);

@@ -12,21 +12,21 @@ class Ledger {
  public:
   // `earlier` is the last report of an agent whose page this one has taken over. Its counts go on, so a
   // dropout cannot vanish between two scrapes.
-  Ledger(std::uint64_t agent_id, const std::optional<transport::GuestReport>& earlier,
+  Ledger(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
          const clock::Course& course);
 
-  [[nodiscard]] transport::GuestReport& report() { return report_; }
+  [[nodiscard]] records::GuestReport& report() { return report_; }
 
   void count_sample(const ptp::Sample& sample);
 
   // `before` is the course that readers had until `next` took over. Says whether they saw it lapse.
   bool count_round(const clock::Course& before, const clock::Course& next,
-                   const sync::Diagnostics& diagnostics);
+                   const records::SyncReport& diagnostics);
 
  private:
   void note_error(Nanos error, Nanos elapsed);
 
-  transport::GuestReport report_;
+  records::GuestReport report_;
   std::uint64_t earlier_contradictions_ = 0;
   clock::Course published_;
   bool ever_synced_ = false;

@@ -11,7 +11,8 @@
 #include <utility>
 
 #include "base/time.h"
-#include "transport/records.h"
+#include "records/guest_report.h"
+#include "records/host_info.h"
 
 namespace cotime::guest {
 
@@ -28,7 +29,7 @@ struct Presence {
 class WindowWait {
  public:
   // An `urgent` round may use the extra windows that the daemon holds for guests that are waiting.
-  WindowWait(HostTime now, const transport::HostInfo& host, bool urgent)
+  WindowWait(HostTime now, const records::HostInfo& host, bool urgent)
       : period_(host.window_period), deadline_(now + period_ * 2 / 3), urgent_(urgent) {}
 
   // Zero to send now, a time to sleep before asking again, or nothing if the round is missed.
@@ -104,7 +105,7 @@ class Attendance {
   [[nodiscard]] HostTime waiting_since(HostTime next_round, bool urgent) {
     const bool moved = std::exchange(helping_itself_, false) && missed_ < kRoundsOfSelfHelp;
     if (missed_ <= 1 || moved || since_ > next_round) since_ = next_round;
-    since_ = std::max(since_, next_round - transport::kLongestWait / 2);
+    since_ = std::max(since_, next_round - records::kLongestWait / 2);
     return urgent ? since_ : HostTime{};
   }
 

@@ -9,7 +9,8 @@
 #include "base/path.h"
 #include "base/time.h"
 #include "ptp/sample.h"
-#include "transport/records.h"
+#include "records/guest_report.h"
+#include "records/host_info.h"
 
 namespace cotime::guest {
 
@@ -31,11 +32,11 @@ class Schedule {
 
   [[nodiscard]] HostTime host_time_at(RawTime now) const { return host_time(ns(now) + offset_); }
 
-  [[nodiscard]] RawTime next_round(RawTime now, const transport::HostInfo& host) const {
+  [[nodiscard]] RawTime next_round(RawTime now, const records::HostInfo& host) const {
     Nanos period = period_;
     Nanos spread = period_;
     if (host.window_period > Nanos::zero()) {
-      period = transport::period_within(period_, host.window_period);
+      period = records::period_within(period_, host.window_period);
       spread = host.sleeps() ? host.window_length : period;
     }
     const auto phase = static_cast<std::int64_t>(host.phase * static_cast<double>(spread.count()));

@@ -13,7 +13,8 @@
 #include "guest/options.h"
 #include "platform/mapping.h"
 #include "ptp/sample.h"
-#include "transport/records.h"
+#include "records/guest_report.h"
+#include "records/host_info.h"
 
 namespace cotime::control {
 class Server;
@@ -33,8 +34,8 @@ struct ExchangeRecord {
 struct RoundRecord {
   static constexpr std::size_t kMaxExchanges = 16;
 
-  transport::GuestReport report;
-  transport::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
+  records::GuestReport report;
+  records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
   clock::Disruption disruption = clock::Disruption::kNone;
   // The bound had aged past 1 us before this round's course was published, so readers saw HOLDOVER.
   bool lapsed = false;
@@ -49,7 +50,7 @@ struct ServiceContext {
   // The private region as it is now. Ask again for each use, since it may be replaced.
   std::function<std::shared_ptr<const platform::Mapping>()> region;
   // The newest round's report, at most one period old.
-  std::function<transport::GuestReport()> report;
+  std::function<records::GuestReport()> report;
   // Hands a stored calibration to the timing thread.
   std::function<void(const Calibration&)> adopt;
 };

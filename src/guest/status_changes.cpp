@@ -62,7 +62,7 @@ std::string_view StatusChanges::cause_of_loss(const RoundRecord& round) const {
     case clock::Disruption::kNone:
       break;
   }
-  if (round.host.reference != transport::ReferenceState::kFine) return "reference_broke";
+  if (round.host.reference != records::ReferenceState::kFine) return "reference_broke";
   if (round.report.sync.needs_new_epoch != 0) return "host_behind";
   if (round.report.sync.contradictions > last_->sync.contradictions) return "contradiction";
   if (!round.lapsed && round.report.rounds > last_->rounds + 1) return "unseen";

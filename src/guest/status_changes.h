@@ -24,7 +24,7 @@ class StatusChanges {
   [[nodiscard]] nlohmann::json event(const RoundRecord& round, monitor::State to,
                                      std::string_view cause) const;
 
-  std::optional<transport::GuestReport> last_;
+  std::optional<records::GuestReport> last_;
   std::optional<monitor::State> state_;
   std::size_t rounds_unanswered_ = 0;  // In a row, before this round.
   boost::circular_buffer<ptp::Sample> recent_{kExchangesKept};

@@ -52,7 +52,7 @@ std::size_t backlog_for(Nanos period) {
   return static_cast<std::size_t>(std::chrono::milliseconds{500} / period) + 4;
 }
 
-std::optional<transport::GuestReport> earlier_report(const Link& link, const clock::Writer& writer) {
+std::optional<records::GuestReport> earlier_report(const Link& link, const clock::Writer& writer) {
   return writer.current().ceiling == Status::kUnsynced ? std::nullopt : link.region().report.read();
 }
 
@@ -95,7 +95,7 @@ void TimingLoop::run(const std::stop_token& stop) {
 
 void TimingLoop::supervise() {
   constexpr Nanos kMargin = std::chrono::milliseconds{70};
-  const transport::GuestReport latest = report();
+  const records::GuestReport latest = report();
   cores_.supervise(latest.rounds, latest.period + kMargin);
 }
 
@@ -162,7 +162,7 @@ void TimingLoop::meet_in_window() {
 
 // With a daemon that sleeps, it breaks off at the first sign that the daemon is not there.
 void TimingLoop::run_burst() {
-  const transport::HostInfo& host = round_.host;
+  const records::HostInfo& host = round_.host;
   const ptp::Association association{{host.guest_id, static_cast<std::uint16_t>(host.port)}, host.timescale};
   for (const std::uint64_t nonce : drawn_at_random<std::array<std::uint64_t, Burst::kExchanges>>()) {
     const auto attempt = burst_.next();
@@ -200,7 +200,7 @@ void TimingLoop::publish() {
   writer_.publish(next);
 
   round_.lapsed = ledger_.count_round(before, next, synchronizer_.diagnostics());
-  transport::GuestReport& report = ledger_.report();
+  records::GuestReport& report = ledger_.report();
   report.disruptions = writer_.disruptions();
   report.host_time = schedule_.host_time_at(next.slew.anchor);
   link_->region().report.write(report);

@@ -28,7 +28,7 @@ class TimingLoop {
   void run(const std::stop_token& stop);
 
   // For other threads.
-  [[nodiscard]] transport::GuestReport report() { return report_.read(); }
+  [[nodiscard]] records::GuestReport report() { return report_.read(); }
   void adopt(const Calibration& calibration) { calibration_.write(calibration); }
   void start_new_epoch() { new_epoch_ = true; }
 
@@ -74,7 +74,7 @@ class TimingLoop {
   HostTime searched_after_{};
   std::uint64_t adopted_seal_ = 0;
 
-  transport::Latest<transport::GuestReport> report_;
+  transport::Latest<records::GuestReport> report_;
   transport::Sealed<Calibration> calibration_{};
   std::atomic<bool> new_epoch_ = false;
   boost::lockfree::spsc_queue<RoundRecord> rounds_;

@@ -21,7 +21,7 @@
 namespace cotime::host {
 namespace {
 
-using transport::ReferenceState;
+using records::ReferenceState;
 
 constexpr Nanos kTickPeriod = std::chrono::milliseconds{100};
 
@@ -43,7 +43,7 @@ std::vector<Nanos> wanted_periods(const Roster& roster, HostTime now) {
   return periods;
 }
 
-void plan_rounds(transport::HostInfo& info, const Roster& roster, Mode mode, HostTime now) {
+void plan_rounds(records::HostInfo& info, const Roster& roster, Mode mode, HostTime now) {
   const Nanos ration_before = info.sleeps() ? Nanos::zero() : info.window_period;
   if (sleeps(mode, roster.members.size())) {
     info.window_period = Windows::kPeriod;
@@ -59,7 +59,7 @@ void plan_rounds(transport::HostInfo& info, const Roster& roster, Mode mode, Hos
 }
 
 // Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
-void announce(const Roster& roster, transport::HostInfo info) {
+void announce(const Roster& roster, records::HostInfo info) {
   transport::restore_header<transport::RingRegion>(roster.ring->as<transport::RingRegion>().header);
   for (const Member& member : roster.members) {
     info.guest_id = member.guest_id;
@@ -123,7 +123,7 @@ void run_daemon(const Options& options) {
   RegionFolder folder(options.regions, reference.timescale(), faults);
   Handoff<Roster> rosters(std::make_shared<const Roster>(folder.roster()));
 
-  transport::HostInfo info{
+  records::HostInfo info{
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
       .timescale = reference.timescale(),
       .steering_limit_ppm = options.steering_limit_ppm,

@@ -5,6 +5,8 @@
 #include <limits>
 #include <string_view>
 
+#include "ptp/sample.h"
+
 namespace cotime::host {
 namespace {
 
@@ -66,7 +68,7 @@ void add_daemon(Families& out, const Options& options, const DaemonReport& daemo
 }
 
 // These stay true when the agent falls silent.
-void add_counts(Families& out, const transport::GuestReport& report) {
+void add_counts(Families& out, const records::GuestReport& report) {
   out.add("cotime_guest_rounds_total", "Sync rounds.", report.rounds);
   out.add("cotime_guest_dropouts_total", "Times that the guest left SYNCED, for any cause.", report.dropouts);
   out.add("cotime_guest_outside_synced_seconds_total", "Time outside SYNCED since the first SYNCED.",
@@ -80,7 +82,7 @@ void add_counts(Families& out, const transport::GuestReport& report) {
   }
   for (const Path path : kPaths) {
     const prometheus::ClientMetric::Label label{"path", std::string(name(path))};
-    const transport::PathReport& sums = report.paths[path];
+    const records::PathReport& sums = report.paths[path];
     out.add("cotime_guest_exchanges_total", "Completed exchanges.", sums.exchanges, {label});
     for (const auto& [direction, residence] :
          {std::pair{"to_host", sums.residence_to_host}, std::pair{"to_guest", sums.residence_to_guest}}) {
@@ -91,7 +93,7 @@ void add_counts(Families& out, const transport::GuestReport& report) {
 }
 
 // These would be lies if they outlived the agent.
-void add_measurements(Families& out, const transport::GuestReport& report) {
+void add_measurements(Families& out, const records::GuestReport& report) {
   out.add("cotime_guest_error_bound_seconds", "The proved bound after the last round.", report.error);
   out.add("cotime_guest_widest_recent_error_bound_seconds",
           "The widest bound that a reader could have got in the last 30 to 60 s.",

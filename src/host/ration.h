@@ -6,7 +6,8 @@
 
 #include "base/time.h"
 #include "host/windows.h"
-#include "transport/records.h"
+#include "records/guest_report.h"
+#include "records/host_info.h"
 
 namespace cotime::host {
 
@@ -18,7 +19,7 @@ namespace cotime::host {
   const auto fits = [&](Nanos least) {
     double rounds = 0;
     for (const Nanos period : wanted)
-      rounds += 1e9 / static_cast<double>(transport::period_within(period, least).count());
+      rounds += 1e9 / static_cast<double>(records::period_within(period, least).count());
     return rounds <= kMostRoundsPerSecond;
   };
   if (fits(kUsual / 8)) return Nanos::zero();  // No agent is faster, whatever its report claims.

@@ -33,9 +33,9 @@ Reference::Reference(const std::string& choice)
   }
 }
 
-clock::Translation Reference::measure_translation() const {
+records::Translation Reference::measure_translation() const {
   constexpr int kTries = 5;
-  clock::Translation best;
+  records::Translation best;
   for (int attempt = 0; attempt < kTries; ++attempt) {
     const HostTime before = now();
     const HostTime utc = read(CLOCK_REALTIME);

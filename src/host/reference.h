@@ -23,7 +23,7 @@ class Reference {
   // Differs for each boot and each choice, since times compare within neither.
   [[nodiscard]] std::uint64_t timescale() const { return timescale_; }
 
-  [[nodiscard]] clock::Translation measure_translation() const;
+  [[nodiscard]] records::Translation measure_translation() const;
 
   [[nodiscard]] static HostTime read(clockid_t clock) {
     timespec time{};

@@ -8,7 +8,7 @@
 namespace cotime::host {
 namespace {
 
-using transport::ReferenceState;
+using records::ReferenceState;
 
 // A counter may move in steps of 10 ns, and each clock rounds in its own way.
 constexpr double kResolutionNs = 15;

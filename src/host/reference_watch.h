@@ -13,8 +13,9 @@
 #include "platform/counter.h"
 #include "platform/fault_points.h"
 #include "platform/mapping.h"
+#include "records/guest_report.h"
+#include "records/host_info.h"
 #include "sync/proof.h"
-#include "transport/records.h"
 
 namespace cotime::host {
 
@@ -25,12 +26,12 @@ class ReferenceWatch {
   // True if readers must be told, now, that their bounds are void.
   [[nodiscard]] bool check();
 
-  [[nodiscard]] transport::ReferenceState state() const { return state_; }
+  [[nodiscard]] records::ReferenceState state() const { return state_; }
   [[nodiscard]] std::uint64_t alarms() const { return alarms_; }
 
  private:
   [[nodiscard]] RawTime counter_now() const;
-  [[nodiscard]] transport::ReferenceState judge(RawTime before, HostTime reference, RawTime after);
+  [[nodiscard]] records::ReferenceState judge(RawTime before, HostTime reference, RawTime after);
 
   const Reference& reference_;
   platform::FaultPoints& faults_;
@@ -38,7 +39,7 @@ class ReferenceWatch {
   std::optional<platform::Mapping> counter_file_;
   sync::Proof proof_;
   std::int64_t origin_ = 0;
-  transport::ReferenceState state_ = transport::ReferenceState::kFine;
+  records::ReferenceState state_ = records::ReferenceState::kFine;
   RawTime last_trouble_{};
   std::uint64_t alarms_ = 0;
 };

@@ -11,7 +11,8 @@
 #include "base/time.h"
 #include "host/options.h"
 #include "platform/mapping.h"
-#include "transport/records.h"
+#include "records/guest_report.h"
+#include "records/host_info.h"
 
 namespace cotime::host {
 
@@ -23,7 +24,7 @@ struct GuestView {
 
 // Counts start with the daemon.
 struct DaemonReport {
-  transport::ReferenceState reference = transport::ReferenceState::kFine;
+  records::ReferenceState reference = records::ReferenceState::kFine;
   std::uint64_t reference_alarms = 0;
   PerPath<std::uint64_t> requests;  // Answered.
   std::uint64_t traffic = 0;        // Ring messages that were not time requests.

@@ -6,7 +6,7 @@
 namespace cotime::host {
 namespace {
 
-using transport::ReferenceState;
+using records::ReferenceState;
 
 // With no guest to serve, or no reference to serve them, the core is given back.
 constexpr Nanos kIdlePeriod{5'000'000};
@@ -102,7 +102,7 @@ std::optional<Nanos> TimingLoop::longest_wait(HostTime now) {
   if (watch_.state() != ReferenceState::kFine) return longest;
   for (const Port* port : server_.ports().members()) {
     const HostTime since = host_time(port->region->waiting_since_ns.load(std::memory_order_relaxed));
-    if (ns(since) > 0 && since <= now && now - since < transport::kLongestWait)
+    if (ns(since) > 0 && since <= now && now - since < records::kLongestWait)
       longest = std::max(longest.value_or(Nanos::zero()), now - since);
   }
   return longest;

@@ -8,7 +8,7 @@ using nlohmann::json;
 
 namespace {
 
-json counts(const transport::GuestReport& report) {
+json counts(const records::GuestReport& report) {
   return {{"rounds", report.rounds},
           {"dropouts", report.dropouts},
           {"outside_synced_ns", report.outside_synced.count()},
@@ -17,7 +17,7 @@ json counts(const transport::GuestReport& report) {
           {"discards", describe(report.discards)}};
 }
 
-json path_measurements(const transport::PathReport& path, const sync::PathDelays& delays) {
+json path_measurements(const records::PathReport& path, const records::PathDelays& delays) {
   const auto mean = [&](Nanos sum) {
     return path.exchanges == 0 ? 0 : static_cast<double>(sum.count()) / static_cast<double>(path.exchanges);
   };
@@ -28,7 +28,7 @@ json path_measurements(const transport::PathReport& path, const sync::PathDelays
           {"mean_residence_to_guest_ns", mean(path.residence_to_guest)}};
 }
 
-json measurements(const transport::GuestReport& report) {
+json measurements(const records::GuestReport& report) {
   json paths;
   for (const Path path : kPaths)
     paths[std::string(name(path))] = path_measurements(report.paths[path], report.sync.delays[path]);

@@ -4,6 +4,7 @@
 #include <nlohmann/json.hpp>
 
 #include "monitor/sighting.h"
+#include "ptp/sample.h"
 
 namespace cotime::monitor {
 

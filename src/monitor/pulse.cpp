@@ -27,7 +27,7 @@ Probe agent_probe(const std::string& guest, const transport::GuestRegion& region
 Probe daemon_probe(const std::string& guest, const transport::GuestRegion& region) {
   const auto seal = [&region] {
     const auto host = region.host.read();
-    if (host && host->reference != transport::ReferenceState::kFine) return region.host.seal();
+    if (host && host->reference != records::ReferenceState::kFine) return region.host.seal();
     // An alarm zeroes the time, which must not pass for a region that was never served.
     const auto time = static_cast<std::uint64_t>(region.notice.host_time_ns.load(std::memory_order_relaxed));
     return time == 0 && host ? 1 : time;

@@ -6,7 +6,7 @@
 namespace cotime::monitor {
 namespace {
 
-bool plausible(const transport::GuestReport& report) {
+bool plausible(const records::GuestReport& report) {
   const auto synced = static_cast<std::int64_t>(State::kSynced);
   return report.status >= 0 && report.status <= synced && report.error >= Nanos{} &&
          (report.status != synced || report.error <= kSyncedLimit) && report.period > Nanos{} &&
@@ -14,7 +14,7 @@ bool plausible(const transport::GuestReport& report) {
 }
 
 // A living agent may be descheduled half-way through its write, which does not make its report rubbish.
-std::optional<transport::GuestReport> read_patiently(const transport::GuestRegion& region) {
+std::optional<records::GuestReport> read_patiently(const transport::GuestRegion& region) {
   constexpr int kTries = 10;
   for (int attempt = 0; attempt < kTries; ++attempt) {
     if (auto report = region.report.read()) return report;
@@ -43,15 +43,15 @@ std::string_view name(State state) {
   return "garbled";
 }
 
-std::string_view name(transport::ReferenceState state) {
+std::string_view name(records::ReferenceState state) {
   switch (state) {
-    case transport::ReferenceState::kFine:
+    case records::ReferenceState::kFine:
       return "fine";
-    case transport::ReferenceState::kUnreadable:
+    case records::ReferenceState::kUnreadable:
       return "unreadable";
-    case transport::ReferenceState::kStepped:
+    case records::ReferenceState::kStepped:
       return "stepped";
-    case transport::ReferenceState::kOversteered:
+    case records::ReferenceState::kOversteered:
       return "oversteered";
   }
   return "unknown";

@@ -20,12 +20,12 @@ enum class State : std::int8_t {
 };
 
 [[nodiscard]] std::string_view name(State state);
-[[nodiscard]] std::string_view name(transport::ReferenceState state);
+[[nodiscard]] std::string_view name(records::ReferenceState state);
 
 struct Sighting {
   State state = State::kAbsent;
   // The last plausible report. Unless current(), only its counts still mean anything.
-  std::optional<transport::GuestReport> report;
+  std::optional<records::GuestReport> report;
   // The guest has a vmclock, or `cotime mark` has been used on it.
   bool has_marker = false;
 

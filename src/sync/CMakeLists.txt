@@ -1,1 +1,1 @@
-cotime_library(sync)
+cotime_library(sync cotime_records)

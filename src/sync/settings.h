@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstdint>
 
 #include "base/path.h"
 #include "base/time.h"
@@ -30,10 +31,16 @@ constexpr double kLeastRoundsPerSecond = 4;
   return Nanos{std::llround(1e9 / std::max(rounds_per_second, kLeastRoundsPerSecond))};
 }
 
+enum class OscillatorSetting : std::uint8_t { kAuto, kShared, kOwn };
+
 struct Settings {
   Envelope envelope;
   PerPath<Floors> floors;
   Nanos period{7'812'500};
+  bool auto_rate = true;  // Rounds may then be further apart than `period`, on a shared oscillator.
+  OscillatorSetting oscillator = OscillatorSetting::kAuto;
+  Nanos max_unchecked =
+      std::chrono::seconds{30};  // How long a shared oscillator is trusted with no exchange.
 };
 
 }  // namespace cotime::sync

@@ -151,13 +151,13 @@ Course Synchronizer::steer(const Course& current, RawTime from) {
   return next;
 }
 
-Diagnostics Synchronizer::diagnostics() const {
-  Diagnostics result{.calibration = estimator_.calibration(),
-                     .frequency_bound_ppb = settings_.envelope.max_ppm * kPpm / kPpb +
-                                            std::abs(estimator_.calibration().frequency_ppb),
-                     .contradictions = contradictions_,
-                     .slew_left = slew_left_,
-                     .needs_new_epoch = new_epoch_ == NewEpoch::kNotNeeded ? 0U : 1U};
+records::SyncReport Synchronizer::diagnostics() const {
+  records::SyncReport result{.calibration = estimator_.calibration(),
+                             .frequency_bound_ppb = settings_.envelope.max_ppm * kPpm / kPpb +
+                                                    std::abs(estimator_.calibration().frequency_ppb),
+                             .contradictions = contradictions_,
+                             .slew_left = slew_left_,
+                             .needs_new_epoch = new_epoch_ == NewEpoch::kNotNeeded ? 0U : 1U};
   if (proof_.has_evidence()) {
     const Proved& proved = proof_.latest();
     const Interval frequency{reciprocal_error(proved.drift.high) / kPpb,

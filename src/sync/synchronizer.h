@@ -12,6 +12,7 @@
 #include "base/time.h"
 #include "clock/course.h"
 #include "ptp/sample.h"
+#include "records/sync_report.h"
 #include "sync/admission.h"
 #include "sync/approach.h"
 #include "sync/estimator.h"
@@ -27,21 +28,11 @@ struct Timescale {
   double steering_limit_ppm = 0;  // How far its rate may be from an unsteered one. Widens the envelope.
 };
 
-// The least corrected one-way delays in the last round that used the path, by the current estimate.
-struct PathDelays {
-  Nanos to_host{};
-  Nanos to_guest{};
-};
-
-// For status and calibration. Fixed-width and free of padding, since it crosses shared memory.
-struct Diagnostics {
-  Calibration calibration;
-  double frequency_bound_ppb = 0;    // The proved frequency lies within this of calibration.frequency_ppb.
-  std::uint64_t contradictions = 0;  // Empty intersections: an assumption was false.
-  Nanos slew_left{};                 // How long the present slew will still take.
-  Nanos evidence_span{};             // Since the first sample after the last fresh start.
-  PerPath<PathDelays> delays;
-  std::uint64_t needs_new_epoch = 0;  // 1 while the host's timescale is another one, and far behind.
+// What the host or the operator vouches for.
+struct Assurances {
+  bool pauses_are_marked = true;   // Without it the clock is unbounded.
+  bool shared_oscillator = false;  // The counter runs off the reference's crystal.
+  bool may_change_epoch = false;   // A new timescale needs no further consent.
 };
 
 class Synchronizer {
@@ -70,7 +61,7 @@ class Synchronizer {
   // Ends the round. The result takes over from `current` at `from`, which is later than every sample.
   [[nodiscard]] clock::Course steer(const clock::Course& current, RawTime from);
 
-  [[nodiscard]] Diagnostics diagnostics() const;
+  [[nodiscard]] records::SyncReport diagnostics() const;
 
  private:
   enum class NewEpoch : std::uint8_t { kNotNeeded, kNeeded, kAllowed };

@@ -1,1 +1,1 @@
-cotime_library(transport cotime_platform fmt::fmt)
+cotime_library(transport cotime_platform cotime_records fmt::fmt)

@@ -8,15 +8,17 @@
 #include <cstdint>
 
 #include "base/path.h"
-#include "platform/notice.h"
+#include "records/guest_report.h"
+#include "records/host_info.h"
+#include "records/launch.h"
+#include "records/notice.h"
 #include "transport/frame.h"
-#include "transport/records.h"
 
 namespace cotime::transport {
 
 // The least size that libvirt accepts for a shared-memory device. Only the first pages are ever touched.
 constexpr std::size_t kRegionSize = std::size_t{1} << 20;
-constexpr std::uint64_t kRegionVersion = 1;
+constexpr std::uint64_t kRegionVersion = 2;
 constexpr std::size_t kMaxGuests = 4096;
 
 struct alignas(128) RegionHeader {
@@ -55,12 +57,13 @@ struct GuestRegion {
   static constexpr std::uint64_t kMagic = 0x54'53'45'47'4D'54'4F'43;  // "COTMGEST"
 
   RegionHeader header;
-  platform::Notice notice;
-  Sealed<HostInfo> host;
+  records::Notice notice;
+  Sealed<records::Launch> launch;
+  Sealed<records::HostInfo> host;
   // In windows mode, when the daemon will next listen, so that a guest that comes late does not spin.
   alignas(128) std::atomic<std::int64_t> asleep_until_ns;
   PerPath<Replies> replies;
-  Sealed<GuestReport> report;
+  Sealed<records::GuestReport> report;
   // The host's time of the first round that the guest badly needs and has not had, or 0. Once that time has
   // passed, a daemon that sleeps holds extra windows, and later an unpinned one tries another core.
   alignas(128) std::atomic<std::int64_t> waiting_since_ns;
@@ -72,7 +75,7 @@ struct GuestRegion {
   alignas(4096) std::array<std::byte, 4096> calibration;
 };
 
-static_assert(offsetof(GuestRegion, notice) == platform::kNoticeOffset);
+static_assert(offsetof(GuestRegion, notice) == records::kNoticeOffset);
 static_assert(sizeof(GuestRegion) == 16384);
 
 }  // namespace cotime::transport

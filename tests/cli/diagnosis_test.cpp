@@ -15,7 +15,7 @@ using nlohmann::json;
 using testing::HasSubstr;
 
 // A guest whose other links are sound, and that holds over for the reason that is in `report`.
-json holding_guest(const transport::GuestReport& report) {
+json holding_guest(const records::GuestReport& report) {
   json guest = monitor::describe({monitor::State::kHoldover, report, true});
   guest.update({{"side", "guest"},
                 {"daemon", {{"serving", true}, {"reference", "fine"}}},
@@ -32,14 +32,14 @@ Finding only_broken(const json& survey) {
 }
 
 TEST(Diagnosis, SaysHowLongASlewWillTake) {
-  transport::GuestReport report = synced_report();
+  records::GuestReport report = synced_report();
   report.sync.slew_left = 60s;
   EXPECT_THAT(only_broken(holding_guest(report)).detail, HasSubstr("another 60.0 s"));
   EXPECT_THAT(status_text(holding_guest(report)), HasSubstr("ends in 60.0 s"));
 }
 
 TEST(Diagnosis, NamesTheCommandThatStartsANewEpoch) {
-  transport::GuestReport report = synced_report();
+  records::GuestReport report = synced_report();
   report.sync.needs_new_epoch = 1;
   EXPECT_THAT(only_broken(holding_guest(report)).fix, HasSubstr("cotime new-epoch"));
 }

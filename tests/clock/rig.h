@@ -75,9 +75,9 @@ class Rig {
   }
   void advance(Nanos span) { counter_->as<platform::CounterHeader>().offset_ns += span.count(); }
   void mark() { ++notice().marker; }
-  void mark_by_vmclock() { ++vmclock_->as<platform::VmclockPage>().disruption_marker; }
-  [[nodiscard]] platform::Notice& notice() const {
-    return region_->as<platform::Notice>(platform::kNoticeOffset);
+  void mark_by_vmclock() { ++vmclock_->as<records::VmclockPage>().disruption_marker; }
+  [[nodiscard]] records::Notice& notice() const {
+    return region_->as<records::Notice>(records::kNoticeOffset);
   }
 
   // Sets the clock to `time`, good to 100 ns and ageing by 1 ppm.

@@ -35,7 +35,7 @@ TEST(Ledger, DoesNotCountTheWayToTheFirstSynced) {
 }
 
 TEST(Ledger, GoesOnFromTheAgentBefore) {
-  Ledger ledger(2, transport::GuestReport{.agent_id = 1, .dropouts = 4}, course_at(0s));
+  Ledger ledger(2, records::GuestReport{.agent_id = 1, .dropouts = 4}, course_at(0s));
   ledger.count_round(course_at(0s), course_at(2s, Status::kHoldover), {});
   EXPECT_EQ(ledger.report().dropouts, 5U);
   EXPECT_EQ(ledger.report().agent_id, 2U);

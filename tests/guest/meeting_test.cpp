@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kPeriod = host::Windows::kPeriod;
 constexpr HostTime kOpening = host_time(1000 * kPeriod.count());
-constexpr transport::HostInfo kHost{.window_period = kPeriod, .window_length = 336us};
+constexpr records::HostInfo kHost{.window_period = kPeriod, .window_length = 336us};
 
 TEST(WindowWait, SleepsUntilALateDaemonHasWoken) {
   HostTime now = kOpening + 50us;
@@ -98,7 +98,7 @@ TEST(Attendance, AsksTheDaemonToMoveOnlyWhenItCannotHelpItself) {
   EXPECT_EQ(shown_wait(6, false), 5 * kPeriod);
   EXPECT_EQ(shown_wait(6, true), 0ns);
   EXPECT_GE(shown_wait(20, true), 5 * kPeriod);
-  EXPECT_LT(shown_wait(1000, false), transport::kLongestWait);
+  EXPECT_LT(shown_wait(1000, false), records::kLongestWait);
 }
 
 TEST(Ration, SlowsOnlyACrowdAndItsFastestGuestsFirst) {

@@ -26,7 +26,7 @@ TEST(Schedule, PutsEachRoundInTheGuestsPhaseOfTheHostsPeriod) {
 }
 
 TEST(Schedule, KeepsEveryRateInsideTheDaemonsWindows) {
-  const transport::HostInfo host{.window_period = kPeriod, .window_length = Nanos{400'000}, .phase = 0.25};
+  const records::HostInfo host{.window_period = kPeriod, .window_length = Nanos{400'000}, .phase = 0.25};
   for (const Nanos period : {kPeriod / 8, kPeriod, Nanos{100'000'000}}) {
     const RawTime next = Schedule(period).next_round(raw_time(123'456'789), host);
     EXPECT_EQ(ns(next) % kPeriod.count(), 100'000);

@@ -14,9 +14,9 @@ namespace cotime::monitor {
 namespace {
 
 using namespace std::chrono_literals;
+using records::GuestReport;
 using testing::HasSubstr;
 using testing::Not;
-using transport::GuestReport;
 
 class SightingTest : public testing::Test {
  protected:

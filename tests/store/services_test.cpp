@@ -28,7 +28,7 @@ using testing::ThrowsMessage;
 
 constexpr Calibration kLearned{.frequency_ppb = -41234.5, .asymmetry_ns = -52};
 
-transport::GuestReport synced_for(Nanos span, const Calibration& calibration = kLearned) {
+records::GuestReport synced_for(Nanos span, const Calibration& calibration = kLearned) {
   return {.status = static_cast<std::int64_t>(clock::Status::kSynced),
           .since_last_sample = 0s,
           .sync = {.calibration = calibration, .frequency_bound_ppb = 1500, .evidence_span = span}};
@@ -73,7 +73,7 @@ class Services : public testing::Test {
     keeper_.reset();
   }
 
-  void set_report(const transport::GuestReport& report) {
+  void set_report(const records::GuestReport& report) {
     const std::scoped_lock lock{mutex_};
     report_ = report;
   }
@@ -104,7 +104,7 @@ class Services : public testing::Test {
   ScratchFolder folder_;
   std::shared_ptr<platform::Mapping> region_;
   std::mutex mutex_;
-  transport::GuestReport report_ = synced_for(1s);  // Enough to save when asked, but not unasked.
+  records::GuestReport report_ = synced_for(1s);  // Enough to save when asked, but not unasked.
   std::vector<Calibration> adopted_;
   std::uint64_t announcements_ = 0;
   host::Options host_options_{.state = folder_ / "host"};

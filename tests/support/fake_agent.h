@@ -7,12 +7,12 @@
 
 namespace cotime {
 
-inline transport::GuestReport synced_report() {
+inline records::GuestReport synced_report() {
   return {.agent_id = 1, .period = std::chrono::milliseconds{8}, .status = 2, .error = Nanos{400}};
 }
 
 // Writes `report` again and again, with a rising count of rounds, for as long as it lives.
-inline std::jthread fake_agent(transport::GuestRegion& region, transport::GuestReport report) {
+inline std::jthread fake_agent(transport::GuestRegion& region, records::GuestReport report) {
   region.report.write(report);
   return std::jthread([&region, report](const std::stop_token& stop) mutable {
     while (!stop.stop_requested()) {

@@ -119,7 +119,7 @@ TEST_P(Hidden, ACleanPathHidesADirtyOne) {
     return (path == Path::kRing ? dirty : clean)(world, path);
   };
   EXPECT_EQ(expect_accurate(8).dropouts, 0);
-  const PathDelays ring = rig.synchronizer().diagnostics().delays.ring;
+  const records::PathDelays ring = rig.synchronizer().diagnostics().delays.ring;
   EXPECT_GE(GetParam() ? ring.to_host : ring.to_guest, 4200ns);
 }
 

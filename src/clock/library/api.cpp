@@ -15,7 +15,7 @@
 using cotime::Int128;
 using cotime::Nanos;
 using cotime::clock::Stamp;
-using cotime::clock::Translation;
+using cotime::records::Translation;
 
 struct cotime_clock {
   explicit cotime_clock(const char* path) : reader(path) {}

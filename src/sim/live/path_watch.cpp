@@ -11,8 +11,8 @@ void PathWatch::look(Nanos now, std::vector<PathSample>& samples) {
   const auto before = std::exchange(last_, *report);
   if (before.agent_id != report->agent_id) return;
   for (const Path path : kPaths) {
-    const transport::PathReport& first = before.paths[path];
-    const transport::PathReport& last = report->paths[path];
+    const records::PathReport& first = before.paths[path];
+    const records::PathReport& last = report->paths[path];
     const auto exchanges = static_cast<std::int64_t>(last.exchanges - first.exchanges);
     if (exchanges <= 0) continue;
     samples.push_back(

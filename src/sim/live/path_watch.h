@@ -3,9 +3,10 @@
 
 #include <vector>
 
+#include "records/guest_report.h"
+#include "records/host_info.h"
 #include "sim/injector/traffic.h"
 #include "sim/judge/evidence.h"
-#include "transport/records.h"
 
 namespace cotime::sim {
 
@@ -18,7 +19,7 @@ class PathWatch {
 
  private:
   FollowedRegion region_;
-  transport::GuestReport last_;
+  records::GuestReport last_;
 };
 
 }  // namespace cotime::sim

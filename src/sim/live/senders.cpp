@@ -67,7 +67,7 @@ class Sender {
 
   // Well-formed requests in the guest's own name, since those cost the daemon most.
   std::uint64_t flood(RingRegion& ring, GuestRegion& own, Nanos until) {
-    const auto host = own.host.read().value_or(transport::HostInfo{});
+    const auto host = own.host.read().value_or(records::HostInfo{});
     const ptp::Association association{{host.guest_id, static_cast<std::uint16_t>(host.port)},
                                        host.timescale};
     std::uint64_t messages = 0;

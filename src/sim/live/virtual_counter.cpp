@@ -5,7 +5,7 @@
 #include <string>
 #include <thread>
 
-#include "platform/notice.h"
+#include "records/notice.h"
 #include "sim/injector/workspace.h"
 #include "sim/live/mapped_file.h"
 
@@ -37,8 +37,8 @@ platform::Mapping make_counter(const std::filesystem::path& path, const Oscillat
 
 platform::Mapping make_vmclock(const std::filesystem::path& path) {
   constexpr std::uint8_t kNoCounter = 0xFF;
-  const platform::VmclockPage page{
-      .magic = platform::VmclockPage::kMagic, .size = kPageSize, .version = 1, .counter_id = kNoCounter};
+  const records::VmclockPage page{
+      .magic = records::VmclockPage::kMagic, .size = kPageSize, .version = 1, .counter_id = kNoCounter};
   return make_mapped_file(path, bytes_of(&page), kPageSize);
 }
 
@@ -95,6 +95,6 @@ void VirtualCounter::step_frequency(double ppm) {
   add(before - into_segment());
 }
 
-void VirtualCounter::bump_marker() { ++vmclock_.as<platform::VmclockPage>().disruption_marker; }
+void VirtualCounter::bump_marker() { ++vmclock_.as<records::VmclockPage>().disruption_marker; }
 
 }  // namespace cotime::sim

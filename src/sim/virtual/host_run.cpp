@@ -125,7 +125,7 @@ class GuestRun {
   void look_on(const Agent& agent) {
     if (machine_.now() < next_look_) return;
     next_look_ = machine_.now() + kLookGap;
-    const sync::Diagnostics diagnostics = agent.synchronizer.diagnostics();
+    const records::SyncReport diagnostics = agent.synchronizer.diagnostics();
     if (machine_.page().current().ceiling == clock::Status::kSynced && diagnostics.evidence_span > 2s)
       stored_ = diagnostics.calibration;
     for (const Path path : kPaths) {
@@ -152,7 +152,7 @@ class GuestRun {
   Random random_;
   sync::Settings settings_;
   PerPath<bool> paths_;
-  transport::HostInfo host_;
+  records::HostInfo host_;
   boost::container::static_vector<ptp::Sample, guest::Burst::kExchanges> samples_;
   std::optional<Calibration> stored_;
   Nanos next_look_{};

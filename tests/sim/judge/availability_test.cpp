@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "judge/trial.h"
+#include "sim/judge/trial.h"
 
 namespace cotime::sim {
 namespace {

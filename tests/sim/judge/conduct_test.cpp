@@ -1,7 +1,7 @@
 // Herds, calibration and actuators.
 #include <gmock/gmock.h>
 
-#include "judge/trial.h"
+#include "sim/judge/trial.h"
 
 namespace cotime::sim {
 namespace {

@@ -1,7 +1,7 @@
 // Each check on readings is seen to fail just past its limit, and to pass just within it.
 #include <gmock/gmock.h>
 
-#include "judge/trial.h"
+#include "sim/judge/trial.h"
 
 namespace cotime::sim {
 namespace {

@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "judge/trial.h"
+#include "sim/judge/trial.h"
 #include "sim/report/fleet_report.h"
 
 namespace cotime::sim {

@@ -4,8 +4,8 @@
 #include <functional>
 #include <set>
 
-#include "scenario/sample_scenario.h"
 #include "sim/judge/verdict.h"
+#include "sim/scenario/sample_scenario.h"
 
 namespace cotime::sim {
 

@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "scenario/sample_scenario.h"
 #include "sim/scenario/fault_draws.h"
+#include "sim/scenario/sample_scenario.h"
 
 namespace cotime::sim {
 namespace {

@@ -6,8 +6,8 @@
 
 #include "base/errors.h"
 #include "config/toml_file.h"
-#include "scenario/sample_scenario.h"
 #include "sim/scenario/random_faults.h"
+#include "sim/scenario/sample_scenario.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::sim {

@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "scenario/sample_scenario.h"
+#include "sim/scenario/sample_scenario.h"
 
 namespace cotime::sim {
 namespace {

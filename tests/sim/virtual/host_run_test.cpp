@@ -3,7 +3,7 @@
 
 #include <gmock/gmock.h>
 
-#include "judge/trial.h"
+#include "sim/judge/trial.h"
 #include "sim/report/report.h"
 #include "sim/scenario/random_faults.h"
 

@@ -2,7 +2,7 @@
 
 #include "base/time.h"
 
-namespace cotime::clock {
+namespace cotime::records {
 
 // The host's UTC and TAI, as offsets from its reference.
 struct Translation {
@@ -15,4 +15,4 @@ struct Translation {
   HostTime measured_at{};
 };
 
-}  // namespace cotime::clock
+}  // namespace cotime::records

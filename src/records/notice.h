@@ -5,7 +5,7 @@
 #include <cstddef>
 #include <cstdint>
 
-namespace cotime::platform {
+namespace cotime::records {
 
 // The start of Linux's vmclock page (/dev/vmclock0).
 struct VmclockPage {
@@ -38,4 +38,4 @@ struct alignas(64) Notice {
 
 constexpr std::size_t kNoticeOffset = 128;
 
-}  // namespace cotime::platform
+}  // namespace cotime::records

@@ -1,17 +1,15 @@
-// What the daemon and an agent tell each other besides time. Every field is eight bytes wide, and any bit
-// pattern may come from a hostile guest.
+// What the daemon tells an agent besides time. Every field is eight bytes wide. A new field takes the first
+// spare word, and 0 must mean what held before it.
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <cstdint>
 
-#include "base/path.h"
 #include "base/time.h"
-#include "clock/writer.h"
-#include "ptp/sample.h"
-#include "sync/synchronizer.h"
+#include "records/translation.h"
 
-namespace cotime::transport {
+namespace cotime::records {
 
 enum class ReferenceState : std::uint64_t { kFine, kUnreadable, kStepped, kOversteered };
 
@@ -28,11 +26,13 @@ struct HostInfo {
   Nanos window_period{};
   Nanos window_length{};
   double phase = 0;  // The guest's place in its period or window, from 0 to 1.
-  clock::Translation translation;
+  Translation translation;
   std::uint64_t serial = 0;  // Rises with each write, so it shows life even without a reference.
+  std::array<std::uint64_t, 17> spare{};
 
   [[nodiscard]] bool sleeps() const { return window_length < window_period; }
 };
+static_assert(sizeof(HostInfo) == 248);
 
 // A guest's period, as a whole number of the daemon's.
 [[nodiscard]] constexpr Nanos period_within(Nanos wanted, Nanos window_period) {
@@ -42,33 +42,4 @@ struct HostInfo {
 // An older GuestRegion::waiting_since_ns was left by an agent that has died.
 constexpr Nanos kLongestWait = std::chrono::seconds{1};
 
-struct PathReport {
-  std::uint64_t exchanges = 0;  // Completed.
-  Nanos residence_to_host{};    // Sums over those exchanges.
-  Nanos residence_to_guest{};
-};
-
-// Written by the agent after each round. Counts start with the agent.
-struct GuestReport {
-  std::uint64_t agent_id = 0;  // Drawn at the agent's start.
-  std::uint64_t rounds = 0;
-  Nanos period{};
-  HostTime time{};  // The guest's clock at the end of the round.
-  // The last time that the agent had from the host, moved on by its counter. It dates the report for the
-  // host even while the clock is unset or far off.
-  HostTime host_time{};
-  std::int64_t status = 0;  // A clock::Status.
-  Nanos error = kUnbounded;
-  Nanos widest_recent_error{};  // That a reader could have got in the last 30 to 60 s.
-  std::uint64_t dropouts = 0;   // Every leaving of SYNCED, whatever its cause.
-  Nanos outside_synced{};       // Since the first SYNCED.
-  std::uint64_t disruptions = 0;
-  std::uint64_t epoch = 0;
-  std::uint64_t has_vmclock = 0;
-  Nanos since_last_sample = kUnbounded;
-  PerPath<PathReport> paths;
-  ptp::DiscardCounts discards{};
-  sync::Diagnostics sync;
-};
-
-}  // namespace cotime::transport
+}  // namespace cotime::records

@@ -1,0 +1,2 @@
+add_library(cotime_records INTERFACE)
+target_link_libraries(cotime_records INTERFACE cotime_base)

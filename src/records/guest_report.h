@@ -1,0 +1,45 @@
+// What an agent tells the daemon about itself. Every field is eight bytes wide, and any bit pattern may come
+// from a hostile guest. A new field takes the first spare word, and 0 must mean what held before it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/path.h"
+#include "base/time.h"
+#include "records/sync_report.h"
+
+namespace cotime::records {
+
+struct PathReport {
+  std::uint64_t exchanges = 0;  // Completed.
+  Nanos residence_to_host{};    // Sums over those exchanges.
+  Nanos residence_to_guest{};
+};
+
+// Written by the agent after each round. Counts start with the agent.
+struct GuestReport {
+  std::uint64_t agent_id = 0;  // Drawn at the agent's start.
+  std::uint64_t rounds = 0;
+  Nanos period{};
+  HostTime time{};  // The guest's clock at the end of the round.
+  // The last time that the agent had from the host, moved on by its counter. It dates the report for the
+  // host even while the clock is unset or far off.
+  HostTime host_time{};
+  std::int64_t status = 0;  // A clock::Status.
+  Nanos error = kUnbounded;
+  Nanos widest_recent_error{};  // That a reader could have got in the last 30 to 60 s.
+  std::uint64_t dropouts = 0;   // Every leaving of SYNCED, whatever its cause.
+  Nanos outside_synced{};       // Since the first SYNCED.
+  std::uint64_t disruptions = 0;
+  std::uint64_t epoch = 0;
+  std::uint64_t has_vmclock = 0;
+  Nanos since_last_sample = kUnbounded;
+  PerPath<PathReport> paths;
+  std::array<std::uint64_t, 8> discards{};  // By ptp::Discard.
+  SyncReport sync;
+  std::array<std::uint64_t, 43> spare{};
+};
+static_assert(sizeof(GuestReport) == 760);
+
+}  // namespace cotime::records

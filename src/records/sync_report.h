@@ -1,0 +1,44 @@
+// What the synchronizer has found, for status and calibration. It is part of the GuestReport.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "base/calibration.h"
+#include "base/path.h"
+#include "base/time.h"
+
+namespace cotime::records {
+
+// The least corrected one-way delays in the last round that used the path, by the current estimate.
+struct PathDelays {
+  Nanos to_host{};
+  Nanos to_guest{};
+};
+
+// What the bound rests on.
+enum class Oscillator : std::uint64_t {
+  kOwn,
+  kShared,
+  kRefuted,  // It was vouched for as shared, but the exchanges fit no line. Own, until the guest reboots.
+};
+
+struct SyncReport {
+  Calibration calibration;
+  double frequency_bound_ppb = 0;    // The proved frequency lies within this of calibration.frequency_ppb.
+  std::uint64_t contradictions = 0;  // Empty intersections: an assumption was false.
+  Nanos slew_left{};                 // How long the present slew will still take.
+  Nanos evidence_span{};             // Since the first sample after the last fresh start.
+  PerPath<PathDelays> delays;
+  std::uint64_t needs_new_epoch = 0;  // 1 while the host's timescale is another one, and far behind.
+  Oscillator oscillator = Oscillator::kOwn;
+  // A setting of the envelope that has been seen to fail, as it has been widened. 0 while it stands.
+  double widened_max_ppm = 0;
+  double widened_step_ppm = 0;
+  double widened_ramp_ppm_per_s = 0;
+  Nanos holdover_margin{};  // How long SYNCED would last with no more help.
+  std::array<std::uint64_t, 8> spare{};
+};
+static_assert(sizeof(SyncReport) == 192);
+
+}  // namespace cotime::records
