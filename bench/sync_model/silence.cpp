@@ -32,22 +32,22 @@ using Errors = std::array<std::int64_t, kClocks>;
 Nanos round_trip(const ptp::Sample& sample) { return (sample.t2 - sample.t3) - (sample.t1 - sample.t4); }
 
 // Least squares through the last 64 of the quickest tenth: chrony's `maxdelayquant 0.1 minsamples 64`.
-// Leads are relative to `origin`.
-Track regression_at(RawTime now, HostTime origin, const std::vector<ptp::Sample>& samples) {
+// Offsets are relative to `origin`.
+StateEstimate regression_at(RawTime now, HostTime origin, const std::vector<ptp::Sample>& samples) {
   constexpr std::size_t kKept = 64;
   std::vector<std::int64_t> round_trips(samples.size());
   std::ranges::transform(samples, round_trips.begin(),
                          [](const ptp::Sample& sample) { return round_trip(sample).count(); });
   const Nanos longest{quantile(round_trips, 0.1)};
   std::vector<double> times;
-  std::vector<double> leads;
+  std::vector<double> offsets;
   for (auto sample = samples.rbegin(); sample != samples.rend() && times.size() < kKept; ++sample) {
     if (round_trip(*sample) > longest) continue;
     times.push_back(real((sample->t2 - now) + (sample->t3 - now)) / 2);
-    leads.push_back(real((sample->t1 - origin) + (sample->t4 - origin)) / 2 - times.back());
+    offsets.push_back(real((sample->t1 - origin) + (sample->t4 - origin)) / 2 - times.back());
   }
-  const auto [lead, drift] = boost::math::statistics::simple_ordinary_least_squares(times, leads);
-  return {now, lead, drift};
+  const auto [offset, frequency] = boost::math::statistics::simple_ordinary_least_squares(times, offsets);
+  return {now, offset, frequency};
 }
 
 Errors one_run(std::uint64_t seed, std::size_t exchanges) {
@@ -62,15 +62,15 @@ Errors one_run(std::uint64_t seed, std::size_t exchanges) {
 
   const RawTime start = rig.world.raw();
   const HostTime origin = rig.world.reference();
-  const Track oracle{start, 0, reciprocal_error(rig.world.present_ppm() * kPpm)};
-  const Track regression = regression_at(start, origin, firsts);
+  const StateEstimate oracle{start, 0, reciprocal_error(rig.world.present_ppm() * kPpm)};
+  const StateEstimate regression = regression_at(start, origin, firsts);
   Errors worst{};
   for (int step = 0; step < 120; ++step) {
     rig.run_without_daemon(0.25);
     const RawTime now = rig.world.raw();
-    const double lead = real((rig.world.reference() - origin) - (now - start));
-    const Errors errors{rig.error(), std::llround(oracle.lead_at(now) - lead),
-                        std::llround(regression.lead_at(now) - lead)};
+    const double offset = real((rig.world.reference() - origin) - (now - start));
+    const Errors errors{rig.error(), std::llround(oracle.offset_at(now) - offset),
+                        std::llround(regression.offset_at(now) - offset)};
     for (std::size_t clock = 0; clock < kClocks; ++clock)
       worst[clock] = std::max(worst[clock], std::abs(errors[clock]));
   }

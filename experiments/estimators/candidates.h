@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 
 namespace cotime::sync::experiment {
 
@@ -21,7 +21,7 @@ class Candidate {
   virtual ~Candidate() = default;
 
   // Takes one round, which is not empty.
-  virtual Track update(std::span<const Bracket> round, const Proved& proved) = 0;
+  virtual StateEstimate update(std::span<const Bracket> round, const Proved& proved) = 0;
 };
 
 struct Entry {

@@ -31,7 +31,7 @@ std::vector<std::int64_t> errors_of(Candidate& candidate, const Shape& shape, in
   shape.apply(world);
 
   const std::int64_t origin = ns(world.reference()) - ns(world.raw());
-  const auto lead = [&](HostTime host, RawTime raw) { return real(Nanos{ns(host) - ns(raw) - origin}); };
+  const auto offset = [&](HostTime host, RawTime raw) { return real(Nanos{ns(host) - ns(raw) - origin}); };
   const Settings settings;
   Proof proof;
   proof.restart(settings.envelope, 0);
@@ -41,14 +41,14 @@ std::vector<std::int64_t> errors_of(Candidate& candidate, const Shape& shape, in
     round.clear();
     for (int i = 0; i < kBurst; ++i) {
       const ptp::Sample sample = world.exchange(Path::kLane);
-      round.push_back({sample.t3, sample.t2, {lead(sample.t1, sample.t2), lead(sample.t4, sample.t3)}});
+      round.push_back({sample.t3, sample.t2, {offset(sample.t1, sample.t2), offset(sample.t4, sample.t3)}});
       if (!proof.has_evidence()) proof.begin(round.back());
       if (!proof.add(round.back())) throw std::logic_error("the shape contradicts the proof");
     }
     if (!proof.end_round()) throw std::logic_error("the wander contradicts the proof");
-    const Track track = proof.latest().confine(candidate.update(round, proof.latest()));
+    const StateEstimate state = proof.latest().confine(candidate.update(round, proof.latest()));
     world.advance(settings.period - world.uptime() % settings.period);
-    const double error = track.lead_at(world.raw()) - lead(world.reference(), world.raw());
+    const double error = state.offset_at(world.raw()) - offset(world.reference(), world.raw());
     if (world.elapsed() > 0.1) errors.push_back(std::llround(std::abs(error)));
   }
   return errors;

@@ -50,14 +50,14 @@ bool ReferenceWatch::check() {
 ReferenceState ReferenceWatch::judge(RawTime before, HostTime reference, RawTime after) {
   if (ns(reference) < 0 || faults_.reference_fails()) return ReferenceState::kUnreadable;
   if (!proof_.has_evidence()) origin_ = ns(reference) - ns(after);
-  const auto lead_at = [&](RawTime at) { return static_cast<double>(ns(reference) - ns(at) - origin_); };
+  const auto offset_at = [&](RawTime at) { return static_cast<double>(ns(reference) - ns(at) - origin_); };
   const sync::Bracket bracket{
-      before, after, {lead_at(after) - kResolutionNs, lead_at(before) + kResolutionNs}};
+      before, after, {offset_at(after) - kResolutionNs, offset_at(before) + kResolutionNs}};
   if (!proof_.has_evidence()) {
     proof_.begin(bracket);
     return ReferenceState::kFine;
   }
-  const double moved = std::abs(bracket.lead.middle() - proof_.latest().lead.middle());
+  const double moved = std::abs(bracket.offset.middle() - proof_.latest().offset.middle());
   if (proof_.add(bracket) && proof_.end_round()) return ReferenceState::kFine;
   return moved > kStepNs ? ReferenceState::kStepped : ReferenceState::kOversteered;
 }

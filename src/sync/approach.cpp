@@ -19,8 +19,9 @@ constexpr double kOffNs = 100;
 constexpr Nanos kUntrusted = 1s;
 constexpr Nanos kLongest = 10s;
 
-// While the drift is unproved, the near edge recedes by microseconds a round. A clock that was not this far
-// off would lose more by following it than it could overshoot, and runs at the estimated drift instead.
+// While the frequency is unproved, the near edge recedes by microseconds a round. A clock that was not this
+// far off would lose more by following it than it could overshoot, and runs at the estimated frequency
+// instead.
 constexpr double kFarNs = 2000;
 
 // A clock that is this far ahead needs more than a round at half speed. If the agent dies meanwhile, the slew
@@ -35,22 +36,24 @@ constexpr double kRunOutNs = 245;
 constexpr double kWidestInRunOutNs = 950;
 constexpr Nanos kNextRound = 8ms;  // After rough rounds, the truth may recede with the edge meanwhile.
 
-Track near_edge(const Proved& proved, const Track& estimate, bool behind, bool smooth) {
-  const Interval& lead = proved.lead;
-  const double receding = behind ? estimate.drift - proved.drift.low : proved.drift.high - estimate.drift;
+StateEstimate near_edge(const Proved& proved, const StateEstimate& estimate, bool behind, bool smooth) {
+  const Interval& offset = proved.offset;
+  const double receding =
+      behind ? estimate.frequency - proved.frequency.low : proved.frequency.high - estimate.frequency;
   const double room = std::max(kRunOutNs - (smooth ? 0 : receding * real(kNextRound)), 0.0);
   const double held =
-      behind ? std::min(estimate.lead, lead.low + room) : std::max(estimate.lead, lead.high - room);
-  return {proved.at, held, estimate.drift};
+      behind ? std::min(estimate.offset, offset.low + room) : std::max(estimate.offset, offset.high - room);
+  return {proved.at, held, estimate.frequency};
 }
 
 }  // namespace
 
-Track Approach::aim(const Proved& proved, const Track& estimate, double clock, const Round& round) {
-  const Interval& lead = proved.lead;
-  const double outside = std::abs(clock - lead.clamp(clock));
+StateEstimate Approach::aim(const Proved& proved, const StateEstimate& estimate, double clock,
+                            const Round& round) {
+  const Interval& offset = proved.offset;
+  const double outside = std::abs(clock - offset.clamp(clock));
   // An estimate from stalled samples alone would send the clock to and fro.
-  const bool vague = lead.width() > kVagueNs;
+  const bool vague = offset.width() > kVagueNs;
   vague_for_good_ = vague_for_good_ && vague;
   const bool lost = outside > kOffNs || (vague && !vague_for_good_);
   if (stage_ == Stage::kWaiting || (arrived() && round.sampled && !round.synced && lost)) {
@@ -60,22 +63,22 @@ Track Approach::aim(const Proved& proved, const Track& estimate, double clock, c
     side_ = Side::kInside;
   }
   if (stage_ == Stage::kOnTheEdge) {
-    if (outside > 0) side_ = clock < lead.low ? Side::kBehind : Side::kAhead;
+    if (outside > 0) side_ = clock < offset.low ? Side::kBehind : Side::kAhead;
     from_afar_ = from_afar_ || outside > kFarNs;
   }
   if (side_ != Side::kAhead || outside < kLongSlewNs) move_on(proved, round);
 
   if (stage_ == Stage::kDone) return estimate;
   if (stage_ == Stage::kRunOut) return near_edge(proved, estimate, side_ == Side::kBehind, round.smooth);
-  const Interval drift = from_afar_ ? proved.drift : Interval{estimate.drift, estimate.drift};
-  if (side_ == Side::kBehind) return {proved.at, lead.low, drift.low};
-  if (side_ == Side::kAhead) return {proved.at, lead.high, drift.high};
-  return {proved.at, clock, estimate.drift};
+  const Interval frequency = from_afar_ ? proved.frequency : Interval{estimate.frequency, estimate.frequency};
+  if (side_ == Side::kBehind) return {proved.at, offset.low, frequency.low};
+  if (side_ == Side::kAhead) return {proved.at, offset.high, frequency.high};
+  return {proved.at, clock, estimate.frequency};
 }
 
 bool Approach::allows_synced(const Proved& proved, bool in_haste) const {
   if (!in_haste) return stage_ == Stage::kDone && proved.at != since_;  // The last slew is over too.
-  return stage_ == Stage::kDone || (stage_ == Stage::kRunOut && proved.lead.width() < kWidestInRunOutNs);
+  return stage_ == Stage::kDone || (stage_ == Stage::kRunOut && proved.offset.width() < kWidestInRunOutNs);
 }
 
 void Approach::move_on(const Proved& proved, const Round& round) {
@@ -87,7 +90,7 @@ void Approach::move_on(const Proved& proved, const Round& round) {
   }
 
   Nanos patience = round.trusted ? kShortest : kUntrusted;
-  if (proved.lead.width() > 2 * real(kSyncedLimit)) patience = kLongest;
+  if (proved.offset.width() > 2 * real(kSyncedLimit)) patience = kLongest;
   if (stage_ == Stage::kOnTheEdge && spent >= patience) {
     stage_ = from_afar_ ? Stage::kRunOut : Stage::kDone;
     vague_for_good_ = patience == kLongest;

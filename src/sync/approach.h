@@ -6,7 +6,7 @@
 
 #include <cstdint>
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 #include "sync/round.h"
 
 namespace cotime::sync {
@@ -19,8 +19,9 @@ class Approach {
   // The clock was set on the estimate, so it has nowhere to come back from.
   void finish() { stage_ = Stage::kDone; }
 
-  // `clock` is the clock's own lead at proved.at.
-  [[nodiscard]] Track aim(const Proved& proved, const Track& estimate, double clock, const Round& round);
+  // `clock` is the clock's own offset at proved.at.
+  [[nodiscard]] StateEstimate aim(const Proved& proved, const StateEstimate& estimate, double clock,
+                                  const Round& round);
 
   // Whether the aim has left the edge, and cannot be drawn so near it again that the far edge is past 1 us.
   // With no haste, it must have reached the estimate.

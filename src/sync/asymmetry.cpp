@@ -13,8 +13,8 @@ using namespace std::chrono_literals;
 constexpr double kLeastChange = 150;
 constexpr double kChangeInJitters = 9;
 
-// On an even path, one block starts a belief only if it is this far off. A smaller change must last, and is
-// then judged like a ramp, by an older track.
+// On an even path, one block starts an asymmetry estimate only if it is this far off. A smaller change must
+// last, and is then judged like a ramp, by an older estimate.
 constexpr double kStepInThresholds = 4;
 constexpr double kRampInThresholds = 1.3;
 
@@ -26,17 +26,17 @@ constexpr double kStillShare = 0.25;
 constexpr double kAbruptShare = 0.2;
 constexpr double kNoSlip = 10;
 
-// Both directions can change at once and leave the round trip as it was. The lead then seems to jump, by
-// more than any drift in this range could explain.
+// Both directions can change at once and leave the round trip as it was. The offset then seems to jump, by
+// more than any frequency in this range could explain.
 constexpr double kJumpInThresholds = 2;
-constexpr double kPlausibleDrift = 1 * kPpm;
+constexpr double kPlausibleFrequency = 1 * kPpm;
 
-// A baseline is taken only after this many blocks near the level, and with a drift that can be carried
+// A baseline is taken only after this many blocks near the level, and with a frequency that can be carried
 // forward.
 constexpr std::int64_t kCalmBlocks = 8;
-constexpr double kSettledDrift = 45 * kPpb;
+constexpr double kSettledFrequency = 45 * kPpb;
 
-// A belief ends when the two directions differ by less than this.
+// An asymmetry estimate ends when the two directions differ by less than this.
 constexpr double kEvenInThresholds = 0.8;
 
 // It also ends when the round trip is back at its usual level. The least level ever seen cannot say so, since
@@ -57,7 +57,7 @@ double slip(const Delays& before, const Delays& now) {
 
 Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   const Delays& delays = measurement.delays;
-  const RawTime now = measurement.track.at;
+  const RawTime now = measurement.state.at;
   if (!measured_at_) begin(measurement);
   const double jitter = history_.jitter();
   const double threshold = std::max(kLeastChange, kChangeInJitters * jitter);
@@ -65,23 +65,23 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   const Delays before = divide(history_.level());
   const double rise = delays.round_trip() - before.round_trip();
   const double jump = divide(delays.round_trip()).asymmetry() - delays.asymmetry();
-  const double plausible_jump = kJumpInThresholds * (noise + 2 * measurement.track_deviation) +
-                                kPlausibleDrift * real(now - measured_at_.value_or(now));
+  const double plausible_jump = kJumpInThresholds * (noise + 2 * measurement.state_deviation) +
+                                kPlausibleFrequency * real(now - measured_at_.value_or(now));
   const double least_step =
       following_ == Follow::kBoth ? std::max(noise, kStepInThresholds * threshold) : noise;
 
   Finding finding{.variance = jitter * jitter * measurement.noisiness};
   history_.add(delays, measurement.noisiness);
   const bool stepped = std::abs(rise) > least_step || std::abs(jump) > plausible_jump;
-  // The first round after a silence may just be cold, and the track is then too vague to tell.
+  // The first round after a silence may just be cold, and the estimate is then too vague to tell.
   const bool believable = std::exchange(stepped_, stepped) || measurement.noisiness <= 1 ||
-                          measurement.track_deviation < kLeastChange || following_ != Follow::kBoth;
+                          measurement.state_deviation < kLeastChange || following_ != Follow::kBoth;
   if (!stepped) {
     finding.undisturbed = place_ramp(measurement, threshold);
   } else if (believable && place_step(measurement, before, noise)) {
     history_.start_level(delays.round_trip());
   } else {
-    history_.forget_tracks();
+    history_.forget_states();
   }
   // A block that is off the level may be lopsided by as much. A change that lasts soon becomes the level.
   // So may one that is far wider than what other samples have lately proved.
@@ -90,21 +90,21 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   if (following_ == Follow::kBoth) finding.variance += unexplained * unexplained;
   settle(measurement, threshold);
   calm_blocks_ = std::abs(rise) < threshold * 2 / 3 && !finding.undisturbed ? calm_blocks_ + 1 : 0;
-  if (calm_blocks_ >= kCalmBlocks && measurement.track_deviation < kStillShare * threshold &&
-      measurement.drift_deviation < kSettledDrift) {
-    history_.remember(measurement.track, divide(history_.level()));
+  if (calm_blocks_ >= kCalmBlocks && measurement.state_deviation < kStillShare * threshold &&
+      measurement.frequency_deviation < kSettledFrequency) {
+    history_.remember(measurement.state, divide(history_.level()));
   }
   measured_at_ = now;
 
   value_ = divide(delays.round_trip()).asymmetry();
-  finding.lead = measurement.track.lead + value_ - delays.asymmetry();
+  finding.offset = measurement.state.offset + value_ - delays.asymmetry();
   return finding;
 }
 
 void Asymmetry::begin(const Measurement& measurement) {
   const double round_trip = measurement.delays.round_trip();
-  if (measurement.track_deviation < kLeastChange) {
-    // So good a track comes from an earlier agent, and shows what that agent had learned.
+  if (measurement.state_deviation < kLeastChange) {
+    // So good an estimate comes from an earlier agent, and shows what that agent had learned.
     const double seen = measurement.delays.asymmetry();
     value_ = std::abs(seen) > kLeastChange ? seen : 0;
   }
@@ -117,19 +117,19 @@ void Asymmetry::begin(const Measurement& measurement) {
   unwitnessed_ = std::min(std::abs(value_), kMostUnwitnessed);
 }
 
-// Returns false if the track is too uncertain to say which direction moved.
+// Returns false if the estimate is too uncertain to say which direction moved.
 bool Asymmetry::place_step(const Measurement& measurement, const Delays& before, double threshold) {
   const Delays& now = measurement.delays;
   const double moved = std::abs(now.to_host - before.to_host) + std::abs(now.to_guest - before.to_guest);
-  if (measurement.track_deviation > kStillShare * moved) return false;
+  if (measurement.state_deviation > kStillShare * moved) return false;
 
   // However large the change, the direction that stood still did not move by much.
   const Follow still = stood_still(before, now);
-  if (still != Follow::kBoth && slip(before, now) < threshold / 2 + 3 * measurement.track_deviation) {
+  if (still != Follow::kBoth && slip(before, now) < threshold / 2 + 3 * measurement.state_deviation) {
     follow(still, before);
     return true;
   }
-  if (measurement.track_deviation > threshold) return false;
+  if (measurement.state_deviation > threshold) return false;
 
   // Both moved. A move to another core changes them alike, which leaves the asymmetry as it was.
   if (std::abs(now.asymmetry() - before.asymmetry()) < threshold * 2 / 3) {
@@ -141,22 +141,22 @@ bool Asymmetry::place_step(const Measurement& measurement, const Delays& before,
   return true;
 }
 
-std::optional<Track> Asymmetry::place_ramp(const Measurement& measurement, double threshold) {
-  const RawTime now = measurement.track.at;
+std::optional<StateEstimate> Asymmetry::place_ramp(const Measurement& measurement, double threshold) {
+  const RawTime now = measurement.state.at;
   const Follow suspected = std::exchange(suspected_, Follow::kBoth);
   const std::optional<PathHistory::Change> change = history_.change(now, threshold / 2);
   if (!change) return std::nullopt;
 
-  // A fall in one direction usually makes a path more even, so it starts no belief.
+  // A fall in one direction usually makes a path more even, so it starts no asymmetry estimate.
   const Delays& before = change->from.delays;
   const double rise = std::min(history_.level(), measurement.delays.round_trip()) - before.round_trip();
   if ((following_ == Follow::kBoth ? rise : std::abs(rise) / 2) < kRampInThresholds * threshold) {
     return std::nullopt;
   }
 
-  // The track has since been pulled by the change itself, so judge by the track as it was.
-  const Track undisturbed = change->from.carried_to(now);
-  const Delays after = measurement.delays.if_lead_rose(undisturbed.lead - measurement.track.lead);
+  // The estimate has since been pulled by the change itself, so judge by the estimate as it was.
+  const StateEstimate undisturbed = change->from.carried_to(now);
+  const Delays after = measurement.delays.if_offset_rose(undisturbed.offset - measurement.state.offset);
   const Follow still = stood_still(before, after);
   if (still == Follow::kBoth || still == following_) return std::nullopt;
   const bool going_on = measurement.delays.round_trip() - history_.level() > threshold / 4;
@@ -165,11 +165,11 @@ std::optional<Track> Asymmetry::place_ramp(const Measurement& measurement, doubl
   suspected_ = still;
   if (still != suspected) return std::nullopt;
   follow(still, before);
-  history_.forget_tracks();
+  history_.forget_states();
   return undisturbed;
 }
 
-// Draws the belief back towards an even split, as far as the evidence allows.
+// Draws the asymmetry estimate back towards an even split, as far as the evidence allows.
 void Asymmetry::settle(const Measurement& measurement, double threshold) {
   const double level = history_.level();
   least_round_trip_ = std::min(least_round_trip_, level);
@@ -190,7 +190,7 @@ void Asymmetry::settle(const Measurement& measurement, double threshold) {
     unwitnessed_ = 0;
     return;
   }
-  const RawTime now = measurement.track.at;
+  const RawTime now = measurement.state.at;
   const double elapsed = real(std::clamp<Nanos>(now - measured_at_.value_or(now), 0s, 1s));
   const double faded = std::min(unwitnessed_, kFading * elapsed);
   unwitnessed_ -= faded;

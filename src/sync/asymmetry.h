@@ -3,14 +3,14 @@
 // One exchange cannot tell asymmetry from offset, but a change can be told apart: the round trip does not
 // depend on the clocks, so when it moves, the path has changed, and the oscillator's recent course shows
 // which direction moved. The estimate then follows the other direction alone, whatever the first goes on to
-// do. Real paths are nearly even most of the time, so a belief needs a large, clear change, and ends as soon
-// as the path looks even again.
+// do. Real paths are nearly even most of the time, so an asymmetry estimate needs a large, clear change, and
+// ends as soon as the path looks even again.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 #include "sync/path_history.h"
 
 namespace cotime::sync {
@@ -18,25 +18,26 @@ namespace cotime::sync {
 class Asymmetry {
  public:
   struct Measurement {
-    Delays delays;           // By `track`.
-    Track track;             // At the time of the measurement.
-    double track_deviation;  // How wrong its lead may well be.
+    Delays delays;           // By `state`.
+    StateEstimate state;     // At the time of the measurement.
+    double state_deviation;  // How wrong its offset may well be.
     double noisiness;        // The variance of `delays`, relative to that of a whole block.
     double proved_width;
-    double drift_deviation;
+    double frequency_deviation;
   };
 
   struct Finding {
-    double lead = 0;      // What the delays imply.
+    double offset = 0;    // What the delays imply.
     double variance = 0;  // Of that, from the path's jitter and from changes that could not be placed.
-    std::optional<Track> undisturbed;  // If a ramp has been pulling the track: where it would be otherwise.
+    std::optional<StateEstimate>
+        undisturbed;  // If a ramp has been pulling the estimate: where it would be otherwise.
   };
 
   // `stored` has the sign of base/time.h.
   explicit Asymmetry(double stored = 0) : value_(stored) {}
 
-  // The track has started afresh, so its past says nothing about the next change.
-  void forget_track() { history_.forget_tracks(); }
+  // The estimate has started afresh, so its past says nothing about the next change.
+  void forget_state() { history_.forget_states(); }
 
   [[nodiscard]] Finding weigh(const Measurement& measurement);
 
@@ -47,11 +48,11 @@ class Asymmetry {
 
   void begin(const Measurement& measurement);
   [[nodiscard]] bool place_step(const Measurement& measurement, const Delays& before, double threshold);
-  [[nodiscard]] std::optional<Track> place_ramp(const Measurement& measurement, double threshold);
+  [[nodiscard]] std::optional<StateEstimate> place_ramp(const Measurement& measurement, double threshold);
   void settle(const Measurement& measurement, double threshold);
   void follow(Follow direction, const Delays& delays);
 
-  // How the present belief divides this round trip.
+  // How the present asymmetry estimate divides this round trip.
   [[nodiscard]] Delays divide(double round_trip) const;
 
   // The direction that made little of the change, or kBoth.
@@ -62,10 +63,10 @@ class Asymmetry {
   Follow suspected_ = Follow::kBoth;  // What the last block alone would have had us follow.
   double followed_delay_ = 0;
   double value_;
-  double unwitnessed_ = 0;  // The part of the belief that is hearsay or noise, and so fades.
+  double unwitnessed_ = 0;  // The part of the asymmetry estimate that is hearsay or noise, and so fades.
   std::optional<RawTime> measured_at_;
   double least_round_trip_ = 0;
-  double even_round_trip_ = 0;  // The usual level while there is no belief.
+  double even_round_trip_ = 0;  // The usual level while there is no asymmetry estimate.
   double even_blocks_ = 0;
   std::int64_t calm_blocks_ = 0;
   PathHistory history_;

@@ -7,7 +7,7 @@
 #include <array>
 #include <cstddef>
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 
 namespace cotime::sync {
 

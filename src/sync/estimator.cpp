@@ -10,24 +10,24 @@ using namespace std::chrono_literals;
 
 constexpr Nanos kBlockSpan = 64ms;
 
-// A young track cannot wait for whole blocks. Each is kept to this fraction of the rounds before it.
+// A young estimate cannot wait for whole blocks. Each is kept to this fraction of the rounds before it.
 constexpr std::size_t kRoundsPerBlockRound = 6;
 
-// After this long a silence the track is young again.
+// After this long a silence the estimate is young again.
 constexpr Nanos kSilence = 500ms;
 
 // However steady the round trip looks, a block is not trusted beyond this. Trusting it more would widen the
-// filter's bandwidth, and the noise in the drift would spoil holdover.
+// filter's bandwidth, and the noise in the frequency would spoil holdover.
 constexpr double kBlockDeviation = 20;
 
-// Four good rounds at the default rate are steady, and three outweigh a stored drift.
+// Four good rounds at the default rate are steady, and three outweigh a stored frequency.
 constexpr Nanos kFewRounds = 30ms;
 constexpr double kSteadyDeviation = 170;
-constexpr std::size_t kRoundsForDrift = 3;
+constexpr std::size_t kRoundsForFrequency = 3;
 
 constexpr double kPlainRoundTrip = 1300;
 constexpr double kSmoothDeviation = 100;
-constexpr double kSurpriseDeviations = 3;
+constexpr double kInnovationDeviations = 3;
 constexpr double kSmoothNs = 300;  // A move between cores shifts each direction by less.
 
 constexpr double kOutlierDeviations = 6;
@@ -35,10 +35,10 @@ constexpr double kOutlierDeviations = 6;
 constexpr double square(double value) { return value * value; }
 
 // Wide enough that two rounds outweigh a wrong calibration.
-constexpr double kFreshLeadVariance = square(1e6);
-constexpr double kFreshDriftVariance = square(100 * kPpm);
-constexpr double kInheritedLeadVariance = square(20);
-constexpr double kInheritedDriftVariance = square(50 * kPpb);
+constexpr double kFreshOffsetVariance = square(1e6);
+constexpr double kFreshFrequencyVariance = square(100 * kPpm);
+constexpr double kInheritedOffsetVariance = square(20);
+constexpr double kInheritedFrequencyVariance = square(50 * kPpb);
 
 }  // namespace
 
@@ -47,51 +47,51 @@ Estimator::Estimator(Nanos period)
       rounds_per_block_(std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds)) {}
 
 void Estimator::adopt(const Calibration& calibration) {
-  if (rounds_in_a_row_ < kRoundsForDrift)
-    kalman_.set_drift(reciprocal_error(calibration.frequency_ppb * kPpb));
+  if (rounds_in_a_row_ < kRoundsForFrequency)
+    kalman_.set_frequency(reciprocal_error(calibration.frequency_ppb * kPpb));
   asymmetry_ = Asymmetry(static_cast<double>(calibration.asymmetry_ns));
   restart();
 }
 
-void Estimator::inherit(const Track& track) {
-  kalman_.start(track, kInheritedLeadVariance, kInheritedDriftVariance);
-  forecast_ = {};
+void Estimator::inherit(const StateEstimate& state) {
+  kalman_.start(state, kInheritedOffsetVariance, kInheritedFrequencyVariance);
+  prediction_ = {};
   started_ = true;
 }
 
 void Estimator::restart() {
   started_ = false;
   round_.reset();
-  scatter_ = {};
+  delay_variation_ = {};
   rounds_in_a_row_ = 0;
   smooth_ = true;
   last_outlier_ = 0;
-  forecast_ = {};
+  prediction_ = {};
   block_.clear();
-  asymmetry_.forget_track();
+  asymmetry_.forget_state();
 }
 
 Delays Estimator::delays_of(const Bracket& bracket) {
   if (!started_) {
-    kalman_.start({bracket.received, bracket.lead.middle(), track().drift}, kFreshLeadVariance,
-                  kFreshDriftVariance);
+    kalman_.start({bracket.received, bracket.offset.middle(), state().frequency}, kFreshOffsetVariance,
+                  kFreshFrequencyVariance);
     started_ = true;
   }
-  return {bracket.lead.high - track().lead_at(bracket.sent),
-          track().lead_at(bracket.received) - bracket.lead.low};
+  return {bracket.offset.high - state().offset_at(bracket.sent),
+          state().offset_at(bracket.received) - bracket.offset.low};
 }
 
 void Estimator::add(const Delays& delays) {
   exchanges_ = round_ ? exchanges_ + 1 : 1;
   round_ = least_of(round_, delays);
-  scatter_.add(delays);
+  delay_variation_.add(delays);
 }
 
 void Estimator::end_round(const Proved& proved) {
   if (!round_) return;
-  scatter_.end_round();
+  delay_variation_.end_round();
   if (round_->round_trip() > kVagueNs && (round_->round_trip() > kStalledNs || !steady())) {
-    // All that such a round says is that the lead lies somewhere within it.
+    // All that such a round says is that the offset lies somewhere within it.
     kalman_.advance(proved.at);
     kalman_.update(-round_->asymmetry(), square(round_->round_trip()));
     round_.reset();
@@ -111,15 +111,17 @@ void Estimator::end_round(const Proved& proved) {
   const std::size_t wanted = std::min(rounds_in_a_row_ / kRoundsPerBlockRound, rounds_per_block_);
   if (block_.rounds() < wanted && proved.at - block_.first() < 2 * kBlockSpan) return;
   end_block(proved);
-  // The lead is not confined here. If the proof held it away from the measurements, the drift would wind up.
-  kalman_.set_drift(proved.drift.clamp(track().drift));
-  forecast_.add(track());
+  // The offset is not confined here. If the proof held it away from the measurements, the frequency would
+  // wind up.
+  kalman_.set_frequency(proved.frequency.clamp(state().frequency));
+  prediction_.add(state());
 }
 
-Track Estimator::guess(RawTime time) const {
-  const Track coasting{track().at, track().lead, forecast_.drift().value_or(track().drift)};
-  // The bound grows least at a drift that is central to the proved one, and the forecast is not.
-  return {time, coasting.lead_at(time), track().drift};
+StateEstimate Estimator::guess(RawTime time) const {
+  const StateEstimate coasting{state().at, state().offset,
+                               prediction_.frequency().value_or(state().frequency)};
+  // The bound grows least at a frequency that is central to the proved one, and the prediction is not.
+  return {time, coasting.offset_at(time), state().frequency};
 }
 
 bool Estimator::steady() const { return stays_within(kSteadyDeviation); }
@@ -128,39 +130,42 @@ bool Estimator::smooth() const { return smooth_ && stays_within(kSmoothDeviation
 
 bool Estimator::stays_within(double deviation) const {
   Kalman later = kalman_;
-  later.advance(track().at + kFewRounds);
-  return started_ && later.lead_variance() < square(deviation);
+  later.advance(state().at + kFewRounds);
+  return started_ && later.offset_variance() < square(deviation);
 }
 
 Calibration Estimator::calibration() const {
-  return {reciprocal_error(track().drift) / kPpb, std::llround(asymmetry_.value())};
+  return {reciprocal_error(state().frequency) / kPpb, std::llround(asymmetry_.value())};
 }
 
 void Estimator::end_block(const Proved& proved) {
-  const double span = real(std::max(block_.middle() - track().at, period_));
+  const double span = real(std::max(block_.middle() - state().at, period_));
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(rounds_per_block_) / static_cast<double>(block_.rounds());
   const Asymmetry::Finding finding =
-      asymmetry_.weigh({block_.floor(), track(), std::sqrt(kalman_.lead_variance()), noisiness,
-                        proved.lead.width(), std::sqrt(kalman_.drift_variance())});
+      asymmetry_.weigh({block_.floor(), state(), std::sqrt(kalman_.offset_variance()), noisiness,
+                        proved.offset.width(), std::sqrt(kalman_.frequency_variance())});
   const bool plain = asymmetry_.value() == 0 && block_.floor().round_trip() < kPlainRoundTrip;
   const double thinness = static_cast<double>(rounds_per_block_) / block_.weight();
-  // A belief rests on one direction alone, so the other's scatter does not matter.
-  const double lead = finding.lead + (asymmetry_.value() == 0 ? scatter_.asymmetry(block_.rounds()) : 0);
+  // An asymmetry estimate rests on one direction alone, so the other's scatter does not matter.
+  const double offset =
+      finding.offset + (asymmetry_.value() == 0 ? delay_variation_.asymmetry(block_.rounds()) : 0);
   block_.clear();
   if (finding.undisturbed) inherit(*finding.undisturbed);
 
-  // A surprise far beyond the variances means that the track is wrong: once, in its lead; twice running
-  // and to the same side, in its drift too.
+  // An innovation far beyond the variances means that the estimate is wrong: once, in its offset; twice
+  // running and to the same side, in its frequency too.
   const double variance = finding.variance + thinness * square(kBlockDeviation);
-  const double surprise = lead - track().lead;
-  const bool outlier = square(surprise) > square(kOutlierDeviations) * (variance + kalman_.lead_variance());
-  if (outlier) kalman_.doubt(square(surprise), surprise * last_outlier_ > 0 ? square(surprise / span) : 0);
+  const double innovation = offset - state().offset;
+  const bool outlier =
+      square(innovation) > square(kOutlierDeviations) * (variance + kalman_.offset_variance());
+  if (outlier)
+    kalman_.doubt(square(innovation), innovation * last_outlier_ > 0 ? square(innovation / span) : 0);
   smooth_ = smooth_ && plain && thinness < 2 * noisiness && finding.variance < square(kSmoothNs) &&
-            square(surprise) <
-                square(kSurpriseDeviations) * (noisiness * square(kBlockDeviation) + kalman_.lead_variance());
-  last_outlier_ = outlier ? surprise : 0;
-  kalman_.update(surprise, variance);
+            square(innovation) < square(kInnovationDeviations) *
+                                     (noisiness * square(kBlockDeviation) + kalman_.offset_variance());
+  last_outlier_ = outlier ? innovation : 0;
+  kalman_.update(innovation, variance);
 }
 
 }  // namespace cotime::sync

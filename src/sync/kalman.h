@@ -1,35 +1,35 @@
-// A Kalman filter for the lead and its drift. Its variances only weigh evidence; they bound nothing.
+// A Kalman filter for the offset and its frequency. Its variances only weigh evidence; they bound nothing.
 #pragma once
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 
 namespace cotime::sync {
 
 class Kalman {
  public:
-  void start(const Track& track, double lead_variance, double drift_variance);
+  void start(const StateEstimate& state, double offset_variance, double frequency_variance);
 
-  // Carries the track and its variances forward.
+  // Carries the estimate and its variances forward.
   void advance(RawTime time);
 
-  // `surprise` is a measurement of the lead, less track().lead.
-  void update(double surprise, double variance);
+  // `innovation` is a measurement of the offset, less state().offset.
+  void update(double innovation, double variance);
 
-  // Admits that the track may be further off than its history suggests.
-  void doubt(double lead_variance, double drift_variance);
+  // Admits that the estimate may be further off than its history suggests.
+  void doubt(double offset_variance, double frequency_variance);
 
-  // Changes the drift from the track's own moment on.
-  void set_drift(double drift) { track_.drift = drift; }
+  // Changes the frequency from the estimate's own moment on.
+  void set_frequency(double frequency) { state_.frequency = frequency; }
 
-  [[nodiscard]] const Track& track() const { return track_; }
-  [[nodiscard]] double drift_variance() const { return drift_variance_; }
-  [[nodiscard]] double lead_variance() const { return lead_variance_; }
+  [[nodiscard]] const StateEstimate& state() const { return state_; }
+  [[nodiscard]] double frequency_variance() const { return frequency_variance_; }
+  [[nodiscard]] double offset_variance() const { return offset_variance_; }
 
  private:
-  Track track_;
-  double lead_variance_ = 0;
+  StateEstimate state_;
+  double offset_variance_ = 0;
   double covariance_ = 0;
-  double drift_variance_ = 0;
+  double frequency_variance_ = 0;
 };
 
 }  // namespace cotime::sync

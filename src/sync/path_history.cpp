@@ -15,7 +15,7 @@ constexpr Nanos kBaselineSpacing = 180ms;
 constexpr Nanos kOldestBaseline = 2800ms;
 constexpr Nanos kFreshStep = 800ms;
 
-// The filter has no state for a thermal ramp, so its drift trails one by this long.
+// The filter has no state for a thermal ramp, so its frequency trails one by this long.
 constexpr Nanos kFilterLag = 550ms;
 constexpr Nanos kRampMemory = 2s;
 constexpr double kSteepestRamp = 0.15 * kPpm * 1e-9;
@@ -25,9 +25,10 @@ constexpr double kJitterBlocks = 32;
 
 }  // namespace
 
-Track PathHistory::Baseline::carried_to(RawTime time) const {
-  const double age = real(time - track.at);
-  return {time, track.lead_at(time) + ramp * age * (real(kFilterLag) + age / 2), track.drift + ramp * age};
+StateEstimate PathHistory::Baseline::carried_to(RawTime time) const {
+  const double age = real(time - state.at);
+  return {time, state.offset_at(time) + ramp * age * (real(kFilterLag) + age / 2),
+          state.frequency + ramp * age};
 }
 
 // From second differences, which a ramp does not raise; and clipped, so that a step hardly does.
@@ -52,18 +53,19 @@ void PathHistory::add(const Delays& delays, double noisiness) {
 void PathHistory::start_level(double round_trip) {
   round_trips_.fill(round_trip);
   level_ = round_trip;
-  forget_tracks();
+  forget_states();
 }
 
-void PathHistory::remember(const Track& track, const Delays& delays) {
+void PathHistory::remember(const StateEstimate& state, const Delays& delays) {
   if (remembered_ > 0) {
-    const Track& last = baselines_[(remembered_ - 1) % kBaselines].track;
-    const Nanos span = track.at - last.at;
+    const StateEstimate& last = baselines_[(remembered_ - 1) % kBaselines].state;
+    const Nanos span = state.at - last.at;
     if (span < kBaselineSpacing) return;
-    const double ramp = std::clamp((track.drift - last.drift) / real(span), -kSteepestRamp, kSteepestRamp);
+    const double ramp =
+        std::clamp((state.frequency - last.frequency) / real(span), -kSteepestRamp, kSteepestRamp);
     ramp_ += (ramp - ramp_) * real(span) / real(span + kRampMemory);
   }
-  baselines_[remembered_++ % kBaselines] = {track, delays, ramp_};
+  baselines_[remembered_++ % kBaselines] = {state, delays, ramp_};
 }
 
 std::optional<PathHistory::Change> PathHistory::change(RawTime now, double least_step) const {
@@ -75,7 +77,7 @@ std::optional<PathHistory::Change> PathHistory::change(RawTime now, double least
     const Baseline& baseline = baselines_[(remembered_ - back) % kBaselines];
     const double round_trip = baseline.delays.round_trip();
     stepped = stepped || std::abs(std::exchange(later, round_trip) - round_trip) > least_step;
-    if (now - baseline.track.at > (stepped ? kFreshStep : kOldestBaseline)) break;
+    if (now - baseline.state.at > (stepped ? kFreshStep : kOldestBaseline)) break;
     const double distance = std::abs(level_ - round_trip);
     if (distance * kMostOfTheWay <= farthest) continue;
     farthest = distance;

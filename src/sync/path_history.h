@@ -5,18 +5,18 @@
 #include <cstddef>
 #include <optional>
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 
 namespace cotime::sync {
 
 class PathHistory {
  public:
   struct Baseline {
-    Track track;
+    StateEstimate state;
     Delays delays;
-    double ramp = 0;  // How fast the drift had been changing.
+    double ramp = 0;  // How fast the frequency had been changing.
 
-    [[nodiscard]] Track carried_to(RawTime time) const;
+    [[nodiscard]] StateEstimate carried_to(RawTime time) const;
   };
 
   struct Change {
@@ -30,8 +30,8 @@ class PathHistory {
   // The round trip has stepped, so nothing earlier describes the path.
   void start_level(double round_trip);
 
-  void remember(const Track& track, const Delays& delays);
-  void forget_tracks() { remembered_ = 0; }
+  void remember(const StateEstimate& state, const Delays& delays);
+  void forget_states() { remembered_ = 0; }
 
   // The round trip: the median of the last few.
   [[nodiscard]] double level() const { return level_; }

@@ -1,10 +1,10 @@
-// Proves where the lead and the drift lie. It assumes only that no message arrives before it is sent, and
-// that the oscillator keeps to its envelope. Nothing learned or stored enters here.
+// Proves where the offset and the frequency lie. It assumes only that no message arrives before it is sent,
+// and that the oscillator keeps to its envelope. Nothing learned or stored enters here.
 //
-// Two intervals for the lead, a span T apart, confine the mean drift between them. The envelope then
-// confines the drift at every later moment:
+// Two intervals for the offset, a span T apart, confine the mean frequency between them. The envelope then
+// confines the frequency at every later moment:
 //
-//   |drift(later) - mean drift| <= step + ramp x (T / 2 + time since)
+//   |frequency(later) - mean frequency| <= step + ramp x (T / 2 + time since)
 //
 // The step counts once, however late the moment. So all such limits age alike, and only the best is kept.
 #pragma once
@@ -12,7 +12,7 @@
 #include <array>
 #include <cstddef>
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 #include "sync/settings.h"
 
 namespace cotime::sync {
@@ -23,12 +23,12 @@ class Proof {
   void restart(const Envelope& envelope, double steering_limit_ppm);
 
   // Starts from what an earlier proof had found.
-  void inherit(RawTime at, const Interval& lead, const Interval& drift);
+  void inherit(RawTime at, const Interval& offset, const Interval& frequency);
 
   // Changes the assumptions for evidence that is still to come.
   void assume(const Envelope& envelope, double steering_limit_ppm);
 
-  // What the bracket alone says of the lead when its reply came. Empty if no oscillator could explain it.
+  // What the bracket alone says of the offset when its reply came. Empty if no oscillator could explain it.
   [[nodiscard]] Interval alone(const Bracket& bracket) const;
 
   // Takes the first evidence.
@@ -45,25 +45,25 @@ class Proof {
   [[nodiscard]] Proved at(RawTime time) const;
 
  private:
-  struct Landmark {
+  struct PastSample {
     RawTime at{};
-    Interval lead;
+    Interval offset;
   };
 
   // They reach back 12 s. The best span is sqrt(2 x width / ramp): by default 4 s for a clean path, and
   // 10 s for one with 4 us of hidden delay.
-  static constexpr std::size_t kLandmarks = 32;
+  static constexpr std::size_t kPastSamples = 32;
   static constexpr Nanos kWidestSpacing{400'000'000};
 
-  void leave_landmark();
+  void leave_past_sample();
 
-  double max_drift_ = 0;
+  double max_frequency_ = 0;
   double step_ = 0;
   bool has_evidence_ = false;
   Proved proved_;
-  RawTime first_landmark_{};
-  std::size_t landmarks_left_ = 0;  // Ever, since the restart; the array holds the newest.
-  std::array<Landmark, kLandmarks> landmarks_{};
+  RawTime first_past_sample_{};
+  std::size_t past_samples_left_ = 0;  // Ever, since the restart; the array holds the newest.
+  std::array<PastSample, kPastSamples> past_samples_{};
 };
 
 }  // namespace cotime::sync

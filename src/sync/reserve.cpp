@@ -25,16 +25,17 @@ constexpr Nanos kGivenUpAfter = 900ms;
 constexpr double kNarrowNs = 850;
 constexpr double kYoungTradeNs = 60;
 
-// A clock that is kept from a receding edge still runs at a young estimate's drift, which could carry it past
-// the reference. So it may give way by this share of what is unproved, unless a stall would then cost SYNCED.
+// A clock that is kept from a receding edge still runs at a young estimate's frequency, which could carry it
+// past the reference. So it may give way by this share of what is unproved, unless a stall would then cost
+// SYNCED.
 constexpr double kDoubtedShare = 0.25;
 
-// Where a target with this drift keeps its bound for so long. If there is no such place, the middle.
-Interval lasting(const Proved& proved, double drift, Nanos span) {
+// Where a target with this frequency keeps its bound for so long. If there is no such place, the middle.
+Interval lasting(const Proved& proved, double frequency, Nanos span) {
   const double ahead = real(span);
-  const double growth = (proved.drift.farthest_from(drift) + proved.ramp * ahead / 2) * ahead;
-  const double reach = std::max(kWidestBound - growth, proved.lead.width() / 2);
-  return {proved.lead.high - reach, proved.lead.low + reach};
+  const double growth = (proved.frequency.farthest_from(frequency) + proved.drift * ahead / 2) * ahead;
+  const double reach = std::max(kWidestBound - growth, proved.offset.width() / 2);
+  return {proved.offset.high - reach, proved.offset.low + reach};
 }
 
 }  // namespace
@@ -45,31 +46,31 @@ void Reserve::note_round(RawTime time, double width) {
   last_narrow_round_ = time;
 }
 
-Track Reserve::keep(const Track& estimate, const Proved& proved, Nanos evidence_span) const {
-  if (!last_narrow_round_ || proved.lead.width() > kWidestInterval) return estimate;
+StateEstimate Reserve::keep(const StateEstimate& estimate, const Proved& proved, Nanos evidence_span) const {
+  if (!last_narrow_round_ || proved.offset.width() > kWidestInterval) return estimate;
   const Nanos since = proved.at - *last_narrow_round_;
   if (since > period_ + kGivenUpAfter) return estimate;
 
   const bool young = evidence_span < kMature || (resumed_ && abs(proved.at - *resumed_) < kMature);
   const Nanos outage = young ? kPreemption : std::max(kRideThrough - since, kStalls);
-  const double lead = lasting(proved, estimate.drift, period_ + outage).clamp(estimate.lead);
-  if (!young || proved.lead.width() > kNarrowNs) return {estimate.at, lead, estimate.drift};
-  return {estimate.at, std::clamp(lead, estimate.lead - kYoungTradeNs, estimate.lead + kYoungTradeNs),
-          estimate.drift};
+  const double offset = lasting(proved, estimate.frequency, period_ + outage).clamp(estimate.offset);
+  if (!young || proved.offset.width() > kNarrowNs) return {estimate.at, offset, estimate.frequency};
+  return {estimate.at, std::clamp(offset, estimate.offset - kYoungTradeNs, estimate.offset + kYoungTradeNs),
+          estimate.frequency};
 }
 
 // A reading's error is the aim's distance to the far edge, plus the clock's to the aim. For an aim above the
 // clock that is (aim - low) + (aim - clock), and likewise below.
-Track Reserve::within_reach(const Track& aim, const Proved& proved, double clock) const {
-  const Interval& lead = proved.lead;
-  const Interval safe = lasting(proved, aim.drift, period_ + kPreemption);
-  const Interval brink = lasting(proved, aim.drift, period_ + kStalls);
-  const double slip = kDoubtedShare * proved.drift.farthest_from(aim.drift) * real(period_);
+StateEstimate Reserve::within_reach(const StateEstimate& aim, const Proved& proved, double clock) const {
+  const Interval& offset = proved.offset;
+  const Interval safe = lasting(proved, aim.frequency, period_ + kPreemption);
+  const Interval brink = lasting(proved, aim.frequency, period_ + kStalls);
+  const double slip = kDoubtedShare * proved.frequency.farthest_from(aim.frequency) * real(period_);
   const Interval outwards{std::min({safe.low, clock, std::max(clock - slip, brink.low)}),
                           std::max({safe.high, clock, std::min(clock + slip, brink.high)})};
-  const double limit = std::max(kWidestBound, lead.farthest_from(clock));
-  const Interval allowed{(lead.high + clock - limit) / 2, (lead.low + clock + limit) / 2};
-  return {aim.at, allowed.clamp(outwards.clamp(aim.lead)), aim.drift};
+  const double limit = std::max(kWidestBound, offset.farthest_from(clock));
+  const Interval allowed{(offset.high + clock - limit) / 2, (offset.low + clock + limit) / 2};
+  return {aim.at, allowed.clamp(outwards.clamp(aim.offset)), aim.frequency};
 }
 
 }  // namespace cotime::sync

@@ -8,7 +8,7 @@
 
 #include <optional>
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 
 namespace cotime::sync {
 
@@ -19,12 +19,14 @@ class Reserve {
   // `width` is that of the interval which one round gave by itself.
   void note_round(RawTime time, double width);
 
-  [[nodiscard]] Track keep(const Track& estimate, const Proved& proved, Nanos evidence_span) const;
+  [[nodiscard]] StateEstimate keep(const StateEstimate& estimate, const Proved& proved,
+                                   Nanos evidence_span) const;
 
   // As far towards `aim` as a SYNCED clock can be sent in one round. What it has yet to slew counts as error,
   // so a sudden move towards an edge would cost SYNCED, though both its ends are well within the limit. Nor
   // is it sent outwards to where a preempted daemon would cost SYNCED.
-  [[nodiscard]] Track within_reach(const Track& aim, const Proved& proved, double clock) const;
+  [[nodiscard]] StateEstimate within_reach(const StateEstimate& aim, const Proved& proved,
+                                           double clock) const;
 
  private:
   Nanos period_;

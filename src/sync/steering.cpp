@@ -29,7 +29,7 @@ constexpr double kFastest = 2e6;  // 15 hours in 27 ms; a Rate holds four times 
 // Rounds towards zero, which is as good as any way for a rate: the bound uses the rounded one.
 Rate to_rate(double ratio) { return {static_cast<std::int64_t>(ratio * kRateOne)}; }
 double to_ratio(Rate rate) { return static_cast<double>(rate.scaled) / kRateOne; }
-double drift_of(const clock::Line& line) { return to_ratio({line.rate.scaled - Rate::kOne}); }
+double frequency_of(const clock::Line& line) { return to_ratio({line.rate.scaled - Rate::kOne}); }
 
 // Requires a value that is not negative.
 std::int64_t above(double value) { return static_cast<std::int64_t>(std::min(value, 0x1p62)) + 1; }
@@ -42,18 +42,18 @@ Course with_slew(Course course, double extra) {
 
 }  // namespace
 
-Course course_along(const Track& aim, const Proved& proved, Nanos origin, std::uint64_t epoch) {
-  const Nanos lead{static_cast<std::int64_t>(aim.lead + std::copysign(0.5, aim.lead))};
+Course course_along(const StateEstimate& aim, const Proved& proved, Nanos origin, std::uint64_t epoch) {
+  const Nanos offset{static_cast<std::int64_t>(aim.offset + std::copysign(0.5, aim.offset))};
   const clock::Line target{
-      proved.at, host_time(ns(proved.at)) + origin + lead, {Rate::kOne + to_rate(aim.drift).scaled}};
-  const clock::Bound bound{Nanos{above(proved.lead.farthest_from(real(lead)))} + kRounding,
-                           {above(proved.drift.farthest_from(drift_of(target)) * kRateOne)},
-                           above(proved.ramp / 2 * kCurveOne)};
+      proved.at, host_time(ns(proved.at)) + origin + offset, {Rate::kOne + to_rate(aim.frequency).scaled}};
+  const clock::Bound bound{Nanos{above(proved.offset.farthest_from(real(offset)))} + kRounding,
+                           {above(proved.frequency.farthest_from(frequency_of(target)) * kRateOne)},
+                           above(proved.drift / 2 * kCurveOne)};
   return {target, target, bound, clock::Status::kHoldover, epoch};
 }
 
-Course free_running(const Course& current, RawTime from, double drift) {
-  const clock::Line line{from, time_at(current, from), to_rate(1 + drift)};
+Course free_running(const Course& current, RawTime from, double frequency) {
+  const clock::Line line{from, time_at(current, from), to_rate(1 + frequency)};
   return {line, line, {}, clock::Status::kHoldover, current.epoch};
 }
 
@@ -90,10 +90,10 @@ Nanos slew_time(const Course& course) {
 Proved proof_within(const Course& course) {
   const double error = real(course.bound.initial);
   const double growth = to_ratio(course.bound.growth);
-  const double drift = drift_of(course.target);
+  const double frequency = frequency_of(course.target);
   return {course.target.anchor,
           {-error, error},
-          {drift - growth, drift + growth},
+          {frequency - growth, frequency + growth},
           2 * static_cast<double>(course.bound.curve) / kCurveOne};
 }
 

@@ -1,19 +1,19 @@
-// Builds courses: the step from real-valued leads to the integers that readers evaluate.
+// Builds courses: the step from real-valued offsets to the integers that readers evaluate.
 #pragma once
 
 #include <cstdint>
 
 #include "clock/course.h"
-#include "sync/lead.h"
+#include "sync/offset.h"
 
 namespace cotime::sync {
 
 // A HOLDOVER course that starts on `aim`, with the bound that `proved` gives it. Both are at one moment.
-[[nodiscard]] clock::Course course_along(const Track& aim, const Proved& proved, Nanos origin,
+[[nodiscard]] clock::Course course_along(const StateEstimate& aim, const Proved& proved, Nanos origin,
                                          std::uint64_t epoch);
 
-// An unbounded course that carries on from `current` at the given drift.
-[[nodiscard]] clock::Course free_running(const clock::Course& current, RawTime from, double drift);
+// An unbounded course that carries on from `current` at the given frequency.
+[[nodiscard]] clock::Course free_running(const clock::Course& current, RawTime from, double frequency);
 
 // These make `course` start where `current` then is. A gentle slew is fit for SYNCED.
 [[nodiscard]] clock::Course joined_gently(clock::Course course, const clock::Course& current);

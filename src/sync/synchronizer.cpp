@@ -27,7 +27,7 @@ constexpr double kDisagreementNs = 250;
 constexpr double kAstrayNs = 50;
 constexpr Nanos kBootPatience = 1s;
 
-constexpr double kMatureDriftWidth = 10 * kPpm;
+constexpr double kMatureFrequencyWidth = 10 * kPpm;
 
 // Keeps every sum of stamps within 64 bits. It admits a reference until 2116 and 18 years of uptime.
 bool in_range(const ptp::Sample& sample) {
@@ -56,11 +56,11 @@ void Synchronizer::resume(const Course& course) {
   timescale_.id = course.epoch;
   origin_ = offset_between(course.target.time, proved.at);
   evidence_since_ = proved.at;
-  proof_.inherit(proved.at, proved.lead, proved.drift);
-  estimator_.inherit({proved.at, 0, proved.drift.middle()});
+  proof_.inherit(proved.at, proved.offset, proved.frequency);
+  estimator_.inherit({proved.at, 0, proved.frequency.middle()});
   admission_.inherit(course);
-  // While the drift was barely proved, the target may have been an edge of the interval, and no estimate.
-  wants_calibration_ = course.ceiling != Status::kSynced && proved.drift.width() > kMatureDriftWidth;
+  // While the frequency was barely proved, the target may have been an edge of the interval, and no estimate.
+  wants_calibration_ = course.ceiling != Status::kSynced && proved.frequency.width() > kMatureFrequencyWidth;
   if (wants_calibration_) estimator_.restart();
 }
 
@@ -111,7 +111,7 @@ std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
 
   if (proof_.has_evidence()) {
     if (alone.width() > kStalledNs) {
-      const Interval known = proof_.at(sample.t2).lead;
+      const Interval known = proof_.at(sample.t2).offset;
       if (alone.width() > 2 * known.width() && !known.intersect(alone).empty()) return ptp::Discard::kStalled;
     }
     if (!proof_.add(bracket)) {
@@ -146,7 +146,11 @@ Course Synchronizer::steer(const Course& current, RawTime from) {
   }
   round_ = {};
   round_by_path_ = {};
-  const Course next = choose_course(current, from, sampled);
+  Course next = choose_course(current, from, sampled);
+  if (!assurances_.pauses_are_marked) {
+    next.bound = {};
+    next.ceiling = std::min(next.ceiling, Status::kHoldover);
+  }
   slew_left_ = slew_time(next);
   return next;
 }
@@ -160,8 +164,8 @@ records::SyncReport Synchronizer::diagnostics() const {
                              .needs_new_epoch = new_epoch_ == NewEpoch::kNotNeeded ? 0U : 1U};
   if (proof_.has_evidence()) {
     const Proved& proved = proof_.latest();
-    const Interval frequency{reciprocal_error(proved.drift.high) / kPpb,
-                             reciprocal_error(proved.drift.low) / kPpb};
+    const Interval frequency{reciprocal_error(proved.frequency.high) / kPpb,
+                             reciprocal_error(proved.frequency.low) / kPpb};
     result.frequency_bound_ppb = frequency.farthest_from(result.calibration.frequency_ppb);
     result.evidence_span = proved.at - evidence_since_;
   }
@@ -201,13 +205,13 @@ void Synchronizer::contradict() {
 
 Course Synchronizer::choose_course(const Course& current, RawTime from, bool sampled) {
   const bool unset = current.ceiling == Status::kUnsynced;
-  const Track& track = estimator_.track();
+  const StateEstimate& state = estimator_.state();
   if (!proof_.has_evidence()) {
-    return unset ? Course{.target{from}, .slew{from}} : free_running(current, from, track.drift);
+    return unset ? Course{.target{from}, .slew{from}} : free_running(current, from, state.frequency);
   }
 
   const Proved proved = proof_.at(from);
-  const Track estimate = proved.confine(estimator_.guess(from));
+  const StateEstimate estimate = proved.confine(estimator_.guess(from));
   if (unset || new_epoch_ == NewEpoch::kAllowed) {
     new_epoch_ = NewEpoch::kNotNeeded;
     booting_ = unset;
@@ -217,19 +221,20 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
   }
 
   const double clock = real(offset_between(time_at(current, from), from) - origin_);
-  if (current.epoch != timescale_.id && clock - proved.lead.high > real(kSlightlyBehind)) {
+  if (current.epoch != timescale_.id && clock - proved.offset.high > real(kSlightlyBehind)) {
     new_epoch_ = NewEpoch::kNeeded;
-    return free_running(current, from, estimate.drift);
+    return free_running(current, from, estimate.frequency);
   }
   new_epoch_ = NewEpoch::kNotNeeded;
 
-  const bool trusted = estimator_.steady() && std::abs(estimate.lead - track.lead_at(from)) < kDisagreementNs;
+  const bool trusted =
+      estimator_.steady() && std::abs(estimate.offset - state.offset_at(from)) < kDisagreementNs;
   const Round round{.sampled = sampled,
                     .trusted = trusted,
                     .smooth = trusted && estimator_.smooth(),
                     .synced = admission_.unbroken(current, from),
-                    .astray = std::abs(clock - estimate.lead)};
-  const Track aim =
+                    .astray = std::abs(clock - estimate.offset)};
+  const StateEstimate aim =
       approach_.aim(proved, reserve_.keep(estimate, proved, from - evidence_since_), clock, round);
   const Course course = course_along(round.synced ? reserve_.within_reach(aim, proved, clock) : aim, proved,
                                      origin_, timescale_.id);

@@ -49,6 +49,9 @@ class Synchronizer {
   // Call before a round's samples. Another id voids all evidence.
   void follow(const Timescale& timescale);
 
+  // Call before a round's samples, or whenever they change.
+  void assure(const Assurances& assurances) { assurances_ = assurances; }
+
   // The counter froze or jumped, or the reference broke: voids the proved offset and frequency.
   void disrupt();
 
@@ -61,6 +64,10 @@ class Synchronizer {
   // Ends the round. The result takes over from `current` at `from`, which is later than every sample.
   [[nodiscard]] clock::Course steer(const clock::Course& current, RawTime from);
 
+  // The time until the next round is needed. Ask after steer. It is settings.period times a power of two,
+  // and never under a quarter of the default period or of its own, if that is shorter.
+  [[nodiscard]] Nanos period() const { return settings_.period; }
+
   [[nodiscard]] records::SyncReport diagnostics() const;
 
  private:
@@ -72,11 +79,12 @@ class Synchronizer {
   [[nodiscard]] clock::Course choose_course(const clock::Course& current, RawTime from, bool sampled);
 
   Settings settings_;
+  Assurances assurances_;
   bool wants_calibration_ = true;
   bool booting_ = false;  // From the clock's first setting until it is SYNCED.
   Timescale timescale_;
   bool following_ = false;
-  Nanos origin_{};  // See sync/lead.h.
+  Nanos origin_{};  // See sync/offset.h.
   RawTime evidence_since_{};
   Proof proof_;
   Estimator estimator_;

@@ -14,13 +14,13 @@ using ptp::Discard;
 
 // The reference is 1,000,000 ns ahead of the counter. The request leaves at 5,000 and the host turns it
 // round in 100 ns.
-constexpr std::int64_t kLead = 1'000'000;
+constexpr std::int64_t kOffset = 1'000'000;
 
 ptp::Sample exchange(std::int64_t to_host, std::int64_t to_guest, std::int64_t sent = 5000) {
-  return {.t1 = host_time(kLead + sent + to_host + 100),
+  return {.t1 = host_time(kOffset + sent + to_host + 100),
           .t2 = raw_time(sent + to_host + 100 + to_guest),
           .t3 = raw_time(sent),
-          .t4 = host_time(kLead + sent + to_host)};
+          .t4 = host_time(kOffset + sent + to_host)};
 }
 
 struct Outcome {
@@ -33,7 +33,7 @@ Outcome first_setting(const ptp::Sample& sample, const Floors& floors = {}, cons
   synchronizer.adopt(stored);
   EXPECT_EQ(synchronizer.observe(sample), std::nullopt);
   const clock::Reading reading = reading_at(synchronizer.steer({}, sample.t2), sample.t2);
-  return {static_cast<double>(ns(reading.time) - ns(sample.t2) - kLead), real(reading.error)};
+  return {static_cast<double>(ns(reading.time) - ns(sample.t2) - kOffset), real(reading.error)};
 }
 
 // A bound is half the unexplained round trip, plus at most this for rounding and 500 ppm over the exchange.
@@ -91,7 +91,7 @@ TEST(Arithmetic, AHurriedExchangeNarrowsTheBoundAndLeavesTheEstimate) {
   hurried.hurried = true;
   synchronizer.observe(hurried);
   const clock::Reading reading = reading_at(synchronizer.steer({}, hurried.t2), hurried.t2);
-  expect({static_cast<double>(ns(reading.time) - ns(hurried.t2) - kLead), real(reading.error)}, 0, 200);
+  expect({static_cast<double>(ns(reading.time) - ns(hurried.t2) - kOffset), real(reading.error)}, 0, 200);
 }
 
 TEST(Discards, ARoundTripBelowTheFloorsIsImpossible) {

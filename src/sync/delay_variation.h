@@ -7,11 +7,11 @@
 #include <array>
 #include <cstddef>
 
-#include "sync/lead.h"
+#include "sync/offset.h"
 
 namespace cotime::sync {
 
-class Scatter {
+class DelayVariation {
  public:
   void add(Delays delays);
   void end_round();

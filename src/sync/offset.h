@@ -1,9 +1,10 @@
-// The quantity that this part reasons about: the reference's lead over the raw counter,
+// The quantity that this part reasons about: the reference's offset from the raw counter,
 //
-//   lead(t) = reference(t) - t - origin,     drift = d lead / dt.
+//   offset(t) = reference(t) - t - origin,     frequency = d offset / dt.
 //
-// The origin is a whole number chosen at each fresh start. It keeps leads small enough for a double to
-// resolve far less than a nanosecond. Leads are in nanoseconds, and drifts are plain ratios.
+// The origin is a whole number chosen at each fresh start. It keeps offsets small enough for a double to
+// resolve far less than a nanosecond. Offsets are in nanoseconds, and frequencies
+// are offsets from 1, as plain ratios.
 #pragma once
 
 #include <algorithm>
@@ -24,7 +25,7 @@ constexpr double kVagueNs = 10'000;
 
 [[nodiscard]] constexpr double real(Nanos span) { return static_cast<double>(span.count()); }
 
-// Turns a drift into the counter's frequency error, and the other way round.
+// Turns a frequency into the counter's frequency error, and the other way round.
 [[nodiscard]] constexpr double reciprocal_error(double error) { return -error / (1 + error); }
 
 struct Interval {
@@ -43,43 +44,48 @@ struct Interval {
   }
 };
 
-// One exchange: lead(sent) <= lead.high, and lead(received) >= lead.low.
+// One exchange: offset(sent) <= offset.high, and offset(received) >= offset.low.
 struct Bracket {
   RawTime sent{};
   RawTime received{};
-  Interval lead;
+  Interval offset;
 };
 
-// A guess at the lead, as a straight line.
-struct Track {
+// A guess at the offset, as a straight line.
+struct StateEstimate {
   RawTime at{};
-  double lead = 0;
-  double drift = 0;
+  double offset = 0;
+  double frequency = 0;
 
-  [[nodiscard]] constexpr double lead_at(RawTime time) const { return lead + drift * real(time - at); }
-};
-
-// What is proved at one moment. Later, each edge of `drift` moves outwards by at most `ramp` a nanosecond.
-struct Proved {
-  RawTime at{};
-  Interval lead;
-  Interval drift;
-  double ramp = 0;
-
-  // The nearest track that this allows.
-  [[nodiscard]] constexpr Track confine(const Track& track) const {
-    return {at, lead.clamp(track.lead_at(at)), drift.clamp(track.drift)};
+  [[nodiscard]] constexpr double offset_at(RawTime time) const {
+    return offset + frequency * real(time - at);
   }
 };
 
-// One-way delays beyond the declared floors, as they would be if some track were the truth.
+// What is proved at one moment. Later, each edge of `frequency` moves outwards by at most `drift` a
+// nanosecond.
+struct Proved {
+  RawTime at{};
+  Interval offset;
+  Interval frequency;
+  double drift = 0;
+
+  // The nearest estimate that this allows.
+  [[nodiscard]] constexpr StateEstimate confine(const StateEstimate& state) const {
+    return {at, offset.clamp(state.offset_at(at)), frequency.clamp(state.frequency)};
+  }
+};
+
+// One-way delays beyond the declared floors, as they would be if some estimate were the truth.
 struct Delays {
   double to_host = 0;
   double to_guest = 0;
 
   [[nodiscard]] constexpr double round_trip() const { return to_host + to_guest; }
   [[nodiscard]] constexpr double asymmetry() const { return (to_guest - to_host) / 2; }
-  [[nodiscard]] constexpr Delays if_lead_rose(double rise) const { return {to_host - rise, to_guest + rise}; }
+  [[nodiscard]] constexpr Delays if_offset_rose(double rise) const {
+    return {to_host - rise, to_guest + rise};
+  }
 };
 
 [[nodiscard]] constexpr Delays least_of(const std::optional<Delays>& so_far, const Delays& next) {

@@ -1,4 +1,4 @@
-#include "sync/forecast.h"
+#include "sync/holdover_prediction.h"
 
 #include <cmath>
 
@@ -13,27 +13,27 @@ constexpr double kAheadNs = 1.2e9;
 // A gentler trend is more likely noise than warmth.
 constexpr double kIdleTrend = 8 * kPpb * 1e-9;
 
-// A drift this far from the trend has stepped, or is still being found.
+// A frequency this far from the trend has stepped, or is still being found.
 constexpr double kStep = 150 * kPpb;
 
 }  // namespace
 
 // A critically damped fit of a line, whose past fades.
-void Forecast::add(const Track& track) {
-  const double span = last_ ? real(track.at - *last_) : 0;
-  last_ = track.at;
-  const double surprise = track.drift - (level_ + trend_ * span);
-  if (span <= 0 || span > kMemoryNs || std::abs(surprise) > kStep) {
-    level_ = track.drift;
+void HoldoverPrediction::add(const StateEstimate& state) {
+  const double span = last_ ? real(state.at - *last_) : 0;
+  last_ = state.at;
+  const double innovation = state.frequency - (level_ + trend_ * span);
+  if (span <= 0 || span > kMemoryNs || std::abs(innovation) > kStep) {
+    level_ = state.frequency;
     trend_ = 0;
     return;
   }
   const double kept = std::exp(-span / kMemoryNs);
-  level_ += trend_ * span + (1 - kept * kept) * surprise;
-  trend_ += (1 - kept) * (1 - kept) * surprise / span;
+  level_ += trend_ * span + (1 - kept * kept) * innovation;
+  trend_ += (1 - kept) * (1 - kept) * innovation / span;
 }
 
-std::optional<double> Forecast::drift() const {
+std::optional<double> HoldoverPrediction::frequency() const {
   if (!last_) return std::nullopt;
   // A trend that is not believed is also taken back out of the level, which leaves a plain average.
   const double belief = trend_ * trend_ / (trend_ * trend_ + kIdleTrend * kIdleTrend);

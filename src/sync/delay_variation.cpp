@@ -1,4 +1,4 @@
-#include "sync/scatter.h"
+#include "sync/delay_variation.h"
 
 #include <algorithm>
 #include <cmath>
@@ -21,7 +21,7 @@ constexpr double kNearing = -0.4;
 
 }  // namespace
 
-void Scatter::add(Delays delays) {
+void DelayVariation::add(Delays delays) {
   for (std::size_t rank = 0; rank < std::min(exchanges_, kLeast); ++rank) {
     if (delays.to_host < least_[rank].to_host) std::swap(delays.to_host, least_[rank].to_host);
     if (delays.to_guest < least_[rank].to_guest) std::swap(delays.to_guest, least_[rank].to_guest);
@@ -30,7 +30,7 @@ void Scatter::add(Delays delays) {
   ++exchanges_;
 }
 
-void Scatter::end_round() {
+void DelayVariation::end_round() {
   if (std::exchange(exchanges_, 0) <= kLeast) return;
   const Delays span{least_.back().to_host - least_.front().to_host,
                     least_.back().to_guest - least_.front().to_guest};
@@ -39,7 +39,7 @@ void Scatter::end_round() {
   lopsidedness_ += (span.asymmetry() - lopsidedness_) / std::max(rounds_, kLeastMemory);
 }
 
-double Scatter::asymmetry(std::size_t rounds) const {
+double DelayVariation::asymmetry(std::size_t rounds) const {
   return lopsidedness_ * std::pow(static_cast<double>(rounds), kNearing);
 }
 
