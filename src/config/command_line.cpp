@@ -35,6 +35,7 @@ void apply_file(CLI::App& app, const std::string& file) {
   table.allow_only(names);
 
   for (const auto& [key, option] : keys) {
+    if (option->get_expected_max() == 0) static_cast<void>(table.boolean(key));  // A flag.
     const auto value = table.argument(key);
     if (!value || option->count() > 0) continue;
     try {
@@ -73,6 +74,14 @@ CLI::Validator between(double least, double most) {
     return fits ? std::string{} : fmt::format("{:?} is not a number from {}", text, range);
   };
   return {check, range};
+}
+
+CLI::Validator word_or(const std::string& word, const CLI::Validator& other) {
+  const auto check = [=](std::string& text) {
+    const std::string refusal = text == word ? "" : other(text);
+    return refusal.empty() ? refusal : fmt::format("{}, or {}", refusal, word);
+  };
+  return {check, fmt::format("{}|{}", word, other.get_description())};
 }
 
 CLI::Validator decimal() {

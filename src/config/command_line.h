@@ -15,6 +15,8 @@ namespace cotime::config {
 // Like CLI::Range, but it refuses "nan" too.
 [[nodiscard]] CLI::Validator between(double least, double most);
 
+[[nodiscard]] CLI::Validator word_or(const std::string& word, const CLI::Validator& other);
+
 // A transform for whole numbers, which CLI11 would read as octal after a leading zero.
 [[nodiscard]] CLI::Validator decimal();
 

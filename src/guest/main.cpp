@@ -28,14 +28,41 @@ void declare_timing(CLI::App& app, Options& options) {
          "The shared ring, the private lane, or both")
       ->check(config::one_of({"ring", "lane", "both"}))
       ->default_str("both");
-  app.add_option_function<double>(
-         "--sync-hz", [&](double hz) { options.sync.period = sync::period_for(hz); }, "Rounds a second")
-      ->check(config::between(1, 1024))
-      ->default_str("128");
+  app.add_option_function<std::string>(
+         "--sync-hz",
+         [&](const std::string& rate) {
+           options.sync.auto_rate = rate == "auto";
+           if (double hz = 0; CLI::detail::lexical_cast(rate, hz)) options.sync.period = sync::period_for(hz);
+         },
+         "Rounds a second; auto is 128 on an own oscillator, and down to 8 on a shared one")
+      ->check(config::word_or("auto", config::between(1, 1024)))
+      ->default_str("auto");
   for (const Path path : kPaths) {
     declare_floor(app, path, "host", options.sync.floors[path].to_host);
     declare_floor(app, path, "guest", options.sync.floors[path].to_guest);
   }
+}
+
+void declare_counter(CLI::App& app, Options& options) {
+  app.add_flag("--pauses-are-marked", options.pauses_are_marked,
+               "Declares that every freeze or jump of this guest's counter is marked first");
+  app.add_option_function<std::string>(
+         "--oscillator",
+         [&](const std::string& choice) {
+           if (choice == "shared") options.sync.oscillator = sync::OscillatorSetting::kShared;
+           if (choice == "own") options.sync.oscillator = sync::OscillatorSetting::kOwn;
+         },
+         "Whether the counter runs off the reference's crystal; auto asks the host")
+      ->check(config::one_of({"auto", "shared", "own"}))
+      ->default_str("auto");
+  app.add_option_function<double>(
+         "--max-unchecked-s",
+         [&](double seconds) {
+           options.sync.max_unchecked = std::chrono::round<Nanos>(std::chrono::duration<double>{seconds});
+         },
+         "How long after its last exchange a shared oscillator is still trusted")
+      ->check(config::between(0, 3600))
+      ->default_str("30");
   sync::Envelope& envelope = options.sync.envelope;
   app.add_option("--envelope-max-ppm", envelope.max_ppm, "The most by which the counter is fast or slow")
       ->check(config::between(1, 10'000));
@@ -59,8 +86,18 @@ void declare(CLI::App& app, Options& options) {
   app.add_option("--vmclock", options.vmclock, "A vmclock page; in a VM, /dev/vmclock0 if it exists");
   app.add_option("--counter", options.counter, "A counter file, where the hypervisor supplies one");
   declare_timing(app, options);
+  declare_counter(app, options);
   app.add_option("--fault-module", options.fault_module, "For simulation: a module that injects faults");
   app.add_option("--fault-argument", options.fault_argument, "Passed to the fault module");
+}
+
+// Whoever states an envelope knows of an oscillator that wanders. With "shared" it is the one to fall back
+// on.
+bool states_envelope(const CLI::App& app) {
+  return !app.get_options([](const CLI::Option* option) {
+               return option->get_single_name().starts_with("envelope-") && option->count() > 0;
+             })
+              .empty();
 }
 
 int run(int argc, const char* const* argv) {
@@ -71,6 +108,8 @@ int run(int argc, const char* const* argv) {
   if (options.regions.empty() != options.name.empty()) {
     throw BadInput("--regions and --name go together; in a VM, give neither");
   }
+  if (options.sync.oscillator == sync::OscillatorSetting::kAuto && states_envelope(app))
+    options.sync.oscillator = sync::OscillatorSetting::kOwn;
   spdlog::set_default_logger(spdlog::stderr_logger_mt("cotime-guest"));
   run_agent(options);
   return kExitFine;

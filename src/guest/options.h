@@ -21,7 +21,9 @@ struct Options {
   std::filesystem::path vmclock;                     // --vmclock
   std::filesystem::path chrony_socket;               // --chrony-socket: empty for no feed.
   PerPath<bool> paths{.ring = true, .lane = true};   // --transport ring|lane|both
-  sync::Settings sync;         // --sync-hz, --{ring,lane}-floor-to-{host,guest}-ns, --envelope-*
+  bool pauses_are_marked = false;                    // --pauses-are-marked
+  // --sync-hz, --oscillator, --max-unchecked-s, --{ring,lane}-floor-to-{host,guest}-ns, --envelope-*
+  sync::Settings sync;
   std::string fault_module;    // --fault-module
   std::string fault_argument;  // --fault-argument
 };

@@ -81,6 +81,12 @@ void log_reference(ReferenceState state) {
       return spdlog::error("the reference stepped; guests hold over");
     case ReferenceState::kOversteered:
       return spdlog::error("the reference broke its steering limit; guests hold over");
+    case ReferenceState::kTscWithdrawn:
+      return spdlog::error("the kernel has withdrawn the TSC; guests hold over until the host is rebooted");
+    case ReferenceState::kSourceChanged:
+      return spdlog::warn("the kernel's clock source changed; guests start from fresh evidence");
+    case ReferenceState::kSuspended:
+      return spdlog::warn("the host is being suspended, or was; guests start from fresh evidence");
   }
 }
 
@@ -126,8 +132,10 @@ void run_daemon(const Options& options) {
   records::HostInfo info{
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
       .timescale = reference.timescale(),
-      .steering_limit_ppm = options.steering_limit_ppm,
-      .translation = reference.measure_translation()};
+      .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
+      .translation = reference.measure_translation(),
+      .boot_id = transport::identity_of(platform::boot_id()),
+      .reference_on_tsc = !reference.steered() && platform::clock_sources().current == "tsc" ? 1U : 0U};
 
   // Time is served first: after a crash, the guests' bounds are growing.
   TimingLoop loop(options, reference, rosters, faults);

@@ -53,6 +53,12 @@ std::string_view name(records::ReferenceState state) {
       return "stepped";
     case records::ReferenceState::kOversteered:
       return "oversteered";
+    case records::ReferenceState::kTscWithdrawn:
+      return "tsc_withdrawn";
+    case records::ReferenceState::kSourceChanged:
+      return "source_changed";
+    case records::ReferenceState::kSuspended:
+      return "suspended";
   }
   return "unknown";
 }

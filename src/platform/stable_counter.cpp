@@ -30,19 +30,29 @@ bool processor_declares_invariant_tsc() {
 
 }  // namespace
 
+// It is called tsc-early for the first second or two of a boot, while its frequency is refined.
+bool ClockSources::tsc_withdrawn() const {
+  const std::string words = " " + available + " ";
+  return !available.empty() && words.find(" tsc ") == std::string::npos &&
+         words.find(" tsc-early ") == std::string::npos;
+}
+
+ClockSources clock_sources(const std::filesystem::path& sysfs) {
+  const auto words_of = [&](const char* file) {
+    std::ifstream list{sysfs / "devices/system/clocksource/clocksource0" / file};
+    std::string words;
+    for (std::string word; list >> word;) words += (words.empty() ? "" : " ") + word;
+    return words;
+  };
+  return {.current = words_of("current_clocksource"), .available = words_of("available_clocksource")};
+}
+
 void require_stable_counter(const std::filesystem::path& sysfs) {
-  std::ifstream list{sysfs / "devices/system/clocksource/clocksource0/available_clocksource"};
-  if (!list) {  // A sandbox without sysfs.
-    if (!processor_declares_invariant_tsc()) refuse("the processor does not declare it invariant");
-    return;
-  }
-  std::string offered;
-  for (std::string source; list >> source;) {
-    // It is called tsc-early for the first second or two of a boot, while its frequency is refined.
-    if (source == "tsc" || source == "tsc-early") return;
-    offered += " " + source;
-  }
-  refuse("the kernel does not offer it as a clock source, only" + offered);
+  const ClockSources sources = clock_sources(sysfs);
+  if (sources.available.empty() && !processor_declares_invariant_tsc())
+    refuse("the processor does not declare it invariant");
+  if (sources.tsc_withdrawn())
+    refuse("the kernel does not offer it as a clock source, only " + sources.available);
 }
 
 }  // namespace cotime::platform

@@ -2,8 +2,18 @@
 #pragma once
 
 #include <filesystem>
+#include <string>
 
 namespace cotime::platform {
+
+struct ClockSources {
+  std::string current;    // Both are empty in a sandbox without sysfs.
+  std::string available;  // With spaces between them.
+
+  [[nodiscard]] bool tsc_withdrawn() const;
+};
+
+[[nodiscard]] ClockSources clock_sources(const std::filesystem::path& sysfs = "/sys");
 
 // Throws std::runtime_error, with the remedy, unless it can. Takes microseconds, and disturbs no other CPU.
 void require_stable_counter(const std::filesystem::path& sysfs = "/sys");

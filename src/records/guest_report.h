@@ -8,6 +8,7 @@
 #include "base/path.h"
 #include "base/time.h"
 #include "records/sync_report.h"
+#include "records/vouching.h"
 
 namespace cotime::records {
 
@@ -38,7 +39,8 @@ struct GuestReport {
   PerPath<PathReport> paths;
   std::array<std::uint64_t, 8> discards{};  // By ptp::Discard.
   SyncReport sync;
-  std::array<std::uint64_t, 43> spare{};
+  Vouching vouching;
+  std::array<std::uint64_t, 41> spare{};
 };
 static_assert(sizeof(GuestReport) == 760);
 

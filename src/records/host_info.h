@@ -11,15 +11,23 @@
 
 namespace cotime::records {
 
-enum class ReferenceState : std::uint64_t { kFine, kUnreadable, kStepped, kOversteered };
+enum class ReferenceState : std::uint64_t {
+  kFine,
+  kUnreadable,
+  kStepped,
+  kOversteered,
+  kTscWithdrawn,   // The kernel no longer trusts the TSC, so no guest's counter can be trusted.
+  kSourceChanged,  // The kernel has just moved its clocks to another clock source.
+  kSuspended,      // The host is about to be suspended, or has just been.
+};
 
 // Written by the daemon ten times a second.
 struct HostInfo {
   std::uint64_t host_id = 0;    // The machine. It outlasts reboots.
-  std::uint64_t timescale = 0;  // The boot and the choice of reference.
+  std::uint64_t timescale = 0;  // The epoch: drawn at random when the reference's times stop comparing.
   std::uint64_t guest_id = 0;   // From the region's name; the clock identity in the guest's requests.
   std::uint64_t port = 0;
-  double steering_limit_ppm = 0;
+  double steering_limit_ppm = 0;                     // Of the reference, so 0 for `raw`.
   ReferenceState reference = ReferenceState::kFine;  // The daemon answers only while it is fine.
   // The daemon listens from each multiple of window_period, for window_length. Both are 0 if it always does.
   // If they are equal, it always listens too, and no guest may have more than one round in that period.
@@ -27,8 +35,10 @@ struct HostInfo {
   Nanos window_length{};
   double phase = 0;  // The guest's place in its period or window, from 0 to 1.
   Translation translation;
-  std::uint64_t serial = 0;  // Rises with each write, so it shows life even without a reference.
-  std::array<std::uint64_t, 17> spare{};
+  std::uint64_t serial = 0;   // Rises with each write, so it shows life even without a reference.
+  std::uint64_t boot_id = 0;  // The daemon's kernel. A process under the same one reads the same TSC.
+  std::uint64_t reference_on_tsc = 0;  // 1: the reference is `raw`, and the kernel's clock source is `tsc`.
+  std::array<std::uint64_t, 15> spare{};
 
   [[nodiscard]] bool sleeps() const { return window_length < window_period; }
 };

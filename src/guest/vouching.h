@@ -1,0 +1,35 @@
+// Decides what a guest may assume of its counter.
+//
+// A frozen counter cannot be seen from inside, and neither can the crystal behind it. So each assumption
+// needs somebody who is in a position to know: the host, for a launch that it made; the guest, if it is a
+// process on the host's own TSC; or the operator. What CPUID says is never asked, since a hypervisor can say
+// anything.
+#pragma once
+
+#include <cstdint>
+
+#include "records/host_info.h"
+#include "records/launch.h"
+#include "records/vouching.h"
+#include "sync/synchronizer.h"
+
+namespace cotime::guest {
+
+// What the agent knows without the host.
+struct OwnCounter {
+  bool pauses_are_marked = false;  // As the operator declares.
+  sync::OscillatorSetting oscillator = sync::OscillatorSetting::kAuto;
+  std::uint64_t boot_id = 0;  // As in HostInfo, if the agent is a process that reads the bare TSC; else 0.
+  std::uint64_t unsound = 0;  // 1 once its kernel has withdrawn the TSC.
+};
+
+struct Vouched {
+  sync::Assurances assurances;
+  records::Vouching causes;
+};
+
+// `launch` is all zero if the region has none, and `host` until a daemon has been seen.
+[[nodiscard]] Vouched vouch(const OwnCounter& own, const records::Launch& launch,
+                            const records::HostInfo& host);
+
+}  // namespace cotime::guest
