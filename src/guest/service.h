@@ -37,8 +37,6 @@ struct RoundRecord {
   records::GuestReport report;
   records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
   clock::Disruption disruption = clock::Disruption::kNone;
-  // The bound had aged past 1 us before this round's course was published, so readers saw HOLDOVER.
-  bool lapsed = false;
   std::size_t exchange_count = 0;  // Completed ones.
   std::array<ExchangeRecord, kMaxExchanges> exchanges;
 };

@@ -30,47 +30,43 @@ std::vector<json> StatusChanges::observe(const RoundRecord& round) {
     state_ = to;
   };
   const auto now = static_cast<State>(round.report.status);
-  // The count also reveals a dropout in rounds that the services fell too far behind to see.
-  const bool interrupted = round.lapsed || round.disruption != clock::Disruption::kNone ||
-                           (last_ && round.report.dropouts > last_->dropouts);
+  const records::GuestReport& report = round.report;
+  const records::Dropout& newest = report.history.numbered(report.dropouts);
+  // A dropout is given where it began, and again with its length where it ended.
+  const auto leave = [&](const records::Dropout& dropout, std::string_view cause) {
+    change(State::kHoldover, cause);
+    events.back()["began_ns"] = ns(dropout.began);
+  };
+  const auto settle = [&](State to, std::string_view cause, const records::Dropout& dropout) {
+    change(to, cause);
+    if (to == State::kSynced && report.dropouts > 0) events.back()["length_ns"] = dropout.length.count();
+  };
+
   if (!last_) {
-    change(interrupted && now == State::kSynced ? State::kHoldover : now, "agent_started");
-  } else if (state_ == State::kSynced && (interrupted || now != State::kSynced)) {
-    change(State::kHoldover, cause_of_loss(round));
-  } else if (state_ == State::kHoldover && round.report.epoch != last_->epoch) {
-    change(now, "new_epoch");
-  } else if (round.report.sync.needs_new_epoch > last_->sync.needs_new_epoch) {
+    const bool just_ended = report.dropouts > 0 && newest.length == report.time - newest.began;
+    change(just_ended ? State::kHoldover : now, "agent_started");
+  } else if (report.dropouts > last_->dropouts) {
+    // There may be several, in rounds that the services fell too far behind to see.
+    const std::uint64_t unlogged = std::min(report.dropouts - last_->dropouts, report.history.recent.size());
+    for (std::uint64_t number = report.dropouts - unlogged + 1; number <= report.dropouts; ++number) {
+      if (state_ != State::kSynced)
+        settle(State::kSynced, "bound_proved", report.history.numbered(number - 1));
+      leave(report.history.numbered(number), name(report.history.numbered(number).cause));
+    }
+  } else if (state_ == State::kHoldover && report.epoch != last_->epoch) {
+    settle(now, "new_epoch", newest);
+  } else if (report.sync.needs_new_epoch > last_->sync.needs_new_epoch) {
     change(now, "host_behind");
   }
-  if (state_ != now) change(now, state_ == State::kUnsynced ? "clock_set" : "bound_proved");
-
-  last_ = round.report;
-  rounds_unanswered_ = round.exchange_count == 0 ? rounds_unanswered_ + 1 : 0;
-  return events;
-}
-
-std::string_view StatusChanges::cause_of_loss(const RoundRecord& round) const {
-  switch (round.disruption) {
-    case clock::Disruption::kMarker:
-      return "marker";
-    case clock::Disruption::kHostAhead:
-      return "unmarked_pause";
-    case clock::Disruption::kWentBack:
-      return "counter_went_back";
-    case clock::Disruption::kAlarm:
-      return "reference_broke";
-    case clock::Disruption::kNone:
-      break;
+  if (report.wrong.count > last_.value_or(report).wrong.count) {
+    change(state_.value_or(now), "found_wrong");
+    events.back().update({{"began_ns", ns(report.wrong.from)},
+                          {"length_ns", (report.wrong.until - report.wrong.from).count()}});
   }
-  if (round.host.reference != records::ReferenceState::kFine) return "reference_broke";
-  if (round.report.sync.needs_new_epoch != 0) return "host_behind";
-  if (round.report.sync.contradictions > last_->sync.contradictions) return "contradiction";
-  if (!round.lapsed && round.report.rounds > last_->rounds + 1) return "unseen";
-  // No bound ages out in a few periods, so a lapse after a gap of more than that is the agent's own absence.
-  constexpr int kFewPeriods = 8;
-  if (round.lapsed && round.report.time - last_->time > kFewPeriods * round.report.period)
-    return "agent_held_up";
-  return rounds_unanswered_ > 0 ? "daemon_silent" : "no_clean_sample";
+  if (state_ != now) settle(now, state_ == State::kUnsynced ? "clock_set" : "bound_proved", newest);
+
+  last_ = report;
+  return events;
 }
 
 json StatusChanges::event(const RoundRecord& round, State to, std::string_view cause) const {

@@ -1,4 +1,4 @@
-// Finds the changes of status in a guest's rounds, and the cause of each. It does no I/O.
+// Finds the changes of status in a guest's rounds, from the counts in their reports. It does no I/O.
 #pragma once
 
 #include <boost/circular_buffer.hpp>
@@ -20,13 +20,11 @@ class StatusChanges {
  private:
   static constexpr std::size_t kExchangesKept = 24;  // Three rounds.
 
-  [[nodiscard]] std::string_view cause_of_loss(const RoundRecord& round) const;
   [[nodiscard]] nlohmann::json event(const RoundRecord& round, monitor::State to,
                                      std::string_view cause) const;
 
   std::optional<records::GuestReport> last_;
   std::optional<monitor::State> state_;
-  std::size_t rounds_unanswered_ = 0;  // In a row, before this round.
   boost::circular_buffer<ptp::Sample> recent_{kExchangesKept};
 };
 

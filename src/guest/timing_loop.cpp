@@ -67,14 +67,14 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       synchronizer_(options.sync),
       schedule_(options.sync.period),
       burst_(options.paths),
-      ledger_(drawn_at_random<std::uint64_t>(), earlier_report(*link_, writer), writer.current()),
-      exchanger_(writer.counter(), faults, ledger_.report().discards),
+      statistics_(drawn_at_random<std::uint64_t>(), earlier_report(*link_, writer), writer.current()),
+      exchanger_(writer.counter(), faults, statistics_.report().discards),
       region_(&link_->region()),
       unanswered_rounds_(kLostAfterRounds),
       rounds_(backlog_for(options.sync.period)) {
-  ledger_.report().period = options.sync.period;
-  ledger_.report().has_vmclock = options.vmclock.empty() ? 0 : 1;
-  report_.write(ledger_.report());
+  statistics_.report().period = options.sync.period;
+  statistics_.report().has_vmclock = options.vmclock.empty() ? 0 : 1;
+  report_.write(statistics_.report());
   if (writer.current().ceiling != Status::kUnsynced) synchronizer_.resume(writer.current());
 }
 
@@ -118,6 +118,8 @@ void TimingLoop::read_host() {
 }
 
 bool TimingLoop::disrupted() {
+  circumstances_.marker = region_->notice.marker.load();
+  circumstances_.alarm = region_->notice.alarm.load();
   const Disruption disruption = writer_.check();
   if (disruption == Disruption::kNone) return false;
   round_.disruption = disruption;
@@ -185,9 +187,9 @@ void TimingLoop::estimate() {
   unanswered_rounds_ = std::min(unanswered_rounds_ + 1, kLostAfterRounds);
   for (const ExchangeRecord& record : std::span(round_.exchanges).first(round_.exchange_count)) {
     const ptp::Sample& sample = record.sample;
-    ledger_.count_sample(sample);
+    statistics_.count_sample(sample);
     const auto discard = void_round ? ptp::Discard::kDisrupted : synchronizer_.observe(sample);
-    if (discard) ++ledger_.report().discards[static_cast<std::size_t>(*discard)];
+    if (discard) ++statistics_.report().discards[static_cast<std::size_t>(*discard)];
     if (void_round) continue;
     unanswered_rounds_ = 0;
     schedule_.heard(sample);
@@ -199,8 +201,10 @@ void TimingLoop::publish() {
   const clock::Course next = synchronizer_.steer(before, writer_.next_switch());
   writer_.publish(next);
 
-  round_.lapsed = ledger_.count_round(before, next, synchronizer_.diagnostics());
-  records::GuestReport& report = ledger_.report();
+  circumstances_.disruption = round_.disruption;
+  circumstances_.reference_is_fine = round_.host.reference == records::ReferenceState::kFine;
+  statistics_.count_round(before, next, synchronizer_.diagnostics(), circumstances_);
+  records::GuestReport& report = statistics_.report();
   report.disruptions = writer_.disruptions();
   report.host_time = schedule_.host_time_at(next.slew.anchor);
   link_->region().report.write(report);

@@ -9,11 +9,12 @@
 #include "base/handoff.h"
 #include "clock/writer.h"
 #include "guest/exchanger.h"
-#include "guest/ledger.h"
 #include "guest/link.h"
 #include "guest/meeting.h"
 #include "guest/options.h"
 #include "guest/rounds.h"
+#include "guest/service.h"
+#include "guest/statistics.h"
 #include "platform/core_changer.h"
 #include "sync/synchronizer.h"
 #include "transport/latest.h"
@@ -66,7 +67,8 @@ class TimingLoop {
   Vigil vigil_;
   Attendance attendance_;
   platform::CoreChanger cores_;
-  Ledger ledger_;
+  Statistics statistics_;
+  Statistics::Circumstances circumstances_;
   Exchanger exchanger_;
   RoundRecord round_;
   const transport::GuestRegion* region_;

@@ -7,6 +7,7 @@
 
 #include "base/path.h"
 #include "base/time.h"
+#include "records/dropouts.h"
 #include "records/sync_report.h"
 #include "records/vouching.h"
 
@@ -18,7 +19,7 @@ struct PathReport {
   Nanos residence_to_guest{};
 };
 
-// Written by the agent after each round. Counts start with the agent.
+// Written by the agent after each round. Counts outlast the agent, and start when the guest boots.
 struct GuestReport {
   std::uint64_t agent_id = 0;  // Drawn at the agent's start.
   std::uint64_t rounds = 0;
@@ -40,7 +41,15 @@ struct GuestReport {
   std::array<std::uint64_t, 8> discards{};  // By ptp::Discard.
   SyncReport sync;
   Vouching vouching;
-  std::array<std::uint64_t, 41> spare{};
+  std::uint64_t first_agent_id = 0;  // Of the agent with which the counts started.
+  // Readers stay SYNCED up to here with no more help, while the Notice has these two words. 0 if not SYNCED.
+  HostTime synced_until{};
+  std::uint64_t marker = 0;
+  std::uint64_t alarm = 0;
+  Nanos round_trip{};  // The least of the last answered round, less the residence.
+  DropoutHistory history;
+  WrongStretches wrong;
+  std::array<std::uint64_t, 10> spare{};
 };
 static_assert(sizeof(GuestReport) == 760);
 

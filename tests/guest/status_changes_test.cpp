@@ -25,10 +25,10 @@ class StatusChangesTest : public testing::Test {
     std::vector<std::string> summaries;
     for (const nlohmann::json& event : changes.observe(round))
       summaries.push_back(event.at("to").get<std::string>() + " " + event.at("cause").get<std::string>());
-    round.lapsed = false;
-    round.disruption = clock::Disruption::kNone;
     return summaries;
   }
+
+  void drop_out(records::Cause cause) { round.report.history.numbered(++round.report.dropouts) = {cause}; }
 
   StatusChanges changes;
   RoundRecord round;
@@ -37,45 +37,35 @@ class StatusChangesTest : public testing::Test {
 TEST_F(StatusChangesTest, ASteadyGuestHasNoEvents) { EXPECT_THAT(step(), IsEmpty()); }
 
 TEST_F(StatusChangesTest, ALapseThatItsOwnRoundEndsIsStillLogged) {
-  round.report.time += 2s;
-  round.lapsed = true;
+  drop_out(records::Cause::kAgentHeldUp);
   EXPECT_THAT(step(), ElementsAre("HOLDOVER agent_held_up", "SYNCED bound_proved"));
 }
 
-TEST_F(StatusChangesTest, ADropoutInRoundsThatWereMissedIsLoggedWithoutAGuessAtItsCause) {
-  round.report.rounds += 100;
-  ++round.report.dropouts;
-  EXPECT_THAT(step(), ElementsAre("HOLDOVER unseen", "SYNCED bound_proved"));
+TEST_F(StatusChangesTest, DropoutsInRoundsThatWereMissedKeepTheirCauses) {
+  drop_out(records::Cause::kMarker);
+  drop_out(records::Cause::kContradiction);
+  EXPECT_THAT(step(), ElementsAre("HOLDOVER marker", "SYNCED bound_proved", "HOLDOVER contradiction",
+                                  "SYNCED bound_proved"));
 }
 
 TEST_F(StatusChangesTest, AnOutageIsOneEventHoweverLong) {
-  round.exchange_count = 0;
-  EXPECT_THAT(step(), IsEmpty());
   round.report.status = 1;
-  round.lapsed = true;
+  drop_out(records::Cause::kDaemonSilent);
   EXPECT_THAT(step(), ElementsAre("HOLDOVER daemon_silent"));
   EXPECT_THAT(step(), IsEmpty());
 }
 
-TEST_F(StatusChangesTest, ADisruptionOutranksTheLapseThatItCauses) {
-  round.disruption = clock::Disruption::kHostAhead;
-  round.lapsed = true;
-  round.report.status = 1;
-  EXPECT_THAT(step(), ElementsAre("HOLDOVER unmarked_pause"));
-}
-
-TEST_F(StatusChangesTest, AContradictionIsToldFromSlowExchanges) {
-  round.report.status = 1;
-  EXPECT_THAT(step(), ElementsAre("HOLDOVER no_clean_sample"));
-  round.report.status = 2;
-  EXPECT_THAT(step(), ElementsAre("SYNCED bound_proved"));
-  round.report.status = 1;
-  ++round.report.sync.contradictions;
-  EXPECT_THAT(step(), ElementsAre("HOLDOVER contradiction"));
+TEST_F(StatusChangesTest, AStretchThatWasFoundWrongIsLoggedWithItsEnds) {
+  round.report.wrong = {1, HostTime{5s}, HostTime{7s}};
+  const nlohmann::json event = changes.observe(round).at(0);
+  EXPECT_EQ(event.at("cause"), "found_wrong");
+  EXPECT_EQ(event.at("began_ns"), 5'000'000'000);
+  EXPECT_EQ(event.at("length_ns"), 2'000'000'000);
+  EXPECT_THAT(step(), IsEmpty());
 }
 
 TEST_F(StatusChangesTest, TheWaitForANewEpochIsLoggedThoughTheStatusStays) {
-  round.disruption = clock::Disruption::kAlarm;
+  drop_out(records::Cause::kReferenceBroke);
   round.report.status = 1;
   EXPECT_THAT(step(), ElementsAre("HOLDOVER reference_broke"));
   round.report.sync.needs_new_epoch = 1;

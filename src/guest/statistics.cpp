@@ -1,0 +1,143 @@
+#include "guest/statistics.h"
+
+#include <utility>
+
+namespace cotime::guest {
+namespace {
+
+using clock::Disruption;
+using clock::Status;
+using records::Cause;
+
+constexpr Nanos kBucket = std::chrono::seconds{30};
+
+bool synced_at(const clock::Course& course, RawTime now) {
+  return clock::reading_at(course, now).status == Status::kSynced;
+}
+
+// The counter's last value at which the course says SYNCED, to a part in a thousand and never too late.
+RawTime end_of_synced(const clock::Course& course) {
+  constexpr Nanos kLongest = std::chrono::hours{24};
+  constexpr int kHalvings = 10;
+  const RawTime start = course.slew.anchor;
+  Nanos step = std::chrono::milliseconds{1};
+  while (step < kLongest && synced_at(course, start + step)) step *= 4;
+  RawTime synced = start;
+  for (int halving = 0; halving < kHalvings + 2; ++halving) {
+    step /= 2;
+    if (synced_at(course, synced + step)) synced += step;
+  }
+  return synced;
+}
+
+}  // namespace
+
+Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
+                       const clock::Course& course)
+    : report_(earlier.value_or(records::GuestReport{.first_agent_id = agent_id})),
+      earlier_contradictions_(report_.sync.contradictions),
+      published_(course),
+      ever_synced_(course.ceiling == Status::kSynced || report_.dropouts > 0),
+      widest_before_(report_.widest_recent_error) {
+  report_.agent_id = agent_id;
+}
+
+void Statistics::count_sample(const ptp::Sample& sample) {
+  records::PathReport& path = report_.paths[sample.path];
+  ++path.exchanges;
+  path.residence_to_host += sample.residence_to_host;
+  path.residence_to_guest += sample.residence_to_guest;
+  last_sample_ = sample.t2;
+  quickest_in_round_ = std::min(quickest_in_round_, (sample.t2 - sample.t3) - (sample.t1 - sample.t4) -
+                                                        sample.residence_to_host - sample.residence_to_guest);
+}
+
+void Statistics::count_round(const clock::Course& before, const clock::Course& next,
+                             const records::SyncReport& diagnostics, const Circumstances& circumstances) {
+  const RawTime start = published_.slew.anchor;
+  const RawTime now = next.slew.anchor;
+  const Nanos elapsed = std::max(now - start, Nanos::zero());
+  const clock::Reading aged = clock::reading_at(before, now);
+  const clock::Reading fresh = clock::reading_at(next, now);
+  const bool was_synced = synced_at(published_, start);
+  const bool is_synced = fresh.status == Status::kSynced;
+  const bool lapsed = was_synced && aged.status != Status::kSynced;
+
+  if (lapsed || (was_synced && !is_synced)) {
+    const RawTime aged_out = std::min(end_of_synced(published_), start + elapsed);
+    report_.outside_synced += start + elapsed - aged_out;
+    // A disruption came at some moment since the last round, which the counter cannot tell.
+    const bool disrupted = circumstances.disruption != Disruption::kNone;
+    begin_dropout(cause_of_dropout(diagnostics, circumstances, elapsed),
+                  clock::time_at(published_, disrupted ? start : aged_out));
+  } else if (!was_synced && ever_synced_) {
+    report_.outside_synced += elapsed;
+  }
+  if (ever_synced_ && next.epoch != before.epoch) follow_epoch(fresh.time - aged.time);
+  if (is_synced) end_dropout(fresh.time);
+  if (ever_synced_) note_error(std::max(aged.error, fresh.error), elapsed);
+  ever_synced_ = ever_synced_ || is_synced;
+  published_ = next;
+  first_round_ = false;
+  unanswered_rounds_ = quickest_in_round_ == kUnbounded ? unanswered_rounds_ + 1 : 0;
+
+  ++report_.rounds;
+  report_.time = fresh.time;
+  report_.status = static_cast<std::int64_t>(fresh.status);
+  report_.error = fresh.error;
+  report_.synced_until = is_synced ? clock::time_at(next, end_of_synced(next)) : HostTime{};
+  report_.marker = circumstances.marker;
+  report_.alarm = circumstances.alarm;
+  report_.widest_recent_error = std::max({widest_before_, widest_in_bucket_, fresh.error});
+  report_.epoch = next.epoch;
+  report_.since_last_sample = last_sample_ ? std::max(now - *last_sample_, Nanos::zero()) : kUnbounded;
+  if (unanswered_rounds_ == 0) report_.round_trip = std::exchange(quickest_in_round_, kUnbounded);
+  report_.sync = diagnostics;
+  report_.sync.contradictions += earlier_contradictions_;
+}
+
+void Statistics::count_wrong_stretch(HostTime from, HostTime until) {
+  report_.wrong = {report_.wrong.count + 1, from, until};
+}
+
+Cause Statistics::cause_of_dropout(const records::SyncReport& diagnostics, const Circumstances& circumstances,
+                                   Nanos elapsed) const {
+  if (circumstances.disruption == Disruption::kMarker) return Cause::kMarker;
+  if (circumstances.disruption == Disruption::kHostAhead) return Cause::kUnmarkedPause;
+  if (circumstances.disruption == Disruption::kWentBack) return Cause::kCounterWentBack;
+  if (circumstances.disruption != Disruption::kNone || !circumstances.reference_is_fine)
+    return Cause::kReferenceBroke;
+  if (diagnostics.needs_new_epoch != 0) return Cause::kHostBehind;
+  if (diagnostics.contradictions + earlier_contradictions_ > report_.sync.contradictions)
+    return Cause::kContradiction;
+  if (first_round_) return Cause::kAgentDown;
+  // One round without an answer, or one that is late by less than a period, is everyday luck.
+  if (unanswered_rounds_ > 1) return Cause::kDaemonSilent;
+  return elapsed > 2 * report_.period ? Cause::kAgentHeldUp : Cause::kNoCleanSample;
+}
+
+void Statistics::begin_dropout(Cause cause, HostTime began) {
+  ++report_.history.by_cause[static_cast<std::size_t>(cause)];
+  report_.history.numbered(++report_.dropouts) = {cause, began};
+}
+
+void Statistics::end_dropout(HostTime ended) {
+  records::Dropout& last = report_.history.numbered(report_.dropouts);
+  if (report_.dropouts > 0 && last.length == kUnbounded)
+    last.length = std::max(ended - last.began, Nanos::zero());
+}
+
+void Statistics::follow_epoch(Nanos step) {
+  for (records::Dropout& dropout : report_.history.recent) dropout.began += step;
+}
+
+void Statistics::note_error(Nanos error, Nanos elapsed) {
+  bucket_age_ += elapsed;
+  if (bucket_age_ >= kBucket) {
+    widest_before_ = std::exchange(widest_in_bucket_, Nanos::zero());
+    bucket_age_ = Nanos::zero();
+  }
+  widest_in_bucket_ = std::max(widest_in_bucket_, error);
+}
+
+}  // namespace cotime::guest

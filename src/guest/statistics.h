@@ -1,0 +1,64 @@
+// Keeps the guest's report, as its applications experienced the clock. No I/O and no clock.
+//
+// A dropout is every leaving of SYNCED. Readers age the bound themselves, so one can begin and end between
+// two rounds without any HOLDOVER being published. It is therefore judged from the course that readers had.
+#pragma once
+
+#include <optional>
+
+#include "clock/course.h"
+#include "clock/writer.h"
+#include "ptp/sample.h"
+#include "records/guest_report.h"
+
+namespace cotime::guest {
+
+class Statistics {
+ public:
+  // What a round met besides its samples.
+  struct Circumstances {
+    clock::Disruption disruption = clock::Disruption::kNone;
+    bool reference_is_fine = true;
+    // The Notice's words, loaded before the round's last check for a disruption.
+    std::uint64_t marker = 0;
+    std::uint64_t alarm = 0;
+  };
+
+  // `earlier` is the last report of an agent whose page this one has taken over. Its counts go on, so a
+  // dropout cannot vanish between two scrapes.
+  Statistics(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
+             const clock::Course& course);
+
+  // The caller keeps `period`, `discards`, `disruptions` and what is said of the counter.
+  [[nodiscard]] records::GuestReport& report() { return report_; }
+
+  void count_sample(const ptp::Sample& sample);
+
+  // `before` is the course that readers had until `next` took over.
+  void count_round(const clock::Course& before, const clock::Course& next,
+                   const records::SyncReport& diagnostics, const Circumstances& circumstances);
+
+  void count_wrong_stretch(HostTime from, HostTime until);
+
+ private:
+  [[nodiscard]] records::Cause cause_of_dropout(const records::SyncReport& diagnostics,
+                                                const Circumstances& circumstances, Nanos elapsed) const;
+  void begin_dropout(records::Cause cause, HostTime began);
+  void end_dropout(HostTime ended);
+  void follow_epoch(Nanos step);
+  void note_error(Nanos error, Nanos elapsed);
+
+  records::GuestReport report_;
+  std::uint64_t earlier_contradictions_ = 0;
+  clock::Course published_;
+  bool ever_synced_ = false;
+  bool first_round_ = true;
+  std::optional<RawTime> last_sample_;
+  Nanos quickest_in_round_ = kUnbounded;
+  std::uint64_t unanswered_rounds_ = 0;  // In a row, before this one.
+  Nanos bucket_age_{};
+  Nanos widest_in_bucket_{};
+  Nanos widest_before_{};
+};
+
+}  // namespace cotime::guest
