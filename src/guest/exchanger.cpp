@@ -52,6 +52,7 @@ Outcome Exchanger::run(const Link& link, const ptp::Association& association, co
   if (exchange.complete()) {
     record.sample = exchange.sample();
     record.sample.hurried = attempt.hurried;
+    faults_.exchanged(record.sample);
   } else {
     ++count_of(discards_, ptp::Discard::kTimeout);
   }

@@ -10,6 +10,10 @@
 #include "base/path.h"
 #include "base/time.h"
 
+namespace cotime::ptp {
+struct Sample;
+}  // namespace cotime::ptp
+
 namespace cotime::platform {
 
 enum class Point : std::uint8_t {
@@ -59,6 +63,9 @@ class FaultPoints {
   // The path is meaningful inside an exchange. The port is meaningful in the daemon from
   // kBeforeServeStamp on; a ring message's sender is not known before.
   virtual void at(Point /*point*/, Path /*path*/ = Path::kRing, std::uint16_t /*port*/ = 0) {}
+
+  // The agent completed an exchange.
+  virtual void exchanged(const ptp::Sample& /*sample*/) {}
 
   // The daemon gave a port to the guest of this name. Not called on the timing thread.
   virtual void assigned(std::uint16_t /*port*/, const std::string& /*guest*/) {}

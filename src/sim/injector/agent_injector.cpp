@@ -55,12 +55,24 @@ class AgentInjector final : public platform::FaultPoints {
       do_more(point, path);
   }
 
+  void exchanged(const ptp::Sample& sample) override {
+    const Burst next = Burst::of(stage_.board.now(), sample);
+    if (burst_ && burst_->absorb(next)) return;
+    end_burst();
+    burst_ = next;
+  }
+
  private:
+  void end_burst() {
+    if (const auto burst = std::exchange(burst_, std::nullopt)) board_.bursts.push(*burst);
+  }
+
   // An exchange that times out skips some points, and so may a publication. A stall that was meant for
   // one of those lands at the last point instead.
   [[gnu::noinline]] void do_more(Point point, Path path) {
     switch (point) {
       case Point::kRoundBegin:
+        end_burst();
         board_.round_starts.push(stage_.board.now());
         return;
       case Point::kExchangeBegin:
@@ -70,6 +82,7 @@ class AgentInjector final : public platform::FaultPoints {
         land_stalls(Point::kBeforeSendStamp, point);
         return;
       case Point::kPublishEnd:
+        end_burst();
         land_stalls(Point::kPublishBegin, point);
         return;
       default:
@@ -117,6 +130,7 @@ class AgentInjector final : public platform::FaultPoints {
 
   std::array<Plan, kPoints> plans_ = kIdle;
   std::array<DrawnStall, kPoints> stalls_{};
+  std::optional<Burst> burst_;
   Stage& stage_;
   GuestBoard& board_;
   FaultDraws draws_;

@@ -64,6 +64,7 @@ struct GuestBoard {
   std::atomic<int> reader_wait_status;  // Of the reader in the second process, likewise.
   std::atomic<bool> logs_begun;
   Tape<Nanos, 2048> round_starts;
+  Tape<Burst, 1024> bursts;
   Tape<Firing, 1024> firings;
   Hits agent_hits;
   Hits sender_hits;

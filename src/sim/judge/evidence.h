@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/calibration.h"
+#include "sim/judge/exchange_log.h"
 #include "sim/judge/reader_log.h"
 #include "sim/scenario/scenario.h"
 
@@ -67,6 +68,7 @@ struct GuestEvidence {
   std::vector<ReaderLog> readers;
   std::vector<Nanos> round_starts;  // In time order.
   std::vector<Firing> firings;      // In time order.
+  ExchangeLog exchanges;
   std::vector<PathSample> paths;
   std::vector<CalibrationCall> calibration;  // In time order.
   std::optional<Usage> agent;

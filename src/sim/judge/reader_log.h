@@ -38,6 +38,7 @@ struct Observation {
   HostTime after{};
   clock::Reading reading;
   std::uint32_t disruptions = 0;
+  HostTime synced_until{};  // From cotime_synced_until, just after the reading; zero if it was not asked.
 };
 
 enum class Check : std::uint8_t { kOrder, kSlewing, kSynced, kHoldover, kOvershoot };

@@ -205,8 +205,10 @@ void Conductor::after_strike(std::size_t index) {
 void Conductor::before_restore(const Event& event) {
   if (const auto* const pause = event.as<Pause>())
     for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.end_pause(*pause); });
-  if (const auto* const kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions)
+  if (const auto* const kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions) {
     cast_.host.remove_regions();
+    for (const auto& guest : cast_.guests) guest.machine.vouch();
+  }
   if (is_one_of<Rogue>(event))
     for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.power_off(); });
 }

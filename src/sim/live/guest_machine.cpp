@@ -9,6 +9,8 @@
 #include "base/errors.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/applications.h"
+#include "transport/regions.h"
+#include "transport/vouchers.h"
 
 namespace cotime::sim {
 namespace {
@@ -25,7 +27,13 @@ Launch agent_launch(const Setting& setting, std::size_t guest) {
   launch.add("--state", Workspace::disk(machine));
   launch.add("--counter", Workspace::counter(machine));
   launch.add("--vmclock", Workspace::vmclock(machine));
-  launch.add("--sync-hz", fmt::to_string(setup.sync_hz));
+  launch.add("--sync-hz", setup.auto_rate ? "auto" : fmt::to_string(setup.sync_hz));
+  if (setup.max_unchecked) launch.add("--max-unchecked-s", fmt::to_string(in_seconds(*setup.max_unchecked)));
+  if (const auto& envelope = setup.envelope) {
+    launch.add("--envelope-max-ppm", fmt::to_string(envelope->max_ppm));
+    launch.add("--envelope-step-ppm", fmt::to_string(envelope->step_ppm));
+    launch.add("--envelope-ramp-ppm-per-s", fmt::to_string(envelope->ramp_ppm_per_s));
+  }
   for (const Path path : kPaths) {
     launch.add(fmt::format("--{}-floor-to-host-ns", name(path)), std::to_string(setup.floor_to_host.count()));
     launch.add(fmt::format("--{}-floor-to-guest-ns", name(path)),
@@ -86,7 +94,7 @@ void GuestMachine::end_pause(const Pause& pause) {
   if (holds.frozen == 0 && frozen_at_) counter_.set(*std::exchange(frozen_at_, std::nullopt));
   counter_.add(pause.jump);
   if (frozen_at_) *frozen_at_ += pause.jump;
-  if (pause.bumps_marker()) counter_.bump_marker();
+  if (pause.bumps_marker() && setting_.scenario.guests[number_].pauses_are_marked) counter_.bump_marker();
 }
 
 void GuestMachine::restore_applications() {
@@ -107,6 +115,15 @@ void GuestMachine::restore_agent() {
   agent_.set_stopped(holds.agent_hung > 0);
 }
 
+void GuestMachine::vouch() const {
+  if (!on_) return;
+  const auto folder = setting_.workspace.regions();
+  const auto path = transport::guest_path(folder, std::to_string(number_));
+  transport::Vouchers(folder).create<transport::GuestRegion>(path);
+  const platform::Mapping region(path, platform::Access::kWrite, sizeof(transport::GuestRegion));
+  region.as<transport::GuestRegion>().launch.write(setting_.scenario.guests[number_].launch());
+}
+
 void GuestMachine::boot() {
   const auto memory = Workspace::memory(setting_.workspace.guest(number_));
   std::filesystem::remove_all(memory);
@@ -115,6 +132,7 @@ void GuestMachine::boot() {
   board_.maximum.time_ns = 0;
   if (!first_boot_) first_boot_ = setting_.board.now();
   on_ = true;
+  vouch();
   applications_ = start_applications(setting_, number_);
   board_.applications = applications_.pid();
 }

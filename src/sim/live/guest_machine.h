@@ -35,6 +35,9 @@ class GuestMachine {
   [[nodiscard]] bool awaits_first_read() const;  // It has resumed, and its agent should not run yet.
   void restore_agent();
 
+  // Tells its region, which it makes if need be, what the host vouches for. Does nothing while it is off.
+  void vouch() const;
+
   // Unless it is held off, the next restore_agent() boots it again.
   void power_off();
 

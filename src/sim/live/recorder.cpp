@@ -58,6 +58,7 @@ void Recorder::inquire(std::size_t number, Nanos now) {
 void Recorder::collect(std::size_t guest) {
   GuestEvidence& evidence = evidence_.guests[guest];
   setting_.board.guest(guest).round_starts.drain_into(evidence.round_starts);
+  setting_.board.guest(guest).bursts.drain_into(evidence.exchanges.bursts);
   setting_.board.guest(guest).firings.drain_into(evidence.firings);
   cast_.guests[guest].calibration.collect(evidence.calibration);
 }
@@ -91,7 +92,7 @@ void Recorder::shut_down() {
     const GuestBoard& board = setting_.board.guest(guest);
     add_hits(board.agent_hits);
     add_hits(board.sender_hits);
-    if (const auto lost = board.round_starts.lost() + board.firings.lost(); lost > 0) {
+    if (const auto lost = board.round_starts.lost() + board.bursts.lost() + board.firings.lost(); lost > 0) {
       evidence_.failures.push_back(
           fmt::format("{} rounds or firings of guest {} came too fast to be recorded", lost, guest));
     }

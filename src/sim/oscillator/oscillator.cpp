@@ -72,15 +72,19 @@ Oscillator::Oscillator(const Scenario& scenario, const GuestSetup& setup, std::s
   Random random(scenario.seed, {kOscillatorStream, guest});
   double ppm = random.within(setup.frequency_ppm);
   const double phase = random.fraction() * kTurn;
+  const double wander = setup.shared_oscillator ? 0 : 1;
   double ramp = 0;
   Line last;
   for (const auto& [at, change] : changes_of(scenario, guest, with_pauses)) {
     const double passed = in_seconds(at - last.from);
-    ppm += ramp * passed + change.step_ppm + random.normal(setup.walk_ppb / 1000 * std::sqrt(passed));
+    ppm +=
+        ramp * passed + change.step_ppm + wander * random.normal(setup.walk_ppb / 1000 * std::sqrt(passed));
     ramp += change.ramp_ppm_per_s;
-    const double sine = setup.sine_ppm * std::sin(phase + kTurn * in_seconds(at) / setup.sine_period_s);
+    const double sine =
+        wander * setup.sine_ppm * std::sin(phase + kTurn * in_seconds(at) / setup.sine_period_s);
     last = {at, last.gained_ns + last.ppm * passed * 1000, std::clamp(ppm + sine, -kMaxPpm, kMaxPpm)};
-    lines_.push_back(last);
+    // A steady counter is one line, so that no rounding bends it.
+    if (lines_.empty() || last.ppm != lines_.back().ppm) lines_.push_back(last);
   }
 }
 
@@ -122,7 +126,10 @@ std::vector<platform::CounterSegment> Oscillator::counter_segments(std::uint64_t
   std::vector<platform::CounterSegment> segments;
   for (std::size_t index = 0; index == 0 || time_of(index - 1) < length_; ++index) {
     const Span span{time_of(index), time_of(index + 1)};
-    const double gain = (gained_ns_at(span.until) - gained_ns_at(span.at)) / 1e9 / in_seconds(span.length());
+    const Line& first = line_at(span.at);
+    const double gain = &first == &line_at(span.until) ? first.ppm * 1e-6
+                                                       : (gained_ns_at(span.until) - gained_ns_at(span.at)) /
+                                                             1e9 / in_seconds(span.length());
     segments.push_back({.scale = scale_with(tick_scale, gain)});
   }
   segments.front().start_ns = count_at(origin).count();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <random>
 
 #include "config/toml_file.h"
@@ -13,13 +14,37 @@ namespace {
 
 using config::Table;
 
+void override_assumptions(GuestSetup& setup, const Table& group) {
+  setup.shared_oscillator =
+      word_key<bool>(group, "oscillator", {"own", "shared"}).value_or(setup.shared_oscillator);
+  setup.pauses_are_marked = group.boolean("pauses_are_marked").value_or(setup.pauses_are_marked);
+  if (const auto seconds = group.number("max_unchecked_s", {0, 3600}))
+    setup.max_unchecked = Nanos{std::llround(*seconds * 1e9)};
+  const auto set = [&](std::string_view key, double sync::Envelope::* part, config::Limits limits) {
+    const auto value = group.number(key, limits);
+    if (!value) return;
+    setup.envelope = setup.envelope.value_or(sync::Envelope{});
+    *setup.envelope.*part = *value;
+  };
+  set("envelope_max_ppm", &sync::Envelope::max_ppm, {1, 10'000});
+  set("envelope_step_ppm", &sync::Envelope::step_ppm, {0, 1000});
+  set("envelope_ramp_ppm_per_s", &sync::Envelope::ramp_ppm_per_s, {0, 1000});
+}
+
+void override_rate(GuestSetup& setup, const Table& group) {
+  if (!group.has("sync_hz")) return;
+  setup.auto_rate = group.argument("sync_hz") == "auto";
+  setup.sync_hz = setup.auto_rate ? GuestSetup{}.sync_hz : group.number("sync_hz", {1, 1024}).value();
+}
+
 GuestSetup overridden(GuestSetup setup, const Table& group, Nanos length) {
   const auto set = [&](std::string_view key, double& value, config::Limits limits) {
     value = group.number(key, limits).value_or(value);
   };
   setup.start = seconds_key(group, "start").value_or(setup.start);
   if (setup.start >= length) group.refuse("start", "must be before the scenario's end");
-  set("sync_hz", setup.sync_hz, {1, 1024});
+  override_rate(setup, group);
+  override_assumptions(setup, group);
   set("reads_per_s", setup.reads_per_s, {0, 1e8});
   set("fires_per_s", setup.fires_per_s, {0, 10'000});
   set("sine_ppm", setup.sine_ppm, {0, 1000});
@@ -35,7 +60,8 @@ GuestSetup overridden(GuestSetup setup, const Table& group, Nanos length) {
 void apply_group(const Table& group, Scenario& scenario) {
   group.allow_only({"guests", "start", "sync_hz", "reads_per_s", "fires_per_s", "frequency_ppm",
                     "counter_start_s", "sine_ppm", "sine_period_s", "walk_ppb", "floor_to_host_ns",
-                    "floor_to_guest_ns"});
+                    "floor_to_guest_ns", "oscillator", "pauses_are_marked", "max_unchecked_s",
+                    "envelope_max_ppm", "envelope_step_ppm", "envelope_ramp_ppm_per_s"});
   const GuestSet selected = guests_key(group, scenario.guests.size());
   for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest) {
     if (selected[guest]) scenario.guests[guest] = overridden(scenario.guests[guest], group, scenario.length);
@@ -58,6 +84,20 @@ void add_events(const Table& top, Scenario& scenario) {
 std::uint64_t fresh_seed() { return std::random_device{}(); }
 
 }  // namespace
+
+sync::Settings GuestSetup::agent_settings() const {
+  const sync::Floors floors{floor_to_host, floor_to_guest};
+  return {.envelope = envelope.value_or(sync::Envelope{}),
+          .floors = {floors, floors},
+          .period = sync::period_for(sync_hz),
+          .auto_rate = auto_rate,
+          .oscillator = envelope ? sync::OscillatorSetting::kOwn : sync::OscillatorSetting::kAuto,
+          .max_unchecked = max_unchecked.value_or(sync::Settings{}.max_unchecked)};
+}
+
+records::Launch GuestSetup::launch() const {
+  return {.pauses_are_marked = pauses_are_marked ? 1U : 0U, .shared_oscillator = shared_oscillator ? 1U : 0U};
+}
 
 std::optional<Span> Event::occurrence_from(Nanos time) const {
   if (time >= span.until) return std::nullopt;

@@ -14,6 +14,8 @@
 #include "base/path.h"
 #include "base/time.h"
 #include "host/options.h"
+#include "records/launch.h"
+#include "sync/settings.h"
 
 namespace cotime::sim {
 
@@ -53,7 +55,12 @@ struct Range {
 
 struct GuestSetup {
   Nanos start{};
-  double sync_hz = 128;
+  double sync_hz = 128;    // With `auto_rate`, the rate on an own oscillator.
+  bool auto_rate = false;  // sync_hz = "auto".
+  bool shared_oscillator = false;
+  bool pauses_are_marked = true;
+  std::optional<Nanos> max_unchecked;      // Empty for the agent's default.
+  std::optional<sync::Envelope> envelope;  // Likewise.
   double reads_per_s = 50'000;
   double fires_per_s = 0;  // Actuator deadlines fall on second 0 + k / fires_per_s, for every guest alike.
   Range frequency_ppm{-80, 80};
@@ -63,6 +70,12 @@ struct GuestSetup {
   double walk_ppb = 2;
   Nanos floor_to_host{};
   Nanos floor_to_guest{};
+
+  // What the agent is told by its operator, and by the host.
+  [[nodiscard]] sync::Settings agent_settings() const;
+  [[nodiscard]] records::Launch launch() const;
+  // Whether its bound may rest on a shared oscillator.
+  [[nodiscard]] bool trusts_shared() const { return shared_oscillator && pauses_are_marked && !envelope; }
 };
 
 // Each enumeration lists its values in the order of the words in the file's reader.

@@ -17,11 +17,6 @@ constexpr double kWakeUpJitterNs = 40'000;
 constexpr Nanos kThinking = 2us;  // From the last exchange to steering.
 constexpr Nanos kLookGap = 100ms;
 
-sync::Settings settings_of(const GuestSetup& setup) {
-  const sync::Floors floors{setup.floor_to_host, setup.floor_to_guest};
-  return {.floors = {floors, floors}, .period = sync::period_for(setup.sync_hz)};
-}
-
 // One guest, whose agent takes the steps of guest::TimingLoop in the same order.
 class GuestRun {
  public:
@@ -30,7 +25,7 @@ class GuestRun {
         machine_(scenario, guest, daemon, evidence_.readers.emplace_back(kVirtualStart, scenario.length)),
         wire_(scenario, guest, machine_, daemon, all.hits),
         random_(scenario.seed, {kMachineStream, guest, 2}),
-        settings_(settings_of(scenario.guests.at(guest))),
+        settings_(scenario.guests.at(guest).agent_settings()),
         paths_(scenario.paths_in_use()),
         host_{.window_period = daemon.window_length() > 0ns ? host::Windows::kPeriod : 0ns,
               .window_length = daemon.window_length(),
@@ -90,6 +85,7 @@ class GuestRun {
           wire_.exchange(*attempt, std::exchange(warm, attempt->path) != attempt->path);
       agent.burst.finished(*attempt, outcome.sample.has_value(), outcome.took, outcome.saw_late_reply);
       if (outcome.sample) samples_.push_back(*outcome.sample);
+      if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample);
       stall += outcome.publishing_stall;
     }
     return stall;
