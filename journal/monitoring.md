@@ -15,7 +15,7 @@ before it was built:
 - An agent that has never heard from the host has no date, and would look dead.
 - A hostile guest can write any date.
 
-So a status is shown only if the record's checksum changes while the asker watches (`monitor/pulse.h`). That costs a
+So a status is shown only if the record's checksum changes while the asker watches (`monitor/heartbeat.h`). That costs a
 scrape one period of waiting, and 400 ms the first time that it meets a silent guest. Guests known to be silent are not
 waited for again, so a VM that is switched off does not slow every scrape. With 400 hosts scraped every 15 s, on a busy
 machine, a scrape took 14 ms at the median and 61 ms at worst.

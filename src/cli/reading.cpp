@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "base/errors.h"
-#include "monitor/sighting.h"
+#include "monitor/snapshot.h"
 
 namespace cotime::cli {
 

@@ -47,7 +47,7 @@ std::string reference_state(const std::vector<platform::Mapping>& mappings) {
 
 }  // namespace
 
-json survey_host(const fs::path& regions, monitor::Pulse& pulse) {
+json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   const std::vector<std::string> names = transport::guest_names(regions);
   json host{{"side", "host"}, {"regions", regions.string()}, {"guests", json::array()}};
   static_cast<void>(try_mapping<transport::RingRegion>(transport::ring_path(regions), host["ring"]));
@@ -66,11 +66,11 @@ json survey_host(const fs::path& regions, monitor::Pulse& pulse) {
     rows.push_back(guests.size() - 1);
   }
 
-  const std::vector<bool> alive = pulse.take(probes);
+  const std::vector<bool> alive = heartbeats.check(probes);
   bool serving = mappings.empty();  // With nobody to serve, a daemon that runs is all that can be asked.
   for (std::size_t i = 0; i < mappings.size(); ++i) {
     json& guest = guests[rows[i]];
-    guest.update(monitor::describe(monitor::sight(mappings[i].as<GuestRegion>(), alive[2 * i])));
+    guest.update(monitor::describe(monitor::snapshot_of(mappings[i].as<GuestRegion>(), alive[2 * i])));
     guest["served"] = static_cast<bool>(alive[2 * i + 1]);
     serving = serving || alive[2 * i + 1];
   }
@@ -104,7 +104,7 @@ json Subject::survey(const Command& command) {
   const bool clock_chosen = command.given("--clock") || clock_ != kDefaultClockPage;
   const bool host =
       command.given("--regions") || (!clock_chosen && !fs::exists(clock_) && fs::exists(regions_));
-  return host ? survey_host(regions_, pulse_) : survey_guest(clock_);
+  return host ? survey_host(regions_, heartbeats_) : survey_guest(clock_);
 }
 
 }  // namespace cotime::cli

@@ -5,12 +5,13 @@
 #include <nlohmann/json.hpp>
 
 #include "cli/command.h"
-#include "monitor/pulse.h"
+#include "monitor/heartbeat.h"
 
 namespace cotime::cli {
 
 // From the regions alone, so it needs neither the daemon nor the agents.
-[[nodiscard]] nlohmann::json survey_host(const std::filesystem::path& regions, monitor::Pulse& pulse);
+[[nodiscard]] nlohmann::json survey_host(const std::filesystem::path& regions,
+                                         monitor::Heartbeats& heartbeats);
 
 // From the clock page and the agent's control socket.
 [[nodiscard]] nlohmann::json survey_guest(const std::filesystem::path& clock);
@@ -26,7 +27,7 @@ class Subject {
  private:
   std::filesystem::path regions_;
   std::filesystem::path clock_;
-  monitor::Pulse pulse_;
+  monitor::Heartbeats heartbeats_;
 };
 
 }  // namespace cotime::cli

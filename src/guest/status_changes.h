@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "guest/service.h"
-#include "monitor/sighting.h"
+#include "monitor/snapshot.h"
 
 namespace cotime::guest {
 

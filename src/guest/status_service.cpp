@@ -5,7 +5,7 @@
 #include "base/errors.h"
 #include "control/control.h"
 #include "monitor/describe.h"
-#include "monitor/pulse.h"
+#include "monitor/heartbeat.h"
 #include "transport/regions.h"
 
 namespace cotime::guest {
@@ -30,10 +30,10 @@ json status_of(const ServiceContext& context) {
   const auto mapping = context.region();
   const auto& region = mapping->as<GuestRegion>();
   const auto alive =
-      monitor::Pulse{}.take({monitor::agent_probe("", region), monitor::daemon_probe("", region)});
+      monitor::Heartbeats{}.check({monitor::agent_probe("", region), monitor::daemon_probe("", region)});
   const auto host = region.host.read();
 
-  json status = monitor::describe(monitor::sight(region, alive[0]));
+  json status = monitor::describe(monitor::snapshot_of(region, alive[0]));
   status["pid"] = ::getpid();
   status["state_folder"] = std::filesystem::absolute(context.options.state).string();
   status["region"] = describe_region(*mapping);

@@ -11,7 +11,7 @@
 
 #include "base/errors.h"
 #include "host/metrics_families.h"
-#include "monitor/pulse.h"
+#include "monitor/heartbeat.h"
 
 namespace cotime::host {
 namespace {
@@ -40,26 +40,26 @@ class Collector final : public prometheus::Collectable {
   }
 
  private:
-  std::vector<NamedSighting> look_at(const std::vector<GuestView>& views) const {
+  std::vector<NamedSnapshot> look_at(const std::vector<GuestView>& views) const {
     std::vector<monitor::Probe> probes;
     probes.reserve(views.size());
     for (const GuestView& view : views)
       probes.push_back(monitor::agent_probe(view.name, view.region->as<GuestRegion>()));
-    const std::scoped_lock lock(pulse_mutex_);
-    const std::vector<bool> alive = pulse_.take(probes);
+    const std::scoped_lock lock(heartbeats_mutex_);
+    const std::vector<bool> alive = heartbeats_.check(probes);
 
-    std::vector<NamedSighting> guests;
+    std::vector<NamedSnapshot> guests;
     guests.reserve(views.size());
     for (std::size_t i = 0; i < views.size(); ++i)
-      guests.push_back({views[i].name, monitor::sight(views[i].region->as<GuestRegion>(), alive[i])});
+      guests.push_back({views[i].name, monitor::snapshot_of(views[i].region->as<GuestRegion>(), alive[i])});
     return guests;
   }
 
   Options options_;
   mutable std::mutex context_mutex_;
   const ServiceContext* context_;
-  mutable std::mutex pulse_mutex_;
-  mutable monitor::Pulse pulse_;
+  mutable std::mutex heartbeats_mutex_;
+  mutable monitor::Heartbeats heartbeats_;
 };
 
 class Metrics final : public Service {

@@ -111,18 +111,18 @@ void add_measurements(Families& out, const records::GuestReport& report) {
 }  // namespace
 
 std::vector<prometheus::MetricFamily> metric_families(const Options& options, const DaemonReport& daemon,
-                                                      const std::vector<NamedSighting>& guests) {
+                                                      const std::vector<NamedSnapshot>& guests) {
   Families out;
   add_daemon(out, options, daemon);
-  for (const auto& [name, sighting] : guests) {
+  for (const auto& [name, snapshot] : guests) {
     out.label_all({{"guest", name}});
     out.add("cotime_guest_status", "2 SYNCED, 1 HOLDOVER, 0 UNSYNCED, -1 stale, -2 garbled, -3 absent.",
-            static_cast<int>(sighting.state));
-    if (!sighting.report) continue;
+            static_cast<int>(snapshot.state));
+    if (!snapshot.report) continue;
     out.add("cotime_guest_has_marker", "1 if the guest has a vmclock or has been marked.",
-            sighting.has_marker);
-    add_counts(out, *sighting.report);
-    if (sighting.current()) add_measurements(out, *sighting.report);
+            snapshot.has_marker);
+    add_counts(out, *snapshot.report);
+    if (snapshot.current()) add_measurements(out, *snapshot.report);
   }
   return out.take();
 }

@@ -7,17 +7,17 @@
 #include <vector>
 
 #include "host/service.h"
-#include "monitor/sighting.h"
+#include "monitor/snapshot.h"
 
 namespace cotime::host {
 
-struct NamedSighting {
+struct NamedSnapshot {
   std::string name;
-  monitor::Sighting sighting;
+  monitor::Snapshot snapshot;
 };
 
 [[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(const Options& options,
                                                                     const DaemonReport& daemon,
-                                                                    const std::vector<NamedSighting>& guests);
+                                                                    const std::vector<NamedSnapshot>& guests);
 
 }  // namespace cotime::host

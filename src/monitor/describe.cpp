@@ -48,12 +48,12 @@ json measurements(const records::GuestReport& report) {
 
 }  // namespace
 
-json describe(const Sighting& sighting) {
-  json guest{{"status", name(sighting.state)}};
-  if (!sighting.report) return guest;
-  guest["has_marker"] = sighting.has_marker;
-  guest.update(counts(*sighting.report));
-  if (sighting.current()) guest.update(measurements(*sighting.report));
+json describe(const Snapshot& snapshot) {
+  json guest{{"status", name(snapshot.state)}};
+  if (!snapshot.report) return guest;
+  guest["has_marker"] = snapshot.has_marker;
+  guest.update(counts(*snapshot.report));
+  if (snapshot.current()) guest.update(measurements(*snapshot.report));
   return guest;
 }
 

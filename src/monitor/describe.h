@@ -3,13 +3,13 @@
 
 #include <nlohmann/json.hpp>
 
-#include "monitor/sighting.h"
+#include "monitor/snapshot.h"
 #include "ptp/sample.h"
 
 namespace cotime::monitor {
 
 // Always "status". Counts if there is a report, and measurements only if it is current.
-[[nodiscard]] nlohmann::json describe(const Sighting& sighting);
+[[nodiscard]] nlohmann::json describe(const Snapshot& snapshot);
 
 [[nodiscard]] nlohmann::json describe(const ptp::DiscardCounts& discards);
 

@@ -1,4 +1,4 @@
-#include "monitor/sighting.h"
+#include "monitor/snapshot.h"
 
 #include <cmath>
 #include <thread>
@@ -63,18 +63,18 @@ std::string_view name(records::ReferenceState state) {
   return "unknown";
 }
 
-Sighting sight(const transport::GuestRegion& region, bool alive) {
+Snapshot snapshot_of(const transport::GuestRegion& region, bool alive) {
   if (region.report.seal() == 0) return {};
-  Sighting sighting{.report = alive ? read_patiently(region) : region.report.read()};
-  if (sighting.report && !plausible(*sighting.report)) sighting.report.reset();
+  Snapshot snapshot{.report = alive ? read_patiently(region) : region.report.read()};
+  if (snapshot.report && !plausible(*snapshot.report)) snapshot.report.reset();
   if (!alive) {
-    sighting.state = State::kStale;
+    snapshot.state = State::kStale;
   } else {
-    sighting.state = sighting.report ? static_cast<State>(sighting.report->status) : State::kGarbled;
+    snapshot.state = snapshot.report ? static_cast<State>(snapshot.report->status) : State::kGarbled;
   }
-  sighting.has_marker = (sighting.report && sighting.report->has_vmclock != 0) ||
+  snapshot.has_marker = (snapshot.report && snapshot.report->has_vmclock != 0) ||
                         region.notice.marker.load(std::memory_order_relaxed) != 0;
-  return sighting;
+  return snapshot;
 }
 
 }  // namespace cotime::monitor

@@ -1,4 +1,4 @@
-#include "monitor/sighting.h"
+#include "monitor/snapshot.h"
 
 #include <gmock/gmock.h>
 #include <prometheus/text_serializer.h>
@@ -7,7 +7,7 @@
 #include "cli/status_text.h"
 #include "host/metrics_families.h"
 #include "monitor/describe.h"
-#include "monitor/pulse.h"
+#include "monitor/heartbeat.h"
 #include "support/fake_agent.h"
 
 namespace cotime::monitor {
@@ -18,21 +18,21 @@ using records::GuestReport;
 using testing::HasSubstr;
 using testing::Not;
 
-class SightingTest : public testing::Test {
+class SnapshotTest : public testing::Test {
  protected:
-  Sighting look() { return sight(*region, pulse.take({agent_probe("press", *region)})[0]); }
+  Snapshot look() { return snapshot_of(*region, heartbeats.check({agent_probe("press", *region)})[0]); }
 
-  static std::string exposition(const Sighting& sighting) {
-    return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {{"press", sighting}}));
+  static std::string exposition(const Snapshot& snapshot) {
+    return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {{"press", snapshot}}));
   }
 
   std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
-  Pulse pulse;
+  Heartbeats heartbeats;
 };
 
-TEST_F(SightingTest, AnUnusedRegionIsAbsent) { EXPECT_EQ(look().state, State::kAbsent); }
+TEST_F(SnapshotTest, AnUnusedRegionIsAbsent) { EXPECT_EQ(look().state, State::kAbsent); }
 
-TEST_F(SightingTest, AnAgentIsItsStatusOnlyWhileItWrites) {
+TEST_F(SnapshotTest, AnAgentIsItsStatusOnlyWhileItWrites) {
   auto agent = fake_agent(*region, synced_report());
   EXPECT_EQ(look().state, State::kSynced);
   agent = {};
@@ -41,55 +41,55 @@ TEST_F(SightingTest, AnAgentIsItsStatusOnlyWhileItWrites) {
   EXPECT_EQ(look().state, State::kSynced);
 }
 
-TEST_F(SightingTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
+TEST_F(SnapshotTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
   GuestReport report = synced_report();
   report.dropouts = 3;
   report.host_time = HostTime::max();  // No date can vouch for it.
   region->report.write(report);
-  const Sighting sighting = look();
+  const Snapshot snapshot = look();
 
-  EXPECT_EQ(describe(sighting).at("status"), "stale");
-  EXPECT_EQ(describe(sighting).at("dropouts"), 3);
-  EXPECT_FALSE(describe(sighting).contains("error_ns"));
-  EXPECT_THAT(exposition(sighting), HasSubstr("cotime_guest_status{guest=\"press\"} -1\n"));
-  EXPECT_THAT(exposition(sighting), HasSubstr("cotime_guest_dropouts_total{guest=\"press\"} 3\n"));
-  EXPECT_THAT(exposition(sighting), Not(HasSubstr("error_bound")));
+  EXPECT_EQ(describe(snapshot).at("status"), "stale");
+  EXPECT_EQ(describe(snapshot).at("dropouts"), 3);
+  EXPECT_FALSE(describe(snapshot).contains("error_ns"));
+  EXPECT_THAT(exposition(snapshot), HasSubstr("cotime_guest_status{guest=\"press\"} -1\n"));
+  EXPECT_THAT(exposition(snapshot), HasSubstr("cotime_guest_dropouts_total{guest=\"press\"} 3\n"));
+  EXPECT_THAT(exposition(snapshot), Not(HasSubstr("error_bound")));
 }
 
-TEST_F(SightingTest, AForgedPeriodCannotHoldUpALook) {
+TEST_F(SnapshotTest, AForgedPeriodCannotHoldUpALook) {
   GuestReport report = synced_report();
   report.period = Nanos::max();
   region->report.write(report);
   EXPECT_LT(agent_probe("press", *region).patience, 2s);
 }
 
-TEST_F(SightingTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
+TEST_F(SnapshotTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
   Probe probe{"key", [] { return 1; }, 100ms};
-  EXPECT_FALSE(pulse.take({probe})[0]);
+  EXPECT_FALSE(heartbeats.check({probe})[0]);
   int glances = 0;
   probe.seal = [&] { return ++glances > 0; };
-  EXPECT_FALSE(pulse.take({probe})[0]);
+  EXPECT_FALSE(heartbeats.check({probe})[0]);
   EXPECT_EQ(glances, 2);
 }
 
-TEST_F(SightingTest, SyncedWithAWideBoundIsGarbled) {
+TEST_F(SnapshotTest, SyncedWithAWideBoundIsGarbled) {
   GuestReport report = synced_report();
   report.error = 1001ns;
   const auto agent = fake_agent(*region, report);
   EXPECT_EQ(look().state, State::kGarbled);
 }
 
-TEST_F(SightingTest, AnUnboundedErrorIsInfinite) {
+TEST_F(SnapshotTest, AnUnboundedErrorIsInfinite) {
   GuestReport report = synced_report();
   report.status = 1;
   report.error = kUnbounded;
   region->report.write(report);
-  EXPECT_THAT(exposition(sight(*region, true)),
+  EXPECT_THAT(exposition(snapshot_of(*region, true)),
               HasSubstr("cotime_guest_error_bound_seconds{guest=\"press\"} +Inf"));
 }
 
 // Random words almost never pass as plausible, so the few fields that are checked are put right.
-TEST_F(SightingTest, AnyWellSealedRubbishCanBeShown) {
+TEST_F(SnapshotTest, AnyWellSealedRubbishCanBeShown) {
   using Words = transport::Image<GuestReport>::Words;
   const auto word = rc::gen::oneOf(rc::gen::resize(100, rc::gen::arbitrary<std::uint64_t>()),
                                    rc::gen::element<std::uint64_t>(0, 1, ~0ULL, 1ULL << 63, ~0ULL >> 1));
@@ -99,16 +99,16 @@ TEST_F(SightingTest, AnyWellSealedRubbishCanBeShown) {
     report.error = report.period = report.outside_synced = 1ns;
     report.sync.calibration.frequency_ppb = *rc::gen::element(0.0, 9e8, -9e8);
     region->report.write(report);
-    const Sighting sighting = sight(*region, true);
+    const Snapshot snapshot = snapshot_of(*region, true);
 
-    nlohmann::json guest = nlohmann::json::parse(describe(sighting).dump());
+    nlohmann::json guest = nlohmann::json::parse(describe(snapshot).dump());
     guest.update({{"name", "press"}, {"region", nlohmann::json::object()}});
     nlohmann::json survey{{"side", "host"},
                           {"daemon", {{"pid", 1}, {"serving", true}, {"reference", "fine"}}},
                           {"ring", nlohmann::json::object()},
                           {"guests", nlohmann::json::array({guest})}};
     RC_ASSERT(cli::status_text(survey).find("press  HOLDOVER") != std::string::npos);
-    RC_ASSERT(exposition(sighting).find("cotime_guest_status{guest=\"press\"} 1\n") != std::string::npos);
+    RC_ASSERT(exposition(snapshot).find("cotime_guest_status{guest=\"press\"} 1\n") != std::string::npos);
   }));
 }
 

@@ -1,4 +1,4 @@
-#include "monitor/pulse.h"
+#include "monitor/heartbeat.h"
 
 #include <algorithm>
 #include <thread>
@@ -35,7 +35,7 @@ Probe daemon_probe(const std::string& guest, const transport::GuestRegion& regio
   return {"daemon " + guest, seal, kDaemonPeriod + kGrace};
 }
 
-std::vector<bool> Pulse::take(const std::vector<Probe>& probes) {
+std::vector<bool> Heartbeats::check(const std::vector<Probe>& probes) {
   const auto start = std::chrono::steady_clock::now();
   std::vector<Stillness> before;
   for (const Probe& probe : probes) {

@@ -22,7 +22,7 @@ enum class State : std::int8_t {
 [[nodiscard]] std::string_view name(State state);
 [[nodiscard]] std::string_view name(records::ReferenceState state);
 
-struct Sighting {
+struct Snapshot {
   State state = State::kAbsent;
   // The last plausible report. Unless current(), only its counts still mean anything.
   std::optional<records::GuestReport> report;
@@ -32,7 +32,7 @@ struct Sighting {
   [[nodiscard]] bool current() const { return state >= State::kUnsynced; }
 };
 
-// `alive` is the agent's pulse.
-[[nodiscard]] Sighting sight(const transport::GuestRegion& region, bool alive);
+// `alive` is the agent's heartbeat.
+[[nodiscard]] Snapshot snapshot_of(const transport::GuestRegion& region, bool alive);
 
 }  // namespace cotime::monitor

@@ -25,11 +25,11 @@ struct Probe {
 [[nodiscard]] Probe agent_probe(const std::string& guest, const transport::GuestRegion& region);
 [[nodiscard]] Probe daemon_probe(const std::string& guest, const transport::GuestRegion& region);
 
-class Pulse {
+class Heartbeats {
  public:
   // For each probe, whether its record was written during this call. It waits for all of them at once, and
   // not at all for one that was already silent at the last call.
-  [[nodiscard]] std::vector<bool> take(const std::vector<Probe>& probes);
+  [[nodiscard]] std::vector<bool> check(const std::vector<Probe>& probes);
 
  private:
   struct Stillness {
