@@ -10,7 +10,6 @@
 #include "sim/live/janitor.h"
 #include "sim/live/live_run.h"
 #include "sim/report/report.h"
-#include "sim/scenario/random_faults.h"
 #include "sim/virtual/fleet.h"
 
 namespace cotime::sim {
@@ -55,6 +54,8 @@ void declare(CLI::App& app, Arguments& arguments) {
       ->check(CLI::Range(std::size_t{1}, kMaxHosts))
       ->needs(is_virtual);
   app.add_flag("--random-faults", arguments.fleet.random_faults, "Adds faults drawn from each host's seed");
+  app.add_flag("--random-paths", arguments.fleet.random_paths,
+               "Adds a path, a rate and a few interruptions drawn from each host's seed");
   app.add_flag("--print-scenario", arguments.print_scenario,
                "Prints the scenario with the drawn faults, and stops");
 }
@@ -79,7 +80,7 @@ int run(int argc, const char* const* argv) {
 
   const LiveOptions& live = arguments.live;
   const Scenario base = load_scenario(arguments.scenario, arguments.seed);
-  const Scenario scenario = arguments.fleet.random_faults ? with_random_faults(base) : base;
+  const Scenario scenario = scenario_for(base, arguments.fleet, 0);
   if (arguments.print_scenario)
     return std::fputs(scenario.text.c_str(), stdout) < 0 ? kExitCannotRun : kExitFine;
   require_writable(live.out);

@@ -11,6 +11,7 @@
 #include "base/errors.h"
 #include "sim/report/fleet_report.h"
 #include "sim/scenario/random_faults.h"
+#include "sim/scenario/random_paths.h"
 #include "sim/virtual/host_run.h"
 
 namespace cotime::sim {
@@ -18,12 +19,6 @@ namespace {
 
 // A run keeps the start of every round, at 8 bytes each.
 constexpr double kMostRounds = 2e8;
-
-Scenario scenario_for(const Scenario& base, const FleetOptions& options, std::size_t host) {
-  Scenario scenario = base;
-  scenario.seed += host;
-  return options.random_faults ? with_random_faults(scenario) : scenario;
-}
 
 void require_room(const Scenario& scenario, const FleetOptions& options) {
   if (options.hosts < 1 || options.hosts > kMaxHosts)
@@ -38,6 +33,13 @@ void require_room(const Scenario& scenario, const FleetOptions& options) {
 }
 
 }  // namespace
+
+Scenario scenario_for(const Scenario& base, const FleetOptions& options, std::size_t host) {
+  Scenario scenario = base;
+  scenario.seed += host;
+  if (options.random_paths) scenario = with_random_path(scenario);
+  return options.random_faults ? with_random_faults(scenario) : scenario;
+}
 
 int run_virtual(const Scenario& scenario, const FleetOptions& options) {
   require_room(scenario, options);
