@@ -7,8 +7,8 @@
 #include <vector>
 
 #include "base/errors.h"
+#include "store/host_replica.h"
 #include "store/samples.h"
-#include "store/vault.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::store {
@@ -28,8 +28,8 @@ void measure(std::uint64_t guests, bool slow, std::uint64_t saves) {
     return sim::disk::Faults{.slow = slow};
   });
 
-  Vault vault{folder.path()};
-  Vault::Time now;
+  HostReplica replica{folder.path()};
+  HostReplica::Time now;
   std::vector<double> times_ms;
   for (std::uint64_t version = 1; version <= saves; ++version) {
     for (std::uint64_t i = 0; i < guests; ++i) {
@@ -37,7 +37,7 @@ void measure(std::uint64_t guests, bool slow, std::uint64_t saves) {
           {.ticket = version, .guest = sample(i, 1).guest, .record = sample(i, version)});
     }
     const auto begun = Steady::now();
-    vault.serve(tenants, now += kCheckPeriod);
+    replica.serve(tenants, now += kCheckPeriod);
     times_ms.push_back(std::chrono::duration<double, std::milli>(Steady::now() - begun).count());
     if (stored_in(folder.path()).at(guests - 1).version != version) throw std::runtime_error("a save failed");
   }
@@ -45,8 +45,9 @@ void measure(std::uint64_t guests, bool slow, std::uint64_t saves) {
 
   constexpr int kIdleSeconds = 50;
   const std::clock_t before = std::clock();
-  for (const auto end = now + std::chrono::seconds{kIdleSeconds}; now < end; now += Vault::kPollPeriod) {
-    vault.serve(tenants, now);
+  for (const auto end = now + std::chrono::seconds{kIdleSeconds}; now < end;
+       now += HostReplica::kPollPeriod) {
+    replica.serve(tenants, now);
   }
   const double idle_percent =
       100.0 * static_cast<double>(std::clock() - before) / CLOCKS_PER_SEC / kIdleSeconds;

@@ -10,7 +10,7 @@
 
 #include "control/control.h"
 #include "guest/calibration_policy.h"
-#include "store/ledger.h"
+#include "store/reconciler.h"
 #include "transport/identity.h"
 
 namespace cotime::guest {
@@ -39,7 +39,7 @@ std::uint64_t random_ticket() {
 class CalibrationKeeper final : public Service {
  public:
   explicit CalibrationKeeper(const ServiceContext& context)
-      : context_(context), ledger_(transport::identity_of(context.options.identity), random_ticket()) {
+      : context_(context), reconciler_(transport::identity_of(context.options.identity), random_ticket()) {
     context.control.add("calibration.save", [this](const json&) { return save(); });
     context.control.add("calibration.show", [this](const json&) { return show(); }, control::Allow::kAnyone);
     disk_thread_ = std::jthread([this](const std::stop_token& stop) { keep_own_copy(stop); });
@@ -58,7 +58,7 @@ class CalibrationKeeper final : public Service {
     const Lock lock{mutex_};
     exchange();
     const records::GuestReport report = context_.report();
-    if (!saving_ && ledger_.heard_both() && automatic_.due(report, stored_calibration(), Steady::now())) {
+    if (!saving_ && reconciler_.heard_both() && automatic_.due(report, stored_calibration(), Steady::now())) {
       try {
         draft(report.sync.calibration);
       } catch (const std::runtime_error& error) {
@@ -69,51 +69,51 @@ class CalibrationKeeper final : public Service {
 
  private:
   void keep_own_copy(const std::stop_token& stop) {
-    store::Shelf shelf{context_.options.state};
+    store::LocalStore local{context_.options.state};
     while (!stop.stop_requested()) {
-      shelf.load();
+      local.load();
       Lock lock{mutex_};
-      ledger_.observe_own_disk(shelf.records(), std::nullopt);
+      reconciler_.observe_own_disk(local.records(), std::nullopt);
       exchange();
-      const Record newest = ledger_.newest();
+      const Record newest = reconciler_.newest();
       lock.unlock();
 
-      const bool offered = newest.version > 0 && shelf.loaded();
-      store::Outcome outcome = shelf.sync({&newest, offered ? 1U : 0U});
+      const bool offered = newest.version > 0 && local.loaded();
+      store::SyncResult result = local.sync({&newest, offered ? 1U : 0U});
 
       lock.lock();
-      store::log_change(outcome_, outcome);
-      ledger_.observe_own_disk(shelf.records(), outcome);
-      outcome_ = std::move(outcome);
+      store::log_change(result_, result);
+      reconciler_.observe_own_disk(local.records(), result);
+      result_ = std::move(result);
       tried_ = newest;
       exchange();
-      changed_.wait_for(lock, stop, store::kCheckPeriod, [&] { return ledger_.newest() != tried_; });
+      changed_.wait_for(lock, stop, store::kCheckPeriod, [&] { return reconciler_.newest() != tried_; });
     }
   }
 
-  // Reads the region, acts on what the ledger has learned, and renews the offer.
+  // Reads the region, acts on what the reconciler has learned, and renews the offer.
   void exchange() {
     const auto mapping = context_.region();
     if (!mapping) return;
     auto& region = mapping->as<transport::GuestRegion>();
     store::Mailboxes& mailboxes = store::mailboxes_of(region);
     if (const auto host = region.host.read()) {
-      ledger_.locate(host->guest_id, host->host_id);
+      reconciler_.locate(host->guest_id, host->host_id);
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
     }
     if (const auto receipt = mailboxes.receipt.read()) {
       if (std::exchange(receipt_, *receipt) != *receipt) host_heard_ = Steady::now();
-      ledger_.observe_host(*receipt, silent_since(host_heard_));
+      reconciler_.observe_host(*receipt, silent_since(host_heard_));
     }
-    store::post(mailboxes.offer, ledger_.offer());
-    if (ledger_.newest() != tried_) changed_.notify_all();
+    store::post(mailboxes.offer, reconciler_.offer());
+    if (reconciler_.newest() != tried_) changed_.notify_all();
 
-    for (std::string& note : ledger_.take_notes()) {
+    for (std::string& note : reconciler_.take_notes()) {
       spdlog::warn("calibration: {}", note);
       notes_.push_back(std::move(note));
       if (notes_.size() > kKeptNotes) notes_.pop_front();
     }
-    if (const auto guess = ledger_.starting_guess();
+    if (const auto guess = reconciler_.starting_guess();
         guess && !drafted_ && guess->version > adopted_version_) {
       context_.adopt(guess->calibration);
       adopted_version_ = guess->version;
@@ -126,13 +126,13 @@ class CalibrationKeeper final : public Service {
   }
 
   [[nodiscard]] std::optional<Calibration> stored_calibration() const {
-    const auto guess = ledger_.starting_guess();
+    const auto guess = reconciler_.starting_guess();
     return guess ? std::optional{guess->calibration} : std::nullopt;
   }
 
   Record draft(const Calibration& calibration) {
     automatic_.saved(Steady::now());
-    const Record record = ledger_.draft(calibration);
+    const Record record = reconciler_.draft(calibration);
     drafted_ = true;
     exchange();
     return record;
@@ -151,10 +151,10 @@ class CalibrationKeeper final : public Service {
 
   void await_both_copies(Lock& lock, Steady::time_point begun) {
     await(lock, begun, "both copies to be read", [&] {
-      if (ledger_.host_copy() == "unknown" && silent_since(begun)) {
+      if (reconciler_.host_copy() == "unknown" && silent_since(begun)) {
         throw std::runtime_error("the daemon does not answer, and its copy may be newer than the guest's");
       }
-      return ledger_.heard_both();
+      return reconciler_.heard_both();
     });
   }
 
@@ -173,18 +173,18 @@ class CalibrationKeeper final : public Service {
   // False if a copy turned out to hold a newer record.
   bool await_flushes(Lock& lock, Steady::time_point begun, const Record& record) {
     await(lock, begun, "both copies to be flushed", [&] {
-      if (ledger_.in_both(record) || ledger_.newest() != record) return true;
-      if (tried_ == record && outcome_.health != Health::kFine) {
+      if (reconciler_.in_both(record) || reconciler_.newest() != record) return true;
+      if (tried_ == record && result_.health != Health::kFine) {
         throw std::runtime_error(
-            fmt::format("the guest's disk is {} ({})", ledger_.own_copy(), outcome_.error));
+            fmt::format("the guest's disk is {} ({})", reconciler_.own_copy(), result_.error));
       }
-      if (const auto failure = ledger_.host_failure()) throw std::runtime_error(*failure);
+      if (const auto failure = reconciler_.host_failure()) throw std::runtime_error(*failure);
       if (receipt_.record != record && silent_since(begun)) {
         throw std::runtime_error("the daemon does not answer, so there is no second copy");
       }
       return false;
     });
-    return ledger_.in_both(record);
+    return reconciler_.in_both(record);
   }
 
   json save() try {
@@ -209,9 +209,9 @@ class CalibrationKeeper final : public Service {
   json show() {
     Lock lock{mutex_};
     await_both_copies(lock, Steady::now());
-    if (ledger_.durable().version > 0) return describe(ledger_.durable());
-    if (outcome_.health != Health::kFine && receipt_.health != Health::kFine) {
-      throw std::runtime_error("neither disk works: " + outcome_.error);
+    if (reconciler_.durable().version > 0) return describe(reconciler_.durable());
+    if (result_.health != Health::kFine && receipt_.health != Health::kFine) {
+      throw std::runtime_error("neither disk works: " + result_.error);
     }
     return nullptr;
   }
@@ -221,8 +221,8 @@ class CalibrationKeeper final : public Service {
             {"frequency_ppb", record.calibration.frequency_ppb},
             {"asymmetry_ns", record.calibration.asymmetry_ns},
             {"host", fmt::format("{:016x}", record.host)},
-            {"guest_copy", ledger_.own_copy()},
-            {"host_copy", silent_since(host_heard_) ? "unreachable" : ledger_.host_copy()},
+            {"guest_copy", reconciler_.own_copy()},
+            {"host_copy", silent_since(host_heard_) ? "unreachable" : reconciler_.host_copy()},
             {"started_from", adopted_version_},
             {"notes", notes_}};
   }
@@ -230,11 +230,11 @@ class CalibrationKeeper final : public Service {
   const ServiceContext& context_;
   std::mutex mutex_;
   std::condition_variable_any changed_;
-  store::Ledger ledger_;
+  store::Reconciler reconciler_;
   AutomaticSaves automatic_;
-  Record tried_;            // The last that was taken to the guest's disk,
-  store::Outcome outcome_;  // and how that went.
-  store::Receipt receipt_;  // The last that was in the mailbox.
+  Record tried_;              // The last that was taken to the guest's disk,
+  store::SyncResult result_;  // and how that went.
+  store::Receipt receipt_;    // The last that was in the mailbox.
   std::uint64_t host_serial_ = 0;
   Steady::time_point host_heard_ = Steady::now();
   std::uint64_t adopted_version_ = 0;

@@ -1,8 +1,8 @@
 #include "guest/link.h"
 
 #include "platform/owner_lock.h"
+#include "transport/allow_list.h"
 #include "transport/regions.h"
-#include "transport/vouchers.h"
 
 namespace cotime::guest {
 
@@ -25,12 +25,12 @@ Link Link::of_devices(const Devices& devices) {
 Link Link::in_folder(const std::filesystem::path& folder, const std::string& name, const Link* before) {
   const auto ring = transport::ring_path(folder);
   const auto region = transport::guest_path(folder, name);
-  transport::Vouchers vouchers(folder);
-  vouchers.create<RingRegion>(ring);
-  vouchers.create<GuestRegion>(region);
+  transport::AllowList allow_list(folder);
+  allow_list.create<RingRegion>(ring);
+  allow_list.create<GuestRegion>(region);
   Link link(ring, region);
-  vouchers.accept<GuestRegion>(*link.region_);
-  vouchers.accept<RingRegion>(*link.ring_);
+  allow_list.accept<GuestRegion>(*link.region_);
+  allow_list.accept<RingRegion>(*link.ring_);
 
   if (before != nullptr && !before->region_->replaced()) {
     link.region_ = before->region_;

@@ -5,7 +5,7 @@
 #include <thread>
 
 #include "base/handoff.h"
-#include "host/calibration_vault.h"
+#include "host/calibration_replica.h"
 #include "host/metrics.h"
 #include "host/phase.h"
 #include "host/ration.h"
@@ -27,7 +27,7 @@ constexpr Nanos kTickPeriod = std::chrono::milliseconds{100};
 
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
-  services.push_back(start_calibration_vault(context));
+  services.push_back(start_calibration_replica(context));
   services.push_back(start_metrics(context));
   return services;
 }

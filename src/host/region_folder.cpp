@@ -19,9 +19,9 @@ namespace {
 
 using platform::Access;
 using platform::Mapping;
+using transport::AllowList;
 using transport::GuestRegion;
 using transport::RingRegion;
-using transport::Vouchers;
 
 void move_to_timescale(GuestRegion& region, std::uint64_t timescale) {
   const std::uint64_t before = region.header.timescale.load();
@@ -44,9 +44,9 @@ RegionFolder::RegionFolder(std::filesystem::path folder, std::uint64_t timescale
 }
 
 void RegionFolder::own() {
-  auto vouchers = std::make_unique<Vouchers>(folder_);
+  auto allow_list = std::make_unique<AllowList>(folder_);
   lock_ = platform::lock_as_owner(transport::daemon_lock_path(folder_), "cotime-host");
-  vouchers_ = std::move(vouchers);
+  allow_list_ = std::move(allow_list);
   constexpr std::uint32_t kEvents = IN_CREATE | IN_DELETE | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
   if (::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0) {
     throw_errno("cannot watch " + folder_.string());
@@ -55,10 +55,10 @@ void RegionFolder::own() {
 
 void RegionFolder::open_ring() {
   const auto path = transport::ring_path(folder_);
-  vouchers_->create<RingRegion>(path);
+  allow_list_->create<RingRegion>(path);
   auto ring = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(RingRegion));
-  vouchers_->accept<RingRegion>(*ring);
-  if (roster_.ring) vouchers_->forget(*roster_.ring);
+  allow_list_->accept<RingRegion>(*ring);
+  if (roster_.ring) allow_list_->forget(*roster_.ring);
   roster_.ring = std::move(ring);
 }
 
@@ -72,7 +72,7 @@ bool RegionFolder::drain_changes() const {
 bool RegionFolder::refresh() {
   if (!drain_changes() && !incomplete_) return false;
   incomplete_ = true;
-  if (vouchers_->replaced()) own();
+  if (allow_list_->replaced()) own();
 
   bool changed = roster_.ring->replaced();
   if (changed) open_ring();
@@ -94,7 +94,7 @@ bool RegionFolder::refresh() {
 
 bool RegionFolder::has_left(const Member& member) {
   if (!member.mapping->replaced()) return false;
-  vouchers_->forget(*member.mapping);
+  allow_list_->forget(*member.mapping);
   spdlog::info("guest {} left", member.name);
   return true;
 }
@@ -108,7 +108,7 @@ bool RegionFolder::admit(const std::string& name) {
                   .port = free_port(),
                   .serial = ++admissions_,
                   .mapping = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(GuestRegion))};
-    vouchers_->accept<GuestRegion>(*member.mapping);
+    allow_list_->accept<GuestRegion>(*member.mapping);
     move_to_timescale(member.region(), timescale_);
     faults_.assigned(member.port, name);
     spdlog::info("guest {} joined on port {}", name, member.port);

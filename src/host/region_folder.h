@@ -11,7 +11,7 @@
 #include "host/roster.h"
 #include "platform/fault_points.h"
 #include "platform/mapping.h"
-#include "transport/vouchers.h"
+#include "transport/allow_list.h"
 
 namespace cotime::host {
 
@@ -41,7 +41,7 @@ class RegionFolder {
   platform::FaultPoints& faults_;
   platform::Descriptor watch_;
   platform::Descriptor lock_;
-  std::unique_ptr<transport::Vouchers> vouchers_;
+  std::unique_ptr<transport::AllowList> allow_list_;
   Roster roster_;
   std::uint64_t admissions_ = 0;
   std::map<std::string, std::string> refusals_;  // By guest; each is logged once, and tried again.

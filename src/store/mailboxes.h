@@ -6,8 +6,8 @@
 
 #include <cstdint>
 
+#include "store/local_store.h"
 #include "store/record.h"
-#include "store/shelf.h"
 #include "transport/layout.h"
 #include "transport/sealed.h"
 

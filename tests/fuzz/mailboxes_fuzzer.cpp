@@ -2,9 +2,9 @@
 #include <spdlog/spdlog.h>
 
 #include "fuzz/input.h"
-#include "store/ledger.h"
+#include "store/host_replica.h"
+#include "store/reconciler.h"
 #include "store/samples.h"
-#include "store/vault.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::fuzz {
@@ -20,12 +20,12 @@ void offer_anything(Input& input) {
   store::Mailboxes honest{};
   store::Mailboxes rogue{};
   const std::array tenants{store::Tenant{"honest", 1, &honest}, store::Tenant{"rogue", 2, &rogue}};
-  store::Vault vault{folder.path()};
+  store::HostReplica replica{folder.path()};
   for (std::uint64_t version = 1; version <= 4 && input.more(); ++version) {
     honest.offer.write(offer_of(sample(1, version)));
     rogue.offer.write(input.mutated(offer_of(sample(1 + input.choice(2), version))));
     if (input.ConsumeBool()) input.scribble(rogue);
-    vault.serve(tenants, {});
+    replica.serve(tenants, {});
 
     require(honest.receipt.read().value().record == sample(1, version),
             "an honest guest's save goes through");
@@ -39,14 +39,14 @@ void offer_anything(Input& input) {
 
 void receive_anything(Input& input) {
   const Record own = sample(1, 5);
-  store::Ledger ledger{own.guest, 0};
-  ledger.locate(own.region, own.host);
-  ledger.observe_own_disk({{own.region, own}}, store::Outcome{});
+  store::Reconciler reconciler{own.guest, 0};
+  reconciler.locate(own.region, own.host);
+  reconciler.observe_own_disk({{own.region, own}}, store::SyncResult{});
   while (input.more()) {
-    const std::uint64_t before = ledger.durable().version;
-    ledger.observe_host(input.mutated(store::Receipt{.guest = own.guest, .record = own}),
-                        input.ConsumeBool());
-    const Record& now = ledger.durable();
+    const std::uint64_t before = reconciler.durable().version;
+    reconciler.observe_host(input.mutated(store::Receipt{.guest = own.guest, .record = own}),
+                            input.ConsumeBool());
+    const Record& now = reconciler.durable();
     require(now.version >= before, "versions only rise");
     require(plausible(now) && now.guest == own.guest && now.region == own.region,
             "only a sound record is taken");

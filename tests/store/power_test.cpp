@@ -25,11 +25,11 @@ class Power : public testing::Test {
         if (operation != disk::Operation::kRead && step-- == 0) static_cast<void>(std::raise(SIGKILL));
         return disk::Faults{};
       });
-      Shelf shelf{state};
-      if (shelf.sync().health != Health::kFine) ::_exit(1);
-      acknowledged() = shelf.records().empty() ? 0 : shelf.records().at(1).version;  // A vault would.
+      LocalStore local{state};
+      if (local.sync().health != Health::kFine) ::_exit(1);
+      acknowledged() = local.records().empty() ? 0 : local.records().at(1).version;  // A replica would.
       for (int i = 0; i < count; ++i) {
-        if (put(shelf, sample(1, acknowledged() + 1)).health != Health::kFine) ::_exit(1);
+        if (put(local, sample(1, acknowledged() + 1)).health != Health::kFine) ::_exit(1);
         ++acknowledged();
       }
       ::_exit(0);

@@ -3,7 +3,7 @@
 #include <ostream>
 
 #include "sim/disk/disk.h"
-#include "store/shelf.h"
+#include "store/local_store.h"
 
 namespace cotime::store {
 
@@ -19,12 +19,12 @@ inline Record sample(std::uint64_t region, std::uint64_t version) {
                           .asymmetry_ns = -static_cast<std::int64_t>(version)}};
 }
 
-inline Outcome put(Shelf& shelf, const Record& record) { return shelf.sync({&record, 1}); }
+inline SyncResult put(LocalStore& local, const Record& record) { return local.sync({&record, 1}); }
 
 inline Records stored_in(const std::filesystem::path& folder) {
-  Shelf shelf{folder};
-  shelf.load();
-  return shelf.records();
+  LocalStore local{folder};
+  local.load();
+  return local.records();
 }
 
 inline void set_faults(sim::disk::Faults faults) {

@@ -1,4 +1,4 @@
-// The agent's keeper and the daemon's vault on their own threads, with a made-up timing thread.
+// The agent's keeper and the daemon's replica on their own threads, with a made-up timing thread.
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
@@ -10,7 +10,7 @@
 #include "control/control.h"
 #include "guest/calibration_keeper.h"
 #include "guest/calibration_policy.h"
-#include "host/calibration_vault.h"
+#include "host/calibration_replica.h"
 #include "store/samples.h"
 #include "support/scratch_folder.h"
 #include "transport/regions.h"
@@ -53,7 +53,7 @@ class Services : public testing::Test {
 
   void start_daemon() {
     stop_daemon();
-    vault_ = host::start_calibration_vault(host_context_);
+    replica_ = host::start_calibration_replica(host_context_);
     announcer_ = repeat([this] {
       region_->as<transport::GuestRegion>().host.write(
           {.host_id = 7, .guest_id = 1, .serial = ++announcements_});
@@ -61,7 +61,7 @@ class Services : public testing::Test {
   }
   void stop_daemon() {
     announcer_ = {};
-    vault_.reset();
+    replica_.reset();
   }
   void start_agent() {
     stop_agent();
@@ -126,7 +126,7 @@ class Services : public testing::Test {
                                              const std::scoped_lock lock{mutex_};
                                              adopted_.push_back(calibration);
                                            }};
-  std::unique_ptr<host::Service> vault_;
+  std::unique_ptr<host::Service> replica_;
   std::unique_ptr<guest::Service> keeper_;
   std::jthread announcer_;
   std::jthread ticker_;

@@ -1,12 +1,12 @@
-// A ledger, a vault and their two disks, stepped by one thread through random faults.
+// A reconciler, a replica and their two disks, stepped by one thread through random faults.
 #include <gmock/gmock.h>
 #include <spdlog/spdlog.h>
 
 #include <random>
 
-#include "store/ledger.h"
+#include "store/host_replica.h"
+#include "store/reconciler.h"
 #include "store/samples.h"
-#include "store/vault.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::store {
@@ -30,7 +30,7 @@ struct Machine {
                  ? faults
                  : disk::Faults{};
     });
-    Shelf neighbour{folder / "neighbour"};
+    LocalStore neighbour{folder / "neighbour"};
     put(neighbour, sample(2, 1000));
     start_daemon();
     start_agent();
@@ -39,11 +39,11 @@ struct Machine {
   Machine& operator=(const Machine&) = delete;
   ~Machine() { set_faults({}); }
 
-  void start_daemon() { vault.emplace(host_state); }
+  void start_daemon() { replica.emplace(host_state); }
   void start_agent(std::uint64_t guest = sample(kRegion, 1).guest, std::uint64_t host = kHost) {
-    shelf.emplace(guest_state);
-    ledger.emplace(guest, random());
-    ledger->locate(kRegion, host);
+    local.emplace(guest_state);
+    reconciler.emplace(guest, random());
+    reconciler->locate(kRegion, host);
   }
   void lose_power() {
     disk::lose_power(guest_state, 0.3, random());
@@ -54,18 +54,18 @@ struct Machine {
   }
 
   void step_guest_disk() {
-    shelf->load();
-    ledger->observe_own_disk(shelf->records(), std::nullopt);
-    const Record newest = ledger->newest();
-    const Outcome outcome = shelf->sync({&newest, newest.version > 0 && shelf->loaded() ? 1U : 0U});
-    ledger->observe_own_disk(shelf->records(), outcome);
+    local->load();
+    reconciler->observe_own_disk(local->records(), std::nullopt);
+    const Record newest = reconciler->newest();
+    const SyncResult result = local->sync({&newest, newest.version > 0 && local->loaded() ? 1U : 0U});
+    reconciler->observe_own_disk(local->records(), result);
   }
   void step_mailbox() {
-    if (const auto receipt = mailboxes->receipt.read()) ledger->observe_host(*receipt, !vault);
-    post(mailboxes->offer, ledger->offer());
+    if (const auto receipt = mailboxes->receipt.read()) reconciler->observe_host(*receipt, !replica);
+    post(mailboxes->offer, reconciler->offer());
   }
   void step_daemon() {
-    if (vault) vault->serve(std::array{Tenant{"guest", kRegion, &*mailboxes}}, now += kCheckPeriod);
+    if (replica) replica->serve(std::array{Tenant{"guest", kRegion, &*mailboxes}}, now += kCheckPeriod);
   }
   void settle() {
     for (int i = 0; i < 3; ++i) {
@@ -75,12 +75,12 @@ struct Machine {
       step_mailbox();
     }
   }
-  Record draft() { return ledger->draft({.frequency_ppb = static_cast<double>(random() % 100'000)}); }
+  Record draft() { return reconciler->draft({.frequency_ppb = static_cast<double>(random() % 100'000)}); }
   Record save() {
     settle();
     const Record record = draft();
     settle();
-    EXPECT_TRUE(ledger->in_both(record));
+    EXPECT_TRUE(reconciler->in_both(record));
     return record;
   }
 
@@ -106,7 +106,7 @@ struct Machine {
     if (roll < 70) return step_daemon();
     if (roll < 73) return start_agent();
     if (roll < 77) return start_daemon();
-    if (roll < 78) return vault.reset();
+    if (roll < 78) return replica.reset();
     if (roll < 80) return lose_power();
     if (roll < 82) {
       mailboxes.emplace();
@@ -114,7 +114,7 @@ struct Machine {
       damage(ailing, static_cast<Damage>(random() % static_cast<int>(Damage::kCount)));
     } else if (roll < 92) {
       faults = {.full = random() % 4 == 0, .error = random() % 4 == 0};
-    } else if (ledger->heard_both()) {
+    } else if (reconciler->heard_both()) {
       pending = draft();
     }
   }
@@ -126,10 +126,10 @@ struct Machine {
   fs::path ailing;
   disk::Faults faults;
   std::optional<Mailboxes> mailboxes{std::in_place};
-  std::optional<Vault> vault;
-  std::optional<Shelf> shelf;
-  std::optional<Ledger> ledger;
-  Vault::Time now;
+  std::optional<HostReplica> replica;
+  std::optional<LocalStore> local;
+  std::optional<Reconciler> reconciler;
+  HostReplica::Time now;
 };
 
 using EitherDisk = testing::TestWithParam<std::tuple<bool, int, bool>>;
@@ -140,16 +140,16 @@ TEST_P(EitherDisk, IsRepairedFromTheOtherAndSaysSo) {
   machine.save();
   machine.save();
   const Record saved = machine.save();
-  EXPECT_THAT(machine.ledger->take_notes(), IsEmpty());
+  EXPECT_THAT(machine.reconciler->take_notes(), IsEmpty());
 
   const fs::path& state = on_host ? machine.host_state : machine.guest_state;
   ASSERT_TRUE(machine.damage(state, static_cast<Damage>(kind)));
   if (!while_running) machine.lose_power();
   machine.settle();
 
-  EXPECT_EQ(machine.ledger->durable(), saved);
-  EXPECT_EQ(machine.ledger->starting_guess(), saved);
-  EXPECT_THAT(machine.ledger->take_notes(),
+  EXPECT_EQ(machine.reconciler->durable(), saved);
+  EXPECT_EQ(machine.reconciler->starting_guess(), saved);
+  EXPECT_THAT(machine.reconciler->take_notes(),
               Contains(HasSubstr(on_host ? "the host's copy lacked" : "the guest's")));
   disk::lose_power(state);
   EXPECT_EQ(stored_in(state)[Machine::kRegion], saved);
@@ -167,8 +167,8 @@ TEST(TwoCopies, ANewcomerWithAClonedDiskInheritsNothing) {
   machine.save();
   machine.start_agent(42);
   machine.settle();
-  EXPECT_EQ(machine.ledger->starting_guess(), std::nullopt);
-  EXPECT_EQ(machine.ledger->durable(), Record{});
+  EXPECT_EQ(machine.reconciler->starting_guess(), std::nullopt);
+  EXPECT_EQ(machine.reconciler->durable(), Record{});
   EXPECT_EQ(machine.save().version, 1);
 }
 
@@ -179,8 +179,8 @@ TEST(TwoCopies, OnAnotherHostTheVersionsGoOnButTheValuesAreNotUsed) {
   machine.lose_power();
   machine.start_agent(saved.guest, kHost + 1);
   machine.settle();
-  EXPECT_EQ(machine.ledger->starting_guess(), std::nullopt);
-  EXPECT_EQ(machine.ledger->durable(), saved);
+  EXPECT_EQ(machine.reconciler->starting_guess(), std::nullopt);
+  EXPECT_EQ(machine.reconciler->durable(), saved);
   EXPECT_EQ(machine.save().version, saved.version + 1);
 }
 
@@ -188,21 +188,21 @@ TEST(TwoCopies, WithTheDaemonDownItsLastReceiptStandsForItsCopy) {
   Machine machine;
   machine.save();
   const Record saved = machine.save();
-  machine.vault.reset();
+  machine.replica.reset();
   disk::roll_back(machine.guest_state);
   machine.start_agent();
   machine.settle();
-  EXPECT_EQ(machine.ledger->durable(), saved);
+  EXPECT_EQ(machine.reconciler->durable(), saved);
 
   const Record unsaved = machine.draft();
   machine.settle();
-  EXPECT_FALSE(machine.ledger->in_both(unsaved));
-  EXPECT_EQ(machine.ledger->durable(), saved);
+  EXPECT_FALSE(machine.reconciler->in_both(unsaved));
+  EXPECT_EQ(machine.reconciler->durable(), saved);
 
   machine.mailboxes.emplace();
   machine.start_agent();
   machine.settle();
-  EXPECT_FALSE(machine.ledger->heard_both());
+  EXPECT_FALSE(machine.reconciler->heard_both());
 }
 
 // In each stretch one disk suffers everything, at any moment. Between stretches the copies are repaired.
@@ -216,20 +216,21 @@ TEST(TwoCopies, NoScheduleOfFaultsLosesOrReusesAnAcknowledgedVersion) {
       machine.ailing = machine.random() % 2 == 0 ? machine.guest_state : machine.host_state;
       for (int step = 0; step < 100; ++step) {
         machine.step_at_random(pending);
-        if (pending.version > 0 && machine.ledger->in_both(pending)) {
+        if (pending.version > 0 && machine.reconciler->in_both(pending)) {
           ASSERT_GT(pending.version, acknowledged.version) << "seed " << seed;
           acknowledged = std::exchange(pending, {});
           ++acknowledgements;
         }
-        if (machine.ledger->heard_both() && machine.ledger->durable().version <= acknowledged.version) {
-          ASSERT_EQ(machine.ledger->durable(), acknowledged)
+        if (machine.reconciler->heard_both() &&
+            machine.reconciler->durable().version <= acknowledged.version) {
+          ASSERT_EQ(machine.reconciler->durable(), acknowledged)
               << "seed " << seed << ", stretch " << stretch << ", step " << step;
         }
       }
       machine.faults = {};
       machine.start_daemon();
       machine.settle();
-      ASSERT_TRUE(machine.ledger->in_both(machine.ledger->newest())) << "seed " << seed;
+      ASSERT_TRUE(machine.reconciler->in_both(machine.reconciler->newest())) << "seed " << seed;
     }
   }
   EXPECT_GT(acknowledgements, 200);

@@ -83,7 +83,7 @@ bool clone_rows(const fs::path& state) {
   const fs::path copy = state / ".clone";
   clone(copy, state);
   try {
-    store::Database{copy / store::kShelfFile}.execute(
+    store::Database{copy / store::kStoreFile}.execute(
         "UPDATE calibration SET record = next.record FROM ("
         "  SELECT region, coalesce(lead(record) OVER rows, first_value(record) OVER rows) AS record"
         "  FROM calibration WINDOW rows AS (ORDER BY region)) AS next "

@@ -7,12 +7,12 @@
 #include <string>
 
 #include "store/database.h"
-#include "store/shelf.h"
+#include "store/local_store.h"
 
 namespace cotime::sim::disk {
 
 [[nodiscard]] inline std::array<std::filesystem::path, 2> store_files(const std::filesystem::path& state) {
-  return {state / store::kShelfFile, store::Database::log_of(state / store::kShelfFile)};
+  return {state / store::kStoreFile, store::Database::log_of(state / store::kStoreFile)};
 }
 
 // The file as it was last flushed. If there is none, all of the file is flushed.

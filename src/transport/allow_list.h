@@ -11,16 +11,16 @@
 
 namespace cotime::transport {
 
-class Vouchers {
+class AllowList {
  public:
   // Creates the folder and the record if they are missing. Another user's record is only read.
-  explicit Vouchers(const std::filesystem::path& folder);
+  explicit AllowList(const std::filesystem::path& folder);
 
-  // Creates a RingRegion or GuestRegion, unless it exists. It is vouched for before anybody can see it.
+  // Creates a RingRegion or GuestRegion, unless it exists. It is listed before anybody can see it.
   template <class Region>
   void create(const std::filesystem::path& path);
 
-  // Throws BadInput unless the header is this release's, or the file is vouched for and merely written over.
+  // Throws BadInput unless the header is this release's, or the file is listed and merely written over.
   template <class Region>
   void accept(const platform::Mapping& file);
 

@@ -9,19 +9,19 @@
 #include <string>
 #include <vector>
 
+#include "store/local_store.h"
 #include "store/mailboxes.h"
-#include "store/shelf.h"
 
 namespace cotime::store {
 
-class Ledger {
+class Reconciler {
  public:
   // Tickets count up from `first_ticket`, which must be far from any earlier agent's.
-  Ledger(std::uint64_t guest, std::uint64_t first_ticket)
+  Reconciler(std::uint64_t guest, std::uint64_t first_ticket)
       : guest_(guest), first_ticket_(first_ticket), ticket_(first_ticket) {}
 
   void locate(std::uint64_t region, std::uint64_t host);
-  void observe_own_disk(const Records& records, const std::optional<Outcome>& outcome);
+  void observe_own_disk(const Records& records, const std::optional<SyncResult>& result);
 
   // The receipt in the mailbox. One left for an earlier agent counts only while the daemon is silent.
   void observe_host(const Receipt& receipt, bool daemon_silent);
@@ -30,7 +30,7 @@ class Ledger {
   Record draft(const Calibration& calibration);
 
   [[nodiscard]] Offer offer() const;
-  [[nodiscard]] bool heard_both() const { return place_ && own_outcome_ && receipt_; }
+  [[nodiscard]] bool heard_both() const { return place_ && own_result_ && receipt_; }
   [[nodiscard]] const Record& newest() const { return newest_; }
   // Like newest(), but a draft counts only once both copies have it.
   [[nodiscard]] const Record& durable() const { return durable_; }
@@ -65,7 +65,7 @@ class Ledger {
   std::uint64_t ticket_;
   std::optional<Place> place_;
   std::optional<Records> own_records_;
-  std::optional<Outcome> own_outcome_;
+  std::optional<SyncResult> own_result_;
   std::optional<Receipt> receipt_;
   Record newest_;
   Record durable_;

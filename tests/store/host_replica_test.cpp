@@ -1,4 +1,4 @@
-#include "store/vault.h"
+#include "store/host_replica.h"
 
 #include <gmock/gmock.h>
 
@@ -13,35 +13,35 @@ namespace {
 
 namespace disk = sim::disk;
 
-struct VaultTest : testing::Test {
+struct HostReplicaTest : testing::Test {
   static constexpr std::uint64_t kGuests = 1024;
 
-  VaultTest() {
+  HostReplicaTest() {
     for (std::uint64_t i = 0; i < kGuests; ++i) tenants.push_back({"guest", i, &mailboxes[i]});
     disk::install([this](disk::Operation operation, const auto&) {
       flushes += static_cast<int>(operation == disk::Operation::kFlush);
       return faults;
     });
   }
-  ~VaultTest() override { set_faults({}); }
+  ~HostReplicaTest() override { set_faults({}); }
 
   void offer(std::uint64_t region, const Record& record) {
     mailboxes[region].offer.write({.ticket = ++ticket, .guest = record.guest, .record = record});
   }
   Receipt receipt(std::uint64_t region) { return mailboxes[region].receipt.read().value_or(Receipt{}); }
-  void serve() { vault.serve(tenants, now += std::chrono::milliseconds{50}); }
+  void serve() { replica.serve(tenants, now += std::chrono::milliseconds{50}); }
 
   ScratchFolder folder;
   std::vector<Mailboxes> mailboxes{kGuests};
   std::vector<Tenant> tenants;
-  Vault vault{folder.path()};
-  Vault::Time now;
+  HostReplica replica{folder.path()};
+  HostReplica::Time now;
   disk::Faults faults;
   std::uint64_t ticket = 0;
   int flushes = 0;
 };
 
-TEST_F(VaultTest, AllGuestsShareTheFlushes) {
+TEST_F(HostReplicaTest, AllGuestsShareTheFlushes) {
   for (std::uint64_t version = 1; version <= 3; ++version) {
     flushes = 0;
     for (std::uint64_t i = 0; i < kGuests; ++i) offer(i, sample(i, version));
@@ -57,7 +57,7 @@ TEST_F(VaultTest, AllGuestsShareTheFlushes) {
   }
 }
 
-TEST_F(VaultTest, AFailedFlushIsNotReceipted) {
+TEST_F(HostReplicaTest, AFailedFlushIsNotReceipted) {
   faults.full = true;
   offer(1, sample(1, 1));
   serve();
@@ -68,7 +68,7 @@ TEST_F(VaultTest, AFailedFlushIsNotReceipted) {
   EXPECT_EQ(receipt(1).record, sample(1, 1));
 }
 
-TEST_F(VaultTest, VersionsOnlyRise) {
+TEST_F(HostReplicaTest, VersionsOnlyRise) {
   offer(1, sample(1, 5));
   serve();
   Record rival = sample(1, 5);
@@ -81,7 +81,7 @@ TEST_F(VaultTest, VersionsOnlyRise) {
   }
 }
 
-TEST_F(VaultTest, ANewcomerToARegionSeesNothingOfItsPredecessor) {
+TEST_F(HostReplicaTest, ANewcomerToARegionSeesNothingOfItsPredecessor) {
   offer(1, sample(1, 5));
   serve();
   offer(1, {.guest = 42});
@@ -93,7 +93,7 @@ TEST_F(VaultTest, ANewcomerToARegionSeesNothingOfItsPredecessor) {
   EXPECT_EQ(receipt(1).record, first);
 }
 
-TEST_F(VaultTest, AGuestCanNeitherReadNorWriteAnothersRecordNorStoreNonsense) {
+TEST_F(HostReplicaTest, AGuestCanNeitherReadNorWriteAnothersRecordNorStoreNonsense) {
   offer(1, sample(1, 5));
   Record nonsense = sample(2, 1);
   nonsense.calibration.frequency_ppb = std::nan("");
@@ -105,7 +105,7 @@ TEST_F(VaultTest, AGuestCanNeitherReadNorWriteAnothersRecordNorStoreNonsense) {
   EXPECT_EQ(stored_in(folder.path()), (Records{{1, sample(1, 5)}}));
 }
 
-TEST_F(VaultTest, AFloodOfSavesIsPacedAndDelaysNobodyElse) {
+TEST_F(HostReplicaTest, AFloodOfSavesIsPacedAndDelaysNobodyElse) {
   constexpr int kPasses = 400;
   int accepted = 0;
   for (int pass = 1; pass <= kPasses; ++pass) {
@@ -117,11 +117,11 @@ TEST_F(VaultTest, AFloodOfSavesIsPacedAndDelaysNobodyElse) {
     accepted += static_cast<int>(receipt(2).record == record);
     EXPECT_EQ(receipt(1).record.version, pass / 100 * 100);
   }
-  EXPECT_LE(accepted, Vault::kBurst + kPasses * std::chrono::milliseconds{50} / Vault::kSpacing);
+  EXPECT_LE(accepted, HostReplica::kBurst + kPasses * std::chrono::milliseconds{50} / HostReplica::kSpacing);
   EXPECT_EQ(stored_in(folder.path()).size(), 2);
 }
 
-TEST_F(VaultTest, RestoresTheCopiesOfGuestsThatAreOff) {
+TEST_F(HostReplicaTest, RestoresTheCopiesOfGuestsThatAreOff) {
   offer(1, sample(1, 5));
   serve();
   tenants.clear();

@@ -1,4 +1,4 @@
-#include "store/ledger.h"
+#include "store/reconciler.h"
 
 #include <fmt/core.h>
 
@@ -15,7 +15,7 @@ std::string describe(Health health, bool current) {
 
 }  // namespace
 
-void Ledger::locate(std::uint64_t region, std::uint64_t host) {
+void Reconciler::locate(std::uint64_t region, std::uint64_t host) {
   if (place_ && place_->region != region) {
     newest_ = durable_ = {};
     receipt_.reset();
@@ -25,18 +25,18 @@ void Ledger::locate(std::uint64_t region, std::uint64_t host) {
   reconcile();
 }
 
-void Ledger::observe_own_disk(const Records& records, const std::optional<Outcome>& outcome) {
+void Reconciler::observe_own_disk(const Records& records, const std::optional<SyncResult>& result) {
   own_records_ = records;
-  if (outcome) {
-    if (outcome->rebuilt) notes_.emplace_back("the guest's copy was damaged, and has been set aside");
-    if (!outcome->restored.empty())
+  if (result) {
+    if (result->rebuilt) notes_.emplace_back("the guest's copy was damaged, and has been set aside");
+    if (!result->restored.empty())
       notes_.emplace_back("the guest's disk lost its copy; it has been repaired");
-    own_outcome_ = outcome;
+    own_result_ = result;
   }
   reconcile();
 }
 
-void Ledger::observe_host(const Receipt& receipt, bool daemon_silent) {
+void Reconciler::observe_host(const Receipt& receipt, bool daemon_silent) {
   const bool for_this_agent = receipt.ticket - first_ticket_ <= ticket_ - first_ticket_;
   if (!place_ || receipt.guest != guest_ || !(for_this_agent || daemon_silent)) return;
   const Record& record = receipt.record;
@@ -53,13 +53,13 @@ void Ledger::observe_host(const Receipt& receipt, bool daemon_silent) {
   reconcile();
 }
 
-Record Ledger::own_record() const {
+Record Reconciler::own_record() const {
   if (!place_ || !own_records_) return {};
   const auto found = own_records_->find(place_->region);
   return found != own_records_->end() && found->second.guest == guest_ ? found->second : Record{};
 }
 
-Record Ledger::newest_on_own_disk() const {
+Record Reconciler::newest_on_own_disk() const {
   Record newest;
   for (const auto& [region, record] : own_records_.value_or(Records{})) {
     if (record.guest == guest_ && record.version > newest.version) newest = record;
@@ -67,12 +67,12 @@ Record Ledger::newest_on_own_disk() const {
   return newest;
 }
 
-void Ledger::prefer(const Record& record) {
+void Reconciler::prefer(const Record& record) {
   newest_ = durable_ = record;
   ++ticket_;
 }
 
-void Ledger::reconcile() {
+void Reconciler::reconcile() {
   if (!place_ || !own_records_) return;
   const Record own = own_record();
   if (own.version > newest_.version) prefer(own);
@@ -88,7 +88,7 @@ void Ledger::reconcile() {
   if (in_both(newest_)) durable_ = newest_;
 }
 
-Record Ledger::draft(const Calibration& calibration) {
+Record Reconciler::draft(const Calibration& calibration) {
   const Place& place = place_.value();
   const Record record{.version = std::max(newest_.version, newest_on_own_disk().version) + 1,
                       .guest = guest_,
@@ -100,34 +100,34 @@ Record Ledger::draft(const Calibration& calibration) {
   return newest_ = record;
 }
 
-Offer Ledger::offer() const {
+Offer Reconciler::offer() const {
   return {.ticket = ticket_, .guest = guest_, .durable_version = durable_.version, .record = newest_};
 }
 
-bool Ledger::in_both(const Record& record) const {
-  return own_outcome_ && own_outcome_->health == Health::kFine && own_record() == record && receipt_ &&
+bool Reconciler::in_both(const Record& record) const {
+  return own_result_ && own_result_->health == Health::kFine && own_record() == record && receipt_ &&
          receipt_->health == Health::kFine && receipt_->record == record;
 }
 
-std::optional<Record> Ledger::starting_guess() const {
+std::optional<Record> Reconciler::starting_guess() const {
   const Record record = place_ ? newest_ : newest_on_own_disk();
   if (record.version == 0 || (place_ && record.host != place_->host)) return std::nullopt;
   return record;
 }
 
-std::string Ledger::own_copy() const {
-  return own_outcome_ ? describe(own_outcome_->health, own_record().version >= durable_.version) : "unknown";
+std::string Reconciler::own_copy() const {
+  return own_result_ ? describe(own_result_->health, own_record().version >= durable_.version) : "unknown";
 }
 
-std::string Ledger::host_copy() const {
+std::string Reconciler::host_copy() const {
   return receipt_ ? describe(receipt_->health, receipt_->record.version >= durable_.version) : "unknown";
 }
 
-std::optional<std::string> Ledger::host_failure() const {
+std::optional<std::string> Reconciler::host_failure() const {
   if (!receipt_ || receipt_->ticket != ticket_ || receipt_->health == Health::kFine) return std::nullopt;
   return "the host's disk is " + host_copy();
 }
 
-std::vector<std::string> Ledger::take_notes() { return std::exchange(notes_, {}); }
+std::vector<std::string> Reconciler::take_notes() { return std::exchange(notes_, {}); }
 
 }  // namespace cotime::store

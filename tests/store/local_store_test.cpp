@@ -39,17 +39,17 @@ TEST(Record, ImpossibleValuesAreRefused) {
   EXPECT_FALSE(decode(encode({.version = UINT64_MAX})));
 }
 
-struct ShelfTest : testing::Test {
-  ShelfTest() { set_faults({}); }
-  ~ShelfTest() override { set_faults({}); }
+struct LocalStoreTest : testing::Test {
+  LocalStoreTest() { set_faults({}); }
+  ~LocalStoreTest() override { set_faults({}); }
 
   ScratchFolder folder{"/dev/shm"};  // The simulated disk decides what is flushed, and real flushes are slow.
   fs::path state = folder / "deep/state";
-  Shelf shelf{state};
+  LocalStore local{state};
 };
 
 // Never regenerate these files: they stand for what is already on users' disks.
-TEST_F(ShelfTest, OpensFormatOne) {
+TEST_F(LocalStoreTest, OpensFormatOne) {
   disk::clone(state, FIXTURES "/format-1");
   const Record in_main{.version = 7,
                        .guest = transport::identity_of("0123456789abcdef0123456789abcdef"),
@@ -57,50 +57,50 @@ TEST_F(ShelfTest, OpensFormatOne) {
                        .host = 0x0102'0304'0506'0708,
                        .calibration = {.frequency_ppb = -41234.5, .asymmetry_ns = -52}};
   const Record in_log = sample(5, 3);
-  const Outcome outcome = shelf.sync();
-  EXPECT_EQ(outcome.health, Health::kFine);
-  EXPECT_FALSE(outcome.rebuilt);
-  EXPECT_THAT(shelf.records(), ElementsAre(Pair(5, in_log), Pair(in_main.region, in_main)));
+  const SyncResult result = local.sync();
+  EXPECT_EQ(result.health, Health::kFine);
+  EXPECT_FALSE(result.rebuilt);
+  EXPECT_THAT(local.records(), ElementsAre(Pair(5, in_log), Pair(in_main.region, in_main)));
 }
 
-TEST_F(ShelfTest, WritesNothingWhileNothingChanges) {
-  shelf.sync();
+TEST_F(LocalStoreTest, WritesNothingWhileNothingChanges) {
+  local.sync();
   EXPECT_FALSE(fs::exists(state));
-  put(shelf, sample(1, 1));
+  put(local, sample(1, 1));
   int changes = 0;
   disk::install([&](disk::Operation operation, const auto&) {
     changes += static_cast<int>(operation != disk::Operation::kRead);
     return disk::Faults{};
   });
-  EXPECT_EQ(put(shelf, sample(1, 1)).health, Health::kFine);
+  EXPECT_EQ(put(local, sample(1, 1)).health, Health::kFine);
   EXPECT_EQ(changes, 0);
 }
 
-TEST_F(ShelfTest, StaysSmall) {
-  for (int version = 1; version <= 200; ++version) put(shelf, sample(1, version));
+TEST_F(LocalStoreTest, StaysSmall) {
+  for (int version = 1; version <= 200; ++version) put(local, sample(1, version));
   for (const fs::path& file : disk::store_files(state)) EXPECT_LT(fs::file_size(file), 70'000U);
   disk::lose_power(state);
   EXPECT_EQ(stored_in(state).at(1), sample(1, 200));
 }
 
-TEST_F(ShelfTest, AFailureAtAnyStepIsReportedAndOutlived) {
+TEST_F(LocalStoreTest, AFailureAtAnyStepIsReportedAndOutlived) {
   for (const disk::Faults faults : {disk::Faults{.full = true}, disk::Faults{.error = true}}) {
     int failures = 0;
     for (int step = 0, left = -1; left < 0; ++step) {
       disk::wipe(state);
-      Shelf first{state};
+      LocalStore first{state};
       put(first, sample(1, 1));
-      Shelf second{state};
+      LocalStore second{state};
       second.load();
       left = step;
       disk::install([&](disk::Operation operation, const auto&) {
         return disk::lands(faults, operation) && left-- <= 0 ? faults : disk::Faults{};
       });
-      const Outcome outcome = put(second, sample(1, 2));
+      const SyncResult result = put(second, sample(1, 2));
       set_faults({});
-      EXPECT_EQ(outcome.health, left >= 0     ? Health::kFine
-                                : faults.full ? Health::kFull
-                                              : Health::kFailing)
+      EXPECT_EQ(result.health, left >= 0     ? Health::kFine
+                               : faults.full ? Health::kFull
+                                             : Health::kFailing)
           << step;
       EXPECT_EQ(second.records().at(1).version, left >= 0 ? 2 : 1) << step;
       EXPECT_TRUE(stored_in(state).contains(1)) << "a passing fault cost the stored record, at step " << step;
@@ -114,42 +114,42 @@ TEST_F(ShelfTest, AFailureAtAnyStepIsReportedAndOutlived) {
   }
 }
 
-TEST_F(ShelfTest, SaysWhyItsFolderIsUnusable) {
+TEST_F(LocalStoreTest, SaysWhyItsFolderIsUnusable) {
   disk::write_file(state, "a file");
-  const Outcome outcome = put(shelf, sample(1, 1));
-  EXPECT_EQ(outcome.health, Health::kFailing);
-  EXPECT_THAT(outcome.error, HasSubstr(state.string()));
-  EXPECT_THAT(shelf.records(), IsEmpty());
+  const SyncResult result = put(local, sample(1, 1));
+  EXPECT_EQ(result.health, Health::kFailing);
+  EXPECT_THAT(result.error, HasSubstr(state.string()));
+  EXPECT_THAT(local.records(), IsEmpty());
 }
 
 // Both files hold records: versions 1 and 2 are in the main file, and 3 is in the log.
-struct DamagedShelf : ShelfTest {
-  DamagedShelf() {
-    put(shelf, sample(1, 1));
-    put(shelf, sample(2, 2));
-    Shelf next{state};
+struct DamagedLocalStore : LocalStoreTest {
+  DamagedLocalStore() {
+    put(local, sample(1, 1));
+    put(local, sample(2, 2));
+    LocalStore next{state};
     put(next, sample(1, 3));
     disk::clone(whole, state);
   }
 
-  // Whatever opens is a record that was once saved, and the shelf takes saves again.
+  // Whatever opens is a record that was once saved, and the local store takes saves again.
   void expect_no_wrong_record(const fs::path& file, const std::string& bytes) const {
     disk::clone(state, whole);
     disk::write_file(state / file.filename(), bytes);
-    Shelf reopened{state};
+    LocalStore reopened{state};
     ASSERT_TRUE(reopened.load());
     for (const auto& [region, record] : reopened.records()) {
       ASSERT_THAT(record, testing::AnyOf(sample(1, 1), sample(2, 2), sample(1, 3)));
       ASSERT_EQ(record.region, region);
     }
-    const Outcome outcome = put(reopened, sample(1, 4));
-    ASSERT_EQ(outcome.health, Health::kFine) << outcome.error;
+    const SyncResult result = put(reopened, sample(1, 4));
+    ASSERT_EQ(result.health, Health::kFine) << result.error;
   }
 
   fs::path whole = folder / "whole";
 };
 
-TEST_F(DamagedShelf, NoFlippedBitGivesAWrongRecordOrStopsSaving) {
+TEST_F(DamagedLocalStore, NoFlippedBitGivesAWrongRecordOrStopsSaving) {
   for (const fs::path& file : disk::store_files(whole)) {
     const std::string bytes = disk::read_file(file).value();
     for (std::size_t bit = 0; bit < bytes.size() * 8; ++bit) {
@@ -162,7 +162,7 @@ TEST_F(DamagedShelf, NoFlippedBitGivesAWrongRecordOrStopsSaving) {
   }
 }
 
-TEST_F(DamagedShelf, NoTruncationGivesAWrongRecordOrStopsSaving) {
+TEST_F(DamagedLocalStore, NoTruncationGivesAWrongRecordOrStopsSaving) {
   for (const fs::path& file : disk::store_files(whole)) {
     const std::string bytes = disk::read_file(file).value();
     for (std::size_t size = 0; size < bytes.size(); ++size) {

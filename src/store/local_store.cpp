@@ -1,4 +1,4 @@
-#include "store/shelf.h"
+#include "store/local_store.h"
 
 #include <spdlog/spdlog.h>
 
@@ -27,7 +27,7 @@ std::string first_value(Database& database, std::string_view query) {
 
 }  // namespace
 
-void log_change(const Outcome& before, const Outcome& after) {
+void log_change(const SyncResult& before, const SyncResult& after) {
   if (after.health == before.health) return;
   if (after.health == Health::kFine) {
     spdlog::info("calibration: the disk works again");
@@ -36,7 +36,7 @@ void log_change(const Outcome& before, const Outcome& after) {
   }
 }
 
-Shelf::Contents Shelf::read() const {
+LocalStore::Contents LocalStore::read() const {
   Contents contents;
   if (!fs::exists(file_) || fs::file_size(file_) == 0) return contents;
   try {
@@ -58,7 +58,7 @@ Shelf::Contents Shelf::read() const {
   return contents;
 }
 
-void Shelf::write(const Records& wanted, const Records& present) const {
+void LocalStore::write(const Records& wanted, const Records& present) const {
   // An earlier run may have died before it flushed the empty file's header, and no commit would flush it.
   if (present.empty()) fs::remove(file_);
   Database database{file_};
@@ -75,7 +75,7 @@ void Shelf::write(const Records& wanted, const Records& present) const {
   database.execute("COMMIT");
 }
 
-bool Shelf::load() {
+bool LocalStore::load() {
   try {
     if (!loaded_) records_ = read().records;
     loaded_ = true;
@@ -85,7 +85,7 @@ bool Shelf::load() {
   return true;
 }
 
-void Shelf::bring_up_to_date(std::span<const Record> fresh, Outcome& outcome) {
+void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& result) {
   Contents disk = read();
   if (!std::exchange(loaded_, true)) records_ = disk.records;
 
@@ -94,14 +94,14 @@ void Shelf::bring_up_to_date(std::span<const Record> fresh, Outcome& outcome) {
     Record& stored = wanted[region];
     if (stored == known || (stored.guest == known.guest && stored.version > known.version)) continue;
     stored = known;
-    outcome.restored.push_back(region);
+    result.restored.push_back(region);
   }
   for (const Record& record : fresh) wanted[record.region] = record;
 
   const auto rebuild = [&] {
     Database::set_aside(file_);
     disk.records.clear();
-    outcome.rebuilt = true;
+    result.rebuilt = true;
   };
   if (disk.damaged) rebuild();
   if (!wanted.empty() && (!settled_ || wanted != disk.records)) {
@@ -120,18 +120,18 @@ void Shelf::bring_up_to_date(std::span<const Record> fresh, Outcome& outcome) {
   records_ = std::move(wanted);
 }
 
-Outcome Shelf::sync(std::span<const Record> fresh) {
-  Outcome outcome;
+SyncResult LocalStore::sync(std::span<const Record> fresh) {
+  SyncResult result;
   try {
-    bring_up_to_date(fresh, outcome);
+    bring_up_to_date(fresh, result);
   } catch (const std::runtime_error& error) {
     const auto* from_database = dynamic_cast<const DatabaseError*>(&error);
-    outcome.health = from_database != nullptr && from_database->full() ? Health::kFull : Health::kFailing;
-    outcome.error = error.what();
-    outcome.restored.clear();
+    result.health = from_database != nullptr && from_database->full() ? Health::kFull : Health::kFailing;
+    result.error = error.what();
+    result.restored.clear();
   }
-  settled_ = outcome.health == Health::kFine;
-  return outcome;
+  settled_ = result.health == Health::kFine;
+  return result;
 }
 
 }  // namespace cotime::store

@@ -11,8 +11,8 @@
 #include <span>
 #include <string_view>
 
+#include "store/local_store.h"
 #include "store/mailboxes.h"
-#include "store/shelf.h"
 
 namespace cotime::store {
 
@@ -22,7 +22,7 @@ struct Tenant {
   Mailboxes* mailboxes;
 };
 
-class Vault {
+class HostReplica {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
@@ -33,7 +33,7 @@ class Vault {
   static constexpr int kBurst = 100;
   static constexpr std::chrono::milliseconds kSpacing{250};
 
-  explicit Vault(const std::filesystem::path& folder) : shelf_(folder) {}
+  explicit HostReplica(const std::filesystem::path& folder) : local_(folder) {}
 
   // One pass over the mailboxes. It waits for the disk if there is something to flush.
   void serve(std::span<const Tenant> tenants, Time now);
@@ -52,8 +52,8 @@ class Vault {
   void flush(std::span<const Record> fresh);
   void answer(const Tenant& tenant, const Offer& offer, Time now);
 
-  Shelf shelf_;
-  Outcome outcome_;
+  LocalStore local_;
+  SyncResult result_;
   Time next_check_{};
   std::map<std::uint64_t, Account> accounts_;  // By region.
 };

@@ -1,4 +1,4 @@
-#include "store/vault.h"
+#include "store/host_replica.h"
 
 #include <spdlog/spdlog.h>
 
@@ -7,21 +7,21 @@
 
 namespace cotime::store {
 
-Record Vault::held(std::uint64_t region, std::uint64_t guest) const {
-  const auto found = shelf_.records().find(region);
-  return found != shelf_.records().end() && found->second.guest == guest ? found->second : Record{};
+Record HostReplica::held(std::uint64_t region, std::uint64_t guest) const {
+  const auto found = local_.records().find(region);
+  return found != local_.records().end() && found->second.guest == guest ? found->second : Record{};
 }
 
 // A newcomer to a region holds nothing, so its first record replaces its predecessor's.
-bool Vault::improves(const Offer& offer, std::uint64_t region) const {
+bool HostReplica::improves(const Offer& offer, std::uint64_t region) const {
   const Record& record = offer.record;
   return plausible(record) && record.region == region && record.guest == offer.guest &&
          record.version > held(region, offer.guest).version;
 }
 
-void Vault::serve(std::span<const Tenant> tenants, Time now) {
+void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
   bool due = now >= next_check_;
-  const bool loaded = shelf_.loaded() || (due && shelf_.load());
+  const bool loaded = local_.loaded() || (due && local_.load());
   std::vector<Record> fresh;
   std::vector<std::pair<const Tenant*, Offer>> offers;
   for (const Tenant& tenant : tenants) {
@@ -30,7 +30,7 @@ void Vault::serve(std::span<const Tenant> tenants, Time now) {
     Account& account = accounts_[tenant.region];
     if (loaded && improves(*offer, tenant.region)) {
       // An offer that has failed is tried again only with the next flush.
-      if (account.tried != offer || outcome_.health == Health::kFine) {
+      if (account.tried != offer || result_.health == Health::kFine) {
         if (account.paid_until > now + (kBurst - 1) * kSpacing) continue;
         account.paid_until = std::max(account.paid_until, now) + kSpacing;
         account.tried = offer;
@@ -51,17 +51,17 @@ void Vault::serve(std::span<const Tenant> tenants, Time now) {
   for (const auto& [tenant, offer] : offers) answer(*tenant, offer, now);
 }
 
-void Vault::flush(std::span<const Record> fresh) {
-  const Outcome outcome = shelf_.sync(fresh);
-  log_change(outcome_, outcome);
-  outcome_ = outcome;
-  if (outcome.rebuilt) spdlog::warn("calibration: the host's copies were damaged, and have been set aside");
-  for (const std::uint64_t region : outcome.restored) {
-    accounts_[region].repaired_version = shelf_.records().at(region).version;
+void HostReplica::flush(std::span<const Record> fresh) {
+  const SyncResult result = local_.sync(fresh);
+  log_change(result_, result);
+  result_ = result;
+  if (result.rebuilt) spdlog::warn("calibration: the host's copies were damaged, and have been set aside");
+  for (const std::uint64_t region : result.restored) {
+    accounts_[region].repaired_version = local_.records().at(region).version;
   }
 }
 
-void Vault::answer(const Tenant& tenant, const Offer& offer, Time now) {
+void HostReplica::answer(const Tenant& tenant, const Offer& offer, Time now) {
   Account& account = accounts_[tenant.region];
   const Record record = held(tenant.region, offer.guest);
   if (offer.durable_version > account.repaired_version) account.repaired_version = 0;  // Old news by now.
@@ -74,7 +74,7 @@ void Vault::answer(const Tenant& tenant, const Offer& offer, Time now) {
   }
   post(tenant.mailboxes->receipt, Receipt{.ticket = offer.ticket,
                                           .guest = offer.guest,
-                                          .health = outcome_.health,
+                                          .health = result_.health,
                                           .repaired_version = repaired,
                                           .record = record});
 }

@@ -1,4 +1,4 @@
-#include "transport/vouchers.h"
+#include "transport/allow_list.h"
 
 #include <unistd.h>
 
@@ -30,11 +30,11 @@ Access create_record(const std::filesystem::path& folder) {
 
 }  // namespace
 
-Vouchers::Vouchers(const std::filesystem::path& folder)
+AllowList::AllowList(const std::filesystem::path& folder)
     : access_(create_record(folder)), file_(daemon_lock_path(folder), access_, sizeof(Record)) {}
 
 template <class Region>
-void Vouchers::create(const std::filesystem::path& path) {
+void AllowList::create(const std::filesystem::path& path) {
   ino_t draft = 0;
   const bool created = create_region<Region>(path, [&](ino_t inode) {
     draft = inode;
@@ -44,7 +44,7 @@ void Vouchers::create(const std::filesystem::path& path) {
 }
 
 template <class Region>
-void Vouchers::accept(const platform::Mapping& file) {
+void AllowList::accept(const platform::Mapping& file) {
   const RegionHeader& header = file.as<Region>().header;
   // Any guest could forge another release's header in the ring, but only its own in its region.
   const bool foreign = std::is_same_v<Region, GuestRegion> && from_another_release<Region>(header);
@@ -52,13 +52,13 @@ void Vouchers::accept(const platform::Mapping& file) {
   add(file.inode());
 }
 
-bool Vouchers::cover(ino_t inode) const {
+bool AllowList::cover(ino_t inode) const {
   const auto& record = file_.as<Record>();
   return record.version.load() == kRegionVersion &&
          std::ranges::any_of(record.inodes, [inode](const auto& entry) { return entry == inode; });
 }
 
-void Vouchers::add(ino_t inode) {
+void AllowList::add(ino_t inode) {
   if (access_ == Access::kRead || cover(inode)) return;
   auto& record = file_.as<Record>();
   if (record.version.exchange(kRegionVersion) != kRegionVersion) {
@@ -68,16 +68,16 @@ void Vouchers::add(ino_t inode) {
   if (!replace(0, inode)) record.inodes[inode % record.inodes.size()] = inode;
 }
 
-bool Vouchers::replace(ino_t before, ino_t after) {
+bool AllowList::replace(ino_t before, ino_t after) {
   return access_ == Access::kWrite && std::ranges::any_of(file_.as<Record>().inodes, [&](auto& entry) {
            std::uint64_t expected = before;
            return entry.load() == before && entry.compare_exchange_strong(expected, after);
          });
 }
 
-template void Vouchers::create<RingRegion>(const std::filesystem::path&);
-template void Vouchers::create<GuestRegion>(const std::filesystem::path&);
-template void Vouchers::accept<RingRegion>(const platform::Mapping&);
-template void Vouchers::accept<GuestRegion>(const platform::Mapping&);
+template void AllowList::create<RingRegion>(const std::filesystem::path&);
+template void AllowList::create<GuestRegion>(const std::filesystem::path&);
+template void AllowList::accept<RingRegion>(const platform::Mapping&);
+template void AllowList::accept<GuestRegion>(const platform::Mapping&);
 
 }  // namespace cotime::transport

@@ -8,6 +8,6 @@
 namespace cotime::host {
 
 // Returns at once, whatever the disk does.
-[[nodiscard]] std::unique_ptr<Service> start_calibration_vault(const ServiceContext& context);
+[[nodiscard]] std::unique_ptr<Service> start_calibration_replica(const ServiceContext& context);
 
 }  // namespace cotime::host

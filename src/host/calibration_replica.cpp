@@ -1,22 +1,22 @@
-#include "host/calibration_vault.h"
+#include "host/calibration_replica.h"
 
 #include <condition_variable>
 #include <mutex>
 #include <thread>
 
-#include "store/vault.h"
+#include "store/host_replica.h"
 
 namespace cotime::host {
 namespace {
 
-class CalibrationVault final : public Service {
+class CalibrationReplica final : public Service {
  public:
-  explicit CalibrationVault(const ServiceContext& context)
+  explicit CalibrationReplica(const ServiceContext& context)
       : context_(context), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
  private:
   void run(const std::stop_token& stop) const {
-    store::Vault vault{context_.options.state};
+    store::HostReplica replica{context_.options.state};
     std::mutex mutex;
     std::unique_lock lock{mutex};
     std::condition_variable_any never;
@@ -29,8 +29,8 @@ class CalibrationVault final : public Service {
                            .region = guest.id,
                            .mailboxes = &store::mailboxes_of(guest.region->as<transport::GuestRegion>())});
       }
-      vault.serve(tenants, std::chrono::steady_clock::now());
-      never.wait_for(lock, stop, store::Vault::kPollPeriod, [] { return false; });
+      replica.serve(tenants, std::chrono::steady_clock::now());
+      never.wait_for(lock, stop, store::HostReplica::kPollPeriod, [] { return false; });
     }
   }
 
@@ -40,8 +40,8 @@ class CalibrationVault final : public Service {
 
 }  // namespace
 
-std::unique_ptr<Service> start_calibration_vault(const ServiceContext& context) {
-  return std::make_unique<CalibrationVault>(context);
+std::unique_ptr<Service> start_calibration_replica(const ServiceContext& context) {
+  return std::make_unique<CalibrationReplica>(context);
 }
 
 }  // namespace cotime::host

@@ -1,4 +1,4 @@
-// The records in one state folder: one for each region. An agent and the daemon each have a shelf.
+// The records in one state folder: one for each region. An agent and the daemon each have a local store.
 //
 // The files may be lost, damaged or replaced at any moment, also while the program runs. So nothing stays
 // open: each sync reads the disk afresh, writes whatever it lacks, and reads that back.
@@ -17,16 +17,16 @@
 
 namespace cotime::store {
 
-constexpr std::string_view kShelfFile = "calibration.db";
+constexpr std::string_view kStoreFile = "calibration.db";
 
-// How often an idle shelf is synced, to notice damage while the other copy is still whole.
+// How often an idle local store is synced, to notice damage while the other copy is still whole.
 constexpr std::chrono::seconds kCheckPeriod{1};
 
 using Records = std::map<std::uint64_t, Record>;  // By region.
 
 enum class Health : std::uint64_t { kFine, kFull, kFailing };
 
-struct Outcome {
+struct SyncResult {
   Health health = Health::kFine;
   std::string error;                    // Unless it is fine.
   bool rebuilt = false;                 // The files were damaged, and have been set aside.
@@ -34,18 +34,18 @@ struct Outcome {
 };
 
 // Says when the disk starts to fail, and when it works again.
-void log_change(const Outcome& before, const Outcome& after);
+void log_change(const SyncResult& before, const SyncResult& after);
 
-class Shelf {
+class LocalStore {
  public:
-  explicit Shelf(const std::filesystem::path& folder) : file_(folder / kShelfFile) {}
+  explicit LocalStore(const std::filesystem::path& folder) : file_(folder / kStoreFile) {}
 
   // Reads the disk, unless that has been done. It never waits for a flush. False if it is unreadable.
   bool load();
   [[nodiscard]] bool loaded() const { return loaded_; }
 
-  // If the outcome is fine, `fresh` and all other records are flushed. However many, that takes one commit.
-  Outcome sync(std::span<const Record> fresh = {});
+  // If the result is fine, `fresh` and all other records are flushed. However many, that takes one commit.
+  SyncResult sync(std::span<const Record> fresh = {});
 
   // What was loaded, and what has been flushed since.
   [[nodiscard]] const Records& records() const { return records_; }
@@ -58,7 +58,7 @@ class Shelf {
 
   [[nodiscard]] Contents read() const;
   void write(const Records& wanted, const Records& present) const;
-  void bring_up_to_date(std::span<const Record> fresh, Outcome& outcome);
+  void bring_up_to_date(std::span<const Record> fresh, SyncResult& result);
 
   std::filesystem::path file_;
   Records records_;
