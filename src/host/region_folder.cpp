@@ -107,7 +107,8 @@ bool RegionFolder::admit(const std::string& name) {
                   .guest_id = transport::identity_of(name),
                   .port = free_port(),
                   .serial = ++admissions_,
-                  .mapping = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(GuestRegion))};
+                  .mapping = std::make_shared<const Mapping>(
+                      transport::map_unchecked<GuestRegion>(path, Access::kWrite))};
     allow_list_->accept<GuestRegion>(*member.mapping);
     move_to_timescale(member.region(), timescale_);
     faults_.assigned(member.port, name);

@@ -35,9 +35,9 @@ enum class Access : bool { kRead, kWrite };
 
 class Mapping {
  public:
-  // Maps the first `size` bytes, or the whole file if `size` is 0. Throws BadInput if a regular file is
-  // shorter than that, and std::system_error otherwise.
-  Mapping(const std::filesystem::path& path, Access access, std::size_t size = 0);
+  // Maps `size` bytes from `offset`, or the whole file if `size` is 0. Throws BadInput if a regular file is
+  // shorter than that, and std::system_error otherwise: ENOSPC if there is no room for its unwritten pages.
+  Mapping(const std::filesystem::path& path, Access access, std::size_t size = 0, std::size_t offset = 0);
   Mapping(Mapping&& other) noexcept;
   Mapping& operator=(Mapping&& other) noexcept;
   ~Mapping();
@@ -50,13 +50,18 @@ class Mapping {
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] ino_t inode() const { return inode_; }
 
-  // True if the path now names another file, or none.
+  // True if the path now names another file, one that has been cut short, or none.
   [[nodiscard]] bool replaced() const;
+
+  // Maps the same file at the same address, in place of the pages that survive_lost_pages() put there.
+  void restore() const;
 
  private:
   std::filesystem::path path_;
   void* address_ = nullptr;
   std::size_t size_ = 0;
+  std::size_t offset_ = 0;
+  int protection_ = 0;
   dev_t device_ = 0;
   ino_t inode_ = 0;
 };
@@ -64,9 +69,15 @@ class Mapping {
 // Told the inode of a new file that does not yet have its name.
 using BeforeLinking = std::function<void(ino_t)>;
 
-// Creates the file, unless it exists, with `head` and then zeros up to `size`. Nobody ever sees it half
-// made. Returns true if this call created it.
+// The part of a file that will be used. The rest stays a hole.
+struct Extent {
+  std::size_t offset = 0;
+  std::size_t size = 0;  // 0 for all of the file.
+};
+
+// Creates the file, unless it exists, with `head` at the start of `used` and zeros elsewhere. Room for `used`
+// is reserved, and nobody ever sees the file half made. Returns true if this call created it.
 bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode,
-                  const BeforeLinking& before_linking = {});
+                  const BeforeLinking& before_linking = {}, Extent used = {});
 
 }  // namespace cotime::platform

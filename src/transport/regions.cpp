@@ -54,12 +54,20 @@ void create_folder(const std::filesystem::path& folder) {
   if (error) throw std::system_error(error, "cannot create " + folder.string());
 }
 
+std::size_t region_offset(const std::filesystem::path& path) {
+  std::error_code not_a_file;
+  return std::filesystem::file_size(path, not_a_file) == kPmemFileSize ? kPmemRegionOffset : 0;
+}
+
 template <class Region>
-bool create_region(const std::filesystem::path& path, const platform::BeforeLinking& before_linking) {
+bool create_region(const std::filesystem::path& path, const platform::BeforeLinking& before_linking,
+                   Carrier carrier) {
   create_folder(path.parent_path());
   const std::array head{Region::kMagic, kRegionVersion};
-  return platform::create_whole(path, {reinterpret_cast<const char*>(head.data()), sizeof head}, kRegionSize,
-                                0600, before_linking);
+  const bool pmem = carrier == Carrier::kPmem;
+  return platform::create_whole(path, {reinterpret_cast<const char*>(head.data()), sizeof head},
+                                pmem ? kPmemFileSize : kRegionSize, 0600, before_linking,
+                                {pmem ? kPmemRegionOffset : 0, sizeof(Region)});
 }
 
 template <class Region>
@@ -69,20 +77,24 @@ void check_header(const RegionHeader& header, const std::filesystem::path& path)
                                std::is_same_v<Region, RingRegion> ? "ring" : "guest region"));
   }
   if (const std::uint64_t version = header.version.load(); version != kRegionVersion) {
-    throw BadInput(fmt::format("{} has region version {}, but this program speaks region version {}",
-                               path.string(), version, kRegionVersion));
+    throw BadInput(
+        fmt::format("{} has region version {}, but this program speaks region version {}{}", path.string(),
+                    version, kRegionVersion,
+                    version < kRegionVersion ? "; start this release's cotime-host, which replaces it" : ""));
   }
 }
 
 template <class Region>
 platform::Mapping map_region(const std::filesystem::path& path, platform::Access access) {
-  platform::Mapping mapping(path, access, sizeof(Region));
+  platform::Mapping mapping = map_unchecked<Region>(path, access);
   check_header<Region>(mapping.as<Region>().header, path);
   return mapping;
 }
 
-template bool create_region<RingRegion>(const std::filesystem::path&, const platform::BeforeLinking&);
-template bool create_region<GuestRegion>(const std::filesystem::path&, const platform::BeforeLinking&);
+template bool create_region<RingRegion>(const std::filesystem::path&, const platform::BeforeLinking&,
+                                        Carrier);
+template bool create_region<GuestRegion>(const std::filesystem::path&, const platform::BeforeLinking&,
+                                         Carrier);
 template void check_header<RingRegion>(const RegionHeader&, const std::filesystem::path&);
 template void check_header<GuestRegion>(const RegionHeader&, const std::filesystem::path&);
 template platform::Mapping map_region<RingRegion>(const std::filesystem::path&, platform::Access);

@@ -27,9 +27,19 @@ constexpr std::string_view kDefaultRegionFolder = "/dev/shm/cotime";
 // Unless it exists. Throws BadInput if a file is in the way.
 void create_folder(const std::filesystem::path& folder);
 
+// How a VM sees its private region. A guest's kernel wants a description in front of the data of a pmem
+// device, so such a file is larger, and is known by its size.
+enum class Carrier : bool { kIvshmem, kPmem };
+constexpr std::size_t kPmemFileSize = std::size_t{32} << 20;
+constexpr std::size_t kPmemRegionOffset = std::size_t{2} << 20;
+
+// Where the region starts in a file or device.
+[[nodiscard]] std::size_t region_offset(const std::filesystem::path& path);
+
 // Creates a RingRegion or GuestRegion, private to this user, unless it exists. True if this call made it.
 template <class Region>
-bool create_region(const std::filesystem::path& path, const platform::BeforeLinking& before_linking = {});
+bool create_region(const std::filesystem::path& path, const platform::BeforeLinking& before_linking = {},
+                   Carrier carrier = Carrier::kIvshmem);
 
 // Makes the header this build's again, after a guest wrote over it.
 template <class Region>
@@ -49,6 +59,12 @@ template <class Region>
 // Throws BadInput, naming the file and both versions, unless the header is this build's.
 template <class Region>
 void check_header(const RegionHeader& header, const std::filesystem::path& path);
+
+// Maps a region on any carrier, whatever its header says.
+template <class Region>
+[[nodiscard]] platform::Mapping map_unchecked(const std::filesystem::path& path, platform::Access access) {
+  return {path, access, sizeof(Region), region_offset(path)};
+}
 
 // Maps a region and checks its header. Use `.as<Region>()` on the result.
 template <class Region>

@@ -1,0 +1,104 @@
+#include "transport/replacement.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstdlib>
+#include <fstream>
+#include <map>
+#include <set>
+#include <sstream>
+#include <string>
+
+#include "transport/regions.h"
+
+namespace cotime::transport {
+namespace {
+
+namespace fs = std::filesystem;
+
+ino_t inode_of(const fs::path& path) {
+  struct stat facts{};
+  return ::stat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
+}
+
+bool void_file(const fs::path& file) try {
+  void_region(map_unchecked<GuestRegion>(file, platform::Access::kWrite).as<GuestRegion>());
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+// Processes come and go, and most are another user's, so a listing that fails is merely short.
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::vector<fs::path> entries;
+  std::error_code error;
+  for (fs::directory_iterator entry{folder, error}; !error && entry != fs::directory_iterator{};
+       entry.increment(error))
+    entries.push_back(entry->path());
+  return entries;
+}
+
+// The inodes that a process maps under any of these names.
+std::set<ino_t> mapped_by(const fs::path& process, const std::set<std::string>& names) {
+  std::set<ino_t> inodes;
+  std::ifstream maps{process / "maps"};
+  for (std::string line; std::getline(maps, line);) {
+    const std::size_t name = line.find('/');
+    if (name == std::string::npos || !names.contains(line.substr(name))) continue;
+    std::string skipped;
+    ino_t inode = 0;
+    std::istringstream{line} >> skipped >> skipped >> skipped >> skipped >> inode;
+    inodes.insert(inode);
+  }
+  return inodes;
+}
+
+}  // namespace
+
+void void_region(GuestRegion& region) {
+  region.launch.write({});
+  region.notice.raise_alarm();
+}
+
+bool remove_region(const fs::path& path) {
+  void_file(path);
+  return fs::remove(path);
+}
+
+Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>& aliases) {
+  const ino_t present = inode_of(path);
+  std::set<ino_t> voided;
+  std::set<std::string> names;
+  std::vector<fs::path> all = aliases;
+  all.push_back(path);
+  for (const fs::path& name : all) {
+    const std::string canonical = fs::weakly_canonical(fs::absolute(name));
+    names.insert({canonical, canonical + " (deleted)"});
+    if (const ino_t inode = inode_of(name); inode != present && !fs::is_symlink(name) && void_file(name))
+      voided.insert(inode);
+  }
+
+  std::map<pid_t, std::set<ino_t>> holders;
+  for (const fs::path& process : entries_of("/proc")) {
+    const auto pid = static_cast<pid_t>(std::strtol(process.filename().c_str(), nullptr, 10));
+    std::set<ino_t> inodes = pid > 0 ? mapped_by(process, names) : std::set<ino_t>{};
+    inodes.erase(present);
+    if (inodes.empty()) continue;
+    // An agent and QEMU each keep a descriptor, which opens the file although it has no name.
+    for (const fs::path& descriptor : entries_of(process / "fd")) {
+      std::error_code closed;
+      if (!names.contains(fs::read_symlink(descriptor, closed))) continue;
+      const ino_t inode = inode_of(descriptor);
+      if (inodes.contains(inode) && !voided.contains(inode) && void_file(descriptor)) voided.insert(inode);
+    }
+    holders.emplace(pid, std::move(inodes));
+  }
+
+  Predecessors found;
+  for (const auto& [pid, inodes] : holders)
+    (std::ranges::includes(voided, inodes) ? found.voided : found.unvoided).push_back(pid);
+  return found;
+}
+
+}  // namespace cotime::transport

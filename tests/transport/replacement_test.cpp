@@ -1,0 +1,77 @@
+#include "transport/replacement.h"
+
+#include <fcntl.h>
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include "support/scratch_folder.h"
+#include "transport/regions.h"
+
+namespace cotime::transport {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::Access;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
+
+class Replacement : public ::testing::TestWithParam<Carrier> {
+ protected:
+  Replacement() { old_.as<GuestRegion>().launch.write({.pauses_are_marked = 1}); }
+
+  [[nodiscard]] platform::Mapping create() const {
+    create_region<GuestRegion>(path_, {}, GetParam());
+    return map_region<GuestRegion>(path_, Access::kWrite);
+  }
+
+  [[nodiscard]] static bool is_void(const platform::Mapping& mapping) {
+    const auto& region = mapping.as<GuestRegion>();
+    return region.notice.alarm != 0 &&
+           region.launch.read().value_or(records::Launch{}).pauses_are_marked == 0;
+  }
+
+  ScratchFolder folder_;
+  fs::path path_ = guest_path(folder_.path(), "press");
+  platform::Mapping old_ = create();
+};
+
+TEST_P(Replacement, RemovalVoidsTheRegionFirst) {
+  EXPECT_TRUE(remove_region(path_));
+  EXPECT_TRUE(is_void(old_));
+  EXPECT_FALSE(remove_region(path_));
+}
+
+TEST_P(Replacement, TheRegionInUseIsNoPredecessor) {
+  const Predecessors found = void_predecessors(path_);
+  EXPECT_THAT(found.voided, IsEmpty());
+  EXPECT_THAT(found.unvoided, IsEmpty());
+  EXPECT_FALSE(is_void(old_));
+}
+
+TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsHoldersDescriptor) {
+  const auto held = platform::Descriptor::open(path_, O_RDWR);
+  fs::remove(path_);
+  const platform::Mapping fresh = create();
+  EXPECT_THAT(void_predecessors(path_).voided, ElementsAre(::getpid()));
+  EXPECT_TRUE(is_void(old_));
+  EXPECT_FALSE(is_void(fresh));
+}
+
+TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsAlias) {
+  const fs::path alias = folder_.path() / "alias";
+  fs::create_hard_link(path_, alias);
+  fs::remove(path_);
+  EXPECT_THAT(void_predecessors(path_, {alias}).unvoided, IsEmpty());
+  EXPECT_TRUE(is_void(old_));
+}
+
+TEST_P(Replacement, ARegionThatCannotBeReachedIsReported) {
+  fs::remove(path_);
+  EXPECT_THAT(void_predecessors(path_).unvoided, ElementsAre(::getpid()));
+  EXPECT_FALSE(is_void(old_));
+}
+
+INSTANTIATE_TEST_SUITE_P(Carriers, Replacement, ::testing::Values(Carrier::kIvshmem, Carrier::kPmem));
+
+}  // namespace
+}  // namespace cotime::transport
