@@ -9,8 +9,8 @@
 #include "base/errors.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/applications.h"
+#include "transport/allow_list.h"
 #include "transport/regions.h"
-#include "transport/vouchers.h"
 
 namespace cotime::sim {
 namespace {
@@ -119,7 +119,7 @@ void GuestMachine::vouch() const {
   if (!on_) return;
   const auto folder = setting_.workspace.regions();
   const auto path = transport::guest_path(folder, std::to_string(number_));
-  transport::Vouchers(folder).create<transport::GuestRegion>(path);
+  transport::AllowList(folder).create<transport::GuestRegion>(path);
   const platform::Mapping region(path, platform::Access::kWrite, sizeof(transport::GuestRegion));
   region.as<transport::GuestRegion>().launch.write(setting_.scenario.guests[number_].launch());
 }
