@@ -36,8 +36,9 @@ struct SyncReport {
   double widened_max_ppm = 0;
   double widened_step_ppm = 0;
   double widened_ramp_ppm_per_s = 0;
-  Nanos holdover_margin{};  // How long SYNCED would last with no more help.
-  std::array<std::uint64_t, 8> spare{};
+  Nanos holdover_margin{};           // How long SYNCED would last with no more help.
+  std::uint64_t floors_dropped = 0;  // 1 once the declared floors have been seen to be too high.
+  std::array<std::uint64_t, 7> spare{};
 };
 static_assert(sizeof(SyncReport) == 192);
 

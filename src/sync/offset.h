@@ -25,6 +25,13 @@ constexpr double kVagueNs = 10'000;
 
 [[nodiscard]] constexpr double real(Nanos span) { return static_cast<double>(span.count()); }
 
+// Each edge of a bracket comes from two stamps and a residence time, all in whole nanoseconds.
+constexpr double kStampRounding = 2;
+
+[[nodiscard]] constexpr Nanos offset_between(HostTime host, RawTime raw) {
+  return host.time_since_epoch() - raw.time_since_epoch();
+}
+
 // Turns a frequency into the counter's frequency error, and the other way round.
 [[nodiscard]] constexpr double reciprocal_error(double error) { return -error / (1 + error); }
 
@@ -41,6 +48,9 @@ struct Interval {
   }
   [[nodiscard]] constexpr Interval intersect(const Interval& other) const {
     return {std::max(low, other.low), std::min(high, other.high)};
+  }
+  [[nodiscard]] constexpr Interval hull(const Interval& other) const {
+    return {std::min(low, other.low), std::max(high, other.high)};
   }
 };
 

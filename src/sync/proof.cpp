@@ -1,6 +1,8 @@
 #include "sync/proof.h"
 
 #include <algorithm>
+#include <cmath>
+#include <limits>
 #include <span>
 
 namespace cotime::sync {
@@ -24,6 +26,10 @@ void Proof::assume(const Envelope& envelope, double steering_limit_ppm) {
   max_frequency_ = stretch - 1;
   step_ = (envelope.step_ppm + 2 * steering_limit_ppm) * kPpm * stretch * stretch;
   proved_.drift = envelope.ramp_ppm_per_s * kPpm * 1e-9 * stretch * stretch * stretch;
+  // The best span between two samples is sqrt(2 x width / drift): by default 4 s for a clean path. The past
+  // samples reach back that far for any width that is worth having, and without limit if there is no drift.
+  widest_spacing_ = proved_.drift > 0 ? std::sqrt(2 * kVagueNs / proved_.drift) / kPastSamples
+                                      : std::numeric_limits<double>::infinity();
 }
 
 Interval Proof::alone(const Bracket& bracket) const {
@@ -76,7 +82,8 @@ void Proof::leave_past_sample() {
     first_past_sample_ = proved_.at;
   } else {
     const RawTime last = past_samples_[(past_samples_left_ - 1) % kPastSamples].at;
-    if (proved_.at - last < std::min((proved_.at - first_past_sample_) / 4, kWidestSpacing)) return;
+    if (real(proved_.at - last) < std::min(real(proved_.at - first_past_sample_) / 4, widest_spacing_))
+      return;
   }
   past_samples_[past_samples_left_++ % kPastSamples] = {proved_.at, proved_.offset};
 }

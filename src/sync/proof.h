@@ -50,15 +50,13 @@ class Proof {
     Interval offset;
   };
 
-  // They reach back 12 s. The best span is sqrt(2 x width / ramp): by default 4 s for a clean path, and
-  // 10 s for one with 4 us of hidden delay.
   static constexpr std::size_t kPastSamples = 32;
-  static constexpr Nanos kWidestSpacing{400'000'000};
 
   void leave_past_sample();
 
   double max_frequency_ = 0;
   double step_ = 0;
+  double widest_spacing_ = 0;
   bool has_evidence_ = false;
   Proved proved_;
   RawTime first_past_sample_{};

@@ -16,12 +16,16 @@ struct Envelope {
   double max_ppm = 500;
   double step_ppm = 0.25;
   double ramp_ppm_per_s = 0.1;
+
+  friend bool operator==(const Envelope&, const Envelope&) = default;
 };
 
 // The least one-way delays, as the operator declares them.
 struct Floors {
   Nanos to_host{};
   Nanos to_guest{};
+
+  friend bool operator==(const Floors&, const Floors&) = default;
 };
 
 // Slower rounds would take over 3 s to prove a frequency that lasts from one to the next.

@@ -87,14 +87,14 @@ Nanos slew_time(const Course& course) {
   return Nanos{above(real(gap(course)) / to_ratio({course.slew.rate.scaled - course.target.rate.scaled}))};
 }
 
-Proved proof_within(const Course& course) {
-  const double error = real(course.bound.initial);
-  const double growth = to_ratio(course.bound.growth);
-  const double frequency = frequency_of(course.target);
-  return {course.target.anchor,
+Proved proof_within(const clock::Line& target, const clock::Bound& bound) {
+  const double error = real(bound.initial);
+  const double growth = to_ratio(bound.growth);
+  const double frequency = frequency_of(target);
+  return {target.anchor,
           {-error, error},
           {frequency - growth, frequency + growth},
-          2 * static_cast<double>(course.bound.curve) / kCurveOne};
+          2 * static_cast<double>(bound.curve) / kCurveOne};
 }
 
 }  // namespace cotime::sync

@@ -25,7 +25,7 @@ namespace cotime::sync {
 // How long the course's slew lasts.
 [[nodiscard]] Nanos slew_time(const clock::Course& course);
 
-// The inverse of course_along, with the target's own offset as the origin. Requires a bounded course.
-[[nodiscard]] Proved proof_within(const clock::Course& course);
+// The inverse of course_along, with the target's own offset as the origin. Requires a bound.
+[[nodiscard]] Proved proof_within(const clock::Line& target, const clock::Bound& bound);
 
 }  // namespace cotime::sync

@@ -16,7 +16,7 @@
 #include "sync/admission.h"
 #include "sync/approach.h"
 #include "sync/estimator.h"
-#include "sync/proof.h"
+#include "sync/evidence.h"
 #include "sync/reserve.h"
 #include "sync/settings.h"
 
@@ -39,8 +39,11 @@ class Synchronizer {
  public:
   explicit Synchronizer(const Settings& settings);
 
-  // Takes over the proof that an earlier agent left in the page, so that a restart costs no dropout.
-  void resume(const clock::Course& course);
+  // Takes over what an earlier agent left in the page, so that a restart costs no dropout.
+  void resume(const clock::Course& course, const Evidence* kept = nullptr);
+
+  // For the next agent. Keep it after each steer, before the course is published.
+  [[nodiscard]] const Evidence& evidence() const { return evidence_; }
 
   // A stored calibration as the starting guess. Fresh evidence outweighs it, so it is ignored after a
   // resume, and once the clock has been SYNCED.
@@ -50,7 +53,7 @@ class Synchronizer {
   void follow(const Timescale& timescale);
 
   // Call before a round's samples, or whenever they change.
-  void assure(const Assurances& assurances) { assurances_ = assurances; }
+  void assure(const Assurances& assurances);
 
   // The counter froze or jumped, or the reference broke: voids the proved offset and frequency.
   void disrupt();
@@ -73,9 +76,9 @@ class Synchronizer {
  private:
   enum class NewEpoch : std::uint8_t { kNotNeeded, kNeeded, kAllowed };
 
-  [[nodiscard]] Bracket bracket_of(const ptp::Sample& sample) const;
   void estimate_from(const ptp::Sample& sample, const Bracket& bracket);
-  void contradict();
+  void start_afresh();
+  void heed_contradictions();
   [[nodiscard]] clock::Course choose_course(const clock::Course& current, RawTime from, bool sampled);
 
   Settings settings_;
@@ -84,9 +87,7 @@ class Synchronizer {
   bool booting_ = false;  // From the clock's first setting until it is SYNCED.
   Timescale timescale_;
   bool following_ = false;
-  Nanos origin_{};  // See sync/offset.h.
-  RawTime evidence_since_{};
-  Proof proof_;
+  Evidence evidence_;
   Estimator estimator_;
   Reserve reserve_;
   Approach approach_;
@@ -97,7 +98,7 @@ class Synchronizer {
   std::optional<Delays> round_;
   PerPath<std::optional<Delays>> round_by_path_;
   PerPath<std::optional<Delays>> last_by_path_;
-  std::uint64_t contradictions_ = 0;
+  std::uint64_t contradictions_ = 0;  // Those of the evidence that the rest has started afresh for.
   Nanos slew_left_{};
 };
 

@@ -31,6 +31,14 @@ struct Outcome {
 Outcome first_setting(const ptp::Sample& sample, const Floors& floors = {}, const Calibration& stored = {}) {
   Synchronizer synchronizer({.floors = {.ring = floors}});
   synchronizer.adopt(stored);
+  // The same exchange, twice before, measures the frequency. Those courses are not published.
+  for (const Nanos before : {20ms, 10ms}) {
+    ptp::Sample earlier = sample;
+    std::apply([before](auto&... stamp) { ((stamp -= before), ...); },
+               std::tie(earlier.t1, earlier.t2, earlier.t3, earlier.t4));
+    synchronizer.observe(earlier);
+    static_cast<void>(synchronizer.steer({}, earlier.t2));
+  }
   EXPECT_EQ(synchronizer.observe(sample), std::nullopt);
   const clock::Reading reading = reading_at(synchronizer.steer({}, sample.t2), sample.t2);
   return {static_cast<double>(ns(reading.time) - ns(sample.t2) - kOffset), real(reading.error)};

@@ -32,7 +32,10 @@ void Rig::freeze(double duration_s, Nanos jump, bool marker) {
   course_ = {line, line, {}, Status::kHoldover, course_.epoch};
 }
 
-void Rig::restart_agent() { synchronizer_.emplace(settings_).resume(course_); }
+void Rig::restart_agent() {
+  const Evidence kept = synchronizer_->evidence();
+  synchronizer_.emplace(settings_).resume(course_, &kept);
+}
 
 Tally Rig::run(double duration_s, bool agent, bool daemon) {
   Tally tally;

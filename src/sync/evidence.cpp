@@ -1,0 +1,174 @@
+#include "sync/evidence.h"
+
+#include <algorithm>
+#include <cmath>
+#include <utility>
+
+#include "sync/steering.h"
+
+namespace cotime::sync {
+namespace {
+
+// A sample this much older than the last one is no straggler: the counter has gone back.
+constexpr Nanos kStraggler = std::chrono::milliseconds{10};
+
+Envelope without_wander(const Envelope& envelope) { return {envelope.max_ppm, 0, 0}; }
+
+double distance(const Interval& one, const Interval& other) { return -one.intersect(other).width(); }
+
+}  // namespace
+
+Evidence::Evidence(const Settings& settings)
+    : assumptions_(settings), setting_(settings.oscillator), max_unchecked_(settings.max_unchecked) {
+  restart();
+}
+
+void Evidence::resume(const clock::Course& course, const Evidence* kept) {
+  if (kept != nullptr && kept->assumptions_.began_as(assumptions_)) {
+    const Evidence fresh = std::exchange(*this, *kept);
+    setting_ = fresh.setting_;
+    max_unchecked_ = fresh.max_unchecked_;
+    contradictions_ = 0;
+    // A writer that met a disruption has voided the course.
+    if (course.bound.initial == kUnbounded) restart();
+  } else if (course.bound.initial != kUnbounded) {
+    const bool lapses = course.trusted_until != RawTime::max();
+    const Proved proved = proof_within(course.target, lapses ? course.unchecked : course.bound);
+    origin_ = offset_between(course.target.time, proved.at);
+    since_ = last_round_ = proved.at;
+    own_.inherit(proved.at, proved.offset, proved.frequency);
+  }
+}
+
+void Evidence::assume_steering(double limit_ppm) {
+  steering_limit_ppm_ = limit_ppm;
+  own_.assume(assumptions_.envelope(), limit_ppm);
+}
+
+void Evidence::assume_shared(bool vouched) { vouched_ = vouched; }
+
+bool Evidence::shared() const {
+  const bool claimed =
+      setting_ == OscillatorSetting::kAuto ? vouched_ : setting_ == OscillatorSetting::kShared;
+  return claimed && steering_limit_ppm_ == 0 && !assumptions_.line_refuted();
+}
+
+void Evidence::restart() {
+  own_.restart(assumptions_.envelope(), steering_limit_ppm_);
+  line_.restart(without_wander(assumptions_.envelope()), 0);
+  fit_ = {};
+  round_.reset();
+}
+
+void Evidence::check_order(RawTime time) {
+  if (!empty() && time < own_.latest().at - kStraggler) contradict();
+}
+
+Evidence::Finding Evidence::add(const ptp::Sample& sample) {
+  if (sample.t2 < sample.t3) return {ptp::Discard::kImpossible};
+  check_order(sample.t2);
+  if (!empty() && sample.t2 < own_.latest().at) return {ptp::Discard::kStale};
+
+  if (empty()) origin_ = offset_between(sample.t1, sample.t2);
+  Bracket bracket = bracket_of(sample);
+  const Interval alone = own_.alone(bracket);
+  if (alone.empty()) {
+    if (assumptions_.drop_floors()) contradict();
+    return {ptp::Discard::kImpossible};
+  }
+  if (!empty() && alone.width() > kStalledNs) {
+    const Interval known = at(sample.t2).offset;
+    if (alone.width() > 2 * known.width() && !known.intersect(alone).empty()) return {ptp::Discard::kStalled};
+  }
+
+  if (empty()) {
+    begin(bracket);
+  } else if (!prove(bracket)) {
+    contradict();
+    origin_ = offset_between(sample.t1, sample.t2);
+    bracket = bracket_of(sample);
+    begin(bracket);
+  }
+  if (shared() && !sample.hurried) note_delays(bracket);
+  return {std::nullopt, bracket};
+}
+
+void Evidence::begin(const Bracket& bracket) {
+  own_.begin(bracket);
+  since_ = last_round_ = bracket.received;
+}
+
+// False on a contradiction.
+bool Evidence::prove(const Bracket& bracket) {
+  if (const Proved before = own_.at(bracket.received); !own_.add(bracket)) {
+    const double miss = distance(before.offset, own_.alone(bracket));
+    assumptions_.contradicted(before, miss / real(bracket.received - last_round_));
+    return false;
+  }
+  return !on_line() || line_.add(bracket);
+}
+
+void Evidence::note_delays(const Bracket& bracket) {
+  if (!round_) round_start_ = {bracket.received, 0, latest().frequency.middle()};
+  round_ = least_of(round_, {bracket.offset.high - round_start_.offset_at(bracket.sent),
+                             round_start_.offset_at(bracket.received) - bracket.offset.low});
+}
+
+void Evidence::end_round(double asymmetry) {
+  if (empty()) return;
+  const Proved before = own_.latest();
+  if (!own_.end_round()) {
+    assumptions_.contradicted(before, 0);
+    return contradict();
+  }
+  if (on_line() && !line_.end_round()) return contradict();
+  if (shared() && !on_line()) line_.inherit(before.at, before.offset, own_.latest().frequency);
+  last_round_ = before.at;
+  assumptions_.frequency_is_within(own_.latest().frequency);
+  if (round_) fit_.add(round_start_.at, asymmetry - round_->asymmetry(), round_->round_trip());
+  round_.reset();
+}
+
+void Evidence::contradict() {
+  ++contradictions_;
+  if (shared()) assumptions_.refute_line();
+  restart();
+}
+
+std::optional<StateEstimate> Evidence::line_at(RawTime time) const {
+  return on_line() ? fit_.at(time) : std::nullopt;
+}
+
+clock::Course Evidence::course_along(const StateEstimate& aim, const Proved& proved,
+                                     std::uint64_t epoch) const {
+  clock::Course course = sync::course_along(aim, proved, origin_, epoch);
+  if (!on_line()) return course;
+  Proved own = own_.at(proved.at);
+  own.offset = own.offset.hull(proved.offset);
+  own.frequency = own.frequency.hull(proved.frequency);
+  course.trusted_until = line_.latest().at + max_unchecked_;
+  course.unchecked = sync::course_along(aim, own, origin_, epoch).bound;
+  return course;
+}
+
+void Evidence::describe(records::SyncReport& report) const {
+  using records::Oscillator;
+  assumptions_.describe(report);
+  report.contradictions = contradictions_;
+  report.oscillator = shared() ? Oscillator::kShared : Oscillator::kOwn;
+  if (assumptions_.line_refuted()) report.oscillator = Oscillator::kRefuted;
+  if (!empty()) report.evidence_span = latest().at - since_;
+}
+
+// The inequalities are those of ptp/sample.h.
+Bracket Evidence::bracket_of(const ptp::Sample& sample) const {
+  const Floors floors = assumptions_.floors(sample.path);
+  const HostTime earliest = sample.t1 + sample.residence_to_guest + floors.to_guest;
+  const HostTime latest = sample.t4 - sample.residence_to_host - floors.to_host;
+  return {sample.t3,
+          sample.t2,
+          {real(offset_between(earliest, sample.t2) - origin_) - kStampRounding,
+           real(offset_between(latest, sample.t3) - origin_) + kStampRounding}};
+}
+
+}  // namespace cotime::sync

@@ -1,0 +1,95 @@
+// All that the exchanges have shown since the last disruption, and the assumptions that it rests on.
+//
+// One proof allows for an oscillator of the guest's own. Where a shared one is vouched for, a second proof
+// with no envelope at all is in force: its evidence never ages, and its frequency narrows as 1/T. The first
+// still bounds the clock once the second has gone unchecked for too long.
+//
+// It is a plain value, which an agent leaves in the clock page for its successor.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <type_traits>
+
+#include "clock/course.h"
+#include "ptp/sample.h"
+#include "records/sync_report.h"
+#include "sync/assumptions.h"
+#include "sync/line_fit.h"
+#include "sync/proof.h"
+
+namespace cotime::sync {
+
+class Evidence {
+ public:
+  struct Finding {
+    std::optional<ptp::Discard> discard;
+    Bracket bracket;  // Unless it was discarded.
+  };
+
+  explicit Evidence(const Settings& settings = {});
+
+  // Takes over from an earlier agent: all of `kept` if it has these settings, else what `course` proves.
+  void resume(const clock::Course& course, const Evidence* kept);
+
+  // These two hold for the evidence that is still to come.
+  void assume_steering(double limit_ppm);
+  void assume_shared(bool vouched);
+
+  // Forgets the exchanges, but not which assumptions have failed.
+  void restart();
+
+  // After a contradiction, these two count it and start afresh. `asymmetry` is the estimate of the path's.
+  Finding add(const ptp::Sample& sample);
+  void end_round(double asymmetry);
+
+  // A course is about to start at this time.
+  void check_order(RawTime time);
+
+  [[nodiscard]] bool empty() const { return !own_.has_evidence(); }
+  [[nodiscard]] bool shared() const;
+  [[nodiscard]] std::uint64_t contradictions() const { return contradictions_; }
+  [[nodiscard]] Floors floors(Path path) const { return assumptions_.floors(path); }
+  void describe(records::SyncReport& report) const;
+
+  // The rest require evidence.
+  [[nodiscard]] Nanos origin() const { return origin_; }  // See sync/offset.h.
+  [[nodiscard]] RawTime since() const { return since_; }
+  [[nodiscard]] const Proved& latest() const { return in_force().latest(); }
+  [[nodiscard]] Proved at(RawTime time) const { return in_force().at(time); }
+
+  // On a shared oscillator, the line through all rounds.
+  [[nodiscard]] std::optional<StateEstimate> line_at(RawTime time) const;
+
+  // A course whose target follows `aim` from `proved.at`, with all that is proved about it.
+  [[nodiscard]] clock::Course course_along(const StateEstimate& aim, const Proved& proved,
+                                           std::uint64_t epoch) const;
+
+ private:
+  [[nodiscard]] bool on_line() const { return shared() && line_.has_evidence(); }
+  [[nodiscard]] const Proof& in_force() const { return on_line() ? line_ : own_; }
+  [[nodiscard]] Bracket bracket_of(const ptp::Sample& sample) const;
+  void begin(const Bracket& bracket);
+  [[nodiscard]] bool prove(const Bracket& bracket);
+  void note_delays(const Bracket& bracket);
+  void contradict();
+
+  Assumptions assumptions_;
+  OscillatorSetting setting_;
+  Nanos max_unchecked_;
+  double steering_limit_ppm_ = 0;
+  bool vouched_ = false;
+  std::uint64_t contradictions_ = 0;
+
+  Nanos origin_{};
+  RawTime since_{};
+  RawTime last_round_{};
+  Proof own_;
+  Proof line_;
+  LineFit fit_;
+  StateEstimate round_start_;
+  std::optional<Delays> round_;  // The least in this round, by `round_start_`.
+};
+static_assert(std::is_trivially_copyable_v<Evidence>);
+
+}  // namespace cotime::sync

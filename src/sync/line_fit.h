@@ -1,0 +1,31 @@
+// The best guess at the offset of a shared oscillator: one straight line through every round so far.
+//
+// It is a weighted least-squares fit to the middles of the rounds. A round's middle is off by half the
+// difference between its two delays, so a slow round says less than a quick one. The weight falls so steeply
+// that a congested hour does not move a line that a clean minute has fixed.
+#pragma once
+
+#include <optional>
+
+#include "sync/offset.h"
+
+namespace cotime::sync {
+
+class LineFit {
+ public:
+  void add(RawTime at, double offset, double round_trip);
+
+  // Empty until two rounds at different times have come.
+  [[nodiscard]] std::optional<StateEstimate> at(RawTime time) const;
+
+ private:
+  // Sums about the weighted means, as Welford's method keeps them. Times count from `first_`.
+  RawTime first_{};
+  double weight_ = 0;
+  double mean_time_ = 0;
+  double mean_offset_ = 0;
+  double time_by_time_ = 0;
+  double time_by_offset_ = 0;
+};
+
+}  // namespace cotime::sync

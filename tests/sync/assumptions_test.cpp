@@ -1,0 +1,74 @@
+// An assumption that has been seen to fail is not used again as it was.
+#include <gtest/gtest.h>
+
+#include "sync/fixture.h"
+
+namespace cotime::sync::rig {
+namespace {
+
+using namespace std::chrono_literals;
+using clock::Status;
+
+TEST(Assumptions, ACounterPastItsLimitIsNeverWrongAndSyncs) {
+  for (const double ppm : {600, -600, 2000, 6900, -6900}) {
+    Rig rig(1);
+    rig.world.ppm = ppm;
+    const Tally tally = rig.run(5);
+    EXPECT_EQ(tally.dishonest + tally.backwards + tally.dropouts, 0) << ppm;
+    EXPECT_LT(tally.synced_after.value_or(1h), 3s) << ppm;
+    EXPECT_GT(rig.synchronizer().diagnostics().widened_max_ppm, std::abs(ppm));
+  }
+}
+
+TEST(Assumptions, ACounterFarPastAnyCrystalsIsWrongForItsFirstRoundsOnly) {
+  Rig rig(2);
+  rig.world.ppm = 50'000;
+  rig.run(0.05);
+  EXPECT_EQ(rig.run(5).dishonest, 0);
+  EXPECT_EQ(rig.reading().status, Status::kSynced);
+}
+
+TEST(Assumptions, ARampPastTheEnvelopeWidensItUntilTheBoundIsTrue) {
+  for (const double ppm_per_s : {1, 3, 10}) {
+    Rig rig(3);
+    rig.run(5);
+    rig.world.wander = [ppm_per_s](double time) { return ppm_per_s * (time - 5); };
+    const Tally first = rig.run(10);
+    EXPECT_GT(first.dishonest, 0);
+    EXPECT_EQ(first.synced_while_wrong, 0ns);
+    rig.restart_agent();
+    EXPECT_EQ(rig.run(20).dishonest, 0) << ppm_per_s;
+    EXPECT_GT(rig.synchronizer().diagnostics().widened_ramp_ppm_per_s, Envelope{}.ramp_ppm_per_s);
+  }
+}
+
+TEST(Assumptions, AJumpIsNotBlamedOnTheEnvelope) {
+  Rig rig(4);
+  for (const Nanos jump : {Nanos{5us}, Nanos{5ms}, Nanos{-5us}}) {
+    rig.run(3);
+    rig.freeze(0, jump, false);
+  }
+  rig.run(3);
+  EXPECT_EQ(rig.synchronizer().diagnostics().contradictions, 3);
+  EXPECT_EQ(rig.synchronizer().diagnostics().widened_step_ppm, 0);
+}
+
+TEST(Assumptions, FloorsThatAnExchangeBeatsAreDropped) {
+  Rig rig(5, {.floors = {.lane = {.to_host = 700ns}}});
+  rig.run(0.1);
+  EXPECT_EQ(rig.synchronizer().diagnostics().floors_dropped, 1);
+  EXPECT_EQ(rig.run(5).dishonest, 0);
+  EXPECT_EQ(rig.reading().status, Status::kSynced);
+}
+
+TEST(Assumptions, OtherSettingsStartFromTheCourseAlone) {
+  Rig rig(6, {.floors = {.lane = {.to_host = 700ns}}});
+  rig.run(1);
+  Synchronizer corrected({.floors = {.lane = {.to_host = 200ns}}});
+  corrected.resume(rig.course(), &rig.synchronizer().evidence());
+  EXPECT_EQ(corrected.diagnostics().floors_dropped, 0);
+  EXPECT_NE(corrected.steer(rig.course(), rig.world.raw()).bound.initial, kUnbounded);
+}
+
+}  // namespace
+}  // namespace cotime::sync::rig
