@@ -87,10 +87,49 @@ cotime_stamp cotime_stamp_now(cotime_clock* clock);
 void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t count, cotime_reading* readings);
 
 /* The same moment in nanoseconds since 1970, as the host's CLOCK_REALTIME or CLOCK_TAI has it. The error
- * grows by the translation's own; the status stays that of `reading`. Unlike the reference, these may step.
- * Returns 0, -ENODATA if the host has published no translation, or -ESTALE if the epoch is another one. */
+ * grows by the translation's own, and the result is SYNCED only if that leaves 1 us or less, which needs the
+ * host's steering_limit_ppm. Unlike the reference, these may step. The result may be `reading` itself.
+ * -ENODATA: the reading is UNSYNCED, the host has published nothing, or, for TAI, its TAI offset is unset.
+ * -ESTALE: the reading's epoch is not the host's. -ERANGE: the time is beyond the year 2116. */
 int cotime_to_utc(cotime_clock* clock, const cotime_reading* reading, cotime_reading* utc);
 int cotime_to_tai(cotime_clock* clock, const cotime_reading* reading, cotime_reading* tai);
+
+/* The other way: the reference's time when the host's clock shows this, as a deadline for cotime_wait_until.
+ * The error and the status are the translation's alone. A repeated leap second gives the first of the two. */
+int cotime_from_utc(cotime_clock* clock, int64_t utc_ns, cotime_reading* reading);
+int cotime_from_tai(cotime_clock* clock, int64_t tai_ns, cotime_reading* reading);
+
+/* The same for arrays. One that fails comes out UNSYNCED, the rest are done, and the first failure is
+ * returned. */
+int cotime_to_utc_many(cotime_clock* clock, const cotime_reading* readings, size_t count,
+                       cotime_reading* utc);
+int cotime_to_tai_many(cotime_clock* clock, const cotime_reading* readings, size_t count,
+                       cotime_reading* tai);
+int cotime_from_utc_many(cotime_clock* clock, const int64_t* utc_ns, size_t count, cotime_reading* readings);
+int cotime_from_tai_many(cotime_clock* clock, const int64_t* tai_ns, size_t count, cotime_reading* readings);
+
+/* SUSPENDED: the host's clock broke its steering_limit_ppm, and has not kept it for long enough since. */
+enum { COTIME_LIMIT_NONE = 0, COTIME_LIMIT_IN_FORCE = 1, COTIME_LIMIT_SUSPENDED = 2 };
+
+/* How the host's system clock stands. A translation is bounded against that clock, not against true UTC. */
+typedef struct {
+  int32_t synchronized;       /* 1 if the host's time daemon says that it follows a source. */
+  int32_t tai_offset_s;       /* TAI - UTC, or 0 if it is unset. */
+  int32_t leap;               /* 1 if a second is about to be inserted, -1 if deleted, or 0. */
+  int32_t limit;              /* A COTIME_LIMIT_ value. */
+  int64_t leap_at_ns;         /* The midnight in UTC that the leap belongs to, or 0. */
+  int64_t max_error_ns;       /* From true UTC, as the time daemon states it; else COTIME_UNBOUNDED. */
+  int64_t estimated_error_ns; /* Likewise. */
+  int64_t age_ns;             /* Since the host last looked; COTIME_UNBOUNDED if the guest cannot tell. */
+  double rate_ppm;            /* Of the system clock against the reference. */
+  double steering_limit_ppm;
+  uint64_t steps;    /* Of the system clock, since the host daemon started. */
+  uint64_t breaches; /* Of the steering limit, likewise, steps aside. */
+  uint64_t reserved[4];
+} cotime_standing;
+
+/* Returns 0, or -ENODATA if the host has published nothing. */
+int cotime_host_standing(cotime_clock* clock, cotime_standing* standing);
 
 #ifdef __cplusplus
 }

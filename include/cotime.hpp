@@ -3,6 +3,8 @@
 
 #include <cotime.h>
 
+#include <algorithm>
+#include <array>
 #include <cerrno>
 #include <chrono>
 #include <cstdint>
@@ -56,10 +58,19 @@ class Clock {
     Reading reading;
   };
 
-  struct Utc {
-    std::chrono::time_point<std::chrono::system_clock, duration> time;
-    duration error;
+  // TAI in nanoseconds since 1970, as CLOCK_TAI counts it. std::chrono::tai_clock has another start.
+  struct tai_scale {
+    using duration = Clock::duration;
   };
+  template <class Scale>
+  struct Translated {
+    using time_point = std::chrono::time_point<Scale, duration>;
+    time_point time;
+    duration error;
+    Status status;
+  };
+  using Utc = Translated<std::chrono::system_clock>;
+  using Tai = Translated<tai_scale>;
 
   // A null path means $COTIME_CLOCK, else /run/cotime/clock. Throws std::system_error.
   explicit Clock(const char* path = nullptr) {
@@ -87,12 +98,34 @@ class Clock {
     return typed(reading);
   }
 
-  // Throws std::system_error if the host has published no UTC, or the reading is of another epoch.
-  [[nodiscard]] Utc to_utc(const Reading& reading) const {
-    cotime_reading plain{reading.time.time_since_epoch().count(), reading.error.count(),
-                         static_cast<std::int32_t>(reading.status), reading.disruptions, reading.epoch};
-    check(cotime_to_utc(handle(), &plain, &plain));
-    return {decltype(Utc::time){duration{plain.time_ns}}, duration{plain.error_ns}};
+  // These throw std::system_error where the C calls fail.
+  [[nodiscard]] Utc to_utc(const Reading& reading) const { return one<Utc>(cotime_to_utc_many, reading); }
+  [[nodiscard]] Tai to_tai(const Reading& reading) const { return one<Tai>(cotime_to_tai_many, reading); }
+  [[nodiscard]] Reading from_utc(Utc::time_point time) const {
+    return one<Reading>(cotime_from_utc_many, time);
+  }
+  [[nodiscard]] Reading from_tai(Tai::time_point time) const {
+    return one<Reading>(cotime_from_tai_many, time);
+  }
+
+  // For arrays. One that fails comes out unsynced, and the first failure is returned as a negative errno.
+  int to_utc(const Reading* readings, std::size_t count, Utc* results) const noexcept {
+    return many(cotime_to_utc_many, readings, count, results);
+  }
+  int to_tai(const Reading* readings, std::size_t count, Tai* results) const noexcept {
+    return many(cotime_to_tai_many, readings, count, results);
+  }
+  int from_utc(const Utc::time_point* times, std::size_t count, Reading* results) const noexcept {
+    return many(cotime_from_utc_many, times, count, results);
+  }
+  int from_tai(const Tai::time_point* times, std::size_t count, Reading* results) const noexcept {
+    return many(cotime_from_tai_many, times, count, results);
+  }
+
+  [[nodiscard]] cotime_standing host_standing() const {
+    cotime_standing standing{};
+    check(cotime_host_standing(handle(), &standing));
+    return standing;
   }
 
   // For the rest of the C API.
@@ -108,6 +141,44 @@ class Clock {
   static Reading typed(const cotime_reading& reading) noexcept {
     return {time_point{duration{reading.time_ns}}, duration{reading.error_ns},
             static_cast<Status>(reading.status), reading.disruptions, reading.epoch};
+  }
+
+  static cotime_reading plain(const Reading& reading) noexcept {
+    return {reading.time.time_since_epoch().count(), reading.error.count(),
+            static_cast<std::int32_t>(reading.status), reading.disruptions, reading.epoch};
+  }
+  template <class Scale>
+  static std::int64_t plain(std::chrono::time_point<Scale, duration> time) noexcept {
+    return time.time_since_epoch().count();
+  }
+
+  static void store(const cotime_reading& reading, Reading& result) noexcept { result = typed(reading); }
+  template <class Scale>
+  static void store(const cotime_reading& reading, Translated<Scale>& result) noexcept {
+    result = {decltype(result.time){duration{reading.time_ns}}, duration{reading.error_ns},
+              static_cast<Status>(reading.status)};
+  }
+
+  template <std::size_t kAtOnce = 256, class Call, class Given, class Result>
+  int many(Call call, const Given* given, std::size_t count, Result* results) const noexcept {
+    std::array<decltype(plain(*given)), kAtOnce> in;
+    std::array<cotime_reading, kAtOnce> out;
+    int first_failure = 0;
+    for (std::size_t done = 0; done < count; done += kAtOnce) {
+      const std::size_t size = std::min(kAtOnce, count - done);
+      for (std::size_t i = 0; i < size; ++i) in[i] = plain(given[done + i]);
+      const int failure = call(handle(), in.data(), size, out.data());
+      if (first_failure == 0) first_failure = failure;
+      for (std::size_t i = 0; i < size; ++i) store(out[i], results[done + i]);
+    }
+    return first_failure;
+  }
+
+  template <class Result, class Call, class Given>
+  Result one(Call call, const Given& given) const {
+    Result result{};
+    check(many<1>(call, &given, 1, &result));
+    return result;
   }
 
   std::unique_ptr<cotime_clock, void (*)(cotime_clock*)> handle_{nullptr, cotime_close};

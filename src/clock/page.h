@@ -19,7 +19,6 @@
 #include "clock/course.h"
 #include "clock/shortcut.h"
 #include "platform/mapping.h"
-#include "records/translation.h"
 
 namespace cotime::clock {
 
@@ -68,7 +67,7 @@ struct alignas(64) Entry {
   std::uint64_t rebased = 0;
   Markers markers;  // The values that the course accounts for.
   MarkerFiles files;
-  records::Translation translation;
+  std::array<std::uint64_t, 4> spare{};
 };
 
 struct Head {

@@ -53,6 +53,11 @@ class Reader {
 
   [[nodiscard]] const platform::Counter& counter() const { return surroundings_.counter(); }
 
+  // Of the region that the last read followed.
+  [[nodiscard]] const transport::TranslationPage& translations() const {
+    return surroundings_.translations();
+  }
+
  private:
   // The handle's count of disruptions is the entry's plus `extra`, for those that the agent never saw.
   struct alignas(8) Count {

@@ -7,13 +7,12 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <utility>
 
 #include "base/errors.h"
 
 namespace cotime::clock {
 namespace {
-
-constexpr std::size_t kWindowSize = 4096;
 
 std::optional<platform::Mapping> counter_file_of(const PageHeader& header) {
   if (header.tick_scale != 0) return std::nullopt;
@@ -41,11 +40,12 @@ platform::Mapping map_counter_file(const std::filesystem::path& path) {
   return file;
 }
 
-Window::Window() : address_(::mmap(nullptr, kWindowSize, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
+Window::Window(std::size_t size)
+    : size_(size), address_(::mmap(nullptr, size_, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
   if (address_ == MAP_FAILED) throw_errno("cannot reserve a page");
 }
 
-Window::~Window() { ::munmap(address_, kWindowSize); }
+Window::~Window() { ::munmap(address_, size_); }
 
 int Window::show(const PathField& path, std::uint64_t inode) noexcept {
   if (inode_.load(std::memory_order_acquire) == inode) return 0;
@@ -55,12 +55,13 @@ int Window::show(const PathField& path, std::uint64_t inode) noexcept {
     struct stat facts{};
     if (file.get() < 0 || ::fstat(file.get(), &facts) != 0) return errno;
     if (facts.st_ino != inode) return ESTALE;
-    if (!S_ISCHR(facts.st_mode) && facts.st_size == 0) return EINVAL;  // Reading it would raise SIGBUS.
+    if (!S_ISCHR(facts.st_mode) && std::cmp_less(facts.st_size, size_))
+      return EINVAL;  // Reading it would raise SIGBUS.
   }
   const int kind = inode == 0 ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED;
   // Other threads see the old page or the new. ThreadSanitizer takes libc's mmap for a racing write to it.
-  if (::syscall(SYS_mmap, address_, kWindowSize, long{PROT_READ}, long{kind | MAP_FIXED}, long{file.get()},
-                0L) == -1)
+  if (::syscall(SYS_mmap, address_, size_, long{PROT_READ}, long{kind | MAP_FIXED}, long{file.get()}, 0L) ==
+      -1)
     return errno;
   inode_.store(inode, std::memory_order_release);
   return 0;

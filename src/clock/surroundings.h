@@ -10,6 +10,7 @@
 #include "platform/counter.h"
 #include "platform/mapping.h"
 #include "records/notice.h"
+#include "transport/translation_page.h"
 
 namespace cotime::clock {
 
@@ -26,11 +27,11 @@ struct Sources {
 // Throws BadInput unless it is a whole counter file.
 [[nodiscard]] platform::Mapping map_counter_file(const std::filesystem::path& path);
 
-// The first page of a file, at an address that stays the same when the file is exchanged under other
+// The first pages of a file, at an address that stays the same when the file is exchanged under other
 // threads' reads. It holds zeros until it shows a file.
 class Window {
  public:
-  Window();
+  explicit Window(std::size_t size = 4096);
   Window(const Window&) = delete;
   Window& operator=(const Window&) = delete;
   ~Window();
@@ -44,6 +45,7 @@ class Window {
   }
 
  private:
+  std::size_t size_;
   void* address_;
   std::atomic<std::uint64_t> inode_{0};
 };
@@ -74,6 +76,10 @@ class Surroundings {
     return cotime::host_time(notice().host_time_ns.load(std::memory_order_acquire));
   }
 
+  [[nodiscard]] const transport::TranslationPage& translations() const {
+    return region_.as<transport::TranslationPage>(transport::kTranslationPageOffset);
+  }
+
  private:
   [[nodiscard]] const records::Notice& notice() const {
     return region_.as<records::Notice>(records::kNoticeOffset);
@@ -82,7 +88,7 @@ class Surroundings {
   std::optional<platform::Mapping> counter_file_;
   platform::Counter counter_;
   Window vmclock_;
-  Window region_;
+  Window region_{transport::kTranslationPageOffset + sizeof(transport::TranslationPage)};
   std::atomic<std::uint64_t> files_digest_{0};
 };
 

@@ -99,7 +99,6 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
       marks_(page),
       entry_(page_.load(page_.head().generation())),
       accounted_(entry_.markers),
-      translation_(entry_.translation),
       latest_(is_set(entry_.course) ? entry_.course.slew.anchor : RawTime::min()) {
   if (!sources.vmclock.empty()) {
     const platform::Mapping vmclock(sources.vmclock, platform::Access::kRead, sizeof(records::VmclockPage));
@@ -111,7 +110,6 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   if (is_set(entry_.course)) return;
   // What happened before the clock's first setting disrupts nothing.
   entry_.course = {};
-  translation_ = {};
   accounted_ = surroundings_.markers();
   write_spare(entry_);
   page_.head_word.store(Head::of(page_.head().generation() + 1, true).word);
@@ -226,7 +224,6 @@ void Writer::write_spare(const Entry& next) {
   entry.markers = accounted_;
   entry.terms.markers_digest = accounted_.digest();
   entry.terms.files_digest = entry.files.digest();
-  entry.translation = translation_;
   page_.store(page_.head().generation() + 1, entry);
   entry_ = entry;
 }

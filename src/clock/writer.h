@@ -48,8 +48,7 @@ class Writer {
   // the slew restarts from where the clock is, and current() shows that.
   void publish(const Course& course);
 
-  // Goes out with the next publish().
-  void translate(const records::Translation& translation) { translation_ = translation; }
+  void translate(const records::Translation& /*translation*/) {}
 
   // The private region's path now names another file. Readers follow by themselves.
   void region_replaced();
@@ -80,7 +79,6 @@ class Writer {
   Entry entry_;  // The one in force.
   // These go out with the next entry.
   Markers accounted_;
-  records::Translation translation_;
   RawTime latest_{};                           // The counter's highest value since the last disruption.
   Disruption unreported_ = Disruption::kNone;  // Seen in a region that has since been replaced.
 };

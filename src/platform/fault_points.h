@@ -9,6 +9,7 @@
 #include "base/packet.h"
 #include "base/path.h"
 #include "base/time.h"
+#include "platform/system_clock.h"
 
 namespace cotime::ptp {
 struct Sample;
@@ -80,6 +81,13 @@ class FaultPoints {
 
   // True to make the daemon's next check of its reference fail.
   virtual bool reference_fails() { return false; }
+
+  // What the daemon takes for the machine's system clock, so that a test can steer one and leave the real
+  // one.
+  virtual const SystemClock& system_clock() {
+    static const SystemClock kernels;
+    return kernels;
+  }
 };
 
 // A module exports this function under the name kFaultModuleEntry. The result lives as long as the process.

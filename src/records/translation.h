@@ -1,17 +1,81 @@
+// The host's system clock, as a function of its reference. Every field is eight bytes wide. A new field takes
+// the first spare word, and 0 must mean what held before it.
 #pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
 
 #include "base/time.h"
 
 namespace cotime::records {
 
-// The host's UTC and TAI, as offsets from its reference.
-struct Translation {
-  // How fast the offsets are taken to change at most: the kernel's limit on frequency steering.
-  static constexpr int kDriftPpm = 500;
+// Unless a steering limit is in force, nothing is claimed for longer than this after a look at the system
+// clock. So a step reaches readers within this time, even if the daemon does not run.
+constexpr Nanos kLongestUnwatched = std::chrono::milliseconds{20};
 
+// What lies between UTC and TAI. It stays as it is while its leap second passes.
+struct Calendar {
+  std::chrono::seconds tai_offset{};  // The kernel's TAI - UTC, before the leap.
+  std::chrono::seconds leap{};        // 1 if a second is inserted, -1 if one is deleted, or 0.
+  Nanos leap_at{};                    // The midnight in UTC that ends the leap's day.
+
+  friend bool operator==(const Calendar&, const Calendar&) = default;
+};
+
+// A span of the reference in which the system clock kept to one line. Without the calendar's leap,
+//
+//   |UTC(t) - (t + offset + rate x (t - from))| <= error,   from <= t <= until.
+struct Segment {
+  std::uint64_t timescale = 0;
+  HostTime from{};
+  HostTime until{};
+  // The same for segments that follow each other with no step or unwatched time between them.
+  HostTime unbroken_since{};
+  Nanos offset{};
+  double rate = 0;
+  double rate_error = 0;  // At `until`.
+  Nanos error{};
+  Calendar calendar;
+  std::array<std::uint64_t, 4> spare{};
+};
+static_assert(sizeof(Segment) == 120);
+
+// What the host's time daemon has told its kernel about the system clock.
+struct Standing {
+  std::uint64_t synchronized = 0;
+  Nanos max_error = kUnbounded;
+  Nanos estimated_error = kUnbounded;
+};
+
+enum class SteeringLimit : std::uint64_t {
+  kNone,
+  kInForce,
+  kSuspended,  // It was broken, and has not been kept for long enough since.
+};
+
+// Written after each look at the system clock. At `age` after the segment's end, the bound is
+//
+//   max(segment.error, edge_error + segment.rate_error x age + drift x age^2 / 2).
+struct Translation2 {
+  Segment segment;
+  Nanos edge_error{};
+  double drift = 0;
+  SteeringLimit limit = SteeringLimit::kNone;
+  double steering_limit_ppm = 0;
+  // The alarms, since the daemon's start.
+  std::uint64_t steps = 0;
+  std::uint64_t breaches = 0;  // Of the steering limit, by less than a step that the kernel's limit shows.
+  Standing standing;
+  std::array<std::uint64_t, 7> spare{};
+};
+static_assert(sizeof(Translation2) == 248);
+
+// The first form, which no reader uses. It goes with its last writer.
+struct Translation {
   Nanos utc_offset{};
   Nanos tai_offset{};
-  Nanos error = kUnbounded;  // Of the offsets, when they were measured.
+  Nanos error = kUnbounded;
   HostTime measured_at{};
 };
 

@@ -13,6 +13,7 @@
 #include "records/launch.h"
 #include "records/notice.h"
 #include "transport/frame.h"
+#include "transport/translation_page.h"
 
 namespace cotime::transport {
 
@@ -67,6 +68,7 @@ struct GuestRegion {
   // The host's time of the first round that the guest badly needs and has not had, or 0. Once that time has
   // passed, a daemon that sleeps holds extra windows, and later an unpinned one tries another core.
   alignas(128) std::atomic<std::int64_t> waiting_since_ns;
+  TranslationPage translations;
   // Each direction's timed frames have a page to themselves. Beside other writes, the CPU's prefetcher
   // sometimes takes the line early, and a message that is quick in one direction only shows as offset.
   alignas(4096) EventFrame lane;
@@ -76,6 +78,7 @@ struct GuestRegion {
 };
 
 static_assert(offsetof(GuestRegion, notice) == records::kNoticeOffset);
-static_assert(sizeof(GuestRegion) == 16384);
+static_assert(offsetof(GuestRegion, translations) == kTranslationPageOffset);
+static_assert(sizeof(GuestRegion) == 20480);
 
 }  // namespace cotime::transport

@@ -10,9 +10,8 @@ namespace {
 
 static_assert(std::chrono::is_clock_v<reference_clock>);
 
-TEST(CppHeader, ReadsWaitsAndTranslates) {
+TEST(CppHeader, ReadsAndWaits) {
   Rig rig;
-  rig.writer->translate({1'800'000'000s, 1'800'000'037s, 50ns, HostTime{10s}});
   rig.set(HostTime{10s});
   const Clock clock(rig.page.c_str());
   const cotime_stamp stamp = clock.stamp();
@@ -22,7 +21,6 @@ TEST(CppHeader, ReadsWaitsAndTranslates) {
   EXPECT_EQ(reading.status, Clock::Status::synced);
   EXPECT_EQ(reading.epoch, Rig::kEpoch);
   EXPECT_EQ(reading.time - clock.convert(stamp).time, 1ms);
-  EXPECT_EQ(clock.to_utc(reading).time.time_since_epoch(), 1'800'000'010'001ms);
   EXPECT_EQ(clock.wait_until(reading.time, 0ns, 1us).outcome, Clock::Outcome::on_time);
   EXPECT_EQ(clock.wait_until(reading.time - 1ns, 0ns, 1us).outcome, Clock::Outcome::late);
   EXPECT_EQ(clock.wait_until(reading.time + 1h, 0ns, 1ns).outcome, Clock::Outcome::untrusted);

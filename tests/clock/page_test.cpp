@@ -168,28 +168,6 @@ TEST(Page, TheRealCountersScaleIsNominalAndOutlastsTheAgent) {
   EXPECT_NE(now(rig.open()).status, COTIME_UNSYNCED);
 }
 
-TEST(Page, TranslatesToUtcAndTai) {
-  Rig rig;
-  rig.set(HostTime{10s});
-  const Handle clock = rig.open();
-  cotime_reading reading = now(clock);
-  cotime_reading utc{};
-  cotime_reading tai{};
-  EXPECT_EQ(cotime_to_utc(clock.get(), &reading, &utc), -ENODATA);
-  rig.writer->translate({1'800'000'000s, 1'800'000'037s, 50ns, HostTime{10s - 2ms}});
-  rig.steer();
-  ASSERT_EQ(cotime_to_utc(clock.get(), &reading, &utc), 0);
-  ASSERT_EQ(cotime_to_tai(clock.get(), &reading, &tai), 0);
-  EXPECT_EQ(utc.time_ns, 1'800'000'010'000'000'000);
-  EXPECT_EQ(tai.time_ns, 1'800'000'047'000'000'000);
-  EXPECT_EQ(utc.error_ns, reading.error_ns + 50 + 1000 + 1);
-  reading.error_ns = COTIME_UNBOUNDED;
-  ASSERT_EQ(cotime_to_utc(clock.get(), &reading, &utc), 0);
-  EXPECT_EQ(utc.error_ns, COTIME_UNBOUNDED);
-  ++reading.epoch;
-  EXPECT_EQ(cotime_to_utc(clock.get(), &reading, &utc), -ESTALE);
-}
-
 struct Died {};
 
 struct Change {

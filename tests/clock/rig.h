@@ -80,6 +80,10 @@ class Rig {
     return region_->as<records::Notice>(records::kNoticeOffset);
   }
 
+  [[nodiscard]] transport::TranslationPage& translations() const {
+    return region_->as<transport::TranslationPage>(transport::kTranslationPageOffset);
+  }
+
   // Sets the clock to `time`, good to 100 ns and ageing by 1 ppm.
   void set(HostTime time = HostTime{5000s}, std::uint64_t epoch = kEpoch) {
     const Line line{writer->next_switch(), time, ppm(0)};
@@ -104,7 +108,7 @@ class Rig {
   static constexpr Bound kBound{100ns, {Rate::kOne / 1'000'000}, 0};
 
   static platform::Mapping make(const std::filesystem::path& path, std::string_view head) {
-    platform::create_whole(path, head, 4096, 0644);
+    platform::create_whole(path, head, 8192, 0644);
     return {path, platform::Access::kWrite};
   }
 

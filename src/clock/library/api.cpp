@@ -9,44 +9,15 @@
 #include <system_error>
 
 #include "base/default_paths.h"
-#include "clock/reader.h"
-#include "clock/waiter.h"
+#include "clock/library/handle.h"
 
-using cotime::Int128;
-using cotime::Nanos;
 using cotime::clock::Stamp;
-using cotime::records::Translation;
-
-struct cotime_clock {
-  explicit cotime_clock(const char* path) : reader(path) {}
-
-  cotime::clock::Reader reader;
-  alignas(64) cotime::clock::SpinMargin margin;  // Waits write it, so it is kept off the reader's lines.
-};
 
 namespace {
 
 const char* default_path() {
   const char* const named = ::secure_getenv("COTIME_CLOCK");
   return named != nullptr && *named != '\0' ? named : cotime::kDefaultClockPage;
-}
-
-int translate(cotime_clock* clock, const cotime_reading* reading, Nanos Translation::* offset,
-              cotime_reading* result) {
-  if (clock == nullptr || reading == nullptr || result == nullptr) return -EINVAL;
-  const cotime::clock::Entry entry = clock->reader.entry();
-  const Translation& translation = entry.translation;
-  if (reading->status == COTIME_UNSYNCED || translation.error == cotime::kUnbounded) return -ENODATA;
-  if (reading->epoch != entry.course.epoch) return -ESTALE;
-  const Int128 age = Int128{reading->time_ns} - cotime::ns(translation.measured_at);
-  const Int128 error = Int128{reading->error_ns} + translation.error.count() +
-                       (age < 0 ? -age : age) * Translation::kDriftPpm / 1'000'000 + 1;
-  const Int128 time = Int128{reading->time_ns} + (translation.*offset).count();
-  if (time != static_cast<std::int64_t>(time)) return -ERANGE;
-  *result = *reading;
-  result->time_ns = static_cast<std::int64_t>(time);
-  result->error_ns = static_cast<std::int64_t>(std::min<Int128>(error, COTIME_UNBOUNDED));
-  return 0;
 }
 
 }  // namespace
@@ -79,7 +50,7 @@ const char* cotime_strerror(int result) {
     case -ESTALE:
       return "from an earlier boot or another epoch";
     case -ENODATA:
-      return "the host has published no UTC or TAI";
+      return "no UTC or TAI: the guest is UNSYNCED, or the host has published none or has no TAI offset";
     default:
       const char* const text = result < 0 && result != INT32_MIN ? ::strerrordesc_np(-result) : "no error";
       return text != nullptr ? text : "unknown error";
@@ -102,12 +73,4 @@ cotime_stamp cotime_stamp_now(cotime_clock* clock) { return clock->reader.stamp(
 
 void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t count, cotime_reading* readings) {
   for (size_t i = 0; i < count; ++i) readings[i] = clock->reader.convert(std::bit_cast<Stamp>(stamps[i]));
-}
-
-int cotime_to_utc(cotime_clock* clock, const cotime_reading* reading, cotime_reading* utc) {
-  return translate(clock, reading, &Translation::utc_offset, utc);
-}
-
-int cotime_to_tai(cotime_clock* clock, const cotime_reading* reading, cotime_reading* tai) {
-  return translate(clock, reading, &Translation::tai_offset, tai);
 }

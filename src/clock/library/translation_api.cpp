@@ -1,0 +1,97 @@
+// The C API's calls for UTC and TAI.
+#include <cotime.h>
+
+#include <cerrno>
+
+#include "clock/library/handle.h"
+#include "clock/translator.h"
+
+namespace {
+
+using cotime::clock::Scale;
+using cotime::clock::Translator;
+
+constexpr cotime_reading kNoReading{0, COTIME_UNBOUNDED, COTIME_UNSYNCED, 0, 0};
+
+int to_scale(cotime_clock* clock, Scale scale, const cotime_reading* reading, cotime_reading* result) {
+  if (clock == nullptr || reading == nullptr || result == nullptr) return -EINVAL;
+  return Translator(clock->reader.translations(), scale).from_reference(*reading, *result);
+}
+
+// Goes on past a failure, and returns the first.
+template <class Translate>
+int translate_each(size_t count, cotime_reading* results, const Translate& translate) {
+  int first_failure = 0;
+  for (size_t i = 0; i < count; ++i) {
+    const int failure = translate(i);
+    if (failure == 0) continue;
+    results[i] = kNoReading;
+    if (first_failure == 0) first_failure = failure;
+  }
+  return first_failure;
+}
+
+int to_scale(cotime_clock* clock, Scale scale, const cotime_reading* readings, size_t count,
+             cotime_reading* results) {
+  if (clock == nullptr || (count != 0 && (readings == nullptr || results == nullptr))) return -EINVAL;
+  Translator translator(clock->reader.translations(), scale);
+  return translate_each(count, results,
+                        [&](size_t i) { return translator.from_reference(readings[i], results[i]); });
+}
+
+int from_scale(cotime_clock* clock, Scale scale, const int64_t* times, size_t count,
+               cotime_reading* results) {
+  if (clock == nullptr || (count != 0 && (times == nullptr || results == nullptr))) return -EINVAL;
+  const cotime_reading now = cotime_now(clock);
+  Translator translator(clock->reader.translations(), scale);
+  return translate_each(count, results,
+                        [&](size_t i) { return translator.to_reference(times[i], now, results[i]); });
+}
+
+}  // namespace
+
+int cotime_to_utc(cotime_clock* clock, const cotime_reading* reading, cotime_reading* utc) {
+  return to_scale(clock, Scale::kUtc, reading, utc);
+}
+
+int cotime_to_tai(cotime_clock* clock, const cotime_reading* reading, cotime_reading* tai) {
+  return to_scale(clock, Scale::kTai, reading, tai);
+}
+
+int cotime_to_utc_many(cotime_clock* clock, const cotime_reading* readings, size_t count,
+                       cotime_reading* utc) {
+  return to_scale(clock, Scale::kUtc, readings, count, utc);
+}
+
+int cotime_to_tai_many(cotime_clock* clock, const cotime_reading* readings, size_t count,
+                       cotime_reading* tai) {
+  return to_scale(clock, Scale::kTai, readings, count, tai);
+}
+
+int cotime_from_utc(cotime_clock* clock, int64_t utc_ns, cotime_reading* reading) {
+  return from_scale(clock, Scale::kUtc, &utc_ns, 1, reading);
+}
+
+int cotime_from_tai(cotime_clock* clock, int64_t tai_ns, cotime_reading* reading) {
+  return from_scale(clock, Scale::kTai, &tai_ns, 1, reading);
+}
+
+int cotime_from_utc_many(cotime_clock* clock, const int64_t* utc_ns, size_t count, cotime_reading* readings) {
+  return from_scale(clock, Scale::kUtc, utc_ns, count, readings);
+}
+
+int cotime_from_tai_many(cotime_clock* clock, const int64_t* tai_ns, size_t count, cotime_reading* readings) {
+  return from_scale(clock, Scale::kTai, tai_ns, count, readings);
+}
+
+int cotime_host_standing(cotime_clock* clock, cotime_standing* standing) {
+  if (clock == nullptr || standing == nullptr) return -EINVAL;
+  const cotime_reading now = cotime_now(clock);
+  const auto translation = clock->reader.translations().latest();
+  if (!translation) return -ENODATA;
+  const bool dated = now.status != COTIME_UNSYNCED && now.epoch == translation->segment.timescale;
+  *standing = cotime::clock::standing_at(*translation,
+                                         dated ? cotime::host_time(now.time_ns) : translation->segment.until);
+  if (!dated) standing->age_ns = COTIME_UNBOUNDED;
+  return 0;
+}

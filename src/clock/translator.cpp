@@ -1,0 +1,179 @@
+#include "clock/translator.h"
+
+#include <algorithm>
+#include <cerrno>
+#include <cmath>
+#include <limits>
+
+namespace cotime::clock {
+namespace {
+
+using namespace std::chrono_literals;
+using records::Calendar;
+using records::Segment;
+
+constexpr double kNoBound = std::numeric_limits<double>::infinity();
+constexpr std::int64_t kSecond = Nanos{1s}.count();
+
+// Times beyond this are refused, so that no difference of two overflows. It lies in the year 2116.
+constexpr std::int64_t kFarthest = std::int64_t{1} << 62;
+
+// TAI has been at least this far ahead since leap seconds began. A kernel that was never told starts at 0,
+// and counts leap seconds from there.
+constexpr auto kLeastTaiOffset = 10s;
+
+constexpr bool in_range(Int128 time) { return time > -kFarthest && time < kFarthest; }
+constexpr double real(Nanos span) { return static_cast<double>(span.count()); }
+constexpr bool knows_tai(const Calendar& calendar) { return calendar.tai_offset >= kLeastTaiOffset; }
+
+// The arithmetic is done on "even" time: UTC as it would be without the calendar's leap second.
+Int128 even_time(const Segment& segment, HostTime time) {
+  return Int128{ns(time)} + segment.offset.count() +
+         static_cast<std::int64_t>(segment.rate * real(time - segment.from));
+}
+
+// A second is inserted when midnight is first reached, and deleted a second before.
+std::int64_t leap_instant(const Calendar& calendar) {
+  return (calendar.leap_at + std::min(calendar.leap, 0s)).count();
+}
+
+bool has_leapt(const Calendar& calendar, Int128 even) {
+  return calendar.leap != 0s && even >= leap_instant(calendar);
+}
+
+Int128 on_scale(Scale scale, const Calendar& calendar, Int128 even) {
+  if (scale == Scale::kTai) return even + calendar.tai_offset.count() * kSecond;
+  return has_leapt(calendar, even) ? even - calendar.leap.count() * kSecond : even;
+}
+
+// A repeated second gives the first, and a deleted one the moment at which it was passed over.
+Int128 off_scale(Scale scale, const Calendar& calendar, Int128 time) {
+  if (scale == Scale::kTai) return time - calendar.tai_offset.count() * kSecond;
+  if (!has_leapt(calendar, time)) return time;
+  return std::max<Int128>(time + calendar.leap.count() * kSecond, leap_instant(calendar));
+}
+
+// The two nanoseconds cover the roundings of the time and of the bound.
+cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
+  reading.time_ns = static_cast<std::int64_t>(time);
+  reading.error_ns = error < kFarthest ? static_cast<std::int64_t>(error) + 2 : COTIME_UNBOUNDED;
+  if (reading.error_ns > kSyncedLimit.count()) reading.status = COTIME_HOLDOVER;
+  return reading;
+}
+
+}  // namespace
+
+Translator::Translator(const transport::TranslationPage& page, Scale scale)
+    : page_(page), scale_(scale), latest_(page.latest()), place_(latest_ ? latest_place() : Place{}) {}
+
+Translator::Place Translator::latest_place() const {
+  Place place{latest_->segment};
+  if (latest_->limit != records::SteeringLimit::kInForce)
+    place.unbroken_until = place.segment.until + records::kLongestUnwatched;
+  return place;
+}
+
+int Translator::check(const cotime_reading& reading) const {
+  if (!latest_ || reading.status == COTIME_UNSYNCED) return -ENODATA;
+  if (reading.epoch != latest_->segment.timescale) return -ESTALE;
+  return scale_ == Scale::kTai && !knows_tai(latest_->segment.calendar) ? -ENODATA : 0;
+}
+
+// Takes in hand the newest segment that does not start later, or else the oldest that is left.
+template <class StartsLater>
+void Translator::seek(const StartsLater& starts_later) {
+  place_ = latest_place();
+  const std::uint64_t closed = page_.closed();
+  const std::uint64_t kept = std::min<std::uint64_t>(closed, transport::TranslationPage::kPastSegments);
+  for (std::uint64_t back = 1; back <= kept && starts_later(place_.segment); ++back) {
+    const auto past = page_.past(closed - back);
+    if (!past || past->timescale != place_.segment.timescale || past->from >= place_.segment.from) continue;
+    const bool joined =
+        past->unbroken_since == place_.segment.unbroken_since && past->until == place_.segment.from;
+    place_ = {*past, place_.segment.from, joined ? place_.unbroken_until : past->until};
+  }
+}
+
+// Of the system clock against the line in hand, at a moment within `uncertainty` of `time`.
+double Translator::bound(HostTime time, double uncertainty) const {
+  const Segment& segment = place_.segment;
+  if (time < segment.from || real(time - segment.unbroken_since) < uncertainty) return kNoBound;
+  if (place_.unbroken_until != HostTime::max() && real(place_.unbroken_until - time) < uncertainty)
+    return kNoBound;
+  double error = real(segment.error);
+  if (const double age = real(time - segment.until) + uncertainty;
+      age > 0 && place_.next_from == HostTime::max())
+    error =
+        std::max(error, real(latest_->edge_error) + (segment.rate_error + latest_->drift * age / 2) * age);
+  return error + uncertainty * (1 + std::abs(segment.rate) + segment.rate_error);
+}
+
+int Translator::from_reference(const cotime_reading& reading, cotime_reading& result) {
+  if (const int failure = check(reading)) return failure;
+  if (reading.error_ns < 0) return -EINVAL;
+  if (!in_range(reading.time_ns)) return -ERANGE;
+  const HostTime time = host_time(reading.time_ns);
+  if (time < place_.segment.from || time >= place_.next_from)
+    seek([time](const Segment& segment) { return time < segment.from; });
+
+  const Calendar& calendar = place_.segment.calendar;
+  if (scale_ == Scale::kTai && !knows_tai(calendar)) return -ENODATA;
+  const Int128 even = even_time(place_.segment, time);
+  if (!in_range(even)) return -ERANGE;
+  double error = bound(time, static_cast<double>(reading.error_ns));
+  // The truth may lie on the other side of the leap.
+  if (scale_ == Scale::kUtc && calendar.leap != 0s &&
+      std::abs(static_cast<double>(even - leap_instant(calendar))) <= error)
+    error += kSecond;
+  result = bounded(reading, on_scale(scale_, calendar, even), error);
+  return 0;
+}
+
+int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, cotime_reading& result) {
+  if (const int failure = check(now)) return failure;
+  if (!in_range(time_ns)) return -ERANGE;
+  const auto since_start = [&](const Segment& segment) {
+    return off_scale(scale_, segment.calendar, time_ns) - even_time(segment, segment.from);
+  };
+  // Where the clock was stepped back, only the latest segment has no rival that is newer.
+  if (place_.next_from != HostTime::max() || since_start(place_.segment) < 0)
+    seek([&](const Segment& segment) { return since_start(segment) < 0; });
+
+  const Segment& segment = place_.segment;
+  if (scale_ == Scale::kTai && !knows_tai(segment.calendar)) return -ENODATA;
+  const Int128 elapsed = since_start(segment);
+  const Int128 time =
+      ns(segment.from) + elapsed -
+      static_cast<std::int64_t>(static_cast<double>(elapsed) * segment.rate / (1 + segment.rate));
+  if (!in_range(time)) return -ERANGE;
+  // The line is off by so much at the true moment, which is itself that uncertain.
+  const HostTime moment = host_time(static_cast<std::int64_t>(time));
+  const double slowest = 1 - std::abs(segment.rate) - segment.rate_error;
+  const double error = slowest > 0 ? bound(moment, 0) / slowest : kNoBound;
+  cotime_reading exact = now;
+  exact.status = COTIME_SYNCED;
+  result = bounded(exact, time, error);
+  return 0;
+}
+
+cotime_standing standing_at(const records::Translation2& translation, HostTime now) {
+  const Segment& segment = translation.segment;
+  const Calendar& calendar = segment.calendar;
+  const bool leapt = has_leapt(calendar, even_time(segment, now));
+  const auto tai_offset = calendar.tai_offset + (leapt ? calendar.leap : 0s);
+  const bool pending = calendar.leap != 0s && !leapt;
+  return {.synchronized = translation.standing.synchronized != 0 ? 1 : 0,
+          .tai_offset_s = knows_tai(calendar) ? static_cast<std::int32_t>(tai_offset.count()) : 0,
+          .leap = pending ? static_cast<std::int32_t>(calendar.leap.count()) : 0,
+          .limit = static_cast<std::int32_t>(translation.limit),
+          .leap_at_ns = pending ? calendar.leap_at.count() : 0,
+          .max_error_ns = translation.standing.max_error.count(),
+          .estimated_error_ns = translation.standing.estimated_error.count(),
+          .age_ns = std::max(now - segment.until, 0ns).count(),
+          .rate_ppm = segment.rate * 1e6,
+          .steering_limit_ppm = translation.steering_limit_ppm,
+          .steps = translation.steps,
+          .breaches = translation.breaches};
+}
+
+}  // namespace cotime::clock

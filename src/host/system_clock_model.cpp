@@ -1,0 +1,201 @@
+#include "host/system_clock_model.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace cotime::host {
+namespace {
+
+using namespace std::chrono_literals;
+using records::SteeringLimit;
+using sync::real;
+
+// A counter may move in steps of 10 ns, and each clock rounds in its own way.
+constexpr double kResolutionNs = 15;
+
+// Twice what spread-spectrum clocking calls for. A faster rate is a slew, which must end, so it keeps no
+// limit.
+constexpr double kSteadiestPpm = 10'000;
+
+constexpr Nanos kLongestHoldDown = 1h;
+
+Nanos rounded_up(double nanoseconds) { return Nanos{static_cast<std::int64_t>(std::ceil(nanoseconds))}; }
+
+bool ends_a_month(std::chrono::sys_days midnight) {
+  return std::chrono::year_month_day{midnight}.day() == std::chrono::day{1};
+}
+
+}  // namespace
+
+KernelReport interpret(const platform::SystemClock::Discipline& discipline) {
+  const timex& values = discipline.values;
+  KernelReport report;
+  if (discipline.state < 0) return report;
+  if (discipline.state != TIME_ERROR) {
+    report.standing = {1, std::chrono::microseconds{values.maxerror},
+                       std::chrono::microseconds{values.esterror}};
+  }
+  report.calendar.tai_offset = std::chrono::seconds{values.tai};
+
+  // The flag stays up after the leap, until the time daemon lowers it. The state tells the two apart, but an
+  // unsynchronized kernel hides its state.
+  const std::chrono::sys_seconds now{std::chrono::seconds{values.time.tv_sec}};
+  const auto midnight = std::chrono::floor<std::chrono::days>(now) + std::chrono::days{1};
+  const bool over = discipline.state == TIME_OOP || discipline.state == TIME_WAIT ||
+                    (discipline.state == TIME_ERROR && !ends_a_month(midnight));
+  if ((values.status & (STA_INS | STA_DEL)) != 0 && !over) {
+    report.calendar.leap = (values.status & STA_INS) != 0 ? 1s : -1s;
+    report.calendar.leap_at = midnight.time_since_epoch();
+  }
+  return report;
+}
+
+SystemClockModel::SystemClockModel(std::optional<double> steering_limit_ppm)
+    : limit_ppm_(steering_limit_ppm) {
+  translation_.limit = limit_ppm_ ? SteeringLimit::kInForce : SteeringLimit::kNone;
+  translation_.steering_limit_ppm = limit_ppm_.value_or(0);
+}
+
+bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::uint64_t timescale) {
+  records::Segment& segment = translation_.segment;
+  const Nanos half = (look.after - look.before) / 2;
+  const HostTime at = look.before + half;
+  if (segment.timescale != timescale || (last_ && at <= last_->at)) last_.reset();
+  segment.timescale = timescale;
+  translation_.standing = kernel.standing;
+
+  const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
+  const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
+  const Point point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
+  const bool first = !last_;
+
+  bool joined = false;
+  if (first) {
+    restart_proof(point);
+  } else {
+    const Nanos gap = at - last_->at;
+    const bool relied_on = limit_in_force();
+    const bool stepped = std::abs(real(point.offset - last_->offset)) >
+                         kKernelSteering * real(gap) + point.error + last_->error;
+    const bool broken = !keeps_limit(point) && relied_on;
+    if (broken) note_breach(at);
+    translation_.steps += stepped ? 1 : 0;
+    translation_.breaches += broken && !stepped ? 1 : 0;
+    joined = tai_is_continuous && !stepped && !broken && (relied_on || gap <= records::kLongestUnwatched);
+  }
+
+  if (!joined) {
+    segment.unbroken_since = at;
+    open_segment(point);
+  } else if (segment.calendar != calendar_ || !extend_segment(point)) {
+    open_segment(*last_);
+    static_cast<void>(extend_segment(point));  // Any two points lie on a line.
+  }
+  last_ = point;
+  if (translation_.limit == SteeringLimit::kSuspended && at - kept_since_ >= hold_down_)
+    translation_.limit = SteeringLimit::kInForce;
+  bound_future(point);
+  return !first;
+}
+
+// False if the TAI offset has changed by anything but the announced leap.
+bool SystemClockModel::follow_calendar(const Look& look, const records::Calendar& announced) {
+  if (last_ && calendar_.leap != 0s && look.tai_offset == calendar_.tai_offset + calendar_.leap) {
+    // The leap stays in the calendar until no segment to come can hold a repeated second.
+    if (last_->at.time_since_epoch() + last_->offset > calendar_.leap_at + 2s) {
+      last_->offset -= calendar_.leap;
+      proof_origin_ -= calendar_.leap;
+      calendar_ = {look.tai_offset};
+    }
+    return true;
+  }
+  const bool continuous = look.tai_offset == calendar_.tai_offset;
+  if (!continuous) calendar_ = {look.tai_offset};
+  // The report was not taken with the look, and may be from the other side of a leap.
+  if (announced.tai_offset == look.tai_offset) calendar_ = announced;
+  return continuous;
+}
+
+sync::Bracket SystemClockModel::bracket_of(const Point& point) const {
+  const double offset = real(point.offset - proof_origin_);
+  const RawTime at = raw_time(ns(point.at));  // Here the reference plays the counter's part.
+  return {at, at, {offset - point.error, offset + point.error}};
+}
+
+void SystemClockModel::restart_proof(const Point& point) {
+  const double limit = limit_ppm_.value_or(0);
+  proof_.restart({kSteadiestPpm, limit, limit / std::chrono::duration<double>(kLimitSpan).count()}, 0);
+  proof_origin_ = point.offset;
+  proof_.begin(bracket_of(point));
+  static_cast<void>(proof_.end_round());  // One look contradicts nothing.
+  kept_since_ = point.at;
+}
+
+bool SystemClockModel::keeps_limit(const Point& point) {
+  if (!limit_ppm_ || (proof_.add(bracket_of(point)) && proof_.end_round())) return true;
+  restart_proof(point);
+  return false;
+}
+
+// Each breach doubles the time for which the limit must be kept before it is relied on again. So a limit that
+// is simply wrong misleads readers ever more rarely.
+void SystemClockModel::note_breach(HostTime now) {
+  translation_.limit = SteeringLimit::kSuspended;
+  hold_down_ = std::clamp(hold_down_ * 2, kLimitSpan, kLongestHoldDown);
+  kept_since_ = now;
+}
+
+bool SystemClockModel::limit_in_force() const { return translation_.limit == SteeringLimit::kInForce; }
+
+// It keeps the rate of the segment before, until it has a second look.
+void SystemClockModel::open_segment(const Point& start) {
+  start_ = start;
+  rates_ = {-1, 1};
+  records::Segment& segment = translation_.segment;
+  segment.from = segment.until = start.at;
+  segment.offset = start.offset;
+  segment.error = rounded_up(start.error);
+  segment.calendar = calendar_;
+}
+
+// A steady clock always extends its segment: the line through the start with the true rate misses no look by
+// more than that look's error and the start's.
+bool SystemClockModel::extend_segment(const Point& point) {
+  records::Segment& segment = translation_.segment;
+  const double span = real(point.at - start_.at);
+  const double rise = real(point.offset - start_.offset);
+  const double miss = point.error + start_.error;
+  const sync::Interval rates = rates_.intersect({(rise - miss) / span, (rise + miss) / span});
+
+  // Between two looks the clock strays from their chord by less than the gap times half the range of its
+  // rate.
+  const double gap = real(std::max(point.at - segment.until, kLookPeriod));
+  const double stray = limit_in_force() ? *limit_ppm_ * sync::kPpm * (1 + gap / real(kLimitSpan)) * gap / 2
+                                        : kKernelSteering * gap;
+  const double looks =
+      std::max(miss + point.error, segment.until == segment.from ? 0 : 2 * last_->error + start_.error);
+  const Nanos error = rounded_up(looks + stray);
+
+  // One bound serves the whole segment, so a much better or worse stretch of time gets one of its own.
+  const bool alike =
+      segment.until == segment.from || (error <= 2 * segment.error && segment.error <= 4 * error);
+  if (rates.empty() || !alike) return false;
+  rates_ = rates;
+  segment.until = point.at;
+  segment.rate = rates.middle();
+  segment.error = std::max(segment.error, error);
+  return true;
+}
+
+void SystemClockModel::bound_future(const Point& point) {
+  records::Segment& segment = translation_.segment;
+  const double miss = real(point.offset - start_.offset) - segment.rate * real(point.at - start_.at);
+  translation_.edge_error = rounded_up(std::abs(miss) + point.error);
+  const sync::Proved& proved = proof_.latest();
+  const sync::Interval rates =
+      limit_in_force() ? proved.frequency : sync::Interval{-kKernelSteering, kKernelSteering};
+  segment.rate_error = rates.farthest_from(segment.rate);
+  translation_.drift = limit_in_force() ? proved.drift : 0;
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,82 @@
+// Works out the translation from looks at the system clock. It does no I/O and reads no clock.
+//
+// A read of the system clock between two reads of the reference is an exchange with a round trip of tens of
+// nanoseconds. The looks are joined into straight segments, which bound the past. What bounds the time since
+// the last look is the kernel's limit on steering, or the operator's, which sync::Proof both uses and checks.
+#pragma once
+
+#include <chrono>
+#include <optional>
+
+#include "platform/system_clock.h"
+#include "records/translation.h"
+#include "sync/proof.h"
+
+namespace cotime::host {
+
+// The most that Linux lets a time daemon steer: 10% by the tick's length, 12.5% by the phase-locked loop,
+// which takes up a quarter of at most half a second in a second, and 500 ppm each by frequency and adjtime.
+constexpr double kKernelSteering = 0.226;
+
+// The daemon looks at least this often when it runs.
+constexpr Nanos kLookPeriod = records::kLongestUnwatched / 2;
+
+struct Look {
+  HostTime before{};
+  HostTime after{};
+  Nanos utc{};
+  std::chrono::seconds tai_offset{};
+};
+
+struct KernelReport {
+  records::Standing standing;
+  records::Calendar calendar;
+};
+
+[[nodiscard]] KernelReport interpret(const platform::SystemClock::Discipline& discipline);
+
+class SystemClockModel {
+ public:
+  // How far the system clock's rate against the reference may change within kLimitSpan, if anyone knows.
+  explicit SystemClockModel(std::optional<double> steering_limit_ppm);
+
+  // False until there are two looks on this timescale, since one gives no rate.
+  [[nodiscard]] bool add(const Look& look, const KernelReport& kernel, std::uint64_t timescale);
+
+  [[nodiscard]] const records::Translation2& translation() const { return translation_; }
+
+  static constexpr Nanos kLimitSpan = std::chrono::seconds{10};
+
+ private:
+  // Even time, as records::Segment has it, less the reference.
+  struct Point {
+    HostTime at{};
+    Nanos offset{};
+    double error = 0;
+  };
+
+  [[nodiscard]] bool follow_calendar(const Look& look, const records::Calendar& announced);
+  [[nodiscard]] bool keeps_limit(const Point& point);
+  void restart_proof(const Point& point);
+  [[nodiscard]] sync::Bracket bracket_of(const Point& point) const;
+  void note_breach(HostTime now);
+  [[nodiscard]] bool limit_in_force() const;
+  void open_segment(const Point& start);
+  [[nodiscard]] bool extend_segment(const Point& point);
+  void bound_future(const Point& point);
+
+  std::optional<double> limit_ppm_;
+  records::Translation2 translation_;
+  records::Calendar calendar_;
+  std::optional<Point> last_;
+
+  sync::Proof proof_;
+  Nanos proof_origin_{};
+  HostTime kept_since_{};
+  Nanos hold_down_{};
+
+  Point start_;
+  sync::Interval rates_;  // Of the lines from start_ that pass every look since.
+};
+
+}  // namespace cotime::host

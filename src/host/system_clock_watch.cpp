@@ -1,0 +1,74 @@
+#include "host/system_clock_watch.h"
+
+#include <spdlog/spdlog.h>
+
+namespace cotime::host {
+namespace {
+
+// A steered reference's own limit says nothing of the system clock. But the kernel steers all its clocks
+// together, so against those the system clock can only step.
+std::optional<double> limit_for(const Options& options) {
+  if (options.reference == "monotonic" || options.reference == "tai") return 0;
+  if (options.reference == "raw" && options.steering_limit_ppm > 0) return options.steering_limit_ppm;
+  return std::nullopt;
+}
+
+}  // namespace
+
+SystemClockWatch::SystemClockWatch(const Options& options, const Reference& reference,
+                                   platform::FaultPoints& faults)
+    : reference_(reference), clock_(faults.system_clock()), model_(limit_for(options)) {
+  tend();
+}
+
+// The first try runs on cold caches, and any may be interrupted.
+std::optional<Look> SystemClockWatch::look() const {
+  constexpr int kTries = 4;
+  std::optional<Look> best;
+  Nanos quickest = kUnbounded;
+  HostTime before = reference_.now();
+  for (int attempt = 0; attempt < kTries; ++attempt) {
+    const Nanos utc = clock_.utc();
+    const HostTime after = reference_.now();
+    const Nanos tai = clock_.tai();
+    const HostTime end = reference_.now();
+    if (ns(before) >= 0 && before <= after && after <= end && end - before < quickest) {
+      quickest = end - before;
+      // The kernel keeps the two a whole number of seconds apart.
+      best = {before, after, utc, std::chrono::round<std::chrono::seconds>(tai - utc)};
+    }
+    before = end;
+  }
+  return best;
+}
+
+void SystemClockWatch::keep(HostTime now, const Roster& roster) {
+  if (std::chrono::abs(now - looked_) < kLookPeriod / 2) return;
+  looked_ = now;
+  const auto seen = look();
+  kernel_ = kernel_news_.read().value_or(kernel_);
+  if (!seen || !model_.add(*seen, kernel_, reference_.timescale())) return;
+  const auto image = transport::Image<records::Translation2>::of(model_.translation());
+  for (const Member& member : roster.members)
+    member.region().translations.publish(image, model_.translation().segment.from);
+  translation_.store(image);
+}
+
+void SystemClockWatch::tend() {
+  kernel_news_.write(interpret(clock_.discipline()));
+  const auto now = translation();
+  if (!now) return;
+  if (now->steps != logged_.steps) spdlog::warn("the system clock stepped, and UTC and TAI with it");
+  const bool suspended = now->limit == records::SteeringLimit::kSuspended;
+  if (suspended != (logged_.limit == records::SteeringLimit::kSuspended)) {
+    if (suspended) {
+      spdlog::error(
+          "the system clock broke steering_limit_ppm; UTC and TAI hold over until it is kept again");
+    } else {
+      spdlog::info("the system clock keeps steering_limit_ppm again");
+    }
+  }
+  logged_ = *now;
+}
+
+}  // namespace cotime::host

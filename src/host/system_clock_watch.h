@@ -1,0 +1,41 @@
+// Looks at the system clock, and gives each guest's applications the translation to UTC and TAI.
+#pragma once
+
+#include <optional>
+
+#include "host/options.h"
+#include "host/reference.h"
+#include "host/roster.h"
+#include "host/system_clock_model.h"
+#include "platform/fault_points.h"
+#include "transport/sealed.h"
+
+namespace cotime::host {
+
+class SystemClockWatch {
+ public:
+  SystemClockWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults);
+
+  // For the timing thread, at least every kLookPeriod. It makes no system call of its own.
+  void keep(HostTime now, const Roster& roster);
+
+  // For one other thread, now and then: passes on the kernel's report, and logs the alarms.
+  void tend();
+
+  // For any thread. Empty until the second look.
+  [[nodiscard]] std::optional<records::Translation2> translation() const { return translation_.read(); }
+
+ private:
+  [[nodiscard]] std::optional<Look> look() const;
+
+  const Reference& reference_;
+  const platform::SystemClock& clock_;
+  SystemClockModel model_;
+  HostTime looked_{};
+  KernelReport kernel_;
+  transport::Sealed<KernelReport> kernel_news_{};
+  transport::Sealed<records::Translation2> translation_{};
+  records::Translation2 logged_;
+};
+
+}  // namespace cotime::host

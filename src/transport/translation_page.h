@@ -1,0 +1,68 @@
+// The page of a guest's region from which applications take UTC and TAI, with no agent in between.
+//
+// The daemon keeps no state about it, so a restarted one carries on the history that it finds.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "records/translation.h"
+#include "transport/sealed.h"
+
+namespace cotime::transport {
+
+constexpr std::size_t kTranslationPageOffset = 4096;
+
+class alignas(4096) TranslationPage {
+ public:
+  static constexpr std::size_t kPastSegments = 27;
+
+  // `from` is the start of the image's segment. The segment before it goes into the history.
+  void publish(const Image<records::Translation2>& image, HostTime from) {
+    if (open_from_.load(std::memory_order_relaxed) != ns(from)) {
+      if (const auto last = latest()) {
+        const std::uint64_t closed = closed_.load(std::memory_order_relaxed);
+        past_[closed % kPastSegments].write(last->segment);
+        closed_.store(closed + 1, std::memory_order_release);
+      }
+      open_from_.store(ns(from), std::memory_order_relaxed);
+    }
+    // Two copies, so that a daemon that stops half-way leaves a whole one.
+    const std::uint64_t turn = turn_.load(std::memory_order_relaxed) + 1;
+    copies_[turn % 2].store(image);
+    turn_.store(turn,
+                std::memory_order_release);  // Pairs with latest(): the copy and the history come first.
+  }
+
+  [[nodiscard]] std::optional<records::Translation2> latest() const {
+    for (std::uint64_t turn = turn_.load(std::memory_order_acquire);;) {
+      const auto translation = copies_[turn % 2].load().value();
+      if (translation) return translation;
+      // A copy is torn only if the daemon has moved on, or the page is damaged.
+      const std::uint64_t next = turn_.load(std::memory_order_acquire);
+      if (next == turn) return std::nullopt;
+      turn = next;
+    }
+  }
+
+  // How many segments have ever gone into the history.
+  [[nodiscard]] std::uint64_t closed() const { return closed_.load(std::memory_order_acquire); }
+
+  // Empty or a later one, if that one has been overwritten.
+  [[nodiscard]] std::optional<records::Segment> past(std::uint64_t number) const {
+    return past_[number % kPastSegments].load().value();
+  }
+
+ private:
+  std::atomic<std::uint64_t> turn_;
+  std::atomic<std::uint64_t> closed_;
+  std::atomic<std::int64_t> open_from_;
+  std::array<Sealed<records::Translation2>, 2> copies_;
+  std::array<Sealed<records::Segment>, kPastSegments> past_;
+};
+static_assert(sizeof(TranslationPage) == 4096);
+
+}  // namespace cotime::transport
