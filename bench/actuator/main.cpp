@@ -18,7 +18,7 @@
 #include "base/errors.h"
 #include "platform/mapping.h"
 #include "platform/process.h"
-#include "records/notice.h"
+#include "records/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::bench {
@@ -182,7 +182,7 @@ nlohmann::json notice_marker(cotime_clock* clock, const std::filesystem::path& r
     std::jthread marker([&] {
       std::this_thread::sleep_for(3ms + trial * 7us);
       marked = steady_clock::now();
-      ++mapping.as<records::Notice>(records::kNoticeOffset).marker;
+      records::raise_marker(mapping.as<records::Notice>(records::kNoticeOffset));
     });
     cotime_wait_until(clock, INT64_MAX, 0, COTIME_UNBOUNDED - 1, nullptr);
     const auto returned = steady_clock::now();

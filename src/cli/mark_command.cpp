@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/text.h"
+#include "records/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
@@ -25,7 +26,7 @@ std::uint64_t raise_marker(const std::filesystem::path& folder, const std::strin
     throw BadInput(fmt::format("{} has no guest named {}", folder.string(), name));
   }
   const auto region = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
-  return region.as<transport::GuestRegion>().notice.marker.fetch_add(1) + 1;
+  return records::raise_marker(region.as<transport::GuestRegion>().notice);
 }
 
 int mark(const Arguments& arguments) {

@@ -56,6 +56,12 @@ struct Course {
   // SYNCED, and its bound is `unchecked`, which is never narrower.
   RawTime trusted_until = RawTime::max();
   Bound unchecked;
+  // The counter at the last exchange that agreed with the evidence before it, or began it.
+  RawTime checked_at = RawTime::min();
+  // Rises when evidence is found false. The page then takes back the bounds since the last `checked_at`.
+  std::uint32_t contradictions = 0;
+  // It rests on no evidence, and only runs on from the course before. It does not end a marker's hold.
+  bool free_running = false;
 };
 
 struct Reading {

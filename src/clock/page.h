@@ -158,7 +158,7 @@ struct Page {
   }
 };
 
-static_assert(sizeof(Entry) == 384 && offsetof(Entry, shortcut) == 40 && offsetof(Entry, course) == 144);
+static_assert(sizeof(Entry) <= 448 && offsetof(Entry, shortcut) == 40 && offsetof(Entry, course) == 144);
 static_assert(offsetof(Page, head_word) == 4096 && offsetof(Page, entries) == 8192);
 
 // The running kernel's boot.

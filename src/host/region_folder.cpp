@@ -23,19 +23,18 @@ using transport::AllowList;
 using transport::GuestRegion;
 using transport::RingRegion;
 
-void move_to_timescale(GuestRegion& region, std::uint64_t timescale) {
-  const std::uint64_t before = region.header.timescale.load();
-  if (before == timescale) return;
-  if (before != 0) region.notice.raise_alarm();
+void move_to_timescale(GuestRegion& region, std::uint64_t timescale, std::int64_t reference) {
+  region.notice.serve(timescale, reference);
   region.header.timescale = timescale;
 }
 
 }  // namespace
 
 RegionFolder::RegionFolder(std::filesystem::path folder, std::uint64_t timescale,
-                           platform::FaultPoints& faults)
+                           platform::FaultPoints& faults, std::int64_t reference)
     : folder_(std::move(folder)),
       timescale_(timescale),
+      reference_(reference),
       faults_(faults),
       watch_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
   own();
@@ -110,7 +109,7 @@ bool RegionFolder::admit(const std::string& name) {
                   .mapping = std::make_shared<const Mapping>(
                       transport::map_unchecked<GuestRegion>(path, Access::kWrite))};
     allow_list_->accept<GuestRegion>(*member.mapping);
-    move_to_timescale(member.region(), timescale_);
+    move_to_timescale(member.region(), timescale_, reference_);
     faults_.assigned(member.port, name);
     spdlog::info("guest {} joined on port {}", name, member.port);
     roster_.members.push_back(std::move(member));

@@ -18,7 +18,8 @@ namespace cotime::host {
 class RegionFolder {
  public:
   // Throws if another daemon owns the folder, or its ring is bad.
-  RegionFolder(std::filesystem::path folder, std::uint64_t timescale, platform::FaultPoints& faults);
+  RegionFolder(std::filesystem::path folder, std::uint64_t timescale, platform::FaultPoints& faults,
+               std::int64_t reference = records::Notice::kUnknownReference);
 
   // Readable when the folder has changed.
   [[nodiscard]] int changes() const { return watch_.get(); }
@@ -38,6 +39,7 @@ class RegionFolder {
 
   std::filesystem::path folder_;
   std::uint64_t timescale_;
+  std::int64_t reference_;  // As records::Notice::reference.
   platform::FaultPoints& faults_;
   platform::Descriptor watch_;
   platform::Descriptor lock_;

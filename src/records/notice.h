@@ -1,9 +1,14 @@
-// The words from outside a guest that every read of its clock checks.
+// The words from outside a guest that every read of its clock checks. Only the host writes them.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
+#include <cstdlib>
+#include <ctime>
+
+#include "base/time.h"
 
 namespace cotime::records {
 
@@ -21,20 +26,137 @@ struct VmclockPage {
 };
 static_assert(offsetof(VmclockPage, disruption_marker) == 16);
 
-// One cache line at kNoticeOffset in the guest's private region.
-struct alignas(64) Notice {
-  // Raised by `cotime mark` before a guest whose counter froze or jumped runs again.
-  std::atomic<std::uint64_t> marker;
-  // Raised by the daemon when its reference steps, breaks its steering limit, fails, or is another one.
-  std::atomic<std::uint64_t> alarm;
-  // A time that the reference has already passed, or 0. It is zeroed before `alarm` is raised.
-  std::atomic<std::int64_t> host_time_ns;
+// All that can void a guest's clock, in one word, since each load from a device may cost a microsecond.
+struct Signal {
+  // Random, because a count could meet its own saved value after a restore. 0 until the first mark.
+  static constexpr std::uint64_t kMarker = (std::uint64_t{1} << 40) - 1;
+  static constexpr std::uint64_t kOneAlarm = std::uint64_t{1} << 40;
+  static constexpr std::uint64_t kAlarms = std::uint64_t{0xFFFF} << 40;
+  static constexpr std::uint64_t kMarking = std::uint64_t{1} << 56;  // The marker's time is yet to come.
+  static constexpr std::uint64_t kHeld = std::uint64_t{1} << 57;     // The alarm stands until it is cleared.
+  static constexpr std::uint64_t kVoid = std::uint64_t{1} << 58;     // The host has given up this region.
+  // The top four bits are fixed, so that an absent device's zeros or ones are never a signal.
+  static constexpr std::uint64_t kPattern = std::uint64_t{0xF} << 60;
+  static constexpr std::uint64_t kFresh = std::uint64_t{0xA} << 60;
 
-  void raise_alarm() {
+  std::uint64_t word = kFresh;
+
+  [[nodiscard]] constexpr std::uint64_t marker() const { return word & kMarker; }
+  [[nodiscard]] constexpr std::uint64_t alarms() const { return word & kAlarms; }
+  [[nodiscard]] constexpr bool present() const { return (word & kPattern) == kFresh; }
+  [[nodiscard]] constexpr bool marking() const { return present() && (word & kMarking) != 0; }
+  [[nodiscard]] constexpr bool held() const { return present() && (word & kHeld) != 0; }
+  [[nodiscard]] constexpr bool voided() const { return present() && (word & kVoid) != 0; }
+  // No clock has a bound while this is false.
+  [[nodiscard]] constexpr bool sound() const { return present() && !held() && !voided(); }
+
+  friend bool operator==(const Signal&, const Signal&) = default;
+};
+
+// A time that the reference has passed. Timescale 0 means that none is known.
+struct Dated {
+  std::uint64_t timescale = 0;
+  HostTime time{};
+};
+
+// At kNoticeOffset in the guest's private region. A new region has Signal::kFresh in `signal`, and zeros.
+struct alignas(64) Notice {
+  struct SharedDate {
+    std::atomic<std::uint64_t> timescale;
+    std::atomic<std::int64_t> time_ns;
+
+    [[nodiscard]] Dated load() const { return {timescale.load(), host_time(time_ns.load())}; }
+    void store(const Dated& date) {
+      timescale.store(0);
+      time_ns.store(ns(date.time));
+      timescale.store(date.timescale);
+    }
+  };
+
+  // A read takes these two in one load.
+  std::atomic<std::uint64_t> signal_word;
+  std::atomic<std::int64_t> host_time_ns;  // A time that the reference has passed, or 0.
+
+  std::atomic<std::uint64_t> timescale;  // Of host_time_ns. 0 until a daemon has served the region.
+  // Which clock that is, so that a marker can be dated without the daemon: a clockid_t, or
+  // kPtpDevice + N for /dev/ptpN.
+  std::atomic<std::int64_t> reference;
+  SharedDate marked;                        // When the marker was raised.
+  std::atomic<std::uint64_t> dated_marker;  // The marker that `marked` belongs to.
+  SharedDate before_alarm;                  // The last host_time_ns before the last alarm.
+  // How often each was raised, for people. Clocks look at the signal alone.
+  std::atomic<std::uint64_t> marker;
+  std::atomic<std::uint64_t> alarm;
+  std::array<std::uint64_t, 5> spare;
+
+  static constexpr std::int64_t kPtpDevice = 1000;
+  static constexpr std::int64_t kUnknownReference = -1;
+
+  [[nodiscard]] Signal signal() const { return {signal_word.load()}; }
+
+  // For a guest whose counter freezes or jumps, before it runs again. `date` gives the host's time, and is
+  // called once every reader can see the marker, so no earlier reading was taken after that time. Returns
+  // the number of marks so far. records/marking.h has the usual form.
+  template <class Date>
+  std::uint64_t raise_marker(Date date) {
+    std::uint64_t drawn = 0;
+    while (drawn == 0 || drawn == signal().marker()) {
+      ::arc4random_buf(&drawn, sizeof drawn);
+      drawn &= Signal::kMarker;
+    }
+    change([&](std::uint64_t word) { return (word & ~Signal::kMarker) | drawn | Signal::kMarking; });
+    // A held alarm says that the reference may have stood still.
+    marked.store(signal().held() ? Dated{} : date());
+    dated_marker.store(drawn);
+    change(
+        [&](std::uint64_t word) { return Signal{word}.marker() == drawn ? word & ~Signal::kMarking : word; });
+    return marker.fetch_add(1) + 1;
+  }
+
+  // The reference stepped, broke its steering limit or failed. Guests start again from fresh evidence.
+  void raise_alarm() { alarm_with(0); }
+
+  // The same, and no guest has a bound until clear_alarm().
+  void hold_alarm() { alarm_with(Signal::kHeld); }
+  void clear_alarm() {
+    change([](std::uint64_t word) { return word & ~Signal::kHeld; });
+  }
+
+  // Before the region is deleted or replaced. Whoever still maps it has no bound again.
+  void make_void() { alarm_with(Signal::kVoid); }
+
+  // For a daemon that admits the guest, or begins another timescale.
+  void serve(std::uint64_t new_timescale, std::int64_t new_reference) {
+    const std::uint64_t before = timescale.load();
+    if (before != 0 && before != new_timescale) {
+      raise_alarm();
+      timescale.store(0);
+    }
+    change([](std::uint64_t word) { return word; });
+    reference.store(new_reference);
+    timescale.store(new_timescale);
+  }
+
+ private:
+  template <class Change>
+  void change(Change changed) {
+    const auto whole = [](std::uint64_t word) { return Signal{word}.present() ? word : Signal::kFresh; };
+    std::uint64_t word = signal_word.load();
+    while (!signal_word.compare_exchange_weak(word, changed(whole(word)))) {
+    }
+  }
+
+  void alarm_with(std::uint64_t flags) {
+    if (const std::int64_t last = host_time_ns.load(); last != 0)
+      before_alarm.store({timescale.load(), host_time(last)});
+    change([&](std::uint64_t word) {
+      return (word & ~Signal::kAlarms) | ((word + Signal::kOneAlarm) & Signal::kAlarms) | flags;
+    });
     host_time_ns.store(0);
     alarm.fetch_add(1);
   }
 };
+static_assert(sizeof(Notice) == 128);
 
 constexpr std::size_t kNoticeOffset = 128;
 
