@@ -10,7 +10,7 @@ add_subdirectory(src/platform)
 add_subdirectory(src/clock)
 
 if(COTIME_PROGRAMS)
-  foreach(part IN ITEMS ptp transport sync store config control monitor host guest cli sim)
+  foreach(part IN ITEMS ptp transport sync rounds store config control monitor host guest cli sim)
     add_subdirectory(src/${part})
   endforeach()
   add_subdirectory(packaging)

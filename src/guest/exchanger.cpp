@@ -15,10 +15,21 @@ std::uint64_t& count_of(ptp::DiscardCounts& counts, ptp::Discard reason) {
   return counts[static_cast<std::size_t>(reason)];
 }
 
+Nanos residence_in(const transport::Replies& replies) {
+  Nanos residence{};
+  for (const transport::GeneralFrame* frame : {&replies.delay_resp, &replies.follow_up}) {
+    const auto packet = frame->read();
+    if (const auto reply = packet ? ptp::decode(packet->bytes) : std::nullopt)
+      residence += reply->correction.floor();
+  }
+  return residence;
+}
+
 }  // namespace
 
-Outcome Exchanger::run(const Link& link, const ptp::Association& association, const Attempt& attempt,
-                       std::uint64_t nonce, ExchangeRecord& record) {
+rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& association,
+                                 const rounds::Attempt& attempt, std::uint64_t nonce,
+                                 ExchangeRecord& record) {
   const Path path = attempt.path;
   const transport::Replies& replies = link.region().replies[path];
   const transport::EventFrame& sync = link.region().sync[path];
@@ -49,16 +60,18 @@ Outcome Exchanger::run(const Link& link, const ptp::Association& association, co
   }
   faults_.at(Point::kExchangeEnd, path);
 
+  rounds::Exchanged result{.took = counter_.now() - sent};
   if (exchange.complete()) {
     record.sample = exchange.sample();
     record.sample.hurried = attempt.hurried;
     faults_.exchanged(record.sample);
+    result.sample = &record.sample;
   } else {
     ++count_of(discards_, ptp::Discard::kTimeout);
   }
-  return {.completed = exchange.complete(),
-          .saw_late_reply = count_of(discards_, ptp::Discard::kStale) != stale_before,
-          .took = counter_.now() - sent};
+  if (count_of(discards_, ptp::Discard::kStale) != stale_before)
+    result.late_residence = residence_in(replies);
+  return result;
 }
 
 // Claim, stamp, commit. The nonce is written only after the stamp, so a neighbour who copies it cannot make

@@ -4,28 +4,23 @@
 #include <cstdint>
 
 #include "guest/link.h"
-#include "guest/rounds.h"
 #include "guest/service.h"
 #include "platform/counter.h"
 #include "platform/fault_points.h"
 #include "ptp/exchange.h"
+#include "rounds/events.h"
 
 namespace cotime::guest {
-
-struct Outcome {
-  bool completed = false;
-  bool saw_late_reply = false;
-  Nanos took{};
-};
 
 class Exchanger {
  public:
   Exchanger(const platform::Counter& counter, platform::FaultPoints& faults, ptp::DiscardCounts& discards)
       : counter_(counter), faults_(faults), discards_(discards) {}
 
-  // Spins for at most the attempt's patience. Fills `record` if the exchange completes.
-  Outcome run(const Link& link, const ptp::Association& association, const Attempt& attempt,
-              std::uint64_t nonce, ExchangeRecord& record);
+  // Spins for at most the attempt's patience. Fills `record` if the exchange completes, and points to its
+  // sample.
+  rounds::Exchanged run(const Link& link, const ptp::Association& association, const rounds::Attempt& attempt,
+                        std::uint64_t nonce, ExchangeRecord& record);
 
  private:
   // The seals of the replies that were last taken.

@@ -12,13 +12,15 @@ using transport::GuestRegion;
 using transport::RingRegion;
 
 Link::Link(const std::filesystem::path& ring, const std::filesystem::path& region)
-    : ring_(std::make_shared<const Mapping>(ring, Access::kWrite, sizeof(RingRegion))),
+    : ring_(ring.empty() ? nullptr
+                         : std::make_shared<const Mapping>(ring, Access::kWrite, sizeof(RingRegion))),
       region_(std::make_shared<const Mapping>(region, Access::kWrite, sizeof(GuestRegion))) {}
 
 // Any neighbour can write over the ring's header. The daemon that serves the private region has judged it.
 Link Link::of_devices(const Devices& devices) {
   Link link(devices.ring, devices.region);
   transport::check_header<GuestRegion>(link.region().header, devices.region);
+  link.of_devices_ = true;
   return link;
 }
 

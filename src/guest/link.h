@@ -1,4 +1,4 @@
-// The guest's two mapped regions.
+// The guest's mapped regions: its private one, and the ring if it has one.
 #pragma once
 
 #include <filesystem>
@@ -19,11 +19,23 @@ class Link {
   [[nodiscard]] static Link in_folder(const std::filesystem::path& folder, const std::string& name,
                                       const Link* before = nullptr);
 
+  // An unplugged device stays mapped, and another may take its address. Nothing may be written there.
+  [[nodiscard]] bool plugged_in() const {
+    return !of_devices_ || region().header.magic.load() == transport::GuestRegion::kMagic;
+  }
+  // False too if the guest was given no ring at all.
+  [[nodiscard]] bool has_ring() const {
+    return ring_ != nullptr && (!of_devices_ || ring().header.magic.load() == transport::RingRegion::kMagic);
+  }
+
+  // Requires has_ring().
   [[nodiscard]] transport::RingRegion& ring() const { return ring_->as<transport::RingRegion>(); }
   [[nodiscard]] transport::GuestRegion& region() const { return region_->as<transport::GuestRegion>(); }
   [[nodiscard]] const std::shared_ptr<const platform::Mapping>& region_mapping() const { return region_; }
 
-  [[nodiscard]] bool replaced() const { return ring_->replaced() || region_->replaced(); }
+  [[nodiscard]] bool replaced() const {
+    return (ring_ != nullptr && ring_->replaced()) || region_->replaced();
+  }
 
  private:
   Link(const std::filesystem::path& ring, const std::filesystem::path& region);
@@ -31,6 +43,7 @@ class Link {
   std::shared_ptr<const platform::Mapping> ring_;
   std::shared_ptr<const platform::Mapping> region_;
   std::shared_ptr<const platform::Descriptor> lock_;
+  bool of_devices_ = false;
 };
 
 }  // namespace cotime::guest

@@ -15,6 +15,7 @@
 #include "ptp/sample.h"
 #include "records/guest_report.h"
 #include "records/host_info.h"
+#include "rounds/burst.h"
 
 namespace cotime::control {
 class Server;
@@ -32,7 +33,7 @@ struct ExchangeRecord {
 
 // What the timing thread hands over after each round.
 struct RoundRecord {
-  static constexpr std::size_t kMaxExchanges = 16;
+  static constexpr std::size_t kMaxExchanges = rounds::Burst::kExchanges;
 
   records::GuestReport report;
   records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.

@@ -1,4 +1,4 @@
-// The agent's timing thread. Each round: exchange, estimate, steer, publish.
+// The agent's timing thread. It does what rounds::AgentMachine says, and keeps the report.
 // It does not allocate, lock, log or touch a disk.
 #pragma once
 
@@ -10,13 +10,13 @@
 #include "clock/writer.h"
 #include "guest/exchanger.h"
 #include "guest/link.h"
-#include "guest/meeting.h"
 #include "guest/options.h"
-#include "guest/rounds.h"
 #include "guest/service.h"
 #include "guest/statistics.h"
+#include "guest/vouching.h"
 #include "platform/core_changer.h"
-#include "sync/synchronizer.h"
+#include "rounds/agent_machine.h"
+#include "transport/follower.h"
 #include "transport/latest.h"
 
 namespace cotime::guest {
@@ -31,6 +31,7 @@ class TimingLoop {
   // For other threads.
   [[nodiscard]] records::GuestReport report() { return report_.read(); }
   void adopt(const Calibration& calibration) { calibration_.write(calibration); }
+  void set_own_counter(const OwnCounter& counter) { own_counter_.write(counter); }
   void start_new_epoch() { new_epoch_ = true; }
 
   // For one other thread.
@@ -41,43 +42,39 @@ class TimingLoop {
   void supervise();
 
  private:
-  void take_requests();
-  void read_host();
+  [[nodiscard]] rounds::Action perform(const rounds::Sleep& sleep);
+  [[nodiscard]] rounds::Action perform(const rounds::Exchange& exchange);
+  [[nodiscard]] rounds::Action perform(const rounds::Check& check);
+  [[nodiscard]] rounds::Action perform(const rounds::Publish& publish);
+
+  void begin_round();
+  void end_round(const rounds::Booking& booking);
+  [[nodiscard]] rounds::Action wake();
   [[nodiscard]] bool disrupted();
-  void exchange();
-  void meet_in_window();
-  void run_burst();
-  void estimate();
-  void publish();
-  void wait_for_next_round(const std::stop_token& stop);
-  [[nodiscard]] bool find_window();
-  bool change_core();
-  [[nodiscard]] bool urgent() const;
-  void say_waiting_since(HostTime since);
-  [[nodiscard]] Presence presence() const;
-  [[nodiscard]] HostTime host_now() const;
+  [[nodiscard]] rounds::Heartbeat heartbeat() const;
 
   Handoff<Link>& links_;
   const Link* link_;
+  transport::GuestRegion* region_;
   clock::Writer& writer_;
   platform::FaultPoints& faults_;
-  sync::Synchronizer synchronizer_;
-  Schedule schedule_;
-  Burst burst_;
-  Vigil vigil_;
-  Attendance attendance_;
-  platform::CoreChanger cores_;
+  PerPath<bool> paths_;
   Statistics statistics_;
   Statistics::Circumstances circumstances_;
+  rounds::AgentMachine machine_;
   Exchanger exchanger_;
+  platform::CoreChanger cores_;
+  std::array<std::uint64_t, rounds::Burst::kExchanges> nonces_{};
+  std::size_t nonces_left_ = 0;
   RoundRecord round_;
-  const transport::GuestRegion* region_;
-  int unanswered_rounds_ = 0;
-  HostTime searched_after_{};
-  std::uint64_t adopted_seal_ = 0;
+  transport::Follower<records::HostInfo> host_;
+  transport::Follower<records::Launch> launch_;
+  transport::Follower<OwnCounter> own_;
+  transport::Follower<Calibration> adopted_;
 
   transport::Latest<records::GuestReport> report_;
   transport::Sealed<Calibration> calibration_{};
+  transport::Sealed<OwnCounter> own_counter_{};
   std::atomic<bool> new_epoch_ = false;
   boost::lockfree::spsc_queue<RoundRecord> rounds_;
 };

@@ -7,15 +7,13 @@
 #include "base/handoff.h"
 #include "host/calibration_replica.h"
 #include "host/metrics.h"
-#include "host/phase.h"
-#include "host/ration.h"
 #include "host/region_folder.h"
 #include "host/service.h"
 #include "host/timing_loop.h"
-#include "host/windows.h"
 #include "platform/machine.h"
 #include "platform/process.h"
 #include "platform/stable_counter.h"
+#include "rounds/timetable.h"
 #include "transport/identity.h"
 
 namespace cotime::host {
@@ -32,39 +30,14 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
   return services;
 }
 
-// Those of the agents that have reported lately.
-std::vector<Nanos> wanted_periods(const Roster& roster, HostTime now) {
-  constexpr Nanos kLately = std::chrono::seconds{3};
-  std::vector<Nanos> periods;
-  for (const Member& member : roster.members) {
-    const auto report = member.region().report.read();
-    if (report && report->host_time > now - kLately) periods.push_back(report->period);
-  }
-  return periods;
-}
-
-void plan_rounds(records::HostInfo& info, const Roster& roster, Mode mode, HostTime now) {
-  const Nanos ration_before = info.sleeps() ? Nanos::zero() : info.window_period;
-  if (sleeps(mode, roster.members.size())) {
-    info.window_period = Windows::kPeriod;
-    info.window_length = Windows::spread(roster.members.size());
-    return;
-  }
-  const Nanos ration = least_period(wanted_periods(roster, now));
-  info.window_period = info.window_length = ration;
-  if (ration == ration_before) return;
-  if (ration == Nanos::zero()) return spdlog::info("every guest has the rounds that it asks for again");
-  spdlog::warn("guests ask for more rounds than one core can serve; none gets more than {:.0f} a second",
-               1e9 / static_cast<double>(ration.count()));
-}
-
 // Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
 void announce(const Roster& roster, records::HostInfo info) {
   transport::restore_header<transport::RingRegion>(roster.ring->as<transport::RingRegion>().header);
+  info.least_period = rounds::least_period(roster.members.size());
   for (const Member& member : roster.members) {
     info.guest_id = member.guest_id;
     info.port = member.port;
-    info.phase = phase_of(member.port);
+    info.phase = rounds::phase_of(member.port);
     transport::restore_header<transport::GuestRegion>(member.region().header);
     member.region().header.timescale.store(info.timescale, std::memory_order_relaxed);
     member.region().host.write(info);
@@ -139,7 +112,6 @@ void run_daemon(const Options& options) {
 
   // Time is served first: after a crash, the guests' bounds are growing.
   TimingLoop loop(options, reference, rosters, faults);
-  plan_rounds(info, folder.roster(), options.mode, reference.now());
   announce(folder.roster(), info);
   const std::jthread timing([&loop](const std::stop_token& token) { loop.run(token); });
 
@@ -160,7 +132,6 @@ void run_daemon(const Options& options) {
     if (std::exchange(info.reference, state) != state) log_reference(state);
     info.translation = reference.measure_translation();
     ++info.serial;
-    plan_rounds(info, *rosters.latest(), options.mode, reference.now());
     announce(*rosters.latest(), info);
     if (std::exchange(heartbeats, loop.heartbeats()) != heartbeats) platform::notify_supervisor("WATCHDOG=1");
   }

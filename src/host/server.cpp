@@ -150,7 +150,7 @@ void Server::answer(const Parcel& request) {
   const HostTime served = reference_.now();  // Both t4 and t1.
   faults_.at(Point::kAfterServeStamp, request.path, request.port);
   const auto delay_req = ptp::decode(request.packet.bytes);
-  if (!answering_ || !delay_req || ns(request.entered) < 0 || served < request.entered) return;
+  if (!delay_req || ns(request.entered) < 0 || served < request.entered) return;
 
   const auto reply = [&](const ptp::Message& message) {
     send({ptp::encode(message, request.packet.nonce), served, request.port, request.path});

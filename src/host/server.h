@@ -25,9 +25,6 @@ class Server {
   // Looks and serves for a microsecond or so. `now` is the reference, freshly read.
   void work(HostTime now);
 
-  // Requests are taken but not answered while the reference cannot be trusted.
-  void set_answering(bool answering) { answering_ = answering; }
-
   [[nodiscard]] const Ports& ports() const { return ports_; }
   [[nodiscard]] HostTime last_request() const { return last_request_; }
 
@@ -58,7 +55,6 @@ class Server {
   HostTime last_request_{};
   HostTime last_ring_request_{};
   HostTime last_crowded_{};
-  bool answering_ = true;
 };
 
 }  // namespace cotime::host

@@ -8,14 +8,6 @@ namespace {
 
 using records::ReferenceState;
 
-// With no guest to serve, or no reference to serve them, the core is given back.
-constexpr Nanos kIdlePeriod{5'000'000};
-
-constexpr std::size_t kToldAtOnce = 4;
-
-// A guest that can change its own core has done so by then.
-constexpr Nanos kWaitBeforeMoving = Windows::kPeriod * 7 / 2;
-
 // The reference may have stepped back, so time passes in either direction.
 bool due(HostTime now, HostTime last, Nanos period) { return std::chrono::abs(now - last) >= period; }
 
@@ -26,97 +18,30 @@ TimingLoop::TimingLoop(const Options& options, const Reference& reference, Hando
     : options_(options),
       reference_(reference),
       rosters_(rosters),
+      machine_(options.mode == Mode::kPoll),
       server_(reference, faults),
       watch_(options, reference, faults) {}
 
 void TimingLoop::run(const std::stop_token& stop) {
   platform::prepare_timing_thread(options_.cpu);
-  moved_ = reference_.now();
-  keep_house(moved_);
-  publish_time(moved_, server_.ports().members().size());  // Guests send nothing until they see it move.
-  while (!stop.stop_requested()) {
+  for (bool listened = false; !stop.stop_requested();) {
+    // The time that is published has been read before the check that vouches for it.
     const HostTime now = reference_.now();
-    if (ns(now) < 0 || server_.ports().members().empty()) {
-      platform::sleep_for(kIdlePeriod);
-      keep_house(reference_.now());
-    } else if (sleeps(options_.mode, server_.ports().members().size())) {
-      serve_period(Windows::next_opening(now));
+    const auto actions = machine_.next(std::max(now, HostTime{}), read_bookings());
+    if (!listened || actions.publish || due(now, house_kept_, kHousePeriod)) keep_house(now);
+    if (actions.publish) publish(now);
+    if (actions.leave_core) leave_core();
+    const bool listens = actions.listen && watch_.state() == ReferenceState::kFine;
+    if (!listens || !listened || actions.publish) announce_sleep(listens ? HostTime{} : actions.until);
+    if (listens) {
+      listen(actions.until);
     } else {
-      step(now);
-      if (due(now, time_published_, publishing_step_)) publish_time(now, kToldAtOnce);
-      if (due(now, waits_checked_, Windows::kPeriod)) make_way(now, longest_wait(now));
+      // Guests learn to avoid its core, which is of no use if the kernel picks another at each wake-up.
+      if (options_.cpu < 0) cores_.keep_core();
+      platform::sleep_for(std::min(actions.until - reference_.now(), rounds::kTick));
     }
+    listened = listens;
   }
-}
-
-void TimingLoop::step(HostTime now) {
-  if (due(now, house_kept_, kHousePeriod)) keep_house(now);
-  server_.work(now);
-}
-
-void TimingLoop::serve_period(HostTime opening) {
-  // Guests learn to avoid its core, which is of no use if the kernel picks another at each wake-up.
-  if (options_.cpu < 0) cores_.keep_core();
-  Nanos length = Windows::spread(server_.ports().members().size()) + Windows::kGrace;
-  for (int extra = 0;; ++extra, length = Windows::kExtraLength) {
-    const HostTime now = reference_.now();
-    if (ns(now) < 0) return;
-    platform::sleep_for(std::min(opening - now, Windows::kPeriod));
-    const HostTime closed = serve_window(length);
-    if (ns(closed) < 0) return;
-    const auto waited = longest_wait(closed);
-    const bool again = waited && extra < Windows::kMostExtra;
-    opening = again ? Windows::extra_opening(closed) : Windows::next_opening(closed);
-    announce_sleep(opening);
-    make_way(closed, waited);
-    if (opening == Windows::next_opening(closed)) return;
-  }
-}
-
-// Time for which the daemon was not running does not count as quiet: it may have kept the guests away.
-HostTime TimingLoop::serve_window(Nanos length) {
-  const HostTime opened = reference_.now();
-  keep_house(opened);
-  const std::size_t guests = server_.ports().members().size();
-  publish_time(opened, guests);
-  announce_sleep(opened);
-  for (HostTime last = opened;;) {
-    const HostTime now = reference_.now();
-    if (due(now, std::exchange(last, now), Windows::kQuiet))
-      length = std::max(length, std::min(now - opened + Windows::kQuiet, Windows::kPeriod / 2));
-    const bool quiet = due(now, server_.last_request(), Windows::kQuiet);
-    if (ns(now) < 0 || due(now, opened, quiet ? length : length + Windows::most_overtime(guests))) return now;
-    step(now);
-  }
-}
-
-void TimingLoop::announce_sleep(HostTime until) {
-  for (const Port* port : server_.ports().members()) {
-    port->region->asleep_until_ns.store(ns(until), std::memory_order_relaxed);
-  }
-}
-
-std::optional<Nanos> TimingLoop::longest_wait(HostTime now) {
-  waits_checked_ = now;
-  std::optional<Nanos> longest;
-  if (watch_.state() != ReferenceState::kFine) return longest;
-  for (const Port* port : server_.ports().members()) {
-    const HostTime since = host_time(port->region->waiting_since_ns.load(std::memory_order_relaxed));
-    if (ns(since) > 0 && since <= now && now - since < records::kLongestWait)
-      longest = std::max(longest.value_or(Nanos::zero()), now - since);
-  }
-  return longest;
-}
-
-// Each move makes other guests look for a new core, so a wait that moving does not end gets ever fewer.
-// A guest that runs on a polling daemon's core must have preempted it. Without that evidence, a guest's word
-// alone could drive the daemon off a quiet core.
-void TimingLoop::make_way(HostTime now, std::optional<Nanos> waited) {
-  if (options_.cpu >= 0 || !waited || *waited < kWaitBeforeMoving ||
-      !due(now, moved_, std::max(kWaitBeforeMoving, *waited * 2 / 3)))
-    return;
-  moved_ = now;
-  if (options_.mode == Mode::kWindows || cores_.was_preempted()) cores_.leave_core();
 }
 
 void TimingLoop::keep_house(HostTime now) {
@@ -124,15 +49,12 @@ void TimingLoop::keep_house(HostTime now) {
   if (const Roster& roster = rosters_.acquire(); &roster != roster_) {
     roster_ = &roster;
     server_.adopt(roster);
-    publishing_step_ = kPublishingGap / static_cast<std::int64_t>(roster.members.size() / kToldAtOnce + 1);
   }
 
   if (watch_.check()) {
     for (const Port* port : server_.ports().members()) port->region->notice.raise_alarm();
   }
-  const bool fine = watch_.state() == ReferenceState::kFine;
-  server_.set_answering(fine);
-  if (fine) last_fine_ = now;
+  if (watch_.state() == ReferenceState::kFine) last_fine_ = now;
 
   DaemonReport report = server_.report();
   report.reference = watch_.state();
@@ -142,13 +64,42 @@ void TimingLoop::keep_house(HostTime now) {
   heartbeats_.store(heartbeats() + 1, std::memory_order_relaxed);
 }
 
-void TimingLoop::publish_time(HostTime now, std::size_t count) {
-  time_published_ = now;
+std::span<const rounds::Booking> TimingLoop::read_bookings() {
+  std::size_t count = 0;
+  for (const Port* port : server_.ports().members()) {
+    bookings_[count++] = {host_time(port->region->next_round_ns.load(std::memory_order_relaxed)),
+                          host_time(port->region->unserved_since_ns.load(std::memory_order_relaxed))};
+  }
+  return std::span(bookings_).first(count);
+}
+
+void TimingLoop::publish(HostTime now) {
   if (watch_.state() != ReferenceState::kFine) return;
-  const auto& members = server_.ports().members();
-  for (count = std::min(count, members.size()); count > 0; --count) {
-    next_told_ = next_told_ + 1 < members.size() ? next_told_ + 1 : 0;
-    members[next_told_]->region->notice.host_time_ns.store(ns(now), std::memory_order_relaxed);
+  for (const Port* port : server_.ports().members())
+    port->region->notice.host_time_ns.store(ns(now), std::memory_order_relaxed);
+}
+
+void TimingLoop::announce_sleep(HostTime until) {
+  // Pairs with the agent's load: a guest that finds the daemon listening also sees that its time has moved.
+  for (const Port* port : server_.ports().members())
+    port->region->asleep_until_ns.store(ns(until), std::memory_order_release);
+}
+
+// A guest that runs on a polling daemon's core must have preempted it. Without that evidence, a guest's word
+// alone could drive the daemon off a quiet core.
+void TimingLoop::leave_core() {
+  if (options_.cpu < 0 && (options_.mode == Mode::kWindows || cores_.was_preempted())) cores_.leave_core();
+}
+
+// Returns when it is time to keep house, or to look at the bookings. That look delays whatever arrives
+// meanwhile, so it waits for a gap between bursts, and takes a small share of the time.
+void TimingLoop::listen(HostTime until) {
+  const auto guests = static_cast<std::int64_t>(server_.ports().members().size());
+  const Nanos between_looks = options_.mode == Mode::kPoll ? kHousePeriod : Nanos{5000 + 100 * guests};
+  const HostTime began = reference_.now();
+  for (HostTime now = began; now < until && !due(now, house_kept_, kHousePeriod); now = reference_.now()) {
+    if (due(now, began, between_looks) && due(now, server_.last_request(), Ports::kBurstGap)) return;
+    server_.work(now);
   }
 }
 

@@ -1,23 +1,20 @@
-// The daemon's timing thread: it serves, watches the reference, and tells readers the time.
+// The daemon's timing thread. It does what rounds::DaemonMachine says, and checks the reference meanwhile.
 #pragma once
 
 #include <atomic>
-#include <optional>
+#include <span>
 #include <stop_token>
+#include <vector>
 
 #include "base/handoff.h"
 #include "host/options.h"
 #include "host/reference_watch.h"
 #include "host/server.h"
-#include "host/windows.h"
 #include "platform/core_changer.h"
+#include "rounds/daemon_machine.h"
 #include "transport/latest.h"
 
 namespace cotime::host {
-
-[[nodiscard]] constexpr bool sleeps(Mode mode, std::size_t guests) {
-  return mode == Mode::kWindows && Windows::leave_time_to_sleep(guests);
-}
 
 class TimingLoop {
  public:
@@ -29,32 +26,27 @@ class TimingLoop {
   // For other threads.
   [[nodiscard]] DaemonReport report() { return report_.read(); }
   [[nodiscard]] std::uint64_t heartbeats() const { return heartbeats_.load(std::memory_order_relaxed); }
-  void supervise() { cores_.supervise(heartbeats(), Windows::kPeriod * 8); }
+  void supervise() { cores_.supervise(heartbeats(), rounds::kTick * 8); }
 
  private:
-  void step(HostTime now);
-  void serve_period(HostTime opening);
-  [[nodiscard]] HostTime serve_window(Nanos length);
-  void announce_sleep(HostTime until);
-  [[nodiscard]] std::optional<Nanos> longest_wait(HostTime now);
-  void make_way(HostTime now, std::optional<Nanos> waited);
   void keep_house(HostTime now);
-  void publish_time(HostTime now, std::size_t count);
+  [[nodiscard]] std::span<const rounds::Booking> read_bookings();
+  void publish(HostTime now);
+  void announce_sleep(HostTime until);
+  void leave_core();
+  void listen(HostTime until);
 
   const Options& options_;
   const Reference& reference_;
   Handoff<Roster>& rosters_;
   const Roster* roster_ = nullptr;
+  rounds::DaemonMachine machine_;
   Server server_;
   ReferenceWatch watch_;
+  std::vector<rounds::Booking> bookings_{kMaxGuests};
   HostTime house_kept_{};
-  HostTime time_published_{};
   HostTime last_fine_{};
-  HostTime waits_checked_{};
-  HostTime moved_{};
   platform::CoreChanger cores_;
-  Nanos publishing_step_{};
-  std::size_t next_told_ = 0;
   transport::Latest<DaemonReport> report_;
   std::atomic<std::uint64_t> heartbeats_ = 0;
 };

@@ -2,7 +2,6 @@
 // spare word, and 0 must mean what held before it.
 #pragma once
 
-#include <algorithm>
 #include <array>
 #include <cstdint>
 
@@ -29,27 +28,14 @@ struct HostInfo {
   std::uint64_t port = 0;
   double steering_limit_ppm = 0;                     // Of the reference, so 0 for `raw`.
   ReferenceState reference = ReferenceState::kFine;  // The daemon answers only while it is fine.
-  // The daemon listens from each multiple of window_period, for window_length. Both are 0 if it always does.
-  // If they are equal, it always listens too, and no guest may have more than one round in that period.
-  Nanos window_period{};
-  Nanos window_length{};
-  double phase = 0;  // The guest's place in its period or window, from 0 to 1.
+  Nanos phase{};         // The guest's rounds start this long after multiples of their period.
+  Nanos least_period{};  // No guest's rounds may be closer than this.
   Translation translation;
   std::uint64_t serial = 0;   // Rises with each write, so it shows life even without a reference.
   std::uint64_t boot_id = 0;  // The daemon's kernel. A process under the same one reads the same TSC.
   std::uint64_t reference_on_tsc = 0;  // 1: the reference is `raw`, and the kernel's clock source is `tsc`.
-  std::array<std::uint64_t, 15> spare{};
-
-  [[nodiscard]] bool sleeps() const { return window_length < window_period; }
+  std::array<std::uint64_t, 16> spare{};
 };
 static_assert(sizeof(HostInfo) == 248);
-
-// A guest's period, as a whole number of the daemon's.
-[[nodiscard]] constexpr Nanos period_within(Nanos wanted, Nanos window_period) {
-  return window_period * std::max<std::int64_t>(1, wanted / window_period);
-}
-
-// An older GuestRegion::waiting_since_ns was left by an agent that has died.
-constexpr Nanos kLongestWait = std::chrono::seconds{1};
 
 }  // namespace cotime::records

@@ -61,13 +61,13 @@ struct GuestRegion {
   records::Notice notice;
   Sealed<records::Launch> launch;
   Sealed<records::HostInfo> host;
-  // In windows mode, when the daemon will next listen, so that a guest that comes late does not spin.
+  // When the daemon will next wake, or 0 while it listens. A guest sends nothing to a daemon that sleeps.
   alignas(128) std::atomic<std::int64_t> asleep_until_ns;
   PerPath<Replies> replies;
   Sealed<records::GuestReport> report;
-  // The host's time of the first round that the guest badly needs and has not had, or 0. Once that time has
-  // passed, a daemon that sleeps holds extra windows, and later an unpinned one tries another core.
-  alignas(128) std::atomic<std::int64_t> waiting_since_ns;
+  // The guest's rounds::Booking.
+  alignas(128) std::atomic<std::int64_t> next_round_ns;
+  std::atomic<std::int64_t> unserved_since_ns;
   TranslationPage translations;
   // Each direction's timed frames have a page to themselves. Beside other writes, the CPU's prefetcher
   // sometimes takes the line early, and a message that is quick in one direction only shows as offset.

@@ -59,7 +59,7 @@ class Served : public testing::Test {
   }
 
   bool exchange(Path path) {
-    return exchanger_.run(link_, association(), {path, Nanos{1000}}, random_(), record_).completed;
+    return exchanger_.run(link_, association(), {path, Nanos{1000}}, random_(), record_).sample != nullptr;
   }
 
   void send_traffic() { link_.ring().slot(link_.ring().claim()).write(EventPacket{random_(), {0x0F}}); }

@@ -1,1 +1,1 @@
-cotime_library(sim_virtual cotime_sim_report cotime_ptp cotime_sync Threads::Threads)
+cotime_library(sim_virtual cotime_sim_report cotime_guest cotime_rounds Threads::Threads)

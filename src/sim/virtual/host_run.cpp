@@ -1,155 +1,142 @@
 #include "sim/virtual/host_run.h"
 
-#include <boost/container/static_vector.hpp>
-
-#include "host/phase.h"
-#include "host/windows.h"
+#include "guest/vouching.h"
+#include "rounds/agent_machine.h"
 #include "sim/virtual/wire.h"
-#include "sync/synchronizer.h"
 
 namespace cotime::sim {
 namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Nanos kLeastWakeUp = 70us;
-constexpr double kWakeUpJitterNs = 40'000;
 constexpr Nanos kThinking = 2us;  // From the last exchange to steering.
 constexpr Nanos kLookGap = 100ms;
 
-// One guest, whose agent takes the steps of guest::TimingLoop in the same order.
+// One guest. Its agent is the shipped state machine, whose actions are performed here.
 class GuestRun {
  public:
-  GuestRun(const Scenario& scenario, std::size_t guest, DaemonPlan& daemon, Evidence& all)
+  GuestRun(const Scenario& scenario, std::size_t guest, Outages& outages, Evidence& all)
       : evidence_(all.guests.at(guest)),
-        machine_(scenario, guest, daemon, evidence_.readers.emplace_back(kVirtualStart, scenario.length)),
-        wire_(scenario, guest, machine_, daemon, all.hits),
+        daemon_(scenario, guest, outages),
+        machine_(scenario, guest, daemon_, evidence_.readers.emplace_back(kVirtualStart, scenario.length)),
+        wire_(scenario, guest, machine_, daemon_, all.hits),
         random_(scenario.seed, {kMachineStream, guest, 2}),
         settings_(scenario.guests.at(guest).agent_settings()),
         paths_(scenario.paths_in_use()),
-        host_{.window_period = daemon.window_length() > 0ns ? host::Windows::kPeriod : 0ns,
-              .window_length = daemon.window_length(),
-              .phase = host::phase_of(static_cast<std::uint16_t>(guest))} {
+        host_{.timescale = kVirtualTimescale,
+              .phase = rounds::phase_of(static_cast<std::uint16_t>(guest + 1)),
+              .least_period = rounds::least_period(scenario.guests.size()),
+              .reference_on_tsc = 1},
+        assurances_(
+            guest::vouch({.oscillator = settings_.oscillator}, scenario.guests.at(guest).launch(), host_)
+                .assurances) {
     evidence_.booted = scenario.guests.at(guest).start;
-    evidence_.round_starts.reserve(static_cast<std::size_t>(scenario.length / settings_.period));
   }
 
   void run() {
     for (machine_.run_until(0ns); !machine_.over();) {
-      Agent agent{sync::Synchronizer(settings_), guest::Schedule(settings_.period), guest::Burst(paths_),
-                  machine_.deaths()};
-      if (stored_) agent.synchronizer.adopt(*stored_);
-      agent.synchronizer.resume(machine_.page().current());
-      while (lives(agent)) round(agent);
+      deaths_before_ = machine_.deaths();
+      agent_ = std::make_unique<rounds::AgentMachine>(settings_, discards_);
+      if (stored_) agent_->synchronizer().adopt(*stored_);
+      agent_->synchronizer().resume(machine_.page().current());
+      evidence_.round_starts.push_back(machine_.now());
+      for (rounds::Action action = wake(); lives();)
+        action = std::visit([this](const auto& asked) { return perform(asked); }, action);
     }
   }
 
  private:
-  // What dies with the process.
-  struct Agent {
-    sync::Synchronizer synchronizer;
-    guest::Schedule schedule;
-    guest::Burst burst;
-    std::uint64_t deaths_before;
-  };
+  // An action during which the agent dies must leave no trace, and its result is ignored.
+  [[nodiscard]] bool lives() const { return machine_.deaths() == deaths_before_ && !machine_.over(); }
 
-  [[nodiscard]] bool lives(const Agent& agent) const {
-    return machine_.deaths() == agent.deaths_before && !machine_.over();
-  }
-
-  void round(Agent& agent) {
-    evidence_.round_starts.push_back(machine_.now());
-    static_cast<void>(disrupted(agent));
-    agent.synchronizer.follow({.id = kVirtualTimescale});
-    const Nanos stall = exchange(agent);
-    if (lives(agent)) estimate(agent);
-    if (lives(agent)) publish(agent, stall);
-    if (lives(agent)) look_on(agent);
-    if (lives(agent)) sleep(agent);
-  }
-
-  bool disrupted(Agent& agent) {
-    const bool found = machine_.page().check(machine_.sight());
-    if (found) agent.synchronizer.disrupt();
-    return found;
-  }
-
-  // Returns the stall that is due while publishing.
-  Nanos exchange(Agent& agent) {
-    Nanos stall{};
-    samples_.clear();
-    agent.burst.begin_round();
-    std::optional<Path> warm;
-    for (auto attempt = agent.burst.next(); attempt && lives(agent); attempt = agent.burst.next()) {
-      const Wire::Outcome outcome =
-          wire_.exchange(*attempt, std::exchange(warm, attempt->path) != attempt->path);
-      agent.burst.finished(*attempt, outcome.sample.has_value(), outcome.took, outcome.saw_late_reply);
-      if (outcome.sample) samples_.push_back(*outcome.sample);
-      if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample);
-      stall += outcome.publishing_stall;
+  rounds::Action perform(const rounds::Sleep& sleep) {
+    if (sleep.booking) {
+      daemon_.book(machine_.now(), *sleep.booking);
+      look_on();
     }
-    return stall;
+    machine_.run_for(sleep.time + wake_up_latency(random_));
+    if (!lives()) return {};
+    if (sleep.booking) evidence_.round_starts.push_back(machine_.now());
+    return wake();
   }
 
-  void estimate(Agent& agent) {
-    if (disrupted(agent)) samples_.clear();
-    for (const ptp::Sample& sample : samples_) {
-      static_cast<void>(agent.synchronizer.observe(sample));
-      agent.schedule.heard(sample);
-    }
-    machine_.run_for(kThinking);
+  rounds::Action wake() {
+    warm_.reset();
+    const Sight sight = machine_.sight();
+    return agent_->on(rounds::Woke{.disrupted = machine_.page().check(sight),
+                                   .host = host_,
+                                   .assurances = assurances_,
+                                   .paths = paths_,
+                                   .daemon = daemon_.heartbeat(machine_.now()),
+                                   .now = sight.counter});
   }
 
-  void publish(Agent& agent, Nanos stall) {
+  rounds::Action perform(const rounds::Exchange& exchange) {
+    const bool cold = warm_ != exchange.path;
+    warm_ = exchange.path;
+    const Wire::Outcome outcome = wire_.exchange(exchange, cold);
+    if (!lives()) return {};
+    publishing_stall_ += outcome.publishing_stall;
+    if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample);
+    return agent_->on(
+        rounds::Exchanged{outcome.sample ? &*outcome.sample : nullptr, outcome.took, outcome.late_residence});
+  }
+
+  rounds::Action perform(const rounds::Check& /*check*/) {
     PageModel& page = machine_.page();
+    const bool disrupted = page.check(machine_.sight());
+    machine_.run_for(kThinking);
+    if (!lives()) return {};
     const clock::Course& current = page.current();
     const bool is_set = current.ceiling != clock::Status::kUnsynced;
     const RawTime from = is_set ? std::max(machine_.counter(), current.slew.anchor) : machine_.counter();
-    const clock::Course next = agent.synchronizer.steer(current, from);
+    return agent_->on(rounds::Checked{disrupted, current, from});
+  }
+
+  rounds::Action perform(const rounds::Publish& publish) {
+    const Nanos stall = std::exchange(publishing_stall_, {});
     if (stall > 0ns) machine_.run_for(stall);
-    if (!lives(agent)) return;
+    if (!lives()) return {};
     machine_.read();
     if (stall > 0ns) {
-      page.publish_late(next, machine_.counter());
+      machine_.page().publish_late(*publish.course, machine_.counter());
     } else {
-      page.publish(next);
+      machine_.page().publish(*publish.course);
     }
     machine_.read();
+    return agent_->on(rounds::Published{daemon_.heartbeat(machine_.now()), machine_.counter()});
   }
 
   // What happens off the timing thread: the report is sampled, and the calibration saved.
-  void look_on(const Agent& agent) {
+  void look_on() {
     if (machine_.now() < next_look_) return;
     next_look_ = machine_.now() + kLookGap;
-    const records::SyncReport diagnostics = agent.synchronizer.diagnostics();
+    const records::SyncReport diagnostics = agent_->synchronizer().diagnostics();
     if (machine_.page().current().ceiling == clock::Status::kSynced && diagnostics.evidence_span > 2s)
       stored_ = diagnostics.calibration;
     for (const Path path : kPaths) {
-      const auto sample = std::ranges::find(samples_, path, &ptp::Sample::path);
-      if (sample == samples_.end()) continue;
+      const auto sample = std::ranges::find(agent_->samples(), path, &ptp::Sample::path);
+      if (sample == agent_->samples().end()) continue;
       evidence_.paths.push_back({machine_.now(), path, diagnostics.delays[path].to_host,
                                  diagnostics.delays[path].to_guest, sample->residence_to_host,
                                  sample->residence_to_guest});
     }
   }
 
-  void sleep(Agent& agent) {
-    const Sight sight = machine_.sight();
-    // Stands for watching the published time until a window opens.
-    if (samples_.empty() && host_.window_period > 0ns)
-      agent.schedule.heard(sight.counter, kVirtualStart + machine_.now());
-    const Nanos late = kLeastWakeUp + Nanos{static_cast<std::int64_t>(random_.exponential(kWakeUpJitterNs))};
-    machine_.run_for(agent.schedule.next_round(sight.counter, host_) - sight.counter + late);
-  }
-
   GuestEvidence& evidence_;
+  Daemon daemon_;
   Machine machine_;
   Wire wire_;
   Random random_;
   sync::Settings settings_;
   PerPath<bool> paths_;
   records::HostInfo host_;
-  boost::container::static_vector<ptp::Sample, guest::Burst::kExchanges> samples_;
+  sync::Assurances assurances_;
+  ptp::DiscardCounts discards_{};
+  std::unique_ptr<rounds::AgentMachine> agent_;
+  std::uint64_t deaths_before_ = 0;
+  std::optional<Path> warm_;  // The path whose cache lines the agent has used since it woke.
+  Nanos publishing_stall_{};
   std::optional<Calibration> stored_;
   Nanos next_look_{};
 };
@@ -171,9 +158,9 @@ Evidence run_host(const Scenario& scenario) {
     if (!lands_as_planned(scenario.events[i])) continue;
     for (const Span& span : scenario.events[i].occurrences()) evidence.faults.push_back({i, span});
   }
-  DaemonPlan daemon(scenario);
+  Outages outages(scenario);
   for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest)
-    GuestRun(scenario, guest, daemon, evidence).run();
+    GuestRun(scenario, guest, outages, evidence).run();
   return evidence;
 }
 

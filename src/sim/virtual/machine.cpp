@@ -14,7 +14,7 @@ constexpr Nanos kAgentStartUp = 5ms;
 
 }  // namespace
 
-Machine::Machine(const Scenario& scenario, std::size_t guest, DaemonPlan& daemon, ReaderLog& log)
+Machine::Machine(const Scenario& scenario, std::size_t guest, Daemon& daemon, ReaderLog& log)
     : scenario_(scenario),
       guest_(guest),
       daemon_(daemon),
@@ -25,7 +25,7 @@ Machine::Machine(const Scenario& scenario, std::size_t guest, DaemonPlan& daemon
   for (const Event& event : scenario.events) {
     if (event.guests[guest]) plan(event);
   }
-  for (const Nanos alarm : daemon.alarms()) edges_.push_back({alarm, kAlarm});
+  for (const Nanos alarm : daemon.outages().alarms()) edges_.push_back({alarm, kAlarm});
   // Where one hold ends as another begins, the guest does not run in between.
   std::ranges::stable_sort(edges_, {}, [](const Edge& edge) { return std::pair{edge.at, -edge.change}; });
   edges_.push_back({Nanos::max(), kAlarm});

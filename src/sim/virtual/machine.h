@@ -8,14 +8,14 @@
 #include "sim/judge/reader_log.h"
 #include "sim/oscillator/oscillator.h"
 #include "sim/scenario/random.h"
-#include "sim/virtual/daemon_plan.h"
+#include "sim/virtual/daemon.h"
 #include "sim/virtual/page_model.h"
 
 namespace cotime::sim {
 
 class Machine {
  public:
-  Machine(const Scenario& scenario, std::size_t guest, DaemonPlan& daemon, ReaderLog& log);
+  Machine(const Scenario& scenario, std::size_t guest, Daemon& daemon, ReaderLog& log);
 
   // True time. The agent's logic never gets to see it.
   [[nodiscard]] Nanos now() const { return now_; }
@@ -24,7 +24,7 @@ class Machine {
   [[nodiscard]] std::uint64_t deaths() const { return deaths_; }
 
   [[nodiscard]] RawTime counter() const { return counter_base_ + oscillator_.count_at(now_); }
-  [[nodiscard]] Sight sight() const { return {counter(), daemon_.published_at(now_), markers_}; }
+  [[nodiscard]] Sight sight() const { return {counter(), daemon_.heartbeat(now_).published, markers_}; }
   [[nodiscard]] PageModel& page() { return page_; }
 
   // May return much later than asked.
@@ -59,7 +59,7 @@ class Machine {
 
   const Scenario& scenario_;
   std::size_t guest_;
-  DaemonPlan& daemon_;
+  Daemon& daemon_;
   ReaderLog& log_;
   Oscillator oscillator_;
   Random random_;

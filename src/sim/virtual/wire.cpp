@@ -48,7 +48,7 @@ Nanos whole(double count) { return Nanos{static_cast<std::int64_t>(count)}; }
 
 }  // namespace
 
-Wire::Wire(const Scenario& scenario, std::size_t guest, Machine& machine, DaemonPlan& daemon,
+Wire::Wire(const Scenario& scenario, std::size_t guest, Machine& machine, Daemon& daemon,
            std::span<std::uint64_t> hits)
     : machine_(machine),
       daemon_(daemon),
@@ -56,7 +56,7 @@ Wire::Wire(const Scenario& scenario, std::size_t guest, Machine& machine, Daemon
       random_(scenario.seed, {kMachineStream, guest, 1}),
       association_{{guest + 1, static_cast<std::uint16_t>(guest)}, kVirtualTimescale} {}
 
-Wire::Outcome Wire::exchange(const guest::Attempt& attempt, bool cold) {
+Wire::Outcome Wire::exchange(const rounds::Attempt& attempt, bool cold) {
   path_ = attempt.path;
   cold_ = cold;
   hurried_ = attempt.hurried;
@@ -72,8 +72,8 @@ Wire::Outcome Wire::exchange(const guest::Attempt& attempt, bool cold) {
   machine_.run_for(freeze.at(kAfterCommit));
 
   const Nanos sent = machine_.now();
-  const bool saw_late_reply = collect(exchange, request.nonce, sent + attempt.patience, freeze);
-  Outcome outcome{{}, saw_late_reply, machine_.now() - sent, freeze.at(kPublishing)};
+  const Nanos late_residence = collect(exchange, request.nonce, sent + attempt.patience, freeze);
+  Outcome outcome{{}, late_residence, machine_.now() - sent, freeze.at(kPublishing)};
   if (exchange.complete()) outcome.sample.emplace(exchange.sample()).hurried = hurried_;
   return outcome;
 }
@@ -100,13 +100,13 @@ void Wire::carry(const Packet& request) {
   Nanos arrives = now + crossing();
   Nanos backlog{};
   if (path_ == Path::kRing) {
-    if (daemon_.ring_scribbled(now) && random_.chance(kScribbledShare)) return;
-    backlog = draws_.ring_backlog(now) + (daemon_.ring_flooded(now) ? kFloodBacklog : 0ns);
+    if (daemon_.outages().ring_scribbled(now) && random_.chance(kScribbledShare)) return;
+    backlog = draws_.ring_backlog(now) + (daemon_.outages().ring_flooded(now) ? kFloodBacklog : 0ns);
     const Nanos unseen = backlog > 0ns ? std::min(backlog, whole(random_.fraction() * kLookAheadNs)) : 0ns;
     arrives += unseen;
     backlog -= unseen;
   }
-  const auto seen = daemon_.next_running(arrives);
+  const auto seen = daemon_.sees(now, arrives);
   if (!seen) return;
   const Freeze freeze(draws_.stall_in_host(now), kHostPoints);
   const Nanos entered = *seen + freeze.at(kBeforeArrivalStamp);
@@ -138,10 +138,10 @@ void Wire::post(Nanos left, const ptp::Message& message, std::uint64_t nonce) {
   replies.emplace_back(left + (is_sync ? crossing() : kLeastCrossing), message, nonce);
 }
 
-// Returns whether a reply to an earlier exchange was seen.
-bool Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline, const Freeze& freeze) {
+// Returns the residence in the replies to earlier exchanges.
+Nanos Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline, const Freeze& freeze) {
   std::vector<Reply>& replies = in_flight_[path_];
-  bool saw_late_reply = false;
+  Nanos late_residence{};
   while (!exchange.complete()) {
     const auto reply = std::ranges::min_element(replies, {}, &Reply::visible);
     machine_.run_until(reply == replies.end() ? deadline : std::min(reply->visible, deadline));
@@ -153,11 +153,12 @@ bool Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline,
       seen = machine_.counter();
       machine_.run_for(freeze.at(kAfterReceiveStamp));
     }
-    saw_late_reply |= exchange.accept(reply->packet, seen) == ptp::Discard::kStale;
+    if (exchange.accept(reply->packet, seen) == ptp::Discard::kStale)
+      late_residence += ptp::decode(reply->packet.bytes).value_or(ptp::Message{}).correction.floor();
     *reply = replies.back();
     replies.pop_back();
   }
-  return saw_late_reply;
+  return late_residence;
 }
 
 }  // namespace cotime::sim

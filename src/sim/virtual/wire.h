@@ -4,8 +4,8 @@
 
 #include <vector>
 
-#include "guest/rounds.h"
 #include "ptp/exchange.h"
+#include "rounds/burst.h"
 #include "sim/scenario/fault_draws.h"
 #include "sim/virtual/machine.h"
 
@@ -17,16 +17,16 @@ class Wire {
  public:
   struct Outcome {
     std::optional<ptp::Sample> sample;
-    bool saw_late_reply = false;
+    Nanos late_residence{};  // Of the replies to earlier exchanges that were seen meanwhile.
     Nanos took{};
     Nanos publishing_stall{};  // A stall that this exchange drew for the end of its round.
   };
 
-  Wire(const Scenario& scenario, std::size_t guest, Machine& machine, DaemonPlan& daemon,
+  Wire(const Scenario& scenario, std::size_t guest, Machine& machine, Daemon& daemon,
        std::span<std::uint64_t> hits);
 
   // The first exchange of a round meets cold caches.
-  [[nodiscard]] Outcome exchange(const guest::Attempt& attempt, bool cold);
+  [[nodiscard]] Outcome exchange(const rounds::Attempt& attempt, bool cold);
 
  private:
   struct Reply {
@@ -60,10 +60,10 @@ class Wire {
   void carry(const Packet& request);
   void answer(const Packet& request, Nanos entered, Nanos served, const Freeze& freeze);
   void post(Nanos left, const ptp::Message& message, std::uint64_t nonce);
-  bool collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline, const Freeze& freeze);
+  Nanos collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline, const Freeze& freeze);
 
   Machine& machine_;
-  DaemonPlan& daemon_;
+  Daemon& daemon_;
   FaultDraws draws_;
   Random random_;
   ptp::Association association_;

@@ -1,8 +1,8 @@
-#include "sim/virtual/daemon_plan.h"
+#include "sim/virtual/outages.h"
 
-#include "guest/rounds.h"
 #include "host/cadence.h"
-#include "host/windows.h"
+#include "rounds/burst.h"
+#include "rounds/timetable.h"
 #include "sim/judge/timeline.h"
 #include "sim/oscillator/oscillator.h"
 #include "sim/scenario/random.h"
@@ -18,7 +18,6 @@ constexpr Nanos kStartUp = 5ms;
 constexpr Nanos kSlowLook = 100ms;
 constexpr Nanos kQuickLook = 10ms;
 constexpr Nanos kSilenceNoticed = 150ms;
-constexpr Nanos kWakeUp = 70us;
 
 // The stalls that other guests' exchanges draw. A guest's own are drawn as it runs.
 void add_others_stalls(const Scenario& scenario, const Event& event, Random& random,
@@ -26,7 +25,7 @@ void add_others_stalls(const Scenario& scenario, const Event& event, Random& ran
   const Stall& stall = *event.as<Stall>();
   double exchanges_per_s = 0;
   for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest)
-    exchanges_per_s += event.guests[guest] ? scenario.guests[guest].sync_hz * guest::Burst::kExchanges : 0;
+    exchanges_per_s += event.guests[guest] ? scenario.guests[guest].sync_hz * rounds::Burst::kExchanges : 0;
   const double per_s =
       stall.share * exchanges_per_s * (1 - 1.0 / static_cast<double>(scenario.guests.size()));
   if (per_s <= 0) return;
@@ -83,41 +82,23 @@ std::vector<Span> stops(const Scenario& scenario) {
 
 SpanCursor::SpanCursor(std::vector<Span> spans) : spans_(joined(std::move(spans), 0ns)) {}
 
-DaemonPlan::DaemonPlan(const Scenario& scenario)
+Outages::Outages(const Scenario& scenario)
     : stopped_(stops(scenario)),
       flooded_(rogue_spans(scenario, Rogue::Does::kFlood)),
       scribbled_(rogue_spans(scenario, Rogue::Does::kScribble)) {
-  if (scenario.host_mode.value_or(host::Options{}.mode) == host::Mode::kWindows)
-    window_length_ = host::Windows::spread(scenario.guests.size());
+  const bool polls = scenario.host_mode.value_or(host::Options{}.mode) == host::Mode::kPoll;
   std::vector<Span> silences = deaths(scenario);
   silent_ = SpanCursor(silences);
   for (const Nanos excursion : Oscillator::of_host(scenario).excursions({}, {})) {
-    const auto seen = next_running(excursion + host::kHousePeriod);
-    if (!seen) continue;
-    alarms_.push_back(*seen);
-    silences.push_back({*seen, *seen + host::kProbation});
+    // At the latest: a daemon that sleeps looks when it wakes.
+    Nanos seen = polls ? excursion + host::kHousePeriod
+                       : rounds::next_multiple(kVirtualStart + excursion, rounds::kTick) - kVirtualStart;
+    if (const Span* stopped = stop(seen)) seen = stopped->until;
+    if (silence(seen) != nullptr) continue;
+    alarms_.push_back(seen);
+    silences.push_back({seen, seen + host::kProbation});
   }
   silent_ = SpanCursor(silences);
-}
-
-std::optional<Nanos> DaemonPlan::next_running(Nanos time) {
-  using host::Windows;
-  if (silent_.holding(time) != nullptr) return std::nullopt;
-  if (window_length_ > 0ns) {
-    const Nanos into = (kVirtualStart + time - kWakeUp).time_since_epoch() % Windows::kPeriod;
-    if (into > window_length_ + Windows::kGrace + Windows::kQuiet) time += Windows::kPeriod - into;
-  }
-  const Span* stop = stopped_.holding(time);
-  return stop != nullptr ? stop->until : time;
-}
-
-HostTime DaemonPlan::published_at(Nanos time) {
-  for (SpanCursor* absences : {&silent_, &stopped_}) {
-    if (const Span* absence = absences->holding(time)) time = absence->at;
-  }
-  const HostTime now = kVirtualStart + time;
-  return now -
-         now.time_since_epoch() % (window_length_ > 0ns ? host::Windows::kPeriod : host::kPublishingGap);
 }
 
 }  // namespace cotime::sim

@@ -1,8 +1,7 @@
-// When a virtual host's daemon is there to answer. It is settled before any guest runs, so that each guest
-// can then be simulated alone, from start to end.
+// When a virtual host's daemon is dead or stopped, and its ring abused. That is settled before any guest
+// runs, so that each guest can then be simulated alone, from start to end.
 #pragma once
 
-#include <optional>
 #include <vector>
 
 #include "sim/scenario/scenario.h"
@@ -29,22 +28,20 @@ class SpanCursor {
   std::size_t next_ = 0;
 };
 
-class DaemonPlan {
+class Outages {
  public:
-  explicit DaemonPlan(const Scenario& scenario);
+  explicit Outages(const Scenario& scenario);
 
-  // When the daemon next runs, from `time` on. Empty if it dies, or will not answer, with what it holds.
-  [[nodiscard]] std::optional<Nanos> next_running(Nanos time);
-  // The time that it has last written into the regions.
-  [[nodiscard]] HostTime published_at(Nanos time);
+  // The span that holds `time`, if any, in which the daemon is dead or distrusts its reference,
+  [[nodiscard]] const Span* silence(Nanos time) { return silent_.holding(time); }
+  // and that in which it is stopped, and keeps what it holds.
+  [[nodiscard]] const Span* stop(Nanos time) { return stopped_.holding(time); }
 
   [[nodiscard]] bool ring_flooded(Nanos time) { return flooded_.holding(time) != nullptr; }
   [[nodiscard]] bool ring_scribbled(Nanos time) { return scribbled_.holding(time) != nullptr; }
 
   // The moments at which it finds that the reference broke its limits.
   [[nodiscard]] const std::vector<Nanos>& alarms() const { return alarms_; }
-  // Zero if it polls.
-  [[nodiscard]] Nanos window_length() const { return window_length_; }
 
  private:
   SpanCursor silent_;
@@ -52,7 +49,6 @@ class DaemonPlan {
   SpanCursor flooded_;
   SpanCursor scribbled_;
   std::vector<Nanos> alarms_;
-  Nanos window_length_{};
 };
 
 }  // namespace cotime::sim

@@ -1,0 +1,65 @@
+// The agent's round: meet the daemon, exchange, estimate, steer, publish, and book the next. No I/O, no clock
+// and no allocation, so cotime-guest, virtual time and the tests drive the same one. It begins with Woke.
+#pragma once
+
+#include <boost/container/static_vector.hpp>
+
+#include "rounds/core_choice.h"
+#include "rounds/events.h"
+#include "rounds/rough_time.h"
+
+namespace cotime::rounds {
+
+class AgentMachine {
+ public:
+  // Samples that were of no use are added to `discards`, which must outlive the machine.
+  AgentMachine(const sync::Settings& settings, ptp::DiscardCounts& discards);
+
+  [[nodiscard]] Action on(const Woke& event);
+  [[nodiscard]] Action on(const Exchanged& event);
+  [[nodiscard]] Action on(const Checked& event);
+  [[nodiscard]] Action on(const Published& event);
+
+  // The move that a Sleep asked for has been made.
+  void left_core() { cores_.left_core(woke_at_); }
+
+  // For what comes from outside the rounds: an earlier agent's proof, a calibration, consent to a new epoch.
+  [[nodiscard]] sync::Synchronizer& synchronizer() { return synchronizer_; }
+
+  // Those of the round that is under way, or has just ended.
+  [[nodiscard]] const auto& samples() const { return samples_; }
+  [[nodiscard]] HostTime rough_time(RawTime now) const { return rough_.at(now); }
+  // The one by which the last round was booked.
+  [[nodiscard]] Nanos period() const { return period_; }
+
+ private:
+  void disrupt();
+  void look_at(const Heartbeat& daemon, RawTime now);
+  [[nodiscard]] Action wait_for(HostTime waking);
+  [[nodiscard]] Action next_exchange();
+  [[nodiscard]] Nanos choose_period(bool served) const;
+
+  sync::Synchronizer synchronizer_;
+  ptp::DiscardCounts& discards_;
+  Burst burst_;
+  RoughTime rough_;
+  CoreChoice cores_;
+  Nanos usual_period_;
+  Nanos period_;
+  Nanos least_period_{};
+  Nanos phase_{};
+  HostTime published_{};
+  bool daemon_lives_ = false;  // It has answered, or published, since the last round that it left unanswered.
+
+  // Of the present round.
+  bool in_round_ = false;
+  bool sent_ = false;
+  int naps_ = 0;
+  HostTime woke_at_{};
+  std::size_t core_ = 0;
+  Attempt attempt_{};
+  boost::container::static_vector<ptp::Sample, Burst::kExchanges> samples_;
+  clock::Course course_;
+};
+
+}  // namespace cotime::rounds

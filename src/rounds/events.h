@@ -1,0 +1,64 @@
+// What passes between the agent's state machine and whoever drives it. Each action is answered by one event:
+//
+//   Sleep -> Woke      Exchange -> Exchanged      Check -> Checked      Publish -> Published
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <variant>
+
+#include "clock/course.h"
+#include "ptp/sample.h"
+#include "records/host_info.h"
+#include "rounds/burst.h"
+#include "rounds/timetable.h"
+#include "sync/synchronizer.h"
+
+namespace cotime::rounds {
+
+struct Sleep {
+  Nanos time{};
+  bool leave_core = false;  // First move to another core, and tell the machine if that worked.
+  // Set if the round is over: write it into the region before sleeping. The next Woke begins a round.
+  std::optional<Booking> booking;
+};
+
+struct Woke {
+  bool disrupted = false;         // As the page's writer has just found.
+  const records::HostInfo& host;  // All zero until a daemon has been seen.
+  sync::Assurances assurances;
+  PerPath<bool> paths;  // Those that the guest has now, and may use.
+  Heartbeat daemon;
+  RawTime now{};  // Read after `daemon`.
+  std::size_t core = 0;
+};
+
+using Exchange = Attempt;
+
+struct Exchanged {
+  const ptp::Sample* sample = nullptr;  // Null if the replies did not come in time.
+  Nanos took{};
+  Nanos late_residence{};  // Of the replies to an earlier exchange, if any were seen meanwhile.
+};
+
+// Have the page's writer look for a disruption again: any of the round's stamps may be from before one.
+struct Check {};
+
+struct Checked {
+  bool disrupted = false;
+  const clock::Course& current;
+  RawTime next_switch{};
+};
+
+struct Publish {
+  const clock::Course* course;  // Valid until the next Checked.
+};
+
+struct Published {
+  Heartbeat daemon;
+  RawTime now{};  // Read after `daemon`.
+};
+
+using Action = std::variant<Sleep, Exchange, Check, Publish>;
+
+}  // namespace cotime::rounds

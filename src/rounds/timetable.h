@@ -1,0 +1,68 @@
+// What the agent and the daemon agree on, so that both can sleep and still meet.
+//
+// An exchange needs both to run at once, and neither can wake the other across a VM's boundary. So a guest
+// books each round ahead, in the host's time. The daemon wakes at every tick, and for every booking. It
+// listens until that guest has booked its next round. Guests with the same period have adjacent places,
+// so that one wake-up of the daemon serves them all.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace cotime::rounds {
+
+// The daemon never sleeps for longer. It is the default period, so default rounds cost it no extra wake-up.
+constexpr Nanos kTick{7'812'500};
+
+// The daemon wakes this long before a booking, since a guest that finds it asleep has to wake twice.
+constexpr Nanos kHeadStart{30'000};
+
+// The daemon gives up on a booking this long after its time. A guest that knows the host's time only from
+// the last tick comes up to a tick late, and a busy host adds to that.
+constexpr Nanos kLongestWait = 2 * kTick;
+
+// Each guest's share of the daemon's time: about one burst.
+constexpr Nanos kPlace{16'000};
+
+// What a guest tells the daemon. Zero stands for none.
+struct Booking {
+  HostTime next_round{};
+  HostTime unserved_since{};  // The first of a run of rounds that found the daemon listening, in vain.
+
+  friend bool operator==(const Booking&, const Booking&) = default;
+};
+
+// What the daemon tells a guest. Zero stands for none.
+struct Heartbeat {
+  HostTime published{};     // Its time, at each wake-up and each tick.
+  HostTime asleep_until{};  // Zero while it listens.
+};
+
+// Rounds start this long after the multiples of their period. Groups of adjacent places are set apart by the
+// golden ratio, which spreads any number of them over each of the usual periods, and moves nobody when a
+// guest joins or leaves. Ports count from 1.
+[[nodiscard]] inline Nanos phase_of(std::uint16_t port) {
+  constexpr int kGroup = 32;
+  constexpr double kSlowestPeriodNs = 125e6;
+  const int group = (port - 1) / kGroup;
+  const Nanos apart{std::llround(std::fmod(group * 0.6180339887498949, 1.0) * kSlowestPeriodNs)};
+  return apart + kHeadStart + kPlace * ((port - 1) % kGroup);
+}
+
+// The rate limit: a period must have a place for every guest. Past that, bursts overlap, requests wait unseen
+// and agents spin, so fewer rounds give a better clock. An agent would take over four ticks for an outage.
+[[nodiscard]] constexpr Nanos least_period(std::size_t guests) {
+  return std::min(kPlace * static_cast<std::int64_t>(guests), 4 * kTick);
+}
+
+// The first time after `time` that lies `phase` after a multiple of `period`.
+[[nodiscard]] constexpr HostTime next_multiple(HostTime time, Nanos period, Nanos phase = {}) {
+  const Nanos past = (time.time_since_epoch() - phase % period) % period;
+  return time - past + (past < Nanos::zero() ? Nanos::zero() : period);
+}
+
+}  // namespace cotime::rounds

@@ -1,0 +1,30 @@
+// A reader's own copy of a value in shared memory. While that stays the same, a look costs one load.
+#pragma once
+
+#include "transport/sealed.h"
+
+namespace cotime::transport {
+
+template <class T>
+class Follower {
+ public:
+  // True if the copy changed. It stays as it is while the source is damaged or half-written, and goes back
+  // to the default if the source is cleared.
+  bool follow(const Sealed<T>& source) {
+    const std::uint64_t seal = source.seal();
+    if (seal == seal_) return false;
+    const std::optional<T> value = seal == 0 ? T{} : source.read();
+    if (!value) return false;
+    seal_ = seal == 0 ? 0 : Image<T>::of(*value).seal;
+    value_ = *value;
+    return true;
+  }
+
+  [[nodiscard]] const T& value() const { return value_; }
+
+ private:
+  std::uint64_t seal_ = 0;
+  T value_{};
+};
+
+}  // namespace cotime::transport

@@ -1,0 +1,1 @@
+cotime_test(rounds cotime_rounds)
