@@ -1,10 +1,9 @@
-// Dropouts, and the time taken to be SYNCED again.
+// The stretches outside SYNCED, and the time taken to end them.
 #include <fmt/format.h>
 
 #include <algorithm>
 
 #include "sim/judge/checks.h"
-#include "sync/settings.h"
 
 namespace cotime::sim {
 namespace {
@@ -13,96 +12,118 @@ using namespace std::chrono_literals;
 
 // SYNCED that is lost again sooner than this, for no new reason, did not end the recovery.
 constexpr Nanos kLasting = 1s;
-constexpr Nanos kExchangesOwedFirst = 1s;
-// An outage goes on after the launch, until the daemon has started and the guest's next round has come.
-constexpr Nanos kFirstRound = 20ms;
+// A proof with less to spare than this gives a careful agent a reason to wait.
+constexpr Nanos kMargin = 200ms;
 
-// The start of the first SYNCED in the stretch that lasts. It is past the stretch's end if there was none.
-Nanos recovered_in(const Span& stretch, const std::vector<Gap>& gaps) {
-  Nanos recovered = stretch.at;
-  for (const Gap& gap : gaps) {
-    if (gap.span.until <= recovered) continue;
-    if (gap.span.at - recovered >= kLasting || gap.span.at >= stretch.until) break;
-    recovered = gap.span.until;
-  }
-  return recovered;
-}
+class RecoveryJudge {
+ public:
+  RecoveryJudge(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable)
+      : hearing_(hearing), gaps_(gaps), provable_(provable), proved_(provable.lasting(0ns)) {}
 
-void note_recovery(const Hearing& hearing, const FreeStretch& stretch, Nanos took) {
-  GuestVerdict& findings = hearing.findings();
-  const Cause cause = stretch.after.cause;
-  findings.recoveries.push_back({std::string(name(cause)), stretch.span.at, took});
-  const auto keep_slowest = [&](std::optional<Nanos>& slowest) {
-    slowest = std::max(slowest.value_or(0ns), took);
-  };
-  if (cause == Cause::kBoot || cause == Cause::kRogue) keep_slowest(findings.boot_recovery);
-  if (cause == Cause::kPause || cause == Cause::kDaemonOutage) keep_slowest(findings.fault_recovery);
-}
+  void judge() {
+    for (const FreeStretch& stretch : hearing_.timeline.free_stretches()) judge_stretch(stretch);
+    judge_whole_gaps();
+  }
 
-void judge_stretch(const Hearing& hearing, const FreeStretch& stretch, const std::vector<Gap>& gaps) {
-  const Nanos recovered = recovered_in(stretch.span, gaps);
-  const Nanos waited = std::min(recovered, stretch.span.until) - stretch.span.at;
-  if (recovered <= stretch.span.until || waited > kRecoveryLimit) {
-    hearing.checked(Promise::kRecovery);
-    note_recovery(hearing, stretch, waited);
+ private:
+  [[nodiscard]] std::span<const Gap> gaps_in(const Span& span) const {
+    const auto first =
+        std::ranges::upper_bound(gaps_, span.at, {}, [](const Gap& gap) { return gap.span.until; });
+    return {first, std::ranges::lower_bound(first, gaps_.end(), span.until, {},
+                                            [](const Gap& gap) { return gap.span.at; })};
   }
-  if (waited > kRecoveryLimit) {
-    hearing.breach(
-        Promise::kRecovery, stretch.span.at,
-        fmt::format("no lasting SYNCED for {} after a {}", spoken(waited), name(stretch.after.cause)));
-  }
-  for (const Gap& gap : gaps) {
-    const Nanos stuck = std::min(gap.span.until, stretch.span.until) - gap.span.at;
-    if (gap.span.at >= recovered && stuck > kRecoveryLimit)
-      hearing.breach(Promise::kRecovery, gap.span.at,
-                     fmt::format("outside SYNCED for {} with nothing in its way", spoken(stuck)));
-  }
-}
 
-// When the guest must have had its first exchange since. Until then it may not know what the hindrance cost
-// it.
-Nanos first_round_after(const Hearing& hearing, const Hindrance& hindrance) {
-  const Nanos period = sync::period_for(hearing.scenario.guests.at(hearing.guest).sync_hz);
-  const Nanos needed = kFirstRound + period;
-  for (const FreeStretch& stretch : hearing.timeline.free_stretches()) {
-    if (stretch.span.at >= hindrance.span.until && stretch.span.length() >= needed)
-      return stretch.span.at + needed;
+  // The start of the first SYNCED in the stretch that lasts. It is past the stretch's end if there was none.
+  [[nodiscard]] Nanos recovered_in(const Span& stretch) const {
+    Nanos recovered = stretch.at;
+    for (const Gap& gap : gaps_in(stretch)) {
+      if (gap.span.at - recovered >= kLasting) break;
+      recovered = gap.span.until;
+    }
+    return recovered;
   }
-  return hindrance.span.until + needed;
-}
 
-// The spans in which leaving SYNCED is not a dropout. They excuse the gap that begins there, however long,
-// but not the next one.
-std::vector<Span> exempt_spans(const Hearing& hearing) {
-  const Timeline& timeline = hearing.timeline;
-  std::vector<Span> spans;
-  for (const Hindrance& each : timeline.hindrances()) {
-    if (each.cause == Cause::kBoot || each.cause == Cause::kRogue || each.cause == Cause::kPause) {
-      spans.push_back({each.span.at, first_round_after(hearing, each)});
-    } else if (each.cause == Cause::kNoCleanSample ||
-               (each.cause == Cause::kDaemonOutage &&
-                (each.span.length() > kRideThrough ||
-                 timeline.exchanging_before(each.span.at) < kExchangesOwedFirst))) {
-      spans.push_back({each.span.at, each.span.until + kFirstRound});
+  [[nodiscard]] bool exchanged_in(const Span& span) const {
+    const auto& bursts = hearing_.evidence().exchanges.bursts;
+    const auto next = std::ranges::lower_bound(bursts, span.at, {}, &Burst::at);
+    return next != bursts.end() && next->at <= span.until;
+  }
+
+  // The scenario left a clean path, yet the machine itself may have been too slow for a proof. An agent that
+  // made no exchange has no such excuse.
+  void accuse(const Span& waited, std::string what) {
+    if (exchanged_in(waited) && !proved_.touches(waited)) return;
+    hearing_.breach(Promise::kRecovery, waited.at, std::move(what));
+    accused_.push_back(waited);
+  }
+
+  void note_recovery(const FreeStretch& stretch, Nanos took) const {
+    hearing_.checked(Promise::kRecovery);
+    GuestVerdict& findings = hearing_.findings();
+    const Cause cause = stretch.after;
+    findings.recoveries.push_back({std::string(name(cause)), stretch.span.at, took});
+    const auto keep_slowest = [&](std::optional<Nanos>& slowest) {
+      slowest = std::max(slowest.value_or(0ns), took);
+    };
+    if (cause == Cause::kBoot || cause == Cause::kRogue) keep_slowest(findings.boot_recovery);
+    if (cause == Cause::kPause || cause == Cause::kDaemonOutage) keep_slowest(findings.fault_recovery);
+  }
+
+  void judge_stretch(const FreeStretch& stretch) {
+    const Nanos recovered = recovered_in(stretch.span);
+    const Span waited{stretch.span.at, std::min(recovered, stretch.span.until)};
+    if (recovered <= stretch.span.until || waited.length() > kRecoveryLimit)
+      note_recovery(stretch, waited.length());
+    if (waited.length() > kRecoveryLimit)
+      accuse(waited, fmt::format("no lasting SYNCED for {} after a {}", spoken(waited.length()),
+                                 name(stretch.after)));
+    for (const Gap& gap : gaps_in(stretch.span)) {
+      const Span stuck{gap.span.at, std::min(gap.span.until, stretch.span.until)};
+      if (stuck.at >= recovered && stuck.length() > kRecoveryLimit)
+        accuse(stuck, fmt::format("outside SYNCED for {} with nothing in its way", spoken(stuck.length())));
     }
   }
-  return spans;
-}
 
-void count_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const std::vector<Span>& exempt) {
-  GuestVerdict& findings = hearing.findings();
-  for (const Gap& gap : gaps) {
-    const Span span{gap.span.at, std::min(gap.span.until, hearing.scenario.length)};
-    if (span.length() < 0ns) continue;
-    findings.outside_synced += span.length();
-    const Span leaving{gap.last_synced, gap.span.at};
-    if (gap.last_synced != Gap::kNever &&
-        std::ranges::none_of(exempt, [&](const Span& some) { return some.touches(leaving); }))
-      findings.dropout_spans.push_back(span);
+  // When SYNCED was there for the taking: a proof stood for long, or the guest was free and made no exchange.
+  [[nodiscard]] SpanSet chances() const {
+    std::vector<Span> spans = provable_.lasting(kMargin).spans();
+    std::erase_if(spans, [](const Span& span) { return span.length() < kLasting; });
+    for (const FreeStretch& stretch : hearing_.timeline.free_stretches()) {
+      if (stretch.span.length() >= kLasting && !exchanged_in(stretch.span)) spans.push_back(stretch.span);
+    }
+    return SpanSet(std::move(spans));
   }
-  findings.dropouts = findings.dropout_spans.size();
-  for (const ReaderLog& log : hearing.evidence().readers) findings.dropouts += log.unlisted_gaps;
-}
+
+  // Faults that come oftener than every 3 s leave no stretch to judge, so a gap's chances are added up too.
+  void judge_whole_gaps() const {
+    const Timeline& timeline = hearing_.timeline;
+    const SpanSet stopped =
+        timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause, Cause::kDaemonOutage, Cause::kAgentOutage});
+    const SpanSet owed =
+        chances().without(stopped | timeline.of({Cause::kUnvouched, Cause::kClockAhead, Cause::kEnvelope,
+                                                 Cause::kSharedOscillator}));
+    const SpanSet accused(accused_);
+    for (const Gap& gap : gaps_) {
+      const Span span{gap.span.at, std::min(gap.span.until, hearing_.scenario.length)};
+      if (span.length() - stopped.overlap(span) <= kRecoveryLimit || accused.touches(span)) continue;
+      const Nanos missed = owed.overlap(span);
+      if (missed <= kRecoveryLimit) {
+        hearing_.findings().not_judged.push_back(span);
+        continue;
+      }
+      hearing_.checked(Promise::kRecovery);
+      hearing_.breach(Promise::kRecovery, span.at,
+                      fmt::format("outside SYNCED for {}, though it could be proved for {} of that",
+                                  spoken(span.length()), spoken(missed)));
+    }
+  }
+
+  const Hearing& hearing_;
+  const std::vector<Gap>& gaps_;
+  const Provable& provable_;
+  SpanSet proved_;
+  std::vector<Span> accused_;
+};
 
 }  // namespace
 
@@ -130,8 +151,9 @@ void judge_availability(const Hearing& hearing) {
   if (silent && (gaps.empty() || gaps.back().span.until != Gap::kNever))
     gaps.push_back({Gap::kNever, {last_reading, Gap::kNever}});
 
-  for (const FreeStretch& stretch : hearing.timeline.free_stretches()) judge_stretch(hearing, stretch, gaps);
-  count_dropouts(hearing, gaps, exempt_spans(hearing));
+  const Provable provable(hearing.setup(), hearing.evidence().exchanges, hearing.timeline);
+  RecoveryJudge(hearing, gaps, provable).judge();
+  judge_dropouts(hearing, gaps, provable);
 }
 
 }  // namespace cotime::sim

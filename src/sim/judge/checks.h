@@ -1,6 +1,7 @@
 // The parts of the final pass. Each adds its findings to the verdict. Private to this folder.
 #pragma once
 
+#include "sim/judge/provable.h"
 #include "sim/judge/timeline.h"
 #include "sim/judge/verdict.h"
 
@@ -15,6 +16,7 @@ struct Hearing {
   Verdict& verdict;
 
   [[nodiscard]] const GuestEvidence& evidence() const { return all.guests.at(guest); }
+  [[nodiscard]] const GuestSetup& setup() const { return scenario.guests.at(guest); }
   [[nodiscard]] GuestVerdict& findings() const { return verdict.guests.at(guest); }
 
   void checked(Promise promise, std::uint64_t count = 1) const {
@@ -30,6 +32,7 @@ struct Hearing {
 
 void judge_readings(const Hearing& hearing);
 void judge_availability(const Hearing& hearing);
+void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable);
 void judge_round_rate(const Hearing& hearing);
 void judge_calibration(const Hearing& hearing);
 void judge_firings(const Hearing& hearing);

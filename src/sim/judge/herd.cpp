@@ -11,6 +11,7 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Nanos kWindow = 100ms;
+constexpr double kDefaultRate = 128;
 constexpr Nanos kSpreadSpan = 1s;
 constexpr std::size_t kLeastRounds = 256;
 constexpr std::size_t kLeastHerd = 8;
@@ -49,7 +50,7 @@ std::vector<Span> shared_faults(const Scenario& scenario, const Evidence& eviden
 
 void judge_round_rate(const Hearing& hearing) {
   const std::vector<Nanos>& starts = hearing.evidence().round_starts;
-  const double usual = hearing.scenario.guests.at(hearing.guest).sync_hz * in_seconds(kWindow);
+  const double usual = std::max(hearing.setup().sync_hz, kDefaultRate) * in_seconds(kWindow);
   const auto allowed = static_cast<std::size_t>(4 * usual) + 8;
   hearing.checked(Promise::kHerd, starts.size());
   for (std::size_t i = allowed; i < starts.size(); ++i) {

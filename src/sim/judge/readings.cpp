@@ -44,10 +44,10 @@ std::vector<Span> note_assumptions(const Hearing& hearing) {
   const std::vector<Gap> gaps = gaps_of(hearing.evidence());
   std::vector<Span> excuses;
   for (const Hindrance& each : hearing.timeline.hindrances()) {
-    if (each.cause != Cause::kEnvelope && each.cause != Cause::kNoMarker) continue;
+    if (each.cause < Cause::kEnvelope) continue;
     const Span excuse{each.span.at, hearing.timeline.settled_after(each.span.until)};
     BrokenAssumption assumption{.what = std::string(name(each.cause)),
-                                .at = each.cause == Cause::kEnvelope ? each.span.at : each.span.until};
+                                .at = each.cause == Cause::kNoMarker ? each.span.until : each.span.at};
     const auto gap =
         std::ranges::find_if(gaps, [&](const Gap& some) { return some.span.until > assumption.at; });
     if (gap != gaps.end() && gap->span.at <= excuse.until)
@@ -81,7 +81,7 @@ bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode
   // The counter carried the clock across zero. Two jumps in one unbounded spell may count as one disruption,
   // so the reader could not tell.
   const auto jumped = [&](const Hindrance& each) {
-    return each.cause == Cause::kPause && each.voids_evidence &&
+    return each.cause == Cause::kPause && hearing.timeline.disruptions().covers(each.span) &&
            within({each.span.until, each.span.until}, {episode.read_before, episode.span.at});
   };
   if (std::ranges::any_of(hearing.timeline.hindrances(), jumped)) return true;

@@ -1,7 +1,6 @@
 #include "sim/judge/timeline.h"
 
 #include <algorithm>
-#include <array>
 
 #include "sim/judge/clean_samples.h"
 #include "sim/oscillator/oscillator.h"
@@ -11,26 +10,18 @@ namespace cotime::sim {
 using namespace std::chrono_literals;
 
 std::string_view name(Cause cause) {
-  constexpr std::array<std::string_view, 9> kNames{"boot",
-                                                   "reboot of a rogue",
-                                                   "pause",
-                                                   "daemon outage",
-                                                   "agent outage",
-                                                   "spell with no clean sample",
-                                                   "counter jump ahead",
-                                                   "frequency outside the envelope",
-                                                   "disruption with no marker"};
+  constexpr std::array<std::string_view, kCauses> kNames{"boot",
+                                                         "reboot of a rogue",
+                                                         "pause",
+                                                         "daemon outage",
+                                                         "agent outage",
+                                                         "spell with no clean sample",
+                                                         "counter that nobody vouches for",
+                                                         "counter jump ahead",
+                                                         "frequency outside the envelope",
+                                                         "change of frequency on a shared oscillator",
+                                                         "disruption with no marker"};
   return kNames.at(static_cast<std::size_t>(cause));
-}
-
-std::vector<Span> joined(std::vector<Span> spans, Nanos gap) {
-  std::ranges::sort(spans, {}, &Span::at);
-  std::vector<Span> result;
-  for (const Span& span : spans) {
-    if (result.empty() || span.at - gap > result.back().until) result.push_back(span);
-    result.back().until = std::max(result.back().until, span.until);
-  }
-  return result;
 }
 
 bool strikes(const LandedFault& fault, const Scenario& scenario, std::size_t guest) {
@@ -38,108 +29,132 @@ bool strikes(const LandedFault& fault, const Scenario& scenario, std::size_t gue
 }
 
 Timeline::Timeline(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
-  hindrances_.push_back({{0ns, evidence.guests.at(guest).booted}, Cause::kBoot, true});
+  add({{0ns, evidence.guests.at(guest).booted}}, Cause::kBoot);
+  add(joined(spans_without_clean_samples(scenario, guest, evidence.is_virtual), 0ns), Cause::kNoCleanSample);
+  add_landed(scenario, evidence, guest);
+  if (scenario.guests.at(guest).pauses_are_marked) {
+    add_excursions(scenario, guest);
+  } else {
+    add({{0ns, scenario.length}}, Cause::kUnvouched);
+  }
+  std::ranges::stable_sort(hindrances_, {}, [](const Hindrance& each) { return each.span.at; });
+  for (std::size_t cause = 0; cause < kCauses; ++cause)
+    by_cause_.at(cause) = SpanSet(spans_of(static_cast<Cause>(cause)));
+  fresh_starts_ = fresh_starts_ | disruptions_ | of({Cause::kBoot, Cause::kRogue});
+  find_free_stretches(scenario.length);
+  find_doubts();
+}
+
+void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
   std::vector<Span> daemon_outages;
+  std::vector<Span> disruptions;
+  std::vector<Span> lost_regions;
+  std::vector<std::pair<Nanos, Nanos>> leaps;
+  const auto add_pause = [&](const Pause& pause, const Span& span) {
+    add({span}, Cause::kPause);
+    if (!pause.disrupts()) return;
+    disruptions.push_back(span);
+    if (pause.marker || !scenario.guests.at(guest).pauses_are_marked) return;
+    add({span}, Cause::kNoMarker);
+    const Nanos ahead = pause.jump - (pause.frozen ? span.length() : 0ns);
+    if (ahead > 0ns) leaps.emplace_back(span.until, ahead);
+  };
   for (const LandedFault& fault : evidence.faults) {
     if (!strikes(fault, scenario, guest)) continue;
     const Event& event = scenario.events.at(fault.event);
+    if (const auto* pause = event.as<Pause>()) add_pause(*pause, fault.span);
     if (event.stops(Process::kHost)) daemon_outages.push_back(fault.span);
-    add_landed(event, fault.span);
+    if (const auto* kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions)
+      lost_regions.push_back(fault.span);
+    if (event.stops(Process::kAgent)) add({fault.span}, Cause::kAgentOutage);
+    if (event.stops(Process::kGuest) || event.as<PowerLoss>() != nullptr) add({fault.span}, Cause::kBoot);
+    if (event.as<Rogue>() != nullptr) add({fault.span}, Cause::kRogue);
   }
-  add_joined(daemon_outages, 0ns, Cause::kDaemonOutage);
-  add_joined(spans_without_clean_samples(scenario, guest, evidence.is_virtual), 0ns, Cause::kNoCleanSample);
-  add_clocks_ahead(scenario, evidence, guest);
-  add_excursions(scenario, guest);
-  std::ranges::stable_sort(hindrances_, {}, [](const Hindrance& each) { return each.span.at; });
-  find_free_stretches(scenario.length);
-}
-
-void Timeline::add_landed(const Event& event, Span span) {
-  if (const auto* pause = event.as<Pause>()) {
-    hindrances_.push_back({span, Cause::kPause, pause->disrupts()});
-    if (pause->disrupts() && !pause->marker) hindrances_.push_back({span, Cause::kNoMarker});
-  }
-  if (event.stops(Process::kAgent)) hindrances_.push_back({span, Cause::kAgentOutage});
-  if (event.stops(Process::kGuest) || event.as<PowerLoss>() != nullptr)
-    hindrances_.push_back({span, Cause::kBoot, true});
-  if (event.as<Rogue>() != nullptr) hindrances_.push_back({span, Cause::kRogue, true});
+  add(joined(daemon_outages, 0ns), Cause::kDaemonOutage);
+  add_clocks_ahead(std::move(leaps));
+  disruptions_ = SpanSet(std::move(disruptions));
+  fresh_starts_ = SpanSet(std::move(lost_regions));
 }
 
 // The slowing down starts with the first exchange after the jump, and one debt may follow another.
-void Timeline::add_clocks_ahead(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
-  std::vector<std::pair<Nanos, Nanos>> leaps;
-  for (const LandedFault& fault : evidence.faults) {
-    const auto* pause = scenario.events.at(fault.event).as<Pause>();
-    if (pause == nullptr || !strikes(fault, scenario, guest)) continue;
-    const Nanos ahead = pause->jump - (pause->frozen ? fault.span.length() : 0ns);
-    if (ahead > 0ns) leaps.emplace_back(fault.span.until, ahead);
-  }
+void Timeline::add_clocks_ahead(std::vector<std::pair<Nanos, Nanos>> leaps) {
+  std::vector<Span> spans(hindrances_.size());
+  std::ranges::transform(hindrances_, spans.begin(), &Hindrance::span);
+  const SpanSet busy(std::move(spans));
   std::ranges::sort(leaps);
+  Nanos paid{0};
   for (const auto& [resume, ahead] : leaps) {
-    std::vector<Span> busy(hindrances_.size());
-    std::ranges::transform(hindrances_, busy.begin(), &Hindrance::span);
-    Nanos from = resume;
-    for (const Span& span : joined(busy, 0ns)) {
-      if (span.contains(from)) from = span.until;
-    }
-    hindrances_.push_back({{resume, from + 2 * ahead}, Cause::kClockAhead});
+    Nanos from = std::max(resume, paid);
+    for (const Span& span : busy.touching({from, from})) from = span.until;
+    paid = from + 2 * ahead;
+    add({{resume, paid}}, Cause::kClockAhead);
   }
 }
 
 void Timeline::add_excursions(const Scenario& scenario, std::size_t guest) {
   // The oscillator follows the plan, so a pause's step is found by its planned span.
-  std::vector<Span> fresh_starts;
+  std::vector<Span> fresh_starts = spans_of(Cause::kBoot);
   for (const Event& event : scenario.events) {
     if (event.as<Pause>() == nullptr || !event.as<Pause>()->bumps_marker() || !event.guests[guest]) continue;
     std::ranges::copy(event.occurrences(), std::back_inserter(fresh_starts));
   }
-  for (const Hindrance& each : hindrances_) {
-    if (each.cause == Cause::kBoot) fresh_starts.push_back(each.span);
-  }
+  const GuestSetup& setup = scenario.guests.at(guest);
   std::vector<Span> excursions;
-  for (const Nanos at : Oscillator::of_guest(scenario, guest).excursions({}, joined(fresh_starts, 0ns)))
+  for (const Nanos at :
+       Oscillator::of_guest(scenario, guest).excursions(setup.trusted_envelope(), joined(fresh_starts, 0ns)))
     excursions.push_back({at, at});
-  add_joined(excursions, kRecoveryLimit, Cause::kEnvelope);
+  add(joined(excursions, kRecoveryLimit),
+      setup.trusts_shared() ? Cause::kSharedOscillator : Cause::kEnvelope);
 }
 
-void Timeline::add_joined(std::vector<Span> spans, Nanos gap, Cause cause) {
-  for (const Span& span : joined(std::move(spans), gap))
-    hindrances_.push_back({span, cause, cause == Cause::kEnvelope});
+void Timeline::add(const std::vector<Span>& spans, Cause cause) {
+  for (const Span& span : spans) hindrances_.push_back({span, cause});
+}
+
+std::vector<Span> Timeline::spans_of(Cause cause) const {
+  std::vector<Span> spans;
+  for (const Hindrance& each : hindrances_) {
+    if (each.cause == cause) spans.push_back(each.span);
+  }
+  return spans;
 }
 
 void Timeline::find_free_stretches(Nanos length) {
   Hindrance last = hindrances_.front();
   for (const Hindrance& next : hindrances_) {
     const Span between{last.span.until, std::min(next.span.at, length)};
-    if (between.length() > 0ns) free_.push_back({between, last});
+    if (between.length() > 0ns) free_.push_back({between, last.cause});
     if (next.span.until > last.span.until) last = next;
   }
-  if (last.span.until < length) free_.push_back({{last.span.until, length}, last});
+  if (last.span.until < length) free_.push_back({{last.span.until, length}, last.cause});
+  for (const FreeStretch& stretch : free_) {
+    if (stretch.span.length() >= kRecoveryLimit) long_free_.push_back(stretch.span);
+  }
 }
 
-bool Timeline::hindered(Cause cause, const Span& during) const {
-  return std::ranges::any_of(
-      hindrances_, [&](const Hindrance& each) { return each.cause == cause && each.span.touches(during); });
+void Timeline::find_doubts() {
+  const SpanSet boots = of({Cause::kBoot, Cause::kRogue});
+  std::vector<Span> doubts;
+  for (const auto& [span, cause] : hindrances_) {
+    if (cause < Cause::kEnvelope) continue;
+    const auto later = boots.touching({span.until + 1ns, Nanos::max()});
+    const auto next = std::ranges::find_if(later, [&](const Span& boot) { return boot.at > span.until; });
+    const Nanos next_boot = next == later.end() ? Nanos::max() : next->at;
+    doubts.push_back(
+        {span.at, cause == Cause::kNoMarker ? std::min(settled_after(span.until), next_boot) : next_boot});
+  }
+  in_doubt_ = SpanSet(std::move(doubts));
+}
+
+SpanSet Timeline::of(std::initializer_list<Cause> causes) const {
+  SpanSet all;
+  for (const Cause cause : causes) all = all | of(cause);
+  return all;
 }
 
 Nanos Timeline::settled_after(Nanos time) const {
-  for (const FreeStretch& stretch : free_) {
-    const Nanos settled = std::max(stretch.span.at, time) + kRecoveryLimit;
-    if (settled <= stretch.span.until) return settled;
-  }
-  return Nanos::max();
-}
-
-Nanos Timeline::exchanging_before(Nanos time) const {
-  Nanos since{0};
-  for (const Hindrance& each : hindrances_) {
-    if (each.span.at < time && (each.voids_evidence || each.span.length() > kRideThrough))
-      since = std::max(since, each.span.until);
-  }
-  Nanos total{0};
-  for (const FreeStretch& stretch : free_)
-    total += std::max(0ns, std::min(stretch.span.until, time) - std::max(stretch.span.at, since));
-  return total;
+  const auto stretch = std::ranges::lower_bound(long_free_, time + kRecoveryLimit, {}, &Span::until);
+  return stretch == long_free_.end() ? Nanos::max() : std::max(stretch->at, time) + kRecoveryLimit;
 }
 
 }  // namespace cotime::sim

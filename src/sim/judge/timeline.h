@@ -1,10 +1,13 @@
-// What one guest was up against, and when: the spans in which SYNCED could not be expected of it.
+// What one guest was up against, and when.
 #pragma once
 
+#include <array>
+#include <initializer_list>
 #include <string_view>
 #include <vector>
 
 #include "sim/judge/evidence.h"
+#include "sim/judge/spans.h"
 
 namespace cotime::sim {
 
@@ -19,52 +22,68 @@ enum class Cause : std::uint8_t {
   kDaemonOutage,
   kAgentOutage,
   kNoCleanSample,
-  kClockAhead,  // At half speed, a clock that is ahead by A needs 2A.
+  kUnvouched,
+  kClockAhead,  // After an unmarked jump. At half speed, a clock that is ahead by A needs 2A.
+  // The broken assumptions.
   kEnvelope,
+  kSharedOscillator,
   kNoMarker,
 };
+constexpr std::size_t kCauses = static_cast<std::size_t>(Cause::kNoMarker) + 1;
 
 [[nodiscard]] std::string_view name(Cause cause);
 
+// A span in which SYNCED could not be expected.
 struct Hindrance {
   Span span;
   Cause cause = Cause::kBoot;
-  bool voids_evidence = false;  // The guest must prove its frequency afresh.
 };
 
 // From the end of one hindrance to the start of the next, or to the end of the run.
 struct FreeStretch {
   Span span;
-  Hindrance after;
+  Cause after = Cause::kBoot;
 };
 
 class Timeline {
  public:
   Timeline(const Scenario& scenario, const Evidence& evidence, std::size_t guest);
 
-  // By start. Daemon outages that overlap are one.
-  [[nodiscard]] const std::vector<Hindrance>& hindrances() const { return hindrances_; }
+  [[nodiscard]] const std::vector<Hindrance>& hindrances() const { return hindrances_; }  // By start.
   [[nodiscard]] const std::vector<FreeStretch>& free_stretches() const { return free_; }
 
-  [[nodiscard]] bool hindered(Cause cause, const Span& during) const;
+  [[nodiscard]] const SpanSet& of(Cause cause) const { return by_cause_.at(static_cast<std::size_t>(cause)); }
+  [[nodiscard]] SpanSet of(std::initializer_list<Cause> causes) const;
+  [[nodiscard]] bool hindered(Cause cause, const Span& during) const { return of(cause).touches(during); }
+
+  // The pauses in which its counter froze or jumped, marked or not.
+  [[nodiscard]] const SpanSet& disruptions() const { return disruptions_; }
+  // Those, its boots and the loss of its region: no earlier exchange says anything afterwards.
+  [[nodiscard]] const SpanSet& fresh_starts() const { return fresh_starts_; }
+  // From each broken assumption until it no longer tells: 3 s of freedom after an unmarked disruption, and
+  // the next boot after a change of frequency, since the agent then keeps to a wider envelope.
+  [[nodiscard]] const SpanSet& in_doubt() const { return in_doubt_; }
+
   // When, after `time`, the guest has first had kRecoveryLimit of freedom. Nanos::max() if never.
   [[nodiscard]] Nanos settled_after(Nanos time) const;
-  // Time free for exchanges since the guest last lost its evidence, or went long without any.
-  [[nodiscard]] Nanos exchanging_before(Nanos time) const;
 
  private:
-  void add_landed(const Event& event, Span span);
-  void add_clocks_ahead(const Scenario& scenario, const Evidence& evidence, std::size_t guest);
+  void add_landed(const Scenario& scenario, const Evidence& evidence, std::size_t guest);
+  void add_clocks_ahead(std::vector<std::pair<Nanos, Nanos>> leaps);
   void add_excursions(const Scenario& scenario, std::size_t guest);
-  void add_joined(std::vector<Span> spans, Nanos gap, Cause cause);
+  void add(const std::vector<Span>& spans, Cause cause);
+  [[nodiscard]] std::vector<Span> spans_of(Cause cause) const;
   void find_free_stretches(Nanos length);
+  void find_doubts();
 
   std::vector<Hindrance> hindrances_;
+  std::array<SpanSet, kCauses> by_cause_;
   std::vector<FreeStretch> free_;
+  std::vector<Span> long_free_;  // Those of at least kRecoveryLimit.
+  SpanSet disruptions_;
+  SpanSet fresh_starts_;
+  SpanSet in_doubt_;
 };
-
-// Sorts spans, and joins those that are at most `gap` apart.
-[[nodiscard]] std::vector<Span> joined(std::vector<Span> spans, Nanos gap);
 
 [[nodiscard]] bool strikes(const LandedFault& fault, const Scenario& scenario, std::size_t guest);
 

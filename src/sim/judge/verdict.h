@@ -54,13 +54,39 @@ struct BrokenAssumption {
   Nanos worst_excess{};
 };
 
+// The enumerations are in the order of their keys in report.json.
+enum class DropoutCause : std::uint8_t {
+  kDaemonOutage,
+  kAgentOutage,
+  kNoCleanSample,
+  kBrokenAssumption,
+  kOther
+};
+constexpr std::array<std::string_view, 5> kDropoutCauseNames{"daemon_outage", "agent_outage",
+                                                             "no_clean_sample", "broken_assumption", "other"};
+
+// The first reason that applies.
+enum class Avoidable : std::uint8_t {
+  kStillProved,     // The completed exchanges still proved 900 ns.
+  kEnteredTooSoon,  // It entered SYNCED under 2 s before, and nothing has got worse since.
+  kShortOutage,     // In an outage of up to 400 ms, after 1 s of round trips under 0.9 us.
+};
+constexpr std::array<std::string_view, 3> kAvoidableNames{"still_proved", "entered_too_soon", "short_outage"};
+
+struct Dropout {
+  Span span;
+  DropoutCause cause = DropoutCause::kOther;
+  std::optional<Avoidable> avoidable;
+};
+
 struct GuestVerdict {
   std::uint64_t readings = 0;
-  std::uint64_t dropouts = 0;
-  std::vector<Span> dropout_spans;
-  Nanos outside_synced{};
-  Quantiles error;  // While SYNCED.
-  Quantiles bound;  // Likewise.
+  std::vector<Dropout> dropouts;
+  std::uint64_t unlisted_dropouts = 0;  // Past what a reader's log holds. They count as avoidable.
+  Nanos outside_synced{};               // While the guest was on, and not paused.
+  std::vector<Span> not_judged;         // Over 3 s outside SYNCED, in which too little could be proved.
+  Quantiles error;                      // While SYNCED.
+  Quantiles bound;                      // Likewise.
   Nanos worst_holdover_bound{};
   Nanos worst_overshoot{};
   std::optional<Nanos> excused_overshoot;  // The worst of those past the limit that were not promised.

@@ -8,7 +8,8 @@ namespace {
 constexpr std::size_t kListed = 1000;
 
 auto badness(const Json& report) {
-  return std::tuple{report["held"] != true, report["worst"]["dropouts"]["value"], report["seed"]};
+  return std::tuple{report["held"] != true, report["worst"]["avoidable_dropouts"]["value"],
+                    report["worst"]["dropouts"]["value"], report["seed"]};
 }
 
 void add_to(Json& sum, const Json& term) {
@@ -21,8 +22,13 @@ Json with_seed(Json entry, const Json& host) {
 }
 
 void merge(const Json& host, Json& fleet) {
-  fleet["each_host"].push_back(
-      {{"seed", host["seed"]}, {"held", host["held"]}, {"dropouts", host["worst"]["dropouts"]["value"]}});
+  Json line{{"seed", host["seed"]}, {"held", host["held"]}};
+  for (const char* figure : {"dropouts", "avoidable_dropouts", "outside_synced_ns"})
+    line[figure] = host["worst"][figure]["value"];
+  fleet["each_host"].push_back(std::move(line));
+  for (const char* counts : {"dropouts_by_cause", "avoidable_by_reason"}) {
+    for (const auto& [name, count] : host[counts].items()) add_to(fleet[counts][name], count);
+  }
   for (const auto& [name, promise] : host["promises"].items()) {
     Json& sum = fleet["promises"][name];
     sum["title"] = promise["title"];
@@ -65,7 +71,8 @@ Json FleetReport::report() const {
   fleet["hosts"] = hosts();
   fleet["seed"] = summaries_.begin()->first;
   fleet["worst_host_seed"] = worst_["seed"];
-  for (const char* key : {"promises", "worst", "breaches", "broken_assumptions", "faults"})
+  for (const char* key : {"promises", "worst", "breaches", "broken_assumptions", "faults",
+                          "dropouts_by_cause", "avoidable_by_reason"})
     fleet[key].clear();
   for (const auto& [seed, host] : summaries_) merge(host, fleet);
   return fleet;

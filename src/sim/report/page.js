@@ -214,7 +214,8 @@ function writeVerdict() {
 
 function writeFigures() {
   const titles = {
-    dropouts: 'dropouts', error_p99_ns: 'true error, p99', error_worst_ns: 'true error, worst',
+    dropouts: 'dropouts', avoidable_dropouts: 'avoidable dropouts', outside_synced_ns: 'outside SYNCED',
+    error_p99_ns: 'true error, p99', error_worst_ns: 'true error, worst',
     bound_p50_ns: 'bound, median', recovery_ns: 'SYNCED again in', lateness_p99_ns: 'firing lateness, p99',
   };
   for (const [key, title] of Object.entries(titles)) {
@@ -231,6 +232,8 @@ function writeGuests() {
     'guest': (guest) => guest.guest,
     'readings': (guest) => guest.readings.toLocaleString('en'),
     'dropouts': (guest) => guest.dropouts,
+    'avoidable': (guest) => guest.avoidable_dropouts,
+    'outside SYNCED': (guest) => spoken(guest.outside_synced_ns),
     'error, p99': (guest) => spoken(guest.error_ns?.p99),
     'error, worst': (guest) => spoken(guest.error_ns?.worst),
     'bound, median': (guest) => spoken(guest.bound_ns?.p50),

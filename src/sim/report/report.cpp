@@ -31,6 +31,15 @@ Json json_of(const std::optional<Usage>& usage, Nanos length) {
 
 Json json_of(const Span& span) { return {in_seconds(span.at), in_seconds(span.until)}; }
 
+Json json_of(const Dropout& dropout) {
+  return {
+      {"at", in_seconds(dropout.span.at)},
+      {"until", in_seconds(dropout.span.until)},
+      {"cause", kDropoutCauseNames.at(static_cast<std::size_t>(dropout.cause))},
+      {"avoidable",
+       dropout.avoidable ? Json(kAvoidableNames.at(static_cast<std::size_t>(*dropout.avoidable))) : Json()}};
+}
+
 Json json_of(const Recovery& recovery) {
   return {{"after", recovery.after}, {"at", in_seconds(recovery.from)}, {"took_ns", recovery.took.count()}};
 }
@@ -64,6 +73,42 @@ Json promises_of(const Verdict& verdict) {
   return promises;
 }
 
+// How many of the dropouts have each of the names.
+template <class Kind, std::size_t kCount>
+Json tally(const std::vector<Dropout>& dropouts, const std::array<std::string_view, kCount>& names,
+           auto part) {
+  Json counts;
+  for (std::size_t i = 0; i < kCount; ++i)
+    counts[names.at(i)] = std::ranges::count(dropouts, static_cast<Kind>(i), part);
+  return counts;
+}
+
+Json availability_of(const GuestVerdict& guest) {
+  const auto avoidable =
+      std::ranges::count_if(guest.dropouts, [](const Dropout& each) { return each.avoidable.has_value(); });
+  std::vector<Span> spans;
+  std::ranges::transform(guest.dropouts, std::back_inserter(spans), &Dropout::span);
+  return {{"dropouts", guest.dropouts.size() + guest.unlisted_dropouts},
+          {"avoidable_dropouts", static_cast<std::uint64_t>(avoidable) + guest.unlisted_dropouts},
+          {"outside_synced_ns", guest.outside_synced.count()},
+          {"dropouts_by_cause", tally<DropoutCause>(guest.dropouts, kDropoutCauseNames, &Dropout::cause)},
+          {"avoidable_by_reason", tally<Avoidable>(guest.dropouts, kAvoidableNames, &Dropout::avoidable)},
+          {"dropout_spans", listed(spans)},
+          {"dropout_list", listed(guest.dropouts)},
+          {"recoveries_not_judged", guest.not_judged.size()},
+          {"not_judged_spans", listed(guest.not_judged)}};
+}
+
+// Over all guests.
+Json sums_of(const Json& guests, const char* key) {
+  Json sums = Json::object();
+  for (const Json& guest : guests) {
+    for (const auto& [name, count] : guest[key].items())
+      sums[name] = sums.value(name, std::uint64_t{0}) + count.get<std::uint64_t>();
+  }
+  return sums;
+}
+
 Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict& verdict) {
   Json guests = Json::array();
   for (const GuestVerdict& guest : verdict.guests) {
@@ -72,9 +117,6 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
         {{"guest", number},
          {"readings", guest.readings},
          {"rounds", evidence.guests.at(number).round_starts.size()},
-         {"dropouts", guest.dropouts},
-         {"dropout_spans", listed(guest.dropout_spans)},
-         {"outside_synced_ns", guest.outside_synced.count()},
          {"error_ns", json_of(guest.error)},
          {"bound_ns", json_of(guest.bound)},
          {"holdover_bound_ns", guest.worst_holdover_bound.count()},
@@ -88,14 +130,18 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
          {"lateness_ns", json_of(guest.lateness)},
          {"scheduler_delay_ns", json_of(guest.scheduler_delay)},
          {"agent", json_of(evidence.guests.at(number).agent, scenario.length)}});
+    guests.back().update(availability_of(guest));
   }
   return guests;
 }
 
 // Each figure comes from whichever guest was worst at it.
 Json worst_of(const Json& guests) {
-  constexpr std::array<std::pair<const char*, const char*>, 16> kFigures{{
+  constexpr std::array<std::pair<const char*, const char*>, 19> kFigures{{
       {"dropouts", "/dropouts"},
+      {"avoidable_dropouts", "/avoidable_dropouts"},
+      {"outside_synced_ns", "/outside_synced_ns"},
+      {"recoveries_not_judged", "/recoveries_not_judged"},
       {"error_p50_ns", "/error_ns/p50"},
       {"error_p99_ns", "/error_ns/p99"},
       {"error_worst_ns", "/error_ns/worst"},
@@ -213,6 +259,8 @@ Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict
           {"failures", verdict.failures},
           {"broken_assumptions", assumptions_of(verdict)},
           {"worst", worst_of(guests)},
+          {"dropouts_by_cause", sums_of(guests, "dropouts_by_cause")},
+          {"avoidable_by_reason", sums_of(guests, "avoidable_by_reason")},
           {"firing_skew", skew_of(verdict.skews)},
           {"faults", faults_of(scenario, evidence)},
           {"daemon", json_of(evidence.daemon, scenario.length)},

@@ -12,8 +12,10 @@ namespace {
 constexpr std::size_t kMostBreaches = 10;
 constexpr std::size_t kMostFaults = 20;  // More are summed by kind.
 
-constexpr std::array<std::pair<const char*, std::string_view>, 13> kFigureTitles{{
+constexpr std::array<std::pair<const char*, std::string_view>, 15> kFigureTitles{{
     {"dropouts", "dropouts"},
+    {"avoidable_dropouts", "  avoidable"},
+    {"outside_synced_ns", "time outside SYNCED"},
     {"error_p99_ns", "true error while SYNCED, p99"},
     {"error_worst_ns", "true error while SYNCED, worst"},
     {"bound_p50_ns", "bound while SYNCED, median"},
@@ -52,6 +54,11 @@ std::string promises(const Json& report) {
       text += promise["checked"] == 0 ? row(title, "not tested", "") : row(title, "held", checks);
     }
   }
+  if (const Json& skipped = report["worst"]["recoveries_not_judged"]; skipped["value"] != 0) {
+    text += row(
+        "SYNCED again in 3 s", "not judged",
+        fmt::format("{} times for {}: too little could be proved", skipped["value"].dump(), who(skipped)));
+  }
   return text;
 }
 
@@ -70,6 +77,19 @@ std::string worst(const Json& report) {
                             span_of(skew["scheduler_ns"]["p99"])));
   }
   return text;
+}
+
+std::string dropouts(const Json& report) {
+  std::string text;
+  for (const auto& [key, lead] :
+       {std::pair{"dropouts_by_cause", ""}, {"avoidable_by_reason", "avoidable: "}}) {
+    for (const auto& [name, count] : report[key].items()) {
+      std::string title = lead + name;
+      std::ranges::replace(title, '_', ' ');
+      if (count != 0) text += row(title, count.dump(), "");
+    }
+  }
+  return text.empty() ? text : "\nDropouts of all guests\n" + text;
 }
 
 std::string faults(const Json& report) {
@@ -152,8 +172,8 @@ std::string table_of(const Json& report) {
                      text_of(report["scenario"]), hosts, report["guests"].size(),
                      report["seconds"].get<double>(), report["time"] == "live" ? "real" : "VIRTUAL",
                      text_of(report["transport"]), report["seed"].dump()) +
-         promises(report) + worst(report) + faults(report) + cost(report) + assumptions(report) +
-         breaches(report) + fmt::format("\n{}\n", last_word(report));
+         promises(report) + worst(report) + dropouts(report) + faults(report) + cost(report) +
+         assumptions(report) + breaches(report) + fmt::format("\n{}\n", last_word(report));
 }
 
 }  // namespace cotime::sim

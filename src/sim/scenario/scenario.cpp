@@ -95,6 +95,10 @@ sync::Settings GuestSetup::agent_settings() const {
           .max_unchecked = max_unchecked.value_or(sync::Settings{}.max_unchecked)};
 }
 
+sync::Envelope GuestSetup::trusted_envelope() const {
+  return trusts_shared() ? sync::Envelope{.step_ppm = 0, .ramp_ppm_per_s = 0} : agent_settings().envelope;
+}
+
 records::Launch GuestSetup::launch() const {
   return {.pauses_are_marked = pauses_are_marked ? 1U : 0U, .shared_oscillator = shared_oscillator ? 1U : 0U};
 }

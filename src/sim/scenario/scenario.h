@@ -74,6 +74,8 @@ struct GuestSetup {
   // What the agent is told by its operator, and by the host.
   [[nodiscard]] sync::Settings agent_settings() const;
   [[nodiscard]] records::Launch launch() const;
+  // The narrowest envelope that its bound may rest on.
+  [[nodiscard]] sync::Envelope trusted_envelope() const;
   // Whether its bound may rest on a shared oscillator.
   [[nodiscard]] bool trusts_shared() const { return shared_oscillator && pauses_are_marked && !envelope; }
 };

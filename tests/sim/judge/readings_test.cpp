@@ -23,7 +23,7 @@ TEST(Readings, APerfectClockPassesAndItsErrorIsTheFarEnd) {
   EXPECT_TRUE(verdict.held());
   EXPECT_EQ(verdict.guests[0].readings, 20'000);
   EXPECT_EQ(verdict.guests[0].error.worst, 20ns);
-  EXPECT_EQ(verdict.guests[0].dropouts, 0);
+  EXPECT_THAT(verdict.guests[0].dropouts, IsEmpty());
 }
 
 TEST(Readings, OneNanosecondBehindAnotherReaderIsCaught) {

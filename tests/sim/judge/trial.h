@@ -47,6 +47,17 @@ class Trial {
     });
   }
 
+  // Guest 0 has a burst in each period of the span, on a perfect counter.
+  Trial& exchange(Span span, Nanos round_trip = 400ns, Nanos period = 8ms) {
+    for (Nanos at = span.at + period / 2; at < span.until; at += period) {
+      const RawTime sent{at};
+      const HostTime served = kStart + at + round_trip / 2;
+      evidence.guests[0].exchanges.add(at + round_trip,
+                                       {.t1 = served, .t2 = sent + round_trip, .t3 = sent, .t4 = served});
+    }
+    return *this;
+  }
+
   static void hold_over(Observation& seen, Nanos error, Nanos bound) {
     seen.reading = {seen.reading.time + error, bound, clock::Status::kHoldover};
   }

@@ -50,8 +50,8 @@ TEST(VirtualHost, ReadersAgeTheBoundWhileTheAgentOrDaemonIsAway) {
     const Verdict no_agent = verdict_on(event(kind, 5, 10, "process = 'agent'"));
     const Verdict no_daemon = verdict_on(event(kind, 5, 10, "process = 'host'"));
     EXPECT_TRUE(no_agent.held() && no_daemon.held());
-    EXPECT_EQ(no_agent.guests[0].dropouts, 1);
-    EXPECT_EQ(no_daemon.guests[0].dropouts, 0);
+    EXPECT_EQ(no_agent.guests[0].dropouts.size(), 1);
+    EXPECT_EQ(no_daemon.guests[0].dropouts.size(), 1);
     EXPECT_GT(no_daemon.guests[0].outside_synced, 3s);
   }
 }

@@ -1,0 +1,153 @@
+// A dropout is every leaving of SYNCED, but for those at the guest's own pause or reboot.
+#include <algorithm>
+#include <utility>
+
+#include "sim/judge/checks.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+// An outage or a pause goes on until the process has started, and its first round has come.
+constexpr Nanos kFirstRound = 20ms;
+constexpr Nanos kPremature = 2s;
+constexpr Nanos kQuickRoundTrip{900};
+constexpr Nanos kQuickFor = 1s;
+// A silence this much longer than the period is a change for the worse, whatever caused it.
+constexpr Nanos kUnusualSilence = 100ms;
+
+// The longest that the agent leaves between rounds.
+Nanos period_of(const GuestSetup& setup) {
+  constexpr Nanos kSlowestAuto = 125ms;
+  return setup.auto_rate && setup.trusts_shared() ? kSlowestAuto : sync::period_for(setup.sync_hz);
+}
+
+SpanSet prolonged(const SpanSet& set, Nanos by) {
+  std::vector<Span> spans = set.spans();
+  for (Span& span : spans) span.until += by;
+  return SpanSet(std::move(spans));
+}
+
+// Whether an event makes the guest's lot worse all through each occurrence, or only as one begins.
+std::optional<bool> worsens_throughout(const Event& event, std::size_t guest) {
+  if (event.as<Rogue>() != nullptr) return true;
+  if (const auto* neighbours = event.as<Neighbours>()) return neighbours->ns.from < neighbours->ns.to;
+  if (!event.guests[guest]) return std::nullopt;
+  if (const auto* delay = event.as<Delay>()) return delay->ns.from < delay->ns.to;
+  if (const auto* frequency = event.as<Frequency>()) return frequency->ramp_ppm_per_s != 0;
+  if (event.as<Stall>() != nullptr || event.as<Messages>() != nullptr || event.as<Reference>() != nullptr)
+    return false;
+  return std::nullopt;
+}
+
+SpanSet worsenings_of(const Hearing& hearing, Nanos period) {
+  std::vector<Span> spans;
+  for (const Event& event : hearing.scenario.events) {
+    const auto throughout = worsens_throughout(event, hearing.guest);
+    if (!throughout) continue;
+    for (const Span& span : event.occurrences())
+      spans.push_back({span.at, *throughout ? span.until : span.at});
+  }
+  const auto add_silence = [&](Nanos from, Nanos until) {
+    if (until - from > period + kUnusualSilence) spans.push_back({from + period + kUnusualSilence, until});
+  };
+  Nanos previous{0};
+  for (const Burst& burst : hearing.evidence().exchanges.bursts)
+    add_silence(std::exchange(previous, burst.at), burst.at);
+  add_silence(previous, hearing.scenario.length);
+  return SpanSet(std::move(spans)) |
+         hearing.timeline.of({Cause::kPause, Cause::kDaemonOutage, Cause::kAgentOutage});
+}
+
+// While quick exchanges keep coming. One round in a row may be slow, or lost.
+SpanSet quick_spells(const Hearing& hearing, Nanos period) {
+  const GuestSetup& setup = hearing.setup();
+  std::vector<Span> spans;
+  for (const Burst& burst : hearing.evidence().exchanges.bursts) {
+    if (burst.round_trip - setup.floor_to_host - setup.floor_to_guest >= kQuickRoundTrip) continue;
+    if (spans.empty() || spans.back().until < burst.at) spans.push_back({burst.at, burst.at});
+    spans.back().until = burst.at + 2 * period + kFirstRound;
+  }
+  return SpanSet(std::move(spans));
+}
+
+class Inquest {
+ public:
+  Inquest(const Hearing& hearing, const Provable& provable)
+      : timeline_(hearing.timeline),
+        provable_(provable),
+        period_(period_of(hearing.setup())),
+        set_aside_(
+            prolonged(timeline_.of({Cause::kBoot, Cause::kRogue, Cause::kPause}), kFirstRound + period_)),
+        outages_(prolonged(timeline_.of({Cause::kDaemonOutage, Cause::kAgentOutage}), kFirstRound)),
+        worsenings_(worsenings_of(hearing, period_)),
+        quick_(quick_spells(hearing, period_)) {}
+
+  // `leaving` runs from the last SYNCED reading to the first that was not.
+  [[nodiscard]] bool sets_aside(const Span& leaving) const { return set_aside_.touches(leaving); }
+
+  [[nodiscard]] DropoutCause cause_of(const Span& leaving) const {
+    const Span lately{leaving.at - kFirstRound - period_, leaving.until};
+    if (timeline_.hindered(Cause::kDaemonOutage, lately)) return DropoutCause::kDaemonOutage;
+    if (timeline_.hindered(Cause::kAgentOutage, lately)) return DropoutCause::kAgentOutage;
+    if (timeline_.hindered(Cause::kNoCleanSample, lately)) return DropoutCause::kNoCleanSample;
+    return timeline_.in_doubt().touches(leaving) ? DropoutCause::kBrokenAssumption : DropoutCause::kOther;
+  }
+
+  // After a broken assumption the agent must leave SYNCED, and the envelope in force is no longer known.
+  [[nodiscard]] std::optional<Avoidable> avoidable(const Span& leaving, std::optional<Nanos> entered) const {
+    if (timeline_.in_doubt().touches(leaving)) return std::nullopt;
+    if (provable_.holds(leaving.at, leaving.until)) return Avoidable::kStillProved;
+    if (entered && entered_too_soon(*entered, leaving)) return Avoidable::kEnteredTooSoon;
+    if (in_short_outage(leaving)) return Avoidable::kShortOutage;
+    return std::nullopt;
+  }
+
+ private:
+  // What began since the agent's last round before a reader saw it enter is news to it, too.
+  [[nodiscard]] bool entered_too_soon(Nanos entered, const Span& leaving) const {
+    const Nanos decided = entered - kFirstRound - period_;
+    const auto is_news = [&](const Span& span) { return span.at >= decided || span.until > entered; };
+    return leaving.until - entered < kPremature &&
+           std::ranges::none_of(worsenings_.touching({decided, leaving.until}), is_news);
+  }
+
+  [[nodiscard]] bool in_short_outage(const Span& leaving) const {
+    return std::ranges::any_of(outages_.touching(leaving), [&](const Span& outage) {
+      const Nanos from = outage.at - kQuickFor;
+      return outage.length() <= kRideThrough + kFirstRound && quick_.covers({from, outage.at}) &&
+             !timeline_.fresh_starts().touches({from, leaving.until});
+    });
+  }
+
+  const Timeline& timeline_;
+  const Provable& provable_;
+  Nanos period_;
+  SpanSet set_aside_;
+  SpanSet outages_;
+  SpanSet worsenings_;
+  SpanSet quick_;
+};
+
+}  // namespace
+
+void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable) {
+  GuestVerdict& findings = hearing.findings();
+  const Inquest inquest(hearing, provable);
+  const SpanSet not_running = hearing.timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause});
+  std::optional<Nanos> entered;
+  for (const Gap& gap : gaps) {
+    const Span span{gap.span.at, std::min(gap.span.until, hearing.scenario.length)};
+    if (span.length() < 0ns) continue;
+    findings.outside_synced += span.length() - not_running.overlap(span);
+    const Span leaving{gap.last_synced, gap.span.at};
+    if (gap.last_synced != Gap::kNever && !inquest.sets_aside(leaving))
+      findings.dropouts.push_back({span, inquest.cause_of(leaving), inquest.avoidable(leaving, entered)});
+    entered = span.until;
+  }
+  for (const ReaderLog& log : hearing.evidence().readers)
+    findings.unlisted_dropouts = std::max(findings.unlisted_dropouts, log.unlisted_gaps);
+}
+
+}  // namespace cotime::sim

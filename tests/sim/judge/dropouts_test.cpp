@@ -1,0 +1,111 @@
+// What counts as a dropout, its cause, and each of the three ways in which it is avoidable.
+#include <gmock/gmock.h>
+
+#include "sim/judge/trial.h"
+
+namespace cotime::sim {
+namespace {
+
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+std::vector<Dropout> dropouts(const std::string& events, const std::vector<Span>& lapses) {
+  return Trial(events).lapse(lapses).findings().dropouts;
+}
+
+std::string hidden(double at, double until, const std::string& keys) {
+  return event("delay", at, until, "direction = 'to_host'\nwhere = 'hidden'\n" + keys);
+}
+
+TEST(Dropouts, OneReadingOutsideSyncedCountsOnceHoweverManySawIt) {
+  EXPECT_THAT(Trial().lapse({{5s, 5001ms}}).lapse({{5s, 5002ms}, {9s, 9001ms}}).findings().dropouts,
+              SizeIs(2));
+}
+
+TEST(Dropouts, EveryLeavingCountsByItsCause) {
+  const auto caused_by = [](DropoutCause cause) { return ElementsAre(Field(&Dropout::cause, cause)); };
+  const auto under = [](const std::string& events) { return dropouts(events, {{6s, 8050ms}}); };
+  EXPECT_THAT(under(outage(5, 8)), caused_by(DropoutCause::kDaemonOutage));
+  EXPECT_THAT(under(event("kill", 5, 8, "process = 'agent'")), caused_by(DropoutCause::kAgentOutage));
+  EXPECT_THAT(under(hidden(5, 8, "ns = 4000")), caused_by(DropoutCause::kNoCleanSample));
+  EXPECT_THAT(under(event("frequency", 5, 20, "step_ppm = 20")), caused_by(DropoutCause::kBrokenAssumption));
+  for (const char* keys :
+       {"ns = 4000\nshare = 0.8", "ns = 4000\npath = 'ring'", "ns = [0, 2400]", "ns = 1300"})
+    EXPECT_THAT(under(hidden(5, 8, keys)), caused_by(DropoutCause::kOther)) << keys;
+}
+
+TEST(Dropouts, OnlyTheGuestsOwnPauseIsSetAsideAndOnlyOnce) {
+  const std::string pause = event("pause", 5, 6, "counter = 'frozen'");
+  const GuestVerdict findings = Trial(pause).lapse({{5s, 6050ms}, {6100ms, 6200ms}, {8s, 8010ms}}).findings();
+  EXPECT_THAT(findings.dropouts, SizeIs(2));
+  EXPECT_EQ(findings.fault_recovery, 200ms + 20ns);
+  EXPECT_NEAR(in_seconds(findings.outside_synced), 0.16, 1e-6);  // The pause itself is no time lost.
+  EXPECT_THAT(Trial(pause + "guests = '1'", 2).lapse({{6s, 6050ms}}).findings().dropouts, SizeIs(1));
+  EXPECT_THAT(dropouts(pause, {{6020ms, 6100ms}}), IsEmpty());
+  EXPECT_THAT(dropouts(pause + outage(5.9, 6.2), {{6040ms, 6300ms}}), SizeIs(1));
+}
+
+std::optional<Avoidable> reason(const Trial& trial) { return trial.findings().dropouts.at(0).avoidable; }
+
+// After 10 s of 400 ns, the frequency is known to 0.25 + 2 x sqrt(0.4 x 0.1 / 2) = 0.53 ppm. So the interval
+// reaches 900 ns where 200 + 533 T + 50 T^2 does, at T = 1.18 s.
+TEST(Avoidable, WhileTheExchangesStillProve900Ns) {
+  const auto leaving_after = [](Nanos silence, const std::string& group = "") {
+    return reason(Trial(group + outage(10, 20)).exchange({0s, 10s}).lapse({{10s + silence, 20s}}));
+  };
+  EXPECT_EQ(leaving_after(1160ms), Avoidable::kStillProved);
+  EXPECT_EQ(leaving_after(1200ms), std::nullopt);
+  EXPECT_EQ(leaving_after(1160ms, "[[group]]\nenvelope_step_ppm = 0.5\n"), std::nullopt);
+  EXPECT_EQ(leaving_after(1200ms, "[[group]]\nfloor_to_host_ns = 200\n"), Avoidable::kStillProved);
+}
+
+// The frequency is known to 400 ns / 5 s, so 900 ns is reached after 8.75 s.
+TEST(Avoidable, ASharedOscillatorProvesLongerButNotPastItsLimit) {
+  const auto leaving_after = [](Nanos silence, const std::string& keys = "") {
+    const std::string group = "[[group]]\noscillator = 'shared'\n" + keys;
+    return reason(Trial(group + outage(5, 20)).exchange({0s, 5s}).lapse({{5s + silence, 20s}}));
+  };
+  EXPECT_EQ(leaving_after(8600ms), Avoidable::kStillProved);
+  EXPECT_EQ(leaving_after(8800ms), std::nullopt);
+  EXPECT_EQ(leaving_after(3900ms, "max_unchecked_s = 4\n"), Avoidable::kStillProved);
+  EXPECT_EQ(leaving_after(4s, "max_unchecked_s = 4\n"), std::nullopt);
+}
+
+TEST(Avoidable, AMarkerVoidsTheEvidenceAndABrokenAssumptionTheEnvelope) {
+  const auto after = [](const std::string& events) {
+    return reason(Trial(events + outage(10, 20)).exchange({0s, 10s}).lapse({{10'500ms, 20s}}));
+  };
+  EXPECT_EQ(after(event("pause", 9.8, 9.9, "counter = 'running'")), Avoidable::kStillProved);
+  EXPECT_EQ(after(event("pause", 9.8, 9.9, "counter = 'frozen'")), std::nullopt);
+  EXPECT_EQ(after(event("frequency", 3, 20, "step_ppm = 20")), std::nullopt);
+}
+
+TEST(Avoidable, SoonAfterEnteringUnlessSomethingGotWorse) {
+  const auto leaving_at = [](Nanos time, const std::string& events = "") {
+    return reason(Trial(events).exchange({0s, 20s}, 1900ns).lapse({{0s, 5s}, {time, 20s}}));
+  };
+  EXPECT_EQ(leaving_at(6990ms), Avoidable::kEnteredTooSoon);
+  EXPECT_EQ(leaving_at(7010ms), std::nullopt);
+  EXPECT_EQ(leaving_at(6s, outage(4, 4.99) + hidden(1, 20, "ns = 1500")), Avoidable::kEnteredTooSoon);
+  EXPECT_EQ(leaving_at(6s, hidden(5.5, 20, "ns = 100")), std::nullopt);
+  EXPECT_EQ(leaving_at(6s, hidden(1, 20, "ns = [0, 1500]")), std::nullopt);
+  EXPECT_EQ(leaving_at(6s, outage(5.5, 5.6)), std::nullopt);
+  EXPECT_EQ(reason(Trial().exchange({0s, 5500ms}, 1900ns).lapse({{0s, 5s}, {6s, 20s}})), std::nullopt);
+}
+
+// With this envelope no proof lasts for 300 ms, so only the promise of a ride-through makes it avoidable.
+TEST(Avoidable, InAShortOutageAfterASecondOfQuickExchanges) {
+  const auto with = [](double until, Nanos from, Nanos round_trip) {
+    Trial trial("[[group]]\nenvelope_step_ppm = 5\n" + outage(5, until));
+    return reason(trial.exchange({from, 5s}, round_trip).lapse({{5300ms, 6s}}));
+  };
+  EXPECT_EQ(with(5.4, 3990ms, 899ns), Avoidable::kShortOutage);
+  EXPECT_EQ(with(5.45, 3990ms, 899ns), std::nullopt);
+  EXPECT_EQ(with(5.4, 4010ms, 899ns), std::nullopt);
+  EXPECT_EQ(with(5.4, 3990ms, 900ns), std::nullopt);
+}
+
+}  // namespace
+}  // namespace cotime::sim
