@@ -16,8 +16,10 @@ TEST(Recovery, MustComeWithinThreeSecondsAndLast) {
   EXPECT_THAT(Trial().lapse({{0s, 3100ms}}).broken(), ElementsAre(Promise::kRecovery));
 }
 
-TEST(Recovery, TheClockRestartsWithTheNextFault) {
-  EXPECT_THAT(Trial(outage(5, 7) + outage(9, 10)).lapse({{6s, 12s}}).broken(), IsEmpty());
+TEST(Recovery, TheClockStopsDuringTheNextFault) {
+  EXPECT_THAT(Trial(outage(5, 7) + outage(9, 10)).lapse({{6s, 10'900ms}}).broken(), IsEmpty());
+  EXPECT_THAT(Trial(outage(5, 7) + outage(9, 10)).lapse({{6s, 11'100ms}}).broken(),
+              ElementsAre(Promise::kRecovery));
 }
 
 TEST(Recovery, AMarkedJumpOfAnySizeGetsThreeSecondsAndAnUnmarkedOneTwiceItsLead) {
