@@ -1,4 +1,5 @@
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET libpcap)
+add_subdirectory(../vm ../vm)
 
 cotime_library(cli
   CLI11::CLI11
@@ -9,12 +10,14 @@ cotime_library(cli
   cotime_platform
   cotime_ptp
   cotime_transport
+  cotime_vm
   fmt::fmt
   nlohmann_json::nlohmann_json
   PkgConfig::PCAP
 )
 
 add_executable(cotime_tool main.cpp)
+add_dependencies(cotime_tool cotime-libvirt)
 target_link_libraries(cotime_tool PRIVATE cotime_cli)
 set_target_properties(cotime_tool PROPERTIES OUTPUT_NAME cotime INSTALL_RPATH "$ORIGIN/../${CMAKE_INSTALL_LIBDIR}")
 install(TARGETS cotime_tool)

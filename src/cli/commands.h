@@ -6,6 +6,9 @@
 namespace cotime::cli {
 
 void add_calibration_command(Command& tool);
+void add_attach_commands(Command& tool);
+void add_vms_command(Command& tool);
+void add_hook_command(Command& tool);
 void add_mark_command(Command& tool);
 void add_provision_command(Command& tool);
 void add_status_command(Command& tool);

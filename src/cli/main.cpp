@@ -16,6 +16,9 @@ int main(int argc, char** argv) {
       add_capture_command(tool);
       add_calibration_command(tool);
       add_new_epoch_command(tool);
+      add_attach_commands(tool);
+      add_vms_command(tool);
+      add_hook_command(tool);
       add_provision_command(tool);
       add_mark_command(tool);
       add_sim_command(tool);

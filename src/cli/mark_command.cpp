@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/predecessors.h"
 #include "cli/text.h"
 #include "records/marking.h"
 #include "transport/regions.h"
@@ -19,7 +20,7 @@ struct Arguments {
   bool json = false;
 };
 
-// Returns the new marker.
+// Returns the number of marks so far.
 std::uint64_t raise_marker(const std::filesystem::path& folder, const std::string& name) {
   const auto path = transport::guest_path(folder, name);
   if (!std::filesystem::exists(path)) {
@@ -31,18 +32,22 @@ std::uint64_t raise_marker(const std::filesystem::path& folder, const std::strin
 
 int mark(const Arguments& arguments) {
   if (arguments.all == !arguments.name.empty()) throw BadInput("give either a guest's name or --all");
+  const auto folder = weakly_canonical(absolute(arguments.regions) / "ring").parent_path();
   auto markers = nlohmann::json::object();
   int worst = kExitFine;
+  std::vector<std::filesystem::path> regions;
   for (const auto& name :
        arguments.all ? transport::guest_names(arguments.regions) : std::vector{arguments.name}) {
     // One guest that has ruined its own region must not leave the others unmarked.
     worst = std::max(worst, exit_code_of("cotime", [&] {
-                       const std::uint64_t marker = raise_marker(arguments.regions, name);
+                       regions.push_back(transport::guest_path(folder, name));
+                       const std::uint64_t marker = raise_marker(folder, name);
                        markers[name] = marker;
                        if (!arguments.json) fmt::print("{}: marker {}\n", name, marker);
                        return kExitFine;
                      }));
   }
+  worst = std::max(worst, void_earlier_regions(regions));
   if (arguments.json) print_json({{"markers", markers}});
   return worst;
 }

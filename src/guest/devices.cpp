@@ -10,47 +10,104 @@
 
 #include "platform/machine.h"
 #include "platform/mapping.h"
+#include "platform/process.h"
 #include "transport/device.h"
 
 namespace cotime::guest {
 namespace {
 
 namespace fs = std::filesystem;
+using namespace std::chrono_literals;
 
-// The memory of each ivshmem device is its third PCI resource.
-std::vector<fs::path> shared_memories(const fs::path& pci_devices) {
-  std::vector<fs::path> memories;
-  std::error_code no_pci_bus;
-  for (const auto& entry : fs::directory_iterator{pci_devices, no_pci_bus}) {
-    const fs::path& device = entry.path();
-    if (platform::first_word_of(device / "vendor") == "0x1af4" &&
-        platform::first_word_of(device / "device") == "0x1110") {
-      // No driver switches on a device that was plugged in after boot. Where the agent's unit forbids this
-      // write, the package's udev rule has already made it.
-      if (platform::first_word_of(device / "enable") == "0") std::ofstream{device / "enable"} << 1;
-      memories.push_back(device / "resource2");
-    }
-  }
-  std::ranges::sort(memories);
-  return memories;
+constexpr std::string_view kIvshmem = "0x1110";
+constexpr std::string_view kVirtioPmem = "0x105b";
+
+std::vector<fs::path> devices_on(const fs::path& root, std::string_view bus) {
+  std::error_code no_such_bus;
+  const fs::directory_iterator listing{root / "sys/bus" / bus / "devices", no_such_bus};
+  return {fs::begin(listing), fs::end(listing)};
 }
 
-std::uint64_t magic_of(const fs::path& memory) try {
+std::vector<fs::path> qemu_devices(const fs::path& root, std::string_view kind) {
+  auto devices = devices_on(root, "pci");
+  std::erase_if(devices, [kind](const fs::path& device) {
+    return platform::first_word_of(device / "vendor") != "0x1af4" ||
+           platform::first_word_of(device / "device") != kind;
+  });
+  return devices;
+}
+
+std::uint64_t magic_of(const fs::path& memory) {
   const platform::Mapping head{memory, platform::Access::kRead, sizeof(transport::RegionHeader)};
   return head.as<const transport::RegionHeader>().magic.load(std::memory_order_acquire);
-} catch (const std::system_error& error) {
-  throw std::runtime_error(fmt::format(
-      "{}. The agent must be root, and the kernel must not be in lockdown, which Secure Boot turns on",
-      error.what()));
 }
 
-fs::path the_only(const std::vector<fs::path>& found, std::string_view what, std::size_t devices) {
-  if (found.size() == 1) return found.front();
-  throw std::runtime_error(fmt::format(
-      "{} of this VM's {} ivshmem-plain devices hold cotime's {}, and exactly one must. On the host, run "
-      "`cotime provision NAME` before the VM starts, and give the VM the two devices that it prints. An "
-      "agent that runs on the host itself needs --regions and --name",
-      found.size(), devices, what));
+struct Search {
+  std::vector<fs::path> found;
+  std::string obstacle;  // Why a device could not be examined.
+
+  void examine(const fs::path& memory, std::uint64_t magic, std::string_view hint) try {
+    if (magic_of(memory) == magic) found.push_back(memory);
+  } catch (const std::system_error& error) {
+    obstacle = fmt::format("{}. {}", error.what(), hint);
+  }
+};
+
+// The memory of an ivshmem device is its third PCI resource. Size comes first: see transport/device.h.
+Search search_ivshmem(const fs::path& root, std::size_t size, std::uint64_t magic) {
+  Search search;
+  for (const fs::path& device : qemu_devices(root, kIvshmem)) {
+    std::error_code unplugged;
+    if (fs::file_size(device / "resource2", unplugged) != size) continue;
+    // No driver switches on a device that was plugged in after boot. Where the agent's unit forbids this
+    // write, the package's udev rule has already made it.
+    if (platform::first_word_of(device / "enable") == "0") std::ofstream{device / "enable"} << 1;
+    search.examine(device / "resource2", magic,
+                   "The agent must be root, and a kernel in lockdown, as under Secure Boot, needs the pmem "
+                   "carrier: on the host, run `cotime attach NAME`");
+  }
+  return search;
+}
+
+std::vector<fs::path> our_dax_devices(const fs::path& root) {
+  std::vector<fs::path> nodes;
+  for (const fs::path& device : devices_on(root, "dax")) {
+    if (platform::first_word_of(device / "../uuid") == transport::kNamespaceUuid) {
+      nodes.push_back(root / "dev" / device.filename());
+    }
+  }
+  return nodes;
+}
+
+fs::path find_region(const fs::path& root) {
+  Search search = search_ivshmem(root, transport::kPrivateDeviceSize, transport::GuestRegion::kMagic);
+  const auto dax = our_dax_devices(root);
+  for (const fs::path& node : dax) {
+    search.examine(node, transport::GuestRegion::kMagic, "The agent must be root, and device_dax loaded");
+  }
+  if (search.found.size() == 1) return search.found.front();
+  if (!search.found.empty()) {
+    throw std::runtime_error(
+        fmt::format("{} devices hold a private region of cotime's, and only one may. On the "
+                    "host, run `cotime attach NAME`",
+                    search.found.size()));
+  }
+  if (!search.obstacle.empty()) throw std::runtime_error(search.obstacle);
+  if (dax.empty() && !qemu_devices(root, kVirtioPmem).empty()) {
+    throw std::runtime_error(
+        "this VM has a virtio-pmem device, but no /dev/dax of cotime's. Either the kernel lacks virtio_pmem, "
+        "nd_pmem, dax_pmem or device_dax, or the host could not make the region: see `cotime vms` there");
+  }
+  throw std::runtime_error(
+      "no device of this VM holds a cotime region. On the host, `cotime vms` says why if the VM is attached; "
+      "if not, run `cotime attach NAME`, then shut the VM down and start it. An agent that runs on the host "
+      "itself needs --regions and --name");
+}
+
+// A neighbour may have written over its header, but the daemon soon mends that.
+fs::path find_ring(const fs::path& root) {
+  const auto rings = search_ivshmem(root, transport::kRingDeviceSize, transport::RingRegion::kMagic).found;
+  return rings.size() == 1 ? rings.front() : fs::path{};
 }
 
 void let_all_read(const fs::path& file) {
@@ -61,29 +118,30 @@ void let_all_read(const fs::path& file) {
 }  // namespace
 
 Devices claim_devices(const fs::path& root) {
-  const auto memories = shared_memories(root / "sys/bus/pci/devices");
-  std::vector<fs::path> rings;
-  std::vector<fs::path> regions;
-  for (const fs::path& memory : memories) {
-    const auto size = fs::file_size(memory);
-    if (size == transport::kRingDeviceSize) rings.push_back(memory);
-    if (size == transport::kPrivateDeviceSize && magic_of(memory) == transport::GuestRegion::kMagic) {
-      regions.push_back(memory);
-    }
-  }
-  // A neighbour may have scribbled over the ring's magic, so it is consulted only to settle a tie.
-  if (rings.size() > 1) {
-    std::erase_if(rings,
-                  [](const fs::path& ring) { return magic_of(ring) != transport::RingRegion::kMagic; });
-  }
-  Devices devices{.ring = the_only(rings, "ring", memories.size()),
-                  .region = the_only(regions, "private region", memories.size())};
+  Devices devices{.region = find_region(root)};
+  devices.ring = find_ring(root);
   let_all_read(devices.region);
   if (const fs::path vmclock = root / "dev/vmclock0"; fs::exists(vmclock)) {
     let_all_read(vmclock);
     devices.vmclock = vmclock;
   }
   return devices;
+}
+
+Devices await_devices(const fs::path& root) {
+  // udev loads four modules in turn, and nothing orders a service after that.
+  constexpr auto kPatience = 5s;
+  const auto loading = [&root] {
+    const auto dax = our_dax_devices(root);
+    return !qemu_devices(root, kVirtioPmem).empty() && (dax.empty() || !fs::exists(dax.front()));
+  };
+  for (auto waited = 0ms; waited < kPatience && loading(); waited += 20ms) platform::sleep_for(20ms);
+  return claim_devices(root);
+}
+
+bool devices_changed(const Devices& devices, const fs::path& root) {
+  // The pmem carrier has no ring, and is spared the search.
+  return devices.ring.empty() && devices.region.filename() == "resource2" && !find_ring(root).empty();
 }
 
 }  // namespace cotime::guest

@@ -1,4 +1,4 @@
-// What a real VM's agent maps: two of QEMU's ivshmem-plain devices, and Linux's vmclock if there is one.
+// What a real VM's agent maps: its private region, and the ring and Linux's vmclock if it has them.
 #pragma once
 
 #include <filesystem>
@@ -6,14 +6,20 @@
 namespace cotime::guest {
 
 struct Devices {
-  std::filesystem::path ring;     // Both can be given to transport::map_region.
-  std::filesystem::path region;   // The private one.
+  std::filesystem::path ring;     // Empty if there is none. Both can be given to transport::map_region.
+  std::filesystem::path region;   // A /dev/dax device, or the memory of an ivshmem one.
   std::filesystem::path vmclock;  // Empty if there is none.
 };
 
-// Tells the regions from each other, and from other programs' ivshmem devices, by size and magic. Lets every
-// user read the private region and vmclock, since each read of the clock checks them, and only the agent
-// write. Needs root. Throws std::runtime_error, with the remedy, unless there is exactly one of each region.
+// Takes only devices that hold cotime's own header, and writes to none. Lets every user read the private
+// region and vmclock, since each read of the clock checks them, and only the agent write. Needs root. Throws
+// std::runtime_error, with the remedy, unless there is exactly one private region.
 [[nodiscard]] Devices claim_devices(const std::filesystem::path& root = "/");
+
+// The same, at the agent's start. While the guest boots, it first waits for a pmem device's drivers.
+[[nodiscard]] Devices await_devices(const std::filesystem::path& root = "/");
+
+// True if these lack a ring, and claim_devices() would now find one.
+[[nodiscard]] bool devices_changed(const Devices& devices, const std::filesystem::path& root = "/");
 
 }  // namespace cotime::guest

@@ -67,7 +67,9 @@ bool remove_region(const fs::path& path) {
 }
 
 Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>& aliases) {
-  const ino_t present = inode_of(path);
+  // A clone opens its own region by its original's alias, so no file that is still in the folder is earlier.
+  std::set<ino_t> present{0};
+  for (const fs::path& file : entries_of(path.parent_path())) present.insert(inode_of(file));
   std::set<ino_t> voided;
   std::set<std::string> names;
   std::vector<fs::path> all = aliases;
@@ -75,7 +77,8 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   for (const fs::path& name : all) {
     const std::string canonical = fs::weakly_canonical(fs::absolute(name));
     names.insert({canonical, canonical + " (deleted)"});
-    if (const ino_t inode = inode_of(name); inode != present && !fs::is_symlink(name) && void_file(name))
+    if (const ino_t inode = inode_of(name);
+        !present.contains(inode) && !fs::is_symlink(name) && void_file(name))
       voided.insert(inode);
   }
 
@@ -83,7 +86,7 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   for (const fs::path& process : entries_of("/proc")) {
     const auto pid = static_cast<pid_t>(std::strtol(process.filename().c_str(), nullptr, 10));
     std::set<ino_t> inodes = pid > 0 ? mapped_by(process, names) : std::set<ino_t>{};
-    inodes.erase(present);
+    std::erase_if(inodes, [&present](ino_t inode) { return present.contains(inode); });
     if (inodes.empty()) continue;
     // An agent and QEMU each keep a descriptor, which opens the file although it has no name.
     for (const fs::path& descriptor : entries_of(process / "fd")) {

@@ -1,0 +1,34 @@
+// cotime hook: what libvirt runs at each step of a VM's launch. It prints nothing, since libvirt would take
+// that for a new definition.
+#include <iostream>
+#include <iterator>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "vm/hook.h"
+
+namespace cotime::cli {
+namespace {
+
+struct Arguments {
+  std::string operation;
+  vm::Places places;
+};
+
+int hook(const Arguments& arguments) {
+  const vm::Definition definition({std::istreambuf_iterator<char>(std::cin), {}});
+  vm::run_hook(arguments.operation, definition, arguments.places);
+  return kExitFine;
+}
+
+}  // namespace
+
+void add_hook_command(Command& tool) {
+  auto command = tool.subcommand("hook", "For libvirt's QEMU hook, with a VM's XML on standard input");
+  auto& arguments = command.arguments<Arguments>();
+  command.required("operation", arguments.operation, "libvirt's word for the step, such as prepare")
+      .option("--root", arguments.places.root, "Where the hook's folders run/ and var/ are")
+      .runs([&arguments] { return hook(arguments); });
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,48 @@
+// cotime vms: the attached VMs, as libvirt and the hook know them.
+#include <fmt/format.h>
+
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "cli/text.h"
+#include "vm/attached_vms.h"
+
+namespace cotime::cli {
+namespace {
+
+struct Arguments {
+  std::string uri;
+  bool json = false;
+};
+
+std::string launch_text(const nlohmann::json& row) {
+  if (!row["running"]) return "shut off";
+  return row["vouched"] ? "vouched for" : "not vouched for: " + row["trouble"].get<std::string>();
+}
+
+int list_vms(const Arguments& arguments) {
+  const nlohmann::json vms = vm::attached_vms(*vm::connect(arguments.uri));
+  if (arguments.json) {
+    print_json({{"vms", vms}});
+    return kExitFine;
+  }
+  std::vector<Row> rows{{"VM", "GUEST", "CARRIER", "MAY CHANGE EPOCH", "LAUNCH"}};
+  for (const auto& row : vms) {
+    rows.push_back({row["name"], row["guest"].is_null() ? "-" : row["guest"].get<std::string>(),
+                    row["carrier"], row["may_change_epoch"] ? "yes" : "no", launch_text(row)});
+  }
+  fmt::print("{}", vms.empty() ? "No VM is attached. Run `cotime attach NAME`.\n" : table(rows));
+  return kExitFine;
+}
+
+}  // namespace
+
+void add_vms_command(Command& tool) {
+  auto command =
+      tool.subcommand("vms", "On a host: list the attached VMs, and say why any is not vouched for");
+  auto& arguments = command.arguments<Arguments>();
+  command.option("--connect", arguments.uri, "libvirt's URI; $LIBVIRT_DEFAULT_URI, else qemu:///system")
+      .json(arguments.json)
+      .runs([&arguments] { return list_vms(arguments); });
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,58 @@
+#include "vm/attached_vms.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "vm/definition.h"
+#include "vm/launch_record.h"
+#include "vm/region_files.h"
+
+namespace cotime::vm {
+namespace {
+
+LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const Places& places) {
+  if (!started_with_devices)
+    return {.trouble = "it was attached after it started. Shut it down and start it"};
+  auto record = launch_of(domain.uuid, places);
+  if (!record) {
+    return {.trouble =
+                "cotime's hook did not see it start. Restart libvirtd, then shut the VM down and start it"};
+  }
+  // Only root can see which files a QEMU has open.
+  if (!record->guest.empty() && ::geteuid() == 0 && users_of(record->region).empty()) {
+    return {.trouble = "its region has been deleted or replaced. Shut it down and start it"};
+  }
+  return *record;
+}
+
+nlohmann::json or_null(const std::string& text) {
+  return text.empty() ? nlohmann::json() : nlohmann::json(text);
+}
+
+}  // namespace
+
+nlohmann::json attached_vms(Hypervisor& hypervisor, const Places& places) {
+  auto domains = hypervisor.domains();
+  std::ranges::sort(domains, {}, &Domain::name);
+  auto rows = nlohmann::json::array();
+  for (const Domain& domain : domains) {
+    const bool attached_now = Definition(domain.xml).devices().has_value();
+    const Definition definition(attached_now ? domain.xml : domain.next_xml);
+    const auto devices = definition.devices();
+    if (!devices) continue;
+    const LaunchRecord launch = domain.running ? launch_now(domain, attached_now, places) : LaunchRecord{};
+    rows.push_back({{"name", domain.name},
+                    {"uuid", domain.uuid},
+                    {"running", domain.running},
+                    {"carrier", name(devices->carrier)},
+                    {"regions", definition.regions()},
+                    {"may_change_epoch", definition.may_change_epoch()},
+                    {"guest", or_null(launch.guest)},
+                    {"vouched", launch.vouched},
+                    {"trouble", or_null(launch.trouble)}});
+  }
+  return rows;
+}
+
+}  // namespace cotime::vm

@@ -1,0 +1,28 @@
+// The changes to a VM's definition by which it is attached to cotime, and their undoing.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+
+#include "vm/definition.h"
+
+namespace cotime::vm {
+
+struct Attachment {
+  transport::Carrier carrier = transport::Carrier::kPmem;
+  std::filesystem::path regions;
+  bool may_change_epoch = false;
+  std::int64_t tsc_hz = 0;  // For a KVM guest that does not fix its own; 0 if it is unknown.
+};
+
+// Replaces any earlier attachment, also one made by hand. Throws BadInput if this VM cannot be attached so.
+void attach(Definition& definition, const Attachment& attachment);
+
+// Removes the devices, and whatever else `attach` added. False if there was nothing to remove.
+bool detach(Definition& definition);
+
+// The host's TSC frequency, from libvirt's capabilities, or 0 if they do not give it.
+[[nodiscard]] std::int64_t host_tsc_hz(const std::string& capabilities);
+
+}  // namespace cotime::vm

@@ -1,0 +1,205 @@
+#include "vm/hook.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pwd.h>
+#include <syslog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cctype>
+
+#include "base/errors.h"
+#include "platform/owner_lock.h"
+#include "platform/process.h"
+#include "records/marking.h"
+#include "transport/device.h"
+#include "transport/replacement.h"
+#include "vm/alias_lock.h"
+#include "vm/launch_record.h"
+#include "vm/qualification.h"
+#include "vm/region_files.h"
+
+namespace cotime::vm {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::string_view kEmulated =
+    "it is emulated, so a pause freezes its TSC. Its agent needs pauses_are_marked, and each pause `cotime "
+    "mark`";
+
+uid_t user_id(const std::string& user) {
+  if (user.starts_with('+')) return static_cast<uid_t>(std::stoul(user));
+  const passwd* entry = ::getpwnam(user.c_str());  // NOLINT(concurrency-mt-unsafe): one thread.
+  return entry != nullptr ? entry->pw_uid : static_cast<uid_t>(std::stoul(user));
+}
+
+class Launch {
+ public:
+  Launch(const Definition& definition, Devices devices, const Places& places)
+      : definition_(definition), devices_(std::move(devices)), places_(places), uuid_(definition.uuid()) {}
+
+  // These come before libvirt checks that the VM is not running already, so they leave its region alone.
+  void rehearse() const {
+    const fs::path trial = definition_.regions() / ("trial-" + uuid_);
+    fs::remove(trial);
+    try {
+      make_region(trial, devices_.carrier);
+    } catch (const std::exception& error) {
+      fs::remove(trial);
+      throw std::runtime_error(fmt::format("{} is not resumed here, since its clock could not be told: {}",
+                                           definition_.name(), error.what()));
+    }
+    fs::remove(trial);
+  }
+
+  void prepare() const {
+    attempt([&] { lock_alias(places_, devices_.region, uuid_); });
+    attempt([&] { remove_region(); });  // Of a launch whose end libvirt missed.
+    // From here on, QEMU finds this launch's region or zeros, and a restored guest trusts neither unchecked.
+    fs::remove(devices_.region);
+    LaunchRecord record{.alias = devices_.region};
+    record.trouble = attempt([&] { provide_region(record); });
+    if (record.trouble.empty() && !record.vouched) {
+      record.trouble = kEmulated;
+      log(record.trouble);
+    }
+    if (!fs::exists(devices_.region)) attempt([&] { provide_blank(); });
+    attempt([&] { write_launch(places_, uuid_, record); });
+  }
+
+  // libvirt has now chosen QEMU's user.
+  void start() const {
+    const std::string user = definition_.qemu_user();
+    if (user.empty()) return;
+    const fs::path region = fs::is_symlink(devices_.region) ? blank() : devices_.region;
+    for (const fs::path& file : {region, devices_.ring}) {
+      if (fs::exists(file)) attempt([&] { grant(file, user_id(user)); });
+    }
+  }
+
+  // QEMU has the file open. Without the name, no other QEMU can open it.
+  void started() const {
+    attempt([&] {
+      unlock_alias(places_, devices_.region, uuid_);
+      fs::remove(blank());
+    });
+  }
+
+  void release() const {
+    started();
+    attempt([&] { remove_region(); });
+    attempt([&] { forget_launch(places_, uuid_); });
+  }
+
+ private:
+  void log(const std::string& trouble) const {
+    ::syslog(LOG_WARNING, "VM %s is not vouched for: %s", definition_.name().c_str(), trouble.c_str());
+  }
+
+  // Returns the trouble, if any.
+  std::string attempt(const auto& step) const {
+    try {
+      step();
+      return "";
+    } catch (const std::exception& error) {
+      ::syslog(LOG_ERR, "VM %s: %s", definition_.name().c_str(), error.what());
+      return error.what();
+    }
+  }
+
+  [[nodiscard]] fs::path blank() const { return places_.lasting() / ("blank-" + uuid_); }
+
+  // The VM's name if a region may have it, and if no process has a region of that name.
+  [[nodiscard]] std::string guest_name() const {
+    constexpr std::size_t kLongest = 64;
+    constexpr std::size_t kUuidDigits = 8;
+    std::string name = definition_.name().substr(0, kLongest);
+    std::ranges::replace_if(
+        name, [](char c) { return std::isalnum(static_cast<unsigned char>(c)) == 0 && c != '.' && c != '-'; },
+        '_');
+    if (name == definition_.name() && users_of(transport::guest_path(definition_.regions(), name)).empty()) {
+      return name;
+    }
+    return name.substr(0, kLongest - kUuidDigits - 1) + "-" + uuid_.substr(0, kUuidDigits);
+  }
+
+  void mark_and_vouch(transport::GuestRegion& region) const {
+    await_daemon(region);
+    records::raise_marker(region.notice);
+    // Under KVM only a new launch changes the TSC. An emulator stops it at each pause, and tells no hook.
+    const bool kvm = definition_.is_kvm();
+    region.launch.write({.pauses_are_marked = kvm ? 1U : 0U,
+                         .shared_oscillator = kvm && has_pass(places_) ? 1U : 0U,
+                         .may_change_epoch = definition_.may_change_epoch() ? 1U : 0U});
+  }
+
+  // A marker carries the host's time only in a region that a daemon has served. One without it is safe too.
+  void await_daemon(const transport::GuestRegion& region) const {
+    const fs::path lock = transport::daemon_lock_path(definition_.regions());
+    if (!fs::exists(lock) || !platform::owner_of(lock)) return;
+    for (auto waited = 0ms; waited < 1s && region.notice.timescale == 0; ++waited) platform::sleep_for(1ms);
+  }
+
+  void provide_region(LaunchRecord& record) const {
+    const fs::path folder = definition_.regions();
+    // `cotime provision` may have made one under the device's name, which nothing will use now.
+    const fs::path unused = folder / devices_.region.string().substr(folder.string().size() + 1);
+    if (users_of(unused).empty()) transport::remove_region(unused);
+
+    const std::string guest = guest_name();
+    record.region = transport::guest_path(folder, guest);
+    transport::remove_region(record.region);
+    make_region(record.region, devices_.carrier);
+    mark_and_vouch(transport::map_region<transport::GuestRegion>(record.region, platform::Access::kWrite)
+                       .as<transport::GuestRegion>());
+    link_alias(record.region, devices_.region);
+    record.guest = guest;
+    record.vouched = definition_.is_kvm();
+    if (devices_.ring.empty()) return;
+    attempt([&] {  // A guest can do without the ring.
+      make_ring(transport::ring_path(folder));
+      link_alias(transport::ring_path(folder), devices_.ring);
+    });
+  }
+
+  // On a disk, since QEMU dies when it touches shared memory that is full.
+  void provide_blank() const {
+    replace_text(blank(), "");
+    fs::permissions(blank(), fs::perms::owner_read | fs::perms::owner_write);
+    fs::resize_file(blank(), devices_.carrier == transport::Carrier::kPmem ? transport::kPmemFileSize
+                                                                           : transport::kPrivateDeviceSize);
+    fs::create_symlink(blank(), devices_.region);
+  }
+
+  void remove_region() const {
+    const auto record = launch_of(uuid_, places_);
+    if (record && !record->region.empty() && users_of(record->region).empty()) {
+      transport::remove_region(record->region);
+    }
+  }
+
+  const Definition& definition_;
+  Devices devices_;
+  const Places& places_;
+  std::string uuid_;
+};
+
+}  // namespace
+
+void run_hook(std::string_view operation, const Definition& definition, const Places& places) {
+  const auto devices = definition.devices();
+  // Devices may have been unplugged since the start.
+  if (!devices && operation != "release") return;
+  ::openlog("cotime", 0, LOG_DAEMON);
+  const Launch launch(definition, devices.value_or(Devices{}), places);
+  if (operation == "restore" || operation == "migrate") launch.rehearse();
+  if (operation == "prepare") launch.prepare();
+  if (operation == "start") launch.start();
+  if (operation == "started") launch.started();
+  if (operation == "release") launch.release();
+}
+
+}  // namespace cotime::vm

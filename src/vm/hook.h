@@ -1,0 +1,19 @@
+// libvirt's QEMU hook: it gives each launch of a VM a region of its own, marked and vouched for.
+//
+// Every start, restore, snapshot revert and incoming migration is a launch with a new QEMU. So a region lasts
+// from `prepare` to `release`, and is named after the VM as it is called then. The file in the VM's
+// definition is only the name by which that QEMU finds it, which is why a clone may have the same one.
+#pragma once
+
+#include <string_view>
+
+#include "vm/definition.h"
+#include "vm/places.h"
+
+namespace cotime::vm {
+
+// Throws only to refuse the operation: a restore or migration whose region could not be marked, or a launch
+// that would open a region of another's. Any other trouble goes to the system log and the launch's record.
+void run_hook(std::string_view operation, const Definition& definition, const Places& places = {});
+
+}  // namespace cotime::vm

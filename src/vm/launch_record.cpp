@@ -1,0 +1,51 @@
+#include "vm/launch_record.h"
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/errors.h"
+
+namespace cotime::vm {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchRecord, region, alias, guest, vouched, trouble)
+
+namespace {
+
+namespace fs = std::filesystem;
+
+fs::path record_path(const Places& places, const std::string& uuid) {
+  return places.running() / (uuid + ".json");
+}
+
+}  // namespace
+
+void replace_text(const fs::path& file, const std::string& text) {
+  fs::create_directories(file.parent_path());
+  const fs::path draft = file.string() + ".new";
+  if (!(std::ofstream{draft} << text << std::flush)) throw_errno("cannot write " + draft.string());
+  fs::rename(draft, file);
+}
+
+void write_launch(const Places& places, const std::string& uuid, const LaunchRecord& record) {
+  replace_text(record_path(places, uuid), nlohmann::json(record).dump());
+}
+
+void forget_launch(const Places& places, const std::string& uuid) { fs::remove(record_path(places, uuid)); }
+
+std::optional<LaunchRecord> launch_of(const std::string& uuid, const Places& places) {
+  std::ifstream file{record_path(places, uuid)};
+  if (!file) return std::nullopt;
+  return nlohmann::json::parse(file).get<LaunchRecord>();
+}
+
+std::vector<LaunchRecord> launches(const Places& places) {
+  std::vector<LaunchRecord> records;
+  std::error_code none_yet;
+  for (const auto& entry : fs::directory_iterator{places.running(), none_yet}) {
+    if (entry.path().extension() != ".json") continue;
+    if (auto record = launch_of(entry.path().stem(), places)) records.push_back(std::move(*record));
+  }
+  return records;
+}
+
+}  // namespace cotime::vm

@@ -1,0 +1,51 @@
+#include "vm/qualification.h"
+
+#include <cpuid.h>
+#include <fmt/format.h>
+
+#include "platform/machine.h"
+#include "transport/regions.h"
+#include "vm/launch_record.h"
+
+namespace cotime::vm {
+namespace {
+
+std::filesystem::path pass_path(const Places& places) { return places.lasting() / "qualified"; }
+
+std::string this_host(const Places& places) {
+  unsigned signature = 0;  // Family, model and stepping.
+  unsigned unused = 0;
+  __get_cpuid(1, &signature, &unused, &unused, &unused);
+  return fmt::format("{}/{:x}", platform::machine_id(places.root), signature);
+}
+
+void tell_running_guests(const Places& places, bool passed) {
+  for (const LaunchRecord& record : launches(places)) {
+    if (!record.vouched || !std::filesystem::exists(record.region)) continue;
+    const auto mapping =
+        transport::map_unchecked<transport::GuestRegion>(record.region, platform::Access::kWrite);
+    auto& sealed = mapping.as<transport::GuestRegion>().launch;
+    if (auto launch = sealed.read(); launch && (launch->shared_oscillator != 0) != passed) {
+      launch->shared_oscillator = passed ? 1 : 0;
+      sealed.write(*launch);
+    }
+  }
+}
+
+}  // namespace
+
+void record_pass(const Places& places) {
+  replace_text(pass_path(places), this_host(places) + "\n");
+  tell_running_guests(places, true);
+}
+
+void revoke_pass(const Places& places) {
+  std::filesystem::remove(pass_path(places));
+  tell_running_guests(places, false);
+}
+
+bool has_pass(const Places& places) {
+  return platform::first_word_of(pass_path(places)) == this_host(places);
+}
+
+}  // namespace cotime::vm

@@ -1,0 +1,134 @@
+#include "vm/region_files.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/acl.h>
+#include <sys/file.h>
+#include <sys/fsuid.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <acl/libacl.h>
+
+#include <memory>
+#include <regex>
+
+#include "base/errors.h"
+#include "transport/device.h"
+#include "vm/namespace_description.h"
+
+namespace cotime::vm {
+namespace {
+
+namespace fs = std::filesystem;
+using transport::Carrier;
+
+platform::Descriptor open_file(const fs::path& file) {
+  return platform::Descriptor::open(file, O_RDWR | O_NOFOLLOW);
+}
+
+uid_t owner_of(const fs::path& path) {
+  struct stat facts{};
+  if (::lstat(path.c_str(), &facts) != 0) throw_errno("cannot examine " + path.string());
+  return facts.st_uid;
+}
+
+// The folder's owner is the daemon's user, who opens a region the moment it appears. Only root can change.
+class AsFolderOwner {
+ public:
+  explicit AsFolderOwner(const fs::path& folder) {
+    transport::create_folder(folder);
+    before_ = static_cast<uid_t>(::setfsuid(owner_of(folder)));
+  }
+  AsFolderOwner(const AsFolderOwner&) = delete;
+  AsFolderOwner& operator=(const AsFolderOwner&) = delete;
+  ~AsFolderOwner() { ::setfsuid(before_); }
+
+ private:
+  uid_t before_ = 0;
+};
+
+// `who` is how an entry begins in the list's short text, such as "u:1000:".
+void let_read_and_write(const fs::path& file, const std::string& who) {
+  using Allocated = std::unique_ptr<void, decltype(&::acl_free)>;
+  const auto opened = open_file(file);
+  ::flock(opened.get(), LOCK_EX);  // The hooks of several VMs may edit the ring's list at once.
+  acl_t list = ::acl_get_fd(opened.get());
+  const Allocated old_list(list, &::acl_free);
+  char* text = ::acl_to_any_text(list, nullptr, ',', TEXT_NUMERIC_IDS | TEXT_ABBREVIATE);
+  const Allocated old_text(text, &::acl_free);
+  if (text == nullptr) throw_errno("cannot read the access control list of " + file.string());
+
+  const std::string others = std::regex_replace(text, std::regex(who + "...,"), "");
+  list = ::acl_from_text(fmt::format("{},{}rw-", others, who).c_str());
+  const bool set = ::acl_calc_mask(&list) == 0 && ::acl_set_fd(opened.get(), list) == 0;
+  const Allocated new_list(list, &::acl_free);
+  if (!set) throw_errno("cannot change the access control list of " + file.string());
+}
+
+bool has_open(const fs::path& process, const fs::path& file) {
+  std::error_code gone;  // Processes come and go, and most are another user's.
+  for (fs::directory_iterator entry{process / "fd", gone}; !gone && entry != fs::directory_iterator{};
+       entry.increment(gone)) {
+    // The name is tried first, since examining a file on a dead network mount would hang.
+    std::error_code closed;
+    if (fs::read_symlink(entry->path(), closed).string().find("guest-") != std::string::npos &&
+        fs::equivalent(entry->path(), file, closed)) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+void make_region(const fs::path& region, Carrier carrier) {
+  {
+    const AsFolderOwner owner(region.parent_path());
+    transport::create_region<transport::GuestRegion>(region, {}, carrier);
+  }
+  static_cast<void>(transport::map_region<transport::GuestRegion>(region, platform::Access::kRead));
+  if ((transport::region_offset(region) != 0) != (carrier == Carrier::kPmem)) {
+    throw BadInput(fmt::format("{} was made for the other carrier. Remove it first", region.string()));
+  }
+  if (carrier != Carrier::kPmem) return;
+  describe_namespace(region);
+  grant(region, owner_of(region.parent_path()));  // libvirt will give the file to QEMU's user.
+}
+
+// Its header is not checked, since a neighbour that scribbles must not keep a VM from starting.
+void make_ring(const fs::path& ring) {
+  {
+    const AsFolderOwner owner(ring.parent_path());
+    transport::create_region<transport::RingRegion>(ring);
+  }
+  if (fs::file_size(ring) < transport::kRingDeviceSize &&
+      ::ftruncate(open_file(ring).get(), transport::kRingDeviceSize) != 0) {
+    throw_errno("cannot extend " + ring.string());
+  }
+}
+
+void link_alias(const fs::path& file, const fs::path& alias) {
+  // By way of a draft, so that a QEMU that is starting never finds the name missing.
+  const fs::path draft = fmt::format("{}.{}", alias.string(), ::getpid());
+  fs::remove(draft);
+  fs::create_hard_link(file, draft);
+  fs::rename(draft, alias);
+  fs::remove(draft);  // It stays if both names were already the same file.
+}
+
+void grant(const fs::path& file, uid_t user) { let_read_and_write(file, fmt::format("u:{}:", user)); }
+
+void grant_group(const fs::path& file, gid_t group) { let_read_and_write(file, fmt::format("g:{}:", group)); }
+
+std::vector<pid_t> users_of(const fs::path& file) {
+  std::vector<pid_t> users;
+  if (!fs::exists(file)) return users;
+  for (const auto& process : fs::directory_iterator{"/proc"}) {
+    const auto pid = static_cast<pid_t>(std::strtol(process.path().filename().c_str(), nullptr, 10));
+    if (pid > 0 && has_open(process.path(), file)) users.push_back(pid);
+  }
+  return users;
+}
+
+}  // namespace cotime::vm
