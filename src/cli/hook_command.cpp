@@ -12,12 +12,13 @@ namespace {
 
 struct Arguments {
   std::string operation;
+  std::int64_t daemon = 0;
   vm::Places places;
 };
 
 int hook(const Arguments& arguments) {
   const vm::Definition definition({std::istreambuf_iterator<char>(std::cin), {}});
-  vm::run_hook(arguments.operation, definition, arguments.places);
+  vm::run_hook(arguments.operation, definition, arguments.daemon, arguments.places);
   return kExitFine;
 }
 
@@ -27,6 +28,7 @@ void add_hook_command(Command& tool) {
   auto command = tool.subcommand("hook", "For libvirt's QEMU hook, with a VM's XML on standard input");
   auto& arguments = command.arguments<Arguments>();
   command.required("operation", arguments.operation, "libvirt's word for the step, such as prepare")
+      .required("--daemon", arguments.daemon, "The pid of libvirt's daemon")
       .option("--root", arguments.places.root, "Where the hook's folders run/ and var/ are")
       .runs([&arguments] { return hook(arguments); });
 }

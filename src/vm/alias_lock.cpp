@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/file.h>
-#include <unistd.h>
 
 #include <fstream>
 
@@ -20,22 +19,22 @@ fs::path lock_path(const Places& places, const fs::path& alias) {
   return places.running() / (alias.filename().string() + ".lock");
 }
 
-bool try_lock(const Places& places, const fs::path& lock, const std::string& uuid) {
+bool try_lock(const Places& places, const fs::path& lock, const std::string& uuid, std::int64_t daemon) {
   const auto folder = platform::Descriptor::open(places.running(), O_RDONLY | O_DIRECTORY);
   ::flock(folder.get(), LOCK_EX);
   std::string holder;
-  std::string daemon;
-  if (std::ifstream{lock} >> holder >> daemon && holder != uuid && fs::exists("/proc/" + daemon))
+  std::string starter;
+  if (std::ifstream{lock} >> holder >> starter && holder != uuid && fs::exists("/proc/" + starter))
     return false;
-  replace_text(lock, fmt::format("{} {}\n", uuid, ::getppid()));
+  replace_text(lock, fmt::format("{} {}\n", uuid, daemon));
   return true;
 }
 
 }  // namespace
 
-void lock_alias(const Places& places, const fs::path& alias, const std::string& uuid) {
+void lock_alias(const Places& places, const fs::path& alias, const std::string& uuid, std::int64_t daemon) {
   fs::create_directories(places.running());
-  while (!try_lock(places, lock_path(places, alias), uuid))
+  while (!try_lock(places, lock_path(places, alias), uuid, daemon))
     platform::sleep_for(std::chrono::milliseconds{20});
 }
 

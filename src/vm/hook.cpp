@@ -55,8 +55,8 @@ class Launch {
     fs::remove(trial);
   }
 
-  void prepare() const {
-    attempt([&] { lock_alias(places_, devices_.region, uuid_); });
+  void prepare(std::int64_t daemon) const {
+    attempt([&] { lock_alias(places_, devices_.region, uuid_, daemon); });
     attempt([&] { remove_region(); });  // Of a launch whose end libvirt missed.
     // From here on, QEMU finds this launch's region or zeros, and a restored guest trusts neither unchecked.
     fs::remove(devices_.region);
@@ -189,14 +189,15 @@ class Launch {
 
 }  // namespace
 
-void run_hook(std::string_view operation, const Definition& definition, const Places& places) {
+void run_hook(std::string_view operation, const Definition& definition, std::int64_t daemon,
+              const Places& places) {
   const auto devices = definition.devices();
   // Devices may have been unplugged since the start.
   if (!devices && operation != "release") return;
   ::openlog("cotime", 0, LOG_DAEMON);
   const Launch launch(definition, devices.value_or(Devices{}), places);
   if (operation == "restore" || operation == "migrate") launch.rehearse();
-  if (operation == "prepare") launch.prepare();
+  if (operation == "prepare") launch.prepare(daemon);
   if (operation == "start") launch.start();
   if (operation == "started") launch.started();
   if (operation == "release") launch.release();

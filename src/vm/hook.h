@@ -5,6 +5,7 @@
 // definition is only the name by which that QEMU finds it, which is why a clone may have the same one.
 #pragma once
 
+#include <cstdint>
 #include <string_view>
 
 #include "vm/definition.h"
@@ -14,6 +15,8 @@ namespace cotime::vm {
 
 // Throws only to refuse the operation: a restore or migration whose region could not be marked, or a launch
 // that would open a region of another's. Any other trouble goes to the system log and the launch's record.
-void run_hook(std::string_view operation, const Definition& definition, const Places& places = {});
+// `daemon` is the pid of libvirt's.
+void run_hook(std::string_view operation, const Definition& definition, std::int64_t daemon,
+              const Places& places);
 
 }  // namespace cotime::vm
