@@ -67,9 +67,12 @@ bool remove_region(const fs::path& path) {
 }
 
 Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>& aliases) {
-  // A clone opens its own region by its original's alias, so no file that is still in the folder is earlier.
+  // A clone opens its own region by its original's alias, so no region that is still in the folder is
+  // earlier.
   std::set<ino_t> present{0};
-  for (const fs::path& file : entries_of(path.parent_path())) present.insert(inode_of(file));
+  for (const fs::path& file : entries_of(path.parent_path())) {
+    if (file.filename().string().starts_with("guest-")) present.insert(inode_of(file));
+  }
   std::set<ino_t> voided;
   std::set<std::string> names;
   std::vector<fs::path> all = aliases;
