@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(cotime VERSION 0.2.0 LANGUAGES C CXX)
+project(cotime VERSION 0.3.0 LANGUAGES C CXX)
 
 include(GNUInstallDirs)
 include(cmake/Settings.cmake)
@@ -14,6 +14,10 @@ if(COTIME_PROGRAMS)
     add_subdirectory(src/${part})
   endforeach()
   add_subdirectory(packaging)
+endif()
+
+if(COTIME_PYTHON)
+  add_subdirectory(bindings/python)
 endif()
 
 if(COTIME_TESTS)

@@ -75,6 +75,29 @@ static __inline__ __attribute__((always_inline)) int cotime_wait_here(cotime_clo
 }
 #define cotime_wait_until(...) cotime_wait_here(__VA_ARGS__)
 
+/* The clock's time up to which it stays SYNCED with no more help from the agent or the daemon; 0 if it is not
+ * SYNCED. Only a disruption or a broken assumption brings that moment forward. */
+int64_t cotime_synced_until(cotime_clock* clock);
+
+/* For event loops: a descriptor for poll or epoll. It is a timer, so it works with the agent dead. It is
+ * readable at first, then notice_ns before SYNCED would end, when it does end, and every interval_ns, which
+ * is how soon a disruption is seen. A watch is for one thread at a time, and is closed before its clock. */
+typedef struct cotime_watch cotime_watch;
+int cotime_watch_open(cotime_clock* clock, int64_t notice_ns, int64_t interval_ns, cotime_watch** watch);
+void cotime_watch_close(cotime_watch* watch);
+int cotime_watch_fd(const cotime_watch* watch);
+
+/* Says how things stand, and sets the timer again; there is no need to read the descriptor.
+ * STEADY: SYNCED for more than notice_ns. ENDING: for less, unless help comes. DISRUPTED: there has been a
+ * disruption or a new epoch since the last check. Or a negative errno. Either pointer may be null. */
+enum {
+  COTIME_WATCH_STEADY = 0,
+  COTIME_WATCH_ENDING = 1,
+  COTIME_WATCH_NOT_SYNCED = 2,
+  COTIME_WATCH_DISRUPTED = 3
+};
+int cotime_watch_check(cotime_watch* watch, cotime_reading* reading, int64_t* synced_until_ns);
+
 /* For sensor streams: note the raw counter now, and turn many stamps into readings later. */
 typedef struct {
   uint64_t opaque[4];

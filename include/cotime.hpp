@@ -90,6 +90,47 @@ class Clock {
     return {static_cast<Outcome>(result), typed(woke)};
   }
 
+  // Zero if the clock is not SYNCED.
+  [[nodiscard]] time_point synced_until() const noexcept {
+    return time_point{duration{cotime_synced_until(handle())}};
+  }
+
+  enum class Reason {
+    steady = COTIME_WATCH_STEADY,
+    ending = COTIME_WATCH_ENDING,
+    not_synced = COTIME_WATCH_NOT_SYNCED,
+    disrupted = COTIME_WATCH_DISRUPTED
+  };
+
+  struct Notice {
+    Reason reason;
+    Reading reading;
+    time_point synced_until;
+  };
+
+  // It must not outlive its clock.
+  class Watch {
+   public:
+    Watch(const Clock& clock, duration notice, duration interval) {
+      cotime_watch* opened = nullptr;
+      Clock::check(cotime_watch_open(clock.handle(), notice.count(), interval.count(), &opened));
+      watch_.reset(opened);
+    }
+
+    [[nodiscard]] int fd() const noexcept { return cotime_watch_fd(watch_.get()); }
+
+    [[nodiscard]] Notice check() {
+      cotime_reading reading{};
+      std::int64_t until = 0;
+      const int reason = cotime_watch_check(watch_.get(), &reading, &until);
+      Clock::check(reason);
+      return {static_cast<Reason>(reason), typed(reading), time_point{duration{until}}};
+    }
+
+   private:
+    std::unique_ptr<cotime_watch, void (*)(cotime_watch*)> watch_{nullptr, cotime_watch_close};
+  };
+
   [[nodiscard]] cotime_stamp stamp() const noexcept { return cotime_stamp_now(handle()); }
 
   [[nodiscard]] Reading convert(const cotime_stamp& stamp) const noexcept {

@@ -38,7 +38,8 @@ def all_cases() -> dict[str, Case]:
     cases |= both_ways("resume", host_cases.resume)
     cases |= both_ways("holdover", host_cases.holdover)
     cases |= both_ways("bound", host_cases.bound)
-    cases |= {"reads": program_cases.reads, "actuator": program_cases.actuator, "skew": host_cases.skew}
+    cases |= {"reads": program_cases.reads, "python": program_cases.python}
+    cases |= {"actuator": program_cases.actuator, "skew": host_cases.skew}
     cases |= {f"modes/{mode}/{transport}": partial(host_cases.modes, Variant(transport, mode))
               for mode in ("poll", "windows") for transport in ("ring", "lane", "both")}
     cases["modes/unpinned-windows"] = host_cases.unpinned

@@ -1,5 +1,6 @@
 """The cases that have a benchmark program of their own, whose figures are set beside their targets here."""
 
+import sys
 from typing import Any
 
 from figures import Figure, Outcome, spoken
@@ -29,6 +30,15 @@ def reads(rig: Rig) -> Outcome:
             Figure(f"cotime_stamp_now, {threads}", run["cotime_stamp_now"]["ns"], "ns", now["ns"] / 2,
                    f"bare rdtsc {spoken(run['unordered_counter']['ns'])}")]
     return Outcome(figures, raw={"reads": report})
+
+
+def python(rig: Rig) -> Outcome:
+    costs = json_from(SOURCE / "bench/with-clock", rig.prefix, "env",
+                      f"PYTHONPATH={rig.prefix}/lib/python3/dist-packages", sys.executable, "-B",
+                      SOURCE / "bench/python/calls.py")
+    targets = {name: 300 if name == "now" else 100 if "array" in name else None for name in costs}
+    return Outcome([Figure(f"Python {name}", cost, "ns", targets[name]) for name, cost in costs.items()],
+                   raw={"python": costs})
 
 
 def actuator(rig: Rig) -> Outcome:

@@ -1,4 +1,4 @@
-add_library(cotime SHARED api.cpp translation_api.cpp)
+add_library(cotime SHARED api.cpp translation_api.cpp synced_until.cpp watch.cpp)
 add_library(cotime::cotime ALIAS cotime)
 target_link_libraries(cotime PRIVATE cotime_clock)
 # Pairing two results into one vector store makes it wait for both, through memory.

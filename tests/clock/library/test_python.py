@@ -1,4 +1,7 @@
+import array
+import pickle
 import signal
+import struct
 import threading
 import time
 
@@ -65,3 +68,66 @@ def test_bad_input_is_named(clock, tmp_path):
         clock.wait_until(1.5, 0, 0)
     with pytest.raises(OSError, match="epoch"):
         clock.to_utc(clock.now()._replace(epoch=clock.now().epoch ^ 1))
+
+
+def test_a_wait_that_gets_the_interpreter_back_late_says_so(clock):
+    done = threading.Event()
+
+    def keep_busy():
+        while not done.is_set():
+            pass
+
+    busy = threading.Thread(target=keep_busy)
+    busy.start()
+    wakes = []
+    for _ in range(20):
+        deadline = clock.now().time_ns + 3_000_000
+        wakes.append((clock.wait_until(deadline, 50_000, cotime.UNBOUNDED), clock.now().time_ns - deadline))
+    done.set()
+    busy.join()
+    verdicts = [wake.outcome for wake, really_late in wakes if really_late > 1_000_000]
+    assert len(verdicts) > 10
+    # The thread can still lose the interpreter just after the call, which no verdict could foresee.
+    assert verdicts.count(cotime.Outcome.LATE) >= len(verdicts) - 1
+
+
+def test_arrays_give_what_single_calls_give(clock):
+    count = 1000
+    stamps, readings = bytearray(count * cotime.STAMP_SIZE), bytearray(count * 32)
+    singles = [clock.stamp() for _ in range(count)]
+    assert clock.convert_into(b"".join(singles), readings) == count
+    assert list(struct.iter_unpack(cotime.READING_FORMAT, readings)) == clock.convert(singles)
+
+    before = time.time_ns()
+    for index in range(count):
+        clock.stamp_into(stamps, index)
+    after = time.time_ns()
+    clock.convert_into(stamps, readings)
+    direct = list(struct.iter_unpack(cotime.READING_FORMAT, readings))
+    clock.to_utc_into(readings, readings)
+    utc = list(struct.iter_unpack(cotime.READING_FORMAT, readings))
+    assert all(before - error <= moment <= after + error for moment, error, *_ in utc)
+    clock.from_utc_into(array.array("q", [moment for moment, *_ in utc]), readings)
+    back = struct.iter_unpack(cotime.READING_FORMAT, readings)
+    assert all(abs(again[0] - first[0]) <= again[1] for first, again in zip(direct, back, strict=True))
+
+
+def test_an_array_of_the_wrong_kind_is_refused(clock):
+    room = bytearray(64)
+    for call, error, words in [
+            (lambda: clock.convert_into(bytes(33), room), ValueError, "whole number"),
+            (lambda: clock.convert_into(bytes(96), room), ValueError, "room for 2"),
+            (lambda: clock.convert_into(bytes(32), bytes(32)), BufferError, "writable"),
+            (lambda: clock.convert_into(memoryview(room)[1:33], room), ValueError, "multiple of 8"),
+            (lambda: clock.from_utc_into(array.array("d", [1.7e18]), room), TypeError, "format 'd'"),
+            (lambda: clock.stamp_into(room, 2), IndexError, "array of 2"),
+            (lambda: clock.stamp_into(room, -1), IndexError, "array of 2"),
+            (lambda: clock.convert([1]), TypeError, "not a Stamp")]:
+        with pytest.raises(error, match=words):
+            call()
+
+
+def test_stamps_and_readings_cross_between_processes(clock):
+    stamp, reading = pickle.loads(pickle.dumps((clock.stamp(), clock.now())))
+    assert 0 <= reading.time_ns - clock.convert([stamp])[0].time_ns < 10**9
+    assert reading.status is cotime.Status.SYNCED

@@ -1,0 +1,73 @@
+"""The values that the compiled extension gives out. It fills each tuple by position."""
+
+import enum
+import errno
+from typing import Final, NamedTuple
+
+UNBOUNDED: Final = 2**63 - 1
+
+# For arrays: the bytes of a stamp, and a reading as `struct` and as numpy describe it.
+STAMP_SIZE: Final = 32
+READING_FORMAT: Final = "qqiIQ"
+READING_DTYPE: Final = [("time_ns", "i8"), ("error_ns", "i8"), ("status", "i4"), ("disruptions", "u4"),
+                        ("epoch", "u8")]
+
+
+class Status(enum.IntEnum):
+    UNSYNCED = 0
+    HOLDOVER = 1
+    SYNCED = 2
+
+
+class Outcome(enum.IntEnum):
+    ON_TIME = 0
+    LATE = 1
+    UNTRUSTED = 2
+    INTERRUPTED = -errno.EINTR
+
+
+class Reason(enum.IntEnum):
+    STEADY = 0
+    ENDING = 1
+    NOT_SYNCED = 2
+    DISRUPTED = 3
+
+
+class Limit(enum.IntEnum):
+    NONE = 0
+    IN_FORCE = 1
+    SUSPENDED = 2
+
+
+class Reading(NamedTuple):
+    time_ns: int
+    error_ns: int
+    status: Status
+    disruptions: int
+    epoch: int
+
+
+class Wake(NamedTuple):
+    outcome: Outcome
+    reading: Reading
+
+
+class Notice(NamedTuple):
+    reason: Reason
+    reading: Reading
+    synced_until_ns: int
+
+
+class Standing(NamedTuple):
+    synchronized: bool
+    tai_offset_s: int
+    leap: int
+    limit: Limit
+    leap_at_ns: int
+    max_error_ns: int
+    estimated_error_ns: int
+    age_ns: int
+    rate_ppm: float
+    steering_limit_ppm: float
+    steps: int
+    breaches: int

@@ -1,0 +1,130 @@
+// cotime.Clock: opening, single readings and waits.
+#include "objects.h"
+
+namespace cotime::python {
+namespace {
+
+using Clock = Holder<Handle>;
+
+int open(PyObject* self, PyObject* arguments, PyObject* keywords) {
+  PyObject* given = Py_None;
+  if (!parse(arguments, keywords, "|O:Clock", std::array{"path"}, &given)) return -1;
+  const Owned path = own(given == Py_None ? Py_NewRef(given) : PyOS_FSPath(given));
+  PyObject* bytes = nullptr;
+  if (!path || (given != Py_None && PyUnicode_FSConverter(path.get(), static_cast<void*>(&bytes)) == 0))
+    return -1;
+  const Owned encoded = own(bytes);
+  cotime_clock* handle = nullptr;
+  if (const int result = cotime_open(encoded ? PyBytes_AsString(bytes) : nullptr, &handle); result < 0) {
+    raise(result, path.get());
+    return -1;
+  }
+  Clock::of(self).reset(handle, cotime_close);
+  return 0;
+}
+
+PyObject* now(PyObject* self, PyObject* /*unused*/) {
+  cotime_clock* const clock = open_handle(self);
+  return clock != nullptr ? to_python(cotime_now(clock)) : nullptr;
+}
+
+PyObject* synced_until(PyObject* self, PyObject* /*unused*/) {
+  cotime_clock* const clock = open_handle(self);
+  return clock != nullptr ? PyLong_FromLong(cotime_synced_until(clock)) : nullptr;
+}
+
+PyObject* wait_until(PyObject* self, PyObject* arguments, PyObject* keywords) {
+  cotime_wait wait{};
+  if (!parse(arguments, keywords, "lll:wait_until", std::array{"deadline_ns", "tolerance_ns", "max_error_ns"},
+             &wait.deadline_ns, &wait.tolerance_ns, &wait.max_error_ns) ||
+      open_handle(self) == nullptr)
+    return nullptr;
+  if (wait.tolerance_ns < 0 || wait.max_error_ns < 0) return raise(-EINVAL);
+
+  const Handle clock = Clock::of(self);
+  cotime_reading reading{};
+  const auto step = [&](cotime_clock* handle) {
+    reading = cotime_now(handle);
+    return cotime_wait_step(handle, &wait, &reading);
+  };
+  int result = COTIME_WAITING;
+  while (result == COTIME_WAITING) {
+    result = unlocked(clock, [&](cotime_clock* handle) {
+      int outcome = COTIME_WAITING;
+      while (outcome == COTIME_WAITING) outcome = step(handle);
+      return outcome;
+    });
+    // Getting the interpreter back can take milliseconds, so the verdict is that of a reading after it.
+    if (result == COTIME_ON_TIME || result == COTIME_LATE) result = step(clock.get());
+  }
+  return result >= 0 || result == -EINTR ? wake_of(result, reading) : raise(result);
+}
+
+template <int (*kCall)(cotime_clock*, const cotime_reading*, cotime_reading*)>
+PyObject* translate(PyObject* self, PyObject* arguments, PyObject* keywords) {
+  cotime_reading reading{};
+  if (!parse(arguments, keywords, "(lliIk)", std::array{"reading"}, &reading.time_ns, &reading.error_ns,
+             &reading.status, &reading.disruptions, &reading.epoch) ||
+      open_handle(self) == nullptr)
+    return nullptr;
+  const int result = kCall(open_handle(self), &reading, &reading);
+  return result < 0 ? raise(result) : to_python(reading);
+}
+
+template <int (*kCall)(cotime_clock*, std::int64_t, cotime_reading*)>
+PyObject* translate_back(PyObject* self, PyObject* arguments, PyObject* keywords) {
+  std::int64_t time = 0;
+  if (!parse(arguments, keywords, "l", std::array{"time_ns"}, &time) || open_handle(self) == nullptr)
+    return nullptr;
+  cotime_reading reading{};
+  const int result = kCall(open_handle(self), time, &reading);
+  return result < 0 ? raise(result) : to_python(reading);
+}
+
+PyObject* host_standing(PyObject* self, PyObject* /*unused*/) {
+  cotime_clock* const clock = open_handle(self);
+  if (clock == nullptr) return nullptr;
+  cotime_standing standing{};
+  const int result = cotime_host_standing(clock, &standing);
+  return result < 0 ? raise(result) : to_python(standing);
+}
+
+}  // namespace
+
+PyObject* define_clock() {
+  constexpr int kNamed = METH_VARARGS | METH_KEYWORDS;
+  static auto methods = std::to_array<PyMethodDef>({
+      {"close", Clock::close, METH_NOARGS, "Calls that are under way, and open watches, go on."},
+      {"__enter__", Clock::enter, METH_NOARGS},
+      {"__exit__", Clock::close, METH_VARARGS},
+      {"now", now, METH_NOARGS, "now() -> Reading"},
+      {"synced_until", synced_until, METH_NOARGS, "synced_until() -> int; 0 if the clock is not SYNCED"},
+      {"wait_until", method(wait_until), kNamed,
+       "wait_until(deadline_ns, tolerance_ns, max_error_ns) -> Wake; other threads run meanwhile"},
+      {"watch", method(watch), kNamed, "watch(notice_ns, interval_ns) -> Watch"},
+      {"stamp", stamp, METH_NOARGS, "stamp() -> Stamp"},
+      {"convert", method(convert), kNamed, "convert(stamps) -> list[Reading]"},
+      {"to_utc", method(translate<cotime_to_utc>), kNamed, "to_utc(reading) -> Reading"},
+      {"to_tai", method(translate<cotime_to_tai>), kNamed, "to_tai(reading) -> Reading"},
+      {"from_utc", method(translate_back<cotime_from_utc>), kNamed, "from_utc(time_ns) -> Reading"},
+      {"from_tai", method(translate_back<cotime_from_tai>), kNamed, "from_tai(time_ns) -> Reading"},
+      {"host_standing", host_standing, METH_NOARGS, "host_standing() -> Standing"},
+      {"stamp_into", stamp_into, METH_VARARGS, "stamp_into(stamps, index)"},
+      {"convert_into", convert_into, METH_VARARGS, "convert_into(stamps, readings) -> count"},
+      {"to_utc_into", to_utc_into, METH_VARARGS, "to_utc_into(readings, results) -> count"},
+      {"to_tai_into", to_tai_into, METH_VARARGS, "to_tai_into(readings, results) -> count"},
+      {"from_utc_into", from_utc_into, METH_VARARGS, "from_utc_into(times_ns, readings) -> count"},
+      {"from_tai_into", from_tai_into, METH_VARARGS, "from_tai_into(times_ns, readings) -> count"},
+      {},
+  });
+  static std::array documentation = std::to_array(
+      "Opens the page at `path`, else $COTIME_CLOCK, else /run/cotime/clock. Threads may share it.");
+  std::array slots{slot(Py_tp_new, Clock::create),        slot(Py_tp_init, open),
+                   slot(Py_tp_dealloc, Clock::destroy),   slot(Py_tp_methods, methods.data()),
+                   slot(Py_tp_doc, documentation.data()), PyType_Slot{}};
+  PyType_Spec spec{"cotime._native.Clock", sizeof(Clock), 0, Py_TPFLAGS_DEFAULT | Py_TPFLAGS_BASETYPE,
+                   slots.data()};
+  return PyType_FromSpec(&spec);
+}
+
+}  // namespace cotime::python

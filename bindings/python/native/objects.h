@@ -1,0 +1,75 @@
+// The extension's three classes.
+#pragma once
+
+#include "values.h"
+
+#include <new>
+
+namespace cotime::python {
+
+// A Python object that holds one C++ value.
+template <class Value>
+struct Holder {
+  PyObject base;
+  Value value;
+
+  [[nodiscard]] static Value& of(PyObject* object) { return reinterpret_cast<Holder*>(object)->value; }
+
+  [[nodiscard]] static PyObject* create(PyTypeObject* type, PyObject* /*arguments*/ = nullptr,
+                                        PyObject* /*keywords*/ = nullptr) {
+    PyObject* const object = type->tp_alloc(type, 0);
+    if (object != nullptr) new (&of(object)) Value();
+    return object;
+  }
+
+  static void destroy(PyObject* object) {
+    PyTypeObject* const type = Py_TYPE(object);
+    of(object).~Value();
+    type->tp_free(object);
+    Py_DECREF(type);
+  }
+
+  // close(), and the two halves of a `with` statement.
+  static PyObject* close(PyObject* object, PyObject* /*arguments*/) {
+    of(object) = Value();
+    Py_RETURN_NONE;
+  }
+  static PyObject* enter(PyObject* object, PyObject* /*arguments*/) { return Py_NewRef(object); }
+};
+
+// Shared, so that close() cannot pull it from under a watch or another thread's call.
+using Handle = std::shared_ptr<cotime_clock>;
+
+// Null, with ValueError set, if the clock is closed.
+[[nodiscard]] inline cotime_clock* open_handle(PyObject* clock) {
+  cotime_clock* const handle = Holder<Handle>::of(clock).get();
+  if (handle == nullptr) PyErr_SetString(PyExc_ValueError, "the clock is closed");
+  return handle;
+}
+
+// Runs `call` while other threads have the interpreter. The handle must be a copy of the Clock's.
+template <class Call>
+auto unlocked(const Handle& clock, Call call) {
+  PyThreadState* const state = PyEval_SaveThread();
+  const auto result = call(clock.get());
+  PyEval_RestoreThread(state);
+  return result;
+}
+
+// Each returns the class, as a new reference.
+[[nodiscard]] PyObject* define_clock();
+[[nodiscard]] PyObject* define_stamp();
+[[nodiscard]] PyObject* define_watch();
+
+// Methods of Clock.
+PyObject* watch(PyObject* clock, PyObject* arguments, PyObject* keywords);
+PyObject* stamp(PyObject* clock, PyObject* unused);
+PyObject* convert(PyObject* clock, PyObject* arguments, PyObject* keywords);
+PyObject* stamp_into(PyObject* clock, PyObject* arguments);
+PyObject* convert_into(PyObject* clock, PyObject* arguments);
+PyObject* to_utc_into(PyObject* clock, PyObject* arguments);
+PyObject* to_tai_into(PyObject* clock, PyObject* arguments);
+PyObject* from_utc_into(PyObject* clock, PyObject* arguments);
+PyObject* from_tai_into(PyObject* clock, PyObject* arguments);
+
+}  // namespace cotime::python

@@ -1,0 +1,68 @@
+// cotime.Watch: the descriptor for select, poll and asyncio.
+#include "objects.h"
+
+namespace cotime::python {
+namespace {
+
+using OpenWatch = std::shared_ptr<cotime_watch>;
+using Watch = Holder<OpenWatch>;
+
+PyTypeObject* watch_type = nullptr;
+
+cotime_watch* open_watch(PyObject* self) {
+  cotime_watch* const open = Watch::of(self).get();
+  if (open == nullptr) PyErr_SetString(PyExc_ValueError, "the watch is closed");
+  return open;
+}
+
+PyObject* descriptor(PyObject* self, PyObject* /*unused*/) {
+  const cotime_watch* const open = open_watch(self);
+  return open != nullptr ? PyLong_FromLong(cotime_watch_fd(open)) : nullptr;
+}
+
+PyObject* check(PyObject* self, PyObject* /*unused*/) {
+  cotime_watch* const open = open_watch(self);
+  if (open == nullptr) return nullptr;
+  cotime_reading reading{};
+  std::int64_t synced_until = 0;
+  const int reason = cotime_watch_check(open, &reading, &synced_until);
+  return reason < 0 ? raise(reason) : notice_of(reason, reading, synced_until);
+}
+
+}  // namespace
+
+PyObject* define_watch() {
+  static auto methods = std::to_array<PyMethodDef>({
+      {"fileno", descriptor, METH_NOARGS, "fileno() -> int; readable when check() is due"},
+      {"check", check, METH_NOARGS, "check() -> Notice; re-arms the descriptor"},
+      {"close", Watch::close, METH_NOARGS},
+      {"__enter__", Watch::enter, METH_NOARGS},
+      {"__exit__", Watch::close, METH_VARARGS},
+      {},
+  });
+  std::array slots{slot(Py_tp_dealloc, Watch::destroy), slot(Py_tp_methods, methods.data()), PyType_Slot{}};
+  PyType_Spec spec{"cotime._native.Watch", sizeof(Watch), 0,
+                   Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION, slots.data()};
+  PyObject* const type = PyType_FromSpec(&spec);
+  watch_type = reinterpret_cast<PyTypeObject*>(Py_XNewRef(type));
+  return type;
+}
+
+PyObject* watch(PyObject* clock, PyObject* arguments, PyObject* keywords) {
+  std::int64_t notice_ns = 0;
+  std::int64_t interval_ns = 0;
+  if (!parse(arguments, keywords, "ll:watch", std::array{"notice_ns", "interval_ns"}, &notice_ns,
+             &interval_ns) ||
+      open_handle(clock) == nullptr)
+    return nullptr;
+  cotime_watch* opened = nullptr;
+  if (const int result = cotime_watch_open(open_handle(clock), notice_ns, interval_ns, &opened); result < 0)
+    return raise(result);
+  OpenWatch open(opened,
+                 [kept = Holder<Handle>::of(clock)](cotime_watch* done) { cotime_watch_close(done); });
+  PyObject* const self = Watch::create(watch_type);
+  if (self != nullptr) Watch::of(self) = std::move(open);
+  return self;
+}
+
+}  // namespace cotime::python

@@ -1,0 +1,77 @@
+// A timer for event loops, set to ring before SYNCED would end. It rests on the public calls alone.
+#include <cotime.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <new>
+
+struct cotime_watch {
+  cotime_clock* clock;
+  int64_t notice_ns;
+  int64_t interval_ns;
+  int timer;
+  cotime_reading last;
+};
+
+namespace {
+
+constexpr int64_t kSecond = 1'000'000'000;
+
+// Setting a timerfd also makes it unready.
+int arm(const cotime_watch& watch, int64_t after_ns) {
+  after_ns = std::max<int64_t>(after_ns, 1);  // Zero would disarm it.
+  const itimerspec once{.it_value{.tv_sec = after_ns / kSecond, .tv_nsec = after_ns % kSecond}};
+  return ::timerfd_settime(watch.timer, 0, &once, nullptr) == 0 ? 0 : -errno;
+}
+
+// The timer runs on the system clock, which a time daemon may slow by a tenth. So it is set for that much
+// less, and set again for what is then left.
+int64_t with_margin(int64_t span_ns) { return span_ns - span_ns / 8; }
+
+}  // namespace
+
+int cotime_watch_open(cotime_clock* clock, int64_t notice_ns, int64_t interval_ns, cotime_watch** watch) {
+  if (watch == nullptr) return -EINVAL;
+  *watch = nullptr;
+  if (clock == nullptr || notice_ns < 0 || interval_ns <= 0) return -EINVAL;
+  const int timer = ::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK);
+  if (timer < 0) return -errno;
+  *watch = new (std::nothrow) cotime_watch{clock, notice_ns, interval_ns, timer, cotime_now(clock)};
+  if (*watch != nullptr) return arm(**watch, 0);
+  ::close(timer);
+  return -ENOMEM;
+}
+
+void cotime_watch_close(cotime_watch* watch) {
+  if (watch != nullptr) ::close(watch->timer);
+  delete watch;
+}
+
+int cotime_watch_fd(const cotime_watch* watch) { return watch != nullptr ? watch->timer : -EINVAL; }
+
+int cotime_watch_check(cotime_watch* watch, cotime_reading* reading, int64_t* synced_until_ns) {
+  if (watch == nullptr) return -EINVAL;
+  // In this order, so that a disruption between the two shows in the reading.
+  int64_t until = cotime_synced_until(watch->clock);
+  const cotime_reading now = cotime_now(watch->clock);
+  const cotime_reading last = watch->last;
+  const bool disrupted =
+      last.status != COTIME_UNSYNCED && (now.disruptions != last.disruptions || now.epoch != last.epoch);
+  if (now.status != COTIME_SYNCED || disrupted || until < now.time_ns) until = 0;
+
+  int reason = disrupted ? COTIME_WATCH_DISRUPTED : COTIME_WATCH_NOT_SYNCED;
+  int64_t next = watch->interval_ns;
+  if (until != 0) {
+    const int64_t left = until - now.time_ns;
+    reason = left > watch->notice_ns ? COTIME_WATCH_STEADY : COTIME_WATCH_ENDING;
+    next = std::min(next, with_margin(reason == COTIME_WATCH_STEADY ? left - watch->notice_ns : left));
+  }
+  // The news of a disruption must not put off that of an end which is near.
+  if (const int failure = arm(*watch, disrupted ? 0 : next); failure < 0) return failure;
+  watch->last = now;
+  if (reading != nullptr) *reading = now;
+  if (synced_until_ns != nullptr) *synced_until_ns = until;
+  return reason;
+}
