@@ -66,6 +66,9 @@ struct GuestBoard {
   Tape<Nanos, 2048> round_starts;
   Tape<Burst, 1024> bursts;
   Tape<Firing, 1024> firings;
+  // Each reader takes the next at its start.
+  std::array<TranslationLog, 3> translations;
+  std::atomic<std::size_t> readers_started;
   Hits agent_hits;
   Hits sender_hits;
 };

@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "sim/injector/simulated_system_clock.h"
 #include "sim/injector/stage.h"
 #include "sim/injector/traffic.h"
 #include "sim/scenario/fault_draws.h"
@@ -58,6 +59,7 @@ class DaemonInjector final : public platform::FaultPoints {
       : board_(stage.board),
         service_ticks_(board_.ticks_in(kServiceTime)),
         random_(board_.seed, {kMachineStream, board_.next_stream()}) {
+    if (has_system_clock(stage.scenario)) system_clock_.emplace(stage.scenario, board_);
     draws_.reserve(stage.scenario.guests.size());
     for (std::size_t guest = 0; guest < stage.scenario.guests.size(); ++guest)
       draws_.emplace_back(stage.scenario, guest, board_.next_stream(), board_.daemon_hits);
@@ -76,6 +78,10 @@ class DaemonInjector final : public platform::FaultPoints {
   }
 
   bool ring_occupied() override { return __rdtsc() < occupied_until_; }
+
+  const platform::SystemClock& system_clock() override {
+    return system_clock_ ? *system_clock_ : FaultPoints::system_clock();
+  }
 
   void assigned(std::uint16_t port, const std::string& name) override {
     std::size_t guest = draws_.size();
@@ -136,6 +142,7 @@ class DaemonInjector final : public platform::FaultPoints {
   Board& board_;
   std::uint64_t service_ticks_;
   Random random_;
+  std::optional<SimulatedSystemClock> system_clock_;
   std::array<Siding, 2> sidings_;
   std::vector<FaultDraws> draws_;
   std::array<std::atomic<FaultDraws*>, UINT16_MAX + 1> by_port_{};

@@ -36,6 +36,7 @@ void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const 
 void judge_round_rate(const Hearing& hearing);
 void judge_calibration(const Hearing& hearing);
 void judge_firings(const Hearing& hearing);
+void judge_translations(const Hearing& hearing);
 
 void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verdict& verdict);
 [[nodiscard]] std::vector<Skew> skews_of(const std::vector<Hearing>& hearings);

@@ -9,6 +9,7 @@
 #include "base/calibration.h"
 #include "sim/judge/exchange_log.h"
 #include "sim/judge/reader_log.h"
+#include "sim/judge/translation_log.h"
 #include "sim/scenario/scenario.h"
 
 namespace cotime::sim {
@@ -71,6 +72,7 @@ struct GuestEvidence {
   ExchangeLog exchanges;
   std::vector<PathSample> paths;
   std::vector<CalibrationCall> calibration;  // In time order.
+  TranslationLog translations{};
   std::optional<Usage> agent;
 };
 

@@ -30,6 +30,7 @@ Verdict judge(const Scenario& scenario, const Evidence& evidence) {
     judge_round_rate(hearing);
     judge_calibration(hearing);
     judge_firings(hearing);
+    judge_translations(hearing);
   }
   judge_round_spread(scenario, evidence, verdict);
   verdict.skews = skews_of(hearings);

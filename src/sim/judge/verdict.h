@@ -23,12 +23,13 @@ enum class Promise : std::uint8_t {
   kHerd,
   kCalibration,
   kFiring,
+  kTranslation,
 };
 
 // The keys of "promises" in report.json.
-constexpr std::array<std::string_view, 9> kPromiseNames{
+constexpr std::array<std::string_view, 10> kPromiseNames{
     "never_backwards", "slews_only", "synced_within_1us",   "holdover_honest", "no_overshoot",
-    "recovery_3s",     "no_herd",    "calibration_durable", "firing_honest"};
+    "recovery_3s",     "no_herd",    "calibration_durable", "firing_honest",   "translation_honest"};
 
 struct Breach {
   Promise promise = Promise::kOrder;

@@ -38,6 +38,8 @@ Launch HostMachine::launch_of(const std::string& name) const {
   launch.add("--metrics", "off");
   launch.add("--fault-module", setting_.programs.injector);
   launch.add("--fault-argument", machine);
+  if (const auto limit = setting_.scenario.steering_limit_ppm)
+    launch.add("--steering-limit-ppm", fmt::to_string(*limit));
   if (counter_) launch.add("--counter", Workspace::counter(machine));
   launch.add("--cpu", std::to_string(setting_.placement.daemon_core()));
   if (const auto mode = setting_.scenario.host_mode)

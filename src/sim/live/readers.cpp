@@ -5,6 +5,7 @@
 #include <thread>
 #include <utility>
 
+#include "sim/live/translation_probe.h"
 #include "sim/scenario/random.h"
 
 namespace cotime::sim {
@@ -21,7 +22,8 @@ Nanos gap_between_batches(const Setting& setting) {
   return std::max(kLeastGap, kGapPerGuestOnOneCore * guests / std::ssize(setting.placement.shared_cores()));
 }
 
-clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& log) {
+clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& log,
+                        TranslationProbe& probe) {
   const HostTime floor = maximum.load();
   const HostTime before = true_now();
   const cotime_reading reading = cotime_now(clock);
@@ -33,6 +35,7 @@ clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& 
                .after = after,
                .reading = {host_time(reading.time_ns), Nanos{reading.error_ns}, status},
                .disruptions = reading.disruptions});
+  probe.translate(before, reading, after);
   return status;
 }
 
@@ -68,6 +71,8 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
   const Nanos mean_gap = gap_between_batches(setting) * static_cast<std::int64_t>(readers);
   const double rate = reads_per_s / static_cast<double>(readers);
 
+  TranslationProbe probe(setting.scenario, setting.board, clock,
+                         board.translations[board.readers_started++ % board.translations.size()]);
   log.begin();
   std::uint32_t heard = board.bell.rings();
   double owed = 1;
@@ -79,7 +84,7 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
     const bool rung = std::exchange(heard, rings) != rings;
     const auto count = std::max(static_cast<std::int64_t>(owed), rung ? kReadsAtBell : 0);
     for (std::int64_t i = 0; i < count; ++i) {
-      const clock::Status status = read_once(clock, board.maximum, log);
+      const clock::Status status = read_once(clock, board.maximum, log, probe);
       if (i > 0) continue;
       board.bell.answer(heard);
       board.last_status.store(status, std::memory_order_relaxed);

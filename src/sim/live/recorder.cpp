@@ -90,6 +90,7 @@ void Recorder::shut_down() {
     collect(guest);
     std::erase_if(evidence.round_starts, [&](Nanos start) { return start >= setting_.scenario.length; });
     const GuestBoard& board = setting_.board.guest(guest);
+    for (const TranslationLog& log : board.translations) evidence.translations.add(log);
     add_hits(board.agent_hits);
     add_hits(board.sender_hits);
     if (const auto lost = board.round_starts.lost() + board.bursts.lost() + board.firings.lost(); lost > 0) {

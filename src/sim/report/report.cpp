@@ -8,10 +8,16 @@ namespace {
 
 constexpr std::size_t kListed = 100;  // The most entries in any list of incidents.
 
-constexpr std::array<std::string_view, kPromiseNames.size()> kPromiseTitles{
-    "never backwards",        "corrections are slews", "SYNCED means 1 us", "HOLDOVER is honest",
-    "no overshoot",           "SYNCED again in 3 s",   "no herd",           "calibration is durable",
-    "actuators fire honestly"};
+constexpr std::array<std::string_view, kPromiseNames.size()> kPromiseTitles{"never backwards",
+                                                                            "corrections are slews",
+                                                                            "SYNCED means 1 us",
+                                                                            "HOLDOVER is honest",
+                                                                            "no overshoot",
+                                                                            "SYNCED again in 3 s",
+                                                                            "no herd",
+                                                                            "calibration is durable",
+                                                                            "actuators fire honestly",
+                                                                            "UTC and TAI are honest"};
 
 Json json_of(const std::optional<Nanos>& span) { return span ? Json(span->count()) : Json(); }
 
@@ -21,6 +27,15 @@ Json json_of(const Quantiles& quantiles) {
           {"p50", quantiles.p50.count()},
           {"p99", quantiles.p99.count()},
           {"worst", quantiles.worst.count()}};
+}
+
+Json json_of(const TranslationLog& log) {
+  if (log.judged == 0) return {};
+  return {{"count", log.judged},
+          {"synced", log.synced},
+          {"unbounded", log.unbounded},
+          {"added_error_ns", log.worst_added_error.count()},
+          {"widest_bound_ns", log.widest_bound.count()}};
 }
 
 Json json_of(const std::optional<Usage>& usage, Nanos length) {
@@ -119,6 +134,7 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
          {"rounds", evidence.guests.at(number).round_starts.size()},
          {"error_ns", json_of(guest.error)},
          {"bound_ns", json_of(guest.bound)},
+         {"translations", json_of(evidence.guests.at(number).translations)},
          {"holdover_bound_ns", guest.worst_holdover_bound.count()},
          {"overshoot_ns", guest.worst_overshoot.count()},
          {"excused_overshoot_ns", json_of(guest.excused_overshoot)},
@@ -137,7 +153,7 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
 
 // Each figure comes from whichever guest was worst at it.
 Json worst_of(const Json& guests) {
-  constexpr std::array<std::pair<const char*, const char*>, 19> kFigures{{
+  constexpr std::array<std::pair<const char*, const char*>, 21> kFigures{{
       {"dropouts", "/dropouts"},
       {"avoidable_dropouts", "/avoidable_dropouts"},
       {"outside_synced_ns", "/outside_synced_ns"},
@@ -155,6 +171,8 @@ Json worst_of(const Json& guests) {
       {"lateness_p99_ns", "/lateness_ns/p99"},
       {"scheduler_delay_p50_ns", "/scheduler_delay_ns/p50"},
       {"scheduler_delay_p99_ns", "/scheduler_delay_ns/p99"},
+      {"translation_error_ns", "/translations/added_error_ns"},
+      {"translation_bound_ns", "/translations/widest_bound_ns"},
       {"agent_cpu_percent", "/agent/cpu_percent"},
       {"agent_peak_memory_bytes", "/agent/peak_memory_bytes"},
   }};
@@ -207,6 +225,7 @@ Json faults_of(const Scenario& scenario, const Evidence& evidence) {
     // These are built into the counters.
     if (landed == 0 && (event.as<Frequency>() != nullptr || event.as<Reference>() != nullptr))
       landed = event.occurrences().size();
+    if (event.as<SystemClock>() != nullptr && !evidence.is_virtual) landed = event.occurrences().size();
     Json fault{{"line", event.line},
                {"kind", event.kind()},
                {"label", event.label()},

@@ -28,6 +28,8 @@ constexpr std::array<std::pair<const char*, std::string_view>, 15> kFigureTitles
     {"lateness_p99_ns", "firing lateness, p99"},
     {"scheduler_delay_p50_ns", "  its scheduler delay, median"},
     {"scheduler_delay_p99_ns", "  its scheduler delay, p99"},
+    {"translation_error_ns", "error that UTC and TAI add"},
+    {"translation_bound_ns", "their widest bound"},
 }};
 
 std::string span_of(const Json& count) { return spoken(Nanos{count.get<std::int64_t>()}); }

@@ -106,6 +106,22 @@ Action read_disk(const Table& table) {
   return Disk{choice<Disk::Side>(table, "side", kSides), choice<Disk::Fault>(table, "fault", kDiskFaults)};
 }
 
+Action read_system_clock(const Table& table) {
+  require_any(table, {"rate_ppm", "step_ns", "leap", "tai_offset_s", "synchronized"});
+  SystemClock clock{.rate_ppm = table.number("rate_ppm", {-100'000, 100'000}).value_or(0),
+                    .synchronized = table.boolean("synchronized").value_or(true),
+                    .step = nanos_key(table, "step_ns", {-1e13, 1e13}).value_or(Nanos{0})};
+  if (const auto deleted = word_key<bool>(table, "leap", {"insert", "delete"}))
+    clock.leap = std::chrono::seconds{*deleted ? -1 : 1};
+  if (const auto offset = table.integer("tai_offset_s", 0, 1000))
+    clock.tai_offset = std::chrono::seconds{*offset};
+  return clock;
+}
+
+bool leaps(const Event& event) {
+  return event.as<SystemClock>() != nullptr && event.as<SystemClock>()->leap != Nanos{0};
+}
+
 template <class Kind>
 Action read_nothing(const Table& /*table*/) {
   return Kind{};
@@ -134,6 +150,7 @@ const std::array<Kind, std::variant_size_v<Action>>& kinds() {
       {"save", {"guests"}, read_nothing<Save>},
       {"disk", {"guests", "side", "fault"}, read_disk},
       {"power_loss", {}, read_nothing<PowerLoss>},
+      {"system_clock", {"rate_ppm", "step_ns", "leap", "tai_offset_s", "synchronized"}, read_system_clock},
   }};
   return all;
 }
@@ -157,6 +174,7 @@ const Kind& kind_of(const Table& table) {
 bool is_instant(const Event& event) {
   if (const auto* disk = event.as<Disk>()) return disk->damages();
   if (const auto* frequency = event.as<Frequency>()) return frequency->ramp_ppm_per_s == 0;
+  if (const auto* clock = event.as<SystemClock>()) return clock->rate_ppm == 0 && clock->synchronized;
   return event.as<Save>() != nullptr || event.as<Reference>() != nullptr || event.as<SecondHost>() != nullptr;
 }
 
@@ -204,6 +222,8 @@ Event read_event(const Table& table, const Scenario& scenario) {
   Event event{.action = kind_of(table).read(table), .line = table.line()};
   if (event.stops(Process::kHost) && table.has("guests"))
     table.refuse("guests", "does not go with process = \"host\"");
+  if (leaps(event) && (table.has("every") || std::ranges::any_of(scenario.events, leaps)))
+    table.refuse("leap", "may come only once in a scenario");
   event.guests = guests_key(table, scenario.guests.size());
   read_times(table, scenario.length, event);
   return event;

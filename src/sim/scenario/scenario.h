@@ -154,9 +154,17 @@ struct Disk {
   [[nodiscard]] constexpr bool damages() const { return fault >= Fault::kWiped; }
 };
 struct PowerLoss {};
+// What the host's time daemon does to its system clock.
+struct SystemClock {
+  double rate_ppm = 0;       // From `at` to `until`.
+  bool synchronized = true;  // Likewise.
+  Nanos step{};              // At `at`, as are the rest.
+  std::chrono::seconds leap{};
+  std::optional<std::chrono::seconds> tai_offset;
+};
 
 using Action = std::variant<Stall, Delay, Neighbours, Messages, Pause, Frequency, Reference, Kill, Hang,
-                            SecondHost, Rogue, Save, Disk, PowerLoss>;
+                            SecondHost, Rogue, Save, Disk, PowerLoss, SystemClock>;
 
 struct Event {
   Action action;
@@ -185,8 +193,9 @@ struct Scenario {
   std::string text;    // Its content.
   Nanos length{};
   std::uint64_t seed = 0;
-  std::optional<PerPath<bool>> paths;   // Empty for the product's default.
-  std::optional<host::Mode> host_mode;  // Likewise.
+  std::optional<PerPath<bool>> paths;        // Empty for the product's default.
+  std::optional<host::Mode> host_mode;       // Likewise.
+  std::optional<double> steering_limit_ppm;  // As declared to the daemon.
   std::vector<GuestSetup> guests;
   std::vector<Event> events;
 

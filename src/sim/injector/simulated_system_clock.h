@@ -1,0 +1,40 @@
+// Shows the daemon a scenario's system clock, as a kernel would. This machine's is never touched.
+#pragma once
+
+#include "platform/system_clock.h"
+#include "sim/injector/board.h"
+#include "sim/scenario/host_system_clock.h"
+
+namespace cotime::sim {
+
+class SimulatedSystemClock final : public platform::SystemClock {
+ public:
+  SimulatedSystemClock(const Scenario& scenario, const Board& board) : clock_(scenario), board_(board) {}
+
+  [[nodiscard]] Nanos utc() const override { return clock_.utc(board_.now()); }
+  [[nodiscard]] Nanos tai() const override { return clock_.tai(board_.now()); }
+
+  [[nodiscard]] Discipline discipline() const override {
+    using namespace std::chrono_literals;
+    const Nanos now = board_.now();
+    const records::Calendar calendar = clock_.calendar(now);
+    Discipline result{TIME_OK, {.maxerror = 50, .esterror = 1}};
+    result.values.time.tv_sec = clock_.utc(now) / 1s;
+    result.values.tai = static_cast<int>(calendar.tai_offset.count());
+    if (calendar.leap != 0s) {
+      result.state = calendar.leap > 0s ? TIME_INS : TIME_DEL;
+      result.values.status = calendar.leap > 0s ? STA_INS : STA_DEL;
+    }
+    if (!clock_.synchronized(now)) {
+      result.state = TIME_ERROR;
+      result.values.status |= STA_UNSYNC;
+    }
+    return result;
+  }
+
+ private:
+  HostSystemClock clock_;
+  const Board& board_;
+};
+
+}  // namespace cotime::sim
