@@ -14,7 +14,6 @@
 #include "platform/counter.h"
 #include "platform/fault_points.h"
 #include "platform/mapping.h"
-#include "records/translation.h"
 
 namespace cotime::clock {
 
@@ -47,8 +46,6 @@ class Writer {
   // Requires course.slew.anchor to be the last next_switch(). If the clock has since left the course's slew,
   // the slew restarts from where the clock is, and current() shows that.
   void publish(const Course& course);
-
-  void translate(const records::Translation& /*translation*/) {}
 
   // The private region's path now names another file. Readers follow by themselves.
   void region_replaced();

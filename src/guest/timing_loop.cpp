@@ -138,7 +138,6 @@ rounds::Action TimingLoop::wake() {
   // A region that has been replaced says nothing until the daemon has found it.
   if (plugged_in && host_.follow(region_->host) && host_.value().timescale != 0) {
     round_.host = host_.value();
-    writer_.translate(round_.host.translation);
   }
   launch_.follow(region_->launch);
   const Vouched vouched = vouch(own_.value(), launch_.value(), round_.host);

@@ -20,7 +20,8 @@ TimingLoop::TimingLoop(const Options& options, const Reference& reference, Hando
       rosters_(rosters),
       machine_(options.mode == Mode::kPoll),
       server_(reference, faults),
-      watch_(options, reference, faults) {}
+      watch_(options, reference, faults),
+      system_clock_(options, reference, faults) {}
 
 void TimingLoop::run(const std::stop_token& stop) {
   platform::prepare_timing_thread(options_.cpu);
@@ -77,6 +78,7 @@ void TimingLoop::publish(HostTime now) {
   if (watch_.state() != ReferenceState::kFine) return;
   for (const Port* port : server_.ports().members())
     port->region->notice.host_time_ns.store(ns(now), std::memory_order_relaxed);
+  system_clock_.keep(now, *roster_);
 }
 
 void TimingLoop::announce_sleep(HostTime until) {

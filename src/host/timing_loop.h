@@ -10,6 +10,7 @@
 #include "host/options.h"
 #include "host/reference_watch.h"
 #include "host/server.h"
+#include "host/system_clock_watch.h"
 #include "platform/core_changer.h"
 #include "rounds/daemon_machine.h"
 #include "transport/latest.h"
@@ -26,7 +27,11 @@ class TimingLoop {
   // For other threads.
   [[nodiscard]] DaemonReport report() { return report_.read(); }
   [[nodiscard]] std::uint64_t heartbeats() const { return heartbeats_.load(std::memory_order_relaxed); }
-  void supervise() { cores_.supervise(heartbeats(), rounds::kTick * 8); }
+  [[nodiscard]] const SystemClockWatch& system_clock() const { return system_clock_; }
+  void supervise() {
+    cores_.supervise(heartbeats(), rounds::kTick * 8);
+    system_clock_.tend();
+  }
 
  private:
   void keep_house(HostTime now);
@@ -43,6 +48,7 @@ class TimingLoop {
   rounds::DaemonMachine machine_;
   Server server_;
   ReferenceWatch watch_;
+  SystemClockWatch system_clock_;
   std::vector<rounds::Booking> bookings_{kMaxGuests};
   HostTime house_kept_{};
   HostTime last_fine_{};

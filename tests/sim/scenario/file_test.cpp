@@ -122,7 +122,8 @@ TEST(RandomFaults, ReplayFromTheirTextAndCoverTheKinds) {
     EXPECT_EQ(parse_scenario(drawn.text, "s", seed).events.size(), drawn.events.size());
     for (const Event& event : drawn.events) kinds.emplace(event.kind());
   }
-  EXPECT_EQ(kinds.size(), std::variant_size_v<Action> - 1);  // A `reference` step leaves the envelope.
+  // A `reference` step leaves the envelope, and a `system_clock` event reaches no guest's clock.
+  EXPECT_EQ(kinds.size(), std::variant_size_v<Action> - 2);
 }
 
 }  // namespace
