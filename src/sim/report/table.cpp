@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kMostBreaches = 10;
 constexpr std::size_t kMostFaults = 20;  // More are summed by kind.
 
-constexpr std::array<std::pair<const char*, std::string_view>, 15> kFigureTitles{{
+constexpr std::array<std::pair<const char*, std::string_view>, 17> kFigureTitles{{
     {"dropouts", "dropouts"},
     {"avoidable_dropouts", "  avoidable"},
     {"outside_synced_ns", "time outside SYNCED"},
