@@ -29,6 +29,8 @@ void advance(records::GuestReport& report, std::minstd_rand& random, bool drops_
   };
   ++report.rounds;
   report.error = Nanos{around(400, 50)};
+  report.round_trip = Nanos{around(350, 50)};
+  report.synced_until = host_time(around(1'500'000'000, 100'000'000));
   report.widest_recent_error = Nanos{around(500, 40)};
   report.sync.calibration = {static_cast<double>(around(41'000'000, 200'000)) / 1000, around(0, 30)};
   for (const Path path : kPaths) {
@@ -40,6 +42,7 @@ void advance(records::GuestReport& report, std::minstd_rand& random, bool drops_
   if (random() % 200 == 0) ++report.discards[static_cast<std::size_t>(ptp::Discard::kTimeout)];
   if (drops_out && report.rounds % 512 == 0) {
     ++report.dropouts;
+    ++report.history.by_cause[static_cast<std::size_t>(records::Cause::kNoCleanSample)];
     report.outside_synced += std::chrono::milliseconds{50};
   }
 }
@@ -49,7 +52,11 @@ class Host {
   Host(const std::filesystem::path& folder, std::size_t guests, const std::string& address, bool troubled)
       : options_{.metrics = address},
         troubled_(troubled),
-        reports_(guests, {.period = kPeriod, .status = 2, .error = Nanos{400}, .has_vmclock = 1}) {
+        reports_(guests, {.period = kPeriod,
+                          .status = 2,
+                          .error = Nanos{400},
+                          .since_last_sample = {},
+                          .vouching = {.pauses = records::PauseVouching::kLaunch}}) {
     for (std::size_t i = 0; i < guests; ++i) {
       const std::string name = fmt::format("cell-{:02}", i);
       const auto path = transport::guest_path(folder, name);

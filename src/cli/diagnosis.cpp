@@ -1,11 +1,10 @@
 #include "cli/diagnosis.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <functional>
 
-#include "cli/text.h"
+#include "cli/guest_checks.h"
+#include "cli/utc_checks.h"
 
 namespace cotime::cli {
 namespace {
@@ -13,13 +12,9 @@ namespace {
 using nlohmann::json;
 using enum Health;
 
-bool any_broken(const std::vector<Finding>& findings) {
-  return std::ranges::any_of(findings, [](const Finding& finding) { return finding.health == kBroken; });
+void append(std::vector<Finding>& findings, const std::vector<Finding>& more) {
+  findings.insert(findings.end(), more.begin(), more.end());
 }
-
-bool reporting(const json& guest) { return guest.contains("error_ns"); }
-
-Finding unknown(std::string link) { return {std::move(link), kUnknown, "cannot be seen without the agent"}; }
 
 Finding check_reference(const json& daemon) {
   const std::string state = daemon.at("reference");
@@ -35,6 +30,20 @@ Finding check_reference(const json& daemon) {
     return {"reference", kBroken, "the reference clock is steered beyond its declared limit",
             "Lower chrony's maxslewrate on the host, raise steering_limit_ppm, or use reference = \"raw\"."};
   }
+  if (state == "tsc_withdrawn") {
+    return {"reference", kBroken,
+            "the host's kernel has withdrawn the TSC, so no guest's counter can be trusted",
+            "Look for \"TSC\" in the host's dmesg, mend the cause (often firmware), and reboot the host."};
+  }
+  if (state == "source_changed") {
+    return {"reference", kBroken, "the host's kernel has just changed its clock source",
+            "Find what wrote current_clocksource on the host, and set it to tsc. Guests resynchronize by "
+            "themselves."};
+  }
+  if (state == "suspended") {
+    return {"reference", kBroken, "the host is being suspended, or has just been",
+            "Guests resynchronize by themselves. To keep the host awake, run `systemctl mask sleep.target`."};
+  }
   if (state == "unknown") return {"reference", kUnknown, "no daemon reports on it"};
   return {"reference", kOk, "the daemon reads it"};
 }
@@ -47,10 +56,10 @@ Finding check_daemon(const json& daemon, bool excused, const Finding& if_silent)
 
 Finding check_region(const json& region) {
   if (region.contains("problem")) {
-    return {
-        "region", kBroken, region.at("problem"),
-        "Stop the guests that map it and remove it. Then restart cotime-host, which makes the ring, or run "
-        "`cotime provision NAME`."};
+    return {"region", kBroken, region.at("problem"),
+            "Shut down the guests that map it (a reboot from inside is not enough), remove it, and start "
+            "them again. "
+            "cotime-host makes the ring; the hook or `cotime provision NAME` makes a guest's region."};
   }
   if (region.value("open_to_all", false)) {
     return {"region", kWarning, "any user of the host can write it",
@@ -59,74 +68,9 @@ Finding check_region(const json& region) {
   return {"region", kOk, "whole, and of this release"};
 }
 
-Finding check_agent(const json& guest, bool excused) {
-  const std::string status = guest.at("status");
-  if (reporting(guest)) return {"agent", kOk, "reporting"};
-  if (excused) return {"agent", kAffected, "not reporting"};
-  const std::string restart = "In the guest, run `systemctl restart cotime-guest`";
-  if (status == "garbled") {
-    return {"agent", kBroken, "the report is rubbish, so something else writes the region",
-            "Find what else in the guest maps the device, or reboot the guest."};
-  }
-  if (status == "absent") return {"agent", kBroken, "no agent has run", restart + ", and read its log."};
-  return {"agent", kBroken, "silent: dead, hung, or its guest is paused or off",
-          restart + ". If the guest is gone for good, remove its region on the host."};
-}
-
-Finding check_marker(const json& guest) {
-  if (!guest.contains("has_marker")) return unknown("marker");
-  if (guest.at("has_marker") == true) return {"marker", kOk, "a frozen counter will be noticed"};
-  return {
-      "marker", kWarning,
-      "no marker: no vmclock, and never marked, so a pause may pass unnoticed and SYNCED may then be false",
-      "Give the guest a vmclock device, or run `cotime mark NAME` on the host before each resume."};
-}
-
-// `status` is the agent's on a host, and a fresh reading's in a guest.
-Finding check_clock(const json& guest, const std::string& status, bool excused) {
-  if (status == "SYNCED") return {"application", kOk, "reads SYNCED"};
-  const std::string reads = "reads " + status;
-  if (excused || !reporting(guest)) return {"application", kAffected, reads};
-  if (guest.at("needs_new_epoch") == true) {
-    return {"application", kBroken, reads + ": the host's time is of another boot, and far behind",
-            "When its applications can take a step back, run `cotime new-epoch` in the guest."};
-  }
-  constexpr std::int64_t kNoticeableNs = 100'000'000;
-  if (guest.at("slew_left_ns") > kNoticeableNs) {
-    return {"application", kBroken, reads + ": slewing for another " + span_text(guest.at("slew_left_ns")),
-            "Wait, or reboot the guest. The clock never steps."};
-  }
-  if (guest.at("since_last_sample_ns") > kNoticeableNs) {
-    return {"application", kBroken, reads + ": no exchange is usable",
-            "See the discards in `cotime status`. For timeout, give the daemon a core of its own; for "
-            "impossible, lower the declared floors."};
-  }
-  return {"application", kBroken, reads + ": the exchanges do not prove 1 us",
-          "Put the guest's CPUs near the daemon's, use the lane, and declare any fixed delays as floors."};
-}
-
-Finding check_page(const json& guest, bool excused) {
-  if (guest.contains("reading")) return check_clock(guest, guest.at("reading").at("status"), excused);
-  return {
-      "application", excused ? kAffected : kBroken, guest.at("page_problem"),
-      excused ? "" : "Use the libcotime of the agent's release, or restart cotime-guest to renew the page."};
-}
-
-Finding check_chrony(const json& guest, bool excused) {
-  if (!guest.contains("chrony")) return unknown("chrony");
-  const json& feed = guest.at("chrony");
-  const std::string socket = feed.at("socket");
-  const std::string detail = feed.at("detail");
-  if (feed.at("state") == "off") return {"chrony", kOk, "no feed is configured"};
-  if (feed.at("state") == "feeding") return {"chrony", kOk, "fed at " + socket};
-  if (feed.at("state") == "waiting") return {"chrony", excused ? kAffected : kWarning, "not fed: " + detail};
-  return {
-      "chrony", kBroken, fmt::format("cannot send to {}: {}", socket, detail),
-      fmt::format("Run chronyd with `refclock SOCK {}`, and let the agent write to that socket.", socket)};
-}
-
 std::vector<Finding> diagnose_guest(const json& guest) {
-  std::vector<Finding> findings{unknown("reference"), unknown("daemon"), unknown("region")};
+  std::vector<Finding> findings{unseen_without_agent("reference"), unseen_without_agent("daemon"),
+                                unseen_without_agent("region")};
   if (guest.contains("daemon")) {
     const Finding region = check_region(guest.at("region"));
     const Finding silent{"daemon", kBroken, "silent: dead, hung, or not serving this region",
@@ -136,12 +80,15 @@ std::vector<Finding> diagnose_guest(const json& guest) {
   }
   findings.push_back(check_agent(guest, any_broken(findings)));
   findings.push_back(check_marker(guest));
-  findings.push_back(check_page(guest, any_broken(findings)));
+  findings.push_back(check_oscillator(guest));
+  findings.push_back(check_application(guest, any_broken(findings)));
+  findings.push_back(check_dropouts(guest));
+  append(findings, check_host_clock(guest));
   findings.push_back(check_chrony(guest, any_broken(findings)));
   return findings;
 }
 
-// Guests with the same trouble share a finding. A link without trouble gets just one, which names nobody.
+// Guests that fare alike share a finding. If all are sound and alike, it names nobody.
 void add_for_each_guest(std::vector<Finding>& findings, const json& guests,
                         const std::function<Finding(const json&)>& check) {
   std::vector<Finding> distinct;
@@ -149,11 +96,12 @@ void add_for_each_guest(std::vector<Finding>& findings, const json& guests,
     Finding finding = check(guest);
     auto same = std::ranges::find(distinct, finding.detail, &Finding::detail);
     if (same == distinct.end()) same = distinct.insert(same, std::move(finding));
-    if (same->health != kOk) same->guests.push_back(guest.at("name"));
+    same->guests.push_back(guest.at("name"));
   }
-  if (distinct.size() > 1)
-    std::erase_if(distinct, [](const Finding& finding) { return finding.health == kOk; });
-  findings.insert(findings.end(), distinct.begin(), distinct.end());
+  const auto sound = [](const Finding& finding) { return finding.health == kOk; };
+  if (!std::ranges::all_of(distinct, sound)) std::erase_if(distinct, sound);
+  if (distinct.size() == 1 && sound(distinct[0])) distinct[0].guests.clear();
+  append(findings, distinct);
 }
 
 Finding check_served_region(const json& guest, bool daemon_serving) {
@@ -173,11 +121,15 @@ std::vector<Finding> diagnose_host(const json& host) {
                     "Read its log, then run `systemctl restart cotime-host`."};
   std::vector<Finding> findings{check_reference(daemon), check_daemon(daemon, false, silent)};
   Finding ring = check_region(host.at("ring"));
+  if (!host.at("ring").value("exists", true) && daemon.at("pid").is_null())
+    ring = {"region", kAffected, "there is no ring until a daemon has run"};
   if (ring.health == kWarning) ring.detail = "the ring: " + ring.detail;
   const json& guests = host.at("guests");
   if (ring.health != kOk || guests.empty()) findings.push_back(ring);
   if (guests.empty())
-    findings.push_back({"agent", kWarning, "no guest has a region", "Run `cotime provision NAME`."});
+    findings.push_back({"agent", kWarning, "no guest has a region",
+                        "Run `cotime attach NAME` for a VM of libvirt, and start it. For any other guest, "
+                        "run `cotime provision NAME`."});
 
   const bool host_broken = any_broken(findings);
   const auto region = [&](const json& guest) { return check_served_region(guest, daemon.at("serving")); };
@@ -185,38 +137,19 @@ std::vector<Finding> diagnose_host(const json& host) {
   add_for_each_guest(findings, guests,
                      [&](const json& guest) { return check_agent(guest, region(guest).health == kBroken); });
   add_for_each_guest(findings, guests, check_marker);
+  add_for_each_guest(findings, guests, check_oscillator);
   add_for_each_guest(findings, guests, [&](const json& guest) {
-    if (!reporting(guest)) return unknown("application");
-    return check_clock(guest, guest.at("status"), host_broken || region(guest).health == kBroken);
+    return check_application(guest, host_broken || any_broken({region(guest), check_marker(guest)}));
   });
+  add_for_each_guest(findings, guests, check_dropouts);
+  append(findings, check_host_clock(host));
   return findings;
 }
 
 }  // namespace
 
-std::string_view name(Health health) {
-  switch (health) {
-    case kOk:
-      return "ok";
-    case kUnknown:
-      return "unknown";
-    case kWarning:
-      return "warning";
-    case kAffected:
-      return "affected";
-    case kBroken:
-      return "BROKEN";
-  }
-  return "unknown";
-}
-
 std::vector<Finding> diagnose(const json& survey) {
   return survey.at("side") == "host" ? diagnose_host(survey) : diagnose_guest(survey);
-}
-
-std::string summary(const Finding& finding) {
-  if (finding.guests.empty()) return finding.detail;
-  return fmt::format("[{}] {}", fmt::join(finding.guests, " "), finding.detail);
 }
 
 }  // namespace cotime::cli

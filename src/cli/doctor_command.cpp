@@ -16,23 +16,12 @@ struct Arguments {
 
 int examine(const Command& command, Arguments& arguments) {
   const nlohmann::json survey = arguments.subject.survey(command);
-  nlohmann::json links = nlohmann::json::array();
-  std::vector<Row> rows;
-  bool ok = true;
-  for (const Finding& finding : diagnose(survey)) {
-    ok = ok && finding.health != Health::kBroken;
-    links.push_back({{"link", finding.link},
-                     {"health", name(finding.health)},
-                     {"detail", finding.detail},
-                     {"fix", finding.fix},
-                     {"guests", finding.guests}});
-    rows.push_back({finding.link, std::string(name(finding.health)), summary(finding)});
-    if (!finding.fix.empty()) rows.push_back({"", "", "Fix: " + finding.fix});
-  }
+  const std::vector<Finding> findings = diagnose(survey);
+  const bool ok = !any_broken(findings);
   if (arguments.json) {
-    print_json({{"side", survey.at("side")}, {"ok", ok}, {"links", links}});
+    print_json({{"side", survey.at("side")}, {"ok", ok}, {"links", describe(findings)}});
   } else {
-    fmt::print("{}", table(rows));
+    fmt::print("{}", findings_text(findings));
   }
   return ok ? kExitFine : kExitCheckFailed;
 }

@@ -1,106 +1,116 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <map>
+#include <chrono>
 
 #include "base/default_paths.h"
 #include "base/errors.h"
-#include "base/time.h"
 #include "cli/commands.h"
+#include "cli/guest_events.h"
+#include "cli/host_events.h"
+#include "cli/survey.h"
 #include "cli/text.h"
 #include "control/control.h"
 #include "monitor/event_files.h"
+#include "monitor/incident.h"
+#include "monitor/snapshot.h"
 
 namespace cotime::cli {
 namespace {
 
+namespace fs = std::filesystem;
 using nlohmann::json;
 
 struct Arguments {
-  std::filesystem::path clock;
-  std::filesystem::path state;
+  Subject subject;
+  fs::path state;
+  std::string guest;
+  std::string since;
+  std::string until;
+  std::string at;
   std::int64_t last = 20;
   bool exchanges = false;
   bool json = false;
 };
 
-std::string explanation(const std::string& cause) {
-  const std::map<std::string, std::string> explanations{
-      {"agent_started", "an agent started"},
-      {"clock_set", "the first exchanges set the clock"},
-      {"bound_proved", "the bound is within 1 us again"},
-      {"marker", "the hypervisor marked a frozen or jumped counter"},
-      {"unmarked_pause", "the host's time revealed a pause that nobody marked"},
-      {"counter_went_back", "the counter went back"},
-      {"reference_broke", "the host's reference stepped, failed or changed"},
-      {"host_behind", "the host's time is of another boot and far behind; waiting for `cotime new-epoch`"},
-      {"new_epoch", "a new epoch began"},
-      {"contradiction", "new exchanges contradicted old ones, so an assumption was false"},
-      {"agent_held_up", "the agent, or its whole guest, did not run for too long"},
-      {"unseen", "it happened in rounds that the log fell too far behind to see"},
-      {"daemon_silent", "the daemon did not answer"},
-      {"no_clean_sample", "the exchanges were too slow to prove 1 us"}};
-  const auto known = explanations.find(cause);
-  return known == explanations.end() ? cause : cause + ": " + known->second;
-}
-
-std::string exchanges_text(const json& exchanges) {
-  std::vector<Row> rows{{"  ", "PATH", "HOST TIME", "ROUND TRIP", "RESIDENCE TO HOST", "TO GUEST"}};
-  for (const json& exchange : exchanges) {
-    const auto field = [&](const char* key) { return exchange.at(key).get<std::int64_t>(); };
-    const Int128 round_trip = Int128{field("t2")} - field("t3") - field("t1") + field("t4") -
-                              field("residence_to_host_ns") - field("residence_to_guest_ns");
-    rows.push_back({"", exchange.at("path"), seconds_text(field("t4")),
-                    span_text(static_cast<std::int64_t>(round_trip)),
-                    span_text(field("residence_to_host_ns")), span_text(field("residence_to_guest_ns"))});
+Period period_of(const Command& command, const Arguments& arguments) {
+  constexpr Nanos kAround = std::chrono::minutes{5};
+  const Nanos now = monitor::utc_now();
+  Period period;
+  if (command.given("--at")) {
+    const Nanos moment = parse_moment(arguments.at, now);
+    period = {moment - kAround, moment + kAround};
   }
-  return table(rows);
+  if (command.given("--since")) period.since = parse_moment(arguments.since, now);
+  if (command.given("--until")) period.until = parse_moment(arguments.until, now);
+  if (period.since > period.until)
+    throw BadInput(fmt::format("the period would start at {}, after its end at {}",
+                               utc_text(period.since.count(), 0), utc_text(period.until.count(), 0)));
+  return period;
 }
 
-std::string event_text(const json& event, bool with_exchanges) {
-  constexpr std::size_t kToTheSecond = 19;
-  const json& from = event.at("from");
-  std::string text = fmt::format(
-      "{}Z  {:>20}  {:>8} -> {:8}  {}{}\n", utc_text(event.at("logged_utc_ns")).substr(0, kToTheSecond),
-      seconds_text(event.at("time_ns")), from.is_null() ? "" : from.get<std::string>(),
-      event.at("to").get<std::string>(), explanation(event.at("cause")),
-      event.contains("lost") ? " (this agent has lost " + event.at("lost").dump() + " events to its disk)"
-                             : "");
-  if (with_exchanges && !event.at("exchanges").empty()) text += exchanges_text(event.at("exchanges"));
-  return text;
+// A question about a period gets the whole answer.
+std::size_t most_events(const Command& command, const Arguments& arguments) {
+  if (arguments.last < 0) throw BadInput("--last must not be negative");
+  const bool whole_period = !command.given("--last") && (command.given("--at") || command.given("--since"));
+  return arguments.last == 0 || whole_period ? SIZE_MAX : static_cast<std::size_t>(arguments.last);
 }
 
-std::filesystem::path state_folder(const Arguments& arguments) {
-  if (!arguments.state.empty()) {
-    if (!std::filesystem::is_directory(arguments.state))
-      throw BadInput(arguments.state.string() + " is not a folder");
-    return arguments.state;
-  }
+fs::path agents_state(const fs::path& clock) {
   try {
-    return control::call(arguments.clock, {{"command", "status"}}).at("state_folder").get<std::string>();
+    return control::call(clock, {{"command", "state-folder"}}).get<std::string>();
   } catch (const control::Unreachable& error) {
-    if (arguments.clock == kDefaultClockPage && std::filesystem::is_directory(kDefaultGuestState))
-      return kDefaultGuestState;
+    if (clock == kDefaultClockPage && fs::is_directory(kDefaultGuestState)) return kDefaultGuestState;
     throw std::runtime_error(std::string(error.what()) + "; name its state folder with --state");
   }
 }
 
-int show_events(const Arguments& arguments) {
-  if (arguments.last < 0) throw BadInput("--last must not be negative");
-  std::vector<json> events = monitor::read_events(state_folder(arguments));
-  if (arguments.last > 0 && arguments.last < std::ssize(events))
-    events.erase(events.begin(), events.end() - arguments.last);
+void show_guests_log(const Arguments& arguments, const Period& period, std::size_t most) {
+  if (!arguments.guest.empty())
+    throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
+  std::vector<json> events = monitor::read_events(
+      arguments.state.empty() ? agents_state(arguments.subject.clock()) : arguments.state);
+  std::erase_if(events, [&](const json& event) {
+    const json logged = event.value("logged_utc_ns", json());
+    return logged.is_number() && (logged < period.since.count() || logged > period.until.count());
+  });
+  if (most < events.size()) events.erase(events.begin(), events.end() - static_cast<std::ptrdiff_t>(most));
 
-  if (arguments.json) {
-    print_json(events);
-    return kExitFine;
-  }
+  if (arguments.json) return print_json(events);
   for (const json& event : events) {
     try {
-      fmt::print("{}", event_text(event, arguments.exchanges));
+      fmt::print("{}", guest_event_text(event, arguments.exchanges));
     } catch (const json::exception&) {
       fmt::print("(a damaged event)\n");
     }
+  }
+}
+
+void show_hosts_log(const Command& command, const Arguments& arguments, const Period& period,
+                    std::size_t most) {
+  if (arguments.exchanges)
+    throw BadInput("the exchanges are in the guest's own log; run `cotime events --exchanges` there");
+  const fs::path regions =
+      arguments.state.empty() || command.given("--regions") ? arguments.subject.regions() : "";
+  fs::path logs = monitor::logs_folder(arguments.state.empty() ? regions : arguments.state);
+  // The daemon's link to its logs goes with the regions, at a reboot.
+  if (!fs::exists(logs) && arguments.state.empty() && !command.given("--regions"))
+    logs = monitor::logs_folder(kDefaultHostState);
+  const std::vector<json> events = host_events(logs, regions, arguments.guest, period, most);
+  if (arguments.json) return print_json(events);
+  fmt::print("{}", host_events_text(events));
+}
+
+int show_events(const Command& command, const Arguments& arguments) {
+  const Period period = period_of(command, arguments);
+  const std::size_t most = most_events(command, arguments);
+  if (!arguments.state.empty() && !fs::is_directory(arguments.state))
+    throw BadInput(arguments.state.string() + " is not a folder");
+  if (arguments.state.empty() ? arguments.subject.is_host(command)
+                              : fs::is_directory(monitor::logs_folder(arguments.state))) {
+    show_hosts_log(command, arguments, period, most);
+  } else {
+    show_guests_log(arguments, period, most);
   }
   return kExitFine;
 }
@@ -108,14 +118,20 @@ int show_events(const Arguments& arguments) {
 }  // namespace
 
 void add_events_command(Command& tool) {
-  Command command = tool.subcommand("events", "List the guest's changes of status, each with its cause");
+  Command command =
+      tool.subcommand("events", "On a host, list its guests' dropouts; in a guest, its changes of status");
   auto& arguments = command.arguments<Arguments>();
-  command.clock(arguments.clock)
-      .option("--state", arguments.state, "The agent's state folder; by default the agent is asked")
+  arguments.subject.declare(command);
+  command.option("guest,--guest", arguments.guest, "On a host, only this guest")
+      .option("--at", arguments.at,
+              "Only within five minutes of this time, such as 03:12 (UTC) or 03:12+01:00")
+      .option("--since", arguments.since, "Only from this time, or from this long ago, such as 90m")
+      .option("--until", arguments.until, "Only up to this time")
+      .option("--state", arguments.state, "The daemon's or agent's state folder, if it cannot be asked")
       .option("--last", arguments.last, "How many events to show, or 0 for all")
-      .flag("--exchanges", arguments.exchanges, "Also show the exchanges that led up to each")
+      .flag("--exchanges", arguments.exchanges, "In a guest, also show the exchanges that led up to each")
       .json(arguments.json)
-      .runs([&arguments] { return show_events(arguments); });
+      .runs([command, &arguments] { return show_events(command, arguments); });
 }
 
 }  // namespace cotime::cli

@@ -18,9 +18,15 @@ int show_now(const Arguments& arguments) {
   if (arguments.json) {
     print_json(reading);
   } else {
-    fmt::print("{} s +/- {}  {}{}\n", seconds_text(reading.at("time_ns")), span_text(reading.at("error_ns")),
-               reading.at("status").get<std::string>(),
-               reading.contains("utc_ns") ? "  " + utc_text(reading.at("utc_ns")) : "");
+    fmt::print("{} s +/- {}  {}", seconds_text(reading.at("time_ns")), span_text(reading.at("error_ns")),
+               reading.at("status").get<std::string>());
+    if (reading.contains("utc_ns")) {
+      fmt::print("  {} +/- {}  {}", utc_text(reading.at("utc_ns")), span_text(reading.at("utc_error_ns")),
+                 reading.at("utc_status").get<std::string>());
+    }
+    if (reading.contains("host_clock"))
+      fmt::print("  (host's clock {})", host_clock_text(reading.at("host_clock")));
+    fmt::print("\n");
   }
   return kExitFine;
 }

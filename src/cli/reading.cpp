@@ -1,11 +1,12 @@
 #include "cli/reading.h"
 
 #include <cotime.h>
+#include <fmt/format.h>
 
 #include <memory>
 
 #include "base/errors.h"
-#include "monitor/snapshot.h"
+#include "monitor/describe.h"
 
 namespace cotime::cli {
 
@@ -24,9 +25,15 @@ nlohmann::json take_reading(const std::filesystem::path& page) {
                          {"status", name(static_cast<monitor::State>(now.status))},
                          {"disruptions", now.disruptions},
                          {"epoch", now.epoch}};
-  if (now.status == COTIME_UNSYNCED) return reading;
-  if (cotime_reading utc{}; cotime_to_utc(clock.get(), &now, &utc) == 0) reading["utc_ns"] = utc.time_ns;
-  if (cotime_reading tai{}; cotime_to_tai(clock.get(), &now, &tai) == 0) reading["tai_ns"] = tai.time_ns;
+  if (cotime_standing standing{}; cotime_host_standing(clock.get(), &standing) == 0)
+    reading["host_clock"] = monitor::describe(standing);
+  for (const auto& [scale, translate] : {std::pair{"utc", &cotime_to_utc}, std::pair{"tai", &cotime_to_tai}}) {
+    cotime_reading translated{};
+    if (translate(clock.get(), &now, &translated) != 0) continue;
+    reading[fmt::format("{}_ns", scale)] = translated.time_ns;
+    reading[fmt::format("{}_error_ns", scale)] = translated.error_ns;
+    reading[fmt::format("{}_status", scale)] = name(static_cast<monitor::State>(translated.status));
+  }
   return reading;
 }
 

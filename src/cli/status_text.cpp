@@ -26,6 +26,10 @@ std::string ppm(const json& facts) {
              : "-";
 }
 
+std::string margin(const json& guest) {
+  return guest.value("synced", false) ? span(guest, "holdover_margin_ns") : "-";
+}
+
 std::string host_text(const json& host) {
   const json& daemon = host.at("daemon");
   const json& guests = host.at("guests");
@@ -36,22 +40,27 @@ std::string host_text(const json& host) {
           ? "not running"
           : fmt::format("{} (pid {})", daemon.at("serving") == true ? "serving" : "silent",
                         daemon.at("pid").dump());
-  std::vector<Row> rows{
-      {"GUEST", "STATUS", "BOUND", "WIDEST", "DROPOUTS", "OUTSIDE", "FREQUENCY", "ASYMMETRY", "DISCARDS"}};
+  std::vector<Row> rows{{"GUEST", "STATUS", "BOUND", "WIDEST", "DROPOUTS", "OUTSIDE", "FREQUENCY",
+                         "ASYMMETRY", "ROUND TRIP", "MARGIN", "DISCARDS"}};
   for (const json& guest : guests) {
     rows.push_back({guest.at("name"), guest.at("status"), span(guest, "error_ns"),
                     span(guest, "widest_recent_error_ns"), count(guest, "dropouts"),
                     span(guest, "outside_synced_ns"), ppm(guest), span(guest, "asymmetry_ns"),
+                    span(guest, "round_trip_ns"), margin(guest),
                     guest.contains("discards") ? counts_text(guest.at("discards")) : "-"});
   }
-  return fmt::format("daemon {}, reference {}, {} of {} guests SYNCED\n\n{}", state,
-                     daemon.at("reference").get<std::string>(), synced, guests.size(), table(rows));
+  return fmt::format(
+      "daemon {}, reference {}, {} of {} guests SYNCED\n\n{}{}", state,
+      daemon.at("reference").get<std::string>(), synced, guests.size(), table(rows),
+      host.contains("host_clock") ? "\nsystem clock " + host_clock_text(host.at("host_clock")) + "\n" : "");
 }
 
 void add_measurements(std::vector<Row>& rows, const json& guest) {
   const json& bound = guest.at("frequency_bound_ppb");
   const std::int64_t slew = guest.at("slew_left_ns");
   rows.push_back({"widest recent bound", span(guest, "widest_recent_error_ns")});
+  rows.push_back({"oscillator", guest.at("oscillator")});
+  rows.push_back({"round trip", span(guest, "round_trip_ns")});
   rows.push_back({"slew", slew == 0 ? "none" : "ends in " + span_text(slew)});
   rows.push_back(
       {"frequency",
@@ -77,11 +86,15 @@ std::string guest_text(const json& guest) {
                     fmt::format("{} s +/- {}, {}", seconds_text(reading.at("time_ns")),
                                 span(reading, "error_ns"), reading.at("status").get<std::string>())});
     rows.push_back({"epoch", count(reading, "epoch")});
+    rows.push_back({"holdover margin", margin(guest)});
   }
+  if (guest.contains("host_clock"))
+    rows.push_back({"host's system clock", host_clock_text(guest.at("host_clock"))});
   if (guest.contains("error_ns")) add_measurements(rows, guest);
   if (guest.contains("dropouts")) {
     rows.push_back(
         {"dropouts", count(guest, "dropouts") + ", " + span(guest, "outside_synced_ns") + " in all"});
+    rows.push_back({"their causes", counts_text(guest.at("dropouts_by_cause"))});
     rows.push_back({"disruptions", count(guest, "disruptions")});
     rows.push_back({"contradictions", count(guest, "contradictions")});
     rows.push_back({"discards", counts_text(guest.at("discards"))});

@@ -7,6 +7,7 @@
 #include "base/default_paths.h"
 #include "base/errors.h"
 #include "cli/reading.h"
+#include "clock/translator.h"
 #include "control/control.h"
 #include "monitor/describe.h"
 #include "platform/owner_lock.h"
@@ -22,6 +23,7 @@ using transport::GuestRegion;
 template <class Region>
 std::optional<platform::Mapping> try_mapping(const fs::path& path, json& facts) {
   facts["path"] = path.string();
+  facts["exists"] = fs::exists(path);
   try {
     auto mapping = transport::map_region<Region>(path, platform::Access::kRead);
     facts["open_to_all"] = (fs::status(path).permissions() & fs::perms::others_write) != fs::perms::none;
@@ -45,6 +47,34 @@ std::string reference_state(const std::vector<platform::Mapping>& mappings) {
   return most == votes.end() ? "unknown" : std::string(monitor::name(most->first));
 }
 
+// A guest can write over its own copy, so the one with the median offset stands for all.
+std::optional<cotime_standing> host_clock(const std::vector<platform::Mapping>& mappings) {
+  std::vector<std::pair<Nanos, cotime_standing>> copies;
+  for (const platform::Mapping& mapping : mappings) {
+    const auto& region = mapping.as<GuestRegion>();
+    const auto translation = region.translations.latest();
+    const auto now = monitor::reference_now(region);
+    if (translation && now)
+      copies.emplace_back(translation->segment.offset, clock::standing_at(*translation, *now));
+  }
+  if (copies.empty()) return std::nullopt;
+  std::ranges::sort(copies, {}, [](const auto& copy) { return copy.first; });
+  return copies[copies.size() / 2].second;
+}
+
+// The agent speaks of the page that it writes, and the reading of the one that applications find.
+void defer_to_reading(json& guest) {
+  const json reading = guest.value("reading", json{{"status", "unusable"}});
+  guest["synced"] = reading.at("status") == "SYNCED";
+  guest["holdover_margin_ns"] =
+      reading.value("holdover_margin_ns", guest.value("holdover_margin_ns", std::int64_t{0}));
+  if (reading.contains("host_clock")) guest["host_clock"] = reading.at("host_clock");
+  if (!guest.contains("error_ns") || guest.at("synced") == true) return;
+  guest["status"] = reading.at("status");
+  guest["error_ns"] = reading.value("error_ns", kUnbounded.count());
+  guest["holdover_margin_ns"] = 0;
+}
+
 }  // namespace
 
 json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
@@ -57,7 +87,7 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   std::vector<std::size_t> rows;  // Of each mapping's guest.
   std::vector<monitor::Probe> probes;
   for (const std::string& name : names) {
-    guests.push_back({{"name", name}, {"status", "unusable"}});
+    guests.push_back({{"name", name}, {"status", "unusable"}, {"synced", false}});
     auto mapping = try_mapping<GuestRegion>(transport::guest_path(regions, name), guests.back()["region"]);
     if (!mapping) continue;
     probes.push_back(monitor::agent_probe(name, mapping->as<GuestRegion>()));
@@ -70,11 +100,15 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   bool serving = mappings.empty();  // With nobody to serve, a daemon that runs is all that can be asked.
   for (std::size_t i = 0; i < mappings.size(); ++i) {
     json& guest = guests[rows[i]];
-    guest.update(monitor::describe(monitor::snapshot_of(mappings[i].as<GuestRegion>(), alive[2 * i])));
+    const auto& region = mappings[i].as<GuestRegion>();
+    guest.update(
+        monitor::describe(monitor::snapshot_of(region, alive[2 * i], monitor::reference_now(region))));
     guest["served"] = static_cast<bool>(alive[2 * i + 1]);
     serving = serving || alive[2 * i + 1];
   }
-  const auto pid = platform::owner_of(transport::daemon_lock_path(regions));
+  if (const auto standing = host_clock(mappings)) host["host_clock"] = monitor::describe(*standing);
+  const fs::path lock = transport::daemon_lock_path(regions);
+  const auto pid = fs::exists(lock) ? platform::owner_of(lock) : std::nullopt;
   host["daemon"] = {{"pid", pid ? json(*pid) : json()},
                     {"serving", pid && serving},
                     {"reference", pid && serving ? reference_state(mappings) : "unknown"}};
@@ -95,16 +129,19 @@ json survey_guest(const fs::path& clock) {
   } catch (const std::runtime_error& error) {
     guest["page_problem"] = error.what();
   }
+  defer_to_reading(guest);
   return guest;
 }
 
-json Subject::survey(const Command& command) {
+bool Subject::is_host(const Command& command) const {
   if (command.given("--regions") && command.given("--clock"))
     throw BadInput("give --regions for a host or --clock for a guest, not both");
   const bool clock_chosen = command.given("--clock") || clock_ != kDefaultClockPage;
-  const bool host =
-      command.given("--regions") || (!clock_chosen && !fs::exists(clock_) && fs::exists(regions_));
-  return host ? survey_host(regions_, heartbeats_) : survey_guest(clock_);
+  return command.given("--regions") || (!clock_chosen && !fs::exists(clock_) && fs::exists(regions_));
+}
+
+json Subject::survey(const Command& command) {
+  return is_host(command) ? survey_host(regions_, heartbeats_) : survey_guest(clock_);
 }
 
 }  // namespace cotime::cli

@@ -22,6 +22,10 @@ class Subject {
  public:
   void declare(Command& command) { command.regions(regions_).clock(clock_); }
 
+  [[nodiscard]] bool is_host(const Command& command) const;
+  [[nodiscard]] const std::filesystem::path& regions() const { return regions_; }
+  [[nodiscard]] const std::filesystem::path& clock() const { return clock_; }
+
   [[nodiscard]] nlohmann::json survey(const Command& command);
 
  private:

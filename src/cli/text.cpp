@@ -32,10 +32,33 @@ std::string seconds_text(std::int64_t nanoseconds) {
   return fmt::format("{}{}.{:09}", nanoseconds < 0 ? "-" : "", std::abs(whole), std::abs(part));
 }
 
-std::string utc_text(std::int64_t nanoseconds_since_1970) {
-  const Nanos time{nanoseconds_since_1970};
-  const auto whole = std::chrono::floor<std::chrono::seconds>(time);
-  return fmt::format("{:%FT%T}.{:09}Z", fmt::gmtime(whole.count()), (time - whole).count());
+std::string utc_text(std::int64_t nanoseconds_since_1970, std::size_t decimals) {
+  auto [whole, part] = std::lldiv(nanoseconds_since_1970, std::nano::den);
+  if (part < 0) {
+    --whole;
+    part += std::nano::den;
+  }
+  return fmt::format("{:%FT%T}{}Z", fmt::gmtime(whole),
+                     fmt::format(".{:09}", part).substr(0, decimals == 0 ? 0 : decimals + 1));
+}
+
+std::string host_clock_text(const nlohmann::json& clock) {
+  std::vector<std::string> parts{
+      clock.at("synchronized") == true ? "synchronized within " + span_text(clock.at("max_error_ns"))
+                                       : "not synchronized",
+      clock.at("tai_offset_s") == 0 ? "TAI offset unset"
+                                    : "TAI offset " + clock.at("tai_offset_s").dump() + " s"};
+  if (clock.at("leap") != 0) parts.push_back(leap_text(clock));
+  parts.push_back(clock.at("limit") == "none"
+                      ? "no steering_limit_ppm"
+                      : fmt::format("steering_limit_ppm {:g} {}", clock.value("steering_limit_ppm", 0.0),
+                                    clock.at("limit") == "in_force" ? "kept" : "broken"));
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+std::string leap_text(const nlohmann::json& clock) {
+  return fmt::format("a leap second is {} at {}", clock.at("leap") > 0 ? "inserted" : "deleted",
+                     utc_text(clock.at("leap_at_ns"), 0));
 }
 
 std::string counts_text(const nlohmann::json& counts) {

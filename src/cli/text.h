@@ -14,11 +14,15 @@ namespace cotime::cli {
 // Every digit, such as "86400.000000125".
 [[nodiscard]] std::string seconds_text(std::int64_t nanoseconds);
 
-// Such as "2027-01-05T12:00:00.000000125Z".
-[[nodiscard]] std::string utc_text(std::int64_t nanoseconds_since_1970);
+// Such as "2027-01-05T12:00:00.000000125Z", cut to that many decimals.
+[[nodiscard]] std::string utc_text(std::int64_t nanoseconds_since_1970, std::size_t decimals = 9);
 
 // The counts that are not zero, such as "stalled 12, timeout 3", or "none".
 [[nodiscard]] std::string counts_text(const nlohmann::json& counts);
+
+// Both take a survey's "host_clock". The first says how that stands, on one line.
+[[nodiscard]] std::string host_clock_text(const nlohmann::json& clock);
+[[nodiscard]] std::string leap_text(const nlohmann::json& clock);
 
 using Row = std::vector<std::string>;
 

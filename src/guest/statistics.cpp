@@ -1,5 +1,7 @@
 #include "guest/statistics.h"
 
+#include <algorithm>
+#include <functional>
 #include <utility>
 
 namespace cotime::guest {
@@ -38,6 +40,7 @@ Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::Gues
       earlier_contradictions_(report_.sync.contradictions),
       published_(course),
       ever_synced_(course.ceiling == Status::kSynced || report_.dropouts > 0),
+      discards_before_(report_.discards),
       widest_before_(report_.widest_recent_error) {
   report_.agent_id = agent_id;
 }
@@ -81,6 +84,7 @@ void Statistics::count_round(const clock::Course& before, const clock::Course& n
   first_round_ = false;
   unanswered_rounds_ = quickest_in_round_ == kUnbounded ? unanswered_rounds_ + 1 : 0;
 
+  note_discards();
   ++report_.rounds;
   report_.time = fresh.time;
   report_.status = static_cast<std::int64_t>(fresh.status);
@@ -110,6 +114,8 @@ Cause Statistics::cause_of_dropout(const records::SyncReport& diagnostics, const
   if (diagnostics.needs_new_epoch != 0) return Cause::kHostBehind;
   if (diagnostics.contradictions + earlier_contradictions_ > report_.sync.contradictions)
     return Cause::kContradiction;
+  if (!is_vouched(report_.vouching.pauses) && report_.vouching.pauses != records::PauseVouching::kNoDaemon)
+    return Cause::kUnvouched;
   if (first_round_) return Cause::kAgentDown;
   // One round without an answer, or one that is late by less than a period, is everyday luck.
   if (unanswered_rounds_ > 1) return Cause::kDaemonSilent;
@@ -129,6 +135,14 @@ void Statistics::end_dropout(HostTime ended) {
 
 void Statistics::follow_epoch(Nanos step) {
   for (records::Dropout& dropout : report_.history.recent) dropout.began += step;
+}
+
+void Statistics::note_discards() {
+  ptp::DiscardCounts in_round{};
+  std::ranges::transform(report_.discards, discards_before_, in_round.begin(), std::minus{});
+  discards_before_ = report_.discards;
+  const auto* most = std::ranges::max_element(in_round);
+  report_.main_discard = *most == 0 ? 0 : static_cast<std::uint64_t>(most - in_round.data()) + 1;
 }
 
 void Statistics::note_error(Nanos error, Nanos elapsed) {

@@ -46,6 +46,7 @@ class Statistics {
   void begin_dropout(records::Cause cause, HostTime began);
   void end_dropout(HostTime ended);
   void follow_epoch(Nanos step);
+  void note_discards();
   void note_error(Nanos error, Nanos elapsed);
 
   records::GuestReport report_;
@@ -56,6 +57,7 @@ class Statistics {
   std::optional<RawTime> last_sample_;
   Nanos quickest_in_round_ = kUnbounded;
   std::uint64_t unanswered_rounds_ = 0;  // In a row, before this one.
+  ptp::DiscardCounts discards_before_;
   Nanos bucket_age_{};
   Nanos widest_in_bucket_{};
   Nanos widest_before_{};

@@ -25,6 +25,10 @@ json describe_region(const platform::Mapping& mapping) {
   return region;
 }
 
+json state_folder(const ServiceContext& context) {
+  return std::filesystem::absolute(context.options.state).string();
+}
+
 // This thread may run while the timing thread is stuck, so it judges the agent as an outsider would.
 json status_of(const ServiceContext& context) {
   const auto mapping = context.region();
@@ -35,7 +39,7 @@ json status_of(const ServiceContext& context) {
 
   json status = monitor::describe(monitor::snapshot_of(region, alive[0]));
   status["pid"] = ::getpid();
-  status["state_folder"] = std::filesystem::absolute(context.options.state).string();
+  status["state_folder"] = state_folder(context);
   status["region"] = describe_region(*mapping);
   status["daemon"] = {{"serving", static_cast<bool>(alive[1])},
                       {"reference", host && alive[1] ? monitor::name(host->reference) : "unknown"}};
@@ -46,8 +50,13 @@ class StatusService final : public Service {
  public:
   explicit StatusService(const ServiceContext& context) : control_(context.control) {
     control_.add("status", [&context](const json&) { return status_of(context); }, control::Allow::kAnyone);
+    control_.add(
+        "state-folder", [&context](const json&) { return state_folder(context); }, control::Allow::kAnyone);
   }
-  ~StatusService() override { control_.remove("status"); }
+  ~StatusService() override {
+    control_.remove("status");
+    control_.remove("state-folder");
+  }
 
  private:
   control::Server& control_;

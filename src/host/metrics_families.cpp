@@ -5,6 +5,7 @@
 #include <limits>
 #include <string_view>
 
+#include "monitor/describe.h"
 #include "ptp/sample.h"
 
 namespace cotime::host {
@@ -54,8 +55,10 @@ void add_daemon(Families& out, const Options& options, const DaemonReport& daemo
           {{"version", COTIME_VERSION},
            {"reference", options.reference},
            {"mode", options.mode == Mode::kPoll ? "poll" : "windows"}});
-  out.add("cotime_host_reference_state", "0 fine, 1 unreadable, 2 stepped, 3 steered beyond its limit.",
-          static_cast<std::uint64_t>(daemon.reference));
+  out.add(
+      "cotime_host_reference_state",
+      "0 fine, 1 unreadable, 2 stepped, 3 oversteered, 4 TSC withdrawn, 5 clock source changed, 6 suspended.",
+      static_cast<std::uint64_t>(daemon.reference));
   out.add("cotime_host_reference_alarms_total", "Times that the reference broke.", daemon.reference_alarms);
   for (const Path path : kPaths) {
     out.add("cotime_host_requests_total", "Time requests answered.", daemon.requests[path],
@@ -71,6 +74,12 @@ void add_daemon(Families& out, const Options& options, const DaemonReport& daemo
 void add_counts(Families& out, const records::GuestReport& report) {
   out.add("cotime_guest_rounds_total", "Sync rounds.", report.rounds);
   out.add("cotime_guest_dropouts_total", "Times that the guest left SYNCED, for any cause.", report.dropouts);
+  for (std::size_t i = 0; i < records::kCauseNames.size(); ++i) {
+    out.add("cotime_guest_dropouts_by_cause_total", "The same, by cause. Only marker is planned.",
+            report.history.by_cause[i], {{"cause", std::string(records::kCauseNames[i])}});
+  }
+  out.add("cotime_guest_wrong_stretches_total", "Stretches of readings that were later found wrong.",
+          report.wrong.count);
   out.add("cotime_guest_outside_synced_seconds_total", "Time outside SYNCED since the first SYNCED.",
           report.outside_synced);
   out.add("cotime_guest_disruptions_total", "Times that the counter froze or jumped.", report.disruptions);
@@ -98,6 +107,17 @@ void add_measurements(Families& out, const records::GuestReport& report) {
   out.add("cotime_guest_widest_recent_error_bound_seconds",
           "The widest bound that a reader could have got in the last 30 to 60 s.",
           report.widest_recent_error);
+  out.add("cotime_guest_round_trip_seconds", "The least of the last answered round, less the residence.",
+          report.round_trip);
+  out.add("cotime_guest_since_last_exchange_seconds", "How long no exchange has completed.",
+          report.since_last_sample);
+  out.add("cotime_guest_oscillator", "What the bound rests on: 0 own, 1 shared, 2 shared but refuted.",
+          static_cast<std::uint64_t>(report.sync.oscillator));
+  for (const auto& [setting, value] : monitor::widened_settings(report.sync)) {
+    if (value > 0)
+      out.add("cotime_guest_envelope_widened", "What a setting that was seen to fail has been widened to.",
+              value, {{"setting", std::string(setting)}});
+  }
   out.add("cotime_guest_asymmetry_seconds", "Learned: half of the delay to the guest less that to the host.",
           Nanos{report.sync.calibration.asymmetry_ns});
   out.add("cotime_guest_frequency_error_ratio", "How fast the guest's counter runs against the reference.",
@@ -118,9 +138,13 @@ std::vector<prometheus::MetricFamily> metric_families(const Options& options, co
     out.label_all({{"guest", name}});
     out.add("cotime_guest_status", "2 SYNCED, 1 HOLDOVER, 0 UNSYNCED, -1 stale, -2 garbled, -3 absent.",
             static_cast<int>(snapshot.state));
+    out.add("cotime_guest_holdover_margin_seconds",
+            "How much longer applications read SYNCED with no more help; 0 if they do not.",
+            snapshot.holdover_margin);
     if (!snapshot.report) continue;
-    out.add("cotime_guest_has_marker", "1 if the guest has a vmclock or has been marked.",
-            snapshot.has_marker);
+    out.add("cotime_guest_marked", "1 from a marker until the agent has run again.", snapshot.marked);
+    out.add("cotime_guest_has_marker", "1 if somebody vouches that its pauses are marked.",
+            is_vouched(snapshot.report->vouching.pauses));
     add_counts(out, *snapshot.report);
     if (snapshot.current()) add_measurements(out, *snapshot.report);
   }

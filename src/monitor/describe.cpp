@@ -1,5 +1,6 @@
 #include "monitor/describe.h"
 
+#include <cmath>
 #include <string>
 
 namespace cotime::monitor {
@@ -8,13 +9,36 @@ using nlohmann::json;
 
 namespace {
 
+template <class Cause, std::size_t kSize>
+std::string_view name_in(const std::array<std::string_view, kSize>& names, Cause cause) {
+  return static_cast<std::size_t>(cause) < kSize ? names[static_cast<std::size_t>(cause)] : "unknown";
+}
+
 json counts(const records::GuestReport& report) {
+  json by_cause;
+  for (std::size_t i = 0; i < records::kCauseNames.size(); ++i)
+    by_cause[std::string(records::kCauseNames[i])] = report.history.by_cause[i];
   return {{"rounds", report.rounds},
           {"dropouts", report.dropouts},
+          {"dropouts_by_cause", by_cause},
+          {"wrong_stretches", report.wrong.count},
           {"outside_synced_ns", report.outside_synced.count()},
           {"disruptions", report.disruptions},
           {"contradictions", report.sync.contradictions},
           {"discards", describe(report.discards)}};
+}
+
+json assumptions(const records::GuestReport& report) {
+  json widened = json::object();
+  for (const auto& [setting, value] : widened_settings(report.sync)) {
+    if (value > 0 && std::isfinite(value)) widened[std::string(setting)] = value;
+  }
+  return {{"has_marker", is_vouched(report.vouching.pauses)},
+          {"pauses_vouched_by", monitor::name(report.vouching.pauses)},
+          {"oscillator", monitor::name(report.sync.oscillator)},
+          {"oscillator_vouched_by", monitor::name(report.vouching.oscillator)},
+          {"floors_dropped", report.sync.floors_dropped != 0},
+          {"widened", widened}};
 }
 
 json path_measurements(const records::PathReport& path, const records::PathDelays& delays) {
@@ -32,29 +56,83 @@ json measurements(const records::GuestReport& report) {
   json paths;
   for (const Path path : kPaths)
     paths[std::string(name(path))] = path_measurements(report.paths[path], report.sync.delays[path]);
-  return {{"time_ns", ns(report.time)},
-          {"error_ns", report.error.count()},
-          {"widest_recent_error_ns", report.widest_recent_error.count()},
-          {"epoch", report.epoch},
-          {"period_ns", report.period.count()},
-          {"since_last_sample_ns", report.since_last_sample.count()},
-          {"frequency_ppb", report.sync.calibration.frequency_ppb},
-          {"frequency_bound_ppb", report.sync.frequency_bound_ppb},
-          {"asymmetry_ns", report.sync.calibration.asymmetry_ns},
-          {"slew_left_ns", report.sync.slew_left.count()},
-          {"needs_new_epoch", report.sync.needs_new_epoch != 0},
-          {"paths", paths}};
+  json facts{{"time_ns", ns(report.time)},
+             {"error_ns", report.error.count()},
+             {"widest_recent_error_ns", report.widest_recent_error.count()},
+             {"epoch", report.epoch},
+             {"period_ns", report.period.count()},
+             {"since_last_sample_ns", report.since_last_sample.count()},
+             {"round_trip_ns", report.round_trip.count()},
+             {"frequency_ppb", report.sync.calibration.frequency_ppb},
+             {"frequency_bound_ppb", report.sync.frequency_bound_ppb},
+             {"asymmetry_ns", report.sync.calibration.asymmetry_ns},
+             {"slew_left_ns", report.sync.slew_left.count()},
+             {"needs_new_epoch", report.sync.needs_new_epoch != 0},
+             {"paths", paths}};
+  if (report.main_discard - 1 < ptp::kDiscardNames.size())
+    facts["main_discard"] = ptp::kDiscardNames[report.main_discard - 1];
+  for (std::uint64_t age = std::min(report.dropouts, report.history.recent.size()); age-- > 0;) {
+    const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
+    if (dropout.cause == records::Cause::kMarker) continue;
+    facts["last_unplanned_dropout"] = {{"cause", name(dropout.cause)},
+                                       {"age_ns", saturating_difference(report.time, dropout.began).count()}};
+  }
+  return facts;
 }
 
 }  // namespace
 
+std::string_view name(records::PauseVouching cause) {
+  constexpr std::array<std::string_view, 7> kNames{"no_daemon", "process",      "launch",         "operator",
+                                                   "no_launch", "other_kernel", "counter_unsound"};
+  return name_in(kNames, cause);
+}
+
+std::string_view name(records::OscillatorVouching cause) {
+  constexpr std::array<std::string_view, 8> kNames{"no_daemon",         "process",      "launch",
+                                                   "operator",          "declared_own", "reference_steered",
+                                                   "reference_off_tsc", "not_qualified"};
+  return name_in(kNames, cause);
+}
+
+std::string_view name(records::Oscillator oscillator) {
+  constexpr std::array<std::string_view, 3> kNames{"own", "shared", "refuted"};
+  return name_in(kNames, oscillator);
+}
+
+std::array<std::pair<std::string_view, double>, 3> widened_settings(const records::SyncReport& sync) {
+  return {{{"envelope_max_ppm", sync.widened_max_ppm},
+           {"envelope_step_ppm", sync.widened_step_ppm},
+           {"envelope_ramp_ppm_per_s", sync.widened_ramp_ppm_per_s}}};
+}
+
 json describe(const Snapshot& snapshot) {
-  json guest{{"status", name(snapshot.state)}};
+  json guest{{"status", name(snapshot.state)},
+             {"synced", snapshot.synced()},
+             {"holdover_margin_ns", snapshot.holdover_margin.count()}};
   if (!snapshot.report) return guest;
-  guest["has_marker"] = snapshot.has_marker;
+  guest["marked"] = snapshot.marked;
+  guest.update(assumptions(*snapshot.report));
   guest.update(counts(*snapshot.report));
   if (snapshot.current()) guest.update(measurements(*snapshot.report));
   return guest;
+}
+
+json describe(const cotime_standing& host_clock) {
+  constexpr std::array<std::string_view, 3> kLimits{"none", "in_force", "suspended"};
+  const auto finite = [](double value) { return std::isfinite(value) ? value : 0; };
+  return {{"synchronized", host_clock.synchronized != 0},
+          {"max_error_ns", host_clock.max_error_ns},
+          {"estimated_error_ns", host_clock.estimated_error_ns},
+          {"tai_offset_s", host_clock.tai_offset_s},
+          {"leap", host_clock.leap},
+          {"leap_at_ns", host_clock.leap_at_ns},
+          {"limit", name_in(kLimits, host_clock.limit)},
+          {"steering_limit_ppm", finite(host_clock.steering_limit_ppm)},
+          {"rate_ppm", finite(host_clock.rate_ppm)},
+          {"steps", host_clock.steps},
+          {"breaches", host_clock.breaches},
+          {"age_ns", host_clock.age_ns}};
 }
 
 json describe(const ptp::DiscardCounts& discards) {

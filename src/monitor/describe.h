@@ -1,6 +1,8 @@
 // Reports as JSON: the form that `cotime status --json` prints, and that its tables are drawn from.
 #pragma once
 
+#include <cotime.h>
+
 #include <nlohmann/json.hpp>
 
 #include "monitor/snapshot.h"
@@ -8,8 +10,19 @@
 
 namespace cotime::monitor {
 
-// Always "status". Counts if there is a report, and measurements only if it is current.
+[[nodiscard]] std::string_view name(records::PauseVouching cause);
+[[nodiscard]] std::string_view name(records::OscillatorVouching cause);
+[[nodiscard]] std::string_view name(records::Oscillator oscillator);
+
+// Each of the envelope's settings, and what it has been widened to. That is 0 while it stands.
+[[nodiscard]] std::array<std::pair<std::string_view, double>, 3> widened_settings(
+    const records::SyncReport& sync);
+
+// Always "status", "synced" and "holdover_margin_ns". Counts if there is a report, and measurements only if
+// it is current.
 [[nodiscard]] nlohmann::json describe(const Snapshot& snapshot);
+
+[[nodiscard]] nlohmann::json describe(const cotime_standing& host_clock);
 
 [[nodiscard]] nlohmann::json describe(const ptp::DiscardCounts& discards);
 

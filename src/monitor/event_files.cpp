@@ -13,14 +13,14 @@ namespace {
 
 using Sink = spdlog::sinks::rotating_file_sink_st;
 
-constexpr std::size_t kFileBytes = std::size_t{512} << 10;
 constexpr std::size_t kOlderFiles = 3;
 
-std::string newest_file(const std::filesystem::path& state) { return state / "events.jsonl"; }
+std::string newest_file(const std::filesystem::path& folder) { return folder / "events.jsonl"; }
 
 }  // namespace
 
-void append_events(const std::filesystem::path& state, const std::vector<std::string>& lines) {
+void append_events(const std::filesystem::path& folder, const std::vector<std::string>& lines,
+                   std::size_t most_bytes) {
   bool flushed = true;
   spdlog::file_event_handlers handlers;
   handlers.before_close = [&](const std::string&, std::FILE* file) {
@@ -28,19 +28,19 @@ void append_events(const std::filesystem::path& state, const std::vector<std::st
   };
   {
     // Opened afresh each time, so that the log comes back by itself on a disk that was wiped or replaced.
-    Sink sink(newest_file(state), kFileBytes, kOlderFiles, false, handlers);
+    Sink sink(newest_file(folder), most_bytes / (kOlderFiles + 1), kOlderFiles, false, handlers);
     // The line break comes first, so that a line that was cut short cannot swallow the next one.
     sink.set_formatter(
         std::make_unique<spdlog::pattern_formatter>("\n%v", spdlog::pattern_time_type::utc, ""));
     for (const std::string& line : lines) sink.log({"events", spdlog::level::info, line});
   }
-  if (!flushed) throw std::runtime_error("cannot flush " + newest_file(state));
+  if (!flushed) throw std::runtime_error("cannot flush " + newest_file(folder));
 }
 
-std::vector<nlohmann::json> read_events(const std::filesystem::path& state) {
+std::vector<nlohmann::json> read_events(const std::filesystem::path& folder) {
   std::vector<nlohmann::json> events;
   for (std::size_t age = kOlderFiles + 1; age-- > 0;) {
-    const std::string path = Sink::calc_filename(newest_file(state), age);
+    const std::string path = Sink::calc_filename(newest_file(folder), age);
     if (!std::filesystem::exists(path)) continue;
     std::ifstream file(path);
     if (!file) throw_errno("cannot read " + path);

@@ -1,4 +1,4 @@
-// The event log on disk: a few rotating files in the agent's state folder, with one JSON object a line.
+// An event log on disk: a few rotating files in one folder, with one JSON object a line.
 #pragma once
 
 #include <filesystem>
@@ -8,10 +8,11 @@
 
 namespace cotime::monitor {
 
-// Appends and flushes, dropping the oldest events to stay within 2 MiB. Throws if the disk fails.
-void append_events(const std::filesystem::path& state, const std::vector<std::string>& lines);
+// Appends and flushes, dropping the oldest events to stay within `most_bytes`. Throws if the disk fails.
+void append_events(const std::filesystem::path& folder, const std::vector<std::string>& lines,
+                   std::size_t most_bytes);
 
 // Oldest first. Lines that a crash or the disk has damaged are left out. Throws if a file is unreadable.
-[[nodiscard]] std::vector<nlohmann::json> read_events(const std::filesystem::path& state);
+[[nodiscard]] std::vector<nlohmann::json> read_events(const std::filesystem::path& folder);
 
 }  // namespace cotime::monitor

@@ -11,7 +11,7 @@ namespace {
 
 constexpr Nanos kGrace = 400ms;       // What a guest's readers ride out, so any shorter silence is harmless.
 constexpr Nanos kLongestPeriod = 1s;  // Also limits how long a forged period can hold up a look.
-constexpr Nanos kDaemonPeriod = 100ms;
+constexpr Nanos kDaemonPeriod = 250ms;  // The longest between its writes of either record.
 constexpr Nanos kGlance = 4ms;
 
 }  // namespace

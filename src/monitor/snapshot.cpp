@@ -1,7 +1,10 @@
 #include "monitor/snapshot.h"
 
+#include <algorithm>
 #include <cmath>
 #include <thread>
+
+#include "records/marking.h"
 
 namespace cotime::monitor {
 namespace {
@@ -63,18 +66,36 @@ std::string_view name(records::ReferenceState state) {
   return "unknown";
 }
 
-Snapshot snapshot_of(const transport::GuestRegion& region, bool alive) {
+Snapshot snapshot_of(const transport::GuestRegion& region, bool alive, std::optional<HostTime> now) {
   if (region.report.seal() == 0) return {};
-  Snapshot snapshot{.report = alive ? read_patiently(region) : region.report.read()};
-  if (snapshot.report && !plausible(*snapshot.report)) snapshot.report.reset();
-  if (!alive) {
-    snapshot.state = State::kStale;
-  } else {
-    snapshot.state = snapshot.report ? static_cast<State>(snapshot.report->status) : State::kGarbled;
+  auto report = alive ? read_patiently(region) : region.report.read();
+  if (!report || !plausible(*report)) return {.state = alive ? State::kGarbled : State::kStale};
+
+  Snapshot snapshot{.state = alive ? static_cast<State>(report->status) : State::kStale,
+                    .marked = region.notice.marker.load() != report->marker,
+                    .alarmed = region.notice.alarm.load() != report->alarm};
+  if (snapshot.marked || snapshot.alarmed) {
+    report->error = kUnbounded;
+  } else if (static_cast<State>(report->status) == State::kSynced && (now || alive)) {
+    snapshot.holdover_margin =
+        std::max(saturating_difference(report->synced_until, now.value_or(report->time)), Nanos::zero());
   }
-  snapshot.has_marker = (snapshot.report && snapshot.report->has_vmclock != 0) ||
-                        region.notice.marker.load(std::memory_order_relaxed) != 0;
+  if (snapshot.state == State::kSynced && !snapshot.synced()) {
+    snapshot.state = State::kHoldover;
+    report->error = kUnbounded;  // The page has a bound, but it is no longer the report's.
+  }
+  snapshot.report = report;
   return snapshot;
+}
+
+std::optional<HostTime> reference_now(const transport::GuestRegion& region) {
+  const records::Dated now = records::ServedReference(region.notice).now();
+  return now.timescale == 0 ? std::nullopt : std::optional{now.time};
+}
+
+Nanos saturating_difference(HostTime later, HostTime earlier) {
+  constexpr Int128 kLongest = Int128{1} << 61;  // 73 years, so that a date can still be added.
+  return Nanos{static_cast<std::int64_t>(std::clamp(Int128{ns(later)} - ns(earlier), -kLongest, kLongest))};
 }
 
 }  // namespace cotime::monitor

@@ -1,6 +1,7 @@
-// What can honestly be said of a guest from its region.
+// What can honestly be said of a guest from its region: never better than its applications see.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string_view>
@@ -26,13 +27,27 @@ struct Snapshot {
   State state = State::kAbsent;
   // The last plausible report. Unless current(), only its counts still mean anything.
   std::optional<records::GuestReport> report;
-  // The guest has a vmclock, or `cotime mark` has been used on it.
-  bool has_marker = false;
+  // Raised since that report, so readers no longer trust the page.
+  bool marked = false;
+  bool alarmed = false;
+  // How much longer readers stay SYNCED with no more help, whether or not the agent lives. 0 if they are not.
+  Nanos holdover_margin{};
 
   [[nodiscard]] bool current() const { return state >= State::kUnsynced; }
+  [[nodiscard]] bool synced() const { return holdover_margin > Nanos::zero(); }
 };
 
-// `alive` is the agent's heartbeat.
-[[nodiscard]] Snapshot snapshot_of(const transport::GuestRegion& region, bool alive);
+// Judges the last report as a reader judges the page. `alive` is the agent's heartbeat, and `now` the
+// reference just before this call. Without that, only a living agent's guest can be called SYNCED.
+[[nodiscard]] Snapshot snapshot_of(const transport::GuestRegion& region, bool alive,
+                                   std::optional<HostTime> now = std::nullopt);
+
+// On the host only: the reference's time, with or without a daemon. Empty if it cannot be read.
+[[nodiscard]] std::optional<HostTime> reference_now(const transport::GuestRegion& region);
+
+[[nodiscard]] inline Nanos utc_now() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+// For any two times, as a hostile guest may give them.
+[[nodiscard]] Nanos saturating_difference(HostTime later, HostTime earlier);
 
 }  // namespace cotime::monitor

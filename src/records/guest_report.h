@@ -49,7 +49,8 @@ struct GuestReport {
   Nanos round_trip{};  // The least of the last answered round, less the residence.
   DropoutHistory history;
   WrongStretches wrong;
-  std::array<std::uint64_t, 10> spare{};
+  std::uint64_t main_discard = 0;  // 1 + the ptp::Discard that was commonest in the last round; 0 for none.
+  std::array<std::uint64_t, 9> spare{};
 };
 static_assert(sizeof(GuestReport) == 760);
 

@@ -16,25 +16,44 @@ namespace cotime::records {
   return static_cast<clockid_t>((~static_cast<unsigned>(descriptor) << 3U) | 3U);
 }
 
-// Dates the marker by the reference that the region was last served from. It goes undated if no daemon has
-// served the region, or that clock cannot be read. Returns the number of marks so far.
-inline std::uint64_t raise_marker(Notice& notice) {
-  const std::uint64_t timescale = notice.timescale.load();
-  const std::int64_t reference = notice.reference.load();
-  // The device is opened beforehand, since a running guest's readers wait for the date.
-  const int device = reference < Notice::kPtpDevice
-                         ? -1
-                         : ::open(("/dev/ptp" + std::to_string(reference - Notice::kPtpDevice)).c_str(),
-                                  O_RDONLY | O_CLOEXEC);
-  const std::uint64_t marks = notice.raise_marker([&] {
-    const auto clock = device >= 0 ? clock_of_descriptor(device) : static_cast<clockid_t>(reference);
+// The reference that a region was last served from, as any process on the host can read it.
+class ServedReference {
+ public:
+  explicit ServedReference(const Notice& notice)
+      : notice_(notice),
+        timescale_(notice.timescale.load()),
+        reference_(notice.reference.load()),
+        device_(reference_ < Notice::kPtpDevice
+                    ? -1
+                    : ::open(("/dev/ptp" + std::to_string(reference_ - Notice::kPtpDevice)).c_str(),
+                             O_RDONLY | O_CLOEXEC)) {}
+  ServedReference(const ServedReference&) = delete;
+  ServedReference& operator=(const ServedReference&) = delete;
+  ~ServedReference() {
+    if (device_ >= 0) ::close(device_);
+  }
+
+  // Undated if no daemon has served the region, or that clock cannot be read.
+  [[nodiscard]] Dated now() const {
+    const auto clock = device_ >= 0 ? clock_of_descriptor(device_) : static_cast<clockid_t>(reference_);
     timespec now{};
-    if (reference < 0 || ::clock_gettime(clock, &now) != 0 || notice.timescale.load() != timescale)
-      return Dated{};
-    return Dated{timescale, host_time(now.tv_sec * 1'000'000'000 + now.tv_nsec)};
-  });
-  if (device >= 0) ::close(device);
-  return marks;
+    if (reference_ < 0 || ::clock_gettime(clock, &now) != 0 || notice_.timescale.load() != timescale_)
+      return {};
+    return {timescale_, host_time(now.tv_sec * 1'000'000'000 + now.tv_nsec)};
+  }
+
+ private:
+  const Notice& notice_;
+  std::uint64_t timescale_;
+  std::int64_t reference_;
+  int device_;
+};
+
+// Dates the marker by that reference. Returns the number of marks so far.
+inline std::uint64_t raise_marker(Notice& notice) {
+  const ServedReference reference(
+      notice);  // Opened beforehand, since a running guest's readers wait for the date.
+  return notice.raise_marker([&] { return reference.now(); });
 }
 
 }  // namespace cotime::records

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <set>
+
 #include "cli/status_text.h"
 #include "cli/text.h"
 #include "monitor/describe.h"
@@ -12,11 +14,13 @@ namespace {
 
 using namespace std::chrono_literals;
 using nlohmann::json;
+using testing::AllOf;
 using testing::HasSubstr;
+using testing::Not;
 
 // A guest whose other links are sound, and that holds over for the reason that is in `report`.
 json holding_guest(const records::GuestReport& report) {
-  json guest = monitor::describe({monitor::State::kHoldover, report, true});
+  json guest = monitor::describe({monitor::State::kHoldover, report});
   guest.update({{"side", "guest"},
                 {"daemon", {{"serving", true}, {"reference", "fine"}}},
                 {"region", json::object()},
@@ -44,8 +48,82 @@ TEST(Diagnosis, NamesTheCommandThatStartsANewEpoch) {
   EXPECT_THAT(only_broken(holding_guest(report)).fix, HasSubstr("cotime new-epoch"));
 }
 
+TEST(Diagnosis, GivesEachReasonForHoldoverItsOwnFix) {
+  using Report = records::GuestReport;
+  const auto discarding = [](ptp::Discard reason, Nanos silence) {
+    return [=](Report& report) {
+      report.main_discard = static_cast<std::uint64_t>(reason) + 1;
+      report.since_last_sample = silence;
+    };
+  };
+  const std::vector<std::pair<std::function<void(Report&)>, std::string>> cases{
+      {discarding(ptp::Discard::kTimeout, 1s), "`cpu`"},
+      {discarding(ptp::Discard::kWrongHost, 1s), "Two daemons"},
+      {discarding(ptp::Discard::kMalformed, 1s), "same release"},
+      {discarding(ptp::Discard::kImpossible, 0s), "floor"},
+      {discarding(ptp::Discard::kDisrupted, 0s), "cotime events"},
+      {[](Report& report) { report.round_trip = 4us; }, "transport"},
+      {[](Report& report) { report.round_trip = 4us, report.paths.lane.exchanges = 1; }, "socket"},
+      {[](Report& report) { report.sync.widened_step_ppm = 4; }, "frequency change"},
+      {[](Report& report) { report.vouching.pauses = records::PauseVouching::kNoLaunch; }, "pauses_are_marked"},
+      {[](Report& report) { report.vouching.pauses = records::PauseVouching::kOtherKernel; }, "pauses_are_marked"},
+      {[](Report& report) { report.vouching.pauses = records::PauseVouching::kCounterUnsound; }, "dmesg"},
+      {[](Report&) {}, "sync_hz"}};
+  std::set<std::string> fixes;
+  for (const auto& [change, word] : cases) {
+    Report report = synced_report();
+    change(report);
+    const std::string fix = only_broken(holding_guest(report)).fix;
+    EXPECT_THAT(fix, HasSubstr(word));
+    EXPECT_TRUE(fixes.insert(fix).second) << fix;
+  }
+}
+
+TEST(Diagnosis, NamesEachAssumptionThatWasSeenToFail) {
+  records::GuestReport report = synced_report();
+  report.sync.widened_max_ppm = 1200;
+  report.sync.oscillator = records::Oscillator::kRefuted;
+  report.sync.floors_dropped = 1;
+  EXPECT_THAT(findings_text(diagnose(holding_guest(report))),
+              AllOf(HasSubstr("envelope_max_ppm was seen to fail, and is widened to 1200"), HasSubstr("fit no line"), HasSubstr("floors")));
+}
+
+TEST(Diagnosis, EachUnplannedCauseOfADropoutHasAFixOfItsOwn) {
+  std::set<std::string> fixes;
+  for (std::size_t cause = 1; cause < records::kCauseNames.size(); ++cause) {
+    records::GuestReport report = synced_report();
+    report.history.numbered(++report.dropouts).cause = static_cast<records::Cause>(cause);
+    report.history.numbered(++report.dropouts).cause = records::Cause::kMarker;
+    const std::vector<Finding> findings = diagnose(holding_guest(report));
+    const Finding& finding = *std::ranges::find(findings, "dropouts", &Finding::link);
+    EXPECT_THAT(finding.detail, HasSubstr(records::kCauseNames[cause]));
+    EXPECT_TRUE(!finding.fix.empty() && fixes.insert(finding.fix).second) << finding.detail;
+  }
+}
+
+TEST(Diagnosis, SaysHowTheHostsClockStands) {
+  const auto text = [](const cotime_standing& standing) {
+    json guest = holding_guest(synced_report());
+    guest["host_clock"] = monitor::describe(standing);
+    return findings_text(diagnose(guest));
+  };
+  EXPECT_THAT(text({}), AllOf(HasSubstr("no steering_limit_ppm"), HasSubstr("follows nothing"), HasSubstr("TAI offset is unset")));
+  EXPECT_THAT(text({.synchronized = 1, .tai_offset_s = 37, .leap = 1, .limit = COTIME_LIMIT_SUSPENDED, .steering_limit_ppm = 1}),
+              AllOf(HasSubstr("broken steering_limit_ppm = 1"), HasSubstr("leap second is inserted"), Not(HasSubstr("follows nothing"))));
+}
+
+TEST(Diagnosis, AFedSystemClockThatIsOffIsBroken) {
+  const auto health = [](std::int64_t offset_ns) {
+    json guest = holding_guest(synced_report());
+    guest["chrony"] = {{"state", "feeding"}, {"socket", "s"}, {"detail", ""}, {"offset_ns", offset_ns}, {"bound_ns", 900}};
+    return diagnose(guest).back().health;
+  };
+  EXPECT_EQ(health(1500), Health::kOk);
+  EXPECT_EQ(health(-2'000'000'000), Health::kBroken);
+}
+
 TEST(Diagnosis, BlamesTheReferenceForWhatFollowsFromIt) {
-  for (const char* state : {"unreadable", "stepped", "oversteered"}) {
+  for (const char* state : {"unreadable", "stepped", "oversteered", "tsc_withdrawn", "source_changed", "suspended"}) {
     json guest = holding_guest(synced_report());
     guest["daemon"]["reference"] = state;
     EXPECT_EQ(only_broken(guest).link, "reference") << state;

@@ -32,13 +32,17 @@ def healthy(plant):
     return plant
 
 
-def test_a_guest_without_a_marker_is_flagged_until_it_has_been_marked(healthy):
-    assert links(healthy.on_host("doctor"), "warning") == [("marker", "lathe", "press")]
-    assert links(healthy.in_guest("press", "doctor"), "warning") == [("marker",)]
-    cotime("mark", "press", "--regions", healthy.regions)
-    healthy.wait_until("press", "SYNCED")
-    assert links(healthy.on_host("doctor"), "warning") == [("marker", "lathe")]
-    assert {link["health"] for link in healthy.in_guest("press", "doctor")["links"]} == {"ok"}
+def test_a_process_on_the_hosts_tsc_needs_no_marker(healthy):
+    for report in healthy.on_host("doctor"), healthy.in_guest("press", "doctor"):
+        assert {link["health"] for link in report["links"] if link["link"] not in ("utc", "dropouts")} == {"ok"}
+        assert any("steering_limit_ppm" in link["detail"] for link in report["links"])
+
+
+def test_a_folder_where_no_daemon_has_run(plant):
+    assert broken_on_host(plant) == [("daemon",)]
+    cotime("provision", "press", "--regions", plant.regions)
+    assert ("daemon",) in broken_on_host(plant)
+    assert plant.on_host("events") == []
 
 
 def test_reference(healthy):

@@ -1,6 +1,7 @@
 import json
 import os
 import signal
+import time
 
 from rig import cotime, wait_for
 
@@ -46,6 +47,47 @@ def test_each_loss_has_its_cause_and_outlives_the_agent(plant):
     assert logged(plant)[:len(before)] == before
     text = cotime("events", "--clock", plant.clock("press"), "--exchanges").stdout
     assert "the daemon did not answer" in text and "ROUND TRIP" in text
+
+
+def test_the_host_says_when_for_how_long_and_why(plant):
+    def ended(cause, *flags):
+        return wait_for(lambda: [event for event in plant.on_host("events", "press", *flags)
+                                 if event["cause"] == cause and not event["goes_on"]], 20, cause)[-1]
+
+    plant.start_daemon()
+    plant.boot("lathe")
+    plant.boot("press")
+    before = time.time_ns()
+    cotime("mark", "press", "--regions", plant.regions)
+    marked = ended("marker")
+    assert marked["planned"] and marked["began_utc_ns"] + marked["length_ns"] > before
+
+    plant.kill(plant.agents["press"])
+    killed = time.time_ns()
+    plant.wait_until_readers_hold_over("press")
+    silent = plant.on_host("events", "press")[-1]
+    assert (silent["cause"], silent["goes_on"], silent["planned"]) == ("agent_silent", True, False)
+    assert killed < silent["began_utc_ns"] < time.time_ns()
+    plant.start_agent("press")
+    down = ended("agent_down")
+    assert down["number"] == silent["number"] and abs(down["began_utc_ns"] - silent["began_utc_ns"]) < 50e6
+
+    plant.kill(plant.daemon)
+    plant.wait_until("press", "HOLDOVER")
+    assert plant.on_host("events", "press")[-1]["cause"] == "daemon_silent"
+    plant.start_daemon()
+    ended("daemon_silent", "--at", down["utc"])
+    assert plant.on_host("events", "press", "--until", "1h") == []
+
+    def on_disk():
+        return json.loads(cotime("events", "--state", plant.folder / "host", "--json").stdout)
+
+    wait_for(lambda: [event["goes_on"] for event in on_disk() if event["cause"] == "daemon_silent"] == [False] * 2,
+             20, "log on the disk")
+    causes = [event["cause"] for event in on_disk() if event["guest"] == "press"]
+    assert [causes.count(cause) for cause in ("marker", "agent_silent", "agent_down")] == [1, 0, 1]
+    assert "marker (planned)" in cotime("events", "--regions", plant.regions).stdout
+    cotime("events", "pres", "--regions", plant.regions, expect=2)
 
 
 def test_events_wait_for_a_failing_disk(plant):

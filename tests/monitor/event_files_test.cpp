@@ -9,6 +9,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::size_t kMostBytes = std::size_t{2} << 20;
+
 std::string event(int number) {
   return nlohmann::json{{"n", number}, {"pad", std::string(4000, 'x')}}.dump();
 }
@@ -19,12 +21,12 @@ TEST(EventFiles, StayWithinTheirBoundAndKeepTheNewestInOrder) {
   for (int batch = 0; batch < 20; ++batch) {
     std::vector<std::string> lines(50);
     for (std::string& line : lines) line = event(written++);
-    append_events(state.path(), lines);
+    append_events(state.path(), lines, kMostBytes);
   }
 
   std::uintmax_t bytes = 0;
   for (const auto& file : fs::directory_iterator(state.path())) bytes += file.file_size();
-  EXPECT_LE(bytes, 2 << 20);
+  EXPECT_LE(bytes, kMostBytes);
   const auto events = read_events(state.path());
   ASSERT_GT(events.size(), 380);
   int expected = written - static_cast<int>(events.size());
@@ -33,9 +35,9 @@ TEST(EventFiles, StayWithinTheirBoundAndKeepTheNewestInOrder) {
 
 TEST(EventFiles, ALineThatWasCutShortCostsOnlyItself) {
   const ScratchFolder state;
-  append_events(state.path(), {event(0), event(1)});
+  append_events(state.path(), {event(0), event(1)}, kMostBytes);
   fs::resize_file(state / "events.jsonl", fs::file_size(state / "events.jsonl") - 100);
-  append_events(state.path(), {event(2)});
+  append_events(state.path(), {event(2)}, kMostBytes);
 
   const auto events = read_events(state.path());
   ASSERT_EQ(events.size(), 2);
@@ -46,7 +48,7 @@ TEST(EventFiles, ALineThatWasCutShortCostsOnlyItself) {
 TEST(EventFiles, AFullDiskIsAnError) {
   const ScratchFolder state;
   fs::create_symlink("/dev/full", state / "events.jsonl");
-  EXPECT_ANY_THROW(append_events(state.path(), {"{}"}));
+  EXPECT_ANY_THROW(append_events(state.path(), {"{}"}, kMostBytes));
 }
 
 }  // namespace

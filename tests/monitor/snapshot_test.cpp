@@ -56,6 +56,25 @@ TEST_F(SnapshotTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
   EXPECT_THAT(exposition(snapshot), Not(HasSubstr("error_bound")));
 }
 
+TEST_F(SnapshotTest, ADeadAgentsGuestIsSyncedUntilItsLastPromiseAndNoLonger) {
+  region->report.write(synced_report());
+  EXPECT_EQ(snapshot_of(*region, false, HostTime{20s}).holdover_margin, 10s);
+  EXPECT_FALSE(snapshot_of(*region, false, HostTime{30s}).synced());
+  EXPECT_FALSE(snapshot_of(*region, false).synced());
+}
+
+TEST_F(SnapshotTest, AMarkerOrAlarmThatTheAgentHasNotSeenOutranksItsReport) {
+  region->report.write(synced_report());
+  for (auto* raised : {&region->notice.marker, &region->notice.alarm}) {
+    *raised = 1;
+    const Snapshot snapshot = snapshot_of(*region, true, HostTime{1s});
+    EXPECT_EQ(describe(snapshot).at("status"), "HOLDOVER");
+    EXPECT_EQ(describe(snapshot).at("error_ns"), INT64_MAX);
+    EXPECT_THAT(exposition(snapshot), HasSubstr("cotime_guest_holdover_margin_seconds{guest=\"press\"} 0\n"));
+    *raised = 0;
+  }
+}
+
 TEST_F(SnapshotTest, AForgedPeriodCannotHoldUpALook) {
   GuestReport report = synced_report();
   report.period = Nanos::max();

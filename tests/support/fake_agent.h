@@ -8,7 +8,13 @@
 namespace cotime {
 
 inline records::GuestReport synced_report() {
-  return {.agent_id = 1, .period = std::chrono::milliseconds{8}, .status = 2, .error = Nanos{400}};
+  return {.agent_id = 1,
+          .period = std::chrono::milliseconds{8},
+          .status = 2,
+          .error = Nanos{400},
+          .since_last_sample = {},
+          .vouching = {.pauses = records::PauseVouching::kLaunch},
+          .synced_until = HostTime{std::chrono::seconds{30}}};
 }
 
 // Writes `report` again and again, with a rising count of rounds, for as long as it lives.

@@ -1,0 +1,61 @@
+#include "cli/causes.h"
+
+#include <algorithm>
+#include <array>
+
+namespace cotime::cli {
+namespace {
+
+constexpr auto kAdvice = std::to_array<Advice>({
+    {"agent_started", "an agent started", ""},
+    {"clock_set", "the first exchanges set the clock", ""},
+    {"bound_proved", "the bound is within 1 us again", ""},
+    {"new_epoch", "a new epoch began", ""},
+    {"marker", "the hypervisor marked a frozen or jumped counter", ""},
+    {"guest_stopped", "the guest was shut down, saved or moved", ""},
+    {"guest_rebooted", "the guest booted again",
+     "If nobody meant it to, read the guest's log of its last boot."},
+    {"unmarked_pause", "the host's time revealed a pause that nobody marked",
+     "Have whatever pauses the guest run `cotime mark NAME` before it resumes, or drop pauses_are_marked."},
+    {"counter_went_back", "the counter went back, and nobody marked it",
+     "Restore saved state through libvirt, whose hook marks it, and let nothing in the guest write its TSC."},
+    {"reference_broke", "the host's reference stepped, failed or changed",
+     "Read cotime-host's log for what the reference did. With reference = \"raw\", no time daemon can move "
+     "it."},
+    {"host_behind", "the host's time is of another boot, and far behind",
+     "When its applications can take a step back, run `cotime new-epoch` in the guest."},
+    {"contradiction", "new exchanges contradicted old ones, so an assumption was false",
+     "Check that the declared floors are below the real delays, and raise the envelope_* settings to what "
+     "the "
+     "counter really does."},
+    {"unvouched", "nobody vouched for the counter any more",
+     "See the doctor's marker link, and look for \"TSC\" in the guest's dmesg."},
+    {"agent_down", "no agent ran until the bound had passed 1 us",
+     "In the guest, read why it ended with `journalctl -u cotime-guest`."},
+    {"agent_silent", "the agent wrote nothing until the bound had passed 1 us: dead, hung, paused or off",
+     "Resume the guest, or run `systemctl restart cotime-guest` in it."},
+    {"agent_held_up", "the agent, or its whole guest, did not run until the bound had passed 1 us",
+     "If the guest was paused on purpose, run `cotime mark NAME` during the pause. Otherwise give it CPU "
+     "time: look "
+     "for steal time, a CPU quota, or a real-time task that starves the agent."},
+    {"daemon_silent", "the daemon did not answer until the bound had passed 1 us",
+     "On the host, read `journalctl -u cotime-host`. Guests on a shared oscillator ride out far longer "
+     "outages; "
+     "`cotime qualify` tells whether these can have one."},
+    {"no_clean_sample", "the exchanges were too slow to prove 1 us",
+     "Put the guest's CPUs on the daemon's socket, and keep busy neighbours off them. `cotime qualify` in "
+     "the guest "
+     "measures each path."},
+    {"found_wrong", "readings of this stretch were later found not to deserve their bound",
+     "Distrust what was stamped then. The dropout beside it says which assumption failed."},
+    {"unseen", "its cause was not recorded", ""},
+});
+
+}  // namespace
+
+Advice advice_for(std::string_view cause) {
+  const auto* known = std::ranges::find(kAdvice, cause, &Advice::cause);
+  return known == kAdvice.end() ? Advice{} : *known;
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,17 @@
+// What each cause in the event logs and the metrics means, and what to do about it.
+#pragma once
+
+#include <string_view>
+
+namespace cotime::cli {
+
+struct Advice {
+  std::string_view cause;
+  std::string_view meaning;
+  std::string_view fix;  // Empty if nothing went wrong.
+};
+
+// A cause that this release does not know has no meaning and no fix.
+[[nodiscard]] Advice advice_for(std::string_view cause);
+
+}  // namespace cotime::cli

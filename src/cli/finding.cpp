@@ -1,0 +1,47 @@
+#include "cli/finding.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "cli/text.h"
+
+namespace cotime::cli {
+
+std::string_view name(Health health) {
+  constexpr std::array<std::string_view, 5> kNames{"ok", "unknown", "warning", "affected", "BROKEN"};
+  return kNames.at(static_cast<std::size_t>(health));
+}
+
+bool any_broken(const std::vector<Finding>& findings) {
+  return std::ranges::find(findings, Health::kBroken, &Finding::health) != findings.end();
+}
+
+std::string summary(const Finding& finding) {
+  if (finding.guests.empty()) return finding.detail;
+  return fmt::format("[{}] {}", fmt::join(finding.guests, " "), finding.detail);
+}
+
+std::string findings_text(const std::vector<Finding>& findings) {
+  std::vector<Row> rows;
+  for (const Finding& finding : findings) {
+    rows.push_back({finding.link, std::string(name(finding.health)), summary(finding)});
+    if (!finding.fix.empty()) rows.push_back({"", "", "Fix: " + finding.fix});
+  }
+  return table(rows);
+}
+
+nlohmann::json describe(const std::vector<Finding>& findings) {
+  nlohmann::json links = nlohmann::json::array();
+  for (const Finding& finding : findings) {
+    links.push_back({{"link", finding.link},
+                     {"health", name(finding.health)},
+                     {"detail", finding.detail},
+                     {"fix", finding.fix},
+                     {"guests", finding.guests}});
+  }
+  return links;
+}
+
+}  // namespace cotime::cli

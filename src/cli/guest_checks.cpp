@@ -1,0 +1,190 @@
+#include "cli/guest_checks.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+
+#include "base/time.h"
+#include "cli/causes.h"
+#include "cli/text.h"
+
+namespace cotime::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using enum Health;
+
+Nanos span(const json& facts, const char* key) { return Nanos{facts.at(key).get<std::int64_t>()}; }
+
+std::string fix_for(std::string_view cause) { return std::string(advice_for(cause).fix); }
+
+std::string why_own_oscillator(const std::string& cause) {
+  if (cause == "declared_own") return "as `oscillator` or an envelope_* setting declares";
+  if (cause == "reference_steered") return "since the host's reference is not \"raw\"";
+  if (cause == "reference_off_tsc") return "since the host's clock source is not tsc";
+  if (cause == "not_qualified") return "until `cotime qualify --vm NAME` has passed on the host";
+  return "until the host vouches for it and the exchanges fit one line";
+}
+
+// Each of these is {what is wrong, the fix}.
+using Reason = std::pair<std::string, std::string>;
+
+Reason why_unanswered(const std::string& discard) {
+  if (discard == "wrong_host") {
+    return {"the replies are stamped on another timescale",
+            "Two daemons serve this region. On the host, stop all but one cotime-host."};
+  }
+  if (discard == "malformed" || discard == "unpaired") {
+    return {"the replies are damaged",
+            "Run the same release on the host and in the guest, and find what else writes the region."};
+  }
+  return {"the daemon runs, but no reply comes while the agent waits",
+          "The two must run at the same moment: give the daemon a core that no guest uses, with its `cpu` "
+          "setting."};
+}
+
+Reason why_not_synced(const json& guest) {
+  constexpr Nanos kNoticeable = 100ms;
+  const std::string discard = guest.value("main_discard", "");
+  if (guest.at("needs_new_epoch") == true)
+    return {std::string(advice_for("host_behind").meaning), fix_for("host_behind")};
+  if (span(guest, "slew_left_ns") > kNoticeable) {
+    return {"slewing for another " + span_text(guest.at("slew_left_ns")),
+            "Wait, or run `cotime new-epoch` to step."};
+  }
+  if (span(guest, "since_last_sample_ns") - kNoticeable > span(guest, "period_ns"))
+    return why_unanswered(discard);
+  if (discard == "impossible") {
+    return {"the round trip is shorter than the declared floors",
+            "Lower the *_floor_to_*_ns settings, or remove them."};
+  }
+  if (guest.at("marked") == true || discard == "disrupted") {
+    return {"a disruption has just come",
+            "Wait three seconds. If it stays so, `cotime events` shows what keeps coming."};
+  }
+  // The bound is half of the round trip, and whatever the oscillator may have done besides.
+  if (span(guest, "round_trip_ns") > 2 * kSyncedLimit) {
+    if (guest.at("paths").at("lane").at("exchanges") == 0)
+      return {"the ring's round trip is too long to prove 1 us",
+              "Set transport = \"both\", so that it has its lane."};
+    return {"the round trip is too long to prove 1 us",
+            fix_for("no_clean_sample") + " Declare any fixed delay as a floor."};
+  }
+  if (!guest.at("widened").empty()) {
+    return {"the widened envelope lets the bound grow too fast",
+            "Raise sync_hz, or find what makes the counter's frequency change."};
+  }
+  return {"the exchanges are quick enough, but the bound would not yet outlast a short outage",
+          "Wait three seconds. If it stays so, raise sync_hz, or narrow the envelope_* settings if the "
+          "counter allows."};
+}
+
+}  // namespace
+
+Finding check_agent(const json& guest, bool excused) {
+  const std::string status = guest.at("status");
+  if (reporting(guest)) return {"agent", kOk, "reporting"};
+  if (excused) return {"agent", kAffected, "not reporting"};
+  const std::string restart = "In the guest, run `systemctl restart cotime-guest`";
+  if (status == "garbled") {
+    return {"agent", kBroken, "the report is rubbish, so something else writes the region",
+            "Find what else in the guest maps the device, or reboot the guest."};
+  }
+  if (status == "absent") return {"agent", kBroken, "no agent has run", restart + ", and read its log."};
+  if (guest.value("marked", false)) {
+    return {"agent", kWarning, "marked, and silent since: its guest is taken to be paused",
+            "Resume the guest. If it runs, restart cotime-guest in it."};
+  }
+  return {"agent", kBroken, "silent: dead, hung, or its guest is paused or off",
+          restart + ". If the guest is gone for good, remove its region on the host."};
+}
+
+Finding check_marker(const json& guest) {
+  if (!reporting(guest)) return unseen_without_agent("marker");
+  const std::string cause = guest.at("pauses_vouched_by");
+  if (cause == "process") return {"marker", kOk, "none is needed by a process on the host's own TSC"};
+  if (cause == "launch")
+    return {"marker", kOk, "the host vouches that a frozen or jumped counter is marked first"};
+  if (cause == "operator")
+    return {"marker", kOk, "pauses_are_marked declares that every pause is marked first"};
+  const std::string unvouched = "nobody vouches for the counter, so the clock is unbounded: ";
+  const std::string declare =
+      "whatever pauses the guest runs `cotime mark NAME` before each resume, set pauses_are_marked.";
+  if (cause == "no_launch") {
+    return {"marker", kBroken, unvouched + "libvirt's hook did not start this guest under KVM",
+            "On the host, run `cotime attach NAME`, then shut the VM down and start it; the hook logs any "
+            "failure. Or, if " +
+                declare};
+  }
+  if (cause == "other_kernel") {
+    return {"marker", kBroken,
+            unvouched + "it maps the regions as files, under another kernel than the daemon's",
+            "If " + declare};
+  }
+  if (cause == "counter_unsound") {
+    return {"marker", kBroken, unvouched + "the guest's kernel has withdrawn the TSC",
+            "Look for \"TSC\" in the guest's dmesg, give the VM invtsc, and reboot it. pauses_are_marked "
+            "does not cover this."};
+  }
+  return {"marker", kUnknown, "not known until a daemon has served the region"};
+}
+
+Finding check_oscillator(const json& guest) {
+  if (!reporting(guest)) return unseen_without_agent("oscillator");
+  std::vector<std::string> failed;
+  std::vector<std::string> fixes;
+  if (guest.at("oscillator") == "refuted") {
+    failed.emplace_back(
+        "it was vouched for as shared, but the exchanges fit no line, so it counts as its own until the "
+        "guest reboots");
+    fixes.emplace_back("Run `cotime qualify --vm NAME` on the host again, or set oscillator = \"own\".");
+  }
+  for (const auto& setting : guest.at("widened").items()) {
+    failed.push_back(fmt::format("{} was seen to fail, and is widened to {:g}", setting.key(),
+                                 setting.value().get<double>()));
+    fixes.push_back(fmt::format("Set {} to at least that, since readings can be wrong until it is widened.",
+                                setting.key()));
+  }
+  if (guest.at("floors_dropped") == true) {
+    failed.emplace_back("the declared floors were seen to be too high, and are no longer used");
+    fixes.emplace_back("Lower the *_floor_to_*_ns settings, or remove them.");
+  }
+  if (!failed.empty())
+    return {"oscillator", kWarning, fmt::format("{}", fmt::join(failed, "; ")),
+            fmt::format("{}", fmt::join(fixes, " "))};
+  if (guest.at("oscillator") == "shared") return {"oscillator", kOk, "shared with the reference"};
+  return {"oscillator", kOk, "taken to be its own, " + why_own_oscillator(guest.at("oscillator_vouched_by"))};
+}
+
+Finding check_application(const json& guest, bool excused) {
+  if (guest.contains("page_problem")) {
+    return {"application", excused ? kAffected : kBroken, guest.at("page_problem"),
+            excused ? ""
+                    : "Use the libcotime of the agent's release, and read the agent's log for why it cannot "
+                      "renew the page."};
+  }
+  if (guest.at("synced") == true) {
+    return {"application", kOk,
+            reporting(guest) ? "reads SYNCED" : "reads SYNCED until its holdover margin runs out"};
+  }
+  if (!reporting(guest) && !guest.contains("reading"))
+    return {"application", kAffected, "not known to read SYNCED"};
+  const std::string reads = "reads " + guest.value("reading", guest).at("status").get<std::string>();
+  if (excused || !reporting(guest)) return {"application", kAffected, reads};
+  const auto [reason, fix] = why_not_synced(guest);
+  return {"application", kBroken, reads + ": " + reason, fix};
+}
+
+Finding check_dropouts(const json& guest) {
+  constexpr Nanos kLately = 1h;
+  if (!reporting(guest)) return unseen_without_agent("dropouts");
+  if (!guest.contains("last_unplanned_dropout") ||
+      span(guest.at("last_unplanned_dropout"), "age_ns") > kLately)
+    return {"dropouts", kOk, "none unplanned lately"};
+  const std::string cause = guest.at("last_unplanned_dropout").at("cause");
+  return {"dropouts", kWarning, fmt::format("in the last hour, {}: {}", cause, advice_for(cause).meaning),
+          fix_for(cause)};
+}
+
+}  // namespace cotime::cli

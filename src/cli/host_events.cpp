@@ -1,0 +1,116 @@
+#include "cli/host_events.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <span>
+
+#include "base/errors.h"
+#include "cli/causes.h"
+#include "cli/text.h"
+#include "monitor/incident_watch.h"
+#include "transport/regions.h"
+
+namespace cotime::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using monitor::Incident;
+using nlohmann::json;
+using transport::GuestRegion;
+using Logs = std::map<std::string, std::vector<Incident>>;
+
+// The daemon logs once a second, and not at all while it is dead, which is the likeliest cause of a dropout.
+void add_what_the_region_shows(std::vector<Incident>& logged, const fs::path& path) try {
+  const auto mapping = transport::map_region<GuestRegion>(path, platform::Access::kRead);
+  const auto& region = mapping.as<GuestRegion>();
+  const monitor::HostMoment now{monitor::utc_now(), monitor::reference_now(region)};
+  if (!now.reference) return;
+  const auto news =
+      monitor::IncidentWatch(logged).observe(monitor::snapshot_of(region, false, now.reference), now);
+  logged.insert(logged.end(), news.begin(), news.end());
+  logged = monitor::standing(logged);
+} catch (const std::runtime_error&) {
+  return;  // It has no region that can be read, so its log is all there is.
+}
+
+Logs read_logs(const fs::path& folder, const fs::path& regions, const std::string& wanted) {
+  Logs logs;
+  for (const std::string& guest : monitor::logged_guests(folder)) logs[guest];
+  if (!regions.empty()) {
+    for (const std::string& guest : transport::guest_names(regions)) logs[guest];
+  }
+  if (!wanted.empty()) std::erase_if(logs, [&](const auto& log) { return log.first != wanted; });
+  if (!wanted.empty() && logs.empty())
+    throw BadInput("no guest \"" + wanted + "\" has a region or an event log");
+  for (auto& [guest, incidents] : logs) {
+    incidents = monitor::read_incidents(monitor::log_folder(folder, guest));
+    if (!regions.empty()) add_what_the_region_shows(incidents, transport::guest_path(regions, guest));
+  }
+  return logs;
+}
+
+struct Entry {
+  const std::string* guest;
+  const Incident* incident;
+  bool goes_on;  // Its end is unknown, and the guest has had no dropout since.
+};
+
+bool overlaps(const Entry& entry, const Period& period) {
+  const Incident& incident = *entry.incident;
+  return incident.began_utc <= period.until &&
+         (entry.goes_on ||
+          Int128{incident.began_utc.count()} + incident.length.value_or(Nanos::zero()).count() >=
+              period.since.count());
+}
+
+std::string length_text(const json& event) {
+  if (event.at("goes_on") == true) return "goes on";
+  return event.at("length_ns").is_null() ? "unknown" : span_text(event.at("length_ns"));
+}
+
+}  // namespace
+
+std::vector<json> host_events(const fs::path& logs, const fs::path& regions, const std::string& guest,
+                              const Period& period, std::size_t last) {
+  const Logs read = read_logs(logs, regions, guest);
+  std::vector<Entry> entries;
+  for (const auto& [name, incidents] : read) {
+    const auto newest = std::find_if(incidents.rbegin(), incidents.rend(),
+                                     [](const Incident& incident) { return incident.key.is_dropout; });
+    for (const Incident& incident : incidents) {
+      const Entry entry{&name, &incident,
+                        !incident.length && newest != incidents.rend() && &incident == &*newest};
+      if (overlaps(entry, period)) entries.push_back(entry);
+    }
+  }
+  std::ranges::stable_sort(entries, {}, [](const Entry& entry) { return entry.incident->began_utc; });
+
+  std::vector<json> events;
+  for (const Entry& entry : std::span(entries).last(std::min(last, entries.size()))) {
+    events.push_back(describe(*entry.incident));
+    events.back().update({{"guest", *entry.guest},
+                          {"utc", utc_text(entry.incident->began_utc.count())},
+                          {"planned", monitor::is_planned(entry.incident->cause)},
+                          {"goes_on", entry.goes_on}});
+  }
+  return events;
+}
+
+std::string host_events_text(const std::vector<json>& events) {
+  if (events.empty()) return "No dropouts.\n";
+  std::vector<Row> rows{{"UTC", "GUEST", "LENGTH", "CAUSE"}};
+  for (const json& event : events) {
+    const std::string cause = event.at("cause");
+    rows.push_back({utc_text(event.at("began_utc_ns"), 3), event.at("guest"), length_text(event),
+                    fmt::format("{}{}: {}{}", cause, event.at("planned") == true ? " (planned)" : "",
+                                advice_for(cause).meaning,
+                                event.contains("missed")
+                                    ? " (after " + event.at("missed").dump() + " that no daemon saw)"
+                                    : "")});
+  }
+  return table(rows);
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,59 @@
+#include "cli/period.h"
+
+#include <array>
+#include <chrono>
+#include <ctime>
+#include <optional>
+#include <regex>
+#include <string_view>
+
+#include "base/errors.h"
+
+namespace cotime::cli {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::optional<Nanos> parse_span(const std::string& text) {
+  std::smatch parts;
+  if (!std::regex_match(text, parts, std::regex(R"((\d{1,4}) ?([smhd]))")))
+    return std::nullopt;
+  constexpr std::array<Nanos, 4> kUnits{1s, 1min, 1h, 24h};
+  return std::stoi(parts[1]) * kUnits.at(std::string_view("smhd").find(parts.str(2)));
+}
+
+// Without a date, the result is on the first day of 1970.
+std::optional<Nanos> parse_as(const std::string& text, const std::string& format) {
+  constexpr int kYearOf1970 = 70;
+  constexpr int kLastYear = 300;  // Nanoseconds since 1970 fit until 2262.
+  std::tm fields{};
+  fields.tm_mday = 1;
+  fields.tm_year = kYearOf1970;
+  const char* rest = ::strptime(text.c_str(), format.c_str(), &fields);
+  if (rest == nullptr || *rest != '\0' || fields.tm_year < kYearOf1970 || fields.tm_year > kLastYear)
+    return std::nullopt;
+  const auto [zone, day] = std::pair{fields.tm_gmtoff, fields.tm_mday};
+  const std::chrono::seconds moment{::timegm(&fields) - zone};
+  return fields.tm_mday == day ? std::optional{moment} : std::nullopt;  // The 30th of February has moved on.
+}
+
+}  // namespace
+
+Nanos parse_moment(const std::string& text, Nanos now) {
+  constexpr std::size_t kLongest = 64;
+  // A pasted time may have decimals, which no question needs.
+  const std::string whole = std::regex_replace(text.substr(0, kLongest), std::regex(R"((:\d\d)[.,]\d+)"), "$1");
+  if (const auto span = parse_span(whole)) return now - *span;
+  if (const auto date = parse_as(whole, " %F ")) return *date;
+  for (const std::string time : {"%R ", "%T ", "%R %z ", "%T %z ", "%R UTC", "%T UTC"}) {
+    for (const char* date : {" %F ", " %FT"}) {
+      if (const auto moment = parse_as(whole, date + time)) return *moment;
+    }
+    if (const auto moment = parse_as(whole, time)) return now - (now - *moment) % 24h;
+  }
+  throw BadInput(
+      "\"" + text +
+      "\" is not a time such as 03:12, 2027-01-05T03:12:00Z or 03:12+01:00, nor a span such as 90m");
+}
+
+}  // namespace cotime::cli

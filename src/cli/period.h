@@ -1,0 +1,20 @@
+// The span of UTC that an operator asks about.
+#pragma once
+
+#include <string>
+
+#include "base/time.h"
+
+namespace cotime::cli {
+
+struct Period {
+  Nanos since = Nanos::min();
+  Nanos until = Nanos::max();
+};
+
+// Takes "2027-01-05 03:12:00+01:00", of which the seconds, the zone (UTC), and the time (midnight) or the
+// date (the last such time before `now`) may be left out; or a span before `now`, such as "90m". Throws
+// BadInput.
+[[nodiscard]] Nanos parse_moment(const std::string& text, Nanos now);
+
+}  // namespace cotime::cli

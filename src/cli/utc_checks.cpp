@@ -1,0 +1,86 @@
+#include "cli/utc_checks.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+
+#include "base/time.h"
+#include "cli/guest_checks.h"
+#include "cli/text.h"
+
+namespace cotime::cli {
+namespace {
+
+using nlohmann::json;
+using enum Health;
+
+Finding check_steering_limit(const json& clock) {
+  const double limit = clock.value("steering_limit_ppm", 0.0);
+  if (clock.at("limit") == "in_force")
+    return {"utc", kOk, fmt::format("the host's system clock keeps steering_limit_ppm = {:g}", limit)};
+  if (clock.at("limit") == "suspended") {
+    return {"utc", kWarning,
+            fmt::format("the host's system clock has stepped or broken steering_limit_ppm = {:g}, so UTC and "
+                        "TAI are not SYNCED",
+                        limit),
+            "On the host, make the time daemon gentler (chrony: maxslewrate, no makestep), or raise "
+            "steering_limit_ppm."};
+  }
+  return {
+      "utc", kOk,
+      "UTC and TAI have a wide bound, and are not SYNCED, since the host declares no steering_limit_ppm",
+      "If they are needed within 1 us, set steering_limit_ppm on the host to what its time daemon keeps."};
+}
+
+// The feed can be in order while chronyd follows another source, or slews for a minute.
+Finding compare_system_clock(const json& feed, const std::string& socket) {
+  // Well above what chronyd's own steering leaves, and well below what a lost pause does.
+  constexpr Nanos kTolerated = std::chrono::microseconds{10};
+  if (!feed.value("offset_ns", json()).is_number()) return {"chrony", kOk, "fed at " + socket};
+  const Nanos offset{feed.at("offset_ns").get<std::int64_t>()};
+  const Nanos doubt{feed.at("bound_ns").get<std::int64_t>()};
+  const std::string detail =
+      fmt::format("the system clock is {} {} cotime's UTC", span_text(std::chrono::abs(offset).count()),
+                  offset < Nanos::zero() ? "behind" : "ahead of");
+  if (std::chrono::abs(offset) - kTolerated <= doubt)
+    return {"chrony", kOk, "fed at " + socket + "; " + detail};
+  return {"chrony", kBroken, "fed, but " + detail,
+          "Use the chrony configuration that cotime ships, and see with `chronyc sources` that it follows "
+          "this feed."};
+}
+
+}  // namespace
+
+std::vector<Finding> check_host_clock(const json& survey) {
+  if (!survey.contains("host_clock"))
+    return {{"utc", kUnknown, "no daemon reports on the host's system clock"}};
+  const json& clock = survey.at("host_clock");
+  std::vector<Finding> findings{check_steering_limit(clock)};
+  if (clock.at("synchronized") == false) {
+    findings.push_back(
+        {"utc", kWarning, "the host's system clock follows nothing, so its UTC may be any amount off",
+         "On the host, run chronyd with rtcsync, or another time daemon that tells the kernel its state."});
+  }
+  if (clock.at("tai_offset_s") == 0) {
+    findings.push_back(
+        {"utc", kWarning, "the host's TAI offset is unset, so there is no TAI",
+         "On the host, give chrony `leapsectz right/UTC`; phc2sys sets the offset by itself."});
+  }
+  if (clock.at("leap") != 0) findings.push_back({"utc", kOk, leap_text(clock)});
+  return findings;
+}
+
+Finding check_chrony(const json& guest, bool excused) {
+  if (!guest.contains("chrony")) return unseen_without_agent("chrony");
+  const json& feed = guest.at("chrony");
+  const std::string socket = feed.at("socket");
+  const std::string detail = feed.at("detail");
+  if (feed.at("state") == "off") return {"chrony", kOk, "no feed is configured"};
+  if (feed.at("state") == "feeding") return compare_system_clock(feed, socket);
+  if (feed.at("state") == "waiting") return {"chrony", excused ? kAffected : kWarning, "not fed: " + detail};
+  return {
+      "chrony", kBroken, fmt::format("cannot send to {}: {}", socket, detail),
+      fmt::format("Run chronyd with `refclock SOCK {}`, and let the agent write to that socket.", socket)};
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,79 @@
+#include "monitor/event_writer.h"
+
+#include <spdlog/spdlog.h>
+
+#include <utility>
+
+#include "base/time.h"
+#include "monitor/detached.h"
+#include "monitor/event_files.h"
+
+namespace cotime::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::ptrdiff_t kMostWaiting = 128;  // For each log.
+constexpr auto kRest = 2s;                    // After a failure.
+constexpr auto kLastWords = 200ms;            // How long the disk may hold up a stop, and so a restart.
+
+}  // namespace
+
+EventWriter::~EventWriter() {
+  const auto deadline = std::chrono::steady_clock::now() + kLastWords;
+  if (writing_.valid() && writing_.wait_until(deadline) != std::future_status::ready) return;
+  if (writing_.valid()) finish_batch();
+  start_batch();
+  if (writing_.valid()) writing_.wait_until(deadline);
+}
+
+void EventWriter::add(const std::filesystem::path& folder, nlohmann::json event) {
+  event["logged_utc_ns"] = Nanos{std::chrono::system_clock::now().time_since_epoch()}.count();
+  if (lost_ > 0) event["lost"] = lost_;
+  waiting_[folder].push_back(event.dump());
+  keep_newest(waiting_[folder]);
+}
+
+void EventWriter::tick() {
+  if (is_ready(writing_)) finish_batch();
+  if (!writing_.valid() && std::chrono::steady_clock::now() >= resting_until_) start_batch();
+}
+
+void EventWriter::start_batch() {
+  if (waiting_.empty()) return;
+  writing_ = run_detached([batch = waiting_, most_bytes = most_bytes_] {
+    Leftover leftover;
+    for (const auto& [folder, lines] : batch) {
+      try {
+        append_events(folder, lines, most_bytes);
+      } catch (const std::exception& error) {
+        leftover.lines.emplace(folder, lines);
+        leftover.error = error.what();
+      }
+    }
+    return leftover;
+  });
+  if (writing_.valid()) waiting_.clear();
+}
+
+void EventWriter::finish_batch() {
+  const Leftover leftover = writing_.get();
+  for (const auto& [folder, lines] : leftover.lines) {
+    std::vector<std::string>& waiting = waiting_[folder];
+    waiting.insert(waiting.begin(), lines.begin(), lines.end());
+    keep_newest(waiting);
+  }
+  const bool failed = !leftover.lines.empty();
+  if (failed) resting_until_ = std::chrono::steady_clock::now() + kRest;
+  if (std::exchange(failing_, failed) == failed) return;
+  if (failed) return spdlog::warn("cannot write the event log: {}", leftover.error);
+  spdlog::info("the event log works again");
+}
+
+void EventWriter::keep_newest(std::vector<std::string>& lines) {
+  if (std::ssize(lines) <= kMostWaiting) return;
+  lost_ += lines.size() - kMostWaiting;
+  lines.erase(lines.begin(), lines.end() - kMostWaiting);
+}
+
+}  // namespace cotime::monitor

@@ -1,0 +1,78 @@
+#include "monitor/incident.h"
+
+#include <algorithm>
+#include <map>
+
+#include "monitor/event_files.h"
+
+namespace cotime::monitor {
+namespace {
+
+using nlohmann::json;
+
+constexpr std::string_view kPrefix = "guest-";
+
+std::optional<Incident> parse(const json& line) try {
+  const std::string cause = line.at("cause");
+  const json& length = line.at("length_ns");
+  return Incident{
+      .key = {line.at("boot"), cause != kFoundWrong, line.at("number")},
+      .cause = cause,
+      .began_utc = Nanos{line.at("began_utc_ns").get<std::int64_t>()},
+      .length = length.is_null() ? std::nullopt : std::optional{Nanos{length.get<std::int64_t>()}},
+      .missed = line.value("missed", std::uint64_t{0})};
+} catch (const json::exception&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+json describe(const Incident& incident) {
+  json line{{"boot", incident.key.boot},
+            {"number", incident.key.number},
+            {"cause", incident.cause},
+            {"began_utc_ns", incident.began_utc.count()},
+            {"length_ns", incident.length ? json(incident.length->count()) : json()}};
+  if (incident.missed > 0) line["missed"] = incident.missed;
+  return line;
+}
+
+std::vector<Incident> standing(const std::vector<Incident>& lines) {
+  std::vector<Incident> incidents;
+  std::map<Incident::Key, std::size_t> places;
+  for (const Incident& line : lines) {
+    const auto [place, is_new] = places.try_emplace(line.key, incidents.size());
+    (is_new ? incidents.emplace_back() : incidents[place->second]) = line;
+  }
+  std::erase_if(incidents, [](const Incident& incident) { return incident.cause == kWithdrawn; });
+  return incidents;
+}
+
+std::vector<Incident> read_incidents(const std::filesystem::path& folder) {
+  std::vector<Incident> lines;
+  for (const json& line : read_events(folder)) {
+    if (auto incident = parse(line)) lines.push_back(std::move(*incident));
+  }
+  return standing(lines);
+}
+
+std::filesystem::path logs_folder(const std::filesystem::path& state_or_regions) {
+  return state_or_regions / "events";
+}
+
+std::filesystem::path log_folder(const std::filesystem::path& logs, std::string_view guest) {
+  return logs / std::string(kPrefix).append(guest);
+}
+
+std::vector<std::string> logged_guests(const std::filesystem::path& logs) {
+  std::vector<std::string> guests;
+  if (!std::filesystem::exists(logs)) return guests;
+  for (const auto& entry : std::filesystem::directory_iterator(logs)) {
+    const std::string name = entry.path().filename();
+    if (name.starts_with(kPrefix)) guests.push_back(name.substr(kPrefix.size()));
+  }
+  std::ranges::sort(guests);
+  return guests;
+}
+
+}  // namespace cotime::monitor

@@ -1,0 +1,60 @@
+// One line of the host's event log: a dropout of a guest, or a stretch of its readings that was found wrong.
+//
+// The log is only appended to. An incident is written when it is first seen and again when more is known,
+// and the last line with its key stands.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/time.h"
+
+namespace cotime::monitor {
+
+// Besides records::kCauseNames. The host gives the first three where no agent could speak.
+constexpr std::string_view kAgentSilent = "agent_silent";
+constexpr std::string_view kGuestStopped = "guest_stopped";
+constexpr std::string_view kGuestRebooted = "guest_rebooted";
+constexpr std::string_view kFoundWrong = "found_wrong";
+constexpr std::string_view kWithdrawn = "withdrawn";  // The host presumed a dropout, and there was none.
+
+[[nodiscard]] constexpr bool is_planned(std::string_view cause) {
+  return cause == "marker" || cause == kGuestStopped;
+}
+
+struct Incident {
+  struct Key {
+    std::uint64_t boot = 0;  // GuestReport::first_agent_id.
+    bool is_dropout = true;
+    std::uint64_t number = 0;  // The guest's count of such incidents, with this one.
+
+    friend auto operator<=>(const Key&, const Key&) = default;
+  };
+
+  Key key;
+  std::string cause;
+  Nanos began_utc{};            // Since 1970, by the host's system clock.
+  std::optional<Nanos> length;  // Empty until its end has been seen.
+  std::uint64_t missed = 0;     // Dropouts just before it, which came and went while no daemon was looking.
+};
+
+[[nodiscard]] nlohmann::json describe(const Incident& incident);
+
+// Keeps what stands of these lines, oldest first.
+[[nodiscard]] std::vector<Incident> standing(const std::vector<Incident>& lines);
+
+// What stands in one guest's log. Damaged lines are left out. Throws if a file is unreadable.
+[[nodiscard]] std::vector<Incident> read_incidents(const std::filesystem::path& folder);
+
+// Each guest has a log of its own, so that one which flaps or lies cannot push out another's history.
+[[nodiscard]] std::filesystem::path logs_folder(const std::filesystem::path& state_or_regions);
+[[nodiscard]] std::filesystem::path log_folder(const std::filesystem::path& logs, std::string_view guest);
+[[nodiscard]] std::vector<std::string> logged_guests(const std::filesystem::path& logs);  // Sorted.
+
+}  // namespace cotime::monitor

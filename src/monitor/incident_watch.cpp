@@ -1,0 +1,127 @@
+#include "monitor/incident_watch.h"
+
+#include <algorithm>
+#include <utility>
+
+namespace cotime::monitor {
+namespace {
+
+using records::GuestReport;
+
+constexpr std::ptrdiff_t kRemembered = 32;  // Far more than a report holds.
+
+// A clock that is unbounded may be on another timescale. Its times then count back from its report, taken as
+// new, and are put right when the dropout ends.
+Nanos utc_of(HostTime time, const GuestReport& report, const HostMoment& now) {
+  const bool comparable = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced;
+  return now.utc -
+         saturating_difference(comparable ? now.reference.value_or(report.time) : report.time, time);
+}
+
+Incident::Key next_dropout(const GuestReport& report) {
+  return {report.first_agent_id, true, report.dropouts + 1};
+}
+
+}  // namespace
+
+IncidentWatch::IncidentWatch(const std::vector<Incident>& logged)
+    : known_(logged.end() - std::min(std::ssize(logged), kRemembered), logged.end()) {}
+
+std::vector<Incident> IncidentWatch::observe(const Snapshot& snapshot, const HostMoment& now) {
+  if (!snapshot.report) return {};
+  const GuestReport& report = *snapshot.report;
+  if (const auto last = std::exchange(last_synced_, std::nullopt);
+      last && last->next.boot != report.first_agent_id)
+    presume(last->next, kGuestRebooted, last->utc);
+
+  follow_dropouts(report, now);
+  if (report.wrong.count > 0) {
+    note({{report.first_agent_id, false, report.wrong.count},
+          std::string(kFoundWrong),
+          utc_of(report.wrong.from, report, now),
+          saturating_difference(report.wrong.until, report.wrong.from)});
+  }
+  if (snapshot.synced()) {
+    end_what_is_open(report, now);
+    last_synced_ = {next_dropout(report), now.utc};
+  } else if (static_cast<State>(report.status) == State::kSynced) {
+    presume_dropout(snapshot, report, now);
+  }
+  return take_news();
+}
+
+std::vector<Incident> IncidentWatch::region_gone(const HostMoment& now) {
+  if (const auto last = std::exchange(last_synced_, std::nullopt))
+    presume(last->next, kGuestStopped, now.utc);
+  return take_news();
+}
+
+void IncidentWatch::follow_dropouts(const GuestReport& report, const HostMoment& now) {
+  std::uint64_t highest = 0;
+  for (const Incident& incident : known_) {
+    if (incident.key.boot == report.first_agent_id && incident.key.is_dropout)
+      highest = std::max(highest, incident.key.number);
+  }
+  for (std::uint64_t age = std::min(report.dropouts, report.history.recent.size()); age-- > 0;) {
+    const std::uint64_t number = report.dropouts - age;
+    const records::Dropout& dropout = report.history.numbered(number);
+    note({.key = {report.first_agent_id, true, number},
+          .cause = std::string(name(dropout.cause)),
+          .began_utc = utc_of(dropout.began, report, now),
+          .length = dropout.length == kUnbounded ? std::nullopt : std::optional{dropout.length},
+          .missed = number > highest ? number - highest - 1 : 0});
+    highest = std::max(highest, number);
+  }
+}
+
+void IncidentWatch::presume_dropout(const Snapshot& snapshot, const GuestReport& report,
+                                    const HostMoment& now) {
+  if (snapshot.marked || snapshot.alarmed) {
+    presume(next_dropout(report),
+            name(snapshot.marked ? records::Cause::kMarker : records::Cause::kReferenceBroke),
+            std::min(now.utc, utc_of(report.synced_until, report, now)));
+  } else if (now.reference) {
+    presume(next_dropout(report), kAgentSilent, utc_of(report.synced_until, report, now));
+  }
+}
+
+// The guest is SYNCED, and its agent has ended all the dropouts that it knows of.
+void IncidentWatch::end_what_is_open(const GuestReport& report, const HostMoment& now) {
+  for (Incident& incident : known_) {
+    if (incident.length) continue;
+    if (incident.key.boot != report.first_agent_id) {
+      incident.length =
+          std::max(saturating_difference(HostTime{now.utc}, HostTime{incident.began_utc}), Nanos::zero());
+      news_.push_back(incident);
+    } else if (incident.key == next_dropout(report)) {
+      incident.cause = kWithdrawn;
+      news_.push_back(incident);
+    }
+  }
+  std::erase_if(known_, [](const Incident& incident) { return incident.cause == kWithdrawn; });
+}
+
+void IncidentWatch::presume(const Incident::Key& key, std::string_view cause, Nanos began_utc) {
+  if (std::ranges::find(known_, key, &Incident::key) == known_.end())
+    note({key, std::string(cause), began_utc});
+}
+
+void IncidentWatch::note(const Incident& incident) {
+  const auto known = std::ranges::find(known_, incident.key, &Incident::key);
+  if (known == known_.end()) {
+    known_.push_back(incident);
+    news_.push_back(incident);
+  } else if (known->cause != incident.cause || known->length != incident.length) {
+    const std::uint64_t missed = known->missed;
+    *known = incident;
+    known->missed = missed;
+    news_.push_back(*known);
+  }
+}
+
+std::vector<Incident> IncidentWatch::take_news() {
+  if (std::ssize(known_) > kRemembered) known_.erase(known_.begin(), known_.end() - kRemembered);
+  return std::exchange(news_, {});
+}
+
+}  // namespace cotime::monitor

@@ -1,0 +1,50 @@
+// Finds one guest's incidents in its reports, as the host sees them now and then. No I/O and no clock.
+//
+// An agent that is dead, or whose guest is paused, reports nothing. So once a report's SYNCED has run out,
+// the host presumes the next dropout, under the number that the agent would give it. If the agent comes back,
+// its own account then takes the place of the host's.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "monitor/incident.h"
+#include "monitor/snapshot.h"
+
+namespace cotime::monitor {
+
+// One moment on the host's two clocks.
+struct HostMoment {
+  Nanos utc{};
+  std::optional<HostTime> reference;
+};
+
+class IncidentWatch {
+ public:
+  // `logged` is what stands in the guest's log, so that a new daemon goes on where the last one stopped.
+  explicit IncidentWatch(const std::vector<Incident>& logged = {});
+
+  // The lines to append. Both return nothing when there is no news.
+  [[nodiscard]] std::vector<Incident> observe(const Snapshot& snapshot, const HostMoment& now);
+  [[nodiscard]] std::vector<Incident> region_gone(const HostMoment& now);
+
+ private:
+  // The dropout that would come next, and when the guest was last seen SYNCED.
+  struct LastSynced {
+    Incident::Key next;
+    Nanos utc{};
+  };
+
+  void follow_dropouts(const records::GuestReport& report, const HostMoment& now);
+  void presume_dropout(const Snapshot& snapshot, const records::GuestReport& report, const HostMoment& now);
+  void end_what_is_open(const records::GuestReport& report, const HostMoment& now);
+  void presume(const Incident::Key& key, std::string_view cause, Nanos began_utc);
+  void note(const Incident& incident);
+  [[nodiscard]] std::vector<Incident> take_news();
+
+  std::vector<Incident> known_;  // The last few, oldest first.
+  std::vector<Incident> news_;
+  std::optional<LastSynced> last_synced_;
+};
+
+}  // namespace cotime::monitor

@@ -1,0 +1,37 @@
+#include "cli/period.h"
+
+#include <gtest/gtest.h>
+
+#include "base/errors.h"
+#include "cli/text.h"
+
+namespace cotime::cli {
+namespace {
+
+std::string parsed(const std::string& text) {
+  const Nanos now = parse_moment("2027-01-05T10:00:00Z", {});
+  return utc_text(parse_moment(text, now).count(), 0);
+}
+
+TEST(Period, ATimeOfDayIsTheLastOneThatHasPassed) {
+  EXPECT_EQ(parsed("03:12"), "2027-01-05T03:12:00Z");
+  EXPECT_EQ(parsed("3:12:09 UTC"), "2027-01-05T03:12:09Z");
+  EXPECT_EQ(parsed("23:12"), "2027-01-04T23:12:00Z");
+  EXPECT_EQ(parsed("00:12+01:00"), "2027-01-04T23:12:00Z");
+}
+
+TEST(Period, TakesDatesAndSpans) {
+  EXPECT_EQ(parsed("2026-12-31"), "2026-12-31T00:00:00Z");
+  EXPECT_EQ(parsed("2026-12-31 03:12"), "2026-12-31T03:12:00Z");
+  EXPECT_EQ(parsed("2026-12-31T03:12:09-0500"), "2026-12-31T08:12:09Z");
+  EXPECT_EQ(parsed("2026-12-31T03:12:09.125Z"), "2026-12-31T03:12:09Z");  // As `cotime events` prints it.
+  EXPECT_EQ(parsed("90m"), "2027-01-05T08:30:00Z");
+}
+
+TEST(Period, RefusesWhatIsNoTime) {
+  for (const char* text : {"", "soon", "25:00", "2027-02-30", "9999-01-01", "99999d", "03:12 press"})
+    EXPECT_THROW(parsed(text), BadInput) << text;
+}
+
+}  // namespace
+}  // namespace cotime::cli

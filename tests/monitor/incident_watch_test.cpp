@@ -1,0 +1,113 @@
+#include "monitor/incident_watch.h"
+
+#include <gmock/gmock.h>
+
+#include "support/fake_agent.h"
+
+namespace cotime::monitor {
+namespace {
+
+using namespace std::chrono_literals;
+using records::Cause;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr Nanos kUtcOffset = 1'000'000s;
+
+// The guest's report is SYNCED until second 30.
+class IncidentWatchTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_THAT(look(1s), IsEmpty()); }
+
+  // What stands in the log after a look at that time, as "cause from+length" in seconds.
+  std::vector<std::string> look(Nanos time) {
+    region->report.write(report);
+    const HostMoment now{time + kUtcOffset, HostTime{time}};
+    return log(watch.observe(snapshot_of(*region, false, now.reference), now));
+  }
+
+  std::vector<std::string> log(const std::vector<Incident>& news) {
+    lines.insert(lines.end(), news.begin(), news.end());
+    std::vector<std::string> summaries;
+    for (const Incident& incident : standing(lines)) {
+      summaries.push_back(incident.cause + " " + std::to_string((incident.began_utc - kUtcOffset) / 1s) + "+" +
+                          (incident.length ? std::to_string(*incident.length / 1s) : ""));
+    }
+    return summaries;
+  }
+
+  void recover(Cause cause, Nanos began, Nanos length) {
+    report.history.numbered(++report.dropouts) = {cause, HostTime{began}, length};
+    report.synced_until = HostTime{began + length + 30s};
+  }
+
+  std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
+  records::GuestReport report = synced_report();
+  IncidentWatch watch;
+  std::vector<Incident> lines;
+};
+
+TEST_F(IncidentWatchTest, ADropoutBetweenTwoLooksHasItsOwnTimeAndIsWrittenOnce) {
+  recover(Cause::kContradiction, 5s, 2s);
+  EXPECT_THAT(look(10s), ElementsAre("contradiction 5+2"));
+  look(11s);
+  EXPECT_EQ(lines.size(), 1);
+}
+
+TEST_F(IncidentWatchTest, ADeadAgentsGuestDropsOutWhenItsMarginEndsAndOnlyOnce) {
+  EXPECT_THAT(look(29s), IsEmpty());
+  EXPECT_THAT(look(35s), ElementsAre("agent_silent 30+"));
+  recover(Cause::kAgentDown, 30s, 20s);
+  EXPECT_THAT(look(51s), ElementsAre("agent_down 30+20"));
+}
+
+TEST_F(IncidentWatchTest, AMarkerEndsSyncedWithoutTheAgent) {
+  ++region->notice.marker;
+  EXPECT_THAT(look(5s), ElementsAre("marker 5+"));
+}
+
+TEST_F(IncidentWatchTest, APresumptionIsWithdrawnIfOnlyTheReportWasLate) {
+  look(31s);
+  report.synced_until = HostTime{60s};
+  EXPECT_THAT(look(32s), IsEmpty());
+  EXPECT_THAT(look(61s), ElementsAre("agent_silent 60+"));
+}
+
+TEST_F(IncidentWatchTest, ANewDaemonGoesOnFromTheLog) {
+  recover(Cause::kMarker, 2s, 1s);
+  look(40s);
+  ASSERT_EQ(lines.size(), 2);
+  watch = IncidentWatch(standing(lines));
+  look(41s);
+  EXPECT_EQ(lines.size(), 2);
+}
+
+TEST_F(IncidentWatchTest, DropoutsThatNoDaemonSawAreCounted) {
+  for (int i = 1; i <= 7; ++i) recover(Cause::kDaemonSilent, i * 2s, 1s);
+  EXPECT_EQ(look(20s).size(), 4);
+  EXPECT_EQ(lines.at(0).missed, 3);
+  EXPECT_EQ(lines.at(1).missed, 0);
+}
+
+TEST_F(IncidentWatchTest, ARebootWithinTheMarginIsADropoutToo) {
+  report.first_agent_id = 2;
+  report.status = 0;
+  EXPECT_THAT(look(9s), ElementsAre("guest_rebooted 1+"));
+  report.status = 2;
+  EXPECT_THAT(look(11s), ElementsAre("guest_rebooted 1+10"));
+}
+
+TEST_F(IncidentWatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {
+  EXPECT_THAT(log(watch.region_gone({kUtcOffset + 2s})), ElementsAre("guest_stopped 2+"));
+  watch = IncidentWatch(standing(lines));
+  recover(Cause::kMarker, 1s, 100s);
+  EXPECT_THAT(look(102s), ElementsAre("marker 1+100"));
+}
+
+TEST_F(IncidentWatchTest, AStretchThatWasFoundWrongIsListed) {
+  report.wrong = {1, HostTime{3s}, HostTime{5s}};
+  EXPECT_THAT(look(6s), ElementsAre("found_wrong 3+2"));
+}
+
+}  // namespace
+}  // namespace cotime::monitor
