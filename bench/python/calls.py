@@ -42,10 +42,11 @@ def arrays(clock: cotime.Clock, count: int) -> dict[str, float]:
 
 def main() -> None:
     with cotime.Clock() as clock:
-        reading, stamps, room = clock.now(), [clock.stamp() for _ in range(1000)], bytearray(cotime.STAMP_SIZE)
-        costs = {"time.monotonic_ns": cost(time.monotonic_ns), "now": cost(clock.now), "stamp": cost(clock.stamp),
-                 "stamp_into": cost(lambda: clock.stamp_into(room, 0)), "synced_until": cost(clock.synced_until),
-                 "to_utc": cost(lambda: clock.to_utc(reading)),
+        reading, room = clock.now(), bytearray(cotime.STAMP_SIZE)
+        stamps = [clock.stamp() for _ in range(1000)]
+        costs = {"time.monotonic_ns": cost(time.monotonic_ns), "now": cost(clock.now),
+                 "stamp": cost(clock.stamp), "stamp_into": cost(lambda: clock.stamp_into(room, 0)),
+                 "synced_until": cost(clock.synced_until), "to_utc": cost(lambda: clock.to_utc(reading)),
                  "convert, list of 1000": cost(lambda: clock.convert(stamps), len(stamps))}
         for count in 10, 1000, 1_000_000:
             costs |= arrays(clock, count)

@@ -12,6 +12,8 @@ def pkg_config(option: str) -> list[str]:
                                       text=True).stdout)
 
 
-setup(ext_modules=[Extension("cotime._native", sorted(glob("native/*.cpp")), depends=glob("native/*.h"),
-                             extra_compile_args=["-std=c++20", "-fvisibility=hidden", *pkg_config("--cflags")],
-                             extra_link_args=pkg_config("--libs"))])
+NATIVE = Extension("cotime._native", sorted(glob("native/*.cpp")), depends=glob("native/*.h"),
+                   extra_compile_args=["-std=c++20", "-fvisibility=hidden", *pkg_config("--cflags")],
+                   extra_link_args=pkg_config("--libs"))
+
+setup(ext_modules=[NATIVE])

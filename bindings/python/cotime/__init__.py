@@ -4,5 +4,5 @@ from cotime._native import Clock, Stamp, Watch
 from cotime._values import (READING_DTYPE, READING_FORMAT, STAMP_SIZE, UNBOUNDED, Limit, Notice, Outcome,
                             Reading, Reason, Standing, Status, Wake)
 
-__all__ = ["READING_DTYPE", "READING_FORMAT", "STAMP_SIZE", "UNBOUNDED", "Clock", "Limit", "Notice", "Outcome",
-           "Reading", "Reason", "Stamp", "Standing", "Status", "Wake", "Watch"]
+__all__ = ["READING_DTYPE", "READING_FORMAT", "STAMP_SIZE", "UNBOUNDED", "Clock", "Limit", "Notice",
+           "Outcome", "Reading", "Reason", "Stamp", "Standing", "Status", "Wake", "Watch"]
