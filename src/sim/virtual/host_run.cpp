@@ -38,7 +38,7 @@ class GuestRun {
       deaths_before_ = machine_.deaths();
       agent_ = std::make_unique<rounds::AgentMachine>(settings_, discards_);
       if (stored_) agent_->synchronizer().adopt(*stored_);
-      agent_->synchronizer().resume(machine_.page().current());
+      agent_->synchronizer().resume(machine_.page().current(), &kept_);
       evidence_.round_starts.push_back(machine_.now());
       for (rounds::Action action = wake(); lives();)
         action = std::visit([this](const auto& asked) { return perform(asked); }, action);
@@ -94,6 +94,7 @@ class GuestRun {
   }
 
   rounds::Action perform(const rounds::Publish& publish) {
+    kept_ = agent_->synchronizer().evidence();
     const Nanos stall = std::exchange(publishing_stall_, {});
     if (stall > 0ns) machine_.run_for(stall);
     if (!lives()) return {};
@@ -138,6 +139,7 @@ class GuestRun {
   std::optional<Path> warm_;  // The path whose cache lines the agent has used since it woke.
   Nanos publishing_stall_{};
   std::optional<Calibration> stored_;
+  sync::Evidence kept_;  // As in the page.
   Nanos next_look_{};
 };
 

@@ -1,0 +1,44 @@
+#include "guest/evidence_keeper.h"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace cotime::guest {
+namespace {
+
+sync::Evidence beginning_at(std::int64_t time) {
+  sync::Evidence evidence;
+  evidence.add({.t1 = host_time(time + 100),
+                .t2 = raw_time(time + 200),
+                .t3 = raw_time(time),
+                .t4 = host_time(time + 100)});
+  return evidence;
+}
+
+std::int64_t recalled_beginning(EvidenceKeeper::Area area) {
+  const auto evidence = EvidenceKeeper().recall(area);
+  return evidence ? ns(evidence->since()) - 200 : -1;
+}
+
+TEST(EvidenceKeeper, AnAgentKilledAtAnyByteLeavesTheNewestOrTheOneBefore) {
+  using Bytes = std::array<std::byte, EvidenceKeeper::Area::extent>;
+  alignas(128) Bytes area{};
+  EXPECT_EQ(recalled_beginning(area), -1);
+  EvidenceKeeper().keep(area, beginning_at(0));
+  for (std::int64_t round = 1; round <= 3; ++round) {
+    EvidenceKeeper successor;
+    ASSERT_TRUE(successor.recall(area));
+    alignas(128) Bytes torn = area;
+    successor.keep(area, beginning_at(round));
+    for (std::size_t i = 0; i < area.size(); ++i) {
+      if (torn[i] == area[i]) continue;
+      ASSERT_EQ(recalled_beginning(torn), round - 1);
+      torn[i] = area[i];
+    }
+    EXPECT_EQ(recalled_beginning(area), round);
+  }
+}
+
+}  // namespace
+}  // namespace cotime::guest
