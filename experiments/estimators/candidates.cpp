@@ -153,12 +153,12 @@ class Product : public Candidate {
  public:
   StateEstimate update(std::span<const Bracket> round, const Proved& proved) override {
     for (const Bracket& bracket : round) estimator_.add(estimator_.delays_of(bracket));
-    estimator_.end_round(proved);
+    estimator_.end_round(proved, kDefaultPeriod);
     return estimator_.state();
   }
 
  private:
-  Estimator estimator_{Settings{}.period};
+  Estimator estimator_;
 };
 
 }  // namespace

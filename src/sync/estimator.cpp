@@ -20,15 +20,8 @@ constexpr Nanos kSilence = 500ms;
 // filter's bandwidth, and the noise in the frequency would spoil holdover.
 constexpr double kBlockDeviation = 20;
 
-// Four good rounds at the default rate are steady, and three outweigh a stored frequency.
-constexpr Nanos kFewRounds = 30ms;
-constexpr double kSteadyDeviation = 170;
+// So many rounds outweigh a stored frequency.
 constexpr std::size_t kRoundsForFrequency = 3;
-
-constexpr double kPlainRoundTrip = 1300;
-constexpr double kSmoothDeviation = 100;
-constexpr double kInnovationDeviations = 3;
-constexpr double kSmoothNs = 300;  // A move between cores shifts each direction by less.
 
 constexpr double kOutlierDeviations = 6;
 
@@ -41,10 +34,6 @@ constexpr double kInheritedOffsetVariance = square(20);
 constexpr double kInheritedFrequencyVariance = square(50 * kPpb);
 
 }  // namespace
-
-Estimator::Estimator(Nanos period)
-    : period_(period),
-      rounds_per_block_(std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds)) {}
 
 void Estimator::adopt(const Calibration& calibration) {
   if (rounds_in_a_row_ < kRoundsForFrequency)
@@ -64,7 +53,6 @@ void Estimator::restart() {
   round_.reset();
   delay_variation_ = {};
   rounds_in_a_row_ = 0;
-  smooth_ = true;
   last_outlier_ = 0;
   prediction_ = {};
   block_.clear();
@@ -87,10 +75,10 @@ void Estimator::add(const Delays& delays) {
   delay_variation_.add(delays);
 }
 
-void Estimator::end_round(const Proved& proved) {
+void Estimator::end_round(const Proved& proved, Nanos period) {
   if (!round_) return;
   delay_variation_.end_round();
-  if (round_->round_trip() > kVagueNs && (round_->round_trip() > kStalledNs || !steady())) {
+  if (round_->round_trip() > (rounds_in_a_row_ < kRoundsForFrequency ? kVagueNs : kStalledNs)) {
     // All that such a round says is that the offset lies somewhere within it.
     kalman_.advance(proved.at);
     kalman_.update(-round_->asymmetry(), square(round_->round_trip()));
@@ -98,19 +86,19 @@ void Estimator::end_round(const Proved& proved) {
     block_.clear();
     return;
   }
-  if (proved.at - last_round_ > period_ + kSilence) {
+  if (proved.at - last_round_ > period + kSilence) {
     block_.clear();
     rounds_in_a_row_ = 0;
-    smooth_ = true;
   }
   last_round_ = proved.at;
   block_.add(proved.at, *round_, exchanges_);
   round_.reset();
   ++rounds_in_a_row_;
 
-  const std::size_t wanted = std::min(rounds_in_a_row_ / kRoundsPerBlockRound, rounds_per_block_);
+  const auto whole_block = std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds);
+  const std::size_t wanted = std::min(rounds_in_a_row_ / kRoundsPerBlockRound, whole_block);
   if (block_.rounds() < wanted && proved.at - block_.first() < 2 * kBlockSpan) return;
-  end_block(proved);
+  end_block(proved, period, whole_block);
   // The offset is not confined here. If the proof held it away from the measurements, the frequency would
   // wind up.
   kalman_.set_frequency(proved.frequency.clamp(state().frequency));
@@ -124,29 +112,18 @@ StateEstimate Estimator::guess(RawTime time) const {
   return {time, coasting.offset_at(time), state().frequency};
 }
 
-bool Estimator::steady() const { return stays_within(kSteadyDeviation); }
-
-bool Estimator::smooth() const { return smooth_ && stays_within(kSmoothDeviation); }
-
-bool Estimator::stays_within(double deviation) const {
-  Kalman later = kalman_;
-  later.advance(state().at + kFewRounds);
-  return started_ && later.offset_variance() < square(deviation);
-}
-
 Calibration Estimator::calibration() const {
   return {reciprocal_error(state().frequency) / kPpb, std::llround(asymmetry_.value())};
 }
 
-void Estimator::end_block(const Proved& proved) {
-  const double span = real(std::max(block_.middle() - state().at, period_));
+void Estimator::end_block(const Proved& proved, Nanos period, std::size_t whole_block) {
+  const double span = real(std::max(block_.middle() - state().at, period));
   kalman_.advance(block_.middle());
-  const double noisiness = static_cast<double>(rounds_per_block_) / static_cast<double>(block_.rounds());
+  const double noisiness = static_cast<double>(whole_block) / static_cast<double>(block_.rounds());
   const Asymmetry::Finding finding =
       asymmetry_.weigh({block_.floor(), state(), std::sqrt(kalman_.offset_variance()), noisiness,
                         proved.offset.width(), std::sqrt(kalman_.frequency_variance())});
-  const bool plain = asymmetry_.value() == 0 && block_.floor().round_trip() < kPlainRoundTrip;
-  const double thinness = static_cast<double>(rounds_per_block_) / block_.weight();
+  const double thinness = static_cast<double>(whole_block) / block_.weight();
   // An asymmetry estimate rests on one direction alone, so the other's scatter does not matter.
   const double offset =
       finding.offset + (asymmetry_.value() == 0 ? delay_variation_.asymmetry(block_.rounds()) : 0);
@@ -161,9 +138,6 @@ void Estimator::end_block(const Proved& proved) {
       square(innovation) > square(kOutlierDeviations) * (variance + kalman_.offset_variance());
   if (outlier)
     kalman_.doubt(square(innovation), innovation * last_outlier_ > 0 ? square(innovation / span) : 0);
-  smooth_ = smooth_ && plain && thinness < 2 * noisiness && finding.variance < square(kSmoothNs) &&
-            square(innovation) < square(kInnovationDeviations) *
-                                     (noisiness * square(kBlockDeviation) + kalman_.offset_variance());
   last_outlier_ = outlier ? innovation : 0;
   kalman_.update(innovation, variance);
 }

@@ -18,8 +18,6 @@ namespace cotime::sync {
 
 class Estimator {
  public:
-  explicit Estimator(Nanos period);
-
   // Starts afresh from a stored calibration. A frequency that has been measured already is kept.
   void adopt(const Calibration& calibration);
 
@@ -33,13 +31,8 @@ class Estimator {
   [[nodiscard]] Delays delays_of(const Bracket& bracket);
 
   void add(const Delays& delays);
-  void end_round(const Proved& proved);
-
-  // Whether the estimate rests on enough rounds to stay good through a few lost ones.
-  [[nodiscard]] bool steady() const;
-
-  // Whether every block since the estimate was last young has been full, and much as expected.
-  [[nodiscard]] bool smooth() const;
+  // `period` is the time since the round before, if none was missed.
+  void end_round(const Proved& proved, Nanos period);
 
   // The offset at that time, however long ago the last round was.
   [[nodiscard]] StateEstimate guess(RawTime time) const;
@@ -48,13 +41,9 @@ class Estimator {
   [[nodiscard]] Calibration calibration() const;
 
  private:
-  [[nodiscard]] bool stays_within(double deviation) const;
-  void end_block(const Proved& proved);
+  void end_block(const Proved& proved, Nanos period, std::size_t whole_block);
 
-  Nanos period_;
-  std::size_t rounds_per_block_;
   bool started_ = false;
-  bool smooth_ = true;
   std::optional<Delays> round_;
   std::size_t exchanges_ = 0;  // In this round.
   RawTime last_round_{};

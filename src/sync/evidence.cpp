@@ -167,8 +167,7 @@ Bracket Evidence::bracket_of(const ptp::Sample& sample) const {
   const HostTime latest = sample.t4 - sample.residence_to_host - floors.to_host;
   return {sample.t3,
           sample.t2,
-          {real(offset_between(earliest, sample.t2) - origin_) - kStampRounding,
-           real(offset_between(latest, sample.t3) - origin_) + kStampRounding}};
+          {offset_of(earliest, sample.t2) - kStampRounding, offset_of(latest, sample.t3) + kStampRounding}};
 }
 
 }  // namespace cotime::sync

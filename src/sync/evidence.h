@@ -54,6 +54,9 @@ class Evidence {
 
   // The rest require evidence.
   [[nodiscard]] Nanos origin() const { return origin_; }  // See sync/offset.h.
+  [[nodiscard]] double offset_of(HostTime host, RawTime raw) const {
+    return static_cast<double>(Int128{ns(host)} - ns(raw) - origin_.count());
+  }
   [[nodiscard]] RawTime since() const { return since_; }
   [[nodiscard]] const Proved& latest() const { return in_force().latest(); }
   [[nodiscard]] Proved at(RawTime time) const { return in_force().at(time); }

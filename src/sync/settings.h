@@ -37,10 +37,12 @@ constexpr double kLeastRoundsPerSecond = 4;
 
 enum class OscillatorSetting : std::uint8_t { kAuto, kShared, kOwn };
 
+constexpr Nanos kDefaultPeriod{7'812'500};
+
 struct Settings {
   Envelope envelope;
   PerPath<Floors> floors;
-  Nanos period{7'812'500};
+  Nanos period = kDefaultPeriod;
   bool auto_rate = true;  // Rounds may then be further apart than `period`, on a shared oscillator.
   OscillatorSetting oscillator = OscillatorSetting::kAuto;
   Nanos max_unchecked =

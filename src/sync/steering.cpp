@@ -18,7 +18,7 @@ static_assert(Rate::kShift == 40 && clock::Bound::kCurveShift == 80);
 constexpr Nanos kRounding{2};
 
 // A SYNCED clock runs within 500 ppm of the reference. Its target can be wrong by at most 1 us over the
-// 9 ms that the bound must last, which is 111 ppm, and the slew takes some of the rest.
+// least margin that SYNCED is entered with, which is tens of ppm, and the slew takes some of the rest.
 constexpr double kGentle = 250 * kPpm;
 
 // Outside SYNCED a gap closes in this time, within the limits below.
@@ -52,9 +52,27 @@ Course course_along(const StateEstimate& aim, const Proved& proved, Nanos origin
   return {target, target, bound, clock::Status::kHoldover, epoch};
 }
 
+// The distance to the far edge is convex in time, so it stays under the chord from the start to `end`.
+Course tightened_until(Course course, RawTime end, const Proved& proved, Nanos origin) {
+  if (course.trusted_until == RawTime::max()) course.unchecked = course.bound;
+  course.trusted_until = std::min(course.trusted_until, end + Nanos{1});
+  const double span = real(course.trusted_until - proved.at);
+  const double start = real(offset_between(course.target.time, proved.at) - origin);
+  const Interval last{proved.offset.low + proved.frequency.low * span,
+                      proved.offset.high + proved.frequency.high * span};
+  const double rise =
+      last.farthest_from(start + frequency_of(course.target) * span) - proved.offset.farthest_from(start);
+  course.bound.growth = {above(std::max(rise, 0.0) / span * kRateOne)};
+  return course;
+}
+
 Course free_running(const Course& current, RawTime from, double frequency) {
   const clock::Line line{from, time_at(current, from), to_rate(1 + frequency)};
-  return {line, line, {}, clock::Status::kHoldover, current.epoch};
+  return {.target = line,
+          .slew = line,
+          .ceiling = clock::Status::kHoldover,
+          .epoch = current.epoch,
+          .free_running = true};
 }
 
 Course joined_gently(Course course, const Course& current) {

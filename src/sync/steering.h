@@ -12,6 +12,11 @@ namespace cotime::sync {
 [[nodiscard]] clock::Course course_along(const StateEstimate& aim, const Proved& proved, Nanos origin,
                                          std::uint64_t epoch);
 
+// A target that makes for the middle gains on the far edge, so up to `end` its bound can grow more slowly
+// than course_along allows for. After that the course is not SYNCED, and has its old bound.
+[[nodiscard]] clock::Course tightened_until(clock::Course course, RawTime end, const Proved& proved,
+                                            Nanos origin);
+
 // An unbounded course that carries on from `current` at the given frequency.
 [[nodiscard]] clock::Course free_running(const clock::Course& current, RawTime from, double frequency);
 

@@ -13,11 +13,9 @@
 #include "clock/course.h"
 #include "ptp/sample.h"
 #include "records/sync_report.h"
-#include "sync/admission.h"
-#include "sync/approach.h"
 #include "sync/estimator.h"
 #include "sync/evidence.h"
-#include "sync/reserve.h"
+#include "sync/policy.h"
 #include "sync/settings.h"
 
 namespace cotime::sync {
@@ -49,7 +47,7 @@ class Synchronizer {
   // resume, and once the clock has been SYNCED.
   void adopt(const Calibration& calibration);
 
-  // Call before a round's samples. Another id voids all evidence.
+  // Call before a round's samples. Another id voids all evidence, and all that was learned of the old host.
   void follow(const Timescale& timescale);
 
   // Call before a round's samples, or whenever they change.
@@ -58,8 +56,8 @@ class Synchronizer {
   // The counter froze or jumped, or the reference broke: voids the proved offset and frequency.
   void disrupt();
 
-  // Lets the clock be set afresh, once, if it is waiting for that.
-  void start_new_epoch();
+  // Lets the clock be set afresh, once, if the next round that has evidence finds it too far ahead to slew.
+  void start_new_epoch() { new_epoch_asked_ = true; }
 
   // Says why, if the sample was of no use.
   std::optional<ptp::Discard> observe(const ptp::Sample& sample);
@@ -69,13 +67,11 @@ class Synchronizer {
 
   // The time until the next round is needed. Ask after steer. It is settings.period times a power of two,
   // and never under a quarter of the default period or of its own, if that is shorter.
-  [[nodiscard]] Nanos period() const { return settings_.period; }
+  [[nodiscard]] Nanos period() const { return policy_.period(); }
 
   [[nodiscard]] records::SyncReport diagnostics() const;
 
  private:
-  enum class NewEpoch : std::uint8_t { kNotNeeded, kNeeded, kAllowed };
-
   void estimate_from(const ptp::Sample& sample, const Bracket& bracket);
   void start_afresh();
   void heed_contradictions();
@@ -84,22 +80,22 @@ class Synchronizer {
   Settings settings_;
   Assurances assurances_;
   bool wants_calibration_ = true;
-  bool booting_ = false;  // From the clock's first setting until it is SYNCED.
   Timescale timescale_;
   bool following_ = false;
   Evidence evidence_;
   Estimator estimator_;
-  Reserve reserve_;
-  Approach approach_;
-  Admission admission_;
-  NewEpoch new_epoch_ = NewEpoch::kNotNeeded;
+  Policy policy_;
+  bool new_epoch_asked_ = false;
+  bool needs_new_epoch_ = false;
 
-  // The least delays in this round: of all samples, and of each path's unhurried ones.
-  std::optional<Delays> round_;
+  bool sampled_ = false;  // In this round.
+  // The least delays of each path's unhurried samples.
   PerPath<std::optional<Delays>> round_by_path_;
   PerPath<std::optional<Delays>> last_by_path_;
   std::uint64_t contradictions_ = 0;  // Those of the evidence that the rest has started afresh for.
+  bool contradicted_ = false;         // Since the last course.
   Nanos slew_left_{};
+  Nanos holdover_margin_{};
 };
 
 }  // namespace cotime::sync

@@ -7,6 +7,9 @@ namespace {
 using namespace std::chrono_literals;
 using clock::Status;
 
+// With 300 ns each way, the middle of the widest interval that proves 1 us is this far from the truth.
+constexpr std::int64_t kWhileKeepingSynced = 700;
+
 class Hidden : public SettledGuest, public testing::WithParamInterface<bool> {
  protected:
   World::Delay& direction() { return GetParam() ? rig.world.to_host : rig.world.to_guest; }
@@ -27,12 +30,22 @@ class Hidden : public SettledGuest, public testing::WithParamInterface<bool> {
     EXPECT_LE(tally.worst(), 150) << "at second " << rig.world.elapsed();
     return tally;
   }
+
+  // A delay of 4 us has just begun. Once the far edge nears 1 us, the clock gives up accuracy to stay SYNCED.
+  void expect_one_late_dropout() {
+    EXPECT_EQ(expect_accurate(1).dropouts, 0);
+    const Tally keeping = rig.run(2.5);
+    EXPECT_LE(keeping.worst(), kWhileKeepingSynced);
+    EXPECT_EQ(keeping.broken(), 0);
+    EXPECT_EQ(keeping.dropouts, 1);
+  }
+
   double learned() { return static_cast<double>(rig.synchronizer().diagnostics().calibration.asymmetry_ns); }
 };
 
 TEST_P(Hidden, AStepEndsInHoldoverWithTheErrorSmall) {
   direction() = extra(4000);
-  EXPECT_EQ(expect_accurate(3).dropouts, 1);
+  expect_one_late_dropout();
   const Tally holdover = expect_accurate(9);
   EXPECT_TRUE(holdover.synced_errors.empty());
   EXPECT_LE(holdover.widest_bound, 5us);
@@ -62,17 +75,15 @@ TEST_P(Hidden, SlowRoundsAfterAPauseLeaveNoBelief) {
 }
 
 TEST_P(Hidden, RampsAreFollowedUpAndDown) {
-  // Below 1.4 us the path can still prove SYNCED, and the clock gives up accuracy to keep it.
-  constexpr std::int64_t kWhileKeepingSynced = 700;
   for (const double duration_s : {0.5, 5.0, 20.0}) {
     direction() = ramp(0, 4000, duration_s);
     // Up to 600 ns: no worse than a clock that learns nothing, which is off by half the delay and its noise.
     const Tally early = rig.run(duration_s * 0.15);
     EXPECT_LE(early.worst(), 350);
     EXPECT_EQ(early.broken() + early.dropouts, 0);
-    const Tally rising = rig.run(duration_s * 0.25 + 1);
+    const Tally rising = rig.run(duration_s * 0.25 + 3);
     EXPECT_LE(rising.worst(), kWhileKeepingSynced);
-    EXPECT_EQ(rising.dropouts + expect_accurate(duration_s * 0.6 + 3).dropouts, 1);
+    EXPECT_EQ(rising.dropouts + expect_accurate(duration_s * 0.6 + 1).dropouts, 1);
 
     direction() = ramp(4000, 0, duration_s);
     expect_accurate(duration_s * 0.6);
@@ -98,15 +109,18 @@ TEST_P(Hidden, ARestartedAgentKeepsWhatWasLearned) {
 
 TEST_P(Hidden, TheDelayMayChangeDirectionAtOnce) {
   direction() = extra(4000);
-  expect_accurate(5);
+  expect_one_late_dropout();
+  expect_accurate(1.5);
   direction() = extra(0);
   other_direction() = extra(4000);
+  // For a moment the old bound on one side and the new on the other prove SYNCED again.
+  EXPECT_LE(rig.run(3.5).worst(), kWhileKeepingSynced);
   expect_accurate(5);
 }
 
 TEST_P(Hidden, DelaysInBothDirectionsMayOverlap) {
   direction() = extra(4000);
-  expect_accurate(3);
+  expect_one_late_dropout();
   other_direction() = extra(4000);
   expect_accurate(3);
   direction() = extra(0);

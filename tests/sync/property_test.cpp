@@ -101,7 +101,7 @@ RC_GTEST_PROP(Promises, OrderSurvivesAnyStamps, (std::uint64_t seed)) {
     sample.t4 += shift + (world.chance(0.2) ? lie() : 0ns);
     synchronizer.observe(sample);
     const clock::Course next = synchronizer.steer(course, world.raw());
-    if (course.ceiling != clock::Status::kUnsynced) {
+    if (course.ceiling != clock::Status::kUnsynced && next.epoch == course.epoch) {
       RC_ASSERT(ns(time_at(next, world.raw())) == ns(time_at(course, world.raw())));
       RC_ASSERT(std::min(next.slew.rate, next.target.rate).scaled > 0);
     }

@@ -9,6 +9,7 @@ using clock::Status;
 using Recovery = SettledGuest;
 
 constexpr std::int64_t kOvershoot = 250;
+constexpr Nanos kRecovery = 250ms;
 
 void expect_recovery(const Tally& tally, Nanos within) {
   EXPECT_EQ(tally.broken(), 0);
@@ -18,7 +19,7 @@ void expect_recovery(const Tally& tally, Nanos within) {
 TEST(Boot, IsUnsyncedUntilTheDaemonAnswers) {
   Rig rig(1);
   EXPECT_EQ(rig.run_without_daemon(1).readings, 0);
-  expect_recovery(rig.run(1), 100ms);
+  expect_recovery(rig.run(1), kRecovery);
 }
 
 TEST(Boot, AWrongCalibrationGivesNoEarlySyncedAndIsOutweighed) {
@@ -26,7 +27,7 @@ TEST(Boot, AWrongCalibrationGivesNoEarlySyncedAndIsOutweighed) {
   rig.synchronizer().adopt({.frequency_ppb = 90'000});
   EXPECT_EQ(rig.run_without_daemon(1).readings, 0);
   const Tally tally = rig.run(2);
-  expect_recovery(tally, 100ms);
+  expect_recovery(tally, kRecovery);
   EXPECT_LE(quantile(tally.synced_errors, 1), 100);
   EXPECT_NEAR(rig.synchronizer().diagnostics().calibration.frequency_ppb, 50'000, 50);
 }
@@ -43,7 +44,7 @@ TEST(Boot, AStoredCalibrationMayComeAfterTheFirstRound) {
   rig.run(0.005);
   rig.synchronizer().adopt({.frequency_ppb = 50'000, .asymmetry_ns = -2000});
   EXPECT_NEAR(rig.synchronizer().diagnostics().calibration.frequency_ppb, 50'000, 1);
-  rig.run(0.02);
+  rig.run(0.12);
   EXPECT_LE(rig.run(3).worst(), 100);
 }
 
@@ -93,7 +94,7 @@ TEST_F(Recovery, HoldsOverHonestlyAndWithin50MicrosecondsFor20Seconds) {
   EXPECT_EQ(outage.broken(), 0);
   EXPECT_EQ(rig.reading().status, Status::kHoldover);
   EXPECT_LT(outage.widest_bound, 50us);
-  expect_recovery(rig.run(1), 100ms);
+  expect_recovery(rig.run(1), kRecovery);
 }
 
 TEST_F(Recovery, CatchesUpAFrozenPauseWithoutOvershoot) {
@@ -101,7 +102,7 @@ TEST_F(Recovery, CatchesUpAFrozenPauseWithoutOvershoot) {
     SCOPED_TRACE(pause_s);
     rig.freeze(pause_s);
     const Tally tally = rig.run(1);
-    expect_recovery(tally, 100ms);
+    expect_recovery(tally, kRecovery);
     EXPECT_LE(tally.most_ahead, kOvershoot);
   }
 }
@@ -130,7 +131,7 @@ TEST_F(Recovery, FindsAPauseThatHadNoMarker) {
   rig.freeze(0.005, 0ns, false);
   rig.run(0.001);  // Until this round, nothing inside the guest can know.
   EXPECT_EQ(rig.synchronizer().diagnostics().contradictions, 1U);
-  expect_recovery(rig.run(1), 100ms);
+  expect_recovery(rig.run(1), kRecovery);
 }
 
 TEST_F(Recovery, LastingShiftsOfTheReferenceNeedNoRestart) {
@@ -142,7 +143,7 @@ TEST_F(Recovery, LastingShiftsOfTheReferenceNeedNoRestart) {
     EXPECT_EQ(rig.reading().status, Status::kHoldover);
     EXPECT_EQ(rig.synchronizer().diagnostics().contradictions, ++shifts);
     const Tally tally = rig.run(12);
-    expect_recovery(tally, 120ms + std::max<Nanos>(-2 * shift, 0ns));
+    expect_recovery(tally, kRecovery + 50ms + std::max<Nanos>(-2 * shift, 0ns));
     EXPECT_LE(shift > 0ns ? tally.most_ahead : tally.most_behind, kOvershoot);
   }
 }
@@ -152,7 +153,7 @@ TEST_F(Recovery, ACounterThatLeapsAheadIsSlewedAwayAtHalfSpeed) {
   EXPECT_EQ(rig.run(1).broken(), 0);
   EXPECT_NEAR(real(rig.synchronizer().diagnostics().slew_left), 59e9, 0.2e9);
   const Tally tally = rig.run(61);
-  expect_recovery(tally, 59200ms);
+  expect_recovery(tally, 59s + kRecovery);
   EXPECT_LE(tally.most_behind, kOvershoot);
 }
 
@@ -160,7 +161,7 @@ TEST_F(Recovery, ACounterThatGoesBackIsReanchored) {
   rig.freeze(2, -1000s);
   EXPECT_EQ(rig.run_without_daemon(1).broken(), 0);
   EXPECT_EQ(rig.reading().error, kUnbounded);
-  expect_recovery(rig.run(1), 100ms);
+  expect_recovery(rig.run(1), kRecovery);
 }
 
 TEST_F(Recovery, AnAgentStoppedInMidSlewDoesNotOvershoot) {
@@ -170,7 +171,7 @@ TEST_F(Recovery, AnAgentStoppedInMidSlewDoesNotOvershoot) {
   const Tally stopped = rig.run_without_agent(5);
   EXPECT_EQ(stopped.broken(), 0);
   const Tally after = rig.run(1);
-  expect_recovery(after, 100ms);
+  expect_recovery(after, kRecovery);
   EXPECT_LE(std::max(stopped.most_ahead, after.most_ahead), kOvershoot);
 }
 
@@ -197,38 +198,9 @@ TEST_F(Recovery, AFrequencyStepOf20PpmCostsLessThanAMicrosecond) {
     const Tally tally = rig.run(3.01);
     EXPECT_EQ(tally.backwards, 0);
     EXPECT_LT(tally.worst(), 1000);
-    EXPECT_LE(tally.synced_after.value_or(kUnbounded), 300ms);
+    EXPECT_LE(tally.synced_after.value_or(kUnbounded),
+              1500ms);  // The envelope is widened, so the margin is short.
   }
-}
-
-TEST_F(Recovery, AHostThatIsAheadOrSlightlyBehindIsSlewedTo) {
-  for (const Nanos jump : std::initializer_list<Nanos>{1h, -900ms}) {
-    rig.world.jump_reference(jump);
-    ++rig.timescale.id;
-    const HostTime before = rig.reading().time;
-    const RawTime then = rig.world.raw();
-    rig.run(0.001);
-    EXPECT_GT(rig.reading().time, before + (rig.world.raw() - then) / 3);
-    expect_recovery(rig.run(3), 2s);
-    EXPECT_EQ(rig.course().epoch, rig.timescale.id);
-  }
-}
-
-TEST_F(Recovery, AHostThatIsFarBehindWaitsForTheOperator) {
-  rig.synchronizer().start_new_epoch();  // Too early to count.
-  rig.world.jump_reference(-1h);
-  rig.timescale.id = 2;
-  rig.run(0.001);
-  const Tally waiting = rig.run(5);
-  EXPECT_EQ(waiting.broken(), 0);
-  EXPECT_TRUE(waiting.synced_errors.empty());
-  EXPECT_EQ(rig.course().epoch, 1U);
-  EXPECT_EQ(rig.synchronizer().diagnostics().needs_new_epoch, 1U);
-
-  rig.synchronizer().start_new_epoch();
-  expect_recovery(rig.run(1), 100ms);
-  EXPECT_EQ(rig.course().epoch, 2U);
-  EXPECT_EQ(rig.synchronizer().diagnostics().needs_new_epoch, 0U);
 }
 
 TEST(Steering, ADeclaredLimitKeepsTheBoundHonestWhileTheReferenceSwings) {
@@ -236,7 +208,7 @@ TEST(Steering, ADeclaredLimitKeepsTheBoundHonestWhileTheReferenceSwings) {
   rig.timescale.steering_limit_ppm = 5;
   rig.world.wander = [](double time) { return std::fmod(time, 1.4) < 0.7 ? 5 : -5; };
   const Tally tally = rig.run(10);
-  expect_recovery(tally, 1s);
+  expect_recovery(tally, 1500ms);
   EXPECT_EQ(rig.synchronizer().diagnostics().contradictions, 0U);
 }
 
@@ -249,7 +221,7 @@ TEST_P(Rates, StaySyncedAndRecoverFromAPause) {
   rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return 150 + world.exponential(50); };
   for (int pass = 0; pass < 2; ++pass) {
     const Tally tally = rig.run(30);
-    expect_recovery(tally, 100ms + 3 * period);
+    expect_recovery(tally, kRecovery + period);
     EXPECT_EQ(tally.dropouts, 0);
     EXPECT_LE(quantile(tally.synced_errors, 1), 250);
     rig.freeze(30);

@@ -40,7 +40,7 @@ void Rig::restart_agent() {
 Tally Rig::run(double duration_s, bool agent, bool daemon) {
   Tally tally;
   const Nanos start = world.uptime();
-  for (Nanos next = start + settings_.period; world.uptime() - start < seconds(duration_s);) {
+  for (Nanos next = start; world.uptime() - start < seconds(duration_s);) {
     if (daemon) {
       synchronizer().follow(timescale);
       for (const Path path : burst) {
@@ -55,7 +55,7 @@ Tally Rig::run(double duration_s, bool agent, bool daemon) {
     judge(tally, start);
     world.advance(100us);  // In the midst of most slews.
     judge(tally, start);
-    while (next <= world.uptime()) next += settings_.period;
+    while (next <= world.uptime()) next += agent ? synchronizer().period() : settings_.period;
     world.advance(next - world.uptime());
     judge(tally, start);
   }

@@ -56,7 +56,7 @@ TEST(SharedOscillator, RidesOutAnHourAfterHalfAnHour) {
 }
 
 TEST(SharedOscillator, UncheckedForTooLongItHasAnOwnOscillatorsBound) {
-  SharedRig shared(3);
+  SharedRig shared(3, {.auto_rate = false});
   SharedRig own(3, {.oscillator = OscillatorSetting::kOwn});
   for (SharedRig* rig : {&shared, &own}) rig->run(40);
   expect_undisturbed(shared.run_without_daemon(29.9));

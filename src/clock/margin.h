@@ -1,0 +1,33 @@
+// How long a course stays SYNCED with no more help.
+#pragma once
+
+#include <cmath>
+
+#include "clock/course.h"
+
+namespace cotime::clock {
+
+// The last moment at which the target's bound allows SYNCED; its anchor if there is none. The course's
+// ceiling and slew play no part: a slew that starts within the limit stays within it.
+[[nodiscard]] inline RawTime synced_end(const Course& course) {
+  constexpr double kLongestNs = 0x1p55;  // A year.
+  constexpr double kRounding = 1e-6;
+  const Bound& bound = course.bound;
+  if (bound.initial >= kSyncedLimit) return course.target.anchor;
+  // The root of curve x age^2 + growth x age = room, in the form that also serves for a curve of 0.
+  const double room = static_cast<double>((kSyncedLimit - bound.initial).count()) - kRounding;
+  const double growth = std::ldexp(static_cast<double>(bound.growth.scaled + 1), -Rate::kShift);
+  const double curve = std::ldexp(static_cast<double>(bound.curve), -Bound::kCurveShift);
+  const double age =
+      std::min(2 * room / (growth + std::sqrt(growth * growth + 4 * curve * room)), kLongestNs);
+  return std::min(course.target.anchor + Nanos{static_cast<std::int64_t>(age)},
+                  course.trusted_until - Nanos{1});
+}
+
+// The same moment by the clock itself. Zero for a course that never says SYNCED.
+[[nodiscard]] inline HostTime synced_until(const Course& course) {
+  if (course.ceiling != Status::kSynced) return {};
+  return host_time(static_cast<std::int64_t>(course.target.at(synced_end(course))));
+}
+
+}  // namespace cotime::clock

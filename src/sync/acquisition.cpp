@@ -1,0 +1,45 @@
+#include "sync/acquisition.h"
+
+#include <cmath>
+
+namespace cotime::sync {
+namespace {
+
+using namespace std::chrono_literals;
+
+// The estimate needs this long's worth of rounds.
+constexpr Nanos kSettling = 100ms;
+
+// Even on a path that cannot be SYNCED, the estimate is a better place than an edge once recovery is overdue.
+constexpr Nanos kLongest = 3s;
+
+}  // namespace
+
+void Acquisition::restart() {
+  done_ = false;
+  since_.reset();
+}
+
+void Acquisition::finish() {
+  done_ = true;
+  side_ = Side::kInside;
+}
+
+std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequency, const Round& round) {
+  const double nearest = proved.offset.clamp(round.clock);
+  if (std::abs(round.clock - nearest) > real(kSyncedLimit)) {
+    restart();
+    side_ = round.clock < nearest ? Side::kBehind : Side::kAhead;
+  }
+  if (round.sampled) {
+    since_ = since_.value_or(proved.at);
+    if (proved.at - *since_ >= (round.fit || side_ == Side::kInside ? kSettling : kLongest)) finish();
+  }
+  if (done_) return std::nullopt;
+  // At the edge's own frequency, the clock stays short of the truth even if the agent now dies.
+  if (side_ == Side::kBehind) return {{proved.at, proved.offset.low, proved.frequency.low}};
+  if (side_ == Side::kAhead) return {{proved.at, proved.offset.high, proved.frequency.high}};
+  return {{proved.at, nearest, frequency}};
+}
+
+}  // namespace cotime::sync

@@ -1,0 +1,39 @@
+// Pulls the clock in without overshoot, after a fresh start or a silence.
+//
+// A young estimate may lie on either side of the truth. The interval's near edge cannot. So until the
+// estimate rests on enough rounds, a clock that was far off keeps to that edge, and any other moves only as
+// the proof forces it to.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "sync/offset.h"
+
+namespace cotime::sync {
+
+class Acquisition {
+ public:
+  struct Round {
+    double clock = 0;  // The clock's own offset.
+    bool sampled = false;
+    bool fit = false;  // The lock detector would allow SYNCED.
+  };
+
+  // A clock that is still on its way keeps to its edge.
+  void restart();
+  void finish();
+  [[nodiscard]] bool done() const { return done_; }
+
+  // Call in each round outside SYNCED. Gives nothing once the clock may go to the estimate.
+  [[nodiscard]] std::optional<StateEstimate> aim(const Proved& proved, double frequency, const Round& round);
+
+ private:
+  enum class Side : std::uint8_t { kInside, kBehind, kAhead };
+
+  bool done_ = false;
+  Side side_ = Side::kInside;
+  std::optional<RawTime> since_;  // The first sample, or the last that found the clock far off.
+};
+
+}  // namespace cotime::sync

@@ -1,0 +1,63 @@
+#include "sync/margin.h"
+
+#include <cmath>
+
+#include "clock/margin.h"
+#include "sync/steering.h"
+
+namespace cotime::sync {
+namespace {
+
+using namespace std::chrono_literals;
+using clock::Course;
+
+// Courses round differently from one to the next, by less than this.
+constexpr Nanos kRoundingRoom = 4ns;
+
+// The share of the room between the middle's bound and the limit that the clock may use. The rest is for a
+// course that is published late, and for translations.
+constexpr double kUsableRoom = 0.8;
+
+double room_in(const Proved& proved) { return real(kSyncedLimit) - proved.offset.width() / 2; }
+
+}  // namespace
+
+Margin::Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch)
+    : evidence_(evidence), proved_(proved), epoch_(epoch) {
+  Course middle =
+      evidence.course_along({proved.at, proved.offset.middle(), proved.frequency.middle()}, proved, epoch);
+  middle.bound.initial += kRoundingRoom;
+  end_ = std::max(synced_end(middle), proved.at);
+}
+
+// What is still to be slewed counts as error. So from the middle, |aim| + |aim - clock| must fit in the room.
+double Margin::within_reach(double wanted, double clock) const {
+  const double room = kUsableRoom * room_in(proved_);
+  if (room <= 0) return wanted;
+  const double middle = proved_.offset.middle();
+  const double from = std::clamp(clock - middle, -room, room);
+  return middle + std::clamp(wanted - middle, (from - room) / 2, (from + room) / 2);
+}
+
+std::optional<Course> Margin::synced_course(double offset, const Course& current) const {
+  // The promise is in the clock's own time, which the new course may put back by the rounding.
+  const bool promised = reading_at(current, proved_.at).status == clock::Status::kSynced;
+  const RawTime end = promised ? std::max(end_, synced_end(current) + 2 * kRoundingRoom) : end_;
+  const double span = real(end - proved_.at);
+  if (span <= 0) return std::nullopt;
+
+  // Room is left at the end only if a shared oscillator's trust runs out first.
+  const double growth = (proved_.frequency.width() + proved_.drift * span) / 2 * span;
+  const double left = std::max(room_in(proved_) - growth - 3 * real(kRoundingRoom), 0.0);
+  const double aside = offset - proved_.offset.middle();
+  const double frequency = proved_.frequency.middle() - (aside - std::clamp(aside, -left, left)) / span;
+
+  Course course = evidence_.course_along({proved_.at, offset, frequency}, proved_, epoch_);
+  course = joined_gently(tightened_until(course, end, proved_, evidence_.origin()), current);
+  course.ceiling = clock::Status::kSynced;
+  if (reading_at(course, proved_.at).error >= kSyncedLimit) return std::nullopt;
+  if (promised && synced_until(course) < synced_until(current)) return std::nullopt;
+  return course;
+}
+
+}  // namespace cotime::sync

@@ -1,0 +1,38 @@
+// The holdover margin is how long SYNCED would last with no more help.
+//
+// The bound is the distance to the interval's far edge, so the margin is longest in the middle. But the
+// estimate may rightly lie near one edge. A SYNCED course has both: it starts on the estimate, and makes for
+// the middle just fast enough to be there when the interval grows too wide. So the margin depends on the
+// proof alone, more evidence can only lengthen it, and it holds even if the agent dies.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "clock/course.h"
+#include "sync/evidence.h"
+
+namespace cotime::sync {
+
+class Margin {
+ public:
+  // `proved` is what `evidence` proves when the next course starts. Both must outlive this.
+  Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch);
+
+  [[nodiscard]] Nanos length() const { return end_ - proved_.at; }
+
+  // The nearest offset to `wanted` that a clock at `clock` can be sent to without losing SYNCED.
+  [[nodiscard]] double within_reach(double wanted, double clock) const;
+
+  // A SYNCED course from `current` to `offset`, that lasts at least as long as `current` does. Empty if there
+  // is none.
+  [[nodiscard]] std::optional<clock::Course> synced_course(double offset, const clock::Course& current) const;
+
+ private:
+  const Evidence& evidence_;
+  const Proved& proved_;
+  std::uint64_t epoch_;
+  RawTime end_;
+};
+
+}  // namespace cotime::sync

@@ -1,0 +1,100 @@
+#include "sync/policy.h"
+
+#include "sync/steering.h"
+
+namespace cotime::sync {
+namespace {
+
+using namespace std::chrono_literals;
+using clock::Course;
+using clock::Status;
+
+// Rounds that have gone unanswered for this long show an outage, and not just a stall.
+constexpr Nanos kSilence = 50ms;
+
+// Exchanges are the only check on a shared oscillator.
+constexpr Nanos kLongestPeriod = 125ms;
+
+// The promise of no herd allows four times the default rate.
+constexpr Nanos kShortestPeriod = kDefaultPeriod / 4;
+
+// The outage that is promised to cost no dropout.
+constexpr Nanos kRideThrough = 400ms;
+
+// An outage may begin just before one round is due, and end just after another.
+Nanos period_for_margin(Nanos period, Nanos margin) {
+  while (period > kDefaultPeriod && margin < kRideThrough + 2 * period) period /= 2;
+  return period;
+}
+
+}  // namespace
+
+Policy::Policy(const Settings& settings)
+    : usual_period_(settings.period), auto_rate_(settings.auto_rate), period_(settings.period) {
+  restart();
+}
+
+void Policy::restart() {
+  period_ = period_for_margin(usual_period_, {});
+  synced_since_.reset();
+  last_sampled_.reset();
+  acquisition_ = {};
+  lock_ = {};
+}
+
+void Policy::inherit(const Course& course) {
+  if (course.ceiling != Status::kSynced) return;
+  synced_since_ = course.slew.anchor;
+  acquisition_.finish();
+}
+
+Course Policy::steer(const Course& current, const Round& round) {
+  const RawTime now = round.proved.at;
+  const bool silent = !last_sampled_ || now - *last_sampled_ > std::max(period_, usual_period_) + kSilence;
+  if (round.sampled) last_sampled_ = now;
+  if (synced_since_ && reading_at(current, now).status != Status::kSynced) {
+    lock_.hold_down(now - *synced_since_);
+    synced_since_.reset();
+  }
+  if (silent && !synced_since_) {
+    lock_ = {};
+    if (round.sampled) acquisition_.restart();
+  }
+
+  const Margin margin(round.evidence, round.proved, round.epoch);
+  const double aim = margin.within_reach(round.estimate.offset, round.clock);
+  const Course next =
+      synced_since_
+          ? margin.synced_course(aim, current).value_or(restarted(current, now, time_at(current, now)))
+          : seek_lock(current, round, margin, aim);
+  period_ = round.may_sync ? next_period(round, margin.length(), silent) : usual_period_;
+  return next;
+}
+
+Course Policy::seek_lock(const Course& current, const Round& round, const Margin& margin, double aim) {
+  const RawTime now = round.proved.at;
+  const bool fit = lock_.fit(now, margin.length());
+  if (fit && acquisition_.done() && round.sampled && round.may_sync) {
+    if (const std::optional<Course> synced = margin.synced_course(aim, current)) {
+      synced_since_ = now;
+      return *synced;
+    }
+  }
+  const StateEstimate target =
+      acquisition_.aim(round.proved, round.estimate.frequency, {round.clock, round.sampled, fit})
+          .value_or(StateEstimate{now, aim, round.estimate.frequency});
+  return joined_quickly(round.evidence.course_along(target, round.proved, round.epoch), current);
+}
+
+Nanos Policy::next_period(const Round& round, Nanos margin, bool silent) const {
+  Nanos period = usual_period_;
+  while (auto_rate_ && round.evidence.shared() && 2 * period <= kLongestPeriod) period *= 2;
+  period = period_for_margin(period, synced_since_ ? margin : 0ns);
+  // More samples narrow an interval that jitter keeps wide. A young proof needs only time.
+  const bool young = round.proved.at - round.evidence.since() < kLockMargin;
+  const bool struggling = !silent && !young && 0ns < margin && margin < kLockMargin;
+  while (struggling && period >= 2 * kShortestPeriod) period /= 2;
+  return period;
+}
+
+}  // namespace cotime::sync

@@ -1,0 +1,62 @@
+// Chooses each course and the time to the next round, from what is proved and what is estimated.
+//
+//   1. After a fresh start or a silence, the clock is pulled in along the interval's near edge
+//   (acquisition.h).
+//   2. Otherwise it is kept as near the estimate as SYNCED allows, on the course that lasts longest
+//   (margin.h).
+//   3. It enters SYNCED when its holdover margin is long enough (lock_detector.h).
+//   4. Once SYNCED, no course brings the end of SYNCED forward.
+//   5. Rounds are added while it is not SYNCED or its margin is short.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "clock/course.h"
+#include "sync/acquisition.h"
+#include "sync/evidence.h"
+#include "sync/lock_detector.h"
+#include "sync/margin.h"
+#include "sync/settings.h"
+
+namespace cotime::sync {
+
+class Policy {
+ public:
+  struct Round {
+    const Evidence& evidence;
+    Proved proved;  // When the next course starts.
+    StateEstimate estimate;
+    double clock = 0;  // The clock's own offset.
+    std::uint64_t epoch = 0;
+    bool sampled = false;
+    bool may_sync = true;  // Somebody vouches for the counter.
+  };
+
+  explicit Policy(const Settings& settings);
+
+  // The evidence was voided, or the clock set.
+  void restart();
+
+  // An earlier agent's course is taken over, with its status.
+  void inherit(const clock::Course& course);
+
+  [[nodiscard]] clock::Course steer(const clock::Course& current, const Round& round);
+
+  [[nodiscard]] Nanos period() const { return period_; }
+
+ private:
+  [[nodiscard]] clock::Course seek_lock(const clock::Course& current, const Round& round,
+                                        const Margin& margin, double aim);
+  [[nodiscard]] Nanos next_period(const Round& round, Nanos margin, bool silent) const;
+
+  Nanos usual_period_;
+  bool auto_rate_;
+  Nanos period_;
+  std::optional<RawTime> synced_since_;
+  std::optional<RawTime> last_sampled_;
+  Acquisition acquisition_;
+  LockDetector lock_;
+};
+
+}  // namespace cotime::sync
