@@ -1,0 +1,3 @@
+add_executable(each_host each_host.cpp)
+target_link_libraries(each_host PRIVATE cotime_sim_virtual)
+set_target_properties(each_host PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/experiments)

@@ -1,0 +1,107 @@
+#!/usr/bin/env python3
+"""Builds variants of the policy in a scratch copy of the tree, and compares them in virtual time."""
+
+import argparse
+import json
+import shutil
+import statistics
+import subprocess
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any
+
+HERE = Path(__file__).resolve().parent
+ROOT = HERE.parents[1]
+Report = dict[str, Any]
+COLUMNS = ["variant", "load", "hosts", "broken", "with avoidable", "dropouts", "outside s", "recovery ms",
+           "p99 ns", "worst ns"]
+
+
+def build(variant: dict[str, Any], scratch: Path, jobs: int) -> Path:
+    """Makes `scratch` the tree with the variant's edits, touching only the files that differ."""
+    listed = subprocess.check_output(["git", "ls-files", "-co", "--exclude-standard"], cwd=ROOT, text=True)
+    files = {name: (ROOT / name).read_bytes() for name in listed.splitlines() if (ROOT / name).is_file()}
+    for name, old, new in variant.get("edits", []):
+        if old.encode() not in files[name]:
+            raise SystemExit(f"{name} no longer holds: {old}")
+        files[name] = files[name].replace(old.encode(), new.encode())
+    for name, source in variant.get("files", {}).items():
+        files[name] = (HERE / source).read_bytes()
+    for stale in (scratch / "src").rglob("*"):
+        if stale.is_file() and str(stale.relative_to(scratch)) not in files:
+            stale.unlink()
+    for name, content in files.items():
+        copy = scratch / name
+        if not copy.exists() or copy.read_bytes() != content:
+            copy.parent.mkdir(parents=True, exist_ok=True)
+            copy.write_bytes(content)
+            if (ROOT / name).exists():
+                shutil.copymode(ROOT / name, copy)
+    folder = scratch / "build"
+    if not (folder / "build.ninja").exists():
+        subprocess.run(["cmake", "-S", scratch, "-B", folder, "-G", "Ninja", "-DCOTIME_TESTS=ON",
+                        "--compile-no-warning-as-error"], check=True, stdout=subprocess.DEVNULL)
+    made = subprocess.run(["ninja", "-C", folder, f"-j{jobs}", "each_host"], capture_output=True, text=True)
+    if made.returncode != 0:
+        raise SystemExit(made.stdout[-4000:])
+    return folder / "experiments/each_host"
+
+
+def run(program: Path, load: str, seed: int, jobs: int) -> list[Report]:
+    """`load` is SCENARIO:HOSTS, or SCENARIO:HOSTS:paths or :faults."""
+    scenario, hosts, *drawn = load.split(":")
+    share = max(int(hosts) // (4 * jobs), 1)
+
+    def part(first: int) -> list[str]:
+        count = min(share, int(hosts) - first)
+        command = [str(program), f"scenarios/{scenario}.toml", str(seed + first), str(count), *drawn]
+        return subprocess.check_output(command, cwd=ROOT, text=True).splitlines()
+
+    with ThreadPoolExecutor(jobs) as pool:
+        return [json.loads(line) for lines in pool.map(part, range(0, int(hosts), share)) for line in lines]
+
+
+def worst(reports: list[Report], figure: str) -> list[int]:
+    return sorted(report["worst"][figure]["value"] for report in reports if figure in report["worst"]) or [0]
+
+
+def spread(values: list[int], scale: float = 1) -> str:
+    """The median, the 90th percentile and the largest."""
+    return " / ".join(f"{values[int(share * (len(values) - 1))] * scale:.0f}" for share in (0.5, 0.9, 1))
+
+
+def summary(reports: list[Report]) -> list[object]:
+    return [
+        len(reports),
+        sum(not report["held"] for report in reports),
+        sum(count > 0 for count in worst(reports, "avoidable_dropouts")),
+        sum(guest["dropouts"] for report in reports for guest in report["guests"]),
+        f"{statistics.mean(worst(reports, 'outside_synced_ns')) / 1e9:.2f}",
+        spread(worst(reports, "recovery_ns"), 1e-6),
+        spread(worst(reports, "error_p99_ns")),
+        spread(worst(reports, "error_worst_ns")),
+    ]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("names", nargs="*", help="of variants; all by default")
+    parser.add_argument("--variants", type=Path, default=HERE / "variants.toml")
+    parser.add_argument("--load", action="append", help="SCENARIO:HOSTS[:paths|faults]; may be repeated")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--jobs", type=int, default=8)
+    parser.add_argument("--scratch", type=Path, default=ROOT / "build/policies", help="also gets the reports")
+    options = parser.parse_args()
+    variants = {"product": {}} | tomllib.loads(options.variants.read_text())
+    print("|", " | ".join(COLUMNS), "|\n" + "|---" * len(COLUMNS) + "|")
+    for name in options.names or variants:
+        program = build(variants[name], options.scratch, options.jobs)
+        for load in options.load or ["paths:2000:paths"]:
+            reports = run(program, load, options.seed, options.jobs)
+            (options.scratch / f"{name}-{Path(load.split(':')[0]).name}.json").write_text(json.dumps(reports))
+            print("|", " | ".join(map(str, [name, load, *summary(reports)])), "|", flush=True)
+
+
+if __name__ == "__main__":
+    main()
