@@ -1,5 +1,5 @@
 add_executable(witness witness.cpp)
-target_link_libraries(witness PRIVATE cotime::cotime cotime_platform fmt::fmt nlohmann_json::nlohmann_json)
+target_link_libraries(witness PRIVATE cotime::cotime cotime_transport fmt::fmt nlohmann_json::nlohmann_json)
 set_target_properties(witness PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 add_test(NAME build_packages COMMAND ${PROJECT_SOURCE_DIR}/scripts/package ${PROJECT_BINARY_DIR}/packages)

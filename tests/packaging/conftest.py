@@ -17,8 +17,8 @@ def regions():
 
 
 @pytest.fixture
-def start(regions):
-    """Starts processes, which end before their regions are removed."""
+def start(regions, shared):
+    """Starts processes, which end before their folders are removed."""
     started = []
 
     def start_one(command, **options):
@@ -29,3 +29,11 @@ def start(regions):
     for process in started:
         process.kill()
         process.wait()
+
+
+@pytest.fixture
+def shared():
+    """A folder with a short name, which every user may write."""
+    with tempfile.TemporaryDirectory(prefix="cotime-") as name:
+        Path(name).chmod(0o777)
+        yield Path(name)

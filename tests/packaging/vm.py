@@ -1,109 +1,138 @@
-"""A Linux VM under QEMU's software emulation, with Debian's kernel, systemd and cotime's packages."""
+"""A Linux VM under QEMU's software emulation, and a judge of its clock."""
 
+import contextlib
 import json
 import os
 import re
 import select
-import shutil
+import signal
 import socket
-import subprocess
+import struct
 import time
-from pathlib import Path
 
-from rig import LIBRARIES, WITNESS, extract_packages, run, unpack
+from image import kernel
+from rig import Witness, wait_for
 
-FILES = {
-    "etc/passwd": "root:x:0:0::/:/bin/sh\nnobody:x:65534:65534::/:/bin/sh\n",
-    "etc/group": "root:x:0:\nnogroup:x:65534:\nlibvirt-qemu:x:64055:\n",
-    "etc/machine-id": "0123456789abcdef0123456789abcdef\n",
-    "etc/os-release": "ID=debian\n",
-    "etc/systemd/system/test.service":
-        "[Service]\nExecStart=/bin/sh /etc/obey\nStandardInput=tty\nTTYPath=/dev/ttyS1\n"
-        "Environment=SYSTEMD_PAGER= SYSTEMD_COLORS=0\n",
-    "etc/obey": 'stty -echo -onlcr; while echo END $?; read -r line; do (eval "$line") </dev/null; done',
-}
+# An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays.
+KERNEL_ARGUMENTS = ("console=ttyS0 quiet panic=-1 tsc=reliable no_timer_check cryptomgr.notests "
+                    "rdinit=/usr/lib/systemd/systemd systemd.unit=multi-user.target systemd.getty_auto=0")
+# The guest, the daemon and the judge each need a core for SYNCED. With fewer, this bound still shows that
+# exchanges are completing.
+CAN_SYNC = len(os.sched_getaffinity(0)) >= 4
+WORKING_BOUND_NS = 1_000_000
 
 
-def merge(tree, root):
-    run("sh", "-c", 'tar -C "$0" --exclude=./usr/share -c . | tar -C "$1" --keep-directory-symlink -x',
-        tree, root)
+def as_nobody(command):
+    return f"su nobody -c '{command}'"
 
 
-def add_libraries(root):
-    """Copies from this machine whatever the programs link to and the image lacks."""
-    programs = [file for folder in ("usr/bin", "usr/lib/systemd") for file in (root / folder).iterdir()
-                if file.is_file() and not file.is_symlink()]
-    search = {"LD_LIBRARY_PATH": f"{root}/{LIBRARIES}:{root}/{LIBRARIES}/systemd", "PATH": os.defpath}
-    listing = subprocess.run(["ldd", *programs], env=search, capture_output=True, text=True).stdout
-    for library in set(re.findall(r"(/\S+) \(0x", listing)):
-        if not Path(library).is_relative_to(root):
-            shutil.copy(library, root / ("usr/lib64" if "ld-linux" in library else LIBRARIES))
+class Shell:
+    """Root's shell on the VM's second serial port."""
 
-
-def make_image(folder):
-    root = folder / "root"
-    for name in ("bin", "sbin", "lib", "lib64"):
-        (root / "usr" / name).mkdir(parents=True)
-        (root / name).symlink_to(f"usr/{name}")
-    for name in ("dev", "proc", "run", "sys", "tmp", "var/tmp"):
-        (root / name).mkdir(parents=True)
-    merge(unpack("systemd"), root)
-    merge(unpack("busybox-static"), root)
-    merge(extract_packages(folder / "packages", "cotime-host", "cotime-guest", "cotime-tools", "libcotime0"),
-          root)
-    shutil.copy(WITNESS, root / "usr/bin")
-    add_libraries(root)
-    for applet in run(root / "bin/busybox", "--list").stdout.split():
-        if not os.path.lexists(root / "bin" / applet):
-            (root / "bin" / applet).symlink_to("busybox")
-    for name, text in FILES.items():
-        (root / name).parent.mkdir(parents=True, exist_ok=True)
-        (root / name).write_text(text)
-    run("chmod", "-R", "a+rX", root)
-    run("sh", "-c", "find . | cpio --quiet -o -H newc -R 0:0 > ../image", cwd=root)
-    return folder / "image"
-
-
-class Vm:
-    def __init__(self, start, image, folder, *qemu_arguments, kernel_arguments=""):
-        [kernel] = unpack("linux-image-cloud-amd64").glob("boot/vmlinuz-*")
-        self.console = folder / "console"
-        self.monitor, qemus_end = socket.socketpair()
-        self.process = start([
-            "qemu-system-x86_64", "-accel", "tcg", "-m", "512", "-nodefaults", "-display", "none",
-            "-no-reboot", "-kernel", kernel, "-initrd", image,
-            # An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays.
-            "-append", "console=ttyS0 quiet panic=-1 tsc=reliable no_timer_check cryptomgr.notests "
-            f"rdinit=/usr/lib/systemd/systemd systemd.unit=test.service {kernel_arguments}",
-            "-serial", f"file:{self.console}", "-serial", "stdio",
-            "-chardev", f"socket,id=qmp,fd={qemus_end.fileno()}", "-mon", "chardev=qmp,mode=control",
-            *qemu_arguments,
-        ], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0, pass_fds=[qemus_end.fileno()])
-        qemus_end.close()
-        self.replies = self.monitor.makefile()
-        self.qmp("qmp_capabilities")
-        self.output_and_status()
-
-    def qmp(self, command):
-        self.monitor.sendall(json.dumps({"execute": command}).encode())
-        while "return" not in (reply := json.loads(self.replies.readline())):
-            assert "error" not in reply, reply
+    def __init__(self, line, console):
+        self.line = line
+        self.console = console
 
     def output_and_status(self):
         deadline = time.monotonic() + 600
         text = b""
         while not (end := re.search(rb"END (\d+)\n$", text)):
-            ready = select.select([self.process.stdout], [], [], max(0, deadline - time.monotonic()))[0]
-            more = self.process.stdout.read(4096) if ready else b""
+            ready = select.select([self.line], [], [], max(0, deadline - time.monotonic()))[0]
+            more = self.line.recv(4096) if ready else b""
             assert more, f"the VM fell silent after {text}\n{self.console.read_text()}"
             text += more
         return text[:end.start()].decode().strip(), int(end[1])
 
     def attempt(self, command):
-        self.process.stdin.write(f"{command}\n".encode())
+        self.line.sendall(f"{command}\n".encode())
         return self.output_and_status()
 
     def sh(self, command):
         output, status = self.attempt(command)
         assert status == 0, f"{command}\n{output}\n{self.attempt('journalctl -n 40')[0]}"
         return output
+
+    def show(self, unit, name):
+        return self.sh(f"systemctl show --value -p {name} {unit}")
+
+
+class Vm(Shell):
+    def __init__(self, start, image, folder, *qemu_arguments, memory="512M", kernel_arguments=""):
+        line, qemus_line = socket.socketpair()
+        super().__init__(line, folder / "console")
+        self.monitor, qemus_monitor = socket.socketpair()
+        self.process = start([
+            "qemu-system-x86_64", "-accel", "tcg", "-m", f"{memory},maxmem=8G", "-nodefaults",
+            "-display", "none", "-no-reboot", "-kernel", kernel(), "-initrd", image,
+            "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}", "-serial", f"file:{self.console}",
+            "-chardev", f"socket,id=shell,fd={qemus_line.fileno()}", "-serial", "chardev:shell",
+            "-chardev", f"socket,id=qmp,fd={qemus_monitor.fileno()}", "-mon", "chardev=qmp,mode=control",
+            *qemu_arguments,
+        ], pass_fds=[qemus_line.fileno(), qemus_monitor.fileno()])
+        qemus_line.close()
+        qemus_monitor.close()
+        self.replies = self.monitor.makefile()
+        self.qmp("qmp_capabilities")
+        self.output_and_status()
+
+    def qmp(self, command, **arguments):
+        self.monitor.sendall(json.dumps({"execute": command, "arguments": arguments}).encode())
+        while "return" not in (reply := json.loads(self.replies.readline())):
+            assert "error" not in reply, reply
+        return reply["return"]
+
+
+def make_post(file):
+    """Another program's pmem device, through which a VM posts its readings. Unlike ivshmem, it can be saved."""
+    block = struct.pack("<16s16s16xIHHQQIIII4008x", b"NVDIMM_DAX_INFO", b"post" * 4, 0, 1, 2, 2 << 20, 512, 1,
+                        0, 0, 4096)
+    low = high = 0
+    for word in struct.unpack("<1024I", block):
+        low = (low + word) % 2**32
+        high = (high + low) % 2**32
+    file.write_bytes((bytes(4096) + block[:-8] + struct.pack("<II", low, high)).ljust(32 << 20, b"\0"))
+    file.chmod(0o666)
+    return file
+
+
+def post_device(file):
+    return ["-object", f"memory-backend-file,id=post,share=on,size=32M,mem-path={file}",
+            "-device", "virtio-pmem-pci,memdev=post"]
+
+
+def start_relay(vm):
+    """An application without privileges, which posts every reading that it takes."""
+    uuid = "$(grep -ls ^706f7374 /sys/bus/dax/devices/*/../uuid)"
+    post = wait_for(lambda: vm.attempt(f'ls /dev/$(echo "{uuid}" | cut -d / -f 6) | grep ^/dev/dax')[0], 60, "post")
+    vm.sh(f"chmod 666 {post}; {as_nobody(f'witness relay {post}')} >/dev/null 2>&1 &")
+
+
+class Judge(Witness):
+    def __init__(self, start, post):
+        super().__init__(start, "judge", post)
+
+    @contextlib.contextmanager
+    def between_readings(self):
+        """The emulator freezes the TSC a moment before it halts the CPU, which no hardware does. So the guest
+        takes no reading while it is being stopped. It takes its next as soon as it continues."""
+        self.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.process.pid, os.WUNTRACED)
+        time.sleep(0.1)
+        yield
+        self.process.send_signal(signal.SIGCONT)
+        self.tally()
+
+    def recovers(self, after, seconds=3):
+        """Asserts that the guest, which is running again, is SYNCED in time, and returns the tally since."""
+        began = time.monotonic()
+
+        def is_back():
+            tally = self.watch(0.05)
+            return tally["readings"] and tally["last_bound_ns"] <= (1000 if CAN_SYNC else WORKING_BOUND_NS)
+
+        wait_for(is_back, seconds if CAN_SYNC else 60, f"recovery {after}")
+        taken = time.monotonic() - began
+        tally = self.watch(1)
+        print(f"{after}: back in {taken:.2f} s, then {tally}")
+        assert tally["bounded"] > 0
+        return tally

@@ -14,7 +14,7 @@
 #include <thread>
 
 #include "base/errors.h"
-#include "platform/mapping.h"
+#include "transport/regions.h"
 
 namespace cotime {
 namespace {
@@ -36,9 +36,10 @@ struct Tally {
   std::int64_t last_bound_ns = COTIME_UNBOUNDED;
   std::int64_t least_bracket_ns = INT64_MAX;
   std::uint32_t disruptions = 0;
+  std::uint64_t epoch = 0;
 };
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Tally, readings, synced, bounded, dishonest, backwards, least_bound_ns,
-                                   last_bound_ns, least_bracket_ns, disruptions)
+                                   last_bound_ns, least_bracket_ns, disruptions, epoch)
 
 std::atomic<bool> tally_wanted;
 
@@ -68,7 +69,8 @@ class Judge {
                    reading.time_ns, reading.error_ns, reading.time_ns - latest_ns_, before, after);
       }
     }
-    tally_.backwards += reading.time_ns < latest_ns_;
+    tally_.backwards += reading.epoch == tally_.epoch && reading.time_ns < latest_ns_;
+    tally_.epoch = reading.epoch;
     tally_.last_bound_ns = reading.error_ns;
     tally_.least_bound_ns = std::min(tally_.least_bound_ns, reading.error_ns);
     tally_.least_bracket_ns = std::min(tally_.least_bracket_ns, after - before);
@@ -82,7 +84,7 @@ class Judge {
 
  private:
   void print() {
-    fmt::print("{}\n", nlohmann::json(std::exchange(tally_, {})).dump());
+    fmt::print("{}\n", nlohmann::json(std::exchange(tally_, {.epoch = tally_.epoch})).dump());
     if (std::fflush(stdout) != 0) throw_errno("cannot print");
   }
 
@@ -117,7 +119,7 @@ cotime_clock* open_clock(const char* page) {
 }
 
 [[noreturn]] void judge_posts(Post& post) {
-  std::int64_t before = 0;
+  std::int64_t before = post.judged == post.posted ? truth_ns() : 0;
   for (Judge judge;; judge.answer_signal()) {
     if (post.judged == post.posted) {
       std::this_thread::yield();
@@ -131,7 +133,8 @@ cotime_clock* open_clock(const char* page) {
 
 int witness(std::string_view role, const char* path) {
   if (role == "local") judge_local(path);
-  const platform::Mapping shared{path, platform::Access::kWrite, sizeof(Post)};
+  // The post is a pmem device, whose data the host finds further into the file.
+  const platform::Mapping shared{path, platform::Access::kWrite, sizeof(Post), transport::region_offset(path)};
   if (role == "relay") relay(shared.as<Post>());
   if (role == "judge") judge_posts(shared.as<Post>());
   throw BadInput("the role must be local, relay or judge");

@@ -24,8 +24,8 @@ def cotime(*arguments, expect=0):
     return run(PREFIX / "bin/cotime", *arguments, expect=expect, timeout=60)
 
 
-def unpack(package):
-    return Path(run(SOURCE / "scripts/unpack", package).stdout.strip())
+def unpack(*packages):
+    return Path(run(SOURCE / "scripts/unpack", *packages).stdout.strip())
 
 
 def wait_for(condition, seconds, what):

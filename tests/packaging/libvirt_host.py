@@ -1,0 +1,137 @@
+"""A host with Debian's libvirt and cotime's packages, in namespaces of its own. It has no network, no KVM and
+none of this machine's services, and its clocks are this machine's plus an offset."""
+
+import json
+import os
+import socket
+import subprocess
+import uuid
+from pathlib import Path
+
+from image import FILES, PACKAGE_NAMES, kernel
+from rig import extract_packages, run, unpack, wait_for
+from vm import KERNEL_ARGUMENTS, Shell
+
+LIBVIRT = ("libvirt-daemon", "libvirt-daemon-driver-qemu", "libvirt-clients", "libvirt-daemon-system",
+           "libvirt-daemon-system-systemd", "libvirt0", "qemu-utils", "apparmor")
+# A user namespace has only one user, so only root can give the daemon and QEMU users of their own.
+IS_ROOT = os.geteuid() == 0
+DAEMON_UID = 64000 if IS_ROOT else 0
+QEMU_UID = 64055 if IS_ROOT else 0
+
+BOOT = """set -e
+mount --bind /dev/null /dev/kvm 2>/dev/null || test ! -e /dev/kvm
+mount --bind boot_id /proc/sys/kernel/random/boot_id
+cp -R /etc/alternatives /etc/ld.so.cache /etc/nsswitch.conf etc
+cp -R packages/etc/* etc
+mount --bind etc /etc
+mount -t overlay -o "lowerdir=packages/usr:$1/usr:/usr" overlay /usr
+for folder in /run /dev/shm /sys/fs/cgroup /var/cache /var/lib /var/log; do
+  mount -t tmpfs -o size=256M tmpfs $folder
+done
+install -d -m 700 -o $2 -g $2 /dev/shm/cotime /var/lib/cotime-host
+libvirtd &
+while wait; do sleep 1000; done
+"""
+QEMU_CONF = f"""security_driver = "none"
+user = "+{QEMU_UID}"
+group = "+{QEMU_UID}"
+stdio_handler = "file"
+cgroup_controllers = []
+namespaces = []
+"""
+DOMAIN = """<domain type='qemu'>
+  <name>{name}</name>
+  <memory unit='MiB'>{mebibytes}</memory>
+  <os><type machine='q35'>hvm</type>{boot}</os>
+  <features><acpi/></features>
+  {extra}
+  <devices>
+    <controller type='usb' model='none'/><memballoon model='none'/>{devices}
+  </devices>
+</domain>"""
+
+
+class LibvirtHost:
+    """`shared` is a folder that every host sees, and `days` how long this one has been up, less this machine."""
+
+    def __init__(self, start, shared, name, days=0):
+        self.start_process = start
+        self.shared = shared
+        self.folder = shared / f"{name}-{uuid.uuid4().hex[:4]}"
+        self.uri = f"qemu+unix:///system?socket={self.folder}/libvirt-sock"
+        self.folder.mkdir()
+        extract_packages(self.folder / "packages", *PACKAGE_NAMES)
+        identity = uuid.uuid5(uuid.NAMESPACE_DNS, name)
+        for file, text in {
+            "boot_id": f"{uuid.uuid4()}\n", "etc/machine-id": f"{identity.hex}\n",
+            "etc/passwd": FILES["etc/passwd"], "etc/group": FILES["etc/group"],
+            "etc/hosts": f"127.0.0.1 localhost {name}\n", "etc/libvirt/qemu.conf": QEMU_CONF,
+            "etc/libvirt/libvirtd.conf": f'host_uuid = "{identity}"\nunix_sock_dir = "{self.folder}"\n'
+                                         'auth_unix_ro = "none"\nauth_unix_rw = "none"\n',
+        }.items():
+            (self.folder / file).parent.mkdir(parents=True, exist_ok=True)
+            (self.folder / file).write_text(text)
+        self.environment = {"PATH": "/usr/sbin:/usr/bin", "LIBVIRT_DEFAULT_URI": self.uri}
+        with (self.folder / "log").open("w") as log:
+            self.outer = start(
+                ["unshare", *([] if IS_ROOT else ["--map-root-user"]), "--mount", "--net", "--uts", "--ipc", "--pid",
+                 "--mount-proc", "--kill-child", "--time", "--monotonic", days * 86400, "--boottime", days * 86400,
+                 "sh", "-c", f"hostname {name}; {BOOT}", "boot", unpack(*LIBVIRT), DAEMON_UID],
+                cwd=self.folder, env=self.environment, stdout=log, stderr=log)
+        wait_for(lambda: (self.folder / "libvirt-sock").exists() or self.outer.poll(), 60, "libvirtd")
+        assert self.outer.poll() is None, (self.folder / "log").read_text()
+        self.pid = Path(f"/proc/{self.outer.pid}/task/{self.outer.pid}/children").read_text().strip()
+        self.root = Path(f"/proc/{self.pid}/root")
+        self.enter = ["nsenter", "--target", self.pid, "--all", *([] if IS_ROOT else ["--preserve-credentials"])]
+
+    def run(self, *command, expect=0, **options):
+        return run(*self.enter, *command, expect=expect, env=self.environment, timeout=300, **options)
+
+    def virsh(self, *arguments, expect=0):
+        result = self.run("virsh", *arguments, expect=expect)
+        return result.stdout if expect == 0 else result.stderr
+
+    def cotime(self, *arguments, expect=0):
+        return json.loads(self.run("cotime", *arguments, "--json", expect=expect).stdout)
+
+    def start_daemon(self, *flags):
+        user = ["setpriv", "--reuid", DAEMON_UID, "--regid", DAEMON_UID, "--clear-groups"] if IS_ROOT else []
+        self.start_process([*self.enter, *user, "cotime-host", "--metrics", "off", *flags], env=self.environment)
+        wait_for((self.root / "dev/shm/cotime/ring").exists, 10, "daemon")
+
+    def start_on_its_clock(self, command, **options):
+        """Starts one of this machine's programs, as a child of the test."""
+        user = [] if IS_ROOT else ["--user", "--preserve-credentials"]
+        return self.start_process(["nsenter", "--target", self.pid, *user, "--time", "--no-fork", *command], **options)
+
+    def power_off(self):
+        self.outer.kill()
+        self.outer.wait()
+
+    def define(self, name, mebibytes=64, boot="", extra="", devices=""):
+        """By default the VM has no operating system."""
+        xml = DOMAIN.format(name=name, mebibytes=mebibytes, boot=boot, extra=extra, devices=devices)
+        self.run("virsh", "define", "/dev/stdin", input=xml)
+
+    def define_linux(self, name, image, post, kernel_arguments=""):
+        subprocess.run(["cp", kernel(), self.shared / "kernel"], check=True)
+        self.run("qemu-img", "create", "-f", "qcow2", self.shared / "snapshots.qcow2", "1M")
+        self.define(
+            name, 352,
+            boot=f"<kernel>{self.shared}/kernel</kernel><initrd>{image}</initrd>"
+                 f"<cmdline>{KERNEL_ARGUMENTS} {kernel_arguments}</cmdline>",
+            extra="<maxMemory slots='1' unit='MiB'>352</maxMemory>"
+                  "<cpu><numa><cell cpus='0' memory='320' unit='MiB'/></numa></cpu>",
+            devices=f"<serial type='file'><source path='{self.shared}/console' append='on'/></serial>"
+                    "<serial type='unix'><source mode='bind' path='/run/shell'/></serial>"
+                    f"<disk><driver type='qcow2'/><source file='{self.shared}/snapshots.qcow2'/>"
+                    "<target dev='vda'/></disk>"
+                    f"<memory model='virtio-pmem' access='shared'><source><path>{post}</path></source>"
+                    "<target><size unit='MiB'>32</size></target></memory>")
+
+    def shell(self):
+        """Of the Linux VM that runs here."""
+        line = socket.socket(socket.AF_UNIX)
+        line.connect(str(self.root / "run/shell"))
+        return Shell(line, self.shared / "console")

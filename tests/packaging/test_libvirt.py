@@ -1,0 +1,157 @@
+"""A day in the life of a libvirt host, with VMs that have no operating system."""
+
+import re
+import threading
+
+import pytest
+
+from libvirt_host import IS_ROOT, QEMU_UID, LibvirtHost
+from rig import wait_for
+
+CARRIERS = pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
+
+
+@pytest.fixture
+def host(start, shared):
+    host = LibvirtHost(start, shared, "one")
+    host.start_daemon()
+    host.define("press")
+    return host
+
+
+def guests(host):
+    return sorted(file.name.removeprefix("guest-") for file in host.root.glob("dev/shm/cotime/guest-*"))
+
+
+def vms(host):
+    return {row["name"]: row for row in host.cotime("vms")["vms"]}
+
+
+def open_regions(host, name):
+    """The guests whose regions the VM's QEMU has open."""
+    pid = (host.root / f"run/libvirt/qemu/{name}.pid").read_text().strip()
+    files = list(host.root.glob(f"proc/{pid}/fd/*"))
+    return [guest for guest in guests(host)
+            if any(file.samefile(host.root / f"dev/shm/cotime/guest-{guest}") for file in files)]
+
+
+def clone(host, name):
+    """As virt-clone does: another name and UUID, and the same devices."""
+    xml = re.sub("<uuid>.*</uuid>", "", host.virsh("dumpxml", "--inactive", "press"))
+    host.run("virsh", "define", "/dev/stdin", input=xml.replace("<name>press<", f"<name>{name}<"))
+
+
+def fill_shared_memory(host):
+    host.run("sh", "-c", "cat /dev/zero >/dev/shm/filler", expect=1)
+
+
+@CARRIERS
+def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, carrier):
+    def definition():  # libvirt keeps the PCI controllers that it adds for a device.
+        return re.sub(r" *<controller type='pci'.*?</controller>\n", "", host.virsh("dumpxml", "press"), flags=re.S)
+
+    before = definition()
+    assert not host.cotime("attach", "press", "--carrier", carrier)["restart_needed"]
+    once = definition()
+    host.cotime("attach", "press", "--carrier", carrier)
+    assert definition() == once
+    assert guests(host) == [] and not vms(host)["press"]["running"]
+
+    host.virsh("start", "press")
+    assert open_regions(host, "press") == ["press"]
+    assert not list(host.root.glob("dev/shm/cotime-guest-*")), "no other QEMU can open it now"
+    assert not vms(host)["press"]["vouched"] and "emulated" in vms(host)["press"]["trouble"]
+    assert "in use" in host.run("cotime", "provision", "press", "--remove", expect=2).stderr
+    if IS_ROOT and carrier == "pmem":
+        assert (host.root / "dev/shm/cotime/guest-press").stat().st_uid == QEMU_UID
+    host.run("setpriv", *(["--reuid=64000", "--regid=64000", "--clear-groups"] if IS_ROOT else []),
+             "sh", "-c", ": >>/dev/shm/cotime/guest-press")
+
+    assert host.cotime("detach", "press")["restart_needed"]
+    host.virsh("destroy", "press")
+    assert guests(host) == [] and vms(host) == {}
+    assert definition() == before
+
+
+@CARRIERS
+def test_clones_that_start_at_once_each_get_their_own_region(host, carrier):
+    host.cotime("attach", "press", "--carrier", carrier)
+    names = ["press", "press-1", "press-2", "press-3"]
+    for name in names[1:]:
+        clone(host, name)
+    starts = [threading.Thread(target=host.virsh, args=("start", name)) for name in names]
+    for thread in starts:
+        thread.start()
+    for thread in starts:
+        thread.join()
+    assert [open_regions(host, name) for name in names] == [[name] for name in names]
+    host.virsh("destroy", "press-1")
+    assert guests(host) == ["press", "press-2", "press-3"]
+
+
+def test_a_region_follows_a_rename_and_ends_with_an_undefined_vm(host):
+    assert "no VM named" in host.run("cotime", "attach", "pres", expect=2).stderr
+    host.cotime("attach", "press")
+    host.virsh("domrename", "press", "die Presse")
+    host.virsh("start", "die Presse")
+    row = vms(host)["die Presse"]
+    assert open_regions(host, "die Presse") == [row["guest"]] == [f"die_Presse-{row['uuid'][:8]}"]
+    host.virsh("undefine", "die Presse")
+    host.virsh("destroy", "die Presse")
+    assert guests(host) == [] and vms(host) == {}
+
+
+def test_a_vm_that_was_attached_while_it_ran_is_told_to_restart(host):
+    host.virsh("start", "press")
+    assert host.cotime("attach", "press")["restart_needed"]
+    assert "Shut it down" in vms(host)["press"]["trouble"]
+
+
+def test_devices_that_were_added_by_hand_still_work(host):
+    devices = host.cotime("provision", "lathe")["libvirt"]
+    host.define("lathe", devices=devices)
+    clone_xml = re.sub("<uuid>.*</uuid>", "", host.virsh("dumpxml", "lathe")).replace("<name>lathe", "<name>copy")
+    host.run("virsh", "define", "/dev/stdin", input=clone_xml)
+    for name in ("lathe", "copy"):
+        host.virsh("start", name)
+    assert host.run("cotime", "mark", "lathe").stderr == "", "the clone's region is no earlier one of lathe's"
+    assert [open_regions(host, name) for name in ("lathe", "copy")] == [["lathe"], ["copy"]]
+
+
+@pytest.mark.skipif(not IS_ROOT, reason="only root has other users")
+@CARRIERS
+def test_each_qemu_may_have_a_user_of_its_own(host, carrier):
+    for user in (64100, 64101):
+        host.define(f"vm{user}", extra=f"<seclabel type='static' model='dac'><label>+{user}:+{user}</label></seclabel>")
+        host.cotime("attach", f"vm{user}", "--carrier", carrier)
+        host.virsh("start", f"vm{user}")
+        assert open_regions(host, f"vm{user}") == [f"vm{user}"]
+
+
+@CARRIERS
+def test_a_cold_start_is_never_refused(host, carrier):
+    host.cotime("attach", "press", "--carrier", carrier)
+    fill_shared_memory(host)
+    host.virsh("start", "press")
+    row = vms(host)["press"]
+    assert row["guest"] is None and "No space left" in row["trouble"]
+    host.virsh("destroy", "press")
+    assert not list(host.root.glob("var/lib/cotime-vms/*"))
+
+    (host.root / "dev/shm/filler").unlink()
+    host.run("mount", "--bind", "/bin/false", "/usr/bin/cotime")
+    host.virsh("start", "press")
+    assert guests(host) == []
+
+
+def test_a_restore_that_cannot_be_marked_is_refused(host):
+    host.cotime("attach", "press")
+    host.virsh("start", "press")
+    host.virsh("managedsave", "press")
+    wait_for(lambda: guests(host) == [], 10, "release")
+    fill_shared_memory(host)
+    assert "No space left" in host.virsh("start", "press", expect=1)
+    (host.root / "dev/shm/filler").unlink()
+    host.virsh("start", "press")
+    assert "restored" in host.virsh("domstate", "--reason", "press")
+    assert open_regions(host, "press") == ["press"]
