@@ -1,1 +1,1 @@
-cotime_test(platform cotime_guest cotime_platform cotime_transport)
+cotime_test(platform cotime_platform)

@@ -2,6 +2,7 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <string>
 
 #include "base/errors.h"
@@ -26,6 +27,16 @@ class ScratchFolder {
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
   [[nodiscard]] std::filesystem::path operator/(const std::string& name) const { return path_ / name; }
+
+  // A file that only this user may open, with its folders.
+  // NOLINTNEXTLINE(modernize-use-nodiscard): most callers need no path.
+  std::filesystem::path write(const std::string& name, std::string_view content) const {
+    std::filesystem::path file = path_ / name;
+    std::filesystem::create_directories(file.parent_path());
+    std::ofstream{file} << content;
+    std::filesystem::permissions(file, std::filesystem::perms{0600});
+    return file;
+  }
 
  private:
   std::filesystem::path path_;
