@@ -1,0 +1,115 @@
+// The C and C++ calls, on a real page and region.
+#include <gtest/gtest.h>
+
+#include <cotime.hpp>
+#include <thread>
+#include <vector>
+
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+constexpr Nanos kOffset = 1'800'000'000s;
+
+records::Translation translation(HostTime from, std::uint64_t timescale = Rig::kEpoch) {
+  return {.segment = {timescale, from, HostTime{10s}, from, kOffset, 0, 1e-6, 50ns, {37s}},
+          .limit = records::SteeringLimit::kInForce,
+          .standing = {1, 250us, 3us}};
+}
+
+void publish(transport::TranslationPage& page, const records::Translation& translation) {
+  page.publish(transport::Image<records::Translation>::of(translation), translation.segment.from);
+}
+
+class Api : public testing::Test {
+ protected:
+  Api() { rig.set(HostTime{10s}); }
+
+  Rig rig;
+  Handle clock = rig.open();
+  cotime_reading result{};
+};
+
+TEST_F(Api, NeedsAPublishedTranslationButNoAgent) {
+  const cotime_reading reading = now(clock);
+  cotime_standing standing{};
+  EXPECT_EQ(cotime_to_utc(clock.get(), &reading, &result), -ENODATA);
+  EXPECT_EQ(cotime_host_standing(clock.get(), &standing), -ENODATA);
+  rig.writer.reset();
+  publish(rig.translations(), translation(HostTime{1s}));
+  ASSERT_EQ(cotime_to_utc(clock.get(), &reading, &result), 0);
+  EXPECT_EQ(result.time_ns, (kOffset + 10s).count());
+  EXPECT_NEAR(result.error_ns, reading.error_ns + 50, 2);
+  ASSERT_EQ(cotime_host_standing(clock.get(), &standing), 0);
+  EXPECT_EQ(standing.max_error_ns, 250'000);
+  EXPECT_EQ(standing.tai_offset_s, 37);
+}
+
+TEST_F(Api, AGuestThatHasNotFollowedTheHostsEpochGetsNoTranslation) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  const cotime_reading reading = now(clock);
+  publish(rig.translations(), translation(HostTime{2s}, Rig::kEpoch + 1));
+  EXPECT_EQ(cotime_to_utc(clock.get(), &reading, &result), -ESTALE);
+  EXPECT_EQ(cotime_from_tai(clock.get(), kOffset.count(), &result), -ESTALE);
+}
+
+TEST_F(Api, SyncedMeansOneMicrosecond) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  cotime_reading reading = now(clock);
+  for (const auto& [error, status] : {std::pair{940, COTIME_SYNCED}, {960, COTIME_HOLDOVER}}) {
+    reading.error_ns = error;
+    ASSERT_EQ(cotime_to_tai(clock.get(), &reading, &result), 0);
+    EXPECT_EQ(result.status, status);
+  }
+  reading.error_ns = COTIME_UNBOUNDED;
+  ASSERT_EQ(cotime_to_tai(clock.get(), &reading, &result), 0);
+  EXPECT_TRUE(distrusted(result));
+}
+
+TEST_F(Api, AnArrayGoesOnPastWhatCannotBeTranslated) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  std::vector readings(4, now(clock));
+  readings[1].time_ns = INT64_MAX;
+  ++readings[2].epoch;
+  EXPECT_EQ(cotime_to_utc_many(clock.get(), readings.data(), readings.size(), readings.data()), -ERANGE);
+  EXPECT_EQ(readings[1].status, COTIME_UNSYNCED);
+  EXPECT_EQ(readings[2].status, COTIME_UNSYNCED);
+  EXPECT_EQ(readings[3].time_ns, (kOffset + 10s).count());
+  for (const std::int64_t time : {INT64_MIN, INT64_MAX})
+    EXPECT_EQ(cotime_from_utc(clock.get(), time, &result), -ERANGE);
+  EXPECT_EQ(cotime_to_tai_many(clock.get(), nullptr, 0, nullptr), 0);
+  EXPECT_EQ(cotime_from_tai(clock.get(), 0, nullptr), -EINVAL);
+}
+
+TEST_F(Api, TheCppHeaderGoesBothWays) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  const Clock typed(rig.page.c_str());
+  std::vector readings(1000, typed.now());
+  readings.back().time -= 1ms;
+  EXPECT_EQ(typed.to_utc(readings[0]).time.time_since_epoch(), kOffset + 10s);
+  EXPECT_EQ(typed.from_utc(typed.to_utc(readings[0]).time).time, readings[0].time);
+  std::vector<Clock::Tai> tai(readings.size());
+  ASSERT_EQ(typed.to_tai(readings.data(), readings.size(), tai.data()), 0);
+  EXPECT_EQ(tai.back().time.time_since_epoch(), kOffset + 47s - 1ms);
+  EXPECT_EQ(tai.back().status, Clock::Status::synced);
+  EXPECT_EQ(typed.from_tai(tai.back().time).time, readings.back().time);
+  EXPECT_EQ(typed.host_standing().synchronized, 1);
+  ++readings[0].epoch;
+  EXPECT_THROW(static_cast<void>(typed.to_tai(readings[0])), std::system_error);
+}
+
+TEST_F(Api, AReaderAlwaysFindsAWholeTranslationWhileTheDaemonWrites) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  const std::jthread daemon([&](const std::stop_token& stop) {
+    for (HostTime from{1s}; !stop.stop_requested(); from += 1ns) publish(rig.translations(), translation(from));
+  });
+  const cotime_reading reading = now(clock);
+  for (int i = 0; i < 100'000; ++i) {
+    ASSERT_EQ(cotime_to_utc(clock.get(), &reading, &result), 0);
+    ASSERT_EQ(result.time_ns, (kOffset + 10s).count());
+  }
+}
+
+}  // namespace
+}  // namespace cotime::clock

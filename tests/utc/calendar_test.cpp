@@ -1,0 +1,98 @@
+// Leap seconds, the TAI offset, and the kernel's report of both.
+#include <gtest/gtest.h>
+
+#include "utc/rig.h"
+
+namespace cotime::utc {
+namespace {
+
+class Leap : public testing::TestWithParam<int> {
+ protected:
+  Rig rig{kDeclared + event("rate_ppm = 54") +
+          event(GetParam() > 0 ? "at = 2.003\nleap = 'insert'" : "at = 2.003\nleap = 'delete'")};
+};
+
+TEST_P(Leap, IsAppliedAtItsInstantEvenWithNoDaemon) {
+  rig.run_until(1900ms);
+  EXPECT_EQ(rig.standing().leap, GetParam());
+  EXPECT_EQ(rig.standing().leap_at_ns % Nanos{24h}.count(), 0);
+  for (const Nanos at : {2003ms - 2us, 2003ms + 2us}) {
+    EXPECT_LE(rig.miss(at), 100);
+    EXPECT_EQ(rig.translate(at).status, COTIME_SYNCED);
+  }
+  EXPECT_GT(rig.translate(2003ms).error_ns, 1'000'000'000);
+  EXPECT_EQ(rig.translate(2003ms, Scale::kTai).status, COTIME_SYNCED);
+  rig.now = 2004ms;
+  EXPECT_EQ(rig.standing().leap, 0);
+  EXPECT_EQ(rig.standing().tai_offset_s, 37 + GetParam());
+}
+
+TEST_P(Leap, IsNoStepAndIsAppliedOnce) {
+  rig.run_until(1s);
+  rig.run_until(8s, [&] {
+    for (const Nanos at : {rig.now, rig.now - 900ms}) {
+      ASSERT_LE(rig.miss(at), 100);
+      ASSERT_LE(rig.miss(at, Scale::kTai), 100);
+      ASSERT_EQ(rig.translate(at).status, COTIME_SYNCED);
+    }
+  });
+  EXPECT_EQ(rig.standing().steps + rig.standing().breaches, 0);
+  EXPECT_EQ(rig.standing().tai_offset_s, 37 + GetParam());
+}
+
+TEST_P(Leap, ARepeatedSecondGivesTheFirstAndADeletedOneItsMoment) {
+  const Nanos midnight = rig.truth.calendar(0s).leap_at;
+  rig.run_until(1s);
+  rig.run_until(8s, [&] {
+    const Nanos expected = GetParam() > 0 ? 2003ms - 500ms + 27us : 2003ms;
+    ASSERT_NEAR(rig.back(midnight - 500ms).time_ns, expected.count(), 300);
+    ASSERT_NEAR(rig.back(rig.truth.utc(3100ms)).time_ns, Nanos{3100ms}.count(), 300);
+  });
+}
+
+INSTANTIATE_TEST_SUITE_P(Second, Leap, testing::Values(1, -1));
+
+TEST(TaiOffset, WhileItIsUnsetThereIsUtcButNoTai) {
+  Rig rig(kDeclared + event("tai_offset_s = 0") + event("at = 1\nleap = 'insert'") +
+          event("at = 5.003\ntai_offset_s = 36"));
+  for (const Nanos until : {500ms, 5000ms}) {
+    rig.run_until(until);
+    EXPECT_EQ(rig.translate(rig.now, Scale::kTai).time_ns, -ENODATA);
+    EXPECT_EQ(rig.back(1s, Scale::kTai).time_ns, -ENODATA);
+    EXPECT_EQ(rig.standing().tai_offset_s, 0);
+    EXPECT_EQ(rig.translate(rig.now).status, COTIME_SYNCED);
+  }
+  rig.run_until(6s);
+  EXPECT_LE(rig.miss(rig.now, Scale::kTai), 100);
+  EXPECT_EQ(rig.translate(rig.now, Scale::kTai).status, COTIME_SYNCED);
+  EXPECT_EQ(rig.translate(4s, Scale::kTai).time_ns, -ENODATA);
+}
+
+host::KernelReport report(int state, int status, std::chrono::year_month_day day = 2030y / 6 / 30) {
+  platform::SystemClock::Discipline discipline{state, {.maxerror = 250, .esterror = 3, .status = status}};
+  discipline.values.time.tv_sec = (std::chrono::sys_days{day} + 23h).time_since_epoch() / 1s;
+  discipline.values.tai = 37;
+  return host::interpret(discipline);
+}
+
+TEST(KernelReport, StatesAnErrorOnlyIfTheClockFollowsSomething) {
+  EXPECT_EQ(report(TIME_OK, 0).standing.synchronized, 1);
+  EXPECT_EQ(report(TIME_OK, 0).standing.max_error, 250us);
+  EXPECT_EQ(report(TIME_OK, 0).standing.estimated_error, 3us);
+  for (const int state : {TIME_ERROR, -1}) {
+    EXPECT_EQ(report(state, STA_UNSYNC).standing.synchronized, 0);
+    EXPECT_EQ(report(state, STA_UNSYNC).standing.max_error, kUnbounded);
+  }
+}
+
+TEST(KernelReport, AFlagThatIsLeftUpAnnouncesNoSecondLeap) {
+  const Nanos midnight = std::chrono::sys_days{2030y / 7 / 1}.time_since_epoch();
+  EXPECT_EQ(report(TIME_INS, STA_INS).calendar, (records::Calendar{37s, 1s, midnight}));
+  EXPECT_EQ(report(TIME_ERROR, STA_DEL | STA_UNSYNC).calendar, (records::Calendar{37s, -1s, midnight}));
+  EXPECT_EQ(report(TIME_OOP, STA_INS).calendar.leap, 0s);
+  EXPECT_EQ(report(TIME_WAIT, STA_INS, 2030y / 7 / 1).calendar.leap, 0s);
+  EXPECT_EQ(report(TIME_ERROR, STA_INS | STA_UNSYNC, 2030y / 7 / 1).calendar.leap, 0s);
+}
+
+}  // namespace
+}  // namespace cotime::utc

@@ -1,0 +1,54 @@
+// Preloaded into a daemon, to give it the clocks of another host. The machine's own are untouched.
+//
+// Its system clock is synchronized, and its TAI offset is 37 s. $OTHER_RAW and $OTHER_UTC, if set, are each
+// "OFFSET_NS PPM": the clock is then that line over this machine's CLOCK_MONOTONIC_RAW.
+#include <dlfcn.h>
+#include <sys/timex.h>
+
+#include <cstdint>
+#include <cstdlib>
+#include <ctime>
+#include <optional>
+
+namespace {
+
+constexpr int kTaiOffset = 37;
+constexpr std::int64_t kSecond = 1'000'000'000;
+
+struct Line {
+  std::int64_t offset_ns;
+  double rate;
+};
+
+std::optional<Line> line_in(const char* variable) {
+  const char* const text = std::getenv(variable);
+  if (text == nullptr) return std::nullopt;
+  char* rest = nullptr;
+  const std::int64_t offset = std::strtoll(text, &rest, 10);
+  return Line{offset, std::strtod(rest, nullptr) * 1e-6};
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  static const auto real = reinterpret_cast<decltype(&clock_gettime)>(::dlsym(RTLD_NEXT, "clock_gettime"));
+  static const auto raw = line_in("OTHER_RAW");
+  static const auto utc = line_in("OTHER_UTC");
+  if (clock != CLOCK_MONOTONIC_RAW && clock != CLOCK_REALTIME && clock != CLOCK_TAI) return real(clock, time);
+  const bool is_raw = clock == CLOCK_MONOTONIC_RAW;
+  const auto& line = is_raw ? raw : utc;
+  real(line || is_raw ? CLOCK_MONOTONIC_RAW : CLOCK_REALTIME, time);
+  std::int64_t now = time->tv_sec * kSecond + time->tv_nsec;
+  if (line) now += line->offset_ns + static_cast<std::int64_t>(line->rate * static_cast<double>(now));
+  *time = {now / kSecond + (clock == CLOCK_TAI ? kTaiOffset : 0), now % kSecond};
+  return 0;
+}
+
+extern "C" int adjtimex(timex* values) noexcept {
+  *values = {.maxerror = 250, .esterror = 3};
+  values->time.tv_sec = std::time(nullptr);
+  values->tai = kTaiOffset;
+  return TIME_OK;
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

@@ -1,0 +1,92 @@
+"""Real daemons that are shown other hosts' clocks, each a line over this machine's CLOCK_MONOTONIC_RAW."""
+
+import os
+import subprocess
+import time
+from collections import namedtuple
+
+import pytest
+from plant import Plant
+from rig import PREFIX, wait_for
+
+ON_TIME, SYNCED = 0, 2
+TAI_OFFSET_NS = 37 * 10**9
+
+Firing = namedtuple("Firing", "millisecond outcome tai error status before after")
+
+
+class Host(Plant):
+    """Its system clock is `utc_offset + utc_ppm` over the truth, and its crystal is `raw_ppm` off."""
+
+    def __init__(self, plant, name, utc_offset, utc_ppm=0, raw_offset=0, raw_ppm=0, reference="raw"):
+        super().__init__(plant.folder / name, plant.regions / name)
+        self.folder.mkdir()
+        self.regions.mkdir()
+        self.processes = plant.processes
+        self.utc_offset, self.utc_ppm = utc_offset, utc_ppm
+        clocks = {"OTHER_RAW": f"{raw_offset} {raw_ppm}", "OTHER_UTC": f"{utc_offset} {utc_ppm}"}
+        self.start_daemon("off", "--steering-limit-ppm", 1, "--reference", reference,
+                          env=os.environ | clocks | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+        self.boot("press")
+
+    def tai(self, truth):
+        return truth + self.utc_offset + TAI_OFFSET_NS + round(truth * self.utc_ppm * 1e-6)
+
+    def start_example(self, seconds):
+        return self.start(PREFIX / "examples/tai_millisecond", seconds, stdout=subprocess.PIPE, text=True,
+                          env=os.environ | {"COTIME_CLOCK": str(self.clock("press"))})
+
+    def firings(self, example):
+        """Those that are SYNCED, all of which must be within their bounds."""
+        lines = example.communicate(timeout=60)[0].splitlines()
+        assert example.returncode == 0
+        found = [Firing(*map(int, line.split())) for line in lines]
+        for each in found:
+            assert self.tai(each.before) - each.error <= each.tai <= self.tai(each.after) + each.error
+        return [each for each in found if each.status == SYNCED]
+
+    def clock_errors(self, firings):
+        """Against this host's own clock, by millisecond, wherever the bracket is narrow enough to tell."""
+        return {each.millisecond: each.tai - self.tai((each.before + each.after) // 2)
+                for each in firings if each.outcome == ON_TIME and each.after - each.before < 1000}
+
+
+def about_now():
+    return time.time_ns() - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+
+
+def test_guests_of_two_hosts_fire_together_and_merge_their_samples_in_order(plant):
+    apart = 300
+    utc = about_now()
+    hosts = [Host(plant, "north", utc, raw_ppm=-33),
+             Host(plant, "south", utc + apart, raw_ppm=54, raw_offset=86_400 * 10**9)]
+    readings = [host.in_guest("press", "now") for host in hosts]
+    assert readings[0]["epoch"] != readings[1]["epoch"]
+    assert readings[1]["time_ns"] - readings[0]["time_ns"] > 86_000 * 10**9
+
+    examples = [host.start_example(3) for host in hosts]
+    fired = [host.firings(example) for host, example in zip(hosts, examples)]
+    for each in fired[0] + fired[1]:
+        assert each.outcome != ON_TIME or each.tai >= each.millisecond * 10**6 - each.error
+
+    north, south = (host.clock_errors(firings) for host, firings in zip(hosts, fired))
+    skews = sorted(abs(north[tick] - south[tick]) for tick in north.keys() & south.keys())
+    assert len(skews) > 100
+    print(f"{len(skews)} firings: clock errors apart by p50 {skews[len(skews) // 2]} ns, "
+          f"p99 {skews[len(skews) * 99 // 100]} ns, worst {skews[-1]} ns")
+    assert skews[-1] < 1000
+
+    # No sample may come after one that was truly taken over 1 us later, beyond what the hosts differ by.
+    latest, worst = 0, 0
+    for each in sorted(fired[0] + fired[1], key=lambda each: each.tai):
+        worst = max(worst, latest - each.after)
+        latest = max(latest, each.before)
+    print(f"the worst pair is out of order by {worst} ns")
+    assert worst < 1000 + apart
+
+
+@pytest.mark.parametrize("reference, ppm", [("raw", 5000), ("raw", -5000), ("tai", 54), ("tai", 5000)])
+def test_any_steady_correction_is_served(plant, reference, ppm):
+    drift = round(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) * ppm * 1e-6)
+    host = Host(plant, "north", about_now() - drift, utc_ppm=ppm, reference=reference)
+    wait_for(lambda: len(host.firings(host.start_example(0.3))) > 100, 20, "SYNCED TAI")
