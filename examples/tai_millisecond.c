@@ -2,9 +2,9 @@
  *
  *   tai_millisecond [SECONDS]
  *
- * It takes a sample at each firing, and at the end prints a line for each: the millisecond, the outcome of the
- * wait, the sample's TAI, bound and status, and CLOCK_MONOTONIC_RAW on both sides of the sample. Those two stand
- * in for an oscilloscope. The host must know its TAI offset, and declare steering_limit_ppm. */
+ * It takes a sample at each firing, and at the end prints a line for each: the millisecond, the outcome of
+ * the wait, the sample's TAI, bound and status, and CLOCK_MONOTONIC_RAW on both sides of the sample. Those
+ * two stand in for an oscilloscope. The host must know its TAI offset, and declare steering_limit_ppm. */
 #include <cotime.h>
 #include <inttypes.h>
 #include <stdio.h>
@@ -42,7 +42,8 @@ static int fire_once(cotime_clock* clock, Firing* firing, cotime_reading* sample
 
   /* The translation's error comes out of the budget for the clock's. */
   if (deadline.error_ns < kMaxErrorNs) {
-    firing->outcome = cotime_wait_until(clock, deadline.time_ns, kToleranceNs, kMaxErrorNs - deadline.error_ns, NULL);
+    firing->outcome =
+        cotime_wait_until(clock, deadline.time_ns, kToleranceNs, kMaxErrorNs - deadline.error_ns, NULL);
   } else {
     firing->outcome = COTIME_UNTRUSTED;
   }
@@ -78,7 +79,7 @@ int main(int argc, char** argv) {
   }
   for (size_t i = 0; i < count; ++i) {
     printf("%" PRId64 " %d %" PRId64 " %" PRId64 " %d %" PRId64 " %" PRId64 "\n", firings[i].millisecond,
-           firings[i].outcome, samples[i].time_ns, samples[i].error_ns, samples[i].status, firings[i].before_ns,
-           firings[i].after_ns);
+           firings[i].outcome, samples[i].time_ns, samples[i].error_ns, samples[i].status,
+           firings[i].before_ns, firings[i].after_ns);
   }
 }

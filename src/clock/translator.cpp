@@ -156,7 +156,7 @@ int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, co
   return 0;
 }
 
-cotime_standing standing_at(const records::Translation2& translation, HostTime now) {
+cotime_standing standing_at(const records::Translation& translation, HostTime now) {
   const Segment& segment = translation.segment;
   const Calendar& calendar = segment.calendar;
   const bool leapt = has_leapt(calendar, even_time(segment, now));

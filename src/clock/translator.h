@@ -38,10 +38,10 @@ class Translator {
 
   const transport::TranslationPage& page_;
   Scale scale_;
-  std::optional<records::Translation2> latest_;
+  std::optional<records::Translation> latest_;
   Place place_;
 };
 
-[[nodiscard]] cotime_standing standing_at(const records::Translation2& translation, HostTime now);
+[[nodiscard]] cotime_standing standing_at(const records::Translation& translation, HostTime now);
 
 }  // namespace cotime::clock

@@ -106,7 +106,6 @@ void run_daemon(const Options& options) {
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
       .timescale = reference.timescale(),
       .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
-      .translation = reference.measure_translation(),
       .boot_id = transport::identity_of(platform::boot_id()),
       .reference_on_tsc = !reference.steered() && platform::clock_sources().current == "tsc" ? 1U : 0U};
 
@@ -118,7 +117,8 @@ void run_daemon(const Options& options) {
   const ServiceContext context{.options = options,
                                .host_id = info.host_id,
                                .guests = [&rosters] { return views_of(*rosters.latest()); },
-                               .report = [&loop] { return loop.report(); }};
+                               .report = [&loop] { return loop.report(); },
+                               .translation = [&loop] { return loop.system_clock().translation(); }};
   const auto services = start_services(context);
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");
@@ -130,7 +130,6 @@ void run_daemon(const Options& options) {
     admissions.update();
     const ReferenceState state = loop.report().reference;
     if (std::exchange(info.reference, state) != state) log_reference(state);
-    info.translation = reference.measure_translation();
     ++info.serial;
     announce(*rosters.latest(), info);
     if (std::exchange(heartbeats, loop.heartbeats()) != heartbeats) platform::notify_supervisor("WATCHDOG=1");

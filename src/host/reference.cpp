@@ -33,24 +33,4 @@ Reference::Reference(const std::string& choice)
   }
 }
 
-records::Translation Reference::measure_translation() const {
-  constexpr int kTries = 5;
-  records::Translation best;
-  for (int attempt = 0; attempt < kTries; ++attempt) {
-    const HostTime before = now();
-    const HostTime utc = read(CLOCK_REALTIME);
-    const HostTime after = now();
-    const HostTime tai = read(CLOCK_TAI);
-    const Nanos error = (after - before) / 2 + Nanos{1};
-    if (ns(before) < 0 || after < before || error >= best.error) continue;
-    const HostTime middle = before + (after - before) / 2;
-    best = {.utc_offset = utc - middle,
-            // The kernel keeps the two a whole number of seconds apart.
-            .tai_offset = utc - middle + std::chrono::round<std::chrono::seconds>(tai - utc),
-            .error = error,
-            .measured_at = middle};
-  }
-  return best;
-}
-
 }  // namespace cotime::host

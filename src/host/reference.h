@@ -5,7 +5,6 @@
 #include <string>
 
 #include "base/time.h"
-#include "clock/writer.h"
 #include "platform/mapping.h"
 
 namespace cotime::host {
@@ -22,8 +21,6 @@ class Reference {
 
   // Differs for each boot and each choice, since times compare within neither.
   [[nodiscard]] std::uint64_t timescale() const { return timescale_; }
-
-  [[nodiscard]] records::Translation measure_translation() const;
 
   [[nodiscard]] static HostTime read(clockid_t clock) {
     timespec time{};

@@ -5,6 +5,7 @@
 #include <cstdint>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,7 @@
 #include "platform/mapping.h"
 #include "records/guest_report.h"
 #include "records/host_info.h"
+#include "records/translation.h"
 
 namespace cotime::host {
 
@@ -39,6 +41,7 @@ struct ServiceContext {
   std::uint64_t host_id;
   std::function<std::vector<GuestView>()> guests;
   std::function<DaemonReport()> report;
+  std::function<std::optional<records::Translation>()> translation;
 };
 
 // It runs from its construction to its destruction.

@@ -43,7 +43,7 @@ class SystemClockModel {
   // False until there are two looks on this timescale, since one gives no rate.
   [[nodiscard]] bool add(const Look& look, const KernelReport& kernel, std::uint64_t timescale);
 
-  [[nodiscard]] const records::Translation2& translation() const { return translation_; }
+  [[nodiscard]] const records::Translation& translation() const { return translation_; }
 
   static constexpr Nanos kLimitSpan = std::chrono::seconds{10};
 
@@ -66,7 +66,7 @@ class SystemClockModel {
   void bound_future(const Point& point);
 
   std::optional<double> limit_ppm_;
-  records::Translation2 translation_;
+  records::Translation translation_;
   records::Calendar calendar_;
   std::optional<Point> last_;
 

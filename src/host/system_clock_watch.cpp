@@ -48,7 +48,7 @@ void SystemClockWatch::keep(HostTime now, const Roster& roster) {
   const auto seen = look();
   kernel_ = kernel_news_.read().value_or(kernel_);
   if (!seen || !model_.add(*seen, kernel_, reference_.timescale())) return;
-  const auto image = transport::Image<records::Translation2>::of(model_.translation());
+  const auto image = transport::Image<records::Translation>::of(model_.translation());
   for (const Member& member : roster.members)
     member.region().translations.publish(image, model_.translation().segment.from);
   translation_.store(image);

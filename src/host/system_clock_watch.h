@@ -23,7 +23,7 @@ class SystemClockWatch {
   void tend();
 
   // For any thread. Empty until the second look.
-  [[nodiscard]] std::optional<records::Translation2> translation() const { return translation_.read(); }
+  [[nodiscard]] std::optional<records::Translation> translation() const { return translation_.read(); }
 
  private:
   [[nodiscard]] std::optional<Look> look() const;
@@ -34,8 +34,8 @@ class SystemClockWatch {
   HostTime looked_{};
   KernelReport kernel_;
   transport::Sealed<KernelReport> kernel_news_{};
-  transport::Sealed<records::Translation2> translation_{};
-  records::Translation2 logged_;
+  transport::Sealed<records::Translation> translation_{};
+  records::Translation logged_;
 };
 
 }  // namespace cotime::host

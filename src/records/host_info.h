@@ -6,7 +6,6 @@
 #include <cstdint>
 
 #include "base/time.h"
-#include "records/translation.h"
 
 namespace cotime::records {
 
@@ -28,13 +27,12 @@ struct HostInfo {
   std::uint64_t port = 0;
   double steering_limit_ppm = 0;                     // Of the reference, so 0 for `raw`.
   ReferenceState reference = ReferenceState::kFine;  // The daemon answers only while it is fine.
-  Nanos phase{};         // The guest's rounds start this long after multiples of their period.
-  Nanos least_period{};  // No guest's rounds may be closer than this.
-  Translation translation;
+  Nanos phase{};              // The guest's rounds start this long after multiples of their period.
+  Nanos least_period{};       // No guest's rounds may be closer than this.
   std::uint64_t serial = 0;   // Rises with each write, so it shows life even without a reference.
   std::uint64_t boot_id = 0;  // The daemon's kernel. A process under the same one reads the same TSC.
   std::uint64_t reference_on_tsc = 0;  // 1: the reference is `raw`, and the kernel's clock source is `tsc`.
-  std::array<std::uint64_t, 16> spare{};
+  std::array<std::uint64_t, 20> spare{};
 };
 static_assert(sizeof(HostInfo) == 248);
 

@@ -57,7 +57,7 @@ enum class SteeringLimit : std::uint64_t {
 // Written after each look at the system clock. At `age` after the segment's end, the bound is
 //
 //   max(segment.error, edge_error + segment.rate_error x age + drift x age^2 / 2).
-struct Translation2 {
+struct Translation {
   Segment segment;
   Nanos edge_error{};
   double drift = 0;
@@ -69,14 +69,6 @@ struct Translation2 {
   Standing standing;
   std::array<std::uint64_t, 7> spare{};
 };
-static_assert(sizeof(Translation2) == 248);
-
-// The first form, which no reader uses. It goes with its last writer.
-struct Translation {
-  Nanos utc_offset{};
-  Nanos tai_offset{};
-  Nanos error = kUnbounded;
-  HostTime measured_at{};
-};
+static_assert(sizeof(Translation) == 248);
 
 }  // namespace cotime::records

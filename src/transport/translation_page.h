@@ -21,7 +21,7 @@ class alignas(4096) TranslationPage {
   static constexpr std::size_t kPastSegments = 27;
 
   // `from` is the start of the image's segment. The segment before it goes into the history.
-  void publish(const Image<records::Translation2>& image, HostTime from) {
+  void publish(const Image<records::Translation>& image, HostTime from) {
     if (open_from_.load(std::memory_order_relaxed) != ns(from)) {
       if (const auto last = latest()) {
         const std::uint64_t closed = closed_.load(std::memory_order_relaxed);
@@ -37,7 +37,7 @@ class alignas(4096) TranslationPage {
                 std::memory_order_release);  // Pairs with latest(): the copy and the history come first.
   }
 
-  [[nodiscard]] std::optional<records::Translation2> latest() const {
+  [[nodiscard]] std::optional<records::Translation> latest() const {
     for (std::uint64_t turn = turn_.load(std::memory_order_acquire);;) {
       const auto translation = copies_[turn % 2].load().value();
       if (translation) return translation;
@@ -60,7 +60,7 @@ class alignas(4096) TranslationPage {
   std::atomic<std::uint64_t> turn_;
   std::atomic<std::uint64_t> closed_;
   std::atomic<std::int64_t> open_from_;
-  std::array<Sealed<records::Translation2>, 2> copies_;
+  std::array<Sealed<records::Translation>, 2> copies_;
   std::array<Sealed<records::Segment>, kPastSegments> past_;
 };
 static_assert(sizeof(TranslationPage) == 4096);

@@ -102,7 +102,8 @@ TEST_F(Api, TheCppHeaderGoesBothWays) {
 TEST_F(Api, AReaderAlwaysFindsAWholeTranslationWhileTheDaemonWrites) {
   publish(rig.translations(), translation(HostTime{1s}));
   const std::jthread daemon([&](const std::stop_token& stop) {
-    for (HostTime from{1s}; !stop.stop_requested(); from += 1ns) publish(rig.translations(), translation(from));
+    for (HostTime from{1s}; !stop.stop_requested(); from += 1ns)
+      publish(rig.translations(), translation(from));
   });
   const cotime_reading reading = now(clock);
   for (int i = 0; i < 100'000; ++i) {

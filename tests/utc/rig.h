@@ -36,7 +36,8 @@ class Rig {
     const host::Look seen{HostTime{kUptime + now - half}, HostTime{kUptime + now + half}, truth.utc(read),
                           std::chrono::round<std::chrono::seconds>(truth.tai(read) - truth.utc(read))};
     if (!model_->add(seen, {{1, 50us, 1us}, truth.calendar(now / 250ms * 250ms)}, timescale)) return;
-    page->publish(transport::Image<records::Translation>::of(model_->translation()), model_->translation().segment.from);
+    page->publish(transport::Image<records::Translation>::of(model_->translation()),
+                  model_->translation().segment.from);
   }
 
   // Calls `between` at a random moment between each two looks.
@@ -78,7 +79,8 @@ class Rig {
   }
 
   [[nodiscard]] std::int64_t miss(Nanos at, Scale scale = Scale::kUtc) const {
-    return std::abs(translate(at, scale).time_ns - (scale == Scale::kUtc ? truth.utc(at) : truth.tai(at)).count());
+    return std::abs(translate(at, scale).time_ns -
+                    (scale == Scale::kUtc ? truth.utc(at) : truth.tai(at)).count());
   }
 
   [[nodiscard]] cotime_standing standing() const {
@@ -101,6 +103,8 @@ class Rig {
 
 inline const std::string kDeclared = "steering_limit_ppm = 1\n";
 
-inline std::string event(const std::string& keys) { return "[[event]]\nkind = 'system_clock'\n" + keys + "\n"; }
+inline std::string event(const std::string& keys) {
+  return "[[event]]\nkind = 'system_clock'\n" + keys + "\n";
+}
 
 }  // namespace cotime::utc

@@ -30,7 +30,8 @@ INSTANTIATE_TEST_SUITE_P(Correction, Steady, testing::Values(0, 33, -54, 5000, -
 
 TEST(Undeclared, TheBoundCoversTheHardestSlews) {
   const std::string slews = "at = 1\nevery = 0.013\nlasts = 0.006\n";
-  Rig rig(event("rate_ppm = -100000") + event(slews + "rate_ppm = 100000") + event(slews + "rate_ppm = 100000"));
+  Rig rig(event("rate_ppm = -100000") + event(slews + "rate_ppm = 100000") +
+          event(slews + "rate_ppm = 100000"));
   rig.run_until(500ms);
   rig.run_until(5s, [&] {
     for (const Nanos at : {rig.now, rig.now - 100ms}) {
@@ -54,7 +55,8 @@ TEST(Undeclared, ASilentDaemonLeavesTranslationsUnboundedAfter20Ms) {
 }
 
 TEST(Declared, ASilentDaemonOnlyLetsTheBoundGrow) {
-  Rig rig(kDeclared + event("rate_ppm = 54") + event("at = 20.5\nrate_ppm = 1") + event("at = 30.6\nrate_ppm = 1"));
+  Rig rig(kDeclared + event("rate_ppm = 54") + event("at = 20.5\nrate_ppm = 1") +
+          event("at = 30.6\nrate_ppm = 1"));
   rig.run_until(20s);
   EXPECT_EQ(rig.translate(20'300ms).status, COTIME_SYNCED);
   EXPECT_EQ(rig.translate(40s).status, COTIME_HOLDOVER);
@@ -117,9 +119,12 @@ TEST(History, OutlastsTheDaemonAndThenRunsOut) {
   EXPECT_EQ(rig.translate(500ms).error_ns, COTIME_UNBOUNDED);
 }
 
-// A time daemon that changes the rate at random: within the limit if it keeps it, and else with slews and steps.
+// A time daemon that changes the rate at random: within the limit if it keeps it, and else with slews and
+// steps.
 std::string drawn_steering(std::mt19937_64& random, bool keeps_limit) {
-  const auto between = [&](double low, double high) { return std::uniform_real_distribution(low, high)(random); };
+  const auto between = [&](double low, double high) {
+    return std::uniform_real_distribution(low, high)(random);
+  };
   std::string text = event(fmt::format("rate_ppm = {}", between(-5000, 5000)));
   const double longest_gap = std::pow(10, between(-1, 0.7));
   for (double at = between(0, 1); at < 12;) {
@@ -148,8 +153,12 @@ TEST(DrawnSteering, NoTranslationIsWrongButJustAfterASurprise) {
     rig.run_until(12s, [&] {
       for (const Nanos at : {rig.now, rig.now - 30ms, rig.now - 1s}) {
         const cotime_reading utc = rig.translate(Rig::reading(at, 0));
-        log.observe(rig.truth, {{at, at}, at, rig.now, false,
-                                {host_time(utc.time_ns), Nanos{utc.error_ns}, static_cast<clock::Status>(utc.status)}});
+        log.observe(rig.truth,
+                    {{at, at},
+                     at,
+                     rig.now,
+                     false,
+                     {host_time(utc.time_ns), Nanos{utc.error_ns}, static_cast<clock::Status>(utc.status)}});
       }
       if (!keeps_limit) return;
       const cotime_reading deadline = rig.back(rig.truth.utc(rig.now + 100ms));

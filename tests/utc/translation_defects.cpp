@@ -13,7 +13,9 @@ int cotime_to_utc(cotime_clock* clock, const cotime_reading* reading, cotime_rea
   if (result != 0 || cotime_host_standing(clock, &standing) != 0) return result;
   // As if the offset were measured ten times a second, and held in between.
   if (has_no_rate)
-    utc->time_ns -= static_cast<int64_t>(standing.rate_ppm * 1e-6 * static_cast<double>(reading->time_ns % 100'000'000));
-  if (never_voids && utc->error_ns == COTIME_UNBOUNDED && reading->status == COTIME_SYNCED) utc->error_ns = 5'000'000;
+    utc->time_ns -=
+        static_cast<int64_t>(standing.rate_ppm * 1e-6 * static_cast<double>(reading->time_ns % 100'000'000));
+  if (never_voids && utc->error_ns == COTIME_UNBOUNDED && reading->status == COTIME_SYNCED)
+    utc->error_ns = 5'000'000;
   return result;
 }
