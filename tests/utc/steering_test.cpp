@@ -29,7 +29,7 @@ TEST_P(Steady, AddsUnder100NsWhetherOrNotALimitIsDeclared) {
 INSTANTIATE_TEST_SUITE_P(Correction, Steady, testing::Values(0, 33, -54, 5000, -5000));
 
 TEST(Undeclared, TheBoundCoversTheHardestSlews) {
-  const std::string slews = "at = 1\nevery = 0.013\nlasts = 0.006\n";
+  const std::string slews = "at = 1\nuntil = 5\nevery = 0.013\nlasts = 0.006\n";
   Rig rig(event("rate_ppm = -100000") + event(slews + "rate_ppm = 100000") +
           event(slews + "rate_ppm = 100000"));
   rig.run_until(500ms);
