@@ -40,7 +40,7 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   record.delay_req = exchange.request();
 
   // Counts a reply that came too late for the last exchange, and has the line in the cache before the next.
-  if (sync.seal() != seen.sync) take_sync(sync, path, exchange, record);
+  take_sync(sync, path, exchange, record);
 
   faults_.at(Point::kExchangeBegin, path);
   exchange.sent_at(send(link, path, record.delay_req));
@@ -48,9 +48,8 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
 
   // The last look comes after the time is up, so that the guest's own stall does not count as a loss.
   for (bool last = false; !exchange.complete();) {
-    for (int look = 0; look < kLooksPerCheck && !exchange.has_sync(); ++look) {
-      if (sync.seal() != seen.sync) take_sync(sync, path, exchange, record);
-    }
+    for (int look = 0; look < kLooksPerCheck && !exchange.has_sync(); ++look)
+      take_sync(sync, path, exchange, record);
     for (int look = 0; look < kLooksPerCheck && exchange.has_sync() && !exchange.complete(); ++look) {
       take_general(replies.delay_resp, seen.delay_resp, exchange, record.delay_resp);
       take_general(replies.follow_up, seen.follow_up, exchange, record.follow_up);
@@ -103,17 +102,20 @@ void Exchanger::leave_to_readers(const transport::EventFrame& slot, const transp
   while (std::chrono::abs(counter_.now() - flushed) < kFetchBack) static_cast<void>(sync.seal());
 }
 
-void Exchanger::take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
-                          ExchangeRecord& record) {
-  const auto image = frame.load();
+// The seal alone shows that the Sync has been sent, so the stamp does not wait for the rest. That must then
+// match this very seal.
+inline void Exchanger::take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
+                                 ExchangeRecord& record) {
+  const transport::Front front = frame.front();
+  if (front.seal == seen_[path].sync) return;
   RawTime t2{};
-  if (image.words[0] == record.delay_req.nonce) {
+  if (front.first_word == record.delay_req.nonce) {
     faults_.at(Point::kBeforeReceiveStamp, path);
     t2 = counter_.now();
     faults_.at(Point::kAfterReceiveStamp, path);
   }
-  seen_[path].sync = image.seal;
-  if (const auto event = image.value()) {
+  seen_[path].sync = front.seal;
+  if (const auto event = frame.load_behind(front).value()) {
     offer(exchange, event->widened(), t2, record.sync);
   } else {
     ++count_of(discards_, ptp::Discard::kMalformed);
@@ -122,10 +124,10 @@ void Exchanger::take_sync(const transport::EventFrame& frame, Path path, ptp::Ex
 
 void Exchanger::take_general(const transport::GeneralFrame& frame, std::uint64_t& seen,
                              ptp::Exchange& exchange, Packet& kept) {
-  if (frame.seal() == seen) return;
-  const auto image = frame.load();
-  seen = image.seal;
-  const auto reply = image.value();
+  const transport::Front front = frame.front();
+  if (front.seal == seen) return;
+  seen = front.seal;
+  const auto reply = frame.load_behind(front).value();
   // Only take_sync() has a receive stamp to give.
   if (reply && ptp::type_in(reply->bytes[0]) != ptp::MessageType::kSync) {
     offer(exchange, *reply, {}, kept);

@@ -11,11 +11,11 @@ class Follower {
   // True if the copy changed. It stays as it is while the source is damaged or half-written, and goes back
   // to the default if the source is cleared.
   bool follow(const Sealed<T>& source) {
-    const std::uint64_t seal = source.seal();
-    if (seal == seal_) return false;
-    const std::optional<T> value = seal == 0 ? T{} : source.read();
+    const Front front = source.front();
+    if (front.seal == seal_) return false;
+    const std::optional<T> value = front.seal == 0 ? T{} : source.load_behind(front).value();
     if (!value) return false;
-    seal_ = seal == 0 ? 0 : Image<T>::of(*value).seal;
+    seal_ = front.seal;
     value_ = *value;
     return true;
   }

@@ -42,8 +42,13 @@ struct RingRegion {
   alignas(128) std::atomic<std::uint64_t> backlog;
   std::array<EventFrame, kSlots> slots;
 
-  // Claims `count` tickets in a row, and returns the first.
-  std::uint64_t claim(std::uint64_t count = 1) { return tickets.fetch_add(count, std::memory_order_relaxed); }
+  // Claims `count` tickets in a row, and returns the first. A locked increment would lock the bus if the ring
+  // is uncached. Without it two senders may draw the same ticket, and one of their messages may be lost.
+  std::uint64_t claim(std::uint64_t count = 1) {
+    const std::uint64_t first = tickets.load(std::memory_order_relaxed);
+    tickets.store(first + count, std::memory_order_relaxed);
+    return first;
+  }
   EventFrame& slot(std::uint64_t ticket) { return slots[ticket % kSlots]; }
 };
 

@@ -2,13 +2,17 @@
 //
 // A reader copies out and then validates, so it never waits and never acts on a torn value. The checksum
 // also covers mappings whose stores are weakly ordered. It guards against accidents, not forgery.
+//
+// The memory may be a device's and uncached. There each access goes to the bus, and a locked one holds up
+// every core of the host. So values move sixteen bytes at a time, by plain loads and stores.
 #pragma once
 
 #define XXH_INLINE_ALL
+#include <emmintrin.h>
 #include <xxhash.h>
 
+#include <algorithm>
 #include <array>
-#include <atomic>
 #include <bit>
 #include <cstdint>
 #include <cstring>
@@ -42,25 +46,47 @@ struct Image {
   [[nodiscard]] std::uint64_t checksum() const { return XXH3_64bits(words.data(), sizeof words) | 1U; }
 };
 
+// The seal and the first word, which one load fetches.
+struct Front {
+  std::uint64_t seal = 0;
+  std::uint64_t first_word = 0;
+};
+
 template <class T>
 class alignas(128) Sealed {
  public:
-  [[nodiscard]] std::uint64_t seal() const { return seal_.load(std::memory_order_acquire); }
+  [[nodiscard]] std::uint64_t seal() const {
+    std::uint64_t seal = 0;
+    asm volatile("movq %1, %0" : "=r"(seal) : "m"(pieces_[0].words[0]) : "memory");
+    return seal;
+  }
+  [[nodiscard]] Front front() const { return std::bit_cast<Front>(load_piece(0)); }
 
+  // The seal goes last: a reader that has seen it finds the rest.
   void store(const Image<T>& image) {
-    for (std::size_t i = 0; i < words_.size(); ++i)
-      words_[i].store(image.words[i], std::memory_order_relaxed);
-    seal_.store(image.seal, std::memory_order_release);  // Pairs with seal(): the words come first.
+#pragma GCC unroll 4
+    for (std::size_t left = kPieces; left > 0; --left) {
+      const std::size_t i = left - 1;
+      __m128i piece{};
+      std::memcpy(&piece, reinterpret_cast<const std::byte*>(&image) + i * sizeof piece, size_of_piece(i));
+      asm volatile("movdqa %1, %0" : "=m"(pieces_[i]) : "x"(piece) : "memory");
+    }
   }
 
   // Spoils the value without changing its seal, only so that this core owns the cache line. A store()
   // within about 100 ns then lands before the reader's next look takes the line back.
-  void take_line() { words_[0].exchange(0); }
+  void take_line() { asm volatile("movq $0, %0\n\tmfence" : "=m"(pieces_[0].words[1]) : : "memory"); }
 
-  [[nodiscard]] Image<T> load() const {
-    Image<T> image{.seal = seal()};
-    for (std::size_t i = 0; i < words_.size(); ++i)
-      image.words[i] = words_[i].load(std::memory_order_relaxed);
+  [[nodiscard]] Image<T> load() const { return load_behind(front()); }
+
+  // If the value has been written again since `front` was loaded, the result fails its checksum.
+  [[nodiscard]] Image<T> load_behind(const Front& front) const {
+    Image<T> image{.seal = front.seal, .words{front.first_word}};
+#pragma GCC unroll 4
+    for (std::size_t i = 1; i < kPieces; ++i) {
+      const __m128i piece = load_piece(i);
+      std::memcpy(&image.words[2 * i - 1], &piece, size_of_piece(i));
+    }
     return image;
   }
 
@@ -69,15 +95,33 @@ class alignas(128) Sealed {
   // Empty if it was never written, is damaged, or its writer stopped half-way.
   [[nodiscard]] std::optional<T> read() const {
     constexpr int kTries = 16;  // Outlasts a write that is under way.
-    for (int attempt = 0; attempt < kTries && seal() != 0; ++attempt) {
-      if (auto value = load().value()) return value;
+    for (int attempt = 0; attempt < kTries; ++attempt) {
+      const Front seen = front();
+      if (seen.seal == 0) break;
+      if (auto value = load_behind(seen).value()) return value;
     }
     return std::nullopt;
   }
 
  private:
-  std::atomic<std::uint64_t> seal_;
-  std::array<std::atomic<std::uint64_t>, sizeof(T) / 8> words_;
+  // C++ has no atomic of this width that is not locked. The assembly keeps the accesses in program order, and
+  // so does the processor.
+  struct alignas(16) Piece {
+    std::array<std::uint64_t, 2> words;
+  };
+  static constexpr std::size_t kPieces = (sizeof(Image<T>) + sizeof(Piece) - 1) / sizeof(Piece);
+
+  [[nodiscard]] static constexpr std::size_t size_of_piece(std::size_t index) {
+    return std::min(sizeof(Piece), sizeof(Image<T>) - index * sizeof(Piece));
+  }
+
+  [[nodiscard]] __m128i load_piece(std::size_t index) const {
+    __m128i piece;
+    asm volatile("movdqa %1, %0" : "=x"(piece) : "m"(pieces_[index]) : "memory");
+    return piece;
+  }
+
+  std::array<Piece, kPieces> pieces_;
 };
 
 }  // namespace cotime::transport

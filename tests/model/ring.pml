@@ -1,5 +1,6 @@
 /* The shared ring: Exchanger::send against RingWatcher, with Sealed's checksum.
  *
+ * A ticket is claimed by a plain load and a plain store, so senders may collide and the counter may go back.
  * Senders may stop for good at any step. A rogue writes what it likes over the tickets, the words and the
  * seals, though it cannot guess a nonce that has not been written yet. Checked:
  *   whole    a message that passes its checksum is one that was sent, word for word;
@@ -35,7 +36,8 @@ byte received;
 
 proctype Sender(byte n) {
   byte slot;
-  d_step { slot = tickets % SLOTS; tickets++ }
+  slot = tickets;
+  d_step { tickets = slot + 1; slot = slot % SLOTS }
   stamped = stamped | BIT(n);
   WRITE(first, n, n);
   WRITE(second, n, n);
