@@ -3,16 +3,19 @@ project(cotime VERSION 0.3.0 LANGUAGES C CXX)
 
 include(GNUInstallDirs)
 include(cmake/Settings.cmake)
+include(cmake/Layers.cmake)
 
 add_subdirectory(src/base)
 add_subdirectory(src/records)
 add_subdirectory(src/platform)
+add_subdirectory(src/transport)
 add_subdirectory(src/clock)
 
 if(COTIME_PROGRAMS)
-  foreach(part IN ITEMS ptp transport sync rounds store config control monitor host guest cli sim)
+  foreach(part IN ITEMS ptp sync rounds store config control monitor host guest cli sim)
     add_subdirectory(src/${part})
   endforeach()
+  cotime_enforce_layers()
   add_subdirectory(packaging)
 endif()
 

@@ -1,1 +1,1 @@
-cotime_library(monitor cotime_clock cotime_records nlohmann_json::nlohmann_json spdlog::spdlog)
+cotime_library(monitor cotime_clock cotime_ptp cotime_records nlohmann_json::nlohmann_json spdlog::spdlog)

@@ -1,1 +1,1 @@
-cotime_library(sync cotime_records)
+cotime_library(sync cotime_clock cotime_ptp cotime_records)

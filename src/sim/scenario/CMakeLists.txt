@@ -1,1 +1,1 @@
-cotime_library(sim_scenario cotime_config Boost::boost)
+cotime_library(sim_scenario cotime_config cotime_guest cotime_host Boost::boost)

@@ -1,0 +1,16 @@
+# cmake -DSOURCE=src -DTABLE=layers.cmake -P CheckIncludes.cmake, with the table that Layers.cmake wrote.
+cmake_minimum_required(VERSION 3.25)
+include(${TABLE})
+
+foreach(part IN LISTS parts)
+  file(GLOB files RELATIVE ${SOURCE} ${SOURCE}/${part}/*.h ${SOURCE}/${part}/*.cpp)
+  foreach(file IN LISTS files)
+    file(STRINGS ${SOURCE}/${file} lines REGEX "^#include \".*/")
+    foreach(line IN LISTS lines)
+      string(REGEX REPLACE "^#include \"([^\"]*)/.*" "\\1" used "${line}")
+      if(NOT used STREQUAL part AND NOT used IN_LIST links_of_${part})
+        message(SEND_ERROR "src/${file} includes ${used}/, which src/${part}/CMakeLists.txt does not link")
+      endif()
+    endforeach()
+  endforeach()
+endforeach()
