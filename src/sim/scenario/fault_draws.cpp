@@ -7,7 +7,14 @@ namespace cotime::sim {
 FaultDraws::FaultDraws(const Scenario& scenario, std::size_t guest, std::uint64_t stream,
                        std::span<std::uint64_t> hits)
     : scenario_(&scenario),
-      guest_(guest),
+      // Neighbours are the cause of their event; everyone suffers it.
+      events_(
+          scenario,
+          [guest](const Event& event) {
+            return event.as<Neighbours>() != nullptr ||
+                   (event.guests[guest] && (event.as<Stall>() != nullptr || event.as<Delay>() != nullptr ||
+                                            event.as<Messages>() != nullptr));
+          }),
       hits_(hits),
       random_(scenario.seed, {kFaultStream, guest, stream}) {
   const auto reserve = [&]<class Kind>(std::vector<Active<Kind>>& list) {
@@ -21,21 +28,16 @@ FaultDraws::FaultDraws(const Scenario& scenario, std::size_t guest, std::uint64_
 }
 
 void FaultDraws::rebuild(Nanos now) {
-  unchanged_ = {now, Nanos::max()};
+  // A run takes a moment to stop, and a floor that was true must stay true until then.
+  const auto& active = events_.at(std::clamp(now, Nanos{0}, scenario_->length - Nanos{1}));
+  const Span& unchanged = events_.unchanged();
+  unchanged_ = {std::min(now, unchanged.at),
+                unchanged.until >= scenario_->length ? Nanos::max() : unchanged.until};
   const auto collect = [&]<class Kind>(std::vector<Active<Kind>>& list) {
     list.clear();
-    for (std::size_t i = 0; i < scenario_->events.size(); ++i) {
-      const Event& event = scenario_->events[i];
-      // Neighbours are the cause of their event; everyone suffers it.
-      if (event.as<Kind>() == nullptr || !(event.guests[guest_] || std::is_same_v<Kind, Neighbours>))
-        continue;
-      // A run takes a moment to stop, and a floor that was true must stay true until then.
-      const auto span = event.occurrence_from(std::clamp(now, Nanos{0}, scenario_->length - Nanos{1}));
-      if (!span) continue;
-      const bool active = span->at <= std::max(now, Nanos{0});
-      if (active) list.push_back({*event.as<Kind>(), *span, &hits_[i]});
-      if (now < scenario_->length)
-        unchanged_.until = std::min(unchanged_.until, active ? span->until : span->at);
+    for (const auto& [event, span] : active) {
+      if (const auto* fault = scenario_->events[event].template as<Kind>())
+        list.push_back({*fault, span, &hits_[event]});
     }
   };
   collect(stalls_);

@@ -6,6 +6,7 @@
 #include <span>
 #include <vector>
 
+#include "sim/scenario/active_events.h"
 #include "sim/scenario/random.h"
 #include "sim/scenario/scenario.h"
 
@@ -65,7 +66,7 @@ class FaultDraws {
   std::optional<DrawnStall> stall(Nanos now, bool in_host);
 
   const Scenario* scenario_;
-  std::size_t guest_;
+  ActiveEvents events_;
   std::span<std::uint64_t> hits_;
   Random random_;
   Span unchanged_;  // No event starts or ends inside it.
