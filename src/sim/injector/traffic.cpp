@@ -42,6 +42,17 @@ std::uint64_t Traffic::top_up(transport::RingRegion& ring, Nanos wait) {
   return count;
 }
 
+// A sleeping daemon shows no backlog, and sending on would have it wake to a full ring.
+std::uint64_t Traffic::keep_up(transport::RingRegion& ring, Nanos wait) {
+  constexpr Nanos kLongerThanASleep = std::chrono::milliseconds{10};
+  if (ring.backlog.load(std::memory_order_relaxed) == 0 && platform::ordered_ticks() < unseen_until_)
+    return 0;
+  const std::uint64_t count = top_up(ring, wait);
+  const bool seen = count == 0 || ring.backlog.load(std::memory_order_relaxed) > 0;
+  unseen_until_ = seen ? 0 : platform::ordered_ticks() + board_.ticks_in(kLongerThanASleep);
+  return count;
+}
+
 Nanos trimmed(Nanos trim, Nanos wanted, Nanos waited) {
   constexpr int kRequestsToSettle = 128;
   const Nanos miss = std::clamp(wanted - waited, -wanted, wanted);  // The rest was a stall.

@@ -45,10 +45,13 @@ class Traffic {
 
   // Sends what the queue lacks for a wait of `wait`, and returns how many messages that was.
   std::uint64_t top_up(transport::RingRegion& ring, Nanos wait);
+  // The same, for a sender that never stops.
+  std::uint64_t keep_up(transport::RingRegion& ring, Nanos wait);
 
  private:
   const Board& board_;
   Random random_;
+  std::uint64_t unseen_until_ = 0;  // In ticks.
 };
 
 // The trim after one more request that `waited` where `wanted` was asked for.

@@ -61,7 +61,7 @@ class Sender {
     const Nanos now = setting_.board.now();
     const Nanos wait = draws_.ring_backlog(now);
     std::uint64_t messages = 0;
-    while (setting_.board.now() < until) messages += traffic_.top_up(ring, wait);
+    while (setting_.board.now() < until) messages += traffic_.keep_up(ring, wait);
     count_traffic(setting_.scenario, now, messages, hits_);
   }
 
