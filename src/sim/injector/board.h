@@ -63,6 +63,7 @@ struct GuestBoard {
   std::atomic<int> app_wait_status;     // Of --app, if it ended by itself.
   std::atomic<int> reader_wait_status;  // Of the reader in the second process, likewise.
   std::atomic<bool> logs_begun;
+  std::atomic<bool> ending;  // The applications have been told to end.
   Tape<Nanos, 2048> round_starts;
   Tape<Burst, 1024> bursts;
   Tape<Firing, 1024> firings;

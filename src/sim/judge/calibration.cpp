@@ -1,52 +1,99 @@
-// An acknowledged calibration, or a newer one, must be what every later look finds.
+// An acknowledged calibration, or a newer one of the same guest, must be what every later look finds.
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
+#include <tuple>
 
 #include "sim/judge/checks.h"
+#include "sim/oscillator/oscillator.h"
 
 namespace cotime::sim {
 namespace {
 
 using Kind = CalibrationCall::Kind;
 
-// Whether that side's copy was damaged, or could not be read. The host keeps all guests' in one store.
-bool harmed(const Hearing& hearing, Disk::Side side, const Span& during) {
-  return std::ranges::any_of(hearing.all.faults, [&](const LandedFault& fault) {
+// An agent saves a frequency that it has proved to 2 ppm, or has measured for a second.
+constexpr double kOwnFrequencyPpm = 10;
+
+// When that side's copy was damaged, or could not be read. The host keeps all guests' in one store.
+SpanSet harm_to(const Hearing& hearing, Disk::Side side) {
+  std::vector<Span> spans;
+  for (const LandedFault& fault : hearing.all.faults) {
     const auto* disk = hearing.scenario.events.at(fault.event).as<Disk>();
-    if (disk == nullptr || disk->side != side) return false;
-    if (side == Disk::Side::kGuest && !strikes(fault, hearing.scenario, hearing.guest)) return false;
-    return disk->damages() ? during.touches({fault.span.at, fault.span.at})
-                           : disk->fault == Disk::Fault::kError && during.touches(fault.span);
-  });
+    if (disk == nullptr || disk->side != side) continue;
+    if (side == Disk::Side::kGuest && !strikes(fault, hearing.scenario, hearing.guest)) continue;
+    if (disk->damages()) spans.push_back({fault.span.at, fault.span.at});
+    if (disk->fault == Disk::Fault::kError) spans.push_back(fault.span);
+  }
+  return SpanSet(std::move(spans));
 }
 
-// Only harm to both copies may lose a record. An agent starts from its own without waiting for the host's.
-bool may_be_missing(const Hearing& hearing, const CalibrationCall& saved, const CalibrationCall& later) {
-  const Span since{saved.span.at, later.span.until};
-  return harmed(hearing, Disk::Side::kGuest, since) &&
-         (later.kind == Kind::kStarted || harmed(hearing, Disk::Side::kHost, since));
+// A record names no owner, so it is known by a frequency that this guest's counter has had.
+bool is_own(const CalibrationCall& call, const Range& ppm) {
+  const double recorded = call.calibration.frequency_ppb / 1000;
+  return recorded >= ppm.from - kOwnFrequencyPpm && recorded <= ppm.to + kOwnFrequencyPpm;
 }
 
 }  // namespace
 
 void judge_calibration(const Hearing& hearing) {
   const std::vector<CalibrationCall>& calls = hearing.evidence().calibration;
-  for (auto call = calls.begin(); call != calls.end(); ++call) {
-    if (call->kind == Kind::kRefused) continue;
-    const auto saved = std::find_if(std::make_reverse_iterator(call), calls.rend(), [&](const auto& earlier) {
-      return earlier.kind == Kind::kSaved && earlier.span.until <= call->span.at;
-    });
-    if (saved == calls.rend()) continue;
+  if (calls.empty()) return;
+  const SpanSet own_harm = harm_to(hearing, Disk::Side::kGuest);
+  const SpanSet host_harm = harm_to(hearing, Disk::Side::kHost);
+  const Range ppm = Oscillator::of_guest(hearing.scenario, hearing.guest).ppm_range();
+  std::vector<CalibrationCall> saves;
+  for (const CalibrationCall& call : calls) {
+    if (call.kind == Kind::kRefused) continue;
+    if (call.kind != Kind::kStarted && call.version != 0 && !is_own(call, ppm)) {
+      hearing.breach(Promise::kCalibration, call.span.at,
+                     fmt::format("version {} has {:.0f} ppb, which this guest's counter never had",
+                                 call.version, call.calibration.frequency_ppb));
+    }
+    const auto later =
+        std::ranges::upper_bound(saves, call.span.at, {}, [](const auto& save) { return save.span.until; });
+    const auto saved = later == saves.begin() ? std::nullopt : std::optional{*std::prev(later)};
+    if (call.kind == Kind::kSaved) saves.push_back(call);
+    if (!saved) continue;
     hearing.checked(Promise::kCalibration);
-    const bool kept = call->version > saved->version ||
-                      (call->version == saved->version && call->calibration == saved->calibration);
-    if (kept || may_be_missing(hearing, *saved, *call)) continue;
-    hearing.breach(Promise::kCalibration, call->span.at,
-                   call->version == saved->version
+    if (call.version > saved->version ||
+        (call.version == saved->version && call.calibration == saved->calibration))
+      continue;
+    // Only harm to both copies may lose a record. An agent starts from its own without waiting for the
+    // host's.
+    const Span since{saved->span.at, call.span.until};
+    if (own_harm.touches(since) && (call.kind == Kind::kStarted || host_harm.touches(since))) continue;
+    hearing.breach(Promise::kCalibration, call.span.at,
+                   call.version == saved->version
                        ? fmt::format("version {} came back with other values", saved->version)
                        : fmt::format("version {} was acknowledged, and later {} was the newest",
-                                     saved->version, call->version));
+                                     saved->version, call.version));
+  }
+}
+
+// Guests whose frequencies lie close together are told apart by this: no two measure the very same.
+void judge_calibration_owners(const Evidence& evidence, Verdict& verdict) {
+  struct Sight {
+    Nanos at{};
+    std::size_t guest = 0;
+  };
+  std::map<std::tuple<std::uint64_t, double, std::int64_t>, std::vector<Sight>> sights;
+  for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest) {
+    for (const auto& [kind, span, version, values] : evidence.guests[guest].calibration) {
+      if (kind != Kind::kStarted && version != 0)
+        sights[{version, values.frequency_ppb, values.asymmetry_ns}].push_back({span.until, guest});
+    }
+  }
+  for (const auto& [record, all] : sights) {
+    const std::size_t owner = std::ranges::min(all, {}, &Sight::at).guest;
+    const auto other = std::ranges::find_if(all, [&](const Sight& sight) { return sight.guest != owner; });
+    if (other == all.end()) continue;
+    verdict.breaches.push_back(
+        {.promise = Promise::kCalibration,
+         .guest = other->guest,
+         .at = other->at,
+         .what = fmt::format("its version {} is guest {}'s", std::get<0>(record), owner)});
   }
 }
 

@@ -38,6 +38,7 @@ void judge_calibration(const Hearing& hearing);
 void judge_firings(const Hearing& hearing);
 void judge_translations(const Hearing& hearing);
 
+void judge_calibration_owners(const Evidence& evidence, Verdict& verdict);
 void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verdict& verdict);
 [[nodiscard]] std::vector<Skew> skews_of(const std::vector<Hearing>& hearings);
 

@@ -14,4 +14,7 @@ namespace cotime::sim {
 // message suffers on the guest's best path.
 [[nodiscard]] Nanos hidden_error_at(const Scenario& scenario, std::size_t guest, Nanos time);
 
+// Whether a declared floor is above the hidden delay that the scenario gives every message in its direction.
+[[nodiscard]] bool floor_exceeds_delay(const Scenario& scenario, std::size_t guest, Nanos time);
+
 }  // namespace cotime::sim

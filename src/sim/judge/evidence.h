@@ -32,6 +32,9 @@ struct Firing {
   Nanos woke{};         // The guest's clock, as the call returned it.
   Nanos clock_error{};  // Of a reading just afterwards, against the middle of its bracket.
   Outcome outcome = Outcome::kOnTime;
+  Nanos doubt{};  // Half that bracket; unbounded if a disruption came first, or the bound passed kMaxError.
+  Nanos bound = kMaxError;        // Of the reading that the call returned.
+  Nanos returned = Nanos::max();  // True time, just after the call.
 };
 
 // A look at one path, about ten times a second. The delays are corrected, so they exclude the residences.

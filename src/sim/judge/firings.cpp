@@ -1,4 +1,4 @@
-// Actuators: never early, never twice, and a missed deadline is reported.
+// Actuators: never early, never twice, and a missed deadline is reported, by the clock and in truth.
 //
 //   true lateness = (woke - deadline) - clock_error = scheduler delay - clock error
 #include <fmt/format.h>
@@ -17,7 +17,7 @@ Nanos delay_of(const Firing& firing) { return firing.woke - firing.deadline; }
 
 // A wait that spanned a pause says nothing about the scheduler.
 bool is_measurable(const Hearing& hearing, const Firing& firing) {
-  return firing.outcome != Outcome::kUntrusted &&
+  return firing.outcome != Outcome::kUntrusted && firing.doubt != kUnbounded &&
          (firing.outcome == Outcome::kOnTime ||
           !hearing.timeline.hindered(Cause::kPause, {firing.deadline, firing.woke}));
 }
@@ -27,6 +27,9 @@ std::string_view fault_in(const Firing& firing, Nanos last_deadline) {
   if (firing.deadline <= last_deadline) return "fired twice for one deadline";
   if ((firing.outcome == Outcome::kOnTime) != (delay_of(firing) <= Firing::kTolerance))
     return "was told wrongly whether it was late";
+  if (firing.returned < firing.deadline - firing.bound) return "fired before the deadline had truly come";
+  if (abs(firing.clock_error) - Firing::kMaxError > firing.doubt)
+    return "was told to trust a clock that was off by more than it allowed";
   return {};
 }
 

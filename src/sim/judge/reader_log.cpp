@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "sync/settings.h"
 
@@ -14,7 +15,8 @@ using clock::Status;
 constexpr Nanos kEpisodeGap = 250ms;
 // Two readings of two clocks, each rounded to a nanosecond.
 constexpr Nanos kRounding = 4ns;
-constexpr std::int64_t kRateDivisor = 2000;  // 500 ppm.
+constexpr std::int64_t kRateDivisor = 2000;    // 500 ppm.
+constexpr std::int64_t kSlowestCounter = 100;  // The widest envelope is 1%.
 // A correction counts as a step if most of it passes in less than this.
 constexpr Nanos kStepTime = 100us;
 // Smaller errors are not recoveries, and may drift across zero as they please.
@@ -60,6 +62,8 @@ void ReaderLog::observe(const Observation& observation) {
     if (seen.disruptions != memory_.previous.disruptions) memory_.peak_error = 0ns;
     if (seen.status == Status::kSynced) check_rate(seen);
     if (was_set) check_slew(seen);
+    if (was_set) check_hold(seen);
+    check_promise(seen, observation.synced_until);
     check_overshoot(seen);
   }
   track_gaps(seen);
@@ -99,19 +103,50 @@ void ReaderLog::check_rate(const Seen& seen) {
   memory_.slowest = slowest;
 }
 
-// What a disrupted counter does to the clock is not a correction.
+// From a disruption until there is a bound again, and only there, the clock may stand still or go in stairs.
 void ReaderLog::check_slew(const Seen& seen) {
   const Seen& previous = memory_.previous;
-  if (seen.disruptions != previous.disruptions || seen.bound == kUnbounded) return;
+  const Nanos largest = memory_.largest_error;
+  memory_.largest_error = abs(seen.near_error) > kCorrection ? std::max(largest, abs(seen.near_error)) : 0ns;
+  if (seen.disruptions != previous.disruptions || memory_.hold_limit) return;
   const Nanos advance = seen.time - previous.time;
   const Nanos longest = seen.after - previous.before;
   const Nanos shortest = seen.before - previous.after;
-  if (longest < kStepTime && advance - longest > std::max(kStepTime, abs(memory_.peak_error) / 2))
+  if (longest < kStepTime && advance - longest > std::max(kStepTime, largest / 2))
     breach(Check::kSlewing, seen, advance - longest);
   // Half speed is by the guest's counter, which may itself be slow.
-  const Nanos least_advance = shortest / 2 - shortest / kRateDivisor - kRounding;
-  if (previous.bound != kUnbounded && advance < least_advance)
-    breach(Check::kSlewing, seen, least_advance - advance);
+  const Nanos least_advance = shortest / 2 - shortest / kSlowestCounter - kRounding;
+  if (advance < least_advance) breach(Check::kSlewing, seen, least_advance - advance);
+}
+
+// Meanwhile it advances no further than the host has vouched for. To keep order it must still pass what an
+// earlier reading could have been, which is as far ahead as the old bound would have grown.
+void ReaderLog::check_hold(const Seen& seen) {
+  const Seen& previous = memory_.previous;
+  std::optional<Nanos>& limit = memory_.hold_limit;
+  if (seen.bound != kUnbounded) {
+    limit.reset();
+    return;
+  }
+  if (seen.disruptions != previous.disruptions) {
+    const Nanos lead = limit.value_or(previous.bound);
+    const Nanos growth = kSyncedLimit + (seen.after - previous.before) / kSlowestCounter;
+    limit = lead > Nanos{kWildTime} ? kUnbounded : std::max(lead, previous.most_error) + growth;
+  }
+  if (limit && seen.least_error > *limit) breach(Check::kHolding, seen, seen.least_error - *limit);
+}
+
+void ReaderLog::check_promise(const Seen& seen, HostTime synced_until) {
+  Nanos& promised = memory_.promised;
+  if (seen.disruptions != memory_.previous.disruptions) promised = Nanos::min();
+  if (seen.status != Status::kSynced && seen.time < promised)
+    breach(Check::kSyncedUntil, seen, std::exchange(promised, Nanos::min()) - seen.time);
+  if (ns(synced_until) == 0) return;
+  ++promises;
+  const Nanos until = host_time(std::clamp(ns(synced_until), -kWildTime, kWildTime)) - start_;
+  const Nanos least = std::max(promised, seen.time);
+  if (until < least) breach(Check::kSyncedUntil, seen, least - until);
+  promised = until;
 }
 
 // Watches a correction until a little after it arrives.
@@ -180,8 +215,10 @@ void ReaderLog::breach(Check check, const Seen& seen, Nanos by) {
   if (list.size == 0 || (seen.after - list.back().span.until > kEpisodeGap && !list.full()))
     list.push({.span = {seen.after, seen.after}, .read_before = memory_.previous.before});
   Episode& episode = list.back();
-  episode = {
-      {episode.span.at, seen.after}, episode.readings + 1, std::max(episode.worst, by), episode.read_before};
+  episode.span.until = seen.after;
+  ++episode.readings;
+  episode.worst = std::max(episode.worst, by);
+  episode.bounded = episode.bounded || std::min(seen.bound, memory_.previous.bound) != kUnbounded;
 }
 
 }  // namespace cotime::sim

@@ -10,6 +10,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <type_traits>
 
@@ -38,18 +39,20 @@ struct Observation {
   HostTime after{};
   clock::Reading reading;
   std::uint32_t disruptions = 0;
-  HostTime synced_until{};  // From cotime_synced_until, just after the reading; zero if it was not asked.
+  HostTime synced_until{};  // From cotime_synced_until, just after the reading. Zero if it was not asked, or
+                            // a disruption came between.
 };
 
-enum class Check : std::uint8_t { kOrder, kSlewing, kSynced, kHoldover, kOvershoot };
-constexpr std::size_t kChecks = 5;
+enum class Check : std::uint8_t { kOrder, kSlewing, kSynced, kHoldover, kOvershoot, kHolding, kSyncedUntil };
+constexpr std::size_t kChecks = 7;
 
 // Breaches of one check that came close together.
 struct Episode {
   Span span;
   std::uint64_t readings = 0;
-  Nanos worst{};        // By how much the check was missed.
-  Nanos read_before{};  // The reading before its first.
+  Nanos worst{};         // By how much the check was missed.
+  Nanos read_before{};   // The reading before its first.
+  bool bounded = false;  // Whether any of them, or of the readings before them, had a bound.
 };
 
 // A stretch outside SYNCED.
@@ -100,6 +103,7 @@ class ReaderLog {
   void observe(const Observation& observation);
 
   std::array<std::uint64_t, 3> readings{};  // By status.
+  std::uint64_t promises = 0;               // Readings that came with an answer of cotime_synced_until.
   Span observed{.at = Nanos::max()};        // From the first reading to the last.
   std::array<BoundedList<Episode, 128>, kChecks> episodes;
   BoundedList<Gap, 2048> gaps;
@@ -132,11 +136,17 @@ class ReaderLog {
     Nanos slowest{};
     Nanos peak_error{};  // Of the correction that is being watched; zero if none is.
     Nanos watch_until = Nanos::max();
+    Nanos largest_error{};  // Since the clock was last nearly right.
+    // From a disruption until the next bounded reading: how far ahead of the truth the clock may be.
+    std::optional<Nanos> hold_limit;
+    Nanos promised = Nanos::min();  // The latest answer of cotime_synced_until since the last disruption.
   };
 
   void check_bound(const Seen& seen);
   void check_rate(const Seen& seen);
   void check_slew(const Seen& seen);
+  void check_hold(const Seen& seen);
+  void check_promise(const Seen& seen, HostTime synced_until);
   void check_overshoot(const Seen& seen);
   void track_gaps(const Seen& seen);
   void measure(const Seen& seen);

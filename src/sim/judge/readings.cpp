@@ -1,4 +1,5 @@
-// Turns the readers' episodes into breaches, unless the scenario broke what the promises assume.
+// Turns the readers' episodes into breaches. A wrong reading is one whatever caused it; where the scenario
+// broke an assumption, the breach names it.
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -9,15 +10,21 @@
 namespace cotime::sim {
 namespace {
 
-constexpr std::array<std::string_view, kChecks> kMisses{
-    "the clock went back by up to {}", "the clock stepped or left its rate limits by up to {}",
-    "a SYNCED reading missed its bound, or the bound 1 us, by up to {}",
-    "a HOLDOVER reading missed its bound by up to {}",
-    "a correction overshot the limit of 250 ns by up to {}"};
+struct Charge {
+  Promise promise;
+  std::string_view what;
+};
 
-bool within(const Span& inner, const Span& outer) {
-  return outer.at <= inner.at && inner.until <= outer.until;
-}
+// In the order of Check.
+constexpr std::array<Charge, kChecks> kCharges{{
+    {Promise::kOrder, "the clock went back by up to {}"},
+    {Promise::kSlewing, "the clock stepped or left its rate limits by up to {}"},
+    {Promise::kSynced, "a SYNCED reading missed its bound, or the bound 1 us, by up to {}"},
+    {Promise::kHoldover, "a HOLDOVER reading missed its bound by up to {}"},
+    {Promise::kOvershoot, "a correction overshot the limit of 250 ns by up to {}"},
+    {Promise::kSlewing, "after a marker, the clock ran ahead of the host's time by up to {}"},
+    {Promise::kSyncedUntil, "SYNCED ended, or its end was brought forward, up to {} before it was promised"},
+}};
 
 void sum_up(const Hearing& hearing) {
   GuestVerdict& findings = hearing.findings();
@@ -30,6 +37,7 @@ void sum_up(const Hearing& hearing) {
       hearing.checked(promise, holdover + synced);
     hearing.checked(Promise::kSynced, synced);
     hearing.checked(Promise::kHoldover, holdover);
+    hearing.checked(Promise::kSyncedUntil, log.promises);
     error.add(log.synced_error);
     bound.add(log.synced_bound);
     findings.worst_holdover_bound = std::max(findings.worst_holdover_bound, log.worst_holdover_bound);
@@ -39,76 +47,106 @@ void sum_up(const Hearing& hearing) {
   findings.bound = bound.quantiles();
 }
 
-// Lists the broken assumptions, and gives for each the span in which it excuses a wrong reading.
-std::vector<Span> note_assumptions(const Hearing& hearing) {
+void note_assumptions(const Hearing& hearing) {
   const std::vector<Gap> gaps = gaps_of(hearing.evidence());
-  std::vector<Span> excuses;
-  for (const Hindrance& each : hearing.timeline.hindrances()) {
-    if (each.cause < Cause::kEnvelope) continue;
-    const Span excuse{each.span.at, hearing.timeline.settled_after(each.span.until)};
-    BrokenAssumption assumption{.what = std::string(name(each.cause)),
-                                .at = each.cause == Cause::kNoMarker ? each.span.until : each.span.at};
+  std::vector<BrokenAssumption>& assumptions = hearing.findings().assumptions;
+  for (const auto& [span, cause] : hearing.timeline.hindrances()) {
+    if (cause < Cause::kEnvelope) continue;
+    BrokenAssumption assumption{.what = std::string(name(cause)),
+                                .at = cause == Cause::kNoMarker ? span.until : span.at};
     const auto gap =
-        std::ranges::find_if(gaps, [&](const Gap& some) { return some.span.until > assumption.at; });
-    if (gap != gaps.end() && gap->span.at <= excuse.until)
+        std::ranges::upper_bound(gaps, assumption.at, {}, [](const Gap& some) { return some.span.until; });
+    if (gap != gaps.end() &&
+        hearing.timeline.in_doubt().covers({assumption.at, std::max(assumption.at, gap->span.at)}))
       assumption.detected_after = std::max(gap->span.at - assumption.at, Nanos{0});
-    hearing.findings().assumptions.push_back(assumption);
-    excuses.push_back(excuse);
+    assumptions.push_back(assumption);
   }
-  return excuses;
+  std::ranges::stable_sort(assumptions, {}, &BrokenAssumption::at);
 }
 
-// Charges the episode to the last broken assumption before it, if they cover all of it.
-bool charge_to_assumption(const Hearing& hearing, const std::vector<Span>& excuses, const Episode& episode) {
-  if (std::ranges::none_of(joined(excuses, Nanos{0}),
-                           [&](const Span& span) { return within(episode.span, span); }))
-    return false;
-  const auto later = std::ranges::upper_bound(excuses, episode.span.at, {}, &Span::at);
-  BrokenAssumption& assumption =
-      hearing.findings().assumptions.at(static_cast<std::size_t>(later - excuses.begin() - 1));
-  assumption.wrong_readings += episode.readings;
-  assumption.wrong_for = std::max(assumption.wrong_for, episode.span.until - assumption.at);
-  assumption.worst_excess = std::max(assumption.worst_excess, episode.worst);
-  return true;
+// The last assumption that was broken before the episode, if it may still tell.
+BrokenAssumption* assumption_behind(const Hearing& hearing, const Episode& episode) {
+  std::vector<BrokenAssumption>& assumptions = hearing.findings().assumptions;
+  const Nanos at = episode.span.at;
+  auto later = std::ranges::upper_bound(assumptions, at, {}, &BrokenAssumption::at);
+  if (later != assumptions.begin() && hearing.timeline.in_doubt().touches({at, at}))
+    return &*std::prev(later);
+  // The machine's own delay is unknown, so only a wrong reading shows that the floor really was too high.
+  if (!floor_exceeds_delay(hearing.scenario, hearing.guest, at)) return nullptr;
+  return &*assumptions.insert(later, {.what = "declared floor above the injected delay", .at = at});
 }
 
-bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode) {
-  const auto as_rogue = [&](const Hindrance& each) {
-    return each.cause == Cause::kRogue && within(episode.span, each.span);
-  };
-  if (std::ranges::any_of(hearing.timeline.hindrances(), as_rogue)) return true;
-  if (check != Check::kOvershoot) return false;
+// How many times the counter froze or jumped between the episode's readings.
+std::size_t disruptions_in(const Hearing& hearing, const Episode& episode) {
+  return hearing.timeline.disruptions().touching({episode.read_before, episode.span.until}).size();
+}
+
+bool overshoot_is_not_promised(const Hearing& hearing, const Episode& episode) {
   // The counter carried the clock across zero. Two jumps in one unbounded spell may count as one disruption,
   // so the reader could not tell.
-  const auto jumped = [&](const Hindrance& each) {
-    return each.cause == Cause::kPause && hearing.timeline.disruptions().covers(each.span) &&
-           within({each.span.until, each.span.until}, {episode.read_before, episode.span.at});
-  };
-  if (std::ranges::any_of(hearing.timeline.hindrances(), jumped)) return true;
+  const auto jumped = [&](const Span& pause) { return pause.until <= episode.span.at; };
+  if (std::ranges::any_of(hearing.timeline.disruptions().touching({episode.read_before, episode.span.at}),
+                          jumped))
+    return true;
   // Four timestamps cannot tell hidden delay from offset, so no clock could know where zero is.
   return hearing.timeline.hindered(Cause::kNoCleanSample, {episode.span.at, episode.span.at}) ||
          episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at);
+}
+
+bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode) {
+  const Timeline& timeline = hearing.timeline;
+  if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
+  switch (check) {
+    case Check::kOvershoot:
+      return overshoot_is_not_promised(hearing, episode);
+    case Check::kSlewing:  // A clock that claims nothing does what its counter does.
+      return !episode.bounded && episode.readings <= disruptions_in(hearing, episode);
+    case Check::kHolding:  // It needs a marker that carries the host's time.
+      return timeline.hindered(Cause::kUnvouched, episode.span) ||
+             timeline.hindered(Cause::kClockAhead, episode.span);
+    case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
+      return timeline.in_doubt().touches(episode.span);
+    default:
+      return false;
+  }
+}
+
+void judge_episode(const Hearing& hearing, Check check, const Episode& episode) {
+  if (is_not_promised(hearing, check, episode)) {
+    std::optional<Nanos>& worst = hearing.findings().excused_overshoot;
+    if (check == Check::kOvershoot)
+      worst = std::max(worst.value_or(Nanos{0}), ReaderLog::kOvershootLimit + episode.worst);
+    return;
+  }
+  const Charge& charge = kCharges.at(static_cast<std::size_t>(check));
+  hearing.breach(charge.promise, episode.span.at,
+                 fmt::format(fmt::runtime(charge.what), spoken(episode.worst)), episode.readings);
+  BrokenAssumption* const assumption = assumption_behind(hearing, episode);
+  if (assumption == nullptr) return;
+  hearing.verdict.breaches.back().assumption = assumption->what;
+  if (check != Check::kSynced && check != Check::kHoldover) return;
+  assumption->wrong_readings += episode.readings;
+  assumption->wrong_for = std::max(assumption->wrong_for, episode.span.until - assumption->at);
+  assumption->worst_excess = std::max(assumption->worst_excess, episode.worst);
+}
+
+void judge_unvouched(const Hearing& hearing) {
+  const GuestVerdict& findings = hearing.findings();
+  if (hearing.setup().pauses_are_marked) return;
+  if (findings.bound.count > 0 || findings.worst_holdover_bound > Nanos{0})
+    hearing.breach(Promise::kHoldover, Nanos{0}, "it gave a bound, though nobody vouches for its counter");
 }
 
 }  // namespace
 
 void judge_readings(const Hearing& hearing) {
   sum_up(hearing);
-  const std::vector<Span> excuses = note_assumptions(hearing);
+  note_assumptions(hearing);
+  judge_unvouched(hearing);
   for (const ReaderLog& log : hearing.evidence().readers) {
     for (std::size_t i = 0; i < kChecks; ++i) {
-      const auto check = static_cast<Check>(i);
-      for (const Episode& episode : log.episodes.at(i).view()) {
-        const bool excused = is_not_promised(hearing, check, episode) ||
-                             (check != Check::kOrder && charge_to_assumption(hearing, excuses, episode));
-        if (!excused) {
-          hearing.breach(static_cast<Promise>(i), episode.span.at,
-                         fmt::format(fmt::runtime(kMisses.at(i)), spoken(episode.worst)), episode.readings);
-        } else if (check == Check::kOvershoot) {
-          std::optional<Nanos>& worst = hearing.findings().excused_overshoot;
-          worst = std::max(worst.value_or(Nanos{0}), ReaderLog::kOvershootLimit + episode.worst);
-        }
-      }
+      for (const Episode& episode : log.episodes.at(i).view())
+        judge_episode(hearing, static_cast<Check>(i), episode);
     }
   }
 }

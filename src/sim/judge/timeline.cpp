@@ -49,15 +49,14 @@ void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, st
   std::vector<Span> daemon_outages;
   std::vector<Span> disruptions;
   std::vector<Span> lost_regions;
-  std::vector<std::pair<Nanos, Nanos>> leaps;
+  std::vector<std::pair<Span, const Pause*>> leaps;
   const auto add_pause = [&](const Pause& pause, const Span& span) {
     add({span}, Cause::kPause);
     if (!pause.disrupts()) return;
     disruptions.push_back(span);
-    if (pause.marker || !scenario.guests.at(guest).pauses_are_marked) return;
-    add({span}, Cause::kNoMarker);
-    const Nanos ahead = pause.jump - (pause.frozen ? span.length() : 0ns);
-    if (ahead > 0ns) leaps.emplace_back(span.until, ahead);
+    if (!scenario.guests.at(guest).pauses_are_marked) return;
+    if (!pause.marker) add({span}, Cause::kNoMarker);
+    leaps.emplace_back(span, &pause);
   };
   for (const LandedFault& fault : evidence.faults) {
     if (!strikes(fault, scenario, guest)) continue;
@@ -71,9 +70,18 @@ void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, st
     if (event.as<Rogue>() != nullptr) add({fault.span}, Cause::kRogue);
   }
   add(joined(daemon_outages, 0ns), Cause::kDaemonOutage);
-  add_clocks_ahead(std::move(leaps));
   disruptions_ = SpanSet(std::move(disruptions));
   fresh_starts_ = SpanSet(std::move(lost_regions));
+
+  // A vmclock page has no room for the host's time, and a region that no daemon has served knows none.
+  const bool dates = evidence.is_virtual || scenario.marks_region();
+  std::vector<std::pair<Nanos, Nanos>> undated;
+  for (const auto& [span, pause] : leaps) {
+    const Nanos ahead = pause->jump - (pause->frozen ? span.length() : 0ns);
+    if (ahead > 0ns && (!pause->marker || !dates || fresh_starts_.touches(span)))
+      undated.emplace_back(span.until, ahead);
+  }
+  add_clocks_ahead(std::move(undated));
 }
 
 // The slowing down starts with the first exchange after the jump, and one debt may follow another.

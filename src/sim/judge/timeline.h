@@ -23,7 +23,7 @@ enum class Cause : std::uint8_t {
   kAgentOutage,
   kNoCleanSample,
   kUnvouched,
-  kClockAhead,  // After an unmarked jump. At half speed, a clock that is ahead by A needs 2A.
+  kClockAhead,  // By A, after a jump with no dated marker. At half speed it needs 2A.
   // The broken assumptions.
   kEnvelope,
   kSharedOscillator,

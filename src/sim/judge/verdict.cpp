@@ -32,6 +32,7 @@ Verdict judge(const Scenario& scenario, const Evidence& evidence) {
     judge_firings(hearing);
     judge_translations(hearing);
   }
+  judge_calibration_owners(evidence, verdict);
   judge_round_spread(scenario, evidence, verdict);
   verdict.skews = skews_of(hearings);
   std::ranges::stable_sort(verdict.breaches, {}, &Breach::at);

@@ -12,7 +12,6 @@
 
 namespace cotime::sim {
 
-// The first five are the Checks, in their order.
 enum class Promise : std::uint8_t {
   kOrder,
   kSlewing,
@@ -24,12 +23,14 @@ enum class Promise : std::uint8_t {
   kCalibration,
   kFiring,
   kTranslation,
+  kSyncedUntil,
 };
 
 // The keys of "promises" in report.json.
-constexpr std::array<std::string_view, 10> kPromiseNames{
-    "never_backwards", "slews_only", "synced_within_1us",   "holdover_honest", "no_overshoot",
-    "recovery_3s",     "no_herd",    "calibration_durable", "firing_honest",   "translation_honest"};
+constexpr std::array<std::string_view, 11> kPromiseNames{
+    "never_backwards", "slews_only",         "synced_within_1us", "holdover_honest",
+    "no_overshoot",    "recovery_3s",        "no_herd",           "calibration_durable",
+    "firing_honest",   "translation_honest", "synced_until_kept"};
 
 struct Breach {
   Promise promise = Promise::kOrder;
@@ -37,6 +38,7 @@ struct Breach {
   Nanos at{};
   std::uint64_t count = 1;
   std::string what;
+  std::string assumption;  // The one that the scenario broke, if any.
 };
 
 struct Recovery {

@@ -1,12 +1,16 @@
 #include "sim/live/applications.h"
 
+#include <grp.h>
+#include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <csignal>
 #include <span>
 #include <thread>
 
+#include "base/errors.h"
 #include "sim/live/mapped_file.h"
 #include "sim/live/readers.h"
 #include "sim/live/senders.h"
@@ -17,11 +21,22 @@ namespace {
 // The checker cannot see the readings of --app, so it takes these of its own.
 constexpr double kWitnessReadsPerSecond = 2000;
 
+// Applications rarely run as the agent's user. Only root can act that out, and not in every container.
+void become_nobody() {
+  constexpr uid_t kNobody = 65534;
+  const pid_t parent = ::getppid();
+  if (::geteuid() != 0 || ::setgroups(0, nullptr) != 0 || ::setgid(kNobody) != 0 || ::setuid(kNobody) != 0)
+    return;
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // A change of user clears it.
+  if (::getppid() != parent) ::_exit(kExitCannotRun);
+}
+
 // Readers that share one handle.
 void read_in_threads(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs, bool fires) {
   const GuestSetup& setup = setting.scenario.guests[guest];
   const double reads_per_s =
       setting.options.app.empty() ? setup.reads_per_s : std::min(setup.reads_per_s, kWitnessReadsPerSecond);
+  become_nobody();
   const OpenClock clock = open_clock(setting, guest);
   std::vector<std::jthread> threads;
   if (fires) threads.emplace_back([&] { fire_actuator(setting, guest, clock.get()); });
@@ -71,7 +86,7 @@ void run_applications(const Setting& setting, std::size_t guest) {
 
   int status = 0;
   for (pid_t ended = 0; (ended = ::wait(&status)) > 0;) {
-    if (ended == app) board.app_wait_status = status;
+    if (ended == app && !board.ending) board.app_wait_status = status;
     if (ended == reader.pid()) board.reader_wait_status = status;
   }
 }

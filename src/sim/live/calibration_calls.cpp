@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -28,9 +29,8 @@ CalibrationCall call_from(Kind kind, const Span& span, const nlohmann::json& rec
 CalibrationCall start_from(const Span& span, std::uint64_t version,
                            const std::vector<CalibrationCall>& calls) {
   CalibrationCall start{.kind = Kind::kStarted, .span = span, .version = version};
-  for (const CalibrationCall& call : calls) {
-    if (call.version == version) start.calibration = call.calibration;
-  }
+  const auto last = std::ranges::find(calls.rbegin(), calls.rend(), version, &CalibrationCall::version);
+  if (last != calls.rend()) start.calibration = last->calibration;
   return start;
 }
 

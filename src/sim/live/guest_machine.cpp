@@ -7,8 +7,10 @@
 #include <utility>
 
 #include "base/errors.h"
+#include "records/marking.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/applications.h"
+#include "sim/live/mapped_file.h"
 #include "transport/allow_list.h"
 #include "transport/regions.h"
 
@@ -26,7 +28,8 @@ Launch agent_launch(const Setting& setting, std::size_t guest) {
   launch.add("--clock", Workspace::clock(machine));
   launch.add("--state", Workspace::disk(machine));
   launch.add("--counter", Workspace::counter(machine));
-  launch.add("--vmclock", Workspace::vmclock(machine));
+  if (setting.scenario.has_vmclock() && setup.pauses_are_marked)
+    launch.add("--vmclock", Workspace::vmclock(machine));
   launch.add("--sync-hz", setup.auto_rate ? "auto" : fmt::to_string(setup.sync_hz));
   if (setup.max_unchecked) launch.add("--max-unchecked-s", fmt::to_string(in_seconds(*setup.max_unchecked)));
   if (const auto& envelope = setup.envelope) {
@@ -94,7 +97,7 @@ void GuestMachine::end_pause(const Pause& pause) {
   if (holds.frozen == 0 && frozen_at_) counter_.set(*std::exchange(frozen_at_, std::nullopt));
   counter_.add(pause.jump);
   if (frozen_at_) *frozen_at_ += pause.jump;
-  if (pause.bumps_marker() && setting_.scenario.guests[number_].pauses_are_marked) counter_.bump_marker();
+  if (pause.bumps_marker() && setting_.scenario.guests[number_].pauses_are_marked) mark();
 }
 
 void GuestMachine::restore_applications() {
@@ -115,13 +118,24 @@ void GuestMachine::restore_agent() {
   agent_.set_stopped(holds.agent_hung > 0);
 }
 
-void GuestMachine::vouch() const {
-  if (!on_) return;
+platform::Mapping GuestMachine::map_region() const {
   const auto folder = setting_.workspace.regions();
   const auto path = transport::guest_path(folder, std::to_string(number_));
   transport::AllowList(folder).create<transport::GuestRegion>(path);
-  const platform::Mapping region(path, platform::Access::kWrite, sizeof(transport::GuestRegion));
+  return {path, platform::Access::kWrite, sizeof(transport::GuestRegion)};
+}
+
+void GuestMachine::vouch() const {
+  if (!on_) return;
+  const auto region = map_region();
   region.as<transport::GuestRegion>().launch.write(setting_.scenario.guests[number_].launch());
+  let_all_read(transport::guest_path(setting_.workspace.regions(), std::to_string(number_)));
+}
+
+void GuestMachine::mark() {
+  if (setting_.scenario.has_vmclock()) counter_.bump_marker();
+  if (setting_.scenario.marks_region() && on_)
+    records::raise_marker(map_region().as<transport::GuestRegion>().notice);
 }
 
 void GuestMachine::boot() {
@@ -166,10 +180,13 @@ void GuestMachine::look_for_failures(Nanos now, std::vector<std::string>& failur
   constexpr int kNotFound = 127;
   if (WIFEXITED(status) && (WEXITSTATUS(status) == kNotExecutable || WEXITSTATUS(status) == kNotFound))
     throw BadInput(what + ": the shell could not run it");
-  fmt::print(stderr, "cotime sim: {}\n", what);
+  failures.push_back(what);
 }
 
-void GuestMachine::terminate_applications() { signal_all(descendants_of(applications_.pid()), SIGTERM); }
+void GuestMachine::terminate_applications() {
+  board_.ending = true;
+  signal_all(descendants_of(applications_.pid()), SIGTERM);
+}
 
 bool GuestMachine::applications_ended() const { return descendants_ended(applications_.pid()); }
 

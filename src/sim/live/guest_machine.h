@@ -56,6 +56,8 @@ class GuestMachine {
   Holds holds;
 
  private:
+  [[nodiscard]] platform::Mapping map_region() const;
+  void mark();
   void boot();
   void kill_applications();
 

@@ -8,6 +8,7 @@
 
 #include "platform/owner_lock.h"
 #include "transport/regions.h"
+#include "transport/replacement.h"
 
 namespace cotime::sim {
 namespace {
@@ -41,7 +42,7 @@ Launch HostMachine::launch_of(const std::string& name) const {
   if (const auto limit = setting_.scenario.steering_limit_ppm)
     launch.add("--steering-limit-ppm", fmt::to_string(*limit));
   if (counter_) launch.add("--counter", Workspace::counter(machine));
-  launch.add("--cpu", std::to_string(setting_.placement.daemon_core()));
+  if (const auto core = setting_.placement.daemon_core()) launch.add("--cpu", std::to_string(*core));
   if (const auto mode = setting_.scenario.host_mode)
     launch.add("--mode", *mode == host::Mode::kPoll ? "poll" : "windows");
   return launch;
@@ -79,7 +80,7 @@ void HostMachine::remove_regions() const {
   const auto& folder = setting_.workspace.regions();
   std::filesystem::remove(transport::ring_path(folder));
   for (const auto& name : transport::guest_names(folder))
-    std::filesystem::remove(transport::guest_path(folder, name));
+    transport::remove_region(transport::guest_path(folder, name));
 }
 
 void HostMachine::look_for_failures(Nanos now, std::vector<std::string>& failures) {

@@ -1,5 +1,8 @@
 #include "sim/live/live_run.h"
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <algorithm>
 #include <regex>
 #include <thread>
@@ -76,6 +79,11 @@ void end_applications(const Setting& setting, Cast& cast) {
 Evidence run_live(const Scenario& scenario, const LiveOptions& options,
                   const std::filesystem::path& workspace) {
   const Workspace folders{workspace};
+  // Root's readers run as another user, who must reach the clocks. Every other file is private by its mode.
+  const mode_t users_mask = ::umask(022);
+  if (::geteuid() == 0)
+    std::filesystem::permissions(workspace, std::filesystem::perms::others_exec,
+                                 std::filesystem::perm_options::add);
   const Placement placement(scenario);
   const auto board_file = make_mapped_file(folders.board(), {}, Board::size_for(scenario.guests.size()));
   auto& board = board_file.as<Board>();
@@ -96,6 +104,7 @@ Evidence run_live(const Scenario& scenario, const LiveOptions& options,
   end_applications(setting, cast);
   recorder.ask_last_questions();
   recorder.shut_down();
+  ::umask(users_mask);
   return evidence;
 }
 

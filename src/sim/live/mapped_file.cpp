@@ -17,6 +17,12 @@ platform::Mapping make_mapped_file(const std::filesystem::path& path, std::strin
   return {path, platform::Access::kWrite};
 }
 
+void let_all_read(const std::filesystem::path& path) {
+  using std::filesystem::perms;
+  std::filesystem::permissions(path, perms::group_read | perms::others_read,
+                               std::filesystem::perm_options::add);
+}
+
 void keep_from_children(const platform::Mapping& mapping) {
   ::madvise(&mapping.as<std::byte>(), mapping.size(), MADV_DONTFORK);
 }

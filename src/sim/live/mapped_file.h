@@ -13,6 +13,9 @@ namespace cotime::sim {
 [[nodiscard]] platform::Mapping make_mapped_file(const std::filesystem::path& path, std::string_view head,
                                                  std::size_t size);
 
+// For a file that stands for one of a guest's devices, which its udev rule lets every user read.
+void let_all_read(const std::filesystem::path& path);
+
 // Forked children do not get this mapping. A fork pays for each one, and a full host has thousands.
 void keep_from_children(const platform::Mapping& mapping);
 

@@ -48,19 +48,23 @@ bool has_busy_senders(const Scenario& scenario) {
 Placement::Placement(const Scenario& scenario)
     : shared_(platform::inherited_cores()), actuator_cores_(scenario.guests.size()) {
   if (shared_.size() < 2) throw std::runtime_error("the daemon and its guests need two cores between them");
-  daemon_core_ = reserve();
-  if (has_busy_senders(scenario) && unreserved(shared_).size() > 2) senders_core_ = reserve();
+  if (scenario.pin_daemon) daemon_core_ = reserve();
+  // An unpinned daemon needs a core beside the agent that it answers.
+  const std::ptrdiff_t for_daemon = daemon_core_ ? 0 : 1;
+  if (has_busy_senders(scenario) && std::ssize(unreserved(shared_)) > 2 + for_daemon)
+    senders_core_ = reserve();
 
   constexpr std::ptrdiff_t kGuestsForSharedCore = 16;
   const auto fires = [](const GuestSetup& guest) { return guest.fires_per_s > 0; };
-  const auto spare = std::ssize(unreserved(shared_)) - 1 - std::ssize(scenario.guests) / kGuestsForSharedCore;
+  const auto spare =
+      std::ssize(unreserved(shared_)) - 1 - for_daemon - std::ssize(scenario.guests) / kGuestsForSharedCore;
   if (std::ranges::count_if(scenario.guests, fires) <= spare) {
     for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest) {
       if (fires(scenario.guests[guest])) actuator_cores_[guest] = reserve();
     }
   }
 
-  if (auto quiet = unreserved(shared_); !quiet.empty()) shared_ = std::move(quiet);
+  if (auto quiet = unreserved(shared_); std::ssize(quiet) > for_daemon) shared_ = std::move(quiet);
   confine_to(shared_);
 }
 

@@ -15,8 +15,8 @@ class Placement {
   // It avoids cores that other simulations have reserved, as long as there are others.
   explicit Placement(const Scenario& scenario);
 
-  // For the daemon's timing thread. No agent runs there, since it would wait for a reply that cannot come.
-  [[nodiscard]] int daemon_core() const { return daemon_core_; }
+  // For the daemon's timing thread, if it is pinned. No agent runs there.
+  [[nodiscard]] std::optional<int> daemon_core() const { return daemon_core_; }
 
   // For neighbours and rogues, which never sleep. Empty if that would leave the agents under two cores.
   [[nodiscard]] std::optional<int> senders_core() const { return senders_core_; }
@@ -31,7 +31,7 @@ class Placement {
 
   std::vector<int> shared_;
   std::vector<platform::Descriptor> reservations_;
-  int daemon_core_ = 0;
+  std::optional<int> daemon_core_;
   std::optional<int> senders_core_;
   std::vector<std::optional<int>> actuator_cores_;
 };

@@ -40,18 +40,18 @@ clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& 
 }
 
 // Against the middle of the narrowest of a few brackets, since any one may be preempted.
-Nanos clock_error_now(cotime_clock* clock) {
-  Nanos narrowest = Nanos::max();
-  Nanos error{};
+void measure_clock_error(cotime_clock* clock, const cotime_reading& woke, Firing& firing) {
+  firing.doubt = kUnbounded;
   for (int i = 0; i < 4; ++i) {
     const HostTime before = true_now();
-    const HostTime read = host_time(cotime_now(clock).time_ns);
-    const Nanos width = true_now() - before;
-    if (width >= narrowest) continue;
-    narrowest = width;
-    error = read - (before + width / 2);
+    const cotime_reading reading = cotime_now(clock);
+    const Nanos doubt = (true_now() - before) / 2;
+    if (doubt >= firing.doubt || reading.disruptions != woke.disruptions ||
+        reading.error_ns > Firing::kMaxError.count())
+      continue;
+    firing.doubt = doubt;
+    firing.clock_error = host_time(reading.time_ns) - (before + doubt);
   }
-  return error;
 }
 
 }  // namespace
@@ -82,7 +82,8 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
     owed += rate * in_seconds(std::min(now - std::exchange(last, now), mean_gap * 4));
     const std::uint32_t rings = board.bell.rings();
     const bool rung = std::exchange(heard, rings) != rings;
-    const auto count = std::max(static_cast<std::int64_t>(owed), rung ? kReadsAtBell : 0);
+    // However few reads were asked for, the judge needs one in each batch to date a recovery.
+    const auto count = std::max(static_cast<std::int64_t>(owed), rung ? kReadsAtBell : 1);
     for (std::int64_t i = 0; i < count; ++i) {
       const clock::Status status = read_once(clock, board.maximum, log, probe);
       if (i > 0) continue;
@@ -119,10 +120,13 @@ void fire_actuator(const Setting& setting, std::size_t guest, cotime_clock* cloc
       --tick;
       continue;
     }
-    setting.board.guest(guest).firings.push({.deadline = deadline,
-                                             .woke = host_time(woke.time_ns) - start,
-                                             .clock_error = clock_error_now(clock),
-                                             .outcome = static_cast<Firing::Outcome>(outcome)});
+    Firing firing{.deadline = deadline,
+                  .woke = host_time(woke.time_ns) - start,
+                  .outcome = static_cast<Firing::Outcome>(outcome),
+                  .bound = std::min(Nanos{woke.error_ns}, Firing::kMaxError),
+                  .returned = setting.board.now()};
+    measure_clock_error(clock, woke, firing);
+    setting.board.guest(guest).firings.push(firing);
   }
 }
 

@@ -77,6 +77,8 @@ VirtualCounter::VirtualCounter(const std::filesystem::path& machine, const Oscil
     : tick_scale_(board.tick_scale),
       counter_(make_counter(Workspace::counter(machine), oscillator, board, length)),
       vmclock_(make_vmclock(Workspace::vmclock(machine))) {
+  let_all_read(Workspace::counter(machine));
+  let_all_read(Workspace::vmclock(machine));
   keep_from_children(counter_);
   keep_from_children(vmclock_);
 }

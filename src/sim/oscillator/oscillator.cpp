@@ -117,6 +117,11 @@ Nanos Oscillator::count_at(Nanos time) const {
 
 double Oscillator::ppm_at(Nanos time) const { return line_at(time).ppm; }
 
+Range Oscillator::ppm_range() const {
+  const auto [least, most] = std::ranges::minmax(lines_, {}, &Line::ppm);
+  return {least.ppm, most.ppm};
+}
+
 std::vector<platform::CounterSegment> Oscillator::counter_segments(std::uint64_t tick_scale,
                                                                    int segment_shift, Nanos origin) const {
   const std::uint64_t ticks = std::uint64_t{1} << segment_shift;

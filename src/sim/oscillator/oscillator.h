@@ -23,6 +23,7 @@ class Oscillator {
   // Nominal nanoseconds counted since second 0. Outside the scenario the nearest line goes on.
   [[nodiscard]] Nanos count_at(Nanos time) const;
   [[nodiscard]] double ppm_at(Nanos time) const;
+  [[nodiscard]] Range ppm_range() const;  // Over the whole scenario.
 
   // The segments of a counter file that counts as count_at() does. `tick_scale` is true nanoseconds per tick
   // (see platform::kTickShift), and `origin` is the time of the file's origin_ticks, which may be negative.

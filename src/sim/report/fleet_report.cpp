@@ -23,8 +23,8 @@ Json with_seed(Json entry, const Json& host) {
 
 void merge(const Json& host, Json& fleet) {
   Json line{{"seed", host["seed"]}, {"held", host["held"]}};
-  for (const char* figure : {"dropouts", "avoidable_dropouts", "outside_synced_ns"})
-    line[figure] = host["worst"][figure]["value"];
+  for (const char* figure : {"dropouts", "avoidable_dropouts", "outside_synced_ns", "error_worst_ns"})
+    line[figure] = host["worst"].value(figure, Json{{"value", nullptr}})["value"];
   fleet["each_host"].push_back(std::move(line));
   for (const char* counts : {"dropouts_by_cause", "avoidable_by_reason"}) {
     for (const auto& [name, count] : host[counts].items()) add_to(fleet[counts][name], count);

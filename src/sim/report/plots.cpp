@@ -74,12 +74,10 @@ Json skew_plot(const Scenario& scenario, const Verdict& verdict) {
 }
 
 Json marks(const Scenario& scenario, const Evidence& evidence) {
+  const auto landed = landed_spans(scenario, evidence);
   Json list = Json::array();
   for (const Event& event : scenario.events) {
-    std::vector<Span> spans;
-    for (const LandedFault& fault : evidence.faults) {
-      if (fault.event == list.size()) spans.push_back(fault.span);
-    }
+    std::vector<Span> spans = landed[list.size()];
     spans = joined(spans.empty() ? event.occurrences() : spans, Nanos{0});
     if (spans.size() > kMostMarks) spans = {event.span};
     Json mark{{"label", event.label()}, {"spans", Json::array()}, {"guests", Json()}};

@@ -17,7 +17,8 @@ constexpr std::array<std::string_view, kPromiseNames.size()> kPromiseTitles{"nev
                                                                             "no herd",
                                                                             "calibration is durable",
                                                                             "actuators fire honestly",
-                                                                            "UTC and TAI are honest"};
+                                                                            "UTC and TAI are honest",
+                                                                            "SYNCED lasts as promised"};
 
 Json json_of(const std::optional<Nanos>& span) { return span ? Json(span->count()) : Json(); }
 
@@ -64,7 +65,8 @@ Json json_of(const Breach& breach) {
           {"guest", breach.guest ? Json(*breach.guest) : Json()},
           {"at", in_seconds(breach.at)},
           {"count", breach.count},
-          {"what", breach.what}};
+          {"what", breach.what},
+          {"assumption", breach.assumption.empty() ? Json() : Json(breach.assumption)}};
 }
 
 template <class Item>
@@ -207,7 +209,9 @@ Json assumptions_of(const Verdict& verdict) {
 Quantiles ring_residence_during(const Event& event, const Evidence& evidence) {
   Histogram residence;
   for (const GuestEvidence& guest : evidence.guests) {
-    for (const PathSample& sample : guest.paths) {
+    const auto first = std::ranges::lower_bound(guest.paths, event.span.at, {}, &PathSample::at);
+    const auto last = std::ranges::lower_bound(guest.paths, event.span.until, {}, &PathSample::at);
+    for (const PathSample& sample : std::span(first, last)) {
       const auto span = event.occurrence_from(sample.at);
       if (sample.path == Path::kRing && span && span->contains(sample.at))
         residence.add(sample.residence_to_host);
@@ -216,12 +220,24 @@ Quantiles ring_residence_during(const Event& event, const Evidence& evidence) {
   return residence.quantiles();
 }
 
+// Signals take their time, so a short pause or outage may last longer than was asked.
+std::optional<Json> lengths_of(const Event& event, const std::vector<Span>& landed) {
+  const bool stops = event.as<Pause>() != nullptr || event.as<Kill>() != nullptr ||
+                     event.as<Hang>() != nullptr || event.as<PowerLoss>() != nullptr;
+  if (!stops || landed.empty()) return std::nullopt;
+  const auto [shortest, longest] = std::ranges::minmax(landed, {}, &Span::length);
+  return Json{{"asked", (event.every == Nanos{0} ? event.span.length() : event.lasts).count()},
+              {"shortest", shortest.length().count()},
+              {"longest", longest.length().count()}};
+}
+
 Json faults_of(const Scenario& scenario, const Evidence& evidence) {
+  const auto spans = landed_spans(scenario, evidence);
   Json faults = Json::array();
   for (const Event& event : scenario.events) {
     const std::size_t index = faults.size();
     std::uint64_t landed = index < evidence.hits.size() ? evidence.hits[index] : 0;
-    landed += static_cast<std::uint64_t>(std::ranges::count(evidence.faults, index, &LandedFault::event));
+    landed += spans[index].size();
     // These are built into the counters.
     if (landed == 0 && (event.as<Frequency>() != nullptr || event.as<Reference>() != nullptr))
       landed = event.occurrences().size();
@@ -232,6 +248,7 @@ Json faults_of(const Scenario& scenario, const Evidence& evidence) {
                {"at", in_seconds(event.span.at)},
                {"until", in_seconds(event.span.until)},
                {"landed", landed}};
+    if (const auto lengths = lengths_of(event, spans[index])) fault["lasted_ns"] = *lengths;
     if (event.as<Neighbours>() != nullptr)
       fault["ring_residence_ns"] = json_of(ring_residence_during(event, evidence));
     faults.push_back(std::move(fault));
@@ -262,6 +279,12 @@ std::optional<Usage> all_agents(const Evidence& evidence) {
 }
 
 }  // namespace
+
+std::vector<std::vector<Span>> landed_spans(const Scenario& scenario, const Evidence& evidence) {
+  std::vector<std::vector<Span>> spans(scenario.events.size());
+  for (const LandedFault& fault : evidence.faults) spans.at(fault.event).push_back(fault.span);
+  return spans;
+}
 
 Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict& verdict) {
   const PerPath<bool> paths = scenario.paths_in_use();

@@ -11,6 +11,9 @@ namespace cotime::sim {
 
 using Json = nlohmann::ordered_json;
 
+// For each event, its occurrences as they really happened.
+[[nodiscard]] std::vector<std::vector<Span>> landed_spans(const Scenario& scenario, const Evidence& evidence);
+
 // The content of report.json. The table and the page are drawn from it.
 [[nodiscard]] Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict& verdict);
 

@@ -94,6 +94,12 @@ std::string dropouts(const Json& report) {
   return text.empty() ? text : "\nDropouts of all guests\n" + text;
 }
 
+// By over a tenth. report.json has the lengths in any case.
+bool differs(const Json& lasted) {
+  const double asked = lasted["asked"];
+  return lasted["shortest"] < 0.9 * asked || lasted["longest"] > 1.1 * asked;
+}
+
 std::string faults(const Json& report) {
   if (report["faults"].empty()) return {};
   std::string text = "\nFaults that landed\n";
@@ -107,6 +113,9 @@ std::string faults(const Json& report) {
     std::string note = fmt::format("{:g} to {:g} s", fault["at"].get<double>(), fault["until"].get<double>());
     if (const Json residence = fault.value("ring_residence_ns", Json()); !residence.is_null())
       note += ", measured wait in the ring " + span_of(residence["p50"]);
+    if (const Json lasted = fault.value("lasted_ns", Json()); !lasted.is_null() && differs(lasted))
+      note += fmt::format(", lasted {} to {} where {} was asked", span_of(lasted["shortest"]),
+                          span_of(lasted["longest"]), span_of(lasted["asked"]));
     text += row(text_of(fault["label"]), fault["landed"].dump(), note);
   }
   return text;
@@ -154,6 +163,8 @@ std::string breaches(const Json& report) {
     const Json& breach = report["breaches"][i];
     text +=
         fmt::format("  {:.3f} s, {}: {}\n", breach["at"].get<double>(), who(breach), text_of(breach["what"]));
+    if (!breach["assumption"].is_null())
+      text += fmt::format("    after a broken assumption: {}\n", text_of(breach["assumption"]));
   }
   for (const Json& failure : report["failures"]) text += fmt::format("  {}\n", text_of(failure));
   return text.empty() ? text : "\nWhat went wrong first\n" + text;

@@ -125,8 +125,8 @@ PerPath<bool> Scenario::paths_in_use() const { return paths ? *paths : guest::Op
 Scenario parse_scenario(std::string text, std::string origin, std::optional<std::uint64_t> seed) {
   const toml::table document = config::parse_toml(text, origin);
   const Table top(document);
-  top.allow_only(
-      {"seconds", "guests", "seed", "transport", "host_mode", "steering_limit_ppm", "group", "event"});
+  top.allow_only({"seconds", "guests", "seed", "transport", "host_mode", "steering_limit_ppm", "marker",
+                  "pin_daemon", "group", "event"});
   top.require("seconds");
   top.require("guests");
 
@@ -138,6 +138,8 @@ Scenario parse_scenario(std::string text, std::string origin, std::optional<std:
   scenario.paths = paths_key(top, "transport", "both");
   scenario.host_mode = word_key<host::Mode>(top, "host_mode", {"poll", "windows"});
   scenario.steering_limit_ppm = top.number("steering_limit_ppm", {0.001, 100'000});
+  scenario.marker = word_key<Marker>(top, "marker", {"region", "vmclock", "both"}).value_or(scenario.marker);
+  scenario.pin_daemon = top.boolean("pin_daemon").value_or(scenario.pin_daemon);
   for (const Table& group : top.tables("group")) apply_group(group, scenario);
   add_events(top, scenario);
   return scenario;

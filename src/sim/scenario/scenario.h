@@ -188,6 +188,9 @@ struct Event {
   [[nodiscard]] std::optional<Span> occurrence_from(Nanos time) const;
 };
 
+// Where the hypervisor marks a pause.
+enum class Marker : std::uint8_t { kRegion, kVmclock, kBoth };
+
 struct Scenario {
   std::string origin;  // The file's name.
   std::string text;    // Its content.
@@ -196,10 +199,14 @@ struct Scenario {
   std::optional<PerPath<bool>> paths;        // Empty for the product's default.
   std::optional<host::Mode> host_mode;       // Likewise.
   std::optional<double> steering_limit_ppm;  // As declared to the daemon.
+  Marker marker = Marker::kRegion;
+  bool pin_daemon = false;
   std::vector<GuestSetup> guests;
   std::vector<Event> events;
 
   [[nodiscard]] PerPath<bool> paths_in_use() const;
+  [[nodiscard]] bool marks_region() const { return marker != Marker::kVmclock; }
+  [[nodiscard]] bool has_vmclock() const { return marker != Marker::kRegion; }
 };
 
 // Both throw BadInput. `seed` overrides the file's; with neither, a fresh one is drawn.

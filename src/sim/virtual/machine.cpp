@@ -85,7 +85,7 @@ void Machine::cross_pause(const Pause& pause, int change) {
   if (change > 0) return;
   if (pause.frozen && freezes_ == 0) counter_base_ -= oscillator_.count_at(now_) - frozen_since_;
   counter_base_ += pause.jump;
-  if (pause.bumps_marker()) ++markers_;
+  if (pause.bumps_marker() && scenario_.guests[guest_].pauses_are_marked) ++markers_;
 }
 
 void Machine::boot() {

@@ -11,9 +11,9 @@ using testing::IsEmpty;
 using Kind = CalibrationCall::Kind;
 using Outcome = Firing::Outcome;
 
-TEST(Herd, AGuestMayStartFourTimesItsUsualRoundsPlusEight) {
+TEST(Herd, AGuestMayStartFourTimesTheRoundsOf128HzPlusEight) {
   const auto burst_of = [](int rounds) {
-    Trial trial;
+    Trial trial("[[group]]\nsync_hz = 8");
     for (int i = 0; i < rounds; ++i) trial.evidence.guests[0].round_starts.emplace_back(5s + i * 1ms);
     return trial.broken();
   };
@@ -38,7 +38,7 @@ TEST(Herd, GuestsMustSpreadOutAgain) {
 }
 
 std::set<Promise> broken_by_look(CalibrationCall look, const std::string& events = "") {
-  Trial trial(events);
+  Trial trial("[[group]]\nfrequency_ppm = 0\n" + events);
   trial.evidence.guests[0].calibration = {{Kind::kSaved, {2s, 2010ms}, 7, {-41.5, 52}}, look};
   return trial.broken();
 }
@@ -53,6 +53,16 @@ TEST(Calibration, WhatWasAcknowledgedMustBeFoundWhole) {
   for (const Kind kind : {Kind::kShown, Kind::kStarted, Kind::kSaved})
     EXPECT_THAT(broken_by_look({kind, later, 6, {}}, event("power_loss", 8, 9)),
                 ElementsAre(Promise::kCalibration));
+}
+
+TEST(Calibration, ANewerVersionMustBeTheGuestsOwn) {
+  EXPECT_THAT(broken_by_look({Kind::kShown, {10s, 10s}, 8, {40'000, 0}}), ElementsAre(Promise::kCalibration));
+  Trial twins("[[group]]\nfrequency_ppm = 0\n", 2);
+  twins.evidence.guests[0].calibration = {{Kind::kSaved, {2s, 2s}, 7, {-41.5, 52}},
+                                          {Kind::kShown, {9s, 9s}, 8, {12.25, 3}}};
+  EXPECT_THAT(twins.broken(), IsEmpty());
+  twins.evidence.guests[1].calibration = {{Kind::kSaved, {3s, 3s}, 8, {12.25, 3}}};
+  EXPECT_EQ(twins.verdict().breaches.at(0).guest, 0);
 }
 
 TEST(Calibration, OnlyTheLossOfBothCopiesExcusesIt) {
@@ -78,6 +88,11 @@ TEST(Firings, MustNotBeEarlyRepeatedOrMisreported) {
   EXPECT_THAT(after_one({2s, 2s - 1ns, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
   EXPECT_THAT(after_one({1s, 1s + 1us, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
   EXPECT_THAT(after_one({2s, 2001ms, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
+  EXPECT_THAT(after_one({2s, 2s, -500ms, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
+  EXPECT_THAT(after_one({2s, 2s, -500ms, Outcome::kOnTime, kUnbounded}), IsEmpty());
+  EXPECT_THAT(after_one({.deadline = 2s, .woke = 2s, .bound = 300ns, .returned = 2s - 300ns}), IsEmpty());
+  EXPECT_THAT(after_one({.deadline = 2s, .woke = 2s, .bound = 300ns, .returned = 2s - 301ns}),
+              ElementsAre(Promise::kFiring));
 }
 
 TEST(Firings, SkewKeepsClockErrorApartFromSchedulerDelay) {

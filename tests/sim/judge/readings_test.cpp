@@ -34,7 +34,7 @@ TEST(Readings, OneNanosecondBehindAnotherReaderIsCaught) {
 
 TEST(Readings, OrderHoldsEvenWhileUnbounded) {
   EXPECT_THAT(broken_once_by([](Observation& seen) { Trial::hold_over(seen, -1ms - 1ns, kUnbounded); }),
-              ElementsAre(Promise::kOrder));
+              Contains(Promise::kOrder));
 }
 
 TEST(Readings, UnsyncedIsOnlyForBeforeTheFirstSync) {
@@ -128,7 +128,7 @@ TEST(Readings, TheTruthMayPassAnUnboundedClockButACorrectionFromThereIsWatched) 
     const auto spoil = [=](Nanos time, Observation& seen) {
       Trial::hold_over(seen, time == 0s ? 500us : error, time == 0s ? kUnbounded : bound);
     };
-    return Trial(outage(0.1, 20)).read(spoil, 1ms, 5ms).broken();
+    return Trial(outage(0.1, 20)).read(spoil, 2ms, 10ms).broken();
   };
   EXPECT_THAT(then(-400us, kUnbounded), IsEmpty());
   EXPECT_THAT(then(-400us, 1ms), ElementsAre(Promise::kOvershoot));
@@ -167,29 +167,103 @@ Trial::Spoil wrong_in(Span span) {
   };
 }
 
-TEST(Readings, ABrokenEnvelopeIsReportedAndExcusesOnlyWhatFollowsSoon) {
-  const std::string step = event("frequency", 5, 20, "step_ppm = 20");
-  const Verdict verdict = Trial(step).read(wrong_in({5010ms, 5030ms})).verdict();
-  EXPECT_TRUE(verdict.held());
-  const BrokenAssumption& assumption = verdict.guests[0].assumptions.at(0);
-  EXPECT_EQ(assumption.detected_after, 30ms + 20ns);
-  EXPECT_EQ(assumption.worst_excess, 1680ns);
-  EXPECT_THAT(Trial(step).read(wrong_in({4990ms, 5030ms})).broken(), Contains(Promise::kSynced));
-  EXPECT_THAT(Trial(step).read(wrong_in({5010ms, 8100ms})).broken(), Contains(Promise::kSynced));
-  const auto backwards = [](Nanos time, Observation& seen) {
-    seen.floor = time == 5010ms ? seen.after : HostTime{};
+TEST(Readings, AWrongReadingFailsWhateverCausedItAndNamesTheAssumption) {
+  const auto named = [](const std::string& events, Span wrong) {
+    const Verdict verdict = Trial(events).read(wrong_in(wrong)).verdict();
+    EXPECT_FALSE(verdict.held());
+    return verdict.breaches.back().assumption;
   };
-  EXPECT_THAT(Trial(step).read(backwards).broken(), ElementsAre(Promise::kOrder));
+  const std::string step = event("frequency", 5, 20, "step_ppm = 20");
+  const std::string pause = event("pause", 4, 5, "counter = 'frozen'\nstep_ppm = 20\n");
+  EXPECT_EQ(named(step, {5010ms, 5030ms}), "frequency outside the envelope");
+  EXPECT_EQ(named(step, {4000ms, 4030ms}), "");
+  EXPECT_EQ(named(pause, {5s, 5001ms}), "");
+  EXPECT_EQ(named(event("pause", 4, 5, "counter = 'frozen'\nmarker = false"), {5s, 5001ms}),
+            "disruption with no marker");
+  EXPECT_EQ(
+      named("[[group]]\noscillator = 'shared'\n" + event("frequency", 5, 20, "step_ppm = 0.01"), {15s, 16s}),
+      "change of frequency on a shared oscillator");
+  EXPECT_EQ(named("[[group]]\nfloor_to_host_ns = 900", {5s, 5001ms}),
+            "declared floor above the injected delay");
 }
 
-TEST(Readings, APauseWithAMarkerExcusesNothing) {
-  const auto after_pause = [](const std::string& keys) {
-    return Trial(event("pause", 4, 5, "counter = 'frozen'\nstep_ppm = 20\n" + keys))
-        .read(wrong_in({5s, 5001ms}))
-        .broken();
+TEST(Readings, ABrokenAssumptionSaysHowLongAndHowFarReadingsWereWrong) {
+  const std::string step = event("frequency", 5, 20, "step_ppm = 20");
+  const BrokenAssumption assumption =
+      Trial(step).read(wrong_in({5010ms, 5030ms})).findings().assumptions.at(0);
+  EXPECT_EQ(assumption.detected_after, 30ms + 20ns);
+  EXPECT_EQ(assumption.wrong_readings, 20);
+  EXPECT_EQ(assumption.wrong_for, 29ms + 20ns);
+  EXPECT_EQ(assumption.worst_excess, 1680ns);
+  EXPECT_TRUE(Trial(step).lapse({{5010ms, 5030ms}}).verdict().held());
+}
+
+TEST(Readings, AGuestThatNobodyVouchesForMustStayUnboundedAndThenFollowsItsCounter) {
+  const std::string unvouched = "[[group]]\npauses_are_marked = false\n";
+  const auto losing = [](Nanos time, Observation& seen) {
+    Trial::hold_over(seen, time < 5s ? 0ns : -900us, kUnbounded);
   };
-  EXPECT_THAT(after_pause(""), Contains(Promise::kSynced));
-  EXPECT_THAT(after_pause("marker = false"), IsEmpty());
+  EXPECT_THAT(Trial(unvouched).lapse({{0s, 20s}}).broken(), ElementsAre(Promise::kHoldover));
+  EXPECT_THAT(Trial(unvouched).read(losing).broken(), ElementsAre(Promise::kSlewing));
+  EXPECT_THAT(Trial(unvouched + event("pause", 4.999, 5, "counter = 'frozen'")).read(losing).broken(),
+              IsEmpty());
+}
+
+// From 5 s to 5.1 s the clock is unbounded, and reads what `shown` makes of the truth.
+std::set<Promise> broken_by_hold(bool disrupted, const std::function<Nanos(Nanos)>& shown,
+                                 const std::string& keys = "") {
+  const auto spoil = [&](Nanos time, Observation& seen) {
+    seen.disruptions = disrupted && time >= 5s ? 1 : 0;
+    if (time >= 5s) Trial::hold_over(seen, shown(time) - time, kUnbounded);
+  };
+  return Trial(keys + event("pause", 4.99, 5, "counter = 'running'\njump_ns = 1e9") + outage(5, 20))
+      .read(spoil, 50us, 5100ms)
+      .broken();
+}
+
+TEST(Readings, OnlyAfterADisruptionMayTheClockStandStillOrGoInStairs) {
+  const auto still = [](Nanos) { return Nanos{5s}; };
+  const auto stairs = [](Nanos time) { return time / 8ms * Nanos{8ms}; };
+  EXPECT_THAT(broken_by_hold(true, still), IsEmpty());
+  EXPECT_THAT(broken_by_hold(true, stairs), IsEmpty());
+  EXPECT_THAT(broken_by_hold(false, still), ElementsAre(Promise::kSlewing));
+  EXPECT_THAT(broken_by_hold(false, stairs), ElementsAre(Promise::kSlewing));
+}
+
+TEST(Readings, AfterADatedMarkerTheClockDoesNotRunAheadOfTheHost) {
+  const auto ahead_by = [](Nanos lead) { return [=](Nanos time) { return time + lead; }; };
+  EXPECT_THAT(broken_by_hold(true, ahead_by(1us)), IsEmpty());
+  EXPECT_THAT(broken_by_hold(true, ahead_by(2us)), ElementsAre(Promise::kSlewing));
+  EXPECT_THAT(broken_by_hold(true, ahead_by(1s), "marker = 'vmclock'\n"), IsEmpty());
+}
+
+// Until 5 s the clock promises SYNCED for another second.
+std::set<Promise> broken_by_promise(const std::function<void(Observation&)>& later,
+                                    const std::string& events = "") {
+  const auto spoil = [&](Nanos time, Observation& seen) {
+    if (time <= 5s) seen.synced_until = seen.reading.time + 1s;
+    if (time > 5s) later(seen);
+  };
+  return Trial(outage(5, 20) + events).read(spoil, 1ms, 7s).broken();
+}
+
+TEST(Readings, SyncedLastsAsLongAsWasPromised) {
+  const auto ending_at = [](Nanos end, std::uint32_t disruptions = 0) {
+    return [=](Observation& seen) {
+      if (seen.reading.time < Trial::kStart + end) return;
+      Trial::hold_over(seen, 0ns, 5us);
+      seen.disruptions = disruptions;
+    };
+  };
+  const auto answering = [](Nanos until) {
+    return [=](Observation& seen) { seen.synced_until = std::max(Trial::kStart + until, seen.reading.time); };
+  };
+  EXPECT_THAT(broken_by_promise(ending_at(6s)), IsEmpty());
+  EXPECT_THAT(broken_by_promise(ending_at(5999ms)), ElementsAre(Promise::kSyncedUntil));
+  EXPECT_THAT(broken_by_promise(ending_at(5500ms, 1)), IsEmpty());
+  EXPECT_THAT(broken_by_promise(ending_at(5500ms), event("frequency", 5.4, 20, "step_ppm = 20")), IsEmpty());
+  EXPECT_THAT(broken_by_promise(answering(6s)), IsEmpty());
+  EXPECT_THAT(broken_by_promise(answering(6s - 1ns)), ElementsAre(Promise::kSyncedUntil));
 }
 
 TEST(Readings, ARogueIsNotCoveredUntilItReboots) {

@@ -32,6 +32,13 @@ TEST(Report, NamesABreach) {
   EXPECT_THAT(table_of(report), HasSubstr("guest 1: a SYNCED reading missed its bound"));
 }
 
+TEST(Report, SaysHowLongAPauseReallyLasted) {
+  Trial trial(event("pause", 5, 5.0002, "counter = 'frozen'"));
+  trial.evidence.faults[0].span.until += 3ms;
+  EXPECT_EQ(report_on(trial)["faults"][0]["lasted_ns"]["longest"], 3'200'000);
+  EXPECT_THAT(table_of(report_on(trial)), HasSubstr("3.2 ms where 200.0 us was asked"));
+}
+
 TEST(Report, ClaimsNothingWithoutReadingsAndFailsOnACrash) {
   Trial trial;
   EXPECT_THAT(table_of(report_on(trial)), HasSubstr("No reading was checked"));

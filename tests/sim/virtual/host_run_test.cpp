@@ -32,10 +32,13 @@ TEST(VirtualHost, AFalseFloorBreaksAPromise) {
   EXPECT_THAT(verdict.breaches, testing::Contains(testing::Field(&Breach::promise, Promise::kSynced)));
 }
 
-TEST(VirtualHost, AFrozenCounterWithNoMarkerAndNoDaemonGoesUnseen) {
+TEST(VirtualHost, AFrozenCounterWithNoMarkerAndNoDaemonFailsTheRun) {
   const Verdict verdict =
       verdict_on(outage(4, 8) + event("pause", 4.1, 5.1, "counter = 'frozen'\nmarker = false"));
-  EXPECT_TRUE(verdict.held());
+  ASSERT_FALSE(verdict.held());
+  EXPECT_EQ(verdict.breaches.at(0).assumption, "disruption with no marker");
+  EXPECT_NEAR(in_seconds(verdict.guests[0].assumptions.at(0).wrong_for), 2.9,
+              0.05);  // Until the daemon is back.
   EXPECT_NEAR(in_seconds(verdict.guests[0].assumptions.at(0).worst_excess), 1, 0.001);
 }
 
