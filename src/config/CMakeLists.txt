@@ -1,1 +1,1 @@
-cotime_library(config tomlplusplus::tomlplusplus CLI11::CLI11 fmt::fmt)
+cotime_library(config tomlplusplus::tomlplusplus CLI11::CLI11 fmt::fmt spdlog::spdlog Threads::Threads)

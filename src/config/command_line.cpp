@@ -18,7 +18,9 @@ std::map<std::string, CLI::Option*> keys_of(CLI::App& app) {
   std::map<std::string, CLI::Option*> keys;
   for (CLI::Option* option : app.get_options()) {
     std::string key = option->get_single_name();
-    if (key == "help" || key == "version" || key == "config" || key.starts_with("fault-")) continue;
+    if (key == "help" || key == "version" || key == "config" || key == "sleep-hook" ||
+        key.starts_with("fault-"))
+      continue;
     std::ranges::replace(key, '-', '_');
     keys.emplace(key, option);
   }
@@ -64,6 +66,11 @@ bool parse_settings(CLI::App& app, int argc, const char* const* argv) {
   }
   if (!file.empty()) apply_file(app, file);
   return true;
+}
+
+void add_sleep_hook(CLI::App& app, std::string& stage) {
+  app.add_option("--sleep-hook", stage, "For systemd-sleep: say that a suspend begins or is over, and exit")
+      ->check(one_of({"pre", "post"}));
 }
 
 CLI::Validator between(double least, double most) {

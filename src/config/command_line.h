@@ -12,6 +12,9 @@ namespace cotime::config {
 // Throws BadInput, with the file and line where there is one.
 [[nodiscard]] bool parse_settings(CLI::App& app, int argc, const char* const* argv);
 
+// --sleep-hook pre|post, which is no key.
+void add_sleep_hook(CLI::App& app, std::string& stage);
+
 // Like CLI::Range, but it refuses "nan" too.
 [[nodiscard]] CLI::Validator between(double least, double most);
 

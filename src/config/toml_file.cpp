@@ -45,18 +45,21 @@ std::string shown(std::string_view text) { return fmt::format("{:?}", text.subst
   throw BadInput(fmt::format("{}:{}: {}", where.path ? *where.path : "", where.begin.line, cause));
 }
 
-// toml++ limits the nesting of brackets, but not of dotted keys, which can overflow its stack.
+// toml++ limits the nesting of brackets to 256, but not of dotted keys, which can overflow its stack. Each
+// bracket can carry a key from another line, so the depth is at most 256 ordinary lines and all the others.
 void require_shallow(std::string_view text, const std::string& origin) {
-  constexpr int kMostDotsInLine = 1000;
+  constexpr int kOrdinaryDots = 32;
+  constexpr int kMostFurtherDots = 4000;
   int line = 1;
   int dots = 0;
+  int further = 0;
   for (const char letter : text) {
     if (letter == '\n') {
       ++line;
       dots = 0;
-    } else if (letter == '.' && ++dots > kMostDotsInLine) {
-      throw BadInput(
-          fmt::format("{}:{}: more than the limit of {} dots in a line", origin, line, kMostDotsInLine));
+    } else if (letter == '.' && ++dots > kOrdinaryDots && ++further > kMostFurtherDots) {
+      throw BadInput(fmt::format("{}:{}: more than the limit of {} dots, beyond the first {} of each line",
+                                 origin, line, kMostFurtherDots, kOrdinaryDots));
     }
   }
 }

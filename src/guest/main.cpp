@@ -1,9 +1,8 @@
 #include <fmt/format.h>
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
 
 #include "base/errors.h"
 #include "config/command_line.h"
+#include "config/logging.h"
 #include "guest/agent.h"
 
 namespace cotime::guest {
@@ -110,7 +109,7 @@ int run(int argc, const char* const* argv) {
   }
   if (options.sync.oscillator == sync::OscillatorSetting::kAuto && states_envelope(app))
     options.sync.oscillator = sync::OscillatorSetting::kOwn;
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("cotime-guest"));
+  const config::Logging logging("cotime-guest");
   run_agent(options);
   return kExitFine;
 }

@@ -9,8 +9,12 @@
 #include "host/metrics.h"
 #include "host/region_folder.h"
 #include "host/service.h"
+#include "host/sleep_hook.h"
+#include "host/timescale.h"
 #include "host/timing_loop.h"
+#include "platform/lost_pages.h"
 #include "platform/machine.h"
+#include "platform/machine_watch.h"
 #include "platform/process.h"
 #include "platform/stable_counter.h"
 #include "rounds/timetable.h"
@@ -21,7 +25,16 @@ namespace {
 
 using records::ReferenceState;
 
-constexpr Nanos kTickPeriod = std::chrono::milliseconds{100};
+constexpr Nanos kTickPeriod = std::chrono::milliseconds{250};
+// After trouble, nothing is served until this thread has looked twice.
+constexpr Nanos kTroubledTickPeriod = std::chrono::milliseconds{50};
+
+void move_to_timescale(transport::GuestRegion& region, std::uint64_t timescale) {
+  const std::uint64_t before = region.header.timescale.load();
+  if (before == timescale) return;
+  if (before != 0) region.notice.raise_alarm();
+  region.header.timescale = timescale;
+}
 
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
@@ -39,7 +52,7 @@ void announce(const Roster& roster, records::HostInfo info) {
     info.port = member.port;
     info.phase = rounds::phase_of(member.port);
     transport::restore_header<transport::GuestRegion>(member.region().header);
-    member.region().header.timescale.store(info.timescale, std::memory_order_relaxed);
+    move_to_timescale(member.region(), info.timescale);
     member.region().host.write(info);
   }
 }
@@ -68,13 +81,17 @@ class Admissions {
  public:
   Admissions(RegionFolder& folder, Handoff<Roster>& rosters) : folder_(folder), rosters_(rosters) {}
 
-  void update() {
+  // True if the guests may have changed.
+  bool update() {
     try {
-      if (!folder_.refresh() && trouble_.empty()) return;
+      if (!folder_.refresh() && trouble_.empty()) return false;
       trouble_.clear();
       rosters_.publish(std::make_shared<const Roster>(folder_.roster()));
+      return true;
     } catch (const std::exception& error) {
-      if (std::exchange(trouble_, error.what()) != error.what()) spdlog::error("{}", trouble_);
+      if (trouble_ != error.what()) spdlog::error("{}", error.what());
+      trouble_ = error.what();
+      return false;
     }
   }
 
@@ -82,6 +99,40 @@ class Admissions {
   RegionFolder& folder_;
   Handoff<Roster>& rosters_;
   std::string trouble_;
+};
+
+// What can go wrong with the reference that the timing thread cannot see, or cannot name.
+class Lookout {
+ public:
+  Lookout(const Options& options, Reference& reference, std::uint64_t host_id)
+      : reference_(reference),
+        machine_(suspend_notice(options.regions)),
+        timescale_(options, reference, host_id) {}
+
+  void look(records::HostInfo& info) {
+    const platform::MachineNews news = machine_.look();
+    const bool new_timescale = timescale_.update();
+    if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");
+    Reference::Findings& findings = reference_.findings();
+    if (const ReferenceState trouble = trouble_in(news, new_timescale); trouble != ReferenceState::kFine) {
+      findings.last_trouble = trouble;
+      ++findings.troubles;
+    }
+    findings.timescale = info.timescale = timescale_.id();
+    info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
+  }
+
+ private:
+  static ReferenceState trouble_in(const platform::MachineNews& news, bool new_timescale) {
+    if (news.sources.tsc_withdrawn()) return ReferenceState::kTscWithdrawn;
+    if (news.suspending || news.resumed) return ReferenceState::kSuspended;
+    if (news.source_changed) return ReferenceState::kSourceChanged;
+    return new_timescale ? ReferenceState::kStepped : ReferenceState::kFine;
+  }
+
+  Reference& reference_;
+  platform::MachineWatch machine_;
+  Timescale timescale_;
 };
 
 std::vector<GuestView> views_of(const Roster& roster) {
@@ -95,19 +146,21 @@ std::vector<GuestView> views_of(const Roster& roster) {
 
 void run_daemon(const Options& options) {
   const platform::StopSignal stop;
+  platform::survive_lost_pages();
+  if (platform::clock_sources().tsc_withdrawn()) alarm_all(options.regions);
   platform::require_stable_counter();
   if (options.cpu >= 0) platform::require_cpu(options.cpu);
-  const Reference reference(options.reference);
+  Reference reference(options.reference);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
-  RegionFolder folder(options.regions, reference.timescale(), faults);
+  RegionFolder folder(options.regions, faults);
   Handoff<Roster> rosters(std::make_shared<const Roster>(folder.roster()));
 
   records::HostInfo info{
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
-      .timescale = reference.timescale(),
       .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
-      .boot_id = transport::identity_of(platform::boot_id()),
-      .reference_on_tsc = !reference.steered() && platform::clock_sources().current == "tsc" ? 1U : 0U};
+      .boot_id = transport::identity_of(platform::boot_id())};
+  Lookout lookout(options, reference, info.host_id);
+  lookout.look(info);
 
   // Time is served first: after a crash, the guests' bounds are growing.
   TimingLoop loop(options, reference, rosters, faults);
@@ -125,14 +178,22 @@ void run_daemon(const Options& options) {
 
   Admissions admissions(folder, rosters);
   std::uint64_t heartbeats = 0;
-  while (!stop.wait(kTickPeriod, folder.changes())) {
+  while (!stop.wait(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod,
+                    folder.changes())) {
     loop.supervise();
-    admissions.update();
+    if (admissions.update()) {
+      for (const auto& service : services) service->guests_changed();
+    }
+    lookout.look(info);
     const ReferenceState state = loop.report().reference;
-    if (std::exchange(info.reference, state) != state) log_reference(state);
+    if (info.reference != state) log_reference(state);
+    info.reference = state;
     ++info.serial;
     announce(*rosters.latest(), info);
-    if (std::exchange(heartbeats, loop.heartbeats()) != heartbeats) platform::notify_supervisor("WATCHDOG=1");
+    ++reference.findings().looks;
+    const std::uint64_t beats = loop.heartbeats();
+    if (beats != heartbeats) platform::notify_supervisor("WATCHDOG=1");
+    heartbeats = beats;
   }
 }
 

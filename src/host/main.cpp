@@ -1,9 +1,8 @@
-#include <spdlog/sinks/stdout_sinks.h>
-#include <spdlog/spdlog.h>
-
 #include "base/errors.h"
 #include "config/command_line.h"
+#include "config/logging.h"
 #include "host/daemon.h"
+#include "host/sleep_hook.h"
 
 namespace cotime::host {
 namespace {
@@ -38,13 +37,18 @@ int run(int argc, const char* const* argv) {
   CLI::App app("Serves the host's reference clock to its guests over shared memory.", "cotime-host");
   Options options;
   declare(app, options);
+  std::string sleep_hook;
+  config::add_sleep_hook(app, sleep_hook);
   if (!config::parse_settings(app, argc, argv)) return kExitFine;
+  if (sleep_hook == "pre") before_suspend(options.regions);
+  if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options.regions));
+  if (!sleep_hook.empty()) return kExitFine;
   if (options.reference != "raw" && options.steering_limit_ppm == 0) {
     throw BadInput("the reference \"" + options.reference +
                    "\" needs --steering-limit-ppm: only raw is never steered, and the choices are raw, "
                    "monotonic, tai or a PTP device");
   }
-  spdlog::set_default_logger(spdlog::stderr_logger_mt("cotime-host"));
+  const config::Logging logging("cotime-host");
   run_daemon(options);
   return kExitFine;
 }

@@ -4,8 +4,6 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
-#include "platform/machine.h"
-#include "transport/identity.h"
 
 namespace cotime::host {
 namespace {
@@ -17,8 +15,7 @@ clockid_t clock_of(const platform::Descriptor& device) {
 
 }  // namespace
 
-Reference::Reference(const std::string& choice)
-    : timescale_(transport::identity_of(platform::boot_id() + "/" + choice)) {
+Reference::Reference(const std::string& choice) {
   if (choice == "monotonic") {
     clock_ = CLOCK_MONOTONIC;
   } else if (choice == "tai") {

@@ -1,11 +1,13 @@
 // The clock that the host serves.
 #pragma once
 
+#include <atomic>
 #include <ctime>
 #include <string>
 
 #include "base/time.h"
 #include "platform/mapping.h"
+#include "records/host_info.h"
 
 namespace cotime::host {
 
@@ -19,8 +21,20 @@ class Reference {
 
   [[nodiscard]] bool steered() const { return clock_ != CLOCK_MONOTONIC_RAW; }
 
-  // Differs for each boot and each choice, since times compare within neither.
-  [[nodiscard]] std::uint64_t timescale() const { return timescale_; }
+  [[nodiscard]] bool settable() const { return steered() && clock_ != CLOCK_MONOTONIC; }
+
+  // What the main thread finds out, for the timing thread, which may not make the system calls for it.
+  struct Findings {
+    std::atomic<std::uint64_t> timescale = 0;
+    std::atomic<records::ReferenceState> last_trouble = records::ReferenceState::kFine;
+    std::atomic<std::uint64_t> troubles = 0;  // Raised after last_trouble is set.
+    std::atomic<std::uint64_t> looks = 0;     // Raised once guests have been told what a look found.
+  };
+  [[nodiscard]] Findings& findings() { return findings_; }
+  [[nodiscard]] const Findings& findings() const { return findings_; }
+  [[nodiscard]] std::uint64_t timescale() const {
+    return findings_.timescale.load(std::memory_order_relaxed);
+  }
 
   [[nodiscard]] static HostTime read(clockid_t clock) {
     timespec time{};
@@ -31,7 +45,7 @@ class Reference {
  private:
   platform::Descriptor device_;
   clockid_t clock_ = CLOCK_MONOTONIC_RAW;
-  std::uint64_t timescale_;
+  Findings findings_;
 };
 
 }  // namespace cotime::host

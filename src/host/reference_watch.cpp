@@ -16,31 +16,45 @@ constexpr double kResolutionNs = 15;
 // No steering moves a clock by this much between two checks. It only names the cause.
 constexpr double kStepNs = 100'000;
 
+// A steady correction of any likely size is no trouble; it is changes that guests must allow for.
+constexpr sync::Envelope kEnvelope{.max_ppm = 10'000};
+
+std::optional<platform::Mapping> counter_file_of(const Options& options) {
+  if (options.counter.empty()) return std::nullopt;
+  return clock::map_counter_file(options.counter);
+}
+
 }  // namespace
 
 ReferenceWatch::ReferenceWatch(const Options& options, const Reference& reference,
                                platform::FaultPoints& faults)
-    : reference_(reference), faults_(faults), steering_limit_ppm_(options.steering_limit_ppm) {
-  if (!options.counter.empty()) counter_file_ = clock::map_counter_file(options.counter);
-  proof_.restart({}, steering_limit_ppm_);
-}
-
-RawTime ReferenceWatch::counter_now() const {
-  if (counter_file_) return platform::Counter(counter_file_->as<platform::CounterHeader>()).now();
-  return raw_time(ns(Reference::read(CLOCK_MONOTONIC_RAW)));
+    : reference_(reference),
+      faults_(faults),
+      steering_limit_ppm_(reference.steered() ? options.steering_limit_ppm : 0),
+      counter_file_(counter_file_of(options)),
+      counter_(counter_file_ ? platform::Counter(counter_file_->as<platform::CounterHeader>())
+                             : platform::Counter(platform::nominal_tick_scale())) {
+  proof_.restart(kEnvelope, steering_limit_ppm_);
 }
 
 bool ReferenceWatch::check() {
-  const RawTime before = counter_now();
+  const RawTime before = counter_.now();
   const HostTime reference = reference_.now();
-  const RawTime after = counter_now();
-  const ReferenceState found = judge(before, reference, after);
+  const RawTime after = counter_.now();
+  const Reference::Findings& findings = reference_.findings();
+  const std::uint64_t looks = findings.looks;
+  const std::uint64_t troubles = findings.troubles;
+  const ReferenceState found =
+      troubles != troubles_seen_ ? findings.last_trouble.load() : judge(before, reference, after);
+  troubles_seen_ = troubles;
+  last_check_ = after;
   if (found == ReferenceState::kFine) {
-    if (after - last_trouble_ > kProbation) state_ = found;
+    if (after - last_trouble_ > kProbation && looks >= looks_needed_) state_ = found;
     return false;
   }
-  proof_.restart({}, steering_limit_ppm_);
+  proof_.restart(kEnvelope, steering_limit_ppm_);
   last_trouble_ = after;
+  looks_needed_ = looks + 2;  // One may have begun before the trouble.
   // Nothing is served during probation, so no bound can have been rebuilt since the first alarm.
   if (std::exchange(state_, found) != ReferenceState::kFine) return false;
   ++alarms_;
@@ -49,6 +63,7 @@ bool ReferenceWatch::check() {
 
 ReferenceState ReferenceWatch::judge(RawTime before, HostTime reference, RawTime after) {
   if (ns(reference) < 0 || faults_.reference_fails()) return ReferenceState::kUnreadable;
+  if (after < before || before < last_check_) return ReferenceState::kStepped;  // The TSC was reset.
   if (!proof_.has_evidence()) origin_ = ns(reference) - ns(after);
   const auto offset_at = [&](RawTime at) { return static_cast<double>(ns(reference) - ns(at) - origin_); };
   const sync::Bracket bracket{

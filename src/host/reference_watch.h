@@ -1,8 +1,11 @@
-// Checks the reference against the host's raw counter, by the same proof that guests use.
+// Checks the reference against the TSC, by the same proof that guests use.
 //
 // A read of the reference between two reads of the counter is an exchange with a round trip of tens of
 // nanoseconds. So a step, or steering past the declared limit, contradicts this proof well before it takes
-// a guest out of its bound.
+// a guest out of its bound. For the raw reference, so does a suspend or a change of clock source.
+//
+// After any trouble, nothing is served until the main thread has looked too, and told the guests whether the
+// timescale and the clock source are still the same.
 #pragma once
 
 #include <cstdint>
@@ -30,14 +33,17 @@ class ReferenceWatch {
   [[nodiscard]] std::uint64_t alarms() const { return alarms_; }
 
  private:
-  [[nodiscard]] RawTime counter_now() const;
   [[nodiscard]] records::ReferenceState judge(RawTime before, HostTime reference, RawTime after);
 
   const Reference& reference_;
   platform::FaultPoints& faults_;
   double steering_limit_ppm_;
   std::optional<platform::Mapping> counter_file_;
+  platform::Counter counter_;
   sync::Proof proof_;
+  RawTime last_check_ = RawTime::min();
+  std::uint64_t troubles_seen_ = 0;
+  std::uint64_t looks_needed_ = 0;
   std::int64_t origin_ = 0;
   records::ReferenceState state_ = records::ReferenceState::kFine;
   RawTime last_trouble_{};

@@ -10,9 +10,11 @@
 #include <set>
 
 #include "base/errors.h"
+#include "platform/lost_pages.h"
 #include "platform/owner_lock.h"
 #include "transport/identity.h"
 #include "transport/regions.h"
+#include "transport/replacement.h"
 
 namespace cotime::host {
 namespace {
@@ -23,20 +25,16 @@ using transport::AllowList;
 using transport::GuestRegion;
 using transport::RingRegion;
 
-void move_to_timescale(GuestRegion& region, std::uint64_t timescale, std::int64_t reference) {
-  region.notice.serve(timescale, reference);
-  region.header.timescale = timescale;
+// Says so unless it is what was said last.
+void complain(std::string& last, const std::string& subject, const std::exception& error) {
+  if (last != error.what()) spdlog::error("{} is not served: {}", subject, error.what());
+  last = error.what();
 }
 
 }  // namespace
 
-RegionFolder::RegionFolder(std::filesystem::path folder, std::uint64_t timescale,
-                           platform::FaultPoints& faults, std::int64_t reference)
-    : folder_(std::move(folder)),
-      timescale_(timescale),
-      reference_(reference),
-      faults_(faults),
-      watch_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
+RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults)
+    : folder_(std::move(folder)), faults_(faults), watch_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
   own();
   open_ring();
   refresh();
@@ -46,7 +44,8 @@ void RegionFolder::own() {
   auto allow_list = std::make_unique<AllowList>(folder_);
   lock_ = platform::lock_as_owner(transport::daemon_lock_path(folder_), "cotime-host");
   allow_list_ = std::move(allow_list);
-  constexpr std::uint32_t kEvents = IN_CREATE | IN_DELETE | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
+  constexpr std::uint32_t kEvents =
+      IN_CREATE | IN_DELETE | IN_MODIFY | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
   if (::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0) {
     throw_errno("cannot watch " + folder_.string());
   }
@@ -54,11 +53,30 @@ void RegionFolder::own() {
 
 void RegionFolder::open_ring() {
   const auto path = transport::ring_path(folder_);
+  allow_list_->retire_if_outdated<RingRegion>(path);
   allow_list_->create<RingRegion>(path);
   auto ring = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(RingRegion));
   allow_list_->accept<RingRegion>(*ring);
   if (roster_.ring) allow_list_->forget(*roster_.ring);
   roster_.ring = std::move(ring);
+}
+
+// Lanes do without it.
+bool RegionFolder::follow_ring() try {
+  const bool replaced = roster_.ring->replaced();
+  if (replaced) open_ring();
+  ring_refusal_.clear();
+  return replaced;
+} catch (const std::exception& error) {
+  complain(ring_refusal_, "the ring", error);
+  return false;
+}
+
+// A file that was cut short and has grown again is still the same region.
+void RegionFolder::restore_lost_pages() {
+  lost_pages_ = platform::lost_pages();
+  if (!roster_.ring->replaced()) roster_.ring->restore();
+  for (const Member& member : roster_.members) member.mapping->restore();
 }
 
 bool RegionFolder::drain_changes() const {
@@ -69,14 +87,15 @@ bool RegionFolder::drain_changes() const {
 }
 
 bool RegionFolder::refresh() {
-  if (!drain_changes() && !incomplete_) return false;
+  const bool lost_pages = lost_pages_ != platform::lost_pages();
+  if (!drain_changes() && !incomplete_ && !lost_pages) return false;
   incomplete_ = true;
   if (allow_list_->replaced()) own();
 
-  bool changed = roster_.ring->replaced();
-  if (changed) open_ring();
-
+  bool changed = follow_ring();
   changed |= std::erase_if(roster_.members, [this](const Member& member) { return has_left(member); }) > 0;
+
+  if (lost_pages) restore_lost_pages();
 
   std::set<std::string> members;
   for (const Member& member : roster_.members) members.insert(member.name);
@@ -87,12 +106,13 @@ bool RegionFolder::refresh() {
   for (const std::string& name : names) {
     if (!members.contains(name)) changed |= admit(name);
   }
-  incomplete_ = !refusals_.empty();
+  incomplete_ = !refusals_.empty() || !ring_refusal_.empty();
   return changed;
 }
 
 bool RegionFolder::has_left(const Member& member) {
   if (!member.mapping->replaced()) return false;
+  transport::void_region(member.region());
   allow_list_->forget(*member.mapping);
   spdlog::info("guest {} left", member.name);
   return true;
@@ -102,6 +122,10 @@ bool RegionFolder::has_left(const Member& member) {
 bool RegionFolder::admit(const std::string& name) {
   try {
     const auto path = transport::guest_path(folder_, name);
+    if (allow_list_->retire_if_outdated<GuestRegion>(path)) {
+      spdlog::warn("guest {} had a region of an earlier release; upgrade the guest, and restart it", name);
+      allow_list_->create<GuestRegion>(path);
+    }
     Member member{.name = name,
                   .guest_id = transport::identity_of(name),
                   .port = free_port(),
@@ -109,16 +133,13 @@ bool RegionFolder::admit(const std::string& name) {
                   .mapping = std::make_shared<const Mapping>(
                       transport::map_unchecked<GuestRegion>(path, Access::kWrite))};
     allow_list_->accept<GuestRegion>(*member.mapping);
-    move_to_timescale(member.region(), timescale_, reference_);
     faults_.assigned(member.port, name);
     spdlog::info("guest {} joined on port {}", name, member.port);
     roster_.members.push_back(std::move(member));
     refusals_.erase(name);
     return true;
   } catch (const std::exception& error) {
-    if (std::exchange(refusals_[name], error.what()) != error.what()) {
-      spdlog::error("guest {} is not served: {}", name, error.what());
-    }
+    complain(refusals_[name], "guest " + name, error);
     return false;
   }
 }

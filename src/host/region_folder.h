@@ -18,8 +18,7 @@ namespace cotime::host {
 class RegionFolder {
  public:
   // Throws if another daemon owns the folder, or its ring is bad.
-  RegionFolder(std::filesystem::path folder, std::uint64_t timescale, platform::FaultPoints& faults,
-               std::int64_t reference = records::Notice::kUnknownReference);
+  RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults);
 
   // Readable when the folder has changed.
   [[nodiscard]] int changes() const { return watch_.get(); }
@@ -32,14 +31,14 @@ class RegionFolder {
  private:
   void own();
   void open_ring();
+  [[nodiscard]] bool follow_ring();
+  void restore_lost_pages();
   [[nodiscard]] bool drain_changes() const;
   [[nodiscard]] bool has_left(const Member& member);
   [[nodiscard]] bool admit(const std::string& name);
   [[nodiscard]] std::uint16_t free_port() const;
 
   std::filesystem::path folder_;
-  std::uint64_t timescale_;
-  std::int64_t reference_;  // As records::Notice::reference.
   platform::FaultPoints& faults_;
   platform::Descriptor watch_;
   platform::Descriptor lock_;
@@ -47,6 +46,8 @@ class RegionFolder {
   Roster roster_;
   std::uint64_t admissions_ = 0;
   std::map<std::string, std::string> refusals_;  // By guest; each is logged once, and tried again.
+  std::string ring_refusal_;
+  std::uint64_t lost_pages_ = 0;
   bool incomplete_ = true;
 };
 

@@ -51,6 +51,9 @@ class Service {
   Service(const Service&) = delete;
   Service& operator=(const Service&) = delete;
   virtual ~Service() = default;
+
+  // On the main thread, after a guest has joined or left.
+  virtual void guests_changed() {}
 };
 
 }  // namespace cotime::host

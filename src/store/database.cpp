@@ -5,6 +5,8 @@
 #include <sqlite3.h>
 #include <unistd.h>
 
+#include <mutex>
+
 #include "base/errors.h"
 #include "platform/mapping.h"
 
@@ -25,7 +27,6 @@ void flush_folder(const fs::path& folder) {
   }
 }
 
-// A new folder lasts through a power cut only once its parent is flushed.
 void create_folder(const fs::path& folder) {
   if (fs::exists(folder)) return;
   create_folder(folder.parent_path());
@@ -34,6 +35,13 @@ void create_folder(const fs::path& folder) {
 }
 
 }  // namespace
+
+// A second thread must not find the folder there, and use it, before the first has flushed its parent.
+void create_durable_folder(const fs::path& folder) {
+  static std::mutex mutex;
+  const std::scoped_lock lock{mutex};
+  create_folder(fs::absolute(folder));
+}
 
 bool DatabaseError::full() const { return code_ == SQLITE_FULL; }
 
@@ -77,7 +85,7 @@ void Statement::bind(int place, Blob blob) {
 
 Database::Database(const fs::path& file) : handle_(nullptr, sqlite3_close_v2) {
   const fs::path path = fs::absolute(file);
-  create_folder(path.parent_path());
+  create_durable_folder(path.parent_path());
   sqlite3* opened = nullptr;
   const int code =
       sqlite3_open_v2(path.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, nullptr);

@@ -25,6 +25,9 @@ class DatabaseError : public std::runtime_error {
   int code_;
 };
 
+// Unless it exists. A new folder lasts through a power cut only once its parent is flushed, which this does.
+void create_durable_folder(const std::filesystem::path& folder);
+
 struct Blob {
   std::string_view bytes;
 };

@@ -52,6 +52,18 @@ void AllowList::accept(const platform::Mapping& file) {
   add(file.inode());
 }
 
+template <class Region>
+bool AllowList::retire_if_outdated(const std::filesystem::path& path) {
+  // What readers of version 1 watch: the alarm.
+  constexpr std::size_t kFirstAlarmOffset = 136;
+  if (!std::filesystem::exists(path)) return false;
+  const platform::Mapping file = map_unchecked<Region>(path, Access::kWrite);
+  const RegionHeader& header = file.as<Region>().header;
+  if (header.magic != Region::kMagic || header.version != 1 || cover(file.inode())) return false;
+  if constexpr (std::is_same_v<Region, GuestRegion>) ++file.as<std::atomic<std::uint64_t>>(kFirstAlarmOffset);
+  return std::filesystem::remove(path);
+}
+
 bool AllowList::cover(ino_t inode) const {
   const auto& record = file_.as<Record>();
   return record.version.load() == kRegionVersion &&
@@ -77,6 +89,8 @@ bool AllowList::replace(ino_t before, ino_t after) {
 
 template void AllowList::create<RingRegion>(const std::filesystem::path&);
 template void AllowList::create<GuestRegion>(const std::filesystem::path&);
+template bool AllowList::retire_if_outdated<RingRegion>(const std::filesystem::path&);
+template bool AllowList::retire_if_outdated<GuestRegion>(const std::filesystem::path&);
 template void AllowList::accept<RingRegion>(const platform::Mapping&);
 template void AllowList::accept<GuestRegion>(const platform::Mapping&);
 

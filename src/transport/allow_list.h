@@ -24,6 +24,11 @@ class AllowList {
   template <class Region>
   void accept(const platform::Mapping& file);
 
+  // Voids and deletes the file if an earlier release made it, which then cannot be mistaken for a forgery by
+  // a guest. Only the owner of the folder may, since that release's daemon is then gone.
+  template <class Region>
+  bool retire_if_outdated(const std::filesystem::path& path);
+
   void forget(const platform::Mapping& file) { replace(file.inode(), 0); }
 
   [[nodiscard]] bool replaced() const { return file_.replaced(); }

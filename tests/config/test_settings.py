@@ -35,6 +35,13 @@ def test_a_bad_file_is_refused_with_its_line(tmp_path, program, line, cause):
     assert f"my.toml:2: {cause}" in refusal(tmp_path, program, "--config", "my.toml")
 
 
+@pytest.mark.parametrize("dots, cause", [(999, "limit of 4000 dots"), (62, 'unknown key "a"')])
+def test_keys_that_nest_across_lines_are_refused_and_do_not_overflow_the_stack(tmp_path, dots, cause):
+    key = "a." * dots + "a"
+    (tmp_path / "my.toml").write_text(f"{key} = [\n" + f"{{ {key} = [\n" * 120 + "]}" * 120 + "]\n")
+    assert cause in refusal(tmp_path, "host", "--config", "my.toml")
+
+
 @pytest.mark.parametrize("program, flag", [
     ("host", "--config"), ("host", "--regions"), ("host", "--state"),
     ("guest", "--config"), ("guest", "--clock"), ("guest", "--state"),

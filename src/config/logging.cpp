@@ -1,0 +1,50 @@
+#include "config/logging.h"
+
+#include <spdlog/async.h>
+#include <spdlog/sinks/base_sink.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+namespace cotime::config {
+namespace {
+
+constexpr std::size_t kQueuedLines = 1024;
+constexpr std::chrono::milliseconds kLastWait{200};  // Half of the outage that readers ride out.
+
+// Not through stdio, whose lock a blocked write would keep from exit().
+class StandardError final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    spdlog::memory_buf_t line;
+    formatter_->format(message, line);
+    [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, line.data(), line.size());
+  }
+  void flush_() override {}
+};
+
+}  // namespace
+
+Logging::Logging(const std::string& program) {
+  // The writer inherits this mask, and so leaves every signal to the program.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, &before);
+  writer_ = std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1);
+  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
+      program, std::make_shared<StandardError>(), writer_, spdlog::async_overflow_policy::overrun_oldest));
+}
+
+Logging::~Logging() {
+  spdlog::set_level(spdlog::level::off);
+  std::packaged_task<void()> drain{[writer = std::move(writer_)]() mutable { writer.reset(); }};
+  const auto drained = drain.get_future();
+  std::thread(std::move(drain)).detach();
+  drained.wait_for(kLastWait);
+}
+
+}  // namespace cotime::config

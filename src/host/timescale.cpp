@@ -1,0 +1,123 @@
+#include "host/timescale.h"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <fstream>
+#include <sstream>
+
+#include "platform/machine.h"
+#include "store/database.h"
+#include "transport/identity.h"
+
+namespace cotime::host {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::Access;
+using Stored = transport::Sealed<TimescaleRecord>;
+
+constexpr const char* kFile = "timescale";
+
+// A guest slews over a step of up to this much.
+constexpr double kLongestStepNs = 1e9;
+// The kernel's limit on the steering of CLOCK_BOOTTIME.
+constexpr double kWitnessPpm = 500;
+
+std::uint64_t drawn_id() {
+  std::uint64_t id = 0;
+  ::arc4random_buf(&id, sizeof id);
+  return id | 1U;
+}
+
+// A time namespace shifts the kernel's clocks, and so is as good as another boot.
+std::uint64_t boot_of(std::uint64_t host_id) {
+  std::ostringstream offsets;
+  offsets << std::ifstream{"/proc/self/timens_offsets"}.rdbuf();
+  return transport::identity_of(fmt::format("{}/{}/{}", platform::boot_id(), host_id, offsets.str()));
+}
+
+std::optional<TimescaleRecord> read_from(const fs::path& folder, std::uint64_t boot) try {
+  const auto record = platform::Mapping(folder / kFile, Access::kRead, sizeof(Stored)).as<Stored>().read();
+  return record && record->boot == boot ? record : std::nullopt;
+} catch (const std::runtime_error&) {
+  return std::nullopt;
+}
+
+platform::Mapping create_in(const fs::path& folder) {
+  fs::remove(folder / kFile);
+  platform::create_whole(folder / kFile, {}, sizeof(Stored), 0644);
+  return {folder / kFile, Access::kWrite, sizeof(Stored)};
+}
+
+// It needs no flush, since it is of no use after a reboot.
+bool write_to_disk(const fs::path& folder, const TimescaleRecord& record) try {
+  store::create_durable_folder(folder);
+  create_in(folder).as<Stored>().write(record);
+  return true;
+} catch (const std::runtime_error&) {
+  return false;  // The calibration store says what is wrong with the disk.
+}
+
+}  // namespace
+
+bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present, double steering_limit_ppm) {
+  if (earlier.boot != present.boot || earlier.choice != present.choice) return false;
+  const auto real = [](Nanos span) { return static_cast<double>(span.count()); };
+  const double advance = real(present.reference - earlier.reference);
+  const double least = real(present.before - earlier.after);
+  const double most = real(present.after - earlier.before);
+  const double allowance = kLongestStepNs + most * (steering_limit_ppm + kWitnessPpm) * 1e-6;
+  return advance >= least - allowance && advance <= most + allowance;
+}
+
+Timescale::Timescale(const Options& options, const Reference& reference, std::uint64_t host_id)
+    : options_(options),
+      reference_(reference),
+      record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})) {
+  auto earlier = read_from(options.regions, record_.boot);
+  if (!earlier) earlier = read_from(options.state, record_.boot);
+  if (earlier && continues(*earlier, record_, options.steering_limit_ppm)) {
+    record_.id = earlier->id;
+  } else {
+    // The raw clock begins with the boot, whose own id the kernel drew. So even the loss of both records
+    // changes no epoch on a host that has never served anything else.
+    record_.id = !earlier && !reference.steered() ? record_.boot : drawn_id();
+  }
+  keep();
+}
+
+TimescaleRecord Timescale::sighted(TimescaleRecord record) const {
+  if (!reference_.settable()) return record;
+  const Nanos before = Reference::read(CLOCK_BOOTTIME).time_since_epoch();
+  const HostTime reference = reference_.now();
+  if (ns(reference) < 0) return record;
+  record.before = before;
+  record.reference = reference;
+  record.after = Reference::read(CLOCK_BOOTTIME).time_since_epoch();
+  return record;
+}
+
+bool Timescale::update() {
+  const TimescaleRecord earlier = std::exchange(record_, sighted(record_));
+  const bool begins = !continues(earlier, record_, options_.steering_limit_ppm);
+  if (begins) record_.id = drawn_id();
+  keep();
+  return begins;
+}
+
+void Timescale::keep() {
+  try {
+    if (!in_folder_ || in_folder_->replaced()) in_folder_ = create_in(options_.regions);
+    in_folder_->as<Stored>().write(record_);
+  } catch (const std::runtime_error&) {
+    in_folder_.reset();  // The folder is gone or full, which the admission of guests reports.
+  }
+  if (writing_.valid() && writing_.wait_for(Nanos::zero()) == std::future_status::ready && !writing_.get())
+    id_on_disk_ = 0;
+  if (writing_.valid() || id_on_disk_ == record_.id) return;
+  id_on_disk_ = record_.id;
+  writing_ = std::async(std::launch::async, write_to_disk, options_.state, record_);
+}
+
+}  // namespace cotime::host

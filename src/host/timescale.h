@@ -1,0 +1,56 @@
+// The id of the timescale that the daemon serves, which its guests know as their epoch.
+//
+// Times compare only under one id. So it lasts as long as the boot and the choice of reference do, unless the
+// reference steps far, and each new one is drawn at random. The record of it is kept in the folder of regions
+// and in the state folder, since either may be deleted while the other stays.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <future>
+#include <optional>
+
+#include "base/time.h"
+#include "host/options.h"
+#include "host/reference.h"
+#include "platform/mapping.h"
+
+namespace cotime::host {
+
+struct TimescaleRecord {
+  std::uint64_t boot = 0;    // Of this host, with its time namespace.
+  std::uint64_t choice = 0;  // Of reference.
+  std::uint64_t id = 0;
+  // A reading of a reference that can be set, between two of CLOCK_BOOTTIME, which cannot. Otherwise all 0.
+  Nanos before{};
+  HostTime reference{};
+  Nanos after{};
+};
+
+// Whether times that were served under `earlier` compare with those at `present`.
+[[nodiscard]] bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present,
+                             double steering_limit_ppm);
+
+class Timescale {
+ public:
+  // Construct it only while owning the folder of regions.
+  Timescale(const Options& options, const Reference& reference, std::uint64_t host_id);
+
+  [[nodiscard]] std::uint64_t id() const { return record_.id; }
+
+  // Looks at the reference, and mends the record. True if a new timescale has begun.
+  bool update();
+
+ private:
+  [[nodiscard]] TimescaleRecord sighted(TimescaleRecord record) const;
+  void keep();
+
+  const Options& options_;
+  const Reference& reference_;
+  TimescaleRecord record_;
+  std::optional<platform::Mapping> in_folder_;
+  std::uint64_t id_on_disk_ = 0;
+  std::future<bool> writing_;  // To the disk, which may be slow.
+};
+
+}  // namespace cotime::host

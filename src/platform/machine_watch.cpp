@@ -1,0 +1,53 @@
+#include "platform/machine_watch.h"
+
+#include <ctime>
+
+#include "platform/mapping.h"
+
+namespace cotime::platform {
+namespace {
+
+Nanos read(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
+}
+
+// The two clocks differ by exactly the time spent suspended. The order of the reads decides which way the
+// time between them errs, so no threshold is needed.
+Nanos most_slept() {
+  const Nanos awake = read(CLOCK_MONOTONIC);
+  return read(CLOCK_BOOTTIME) - awake;
+}
+
+Nanos least_slept() {
+  const Nanos since_boot = read(CLOCK_BOOTTIME);
+  return since_boot - read(CLOCK_MONOTONIC);
+}
+
+}  // namespace
+
+void announce_suspend(const std::filesystem::path& notice) { create_whole(notice, {}, 0, 0644); }
+
+MachineWatch::MachineWatch(std::filesystem::path suspend_notice)
+    : suspend_notice_(std::move(suspend_notice)),
+      last_{.sources = clock_sources()},
+      most_slept_(most_slept()) {}
+
+MachineNews MachineWatch::look() {
+  const Nanos most = most_slept();
+  const bool slept = least_slept() > most_slept_;
+  most_slept_ = slept ? most_slept() : most;
+  std::error_code ignored;
+  if (slept) std::filesystem::remove(suspend_notice_, ignored);
+
+  MachineNews news{.sources = clock_sources(),
+                   .suspending = std::filesystem::exists(suspend_notice_, ignored)};
+  // A read can fail for want of a descriptor, which is no news.
+  if (news.sources.current.empty() || news.sources.available.empty()) news.sources = last_.sources;
+  news.source_changed = news.sources.current != last_.sources.current;
+  news.resumed = slept || (last_.suspending && !news.suspending);
+  return last_ = news;
+}
+
+}  // namespace cotime::platform

@@ -1,0 +1,35 @@
+// Watches for what the kernel does to its clocks and to the TSC without telling anybody: it changes its clock
+// source, withdraws the TSC, or suspends the machine.
+#pragma once
+
+#include <filesystem>
+
+#include "base/time.h"
+#include "platform/stable_counter.h"
+
+namespace cotime::platform {
+
+// The sleep hook's word that a suspend is about to begin. It is a file, so that it outlasts a restart.
+void announce_suspend(const std::filesystem::path& notice);
+
+struct MachineNews {
+  ClockSources sources;
+  bool source_changed = false;  // Since the last look.
+  bool suspending = false;      // A suspend has been announced, and is not over.
+  bool resumed = false;         // One has ended since the last look, announced or not.
+};
+
+class MachineWatch {
+ public:
+  explicit MachineWatch(std::filesystem::path suspend_notice);
+
+  // Reads two small files. Takes the notice away once the suspend has happened.
+  [[nodiscard]] MachineNews look();
+
+ private:
+  std::filesystem::path suspend_notice_;
+  MachineNews last_;
+  Nanos most_slept_;  // Since the boot, as of the last look.
+};
+
+}  // namespace cotime::platform

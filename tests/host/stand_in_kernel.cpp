@@ -1,0 +1,53 @@
+// Preloaded into the daemon or an agent, in place of a kernel that misbehaves. The machine itself is
+// untouched.
+//
+// The folder $STAND_IN_KERNEL holds current_clocksource and available_clocksource, which take the place of
+// those in /sys, and `shifts`: two 64-bit counts of nanoseconds, added to CLOCK_BOOTTIME and
+// CLOCK_MONOTONIC_RAW.
+#include <dlfcn.h>
+
+#include <atomic>
+#include <cstdio>
+#include <cstdlib>
+#include <ctime>
+#include <filesystem>
+#include <string_view>
+
+#include "platform/mapping.h"
+
+namespace {
+
+using cotime::platform::Mapping;
+
+struct Shifts {
+  std::atomic<std::int64_t> boottime;
+  std::atomic<std::int64_t> raw;
+};
+
+std::filesystem::path stand_in(const std::filesystem::path& name) {
+  return std::getenv("STAND_IN_KERNEL") / name;
+}
+
+// Never unmapped, since the programs read the time until the very end.
+const Mapping* const kShifts = new Mapping(stand_in("shifts"), cotime::platform::Access::kRead);
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's names are reserved.
+extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
+  static const auto real = reinterpret_cast<decltype(&clock_gettime)>(::dlsym(RTLD_NEXT, "clock_gettime"));
+  const int result = real(clock, time);
+  if (kShifts == nullptr || (clock != CLOCK_BOOTTIME && clock != CLOCK_MONOTONIC_RAW)) return result;
+  const Shifts& shifts = kShifts->as<Shifts>();
+  const std::int64_t shift = clock == CLOCK_BOOTTIME ? shifts.boottime : shifts.raw;
+  const auto split = std::lldiv(time->tv_sec * 1'000'000'000 + time->tv_nsec + shift, 1'000'000'000);
+  *time = {split.quot, split.rem};
+  return result;
+}
+
+extern "C" FILE* fopen64(const char* path, const char* mode) {
+  static const auto real = reinterpret_cast<decltype(&fopen64)>(::dlsym(RTLD_NEXT, "fopen64"));
+  if (!std::string_view{path}.ends_with("_clocksource")) return real(path, mode);
+  return real(stand_in(std::filesystem::path{path}.filename()).c_str(), mode);
+}
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)

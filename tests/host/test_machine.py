@@ -1,0 +1,170 @@
+"""What a kernel can do to its clocks, played by a preloaded stand-in; and the ids of timescales."""
+
+import ctypes
+import mmap
+import os
+import shutil
+import time
+
+import pytest
+from rig import PREFIX, run, wait_for
+
+SECOND = 1_000_000_000
+TAI = ("--reference", "tai", "--steering-limit-ppm", 1)
+
+
+def shared_words(file, count):
+    file.write_bytes(bytes(8 * count))
+    with file.open("r+b") as opened:
+        return (ctypes.c_int64 * count).from_buffer(mmap.mmap(opened.fileno(), 8 * count))
+
+
+class Kernel:
+    def __init__(self, folder):
+        self.folder = folder
+        self.shifts = shared_words(folder / "shifts", 2)
+        self.offer("tsc", "tsc hpet")
+        self.env = os.environ | {"LD_PRELOAD": str(PREFIX / "tests/stand-in-kernel.so"),
+                                 "STAND_IN_KERNEL": str(folder)}
+
+    def offer(self, current, available):
+        (self.folder / "available_clocksource").write_text(available + " \n")
+        (self.folder / "current_clocksource").write_text(current + "\n")
+
+
+@pytest.fixture
+def kernel(tmp_path):
+    return Kernel(tmp_path)
+
+
+def reading(plant):
+    return plant.in_guest("press", "now")
+
+
+def is_unbounded(plant):
+    now = reading(plant)
+    return now["status"] == "HOLDOVER" and now["error_ns"] is None
+
+
+def wait_until_synced(plant):
+    return wait_for(lambda: (now := reading(plant))["status"] == "SYNCED" and now, 10, "SYNCED")
+
+
+def stays_unbounded(plant):
+    until = time.monotonic() + 0.7
+    while time.monotonic() < until:
+        assert is_unbounded(plant)
+    return True
+
+
+@pytest.mark.parametrize("trouble", ["suspend", "raw stood still", "another source"])
+def test_readers_are_told_of_trouble_with_the_hosts_clocks_and_recover(plant, kernel, trouble):
+    plant.start_daemon(env=kernel.env)
+    plant.boot("press")
+    before = reading(plant)
+    if trouble == "suspend":
+        kernel.shifts[0] += 12 * SECOND
+    elif trouble == "raw stood still":
+        kernel.shifts[1] -= 5_000
+    else:
+        kernel.offer("hpet", "tsc hpet")
+    wait_for(lambda: reading(plant)["disruptions"] > before["disruptions"], 2, "disruption")
+    assert wait_until_synced(plant)["epoch"] == before["epoch"]
+
+
+def test_nothing_is_served_once_the_kernel_has_withdrawn_the_tsc(plant, kernel):
+    plant.start_daemon(env=kernel.env)
+    plant.boot("press")
+    kernel.offer("hpet", "hpet")
+    wait_for(lambda: is_unbounded(plant), 2, "unbounded readings")
+    assert stays_unbounded(plant)
+    assert plant.in_guest("press", "status")["daemon"]["reference"] == "tsc_withdrawn"
+
+
+def test_a_daemon_that_finds_the_tsc_withdrawn_tells_readers_before_it_gives_up(plant, kernel):
+    plant.start_daemon()
+    plant.boot("press")
+    plant.kill(plant.daemon)
+    kernel.offer("hpet", "hpet")
+    plant.start_daemon(env=kernel.env)
+    assert plant.daemon.wait(10) == 3
+    assert is_unbounded(plant)
+
+
+def sleep_hook(plant, stage):
+    run(PREFIX / "bin/cotime-host", "--regions", plant.regions, "--sleep-hook", stage, timeout=10)
+
+
+@pytest.mark.parametrize("ends_by", ["the hook", "the suspend"])
+def test_the_sleep_hook_keeps_guests_unbounded_until_the_suspend_is_over(plant, kernel, ends_by):
+    plant.start_daemon(env=kernel.env)
+    plant.boot("press")
+    sleep_hook(plant, "pre")
+    assert stays_unbounded(plant)
+    if ends_by == "the hook":
+        sleep_hook(plant, "post")
+    else:
+        kernel.shifts[0] += 12 * SECOND
+    wait_until_synced(plant)
+
+
+def test_the_sleep_hook_needs_no_daemon_and_outlasts_its_start(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    plant.kill(plant.daemon)
+    sleep_hook(plant, "pre")
+    plant.start_daemon()
+    assert stays_unbounded(plant)
+
+
+class Epochs:
+    """Runs daemons on a `tai` reference that is the raw clock plus an offset."""
+
+    def __init__(self, plant):
+        self.plant = plant
+        self.offset = shared_words(plant.folder / "offset", 1)
+        self.offset[0] = 1000 * SECOND
+        self.env = os.environ | {"LD_PRELOAD": str(PREFIX / "tests/steppable-tai.so"),
+                                 "TAI_OFFSET": str(plant.folder / "offset")}
+        self.guests = 0
+
+    def now(self):
+        """As a guest that boots now finds it."""
+        self.guests += 1
+        name = f"guest{self.guests}"
+        self.plant.boot(name)
+        self.plant.kill(self.plant.agents[name])
+        return self.plant.in_guest(name, "now")["epoch"]
+
+    def of_run(self, *flags):
+        self.plant.start_daemon("off", *flags, env=self.env)
+        epoch = self.now()
+        self.plant.kill(self.plant.daemon)
+        return epoch
+
+
+def test_an_epoch_id_is_never_used_twice(plant):
+    epochs = Epochs(plant)
+    seen = [epochs.of_run(), epochs.of_run(*TAI), epochs.of_run(), epochs.of_run(*TAI)]
+    epochs.offset[0] -= 37 * SECOND
+    seen.append(epochs.of_run(*TAI))
+    assert len(set(seen)) == 5
+
+
+def test_an_epoch_outlasts_a_restart_and_the_loss_of_either_folder(plant):
+    epochs = Epochs(plant)
+    first = epochs.of_run(*TAI)
+    for lost in [plant.folder / "host", plant.regions]:
+        shutil.rmtree(lost)
+        assert epochs.of_run(*TAI) == first
+
+
+def test_a_reference_that_is_set_far_back_begins_a_new_epoch(plant):
+    epochs = Epochs(plant)
+    plant.start_daemon("off", *TAI, env=epochs.env)
+    plant.boot("press")
+    before = reading(plant)
+    epochs.offset[0] -= 37 * SECOND
+    wait_for(lambda: plant.in_guest("press", "status")["needs_new_epoch"], 5, "wait for consent")
+    assert plant.in_guest("press", "new-epoch")["started"]
+    assert wait_until_synced(plant)["epoch"] == epochs.now() != before["epoch"]
