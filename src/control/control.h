@@ -32,6 +32,9 @@ class Server {
   Server& operator=(const Server&) = delete;
   ~Server();
 
+  // Listens afresh if the socket has been deleted or replaced, and says so. Only while owning the clock page.
+  bool mend();
+
   // From any thread, at any time. A later handler replaces an earlier one.
   void add(const std::string& command, Handler handler, Allow allow = Allow::kOwner);
 

@@ -3,11 +3,13 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <condition_variable>
 #include <future>
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 #include <thread>
 
 #include "control/control.h"
@@ -31,6 +33,11 @@ bool is_owner(int socket) {
          (peer.uid == 0 || peer.uid == ::geteuid());
 }
 
+ino_t inode_of(const fs::path& path) {
+  struct stat facts{};
+  return ::lstat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
+}
+
 json read_request(Protocol::iostream& stream) {
   std::array<char, kMaxRequestBytes + 1> line{};
   stream.expires_after(kPatience);
@@ -47,30 +54,36 @@ json read_request(Protocol::iostream& stream) {
 
 class Server::State {
  public:
-  explicit State(fs::path path) : path_(std::move(path)) {
-    // Bound under a short name and then moved, so the socket appears listening and with its mode set.
-    const ShortName folder{fs::absolute(path_).parent_path()};
-    const std::string draft = folder.str() + "/.sock-" + std::to_string(::gettid());
-    fs::remove(draft);
-    try {
-      acceptor_ = Protocol::acceptor{io_, Protocol::endpoint{draft}};
-    } catch (const boost::system::system_error& error) {
-      throw std::runtime_error("cannot listen at " + path_.string() + ": " + error.code().message());
-    }
-    fs::permissions(draft, static_cast<fs::perms>(0666));
-    fs::rename(draft, path_);
-    listener_ = std::jthread([this](const std::stop_token& stop) { listen(stop); });
-  }
+  explicit State(fs::path path) : path_(std::move(path)) { open(); }
 
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
   ~State() {
-    ::unlink(path_.c_str());
-    listener_.request_stop();
-    ::shutdown(acceptor_.native_handle(), SHUT_RDWR);
-    listener_.join();
+    if (in_place()) ::unlink(path_.c_str());
+    stop_listening();
     for (const Connection& connection : connections_) ::shutdown(connection.socket, SHUT_RD);
+  }
+
+  // A bound socket keeps its inode in use, so no other file can have the same number.
+  [[nodiscard]] bool in_place() const { return inode_of(path_) == inode_; }
+
+  void open() {
+    // Bound under a short name and then moved, so the socket appears listening and with its mode set.
+    const ShortName folder{fs::absolute(path_).parent_path()};
+    const std::string draft = folder.str() + "/.sock-" + std::to_string(::gettid());
+    fs::remove(draft);
+    stop_listening();
+    try {
+      acceptor_ = Protocol::acceptor{io_, Protocol::endpoint{draft}};
+    } catch (const boost::system::system_error& error) {
+      inode_.reset();
+      throw std::runtime_error("cannot listen at " + path_.string() + ": " + error.code().message());
+    }
+    fs::permissions(draft, static_cast<fs::perms>(0666));
+    inode_ = inode_of(draft);
+    fs::rename(draft, path_);
+    listener_ = std::jthread([this](const std::stop_token& stop) { listen(stop); });
   }
 
   void add(const std::string& name, Handler handler, Allow allow) {
@@ -97,8 +110,29 @@ class Server::State {
     Protocol::iostream stream;
     int socket = -1;
     bool owner = false;
+    std::atomic<bool> has_asked = false;
+    bool evicted = false;
     std::future<void> served;  // Last, so that it is waited for first.
   };
+
+  void stop_listening() {
+    if (!listener_.joinable()) return;
+    listener_.request_stop();
+    ::shutdown(acceptor_.native_handle(), SHUT_RDWR);
+    listener_.join();
+  }
+
+  // The client that has been silent the longest makes way. False if all are being answered.
+  bool make_room(bool owner) {
+    const auto counts = [owner](const Connection& other) { return other.owner == owner && !other.evicted; };
+    if (std::ranges::count_if(connections_, counts) < kMaxConnections) return true;
+    const auto idle = std::ranges::find_if(
+        connections_, [&](const Connection& other) { return counts(other) && !other.has_asked; });
+    if (idle == connections_.end()) return false;
+    idle->evicted = true;
+    ::shutdown(idle->socket, SHUT_RD);
+    return true;
+  }
 
   void listen(const std::stop_token& stop) {
     while (!stop.stop_requested()) {
@@ -118,7 +152,7 @@ class Server::State {
     });
     const int descriptor = socket.native_handle();
     const bool owner = is_owner(descriptor);
-    if (std::ranges::count(connections_, owner, &Connection::owner) >= kMaxConnections) return;
+    if (!make_room(owner)) return;
     Connection& connection = connections_.emplace_back();
     connection.stream.socket() = std::move(socket);
     connection.socket = descriptor;
@@ -129,7 +163,9 @@ class Server::State {
   void serve(Connection& connection) {
     json reply;
     try {
-      reply = {{"result", run(read_request(connection.stream), connection.owner)}};
+      const json request = read_request(connection.stream);
+      connection.has_asked = true;
+      reply = {{"result", run(request, connection.owner)}};
     } catch (const std::exception& error) {
       reply = {{"error", error.what()}, {"bad_input", dynamic_cast<const BadInput*>(&error) != nullptr}};
     }
@@ -161,6 +197,7 @@ class Server::State {
   }
 
   fs::path path_;
+  std::optional<ino_t> inode_;
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::mutex mutex_;  // Guards the commands.
   std::condition_variable changed_;
@@ -177,6 +214,12 @@ Server::~Server() = default;
 
 void Server::add(const std::string& command, Handler handler, Allow allow) {
   state_->add(command, std::move(handler), allow);
+}
+
+bool Server::mend() {
+  if (state_->in_place()) return false;
+  state_->open();
+  return true;
 }
 
 void Server::remove(const std::string& command) { state_->remove(command); }

@@ -8,12 +8,14 @@
 #include "guest/calibration_keeper.h"
 #include "guest/capture.h"
 #include "guest/chrony_feed.h"
+#include "guest/counter_watch.h"
 #include "guest/devices.h"
 #include "guest/event_log.h"
 #include "guest/link.h"
 #include "guest/service.h"
 #include "guest/status_service.h"
 #include "guest/timing_loop.h"
+#include "platform/lost_pages.h"
 #include "platform/machine.h"
 #include "platform/process.h"
 #include "platform/stable_counter.h"
@@ -21,8 +23,13 @@
 namespace cotime::guest {
 namespace {
 
-constexpr Nanos kTickPeriod = std::chrono::milliseconds{100};
-constexpr int kLooksInSilentTick = 10;
+using namespace std::chrono_literals;
+using nlohmann::json;
+
+constexpr Nanos kGlance = 10ms;
+
+// Half of what the timing thread can queue.
+constexpr int kRoundsPerTick = 128;
 
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
@@ -33,13 +40,6 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
   return services;
 }
 
-Link connect(Options& options) {
-  if (!options.regions.empty()) return Link::in_folder(options.regions, options.name);
-  const Devices devices = claim_devices();
-  if (options.vmclock.empty()) options.vmclock = devices.vmclock;
-  return Link::of_devices(devices);
-}
-
 // Readers open these by themselves, from other working folders.
 clock::Sources sources_of(const Options& options, const Link& link) {
   const auto absolute = [](const std::filesystem::path& path) {
@@ -48,80 +48,171 @@ clock::Sources sources_of(const Options& options, const Link& link) {
   return {absolute(options.counter), absolute(options.vmclock), absolute(link.region_mapping()->path())};
 }
 
-// Only files can be replaced; a VM keeps its devices.
-void follow_replacement(const Options& options, Handoff<Link>& links, std::string& trouble) {
-  const auto link = links.latest();
-  if (options.regions.empty() || !link->replaced()) return;
-  try {
-    links.publish(std::make_shared<const Link>(Link::in_folder(options.regions, options.name, link.get())));
-    trouble.clear();
-    spdlog::info("the regions were replaced; now using the new ones");
-  } catch (const std::exception& error) {
-    if (std::exchange(trouble, error.what()) != error.what()) spdlog::error("{}", trouble);
+// The first report that is `wanted`, if one comes within a second and a half.
+template <class Wanted>
+std::optional<records::GuestReport> await_report(TimingLoop& loop, Wanted wanted) {
+  for (Nanos waited{}; waited < 1500ms; waited += kGlance) {
+    if (const records::GuestReport report = loop.report(); wanted(report)) return report;
+    platform::sleep_for(kGlance);
   }
+  return std::nullopt;
 }
 
-nlohmann::json start_new_epoch(TimingLoop& loop) {
+json start_new_epoch(TimingLoop& loop) {
   const records::GuestReport before = loop.report();
   if (before.sync.needs_new_epoch == 0) return {{"started", false}, {"epoch", before.epoch}};
   loop.start_new_epoch();
-  constexpr int kPolls = 150;
-  for (int poll = 0; poll < kPolls; ++poll) {
-    platform::sleep_for(std::chrono::milliseconds{10});
-    if (const auto now = loop.report(); now.epoch != before.epoch)
-      return {{"started", true}, {"epoch", now.epoch}};
-  }
-  throw std::runtime_error("the daemon does not answer; the new epoch starts when it does");
+  const auto after = await_report(loop, [&](const auto& report) { return report.epoch != before.epoch; });
+  if (!after) throw std::runtime_error("the daemon does not answer; the new epoch starts when it does");
+  return {{"started", true}, {"epoch", after->epoch}};
 }
+
+json prepare_for_suspend(TimingLoop& loop, const platform::Doorbell& doorbell) {
+  doorbell.ring();
+  if (!await_report(loop, [](const auto& report) {
+        return !is_vouched(report.vouching.pauses) && report.error == kUnbounded;
+      }))
+    throw std::runtime_error("the clock still has a bound");
+  return nullptr;
+}
+
+// The agent's main thread. A member is declared after all that it uses.
+class Agent {
+ public:
+  explicit Agent(Options options)
+      : options_(std::move(options)),
+        faults_(platform::load_fault_points(options_.fault_module, options_.fault_argument)),
+        devices_(options_.regions.empty() ? await_devices() : Devices{}),
+        links_(connect()),
+        writer_(options_.clock, sources_of(options_, *links_.latest()), faults_),
+        loop_(options_, links_, writer_, faults_),
+        counter_watch_(options_),
+        timing_(start_timing()),  // The clock is kept first: after a restart, its bound is growing.
+        control_(options_.clock),
+        context_{.options = options_,
+                 .control = control_,
+                 .region = [this] { return links_.latest()->region_mapping(); },
+                 .report = [this] { return loop_.report(); },
+                 .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
+                 .wake = [this] { doorbell_.ring(); }},
+        services_(start_services(context_)) {
+    control_.add("new-epoch", [this](const json&) { return start_new_epoch(loop_); });
+    control_.add("suspend", [this](const json&) { return prepare_for_suspend(loop_, doorbell_); });
+  }
+
+  void run(const platform::StopSignal& stop, const std::function<void()>& feed_watchdog) {
+    spdlog::info("publishing the clock at {}", options_.clock.string());
+    platform::notify_supervisor("READY=1");
+    for (std::uint64_t rounds = 0; !stop.wait(period(), doorbell_.descriptor());) {
+      doorbell_.silence();
+      mend_files();
+      watch_counter();
+      loop_.supervise();
+      loop_.drain_rounds([this](const RoundRecord& round) {
+        for (const auto& service : services_) service->on_round(round);
+      });
+      for (const auto& service : services_) service->tick();
+      const records::GuestReport report = loop_.report();
+      if (report.sync.needs_new_epoch != 0 && host_consents()) loop_.start_new_epoch();
+      if (report.rounds != rounds) feed_watchdog();
+      rounds = report.rounds;
+    }
+  }
+
+ private:
+  std::shared_ptr<const Link> connect(const Link* before = nullptr) {
+    if (!options_.regions.empty())
+      return std::make_shared<const Link>(Link::in_folder(options_.regions, options_.name, before));
+    Devices devices = before == nullptr ? devices_ : claim_devices();
+    if (before == nullptr && options_.vmclock.empty()) options_.vmclock = devices.vmclock;
+    auto link = std::make_shared<const Link>(Link::of_devices(devices));
+    devices_ = std::move(devices);
+    return link;
+  }
+
+  std::jthread start_timing() {
+    watch_counter();
+    return std::jthread([this](const std::stop_token& stop) { loop_.run(stop); });
+  }
+
+  void watch_counter() {
+    const auto link = links_.latest();
+    loop_.set_own_counter(counter_watch_.look(link->plugged_in() ? &link->region().notice : nullptr));
+  }
+
+  bool host_consents() {
+    const transport::RegionHeader& header = links_.latest()->region().header;
+    return header.timescale != 0 && header.consented_timescale == header.timescale;
+  }
+
+  // Each is tried whatever became of the other, and again at the next tick.
+  void mend_files() {
+    attempt(link_trouble_, [this] { follow_regions(); });
+    attempt(page_trouble_, [this] {
+      if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
+    });
+  }
+
+  template <class Work>
+  static void attempt(std::string& trouble, Work work) {
+    try {
+      work();
+      trouble.clear();
+    } catch (const std::exception& error) {
+      if (trouble != error.what()) spdlog::error("{}", error.what());
+      trouble = error.what();
+    }
+  }
+
+  void follow_regions() {
+    const auto link = links_.latest();
+    const bool in_vm = options_.regions.empty();
+    if (link->replaced() || (in_vm && (!link->plugged_in() || devices_changed(devices_)))) {
+      links_.publish(connect(link.get()));
+      spdlog::info("the regions were replaced; now using the new ones");
+    } else if (const std::uint64_t lost = platform::lost_pages(); lost != lost_pages_) {
+      lost_pages_ = lost;
+      link->restore();
+    }
+  }
+
+  Nanos period() {
+    const records::GuestReport report = loop_.report();
+    Nanos period =
+        std::min(platform::supervisor_period().value_or(kIdlePeriod), report.period * kRoundsPerTick);
+    for (const auto& service : services_) period = std::min(period, service->period());
+    // A daemon that has fallen silent may come back with new regions, and the bound grows until they are
+    // found. Looking at this pace lengthens the outage by an eighth at most.
+    if (!options_.regions.empty() && report.since_last_sample > 2 * report.period)
+      period = std::min(period, report.since_last_sample / 8);
+    return std::max(period, kGlance);
+  }
+
+  Options options_;
+  platform::FaultPoints& faults_;
+  Devices devices_;
+  Handoff<Link> links_;
+  clock::Writer writer_;
+  TimingLoop loop_;
+  CounterWatch counter_watch_;
+  std::jthread timing_;
+  platform::Doorbell doorbell_;
+  control::Server control_;
+  ServiceContext context_;
+  std::vector<std::unique_ptr<Service>> services_;
+  std::string link_trouble_;
+  std::string page_trouble_;
+  std::uint64_t lost_pages_ = 0;
+};
 
 }  // namespace
 
-void run_agent(Options options) {
+void run_agent(Options options, const std::function<void()>& feed_watchdog) {
   const platform::StopSignal stop;
+  platform::survive_lost_pages();
   platform::require_stable_counter();
   if (options.identity.empty()) options.identity = platform::machine_id();
-  auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
-  Handoff<Link> links(std::make_shared<const Link>(connect(options)));
-  clock::Writer writer(options.clock, sources_of(options, *links.latest()), faults);
-
-  // The clock is kept first: after a restart, its bound is growing.
-  TimingLoop loop(options, links, writer, faults);
-  const std::jthread timing([&loop](const std::stop_token& token) { loop.run(token); });
-
-  control::Server control(options.clock);
-  control.add("new-epoch", [&loop](const nlohmann::json&) { return start_new_epoch(loop); });
-  const ServiceContext context{.options = options,
-                               .control = control,
-                               .region = [&links] { return links.latest()->region_mapping(); },
-                               .report = [&loop] { return loop.report(); },
-                               .adopt = [&loop](const Calibration& calibration) { loop.adopt(calibration); }};
-  const auto services = start_services(context);
-  spdlog::info("publishing the clock at {}", options.clock.string());
-  platform::notify_supervisor("READY=1");
-
-  std::string trouble;
-  bool answered = true;
-  // A daemon that has fallen silent may come back with new regions, and the bound grows until they are found.
-  const auto wait_for_tick = [&] {
-    const int looks = answered || options.regions.empty() ? 1 : kLooksInSilentTick;
-    for (int look = 0; look < looks; ++look) {
-      if (stop.wait(kTickPeriod / looks)) return false;
-      follow_replacement(options, links, trouble);
-    }
-    return true;
-  };
-  // The supervisor hears from an agent for as long as its rounds are on time.
-  const auto ticks_per_round = options.sync.period / kTickPeriod + 1;
-  for (std::int64_t idle_ticks = 0; wait_for_tick(); ++idle_ticks) {
-    loop.supervise();
-    loop.drain_rounds([&](const RoundRecord& round) {
-      idle_ticks = 0;
-      answered = round.report.since_last_sample < kTickPeriod / 2;
-      for (const auto& service : services) service->on_round(round);
-    });
-    for (const auto& service : services) service->tick();
-    if (idle_ticks <= ticks_per_round) platform::notify_supervisor("WATCHDOG=1");
-  }
+  Agent(std::move(options)).run(stop, feed_watchdog);
 }
 
 }  // namespace cotime::guest

@@ -1,5 +1,6 @@
 #include "guest/link.h"
 
+#include "base/errors.h"
 #include "platform/owner_lock.h"
 #include "transport/allow_list.h"
 #include "transport/regions.h"
@@ -30,6 +31,7 @@ Link Link::in_folder(const std::filesystem::path& folder, const std::string& nam
   transport::AllowList allow_list(folder);
   allow_list.create<RingRegion>(ring);
   allow_list.create<GuestRegion>(region);
+  if (transport::region_offset(region) != 0) throw BadInput(region.string() + " is a VM's pmem device");
   Link link(ring, region);
   allow_list.accept<GuestRegion>(*link.region_);
   allow_list.accept<RingRegion>(*link.ring_);

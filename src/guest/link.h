@@ -37,6 +37,12 @@ class Link {
     return (ring_ != nullptr && ring_->replaced()) || region_->replaced();
   }
 
+  // After a file was cut short and has grown again.
+  void restore() const {
+    if (ring_ != nullptr) ring_->restore();
+    region_->restore();
+  }
+
  private:
   Link(const std::filesystem::path& ring, const std::filesystem::path& region);
 

@@ -4,6 +4,9 @@
 #include "config/command_line.h"
 #include "config/logging.h"
 #include "guest/agent.h"
+#include "guest/counter_watch.h"
+#include "guest/watchdog.h"
+#include "platform/process.h"
 
 namespace cotime::guest {
 namespace {
@@ -103,14 +106,25 @@ int run(int argc, const char* const* argv) {
   CLI::App app("Keeps this guest's clock within 1 us of its host's, and publishes it.", "cotime-guest");
   Options options;
   declare(app, options);
+  std::string sleep_hook;
+  config::add_sleep_hook(app, sleep_hook);
   if (!config::parse_settings(app, argc, argv)) return kExitFine;
   if (options.regions.empty() != options.name.empty()) {
     throw BadInput("--regions and --name go together; in a VM, give neither");
   }
   if (options.sync.oscillator == sync::OscillatorSetting::kAuto && states_envelope(app))
     options.sync.oscillator = sync::OscillatorSetting::kOwn;
+  if (sleep_hook == "pre") before_suspend(options);
+  if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options));
+  if (!sleep_hook.empty()) return kExitFine;
+  // It forks, so it comes before any thread.
+  std::optional<Watchdog> watchdog;
+  if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::milliseconds{500});
   const config::Logging logging("cotime-guest");
-  run_agent(options);
+  run_agent(options, [&watchdog] {
+    if (watchdog) watchdog->feed();
+    platform::notify_supervisor("WATCHDOG=1");
+  });
   return kExitFine;
 }
 

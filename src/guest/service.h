@@ -52,7 +52,12 @@ struct ServiceContext {
   std::function<records::GuestReport()> report;
   // Hands a stored calibration to the timing thread.
   std::function<void(const Calibration&)> adopt;
+  // Brings the next tick forward to now.
+  std::function<void()> wake = [] {};
 };
+
+// A wake-up costs as much as a round, so an idle agent has few. A lost file is still found within a second.
+constexpr Nanos kIdlePeriod = std::chrono::milliseconds{900};
 
 class Service {
  public:
@@ -61,10 +66,12 @@ class Service {
   Service& operator=(const Service&) = delete;
   virtual ~Service() = default;
 
-  // Both run on one thread that all services share, ten times a second: on_round for each new round, then
-  // tick. Work that may wait for a disk belongs on a service's own thread.
+  // All three run on one thread that the services share: on_round for each new round, then tick, then period.
+  // Work that may wait for a disk belongs on a service's own thread.
   virtual void on_round(const RoundRecord& /*round*/) {}
   virtual void tick() {}
+  // The longest that it can now wait for its next tick. Ticks may come sooner.
+  [[nodiscard]] virtual Nanos period() { return kIdlePeriod; }
 };
 
 }  // namespace cotime::guest

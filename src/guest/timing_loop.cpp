@@ -43,7 +43,6 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   statistics_.report().period = options.sync.period;
   statistics_.report().has_vmclock = options.vmclock.empty() ? 0 : 1;
   report_.write(statistics_.report());
-  set_own_counter({.pauses_are_marked = true, .oscillator = options.sync.oscillator});
   machine_.synchronizer().resume(writer.current());
 }
 

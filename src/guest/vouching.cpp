@@ -14,6 +14,7 @@ bool on_hosts_tsc(const OwnCounter& own, const HostInfo& host) {
 
 PauseVouching for_pauses(const OwnCounter& own, const Launch& launch, const HostInfo& host) {
   if (own.unsound != 0) return PauseVouching::kCounterUnsound;
+  if (own.suspending != 0) return PauseVouching::kSuspending;
   if (on_hosts_tsc(own, host)) return PauseVouching::kProcess;
   if (launch.pauses_are_marked == 1) return PauseVouching::kLaunch;
   if (own.pauses_are_marked) return PauseVouching::kOperator;

@@ -19,8 +19,9 @@ namespace cotime::guest {
 struct OwnCounter {
   bool pauses_are_marked = false;  // As the operator declares.
   sync::OscillatorSetting oscillator = sync::OscillatorSetting::kAuto;
-  std::uint64_t boot_id = 0;  // As in HostInfo, if the agent is a process that reads the bare TSC; else 0.
-  std::uint64_t unsound = 0;  // 1 once its kernel has withdrawn the TSC.
+  std::uint64_t boot_id = 0;     // As in HostInfo, if the agent is a process that reads the bare TSC; else 0.
+  std::uint64_t unsound = 0;     // 1 once its kernel has withdrawn the TSC.
+  std::uint64_t suspending = 0;  // 1 from the sleep hook's word until the resume has been marked.
 };
 
 struct Vouched {

@@ -6,15 +6,14 @@
 
 #include "base/handoff.h"
 #include "host/calibration_replica.h"
+#include "host/lookout.h"
 #include "host/metrics.h"
 #include "host/region_folder.h"
 #include "host/service.h"
 #include "host/sleep_hook.h"
-#include "host/timescale.h"
 #include "host/timing_loop.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
-#include "platform/machine_watch.h"
 #include "platform/process.h"
 #include "platform/stable_counter.h"
 #include "rounds/timetable.h"
@@ -28,13 +27,6 @@ using records::ReferenceState;
 constexpr Nanos kTickPeriod = std::chrono::milliseconds{250};
 // After trouble, nothing is served until this thread has looked twice.
 constexpr Nanos kTroubledTickPeriod = std::chrono::milliseconds{50};
-
-void move_to_timescale(transport::GuestRegion& region, std::uint64_t timescale) {
-  const std::uint64_t before = region.header.timescale.load();
-  if (before == timescale) return;
-  if (before != 0) region.notice.raise_alarm();
-  region.header.timescale = timescale;
-}
 
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
@@ -52,7 +44,7 @@ void announce(const Roster& roster, records::HostInfo info) {
     info.port = member.port;
     info.phase = rounds::phase_of(member.port);
     transport::restore_header<transport::GuestRegion>(member.region().header);
-    move_to_timescale(member.region(), info.timescale);
+    member.region().header.timescale.store(info.timescale, std::memory_order_relaxed);
     member.region().host.write(info);
   }
 }
@@ -101,40 +93,6 @@ class Admissions {
   std::string trouble_;
 };
 
-// What can go wrong with the reference that the timing thread cannot see, or cannot name.
-class Lookout {
- public:
-  Lookout(const Options& options, Reference& reference, std::uint64_t host_id)
-      : reference_(reference),
-        machine_(suspend_notice(options.regions)),
-        timescale_(options, reference, host_id) {}
-
-  void look(records::HostInfo& info) {
-    const platform::MachineNews news = machine_.look();
-    const bool new_timescale = timescale_.update();
-    if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");
-    Reference::Findings& findings = reference_.findings();
-    if (const ReferenceState trouble = trouble_in(news, new_timescale); trouble != ReferenceState::kFine) {
-      findings.last_trouble = trouble;
-      ++findings.troubles;
-    }
-    findings.timescale = info.timescale = timescale_.id();
-    info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
-  }
-
- private:
-  static ReferenceState trouble_in(const platform::MachineNews& news, bool new_timescale) {
-    if (news.sources.tsc_withdrawn()) return ReferenceState::kTscWithdrawn;
-    if (news.suspending || news.resumed) return ReferenceState::kSuspended;
-    if (news.source_changed) return ReferenceState::kSourceChanged;
-    return new_timescale ? ReferenceState::kStepped : ReferenceState::kFine;
-  }
-
-  Reference& reference_;
-  platform::MachineWatch machine_;
-  Timescale timescale_;
-};
-
 std::vector<GuestView> views_of(const Roster& roster) {
   std::vector<GuestView> views;
   views.reserve(roster.members.size());
@@ -147,7 +105,7 @@ std::vector<GuestView> views_of(const Roster& roster) {
 void run_daemon(const Options& options) {
   const platform::StopSignal stop;
   platform::survive_lost_pages();
-  if (platform::clock_sources().tsc_withdrawn()) alarm_all(options.regions);
+  if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
   platform::require_stable_counter();
   if (options.cpu >= 0) platform::require_cpu(options.cpu);
   Reference reference(options.reference);
@@ -160,7 +118,7 @@ void run_daemon(const Options& options) {
       .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
       .boot_id = transport::identity_of(platform::boot_id())};
   Lookout lookout(options, reference, info.host_id);
-  lookout.look(info);
+  lookout.look(info, folder.roster());
 
   // Time is served first: after a crash, the guests' bounds are growing.
   TimingLoop loop(options, reference, rosters, faults);
@@ -184,10 +142,10 @@ void run_daemon(const Options& options) {
     if (admissions.update()) {
       for (const auto& service : services) service->guests_changed();
     }
-    lookout.look(info);
     const ReferenceState state = loop.report().reference;
     if (info.reference != state) log_reference(state);
     info.reference = state;
+    lookout.look(info, *rosters.latest());
     ++info.serial;
     announce(*rosters.latest(), info);
     ++reference.findings().looks;

@@ -4,25 +4,29 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "records/marking.h"
 
 namespace cotime::host {
 namespace {
 
-// The kernel's FD_TO_CLOCKID, which no header exports.
-clockid_t clock_of(const platform::Descriptor& device) {
-  return static_cast<clockid_t>((~static_cast<unsigned>(device.get()) << 3U) | 3U);
+std::int64_t code_of_device(const std::filesystem::path& device) {
+  constexpr std::string_view kPrefix = "/dev/ptp";
+  const std::string path = std::filesystem::canonical(device);
+  if (!path.starts_with(kPrefix)) return records::Notice::kUnknownReference;
+  return records::Notice::kPtpDevice + std::strtol(path.substr(kPrefix.size()).c_str(), nullptr, 10);
 }
 
 }  // namespace
 
 Reference::Reference(const std::string& choice) {
   if (choice == "monotonic") {
-    clock_ = CLOCK_MONOTONIC;
+    code_ = clock_ = CLOCK_MONOTONIC;
   } else if (choice == "tai") {
-    clock_ = CLOCK_TAI;
+    code_ = clock_ = CLOCK_TAI;
   } else if (choice.starts_with('/') && std::filesystem::is_character_file(choice)) {
     device_ = platform::Descriptor::open(choice, O_RDONLY);
-    clock_ = clock_of(device_);
+    clock_ = records::clock_of_descriptor(device_.get());
+    code_ = code_of_device(choice);
     if (ns(now()) < 0) throw BadInput(fmt::format("the reference {} is not a PTP clock", choice));
   } else if (choice != "raw") {
     throw BadInput(fmt::format(

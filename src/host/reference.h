@@ -23,6 +23,9 @@ class Reference {
 
   [[nodiscard]] bool settable() const { return steered() && clock_ != CLOCK_MONOTONIC; }
 
+  // As records::Notice::reference.
+  [[nodiscard]] std::int64_t code() const { return code_; }
+
   // What the main thread finds out, for the timing thread, which may not make the system calls for it.
   struct Findings {
     std::atomic<std::uint64_t> timescale = 0;
@@ -45,6 +48,7 @@ class Reference {
  private:
   platform::Descriptor device_;
   clockid_t clock_ = CLOCK_MONOTONIC_RAW;
+  std::int64_t code_ = CLOCK_MONOTONIC_RAW;
   Findings findings_;
 };
 

@@ -9,10 +9,10 @@ namespace cotime::host {
   return regions / "suspending";
 }
 
-// Voids the bound of every guest in the folder. It needs no daemon.
-void alarm_all(const std::filesystem::path& regions);
+// Leaves every guest in the folder unbounded, until a daemon finds all well. It needs no daemon.
+void hold_alarms(const std::filesystem::path& regions);
 
-// Returns once every guest is unbounded, and will stay so until the suspend is over.
+// The same, and tells any daemon that all is not well until the suspend is over.
 void before_suspend(const std::filesystem::path& regions);
 
 }  // namespace cotime::host

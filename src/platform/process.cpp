@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <sched.h>
+#include <sys/eventfd.h>
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
@@ -43,6 +44,23 @@ bool StopSignal::wait(Nanos time, int also) const {
   const timespec timeout = as_timespec(time);
   ::ppoll(watched.data(), watched.size(), &timeout, nullptr);
   return watched[0].revents != 0;
+}
+
+Doorbell::Doorbell() : event_(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
+  if (event_.get() < 0) throw_errno("cannot create an eventfd");
+}
+
+void Doorbell::ring() const { ::eventfd_write(event_.get(), 1); }
+
+void Doorbell::silence() const {
+  eventfd_t rings = 0;
+  ::eventfd_read(event_.get(), &rings);
+}
+
+std::optional<Nanos> supervisor_period() {
+  const char* const variable = std::getenv("WATCHDOG_USEC");
+  const std::chrono::microseconds limit{variable == nullptr ? 0 : std::strtoll(variable, nullptr, 10)};
+  return limit > Nanos::zero() ? std::optional<Nanos>{limit / 2} : std::nullopt;
 }
 
 // One datagram. libsystemd would do no more, and would tie every build to systemd's packages.

@@ -1,6 +1,7 @@
 // A daemon's dealings with the system: stop signals, its supervisor, and its timing thread's scheduling.
 #pragma once
 
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -20,6 +21,22 @@ class StopSignal {
  private:
   Descriptor signals_;
 };
+
+// Lets any thread end a StopSignal::wait() that was given its descriptor.
+class Doorbell {
+ public:
+  Doorbell();
+
+  void ring() const;
+  void silence() const;
+  [[nodiscard]] int descriptor() const { return event_.get(); }
+
+ private:
+  Descriptor event_;
+};
+
+// How often systemd's watchdog must hear from this process, if at all.
+[[nodiscard]] std::optional<Nanos> supervisor_period();
 
 // Sends a state such as "READY=1" or "WATCHDOG=1" to systemd, if that started this process.
 void notify_supervisor(std::string_view state);

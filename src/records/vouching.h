@@ -14,6 +14,7 @@ enum class PauseVouching : std::uint64_t {
   kNoLaunch,        // Nobody: it was not started by the hook, or the hook could not do its work.
   kOtherKernel,     // Nobody: it maps the regions as files, but under another kernel than the daemon.
   kCounterUnsound,  // Nobody: the guest's own kernel has withdrawn the TSC.
+  kSuspending,      // Nobody: the guest is about to suspend itself, which moves its TSC.
 };
 
 // That the counter runs off the reference's crystal. Without that it has the envelope of an own oscillator.

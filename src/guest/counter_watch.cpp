@@ -1,0 +1,58 @@
+#include "guest/counter_watch.h"
+
+#include <spdlog/spdlog.h>
+
+#include "control/control.h"
+#include "guest/devices.h"
+#include "platform/machine.h"
+#include "transport/identity.h"
+#include "transport/regions.h"
+
+namespace cotime::guest {
+namespace {
+
+// A guest cannot read the host's clock, so the marker goes undated.
+void mark(records::Notice& notice) {
+  notice.raise_marker([] { return records::Dated{}; });
+}
+
+}  // namespace
+
+std::filesystem::path suspend_notice(const Options& options) {
+  return std::filesystem::path{options.clock} += ".suspending";
+}
+
+void before_suspend(const Options& options) {
+  if (!std::filesystem::exists(options.clock)) return;
+  platform::announce_suspend(suspend_notice(options));
+  try {
+    static_cast<void>(control::call(options.clock, {{"command", "suspend"}}, std::chrono::seconds{5}));
+  } catch (const control::Unreachable&) {
+    // With no agent, a marker is enough. One that starts now finds the notice.
+    const auto path = options.regions.empty() ? claim_devices().region
+                                              : transport::guest_path(options.regions, options.name);
+    mark(transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite)
+             .as<transport::GuestRegion>()
+             .notice);
+  }
+}
+
+CounterWatch::CounterWatch(const Options& options)
+    : machine_(suspend_notice(options)),
+      counter_{.pauses_are_marked = options.pauses_are_marked, .oscillator = options.sync.oscillator} {
+  if (!options.regions.empty() && options.counter.empty())
+    counter_.boot_id = transport::identity_of(platform::boot_id());
+}
+
+OwnCounter CounterWatch::look(records::Notice* notice) {
+  const platform::MachineNews news = machine_.look();
+  if (news.sources.tsc_withdrawn() && counter_.unsound == 0) {
+    spdlog::error("the kernel has withdrawn the TSC; the clock has no bound until this guest is rebooted");
+    counter_.unsound = 1;
+  }
+  if (news.resumed && notice != nullptr) mark(*notice);
+  counter_.suspending = news.suspending ? 1 : 0;
+  return counter_;
+}
+
+}  // namespace cotime::guest

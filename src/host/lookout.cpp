@@ -1,0 +1,63 @@
+#include "host/lookout.h"
+
+#include <spdlog/spdlog.h>
+
+#include "host/sleep_hook.h"
+
+namespace cotime::host {
+namespace {
+
+using records::ReferenceState;
+
+ReferenceState trouble_in(const platform::MachineNews& news, bool new_timescale) {
+  if (news.sources.tsc_withdrawn()) return ReferenceState::kTscWithdrawn;
+  if (news.suspending || news.resumed) return ReferenceState::kSuspended;
+  if (news.source_changed) return ReferenceState::kSourceChanged;
+  return new_timescale ? ReferenceState::kStepped : ReferenceState::kFine;
+}
+
+}  // namespace
+
+Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t host_id)
+    : suspend_notice_(suspend_notice(options.regions)),
+      reference_(reference),
+      machine_(suspend_notice_),
+      timescale_(options, reference, host_id) {}
+
+void Lookout::look(records::HostInfo& info, const Roster& roster) {
+  const platform::MachineNews news = machine_.look();
+  const bool new_timescale = timescale_.update();
+  if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");
+  const ReferenceState trouble = trouble_in(news, new_timescale);
+
+  Reference::Findings& findings = reference_.findings();
+  if (trouble != ReferenceState::kFine) {
+    findings.last_trouble = trouble;
+    ++findings.troubles;
+  }
+  findings.timescale = info.timescale = timescale_.id();
+  info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
+  for (const Member& member : roster.members) tell(member, trouble);
+}
+
+// It also mends what a guest has written over, which would otherwise outlast that guest's reboot.
+void Lookout::tell(const Member& member, ReferenceState trouble) const {
+  records::Notice& notice = member.region().notice;
+  const records::Signal signal = notice.signal();
+  if (!signal.present() || notice.timescale != timescale_.id() || notice.reference != reference_.code())
+    notice.serve(timescale_.id(), reference_.code());
+  // If the region is in fact being removed, it is voided again when it has gone.
+  if (signal.voided() && !member.mapping->replaced()) notice.signal_word &= ~records::Signal::kVoid;
+
+  if (trouble == ReferenceState::kSuspended || trouble == ReferenceState::kTscWithdrawn) {
+    if (!signal.held()) notice.hold_alarm();
+    return;
+  }
+  // The hook leaves its notice before it holds an alarm, so this order cannot clear one too soon.
+  if (std::error_code error; signal.held() && !std::filesystem::exists(suspend_notice_, error)) {
+    notice.raise_alarm();
+    notice.clear_alarm();
+  }
+}
+
+}  // namespace cotime::host

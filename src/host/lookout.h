@@ -1,0 +1,31 @@
+// The main thread's watch on the reference, for what the timing thread cannot see or cannot name: the
+// kernel's clock source, a suspend, and whether the timescale is still the same.
+#pragma once
+
+#include <filesystem>
+
+#include "host/reference.h"
+#include "host/roster.h"
+#include "host/timescale.h"
+#include "platform/machine_watch.h"
+#include "records/host_info.h"
+
+namespace cotime::host {
+
+class Lookout {
+ public:
+  Lookout(const Options& options, Reference& reference, std::uint64_t host_id);
+
+  // Tells the timing thread, `info` and each guest's Notice.
+  void look(records::HostInfo& info, const Roster& roster);
+
+ private:
+  void tell(const Member& member, records::ReferenceState trouble) const;
+
+  std::filesystem::path suspend_notice_;
+  Reference& reference_;
+  platform::MachineWatch machine_;
+  Timescale timescale_;
+};
+
+}  // namespace cotime::host
