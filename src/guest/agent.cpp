@@ -141,8 +141,9 @@ class Agent {
   }
 
   bool host_consents() {
-    const transport::RegionHeader& header = links_.latest()->region().header;
-    return header.timescale != 0 && header.consented_timescale == header.timescale;
+    const auto link = links_.latest();
+    const records::Notice& notice = link->region().notice;
+    return link->plugged_in() && notice.timescale != 0 && notice.consented_timescale == notice.timescale;
   }
 
   // Each is tried whatever became of the other, and again at the next tick.

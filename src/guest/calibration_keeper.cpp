@@ -67,6 +67,8 @@ class CalibrationKeeper final : public Service {
     }
   }
 
+  Nanos period() override { return 100ms; }
+
  private:
   void keep_own_copy(const std::stop_token& stop) {
     store::LocalStore local{context_.options.state};

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <deque>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "control/control.h"
@@ -14,7 +15,8 @@ using nlohmann::json;
 
 constexpr std::size_t kKept = 2048;         // Two seconds at the default rate, in 650 KiB.
 constexpr std::size_t kMostPerReply = 128;  // As JSON they take twenty times the room.
-constexpr int kLeaseTicks = 50;             // Recording ends five seconds after the last call.
+constexpr std::chrono::seconds kLease{5};   // Recording ends this long after the last call.
+constexpr Nanos kRecordingPeriod = std::chrono::milliseconds{100};
 
 json describe(const ExchangeRecord& exchange) {
   return {
@@ -28,7 +30,7 @@ json describe(const ExchangeRecord& exchange) {
 
 class Capture final : public Service {
  public:
-  explicit Capture(control::Server& control) : control_(control) {
+  explicit Capture(const ServiceContext& context) : control_(context.control), wake_(context.wake) {
     control_.add("capture", [this](const json& request) { return fetch(request); });
   }
   ~Capture() override { control_.remove("capture"); }
@@ -36,21 +38,28 @@ class Capture final : public Service {
   void on_round(const RoundRecord& round) override {
     const std::scoped_lock lock(mutex_);
     end_ += round.exchange_count;
-    if (lease_ == 0) return;
+    if (!lease_) return;
     for (std::size_t i = 0; i < round.exchange_count; ++i) kept_.push_back(round.exchanges[i]);
     while (kept_.size() > kKept) kept_.pop_front();
   }
 
   void tick() override {
     const std::scoped_lock lock(mutex_);
-    if (lease_ == 1) kept_ = {};
-    if (lease_ > 0) --lease_;
+    if (!lease_ || std::chrono::steady_clock::now() < *lease_) return;
+    kept_ = {};
+    lease_.reset();
+  }
+
+  Nanos period() override {
+    const std::scoped_lock lock(mutex_);
+    return lease_ ? kRecordingPeriod : kIdlePeriod;
   }
 
  private:
   json fetch(const json& request) {
     std::unique_lock lock(mutex_);
-    lease_ = kLeaseTicks;
+    if (!lease_) wake_();
+    lease_ = std::chrono::steady_clock::now() + kLease;
     const std::uint64_t oldest = end_ - kept_.size();
     const std::uint64_t wanted = std::min(request.value("from", end_), end_);
     const std::uint64_t from = std::max(wanted, oldest);
@@ -65,8 +74,9 @@ class Capture final : public Service {
   }
 
   control::Server& control_;
+  std::function<void()> wake_;
   std::mutex mutex_;
-  int lease_ = 0;
+  std::optional<std::chrono::steady_clock::time_point> lease_;
   std::uint64_t end_ = 0;  // The number of the next exchange; kept_ holds those just before it.
   std::deque<ExchangeRecord> kept_;
 };
@@ -74,7 +84,7 @@ class Capture final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> start_capture(const ServiceContext& context) {
-  return std::make_unique<Capture>(context.control);
+  return std::make_unique<Capture>(context);
 }
 
 }  // namespace cotime::guest

@@ -66,6 +66,8 @@ class ChronyFeed final : public Service {
   }
   ~ChronyFeed() override { control_.remove("chrony"); }
 
+  Nanos period() override { return options_.chrony_socket.empty() ? kIdlePeriod : 100ms; }
+
   void tick() override {
     if (options_.chrony_socket.empty()) return;
     Outcome outcome = feed();

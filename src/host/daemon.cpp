@@ -6,6 +6,7 @@
 
 #include "base/handoff.h"
 #include "host/calibration_replica.h"
+#include "host/event_log.h"
 #include "host/lookout.h"
 #include "host/metrics.h"
 #include "host/region_folder.h"
@@ -31,6 +32,7 @@ constexpr Nanos kTroubledTickPeriod = std::chrono::milliseconds{50};
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
   services.push_back(start_calibration_replica(context));
+  services.push_back(start_event_log(context));
   services.push_back(start_metrics(context));
   return services;
 }

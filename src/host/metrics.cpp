@@ -50,8 +50,11 @@ class Collector final : public prometheus::Collectable {
 
     std::vector<NamedSnapshot> guests;
     guests.reserve(views.size());
-    for (std::size_t i = 0; i < views.size(); ++i)
-      guests.push_back({views[i].name, monitor::snapshot_of(views[i].region->as<GuestRegion>(), alive[i])});
+    for (std::size_t i = 0; i < views.size(); ++i) {
+      const auto& region = views[i].region->as<GuestRegion>();
+      guests.push_back(
+          {views[i].name, monitor::snapshot_of(region, alive[i], monitor::reference_now(region))});
+    }
     return guests;
   }
 

@@ -87,7 +87,9 @@ struct alignas(64) Notice {
   // How often each was raised, for people. Clocks look at the signal alone.
   std::atomic<std::uint64_t> marker;
   std::atomic<std::uint64_t> alarm;
-  std::array<std::uint64_t, 5> spare;
+  // A timescale that the host's operator has told the guest to take, however far behind it is.
+  std::atomic<std::uint64_t> consented_timescale;
+  std::array<std::uint64_t, 4> spare;
 
   static constexpr std::int64_t kPtpDevice = 1000;
   static constexpr std::int64_t kUnknownReference = -1;
