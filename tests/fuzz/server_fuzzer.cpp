@@ -24,7 +24,7 @@ struct Machine {
     for (const char* name : {"honest", "rogue"}) {
       transport::create_region<GuestRegion>(transport::guest_path(folder.path(), name));
     }
-    roster = host::RegionFolder{folder.path(), reference.timescale(), no_faults}.roster();
+    roster = host::RegionFolder{folder.path(), no_faults}.roster();
   }
 
   [[nodiscard]] ptp::Exchange exchange(const host::Member& member, Path path, std::uint64_t nonce) const {

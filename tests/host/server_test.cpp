@@ -41,10 +41,9 @@ class Served : public testing::Test {
     restart_daemon();
   }
 
-  void restart_daemon(std::uint64_t timescale = 0) {
+  void restart_daemon() {
     folder_.reset();
-    folder_ = std::make_unique<host::RegionFolder>(
-        regions_, timescale == 0 ? reference_.timescale() : timescale, hooks_);
+    folder_ = std::make_unique<host::RegionFolder>(regions_, hooks_);
     server_ = std::make_unique<host::Server>(reference_, hooks_);
     server_->adopt(folder_->roster());
   }
@@ -208,16 +207,9 @@ TEST_F(Served, ANewcomerOnAUsedPortGetsNoneOfTheLeaversReplies) {
   EXPECT_EQ(newcomer.region().sync.ring.seal(), 0U);
 }
 
-TEST_F(Served, OnlyAnotherTimescaleRaisesTheAlarm) {
-  restart_daemon();
-  EXPECT_EQ(link_.region().notice.alarm.load(), 0U);
-  restart_daemon(12345);
-  EXPECT_EQ(link_.region().notice.alarm.load(), 1U);
-}
-
 TEST_F(Served, ASecondDaemonOrAgentIsRefusedByName) {
   const std::string pid = "pid " + std::to_string(::getpid());
-  EXPECT_THAT([&] { host::RegionFolder(regions_, 1, hooks_); },
+  EXPECT_THAT([&] { host::RegionFolder(regions_, hooks_); },
               ThrowsMessage<std::runtime_error>(HasSubstr(pid)));
   EXPECT_THAT([&] { static_cast<void>(guest::Link::in_folder(regions_, "press")); },
               ThrowsMessage<std::runtime_error>(HasSubstr(pid)));
@@ -236,7 +228,7 @@ TEST_F(Served, AForeignRingIsRefused) {
   const auto elsewhere = scratch_.path() / "elsewhere";
   std::filesystem::create_directory(elsewhere);
   std::ofstream(transport::ring_path(elsewhere)) << std::string(transport::kRegionSize, 'x');
-  EXPECT_THAT([&] { host::RegionFolder(elsewhere, 1, hooks_); },
+  EXPECT_THAT([&] { host::RegionFolder(elsewhere, hooks_); },
               ThrowsMessage<BadInput>(HasSubstr("not a cotime ring")));
   EXPECT_THROW(static_cast<void>(guest::Link::in_folder(elsewhere, "press")), BadInput);
 }

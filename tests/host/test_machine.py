@@ -159,6 +159,16 @@ def test_an_epoch_outlasts_a_restart_and_the_loss_of_either_folder(plant):
         assert epochs.of_run(*TAI) == first
 
 
+def test_only_another_timescale_raises_the_alarm(plant):
+    epochs = Epochs(plant)
+    epochs.of_run()
+    before = plant.in_guest("guest1", "now")["disruptions"]
+    epochs.of_run()
+    assert plant.in_guest("guest1", "now")["disruptions"] == before
+    epochs.of_run(*TAI)
+    assert plant.in_guest("guest1", "now")["error_ns"] is None
+
+
 def test_a_reference_that_is_set_far_back_begins_a_new_epoch(plant):
     epochs = Epochs(plant)
     plant.start_daemon("off", *TAI, env=epochs.env)
