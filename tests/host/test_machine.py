@@ -10,6 +10,7 @@ import pytest
 from rig import PREFIX, run, wait_for
 
 SECOND = 1_000_000_000
+UNBOUNDED = 2**63 - 1
 TAI = ("--reference", "tai", "--steering-limit-ppm", 1)
 
 
@@ -43,7 +44,7 @@ def reading(plant):
 
 def is_unbounded(plant):
     now = reading(plant)
-    return now["status"] == "HOLDOVER" and now["error_ns"] is None
+    return now["status"] == "HOLDOVER" and now["error_ns"] == UNBOUNDED
 
 
 def wait_until_synced(plant):
@@ -166,7 +167,7 @@ def test_only_another_timescale_raises_the_alarm(plant):
     epochs.of_run()
     assert plant.in_guest("guest1", "now")["disruptions"] == before
     epochs.of_run(*TAI)
-    assert plant.in_guest("guest1", "now")["error_ns"] is None
+    assert plant.in_guest("guest1", "now")["error_ns"] == UNBOUNDED
 
 
 def test_a_reference_that_is_set_far_back_begins_a_new_epoch(plant):
