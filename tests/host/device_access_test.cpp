@@ -43,6 +43,7 @@ class DeviceAccess : public testing::Test, public platform::FaultPoints {
 #ifdef __SANITIZE_THREAD__
     GTEST_SKIP() << "the sanitizer makes the accesses itself";
 #endif
+    reference_.findings().timescale = 1;
     server_.adopt(folder_.roster());
   }
 
@@ -64,7 +65,7 @@ class DeviceAccess : public testing::Test, public platform::FaultPoints {
   Handoff<guest::Link> links_{std::make_shared<const guest::Link>(guest::Link::in_folder(regions_, "press"))};
   const guest::Link& link_ = links_.acquire();
   host::Reference reference_{"raw"};
-  host::RegionFolder folder_{regions_, reference_.timescale(), *this};
+  host::RegionFolder folder_{regions_, *this};
   host::Server server_{reference_, *this};
   std::stop_source stop_;
   int rounds_ = 0;
