@@ -1,5 +1,23 @@
 # Each alert names the host as `instance` and, where it is about a guest, the guest as `guest`.
+# Only `critical` should page. What was planned, or has not yet cost a guest its SYNCED, is never critical.
 groups:
+  # On a shared oscillator, guests stay SYNCED for 30 s without help. These must come before that.
+  - name: cotime-early
+    interval: 5s
+    rules:
+      - alert: CotimeDaemonDown
+        expr: up{job="cotime"} == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The daemon of {{ $labels.instance }} does not answer; its guests live on their holdover margin"
+      - alert: CotimeGuestCoasting
+        expr: >-
+          cotime_guest_holdover_margin_seconds > 0
+          and (cotime_guest_since_last_exchange_seconds > 2 or cotime_guest_status == -1)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} has no exchanges, and stays SYNCED for {{ $value | humanizeDuration }}"
+
   - name: cotime-hosts
     rules:
       - alert: CotimeHostUnreachable
@@ -13,6 +31,19 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The reference clock of {{ $labels.instance }} failed, stepped or was steered too hard"
+      - alert: CotimeHostClockUnsynchronized
+        expr: cotime_host_clock_synchronized == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The system clock of {{ $labels.instance }} follows nothing, so its guests' UTC may be far off"
+      - alert: CotimeHostClockBroke
+        expr: >-
+          cotime_host_clock_limit_state == 2
+          or increase(cotime_host_clock_steps_total[5m]) + increase(cotime_host_clock_breaches_total[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The system clock of {{ $labels.instance }} stepped or broke steering_limit_ppm"
       - alert: CotimeRingAbused
         expr: rate(cotime_host_rejected_total[2m]) + rate(cotime_host_overflows_total[2m]) > 10
         for: 5m
@@ -24,10 +55,20 @@ groups:
     rules:
       # A counter, so that it also fires for a dropout that began and ended between two scrapes.
       - alert: CotimeGuestDroppedOut
-        expr: increase(cotime_guest_dropouts_total[5m]) > 0
+        expr: increase(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.guest }} on {{ $labels.instance }} left SYNCED; `cotime events` there says why"
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} left SYNCED: {{ $labels.cause }}"
+      - alert: CotimeGuestPlannedDropout
+        expr: increase(cotime_guest_dropouts_by_cause_total{cause="marker"}[5m]) > 0
+        labels: {severity: info}
+        annotations:
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} was paused or restored, and marked"
+      - alert: CotimeGuestFoundWrong
+        expr: increase(cotime_guest_wrong_stretches_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} gave readings that it later took back; `cotime events` says when"
       - alert: CotimeGuestNotSynced
         expr: cotime_guest_status >= 0 < 2
         for: 30s
@@ -35,11 +76,29 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} is not SYNCED"
       - alert: CotimeGuestSilent
-        expr: cotime_guest_status < 0
+        expr: cotime_guest_status > -3 < 0 unless cotime_guest_marked == 1
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has no working agent, or is paused or off"
+      # A VM has its region from its launch, and its agent only once it has booted.
+      - alert: CotimeGuestHasNoAgent
+        expr: cotime_guest_status == -3
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "No agent has run in {{ $labels.guest }} on {{ $labels.instance }}"
+      - alert: CotimeGuestStillPaused
+        expr: cotime_guest_marked == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} was marked, and has not run since"
+      - alert: CotimeGuestGone
+        expr: (cotime_guest_status offset 5m unless cotime_guest_status) and on (instance) up{job="cotime"} == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} was shut down, saved or moved"
       - alert: CotimeGuestNeedsNewEpoch
         expr: cotime_guest_needs_new_epoch == 1
         labels: {severity: critical}
@@ -56,6 +115,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left its envelope or its declared floors"
+      - alert: CotimeGuestSettingFailed
+        expr: cotime_guest_failed_settings > 0 or cotime_guest_oscillator == 2
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} has dropped an assumption; `cotime doctor` names it"
       - alert: CotimeGuestNearLimit
         expr: cotime_guest_widest_recent_error_bound_seconds > 0.9e-6 <= 1e-6
         for: 10m
@@ -64,10 +128,10 @@ groups:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} is SYNCED with under 100 ns to spare"
       - alert: CotimeGuestHasNoMarker
         expr: cotime_guest_has_marker == 0
-        for: 1h
-        labels: {severity: info}
+        for: 30s
+        labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.guest }} on {{ $labels.instance }} has no marker, so it may miss a pause"
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} cannot be SYNCED, since nobody vouches for its counter"
 
   # The dashboard's fleet graphs read these, and so a series for each host rather than for each guest.
   - name: cotime-by-host

@@ -1,7 +1,7 @@
 # promtool test rules rules_test.yml
 # Each case has a healthy guest of the same name on another host, or a healthy neighbour, that must not be named.
 rule_files: [rules.yml]
-evaluation_interval: 15s
+evaluation_interval: 5s
 
 tests:
   - name: a host is cut off, while another restarts its daemon
@@ -57,19 +57,140 @@ tests:
   - name: a dropout falls between two scrapes
     interval: 15s
     input_series:
-      - {series: 'cotime_guest_dropouts_total{job="cotime",instance="north",guest="press"}', values: 0x3 1x40}
-      - {series: 'cotime_guest_dropouts_total{job="cotime",instance="north",guest="lathe"}', values: 3x40}
-      - {series: 'cotime_guest_dropouts_total{job="cotime",instance="south",guest="press"}', values: 3x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="daemon_silent"}', values: 0x3 1x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="lathe",cause="daemon_silent"}', values: 3x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="south",guest="press",cause="daemon_silent"}', values: 3x40}
       - {series: 'cotime_guest_status{job="cotime",instance="north",guest="press"}', values: 2x40}
     alert_rule_test:
       - {eval_time: 45s, alertname: CotimeGuestDroppedOut, exp_alerts: []}
       - eval_time: 1m
         alertname: CotimeGuestDroppedOut
         exp_alerts:
-          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north left SYNCED; `cotime events` there says why"}
+          - exp_labels: {job: cotime, instance: north, guest: press, cause: daemon_silent, severity: critical}
+            exp_annotations: {summary: "press on north left SYNCED: daemon_silent"}
+      - {eval_time: 1m, alertname: CotimeGuestPlannedDropout, exp_alerts: []}
       - {eval_time: 2m, alertname: CotimeGuestNotSynced, exp_alerts: []}
       - {eval_time: 7m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
+
+  - name: a marked pause of twenty minutes never pages
+    interval: 15s
+    input_series:
+      - {series: 'cotime_guest_status{job="cotime",instance="north",guest="press"}', values: 2x3 -1x79 2x20}
+      - {series: 'cotime_guest_marked{job="cotime",instance="north",guest="press"}', values: 0x3 1x79 0x20}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="marker"}', values: 0x83 1x20}
+      - {series: 'cotime_guest_marked{job="cotime",instance="north",guest="lathe"}', values: 0x104}
+    alert_rule_test:
+      - {eval_time: 10m, alertname: CotimeGuestSilent, exp_alerts: []}
+      - {eval_time: 10m, alertname: CotimeGuestStillPaused, exp_alerts: []}
+      - eval_time: 17m
+        alertname: CotimeGuestStillPaused
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "press on north was marked, and has not run since"}
+      - {eval_time: 22m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
+      - eval_time: 22m
+        alertname: CotimeGuestPlannedDropout
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, cause: marker, severity: info}
+            exp_annotations: {summary: "press on north was paused or restored, and marked"}
+
+  - name: a daemon dies just after the scrape at 10 s, and the warning leaves over half of 30 s
+    interval: 10s
+    input_series:
+      - {series: 'up{job="cotime",instance="north"}', values: 1 1 0x10}
+      - {series: 'up{job="cotime",instance="south"}', values: 1x12}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: CotimeDaemonDown, exp_alerts: []}
+      - eval_time: 20s
+        alertname: CotimeDaemonDown
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "The daemon of north does not answer; its guests live on their holdover margin"}
+      - {eval_time: 40s, alertname: CotimeHostUnreachable, exp_alerts: []}
+
+  - name: guests that are still SYNCED have a daemon that hangs, or a dead agent
+    interval: 10s
+    input_series:
+      - {series: 'cotime_guest_holdover_margin_seconds{job="cotime",instance="north",guest="press"}', values: 30 30 20 10 0 0}
+      - {series: 'cotime_guest_since_last_exchange_seconds{job="cotime",instance="north",guest="press"}', values: 0 0 10 20 30 40}
+      - {series: 'cotime_guest_holdover_margin_seconds{job="cotime",instance="north",guest="lathe"}', values: 30 30 30 30 20 10}
+      - {series: 'cotime_guest_status{job="cotime",instance="north",guest="lathe"}', values: 2 2 2 2 -1 -1}
+    alert_rule_test:
+      - {eval_time: 15s, alertname: CotimeGuestCoasting, exp_alerts: []}
+      - eval_time: 20s
+        alertname: CotimeGuestCoasting
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "press on north has no exchanges, and stays SYNCED for 20s"}
+      - eval_time: 40s
+        alertname: CotimeGuestCoasting
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: lathe, severity: warning}
+            exp_annotations: {summary: "lathe on north has no exchanges, and stays SYNCED for 20s"}
+
+  - name: one VM boots in two minutes, one never starts its agent, and one is shut down
+    interval: 15s
+    input_series:
+      - {series: 'cotime_guest_status{job="cotime",instance="north",guest="lathe"}', values: -3x8 2x40}
+      - {series: 'cotime_guest_status{job="cotime",instance="north",guest="press"}', values: -3x48}
+      - {series: 'cotime_guest_status{job="cotime",instance="north",guest="drill"}', values: 2x23 stale}
+      - {series: 'up{job="cotime",instance="north"}', values: 1x48}
+      - {series: 'cotime_guest_status{job="cotime",instance="south",guest="press"}', values: 2x23 stale}
+      - {series: 'up{job="cotime",instance="south"}', values: 1x23 0x24}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CotimeGuestSilent, exp_alerts: []}
+      - {eval_time: 2m, alertname: CotimeGuestHasNoAgent, exp_alerts: []}
+      - eval_time: 6m
+        alertname: CotimeGuestHasNoAgent
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
+            exp_annotations: {summary: "No agent has run in press on north"}
+      - {eval_time: 5m, alertname: CotimeGuestGone, exp_alerts: []}
+      - eval_time: 7m
+        alertname: CotimeGuestGone
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: drill, severity: warning}
+            exp_annotations: {summary: "drill on north was shut down, saved or moved"}
+
+  - name: a guest takes readings back, and widens its envelope
+    interval: 15s
+    input_series:
+      - {series: 'cotime_guest_wrong_stretches_total{job="cotime",instance="north",guest="press"}', values: 0x3 1x40}
+      - {series: 'cotime_guest_wrong_stretches_total{job="cotime",instance="north",guest="lathe"}', values: 2x40}
+      - {series: 'cotime_guest_failed_settings{job="cotime",instance="north",guest="press"}', values: 0x3 1x40}
+      - {series: 'cotime_guest_oscillator{job="cotime",instance="north",guest="lathe"}', values: 1x40}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: CotimeGuestFoundWrong
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when"}
+      - eval_time: 1m
+        alertname: CotimeGuestSettingFailed
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "press on north has dropped an assumption; `cotime doctor` names it"}
+
+  - name: a host's system clock steps, and then follows nothing
+    interval: 15s
+    input_series:
+      - {series: 'cotime_host_clock_steps_total{job="cotime",instance="north"}', values: 0x3 1x80}
+      - {series: 'cotime_host_clock_breaches_total{job="cotime",instance="north"}', values: 0x84}
+      - {series: 'cotime_host_clock_synchronized{job="cotime",instance="north"}', values: 1x3 0x80}
+      - {series: 'cotime_host_clock_synchronized{job="cotime",instance="south"}', values: 1x84}
+      - {series: 'cotime_host_clock_limit_state{job="cotime",instance="south"}', values: 1x84}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: CotimeHostClockBroke
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "The system clock of north stepped or broke steering_limit_ppm"}
+      - {eval_time: 10m, alertname: CotimeHostClockUnsynchronized, exp_alerts: []}
+      - eval_time: 17m
+        alertname: CotimeHostClockUnsynchronized
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "The system clock of north follows nothing, so its guests' UTC may be far off"}
 
   - name: a reboot clears the counts, and is no dropout
     interval: 15s
@@ -77,7 +198,7 @@ tests:
       - {series: 'cotime_guest_rounds_total{job="cotime",instance="north",guest="press"}', values: 9000+1920x3 100+1920x40}
       - {series: 'cotime_guest_rounds_total{job="cotime",instance="north",guest="lathe"}', values: 9000+1920x40}
       - {series: 'cotime_guest_rounds_total{job="cotime",instance="south",guest="press"}', values: 9000+1920x40}
-      - {series: 'cotime_guest_dropouts_total{job="cotime",instance="north",guest="press"}', values: 3x3 0x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="agent_down"}', values: 3x3 0x40}
     alert_rule_test:
       - eval_time: 2m
         alertname: CotimeGuestRebooted
@@ -148,15 +269,15 @@ tests:
   - name: a guest has no marker
     interval: 15s
     input_series:
-      - {series: 'cotime_guest_has_marker{job="cotime",instance="north",guest="press"}', values: 0x250}
-      - {series: 'cotime_guest_has_marker{job="cotime",instance="north",guest="lathe"}', values: 1x250}
-      - {series: 'cotime_guest_has_marker{job="cotime",instance="south",guest="press"}', values: 1x250}
+      - {series: 'cotime_guest_has_marker{job="cotime",instance="north",guest="press"}', values: 0x8}
+      - {series: 'cotime_guest_has_marker{job="cotime",instance="north",guest="lathe"}', values: 1x8}
+      - {series: 'cotime_guest_has_marker{job="cotime",instance="south",guest="press"}', values: 1x8}
     alert_rule_test:
-      - eval_time: 61m
+      - eval_time: 1m
         alertname: CotimeGuestHasNoMarker
         exp_alerts:
-          - exp_labels: {job: cotime, instance: north, guest: press, severity: info}
-            exp_annotations: {summary: "press on north has no marker, so it may miss a pause"}
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "press on north cannot be SYNCED, since nobody vouches for its counter"}
 
   - name: each host is summed up by itself
     interval: 15s

@@ -104,6 +104,21 @@ void add_for_each_guest(std::vector<Finding>& findings, const json& guests,
   append(findings, distinct);
 }
 
+Finding check_vm(const json& guest) {
+  if (guest.at("status") == "off")
+    return {"vm", kWarning, "shut off",
+            "Start it, or run `cotime detach NAME` if it no longer needs the time."};
+  if (guest.at("status") == "no region") {
+    return {"vm", kBroken, "runs without a region: " + guest.value("vm_trouble", "it is gone"),
+            "Shut the VM down and start it; a reboot from inside is not enough."};
+  }
+  if (guest.contains("vm_trouble") && !guest.value("has_marker", false)) {
+    return {"vm", kWarning, "the hook does not vouch for it: " + guest.at("vm_trouble").get<std::string>(),
+            "Mend that, then shut the VM down and start it."};
+  }
+  return {"vm", kOk, "running, with a region of its own"};
+}
+
 Finding check_served_region(const json& guest, bool daemon_serving) {
   if (daemon_serving && !guest.value("served", true)) {
     return {"region", kBroken, "the daemon does not serve it",
@@ -124,14 +139,20 @@ std::vector<Finding> diagnose_host(const json& host) {
   if (!host.at("ring").value("exists", true) && daemon.at("pid").is_null())
     ring = {"region", kAffected, "there is no ring until a daemon has run"};
   if (ring.health == kWarning) ring.detail = "the ring: " + ring.detail;
-  const json& guests = host.at("guests");
+  json guests = json::array();
+  json vms = json::array();
+  for (const json& guest : host.at("guests")) {
+    if (guest.contains("region")) guests.push_back(guest);
+    if (guest.contains("vm")) vms.push_back(guest);
+  }
   if (ring.health != kOk || guests.empty()) findings.push_back(ring);
-  if (guests.empty())
+  if (host.at("guests").empty())
     findings.push_back({"agent", kWarning, "no guest has a region",
                         "Run `cotime attach NAME` for a VM of libvirt, and start it. For any other guest, "
                         "run `cotime provision NAME`."});
 
   const bool host_broken = any_broken(findings);
+  add_for_each_guest(findings, vms, check_vm);
   const auto region = [&](const json& guest) { return check_served_region(guest, daemon.at("serving")); };
   add_for_each_guest(findings, guests, region);
   add_for_each_guest(findings, guests,

@@ -7,9 +7,10 @@
 #include "base/default_paths.h"
 #include "base/errors.h"
 #include "cli/reading.h"
-#include "clock/translator.h"
+#include "cli/vm_listing.h"
 #include "control/control.h"
 #include "monitor/describe.h"
+#include "monitor/host_clock.h"
 #include "platform/owner_lock.h"
 #include "transport/regions.h"
 
@@ -47,21 +48,6 @@ std::string reference_state(const std::vector<platform::Mapping>& mappings) {
   return most == votes.end() ? "unknown" : std::string(monitor::name(most->first));
 }
 
-// A guest can write over its own copy, so the one with the median offset stands for all.
-std::optional<cotime_standing> host_clock(const std::vector<platform::Mapping>& mappings) {
-  std::vector<std::pair<Nanos, cotime_standing>> copies;
-  for (const platform::Mapping& mapping : mappings) {
-    const auto& region = mapping.as<GuestRegion>();
-    const auto translation = region.translations.latest();
-    const auto now = monitor::reference_now(region);
-    if (translation && now)
-      copies.emplace_back(translation->segment.offset, clock::standing_at(*translation, *now));
-  }
-  if (copies.empty()) return std::nullopt;
-  std::ranges::sort(copies, {}, [](const auto& copy) { return copy.first; });
-  return copies[copies.size() / 2].second;
-}
-
 // The agent speaks of the page that it writes, and the reading of the one that applications find.
 void defer_to_reading(json& guest) {
   const json reading = guest.value("reading", json{{"status", "unusable"}});
@@ -78,6 +64,7 @@ void defer_to_reading(json& guest) {
 }  // namespace
 
 json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
+  VmListing vms(regions);
   const std::vector<std::string> names = transport::guest_names(regions);
   json host{{"side", "host"}, {"regions", regions.string()}, {"guests", json::array()}};
   static_cast<void>(try_mapping<transport::RingRegion>(transport::ring_path(regions), host["ring"]));
@@ -97,16 +84,19 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   }
 
   const std::vector<bool> alive = heartbeats.check(probes);
+  monitor::HostClock host_clock;
   bool serving = mappings.empty();  // With nobody to serve, a daemon that runs is all that can be asked.
   for (std::size_t i = 0; i < mappings.size(); ++i) {
     json& guest = guests[rows[i]];
     const auto& region = mappings[i].as<GuestRegion>();
     guest.update(
         monitor::describe(monitor::snapshot_of(region, alive[2 * i], monitor::reference_now(region))));
+    host_clock.add(region);
     guest["served"] = static_cast<bool>(alive[2 * i + 1]);
     serving = serving || alive[2 * i + 1];
   }
-  if (const auto standing = host_clock(mappings)) host["host_clock"] = monitor::describe(*standing);
+  if (const auto standing = host_clock.standing()) host["host_clock"] = monitor::describe(*standing);
+  vms.add_to(guests);
   const fs::path lock = transport::daemon_lock_path(regions);
   const auto pid = fs::exists(lock) ? platform::owner_of(lock) : std::nullopt;
   host["daemon"] = {{"pid", pid ? json(*pid) : json()},

@@ -70,6 +70,21 @@ void add_daemon(Families& out, const Options& options, const DaemonReport& daemo
   out.add("cotime_host_overflows_total", "Messages dropped because the queue was full.", daemon.overflows);
 }
 
+void add_system_clock(Families& out, const cotime_standing& clock) {
+  out.add("cotime_host_clock_synchronized", "1 if the host's time daemon says that it follows a source.",
+          clock.synchronized);
+  out.add("cotime_host_clock_max_error_seconds", "From true UTC, as the time daemon states it.",
+          Nanos{clock.max_error_ns});
+  out.add("cotime_host_clock_tai_offset_seconds", "TAI less UTC, or 0 if it is unset.", clock.tai_offset_s);
+  out.add("cotime_host_clock_leap", "1 if a second is about to be inserted, -1 if deleted.", clock.leap);
+  out.add("cotime_host_clock_rate_ratio", "How fast the system clock runs against the reference.",
+          clock.rate_ppm * 1e-6);
+  out.add("cotime_host_clock_limit_state", "steering_limit_ppm is 0 not declared, 1 kept, 2 broken.",
+          clock.limit);
+  out.add("cotime_host_clock_steps_total", "Steps of the system clock.", clock.steps);
+  out.add("cotime_host_clock_breaches_total", "Other breaches of steering_limit_ppm.", clock.breaches);
+}
+
 // These stay true when the agent falls silent.
 void add_counts(Families& out, const records::GuestReport& report) {
   out.add("cotime_guest_rounds_total", "Sync rounds.", report.rounds);
@@ -113,11 +128,10 @@ void add_measurements(Families& out, const records::GuestReport& report) {
           report.since_last_sample);
   out.add("cotime_guest_oscillator", "What the bound rests on: 0 own, 1 shared, 2 shared but refuted.",
           static_cast<std::uint64_t>(report.sync.oscillator));
-  for (const auto& [setting, value] : monitor::widened_settings(report.sync)) {
-    if (value > 0)
-      out.add("cotime_guest_envelope_widened", "What a setting that was seen to fail has been widened to.",
-              value, {{"setting", std::string(setting)}});
-  }
+  const auto widened = std::ranges::count_if(monitor::widened_settings(report.sync),
+                                             [](const auto& setting) { return setting.second > 0; });
+  out.add("cotime_guest_failed_settings", "How many of its envelope's settings and floors were seen to fail.",
+          widened + (report.sync.floors_dropped != 0 ? 1 : 0));
   out.add("cotime_guest_asymmetry_seconds", "Learned: half of the delay to the guest less that to the host.",
           Nanos{report.sync.calibration.asymmetry_ns});
   out.add("cotime_guest_frequency_error_ratio", "How fast the guest's counter runs against the reference.",
@@ -131,9 +145,11 @@ void add_measurements(Families& out, const records::GuestReport& report) {
 }  // namespace
 
 std::vector<prometheus::MetricFamily> metric_families(const Options& options, const DaemonReport& daemon,
-                                                      const std::vector<NamedSnapshot>& guests) {
+                                                      const std::vector<NamedSnapshot>& guests,
+                                                      const std::optional<cotime_standing>& system_clock) {
   Families out;
   add_daemon(out, options, daemon);
+  if (system_clock) add_system_clock(out, *system_clock);
   for (const auto& [name, snapshot] : guests) {
     out.label_all({{"guest", name}});
     out.add("cotime_guest_status", "2 SYNCED, 1 HOLDOVER, 0 UNSYNCED, -1 stale, -2 garbled, -3 absent.",

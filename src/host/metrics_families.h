@@ -1,8 +1,10 @@
 // The daemon's metrics: their names, help texts and values. It does no I/O.
 #pragma once
 
+#include <cotime.h>
 #include <prometheus/metric_family.h>
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,8 +18,8 @@ struct NamedSnapshot {
   monitor::Snapshot snapshot;
 };
 
-[[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(const Options& options,
-                                                                    const DaemonReport& daemon,
-                                                                    const std::vector<NamedSnapshot>& guests);
+[[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(
+    const Options& options, const DaemonReport& daemon, const std::vector<NamedSnapshot>& guests,
+    const std::optional<cotime_standing>& system_clock = {});
 
 }  // namespace cotime::host

@@ -1,0 +1,56 @@
+#include "cli/vm_listing.h"
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "monitor/detached.h"
+#include "transport/regions.h"
+#include "vm/attached_vms.h"
+
+namespace cotime::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+bool same_folder(const fs::path& one, const fs::path& other) {
+  return fs::weakly_canonical(one) / "" == fs::weakly_canonical(other) / "";
+}
+
+}  // namespace
+
+VmListing::VmListing(const fs::path& regions) : regions_(regions) {
+  if (!same_folder(regions, transport::kDefaultRegionFolder) &&
+      ::secure_getenv("LIBVIRT_DEFAULT_URI") == nullptr)
+    return;
+  vms_ = monitor::run_detached([] {
+    try {
+      return vm::attached_vms(*vm::connect());
+    } catch (const std::exception&) {
+      return json::array();
+    }
+  });
+}
+
+void VmListing::add_to(json& guests) {
+  constexpr auto kPatience = std::chrono::seconds{2};
+  if (vms_.valid() && vms_.wait_for(kPatience) == std::future_status::ready)
+    add_vms(guests, vms_.get(), regions_);
+}
+
+void add_vms(json& guests, const json& vms, const fs::path& regions) {
+  for (const json& vm : vms) {
+    if (!same_folder(vm.at("regions").get<std::string>(), regions)) continue;
+    auto guest = std::find_if(guests.begin(), guests.end(),
+                              [&](const json& row) { return row.at("name") == vm.at("guest"); });
+    if (guest == guests.end()) {
+      guest = guests.insert(guest, json{{"name", vm.at("name")},
+                                        {"status", vm.at("running") == true ? "no region" : "off"},
+                                        {"synced", false}});
+    }
+    (*guest)["vm"] = vm.at("name");
+    if (!vm.at("trouble").is_null()) (*guest)["vm_trouble"] = vm.at("trouble");
+  }
+}
+
+}  // namespace cotime::cli
