@@ -1,5 +1,4 @@
 pkg_check_modules(PCAP REQUIRED IMPORTED_TARGET libpcap)
-add_subdirectory(../vm ../vm)
 
 cotime_library(cli
   CLI11::CLI11
@@ -9,6 +8,7 @@ cotime_library(cli
   cotime_monitor
   cotime_platform
   cotime_ptp
+  cotime_qualify
   cotime_transport
   cotime_vm
   fmt::fmt

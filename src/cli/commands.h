@@ -14,6 +14,7 @@ void add_provision_command(Command& tool);
 void add_status_command(Command& tool);
 void add_now_command(Command& tool);
 void add_doctor_command(Command& tool);
+void add_qualify_command(Command& tool);
 void add_events_command(Command& tool);
 void add_capture_command(Command& tool);
 void add_new_epoch_command(Command& tool);

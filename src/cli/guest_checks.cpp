@@ -87,6 +87,11 @@ Finding check_agent(const json& guest, bool excused) {
   if (reporting(guest)) return {"agent", kOk, "reporting"};
   if (excused) return {"agent", kAffected, "not reporting"};
   const std::string restart = "In the guest, run `systemctl restart cotime-guest`";
+  if (status == "garbled" && guest.value("contested", false)) {
+    return {"agent", kBroken,
+            "two agents write this region, so one guest is a clone of another, or has its name",
+            "Give each guest a region of its own, with `cotime attach NAME` or `cotime provision NAME`."};
+  }
   if (status == "garbled") {
     return {"agent", kBroken, "the report is rubbish, so something else writes the region",
             "Find what else in the guest maps the device, or reboot the guest."};

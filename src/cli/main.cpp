@@ -12,6 +12,7 @@ int main(int argc, char** argv) {
       add_status_command(tool);
       add_now_command(tool);
       add_doctor_command(tool);
+      add_qualify_command(tool);
       add_events_command(tool);
       add_capture_command(tool);
       add_calibration_command(tool);

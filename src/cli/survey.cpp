@@ -52,13 +52,11 @@ std::string reference_state(const std::vector<platform::Mapping>& mappings) {
 void defer_to_reading(json& guest) {
   const json reading = guest.value("reading", json{{"status", "unusable"}});
   guest["synced"] = reading.at("status") == "SYNCED";
-  guest["holdover_margin_ns"] =
-      reading.value("holdover_margin_ns", guest.value("holdover_margin_ns", std::int64_t{0}));
+  guest["holdover_margin_ns"] = reading.value("holdover_margin_ns", std::int64_t{0});
   if (reading.contains("host_clock")) guest["host_clock"] = reading.at("host_clock");
   if (!guest.contains("error_ns") || guest.at("synced") == true) return;
   guest["status"] = reading.at("status");
   guest["error_ns"] = reading.value("error_ns", kUnbounded.count());
-  guest["holdover_margin_ns"] = 0;
 }
 
 }  // namespace

@@ -4,6 +4,8 @@
 #include <functional>
 #include <utility>
 
+#include "clock/margin.h"
+
 namespace cotime::guest {
 namespace {
 
@@ -15,21 +17,6 @@ constexpr Nanos kBucket = std::chrono::seconds{30};
 
 bool synced_at(const clock::Course& course, RawTime now) {
   return clock::reading_at(course, now).status == Status::kSynced;
-}
-
-// The counter's last value at which the course says SYNCED, to a part in a thousand and never too late.
-RawTime end_of_synced(const clock::Course& course) {
-  constexpr Nanos kLongest = std::chrono::hours{24};
-  constexpr int kHalvings = 10;
-  const RawTime start = course.slew.anchor;
-  Nanos step = std::chrono::milliseconds{1};
-  while (step < kLongest && synced_at(course, start + step)) step *= 4;
-  RawTime synced = start;
-  for (int halving = 0; halving < kHalvings + 2; ++halving) {
-    step /= 2;
-    if (synced_at(course, synced + step)) synced += step;
-  }
-  return synced;
 }
 
 }  // namespace
@@ -51,8 +38,16 @@ void Statistics::count_sample(const ptp::Sample& sample) {
   path.residence_to_host += sample.residence_to_host;
   path.residence_to_guest += sample.residence_to_guest;
   last_sample_ = sample.t2;
-  quickest_in_round_ = std::min(quickest_in_round_, (sample.t2 - sample.t3) - (sample.t1 - sample.t4) -
-                                                        sample.residence_to_host - sample.residence_to_guest);
+
+  const HostTime arrived = sample.t4 - sample.residence_to_host;
+  const HostTime left = sample.t1 + sample.residence_to_guest;
+  const Nanos round_trip = (sample.t2 - sample.t3) - (left - arrived);
+  if (round_trip < std::min(quickest_in_round_.ring, quickest_in_round_.lane)) {
+    report_.round_trip = round_trip;
+    report_.paired_counter = sample.t3 + (sample.t2 - sample.t3) / 2;
+    report_.paired_host = arrived + (left - arrived) / 2;
+  }
+  path.round_trip = quickest_in_round_[sample.path] = std::min(quickest_in_round_[sample.path], round_trip);
 }
 
 void Statistics::count_round(const clock::Course& before, const clock::Course& next,
@@ -67,7 +62,7 @@ void Statistics::count_round(const clock::Course& before, const clock::Course& n
   const bool lapsed = was_synced && aged.status != Status::kSynced;
 
   if (lapsed || (was_synced && !is_synced)) {
-    const RawTime aged_out = std::min(end_of_synced(published_), start + elapsed);
+    const RawTime aged_out = std::clamp(clock::synced_end(published_), start, start + elapsed);
     report_.outside_synced += start + elapsed - aged_out;
     // A disruption came at some moment since the last round, which the counter cannot tell.
     const bool disrupted = circumstances.disruption != Disruption::kNone;
@@ -82,22 +77,30 @@ void Statistics::count_round(const clock::Course& before, const clock::Course& n
   ever_synced_ = ever_synced_ || is_synced;
   published_ = next;
   first_round_ = false;
-  unanswered_rounds_ = quickest_in_round_ == kUnbounded ? unanswered_rounds_ + 1 : 0;
+  const bool answered = std::min(quickest_in_round_.ring, quickest_in_round_.lane) != kUnbounded;
+  unanswered_rounds_ = answered ? 0 : unanswered_rounds_ + 1;
+  quickest_in_round_ = {kUnbounded, kUnbounded};
 
   note_discards();
   ++report_.rounds;
   report_.time = fresh.time;
   report_.status = static_cast<std::int64_t>(fresh.status);
   report_.error = fresh.error;
-  report_.synced_until = is_synced ? clock::time_at(next, end_of_synced(next)) : HostTime{};
+  report_.synced_until = is_synced ? clock::synced_until(next) : HostTime{};
   report_.marker = circumstances.marker;
   report_.alarm = circumstances.alarm;
   report_.widest_recent_error = std::max({widest_before_, widest_in_bucket_, fresh.error});
   report_.epoch = next.epoch;
   report_.since_last_sample = last_sample_ ? std::max(now - *last_sample_, Nanos::zero()) : kUnbounded;
-  if (unanswered_rounds_ == 0) report_.round_trip = std::exchange(quickest_in_round_, kUnbounded);
+  report_.contested = report_.rounds < contested_until_ ? 1 : 0;
   report_.sync = diagnostics;
   report_.sync.contradictions += earlier_contradictions_;
+}
+
+void Statistics::note_rival() {
+  constexpr std::uint64_t kRounds =
+      128;  // A rival runs a round within this many of ours, at any two usual rates.
+  contested_until_ = report_.rounds + kRounds;
 }
 
 void Statistics::count_wrong_stretch(HostTime from, HostTime until) {

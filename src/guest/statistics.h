@@ -38,6 +38,9 @@ class Statistics {
   void count_round(const clock::Course& before, const clock::Course& next,
                    const records::SyncReport& diagnostics, const Circumstances& circumstances);
 
+  // The region held another agent's report in place of this one's last: two guests have the same region.
+  void note_rival();
+
   void count_wrong_stretch(HostTime from, HostTime until);
 
  private:
@@ -55,7 +58,8 @@ class Statistics {
   bool ever_synced_ = false;
   bool first_round_ = true;
   std::optional<RawTime> last_sample_;
-  Nanos quickest_in_round_ = kUnbounded;
+  PerPath<Nanos> quickest_in_round_{kUnbounded, kUnbounded};
+  std::uint64_t contested_until_ = 0;    // A count of rounds.
   std::uint64_t unanswered_rounds_ = 0;  // In a row, before this one.
   ptp::DiscardCounts discards_before_;
   Nanos bucket_age_{};

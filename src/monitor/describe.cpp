@@ -46,6 +46,7 @@ json path_measurements(const records::PathReport& path, const records::PathDelay
     return path.exchanges == 0 ? 0 : static_cast<double>(sum.count()) / static_cast<double>(path.exchanges);
   };
   return {{"exchanges", path.exchanges},
+          {"round_trip_ns", path.round_trip.count()},
           {"delay_to_host_ns", delays.to_host.count()},
           {"delay_to_guest_ns", delays.to_guest.count()},
           {"mean_residence_to_host_ns", mean(path.residence_to_host)},
@@ -69,6 +70,12 @@ json measurements(const records::GuestReport& report) {
              {"slew_left_ns", report.sync.slew_left.count()},
              {"needs_new_epoch", report.sync.needs_new_epoch != 0},
              {"paths", paths}};
+  if (report.paired_host != HostTime{}) {
+    constexpr Nanos kRounding{3};  // Of the four stamps, and of their two halves.
+    facts["pairing"] = {{"counter_ns", ns(report.paired_counter)},
+                        {"host_ns", ns(report.paired_host)},
+                        {"error_ns", (report.round_trip / 2 + kRounding).count()}};
+  }
   if (report.main_discard - 1 < ptp::kDiscardNames.size())
     facts["main_discard"] = ptp::kDiscardNames[report.main_discard - 1];
   for (std::uint64_t age = std::min(report.dropouts, report.history.recent.size()); age-- > 0;) {
@@ -112,6 +119,7 @@ json describe(const Snapshot& snapshot) {
              {"holdover_margin_ns", snapshot.holdover_margin.count()}};
   if (!snapshot.report) return guest;
   guest["marked"] = snapshot.marked;
+  guest["contested"] = snapshot.report->contested != 0;
   guest.update(assumptions(*snapshot.report));
   guest.update(counts(*snapshot.report));
   if (snapshot.current()) guest.update(measurements(*snapshot.report));

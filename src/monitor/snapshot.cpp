@@ -71,6 +71,9 @@ Snapshot snapshot_of(const transport::GuestRegion& region, bool alive, std::opti
   auto report = alive ? read_patiently(region) : region.report.read();
   if (!report || !plausible(*report)) return {.state = alive ? State::kGarbled : State::kStale};
 
+  // Nobody can tell which of two guests a report speaks for.
+  if (report->contested != 0) return {.state = alive ? State::kGarbled : State::kStale, .report = report};
+
   Snapshot snapshot{.state = alive ? static_cast<State>(report->status) : State::kStale,
                     .marked = region.notice.marker.load() != report->marker,
                     .alarmed = region.notice.alarm.load() != report->alarm};

@@ -17,6 +17,7 @@ struct PathReport {
   std::uint64_t exchanges = 0;  // Completed.
   Nanos residence_to_host{};    // Sums over those exchanges.
   Nanos residence_to_guest{};
+  Nanos round_trip{};  // The least of the last round that used the path, less the residence.
 };
 
 // Written by the agent after each round. Counts outlast the agent, and start when the guest boots.
@@ -50,7 +51,11 @@ struct GuestReport {
   DropoutHistory history;
   WrongStretches wrong;
   std::uint64_t main_discard = 0;  // 1 + the ptp::Discard that was commonest in the last round; 0 for none.
-  std::array<std::uint64_t, 9> spare{};
+  // The middle of the exchange that gave `round_trip`, on both clocks. They pair within half of that.
+  RawTime paired_counter{};
+  HostTime paired_host{};
+  std::uint64_t contested = 0;  // 1 while another agent's reports keep taking the place of this one's.
+  std::array<std::uint64_t, 4> spare{};
 };
 static_assert(sizeof(GuestReport) == 760);
 

@@ -53,7 +53,7 @@ class StatisticsTest : public testing::Test {
 };
 
 TEST_F(StatisticsTest, SaysHowLongSyncedLastsAndNeverLonger) {
-  EXPECT_NEAR(ms(report.synced_until.time_since_epoch()), 499, 1);
+  EXPECT_NEAR(ms(report.synced_until.time_since_epoch()), 499.5, 0.6);
   EXPECT_EQ(reading_at(course, RawTime{report.synced_until.time_since_epoch()}).status, Status::kSynced);
   EXPECT_EQ(report.round_trip, 300ns);
   unanswered(course_at(100ms, Status::kHoldover));

@@ -1,0 +1,216 @@
+#include "cli/fitness.h"
+
+#include <fmt/format.h>
+
+#include <chrono>
+#include <cmath>
+
+#include "base/time.h"
+#include "cli/diagnosis.h"
+#include "cli/text.h"
+
+namespace cotime::cli {
+namespace {
+
+using nlohmann::json;
+using enum Health;
+
+std::string span(const json& facts, const char* key) {
+  return span_text(std::llround(facts.at(key).get<double>()));
+}
+
+Finding check_tsc(const json& sources, bool host) {
+  const std::string current = sources.at("current");
+  if (sources.at("tsc_withdrawn") == true) {
+    return {"tsc", kBroken, "the kernel has withdrawn the TSC",
+            host ? "Look for \"TSC\" in dmesg. Update the firmware, or use another machine."
+                 : "Look for \"TSC\" in dmesg, and give the VM invtsc, as `cotime attach` does."};
+  }
+  if (current.empty()) return {"tsc", kUnknown, "there is no sysfs to ask"};
+  if (host && current != "tsc") {
+    return {"tsc", kWarning, "the clock source is " + current + ", so no guest can have a shared oscillator",
+            "Boot the host with clocksource=tsc."};
+  }
+  return {"tsc", kOk, "the kernel trusts it; the clock source is " + current};
+}
+
+Finding check_cpus(const json& cpus) {
+  if (!cpus.at("disagreeing").empty()) {
+    return {"cpus", kBroken,
+            fmt::format("the TSC of CPUs {} differs from that of CPU {}, by up to {} or more",
+                        cpus.at("disagreeing").dump(), cpus.at("first").dump(),
+                        span(cpus, "proved_difference_ns")),
+            "Update the firmware, and let nothing write the TSC. Until then, keep cotime and its "
+            "applications off those CPUs."};
+  }
+  if (!cpus.at("busy").empty()) {
+    return {"cpus", kWarning,
+            fmt::format("CPUs {} were too busy to be compared with CPU {}", cpus.at("busy").dump(),
+                        cpus.at("first").dump()),
+            "Run it again while they have time to spare."};
+  }
+  if (cpus.at("compared") == 0)
+    return {"cpus", kOk, "this process may use only one, so there is nothing to compare"};
+  return {"cpus", kOk,
+          fmt::format(
+              "the TSC of {} more agrees with that of CPU {} within {}; a round trip to them takes {} to {}",
+              cpus.at("compared").dump(), cpus.at("first").dump(), span(cpus, "agree_within_ns"),
+              span(cpus, "nearest_round_trip_ns"), span(cpus, "farthest_round_trip_ns"))};
+}
+
+// Each stamp may be anywhere within its read, so a read's cost goes into the bound.
+Finding check_reference(const json& cost) {
+  const std::string detail = "a read takes " + span_text(std::llround(cost.get<double>()));
+  if (cost < kSyncedLimit.count() / 2) return {"reference", kOk, detail};
+  return {"reference", kBroken, detail + ", which is over half of the 1 us",
+          "Use reference = \"raw\" on the clock source tsc. Guests still get UTC and TAI, as translations."};
+}
+
+Finding check_mapping(const json& mapping) {
+  // A load that goes to memory costs a hundred times one from the nearest cache, and noise far less than ten.
+  constexpr double kUncached = 10;
+  const std::string detail =
+      fmt::format("a load takes {:.1f} ns, and one from ordinary memory {:.1f} ns",
+                  mapping.at("load_ns").get<double>(), mapping.at("ordinary_load_ns").get<double>());
+  if (mapping.at("load_ns") < kUncached * mapping.at("ordinary_load_ns").get<double>())
+    return {"mapping", kOk, "cached: " + detail};
+  return {"mapping", kBroken, "not cached, which slows every read of the clock: " + detail,
+          "On the host, run `cotime attach NAME --carrier pmem`, then shut the VM down and start it."};
+}
+
+// One path that can prove 1 us is enough, and whether there is one shows in the clock.
+Finding check_path(const std::string& path, const json& trips) {
+  const std::string detail = fmt::format("a round trip takes {}, from {} to {}", span(trips, "median_ns"),
+                                         span(trips, "least_ns"), span(trips, "most_ns"));
+  if (trips.at("median_ns") <= 2 * kSyncedLimit.count()) return {path, kOk, detail};
+  return {path, kWarning, detail + ", too long to prove 1 us",
+          "Put the guest's CPUs on the daemon's socket, and keep busy neighbours off them."};
+}
+
+// The doctor knows why a guest is not SYNCED, so its findings are taken over.
+void check_clock(std::vector<Finding>& findings, const json& measured) {
+  const json& guest = measured.at("guest");
+  if (guest.at("ever_synced") == true && guest.at("lapses") == 0) {
+    findings.push_back(
+        {"clock", kOk,
+         fmt::format("SYNCED throughout, with a bound of {}, and at most {}",
+                     span(guest.at("bound"), "median_ns"), span(guest.at("bound"), "most_ns"))});
+    return;
+  }
+  Finding clock{"clock", kBroken,
+                guest.at("ever_synced") == true ? "it dropped out of SYNCED" : "it was never SYNCED",
+                "See `cotime events`."};
+  for (const Finding& cause : diagnose(measured.at("survey"))) {
+    if (cause.health != kBroken && (cause.link != "dropouts" || cause.health != kWarning)) continue;
+    clock.detail += fmt::format("; {}: {}", cause.link, cause.detail);
+    clock.fix = cause.fix;
+    break;
+  }
+  findings.push_back(clock);
+}
+
+Finding check_holdover(const json& guest) {
+  constexpr Nanos kPromised = std::chrono::milliseconds{400};
+  const std::string detail =
+      "an outage of " + span(guest, "holdover_margin_ns") + " would be ridden out, on " +
+      (guest.at("oscillator") == "shared" ? "a shared oscillator, and that grows up to max_unchecked_s"
+                                          : "an own oscillator");
+  if (guest.at("holdover_margin_ns") >= kPromised.count()) return {"holdover", kOk, detail};
+  return {"holdover", kWarning, detail + ", so a restart of the daemon may cost a dropout",
+          "Shorten the round trip, or have the host pass `cotime qualify --vm NAME`."};
+}
+
+Finding check_line(const json& guest, bool expected) {
+  if (!guest.contains("line")) return {"line", kUnknown, "too few exchanges to fit one"};
+  const json& line = guest.at("line");
+  const std::string over =
+      fmt::format("{} exchanges over {}", line.at("pairings").dump(), span(line, "span_ns"));
+  if (line.at("fits") == true) {
+    return {"line", kOk,
+            fmt::format("{} fit one line, at {:+.3f} to {:+.3f} ppm", over,
+                        line.at("least_ppm").get<double>(), line.at("most_ppm").get<double>())};
+  }
+  if (!expected)
+    return {"line", kOk,
+            over + " fit no line, so it has an oscillator of its own, or the reference is steered"};
+  return {"line", kBroken, over + " fit no line, so the counter does not run off the reference's crystal",
+          "Use reference = \"raw\" on the clock source tsc, and give the VM the host's own TSC frequency. "
+          "Otherwise set oscillator = \"own\" in the guest."};
+}
+
+Finding check_pause(const json& pause, bool declared) {
+  const std::string through = " through a pause of " + span(pause, "paused_ns");
+  if (pause.at("counter") == "ran_on") return {"pause", kOk, "the counter ran on" + through};
+  if (pause.at("counter") == "unseen") {
+    return {"pause", kBroken, "too few exchanges before or after the pause to see what the counter did",
+            "Run `cotime doctor`, and mend what it finds."};
+  }
+  const std::string detail =
+      fmt::format("the counter {}{}, and is off by {}", pause.at("counter").get<std::string>(), through,
+                  span(pause, "shift_ns"));
+  const std::string mark = "hatever pauses this guest must run `cotime mark NAME` before each resume";
+  if (declared) return {"pause", kWarning, detail, "W" + mark + ", as its pauses_are_marked declares."};
+  return {"pause", kBroken, detail,
+          "Run it under KVM, where a pause leaves the TSC alone. Otherwise w" + mark +
+              ", and the guest must set pauses_are_marked."};
+}
+
+Finding check_kvm_clock(const json& kvm) {
+  if (kvm.contains("problem"))
+    return {"ptp_kvm", kUnknown, "not compared: " + kvm.at("problem").get<std::string>()};
+  const std::string detail =
+      fmt::format("it is {} from cotime's UTC, measured within {}; that UTC's bound is {}",
+                  span(kvm, "offset_ns"), span(kvm, "resolution_ns"), span_text(kvm.at("bound_ns")));
+  const double beyond = std::abs(kvm.at("offset_ns").get<double>()) - kvm.at("resolution_ns").get<double>();
+  if (beyond <= kvm.at("bound_ns").get<double>()) return {"ptp_kvm", kOk, detail};
+  return {"ptp_kvm", kBroken, detail,
+          "One of the two is wrong. Check the declared floors and the host's steering_limit_ppm; if they "
+          "hold, report this output as a bug."};
+}
+
+bool is_kvm(const json& measured) { return measured.value("/vm/kvm"_json_pointer, false); }
+
+}  // namespace
+
+std::vector<Finding> judge_fitness(const json& measured) {
+  std::vector<Finding> findings{check_tsc(measured.at("clock_sources"), measured.at("side") == "host"),
+                                check_cpus(measured.at("cpus"))};
+  if (measured.contains("trial_failure")) {
+    findings.push_back({"clock", kBroken,
+                        "the trial could not run: " + measured.at("trial_failure").get<std::string>(),
+                        "Mend that; the service would fail in the same way."});
+    return findings;
+  }
+  if (measured.contains("reference_read_ns"))
+    findings.push_back(check_reference(measured.at("reference_read_ns")));
+  if (measured.contains("clock_read_ns")) {
+    findings.push_back({"read", kOk,
+                        fmt::format("cotime_now takes {}, and clock_gettime {}",
+                                    span(measured, "clock_read_ns"), span(measured, "system_read_ns"))});
+  }
+  if (measured.contains("mapping")) findings.push_back(check_mapping(measured.at("mapping")));
+  const json& guest = measured.at("guest");
+  for (const auto& path : guest.at("round_trips").items())
+    findings.push_back(check_path(path.key(), path.value()));
+  check_clock(findings, measured);
+  if (guest.at("ever_synced") == true) findings.push_back(check_holdover(guest));
+  findings.push_back(check_line(guest, is_kvm(measured) || guest.value("oscillator", "own") != "own"));
+  if (measured.contains("pause"))
+    findings.push_back(
+        check_pause(measured.at("pause"), measured.at("pause").value("declared_marked", false)));
+  if (measured.contains("ptp_kvm")) findings.push_back(check_kvm_clock(measured.at("ptp_kvm")));
+  return findings;
+}
+
+Pass judge_shared_oscillator(const json& measured) {
+  if (!is_kvm(measured)) return Pass::kNoEvidence;
+  const std::string counter = measured.value("/pause/counter"_json_pointer, "unseen");
+  if (!measured.value("/guest/line/fits"_json_pointer, true) || counter == "froze" || counter == "jumped" ||
+      !measured.at("cpus").at("disagreeing").empty())
+    return Pass::kRefuted;
+  const bool on_tsc = measured.at("clock_sources").at("current") == "tsc";
+  return counter == "ran_on" && on_tsc && !any_broken(judge_fitness(measured)) ? Pass::kEarned
+                                                                               : Pass::kNoEvidence;
+}
+
+}  // namespace cotime::cli

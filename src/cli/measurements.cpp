@@ -1,0 +1,202 @@
+#include "cli/measurements.h"
+
+#include <cotime.h>
+
+#include <chrono>
+#include <ctime>
+#include <memory>
+
+#include "cli/reading.h"
+#include "cli/survey.h"
+#include "monitor/describe.h"
+#include "platform/counter.h"
+#include "platform/stable_counter.h"
+#include "qualify/cost.h"
+#include "qualify/cpu_agreement.h"
+#include "qualify/kvm_clock.h"
+#include "qualify/observation.h"
+#include "qualify/trial.h"
+#include "records/marking.h"
+#include "transport/regions.h"
+
+namespace cotime::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using nlohmann::json;
+using Steady = std::chrono::steady_clock;
+using transport::GuestRegion;
+
+constexpr Nanos kBetweenLooks = 50ms;
+constexpr Nanos kPause = 2s;
+constexpr Nanos kRecovery = 3s;  // As promised.
+
+void rest(const platform::StopSignal& stop, Nanos time) {
+  if (stop.wait(time)) throw std::runtime_error("interrupted");
+}
+
+template <class Look>
+void keep_looking(const platform::StopSignal& stop, Nanos span, Look look) {
+  for (const auto end = Steady::now() + span; Steady::now() < end && look();) rest(stop, kBetweenLooks);
+}
+
+json measure_cpus(const platform::StopSignal& stop) {
+  constexpr Nanos kMostInAll = 10s;
+  const std::vector<int> cpus = platform::inherited_cores();
+  const platform::Counter counter(platform::nominal_tick_scale());
+  const Nanos patience = std::min<Nanos>(500ms, kMostInAll / std::ssize(cpus));
+  json results{
+      {"first", cpus.front()}, {"compared", 0}, {"disagreeing", json::array()}, {"busy", json::array()}};
+  const auto keep_most = [&](const char* key, Nanos value) {
+    results[key] = std::max(results.value(key, value.count()), value.count());
+  };
+  for (const int cpu : std::span(cpus).subspan(1)) {
+    rest(stop, Nanos::zero());
+    const auto difference =
+        qualify::compare_counters(cpus.front(), cpu, [&](int) { return counter.now(); }, patience);
+    if (!difference) {
+      results["busy"].push_back(cpu);
+      continue;
+    }
+    results["compared"] = results.at("compared").get<int>() + 1;
+    if (!difference->may_be_zero()) {
+      results["disagreeing"].push_back(cpu);
+      keep_most("proved_difference_ns", std::max(difference->least, -difference->most));
+    }
+    const Nanos round_trip = difference->most - difference->least;
+    keep_most("agree_within_ns", std::max(-difference->least, difference->most));
+    keep_most("farthest_round_trip_ns", round_trip);
+    results["nearest_round_trip_ns"] =
+        std::min(results.value("nearest_round_trip_ns", INT64_MAX), round_trip.count());
+  }
+  return results;
+}
+
+// The header is read because nobody writes it, so that a cache can keep it.
+json measure_mapping(const GuestRegion& region) {
+  const std::atomic<std::uint64_t> ordinary{0};
+  return {{"load_ns", qualify::load_cost_ns(region.header.magic)},
+          {"ordinary_load_ns", qualify::load_cost_ns(ordinary)}};
+}
+
+void add_reference_cost(json& measured, const GuestRegion& region) {
+  const records::ServedReference reference(region.notice);
+  if (reference.now().timescale != 0)
+    measured["reference_read_ns"] = qualify::cost_ns([&] { static_cast<void>(reference.now()); });
+}
+
+// The agent counts as alive here, since a report that stands still gives no new pairing and soon runs out.
+json glance_at(const GuestRegion& region) {
+  return monitor::describe(monitor::snapshot_of(region, true, monitor::reference_now(region)));
+}
+
+// The mark keeps its applications right, whatever the counter turns out to do.
+Nanos pause_and_mark(GuestRegion& region, const Pauser& pauser, const platform::StopSignal& stop) {
+  pauser.pause();
+  const auto paused = Steady::now();
+  records::raise_marker(region.notice);
+  const bool interrupted = stop.wait(kPause);
+  const Nanos length = Steady::now() - paused;
+  pauser.resume();
+  if (interrupted) throw std::runtime_error("interrupted");
+  return length;
+}
+
+// The host's survey, as if this were its only guest.
+json survey_of_one(const fs::path& region) {
+  monitor::Heartbeats heartbeats;
+  json survey = survey_host(region.parent_path(), heartbeats);
+  std::erase_if(survey.at("guests").get_ref<json::array_t&>(), [&](const json& guest) {
+    return guest.value("/region/path"_json_pointer, "") != region.string();
+  });
+  return survey;
+}
+
+json compare_with_kvm_clock(cotime_clock* clock) try {
+  const auto device = qualify::find_kvm_clock();
+  if (!device) return {{"problem", "there is no such device; on KVM, `modprobe ptp_kvm` makes one"}};
+  const auto utc = [&] {
+    cotime_reading reading = cotime_now(clock);
+    return cotime_to_utc(clock, &reading, &reading) == 0 ? std::optional{reading} : std::nullopt;
+  };
+  const auto comparison = qualify::compare_clocks(utc, qualify::open_ptp_clock(*device));
+  if (!comparison) return {{"problem", "cotime has no UTC"}};
+  return {{"offset_ns", comparison->offset.count()},
+          {"resolution_ns", comparison->resolution.count()},
+          {"bound_ns", comparison->bound.count()}};
+} catch (const std::system_error& error) {
+  return {{"problem", error.what()}};
+}
+
+}  // namespace
+
+json measure_machine(const platform::StopSignal& stop) {
+  const platform::ClockSources sources = platform::clock_sources();
+  return {{"clock_sources", {{"current", sources.current}, {"tsc_withdrawn", sources.tsc_withdrawn()}}},
+          {"cpus", measure_cpus(stop)}};
+}
+
+json measure_trial(const std::vector<std::string>& daemon_flags, const Stopwatch& watch) {
+  const qualify::Trial trial(daemon_flags);
+  keep_looking(watch.stop, kRecovery, [&] { return trial.failure().empty() && !fs::exists(trial.clock()); });
+  rest(watch.stop, kBetweenLooks);
+  if (const std::string failure = trial.failure(); !failure.empty()) return {{"trial_failure", failure}};
+  json measured = measure_named_guest(trial.region(), {}, watch);
+  measured["mapping"] = measure_mapping(
+      transport::map_region<GuestRegion>(trial.region(), platform::Access::kRead).as<GuestRegion>());
+  if (const std::string failure = trial.failure(); !failure.empty()) measured["trial_failure"] = failure;
+  return measured;
+}
+
+json measure_named_guest(const fs::path& region, const Pauser& pauser, const Stopwatch& watch) {
+  const auto mapping = transport::map_region<GuestRegion>(
+      region, pauser.pause ? platform::Access::kWrite : platform::Access::kRead);
+  auto& shared = mapping.as<GuestRegion>();
+  qualify::Observation observation;
+  keep_looking(watch.stop, watch.span, [&] {
+    observation.add(glance_at(shared));
+    return true;
+  });
+  json measured{{"guest", observation.results()}, {"survey", survey_of_one(region)}};
+  add_reference_cost(measured, shared);
+  // A guest that shows nothing of its counter is not paused for nothing.
+  if (!pauser.pause) return measured;
+  Nanos paused{};
+  if (measured.at("guest").contains("line")) {
+    paused = pause_and_mark(shared, pauser, watch.stop);
+    rest(watch.stop, 10 * kBetweenLooks);  // The first pairings may be from before the pause.
+    keep_looking(watch.stop, kRecovery, [&] {
+      observation.add_after_pause(glance_at(shared));
+      return true;
+    });
+  }
+  measured["pause"] = observation.pause_results(paused);
+  measured["pause"]["declared_marked"] = glance_at(shared).value("pauses_vouched_by", "") == "operator";
+  return measured;
+}
+
+json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
+  qualify::Observation observation;
+  json survey;
+  keep_looking(watch.stop, watch.span, [&] {
+    survey = survey_guest(clock);
+    observation.add(survey);
+    return !survey.contains("agent_problem");
+  });
+  json measured{{"guest", observation.results()}, {"survey", survey}};
+  if (survey.contains("region") && !survey.at("region").contains("problem")) {
+    const fs::path path = survey.at("region").at("path").get<std::string>();
+    measured["mapping"] =
+        measure_mapping(transport::map_region<GuestRegion>(path, platform::Access::kRead).as<GuestRegion>());
+  }
+  if (!survey.contains("reading")) return measured;
+  const OpenClock opened = open_clock(clock);
+  timespec time{};
+  measured["clock_read_ns"] = qualify::cost_ns([&] { cotime_now(opened.get()); });
+  measured["system_read_ns"] = qualify::cost_ns([&] { ::clock_gettime(CLOCK_MONOTONIC, &time); });
+  measured["ptp_kvm"] = compare_with_kvm_clock(opened.get());
+  return measured;
+}
+
+}  // namespace cotime::cli

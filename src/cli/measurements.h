@@ -1,0 +1,40 @@
+// The measurements of `cotime qualify`, as JSON. Each throws std::runtime_error if a stop signal comes.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <nlohmann/json.hpp>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+#include "platform/process.h"
+
+namespace cotime::cli {
+
+struct Stopwatch {
+  const platform::StopSignal& stop;
+  Nanos span;  // For which a guest is watched.
+};
+
+// How a guest is stopped, and let go again.
+struct Pauser {
+  std::function<void()> pause;
+  std::function<void()> resume;
+};
+
+// The kernel's verdict on the TSC, and its agreement across the CPUs that this process may use.
+[[nodiscard]] nlohmann::json measure_machine(const platform::StopSignal& stop);
+
+// On a host: a daemon and an agent that are started for the purpose.
+[[nodiscard]] nlohmann::json measure_trial(const std::vector<std::string>& daemon_flags,
+                                           const Stopwatch& watch);
+
+// On a host: a running guest, by its region. It is then paused and marked, unless `pauser` is empty.
+[[nodiscard]] nlohmann::json measure_named_guest(const std::filesystem::path& region, const Pauser& pauser,
+                                                 const Stopwatch& watch);
+
+// In a guest: its own agent and clock.
+[[nodiscard]] nlohmann::json measure_this_guest(const std::filesystem::path& clock, const Stopwatch& watch);
+
+}  // namespace cotime::cli

@@ -1,0 +1,173 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/default_paths.h"
+#include "base/errors.h"
+#include "cli/commands.h"
+#include "cli/fitness.h"
+#include "cli/measurements.h"
+#include "cli/survey.h"
+#include "cli/text.h"
+#include "qualify/trial.h"
+#include "transport/regions.h"
+#include "vm/definition.h"
+#include "vm/hypervisor.h"
+#include "vm/launch_record.h"
+#include "vm/qualification.h"
+
+namespace cotime::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using nlohmann::json;
+
+constexpr double kDefaultSeconds = 20;
+
+struct Arguments {
+  Subject subject;
+  bool host = false;
+  std::string vm;
+  std::string uri;
+  std::string guest;
+  std::string pause;
+  std::string resume;
+  std::string reference;
+  double steering_limit_ppm = 0;
+  std::int64_t cpu = 0;
+  double seconds = kDefaultSeconds;
+  bool json = false;
+};
+
+bool any_given(const Command& command, std::initializer_list<const char*> options) {
+  return std::ranges::any_of(options, [&](const char* option) { return command.given(option); });
+}
+
+void check_usage(const Command& command, const Arguments& arguments) {
+  constexpr double kShortest = 3;
+  constexpr double kLongest = 600;
+  if (!(arguments.seconds >= kShortest && arguments.seconds <= kLongest))
+    throw BadInput("--seconds must be from 3 to 600");
+  if (command.given("--pause") != command.given("--resume") ||
+      (command.given("--pause") && !command.given("--guest")))
+    throw BadInput("--pause and --resume go together, and with --guest");
+  const int subjects = int{command.given("--vm")} + int{command.given("--guest")} +
+                       int{command.given("--clock")} +
+                       int{any_given(command, {"--reference", "--steering-limit-ppm", "--cpu"})};
+  if (subjects > 1 || (command.given("--clock") && any_given(command, {"--host", "--regions"})))
+    throw BadInput("give one subject: --vm, --guest, --clock, or the settings of a trial on this host");
+}
+
+// A host that is yet to be rolled out has nothing of cotime's, so any machine without a guest's files is one.
+bool in_guest(const Command& command, const Arguments& arguments) {
+  if (any_given(command,
+                {"--host", "--regions", "--vm", "--guest", "--reference", "--steering-limit-ppm", "--cpu"}))
+    return false;
+  const fs::path& clock = arguments.subject.clock();
+  return command.given("--clock") || clock != kDefaultClockPage || fs::exists(clock.parent_path());
+}
+
+std::vector<std::string> daemon_flags(const Command& command, const Arguments& arguments) {
+  std::vector<std::string> flags;
+  if (command.given("--reference")) flags.push_back("--reference=" + arguments.reference);
+  if (command.given("--steering-limit-ppm"))
+    flags.push_back(fmt::format("--steering-limit-ppm={}", arguments.steering_limit_ppm));
+  if (command.given("--cpu")) flags.push_back(fmt::format("--cpu={}", arguments.cpu));
+  return flags;
+}
+
+json measure_vm(const Arguments& arguments, const Stopwatch& watch) {
+  const auto hypervisor = vm::connect(arguments.uri);
+  const vm::Domain domain = hypervisor->domain(arguments.vm);
+  if (!domain.running || domain.paused)
+    throw std::runtime_error(domain.name + " is not running; start or resume it first");
+  const auto launch = vm::launch_of(domain.uuid);
+  if (!launch || launch->guest.empty())
+    throw std::runtime_error(domain.name +
+                             " has no region; run `cotime attach`, then shut it down and start it");
+  json measured = measure_named_guest(
+      launch->region, {[&] { hypervisor->suspend(domain.uuid); }, [&] { hypervisor->resume(domain.uuid); }},
+      watch);
+  measured["vm"] = {{"name", domain.name}, {"kvm", vm::Definition(domain.xml).is_kvm()}};
+  return measured;
+}
+
+json measure_subject(const Command& command, const Arguments& arguments, const Stopwatch& watch) {
+  if (in_guest(command, arguments)) return measure_this_guest(arguments.subject.clock(), watch);
+  if (command.given("--vm")) return measure_vm(arguments, watch);
+  if (!command.given("--guest")) return measure_trial(daemon_flags(command, arguments), watch);
+  Pauser pauser;
+  if (command.given("--pause"))
+    pauser = {[&] { qualify::run_shell(arguments.pause); }, [&] { qualify::run_shell(arguments.resume); }};
+  const fs::path region = transport::guest_path(arguments.subject.regions(), arguments.guest);
+  if (!fs::exists(region)) throw BadInput("there is no region " + region.string());
+  return measure_named_guest(region, pauser, watch);
+}
+
+Finding record(const json& measured, const Arguments& arguments) {
+  const Pass pass = judge_shared_oscillator(measured);
+  try {
+    if (pass == Pass::kRefuted) {
+      vm::revoke_pass();
+      return {"record", Health::kAffected,
+              "any earlier pass is revoked, so this host's VMs count on oscillators of their own"};
+    }
+    if (pass == Pass::kEarned && arguments.seconds >= kDefaultSeconds) {
+      vm::record_pass();
+      return {"record", Health::kOk,
+              "the pass is recorded, so this host's KVM guests may have a shared oscillator"};
+    }
+  } catch (const std::system_error& error) {
+    return {"record", Health::kBroken, error.what(), "Run it as root."};
+  }
+  if (vm::has_pass()) return {"record", Health::kOk, "this host's earlier pass stands"};
+  return {"record", Health::kUnknown, "this host has no pass, so its VMs count on oscillators of their own",
+          "For one, run `cotime qualify --vm NAME` on an attached KVM guest, without shortening --seconds."};
+}
+
+int qualify_subject(const Command& command, const Arguments& arguments) {
+  check_usage(command, arguments);
+  const platform::StopSignal stop;
+  json measured =
+      measure_subject(command, arguments, {stop, Nanos{std::llround(arguments.seconds * std::nano::den)}});
+  // Afterwards, since it takes each CPU from the agents for a moment.
+  measured.update(measure_machine(stop));
+  measured["side"] = in_guest(command, arguments) ? "guest" : "host";
+
+  std::vector<Finding> findings = judge_fitness(measured);
+  if (measured.at("side") == "host") findings.push_back(record(measured, arguments));
+  const bool passed = !any_broken(findings);
+  if (arguments.json) {
+    print_json({{"side", measured.at("side")},
+                {"pass", passed},
+                {"checks", describe(findings)},
+                {"measured", measured}});
+  } else {
+    fmt::print("{}\n{}\n", findings_text(findings), passed ? "PASS" : "FAIL");
+  }
+  return passed ? kExitFine : kExitCheckFailed;
+}
+
+}  // namespace
+
+void add_qualify_command(Command& tool) {
+  Command command = tool.subcommand("qualify", "Measure whether a host or a guest is fit, in under a minute");
+  auto& arguments = command.arguments<Arguments>();
+  arguments.subject.declare(command);
+  command.flag("--host", arguments.host, "Judge this machine as a host, even if it has a clock page")
+      .option("--vm", arguments.vm, "Watch this running VM, pause it for 2 s, and record the host's pass")
+      .option("--connect", arguments.uri,
+              "libvirt's URI; by default $LIBVIRT_DEFAULT_URI, else qemu:///system")
+      .option("--guest", arguments.guest, "Watch this running guest, which is not libvirt's")
+      .option("--pause", arguments.pause, "With --guest, a shell command that pauses it")
+      .option("--resume", arguments.resume, "With --guest, a shell command that resumes it")
+      .option("--reference", arguments.reference, "For the trial on a host: the daemon's setting")
+      .option("--steering-limit-ppm", arguments.steering_limit_ppm, "Likewise")
+      .option("--cpu", arguments.cpu, "Likewise")
+      .option("--seconds", arguments.seconds, "How long to watch")
+      .json(arguments.json)
+      .runs([command, &arguments] { return qualify_subject(command, arguments); });
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,55 @@
+#include "qualify/kvm_clock.h"
+
+#include <fcntl.h>
+
+#include <ctime>
+#include <fstream>
+#include <memory>
+#include <string>
+
+#include "base/errors.h"
+#include "platform/mapping.h"
+#include "records/marking.h"
+
+namespace cotime::qualify {
+
+std::optional<std::filesystem::path> find_kvm_clock(const std::filesystem::path& root) {
+  std::error_code no_ptp_clocks;
+  for (const auto& entry : std::filesystem::directory_iterator(root / "sys/class/ptp", no_ptp_clocks)) {
+    std::string name;
+    std::getline(std::ifstream(entry.path() / "clock_name"), name);
+    if (name == "KVM virtual PTP") return root / "dev" / entry.path().filename();
+  }
+  return std::nullopt;
+}
+
+std::function<Nanos()> open_ptp_clock(const std::filesystem::path& device) {
+  auto read = [device,
+               file = std::make_shared<platform::Descriptor>(platform::Descriptor::open(device, O_RDONLY))] {
+    timespec time{};
+    if (::clock_gettime(records::clock_of_descriptor(file->get()), &time) != 0)
+      throw_errno("cannot read " + device.string());
+    return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
+  };
+  read();
+  return read;
+}
+
+std::optional<ClockComparison> compare_clocks(const std::function<std::optional<cotime_reading>()>& utc,
+                                              const std::function<Nanos()>& other) {
+  constexpr int kTries = 2000;
+  std::optional<ClockComparison> best;
+  for (int attempt = 0; attempt < kTries; ++attempt) {
+    const auto before = utc();
+    const Nanos between = other();
+    const auto after = utc();
+    if (!before || !after || after->time_ns < before->time_ns) continue;
+    const Nanos half{(after->time_ns - before->time_ns + 1) / 2};
+    if (!best || half < best->resolution)
+      best = {between - Nanos{before->time_ns} - half, half,
+              Nanos{std::max(before->error_ns, after->error_ns)}};
+  }
+  return best;
+}
+
+}  // namespace cotime::qualify

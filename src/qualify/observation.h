@@ -1,0 +1,40 @@
+// What a run of one guest's reports shows. No I/O and no clock.
+#pragma once
+
+#include <nlohmann/json.hpp>
+#include <vector>
+
+#include "base/path.h"
+#include "qualify/line_fit.h"
+
+namespace cotime::qualify {
+
+class Observation {
+ public:
+  // Each takes the guest as `cotime status --json` describes it. After a pause only its counter is followed.
+  void add(const nlohmann::json& guest);
+  void add_after_pause(const nlohmann::json& guest);
+
+  [[nodiscard]] bool ever_synced() const { return synced_ > 0; }
+  [[nodiscard]] std::size_t pairings_after_pause() const { return pairings_.size() - before_pause_; }
+
+  // The measurements. Whatever could not be seen is left out.
+  [[nodiscard]] nlohmann::json results() const;
+
+  // "ran_on", "froze" or "jumped", with its shift; or "unseen".
+  [[nodiscard]] nlohmann::json pause_results(Nanos paused) const;
+
+ private:
+  void add_pairing(const nlohmann::json& guest);
+
+  nlohmann::json last_ = nlohmann::json::object();
+  std::size_t synced_ = 0;
+  std::size_t lapses_ =
+      0;  // Looks since the first SYNCED that found it otherwise, or found a dropout counted.
+  PerPath<std::vector<std::int64_t>> round_trips_;
+  std::vector<std::int64_t> errors_;
+  std::vector<Pairing> pairings_;
+  std::size_t before_pause_ = 0;
+};
+
+}  // namespace cotime::qualify

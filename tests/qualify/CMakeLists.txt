@@ -1,0 +1,3 @@
+cotime_test(qualify cotime_cli)
+
+cotime_pytest(qualify live)

@@ -1,0 +1,108 @@
+#include "cli/fitness.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <random>
+
+#include "monitor/describe.h"
+#include "qualify/observation.h"
+#include "support/fake_agent.h"
+
+namespace cotime::cli {
+namespace {
+
+using namespace std::chrono_literals;
+using nlohmann::json;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// A KVM guest as a whole run sees it: 20 s at eight rounds a second, a pause of 2 s, and 3 s more.
+class FitnessTest : public testing::Test {
+ protected:
+  json look_at(Nanos time) {
+    const double seconds = std::chrono::duration<double>(time).count();
+    const double gain_ns =
+        41'000 * seconds + 1000 * wander_ppm * 40 / (2 * M_PI) * std::sin(2 * M_PI * seconds / 40);
+    records::GuestReport report = synced_report();
+    report.round_trip = report.paths.lane.round_trip = 400ns;
+    report.paths.lane.exchanges = static_cast<std::uint64_t>(time / 1ms);
+    report.paired_host = HostTime{time} + Nanos{std::uniform_int_distribution<int>(-190, 190)(random)};
+    report.paired_counter = RawTime{time + Nanos{std::llround(gain_ns)} + (time > 21s ? shift : 0s)};
+    return monitor::describe({.state = monitor::State::kSynced, .report = report, .holdover_margin = 1500ms});
+  }
+
+  json measure() {
+    qualify::Observation observation;
+    for (Nanos time = 1s; time <= 21s; time += 125ms) observation.add(look_at(time));
+    for (Nanos time = 23s; time < 26s; time += 125ms) observation.add_after_pause(look_at(time));
+    return {{"side", "host"},
+            {"clock_sources", {{"current", "tsc"}, {"tsc_withdrawn", false}}},
+            {"cpus", {{"compared", 0}, {"disagreeing", json::array()}, {"busy", json::array()}}},
+            {"reference_read_ns", 28},
+            {"guest", observation.results()},
+            {"pause", observation.pause_results(2s)},
+            {"vm", {{"kvm", true}}}};
+  }
+
+  static std::vector<std::string> broken(const json& measured) {
+    std::vector<std::string> links;
+    for (const Finding& finding : judge_fitness(measured)) {
+      if (finding.health != Health::kBroken) continue;
+      links.push_back(finding.link);
+      EXPECT_THAT(finding.fix, testing::Not(IsEmpty()));
+    }
+    return links;
+  }
+
+  std::minstd_rand random{std::random_device{}()};
+  double wander_ppm = 0;
+  Nanos shift{};
+};
+
+TEST_F(FitnessTest, ACounterOnTheHostsCrystalEarnsThePassButOnlyUnderKvm) {
+  json measured = measure();
+  EXPECT_THAT(broken(measured), IsEmpty());
+  EXPECT_NEAR(measured["guest"]["line"]["least_ppm"].get<double>(), 41, 0.02);
+  EXPECT_EQ(judge_shared_oscillator(measured), Pass::kEarned);
+  measured["vm"]["kvm"] = false;
+  EXPECT_EQ(judge_shared_oscillator(measured), Pass::kNoEvidence);
+}
+
+TEST_F(FitnessTest, ACounterThatWandersLikeACrystalOfItsOwnIsRefuted) {
+  wander_ppm = 0.2;
+  EXPECT_THAT(broken(measure()), ElementsAre("line"));
+  EXPECT_EQ(judge_shared_oscillator(measure()), Pass::kRefuted);
+}
+
+TEST_F(FitnessTest, ACounterThatFreezesOrSlipsInAPauseIsRefuted) {
+  for (const auto& [by, word] : {std::pair{Nanos{-2s}, "froze"}, std::pair{Nanos{2us}, "jumped"}}) {
+    shift = by;
+    json measured = measure();
+    EXPECT_THAT(broken(measured), ElementsAre("pause"));
+    EXPECT_THAT(findings_text(judge_fitness(measured)), HasSubstr(word));
+    measured["pause"]["declared_marked"] = true;
+    EXPECT_THAT(broken(measured), IsEmpty());
+    EXPECT_EQ(judge_shared_oscillator(measured), Pass::kRefuted);
+  }
+}
+
+TEST_F(FitnessTest, EachUnfitMeasurementFailsItsOwnCheckAndEarnsNoPass) {
+  const std::vector<std::pair<std::string, json>> cases{
+      {"tsc", {{"clock_sources", {{"tsc_withdrawn", true}}}}},
+      {"cpus", {{"cpus", {{"first", 0}, {"disagreeing", {8, 9}}, {"proved_difference_ns", 900}}}}},
+      {"reference", {{"reference_read_ns", 1400}}},
+      {"mapping", {{"mapping", {{"load_ns", 110}, {"ordinary_load_ns", 0.5}}}}},
+      {"ptp_kvm", {{"ptp_kvm", {{"offset_ns", -4000}, {"resolution_ns", 600}, {"bound_ns", 900}}}}},
+      {"clock", {{"trial_failure", "no such CPU"}}}};
+  for (const auto& [link, change] : cases) {
+    json measured = measure();
+    measured.merge_patch(change);
+    EXPECT_THAT(broken(measured), ElementsAre(link));
+    EXPECT_NE(judge_shared_oscillator(measured), Pass::kEarned) << link;
+  }
+}
+
+}  // namespace
+}  // namespace cotime::cli
