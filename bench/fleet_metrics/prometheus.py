@@ -37,7 +37,7 @@ class Prometheus:
         self.speed = speed
         rules = (SOURCE / "monitoring/rules.yml").read_text()
         (folder / "rules.yml").write_text(re.sub(
-            r"(\[|for: )(\d+)([smh])",
+            r"(\[|for: |offset |interval: )(\d+)([smh])",
             lambda m: m[1] + self.span(int(m[2]) * 60 ** "smh".index(m[3])), rules))
         interval = self.span(SCRAPE_INTERVAL_S)
         (folder / "prometheus.yml").write_text(json.dumps({

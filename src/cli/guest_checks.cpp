@@ -132,6 +132,10 @@ Finding check_marker(const json& guest) {
             "Look for \"TSC\" in the guest's dmesg, give the VM invtsc, and reboot it. pauses_are_marked "
             "does not cover this."};
   }
+  if (cause == "suspending") {
+    return {"marker", kBroken, unvouched + "the guest is about to suspend itself, or has not finished waking",
+            "Wait for it to wake. To keep it awake, run `systemctl mask sleep.target` in it."};
+  }
   return {"marker", kUnknown, "not known until a daemon has served the region"};
 }
 

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "clock/translator.h"
 #include "host/metrics_families.h"
 #include "monitor/heartbeat.h"
 
@@ -29,8 +30,11 @@ class Collector final : public prometheus::Collectable {
     if (context_ == nullptr) return {};
     const std::vector<GuestView> views = context_->guests();
     const DaemonReport daemon = context_->report();
+    const auto translation = context_->translation();
     context_lock.unlock();
-    return metric_families(options_, daemon, look_at(views));
+    return metric_families(
+        options_, daemon, look_at(views),
+        translation ? std::optional{clock::standing_at(*translation, daemon.time)} : std::nullopt);
   }
 
   // Does not wait for a scrape that is under way.

@@ -90,8 +90,9 @@ json measurements(const records::GuestReport& report) {
 }  // namespace
 
 std::string_view name(records::PauseVouching cause) {
-  constexpr std::array<std::string_view, 7> kNames{"no_daemon", "process",      "launch",         "operator",
-                                                   "no_launch", "other_kernel", "counter_unsound"};
+  constexpr std::array<std::string_view, 8> kNames{"no_daemon",       "process",   "launch",
+                                                   "operator",        "no_launch", "other_kernel",
+                                                   "counter_unsound", "suspending"};
   return name_in(kNames, cause);
 }
 

@@ -6,6 +6,7 @@
 
 #include "cli/status_text.h"
 #include "cli/text.h"
+#include "cli/vm_listing.h"
 #include "monitor/describe.h"
 #include "support/fake_agent.h"
 
@@ -65,8 +66,10 @@ TEST(Diagnosis, GivesEachReasonForHoldoverItsOwnFix) {
       {[](Report& report) { report.round_trip = 4us; }, "transport"},
       {[](Report& report) { report.round_trip = 4us, report.paths.lane.exchanges = 1; }, "socket"},
       {[](Report& report) { report.sync.widened_step_ppm = 4; }, "frequency change"},
-      {[](Report& report) { report.vouching.pauses = records::PauseVouching::kNoLaunch; }, "pauses_are_marked"},
-      {[](Report& report) { report.vouching.pauses = records::PauseVouching::kOtherKernel; }, "pauses_are_marked"},
+      {[](Report& report) { report.vouching.pauses = records::PauseVouching::kNoLaunch; },
+       "pauses_are_marked"},
+      {[](Report& report) { report.vouching.pauses = records::PauseVouching::kOtherKernel; },
+       "pauses_are_marked"},
       {[](Report& report) { report.vouching.pauses = records::PauseVouching::kCounterUnsound; }, "dmesg"},
       {[](Report&) {}, "sync_hz"}};
   std::set<std::string> fixes;
@@ -85,7 +88,8 @@ TEST(Diagnosis, NamesEachAssumptionThatWasSeenToFail) {
   report.sync.oscillator = records::Oscillator::kRefuted;
   report.sync.floors_dropped = 1;
   EXPECT_THAT(findings_text(diagnose(holding_guest(report))),
-              AllOf(HasSubstr("envelope_max_ppm was seen to fail, and is widened to 1200"), HasSubstr("fit no line"), HasSubstr("floors")));
+              AllOf(HasSubstr("envelope_max_ppm was seen to fail, and is widened to 1200"),
+                    HasSubstr("fit no line"), HasSubstr("floors")));
 }
 
 TEST(Diagnosis, EachUnplannedCauseOfADropoutHasAFixOfItsOwn) {
@@ -107,23 +111,48 @@ TEST(Diagnosis, SaysHowTheHostsClockStands) {
     guest["host_clock"] = monitor::describe(standing);
     return findings_text(diagnose(guest));
   };
-  EXPECT_THAT(text({}), AllOf(HasSubstr("no steering_limit_ppm"), HasSubstr("follows nothing"), HasSubstr("TAI offset is unset")));
-  EXPECT_THAT(text({.synchronized = 1, .tai_offset_s = 37, .leap = 1, .limit = COTIME_LIMIT_SUSPENDED, .steering_limit_ppm = 1}),
-              AllOf(HasSubstr("broken steering_limit_ppm = 1"), HasSubstr("leap second is inserted"), Not(HasSubstr("follows nothing"))));
+  EXPECT_THAT(text({}), AllOf(HasSubstr("no steering_limit_ppm"), HasSubstr("follows nothing"),
+                              HasSubstr("TAI offset is unset")));
+  EXPECT_THAT(text({.synchronized = 1,
+                    .tai_offset_s = 37,
+                    .leap = 1,
+                    .limit = COTIME_LIMIT_SUSPENDED,
+                    .steering_limit_ppm = 1}),
+              AllOf(HasSubstr("broken steering_limit_ppm = 1"), HasSubstr("leap second is inserted"),
+                    Not(HasSubstr("follows nothing"))));
 }
 
 TEST(Diagnosis, AFedSystemClockThatIsOffIsBroken) {
   const auto health = [](std::int64_t offset_ns) {
     json guest = holding_guest(synced_report());
-    guest["chrony"] = {{"state", "feeding"}, {"socket", "s"}, {"detail", ""}, {"offset_ns", offset_ns}, {"bound_ns", 900}};
+    guest["chrony"] = {
+        {"state", "feeding"}, {"socket", "s"}, {"detail", ""}, {"offset_ns", offset_ns}, {"bound_ns", 900}};
     return diagnose(guest).back().health;
   };
   EXPECT_EQ(health(1500), Health::kOk);
   EXPECT_EQ(health(-2'000'000'000), Health::kBroken);
 }
 
+TEST(Diagnosis, AVmThatIsOffIsListedAndOneWithoutItsRegionIsBroken) {
+  const auto vm = [](const char* name, bool running, const char* regions, const json& trouble) {
+    return json{
+        {"name", name}, {"running", running}, {"regions", regions}, {"guest", nullptr}, {"trouble", trouble}};
+  };
+  json host{{"side", "host"},
+            {"daemon", {{"pid", 1}, {"serving", true}, {"reference", "fine"}}},
+            {"ring", json::object()},
+            {"guests", json::array()}};
+  add_vms(host["guests"],
+          {vm("lathe", false, "/regions", nullptr), vm("other", true, "/elsewhere", nullptr),
+           vm("press", true, "/regions/", "the hook did not see it start")},
+          "/regions");
+  EXPECT_EQ(summary(only_broken(host)), "[press] runs without a region: the hook did not see it start");
+  EXPECT_THAT(status_text(host), AllOf(HasSubstr("0 of 2 guests"), HasSubstr("lathe  off")));
+}
+
 TEST(Diagnosis, BlamesTheReferenceForWhatFollowsFromIt) {
-  for (const char* state : {"unreadable", "stepped", "oversteered", "tsc_withdrawn", "source_changed", "suspended"}) {
+  for (const char* state :
+       {"unreadable", "stepped", "oversteered", "tsc_withdrawn", "source_changed", "suspended"}) {
     json guest = holding_guest(synced_report());
     guest["daemon"]["reference"] = state;
     EXPECT_EQ(only_broken(guest).link, "reference") << state;

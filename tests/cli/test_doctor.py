@@ -6,6 +6,8 @@ import signal
 import pytest
 from rig import PREFIX, cotime
 
+pytestmark = pytest.mark.usefixtures("short_holdover")
+
 
 def links(report, health):
     found = [link for link in report["links"] if link["health"] == health]

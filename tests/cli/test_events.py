@@ -3,7 +3,10 @@ import os
 import signal
 import time
 
+import pytest
 from rig import cotime, wait_for
+
+pytestmark = pytest.mark.usefixtures("short_holdover")
 
 
 def logged(plant):

@@ -9,6 +9,8 @@ import time
 import pytest
 from rig import PREFIX, cotime, run, wait_for
 
+pytestmark = pytest.mark.usefixtures("short_holdover")
+
 
 def statuses(survey):
     return {guest["name"]: guest["status"] for guest in survey["guests"]}
@@ -47,6 +49,33 @@ def test_a_silent_agent_is_stale_at_once(two_guests, how):
     os.waitid(os.P_PID, two_guests.agents["press"].pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
     assert statuses(two_guests.on_host("status")) == {"lathe": "SYNCED", "press": "stale"}
     assert two_guests.in_guest("press", "status")["status"] == "stale"
+
+
+def test_a_dead_agents_guest_is_synced_until_its_margin_ends_or_it_is_marked(plant):
+    def row():
+        return plant.on_host("status")["guests"][0]
+
+    plant.start_daemon()
+    plant.agent_flags = []
+    plant.boot("press")
+    wait_for(lambda: row()["holdover_margin_ns"] > 4e9, 30, "long margin")
+    plant.kill(plant.agents["press"])
+    plant.kill(plant.daemon)
+    seen, reading = row(), plant.in_guest("press", "now")
+    assert (seen["status"], seen["synced"], reading["status"]) == ("stale", True, "SYNCED")
+    assert row()["holdover_margin_ns"] <= reading["holdover_margin_ns"]
+    cotime("mark", "press", "--regions", plant.regions)
+    assert not row()["synced"] and not plant.in_guest("press", "status")["synced"]
+
+
+def test_the_standing_of_the_hosts_clock_is_shown_on_both_sides(plant):
+    plant.start_daemon("off", "--steering-limit-ppm", 100,
+                       env={**os.environ, "LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+    plant.boot("press")
+    for survey in plant.on_host("status"), plant.in_guest("press", "status"), plant.in_guest("press", "now"):
+        clock = survey["host_clock"]
+        assert (clock["synchronized"], clock["tai_offset_s"], clock["steering_limit_ppm"]) == (True, 37, 100)
+    assert "TAI offset 37 s" in cotime("now", "--clock", plant.clock("press")).stdout
 
 
 def test_the_host_table_needs_no_daemon(two_guests):

@@ -116,6 +116,7 @@ TEST_F(SnapshotTest, AnyWellSealedRubbishCanBeShown) {
     auto report = std::bit_cast<GuestReport>(*rc::gen::container<Words>(word));
     report.status = 1;
     report.error = report.period = report.outside_synced = 1ns;
+    report.contested = 0;
     report.sync.calibration.frequency_ppb = *rc::gen::element(0.0, 9e8, -9e8);
     region->report.write(report);
     const Snapshot snapshot = snapshot_of(*region, true);

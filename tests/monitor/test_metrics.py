@@ -4,6 +4,8 @@ import urllib.request
 import pytest
 from rig import PREFIX, cotime, run, wait_for
 
+pytestmark = pytest.mark.usefixtures("short_holdover")
+
 
 def exposition(address):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))

@@ -7,6 +7,8 @@ from prometheus import Prometheus, dashboard_panels, unpacked
 from rig import SOURCE, cotime, run, wait_for
 from test_metrics import exposition, scrape_synced
 
+pytestmark = pytest.mark.usefixtures("short_holdover")
+
 
 def promtool(*arguments, **options):
     programs, environment = unpacked()

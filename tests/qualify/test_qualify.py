@@ -8,6 +8,8 @@ from pathlib import Path
 import pytest
 from rig import PREFIX, cotime, wait_for
 
+pytestmark = pytest.mark.usefixtures("short_holdover")
+
 
 def health(report):
     assert all(check["fix"] for check in report["checks"] if check["health"] == "BROKEN")

@@ -16,6 +16,7 @@ class Plant:
         self.regions = regions
         self.processes = []
         self.agents = {}
+        self.agent_flags = []
 
     @staticmethod
     def free_address():
@@ -32,7 +33,8 @@ class Plant:
 
     def start_agent(self, name, *flags):
         self.agents[name] = self.start(PREFIX / "bin/cotime-guest", "--regions", self.regions, "--name", name,
-                                       "--clock", self.clock(name), "--state", self.folder / name, *flags)
+                                       "--clock", self.clock(name), "--state", self.folder / name,
+                                       *self.agent_flags, *flags)
 
     def boot(self, name, *flags):
         self.start_agent(name, *flags)
@@ -74,3 +76,9 @@ def plant():
         yield plant
         for process in plant.processes:
             plant.kill(process)
+
+
+@pytest.fixture
+def short_holdover(plant):
+    """A process shares the host's oscillator, and would otherwise stay SYNCED for 30 s without help."""
+    plant.agent_flags += ["--max-unchecked-s", 2]
