@@ -6,3 +6,8 @@ target_include_directories(defective-translations PRIVATE ${PROJECT_SOURCE_DIR}/
 
 cotime_pytest(hosts live)
 cotime_pytest(simulated live)
+
+add_executable(system-clock-probe system_clock_probe.cpp)
+target_link_libraries(system-clock-probe PRIVATE cotime_guest cotime::cotime)
+set_target_properties(system-clock-probe PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+cotime_pytest(chrony_in_vm long)

@@ -1,0 +1,30 @@
+#include "guest/clock_comparison.h"
+
+namespace cotime::guest {
+namespace {
+
+Nanos system_now() { return std::chrono::system_clock::now().time_since_epoch(); }
+
+}  // namespace
+
+std::optional<ClockComparison> compare_clocks(cotime_clock* clock) {
+  // The first try runs on cold caches, and any may be interrupted.
+  constexpr int kTries = 5;
+  cotime_reading best{};
+  Nanos middle{};
+  Nanos narrowest = kUnbounded;
+  for (int attempt = 0; attempt < kTries; ++attempt) {
+    const Nanos before = system_now();
+    const cotime_reading reading = cotime_now(clock);
+    const Nanos width = system_now() - before;
+    if (width < Nanos{} || width >= narrowest) continue;
+    best = reading;
+    middle = before + width / 2;
+    narrowest = width;
+  }
+  cotime_reading utc{};
+  if (best.status != COTIME_SYNCED || cotime_to_utc(clock, &best, &utc) != 0) return std::nullopt;
+  return ClockComparison{middle, middle - Nanos{utc.time_ns}, Nanos{best.error_ns} + narrowest / 2};
+}
+
+}  // namespace cotime::guest

@@ -1,0 +1,72 @@
+"""A real chronyd, on the shipped configuration, steers the system clock of an emulated VM."""
+
+import json
+import os
+import shutil
+import sys
+import time
+from collections import namedtuple
+
+import pytest
+from rig import LIBRARIES, PREFIX, SOURCE, cotime, unpack, wait_for
+
+sys.path.append(str(SOURCE / "tests/packaging"))
+from image import Image  # noqa: E402
+from vm import CAN_SYNC, Vm  # noqa: E402
+
+Comparison = namedtuple("Comparison", "utc offset bound disruptions")
+
+
+def make_image(folder):
+    image = Image(folder, packages=())
+    image.copy("usr/sbin/chronyd", "usr/bin/chronyc", source=unpack("chrony"))
+    for library in [*unpack("chrony").glob(f"{LIBRARIES}/*.so*"), *PREFIX.glob("lib/libcotime.so*")]:
+        shutil.copy(library, image.root / LIBRARIES)
+    for program in ("bin/cotime-guest", "bin/cotime", "tests/system-clock-probe"):
+        shutil.copy(PREFIX / program, image.root / "usr/bin")
+    image.write("etc/chrony/chrony.conf", (SOURCE / "packaging/chrony/chrony.conf").read_text())
+    return image.pack()
+
+
+def comparisons(vm, seconds):
+    """They are fetched only at the end, since the VM has one CPU."""
+    time.sleep(seconds)
+    lines = vm.sh("cat /tmp/probe; : > /tmp/probe").split("\n")
+    return [Comparison(*map(int, line.split())) for line in lines if len(line.split()) == 4]
+
+
+def check_within_a_microsecond(found, when):
+    offsets = sorted(abs(each.offset) for each in found)
+    bounds = sorted(each.bound for each in found)
+    print(f"{when}: {len(found)} comparisons, p50 {offsets[len(found) // 2]} ns, worst {offsets[-1]} ns, "
+          f"each good to about {bounds[len(found) // 2]} ns")
+    assert len(found) >= 10
+    assert offsets[len(found) // 2] <= 1000
+    assert all(abs(each.offset) <= 1000 + each.bound for each in found)
+
+
+@pytest.mark.skipif(not CAN_SYNC, reason="an emulated guest needs more cores to be SYNCED")
+def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, tmp_path):
+    devices = json.loads(cotime("provision", "press", "--regions", plant.regions, "--json").stdout)["qemu"]
+    plant.start_daemon("off", "--mode", "poll", env=os.environ | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+    vm = Vm(lambda command, **options: plant.start(*command, **options), make_image(tmp_path), tmp_path, *devices)
+    vm.sh("mkdir -p /run/cotime /var/lib/cotime; chronyd -u root -l /tmp/chronyd.log")
+    vm.sh("cotime-guest --pauses-are-marked --chrony-socket /run/chrony.cotime.sock >/tmp/agent.log 2>&1 &")
+    wait_for(lambda: vm.attempt("sleep 1; chronyc -n tracking | grep -q COTM")[1] == 0, 90, "selection by chronyd")
+    vm.sh("system-clock-probe >> /tmp/probe &")
+    comparisons(vm, 5)
+    steady = comparisons(vm, 10)
+    check_within_a_microsecond(steady, "steady")
+
+    for pause in (2, 0.02):
+        disruptions = comparisons(vm, 1)[-1].disruptions
+        vm.qmp("stop")
+        time.sleep(pause)  # The emulated TSC stands still meanwhile.
+        cotime("mark", "press", "--regions", plant.regions)
+        resumed = time.time_ns()
+        vm.qmp("cont")
+        after = [each for each in comparisons(vm, 6) if each.disruptions > disruptions]
+        assert after[0].offset < -pause * 0.9e9, "the pause did not set the system clock back"
+        wrong = [each for each in after if abs(each.offset) > 1000]
+        print(f"paused for {pause} s: last over 1 us after {(wrong[-1].utc - resumed) / 1e9:.2f} s")
+        check_within_a_microsecond([each for each in after if each.utc >= resumed + 3e9], "from 3 s after")
