@@ -64,13 +64,9 @@ cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
 }  // namespace
 
 Translator::Translator(const transport::TranslationPage& page, Scale scale)
-    : page_(page), scale_(scale), latest_(page.latest()), place_(latest_ ? latest_place() : Place{}) {}
-
-Translator::Place Translator::latest_place() const {
-  Place place{latest_->segment};
-  if (latest_->limit != records::SteeringLimit::kInForce)
-    place.unbroken_until = place.segment.until + records::kLongestUnwatched;
-  return place;
+    : page_(page), scale_(scale), latest_(page.latest()), open_{latest_ ? latest_->segment : Segment{}} {
+  if (latest_ && latest_->limit != records::SteeringLimit::kInForce)
+    open_.unbroken_until = open_.segment.until + records::kLongestUnwatched;
 }
 
 int Translator::check(const cotime_reading& reading) const {
@@ -79,30 +75,41 @@ int Translator::check(const cotime_reading& reading) const {
   return scale_ == Scale::kTai && !knows_tai(latest_->segment.calendar) ? -ENODATA : 0;
 }
 
-// Takes in hand the newest segment that does not start later, or else the oldest that is left.
-template <class StartsLater>
-void Translator::seek(const StartsLater& starts_later) {
-  place_ = latest_place();
+void Translator::read_history() {
+  History& history = history_.emplace();
   const std::uint64_t closed = page_.closed();
-  const std::uint64_t kept = std::min<std::uint64_t>(closed, transport::TranslationPage::kPastSegments);
-  for (std::uint64_t back = 1; back <= kept && starts_later(place_.segment); ++back) {
+  const Place* next = &open_;
+  for (std::uint64_t back = 1; back <= std::min<std::uint64_t>(closed, history.places.size()); ++back) {
     const auto past = page_.past(closed - back);
-    if (!past || past->timescale != place_.segment.timescale || past->from >= place_.segment.from) continue;
-    const bool joined =
-        past->unbroken_since == place_.segment.unbroken_since && past->until == place_.segment.from;
-    place_ = {*past, place_.segment.from, joined ? place_.unbroken_until : past->until};
+    if (!past || past->timescale != next->segment.timescale || past->from >= next->segment.from) continue;
+    const bool joined = past->unbroken_since == next->segment.unbroken_since && past->until == next->segment.from;
+    history.places[history.count] = {*past, joined ? next->unbroken_until : past->until};
+    next = &history.places[history.count++];
   }
 }
 
-// Of the system clock against the line in hand, at a moment within `uncertainty` of `time`.
-double Translator::bound(HostTime time, double uncertainty) const {
-  const Segment& segment = place_.segment;
+// The newest segment that does not start later, or else the oldest that is left.
+template <class StartsLater>
+const Translator::Place& Translator::seek(const StartsLater& starts_later) {
+  if (!starts_later(open_.segment)) return open_;
+  if (!history_) read_history();
+  const Place* place = &open_;
+  for (std::size_t i = 0; i < history_->count; ++i) {
+    place = &history_->places[i];
+    if (!starts_later(place->segment)) break;
+  }
+  return *place;
+}
+
+// Of the system clock against the segment's line, at a moment within `uncertainty` of `time`.
+double Translator::bound(const Place& place, HostTime time, double uncertainty) const {
+  const Segment& segment = place.segment;
   if (time < segment.from || real(time - segment.unbroken_since) < uncertainty) return kNoBound;
-  if (place_.unbroken_until != HostTime::max() && real(place_.unbroken_until - time) < uncertainty)
+  if (place.unbroken_until != HostTime::max() && real(place.unbroken_until - time) < uncertainty)
     return kNoBound;
   double error = real(segment.error);
   if (const double age = real(time - segment.until) + uncertainty;
-      age > 0 && place_.next_from == HostTime::max())
+      age > 0 && &place == &open_)
     error =
         std::max(error, real(latest_->edge_error) + (segment.rate_error + latest_->drift * age / 2) * age);
   return error + uncertainty * (1 + std::abs(segment.rate) + segment.rate_error);
@@ -113,14 +120,12 @@ int Translator::from_reference(const cotime_reading& reading, cotime_reading& re
   if (reading.error_ns < 0) return -EINVAL;
   if (!in_range(reading.time_ns)) return -ERANGE;
   const HostTime time = host_time(reading.time_ns);
-  if (time < place_.segment.from || time >= place_.next_from)
-    seek([time](const Segment& segment) { return time < segment.from; });
-
-  const Calendar& calendar = place_.segment.calendar;
+  const Place& place = seek([time](const Segment& segment) { return time < segment.from; });
+  const Calendar& calendar = place.segment.calendar;
   if (scale_ == Scale::kTai && !knows_tai(calendar)) return -ENODATA;
-  const Int128 even = even_time(place_.segment, time);
+  const Int128 even = even_time(place.segment, time);
   if (!in_range(even)) return -ERANGE;
-  double error = bound(time, static_cast<double>(reading.error_ns));
+  double error = bound(place, time, static_cast<double>(reading.error_ns));
   // The truth may lie on the other side of the leap.
   if (scale_ == Scale::kUtc && calendar.leap != 0s &&
       std::abs(static_cast<double>(even - leap_instant(calendar))) <= error)
@@ -135,11 +140,8 @@ int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, co
   const auto since_start = [&](const Segment& segment) {
     return off_scale(scale_, segment.calendar, time_ns) - even_time(segment, segment.from);
   };
-  // Where the clock was stepped back, only the latest segment has no rival that is newer.
-  if (place_.next_from != HostTime::max() || since_start(place_.segment) < 0)
-    seek([&](const Segment& segment) { return since_start(segment) < 0; });
-
-  const Segment& segment = place_.segment;
+  const Place& place = seek([&](const Segment& segment) { return since_start(segment) < 0; });
+  const Segment& segment = place.segment;
   if (scale_ == Scale::kTai && !knows_tai(segment.calendar)) return -ENODATA;
   const Int128 elapsed = since_start(segment);
   const Int128 time =
@@ -149,7 +151,7 @@ int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, co
   // The line is off by so much at the true moment, which is itself that uncertain.
   const HostTime moment = host_time(static_cast<std::int64_t>(time));
   const double slowest = 1 - std::abs(segment.rate) - segment.rate_error;
-  const double error = slowest > 0 ? bound(moment, 0) / slowest : kNoBound;
+  const double error = slowest > 0 ? bound(place, moment, 0) / slowest : kNoBound;
   cotime_reading exact = now;
   exact.status = COTIME_SYNCED;
   result = bounded(exact, time, error);

@@ -3,6 +3,7 @@
 
 #include <cotime.h>
 
+#include <array>
 #include <cstdint>
 #include <optional>
 
@@ -13,7 +14,7 @@ namespace cotime::clock {
 
 enum class Scale : bool { kUtc, kTai };
 
-// Meant for one call of the library. It goes to the page again only for a time outside the segment in hand.
+// Meant for one call of the library. It reads each part of the page once at most, and the history only on need.
 class Translator {
  public:
   Translator(const transport::TranslationPage& page, Scale scale);
@@ -23,23 +24,29 @@ class Translator {
   [[nodiscard]] int to_reference(std::int64_t time_ns, const cotime_reading& now, cotime_reading& result);
 
  private:
-  // A segment, and where it stands among the others.
+  // A segment, and how far the ones after it carry on from it.
   struct Place {
     records::Segment segment;
-    HostTime next_from = HostTime::max();       // The latest has none.
     HostTime unbroken_until = HostTime::max();  // No bound reaches past this.
   };
 
+  // Newest first.
+  struct History {
+    std::array<Place, transport::TranslationPage::kPastSegments> places;
+    std::size_t count = 0;
+  };
+
   [[nodiscard]] int check(const cotime_reading& reading) const;
-  [[nodiscard]] Place latest_place() const;
+  void read_history();
   template <class StartsLater>
-  void seek(const StartsLater& starts_later);
-  [[nodiscard]] double bound(HostTime time, double uncertainty) const;
+  [[nodiscard]] const Place& seek(const StartsLater& starts_later);
+  [[nodiscard]] double bound(const Place& place, HostTime time, double uncertainty) const;
 
   const transport::TranslationPage& page_;
   Scale scale_;
   std::optional<records::Translation> latest_;
-  Place place_;
+  Place open_;
+  std::optional<History> history_;
 };
 
 [[nodiscard]] cotime_standing standing_at(const records::Translation& translation, HostTime now);

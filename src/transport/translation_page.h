@@ -23,7 +23,8 @@ class alignas(4096) TranslationPage {
   // `from` is the start of the image's segment. The segment before it goes into the history.
   void publish(const Image<records::Translation>& image, HostTime from) {
     if (open_from_.load(std::memory_order_relaxed) != ns(from)) {
-      if (const auto last = latest()) {
+      // One try only, since a guest could keep latest() going.
+      if (const auto last = copies_[turn_.load(std::memory_order_relaxed) % 2].load().value()) {
         const std::uint64_t closed = closed_.load(std::memory_order_relaxed);
         past_[closed % kPastSegments].write(last->segment);
         closed_.store(closed + 1, std::memory_order_release);

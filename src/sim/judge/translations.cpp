@@ -1,4 +1,4 @@
-// UTC and TAI lie within their bounds, but for the moments after a step or a broken steering limit.
+// UTC and TAI lie within their bounds. One that was wrong just after a step or a broken limit names that.
 #include <fmt/format.h>
 
 #include "sim/judge/checks.h"
@@ -8,20 +8,24 @@ namespace cotime::sim {
 void judge_translations(const Hearing& hearing) {
   const TranslationLog& log = hearing.evidence().translations;
   hearing.checked(Promise::kTranslation, log.judged);
-  if (log.breaches.count > 0) {
-    hearing.breach(Promise::kTranslation, log.breaches.first,
+  const auto report = [&](const TranslationLog::Wrong& wrong) {
+    if (wrong.count == 0) return false;
+    hearing.breach(Promise::kTranslation, wrong.first,
                    fmt::format("UTC or TAI was outside its bound, or SYNCED past 1 us, by up to {}",
-                               spoken(log.breaches.worst_excess)),
-                   log.breaches.count);
-  }
-  if (log.before_the_news.count > 0) {
-    hearing.findings().assumptions.push_back({.what = "the system clock stepped or broke its steering limit",
-                                              .at = log.before_the_news.first,
-                                              .detected_after = log.slowest_news,
-                                              .wrong_readings = log.before_the_news.count,
-                                              .wrong_for = log.slowest_news,
-                                              .worst_excess = log.before_the_news.worst_excess});
-  }
+                               spoken(wrong.worst_excess)),
+                   wrong.count);
+    return true;
+  };
+  report(log.breaches);
+  if (!report(log.before_the_news)) return;
+  const BrokenAssumption assumption{.what = "the system clock stepped or broke its steering limit",
+                                    .at = log.before_the_news.first,
+                                    .detected_after = log.slowest_news,
+                                    .wrong_readings = log.before_the_news.count,
+                                    .wrong_for = log.slowest_news,
+                                    .worst_excess = log.before_the_news.worst_excess};
+  hearing.verdict.breaches.back().assumption = assumption.what;
+  hearing.findings().assumptions.push_back(assumption);
 }
 
 }  // namespace cotime::sim
