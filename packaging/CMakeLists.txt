@@ -18,3 +18,4 @@ cotime_manual(cotime-guest 8 cotime-guest)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime
   PATTERN "*test*" EXCLUDE)
+install(FILES chrony/chrony.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)

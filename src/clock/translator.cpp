@@ -82,7 +82,8 @@ void Translator::read_history() {
   for (std::uint64_t back = 1; back <= std::min<std::uint64_t>(closed, history.places.size()); ++back) {
     const auto past = page_.past(closed - back);
     if (!past || past->timescale != next->segment.timescale || past->from >= next->segment.from) continue;
-    const bool joined = past->unbroken_since == next->segment.unbroken_since && past->until == next->segment.from;
+    const bool joined =
+        past->unbroken_since == next->segment.unbroken_since && past->until == next->segment.from;
     history.places[history.count] = {*past, joined ? next->unbroken_until : past->until};
     next = &history.places[history.count++];
   }
@@ -108,8 +109,7 @@ double Translator::bound(const Place& place, HostTime time, double uncertainty) 
   if (place.unbroken_until != HostTime::max() && real(place.unbroken_until - time) < uncertainty)
     return kNoBound;
   double error = real(segment.error);
-  if (const double age = real(time - segment.until) + uncertainty;
-      age > 0 && &place == &open_)
+  if (const double age = real(time - segment.until) + uncertainty; age > 0 && &place == &open_)
     error =
         std::max(error, real(latest_->edge_error) + (segment.rate_error + latest_->drift * age / 2) * age);
   return error + uncertainty * (1 + std::abs(segment.rate) + segment.rate_error);

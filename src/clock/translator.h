@@ -14,7 +14,8 @@ namespace cotime::clock {
 
 enum class Scale : bool { kUtc, kTai };
 
-// Meant for one call of the library. It reads each part of the page once at most, and the history only on need.
+// Meant for one call of the library. It reads each part of the page once at most, and the history only on
+// need.
 class Translator {
  public:
   Translator(const transport::TranslationPage& page, Scale scale);

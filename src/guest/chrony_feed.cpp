@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "control/control.h"
+#include "guest/clock_comparison.h"
 
 namespace cotime::guest {
 namespace {
@@ -22,41 +23,30 @@ struct SockSample {
   timeval system_time{};
   double offset_s = 0;  // True time minus system time.
   int pulse = 0;
-  int leap = 0;
+  int leap = 0;  // 1 to insert a second at the next midnight, 2 to delete one.
   int padding = 0;
   int magic = 0x534f434b;
 };
 static_assert(sizeof(SockSample) == 40);
 
-// A reading, between two reads of the system clock.
-struct Comparison {
-  cotime_reading reading{};
-  Nanos system_time{};
-  Nanos width = kUnbounded;
-};
+sockaddr_un address_of(const std::string& path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  path.copy(address.sun_path, sizeof address.sun_path - 1);
+  return address;
+}
 
-Nanos system_now() { return std::chrono::system_clock::now().time_since_epoch(); }
-
-// The first try runs on cold caches, and any may be interrupted.
-Comparison tightest_comparison(cotime_clock* clock) {
-  constexpr int kTries = 5;
-  Comparison best;
-  for (int attempt = 0; attempt < kTries; ++attempt) {
-    const Nanos before = system_now();
-    const cotime_reading reading = cotime_now(clock);
-    const Nanos width = system_now() - before;
-    if (width >= Nanos{} && width < best.width) best = {reading, before + width / 2, width};
-  }
-  return best;
+// chronyd drops a sample that is marked unsynchronized, and a sample has no room for an error. So the host's
+// state reaches it by the choice of socket.
+std::filesystem::path free_running_socket(std::filesystem::path socket) {
+  return socket.replace_filename(socket.stem().string() + "-free" + socket.extension().string());
 }
 
 class ChronyFeed final : public Service {
  public:
   explicit ChronyFeed(const ServiceContext& context) : options_(context.options), control_(context.control) {
     const std::string& path = options_.chrony_socket.native();
-    if (path.size() >= sizeof address_.sun_path)
+    if (path.size() >= sizeof(sockaddr_un::sun_path))
       throw BadInput("chrony-socket: a socket's path holds at most 107 bytes: " + path);
-    path.copy(address_.sun_path, path.size());
     if (!path.empty()) {
       socket_ = platform::Descriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
       if (socket_.get() < 0) throw_errno("cannot make a socket for chrony");
@@ -82,6 +72,7 @@ class ChronyFeed final : public Service {
   struct Outcome {
     std::string_view state = "off";
     std::string detail;
+    std::optional<ClockComparison> comparison;
   };
 
   Outcome feed() {
@@ -91,34 +82,48 @@ class ChronyFeed final : public Service {
         return {"waiting", cotime_strerror(result)};
       clock_.reset(opened);
     }
-    const Comparison comparison = tightest_comparison(clock_.get());
-    if (comparison.reading.status != COTIME_SYNCED) return {"waiting", "the guest is not SYNCED"};
-    cotime_reading utc{};
-    if (cotime_to_utc(clock_.get(), &comparison.reading, &utc) != 0 || utc.error_ns == COTIME_UNBOUNDED)
-      return {"waiting", "the host has published no UTC"};
+    const auto comparison = compare_clocks(clock_.get());
+    cotime_standing host{};
+    if (!comparison || cotime_host_standing(clock_.get(), &host) != 0) {
+      const bool synced = cotime_now(clock_.get()).status == COTIME_SYNCED;
+      return {"waiting", synced ? "the host has published no UTC for this epoch" : "the guest is not SYNCED"};
+    }
 
-    const auto micros = std::chrono::floor<std::chrono::microseconds>(comparison.system_time);
-    const SockSample sample{
-        .system_time = {.tv_sec = micros / 1s, .tv_usec = (micros % 1s).count()},
-        .offset_s = std::chrono::duration<double>(Nanos{utc.time_ns} - comparison.system_time).count()};
-    // Addressed each time, so that a chronyd that starts late or restarts needs no reconnecting.
-    if (::sendto(socket_.get(), &sample, sizeof sample, 0, reinterpret_cast<const sockaddr*>(&address_),
-                 sizeof address_) < 0)
-      return {"failing", errno == EAGAIN ? "chronyd is not reading" : std::generic_category().message(errno)};
-    return {"feeding", ""};
+    const auto micros = std::chrono::floor<std::chrono::microseconds>(comparison->system_time);
+    const SockSample sample{.system_time = {.tv_sec = micros / 1s, .tv_usec = (micros % 1s).count()},
+                            .offset_s = -std::chrono::duration<double>(comparison->offset).count(),
+                            .leap = host.leap < 0 ? 2 : host.leap};
+    if (host.synchronized == 0 && send(sample, free_running_))
+      return {"feeding", "the host's clock follows nothing, and chronyd is told so", comparison};
+    if (!send(sample, address_))
+      return {"failing", errno == EAGAIN ? "chronyd is not reading" : std::generic_category().message(errno),
+              comparison};
+    return {"feeding",
+            host.synchronized != 0 ? "" : "the host's clock follows nothing, and chronyd cannot be told so",
+            comparison};
+  }
+
+  // Addressed each time, so that a chronyd that starts late or restarts needs no reconnecting.
+  [[nodiscard]] bool send(const SockSample& sample, const sockaddr_un& address) const {
+    return ::sendto(socket_.get(), &sample, sizeof sample, 0, reinterpret_cast<const sockaddr*>(&address),
+                    sizeof address) >= 0;
   }
 
   json describe() {
     const std::scoped_lock lock(mutex_);
+    const auto& comparison = outcome_.comparison;
     return {{"socket", options_.chrony_socket.string()},
             {"state", outcome_.state},
             {"detail", outcome_.detail},
-            {"sent", sent_}};
+            {"sent", sent_},
+            {"offset_ns", comparison ? json(comparison->offset.count()) : json()},
+            {"bound_ns", comparison ? json(comparison->bound.count()) : json()}};
   }
 
   const Options& options_;
   control::Server& control_;
-  sockaddr_un address_{.sun_family = AF_UNIX};
+  sockaddr_un address_ = address_of(options_.chrony_socket);
+  sockaddr_un free_running_ = address_of(free_running_socket(options_.chrony_socket));
   platform::Descriptor socket_;
   std::unique_ptr<cotime_clock, decltype(&cotime_close)> clock_{nullptr, cotime_close};
   std::mutex mutex_;  // Only tick() changes what follows.

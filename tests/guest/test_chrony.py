@@ -1,11 +1,15 @@
 """A real chronyd, which cannot touch the machine's clock: it has -x, and no CAP_SYS_TIME."""
 
+import contextlib
 import getpass
 import os
+import socket
 import statistics
+import struct
 import time
 
-from rig import unpack, wait_for
+import pytest
+from rig import PREFIX, unpack, wait_for
 
 
 def start_chronyd(plant):
@@ -72,3 +76,41 @@ def test_chronyd_follows_the_feed_only_while_synced(plant):
     wait_for(lambda: feed(plant)["state"] == "failing", 10, "failing feed")
     start_chronyd(plant)
     wait_for(lambda: feed(plant)["state"] == "feeding", 10, "feed to the new chronyd")
+
+
+def start_other_host(plant, **clocks):
+    plant.start_daemon(env=os.environ | clocks | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+    plant.boot("press", "--chrony-socket", plant.folder / "feed.sock")
+
+
+@contextlib.contextmanager
+def refclock(path):
+    """Stands in for chronyd's socket. Gives a function that returns the leap field of the next sample."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as listener:
+        listener.bind(str(path))
+        listener.settimeout(10)
+        yield lambda: struct.unpack("qqdiiii", listener.recv(64))[4]
+
+
+def test_a_pending_leap_second_is_passed_on(plant):
+    start_other_host(plant, OTHER_LEAP="1")
+    with refclock(plant.folder / "feed.sock") as leap:
+        assert leap() == 1
+
+
+def test_a_host_that_follows_nothing_is_fed_as_another_source_if_there_is_one(plant):
+    start_other_host(plant, OTHER_FREE="1")
+    with refclock(plant.folder / "feed.sock") as leap:
+        assert leap() == 0
+    with refclock(plant.folder / "feed-free.sock") as leap:
+        assert leap() == 0
+        wait_for(lambda: "chronyd is told so" in feed(plant)["detail"], 10, "word of the host's state")
+
+
+def test_the_doctor_finds_a_system_clock_that_is_fed_but_wrong(plant):
+    ahead = time.time_ns() - time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + 2 * 10**9
+    start_other_host(plant, OTHER_UTC=f"{ahead} 0")
+    start_chronyd(plant)
+    wait_for(lambda: feed(plant)["state"] == "feeding", 10, "feed")
+    assert feed(plant)["offset_ns"] == pytest.approx(-2e9, rel=0.01)
+    assert broken_links(plant) == ["chrony"]

@@ -1,7 +1,8 @@
 // Preloaded into a daemon, to give it the clocks of another host. The machine's own are untouched.
 //
-// Its system clock is synchronized, and its TAI offset is 37 s. $OTHER_RAW and $OTHER_UTC, if set, are each
-// "OFFSET_NS PPM": the clock is then that line over this machine's CLOCK_MONOTONIC_RAW.
+// Its TAI offset is 37 s. $OTHER_RAW and $OTHER_UTC, if set, are each "OFFSET_NS PPM": that clock is then
+// this line over the machine's CLOCK_MONOTONIC_RAW. With $OTHER_FREE, its system clock follows nothing. With
+// $OTHER_LEAP, it announces a leap second.
 #include <dlfcn.h>
 #include <sys/timex.h>
 
@@ -49,6 +50,9 @@ extern "C" int adjtimex(timex* values) noexcept {
   *values = {.maxerror = 250, .esterror = 3};
   values->time.tv_sec = std::time(nullptr);
   values->tai = kTaiOffset;
-  return TIME_OK;
+  if (std::getenv("OTHER_FREE") != nullptr) return TIME_ERROR;
+  if (std::getenv("OTHER_LEAP") == nullptr) return TIME_OK;
+  values->status = STA_INS;
+  return TIME_INS;
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
