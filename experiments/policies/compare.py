@@ -2,10 +2,12 @@
 """Builds variants of the policy in a scratch copy of the tree, and compares them in virtual time."""
 
 import argparse
+import io
 import json
 import shutil
 import statistics
 import subprocess
+import tarfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -15,20 +17,27 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 Report = dict[str, Any]
 COLUMNS = ["variant", "load", "hosts", "broken", "with avoidable", "dropouts", "outside s", "recovery ms",
-           "p99 ns", "worst ns"]
+           "p99 ns", "worst ns", "guests better, worse"]
 
 
-def build(variant: dict[str, Any], scratch: Path, jobs: int) -> Path:
-    """Makes `scratch` the tree with the variant's edits, touching only the files that differ."""
+def read_tree() -> dict[str, bytes]:
     listed = subprocess.check_output(["git", "ls-files", "-co", "--exclude-standard"], cwd=ROOT, text=True)
-    files = {name: (ROOT / name).read_bytes() for name in listed.splitlines() if (ROOT / name).is_file()}
+    return {name: (ROOT / name).read_bytes() for name in listed.splitlines() if (ROOT / name).is_file()}
+
+
+def build(tree: dict[str, bytes], variant: dict[str, Any], scratch: Path, jobs: int) -> Path:
+    """Makes `scratch` the tree with the variant's edits, touching only the files that differ."""
+    files = dict(tree)
+    if "commit" in variant:
+        archive = subprocess.check_output(["git", "archive", variant["commit"]], cwd=ROOT)
+        with tarfile.open(fileobj=io.BytesIO(archive)) as old:
+            files = {each.name: text.read() for each in old if each.isfile() and (text := old.extractfile(each))}
+        files |= {name: tree[name] for name in tree if Path(name).parent == HERE.relative_to(ROOT)}
     for name, old, new in variant.get("edits", []):
         if old.encode() not in files[name]:
             raise SystemExit(f"{name} no longer holds: {old}")
         files[name] = files[name].replace(old.encode(), new.encode())
-    for name, source in variant.get("files", {}).items():
-        files[name] = (HERE / source).read_bytes()
-    for stale in (scratch / "src").rglob("*"):
+    for stale in [path for part in ("src", "tests", "bench", "experiments") for path in (scratch / part).rglob("*")]:
         if stale.is_file() and str(stale.relative_to(scratch)) not in files:
             stale.unlink()
     for name, content in files.items():
@@ -71,6 +80,15 @@ def spread(values: list[int], scale: float = 1) -> str:
     return " / ".join(f"{values[int(share * (len(values) - 1))] * scale:.0f}" for share in (0.5, 0.9, 1))
 
 
+def against(reports: list[Report], first: list[Report]) -> str:
+    """How many guests' worst errors are over 100 ns better, and worse, than with the first variant."""
+    def errors(hosts: list[Report]) -> list[int | None]:
+        return [(guest.get("error_ns") or {}).get("worst") for host in hosts for guest in host["guests"]]
+
+    changes = [new - old for new, old in zip(errors(reports), errors(first)) if new and old]
+    return f"{sum(change < -100 for change in changes)}, {sum(change > 100 for change in changes)}"
+
+
 def summary(reports: list[Report]) -> list[object]:
     return [
         len(reports),
@@ -95,12 +113,15 @@ def main() -> None:
     options = parser.parse_args()
     variants = {"product": {}} | tomllib.loads(options.variants.read_text())
     print("|", " | ".join(COLUMNS), "|\n" + "|---" * len(COLUMNS) + "|")
+    tree = read_tree()
+    first: dict[str, list[Report]] = {}
     for name in options.names or variants:
-        program = build(variants[name], options.scratch, options.jobs)
+        program = build(tree, variants[name], options.scratch, options.jobs)
         for load in options.load or ["paths:2000:paths"]:
             reports = run(program, load, options.seed, options.jobs)
             (options.scratch / f"{name}-{Path(load.split(':')[0]).name}.json").write_text(json.dumps(reports))
-            print("|", " | ".join(map(str, [name, load, *summary(reports)])), "|", flush=True)
+            cells = [name, load, *summary(reports), against(reports, first.setdefault(load, reports))]
+            print("|", " | ".join(map(str, cells)), "|", flush=True)
 
 
 if __name__ == "__main__":

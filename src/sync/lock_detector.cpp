@@ -7,17 +7,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A slow path never gives the whole margin. A small one will do there, once it has been seen to last.
-constexpr Nanos kLeastMargin = 30ms;
 constexpr Nanos kTrial = 1s;
-
 constexpr Nanos kLongestHoldDown = 1600ms;
 constexpr Nanos kForgivenAfter = 30s;
 
 }  // namespace
 
 bool LockDetector::fit(RawTime now, Nanos margin) {
-  if (margin < kLeastMargin) {
+  if (margin < kLeastShare * kLockMargin) {
     steady_since_.reset();
     return false;
   }

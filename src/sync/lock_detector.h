@@ -11,6 +11,9 @@ namespace cotime::sync {
 // The holdover margin with which SYNCED is entered. It outlasts a preempted daemon or a run of poor samples.
 constexpr Nanos kLockMargin = std::chrono::milliseconds{200};
 
+// A slow path never gives that much. This share of it will do, once it has been seen to last.
+constexpr double kLeastShare = 1.0 / 16;
+
 class LockDetector {
  public:
   // Call in each round outside SYNCED, with the margin that the clock could have.

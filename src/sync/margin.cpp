@@ -18,8 +18,6 @@ constexpr Nanos kRoundingRoom = 4ns;
 // course that is published late, and for translations.
 constexpr double kUsableRoom = 0.8;
 
-double room_in(const Proved& proved) { return real(kSyncedLimit) - proved.offset.width() / 2; }
-
 }  // namespace
 
 Margin::Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch)
@@ -32,11 +30,11 @@ Margin::Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epo
 
 // What is still to be slewed counts as error. So from the middle, |aim| + |aim - clock| must fit in the room.
 double Margin::within_reach(double wanted, double clock) const {
-  const double room = kUsableRoom * room_in(proved_);
-  if (room <= 0) return wanted;
+  const double usable = kUsableRoom * room();
+  if (usable <= 0) return wanted;
   const double middle = proved_.offset.middle();
-  const double from = std::clamp(clock - middle, -room, room);
-  return middle + std::clamp(wanted - middle, (from - room) / 2, (from + room) / 2);
+  const double from = std::clamp(clock - middle, -usable, usable);
+  return middle + std::clamp(wanted - middle, (from - usable) / 2, (from + usable) / 2);
 }
 
 std::optional<Course> Margin::synced_course(double offset, const Course& current) const {
@@ -48,7 +46,7 @@ std::optional<Course> Margin::synced_course(double offset, const Course& current
 
   // Room is left at the end only if a shared oscillator's trust runs out first.
   const double growth = (proved_.frequency.width() + proved_.drift * span) / 2 * span;
-  const double left = std::max(room_in(proved_) - growth - 3 * real(kRoundingRoom), 0.0);
+  const double left = std::max(room() - growth - 3 * real(kRoundingRoom), 0.0);
   const double aside = offset - proved_.offset.middle();
   const double frequency = proved_.frequency.middle() - (aside - std::clamp(aside, -left, left)) / span;
 

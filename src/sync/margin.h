@@ -21,6 +21,9 @@ class Margin {
 
   [[nodiscard]] Nanos length() const { return end_ - proved_.at; }
 
+  // From the middle's bound to the limit, in nanoseconds. Negative if the interval is too wide.
+  [[nodiscard]] double room() const { return real(kSyncedLimit) - proved_.offset.width() / 2; }
+
   // The nearest offset to `wanted` that a clock at `clock` can be sent to without losing SYNCED.
   [[nodiscard]] double within_reach(double wanted, double clock) const;
 

@@ -18,6 +18,7 @@
 #include "sync/lock_detector.h"
 #include "sync/margin.h"
 #include "sync/settings.h"
+#include "sync/useful_rounds.h"
 
 namespace cotime::sync {
 
@@ -29,8 +30,8 @@ class Policy {
     StateEstimate estimate;
     double clock = 0;  // The clock's own offset.
     std::uint64_t epoch = 0;
-    bool sampled = false;
-    bool may_sync = true;  // Somebody vouches for the counter.
+    std::optional<Delays> excess;  // If it brought samples: see UsefulRounds.
+    bool may_sync = true;          // Somebody vouches for the counter.
   };
 
   explicit Policy(const Settings& settings);
@@ -57,6 +58,7 @@ class Policy {
   std::optional<RawTime> last_sampled_;
   Acquisition acquisition_;
   LockDetector lock_;
+  UsefulRounds useful_;
 };
 
 }  // namespace cotime::sync

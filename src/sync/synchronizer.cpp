@@ -86,7 +86,7 @@ void Synchronizer::heed_contradictions() {
 void Synchronizer::start_afresh() {
   estimator_.restart();
   policy_.restart();
-  sampled_ = false;
+  excess_.reset();
   round_by_path_ = {};
 }
 
@@ -100,14 +100,15 @@ std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
 
 Course Synchronizer::steer(const Course& current, RawTime from) {
   evidence_.check_order(from);
-  if (sampled_) evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns));
+  if (excess_) evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns));
   heed_contradictions();
-  if (sampled_) estimator_.end_round(evidence_.latest(), policy_.period());
+  if (excess_) estimator_.end_round(evidence_.latest(), policy_.period());
   for (const Path path : kPaths) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
   }
   round_by_path_ = {};
-  Course next = choose_course(current, from, std::exchange(sampled_, false));
+  Course next = choose_course(current, from);
+  excess_.reset();
   if (!assurances_.pauses_are_marked) {
     next.bound = next.unchecked = {};
     next.ceiling = std::min(next.ceiling, Status::kHoldover);
@@ -149,13 +150,14 @@ records::SyncReport Synchronizer::diagnostics() const {
 
 void Synchronizer::estimate_from(const ptp::Sample& sample, const Bracket& bracket) {
   const Delays delays = estimator_.delays_of(bracket);
-  sampled_ = true;
+  const Interval& proved = evidence_.latest().offset;
+  excess_ = least_of(excess_, {bracket.offset.high - proved.high, proved.low - bracket.offset.low});
   if (sample.hurried) return;
   estimator_.add(delays);
   round_by_path_[sample.path] = least_of(round_by_path_[sample.path], delays);
 }
 
-Course Synchronizer::choose_course(const Course& current, RawTime from, bool sampled) {
+Course Synchronizer::choose_course(const Course& current, RawTime from) {
   const bool unset = current.ceiling == Status::kUnsynced;
   const StateEstimate& state = estimator_.state();
   if (evidence_.empty()) {
@@ -179,7 +181,7 @@ Course Synchronizer::choose_course(const Course& current, RawTime from, bool sam
     return evidence_.course_along(estimate, proved, choice.epoch);
   }
   return policy_.steer(
-      current, {evidence_, proved, estimate, clock, choice.epoch, sampled, assurances_.pauses_are_marked});
+      current, {evidence_, proved, estimate, clock, choice.epoch, excess_, assurances_.pauses_are_marked});
 }
 
 }  // namespace cotime::sync

@@ -75,7 +75,7 @@ class Synchronizer {
   void estimate_from(const ptp::Sample& sample, const Bracket& bracket);
   void start_afresh();
   void heed_contradictions();
-  [[nodiscard]] clock::Course choose_course(const clock::Course& current, RawTime from, bool sampled);
+  [[nodiscard]] clock::Course choose_course(const clock::Course& current, RawTime from);
 
   Settings settings_;
   Assurances assurances_;
@@ -88,7 +88,7 @@ class Synchronizer {
   bool new_epoch_asked_ = false;
   bool needs_new_epoch_ = false;
 
-  bool sampled_ = false;  // In this round.
+  std::optional<Delays> excess_;  // In this round: see UsefulRounds.
   // The least delays of each path's unhurried samples.
   PerPath<std::optional<Delays>> round_by_path_;
   PerPath<std::optional<Delays>> last_by_path_;
