@@ -1,0 +1,273 @@
+// The agent's machine against the daemon's, in a world that each test scripts.
+#include "rounds/agent_machine.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <functional>
+
+#include "rounds/daemon_machine.h"
+
+namespace cotime::rounds {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kSlowPeriod = 16 * kTick;
+
+struct Tally {
+  int rounds = 0;
+  int wakes = 0;
+  int sent = 0;
+  int served = 0;  // Rounds.
+  int moves = 0;
+  Nanos daemon_listened{};
+};
+
+class World {
+ public:
+  explicit World(Nanos period = kTick) : agent_({.period = period, .auto_rate = false}, discards_) {}
+
+  HostTime now = host_time(1'600'000 * kTick.count()) + 3ms;
+  Nanos counter_ahead = -5h;
+  bool marked = false;
+  records::HostInfo host{.timescale = 1, .phase = phase_of(5)};
+  bool daemon_runs = true;
+  Nanos daemon_latency = 20us;
+  std::size_t core = 0;
+  bool may_move = true;
+  std::function<bool()> answers = [] { return true; };
+  Heartbeat heartbeat;
+  Booking booking;
+
+  // Runs whole rounds, each with the sleep before it, until `done`.
+  Tally run_until(const std::function<bool(const Tally&)>& done) {
+    tally_ = {};
+    while (!done(tally_)) {
+      for (Action action = perform(pending_);;) {
+        const auto* sleep = std::get_if<Sleep>(&action);
+        if (sleep != nullptr && sleep->booking) {
+          end_round(*sleep);
+          break;
+        }
+        action = std::visit([this](const auto& asked) { return perform(asked); }, action);
+      }
+    }
+    return tally_;
+  }
+  Tally run_rounds(int count) {
+    return run_until([&](const Tally& tally) { return tally.rounds == count; });
+  }
+  Tally run_for(Nanos time) {
+    return run_until([this, end = now + time](const Tally&) { return now >= end; });
+  }
+  Nanos time_until_served() {
+    const HostTime start = now;
+    run_until([&](const Tally& tally) { return tally.served > 0 || now - start > 10s; });
+    return now - start;
+  }
+
+ private:
+  [[nodiscard]] RawTime counter() const { return raw_time(ns(now + counter_ahead)); }
+  [[nodiscard]] bool listening() const { return daemon_runs && heartbeat.asleep_until == HostTime{}; }
+
+  void pass(Nanos time) {
+    const HostTime end = now + time;
+    for (daemon_step_ = std::max(daemon_step_, now); daemon_runs && daemon_step_ <= end;) {
+      if (listening()) tally_.daemon_listened += daemon_step_ - now;
+      now = daemon_step_;
+      const auto actions = daemon_.next(now, {&booking, 1});
+      heartbeat = {actions.publish ? now : heartbeat.published, actions.listen ? HostTime{} : actions.until};
+      daemon_step_ = actions.until + (actions.listen ? 0ns : daemon_latency);
+    }
+    if (listening()) tally_.daemon_listened += end - now;
+    now = end;
+  }
+
+  void end_round(const Sleep& sleep) {
+    pending_ = sleep;
+    booking = sleep.booking.value_or(Booking{});
+    if (listening()) daemon_step_ = now;
+    ++tally_.rounds;
+    tally_.served += agent_.samples().empty() ? 0 : 1;
+  }
+
+  Action perform(const Sleep& sleep) {
+    if (sleep.leave_core && may_move) {
+      ++core;
+      ++tally_.moves;
+      agent_.left_core();
+    }
+    pass(sleep.time + 20us);
+    ++tally_.wakes;
+    return agent_.on(Woke{std::exchange(marked, false), host, {}, {true, true}, heartbeat, counter(), core});
+  }
+
+  Action perform(const Exchange& exchange) {
+    ++tally_.sent;
+    if (!listening() || !answers()) {
+      pass(exchange.patience);
+      return agent_.on(Exchanged{.took = exchange.patience});
+    }
+    const ptp::Sample sample{.path = exchange.path,
+                             .t1 = now + 300ns,
+                             .t2 = counter() + 600ns,
+                             .t3 = counter(),
+                             .t4 = now + 300ns};
+    pass(1us);
+    return agent_.on(Exchanged{&sample, 1us});
+  }
+
+  Action perform(const Check& /*check*/) { return agent_.on(Checked{false, course_, counter()}); }
+
+  Action perform(const Publish& publish) {
+    course_ = *publish.course;
+    return agent_.on(Published{heartbeat, counter()});
+  }
+
+  ptp::DiscardCounts discards_{};
+  AgentMachine agent_;
+  DaemonMachine daemon_{false};
+  HostTime daemon_step_{};
+  Sleep pending_;
+  clock::Course course_;
+  Tally tally_;
+};
+
+TEST(AgentMachine, AtEveryRateARoundCostsOneWakeUpAndLittleOfTheDaemonsTime) {
+  for (const Nanos period : {kTick / 8, kTick, Nanos{10ms}, kSlowPeriod}) {
+    World world(period);
+    world.run_for(5s);
+    const HostTime start = world.now;
+    const Tally tally = world.run_rounds(100);
+    EXPECT_EQ(tally.served, 100);
+    EXPECT_EQ(tally.wakes, 100);
+    EXPECT_EQ(tally.sent, 100 * Burst::kExchanges);
+    EXPECT_LT(tally.daemon_listened / 100, 200us);
+    EXPECT_LT(abs(world.now - start - 100 * period), 10us);
+    EXPECT_EQ(world.booking.next_round.time_since_epoch() % period, world.host.phase);
+  }
+}
+
+TEST(AgentMachine, AGuestThatDoesNotKnowTheTimeIsServedInItsSecondRound) {
+  EXPECT_TRUE(rc::check([] {
+    World world;
+    world.now += Nanos{*rc::gen::inRange<std::int64_t>(0, kTick.count())};
+    RC_ASSERT(world.run_rounds(2).served > 0);
+    world.counter_ahead += Nanos{*rc::gen::inRange<std::int64_t>(-30'000'000'000, 30'000'000'000)};
+    world.marked = true;
+    world.run_for(1ns);
+    RC_ASSERT(world.run_rounds(2).served > 0);
+  }));
+}
+
+TEST(AgentMachine, FindsTheDaemonAgainAfterAJumpThatNobodyMarked) {
+  for (const Nanos jump : {Nanos{-2s}, Nanos{-5ms}, Nanos{5ms}, Nanos{20ms}, Nanos{2s}}) {
+    World world;
+    world.run_for(1s);
+    world.counter_ahead += jump;
+    world.run_rounds(5);
+    EXPECT_EQ(world.run_rounds(10).served, 10) << jump.count();
+  }
+}
+
+TEST(AgentMachine, SleepsForADaemonThatWakesLate) {
+  World world;
+  world.run_for(1s);
+  world.daemon_latency = 3ms;
+  const Tally tally = world.run_rounds(20);
+  EXPECT_EQ(tally.served, 20);
+  EXPECT_EQ(tally.sent, 20 * Burst::kExchanges);
+}
+
+TEST(AgentMachine, NeitherSpinsNorHurriesNorMovesForADeadDaemon) {
+  for (const bool died_awake : {false, true}) {
+    World world;
+    world.run_for(1s);
+    world.daemon_runs = false;
+    if (died_awake) world.heartbeat.asleep_until = {};
+    world.run_rounds(2);
+    const Tally tally = world.run_for(10s);
+    EXPECT_EQ(tally.sent, 0);
+    EXPECT_EQ(tally.moves, 0);
+    EXPECT_LE(tally.wakes, 10s / kTick + 1);
+    world.daemon_runs = true;
+    EXPECT_LT(world.time_until_served(), 3 * kTick);
+  }
+}
+
+TEST(AgentMachine, ASlowGuestMakesUpAMissedRoundAtOnce) {
+  World world(kSlowPeriod);
+  world.run_for(5s);
+  world.answers = [] { return false; };
+  world.run_rounds(1);
+  world.answers = [] { return true; };
+  EXPECT_LT(world.time_until_served(), 2 * kTick);
+}
+
+TEST(AgentMachine, ObeysTheRateLimit) {
+  World world(kTick / 4);
+  world.host.least_period = kTick * 3 / 2;
+  EXPECT_LE(world.run_for(1s).rounds, 1s / (2 * kTick) + 2);
+}
+
+TEST(AgentMachine, LeavesACoreThatNeverServedWithinTheRound) {
+  World world;
+  world.answers = [&] { return world.core != 0; };
+  EXPECT_EQ(world.run_rounds(2).served, 1);
+  EXPECT_EQ(world.core, 1U);
+}
+
+TEST(AgentMachine, ForgivesACoreThatHasServed) {
+  World world;
+  world.run_for(1s);
+  world.answers = [&] { return world.core != 0; };
+  EXPECT_EQ(world.run_rounds(2).moves, 0);
+  EXPECT_EQ(world.run_rounds(3).moves, 1);
+}
+
+TEST(AgentMachine, AsksTheDaemonToMoveOnlyWhenItCannotHelpItself) {
+  const auto unserved_for = [](int rounds, bool may_move) {
+    World world;
+    world.may_move = may_move;
+    world.answers = [] { return false; };
+    world.run_rounds(rounds);
+    return world.now - world.booking.unserved_since;
+  };
+  EXPECT_GT(unserved_for(7, false), 4 * kTick);
+  EXPECT_LT(unserved_for(7, true), kTick);
+  EXPECT_GT(unserved_for(20, true), 4 * kTick);
+}
+
+TEST(AgentMachine, ARoundEndsSoonWhateverTheRegionHolds) {
+  EXPECT_TRUE(rc::check([] {
+    World world;
+    world.run_rounds(3);
+    world.daemon_runs = false;
+    const auto any =
+        rc::gen::oneOf(rc::gen::arbitrary<std::int64_t>(), rc::gen::element(INT64_MIN, INT64_MAX),
+                       rc::gen::inRange(ns(world.now - kTick), ns(world.now + 4 * kTick)));
+    for (int round = 0; round < 10; ++round) {
+      world.heartbeat = {host_time(*any), host_time(*any)};
+      const HostTime start = world.now;
+      world.run_rounds(1);
+      RC_ASSERT(world.now - start < 6 * kTick);
+    }
+  }));
+}
+
+TEST(RoughTime, IsNotMovedByAnExchangeThatStalledInEitherDirection) {
+  RoughTime rough;
+  const auto hear = [&](std::int64_t sent, std::int64_t served, std::int64_t received) {
+    rough.heard(
+        {.t1 = host_time(served), .t2 = raw_time(received), .t3 = raw_time(sent), .t4 = host_time(served)});
+    return static_cast<double>(ns(rough.at(raw_time(0))));
+  };
+  EXPECT_NEAR(hear(0, 1'000'000'500, 1000), 1e9, 500);
+  EXPECT_NEAR(hear(2000, 1'000'002'500, 5'000'000), 1e9, 500);
+  EXPECT_NEAR(hear(6'000'000, 1'009'000'500, 9'001'000), 1e9, 500);
+  EXPECT_NEAR(hear(10'000'000, 910'000'500, 10'001'000), 9e8, 500);
+}
+
+}  // namespace
+}  // namespace cotime::rounds
