@@ -83,19 +83,30 @@ struct Reading {
   return time_at(course, std::max(now, course.slew.anchor));
 }
 
-// Requires now >= both anchors. Rounds the error up, because a bound may only err wide.
+// Rounds up, because a bound may only err wide.
+[[nodiscard]] constexpr Int128 error_after(const Bound& bound, Int128 age) {
+  const Int128 slope = bound.growth.scaled + ((age * bound.curve) >> (Bound::kCurveShift - Rate::kShift)) + 1;
+  return bound.initial.count() + ((age * slope) >> Rate::kShift) + 1;
+}
+
+// Requires now >= both anchors.
 [[nodiscard]] constexpr Reading reading_at(const Course& course, RawTime now) {
   if (course.ceiling == Status::kUnsynced) return {};
   const HostTime time = time_at(course, now);
   const Int128 age = (now - course.target.anchor).count();
   const bool trusted = now < course.trusted_until;
-  const Bound& bound = trusted ? course.bound : course.unchecked;
-  const Int128 slope = bound.growth.scaled + ((age * bound.curve) >> (Bound::kCurveShift - Rate::kShift)) + 1;
   const Int128 unslewed = course.target.at(now) - ns(time);
-  const Int128 error = Int128{bound.initial.count()} + ((age * slope) >> Rate::kShift) + 1 +
-                       (unslewed < 0 ? -unslewed : unslewed);
+  const Int128 error =
+      error_after(trusted ? course.bound : course.unchecked, age) + (unslewed < 0 ? -unslewed : unslewed);
   const Nanos clamped{static_cast<std::int64_t>(std::min<Int128>(error, kUnbounded.count()))};
   return {time, clamped, trusted && clamped <= kSyncedLimit ? course.ceiling : Status::kHoldover};
+}
+
+// The same clock, with nothing said of its error.
+[[nodiscard]] constexpr Course unbounded(Course course) {
+  course.bound = course.unchecked = {};
+  course.ceiling = std::min(course.ceiling, Status::kHoldover);
+  return course;
 }
 
 // The same target and bound, approached from `value` at `from`. The slew turns round if `value` lies on the

@@ -20,8 +20,15 @@ namespace cotime::clock {
   const double curve = std::ldexp(static_cast<double>(bound.curve), -Bound::kCurveShift);
   const double age =
       std::min(2 * room / (growth + std::sqrt(growth * growth + 4 * curve * room)), kLongestNs);
-  return std::min(course.target.anchor + Nanos{static_cast<std::int64_t>(age)},
-                  course.trusted_until - Nanos{1});
+  // The root errs early, and readers' own arithmetic decides the last nanoseconds.
+  Nanos last{static_cast<std::int64_t>(age)};
+  const auto holds = [&](Nanos step) {
+    return error_after(bound, (last + step).count()) <= kSyncedLimit.count();
+  };
+  Nanos step{1};
+  for (; age < kLongestNs && holds(step); step *= 2) last += step;
+  for (step /= 2; step > Nanos::zero(); step /= 2) last += holds(step) ? step : Nanos::zero();
+  return std::min(course.target.anchor + last, course.trusted_until - Nanos{1});
 }
 
 // The same moment by the clock itself. Zero for a course that never says SYNCED.

@@ -3,8 +3,8 @@
 // It is a ring of entries, and `head` names the one in force. The writer fills the next entry and then
 // moves `head`, so a writer that stalls or dies leaves a whole entry behind. The move may come later than
 // the writer meant, when the old course has already passed the new one. So a new entry is *unsettled* until
-// the writer has made sure that no reading of the old one is ahead of it; until then each reader makes sure
-// of that itself. docs/clock-page.md has the argument, and tests/model checks it.
+// the writer has waited for the new course to pass every reading of the old; until then each handle does
+// that wait itself, once. docs/clock-page.md has the argument, and tests/model checks it.
 #pragma once
 
 #include <array>
@@ -14,81 +14,85 @@
 #include <cstdint>
 #include <cstring>
 #include <filesystem>
-#include <string>
 
-#include "clock/course.h"
 #include "clock/shortcut.h"
-#include "platform/mapping.h"
+#include "clock/terms.h"
 
 namespace cotime::clock {
 
-// If the old course is ahead by no more than this, it is quicker to let the new one pass it than to look up
-// what readers really saw.
-constexpr Nanos kLongestWait{2000};
-// Ends such a wait even if the counter stands still. At half speed it takes under 300 reads.
-constexpr int kMostWaitingReads = 400;
-
-// The words that outsiders raise to void the clock.
-struct Markers {
-  std::uint64_t vmclock = 0;
-  std::uint64_t region = 0;
-  std::uint64_t alarm = 0;
-
-  // Shifted apart, so that a restore which lowers one and raises another does not cancel.
-  [[nodiscard]] std::uint64_t digest() const {
-    return vmclock + std::rotl(region, 21) + std::rotl(alarm, 42);
-  }
-};
-
-// The files that hold the markers, by inode number; 0 for none.
+// The files that hold the markers, as identity_of() names them; 0 for none.
 struct MarkerFiles {
   std::uint64_t vmclock = 0;
   std::uint64_t region = 0;
 
-  [[nodiscard]] std::uint64_t digest() const { return vmclock + std::rotl(region, 32); }
+  // Spread over the word, so that a change of file cannot cancel a change of marker.
+  [[nodiscard]] std::uint64_t digest() const {
+    return vmclock * 0xBF58'476D'1CE4'E5B9U + region * 0x9E37'79B9'7F4A'7C15U;
+  }
+  friend bool operator==(const MarkerFiles&, const MarkerFiles&) = default;
 };
 
-// What an ordinary read needs besides the shortcut.
-struct Terms {
-  std::uint64_t epoch = 0;  // The course's.
-  std::uint64_t markers_digest = 0;
-  std::uint64_t files_digest = 0;
-  // A mark is a time plus this. It makes marks keep rising when a new epoch sets the clock back.
-  std::int64_t mark_bias = 0;
-  std::uint32_t disruptions = 0;
-  Status ceiling = Status::kUnsynced;  // The course's.
-};
+// One word that changes if a marker does, or a file that holds one.
+[[nodiscard]] inline std::uint64_t digest_of(const Markers& markers, std::uint64_t files_digest) {
+  return markers.signal.word + std::rotl(markers.vmclock, 21) + files_digest;
+}
 
-struct alignas(64) Entry {
+struct Entry {
   Terms terms;
-  Shortcut shortcut;
-  Course course;
-  // 1 if it is the first after a disruption, so that the entry before says nothing of what readers saw.
-  std::uint64_t rebased = 0;
-  Markers markers;  // The values that the course accounts for.
   MarkerFiles files;
-  std::array<std::uint64_t, 4> spare{};
+  std::uint64_t retracted = 0;  // Set to 1, in place, if its bound is later found to be false.
+  std::array<std::uint64_t, 3> spare{};
+
+  [[nodiscard]] std::uint64_t digest() const { return digest_of(terms.markers, files.digest()); }
 };
+
+// All that an ordinary read needs of an entry.
+struct Summary {
+  struct Standing {
+    std::uint32_t disruptions = 0;
+    Status ceiling = Status::kUnsynced;
+  };
+
+  Shortcut shortcut;
+  // The part of the shortcut's span in which the agent cannot yet have fallen silent.
+  Nanos fresh{};
+  std::uint64_t digest = 0;
+  std::uint64_t epoch = 0;
+  Standing standing;
+  std::uint64_t spare = 0;
+};
+
+// Longer than the slowest guest's period, as a rule. Past it, readers look now and then for a newer page.
+constexpr Nanos kSilence = std::chrono::milliseconds{500};
 
 struct Head {
+  static constexpr std::uint64_t kUnsettled = 1;
+  static constexpr std::uint64_t kMoved = 2;  // The page has been deleted, and its path names a copy.
+
   std::uint64_t word = 0;
 
   [[nodiscard]] static Head of(std::uint64_t generation, bool settled) {
-    return {generation << 1U | (settled ? 0U : 1U)};
+    return {generation << 2U | (settled ? 0U : kUnsettled)};
   }
-  [[nodiscard]] std::uint64_t generation() const { return word >> 1U; }
-  [[nodiscard]] bool settled() const { return (word & 1U) == 0; }
+  [[nodiscard]] std::uint64_t generation() const { return word >> 2U; }
+  [[nodiscard]] bool settled() const { return (word & kUnsettled) == 0; }
+  [[nodiscard]] bool moved() const { return (word & kMoved) != 0; }
+  [[nodiscard]] bool ordinary() const { return (word & (kUnsettled | kMoved)) == 0; }
   friend bool operator==(const Head&, const Head&) = default;
 };
 
-// An absolute path, padded with zeros.
+using PathText = std::array<char, 1024>;
+
+// An absolute path, padded with zeros. Throws BadInput if it does not fit.
+[[nodiscard]] PathText text_of(const std::filesystem::path& path);
+
 class PathField {
  public:
-  void set(const std::filesystem::path& path);  // Throws BadInput if it does not fit.
-  [[nodiscard]] std::array<char, 1024> get() const;
+  void set(const PathText& text);
+  [[nodiscard]] PathText get() const;
 
  private:
-  std::array<std::atomic<char>, 1024> text_;
+  std::array<std::atomic<char>, sizeof(PathText)> text_;
 };
 
 using BootId = std::array<char, 40>;
@@ -101,74 +105,74 @@ struct PageHeader {
   std::uint64_t magic = kMagic;
   std::uint64_t version = kVersion;
   BootId boot{};
-  std::uint64_t tick_scale = 0;  // 0 if there is a counter file.
-  std::uint64_t counter_inode = 0;
-  PathField counter;
+  std::uint64_t inode = 0;        // The page's own.
+  std::uint64_t tick_scale = 0;   // 0 if there is a counter file.
+  std::uint64_t plain_scale = 0;  // As platform::PlainCounter has it.
+  std::uint64_t counter_file = 0;
+  std::array<std::uint64_t, 5> spare{};
+  PathText counter{};
+};
+
+// A value that is copied word by word. A copy is whole only if the head shows so afterwards.
+template <class T>
+struct alignas(64) Slot {
+  std::array<std::atomic<std::uint64_t>, sizeof(T) / 8> words;
+
+  // The value, or its part at `offset`.
+  template <class Part = T>
+  [[nodiscard, gnu::always_inline]] Part load(std::size_t offset = 0) const {
+    const auto* source = &words[offset / 8];
+    Part part;
+#pragma GCC unroll 64
+    for (std::size_t i = 0; i < sizeof part / 8; ++i) {
+      // Pairs with store(): whoever sees a newer word also sees the head that made this slot the spare.
+      const std::uint64_t word = source[i].load(std::memory_order_acquire);
+      std::memcpy(reinterpret_cast<std::byte*>(&part) + i * sizeof word, &word, sizeof word);
+    }
+    return part;
+  }
+
+  void store(const T& value) {
+    std::array<std::uint64_t, sizeof(T) / 8> plain;
+    std::memcpy(plain.data(), &value, sizeof value);
+    for (std::size_t i = 0; i < plain.size(); ++i) words[i].store(plain[i], std::memory_order_release);
+  }
 };
 
 struct Page {
-  static constexpr std::size_t kEntries = 1024;  // Eight seconds of history at 128 rounds a second.
-  static constexpr std::size_t kEntryWords = sizeof(Entry) / 8;
-  using Words = std::array<std::uint64_t, kEntryWords>;
-
-  struct Slot {
-    std::array<std::atomic<std::uint64_t>, kEntryWords> words;
-
-    // The entry, or its part at `offset`. The result is whole only if the page holds() it afterwards.
-    template <class Part>
-    [[nodiscard, gnu::always_inline]] Part load(std::size_t offset) const {
-      const auto* source = &words[offset / 8];
-      Part part;
-#pragma GCC unroll 64
-      for (std::size_t i = 0; i < sizeof part / 8; ++i) {
-        // Pairs with store(): whoever sees a newer word also sees the head that made this entry the spare.
-        const std::uint64_t word = source[i].load(std::memory_order_acquire);
-        std::memcpy(reinterpret_cast<std::byte*>(&part) + i * sizeof word, &word, sizeof word);
-      }
-      return part;
-    }
-  };
+  static constexpr std::size_t kEntries = 2048;  // Two seconds of history at the highest rate of rounds.
 
   PageHeader header;
-  // A reader that catches these half-written finds no file with the entry's inode, and tries again.
+  // A reader that catches these half-written finds no file with the entry's identity, and tries again.
   PathField vmclock;
   PathField region;
-  alignas(4096) std::atomic<std::uint64_t> head_word;
-  alignas(4096) std::array<Slot, kEntries> entries;
+  std::atomic<std::uint64_t> is_set;  // 1 once the clock has been. Readers move only to such a page.
+  alignas(128) std::atomic<std::uint64_t> head_word;
+  alignas(128) std::array<Slot<Summary>, 2> summaries;
+  alignas(4096) std::array<std::byte, 8192> agent_area;  // Readers never look at it.
+  std::array<Slot<Entry>, kEntries> entries;
 
-  // Pairs with the writer's store, which follows the entry's words.
+  // Pairs with the writer's store, which follows the slots' words.
   [[nodiscard]] Head head() const { return {head_word.load(std::memory_order_acquire)}; }
 
-  [[nodiscard]] const Slot& slot(std::uint64_t generation) const { return entries[generation % kEntries]; }
-
-  template <class Part = Entry>
-  [[nodiscard, gnu::always_inline]] Part load(std::uint64_t generation, std::size_t offset = 0) const {
-    return slot(generation).load<Part>(offset);
+  [[nodiscard]] const Slot<Summary>& summary(std::uint64_t generation) const {
+    return summaries[generation % 2];
   }
+  [[nodiscard]] Entry load(std::uint64_t generation) const { return entries[generation % kEntries].load(); }
 
   [[nodiscard]] bool holds(std::uint64_t generation) const {
     return head().generation() - generation < kEntries - 1;
   }
 
-  void store(std::uint64_t generation, const Entry& entry) {
-    Words words;
-    std::memcpy(words.data(), &entry, sizeof entry);
-    auto& target = entries[generation % kEntries].words;
-    for (std::size_t i = 0; i < kEntryWords; ++i) target[i].store(words[i], std::memory_order_release);
+  void store(std::uint64_t generation, const Entry& entry);
+
+  void retract(std::uint64_t generation) {
+    entries[generation % kEntries].words[offsetof(Entry, retracted) / 8].store(1);
   }
 };
 
-static_assert(sizeof(Entry) <= 448 && offsetof(Entry, shortcut) == 40 && offsetof(Entry, course) == 144);
-static_assert(offsetof(Page, head_word) == 4096 && offsetof(Page, entries) == 8192);
-
-// The running kernel's boot.
-[[nodiscard]] BootId this_boot();
-
-// Maps a page of this version and boot. Throws std::system_error: EINVAL if the file is no clock page,
-// EPROTO if it has another version, ESTALE if it is from another boot.
-[[nodiscard]] platform::Mapping map_page(const std::filesystem::path& path, platform::Access access);
-
-// The file or folder beside the page whose name ends in `suffix`.
-[[nodiscard]] std::filesystem::path beside(const std::filesystem::path& page, const char* suffix);
+static_assert(sizeof(Entry) == 256 && sizeof(Summary) == 128 && sizeof(PageHeader) == 1152);
+static_assert(offsetof(Page, head_word) == 3328 && offsetof(Page, summaries) == 3456 &&
+              offsetof(Page, agent_area) == 4096 && offsetof(Page, entries) == 12288);
 
 }  // namespace cotime::clock

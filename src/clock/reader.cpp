@@ -7,35 +7,25 @@
 #include <cerrno>
 #include <system_error>
 
+#include "clock/lender.h"
+#include "clock/margin.h"
+#include "clock/page_file.h"
+#include "clock/settling.h"
+
 namespace cotime::clock {
 namespace {
 
-// How far an unordered read of the counter may run ahead of the load of the head before it.
-constexpr Nanos kStampLead{5000};
+constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
+constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
 
 void distrust(Reading& reading) {
   reading.error = kUnbounded;
   reading.status = std::min(reading.status, Status::kHoldover);
 }
 
-void move_to(Reading& reading, HostTime time) {
-  const Nanos distance = std::chrono::abs(time - reading.time);
-  reading.time = time;
-  reading.error = distance < kUnbounded - reading.error ? reading.error + distance : kUnbounded;
-  if (reading.error > kSyncedLimit) reading.status = Status::kHoldover;
-}
-
-struct Verdict {
-  Reading reading;
-  bool disrupted;
-};
-
-// A counter that went back leaves the clock at the course's start.
-Verdict judge(const Entry& entry, const Stamp& stamp) {
-  const Course& course = entry.course;
-  const Reading reading = reading_at(course, std::max(stamp.counter, course.slew.anchor));
-  return {reading, stamp.markers_digest != entry.terms.markers_digest || stamp.counter < course.slew.anchor ||
-                       host_is_ahead(stamp.host, reading)};
+cotime_reading to_c(const Reading& reading, const Terms& terms, std::uint32_t disruptions) {
+  return {ns(reading.time), reading.error.count(), static_cast<std::int32_t>(reading.status), disruptions,
+          terms.course.epoch};
 }
 
 // Hides a read's rare system calls from the caller: errno stays, and the thread is not cancelled in them.
@@ -59,16 +49,22 @@ class Unobtrusive {
 Reader::Reader(const std::filesystem::path& page)
     : mapping_(map_page(page, platform::Access::kRead)),
       page_(mapping_.as<const Page>()),
+      plain_(page_.header.plain_scale != 0),
       surroundings_(page_),
-      folder_(page),
-      marks_(folder_) {
-  // A region that is being replaced costs trust until the agent has followed it. Other failures would last.
-  const int failure = surroundings_.follow(page_, entry().files);
-  if (failure != 0 && failure != ENOENT && failure != ESTALE)
-    throw std::system_error(failure, std::generic_category(), "cannot map the markers of " + page.string());
-  // Takes the page faults now, not in reads.
-  for (std::size_t i = 0; i < Page::kEntries; i += 4096 / sizeof(Entry))
-    static_cast<void>(page_.load<std::uint64_t>(i));
+      path_(std::filesystem::absolute(page)),
+      lender_(beside(page, kLenderSuffix)) {
+  int failure = follow_files(entry().files, {});
+  if (failure == 0) return;
+  const Loan loan = borrow(lender_.c_str(), kPatienceAtOpening);
+  failure = follow_files(entry().files, loan.files);
+  // A region that is being replaced, for the agent too, costs trust until the agent has followed it. Other
+  // failures would last.
+  const bool regular = (entry().files.region & kDeviceIdentity) == 0;
+  const bool replaced = failure == ESTALE || (failure == ENOENT && loan.answered && regular);
+  if (failure == 0 || (replaced && follow_files({entry().files.vmclock, 0}, loan.files) == 0)) return;
+  const bool hidden = failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE;
+  throw std::system_error(hidden ? ENODEV : failure, std::generic_category(),
+                          "cannot map the markers of " + page.string());
 }
 
 Entry Reader::entry() const noexcept {
@@ -79,155 +75,169 @@ Entry Reader::entry() const noexcept {
   }
 }
 
-Stamp Reader::ordered_stamp(Head head) const {
-  const HostTime host = surroundings_.host_time();
-  const RawTime counter = surroundings_.counter().now();
-  _mm_lfence();
-  return {head, host, counter, surroundings_.markers().digest()};
-}
-
 void Reader::read_otherwise(cotime_reading& result) noexcept {
-  if (!read_quickly(counter(), result)) result = read_carefully();
+  if (!read_quickly([this](const Page&) { return counter().now(); }, result))
+    result = reading_of(read_carefully());
 }
 
 void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
-  if (!stamp_quickly(counter(), result)) result = std::bit_cast<cotime_stamp>(stamp_carefully());
+  if (stamp_quickly([this](const Page&) { return counter().now_unordered(); }, result)) return;
+  const Finding found = read_carefully();
+  const Reading& reading = found.verdict.reading;
+  Stamp stamp{found.head, found.sight.host.time, found.sight.counter, Stamp::Kind::kBounded};
+  if (reading.error == kUnbounded) {
+    stamp.host = reading.time;
+    stamp.kind =
+        found.verdict.disruption == Disruption::kNone ? Stamp::Kind::kUnbounded : Stamp::Kind::kDisrupted;
+  }
+  result = std::bit_cast<cotime_stamp>(stamp);
 }
 
-cotime_reading Reader::read_carefully() noexcept {
-  const Unobtrusive unobtrusive;
-  const std::uint32_t number = marks_.number();
-  // A try fails only if the writer, the hypervisor or the clock itself has made progress.
+Outlook Reader::outlook() noexcept {
+  const Finding found = read_carefully();
+  const Reading& reading = found.verdict.reading;
+  const bool synced = reading.status == Status::kSynced;
+  return {reading_of(found), synced ? synced_until(found.entry.terms.course) : HostTime{},
+          found.verdict.stands};
+}
+
+Reader::Finding Reader::read_carefully() noexcept {
+  // A try fails only if the writer or the clock itself has made progress.
   for (;;) {
-    if (const auto reading = try_read(number)) return *reading;
+    auto found = try_read();
+    if (found && !follow_page(*found) && keep_order(*found)) return *found;
   }
 }
 
-std::optional<cotime_reading> Reader::try_read(std::uint32_t number) {
+std::optional<Reader::Finding> Reader::try_read() {
   const Head head = page_.head();
   const Entry entry = page_.load(head.generation());
   if (page_.head() != head) return std::nullopt;
-  const bool blind = surroundings_.follow(page_, entry.files) != 0;
-  if (entry.course.ceiling == Status::kUnsynced) return to_c({}, entry.terms, entry.terms.disruptions);
-
-  Mark& mark = marks_[number];
-  const std::int64_t own_mark = mark.given.load();
+  const Terms& terms = entry.terms;
+  if (surroundings_.view().files != entry.files) find_files(entry.files);
+  const View& view = surroundings_.view();
+  const bool blind = view.files != entry.files;
   // Before the counter: what another thread found speaks only for later values of it.
-  const std::uint64_t cleared = cleared_.load();
-  Stamp stamp = ordered_stamp(head);
-  if (page_.head() != head) return std::nullopt;
-  const std::uint64_t markers = stamp.markers_digest;
-  if (blind) stamp.markers_digest = entry.terms.markers_digest;
-  auto [reading, disrupted] = judge(entry, stamp);
-  std::int64_t value = ns(reading.time) + entry.terms.mark_bias;
-  disrupted = disrupted || (head.settled() && value < own_mark) || doubted_.load() == head.generation();
+  const bool outwaited = outwaited_.load() == head.generation();
+  const Sight sight =
+      blind ? Sight{counter().now(), terms.markers} : surroundings_.look(view, terms.markers.signal);
+  const Terms before = head.settled() ? Terms{} : page_.load(head.generation() - 1).terms;
+  if (platform::after(static_cast<std::uint64_t>(ns(sight.counter)), page_).head() != head)
+    return std::nullopt;
 
-  // Never 0, and different for each state that could hide a reading ahead of the course.
-  const std::uint64_t state = (head.word + std::rotl(markers, 11)) * 4 + (disrupted ? 3 : 1);
-  const bool in_doubt = disrupted || blind || !head.settled();
-  if (value < own_mark || (in_doubt && (cleared != state || stamp.counter < entry.course.slew.anchor))) {
-    std::int64_t limit = plausible_mark(entry, stamp.host);
-    if (!disrupted && !blind && entry.rebased == 0 && outwait_old_course(entry, stamp, limit) &&
-        limit >= own_mark) {
-      cleared_.store(state);
-      return std::nullopt;
-    }
-    const auto lifted = above_marks(entry, stamp, limit, state);
-    if (!lifted) return std::nullopt;
-    reading = *lifted;
-    value = ns(reading.time) + entry.terms.mark_bias;
+  Verdict verdict = head.settled() ? judge(terms, sight) : judge_unsettled(before, terms, sight);
+  if (!head.settled() && !outwaited && !verdict.stands) {
+    outwait(before, terms, sight, counter());
+    outwaited_.store(head.generation());
+    return std::nullopt;
   }
-
-  if (number == MarkFile::kShared) {
-    raise_to(mark.offered, value);
-  } else {
-    mark.offered.store(value);
-  }
-  if (surroundings_.markers().digest() != markers || page_.head() != head) return std::nullopt;
-  raise_to(mark.given, value);
-
-  if (disrupted) doubted_.store(head.generation());
-  if (disrupted || blind) distrust(reading);
-  return to_c(reading, entry.terms, count_disruptions(entry, stamp, disrupted));
+  if (blind) distrust(verdict.reading);
+  return Finding{head, entry, sight, verdict};
 }
 
-// A fresh reading, lifted to the highest that any thread has given out. Empty if the read must start again.
-std::optional<Reading> Reader::above_marks(const Entry& entry, const Stamp& stamp, std::int64_t limit,
-                                           std::uint64_t state) {
-  const HighestMarks all = folder_.highest(limit);
-  const HighestMarks own = marks_.highest();
-  // Other threads' marks rise while they are looked up, so they are compared with a later value.
-  const RawTime later = surroundings_.counter().now();
-  if (later < stamp.counter || page_.head() != stamp.head) return std::nullopt;
-  Reading reading = reading_at(entry.course, std::max(later, entry.course.slew.anchor));
-  const std::int64_t value = ns(reading.time) + entry.terms.mark_bias;
-  if (std::max(all.offered, own.offered) <= value) cleared_.store(state);
-  move_to(reading, host_time(std::max({value, all.given, own.given}) - entry.terms.mark_bias));
-  return reading;
+int Reader::follow_files(const MarkerFiles& files, std::span<const platform::Descriptor> lent) noexcept {
+  return surroundings_.follow(files, page_.vmclock.get(), page_.region.get(), lent);
 }
 
-// No reading of the old course is later than its value now, which becomes `limit`. True once the new course
-// has passed that; false, at once, if it would take more than a moment.
-bool Reader::outwait_old_course(const Entry& entry, const Stamp& stamp, std::int64_t& limit) const {
-  const Course old = page_.load(stamp.head.generation() - 1).course;
-  if (page_.head() != stamp.head) return false;
-  const HostTime highest = held_time(old, stamp.counter);
-  limit = ns(highest) + entry.terms.mark_bias;
-  if (highest - time_at(entry.course, stamp.counter) > kLongestWait) return false;
-  for (int reads = 0; reads < kMostWaitingReads; ++reads) {
-    if (held_time(entry.course, surroundings_.counter().now()) >= highest) return true;
+void Reader::find_files(const MarkerFiles& files) noexcept {
+  const Unobtrusive unobtrusive;
+  const RawTime now = counter().now();
+  if (follow_files(files, {}) == 0 || std::chrono::abs(now - borrowed_.load()) < kSilence) return;
+  borrowed_.store(now);
+  static_cast<void>(follow_files(files, borrow(lender_.c_str(), kPatienceInARead).files));
+}
+
+// An agent that finds its page deleted says where it has gone. One that starts afterwards cannot.
+bool Reader::follow_page(const Finding& found) noexcept {
+  const RawTime now = found.sight.counter;
+  const Terms& terms = found.entry.terms;
+  const bool silent =
+      std::chrono::abs(now - std::min(terms.published_at, terms.course.slew.anchor)) >= kSilence;
+  if (!(found.head.moved() || silent) || !look_is_due(now)) return false;
+  looked_.store(now);
+  const Unobtrusive unobtrusive;
+  if (!map_successor(page_, path_.c_str())) return false;
+  if (found.head.moved()) return true;
+  // The other agent knew nothing of this page's readings, or of its count.
+  wary_.store(true);
+  high_water_.raise(terms.course.epoch, found.verdict.reading.time);
+  for (Count seen = count_.load();
+       !count_.compare_exchange_weak(seen, {seen.extra + terms.disruptions + 1, seen.reported});) {
   }
-  return false;
+  return true;
 }
 
-std::uint32_t Reader::count_disruptions(const Entry& entry, const Stamp& stamp, bool disrupted) {
-  const bool news = disrupted && counted_markers_.load() != stamp.markers_digest &&
-                    counted_markers_.exchange(stamp.markers_digest) != stamp.markers_digest;
+// Makes doubt last until the agent has published again, and lifts the reading to this handle's highest.
+// False if another thread has merely read a little later, so that a fresh try will pass it.
+bool Reader::keep_order(Finding& found) {
+  Verdict& verdict = found.verdict;
+  Reading& reading = verdict.reading;
+  const Course& course = found.entry.terms.course;
+  if (reading.status == Status::kUnsynced) return true;
+  if (verdict.disruption != Disruption::kNone) {
+    doubted_.store(found.head.generation());
+  } else if (doubted_.load() == found.head.generation()) {
+    verdict.disruption = Disruption::kHostAhead;
+    distrust(reading);
+  }
+  const bool bounded = reading.error != kUnbounded;
+  if (!wary_.load()) {
+    if (bounded) return true;
+    wary_.store(true);
+  }
+  const HostTime mark = high_water_.raise(course.epoch, reading.time);
+  if (bounded && mark == reading.time) {
+    wary_.store(false);
+    if (doubted_.load() == page_.head().generation()) wary_.store(true);
+    return true;
+  }
+  if (bounded && (held_time(course, counter().now()) >= mark || page_.head() != found.head)) return false;
+  reading.time = mark;
+  distrust(reading);
+  return true;
+}
+
+cotime_reading Reader::reading_of(const Finding& found) {
+  const Terms& terms = found.entry.terms;
+  const bool disrupted = terms.is_set() && found.verdict.disruption != Disruption::kNone;
+  const std::uint64_t digest = digest_of(found.sight.markers, 0);
+  const bool news =
+      disrupted && counted_digest_.load() != digest && counted_digest_.exchange(digest) != digest;
   for (Count seen = count_.load();;) {
     Count next = seen;
-    const std::uint32_t known = entry.terms.disruptions + seen.extra;
+    const std::uint32_t known = terms.disruptions + seen.extra;
     if (disrupted) {
       next.reported = std::max(known + 1, seen.reported + (news ? 1 : 0));
-    } else if (known < seen.reported && doubted_.load() < stamp.head.generation()) {
+    } else if (known < seen.reported && page_.head() == found.head &&
+               doubted_.load() != found.head.generation()) {
       next.extra += seen.reported - known;
     }
     const bool same = next.extra == seen.extra && next.reported == seen.reported;
-    if (same || count_.compare_exchange_weak(seen, next)) return std::max(known, next.reported);
-  }
-}
-
-Stamp Reader::stamp_carefully() noexcept {
-  const Unobtrusive unobtrusive;
-  for (;;) {
-    const Head head = page_.head();
-    const Entry current = entry();
-    const bool blind = surroundings_.follow(page_, current.files) != 0;
-    Stamp stamp = ordered_stamp(head);
-    if (blind || doubted_.load() == head.generation()) stamp.markers_digest = ~current.terms.markers_digest;
-    if (page_.head() == head) return stamp;
+    if (same || count_.compare_exchange_weak(seen, next))
+      return to_c(found.verdict.reading, terms, std::max(known, next.reported));
   }
 }
 
 cotime_reading Reader::convert(const Stamp& stamp) const noexcept {
   const std::uint64_t generation = stamp.head.generation();
-  const Entry then = page_.load(generation);
-  const std::uint32_t extra = count_.load(std::memory_order_relaxed).extra;
-  if (!page_.holds(generation)) {
-    const Entry current = entry();
-    const Int128 guess = current.course.target.at(stamp.counter);
-    const Reading reading{host_time(static_cast<std::int64_t>(guess)), kUnbounded, Status::kHoldover};
-    return to_c(current.course.ceiling == Status::kUnsynced ? Reading{} : reading, current.terms,
-                current.terms.disruptions + extra);
+  Entry then = page_.load(generation);
+  const bool kept = page_.holds(generation);
+  if (!kept) then = entry();
+  const Terms& terms = then.terms;
+  const Course& course = terms.course;
+  const std::uint32_t disruptions = terms.disruptions + count_.load(std::memory_order_relaxed).extra;
+  if (!terms.is_set()) return to_c({}, terms, disruptions);
+
+  Reading reading{stamp.host, kUnbounded, Status::kHoldover};
+  bool disrupted = stamp.kind == Stamp::Kind::kDisrupted;
+  if (stamp.kind == Stamp::Kind::kBounded && kept) {
+    reading = reading_at(course, std::max(stamp.counter, course.slew.anchor));
+    disrupted = host_is_ahead(stamp.host, reading);
+    if (disrupted || then.retracted != 0) distrust(reading);
+  } else if (stamp.kind == Stamp::Kind::kBounded) {
+    reading.time = host_time(static_cast<std::int64_t>(course.target.at(stamp.counter)));
   }
-  if (then.course.ceiling == Status::kUnsynced) return to_c({}, then.terms, then.terms.disruptions);
-  // A counter just short of the course's start was read early. The start lies within the call all the same,
-  // since the call saw this entry.
-  Stamp in_order = stamp;
-  const RawTime start = then.course.slew.anchor;
-  if (stamp.counter < start && stamp.counter >= start - kStampLead) in_order.counter = start;
-  auto [reading, disrupted] = judge(then, in_order);
-  if (disrupted) distrust(reading);
-  return to_c(reading, then.terms, then.terms.disruptions + extra + (disrupted ? 1 : 0));
+  return to_c(reading, terms, disruptions + (disrupted ? 1 : 0));
 }
 
 }  // namespace cotime::clock

@@ -1,4 +1,5 @@
-// An application's side of the clock page: what a cotime_clock is.
+// An application's side of the clock page: what a cotime_clock is. It writes nothing outside itself, and
+// holds no descriptor.
 #pragma once
 
 #include <cotime.h>
@@ -8,50 +9,63 @@
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
+#include <string>
 
-#include "clock/marks.h"
+#include "clock/high_water.h"
 #include "clock/page.h"
 #include "clock/surroundings.h"
 #include "platform/mapping.h"
 
 namespace cotime::clock {
 
-// Everything that a read takes from outside the entry.
+// What a cotime_stamp holds: all that a read takes from outside the entry.
 struct Stamp {
+  enum class Kind : std::uint64_t { kUnbounded, kDisrupted, kBounded };
+
   Head head;
-  HostTime host;
+  HostTime host;  // The host's published time; or, in a stamp without a bound, the clock's own.
   RawTime counter;
-  std::uint64_t markers_digest;
+  Kind kind;
+};
+
+// A reading, and what lies ahead of it.
+struct Outlook {
+  cotime_reading reading;
+  HostTime synced_until;  // Zero unless the reading is SYNCED.
+  bool stands;            // The clock is waiting for the host, and the counter does not move it.
 };
 
 class Reader {
  public:
-  // Throws as map_page() does.
+  // Throws as map_page() does, and with ENODEV if a file that holds a marker is hidden from this process.
   explicit Reader(const std::filesystem::path& page);
 
   // Other counters are read out of line, so that their arithmetic costs the plain one no registers.
   [[nodiscard, gnu::always_inline]] cotime_reading now() noexcept {
     cotime_reading reading;
-    const platform::PlainCounter counter = surroundings_.counter().plain();
-    if (counter.scale == 0 || !read_quickly(counter, reading)) [[unlikely]]
+    if (!plain_ || !read_quickly([](const Page& page) { return plain_counter(page).now(); }, reading))
+        [[unlikely]]
       read_otherwise(reading);
     return reading;
   }
 
   [[nodiscard, gnu::always_inline]] cotime_stamp stamp() noexcept {
     cotime_stamp stamp;
-    const platform::PlainCounter counter = surroundings_.counter().plain();
-    if (counter.scale == 0 || !stamp_quickly(counter, stamp)) [[unlikely]]
+    if (!plain_ || !stamp_quickly([](const Page& page) { return plain_counter(page).now_unordered(); },
+                                  stamp)) [[unlikely]]
       stamp_otherwise(stamp);
     return stamp;
   }
+
+  [[nodiscard]] Outlook outlook() noexcept;
 
   [[nodiscard]] cotime_reading convert(const Stamp& stamp) const noexcept;
 
   // The entry in force.
   [[nodiscard]] Entry entry() const noexcept;
 
-  [[nodiscard]] const platform::Counter& counter() const { return surroundings_.counter(); }
+  [[nodiscard]] platform::Counter counter() const { return surroundings_.counter(); }
 
   // Of the region that the last read followed.
   [[nodiscard]] const transport::TranslationPage& translations() const {
@@ -65,116 +79,116 @@ class Reader {
     std::uint32_t reported;  // The highest that was given out ahead of the agent.
   };
 
-  // The last word of Terms, which is loaded whole.
-  struct Standing {
-    std::uint32_t disruptions;
-    Status ceiling;
+  // What a careful read found.
+  struct Finding {
+    Head head;
+    Entry entry;
+    Sight sight;
+    Verdict verdict;
   };
-  static_assert(offsetof(Terms, ceiling) == offsetof(Terms, disruptions) + offsetof(Standing, ceiling));
 
   [[nodiscard, gnu::always_inline]] static bool rarely(bool condition) {
     return __builtin_expect_with_probability(static_cast<long>(condition), 0, 0.999) != 0;
   }
 
-  [[nodiscard]] static cotime_reading to_c(const Reading& reading, const Terms& terms,
-                                           std::uint32_t disruptions) {
-    return {ns(reading.time), reading.error.count(), static_cast<std::int32_t>(reading.status), disruptions,
-            terms.epoch};
+  [[nodiscard]] static platform::PlainCounter plain_counter(const Page& page) {
+    return {page.header.plain_scale};
+  }
+
+  // False if the shortcut has ended, or it is time to look whether a silent agent has moved to another page.
+  [[nodiscard, gnu::always_inline]] bool covers(const Slot<Summary>& summary, RawTime counter,
+                                                std::uint64_t elapsed) const {
+    return !rarely(elapsed >= summary.load<std::uint64_t>(offsetof(Summary, fresh))) ||
+           (elapsed < summary.load<std::uint64_t>(offsetof(Summary, shortcut.span)) && !look_is_due(counter));
+  }
+
+  [[nodiscard]] bool look_is_due(RawTime counter) const {
+    return static_cast<std::uint64_t>((counter - looked_.load(std::memory_order_relaxed)).count()) >=
+           kSilence.count() / 2;
   }
 
   // The usual case of read_carefully(): a settled, bounded entry, and nothing amiss. Threads that share a
   // physical core pay for each instruction, so each word is loaded where it is used, and none is spilled.
-  template <class Source>
-  [[nodiscard, gnu::always_inline]] bool read_quickly(const Source& source, cotime_reading& result) {
+  template <class ReadCounter>
+  [[nodiscard, gnu::always_inline]] bool read_quickly(ReadCounter read_counter, cotime_reading& result) {
     // The fence in the counter's read waits for all before it, so all that can comes after.
     const Page& page = page_;
     const Head head = page.head();
-    const HostTime host = surroundings_.host_time();
-    const RawTime counter = source.now();
-    const Page::Slot& entry = page.slot(head.generation());
-    const auto word = [&](std::size_t offset) { return entry.load<std::uint64_t>(offset); };
+    const RawTime counter = read_counter(page);
+    const Slot<Summary>& summary = page.summary(head.generation());
+    const auto word = [&](std::size_t offset) { return summary.load<std::uint64_t>(offset); };
 
-    const auto elapsed = static_cast<std::uint64_t>(ns(counter)) - word(offsetof(Entry, shortcut.start));
-    if (rarely(!head.settled()) || rarely(elapsed >= word(offsetof(Entry, shortcut.span)))) return false;
-    const auto along = [&](std::size_t leg) {
-      return Leg::at(counter, [&](std::size_t offset) { return entry.load<std::int64_t>(leg + offset); });
-    };
-    const bool slewing = elapsed < word(offsetof(Entry, shortcut.turn));
-    const Page& page_afterwards = platform::after(elapsed, page);
-    // A branch, which is foreseen, so that the loads do not wait for the counter.
-    const auto [time, error] =
-        rarely(slewing) ? along(offsetof(Entry, shortcut.slew)) : along(offsetof(Entry, shortcut.target));
-    if (rarely(host > time + error)) return false;
+    const auto elapsed = static_cast<std::uint64_t>(ns(counter)) - word(offsetof(Summary, shortcut.start));
+    if (rarely(!head.ordinary()) || !covers(summary, counter, elapsed)) return false;
+    const auto [time, error] = Shortcut::at(counter, elapsed, word);
+    // A host's time that is ahead only because it was read after the counter is cleared by the careful read.
+    const auto [digest, host] = surroundings_.view().glance(elapsed);
+    if (rarely(digest != word(offsetof(Summary, digest))) || rarely(host > time + error)) return false;
     result.time_ns = ns(time);
     result.error_ns = error.count();
 
-    const auto [disruptions, ceiling] = entry.load<Standing>(offsetof(Entry, terms.disruptions));
+    const auto [disruptions, ceiling] = summary.load<Summary::Standing>(offsetof(Summary, standing));
     result.status = static_cast<std::int32_t>(rarely(error > kSyncedLimit) ? Status::kHoldover : ceiling);
     const Count count = count_.load(std::memory_order_relaxed);
     result.disruptions = disruptions + count.extra;
-    if (rarely(result.disruptions < count.reported)) return false;
-    result.epoch = word(offsetof(Entry, terms.epoch));
-    if (rarely(word(offsetof(Entry, terms.files_digest)) != surroundings_.files_digest())) return false;
-
-    const std::int64_t value = ns(time) + entry.load<std::int64_t>(offsetof(Entry, terms.mark_bias));
-    if (rarely(!marks_.has_own())) return false;
-    Mark& mark = marks_.own();
-    if (rarely(value < mark.given.load(std::memory_order_relaxed)) || rarely(page_afterwards.head() != head))
-      return false;
-    mark.offered.store(value, std::memory_order_relaxed);
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    if (rarely(surroundings_.markers().digest() != word(offsetof(Entry, terms.markers_digest))) ||
-        rarely(page_afterwards.head() != head))
-      return false;
-    mark.given.store(value, std::memory_order_relaxed);
-    return true;
+    result.epoch = word(offsetof(Summary, epoch));
+    return !rarely(result.disruptions < count.reported) && !rarely(wary_.load(std::memory_order_relaxed)) &&
+           !rarely(platform::after(elapsed, page).head() != head);
   }
 
   // Word by word: a copy in wider pieces would wait for these stores to reach the cache.
-  template <class Source>
-  [[nodiscard, gnu::always_inline]] bool stamp_quickly(const Source& source, cotime_stamp& result) {
+  template <class ReadCounter>
+  [[nodiscard, gnu::always_inline]] bool stamp_quickly(ReadCounter read_counter, cotime_stamp& result) {
     const auto note = [&](std::size_t offset, auto value) {
       result.opaque[offset / 8] = std::bit_cast<std::uint64_t>(value);
     };
     const Page& page = page_;
     const Head head = page.head();
-    if (rarely(page.load<std::uint64_t>(head.generation(), offsetof(Entry, terms.files_digest)) !=
-               surroundings_.files_digest()) ||
-        rarely(doubted_.load(std::memory_order_relaxed) == head.generation())) {
-      return false;
-    }
-    const HostTime host = surroundings_.host_time();
-    const RawTime counter = source.now_unordered();
+    const View& view = surroundings_.view();
+    const HostTime host = host_time(view.notice().host_time_ns.load(std::memory_order_acquire));
+    const RawTime counter = read_counter(page);
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    note(offsetof(Stamp, markers_digest), surroundings_.markers().digest());
+    const std::uint64_t digest = digest_of(view.markers(), view.files_digest);
+    note(offsetof(Stamp, kind), Stamp::Kind::kBounded);
     note(offsetof(Stamp, head), head);
     note(offsetof(Stamp, host), host);
     note(offsetof(Stamp, counter), counter);
-    return !rarely(page.head() != head);
+    const Slot<Summary>& summary = page.summary(head.generation());
+    const auto word = [&](std::size_t offset) { return summary.load<std::uint64_t>(offset); };
+    return !rarely(digest != word(offsetof(Summary, digest))) && !rarely(!head.ordinary()) &&
+           covers(summary, counter,
+                  static_cast<std::uint64_t>(ns(counter)) - word(offsetof(Summary, shortcut.start))) &&
+           !rarely(wary_.load(std::memory_order_relaxed)) && !rarely(page.head() != head);
   }
 
   void read_otherwise(cotime_reading& result) noexcept;
   void stamp_otherwise(cotime_stamp& result) noexcept;
-  [[nodiscard]] cotime_reading read_carefully() noexcept;
-  [[nodiscard]] Stamp stamp_carefully() noexcept;
-  [[nodiscard]] Stamp ordered_stamp(Head head) const;
-  [[nodiscard]] std::optional<cotime_reading> try_read(std::uint32_t number);
-  [[nodiscard]] std::optional<Reading> above_marks(const Entry& entry, const Stamp& stamp, std::int64_t limit,
-                                                   std::uint64_t state);
-  [[nodiscard]] bool outwait_old_course(const Entry& entry, const Stamp& stamp, std::int64_t& limit) const;
-  [[nodiscard]] std::uint32_t count_disruptions(const Entry& entry, const Stamp& stamp, bool disrupted);
+  [[nodiscard]] Finding read_carefully() noexcept;
+  [[nodiscard]] std::optional<Finding> try_read();
+  [[nodiscard]] int follow_files(const MarkerFiles& files,
+                                 std::span<const platform::Descriptor> lent) noexcept;
+  void find_files(const MarkerFiles& files) noexcept;
+  [[nodiscard]] bool follow_page(const Finding& found) noexcept;
+  [[nodiscard]] bool keep_order(Finding& found);
+  [[nodiscard]] cotime_reading reading_of(const Finding& found);
 
   platform::Mapping mapping_;
   const Page& page_;
-  Surroundings surroundings_;
-  MarkFolder folder_;
-  MarkFile marks_;
+  bool plain_;  // The counter is a platform::PlainCounter.
+  // Set while reads must be careful: from a reading without a bound until the course has passed it.
+  std::atomic<bool> wary_{false};
   std::atomic<Count> count_{};
-  std::atomic<std::uint64_t> counted_markers_{0};
+  std::atomic<RawTime> looked_{};  // For another page.
+  Surroundings surroundings_;
+  std::string path_;
+  std::string lender_;
+  std::atomic<RawTime> borrowed_{};
+  std::atomic<std::uint64_t> counted_digest_{0};
   // The generation in which a thread saw a disruption. The evidence may fade, but the doubt must not.
   std::atomic<std::uint64_t> doubted_{UINT64_MAX};
-  // The state of head and markers in which the course was seen to have passed every earlier reading.
-  std::atomic<std::uint64_t> cleared_{0};
+  // The unsettled generation whose course was seen to have passed every earlier reading.
+  std::atomic<std::uint64_t> outwaited_{UINT64_MAX};
+  HighWater high_water_;
 };
 
 }  // namespace cotime::clock

@@ -5,15 +5,14 @@
 namespace cotime::clock {
 namespace {
 
-// Under the default envelope, a chord this long lies within 1 ns of the error's curve.
-constexpr Nanos kSpan = std::chrono::milliseconds{250};
-constexpr Nanos kOldestAnchor = std::chrono::seconds{500};
+// Longer than any shared oscillator is trusted without an exchange.
+constexpr Nanos kSpan = std::chrono::hours{2};
 constexpr Nanos kWidestError = std::chrono::hours{24};
-// reading_at() rounds two lines and the bound, at each end of a chord and in between.
-constexpr Nanos kRounding{4};
+// What still fits in a word once it is shifted.
+constexpr std::int64_t kRateLimit = std::int64_t{1} << (64 - Shortcut::kRateShift);
 
 // Whole nanoseconds from the slew's anchor until the unrounded lines have met. Rounding down keeps their
-// order, so the legs give what the least or greatest of the rounded lines gives.
+// order, so the shortcut gives what the least or greatest of the rounded lines gives.
 Nanos meeting(const Course& course) {
   const Line& slew = course.slew;
   const Line& target = course.target;
@@ -29,28 +28,35 @@ Nanos meeting(const Course& course) {
   return Nanos{static_cast<std::int64_t>(std::min<Int128>((gap + closing - 1) / closing, kSpan.count()))};
 }
 
-Leg leg_of(const Course& course, const Line& line, RawTime first, RawTime last) {
-  const Nanos at_first = reading_at(course, first).error;
-  const Int128 rise = Int128{(reading_at(course, last).error - at_first).count()} << Rate::kShift;
-  const Rate slope{last > first ? static_cast<std::int64_t>(rise / (last - first).count()) : 0};
-  const Int128 before_first = (Int128{(first - line.anchor).count()} * slope.scaled) >> Rate::kShift;
-  return {line.anchor, line.time, line.rate,
-          at_first - Nanos{static_cast<std::int64_t>(before_first)} + kRounding, slope};
-}
+std::uint64_t shifted(std::int64_t rate) { return static_cast<std::uint64_t>(rate) << Shortcut::kRateShift; }
 
 }  // namespace
 
 Shortcut shortcut_of(const Course& course) {
   const RawTime start = course.slew.anchor;
-  const RawTime end = start + kSpan;
-  if (course.ceiling == Status::kUnsynced || course.target.anchor > start || course.trusted_until <= end ||
-      start - course.target.anchor > kOldestAnchor ||
-      std::max(reading_at(course, start).error, reading_at(course, end).error) > kWidestError) {
+  const Bound& bound = course.bound;
+  const Nanos lead_in = start - course.target.anchor;
+  if (course.ceiling == Status::kUnsynced || bound.initial > kWidestError || course.trusted_until <= start ||
+      lead_in < Nanos::zero() || lead_in > kSpan) {
     return {};
   }
-  const Nanos turn = meeting(course);
-  return {start, turn, kSpan, leg_of(course, course.slew, start, start + std::max(turn - Nanos{1}, Nanos{0})),
-          leg_of(course, course.target, start + turn, end)};
+  const Nanos span = std::min(start + kSpan, course.trusted_until) - start;
+  const Int128 last_slope =
+      bound.growth.scaled + ((Int128{(lead_in + span).count()} * bound.curve) >> Rate::kShift) + 1;
+  if (std::max<Int128>({course.target.rate.scaled, course.slew.rate.scaled, bound.curve, last_slope}) >=
+      kRateLimit)
+    return {};
+  return {.start = start,
+          .span = span,
+          .turn = meeting(course),
+          .anchor = course.target.anchor,
+          .time = course.target.time,
+          .rate = shifted(course.target.rate.scaled),
+          .error = bound.initial + Nanos{1},
+          .growth = static_cast<std::uint64_t>(bound.growth.scaled + 1),
+          .curve = shifted(bound.curve),
+          .slew_time = course.slew.time,
+          .slew_rate = shifted(course.slew.rate.scaled)};
 }
 
 }  // namespace cotime::clock

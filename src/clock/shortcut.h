@@ -1,7 +1,6 @@
-// The first quarter second of a course, worked out so that a read needs two multiplications side by side.
+// A bounded course, laid out so that a read needs only the upper halves of 64-bit products.
 //
-// It has two straight legs: the slew, and then the target. Its time equals time_at()'s exactly. Its error is
-// the chord of reading_at()'s, which curves upward, so it is never smaller and at most a few ns larger.
+// It gives exactly what reading_at() gives, so a status cannot depend on which of the two a read used.
 #pragma once
 
 #include <cstddef>
@@ -12,34 +11,49 @@
 
 namespace cotime::clock {
 
-struct Leg {
+struct Shortcut {
+  // Ages are shifted up by one and rates by the other, which together move a Rate's point to bit 64.
+  static constexpr int kAgeShift = 2;
+  static constexpr int kRateShift = 64 - Rate::kShift - kAgeShift;
+
+  RawTime start{};
+  Nanos span{};  // Zero if the course is unset, unbounded or too extreme for 64 bits.
+  Nanos turn{};  // The slew lasts this long from the start.
   RawTime anchor{};
   HostTime time{};
-  Rate rate{};
+  std::uint64_t rate = 0;
   Nanos error{};
-  Rate error_rate{};
+  std::uint64_t growth = 0;
+  std::uint64_t curve = 0;
+  HostTime slew_time{};
+  std::uint64_t slew_rate = 0;
 
-  // The time and error of the leg whose word at each offset `word` gives. It asks for each only as it needs
-  // it. Requires 0 <= now - anchor < 2^39 ns. Shifting first leaves each result in the product's upper half.
+  // The time and error at `elapsed` < span from the start. `word` gives the word at each offset, and is asked
+  // for each only as it is needed.
   template <class Word>
-  [[nodiscard, gnu::always_inline]] static std::pair<HostTime, Nanos> at(RawTime now, Word word) {
-    const auto age = static_cast<std::int64_t>(
-        static_cast<std::uint64_t>(ns(now) - word(offsetof(Leg, anchor))) << (64 - Rate::kShift));
-    const auto along = [&](std::size_t start, std::size_t slope) {
-      const auto rise = static_cast<std::int64_t>((Int128{age} * word(slope)) >> 64);
-      return rise + word(start);
+  [[nodiscard, gnu::always_inline]] static std::pair<HostTime, Nanos> at(RawTime now, std::uint64_t elapsed,
+                                                                         Word word) {
+    const auto times = [](std::uint64_t a, std::uint64_t b) {
+      return static_cast<std::uint64_t>((Uint128{a} * b) >> 64);
     };
-    return {host_time(along(offsetof(Leg, time), offsetof(Leg, rate))),
-            Nanos{along(offsetof(Leg, error), offsetof(Leg, error_rate))}};
+    const std::uint64_t age = (static_cast<std::uint64_t>(ns(now)) - word(offsetof(Shortcut, anchor)))
+                              << kAgeShift;
+    const std::uint64_t slope =
+        times(age, word(offsetof(Shortcut, curve))) + word(offsetof(Shortcut, growth));
+    auto time = static_cast<std::int64_t>(times(age, word(offsetof(Shortcut, rate))) +
+                                          word(offsetof(Shortcut, time)));
+    auto error = static_cast<std::int64_t>(times(age, slope << kRateShift) + word(offsetof(Shortcut, error)));
+    // A branch, which is foreseen, so that nothing waits for the comparison.
+    if (__builtin_expect_with_probability(static_cast<long>(elapsed < word(offsetof(Shortcut, turn))), 0,
+                                          0.99) != 0) {
+      const auto slew =
+          static_cast<std::int64_t>(times(elapsed << kAgeShift, word(offsetof(Shortcut, slew_rate))) +
+                                    word(offsetof(Shortcut, slew_time)));
+      error += time > slew ? time - slew : slew - time;
+      time = slew;
+    }
+    return {host_time(time), Nanos{error}};
   }
-};
-
-struct Shortcut {
-  RawTime start{};
-  Nanos turn{};  // The slew lasts this long from the start.
-  Nanos span{};  // Zero if the course is unset, unbounded or too extreme for 64 bits.
-  Leg slew;
-  Leg target;
 };
 
 [[nodiscard]] Shortcut shortcut_of(const Course& course);

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <new>
 #include <utility>
 
 #include "base/errors.h"
@@ -14,18 +14,80 @@
 namespace cotime::clock {
 namespace {
 
+constexpr std::size_t kSmallPage = 4096;
+constexpr std::size_t kHugePage = std::size_t{2} << 20;
+constexpr std::size_t kRegionPart = transport::kTranslationPageOffset + sizeof(transport::TranslationPage);
+
+// Outlasts a process that is preempted while it dates a marker.
+constexpr Nanos kMarkingPatience = std::chrono::milliseconds{50};
+constexpr int kMostMarkingLooks = 2'000'000;  // The same, on a counter that stands.
+
+// What stands in for a file that the guest does not have.
+struct Blank {
+  std::array<std::byte, records::kNoticeOffset> header{};
+  std::uint64_t signal = records::Signal::kFresh;
+  std::array<std::byte, kRegionPart> rest{};
+};
+alignas(kSmallPage) constexpr Blank kNoRegion;
+const records::VmclockPage kNoVmclock{};
+constexpr MarkerFiles kNotFollowed{UINT64_MAX, UINT64_MAX};
+
+View blank_view(const MarkerFiles& files) {
+  return {files.digest(), kNoRegion.header.data(), &kNoVmclock, files};
+}
+
+const View* first_view() {
+  static const View view = blank_view(kNotFollowed);
+  return &view;
+}
+
+std::uint64_t identity_from(const struct stat& facts) {
+  return S_ISCHR(facts.st_mode) ? facts.st_rdev | kDeviceIdentity : facts.st_ino;
+}
+
 std::optional<platform::Mapping> counter_file_of(const PageHeader& header) {
   if (header.tick_scale != 0) return std::nullopt;
-  return map_counter_file(header.counter.get().data());
+  return map_counter_file(header.counter.data());
+}
+
+// Maps at least `least` bytes from the start of the file. Returns 0 or an errno.
+template <class T>
+int map_start(const platform::Descriptor& file, std::uint64_t identity, std::size_t least, const T*& start,
+              std::size_t& size) {
+  struct stat facts{};
+  if (::fstat(file.get(), &facts) != 0) return errno;
+  if (identity_from(facts) != identity) return ESTALE;
+  const bool device = S_ISCHR(facts.st_mode);
+  if (!device && std::cmp_less(facts.st_size, least)) return EINVAL;  // Reading it would raise SIGBUS.
+  std::size_t length = (least + kSmallPage - 1) / kSmallPage * kSmallPage;
+  void* address = ::mmap(nullptr, length, PROT_READ, MAP_SHARED, file.get(), 0);
+  if (address == MAP_FAILED && errno == EINVAL && device) {
+    length = kHugePage;  // The other alignment that a dax device may have.
+    address = ::mmap(nullptr, length, PROT_READ, MAP_SHARED, file.get(), 0);
+  }
+  if (address == MAP_FAILED) return errno;
+  start = static_cast<const T*>(address);
+  size = length;
+  // So would a hole that a full file system cannot fill.
+  return !device && ::madvise(address, length, MADV_POPULATE_READ) != 0 && errno == EFAULT ? ENOSPC : 0;
+}
+
+void unmap(const View* view) {
+  const auto release = [](const void* start, std::size_t size) {
+    if (size != 0) ::munmap(const_cast<void*>(start), size);
+  };
+  release(view->region, view->region_size);
+  release(view->vmclock, view->vmclock_size);
+  release(view, sizeof *view);
 }
 
 }  // namespace
 
-std::uint64_t inode_of(const std::filesystem::path& path) {
+std::uint64_t identity_of(const std::filesystem::path& path) {
   if (path.empty()) return 0;
   struct stat facts{};
   if (::stat(path.c_str(), &facts) != 0) throw_errno("cannot examine " + path.string());
-  return facts.st_ino;
+  return identity_from(facts);
 }
 
 platform::Mapping map_counter_file(const std::filesystem::path& path) {
@@ -40,44 +102,66 @@ platform::Mapping map_counter_file(const std::filesystem::path& path) {
   return file;
 }
 
-Window::Window(std::size_t size)
-    : size_(size), address_(::mmap(nullptr, size_, PROT_READ, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)) {
-  if (address_ == MAP_FAILED) throw_errno("cannot reserve a page");
-}
-
-Window::~Window() { ::munmap(address_, size_); }
-
-int Window::show(const PathField& path, std::uint64_t inode) noexcept {
-  if (inode_.load(std::memory_order_acquire) == inode) return 0;
-  const platform::Descriptor file{inode == 0 ? -1
-                                             : ::open(path.get().data(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
-  if (inode != 0) {
-    struct stat facts{};
-    if (file.get() < 0 || ::fstat(file.get(), &facts) != 0) return errno;
-    if (facts.st_ino != inode) return ESTALE;
-    if (!S_ISCHR(facts.st_mode) && std::cmp_less(facts.st_size, size_))
-      return EINVAL;  // Reading it would raise SIGBUS.
-  }
-  const int kind = inode == 0 ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED;
-  // Other threads see the old page or the new. ThreadSanitizer takes libc's mmap for a racing write to it.
-  if (::syscall(SYS_mmap, address_, size_, long{PROT_READ}, long{kind | MAP_FIXED}, long{file.get()}, 0L) ==
-      -1)
-    return errno;
-  inode_.store(inode, std::memory_order_release);
-  return 0;
-}
-
 Surroundings::Surroundings(const Page& page)
-    : counter_file_(counter_file_of(page.header)),
-      counter_(counter_file_ ? platform::Counter(counter_file_->as<const platform::CounterHeader>())
-                             : platform::Counter(page.header.tick_scale)) {}
+    : view_(first_view()), page_(page), counter_file_(counter_file_of(page.header)) {}
 
-int Surroundings::follow(const Page& page, const MarkerFiles& files) noexcept {
-  if (files_digest() == files.digest()) return 0;
-  if (const int failure = vmclock_.show(page.vmclock, files.vmclock)) return failure;
-  if (const int failure = region_.show(page.region, files.region)) return failure;
-  files_digest_.store(files.digest(), std::memory_order_release);
-  return 0;
+Surroundings::~Surroundings() {
+  for (const View* view = view_; view != first_view();) unmap(std::exchange(view, view->older));
+}
+
+// Each change of files gets a view of its own, since other threads may still be reading the last.
+int Surroundings::follow(const MarkerFiles& files, const PathText& vmclock, const PathText& region,
+                         std::span<const platform::Descriptor> lent) noexcept {
+  const View* older = &view();
+  if (older->files == files) return 0;
+  void* const room =
+      ::mmap(nullptr, sizeof(View), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) return errno;
+  View* const fresh = new (room) View(blank_view(files));
+  fresh->older = older;
+  const auto map = [&](const PathText& path, std::uint64_t identity, std::size_t least, auto& start,
+                       std::size_t& size) {
+    if (identity == 0) return 0;
+    for (const platform::Descriptor& file : lent) {
+      if (const int failure = map_start(file, identity, least, start, size);
+          failure != ESTALE && failure != EBADF)
+        return failure;
+    }
+    const platform::Descriptor file{::open(path.data(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+    return file.get() < 0 ? errno : map_start(file, identity, least, start, size);
+  };
+  int failure =
+      map(vmclock, files.vmclock, sizeof(records::VmclockPage), fresh->vmclock, fresh->vmclock_size);
+  if (failure == 0) failure = map(region, files.region, kRegionPart, fresh->region, fresh->region_size);
+  if (failure != 0 || !view_.compare_exchange_strong(older, fresh)) unmap(fresh);
+  return failure;
+}
+
+Sight Surroundings::look(const View& view, records::Signal known) const {
+  const records::Notice& notice = view.notice();
+  const platform::Counter source = counter();
+  std::optional<RawTime> first;
+  Markers seen{known, 0};
+  for (int looks = 0;; ++looks) {
+    Sight sight;
+    // Before the counter, or it may be later than the reading for no fault of the clock's.
+    sight.host = {notice.timescale.load(), host_time(notice.host_time_ns.load())};
+    if (seen.signal != known) {
+      if (!seen.signal.marking() && notice.dated_marker.load() == seen.signal.marker())
+        sight.marked = notice.marked.load();
+      sight.before_alarm = notice.before_alarm.load();
+    }
+    sight.counter = source.now();
+    _mm_lfence();
+    sight.markers = view.markers();
+    const records::Signal signal = sight.markers.signal;
+    if (!signal.present()) return {sight.counter, sight.markers};
+    if (std::exchange(seen, sight.markers).signal != signal) continue;
+    if (!signal.marking() || signal == known || signal.word == abandoned_.load()) return sight;
+    // Whatever this read gave now, the date might prove it to be ahead.
+    if (!first) first = sight.counter;
+    if (sight.counter - *first > kMarkingPatience || looks > kMostMarkingLooks) abandoned_.store(signal.word);
+  }
 }
 
 }  // namespace cotime::clock

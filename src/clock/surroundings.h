@@ -1,10 +1,13 @@
 // What a read of the clock looks at besides the page: the counter, the markers and the host's time.
 #pragma once
 
+#include <emmintrin.h>
+
 #include <atomic>
 #include <cstdint>
 #include <filesystem>
 #include <optional>
+#include <span>
 
 #include "clock/page.h"
 #include "platform/counter.h"
@@ -21,81 +24,86 @@ struct Sources {
   std::filesystem::path region;   // The guest's private region, which holds the Notice.
 };
 
-// 0 for an empty path. Throws std::system_error.
-[[nodiscard]] std::uint64_t inode_of(const std::filesystem::path& path);
+constexpr std::uint64_t kDeviceIdentity = std::uint64_t{1} << 63;
+
+// A file's inode, or a device's number, since each sandbox has its own node for a device. 0 for an empty
+// path. Throws std::system_error.
+[[nodiscard]] std::uint64_t identity_of(const std::filesystem::path& path);
 
 // Throws BadInput unless it is a whole counter file.
 [[nodiscard]] platform::Mapping map_counter_file(const std::filesystem::path& path);
 
-// The first pages of a file, at an address that stays the same when the file is exchanged under other
-// threads' reads. It holds zeros until it shows a file.
-class Window {
- public:
-  explicit Window(std::size_t size = 4096);
-  Window(const Window&) = delete;
-  Window& operator=(const Window&) = delete;
-  ~Window();
+// One pair of marker files, mapped. It never changes, and lasts as long as its Surroundings.
+struct View {
+  struct Glance {
+    std::uint64_t digest;
+    HostTime host;
+  };
 
-  // Returns 0 or an errno: ESTALE if the path names a file with another inode. Inode 0 means no file.
-  int show(const PathField& path, std::uint64_t inode) noexcept;
+  std::uint64_t files_digest = 0;
+  const std::byte* region = nullptr;
+  const records::VmclockPage* vmclock = nullptr;
+  MarkerFiles files;
+  std::size_t region_size = 0;
+  std::size_t vmclock_size = 0;
+  const View* older = nullptr;
 
-  template <class T>
-  [[nodiscard]] const T& as(std::size_t offset = 0) const {
-    return *reinterpret_cast<const T*>(static_cast<const std::byte*>(address_) + offset);
+  [[nodiscard]] const records::Notice& notice() const {
+    return *reinterpret_cast<const records::Notice*>(region + records::kNoticeOffset);
   }
 
- private:
-  std::size_t size_;
-  void* address_;
-  std::atomic<std::uint64_t> inode_{0};
+  // Take these after the counter: they are raised before a guest runs again.
+  [[nodiscard]] Markers markers() const {
+    return {notice().signal(), vmclock->disruption_marker.load(std::memory_order_acquire)};
+  }
+
+  // The markers and the host's time, in one access to the region, made after `counter` was read.
+  [[nodiscard, gnu::always_inline]] Glance glance(std::uint64_t counter) const {
+    __m128i words;
+    asm volatile("movdqa %1, %0" : "=x"(words) : "m"(platform::after(counter, notice())) : "memory");
+    const auto signal = static_cast<std::uint64_t>(_mm_cvtsi128_si64(words));
+    return {digest_of({{signal}, vmclock->disruption_marker.load(std::memory_order_acquire)}, files_digest),
+            host_time(_mm_cvtsi128_si64(_mm_unpackhi_epi64(words, words)))};
+  }
 };
 
 class Surroundings {
  public:
-  // Maps the page's counter. The markers are all zero until follow().
+  // Maps the page's counter. It has no marker files until follow().
   explicit Surroundings(const Page& page);
+  Surroundings(const Surroundings&) = delete;
+  Surroundings& operator=(const Surroundings&) = delete;
+  ~Surroundings();
 
-  // Maps these files from the page's paths, unless it has them already. Returns 0 or an errno.
-  int follow(const Page& page, const MarkerFiles& files) noexcept;
+  // Maps these files, unless it has them already, from their paths or else from descriptors that were `lent`.
+  // Returns 0 or an errno: ESTALE if a path names another file. It takes no lock and does not allocate, so
+  // any thread or signal handler may call it.
+  int follow(const MarkerFiles& files, const PathText& vmclock, const PathText& region,
+             std::span<const platform::Descriptor> lent = {}) noexcept;
 
-  // Pairs with follow(): whoever sees a digest reads markers from those files.
-  [[nodiscard]] std::uint64_t files_digest() const { return files_digest_.load(std::memory_order_acquire); }
+  // Pairs with follow().
+  [[nodiscard]] const View& view() const { return *view_.load(std::memory_order_acquire); }
 
-  [[nodiscard]] const platform::Counter& counter() const { return counter_; }
-  [[nodiscard]] const records::VmclockPage& vmclock() const { return vmclock_.as<records::VmclockPage>(); }
-
-  // Read these after the counter: they are raised before a guest runs again.
-  [[nodiscard]] Markers markers() const {
-    const records::Notice& told = notice();
-    return {vmclock().disruption_marker.load(std::memory_order_acquire),
-            told.marker.load(std::memory_order_acquire), told.alarm.load(std::memory_order_acquire)};
+  // Of the page that is mapped now.
+  [[nodiscard]] platform::Counter counter() const {
+    return counter_file_ ? platform::Counter(counter_file_->as<const platform::CounterHeader>())
+                         : platform::Counter(page_.header.tick_scale);
   }
 
-  // Read this before the counter, or it may be later than the reading for no fault of the clock's.
-  [[nodiscard]] HostTime host_time() const {
-    return cotime::host_time(notice().host_time_ns.load(std::memory_order_acquire));
-  }
+  // The dates of the marker and the alarm are fetched only if the signal is not the `known` one.
+  [[nodiscard]] Sight look(const View& view, records::Signal known) const;
 
   [[nodiscard]] const transport::TranslationPage& translations() const {
-    return region_.as<transport::TranslationPage>(transport::kTranslationPageOffset);
+    return *reinterpret_cast<const transport::TranslationPage*>(view().region +
+                                                                transport::kTranslationPageOffset);
   }
 
  private:
-  [[nodiscard]] const records::Notice& notice() const {
-    return region_.as<records::Notice>(records::kNoticeOffset);
-  }
-
+  std::atomic<const View*> view_;
+  const Page& page_;
   std::optional<platform::Mapping> counter_file_;
-  platform::Counter counter_;
-  Window vmclock_;
-  Window region_{transport::kTranslationPageOffset + sizeof(transport::TranslationPage)};
-  std::atomic<std::uint64_t> files_digest_{0};
+  // A signal whose marker was given up on, because the process that was raising it has stalled or died.
+  mutable std::atomic<std::uint64_t> abandoned_{0};
 };
-
-// True if the reference had passed the far edge of the bound before the reading was taken.
-[[nodiscard]] constexpr bool host_is_ahead(HostTime host, const Reading& reading) {
-  return ns(host) != 0 && reading.status != Status::kUnsynced && reading.error != kUnbounded &&
-         Int128{ns(host)} - ns(reading.time) > reading.error.count();
-}
 
 }  // namespace cotime::clock

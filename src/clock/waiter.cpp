@@ -49,11 +49,13 @@ class Sleeper {
 // The words of cotime_wait::opaque.
 enum Note : std::uint8_t { kSteps, kDisruptions, kEpoch };
 
-int outcome(const cotime_wait& wait, const cotime_reading& now) {
+int outcome(Reader& reader, const cotime_wait& wait, const cotime_reading& now) {
   if (now.status == COTIME_UNSYNCED || now.error_ns > wait.max_error_ns ||
       now.disruptions != wait.opaque[kDisruptions] || now.epoch != wait.opaque[kEpoch]) {
     return COTIME_UNTRUSTED;
   }
+  // A clock that stands at a marker may do so for as long as the daemon is away.
+  if (now.error_ns == COTIME_UNBOUNDED && reader.outlook().stands) return COTIME_UNTRUSTED;
   if (now.time_ns < wait.deadline_ns) return COTIME_WAITING;
   return Int128{now.time_ns} - wait.deadline_ns <= wait.tolerance_ns ? COTIME_ON_TIME : COTIME_LATE;
 }
@@ -89,7 +91,7 @@ Nanos next_sleep(const cotime_wait& wait, const cotime_reading& now, const SpinM
     if (slept) margin.learn(reader.counter().now() - due);
     now = reader.now();
     if (!slept) return -EINTR;
-    if (const int result = outcome(wait, now); result != COTIME_WAITING) return result;
+    if (const int result = outcome(reader, wait, now); result != COTIME_WAITING) return result;
   }
   warm_callers();
   return COTIME_WAITING;
@@ -109,7 +111,7 @@ int wait_step(Reader& reader, SpinMargin& margin, cotime_wait& wait, cotime_read
     wait.opaque[kDisruptions] = reading.disruptions;
     wait.opaque[kEpoch] = reading.epoch;
   }
-  const int result = outcome(wait, reading);
+  const int result = outcome(reader, wait, reading);
   if (result != COTIME_WAITING || next_sleep(wait, reading, margin) == Nanos::zero()) return result;
   return sleep_until_near(reader, margin, wait, reading);
 }

@@ -1,11 +1,14 @@
 #include "clock/writer.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
-#include <string_view>
 #include <system_error>
 
 #include "base/errors.h"
+#include "clock/page_file.h"
 #include "clock/prompt_store.h"
+#include "clock/settling.h"
 #include "platform/owner_lock.h"
 
 namespace cotime::clock {
@@ -13,19 +16,18 @@ namespace {
 
 using platform::Point;
 
-// Puts the first mark of an epoch well above every mark of the one before.
-constexpr Nanos kEpochMarkGap = std::chrono::hours{24};
-
-constexpr Nanos kRounding{2};
-
 // At the pace of a SYNCED slew, this much lateness makes a step of under a nanosecond.
 constexpr Nanos kFreshFor{2000};
 // Leaves time to set the timer, which on a VM leaves the guest.
-constexpr int kFuseOverFreshness = 10;
+constexpr int kTimerOverFreshness = 10;
 // Each attempt allows twice the lateness of the last, so that the slowest machine gets through.
 constexpr Nanos kMostAllowed = std::chrono::seconds{1};
-// A course that cannot add more than this is not worth a fuse. Few do while the clock is SYNCED.
+// A course that cannot add more than this is not worth a timer. Few do while the clock is SYNCED.
 constexpr Nanos kSlightStep{50};
+// Nor is one that falls behind the last by no more than this, which readers wait out.
+constexpr Nanos kSlightGap{2000};
+
+constexpr std::size_t kMostDeletedPages = 64;
 
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
 platform::Descriptor lock_page(const std::filesystem::path& page) {
@@ -35,236 +37,242 @@ platform::Descriptor lock_page(const std::filesystem::path& page) {
   return platform::lock_as_owner(lock, "agent");
 }
 
-// The page that an earlier agent left, if its courses are in terms of this boot's counter.
-std::optional<platform::Mapping> inherit_page(const std::filesystem::path& path, const Sources& sources) {
-  try {
-    auto mapping = map_page(path, platform::Access::kWrite);
-    if (mapping.as<Page>().header.counter_inode == inode_of(sources.counter)) return mapping;
-  } catch (const std::system_error& error) {
-    const int code = error.code().value();
-    if (code == EINVAL) throw BadInput(path.string() + " exists and is not a clock page");
-    // Replacing it would strand the applications that have it open.
-    if (code == EPROTO)
-      throw BadInput(std::string(error.what()) +
-                     "; go back to the earlier release, or stop the applications and delete it");
-    if (code != ENOENT && code != ESTALE) throw;
-  }
-  return std::nullopt;
+bool still_locks(const platform::Descriptor& lock, const std::filesystem::path& page) {
+  struct stat held{};
+  struct stat named{};
+  return ::fstat(lock.get(), &held) == 0 && ::stat(beside(page, ".lock").c_str(), &named) == 0 &&
+         held.st_ino == named.st_ino;
 }
 
-platform::Mapping open_page(const std::filesystem::path& path, const Sources& sources) {
-  const MarkFolder marks(path);
-  marks.create();
-  if (auto mapping = inherit_page(path, sources)) return std::move(*mapping);
-  PageHeader header{.boot = this_boot(), .counter_inode = inode_of(sources.counter)};
-  header.counter.set(sources.counter);
-  if (sources.counter.empty()) {
-    header.tick_scale = platform::nominal_tick_scale();
-  } else {
-    static_cast<void>(map_counter_file(sources.counter));
-  }
-  std::filesystem::remove(path);
-  marks.clear();
-  // The zeros after the header are a settled entry of an unset clock.
-  platform::create_whole(path, {reinterpret_cast<const char*>(&header), sizeof header}, sizeof(Page), 0644);
-  return map_page(path, platform::Access::kWrite);
-}
-
-bool is_set(const Course& course) { return course.ceiling != Status::kUnsynced; }
-
-// Whether `next`, shown up to a second late, could be more than slightly ahead of `shown`.
-bool could_step(const Course& shown, const Course& next) {
-  if (!is_set(shown) || !is_set(next) || shown.epoch != next.epoch) return false;
+// Whether `next`, shown up to a second late, could be more than slightly ahead of `shown`, or behind it.
+bool lateness_matters(const Course& shown, const Course& next) {
   for (Nanos late = std::chrono::seconds{1}; late > kFreshFor; late /= 8) {
     const RawTime then = next.slew.anchor + late;
-    if (time_at(next, then) - held_time(shown, then) > kSlightStep) return true;
+    const Nanos ahead = time_at(next, then) - held_time(shown, then);
+    if (ahead > kSlightStep || -ahead > kSlightGap) return true;
   }
   return false;
-}
-
-Disruption difference(const Markers& seen, const Markers& accounted) {
-  if (seen.vmclock != accounted.vmclock || seen.region != accounted.region) return Disruption::kMarker;
-  return seen.alarm != accounted.alarm ? Disruption::kAlarm : Disruption::kNone;
 }
 
 }  // namespace
 
 Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
     : faults_(faults),
-      sources_(sources),
+      path_(std::filesystem::absolute(page)),
       lock_(lock_page(page)),
-      mapping_(open_page(page, sources)),
+      mapping_(take_page(page, sources.counter)),
       page_(mapping_.as<Page>()),
+      twin_(map_page(page, platform::Access::kWrite)),
       surroundings_(page_),
-      marks_(page),
+      counter_(surroundings_.counter()),
       entry_(page_.load(page_.head().generation())),
-      accounted_(entry_.markers),
-      latest_(is_set(entry_.course) ? entry_.course.slew.anchor : RawTime::min()) {
+      wanted_{{identity_of(sources.vmclock), identity_of(sources.region)},
+              text_of(sources.vmclock),
+              text_of(sources.region)} {
   if (!sources.vmclock.empty()) {
     const platform::Mapping vmclock(sources.vmclock, platform::Access::kRead, sizeof(records::VmclockPage));
     if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
       throw BadInput(sources.vmclock.string() + " is not a vmclock page");
   }
-  follow_sources();
-  if (!page_.head().settled()) settle();
-  if (is_set(entry_.course)) return;
-  // What happened before the clock's first setting disrupts nothing.
-  entry_.course = {};
-  accounted_ = surroundings_.markers();
-  write_spare(entry_);
-  page_.head_word.store(Head::of(page_.head().generation() + 1, true).word);
-}
-
-// A marker in a new file starts from zero, so any other value there is news.
-void Writer::follow_sources() {
-  const MarkerFiles files{inode_of(sources_.vmclock), inode_of(sources_.region)};
-  page_.vmclock.set(sources_.vmclock);
-  page_.region.set(sources_.region);
-  if (const int failure = surroundings_.follow(page_, files))
+  if (const int failure = surroundings_.follow(wanted_.identities, wanted_.vmclock, wanted_.region))
     throw std::system_error(failure, std::generic_category(),
-                            "cannot map the markers of " + sources_.region.string());
-  if (files.vmclock != entry_.files.vmclock) accounted_.vmclock = 0;
-  if (files.region != entry_.files.region) accounted_.region = accounted_.alarm = 0;
-  entry_.files = files;
+                            "cannot map the markers of " + sources.region.string());
+  page_.vmclock.set(wanted_.vmclock);
+  page_.region.set(wanted_.region);
+  if (!entry_.terms.is_set()) {
+    // What happened before the clock's first setting disrupts nothing.
+    flip(true, false, [&](const Sight& sight) {
+      return Entry{{.markers = sight.markers, .published_at = sight.counter, .disruptions = disruptions()},
+                   wanted_.identities};
+    });
+  } else if (entry_.files != wanted_.identities) {
+    // Nobody can tell any more what the old files said.
+    unreported_ = change_files(false);
+  } else {
+    settle();
+  }
+  current_ = entry_.terms.course;
+  lender_ = std::make_unique<Lender>(page_, beside(path_, kLenderSuffix));
 }
 
-void Writer::region_replaced() {
-  if (unreported_ == Disruption::kNone) unreported_ = difference(surroundings_.markers(), accounted_);
-  follow_sources();
-  // Readers must not move on to the new file's markers as if nothing had happened in the old one.
-  if (unreported_ != Disruption::kNone) hold(surroundings_.markers());
+void Writer::region_replaced(const platform::Mapping& region) noexcept try {
+  wanted_.identities.region = region.inode();
+  wanted_.region = text_of(region.path());
+  if (std::filesystem::is_character_file(region.path()))
+    wanted_.identities.region = identity_of(region.path());
+} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it is gone again, and another will follow.
+}
+
+bool Writer::mend() {
+  const bool unlocked = !still_locks(lock_, path_);
+  if (unlocked) lock_ = lock_page(path_);
+  const bool unreachable = lender_->lost();
+  if (unreachable) lender_ = std::make_unique<Lender>(page_, beside(path_, kLenderSuffix));
+  if (!is_orphan(page_, path_.c_str())) return unlocked || unreachable;
+  const std::lock_guard moving(moving_);
+  deleted_.push_back(std::exchange(twin_, move_page(page_, path_)));
+  if (deleted_.size() > kMostDeletedPages) deleted_.erase(deleted_.begin());
+  repeat_in_deleted_pages();
+  return true;
+}
+
+// This comes before the sight by which an entry is settled, so that the wait covers these pages' readers too.
+void Writer::repeat_in_deleted_pages() {
+  const Head head = page_.head();
+  for (const platform::Mapping& mapping : deleted_) {
+    Page& page = mapping.as<Page>();
+    if (page.head().generation() != head.generation()) {
+      page.region.set(wanted_.region);
+      page.store(head.generation(), entry_);
+    }
+    page.head_word.store(head.word | Head::kMoved);
+  }
+}
+
+Sight Writer::look() const { return surroundings_.look(surroundings_.view(), entry_.terms.markers.signal); }
+
+Verdict Writer::verdict_on(const Sight& sight) const {
+  const Head head = page_.head();
+  return head.settled() ? judge(entry_.terms, sight)
+                        : judge_unsettled(page_.load(head.generation() - 1).terms, entry_.terms, sight);
 }
 
 Disruption Writer::check() {
-  const HostTime host = surroundings_.host_time();
-  const RawTime now = counter().now();
-  const Markers markers = surroundings_.markers();
-  Disruption found = difference(markers, accounted_);
-  if (found == Disruption::kNone && now < latest_) found = Disruption::kWentBack;
-  if (found == Disruption::kNone && host_is_ahead(host, reading_at(entry_.course, now)))
-    found = Disruption::kHostAhead;
-  latest_ = now;
-  if (found != Disruption::kNone) hold(markers);
-  const Disruption earlier = std::exchange(unreported_, Disruption::kNone);
-  return found != Disruption::kNone ? found : earlier;
+  const std::unique_lock staying(moving_, std::try_to_lock);
+  if (!staying) return Disruption::kNone;
+  const auto note = [&](Disruption found) {
+    if (unreported_ == Disruption::kNone) unreported_ = found;
+  };
+  note(account_for_disruption());
+  if (entry_.files != wanted_.identities &&
+      surroundings_.follow(wanted_.identities, wanted_.vmclock, wanted_.region) == 0) {
+    page_.region.set(wanted_.region);
+    note(change_files(true));
+  }
+  return std::exchange(unreported_, Disruption::kNone);
+}
+
+Disruption Writer::account_for_disruption() {
+  settle();
+  const Sight first = look();
+  Disruption found = verdict_on(first).disruption;
+  current_ = course_in_force(entry_.terms, first);
+  if (found == Disruption::kNone) return found;
+  const Terms before = entry_.terms;
+  flip(true, true, [&](const Sight& sight) {
+    Verdict verdict = verdict_on(sight);
+    if (verdict.disruption != Disruption::kNone) found = verdict.disruption;
+    verdict.disruption = found;
+    return Entry{disrupted(before, sight, verdict), entry_.files};
+  });
+  retract(before, found);
+  return found;
+}
+
+// The surroundings already show the new files. A region that nobody has marked yet disrupts nothing.
+Disruption Writer::change_files(bool old_files_accounted_for) {
+  Terms before = entry_.terms;
+  before.course = old_files_accounted_for ? current_ : before.course;
+  const Head head = page_.head();
+  if (!head.settled())
+    outwait(page_.load(head.generation() - 1).terms, before, {counter_.now(), before.markers}, counter_);
+  Disruption found = Disruption::kNone;
+  flip(true, true, [&](const Sight& sight) {
+    Terms next = before;
+    next.markers.signal = sight.markers.signal;
+    Verdict verdict = judge(next, sight);
+    if (!old_files_accounted_for || sight.markers.signal != records::Signal{})
+      verdict.disruption = sight.markers.signal.marker() != 0 ? Disruption::kMarker : Disruption::kAlarm;
+    found = verdict.disruption;
+    return Entry{found == Disruption::kNone ? next : disrupted(next, sight, verdict), wanted_.identities};
+  });
+  return found;
 }
 
 // A slew runs from its start whether or not readers can see it yet, so whatever time passes before the flip
 // reaches them as a step. A spare that has waited is therefore written afresh.
-template <class Write>
-void Writer::flip_promptly(bool settled, bool fused, Write write) {
-  const Head next = Head::of(page_.head().generation() + 1, settled);
+template <class Next>
+bool Writer::flip(bool settled, bool timed, Next next) {
+  const std::uint64_t generation = page_.head().generation() + 1;
   for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
-    const PromptStore attempt(fused ? std::optional{kFuseOverFreshness * allowed} : std::nullopt);
-    const RawTime written = write();
-    PromptStore::watch();
-    // The counter and the marks are read only once all can see the new head.
-    if (counter().now() - written <= allowed && PromptStore::commit(page_.head_word, next.word)) return;
+    const PromptStore attempt(timed ? std::optional{kTimerOverFreshness * allowed} : std::nullopt);
+    const Sight sight = look();
+    const std::optional<Entry> entry = next(sight);
+    if (!entry) return false;
+    page_.store(generation, *entry);
+    if (!commit(Head::of(generation, settled), sight, allowed)) continue;
+    entry_ = *entry;
+    current_ = entry_.terms.course;
+    repeat_in_deleted_pages();
+    return true;
   }
 }
 
-// Publishes an unbounded course that runs on from the highest reading that anyone has had.
-void Writer::hold(const Markers& markers) {
-  const Entry before = entry_;
-  accounted_ = markers;
-  flip_promptly(false, true, [&] {
-    Entry next = before;
-    latest_ = counter().now();
-    if (is_set(next.course)) {
-      const Line line{latest_, held_time(next.course, latest_), next.course.target.rate};
-      next.course = {.target = line, .slew = line, .ceiling = Status::kHoldover, .epoch = next.course.epoch};
-    }
-    ++next.terms.disruptions;
-    next.rebased = 1;
-    write_spare(next);
-    return latest_;
-  });
-  settle();
+// Readers that have seen a marker stand where the entry in force puts them, so no other may slip in after it.
+bool Writer::commit(Head head, const Sight& sight, Nanos allowed) {
+  PromptStore::watch();
+  const Nanos late = counter_.now() - sight.counter;
+  return surroundings_.view().markers() == sight.markers && late >= Nanos::zero() && late <= allowed &&
+         PromptStore::commit(page_.head_word, head.word);
 }
 
 RawTime Writer::next_switch() const {
-  const RawTime now = counter().now();
-  return is_set(entry_.course) ? std::max(now, entry_.course.slew.anchor) : now;
+  const RawTime now = counter_.now();
+  return entry_.terms.is_set() ? std::max(now, current_.slew.anchor) : now;
 }
 
+// A flip whose lateness could leave a gap wider than readers wait out has a timer, and so is never late by
+// much.
 void Writer::publish(const Course& course) {
   faults_.at(Point::kPublishBegin);
-  const Entry before = entry_;
-  const bool continues = is_set(before.course) && (!is_set(course) || course.epoch == before.course.epoch);
-  const auto write = [&] { return write_successor(before, course, continues); };
-  write();  // Fetches the spare's cache lines, so that the write that counts is quick.
+  const std::unique_lock staying(moving_, std::try_to_lock);
+  if (!staying || entry_.files != wanted_.identities || !page_.head().settled()) return;
+  const Terms before = entry_.terms;
+  const auto next = [&](const Sight& sight) -> std::optional<Entry> {
+    const auto terms = continued(before, sight, course);
+    return terms ? std::optional{Entry{*terms, entry_.files}} : std::nullopt;
+  };
+  const auto draft = next(look());
+  if (!draft) return;
+  page_.store(page_.head().generation() + 1,
+              *draft);  // Fetches the spare's cache lines, so that the write that counts is quick.
   faults_.at(Point::kPublishWritten);
-  flip_promptly(!continues, could_step(before.course, entry_.course), write);
+  const bool sets = sets_clock(before, draft->terms);
+  if (!flip(sets, !sets && lateness_matters(before.course, draft->terms.course), next)) return;
   faults_.at(Point::kPublishFlipped);
-  if (continues) settle();
+  settle();
+  if (entry_.terms.is_set() && page_.is_set.load() == 0) page_.is_set.store(1);
+  retract(before, Disruption::kNone);
   faults_.at(Point::kPublishEnd);
 }
 
-RawTime Writer::write_successor(const Entry& before, const Course& course, bool continues) {
-  Entry next = before;
-  if (is_set(course)) next.course = course;
-  next.rebased = 0;
-  const RawTime now = std::max(counter().now(), next.course.slew.anchor);
-  const HostTime present = is_set(before.course) ? held_time(before.course, now) : HostTime{};
-  if (!continues && is_set(course)) {
-    next.terms.mark_bias += (present - course.slew.time + kEpochMarkGap).count();
-  } else if (continues && std::chrono::abs(time_at(next.course, now) - present) > kRounding) {
-    next.course = restarted(next.course, now, present);
-  }
-  latest_ = std::max(latest_, now);
-  write_spare(next);
-  return now;
-}
-
-void Writer::write_spare(const Entry& next) {
-  Entry entry = next;
-  entry.shortcut = shortcut_of(entry.course);
-  entry.terms.epoch = entry.course.epoch;
-  entry.terms.ceiling = entry.course.ceiling;
-  entry.markers = accounted_;
-  entry.terms.markers_digest = accounted_.digest();
-  entry.terms.files_digest = entry.files.digest();
-  page_.store(page_.head().generation() + 1, entry);
-  entry_ = entry;
-}
-
+// It leaves the entry unsettled if the clock stands. The entry that accounts for that replaces it.
 void Writer::settle() {
-  const std::uint64_t generation = page_.head().generation();
-  const Course& course = entry_.course;
-  const HostTime highest = is_set(course) ? highest_old_reading() : HostTime::min();
-  RawTime now = counter().now();
-  for (int reads = 0; held_time(course, now) < highest; ++reads, now = counter().now()) {
-    if (highest - held_time(course, now) <= kLongestWait && reads < kMostWaitingReads) continue;
-    raise(highest);
-    return;
+  for (Head head = page_.head(); !head.settled(); head = page_.head()) {
+    const Terms before = page_.load(head.generation() - 1).terms;
+    const Sight sight = look();
+    faults_.at(Point::kPublishSettling);
+    const Verdict verdict = judge(entry_.terms, sight);
+    if (verdict.stands && verdict.disruption != Disruption::kNone) return;
+    outwait(before, entry_.terms, sight, counter_);
+    const PromptStore attempt(std::nullopt);
+    if (commit(Head::of(head.generation(), true), {counter_.now(), sight.markers}, kMostAllowed))
+      repeat_in_deleted_pages();
   }
-  page_.head_word.store(Head::of(generation, true).word, std::memory_order_release);
 }
 
-// A course that is nowhere below the one in force needs no settling.
-void Writer::raise(HostTime value) {
-  const Entry before = entry_;
-  flip_promptly(true, true, [&] {
-    const RawTime now = counter().now();
-    Entry raised = before;
-    if (held_time(before.course, now) < value)
-      raised.course = restarted(before.course, std::max(now, before.course.slew.anchor), value);
-    latest_ = std::max(latest_, now);
-    write_spare(raised);
-    return now;
-  });
-}
-
-// No reading of the old course is later than its value after the flip, unless the counter has gone back. In
-// that case the markers keep readers looking at the marks until hold() has done so.
-HostTime Writer::highest_old_reading() {
-  const RawTime flipped = counter().now();
-  const HostTime most = held_time(page_.load(page_.head().generation() - 1).course, flipped);
-  faults_.at(Point::kPublishSettling);
-  if (entry_.rebased == 0 && most - held_time(entry_.course, flipped) <= kLongestWait) return most;
-  const std::int64_t limit = entry_.rebased != 0 ? plausible_mark(entry_, surroundings_.host_time())
-                                                 : ns(most) + entry_.terms.mark_bias;
-  return host_time(marks_.highest(limit).offered - entry_.terms.mark_bias);
+// Takes back every entry that rested on the same last exchange as `before`.
+void Writer::retract(const Terms& before, Disruption cause) {
+  const auto stretch = found_wrong(before, entry_.terms, cause);
+  if (!stretch) return;
+  retracted_ = stretch;
+  const RawTime checked = before.course.checked_at;
+  std::uint64_t generation = page_.head().generation() - 1;
+  do {
+    for (const platform::Mapping& mapping : deleted_) mapping.as<Page>().retract(generation);
+    page_.retract(generation--);
+  } while (checked != RawTime::min() && page_.holds(generation) &&
+           page_.load(generation).terms.course.checked_at == checked);
 }
 
 }  // namespace cotime::clock

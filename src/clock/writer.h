@@ -1,29 +1,29 @@
 // The agent's side of the clock page. Each round:
 //
 //   check()  ...exchanges...  check()  next_switch()  publish(course)
+//
+// One thread makes those calls. Another may call mend().
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
 
 #include "base/time.h"
-#include "clock/course.h"
-#include "clock/marks.h"
+#include "clock/lender.h"
 #include "clock/page.h"
 #include "clock/surroundings.h"
+#include "clock/terms.h"
 #include "platform/counter.h"
 #include "platform/fault_points.h"
 #include "platform/mapping.h"
 
 namespace cotime::clock {
-
-enum class Disruption : std::uint8_t {
-  kNone,
-  kMarker,     // The hypervisor says that the counter froze or jumped.
-  kHostAhead,  // The host's published time is beyond the bound: a pause without a marker.
-  kWentBack,   // The counter is below a value that it has had.
-  kAlarm,      // The daemon says that the reference broke.
-};
 
 class Writer {
  public:
@@ -31,53 +31,76 @@ class Writer {
   // Throws if another agent owns it.
   Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults);
 
-  [[nodiscard]] const platform::Counter& counter() const { return surroundings_.counter(); }
+  [[nodiscard]] const platform::Counter& counter() const { return counter_; }
 
   // Reports each disruption once. Readers distrust the page from the disruption until the first publish()
   // after the check() that reported it, and current() is unbounded from that check() on.
   [[nodiscard]] Disruption check();
 
-  // The course that the next one must continue.
-  [[nodiscard]] const Course& current() const { return entry_.course; }
+  // The course that the next one must continue. After a marker it may stand still.
+  [[nodiscard]] const Course& current() const { return current_; }
 
   // Where the next course may take over.
   [[nodiscard]] RawTime next_switch() const;
 
-  // Requires course.slew.anchor to be the last next_switch(). If the clock has since left the course's slew,
-  // the slew restarts from where the clock is, and current() shows that.
+  // Requires course.slew.anchor to be the last next_switch(). continued() says what becomes of the course,
+  // and current() shows it.
   void publish(const Course& course);
 
-  // The private region's path now names another file. Readers follow by themselves.
-  void region_replaced();
+  // The last stretch whose stamps were made unbounded, once.
+  [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
+
+  // The private region is now this one. Readers follow by themselves. Nothing is published until it has been
+  // mapped, which each check() tries.
+  void region_replaced(const platform::Mapping& region) noexcept;
+
+  // Makes the page, its folder and the files beside it again if they were deleted, and takes running readers
+  // along. True if it had to. Throws if it cannot, and may be called again.
+  bool mend();
+
+  // Memory for the agent's own use, which outlasts it as the page does. It is zeros in a new page.
+  [[nodiscard]] std::span<std::byte> agent_area() const { return page_.agent_area; }
 
   [[nodiscard]] std::uint32_t disruptions() const { return entry_.terms.disruptions; }
 
  private:
-  void follow_sources();
-  void hold(const Markers& markers);
-  // Fills the spare with `course`, joined to `before` at the moment that it returns.
-  RawTime write_successor(const Entry& before, const Course& course, bool continues);
-  void write_spare(const Entry& next);
-  // Calls `write`, which fills the spare and returns the moment that it is meant for, until a flip follows
-  // at once.
-  template <class Write>
-  void flip_promptly(bool settled, bool fused, Write write);
+  struct Files {
+    MarkerFiles identities;
+    PathText vmclock{};
+    PathText region{};
+  };
+
+  [[nodiscard]] Sight look() const;
+  [[nodiscard]] Verdict verdict_on(const Sight& sight) const;
+  [[nodiscard]] Disruption account_for_disruption();
+  [[nodiscard]] Disruption change_files(bool old_files_accounted_for);
+  // Publishes what `next` makes of a fresh sight, unless that is empty, and keeps at it until the flip
+  // follows the sight at once.
+  template <class Next>
+  bool flip(bool settled, bool timed, Next next);
+  [[nodiscard]] bool commit(Head head, const Sight& sight, Nanos allowed);
   void settle();
-  void raise(HostTime value);
-  [[nodiscard]] HostTime highest_old_reading();
+  void repeat_in_deleted_pages();
+  void retract(const Terms& before, Disruption cause);
 
   platform::FaultPoints& faults_;
-  Sources sources_;
+  std::filesystem::path path_;
   platform::Descriptor lock_;
   platform::Mapping mapping_;
   Page& page_;
+  platform::Mapping twin_;  // The same page, at an address that stays with it when it is deleted.
+  // Deleted pages, which are kept current for readers that cannot reach the new one.
+  std::vector<platform::Mapping> deleted_;
   Surroundings surroundings_;
-  MarkFolder marks_;
+  platform::Counter counter_;
   Entry entry_;  // The one in force.
-  // These go out with the next entry.
-  Markers accounted_;
-  RawTime latest_{};                           // The counter's highest value since the last disruption.
-  Disruption unreported_ = Disruption::kNone;  // Seen in a region that has since been replaced.
+  Course current_;
+  Files wanted_;
+  std::optional<Stretch> retracted_;
+  Disruption unreported_ = Disruption::kNone;
+  // Held while the page is copied. The timing thread never waits for it, but leaves out a publication.
+  std::mutex moving_;
+  std::unique_ptr<Lender> lender_;
 };
 
 }  // namespace cotime::clock

@@ -150,6 +150,7 @@ class Agent {
   void mend_files() {
     attempt(link_trouble_, [this] { follow_regions(); });
     attempt(page_trouble_, [this] {
+      if (writer_.mend()) spdlog::warn("the clock page or a file beside it was deleted; it is back");
       if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
     });
   }

@@ -93,7 +93,11 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);
   circumstances_.disruption = round_.disruption;
   circumstances_.reference_is_fine = round_.host.reference == records::ReferenceState::kFine;
-  statistics_.count_round(before, *publish.course, machine_.synchronizer().diagnostics(), circumstances_);
+  if (const auto wrong = writer_.take_retracted()) statistics_.count_wrong_stretch(wrong->from, wrong->until);
+  // The page may know better than the synchronizer, as it does under an alarm that is held.
+  const bool withheld = writer_.current().bound.initial == kUnbounded;
+  statistics_.count_round(before, withheld ? unbounded(*publish.course) : *publish.course,
+                          machine_.synchronizer().diagnostics(), circumstances_);
   const rounds::Heartbeat daemon = heartbeat();
   return machine_.on(rounds::Published{daemon, writer_.counter().now()});
 }
@@ -107,7 +111,7 @@ void TimingLoop::begin_round() {
   link_ = &links_.acquire();
   if (region_ != &link_->region()) {
     region_ = &link_->region();
-    writer_.region_replaced();
+    writer_.region_replaced(*link_->region_mapping());
   }
   if (adopted_.follow(calibration_)) machine_.synchronizer().adopt(adopted_.value());
   if (new_epoch_.load() && new_epoch_.exchange(false)) machine_.synchronizer().start_new_epoch();

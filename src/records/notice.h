@@ -50,6 +50,10 @@ struct Signal {
   // No clock has a bound while this is false.
   [[nodiscard]] constexpr bool sound() const { return present() && !held() && !voided(); }
 
+  [[nodiscard]] constexpr Signal alarmed() const {
+    return {(word & ~kAlarms) | ((word + kOneAlarm) & kAlarms)};
+  }
+
   friend bool operator==(const Signal&, const Signal&) = default;
 };
 
@@ -151,9 +155,7 @@ struct alignas(64) Notice {
   void alarm_with(std::uint64_t flags) {
     if (const std::int64_t last = host_time_ns.load(); last != 0)
       before_alarm.store({timescale.load(), host_time(last)});
-    change([&](std::uint64_t word) {
-      return (word & ~Signal::kAlarms) | ((word + Signal::kOneAlarm) & Signal::kAlarms) | flags;
-    });
+    change([&](std::uint64_t word) { return Signal{word}.alarmed().word | flags; });
     host_time_ns.store(0);
     alarm.fetch_add(1);
   }

@@ -70,23 +70,22 @@ TEST(Course, TheErrorCoversTheBoundAndWhatIsLeftToSlew) {
   }));
 }
 
-TEST(Course, TheShortcutGivesTheSameTimeAndNoSmallerError) {
+TEST(Course, TheShortcutGivesExactlyTheSameTimeAndError) {
   const auto property = [] {
     Course course = any_course();
     const RawTime from = course.slew.anchor + any_span(34);
     course = restarted(course, from, time_at(course, from));
     const Shortcut shortcut = shortcut_of(course);
-    RC_PRE(shortcut.span > 0ns);
-    for (const Nanos wanted : {0ns, any_span(28), shortcut.turn - 1ns, shortcut.turn, shortcut.span}) {
+    RC_PRE(course.slew.rate < times(4));
+    RC_ASSERT(shortcut.span > 1h);
+    const auto words = std::bit_cast<std::array<std::uint64_t, sizeof(Shortcut) / 8>>(shortcut);
+    for (const Nanos wanted : {0ns, any_span(43), shortcut.turn - 1ns, shortcut.turn, shortcut.span}) {
       const Nanos elapsed = std::clamp(wanted, 0ns, shortcut.span - 1ns);
-      const auto words = std::bit_cast<std::array<std::int64_t, sizeof(Leg) / 8>>(
-          elapsed < shortcut.turn ? shortcut.slew : shortcut.target);
-      const auto [time, error] =
-          Leg::at(from + elapsed, [&](std::size_t offset) { return words[offset / 8]; });
+      const auto [time, error] = Shortcut::at(from + elapsed, static_cast<std::uint64_t>(elapsed.count()),
+                                              [&](std::size_t offset) { return words[offset / 8]; });
       const Reading exact = reading_at(course, from + elapsed);
       RC_ASSERT(ns(time) == ns(exact.time));
-      RC_ASSERT(error.count() >= exact.error.count());
-      RC_ASSERT(error.count() <= exact.error.count() + 10);
+      RC_ASSERT(error.count() == exact.error.count());
     }
   };
   EXPECT_TRUE(rc::check(property));

@@ -1,17 +1,15 @@
 // Pauses and jumps of the counter, seen by readers before and after the agent runs.
 #include <gtest/gtest.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
-#include <fstream>
-#include <latch>
-#include <thread>
-#include <vector>
+#include <cstring>
 
 #include "clock/rig.h"
 
 namespace cotime::clock {
 namespace {
+
+// What a marker adds to its date, for a clock that may have been ahead by its bound.
+constexpr std::int64_t kLead = 120;
 
 struct Disrupted : testing::Test {
   Disrupted() {
@@ -20,23 +18,31 @@ struct Disrupted : testing::Test {
     before = now(clock);
   }
 
+  // A new handle remembers nothing, as one in another process would not.
+  [[nodiscard]] cotime_reading elsewhere() const { return now(rig.open()); }
+
   // The reader has noticed by itself, and the agent then finds the same and recovers.
   void expect_noticed(Disruption cause) {
     const cotime_reading first = now(clock);
     EXPECT_TRUE(distrusted(first));
-    EXPECT_GE(first.time_ns, before.time_ns);
+    EXPECT_EQ(cotime_synced_until(clock.get()), 0);
+    EXPECT_GE(elsewhere().time_ns, before.time_ns);
     EXPECT_EQ(first.disruptions, before.disruptions + 1);
     EXPECT_EQ(rig.writer->check(), cause);
     EXPECT_EQ(rig.writer->check(), Disruption::kNone);
     EXPECT_EQ(rig.writer->current().bound.initial, kUnbounded);
     EXPECT_TRUE(distrusted(now(clock)));
-    EXPECT_EQ(now(clock).time_ns, first.time_ns);
-    rig.notice().host_time_ns = 0;
-    rig.steer();
-    rig.advance(1ms);
-    EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-    EXPECT_EQ(now(clock).time_ns, first.time_ns + 1'000'000);
+    EXPECT_EQ(elsewhere().time_ns, first.time_ns);
+    expect_recovery();
     EXPECT_EQ(now(clock).disruptions, first.disruptions);
+  }
+
+  void expect_recovery() {
+    rig.resync();
+    rig.advance(10ms);
+    rig.resync();
+    EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+    EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
   }
 
   Rig rig;
@@ -50,53 +56,140 @@ TEST_F(Disrupted, ByTheRegionsMarker) {
 }
 
 TEST_F(Disrupted, ByVmclocksMarker) {
+  rig.freeze(30s);
   rig.mark_by_vmclock();
   expect_noticed(Disruption::kMarker);
 }
 
 TEST_F(Disrupted, ByTheDaemonsAlarm) {
-  ++rig.notice().alarm;
+  rig.notice().raise_alarm();
   expect_noticed(Disruption::kAlarm);
 }
 
 TEST_F(Disrupted, ByAPauseThatOnlyTheHostsTimeShows) {
   rig.notice().host_time_ns = before.time_ns + before.error_ns;
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-  rig.notice().host_time_ns = before.time_ns + 5'000'000;
+  rig.freeze(5ms);
+  rig.publish_host_time();
+  EXPECT_EQ(now(clock).time_ns, before.time_ns) << "only a marker lets the clock take stairs";
   expect_noticed(Disruption::kHostAhead);
 }
 
 TEST_F(Disrupted, ByAnUnmarkedJumpBelowTheAnchor) {
-  rig.advance(-2000s);
+  rig.jump(-2000s);
+  rig.publish_host_time();
   expect_noticed(Disruption::kWentBack);
 }
 
-TEST_F(Disrupted, ByALeapAhead) {
-  rig.advance(30s);
-  rig.mark();
-  expect_noticed(Disruption::kMarker);
+TEST_F(Disrupted, ByAMarkedJumpOfAnySizeWithoutTheDaemon) {
+  for (const Nanos jump : {1ns, Nanos{1ms}, Nanos{5s}, Nanos{24h * 365}}) {
+    for (const int sign : {1, -1}) {
+      before = now(clock);
+      rig.jump(sign * jump);
+      rig.mark();
+      EXPECT_LE(now(clock).time_ns, ns(rig.truth()) + kLead);
+      expect_noticed(Disruption::kMarker);
+    }
+  }
 }
 
-TEST_F(Disrupted, WhileNoAgentRuns) {
+TEST_F(Disrupted, WhileNoAgentRunsByJumpsBothWays) {
   rig.writer.reset();
-  rig.advance(-1s);
-  rig.mark();
+  rig.advance(10s);
+  std::int64_t last = elsewhere().time_ns;
+  for (const Nanos jump : {2s, -2s, -2s, 2s}) {
+    rig.jump(jump);
+    rig.mark();
+    for (int step = 0; step < 3; ++step, rig.advance(1s), rig.publish_host_time()) {
+      EXPECT_GE(elsewhere().time_ns, last);
+      last = elsewhere().time_ns;
+      EXPECT_NEAR(last, ns(rig.truth()), 25'000);
+    }
+  }
+  before = elsewhere();
+  before.disruptions = 0;
   rig.start_agent();
   expect_noticed(Disruption::kMarker);
 }
 
+TEST_F(Disrupted, AClockThatWasAheadStandsWhereItCanHaveBeen) {
+  rig.set(rig.truth() + 1s, 8);
+  rig.freeze(-1s);
+  rig.resync();
+  rig.writer.reset();
+  rig.advance(1s);
+  before = elsewhere();
+  ASSERT_EQ(before.time_ns, ns(rig.truth() + 500ms));
+  rig.jump(-1h);
+  rig.mark();
+  EXPECT_GE(elsewhere().time_ns, before.time_ns);
+  EXPECT_LE(elsewhere().time_ns, before.time_ns + 1000);
+}
+
+TEST_F(Disrupted, AMarkerAfterALongSaveLeadsByATenthOfASecondAtMost) {
+  rig.freeze(24h * 30);
+  rig.mark();
+  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth() + 100ms), kLead);
+}
+
+TEST_F(Disrupted, TheClockFollowsTheHostInStairsUntilThereIsEvidence) {
+  rig.mark();
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+  const std::int64_t stood = now(clock).time_ns;
+  rig.advance(1s);
+  rig.run_free();
+  EXPECT_EQ(now(clock).time_ns, stood);
+  rig.publish_host_time();
+  EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
+  rig.notice().raise_alarm();
+  EXPECT_EQ(elsewhere().time_ns, ns(rig.truth())) << "an alarm takes no stair back";
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  expect_recovery();
+}
+
+TEST_F(Disrupted, AMarkerOfAnotherTimescaleLeavesTheClockToItsCounter) {
+  rig.notice().serve(99, records::Notice::kUnknownReference);
+  rig.notice().raise_marker([&] { return records::Dated{99, rig.truth() + 1000h}; });
+  rig.notice().host_time_ns = ns(rig.truth() + 1000h);
+  EXPECT_EQ(now(clock).time_ns, before.time_ns);
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+  for (int round = 0; round < 3; ++round) {
+    rig.run_free();
+    rig.advance(1s);
+    EXPECT_TRUE(distrusted(now(clock)));
+    EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
+  }
+}
+
+TEST_F(Disrupted, WithVmclockAloneTheDaemonsTimeKeepsOrderAcrossAJumpBack) {
+  rig.writer.reset();
+  rig.advance(10s);
+  before = elsewhere();
+  rig.freeze(20ms);
+  rig.publish_host_time();
+  rig.jump(-2s);
+  rig.mark_by_vmclock();
+  EXPECT_EQ(elsewhere().time_ns, before.time_ns + 20'000'000);
+}
+
+TEST_F(Disrupted, AMarkerThatIsNeverDatedHoldsUpOneRead) {
+  rig.notice().signal_word += records::Signal::kMarking + 1;
+  expect_noticed(Disruption::kMarker);
+}
+
 TEST_F(Disrupted, BetweenTheAgentsCheckAndItsPublishing) {
-  for (const platform::Point stop : kPublishPoints) {
-    rig.hook.action = [&](platform::Point point) {
-      if (point != stop) return;
-      rig.hook.action = {};
-      rig.advance(3ms);
-      before = now(clock);
-      rig.advance(-1s);
-      rig.mark();
-    };
-    rig.steer(-1us, ppm(-500));
-    expect_noticed(Disruption::kMarker);
+  for (const Nanos jump : {-1s, 5s}) {
+    for (const platform::Point stop : kPublishPoints) {
+      rig.hook.action = [&, done = false](platform::Point point) mutable {
+        if (point != stop || std::exchange(done, true)) return;
+        rig.advance(3ms);
+        before = now(clock);
+        rig.jump(jump);
+        rig.mark();
+      };
+      rig.steer(-50ns, ppm(-500));
+      expect_noticed(Disruption::kMarker);
+    }
   }
 }
 
@@ -124,87 +217,49 @@ TEST_F(Disrupted, DoubtOutlastsItsEvidence) {
   EXPECT_EQ(now(clock).disruptions, 1);
 }
 
-TEST_F(Disrupted, AThreadNoticesEvenAnUnmarkedJumpOfOneNanosecond) {
-  rig.advance(-1ns);
-  EXPECT_TRUE(distrusted(now(clock)));
-  EXPECT_EQ(now(clock).time_ns, before.time_ns);
-}
-
-TEST_F(Disrupted, AJumpBackHoldsAtWhatAnyThreadOrProcessSaw) {
-  rig.writer.reset();
-  const std::array<std::function<void()>, 3> readers{[&] { std::thread([&] { now(clock); }).join(); },
-                                                     [&] { now(rig.open()); },
-                                                     [&] {
-                                                       const pid_t child = ::fork();
-                                                       if (child == 0) ::_exit(now(clock).status);
-                                                       ::waitpid(child, nullptr, 0);
-                                                     }};
-  std::int64_t highest = before.time_ns;
-  for (const Nanos jump : {1ns, Nanos{1ms}, Nanos{30min}, Nanos{100h}}) {
-    for (const auto& reader : readers) {
-      rig.advance(1h);
-      highest += Nanos{1h}.count();
-      reader();
-      rig.advance(-jump);
-      rig.mark();
-      EXPECT_EQ(now(clock).time_ns, highest);
-      EXPECT_EQ(now(rig.open()).time_ns, highest);
-      rig.advance(jump);
-    }
-  }
-}
-
-TEST_F(Disrupted, ManyThreadsAndHandlesExhaustNothing) {
-  constexpr int kThreads = 3 * MarkFile::kMarks;
-  std::latch all_read(kThreads);
-  std::vector<std::thread> threads;
-  threads.reserve(kThreads);
-  for (int i = 0; i < kThreads; ++i) {
-    threads.emplace_back([&] {
-      rig.advance(1us);
-      now(clock);
-      all_read.arrive_and_wait();
-    });
-  }
-  for (std::thread& thread : threads) thread.join();
-  for (int i = 0; i < 500; ++i) now(rig.open());
-  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(MarkFolder(rig.page).path()), {}), 2);
-  rig.advance(-1s);
-  rig.mark();
-  EXPECT_EQ(now(clock).time_ns, before.time_ns + kThreads * 1000);
-}
-
-TEST_F(Disrupted, RubbishAmongTheMarksHarmsNobody) {
-  const auto marks = MarkFolder(rig.page).path();
-  std::ofstream(marks / "short") << "12345678";
-  std::filesystem::create_directory(marks / "folder");
-  std::filesystem::create_symlink(rig.page, marks / "link");
-  ASSERT_EQ(::mkfifo((marks / "pipe").c_str(), 0644), 0);
-  rig.mark();
-  expect_noticed(Disruption::kMarker);
-}
-
-TEST_F(Disrupted, AnotherUsersFalseMarkAddsAQuarterSecondAtMost) {
-  if (::geteuid() != 0) GTEST_SKIP() << "only root can give a file to another user";
-  const auto lie = MarkFolder(rig.page).path() / "65534.0";
-  std::ofstream(lie) << std::string(4096, '\x7f');
-  ASSERT_EQ(::chown(lie.c_str(), 65534, 65534), 0);
-  rig.steer();
-  EXPECT_EQ(now(clock).time_ns, before.time_ns);
-  rig.mark();
-  EXPECT_EQ(now(clock).time_ns, before.time_ns + 250'000'000);
-  expect_noticed(Disruption::kMarker);
-}
-
-TEST_F(Disrupted, AReaderThatCannotLookAtTheMarksErrsForward) {
+TEST_F(Disrupted, WhereNobodyMarksAHandleNoticesEvenAJumpOfOneNanosecond) {
+  rig.run_free();
   rig.advance(1ms);
-  const std::int64_t elsewhere = now(rig.open()).time_ns;
-  rig.advance(-1s);
-  rig.mark();
-  std::filesystem::rename(MarkFolder(rig.page).path(), rig.folder / "hidden");
-  errno = EDOM;
-  EXPECT_GE(now(clock).time_ns, elsewhere);
-  EXPECT_EQ(errno, EDOM);
+  before = now(clock);
+  rig.jump(-1ns);
+  EXPECT_EQ(now(clock).time_ns, before.time_ns);
+}
+
+TEST_F(Disrupted, NothingHasABoundWhileAnAlarmIsHeld) {
+  rig.notice().hold_alarm();
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.resync();
+  EXPECT_TRUE(distrusted(now(clock)));
+  rig.notice().clear_alarm();
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  expect_recovery();
+}
+
+TEST_F(Disrupted, AVoidedRegionGivesNoBoundUntilItsSuccessorDoes) {
+  rig.notice().make_void();
+  EXPECT_TRUE(distrusted(now(clock)));
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.resync();
+  EXPECT_TRUE(distrusted(now(clock)));
+  rig.replace_region();
+  EXPECT_EQ(rig.follow_region(), Disruption::kNone);
+  EXPECT_TRUE(distrusted(now(clock)));
+  expect_recovery();
+}
+
+TEST_F(Disrupted, AnAbsentDeviceIsNeverNoNews) {
+  for (const int fill : {0x00, 0xFF}) {
+    std::memset(static_cast<void*>(&rig.notice()), fill, sizeof(records::Notice));
+    EXPECT_TRUE(distrusted(now(clock)));
+    EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
+    EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+    rig.resync();
+    EXPECT_TRUE(distrusted(now(clock)));
+    rig.replace_region();
+    rig.mark();
+    EXPECT_EQ(rig.follow_region(), Disruption::kMarker);
+    expect_recovery();
+  }
 }
 
 TEST_F(Disrupted, AReplacedRegionCostsNothingAndItsMarkerIsWatched) {
@@ -213,9 +268,7 @@ TEST_F(Disrupted, AReplacedRegionCostsNothingAndItsMarkerIsWatched) {
   before = now(clock);
   rig.replace_region();
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-  rig.writer->region_replaced();
-  EXPECT_EQ(rig.writer->check(), Disruption::kNone);
-  rig.steer();
+  EXPECT_EQ(rig.follow_region(), Disruption::kNone);
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
   rig.mark();
   expect_noticed(Disruption::kMarker);
@@ -224,75 +277,26 @@ TEST_F(Disrupted, AReplacedRegionCostsNothingAndItsMarkerIsWatched) {
 TEST_F(Disrupted, AMarkerInTheOldRegionIsNotLost) {
   rig.mark();
   rig.replace_region();
-  rig.writer->region_replaced();
+  EXPECT_EQ(rig.follow_region(), Disruption::kMarker);
   EXPECT_TRUE(distrusted(now(clock)));
-  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
 }
 
-TEST_F(Disrupted, AHandleThatCannotSeeTheRegionYetTrustsNothing) {
+TEST_F(Disrupted, NorIsOneThatANewAgentCannotLookAt) {
+  rig.mark();
   rig.replace_region();
-  const Handle late = rig.open();
-  EXPECT_TRUE(distrusted(now(late)));
-  EXPECT_EQ(now(late).disruptions, 0);
   rig.start_agent();
-  rig.steer();
-  EXPECT_EQ(now(late).status, COTIME_SYNCED);
-}
-
-cotime_reading converted(const Handle& clock, const cotime_stamp& stamp) {
-  cotime_reading reading{};
-  cotime_convert(clock.get(), &stamp, 1, &reading);
-  return reading;
-}
-
-TEST_F(Disrupted, StampsBecomeTheReadingsOfTheirMomentsAcrossPauses) {
-  std::vector<cotime_stamp> stamps;
-  std::vector<cotime_reading> expected;
-  const auto take = [&] {
-    stamps.push_back(cotime_stamp_now(clock.get()));
-    expected.push_back(now(clock));
-  };
-  for (int round = 0; round < 600; ++round) {
-    rig.advance(8ms);
-    take();
-    if (round == 200) rig.mark();
-    if (round == 300) rig.notice().host_time_ns = now(clock).time_ns + 5'000'000;
-    if (round == 400) rig.replace_region();
-    take();
-    if (round == 400) rig.writer->region_replaced();
-    static_cast<void>(rig.writer->check());
-    rig.steer(round % 2 == 0 ? 300ns : -300ns, ppm(round % 2 == 0 ? 20 : -20));
-    rig.notice().host_time_ns = 0;
-  }
-  std::vector<cotime_reading> readings(stamps.size());
-  cotime_convert(clock.get(), stamps.data(), stamps.size(), readings.data());
-  EXPECT_EQ(std::ranges::count_if(readings, distrusted), 2);
-  for (std::size_t i = 0; i < stamps.size(); ++i) {
-    EXPECT_EQ(readings[i].time_ns, expected[i].time_ns) << "stamp " << i;
-    // cotime_now rounds its error up; a conversion works it out exactly.
-    EXPECT_LE(readings[i].error_ns, expected[i].error_ns) << "stamp " << i;
-    EXPECT_GE(readings[i].error_ns, expected[i].error_ns - 5) << "stamp " << i;
-    EXPECT_EQ(readings[i].epoch, expected[i].epoch) << "stamp " << i;
-    EXPECT_EQ(readings[i].status, expected[i].status) << "stamp " << i;
-    EXPECT_EQ(readings[i].disruptions, expected[i].disruptions) << "stamp " << i;
-  }
-}
-
-TEST_F(Disrupted, AStampOlderThanThePagesHistoryIsUnbounded) {
-  const cotime_stamp stamp = cotime_stamp_now(clock.get());
-  for (std::size_t round = 0; round < Page::kEntries; ++round) rig.steer();
-  EXPECT_TRUE(distrusted(converted(clock, stamp)));
-  EXPECT_EQ(converted(clock, stamp).time_ns, before.time_ns);
-}
-
-TEST_F(Disrupted, AStampTakenInDoubtStaysUnboundedWhenTheEvidenceFades) {
-  const cotime_stamp early = cotime_stamp_now(clock.get());
-  rig.notice().host_time_ns = before.time_ns + 1'000'000;
   EXPECT_TRUE(distrusted(now(clock)));
-  rig.advance(2ms);
-  const cotime_stamp late = cotime_stamp_now(clock.get());
-  EXPECT_EQ(converted(clock, early).status, COTIME_SYNCED);
-  EXPECT_TRUE(distrusted(converted(clock, late)));
+  EXPECT_NE(rig.writer->check(), Disruption::kNone);
+  expect_recovery();
+}
+
+TEST_F(Disrupted, ARegionThatIsGoneAgainIsWaitedFor) {
+  rig.replace_region();
+  std::filesystem::remove(rig.sources.region);
+  EXPECT_EQ(rig.follow_region(), Disruption::kNone);
+  rig.replace_region();
+  EXPECT_EQ(rig.follow_region(), Disruption::kNone);
+  expect_recovery();
 }
 
 }  // namespace

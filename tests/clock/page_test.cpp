@@ -15,13 +15,6 @@ using platform::Point;
 using testing::HasSubstr;
 using testing::ThrowsMessage;
 
-int open_result(const std::filesystem::path& path) {
-  cotime_clock* clock = nullptr;
-  const int result = cotime_open(path.c_str(), &clock);
-  cotime_close(clock);
-  return result;
-}
-
 PageHeader& header_of(const platform::Mapping& page) { return page.as<PageHeader>(); }
 
 TEST(Page, IsUnsyncedUntilTheFirstSetting) {
@@ -68,6 +61,28 @@ TEST(Page, AnOrdinaryReadIsSyncedUpToExactlyOneMicrosecond) {
   EXPECT_EQ(now(clock).status, COTIME_HOLDOVER);
 }
 
+// With a flat bound this took four turns, as reads went by the shortcut or by the whole course.
+TEST(Page, SyncedEndsOnceAndWhenItSaidItWould) {
+  for (const Bound& bound : {Bound{300ns, {3000}, 0}, Bound{150ns, {Rate::kOne / 4'000'000}, 60'000'000}}) {
+    for (const Nanos trusted : {Nanos{1s}, Nanos{1h}}) {
+      Rig rig;
+      rig.set();
+      const Line line = rig.writer->current().target;
+      rig.writer->publish({line, line, bound, Status::kSynced, Rig::kEpoch, line.anchor + trusted, {1ms}});
+      const Handle clock = rig.open();
+      const std::int64_t until = cotime_synced_until(clock.get());
+      ASSERT_GE(until - now(clock).time_ns, 999'999'999);
+      rig.advance(Nanos{until - now(clock).time_ns} - 1ms);
+      for (int step = -1000; step <= 1000; ++step, rig.advance(1us)) {
+        const cotime_reading reading = now(clock);
+        ASSERT_EQ(reading.status, step <= 0 ? COTIME_SYNCED : COTIME_HOLDOVER) << step;
+        ASSERT_EQ(converted(clock, cotime_stamp_now(clock.get())).status, reading.status);
+        ASSERT_EQ(cotime_synced_until(clock.get()), step <= 0 ? until : 0);
+      }
+    }
+  }
+}
+
 TEST(Page, LoweredTrustShowsAtOnce) {
   Rig rig;
   rig.set();
@@ -92,19 +107,21 @@ TEST(Page, ARestartedAgentContinuesUnderOpenHandles) {
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
 }
 
-TEST(Page, ANewEpochMaySetTheClockBackAndOldMarksDoNotHoldIt) {
+TEST(Page, ANewEpochMaySetTheClockBackAndOldReadingsDoNotHoldIt) {
   Rig rig;
   rig.set(HostTime{1000h});
   const Handle clock = rig.open();
   const Handle idle = rig.open();
+  rig.mark();
   EXPECT_EQ(now(clock).time_ns, now(idle).time_ns);
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   rig.set(HostTime{3s}, 8);
   EXPECT_EQ(now(clock).time_ns, 3'000'000'000);
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
   EXPECT_EQ(now(clock).epoch, 8);
   rig.mark();
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
-  EXPECT_EQ(now(clock).time_ns, 3'000'000'000);
+  EXPECT_NEAR(now(idle).time_ns, 3'000'000'000, 200);
 }
 
 TEST(Page, ASecondAgentIsRefusedByNameButAReadersLockStopsNone) {
@@ -135,6 +152,20 @@ TEST(Page, AnotherVersionIsRefusedByName) {
   EXPECT_THAT([&] { rig.start_agent(); }, ThrowsMessage<BadInput>(HasSubstr("version 99")));
   EXPECT_EQ(open_result(rig.page), -EPROTO);
   EXPECT_THAT(cotime_strerror(-EPROTO), HasSubstr("version"));
+}
+
+TEST(Page, OneOfVersionOneIsSpoiledForItsReadersAndReplaced) {
+  Rig rig;
+  rig.page = rig.folder / "old";
+  const std::array<std::uint64_t, 2> start{PageHeader::kMagic, 1};
+  platform::create_whole(rig.page, {reinterpret_cast<const char*>(start.data()), sizeof start},
+                         8192 + 1024 * 320, 0644);
+  const platform::Mapping old(rig.page, platform::Access::kWrite);
+  old.as<std::uint64_t>(4096) = 2 * (1024 + 700);
+  EXPECT_EQ(open_result(rig.page), -EPROTO);
+  rig.start_agent();
+  EXPECT_NE(old.as<std::uint64_t>(8192 + 700 * 320 + 8), 0) << "the digest of markers, in the entry in force";
+  EXPECT_EQ(now(rig.open()).status, COTIME_UNSYNCED);
 }
 
 TEST(Page, OtherFilesAreRefusedAndLeftAlone) {
@@ -187,7 +218,8 @@ void expect_order(const Change& before, const Change& after, Point stop, bool di
       const cotime_reading reading = now(clocks[turn++ % clocks.size()]);
       ASSERT_GE(reading.time_ns, last) << "at point " << static_cast<int>(stop) << ", dies " << dies;
       ASSERT_EQ(reading.disruptions, 0);
-      ASSERT_NE(reading.error_ns, COTIME_UNBOUNDED);
+      // A quick catch-up is not cut short. It goes on without a bound.
+      ASSERT_TRUE(reading.error_ns != COTIME_UNBOUNDED || before.rate > times(2));
       last = reading.time_ns;
       if (step % 2 == 1 && milliseconds > 0) rig.advance(1ms);
     }

@@ -40,6 +40,7 @@ class Rig {
  public:
   static constexpr Nanos kStart = 1000s;
   static constexpr std::uint64_t kEpoch = 7;
+  static constexpr std::uint64_t kTimescale = 70;
 
   explicit Rig(Ticking ticking = Ticking::kByHand) {
     struct {
@@ -55,12 +56,19 @@ class Rig {
 
   void start_agent() {
     writer.reset();
-    writer.emplace(page, sources, hook);
+    writer = std::make_unique<Writer>(page, sources, hook);
   }
 
   void replace_region() {
     std::filesystem::remove(sources.region);
     region_ = make(sources.region, "");
+    notice().serve(kTimescale, records::Notice::kUnknownReference);
+  }
+
+  // As the agent does when its link has moved.
+  [[nodiscard]] Disruption follow_region() {
+    writer->region_replaced(*region_);
+    return writer->check();
   }
 
   [[nodiscard]] Handle open() const {
@@ -73,8 +81,26 @@ class Rig {
   [[nodiscard]] RawTime counter() const {
     return platform::Counter(counter_->as<platform::CounterHeader>()).now();
   }
+  // The reference, which agrees with the clock as it was last set.
+  [[nodiscard]] HostTime truth() const { return host_time(ns(counter())) + truth_less_counter_; }
+
+  // Time passes for both; for the counter alone; and for the reference alone.
   void advance(Nanos span) { counter_->as<platform::CounterHeader>().offset_ns += span.count(); }
-  void mark() { ++notice().marker; }
+  void jump(Nanos span) {
+    advance(span);
+    freeze(-span);
+  }
+  void freeze(Nanos span) { truth_less_counter_ += span; }
+
+  void publish_host_time() const { notice().host_time_ns = ns(truth()); }
+  void mark() const { mark(truth()); }
+  // `date` is the host's time.
+  void mark(HostTime date) const {
+    notice().raise_marker([&] { return records::Dated{kTimescale, date}; });
+  }
+  void mark_undated() const {
+    notice().raise_marker([] { return records::Dated{}; });
+  }
   void mark_by_vmclock() { ++vmclock_->as<records::VmclockPage>().disruption_marker; }
   [[nodiscard]] records::Notice& notice() const {
     return region_->as<records::Notice>(records::kNoticeOffset);
@@ -87,7 +113,25 @@ class Rig {
   // Sets the clock to `time`, good to 100 ns and ageing by 1 ppm.
   void set(HostTime time = HostTime{5000s}, std::uint64_t epoch = kEpoch) {
     const Line line{writer->next_switch(), time, ppm(0)};
+    truth_less_counter_ = time.time_since_epoch() - line.anchor.time_since_epoch();
     writer->publish({line, line, kBound, Status::kSynced, epoch});
+  }
+
+  // As after an exchange: it aims at the reference.
+  void resync() {
+    const Nanos offset = truth() - time_at(writer->current(), writer->next_switch());
+    steer(offset, offset < 0ns ? times(0.5) : times(2));
+  }
+
+  // As a round without one.
+  void run_free() {
+    const RawTime from = writer->next_switch();
+    const Line line{from, time_at(writer->current(), from), ppm(0)};
+    writer->publish({.target = line,
+                     .slew = line,
+                     .ceiling = Status::kHoldover,
+                     .epoch = writer->current().epoch,
+                     .free_running = true});
   }
 
   // Aims `offset` from where the clock is, and gets there at `rate`.
@@ -102,7 +146,7 @@ class Rig {
   std::filesystem::path page = folder / "clock";
   Sources sources{folder / "counter", folder / "vmclock", folder / "region"};
   Hook hook;
-  std::optional<Writer> writer;
+  std::unique_ptr<Writer> writer;
 
  private:
   static constexpr Bound kBound{100ns, {Rate::kOne / 1'000'000}, 0};
@@ -112,10 +156,24 @@ class Rig {
     return {path, platform::Access::kWrite};
   }
 
+  Nanos truth_less_counter_{};
   std::optional<platform::Mapping> counter_;
   std::optional<platform::Mapping> vmclock_;
   std::optional<platform::Mapping> region_;
 };
+
+inline int open_result(const std::filesystem::path& path) {
+  cotime_clock* clock = nullptr;
+  const int result = cotime_open(path.c_str(), &clock);
+  cotime_close(clock);
+  return result;
+}
+
+inline cotime_reading converted(const Handle& clock, const cotime_stamp& stamp) {
+  cotime_reading reading{};
+  cotime_convert(clock.get(), &stamp, 1, &reading);
+  return reading;
+}
 
 inline cotime_reading now(const Handle& clock) { return cotime_now(clock.get()); }
 

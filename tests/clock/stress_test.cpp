@@ -15,6 +15,12 @@
 namespace cotime::clock {
 namespace {
 
+void raise_to(std::atomic<std::int64_t>& word, std::int64_t value) {
+  std::int64_t seen = word.load();
+  while (seen < value && !word.compare_exchange_weak(seen, value)) {
+  }
+}
+
 struct Tally {
   std::atomic<std::int64_t> highest;
   std::atomic<std::int64_t> reads;
@@ -57,11 +63,9 @@ struct Stress : testing::Test {
     children.pop_back();
   }
 
-  // Two with handles of their own, and one with an inherited handle.
   void start_readers() {
     const Handle inherited = rig.open();
-    start([&] { read_for_ever(inherited); });
-    for (int i = 0; i < 2; ++i) start([&] { read_for_ever(rig.open()); });
+    for (int i = 0; i < 3; ++i) start([&] { read_for_ever(inherited); });
   }
 
   void read_for_ever(const Handle& clock) {
@@ -156,7 +160,7 @@ TEST_F(Stress, ReadingsStayHonestAndOrderedThroughFrozenPausesAndJumps) {
   wait_for(tally.rounds, 2);
   start_readers();
   std::mt19937 random(1);
-  const std::array<Nanos, 6> jumps{0ns, -50ns, -20us, -1h, 200us, 1ms};
+  const std::array<Nanos, 8> jumps{0ns, -50ns, -20us, -1h, 200us, 1ms, 5s, 1h};
   for (int pause = 0; pause < 400 && !HasFailure(); ++pause) {
     if (pause % 4 == 0) wait_for(tally.synced, 100);  // The other pauses land in a recovery.
     std::this_thread::sleep_for(Nanos{random() % 200'000});
@@ -165,11 +169,55 @@ TEST_F(Stress, ReadingsStayHonestAndOrderedThroughFrozenPausesAndJumps) {
     const RawTime stopped = rig.counter();
     std::this_thread::sleep_for(300us);
     rig.advance(stopped - rig.counter() + jumps[random() % jumps.size()]);
-    rig.mark();
+    rig.mark(reference());
     for (const pid_t child : children) ::kill(child, SIGCONT);
   }
   expect_order();
   EXPECT_EQ(tally.dishonest, 0);
+}
+
+// The process that marks is preempted between raising the marker and dating it, while readers run on.
+TEST_F(Stress, OrderHoldsWhenARunningGuestIsMarked) {
+  rig.start_agent();
+  start_readers();
+  for (int round = 0; round < 300 && !HasFailure(); ++round) {
+    rig.notice().raise_marker([&] {
+      const records::Dated date{Rig::kTimescale, reference()};
+      if (round % 10 == 0) std::this_thread::sleep_for(2ms);
+      return date;
+    });
+    if (round % 2 == 0) wait_for(tally.reads, 100);
+    EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+    // Slower than the reference, so that the bound holds whatever the two nominal scales are.
+    const RawTime from = rig.writer->next_switch();
+    const Line target{from, reference() - (rig.counter() - from) - 10us, ppm(-100)};
+    rig.writer->publish({target,
+                         {from, time_at(rig.writer->current(), from), times(1.5)},
+                         {1s},
+                         Status::kHoldover,
+                         Rig::kEpoch});
+    wait_for(tally.reads, 100);
+  }
+  expect_order();
+}
+
+TEST_F(Stress, ReadersFollowAPageThatIsDeletedAgainAndAgain) {
+  rig.start_agent();
+  start_readers();
+  wait_for(tally.reads, 10'000);
+  const std::jthread timing([&](const std::stop_token& stop) {
+    for (std::size_t round = 0; !stop.stop_requested(); ++round) {
+      static_cast<void>(rig.writer->check());
+      rig.steer(round % 2 == 0 ? 1ms : -1ms, round % 2 == 0 ? times(1.5) : times(0.5));
+    }
+  });
+  for (int round = 0; round < 50; ++round) {
+    std::filesystem::remove(rig.page);
+    EXPECT_TRUE(rig.writer->mend());
+    wait_for(tally.reads, 1000);
+    if (round % 10 == 0) std::this_thread::sleep_for(kSilence / 2);  // So that readers look again.
+  }
+  expect_order();
 }
 
 TEST_F(Stress, ThreadsShareOneHandleWhileTheRegionIsReplaced) {
@@ -187,12 +235,12 @@ TEST_F(Stress, ThreadsShareOneHandleWhileTheRegionIsReplaced) {
     });
   }
   for (int round = 0; round < 50; ++round) {
-    rig.mark();
+    rig.mark_undated();
     EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
     rig.steer(-1s, times(0.5));
     wait_for(tally.reads, 100);
     rig.replace_region();
-    rig.writer->region_replaced();
+    EXPECT_EQ(rig.follow_region(), Disruption::kNone);
     rig.steer(1s, times(1000));
     wait_for(tally.reads, 100);
   }

@@ -67,6 +67,13 @@ TEST_F(Wait, IsUntrustedAfterAFrozenPauseWhateverErrorIsAllowed) {
   EXPECT_LT(woke.time_ns, kDeadline);
 }
 
+TEST_F(Wait, NeverBlocksOnAClockThatStandsAtAMarker) {
+  rig.mark();
+  EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, 0, COTIME_UNBOUNDED, nullptr), COTIME_UNTRUSTED);
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+  EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, 0, COTIME_UNBOUNDED, nullptr), COTIME_UNTRUSTED);
+}
+
 TEST_F(Wait, IsUntrustedOnceTheBoundHasAged) {
   EXPECT_EQ(wait_through([&] { rig.advance(1s); }, 1000), COTIME_UNTRUSTED);
   EXPECT_GT(woke.error_ns, 1000);

@@ -1,13 +1,12 @@
-add_library(cotime SHARED api.cpp translation_api.cpp synced_until.cpp watch.cpp)
+add_library(cotime SHARED api.cpp translation_api.cpp watch.cpp)
 add_library(cotime::cotime ALIAS cotime)
 target_link_libraries(cotime PRIVATE cotime_clock)
 # Pairing two results into one vector store makes it wait for both, through memory.
 target_compile_options(cotime PRIVATE -fno-tree-slp-vectorize)
 target_include_directories(cotime PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                          $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
-# nodelete, because threads that outlive a dlclose still run the library's destructor of their marks.
 target_link_options(cotime PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
-                                   LINKER:-z,nodelete LINKER:--as-needed)
+                                   LINKER:--as-needed)
 set_target_properties(cotime PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                                         LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 

@@ -47,6 +47,9 @@ const char* cotime_strerror(int result) {
       return "not a clock page, or an invalid argument";
     case -EPROTO:
       return "the clock page has another layout version than this library";
+    case -ENODEV:
+      return "the guest's region or vmclock device is hidden from this process, and no agent is there to "
+             "lend it";
     case -ESTALE:
       return "from an earlier boot or another epoch";
     case -ENODATA:
@@ -58,6 +61,8 @@ const char* cotime_strerror(int result) {
 }
 
 cotime_reading cotime_now(cotime_clock* clock) { return clock->reader.now(); }
+
+int64_t cotime_synced_until(cotime_clock* clock) { return cotime::ns(clock->reader.outlook().synced_until); }
 
 int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading) {
   return cotime::clock::wait_step(clock->reader, clock->margin, *wait, *reading);

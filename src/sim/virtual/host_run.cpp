@@ -62,8 +62,8 @@ class GuestRun {
 
   rounds::Action wake() {
     warm_.reset();
-    const Sight sight = machine_.sight();
-    return agent_->on(rounds::Woke{.disrupted = machine_.page().check(sight),
+    const clock::Sight sight = machine_.sight();
+    return agent_->on(rounds::Woke{.disrupted = machine_.page().check(sight) != clock::Disruption::kNone,
                                    .host = host_,
                                    .assurances = assurances_,
                                    .paths = paths_,
@@ -83,14 +83,11 @@ class GuestRun {
   }
 
   rounds::Action perform(const rounds::Check& /*check*/) {
-    PageModel& page = machine_.page();
-    const bool disrupted = page.check(machine_.sight());
+    clock::PageModel& page = machine_.page();
+    const bool disrupted = page.check(machine_.sight()) != clock::Disruption::kNone;
     machine_.run_for(kThinking);
     if (!lives()) return {};
-    const clock::Course& current = page.current();
-    const bool is_set = current.ceiling != clock::Status::kUnsynced;
-    const RawTime from = is_set ? std::max(machine_.counter(), current.slew.anchor) : machine_.counter();
-    return agent_->on(rounds::Checked{disrupted, current, from});
+    return agent_->on(rounds::Checked{disrupted, page.current(), page.next_switch(machine_.counter())});
   }
 
   rounds::Action perform(const rounds::Publish& publish) {
@@ -99,11 +96,7 @@ class GuestRun {
     if (stall > 0ns) machine_.run_for(stall);
     if (!lives()) return {};
     machine_.read();
-    if (stall > 0ns) {
-      machine_.page().publish_late(*publish.course, machine_.counter());
-    } else {
-      machine_.page().publish(*publish.course);
-    }
+    machine_.page().publish(*publish.course, machine_.sight());
     machine_.read();
     return agent_->on(rounds::Published{daemon_.heartbeat(machine_.now()), machine_.counter()});
   }

@@ -70,7 +70,7 @@ void Machine::run_through_events(Nanos time) {
 
 void Machine::cross(const Edge& edge) {
   if (edge.hold == kAlarm) {
-    ++markers_;
+    markers_.signal = markers_.signal.alarmed();
     return;
   }
   holds_.at(edge.hold) += edge.change;
@@ -85,7 +85,11 @@ void Machine::cross_pause(const Pause& pause, int change) {
   if (change > 0) return;
   if (pause.frozen && freezes_ == 0) counter_base_ -= oscillator_.count_at(now_) - frozen_since_;
   counter_base_ += pause.jump;
-  if (pause.bumps_marker() && scenario_.guests[guest_].pauses_are_marked) ++markers_;
+  if (!pause.bumps_marker() || !scenario_.guests[guest_].pauses_are_marked) return;
+  if (scenario_.has_vmclock()) ++markers_.vmclock;
+  if (!scenario_.marks_region()) return;
+  ++markers_.signal.word;
+  marked_ = {kVirtualTimescale, kVirtualStart + now_};
 }
 
 void Machine::boot() {
@@ -99,7 +103,11 @@ void Machine::read() {
   if (holds_[kOff] > 0 || holds_[kPaused] > 0 || over()) return;
   const clock::Reading reading = page_.read(sight());
   const HostTime truth = kVirtualStart + now_;
-  log_.observe({.before = truth, .after = truth, .reading = reading, .disruptions = page_.disruptions()});
+  log_.observe({.before = truth,
+                .after = truth,
+                .reading = reading,
+                .disruptions = page_.disruptions(),
+                .synced_until = page_.synced_until(reading)});
 }
 
 }  // namespace cotime::sim

@@ -5,13 +5,15 @@
 #include <array>
 #include <vector>
 
+#include "clock/model.h"
 #include "sim/judge/reader_log.h"
 #include "sim/oscillator/oscillator.h"
 #include "sim/scenario/random.h"
 #include "sim/virtual/daemon.h"
-#include "sim/virtual/page_model.h"
 
 namespace cotime::sim {
+
+constexpr std::uint64_t kVirtualTimescale = 1;
 
 class Machine {
  public:
@@ -24,8 +26,10 @@ class Machine {
   [[nodiscard]] std::uint64_t deaths() const { return deaths_; }
 
   [[nodiscard]] RawTime counter() const { return counter_base_ + oscillator_.count_at(now_); }
-  [[nodiscard]] Sight sight() const { return {counter(), daemon_.heartbeat(now_).published, markers_}; }
-  [[nodiscard]] PageModel& page() { return page_; }
+  [[nodiscard]] clock::Sight sight() const {
+    return {counter(), markers_, {kVirtualTimescale, daemon_.heartbeat(now_).published}, marked_};
+  }
+  [[nodiscard]] clock::PageModel& page() { return page_; }
 
   // May return much later than asked.
   void run_until(Nanos time) {
@@ -72,10 +76,11 @@ class Machine {
   Nanos next_reading_{};
   Nanos undisturbed_until_{};
   RawTime counter_base_{};
-  std::uint64_t markers_ = 0;
+  clock::Markers markers_;
+  records::Dated marked_;
   std::uint64_t deaths_ = 0;
   std::size_t boots_ = 0;
-  PageModel page_;
+  clock::PageModel page_;
 };
 
 }  // namespace cotime::sim

@@ -11,8 +11,6 @@
 
 namespace cotime::sim {
 
-constexpr std::uint64_t kVirtualTimescale = 1;
-
 class Wire {
  public:
   struct Outcome {

@@ -1,0 +1,124 @@
+#include "clock/lender.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstring>
+#include <optional>
+#include <utility>
+
+#include "base/errors.h"
+
+namespace cotime::clock {
+namespace {
+
+using platform::Descriptor;
+
+std::optional<sockaddr_un> address_of(const char* path) {
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t length = std::strlen(path);
+  if (length >= sizeof address.sun_path) return std::nullopt;
+  std::memcpy(address.sun_path, path, length + 1);
+  return address;
+}
+
+// One byte, with room for the descriptors.
+struct Message {
+  using Numbers = std::array<int, 2>;
+
+  char byte = 0;
+  iovec part{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Numbers))> control{};
+  msghdr header{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+};
+
+Descriptor open_if_public(const PathField& path) {
+  Descriptor file{::open(path.get().data(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  struct stat facts{};
+  return ::fstat(file.get(), &facts) == 0 && (facts.st_mode & S_IROTH) != 0 ? std::move(file) : Descriptor{};
+}
+
+void lend(const Page& page, const Descriptor& client) {
+  const std::array files{open_if_public(page.vmclock), open_if_public(page.region)};
+  Message::Numbers numbers{};
+  std::size_t count = 0;
+  for (const Descriptor& file : files) {
+    if (file.get() >= 0) numbers[count++] = file.get();
+  }
+  Message message;
+  cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
+  rights->cmsg_level = SOL_SOCKET;
+  rights->cmsg_type = SCM_RIGHTS;
+  rights->cmsg_len = CMSG_LEN(count * sizeof(int));
+  std::memcpy(CMSG_DATA(rights), numbers.data(), sizeof numbers);
+  message.header.msg_controllen = count == 0 ? 0 : CMSG_SPACE(count * sizeof(int));
+  ::sendmsg(client.get(), &message.header, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+}  // namespace
+
+Lender::Lender(const Page& page, std::filesystem::path socket) : page_(page), path_(std::move(socket)) {
+  const auto address = address_of(path_.c_str());
+  if (!address) return;
+  socket_ = Descriptor{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)};
+  ::unlink(path_.c_str());
+  if (::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0 ||
+      ::chmod(path_.c_str(), 0666) != 0 || ::listen(socket_.get(), SOMAXCONN) != 0) {
+    throw_errno("cannot listen on " + path_.string());
+  }
+  thread_ = std::thread([this] { serve(); });
+}
+
+Lender::~Lender() {
+  if (!thread_.joinable()) return;
+  ::shutdown(socket_.get(), SHUT_RDWR);
+  thread_.join();
+}
+
+bool Lender::lost() const { return thread_.joinable() && !std::filesystem::is_socket(path_); }
+
+void Lender::serve() const {
+  sigset_t all;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  for (;;) {
+    const Descriptor client{::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
+    if (client.get() >= 0) {
+      lend(page_, client);
+    } else if (errno == EINVAL) {
+      return;  // It was shut down.
+    } else {
+      std::this_thread::sleep_for(std::chrono::milliseconds{10});  // Out of descriptors, for now.
+    }
+  }
+}
+
+Loan borrow(const char* socket, Nanos patience) noexcept {
+  const auto address = address_of(socket);
+  const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
+  if (!address || ::connect(agent.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0)
+    return {};
+  pollfd answer{.fd = agent.get(), .events = POLLIN};
+  const timespec timeout{patience.count() / 1'000'000'000, patience.count() % 1'000'000'000};
+  // A signal is put off, so that a runtime's own cannot cut the wait short.
+  sigset_t all;
+  ::sigfillset(&all);
+  Message message;
+  if (::ppoll(&answer, 1, &timeout, &all) != 1 ||
+      ::recvmsg(agent.get(), &message.header, MSG_CMSG_CLOEXEC) != 1)
+    return {};
+  Message::Numbers numbers{-1, -1};
+  if (const cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
+      rights != nullptr && rights->cmsg_type == SCM_RIGHTS)
+    std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
+  return {true, {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
+}
+
+}  // namespace cotime::clock

@@ -1,0 +1,47 @@
+// Descriptors of the marker files, for applications whose sandbox or container hides them. A device policy is
+// checked when a device is opened, so a descriptor that the agent opened gets through where no node would.
+#pragma once
+
+#include <array>
+#include <filesystem>
+#include <thread>
+
+#include "clock/page.h"
+#include "platform/mapping.h"
+
+namespace cotime::clock {
+
+// The socket beside the page.
+constexpr const char* kLenderSuffix = ".markers";
+
+// Gives whoever connects a read-only descriptor of each file that the page names, if all users may read it.
+// It reads nothing from them, so an idle client costs nothing.
+class Lender {
+ public:
+  // It lends nothing if `socket` is too long for a socket's address.
+  Lender(const Page& page, std::filesystem::path socket);
+  Lender(const Lender&) = delete;
+  Lender& operator=(const Lender&) = delete;
+  ~Lender();
+
+  // True if the socket has been deleted.
+  [[nodiscard]] bool lost() const;
+
+ private:
+  void serve() const;
+
+  const Page& page_;
+  std::filesystem::path path_;
+  platform::Descriptor socket_;
+  std::thread thread_;
+};
+
+struct Loan {
+  bool answered = false;
+  std::array<platform::Descriptor, 2> files;
+};
+
+// Waits for the agent's answer for at most `patience`. It does not allocate.
+[[nodiscard]] Loan borrow(const char* socket, Nanos patience) noexcept;
+
+}  // namespace cotime::clock

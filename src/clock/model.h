@@ -1,0 +1,72 @@
+// The clock page without its memory or its races, for virtual time and unit tests. It is the writer and its
+// readers in one, and goes by the same rules as they do.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "clock/margin.h"
+#include "clock/terms.h"
+
+namespace cotime::clock {
+
+class PageModel {
+ public:
+  // As cotime_now(). Doubt lasts until the next publication, even if its evidence fades.
+  [[nodiscard]] Reading read(const Sight& sight) {
+    const Verdict verdict = judge(terms_, sight);
+    doubted_ = doubted_ || (terms_.is_set() && verdict.disruption != Disruption::kNone);
+    return doubted_ ? Reading{verdict.reading.time, kUnbounded, Status::kHoldover} : verdict.reading;
+  }
+
+  // As cotime_synced_until(), just after `reading`.
+  [[nodiscard]] HostTime synced_until(const Reading& reading) const {
+    return reading.status == Status::kSynced ? synced_until_ : HostTime{};
+  }
+
+  // As a reading's count.
+  [[nodiscard]] std::uint32_t disruptions() const { return terms_.disruptions + faded_ + (doubted_ ? 1 : 0); }
+
+  // The rest are as Writer's.
+  [[nodiscard]] Disruption check(const Sight& sight) {
+    const Verdict verdict = judge(terms_, sight);
+    if (verdict.disruption != Disruption::kNone) {
+      doubted_ = false;
+      replace(disrupted(terms_, sight, verdict), verdict.disruption);
+    }
+    current_ = course_in_force(terms_, sight);
+    return verdict.disruption;
+  }
+
+  [[nodiscard]] const Course& current() const { return current_; }
+
+  [[nodiscard]] RawTime next_switch(RawTime now) const {
+    return terms_.is_set() ? std::max(now, current_.slew.anchor) : now;
+  }
+
+  // `sight` is of the moment of the flip, which may be later than the course's start.
+  void publish(const Course& course, const Sight& sight) {
+    if (const auto next = continued(terms_, sight, course)) replace(*next, Disruption::kNone);
+  }
+
+  [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
+
+ private:
+  void replace(const Terms& next, Disruption cause) {
+    if (const auto stretch = found_wrong(terms_, next, cause)) retracted_ = stretch;
+    if (std::exchange(doubted_, false)) ++faded_;
+    terms_ = next;
+    current_ = next.course;
+    synced_until_ = clock::synced_until(current_);
+  }
+
+  Terms terms_;
+  Course current_;
+  HostTime synced_until_{};
+  std::optional<Stretch> retracted_;
+  bool doubted_ = false;
+  std::uint32_t faded_ = 0;
+};
+
+}  // namespace cotime::clock

@@ -1,0 +1,37 @@
+// Keeping order across a publication whose flip may have come late. The agent and readers do the same.
+#pragma once
+
+#include <algorithm>
+
+#include "clock/terms.h"
+#include "platform/counter.h"
+
+namespace cotime::clock {
+
+// The old course runs on in arithmetic long after the flip, and behind a dead agent the gap would grow
+// without end. No flip is so late that it leaves a wider one: see Writer::publish().
+constexpr Nanos kWidestGap = std::chrono::milliseconds{2};
+
+// As judge(), for an unsettled entry. A clock that stands cannot be waited for, so it stands at the higher.
+[[nodiscard]] inline Verdict judge_unsettled(const Terms& before, const Terms& next, const Sight& sight) {
+  Verdict verdict = judge(next, sight);
+  if (verdict.stands)
+    verdict.reading.time = std::max(verdict.reading.time, judge(before, sight).reading.time);
+  return verdict;
+}
+
+// Waits until `next` has passed every reading that `before` can have given by `sight`.
+inline void outwait(const Terms& before, const Terms& next, const Sight& sight,
+                    const platform::Counter& counter) {
+  constexpr int kStillReads = 400;  // A counter that stands, or has gone back, is not waited for.
+  const HostTime highest =
+      std::min(judge(before, sight).reading.time, held_time(next.course, sight.counter) + kWidestGap);
+  RawTime latest = sight.counter;
+  for (int still = 0; held_time(next.course, latest) < highest && still < kStillReads;) {
+    const RawTime now = counter.now();
+    still = now > latest && next.course.slew.rate.scaled > 0 ? 0 : still + 1;
+    latest = std::max(latest, now);
+  }
+}
+
+}  // namespace cotime::clock

@@ -1,0 +1,200 @@
+#include "clock/terms.h"
+
+#include <algorithm>
+
+namespace cotime::clock {
+namespace {
+
+constexpr Nanos kRounding{2};
+
+// No counter that can be steered is further than one part in this many from its course's rate.
+constexpr int kWorstFrequency = 64;
+
+// The most that a marker allows for the clock having drifted ahead unknown to the agent. The bound alone
+// would put a guest that was saved for a day minutes ahead.
+constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
+
+// An older `host_seen` was left by an agent that died, and does not show that the daemon is alive.
+constexpr Nanos kRecent = std::chrono::seconds{1};
+
+Nanos bound_at(const Course& course, RawTime now) {
+  Course target = course;
+  target.slew = course.target;
+  return reading_at(target, std::max(now, course.target.anchor)).error;
+}
+
+// The furthest that the counter can have got, had it neither frozen nor jumped, when the host's time was
+// `time`.
+RawTime reach(const Terms& terms, HostTime time) {
+  const Course& course = terms.course;
+  if (time < terms.tie.time || course.target.rate.scaled <= 0) return terms.tied_at;
+  constexpr Nanos kLongest{std::int64_t{1} << 60};
+  const Nanos elapsed = std::min(time - terms.tie.time, kLongest);
+  Nanos drift = elapsed / kWorstFrequency;
+  if (terms.is_bounded())
+    drift = std::min(drift,
+                     bound_at(course, terms.tied_at + elapsed + 2 * drift) - bound_at(course, terms.tied_at));
+  const Int128 span = Int128{(elapsed + std::min(drift, kMostDrift) + kRounding).count()} << Rate::kShift;
+  return terms.tied_at + Nanos{static_cast<std::int64_t>(span / course.target.rate.scaled)} + kRounding;
+}
+
+// The latest time that the host has vouched for on the clock's timescale.
+HostTime vouched(const Terms& terms, const Sight& sight, bool marked) {
+  const auto on_timescale = [&](const records::Dated& date) {
+    return date.timescale != 0 && date.timescale == terms.timescale ? date.time : HostTime::min();
+  };
+  // After an alarm, the host's time may have stepped.
+  const bool alarmed = sight.markers.signal.alarms() != terms.markers.signal.alarms();
+  return std::max(on_timescale(alarmed ? sight.before_alarm : sight.host),
+                  marked ? on_timescale(sight.marked) : HostTime::min());
+}
+
+// The same lines, moved so that they have begun by `now` and show at least `value` there.
+Course lifted(Course course, RawTime now, HostTime value) {
+  const Nanos early = std::max(course.slew.anchor - now, Nanos::zero());
+  const Nanos low = std::max(value - held_time(course, now), Nanos::zero());
+  for (Line* line : {&course.target, &course.slew}) {
+    line->anchor -= early;
+    line->time += low;
+  }
+  return course;
+}
+
+Rate rate_at(const Course& course, RawTime now) {
+  now = std::max(now, course.slew.anchor);
+  return ns(time_at(course, now)) == course.target.at(now) ? course.target.rate : course.slew.rate;
+}
+
+// A bounded course ties itself to the host. Any other is tied by a host's time that has just been published.
+void tie(Terms& terms, const Terms& before, const Sight& sight) {
+  terms.host_seen = sight.host.time;
+  terms.published_at = sight.counter;
+  if (terms.is_bounded()) {
+    terms.tied_at = std::max(sight.counter, terms.course.slew.anchor);
+    const auto aim = host_time(static_cast<std::int64_t>(terms.course.target.at(terms.tied_at)));
+    terms.tie = {terms.timescale, aim - bound_at(terms.course, terms.tied_at)};
+    return;
+  }
+  const bool moved = sight.host.time != before.host_seen && sight.counter - before.published_at < kRecent;
+  const bool first_evidence = terms.tie.timescale == 0 && !terms.follows_host && !terms.course.free_running;
+  if (ns(sight.host.time) != 0 && (moved || first_evidence)) {
+    terms.tied_at = sight.counter;
+    terms.tie = sight.host;
+  }
+}
+
+}  // namespace
+
+Verdict judge(const Terms& terms, const Sight& sight) {
+  const Course& course = terms.course;
+  const records::Signal signal = sight.markers.signal;
+  const bool marked = signal.present() && signal.marker() != terms.markers.signal.marker();
+  Verdict verdict;
+  if (marked || sight.markers.vmclock != terms.markers.vmclock) {
+    verdict.disruption = Disruption::kMarker;
+  } else if (signal != terms.markers.signal) {
+    verdict.disruption = Disruption::kAlarm;
+  }
+  if (!terms.is_set()) return verdict;
+
+  const bool dated = marked && sight.marked.timescale != 0 && sight.marked.timescale == terms.tie.timescale;
+  const bool went_back = sight.counter < course.slew.anchor;
+  verdict.stands = dated || course.target.rate.scaled == 0;
+  Reading& reading = verdict.reading;
+  reading = reading_at(course,
+                       std::max(dated ? reach(terms, sight.marked.time) : sight.counter, course.slew.anchor));
+  if (verdict.disruption == Disruption::kMarker || went_back || terms.follows_host)
+    reading.time = std::max(reading.time, vouched(terms, sight, marked));
+
+  if (verdict.disruption == Disruption::kNone) {
+    const bool elsewhere =
+        sight.host.timescale != 0 && terms.timescale != 0 && sight.host.timescale != terms.timescale;
+    if (went_back) {
+      verdict.disruption = Disruption::kWentBack;
+    } else if (elsewhere && terms.is_bounded()) {
+      verdict.disruption = Disruption::kAlarm;
+    } else if (host_is_ahead(sight.host.time, reading)) {
+      verdict.disruption = Disruption::kHostAhead;
+    }
+  }
+  if (verdict.disruption != Disruption::kNone) reading = {reading.time, kUnbounded, Status::kHoldover};
+  return verdict;
+}
+
+Course course_in_force(const Terms& terms, const Sight& sight) {
+  if (!terms.follows_host) return terms.course;
+  return lifted(terms.course, sight.counter, judge(terms, sight).reading.time);
+}
+
+Terms disrupted(const Terms& before, const Sight& sight, const Verdict& verdict) {
+  Terms next = before;
+  next.markers = sight.markers;
+  next.host_seen = sight.host.time;
+  next.published_at = sight.counter;
+  next.tie = {};
+  ++next.disruptions;
+  if (!before.is_set()) return next;
+  next.follows_host = before.follows_host || verdict.disruption == Disruption::kMarker ||
+                      verdict.disruption == Disruption::kWentBack;
+  next.course = unbounded(lifted(before.course, sight.counter, verdict.reading.time));
+  if (verdict.stands) next.course.target = next.course.slew = {sight.counter, verdict.reading.time, {}};
+  return next;
+}
+
+std::optional<Terms> continued(const Terms& before, const Sight& sight, const Course& course) {
+  const Verdict verdict = judge(before, sight);
+  if (verdict.disruption != Disruption::kNone) return std::nullopt;
+  if (course.ceiling == Status::kUnsynced) {
+    Terms same = before;
+    same.published_at = sight.counter;
+    return same;
+  }
+
+  const RawTime now = std::max(sight.counter, course.slew.anchor);
+  const bool sound = sight.markers.signal.sound();
+  const bool steered = sound && !course.free_running;
+  Terms next = before;
+  next.course = sound ? course : unbounded(course);
+  next.follows_host = false;
+  if (steered && sight.host.timescale != 0) next.timescale = sight.host.timescale;
+
+  if (!sets_clock(before, next)) {
+    HostTime present = std::max(verdict.reading.time, held_time(before.course, now));
+    // The last stair, which leaves the host's published time behind for good.
+    if (before.follows_host && steered)
+      present = std::max(present, host_time(static_cast<std::int64_t>(course.target.at(now))));
+    if (const Nanos step = time_at(next.course, now) - present; step < Nanos::zero() || step > kRounding)
+      next.course = restarted(next.course, now, present);
+
+    // On another timescale the host's time is of no use to stand on.
+    const bool waits = before.follows_host && !steered && sound &&
+                       (sight.host.timescale == 0 || sight.host.timescale == before.timescale);
+    // Readers would have to wait a thousand times as long as the flip was late.
+    const bool cuts_short =
+        rate_at(before.course, now).scaled > rate_at(next.course, now).scaled + Rate::kOne;
+    if (waits || cuts_short) {
+      next = before;
+      next.course = unbounded(lifted(before.course, now, verdict.reading.time));
+      next.course.contradictions = course.contradictions;
+    }
+  }
+  tie(next, before, sight);
+  return next;
+}
+
+bool sets_clock(const Terms& before, const Terms& next) {
+  return !before.is_set() || next.course.epoch != before.course.epoch;
+}
+
+std::optional<Stretch> found_wrong(const Terms& before, const Terms& next, Disruption cause) {
+  const bool contradicted = next.course.contradictions > before.course.contradictions;
+  // Whatever came after a marker was never given a bound.
+  const bool unannounced = cause != Disruption::kNone && cause != Disruption::kMarker;
+  if (!before.is_bounded() || !(contradicted || unannounced)) return std::nullopt;
+  const Course& course = before.course;
+  const RawTime since = course.checked_at == RawTime::min() ? course.slew.anchor : course.checked_at;
+  const auto from = host_time(static_cast<std::int64_t>(course.target.at(since)));
+  return Stretch{from, std::max(from, held_time(course, next.published_at))};
+}
+
+}  // namespace cotime::clock

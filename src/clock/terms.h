@@ -1,0 +1,94 @@
+// The rules of the clock page, as pure functions: what a reader makes of what it sees, and what the agent
+// publishes next. Reader, Writer and PageModel all go by these.
+//
+// Readers leave no record, so nobody knows the last reading before the counter jumped. A dated marker gives
+// a time after that reading, and the clock stands at the most that it can have shown by then. From there it
+// follows the host's published time, until the agent has fresh evidence.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "clock/course.h"
+#include "records/notice.h"
+
+namespace cotime::clock {
+
+enum class Disruption : std::uint8_t {
+  kNone,
+  kMarker,     // The hypervisor says that the counter froze or jumped.
+  kHostAhead,  // The host's published time is beyond the bound: a pause without a marker.
+  kWentBack,   // The counter is below a value that it has had.
+  kAlarm,      // The reference broke or is another one, or the region is void or absent.
+};
+
+// The words that outsiders change to void the clock.
+struct Markers {
+  records::Signal signal;
+  std::uint64_t vmclock = 0;
+
+  friend bool operator==(const Markers&, const Markers&) = default;
+};
+
+// All that a guest can see of the world at one moment.
+struct Sight {
+  RawTime counter{};
+  Markers markers;
+  records::Dated host;          // As the daemon last published it. Its time is 0 if there is none.
+  records::Dated marked;        // When the signal's marker was raised.
+  records::Dated before_alarm;  // The host's last time before its last alarm.
+};
+
+// A course, and what it takes to keep it honest and in order.
+struct Terms {
+  Course course;
+  Markers markers;              // The values that the course accounts for.
+  std::uint64_t timescale = 0;  // The one that the course was last steered to.
+  // A time that the host had passed at `tied_at`. It tells how far the counter can have got by a later one.
+  records::Dated tie;
+  RawTime tied_at{};
+  RawTime published_at{};
+  HostTime host_seen{};  // The host's published time then.
+  std::uint32_t disruptions = 0;
+  bool follows_host = false;  // From a marker until fresh evidence.
+
+  [[nodiscard]] bool is_set() const { return course.ceiling != Status::kUnsynced; }
+  [[nodiscard]] bool is_bounded() const { return is_set() && course.bound.initial != kUnbounded; }
+};
+
+struct Verdict {
+  Reading reading;
+  Disruption disruption = Disruption::kNone;  // One that the terms do not yet account for.
+  bool stands = false;                        // The counter does not move the clock.
+};
+
+// A stretch of the clock whose bounds were later found to be false.
+struct Stretch {
+  HostTime from{};
+  HostTime until{};
+};
+
+// True if the reference had passed the far edge of the bound before the reading was taken.
+[[nodiscard]] constexpr bool host_is_ahead(HostTime host, const Reading& reading) {
+  return ns(host) != 0 && reading.status != Status::kUnsynced && reading.error != kUnbounded &&
+         Int128{ns(host)} - ns(reading.time) > reading.error.count();
+}
+
+[[nodiscard]] Verdict judge(const Terms& terms, const Sight& sight);
+
+// The course that the next one must continue.
+[[nodiscard]] Course course_in_force(const Terms& terms, const Sight& sight);
+
+// Terms that account for what `verdict` found. They are unbounded, and nowhere lower than it.
+[[nodiscard]] Terms disrupted(const Terms& before, const Sight& sight, const Verdict& verdict);
+
+// The terms that publish `course` at this moment. Empty if a disruption has come, which voids the course.
+[[nodiscard]] std::optional<Terms> continued(const Terms& before, const Sight& sight, const Course& course);
+
+// Whether `next` sets the clock, so that it owes no order to `before`.
+[[nodiscard]] bool sets_clock(const Terms& before, const Terms& next);
+
+// The stretch since the last exchange that agreed, if `next` or its cause shows that it was wrong.
+[[nodiscard]] std::optional<Stretch> found_wrong(const Terms& before, const Terms& next, Disruption cause);
+
+}  // namespace cotime::clock

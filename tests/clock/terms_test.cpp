@@ -1,0 +1,120 @@
+// The page's rules alone, on drawn histories. Nothing here remembers a reading, so order cannot hold by
+// construction.
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "clock/model.h"
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+class History {
+ public:
+  explicit History(std::uint64_t seed) : random_(seed), frequency_(any(-80, 80)), vouched_(any(0, 3) != 0) {
+    sight_.host.timescale = Rig::kTimescale;
+    pass(0ns);
+    round();
+  }
+
+  void step() {
+    pass(Nanos{any(1, std::int64_t{1} << any(0, 33))});
+    switch (any(0, 9)) {
+      case 0:
+        daemon_ = !daemon_;
+        pass(0ns);
+        break;
+      case 1:
+        agent_ = !agent_;
+        break;
+      case 2:
+        pause();
+        break;
+      default:
+        if (agent_) round();
+    }
+    read();
+  }
+
+  void expect_recovery() {
+    daemon_ = true;
+    for (const HostTime end = truth_ + 3s; truth_ < end; read()) {
+      pass(8ms);
+      round();
+    }
+    EXPECT_LT(std::chrono::abs(page_.read(sight_).time - truth_), 1us);
+  }
+
+ private:
+  std::int64_t any(std::int64_t least, std::int64_t most) {
+    return std::uniform_int_distribution(least, most)(random_);
+  }
+
+  void pass(Nanos span) {
+    truth_ += span;
+    sight_.counter += span + span * frequency_ / 1'000'000;
+    if (daemon_) sight_.host.time = std::max(sight_.host.time, truth_ - Nanos{any(0, 8'000'000)});
+    read();
+  }
+
+  void pause() {
+    ++sight_.markers.signal.word;
+    truth_ += Nanos{any(0, std::int64_t{1} << any(0, 36))};
+    sight_.marked = {Rig::kTimescale, truth_};
+    sight_.counter += Nanos{any(-1, 1) * any(0, std::int64_t{1} << any(0, 50))};
+  }
+
+  // The agent's idea of the frequency is out by up to 100 ppm, which its bound admits.
+  void round() {
+    static_cast<void>(page_.check(sight_));
+    read();
+    const Course& current = page_.current();
+    const bool is_set = current.ceiling != Status::kUnsynced;
+    const RawTime from = page_.next_switch(sight_.counter);
+    const Line target{from, truth_ + Nanos{any(-100, 100)},
+                      ppm(static_cast<double>(any(-10, 10) - frequency_))};
+    const HostTime time = is_set ? time_at(current, from) : target.time;
+    const Line slew{from, time, time < target.time ? times(1000) : times(0.5)};
+    const Line free{from, time, target.rate};
+    const Bound bound = vouched_ ? Bound{110ns, {Rate::kOne / 10'000}, 0} : Bound{};
+    page_.publish(daemon_ ? Course{target, slew, bound, Status::kSynced, Rig::kEpoch}
+                          : Course{.target = free,
+                                   .slew = free,
+                                   .ceiling = Status::kHoldover,
+                                   .epoch = Rig::kEpoch,
+                                   .free_running = true},
+                  sight_);
+  }
+
+  void read() {
+    const Reading reading = page_.read(sight_);
+    ASSERT_GE(ns(reading.time), ns(last_));
+    if (reading.status != Status::kUnsynced) {
+      ASSERT_LE(std::chrono::abs(reading.time - truth_), reading.error);
+    }
+    last_ = reading.time;
+  }
+
+  std::mt19937_64 random_;
+  std::int64_t frequency_;
+  bool vouched_;
+  bool daemon_ = true;
+  bool agent_ = true;
+  HostTime truth_{5000s};
+  HostTime last_{};
+  Sight sight_;
+  PageModel page_;
+};
+
+TEST(Terms, KeepOrderAndRecoverThroughMarkedJumpsWithOrWithoutAgentAndDaemon) {
+  for (std::uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed);
+    for (int step = 0; step < 200 && !HasFailure(); ++step) history.step();
+    history.expect_recovery();
+  }
+}
+
+}  // namespace
+}  // namespace cotime::clock
