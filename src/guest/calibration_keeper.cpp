@@ -11,6 +11,7 @@
 #include "control/control.h"
 #include "guest/calibration_policy.h"
 #include "store/reconciler.h"
+#include "sync/epochs.h"
 #include "transport/identity.h"
 
 namespace cotime::guest {
@@ -23,10 +24,11 @@ using store::Record;
 using Steady = std::chrono::steady_clock;
 using Lock = std::unique_lock<std::mutex>;
 
-constexpr auto kSilence = 2s;       // The daemon writes to the region ten times a second.
-constexpr auto kEvidenceWait = 3s;  // As long as a guest may take to be SYNCED.
-constexpr auto kPatience = 40s;     // For a whole command, with both disks slow.
-constexpr auto kBusyPoll = 10ms;    // Of the mailbox, while a command waits.
+constexpr auto kSilence = 2s;         // The daemon writes to the region four times a second.
+constexpr auto kEvidenceWait = 3s;    // As long as a guest may take to be SYNCED.
+constexpr auto kPatience = 40s;       // For a whole command, with both disks slow.
+constexpr auto kBusyPoll = 10ms;      // Of the mailbox, while a command waits.
+constexpr auto kStartingPoll = 50ms;  // For a starting guess, which is of no use once the guest is SYNCED.
 constexpr std::size_t kKeptNotes = 8;
 
 std::uint64_t random_ticket() {
@@ -57,8 +59,14 @@ class CalibrationKeeper final : public Service {
   void tick() override {
     const Lock lock{mutex_};
     exchange();
+    if (Steady::now() > checked_ + kIdlePeriod / 2) {
+      checked_ = Steady::now();
+      stale_ = freshness_.stale();
+      if (stale_) changed_.notify_all();
+    }
     const records::GuestReport report = context_.report();
-    if (!saving_ && reconciler_.heard_both() && automatic_.due(report, stored_calibration(), Steady::now())) {
+    if (!saving_ && reconciler_.heard_both() && measured_here(report) &&
+        automatic_.due(report, stored_calibration(), Steady::now())) {
       try {
         draft(report.sync.calibration);
       } catch (const std::runtime_error& error) {
@@ -67,7 +75,12 @@ class CalibrationKeeper final : public Service {
     }
   }
 
-  Nanos period() override { return 100ms; }
+  Nanos period() override {
+    const Lock lock{mutex_};
+    const bool starting =
+        !reconciler_.located() || (!reconciler_.heard_both() && Steady::now() < arrived_ + kSilence);
+    return starting ? kStartingPoll : kIdlePeriod;
+  }
 
  private:
   void keep_own_copy(const std::stop_token& stop) {
@@ -75,7 +88,7 @@ class CalibrationKeeper final : public Service {
     while (!stop.stop_requested()) {
       local.load();
       Lock lock{mutex_};
-      reconciler_.observe_own_disk(local.records(), std::nullopt);
+      reconciler_.observe_own_disk(local.records(), std::nullopt, local.displaced());
       exchange();
       const Record newest = reconciler_.newest();
       lock.unlock();
@@ -85,11 +98,13 @@ class CalibrationKeeper final : public Service {
 
       lock.lock();
       store::log_change(result_, result);
-      reconciler_.observe_own_disk(local.records(), result);
+      reconciler_.observe_own_disk(local.records(), result, local.displaced());
       result_ = std::move(result);
       tried_ = newest;
       exchange();
-      changed_.wait_for(lock, stop, store::kCheckPeriod, [&] { return reconciler_.newest() != tried_; });
+      freshness_ = local.freshness();
+      stale_ = false;
+      changed_.wait(lock, stop, [&] { return stale_ || reconciler_.newest() != tried_; });
     }
   }
 
@@ -98,8 +113,11 @@ class CalibrationKeeper final : public Service {
     const auto mapping = context_.region();
     if (!mapping) return;
     auto& region = mapping->as<transport::GuestRegion>();
+    // An unplugged device stays mapped, and another may have taken its address.
+    if (region.header.magic != transport::GuestRegion::kMagic) return;
     store::Mailboxes& mailboxes = store::mailboxes_of(region);
     if (const auto host = region.host.read()) {
+      if (host->timescale != timescale_ || !reconciler_.located()) arrive(host->timescale);
       reconciler_.locate(host->guest_id, host->host_id);
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
     }
@@ -121,6 +139,19 @@ class CalibrationKeeper final : public Service {
       adopted_version_ = guess->version;
       spdlog::info("calibration: starting from version {}", adopted_version_);
     }
+  }
+
+  // On another timescale the clock forgets what it had learned, and takes a starting guess again.
+  void arrive(std::uint64_t timescale) {
+    timescale_ = timescale;
+    arrived_ = Steady::now();
+    adopted_version_ = 0;
+    drafted_ = false;
+  }
+
+  // Just after a migration, the report still holds what was learned on the other host.
+  [[nodiscard]] bool measured_here(const records::GuestReport& report) const {
+    return sync::names_timescale(report.epoch, timescale_);
   }
 
   [[nodiscard]] bool silent_since(Steady::time_point since) const {
@@ -165,9 +196,9 @@ class CalibrationKeeper final : public Service {
     records::GuestReport report;
     await(lock, begun, "samples", [&] {
       report = context_.report();
-      return has_evidence(report) || Steady::now() > begun + kEvidenceWait;
+      return (has_evidence(report) && measured_here(report)) || Steady::now() > begun + kEvidenceWait;
     });
-    if (has_evidence(report)) return report.sync.calibration;
+    if (has_evidence(report) && measured_here(report)) return report.sync.calibration;
     if (const auto stored = stored_calibration()) return *stored;
     throw std::runtime_error("nothing has been learned yet");
   }
@@ -237,6 +268,11 @@ class CalibrationKeeper final : public Service {
   Record tried_;              // The last that was taken to the guest's disk,
   store::SyncResult result_;  // and how that went.
   store::Receipt receipt_;    // The last that was in the mailbox.
+  store::Freshness freshness_;
+  Steady::time_point checked_;
+  bool stale_ = false;
+  std::uint64_t timescale_ = 0;
+  Steady::time_point arrived_;
   std::uint64_t host_serial_ = 0;
   Steady::time_point host_heard_ = Steady::now();
   std::uint64_t adopted_version_ = 0;

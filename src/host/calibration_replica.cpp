@@ -14,12 +14,15 @@ class CalibrationReplica final : public Service {
   explicit CalibrationReplica(const ServiceContext& context)
       : context_(context), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
+  void guests_changed() override {
+    const std::scoped_lock lock{mutex_};
+    guests_changed_ = true;
+    changed_.notify_one();
+  }
+
  private:
-  void run(const std::stop_token& stop) const {
+  void run(const std::stop_token& stop) {
     store::HostReplica replica{context_.options.state};
-    std::mutex mutex;
-    std::unique_lock lock{mutex};
-    std::condition_variable_any never;
     std::vector<store::Tenant> tenants;
     while (!stop.stop_requested()) {
       const std::vector<GuestView> guests = context_.guests();  // It keeps the regions mapped.
@@ -30,11 +33,17 @@ class CalibrationReplica final : public Service {
                            .mailboxes = &store::mailboxes_of(guest.region->as<transport::GuestRegion>())});
       }
       replica.serve(tenants, std::chrono::steady_clock::now());
-      never.wait_for(lock, stop, store::HostReplica::kPollPeriod, [] { return false; });
+      std::unique_lock lock{mutex_};
+      changed_.wait_for(lock, stop, replica.poll_period(std::chrono::steady_clock::now()),
+                        [this] { return guests_changed_; });
+      guests_changed_ = false;
     }
   }
 
   const ServiceContext& context_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  bool guests_changed_ = false;
   std::jthread thread_;
 };
 

@@ -8,11 +8,18 @@
 namespace cotime::store {
 
 Record HostReplica::held(std::uint64_t region, std::uint64_t guest) const {
-  const auto found = local_.records().find(region);
-  return found != local_.records().end() && found->second.guest == guest ? found->second : Record{};
+  Record newest;
+  const auto consider = [&](const Record& record) {
+    if (record.guest == guest && record.version > newest.version) newest = record;
+  };
+  if (const auto found = local_.records().find(region); found != local_.records().end())
+    consider(found->second);
+  if (const auto found = local_.displaced().find(region); found != local_.displaced().end())
+    std::ranges::for_each(found->second, consider);
+  return newest;
 }
 
-// A newcomer to a region holds nothing, so its first record replaces its predecessor's.
+// A newcomer to a region holds nothing, so its first record displaces its predecessor's.
 bool HostReplica::improves(const Offer& offer, std::uint64_t region) const {
   const Record& record = offer.record;
   return plausible(record) && record.region == region && record.guest == offer.guest &&
@@ -20,7 +27,11 @@ bool HostReplica::improves(const Offer& offer, std::uint64_t region) const {
 }
 
 void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
-  bool due = now >= next_check_;
+  bool due = false;
+  if (now >= next_check_) {
+    due = local_.freshness().stale();
+    next_check_ = now + kCheckPeriod;
+  }
   const bool loaded = local_.loaded() || (due && local_.load());
   std::vector<Record> fresh;
   std::vector<std::pair<const Tenant*, Offer>> offers;
@@ -28,6 +39,8 @@ void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
     const auto offer = tenant.mailboxes->offer.load().value();
     if (!offer) continue;
     Account& account = accounts_[tenant.region];
+    if (account.seen != offer) busy_until_ = now + kBusyFor;
+    account.seen = offer;
     if (loaded && improves(*offer, tenant.region)) {
       // An offer that has failed is tried again only with the next flush.
       if (account.tried != offer || result_.health == Health::kFine) {

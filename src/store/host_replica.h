@@ -26,8 +26,8 @@ class HostReplica {
  public:
   using Time = std::chrono::steady_clock::time_point;
 
-  // How often to call serve().
   static constexpr std::chrono::milliseconds kPollPeriod{50};
+  static constexpr std::chrono::milliseconds kIdlePollPeriod{250};
 
   // One guest may save kBurst records at once, and then one in each kSpacing.
   static constexpr int kBurst = 100;
@@ -38,10 +38,18 @@ class HostReplica {
   // One pass over the mailboxes. It waits for the disk if there is something to flush.
   void serve(std::span<const Tenant> tenants, Time now);
 
+  // How soon to call serve() again. One offer is usually followed by another, which somebody is waiting for.
+  [[nodiscard]] std::chrono::milliseconds poll_period(Time now) const {
+    return now < busy_until_ ? kPollPeriod : kIdlePollPeriod;
+  }
+
  private:
+  static constexpr std::chrono::seconds kBusyFor{1};
+
   struct Account {
     Time paid_until{};
     Time quiet_until{};          // For the log.
+    std::optional<Offer> seen;   // The last that was in the mailbox.
     std::optional<Offer> tried;  // The last that was taken to the disk.
     std::uint64_t repaired_version = 0;
     std::uint64_t logged_version = 0;
@@ -55,6 +63,7 @@ class HostReplica {
   LocalStore local_;
   SyncResult result_;
   Time next_check_{};
+  Time busy_until_{};
   std::map<std::uint64_t, Account> accounts_;  // By region.
 };
 

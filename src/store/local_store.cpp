@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "store/database.h"
@@ -18,6 +19,16 @@ std::uintmax_t max_log_bytes(const Records& records) { return (64 + records.size
 bool holds(const Records& records, const Record& record) {
   const auto found = records.find(record.region);
   return found != records.end() && found->second == record;
+}
+
+void replace(Record& current, std::vector<Record>& displaced, const Record& fresh) {
+  const auto same_origin = [&](const Record& other) {
+    return other.guest == fresh.guest && other.host == fresh.host;
+  };
+  std::erase_if(displaced, same_origin);
+  if (current.version > 0 && !same_origin(current)) displaced.push_back(current);
+  if (displaced.size() > kMostDisplaced) displaced.erase(displaced.begin());
+  current = fresh;
 }
 
 std::string first_value(Database& database, std::string_view query) {
@@ -50,6 +61,13 @@ LocalStore::Contents LocalStore::read() const {
         contents.damaged = true;
       }
     }
+    if (first_value(database, "SELECT count(*) FROM sqlite_schema WHERE name = 'displaced'") != "0") {
+      for (Statement rows = database.prepare("SELECT record FROM displaced ORDER BY rowid"); rows.step();) {
+        const auto record = decode(rows.bytes(0));
+        if (record) contents.displaced[record->region].push_back(*record);
+        contents.damaged |= !record;
+      }
+    }
     contents.damaged |= first_value(database, "PRAGMA quick_check(1)") != "ok";
   } catch (const DatabaseError& error) {
     if (!error.damaged()) throw;
@@ -58,27 +76,41 @@ LocalStore::Contents LocalStore::read() const {
   return contents;
 }
 
-void LocalStore::write(const Records& wanted, const Records& present) const {
+void LocalStore::write(const Contents& wanted, const Contents& present) const {
   // An earlier run may have died before it flushed the empty file's header, and no commit would flush it.
-  if (present.empty()) fs::remove(file_);
+  if (present.records.empty()) fs::remove(file_);
   Database database{file_};
   // After a failed flush Linux forgets that the pages were dirty, so appending to that log is not safe.
-  if (!present.empty() && (!settled_ || fs::file_size(Database::log_of(file_)) > max_log_bytes(present))) {
+  if (!present.records.empty() &&
+      (!settled_ || fs::file_size(Database::log_of(file_)) > max_log_bytes(present.records))) {
     database.checkpoint();
   }
   database.execute(
       "BEGIN; CREATE TABLE IF NOT EXISTS calibration (region INTEGER PRIMARY KEY, record BLOB NOT NULL)");
   Statement replace = database.prepare("REPLACE INTO calibration (region, record) VALUES (?, ?)");
-  for (const auto& [region, record] : wanted) {
-    if (!holds(present, record)) replace.with(static_cast<std::int64_t>(region), Blob{encode(record)}).step();
+  for (const auto& [region, record] : wanted.records) {
+    if (!holds(present.records, record))
+      replace.with(static_cast<std::int64_t>(region), Blob{encode(record)}).step();
+  }
+  if (wanted.displaced != present.displaced) {
+    database.execute("CREATE TABLE IF NOT EXISTS displaced (record BLOB NOT NULL); DELETE FROM displaced");
+    Statement insert = database.prepare("INSERT INTO displaced (record) VALUES (?)");
+    for (const auto& [region, records] : wanted.displaced) {
+      for (const Record& record : records) insert.with(Blob{encode(record)}).step();
+    }
   }
   database.execute("COMMIT");
 }
 
+void LocalStore::take(const Contents& contents) {
+  records_ = contents.records;
+  displaced_ = contents.displaced;
+  loaded_ = true;
+}
+
 bool LocalStore::load() {
   try {
-    if (!loaded_) records_ = read().records;
-    loaded_ = true;
+    if (!loaded_) take(read());
   } catch (const std::runtime_error&) {
     return false;  // sync() says why.
   }
@@ -87,41 +119,49 @@ bool LocalStore::load() {
 
 void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& result) {
   Contents disk = read();
-  if (!std::exchange(loaded_, true)) records_ = disk.records;
+  if (!loaded_) take(disk);
 
-  Records wanted = disk.records;
+  Contents wanted{.records = disk.records, .displaced = displaced_};
   for (const auto& [region, known] : records_) {
-    Record& stored = wanted[region];
+    Record& stored = wanted.records[region];
     if (stored == known || (stored.guest == known.guest && stored.version > known.version)) continue;
     stored = known;
     result.restored.push_back(region);
   }
-  for (const Record& record : fresh) wanted[record.region] = record;
+  for (const Record& record : fresh)
+    replace(wanted.records[record.region], wanted.displaced[record.region], record);
+  std::erase_if(wanted.displaced, [](const auto& entry) { return entry.second.empty(); });
 
   const auto rebuild = [&] {
     Database::set_aside(file_);
-    disk.records.clear();
+    disk = {};
     result.rebuilt = true;
   };
   if (disk.damaged) rebuild();
-  if (!wanted.empty() && (!settled_ || wanted != disk.records)) {
+  const auto is_wanted = [&](const Contents& found) {
+    return found.records == wanted.records && found.displaced == wanted.displaced;
+  };
+  if (!wanted.records.empty() && (!settled_ || !is_wanted(disk))) {
+    if (disk.records.empty()) disk.displaced.clear();  // The file is made afresh.
     try {
-      write(wanted, disk.records);
+      write(wanted, disk);
     } catch (const DatabaseError& error) {
       if (!error.damaged()) throw;
       rebuild();  // Some damage shows only on writing.
-      write(wanted, disk.records);
+      write(wanted, disk);
     }
-    const Records back = read().records;
-    for (const auto& [region, record] : wanted) {
-      if (!holds(back, record)) throw std::runtime_error(file_.string() + ": it lost what was just written");
-    }
+    const Contents back = read();
+    if (back.displaced != wanted.displaced || !std::ranges::all_of(wanted.records, [&](const auto& entry) {
+          return holds(back.records, entry.second);
+        }))
+      throw std::runtime_error(file_.string() + ": it lost what was just written");
   }
-  records_ = std::move(wanted);
+  take(wanted);
 }
 
 SyncResult LocalStore::sync(std::span<const Record> fresh) {
   SyncResult result;
+  const Freshness before{file_};
   try {
     bring_up_to_date(fresh, result);
   } catch (const std::runtime_error& error) {
@@ -131,6 +171,7 @@ SyncResult LocalStore::sync(std::span<const Record> fresh) {
     result.restored.clear();
   }
   settled_ = result.health == Health::kFine;
+  freshness_ = settled_ ? before : Freshness{};
   return result;
 }
 

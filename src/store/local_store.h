@@ -1,4 +1,5 @@
-// The records in one state folder: one for each region. An agent and the daemon each have a local store.
+// The records in one state folder: one for each region, and a few that it has displaced. An agent and the
+// daemon each have a local store.
 //
 // The files may be lost, damaged or replaced at any moment, also while the program runs. So nothing stays
 // open: each sync reads the disk afresh, writes whatever it lacks, and reads that back.
@@ -13,16 +14,24 @@
 #include <string_view>
 #include <vector>
 
+#include "store/freshness.h"
 #include "store/record.h"
 
 namespace cotime::store {
 
 constexpr std::string_view kStoreFile = "calibration.db";
 
-// How often an idle local store is synced, to notice damage while the other copy is still whole.
+// How often to ask whether a store is stale, to notice damage while the other copy is still whole.
 constexpr std::chrono::seconds kCheckPeriod{1};
 
+// For each region. A guest that poses as ever new ones can use no more room than this.
+constexpr std::size_t kMostDisplaced = 16;
+
 using Records = std::map<std::uint64_t, Record>;  // By region.
+
+// By region, oldest first: the last record of each other guest that has had the region, and of each other
+// host that the guest has been on. Either may come back.
+using Displaced = std::map<std::uint64_t, std::vector<Record>>;
 
 enum class Health : std::uint64_t { kFine, kFull, kFailing };
 
@@ -49,19 +58,27 @@ class LocalStore {
 
   // What was loaded, and what has been flushed since.
   [[nodiscard]] const Records& records() const { return records_; }
+  [[nodiscard]] const Displaced& displaced() const { return displaced_; }
+
+  // Whether another sync could find anything new.
+  [[nodiscard]] const Freshness& freshness() const { return freshness_; }
 
  private:
   struct Contents {
     Records records;
+    Displaced displaced;
     bool damaged = false;
   };
 
   [[nodiscard]] Contents read() const;
-  void write(const Records& wanted, const Records& present) const;
+  void write(const Contents& wanted, const Contents& present) const;
+  void take(const Contents& contents);
   void bring_up_to_date(std::span<const Record> fresh, SyncResult& result);
 
   std::filesystem::path file_;
   Records records_;
+  Displaced displaced_;
+  Freshness freshness_;
   bool loaded_ = false;
   // False at first and after a failure: what can be read may then be only in the kernel's cache.
   bool settled_ = false;

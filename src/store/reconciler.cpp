@@ -16,8 +16,8 @@ std::string describe(Health health, bool current) {
 }  // namespace
 
 void Reconciler::locate(std::uint64_t region, std::uint64_t host) {
-  if (place_ && place_->region != region) {
-    newest_ = durable_ = {};
+  if (place_ && (place_->region != region || place_->host != host)) {
+    if (place_->region != region) newest_ = durable_ = {};
     receipt_.reset();
     first_ticket_ = ++ticket_;
   }
@@ -25,8 +25,10 @@ void Reconciler::locate(std::uint64_t region, std::uint64_t host) {
   reconcile();
 }
 
-void Reconciler::observe_own_disk(const Records& records, const std::optional<SyncResult>& result) {
+void Reconciler::observe_own_disk(const Records& records, const std::optional<SyncResult>& result,
+                                  const Displaced& displaced) {
   own_records_ = records;
+  own_displaced_ = displaced;
   if (result) {
     if (result->rebuilt) notes_.emplace_back("the guest's copy was damaged, and has been set aside");
     if (!result->restored.empty())
@@ -38,12 +40,14 @@ void Reconciler::observe_own_disk(const Records& records, const std::optional<Sy
 
 void Reconciler::observe_host(const Receipt& receipt, bool daemon_silent) {
   const bool for_this_agent = receipt.ticket - first_ticket_ <= ticket_ - first_ticket_;
-  if (!place_ || receipt.guest != guest_ || !(for_this_agent || daemon_silent)) return;
+  if (!place_ || receipt.guest != guest_) return;
   const Record& record = receipt.record;
   if (record != Record{} &&
       !(plausible(record) && record.guest == guest_ && record.region == place_->region)) {
     return;
   }
+  left_by_host_ = record;
+  if (!for_this_agent && !daemon_silent) return;
   if (receipt.repaired_version != 0 &&
       (!receipt_ || receipt_->repaired_version != receipt.repaired_version)) {
     notes_.push_back(
@@ -110,9 +114,16 @@ bool Reconciler::in_both(const Record& record) const {
 }
 
 std::optional<Record> Reconciler::starting_guess() const {
-  const Record record = place_ ? newest_ : newest_on_own_disk();
-  if (record.version == 0 || (place_ && record.host != place_->host)) return std::nullopt;
-  return record;
+  if (!place_) return std::nullopt;
+  std::vector candidates{newest_, own_record(), left_by_host_};
+  if (const auto found = own_displaced_.find(place_->region); found != own_displaced_.end())
+    candidates.insert(candidates.end(), found->second.begin(), found->second.end());
+  std::erase_if(candidates, [this](const Record& record) {
+    return record.version == 0 || record.guest != guest_ || record.region != place_->region ||
+           record.host != place_->host;
+  });
+  if (candidates.empty()) return std::nullopt;
+  return std::ranges::max(candidates, {}, &Record::version);
 }
 
 std::string Reconciler::own_copy() const {

@@ -21,7 +21,8 @@ class Reconciler {
       : guest_(guest), first_ticket_(first_ticket), ticket_(first_ticket) {}
 
   void locate(std::uint64_t region, std::uint64_t host);
-  void observe_own_disk(const Records& records, const std::optional<SyncResult>& result);
+  void observe_own_disk(const Records& records, const std::optional<SyncResult>& result,
+                        const Displaced& displaced = {});
 
   // The receipt in the mailbox. One left for an earlier agent counts only while the daemon is silent.
   void observe_host(const Receipt& receipt, bool daemon_silent);
@@ -30,13 +31,14 @@ class Reconciler {
   Record draft(const Calibration& calibration);
 
   [[nodiscard]] Offer offer() const;
+  [[nodiscard]] bool located() const { return place_.has_value(); }
   [[nodiscard]] bool heard_both() const { return place_ && own_result_ && receipt_; }
   [[nodiscard]] const Record& newest() const { return newest_; }
   // Like newest(), but a draft counts only once both copies have it.
   [[nodiscard]] const Record& durable() const { return durable_; }
   [[nodiscard]] bool in_both(const Record& record) const;
 
-  // The newest record, if it was measured here. Until the place is known, any of this guest's.
+  // The newest record that was measured on this host. None until the place is known.
   [[nodiscard]] std::optional<Record> starting_guess() const;
 
   // In words: "ok", "behind", "full", "failing" or "unknown".
@@ -66,7 +68,9 @@ class Reconciler {
   std::optional<Place> place_;
   std::optional<Records> own_records_;
   std::optional<SyncResult> own_result_;
+  Displaced own_displaced_;
   std::optional<Receipt> receipt_;
+  Record left_by_host_;  // In a receipt for any agent of this guest. It is good enough for a guess.
   Record newest_;
   Record durable_;
   std::vector<std::string> notes_;

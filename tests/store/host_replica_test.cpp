@@ -119,6 +119,9 @@ TEST_F(HostReplicaTest, AFloodOfSavesIsPacedAndDelaysNobodyElse) {
   }
   EXPECT_LE(accepted, HostReplica::kBurst + kPasses * std::chrono::milliseconds{50} / HostReplica::kSpacing);
   EXPECT_EQ(stored_in(folder.path()).size(), 2);
+  LocalStore reopened{folder.path()};
+  reopened.load();
+  EXPECT_EQ(reopened.displaced().at(2).size(), kMostDisplaced);
 }
 
 TEST_F(HostReplicaTest, RestoresTheCopiesOfGuestsThatAreOff) {

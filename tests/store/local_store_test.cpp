@@ -2,6 +2,7 @@
 #include <rapidcheck/gtest.h>
 
 #include <cmath>
+#include <thread>
 
 #include "sim/disk/platter.h"
 #include "store/samples.h"
@@ -74,6 +75,17 @@ TEST_F(LocalStoreTest, WritesNothingWhileNothingChanges) {
   });
   EXPECT_EQ(put(local, sample(1, 1)).health, Health::kFine);
   EXPECT_EQ(changes, 0);
+}
+
+TEST_F(LocalStoreTest, NeedsNoReadingUntilItsFilesChange) {
+  put(local, sample(1, 1));
+  EXPECT_TRUE(local.freshness().stale())
+      << "a change in the same tick of the file system's clock would not show";
+  std::this_thread::sleep_for(2 * Freshness::kTimestampGrain);
+  local.sync();
+  EXPECT_FALSE(local.freshness().stale());
+  ASSERT_TRUE(disk::flip_bit(state, 1));
+  EXPECT_TRUE(local.freshness().stale());
 }
 
 TEST_F(LocalStoreTest, StaysSmall) {

@@ -55,10 +55,10 @@ struct Machine {
 
   void step_guest_disk() {
     local->load();
-    reconciler->observe_own_disk(local->records(), std::nullopt);
+    reconciler->observe_own_disk(local->records(), std::nullopt, local->displaced());
     const Record newest = reconciler->newest();
     const SyncResult result = local->sync({&newest, newest.version > 0 && local->loaded() ? 1U : 0U});
-    reconciler->observe_own_disk(local->records(), result);
+    reconciler->observe_own_disk(local->records(), result, local->displaced());
   }
   void step_mailbox() {
     if (const auto receipt = mailboxes->receipt.read()) reconciler->observe_host(*receipt, !replica);
@@ -182,6 +182,43 @@ TEST(TwoCopies, OnAnotherHostTheVersionsGoOnButTheValuesAreNotUsed) {
   EXPECT_EQ(machine.reconciler->starting_guess(), std::nullopt);
   EXPECT_EQ(machine.reconciler->durable(), saved);
   EXPECT_EQ(machine.save().version, saved.version + 1);
+}
+
+TEST(TwoCopies, AnOwnerWithAnEmptyDiskFindsItsRecordAfterAnotherIdentityHadItsName) {
+  Machine machine;
+  const Record saved = machine.save();
+  machine.start_agent(42);
+  machine.save();
+  machine.save();
+  disk::wipe(machine.guest_state);
+  machine.lose_power();
+  machine.settle();
+  EXPECT_EQ(machine.reconciler->durable(), saved);
+  EXPECT_EQ(machine.reconciler->starting_guess(), saved);
+  EXPECT_EQ(machine.save().version, saved.version + 1);
+}
+
+TEST(TwoCopies, EachHostsValuesSurviveAVisitToAnother) {
+  Machine machine;
+  const Record at_home = machine.save();
+  machine.reconciler->locate(Machine::kRegion, kHost + 1);
+  EXPECT_EQ(machine.reconciler->starting_guess(), std::nullopt);
+  EXPECT_FALSE(machine.reconciler->heard_both());
+  const Record away = machine.save();
+  machine.lose_power();
+  machine.settle();
+  EXPECT_EQ(machine.reconciler->starting_guess(), at_home);
+  EXPECT_EQ(machine.save().version, away.version + 1);
+  machine.reconciler->locate(Machine::kRegion, kHost + 1);
+  EXPECT_EQ(machine.reconciler->starting_guess(), away);
+}
+
+TEST(TwoCopies, NothingIsGuessedUntilTheHostIsKnown) {
+  Machine machine;
+  const Record saved = machine.save();
+  machine.reconciler.emplace(saved.guest, 0);
+  machine.step_guest_disk();
+  EXPECT_EQ(machine.reconciler->starting_guess(), std::nullopt);
 }
 
 TEST(TwoCopies, WithTheDaemonDownItsLastReceiptStandsForItsCopy) {

@@ -1,0 +1,42 @@
+#include "store/freshness.h"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "store/database.h"
+
+namespace cotime::store {
+namespace {
+
+using std::chrono::steady_clock;
+using std::chrono::system_clock;
+
+constexpr std::chrono::minutes kLongest{10};
+
+}  // namespace
+
+Freshness::Freshness(std::filesystem::path database) : database_(std::move(database)), files_(look()) {
+  const auto just_changed = [](const FileState& file) {
+    return std::chrono::abs(system_clock::now() - file.modified) < kTimestampGrain;
+  };
+  if (std::ranges::none_of(files_, just_changed)) expires_ = steady_clock::now() + kLongest;
+}
+
+bool Freshness::stale() const { return steady_clock::now() >= expires_ || look() != files_; }
+
+Freshness::Files Freshness::look() const {
+  return {state_of(database_), state_of(Database::log_of(database_))};
+}
+
+Freshness::FileState Freshness::state_of(const std::filesystem::path& file) {
+  struct statx facts{};
+  if (::statx(AT_FDCWD, file.c_str(), AT_STATX_DONT_SYNC, STATX_INO | STATX_SIZE | STATX_MTIME, &facts) != 0)
+    return {};
+  return {facts.stx_ino, facts.stx_size,
+          system_clock::time_point{std::chrono::seconds{facts.stx_mtime.tv_sec} +
+                                   std::chrono::nanoseconds{facts.stx_mtime.tv_nsec}}};
+}
+
+}  // namespace cotime::store

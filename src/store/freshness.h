@@ -1,0 +1,43 @@
+// Whether a database may have changed since it was read, judged without opening it.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+
+namespace cotime::store {
+
+class Freshness {
+ public:
+  // Two changes this close together may leave a file with the same time.
+  static constexpr std::chrono::milliseconds kTimestampGrain{20};
+
+  Freshness() = default;  // Always stale.
+
+  // Take it just before reading the database.
+  explicit Freshness(std::filesystem::path database);
+
+  // Asks only the kernel's cache. Rot on the disk leaves no trace there, so anything is stale after some
+  // minutes.
+  [[nodiscard]] bool stale() const;
+
+ private:
+  struct FileState {
+    std::uint64_t inode = 0;
+    std::uint64_t size = 0;
+    std::chrono::system_clock::time_point modified;
+
+    friend bool operator==(const FileState&, const FileState&) = default;
+  };
+  using Files = std::array<FileState, 2>;
+
+  [[nodiscard]] static FileState state_of(const std::filesystem::path& file);
+  [[nodiscard]] Files look() const;
+
+  std::filesystem::path database_;
+  Files files_{};
+  std::chrono::steady_clock::time_point expires_;
+};
+
+}  // namespace cotime::store
