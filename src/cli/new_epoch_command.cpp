@@ -1,9 +1,12 @@
 #include <fmt/format.h>
 
+#include <thread>
+
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/text.h"
 #include "control/control.h"
+#include "transport/regions.h"
 
 namespace cotime::cli {
 namespace {
@@ -11,12 +14,36 @@ namespace {
 using namespace std::chrono_literals;
 
 struct Arguments {
+  std::string name;
   std::filesystem::path clock;
+  std::filesystem::path regions;
   bool json = false;
 };
 
+// The consent stays in the region until the agent has acted on it, or found that it does not need it.
+nlohmann::json consent_from_host(const Arguments& arguments) {
+  const auto path = transport::guest_path(arguments.regions, arguments.name);
+  if (!std::filesystem::exists(path))
+    throw BadInput(fmt::format("{} has no guest named {}", arguments.regions.string(), arguments.name));
+  const auto mapping = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
+  auto& region = mapping.as<transport::GuestRegion>();
+  const std::uint64_t timescale = region.notice.timescale;
+  if (timescale == 0) throw std::runtime_error("no daemon has served this guest yet");
+
+  const auto epoch = [&] { return region.report.read().value_or(records::GuestReport{}).epoch; };
+  const std::uint64_t before = epoch();
+  region.notice.consented_timescale = timescale;
+  for (const auto give_up = std::chrono::steady_clock::now() + 5s; std::chrono::steady_clock::now() < give_up;) {
+    std::this_thread::sleep_for(10ms);
+    const bool answered = region.notice.consented_timescale != timescale;
+    if (const std::uint64_t now = epoch(); now != 0 && (answered || now != before))
+      return {{"started", now != before}, {"epoch", now}};
+  }
+  throw std::runtime_error("the guest or the daemon does not answer; the guest has consent for when they do");
+}
+
 int start_new_epoch(const Arguments& arguments) {
-  const nlohmann::json result = control::call(arguments.clock, {{"command", "new-epoch"}}, 5s);
+  const nlohmann::json result = arguments.name.empty() ? control::call(arguments.clock, {{"command", "new-epoch"}}, 5s) : consent_from_host(arguments);
   const bool started = result.at("started");
   if (arguments.json) {
     print_json(result);
@@ -33,9 +60,9 @@ int start_new_epoch(const Arguments& arguments) {
 
 void add_new_epoch_command(Command& tool) {
   Command command =
-      tool.subcommand("new-epoch", "Let a guest that is far ahead of a new host boot start afresh");
+      tool.subcommand("new-epoch", "Let a guest that is far ahead of its host start afresh");
   auto& arguments = command.arguments<Arguments>();
-  command.clock(arguments.clock).json(arguments.json).runs([&arguments] {
+  command.option("name", arguments.name, "On a host: the guest").clock(arguments.clock).regions(arguments.regions).json(arguments.json).runs([&arguments] {
     return start_new_epoch(arguments);
   });
 }

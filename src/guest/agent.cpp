@@ -19,6 +19,7 @@
 #include "platform/machine.h"
 #include "platform/process.h"
 #include "platform/stable_counter.h"
+#include "sync/epochs.h"
 
 namespace cotime::guest {
 namespace {
@@ -59,7 +60,10 @@ std::optional<records::GuestReport> await_report(TimingLoop& loop, Wanted wanted
 }
 
 json start_new_epoch(TimingLoop& loop) {
-  const records::GuestReport before = loop.report();
+  // Just after a disruption, the guest does not yet know whether it needs one.
+  const records::GuestReport before = await_report(loop, [](const auto& report) {
+    return report.sync.needs_new_epoch != 0 || report.error != kUnbounded;
+  }).value_or(loop.report());
   if (before.sync.needs_new_epoch == 0) return {{"started", false}, {"epoch", before.epoch}};
   loop.start_new_epoch();
   const auto after = await_report(loop, [&](const auto& report) { return report.epoch != before.epoch; });
@@ -113,7 +117,7 @@ class Agent {
       });
       for (const auto& service : services_) service->tick();
       const records::GuestReport report = loop_.report();
-      if (report.sync.needs_new_epoch != 0 && host_consents()) loop_.start_new_epoch();
+      follow_consent(report);
       if (report.rounds != rounds) feed_watchdog();
       rounds = report.rounds;
     }
@@ -140,10 +144,17 @@ class Agent {
     loop_.set_own_counter(counter_watch_.look(link->plugged_in() ? &link->region().notice : nullptr));
   }
 
-  bool host_consents() {
+  void follow_consent(const records::GuestReport& report) {
     const auto link = links_.latest();
-    const records::Notice& notice = link->region().notice;
-    return link->plugged_in() && notice.timescale != 0 && notice.consented_timescale == notice.timescale;
+    if (!link->plugged_in()) return;
+    records::Notice& notice = link->region().notice;
+    const std::uint64_t consent = notice.consented_timescale;
+    if (consent == 0 || consent != notice.timescale) return;
+    if (report.sync.needs_new_epoch != 0) {
+      loop_.start_new_epoch();
+    } else if (sync::names_timescale(report.epoch, consent) && report.since_last_sample < kIdlePeriod) {
+      notice.consented_timescale.store(0, std::memory_order_relaxed);
+    }
   }
 
   // Each is tried whatever became of the other, and again at the next tick.

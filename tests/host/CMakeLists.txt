@@ -6,3 +6,4 @@ cotime_pytest(shared_cores live)
 
 cotime_test_module(stand-in-kernel stand_in_kernel.cpp)
 cotime_pytest(machine live)
+cotime_pytest(resources live)

@@ -118,6 +118,33 @@ def test_the_sleep_hook_needs_no_daemon_and_outlasts_its_start(plant):
     assert stays_unbounded(plant)
 
 
+def test_an_agent_has_no_bound_once_its_own_kernel_has_withdrawn_the_tsc(plant, kernel):
+    plant.start_daemon()
+    plant.boot("press", env=kernel.env)
+    kernel.offer("hpet", "hpet")
+    wait_for(lambda: is_unbounded(plant), 2, "unbounded readings")
+    assert stays_unbounded(plant)
+
+
+@pytest.mark.parametrize("agent", ["running", "dead"])
+def test_a_guest_that_suspends_itself_is_unbounded_first_and_disrupted_after(plant, agent):
+    def hook(stage):
+        run(PREFIX / "bin/cotime-guest", "--regions", plant.regions, "--name", "press",
+            "--clock", plant.clock("press"), "--sleep-hook", stage, timeout=10)
+
+    plant.start_daemon()
+    plant.boot("press")
+    before = reading(plant)
+    if agent == "dead":
+        plant.kill(plant.agents["press"])
+    hook("pre")
+    if agent == "dead":
+        plant.start_agent("press")
+    assert stays_unbounded(plant)
+    hook("post")
+    assert wait_until_synced(plant)["disruptions"] > before["disruptions"]
+
+
 class Epochs:
     """Runs daemons on a `tai` reference that is the raw clock plus an offset."""
 
@@ -170,12 +197,20 @@ def test_only_another_timescale_raises_the_alarm(plant):
     assert plant.in_guest("guest1", "now")["error_ns"] == UNBOUNDED
 
 
-def test_a_reference_that_is_set_far_back_begins_a_new_epoch(plant):
+def new_epoch(plant, where, expect=0):
+    if where == "guest":
+        return plant.in_guest("press", "new-epoch", expect=expect)
+    return plant.on_host("new-epoch", "press", expect=expect)
+
+
+@pytest.mark.parametrize("where, step_s", [("guest", 37), ("host", 999)])
+def test_a_reference_that_is_set_far_back_begins_a_new_epoch(plant, where, step_s):
     epochs = Epochs(plant)
     plant.start_daemon("off", *TAI, env=epochs.env)
     plant.boot("press")
     before = reading(plant)
-    epochs.offset[0] -= 37 * SECOND
+    assert new_epoch(plant, where, expect=1) == {"started": False, "epoch": before["epoch"]}
+    epochs.offset[0] -= step_s * SECOND
     wait_for(lambda: plant.in_guest("press", "status")["needs_new_epoch"], 5, "wait for consent")
-    assert plant.in_guest("press", "new-epoch")["started"]
+    assert new_epoch(plant, where)["started"]
     assert wait_until_synced(plant)["epoch"] == epochs.now() != before["epoch"]

@@ -1,0 +1,124 @@
+#include "host/http_server.h"
+
+#include <spdlog/spdlog.h>
+
+#include <deque>
+#include <thread>
+#include <utility>  // Boost 1.74's Asio needs it first.
+
+#include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/core/tcp_stream.hpp>
+#include <boost/beast/http.hpp>
+
+namespace cotime::host {
+namespace {
+
+namespace asio = boost::asio;
+namespace http = boost::beast::http;
+using asio::ip::tcp;
+using boost::system::error_code;
+
+// Well within the usual limit of 1,024 descriptors, which the admission of guests needs too.
+constexpr std::size_t kMostConnections = 128;
+constexpr std::chrono::seconds kPatience{10};  // For a whole request and its reply.
+constexpr std::chrono::seconds kRetry{1};
+
+struct Connection {
+  explicit Connection(tcp::socket socket) : stream(std::move(socket)) {}
+
+  boost::beast::tcp_stream stream;
+  boost::beast::flat_buffer buffer;
+  http::request<http::empty_body> request;
+  http::response<http::string_body> response;
+};
+
+}  // namespace
+
+class HttpServer::State {
+ public:
+  State(std::string host, std::string port, Page page)
+      : host_(std::move(host)), port_(std::move(port)), page_(std::move(page)) {}
+
+  void run() {
+    listen(true);
+    io_.run();
+  }
+  void stop() { io_.stop(); }
+
+ private:
+  template <class Work>
+  void later(Work work) {
+    retry_.expires_after(kRetry);
+    retry_.async_wait([work](error_code) { work(); });
+  }
+
+  void listen(bool first) try {
+    acceptor_ = tcp::acceptor{io_, tcp::resolver{io_}.resolve(host_, port_, tcp::resolver::passive)->endpoint()};
+    spdlog::info("{} is served on port {} of {}", page_.path, port_, host_);
+    accept();
+  } catch (const boost::system::system_error& error) {
+    if (first)
+      spdlog::warn("no {} until {}:{} is free to listen on ({}); time is served regardless", page_.path, host_,
+                   port_, error.code().message());
+    later([this] { listen(false); });
+  }
+
+  void accept() {
+    acceptor_.async_accept([this](error_code error, tcp::socket socket) {
+      if (error) return later([this] { accept(); });
+      std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
+      if (connections_.size() == kMostConnections) {
+        connections_.front().lock()->stream.close();
+        connections_.pop_front();
+      }
+      const auto connection = std::make_shared<Connection>(std::move(socket));
+      connections_.push_back(connection);
+      connection->stream.expires_after(kPatience);
+      http::async_read(connection->stream, connection->buffer, connection->request,
+                       [this, connection](error_code failure, std::size_t) {
+                         if (!failure) answer(connection);
+                       });
+      accept();
+    });
+  }
+
+  void answer(const std::shared_ptr<Connection>& connection) const {
+    const auto target = connection->request.target();
+    auto& response = connection->response;
+    if (target.substr(0, target.find('?')) != page_.path) {
+      response.result(http::status::not_found);
+    } else if (connection->request.method() != http::verb::get) {
+      response.result(http::status::method_not_allowed);
+    } else {
+      try {
+        response.body() = page_.render();
+        response.set(http::field::content_type, page_.content_type);
+      } catch (const std::exception& error) {
+        response.result(http::status::internal_server_error);
+        response.body() = error.what();
+      }
+    }
+    response.keep_alive(false);
+    response.prepare_payload();
+    http::async_write(connection->stream, response, [connection](error_code, std::size_t) {});
+  }
+
+  std::string host_;
+  std::string port_;
+  Page page_;
+  asio::io_context io_{1};
+  tcp::acceptor acceptor_{io_};
+  asio::steady_timer retry_{io_};
+  std::deque<std::weak_ptr<Connection>> connections_;  // Oldest first. Each lives while its I/O is pending.
+};
+
+HttpServer::HttpServer(std::string host, std::string port, Page page)
+    : state_(std::make_shared<State>(std::move(host), std::move(port), std::move(page))) {
+  std::thread([state = state_] { state->run(); }).detach();
+}
+
+HttpServer::~HttpServer() { state_->stop(); }
+
+}  // namespace cotime::host

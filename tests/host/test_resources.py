@@ -1,0 +1,184 @@
+"""One guest's or one resource's trouble stays its own, and a lost file is mended."""
+
+import contextlib
+import fcntl
+import json
+import os
+import resource
+import shutil
+import socket
+import struct
+import subprocess
+import time
+import urllib.request
+
+import pytest
+from rig import PREFIX, cotime, run, wait_for
+
+MIB = 1 << 20
+
+
+@pytest.fixture
+def served(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    return plant
+
+
+def is_synced(plant, name="press"):
+    result = subprocess.run([PREFIX / "bin/cotime", "now", "--json", "--clock", plant.clock(name)],
+                            capture_output=True, check=False)
+    return result.returncode == 0 and json.loads(result.stdout)["status"] == "SYNCED"
+
+
+def is_served_afresh(plant):
+    """By a marker, which only a guest that watches the present region can see and recover from."""
+    wait_for(lambda: is_synced(plant), 10, "SYNCED")
+    before = plant.in_guest("press", "now")["disruptions"]
+    wait_for(lambda: plant.on_host("status")["guests"][0]["status"] == "SYNCED", 10, "report")
+    cotime("mark", "press", "--regions", plant.regions)
+    assert plant.in_guest("press", "now")["disruptions"] > before
+    return wait_for(lambda: is_synced(plant), 10, "SYNCED")
+
+
+@pytest.mark.parametrize("lost", ["guest-press", "ring", "daemon.lock", "."])
+def test_a_lost_region_is_made_again(served, lost):
+    path = served.regions / lost
+    if lost == ".":
+        served.regions.rename(served.regions.with_suffix(".old"))
+        shutil.rmtree(served.regions.with_suffix(".old"))
+    else:
+        path.unlink()
+    wait_for(lambda: path.exists() and (served.regions / "guest-press").exists(), 2, lost)
+    assert is_served_afresh(served)
+
+
+def test_a_lost_control_socket_is_made_again(served):
+    path = served.clock("press").with_suffix(".clock.sock")
+    path.unlink()
+    path.write_text("another file")
+    wait_for(path.is_socket, 2, "socket")
+    assert served.in_guest("press", "status")["status"] == "SYNCED"
+
+
+def test_a_region_that_is_removed_again_and_again_stops_neither_program(served):
+    until = time.monotonic() + 2
+    while time.monotonic() < until:
+        (served.regions / "guest-press").unlink(missing_ok=True)
+    assert is_served_afresh(served)
+    assert served.agents["press"].poll() is None and served.daemon.poll() is None
+
+
+@pytest.mark.parametrize("file", ["guest-idle", "ring"])
+def test_a_file_that_is_cut_short_costs_no_other_guest_its_lane(served, file):
+    cotime("provision", "idle", "--regions", served.regions)
+    time.sleep(0.3)
+    os.truncate(served.regions / file, 0)
+    time.sleep(1)
+    assert served.daemon.poll() is None
+    assert served.in_guest("press", "status")["since_last_sample_ns"] < 500_000_000
+
+
+FULL_MEMORY = """
+mount -t tmpfs -o size=1m tmpfs "$1" || exit 77
+cd "$1"
+B="$2/bin"
+$B/cotime provision press --regions . > /dev/null
+$B/cotime-host --regions . --state "$3/host" --metrics off & daemon=$!
+until [ -e timescale ]; do sleep 0.01; done
+kill $daemon; wait $daemon
+head -c 16 guest-press > guest-sparse; truncate -s 1m guest-sparse
+touch spare; truncate -s 4k spare; fallocate -l 4k spare; cat /dev/zero > filler 2> /dev/null; rm spare
+$B/cotime provision late --regions .; echo "provision: $?"
+$B/cotime-guest --regions . --name sparse --clock "$3/sparse" --state "$3/guest"; echo "agent: $?"
+$B/cotime-host --regions . --state "$3/host" --metrics off & daemon=$!
+$B/cotime-guest --regions . --name press --clock "$3/clock" --state "$3/guest" & agent=$!
+for try in $(seq 100); do $B/cotime now --clock "$3/clock" 2> /dev/null | grep -w SYNCED && break; sleep 0.1; done
+kill $agent $daemon; wait $daemon; echo "daemon: $?"; wait
+"""
+
+
+def test_full_memory_refuses_only_the_guest_that_has_no_room(tmp_path):
+    private = ["unshare", "--user", "--map-root-user", "--mount"]
+    (tmp_path / "shm").mkdir()
+    if subprocess.run([*private, "mount", "-t", "tmpfs", "tmpfs", tmp_path / "shm"], check=False).returncode != 0:
+        pytest.skip("this machine allows no private mount")
+    result = run(*private, "sh", "-c", FULL_MEMORY, "sh", tmp_path / "shm", PREFIX, tmp_path, timeout=60)
+    for line in ["provision: 3", "agent: 3", "SYNCED", "daemon: 0"]:
+        assert line in result.stdout, result
+    assert "guest sparse is not served: cannot map ./guest-sparse: No space left on device" in result.stderr
+
+
+def test_a_log_that_nobody_reads_holds_up_neither_a_guest_nor_a_stop(plant):
+    reading, writing = os.pipe()
+    os.write(writing, bytes(fcntl.fcntl(writing, fcntl.F_GETPIPE_SZ)))
+    plant.start_daemon(stderr=writing)
+    plant.boot("press", stderr=writing)
+    plant.boot("lathe")
+    for process in [plant.daemon, plant.agents["press"]]:
+        process.terminate()
+        assert process.wait(5) == 0
+    os.close(reading)
+    os.close(writing)
+
+
+def test_a_limit_on_file_size_fails_a_save_but_not_the_agent(served):
+    resource.prlimit(served.agents["press"].pid, resource.RLIMIT_FSIZE, (1, 1))
+    assert "not saved" in cotime("calibration", "save", "--clock", served.clock("press"), expect=3).stderr
+    assert served.in_guest("press", "status")["status"] == "SYNCED"
+
+
+def test_idle_clients_keep_nobody_from_the_agent(served):
+    with contextlib.ExitStack() as stack:
+        for _ in range(300):
+            stack.enter_context(socket.socket(socket.AF_UNIX)).connect(f"{served.clock('press')}.sock")
+        assert served.in_guest("press", "status")["status"] == "SYNCED"
+
+
+def test_idle_clients_keep_nobody_from_the_metrics(plant):
+    address = plant.free_address()
+    host, port = address.split(":")
+    plant.start_daemon(address)
+    plant.boot("press")
+    with contextlib.ExitStack() as stack:
+        for number in range(300):
+            stack.enter_context(socket.create_connection((host, port))).send(b"GET /metr"[:number % 9])
+        with urllib.request.urlopen(f"http://{address}/metrics", timeout=3) as page:
+            assert b'guest="press"' in page.read()
+
+
+def test_the_regions_of_the_first_release_are_voided_and_replaced(plant):
+    def first_release(name, head, size):
+        file = (plant.regions / name).open("w+b", buffering=0)
+        file.write(head + struct.pack("<Q", 1))
+        file.truncate(size)
+        return file
+
+    with first_release("ring", b"COTMRING", MIB), first_release("daemon.lock", b"", 65544), \
+            first_release("guest-press", b"COTMGEST", MIB) as old:
+        plant.start_agent("press", stderr=subprocess.PIPE)
+        assert b"has region version 1" in plant.agents["press"].communicate(timeout=10)[1]
+        plant.start_daemon()
+        wait_for(lambda: os.fstat(old.fileno()).st_nlink == 0, 10, "replacement")
+        assert struct.unpack("<Q", os.pread(old.fileno(), 8, 136)) == (1,), "the alarm of version 1"
+    plant.boot("press")
+
+
+def wake_ups(process):
+    """Of all its threads but the timing thread."""
+    total = 0
+    for task in os.scandir(f"/proc/{process.pid}/task"):
+        with contextlib.suppress(FileNotFoundError), open(f"{task.path}/status") as status:
+            fields = dict(line.rstrip("\n").split(":\t", 1) for line in status)
+            total += 0 if fields["Name"] == "cotime-timing" else int(fields["voluntary_ctxt_switches"])
+    return total
+
+
+def test_background_threads_idle(served):
+    served.in_guest("press", "calibration", "save")
+    time.sleep(2.5)
+    processes = served.agents["press"], served.daemon
+    before = [wake_ups(process) for process in processes]
+    time.sleep(3)
+    agent, daemon = [(wake_ups(process) - count) / 3 for process, count in zip(processes, before)]
+    assert agent < 2 and daemon < 12, (agent, daemon)
