@@ -33,7 +33,8 @@ nlohmann::json consent_from_host(const Arguments& arguments) {
   const auto epoch = [&] { return region.report.read().value_or(records::GuestReport{}).epoch; };
   const std::uint64_t before = epoch();
   region.notice.consented_timescale = timescale;
-  for (const auto give_up = std::chrono::steady_clock::now() + 5s; std::chrono::steady_clock::now() < give_up;) {
+  for (const auto give_up = std::chrono::steady_clock::now() + 5s;
+       std::chrono::steady_clock::now() < give_up;) {
     std::this_thread::sleep_for(10ms);
     const bool answered = region.notice.consented_timescale != timescale;
     if (const std::uint64_t now = epoch(); now != 0 && (answered || now != before))
@@ -43,7 +44,9 @@ nlohmann::json consent_from_host(const Arguments& arguments) {
 }
 
 int start_new_epoch(const Arguments& arguments) {
-  const nlohmann::json result = arguments.name.empty() ? control::call(arguments.clock, {{"command", "new-epoch"}}, 5s) : consent_from_host(arguments);
+  const nlohmann::json result = arguments.name.empty()
+                                    ? control::call(arguments.clock, {{"command", "new-epoch"}}, 5s)
+                                    : consent_from_host(arguments);
   const bool started = result.at("started");
   if (arguments.json) {
     print_json(result);
@@ -59,12 +62,13 @@ int start_new_epoch(const Arguments& arguments) {
 }  // namespace
 
 void add_new_epoch_command(Command& tool) {
-  Command command =
-      tool.subcommand("new-epoch", "Let a guest that is far ahead of its host start afresh");
+  Command command = tool.subcommand("new-epoch", "Let a guest that is far ahead of its host start afresh");
   auto& arguments = command.arguments<Arguments>();
-  command.option("name", arguments.name, "On a host: the guest").clock(arguments.clock).regions(arguments.regions).json(arguments.json).runs([&arguments] {
-    return start_new_epoch(arguments);
-  });
+  command.option("name", arguments.name, "On a host: the guest")
+      .clock(arguments.clock)
+      .regions(arguments.regions)
+      .json(arguments.json)
+      .runs([&arguments] { return start_new_epoch(arguments); });
 }
 
 }  // namespace cotime::cli

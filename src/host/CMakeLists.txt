@@ -1,7 +1,7 @@
 find_package(prometheus-cpp REQUIRED)
 
 cotime_library(host cotime_clock cotime_monitor cotime_platform cotime_ptp cotime_rounds cotime_store cotime_sync cotime_transport
-               Boost::headers prometheus-cpp::pull spdlog::spdlog Threads::Threads)
+               Boost::headers prometheus-cpp::core spdlog::spdlog Threads::Threads)
 
 add_executable(cotime-host main.cpp)
 target_link_libraries(cotime-host PRIVATE cotime_host cotime_config)

@@ -55,13 +55,14 @@ class HttpServer::State {
   }
 
   void listen(bool first) try {
-    acceptor_ = tcp::acceptor{io_, tcp::resolver{io_}.resolve(host_, port_, tcp::resolver::passive)->endpoint()};
+    acceptor_ =
+        tcp::acceptor{io_, tcp::resolver{io_}.resolve(host_, port_, tcp::resolver::passive)->endpoint()};
     spdlog::info("{} is served on port {} of {}", page_.path, port_, host_);
     accept();
   } catch (const boost::system::system_error& error) {
     if (first)
-      spdlog::warn("no {} until {}:{} is free to listen on ({}); time is served regardless", page_.path, host_,
-                   port_, error.code().message());
+      spdlog::warn("no {} until {}:{} is free to listen on ({}); time is served regardless", page_.path,
+                   host_, port_, error.code().message());
     later([this] { listen(false); });
   }
 

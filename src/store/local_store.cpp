@@ -171,7 +171,8 @@ SyncResult LocalStore::sync(std::span<const Record> fresh) {
     result.restored.clear();
   }
   settled_ = result.health == Health::kFine;
-  freshness_ = settled_ ? before : Freshness{};
+  // Whatever has just been written is read once more, by which time the files' times can be trusted.
+  freshness_ = settled_ && !before.stale() ? before : Freshness{};
   return result;
 }
 

@@ -31,7 +31,7 @@ struct HostReplicaTest : testing::Test {
   Receipt receipt(std::uint64_t region) { return mailboxes[region].receipt.read().value_or(Receipt{}); }
   void serve() { replica.serve(tenants, now += std::chrono::milliseconds{50}); }
 
-  ScratchFolder folder;
+  ScratchFolder folder{"/dev/shm"};
   std::vector<Mailboxes> mailboxes{kGuests};
   std::vector<Tenant> tenants;
   HostReplica replica{folder.path()};

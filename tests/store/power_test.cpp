@@ -51,7 +51,7 @@ class Power : public testing::Test {
   int for_each_step(const std::function<bool(const fs::path&, int)>& trial) {
     for (int step = 0;; ++step) {
       SCOPED_TRACE(testing::Message() << "step " << step);
-      const ScratchFolder folder;
+      const ScratchFolder folder{"/dev/shm"};
       acknowledged() = 0;
       if (trial(folder / "state", step) || HasFailure()) return step;
     }

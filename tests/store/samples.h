@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstdlib>
 #include <ostream>
 
 #include "sim/disk/disk.h"
@@ -25,6 +26,11 @@ inline Records stored_in(const std::filesystem::path& folder) {
   LocalStore local{folder};
   local.load();
   return local.records();
+}
+
+// A sweep takes every case in the long test, and otherwise one in `usual`.
+inline std::size_t stride(std::size_t usual) {
+  return std::getenv("COTIME_FULL_SWEEP") == nullptr ? usual : 1;
 }
 
 inline void set_faults(sim::disk::Faults faults) {

@@ -101,7 +101,7 @@ class Services : public testing::Test {
     });
   }
 
-  ScratchFolder folder_;
+  ScratchFolder folder_{"/dev/shm"};
   std::shared_ptr<platform::Mapping> region_;
   std::mutex mutex_;
   records::GuestReport report_ = synced_for(1s);  // Enough to save when asked, but not unasked.
@@ -132,7 +132,10 @@ class Services : public testing::Test {
   std::jthread ticker_;
 };
 
-TEST_F(Services, ASaveIsUsedAtTheNextStartEvenWithoutTheDaemon) {
+// These sit out the keeper's real timeouts.
+using ServicesThatWait = Services;
+
+TEST_F(ServicesThatWait, ASaveIsUsedAtTheNextStartEvenWithoutTheDaemon) {
   EXPECT_EQ(show(), nullptr);
   const json saved = save();
   EXPECT_EQ(saved.at("version"), 1);
@@ -150,7 +153,7 @@ TEST_F(Services, ASaveIsUsedAtTheNextStartEvenWithoutTheDaemon) {
 }
 
 // The announcements of this fixture carry no time, like those of a daemon that cannot read its reference.
-TEST_F(Services, AnIdleDaemonWithoutAReferenceIsStillReachable) {
+TEST_F(ServicesThatWait, AnIdleDaemonWithoutAReferenceIsStillReachable) {
   save();
   std::this_thread::sleep_for(2500ms);
   EXPECT_EQ(show().at("host_copy"), "ok");
@@ -178,7 +181,7 @@ TEST_F(Services, AGuestWhoseDiskIsDeadStartsFromTheHostsCopy) {
   EXPECT_THAT(adopted(), ElementsAre(kLearned));
 }
 
-TEST_F(Services, NeitherStartWaitsForADisk) {
+TEST_F(ServicesThatWait, NeitherStartWaitsForADisk) {
   save();
   stop_agent();
   stop_daemon();
@@ -204,7 +207,7 @@ TEST_F(Services, SavesAtOnceEachGetTheirOwnVersion) {
   EXPECT_THAT(versions, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
 }
 
-TEST_F(Services, ItSavesByItselfButNeverReplacesKnowledgeWithAGuess) {
+TEST_F(ServicesThatWait, ItSavesByItselfButNeverReplacesKnowledgeWithAGuess) {
   set_report({});
   expect_refusal("nothing has been learned yet");
   set_report(synced_for(3s));

@@ -245,7 +245,7 @@ TEST(TwoCopies, WithTheDaemonDownItsLastReceiptStandsForItsCopy) {
 // In each stretch one disk suffers everything, at any moment. Between stretches the copies are repaired.
 TEST(TwoCopies, NoScheduleOfFaultsLosesOrReusesAnAcknowledgedVersion) {
   int acknowledgements = 0;
-  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+  for (std::uint64_t seed = 0; seed < 40; seed += stride(4)) {
     Machine machine{seed};
     Record acknowledged;
     Record pending;
@@ -270,7 +270,7 @@ TEST(TwoCopies, NoScheduleOfFaultsLosesOrReusesAnAcknowledgedVersion) {
       ASSERT_TRUE(machine.reconciler->in_both(machine.reconciler->newest())) << "seed " << seed;
     }
   }
-  EXPECT_GT(acknowledgements, 200);
+  EXPECT_GT(acknowledgements, 200 / stride(4));
 }
 
 }  // namespace

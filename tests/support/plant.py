@@ -31,13 +31,13 @@ class Plant:
         self.daemon = self.start(PREFIX / "bin/cotime-host", "--regions", self.regions,
                                  "--state", self.folder / "host", "--metrics", metrics, *flags, **options)
 
-    def start_agent(self, name, *flags):
+    def start_agent(self, name, *flags, **options):
         self.agents[name] = self.start(PREFIX / "bin/cotime-guest", "--regions", self.regions, "--name", name,
                                        "--clock", self.clock(name), "--state", self.folder / name,
-                                       *self.agent_flags, *flags)
+                                       *self.agent_flags, *flags, **options)
 
-    def boot(self, name, *flags):
-        self.start_agent(name, *flags)
+    def boot(self, name, *flags, **options):
+        self.start_agent(name, *flags, **options)
         self.wait_until(name, "SYNCED")
 
     @staticmethod
