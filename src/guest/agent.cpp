@@ -71,8 +71,8 @@ json start_new_epoch(TimingLoop& loop) {
   return {{"started", true}, {"epoch", after->epoch}};
 }
 
-json prepare_for_suspend(TimingLoop& loop, const platform::Doorbell& doorbell) {
-  doorbell.ring();
+json prepare_for_suspend(TimingLoop& loop) {
+  loop.doorbell().ring();
   if (!await_report(loop, [](const auto& report) {
         return !is_vouched(report.vouching.pauses) && report.error == kUnbounded;
       }))
@@ -98,17 +98,17 @@ class Agent {
                  .region = [this] { return links_.latest()->region_mapping(); },
                  .report = [this] { return loop_.report(); },
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
-                 .wake = [this] { doorbell_.ring(); }},
+                 .wake = [this] { loop_.doorbell().ring(); }},
         services_(start_services(context_)) {
     control_.add("new-epoch", [this](const json&) { return start_new_epoch(loop_); });
-    control_.add("suspend", [this](const json&) { return prepare_for_suspend(loop_, doorbell_); });
+    control_.add("suspend", [this](const json&) { return prepare_for_suspend(loop_); });
   }
 
   void run(const platform::StopSignal& stop, const std::function<void()>& feed_watchdog) {
     spdlog::info("publishing the clock at {}", options_.clock.string());
     platform::notify_supervisor("READY=1");
-    for (std::uint64_t rounds = 0; !stop.wait(period(), doorbell_.descriptor());) {
-      doorbell_.silence();
+    for (std::uint64_t rounds = 0; !stop.wait(period(), loop_.doorbell().descriptor());) {
+      loop_.doorbell().silence();
       mend_files();
       watch_counter();
       loop_.supervise();
@@ -209,7 +209,6 @@ class Agent {
   TimingLoop loop_;
   CounterWatch counter_watch_;
   std::jthread timing_;
-  platform::Doorbell doorbell_;
   control::Server control_;
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;

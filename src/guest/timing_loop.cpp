@@ -133,6 +133,7 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   report_.write(report);
   round_.report = report;
   rounds_.push(round_);  // If the services have fallen behind, they miss a round.
+  if (round_.disruption != Disruption::kNone) doorbell_.ring();
 }
 
 rounds::Action TimingLoop::wake() {

@@ -15,6 +15,7 @@
 #include "guest/statistics.h"
 #include "guest/vouching.h"
 #include "platform/core_changer.h"
+#include "platform/process.h"
 #include "rounds/agent_machine.h"
 #include "transport/follower.h"
 #include "transport/latest.h"
@@ -33,6 +34,8 @@ class TimingLoop {
   void adopt(const Calibration& calibration) { calibration_.write(calibration); }
   void set_own_counter(const OwnCounter& counter) { own_counter_.write(counter); }
   void start_new_epoch() { new_epoch_ = true; }
+  // Rung after each disruption, which may have work for the services.
+  [[nodiscard]] const platform::Doorbell& doorbell() const { return doorbell_; }
 
   // For one other thread.
   template <class Visit>
@@ -75,6 +78,7 @@ class TimingLoop {
   transport::Latest<records::GuestReport> report_;
   transport::Sealed<Calibration> calibration_{};
   transport::Sealed<OwnCounter> own_counter_{};
+  platform::Doorbell doorbell_;
   std::atomic<bool> new_epoch_ = false;
   boost::lockfree::spsc_queue<RoundRecord> rounds_;
 };

@@ -53,6 +53,16 @@ def test_a_lost_region_is_made_again(served, lost):
     assert is_served_afresh(served)
 
 
+def test_a_lost_folder_of_the_clock_is_made_again(plant):
+    clock = plant.folder / "run/clock"
+    plant.clock = lambda name: clock
+    plant.start_daemon()
+    plant.boot("press")
+    shutil.rmtree(clock.parent.rename(plant.folder / "gone"))
+    wait_for(lambda: clock.exists() and clock.with_suffix(".sock").exists(), 2, "page and socket")
+    assert is_served_afresh(plant)
+
+
 def test_a_lost_control_socket_is_made_again(served):
     path = served.clock("press").with_suffix(".clock.sock")
     path.unlink()
