@@ -50,7 +50,7 @@ def broken_links(plant):
 
 def test_chronyd_follows_the_feed_only_while_synced(plant):
     plant.start_daemon()
-    plant.boot("press", "--chrony-socket", plant.folder / "feed.sock")
+    plant.boot("press", "--chrony-socket", plant.folder / "feed.sock", "--max-unchecked-s", 1)
     wait_for(lambda: feed(plant)["state"] == "failing", 10, "failing feed")
     assert broken_links(plant) == ["chrony"]
 

@@ -7,7 +7,7 @@ from collections import namedtuple
 
 import pytest
 from plant import Plant
-from rig import PREFIX, wait_for
+from rig import PREFIX, cotime, wait_for
 
 ON_TIME, SYNCED = 0, 2
 TAI_OFFSET_NS = 37 * 10**9
@@ -18,16 +18,20 @@ Firing = namedtuple("Firing", "millisecond outcome tai error status before after
 class Host(Plant):
     """Its system clock is `utc_offset + utc_ppm` over the truth, and its crystal is `raw_ppm` off."""
 
-    def __init__(self, plant, name, utc_offset, utc_ppm=0, raw_offset=0, raw_ppm=0, reference="raw"):
+    def __init__(self, plant, name, utc_offset, utc_ppm=0, raw_offset=0, raw_ppm=0, reference="raw", limit=1):
         super().__init__(plant.folder / name, plant.regions / name)
         self.folder.mkdir()
         self.regions.mkdir()
         self.processes = plant.processes
         self.utc_offset, self.utc_ppm = utc_offset, utc_ppm
-        clocks = {"OTHER_RAW": f"{raw_offset} {raw_ppm}", "OTHER_UTC": f"{utc_offset} {utc_ppm}"}
-        self.start_daemon("off", "--steering-limit-ppm", 1, "--reference", reference,
-                          env=os.environ | clocks | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
+        self.flags = ["--steering-limit-ppm", limit, "--reference", reference, "--identity", name]
+        self.launch(raw_offset, raw_ppm)
         self.boot("press")
+
+    def launch(self, raw_offset, raw_ppm=0):
+        clocks = {"OTHER_RAW": f"{raw_offset} {raw_ppm}", "OTHER_UTC": f"{self.utc_offset} {self.utc_ppm}"}
+        self.start_daemon("off", *self.flags,
+                          env=os.environ | clocks | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
 
     def tai(self, truth):
         return truth + self.utc_offset + TAI_OFFSET_NS + round(truth * self.utc_ppm * 1e-6)
@@ -48,7 +52,7 @@ class Host(Plant):
     def clock_errors(self, firings):
         """Against this host's own clock, by millisecond, wherever the bracket is narrow enough to tell."""
         return {each.millisecond: each.tai - self.tai((each.before + each.after) // 2)
-                for each in firings if each.outcome == ON_TIME and each.after - each.before < 1000}
+                for each in firings if each.outcome == ON_TIME and each.after - each.before < 300}
 
 
 def about_now():
@@ -90,3 +94,24 @@ def test_any_steady_correction_is_served(plant, reference, ppm):
     drift = round(time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) * ppm * 1e-6)
     host = Host(plant, "north", about_now() - drift, utc_ppm=ppm, reference=reference)
     wait_for(lambda: len(host.firings(host.start_example(0.3))) > 100, 20, "SYNCED TAI")
+
+
+def test_a_declared_limit_does_not_reach_the_guests_own_bound(plant):
+    """In the guest's envelope, this one would widen the bound by a millisecond between rounds."""
+    host = Host(plant, "north", about_now(), limit=100_000)
+    now = wait_for(lambda: (now := host.in_guest("press", "now"))["status"] == "SYNCED" and now, 10, "SYNCED")
+    assert now["utc_status"] == "HOLDOVER"
+
+
+def test_a_guest_that_waits_for_a_new_epoch_has_no_utc(plant):
+    host = Host(plant, "north", about_now(), raw_offset=3600 * 10**9)
+    assert host.in_guest("press", "now")["host_clock"]["tai_offset_s"] == 37
+    host.kill(host.daemon)
+    host.launch(raw_offset=0)
+    wait_for(lambda: "utc_ns" not in host.in_guest("press", "now"), 10, "refusal")
+    example = host.start_example(0.1)
+    example.communicate()
+    assert example.returncode == 3
+    cotime("new-epoch", "--clock", host.clock("press"))
+    wait_for(lambda: host.in_guest("press", "now").get("utc_status") == "SYNCED", 10, "UTC in the new epoch")
+    assert host.firings(host.start_example(0.3))
