@@ -25,7 +25,7 @@ static cotime_reading samples[kMostSamples];
 
 static int64_t raw_ns(void) {
   struct timespec now;
-  clock_gettime(CLOCK_MONOTONIC_RAW, &now);
+  (void)clock_gettime(CLOCK_MONOTONIC_RAW, &now);
   return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
 }
 

@@ -56,7 +56,8 @@ Int128 off_scale(Scale scale, const Calendar& calendar, Int128 time) {
 // The two nanoseconds cover the roundings of the time and of the bound.
 cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
   reading.time_ns = static_cast<std::int64_t>(time);
-  reading.error_ns = error < kFarthest ? static_cast<std::int64_t>(error) + 2 : COTIME_UNBOUNDED;
+  reading.error_ns =
+      error < static_cast<double>(kFarthest) ? static_cast<std::int64_t>(error) + 2 : COTIME_UNBOUNDED;
   if (reading.error_ns > kSyncedLimit.count()) reading.status = COTIME_HOLDOVER;
   return reading;
 }
@@ -76,7 +77,7 @@ int Translator::check(const cotime_reading& reading) const {
 }
 
 void Translator::read_history() {
-  History& history = history_.emplace();
+  History& history = history_.emplace(History{});
   const std::uint64_t closed = page_.closed();
   const Place* next = &open_;
   for (std::uint64_t back = 1; back <= std::min<std::uint64_t>(closed, history.places.size()); ++back) {

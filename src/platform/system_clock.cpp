@@ -7,7 +7,7 @@ namespace {
 
 Nanos read(clockid_t clock) {
   timespec time{};
-  ::clock_gettime(clock, &time);
+  static_cast<void>(::clock_gettime(clock, &time));  // Both clocks always exist.
   return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
 }
 

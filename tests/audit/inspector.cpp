@@ -93,7 +93,7 @@ class Inspector {
     const Reading reading(record);
     const Ns dishonesty = reading.bounded() ? std::abs(reading.off()) - reading.error : 0;
     const Ns over_1us = reading.synced() ? reading.error - 1000 : 0;
-    if (record[kKind] == kUtc) return utc_.check(last_.after, dishonesty);
+    if (record[kKind] == kUtc) return utc_.check(last_.after, std::max(dishonesty, over_1us));
     if (record[kKind] == kStamp) return stamps_.check(reading.before, std::max(dishonesty, over_1us));
 
     if (reading.synced()) synced_.check(reading.after, std::max(dishonesty, over_1us));

@@ -116,6 +116,10 @@ def first(records, **fields):
     return next(each for each in records if fields.items() <= each.items())
 
 
+def bounded(records):
+    return (each for each in records if 0 < each["error"] < 10**9)
+
+
 def shift(some, ns, **fields):
     """Puts the readings that far outside their brackets."""
     for each in some:
@@ -176,7 +180,7 @@ READINGS = [
     ("no_overshoot", "first", overshoot),
     ("fields", "first", lambda records: burst(records)[1].update(epoch=1)),
     ("stamps", "first", lambda records: just_outside(first(records, kind=STAMP, status=SYNCED))),
-    ("utc", "first", lambda records: just_outside(first(records, kind=UTC, status=SYNCED))),
+    ("utc", "first", lambda records: just_outside(first(bounded(records), kind=UTC))),
     ("waits", "actuator", fire_early),
     ("waits", "actuator", lambda records: first(records, kind=WAIT, result=0).update(max_error=1)),
     ("recovery_3s", "first", hold_over(11, 14.2)),

@@ -48,11 +48,13 @@ def check_within_a_microsecond(found, when):
 @pytest.mark.skipif(not CAN_SYNC, reason="an emulated guest needs more cores to be SYNCED")
 def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, tmp_path):
     devices = json.loads(cotime("provision", "press", "--regions", plant.regions, "--json").stdout)["qemu"]
-    plant.start_daemon("off", "--mode", "poll", env=os.environ | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
-    vm = Vm(lambda command, **options: plant.start(*command, **options), make_image(tmp_path), tmp_path, *devices)
+    synchronized = {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")}
+    plant.start_daemon("off", "--mode", "poll", env=os.environ | synchronized)
+    image = make_image(tmp_path)
+    vm = Vm(lambda command, **options: plant.start(*command, **options), image, tmp_path, *devices)
     vm.sh("mkdir -p /run/cotime /var/lib/cotime; chronyd -u root -l /tmp/chronyd.log")
     vm.sh("cotime-guest --pauses-are-marked --chrony-socket /run/chrony.cotime.sock >/tmp/agent.log 2>&1 &")
-    wait_for(lambda: vm.attempt("sleep 1; chronyc -n tracking | grep -q COTM")[1] == 0, 90, "selection by chronyd")
+    wait_for(lambda: vm.attempt("sleep 1; chronyc -n tracking | grep -q COTM")[1] == 0, 90, "selection")
     vm.sh("system-clock-probe >> /tmp/probe &")
     comparisons(vm, 5)
     steady = comparisons(vm, 10)
