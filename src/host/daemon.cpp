@@ -38,10 +38,10 @@ std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& conte
 }
 
 // Tells each guest how to talk to this daemon, and mends the headers that guests can write over.
-void announce(const Roster& roster, records::HostInfo info) {
-  transport::restore_header<transport::RingRegion>(roster.ring->as<transport::RingRegion>().header);
-  info.least_period = rounds::least_period(roster.members.size());
-  for (const Member& member : roster.members) {
+void announce(const PortTable& port_table, records::HostInfo info) {
+  transport::restore_header<transport::RingRegion>(port_table.ring->as<transport::RingRegion>().header);
+  info.least_period = rounds::least_period(port_table.members.size());
+  for (const Member& member : port_table.members) {
     info.guest_id = member.guest_id;
     info.port = member.port;
     info.phase = rounds::phase_of(member.port);
@@ -73,14 +73,15 @@ void log_reference(ReferenceState state) {
 // The guests already admitted are served on, whatever happens to the folder.
 class Admissions {
  public:
-  Admissions(RegionFolder& folder, Handoff<Roster>& rosters) : folder_(folder), rosters_(rosters) {}
+  Admissions(RegionFolder& folder, Handoff<PortTable>& port_tables)
+      : folder_(folder), port_tables_(port_tables) {}
 
   // True if the guests may have changed.
   bool update() {
     try {
       if (!folder_.refresh() && trouble_.empty()) return false;
       trouble_.clear();
-      rosters_.publish(std::make_shared<const Roster>(folder_.roster()));
+      port_tables_.publish(std::make_shared<const PortTable>(folder_.port_table()));
       return true;
     } catch (const std::exception& error) {
       if (trouble_ != error.what()) spdlog::error("{}", error.what());
@@ -91,14 +92,15 @@ class Admissions {
 
  private:
   RegionFolder& folder_;
-  Handoff<Roster>& rosters_;
+  Handoff<PortTable>& port_tables_;
   std::string trouble_;
 };
 
-std::vector<GuestView> views_of(const Roster& roster) {
+std::vector<GuestView> views_of(const PortTable& port_table) {
   std::vector<GuestView> views;
-  views.reserve(roster.members.size());
-  for (const Member& member : roster.members) views.push_back({member.name, member.guest_id, member.mapping});
+  views.reserve(port_table.members.size());
+  for (const Member& member : port_table.members)
+    views.push_back({member.name, member.guest_id, member.mapping});
   return views;
 }
 
@@ -113,30 +115,30 @@ void run_daemon(const Options& options) {
   Reference reference(options.reference);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
   RegionFolder folder(options.regions, faults);
-  Handoff<Roster> rosters(std::make_shared<const Roster>(folder.roster()));
+  Handoff<PortTable> port_tables(std::make_shared<const PortTable>(folder.port_table()));
 
   records::HostInfo info{
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
       .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
       .boot_id = transport::identity_of(platform::boot_id())};
   Lookout lookout(options, reference, info.host_id);
-  lookout.look(info, folder.roster());
+  lookout.look(info, folder.port_table());
 
   // Time is served first: after a crash, the guests' bounds are growing.
-  TimingLoop loop(options, reference, rosters, faults);
-  announce(folder.roster(), info);
+  TimingLoop loop(options, reference, port_tables, faults);
+  announce(folder.port_table(), info);
   const std::jthread timing([&loop](const std::stop_token& token) { loop.run(token); });
 
   const ServiceContext context{.options = options,
                                .host_id = info.host_id,
-                               .guests = [&rosters] { return views_of(*rosters.latest()); },
+                               .guests = [&port_tables] { return views_of(*port_tables.latest()); },
                                .report = [&loop] { return loop.report(); },
                                .translation = [&loop] { return loop.system_clock().translation(); }};
   const auto services = start_services(context);
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");
 
-  Admissions admissions(folder, rosters);
+  Admissions admissions(folder, port_tables);
   std::uint64_t heartbeats = 0;
   while (!stop.wait(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod,
                     folder.changes())) {
@@ -147,9 +149,9 @@ void run_daemon(const Options& options) {
     const ReferenceState state = loop.report().reference;
     if (info.reference != state) log_reference(state);
     info.reference = state;
-    lookout.look(info, *rosters.latest());
+    lookout.look(info, *port_tables.latest());
     ++info.serial;
-    announce(*rosters.latest(), info);
+    announce(*port_tables.latest(), info);
     ++reference.findings().looks;
     const std::uint64_t beats = loop.heartbeats();
     if (beats != heartbeats) platform::notify_supervisor("WATCHDOG=1");

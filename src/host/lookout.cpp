@@ -24,7 +24,7 @@ Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t hos
       machine_(suspend_notice_),
       timescale_(options, reference, host_id) {}
 
-void Lookout::look(records::HostInfo& info, const Roster& roster) {
+void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   const platform::MachineNews news = machine_.look();
   const bool new_timescale = timescale_.update();
   if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");
@@ -37,7 +37,7 @@ void Lookout::look(records::HostInfo& info, const Roster& roster) {
   }
   findings.timescale = info.timescale = timescale_.id();
   info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
-  for (const Member& member : roster.members) tell(member, trouble);
+  for (const Member& member : port_table.members) tell(member, trouble);
 }
 
 // It also mends what a guest has written over, which would otherwise outlast that guest's reboot.

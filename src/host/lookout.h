@@ -4,8 +4,8 @@
 
 #include <filesystem>
 
+#include "host/port_table.h"
 #include "host/reference.h"
-#include "host/roster.h"
 #include "host/timescale.h"
 #include "platform/machine_watch.h"
 #include "records/host_info.h"
@@ -17,7 +17,7 @@ class Lookout {
   Lookout(const Options& options, Reference& reference, std::uint64_t host_id);
 
   // Tells the timing thread, `info` and each guest's Notice.
-  void look(records::HostInfo& info, const Roster& roster);
+  void look(records::HostInfo& info, const PortTable& port_table);
 
  private:
   void tell(const Member& member, records::ReferenceState trouble) const;

@@ -12,7 +12,7 @@
 
 #include "base/path.h"
 #include "base/time.h"
-#include "host/roster.h"
+#include "host/port_table.h"
 
 namespace cotime::host {
 
@@ -59,11 +59,11 @@ class Ports {
 
   Ports() { members_.reserve(kMaxGuests); }
 
-  void adopt(const Roster& roster) {
+  void adopt(const PortTable& port_table) {
     for (Port* port : members_) port->region = nullptr;
     members_.clear();
     watched_.clear();
-    for (const Member& member : roster.members) {
+    for (const Member& member : port_table.members) {
       Port& port = ports_[member.port];
       if (port.serial != member.serial) {
         port = {.lane_seen = member.region().lane.seal(),

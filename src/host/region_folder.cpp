@@ -57,13 +57,13 @@ void RegionFolder::open_ring() {
   allow_list_->create<RingRegion>(path);
   auto ring = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(RingRegion));
   allow_list_->accept<RingRegion>(*ring);
-  if (roster_.ring) allow_list_->forget(*roster_.ring);
-  roster_.ring = std::move(ring);
+  if (port_table_.ring) allow_list_->forget(*port_table_.ring);
+  port_table_.ring = std::move(ring);
 }
 
 // Lanes do without it.
 bool RegionFolder::follow_ring() try {
-  const bool replaced = roster_.ring->replaced();
+  const bool replaced = port_table_.ring->replaced();
   if (replaced) open_ring();
   ring_refusal_.clear();
   return replaced;
@@ -75,8 +75,8 @@ bool RegionFolder::follow_ring() try {
 // A file that was cut short and has grown again is still the same region.
 void RegionFolder::restore_lost_pages() {
   lost_pages_ = platform::lost_pages();
-  if (!roster_.ring->replaced()) roster_.ring->restore();
-  for (const Member& member : roster_.members) member.mapping->restore();
+  if (!port_table_.ring->replaced()) port_table_.ring->restore();
+  for (const Member& member : port_table_.members) member.mapping->restore();
 }
 
 bool RegionFolder::drain_changes() const {
@@ -93,12 +93,13 @@ bool RegionFolder::refresh() {
   if (allow_list_->replaced()) own();
 
   bool changed = follow_ring();
-  changed |= std::erase_if(roster_.members, [this](const Member& member) { return has_left(member); }) > 0;
+  changed |=
+      std::erase_if(port_table_.members, [this](const Member& member) { return has_left(member); }) > 0;
 
   if (lost_pages) restore_lost_pages();
 
   std::set<std::string> members;
-  for (const Member& member : roster_.members) members.insert(member.name);
+  for (const Member& member : port_table_.members) members.insert(member.name);
   const auto names = transport::guest_names(folder_);
   std::erase_if(refusals_, [&](const auto& refusal) {
     return !std::binary_search(names.begin(), names.end(), refusal.first);
@@ -135,7 +136,7 @@ bool RegionFolder::admit(const std::string& name) {
     allow_list_->accept<GuestRegion>(*member.mapping);
     faults_.assigned(member.port, name);
     spdlog::info("guest {} joined on port {}", name, member.port);
-    roster_.members.push_back(std::move(member));
+    port_table_.members.push_back(std::move(member));
     refusals_.erase(name);
     return true;
   } catch (const std::exception& error) {
@@ -146,7 +147,7 @@ bool RegionFolder::admit(const std::string& name) {
 
 std::uint16_t RegionFolder::free_port() const {
   std::bitset<kMaxGuests + 1> taken;
-  for (const Member& member : roster_.members) taken.set(member.port);
+  for (const Member& member : port_table_.members) taken.set(member.port);
   for (std::uint16_t port = 1; port <= kMaxGuests; ++port) {
     if (!taken[port]) return port;
   }

@@ -8,7 +8,7 @@
 #include <memory>
 #include <string>
 
-#include "host/roster.h"
+#include "host/port_table.h"
 #include "platform/fault_points.h"
 #include "platform/mapping.h"
 #include "transport/allow_list.h"
@@ -23,10 +23,10 @@ class RegionFolder {
   // Readable when the folder has changed.
   [[nodiscard]] int changes() const { return watch_.get(); }
 
-  // Brings the roster up to date with the folder, and says whether it changed.
+  // Brings the port table up to date with the folder, and says whether it changed.
   bool refresh();
 
-  [[nodiscard]] const Roster& roster() const { return roster_; }
+  [[nodiscard]] const PortTable& port_table() const { return port_table_; }
 
  private:
   void own();
@@ -43,7 +43,7 @@ class RegionFolder {
   platform::Descriptor watch_;
   platform::Descriptor lock_;
   std::unique_ptr<transport::AllowList> allow_list_;
-  Roster roster_;
+  PortTable port_table_;
   std::uint64_t admissions_ = 0;
   std::map<std::string, std::string> refusals_;  // By guest; each is logged once, and tried again.
   std::string ring_refusal_;

@@ -34,9 +34,9 @@ bool looks_like_request(const EventImage& image) {
 
 }  // namespace
 
-void Server::adopt(const Roster& roster) {
-  ring_.attach(roster.ring->as<transport::RingRegion>());
-  ports_.adopt(roster);
+void Server::adopt(const PortTable& port_table) {
+  ring_.attach(port_table.ring->as<transport::RingRegion>());
+  ports_.adopt(port_table);
 }
 
 DaemonReport Server::report() const {

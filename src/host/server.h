@@ -5,10 +5,10 @@
 #include <cstdint>
 #include <optional>
 
+#include "host/port_table.h"
 #include "host/ports.h"
 #include "host/reference.h"
 #include "host/ring_watcher.h"
-#include "host/roster.h"
 #include "host/service.h"
 #include "platform/fault_points.h"
 #include "ptp/message.h"
@@ -20,7 +20,7 @@ class Server {
   Server(const Reference& reference, platform::FaultPoints& faults)
       : reference_(reference), faults_(faults) {}
 
-  void adopt(const Roster& roster);
+  void adopt(const PortTable& port_table);
 
   // Looks and serves for a microsecond or so. `now` is the reference, freshly read.
   void work(HostTime now);

@@ -42,14 +42,14 @@ std::optional<Look> SystemClockWatch::look() const {
   return best;
 }
 
-void SystemClockWatch::keep(HostTime now, const Roster& roster) {
+void SystemClockWatch::keep(HostTime now, const PortTable& port_table) {
   if (std::chrono::abs(now - looked_) < kLookPeriod / 2) return;
   looked_ = now;
   const auto seen = look();
   kernel_ = kernel_news_.read().value_or(kernel_);
   if (!seen || !model_.add(*seen, kernel_, reference_.timescale())) return;
   const auto image = transport::Image<records::Translation>::of(model_.translation());
-  for (const Member& member : roster.members)
+  for (const Member& member : port_table.members)
     member.region().translations.publish(image, model_.translation().segment.from);
   translation_.store(image);
 }

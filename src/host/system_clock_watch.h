@@ -4,8 +4,8 @@
 #include <optional>
 
 #include "host/options.h"
+#include "host/port_table.h"
 #include "host/reference.h"
-#include "host/roster.h"
 #include "host/system_clock_model.h"
 #include "platform/fault_points.h"
 #include "transport/sealed.h"
@@ -17,7 +17,7 @@ class SystemClockWatch {
   SystemClockWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults);
 
   // For the timing thread, at least every kLookPeriod. It makes no system call of its own.
-  void keep(HostTime now, const Roster& roster);
+  void keep(HostTime now, const PortTable& port_table);
 
   // For one other thread, now and then: passes on the kernel's report, and logs the alarms.
   void tend();

@@ -13,11 +13,11 @@ bool due(HostTime now, HostTime last, Nanos period) { return std::chrono::abs(no
 
 }  // namespace
 
-TimingLoop::TimingLoop(const Options& options, const Reference& reference, Handoff<Roster>& rosters,
+TimingLoop::TimingLoop(const Options& options, const Reference& reference, Handoff<PortTable>& port_tables,
                        platform::FaultPoints& faults)
     : options_(options),
       reference_(reference),
-      rosters_(rosters),
+      port_tables_(port_tables),
       machine_(options.mode == Mode::kPoll),
       server_(reference, faults),
       watch_(options, reference, faults),
@@ -47,9 +47,9 @@ void TimingLoop::run(const std::stop_token& stop) {
 
 void TimingLoop::keep_house(HostTime now) {
   house_kept_ = now;
-  if (const Roster& roster = rosters_.acquire(); &roster != roster_) {
-    roster_ = &roster;
-    server_.adopt(roster);
+  if (const PortTable& port_table = port_tables_.acquire(); &port_table != port_table_) {
+    port_table_ = &port_table;
+    server_.adopt(port_table);
   }
 
   if (watch_.check()) {
@@ -78,7 +78,7 @@ void TimingLoop::publish(HostTime now) {
   if (watch_.state() != ReferenceState::kFine) return;
   for (const Port* port : server_.ports().members())
     port->region->notice.host_time_ns.store(ns(now), std::memory_order_relaxed);
-  system_clock_.keep(now, *roster_);
+  system_clock_.keep(now, *port_table_);
 }
 
 void TimingLoop::announce_sleep(HostTime until) {

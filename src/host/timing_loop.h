@@ -19,7 +19,7 @@ namespace cotime::host {
 
 class TimingLoop {
  public:
-  TimingLoop(const Options& options, const Reference& reference, Handoff<Roster>& rosters,
+  TimingLoop(const Options& options, const Reference& reference, Handoff<PortTable>& port_tables,
              platform::FaultPoints& faults);
 
   void run(const std::stop_token& stop);
@@ -43,8 +43,8 @@ class TimingLoop {
 
   const Options& options_;
   const Reference& reference_;
-  Handoff<Roster>& rosters_;
-  const Roster* roster_ = nullptr;
+  Handoff<PortTable>& port_tables_;
+  const PortTable* port_table_ = nullptr;
   rounds::DaemonMachine machine_;
   Server server_;
   ReferenceWatch watch_;

@@ -46,7 +46,7 @@ void start_daemon(Input& input) {
   platform::FaultPoints no_faults;
   try {
     const host::RegionFolder regions{folder.path(), no_faults};
-    require(std::ranges::count(regions.roster().members, "good", &host::Member::name) == 1,
+    require(std::ranges::count(regions.port_table().members, "good", &host::Member::name) == 1,
             "one guest's bad region does not keep another out");
   } catch (const BadInput&) {
     require(!good_ring, "only a bad ring stops the daemon");

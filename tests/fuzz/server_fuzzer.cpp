@@ -24,18 +24,18 @@ struct Machine {
     for (const char* name : {"honest", "rogue"}) {
       transport::create_region<GuestRegion>(transport::guest_path(folder.path(), name));
     }
-    roster = host::RegionFolder{folder.path(), no_faults}.roster();
+    port_table = host::RegionFolder{folder.path(), no_faults}.port_table();
   }
 
   [[nodiscard]] ptp::Exchange exchange(const host::Member& member, Path path, std::uint64_t nonce) const {
     return {{{member.guest_id, member.port}, reference.timescale()}, path, 1, nonce};
   }
-  [[nodiscard]] RingRegion& ring() const { return roster.ring->as<RingRegion>(); }
+  [[nodiscard]] RingRegion& ring() const { return port_table.ring->as<RingRegion>(); }
 
   ScratchFolder folder{"/dev/shm"};
   host::Reference reference{"raw"};
   platform::FaultPoints no_faults;
-  host::Roster roster;
+  host::PortTable port_table;
 };
 
 void send(const Machine& machine, const host::Member& from, Path path, const Packet& packet) {
@@ -51,7 +51,8 @@ void misbehave(Input& input, const Machine& machine, const host::Member& rogue) 
     case 1:
       return input.scribble(rogue.region());
     default:  // Well sealed, and perhaps in the other guest's name.
-      const Packet request = machine.exchange(machine.roster.members.at(input.choice(2)), path, 0).request();
+      const Packet request =
+          machine.exchange(machine.port_table.members.at(input.choice(2)), path, 0).request();
       Packet packet = input.mutated(request);
       for (int copies = 1 + input.choice(80); copies > 0; --copies, ++packet.nonce)
         send(machine, rogue, path, packet);
@@ -60,15 +61,15 @@ void misbehave(Input& input, const Machine& machine, const host::Member& rogue) 
 
 void serve(Input& input) {
   static Machine machine;
-  const host::Member& honest = machine.roster.members.at(0);
-  const host::Member& rogue = machine.roster.members.at(1);
+  const host::Member& honest = machine.port_table.members.at(0);
+  const host::Member& rogue = machine.port_table.members.at(1);
   std::memset(static_cast<void*>(&machine.ring()), 0, sizeof(RingRegion));
-  for (const host::Member& member : machine.roster.members) {
+  for (const host::Member& member : machine.port_table.members) {
     std::memset(static_cast<void*>(&member.region()), 0, sizeof(GuestRegion));
   }
 
   const auto server = std::make_unique<host::Server>(machine.reference, machine.no_faults);
-  server->adopt(machine.roster);
+  server->adopt(machine.port_table);
   HostTime now = machine.reference.now();
   const auto work = [&](int steps) {
     for (; steps > 0; --steps) server->work(now += std::chrono::microseconds{200});

@@ -44,7 +44,7 @@ class DeviceAccess : public testing::Test, public platform::FaultPoints {
     GTEST_SKIP() << "the sanitizer makes the accesses itself";
 #endif
     reference_.findings().timescale = 1;
-    server_.adopt(folder_.roster());
+    server_.adopt(folder_.port_table());
   }
 
   void at(platform::Point point, Path /*path*/, std::uint16_t /*port*/) override {
@@ -55,7 +55,7 @@ class DeviceAccess : public testing::Test, public platform::FaultPoints {
     }
   }
 
-  [[nodiscard]] const host::Member& member() const { return folder_.roster().members.at(0); }
+  [[nodiscard]] const host::Member& member() const { return folder_.port_table().members.at(0); }
   [[nodiscard]] AccessTrap trap() const {
     return AccessTrap({bytes_of(link_.region()), bytes_of(link_.ring())});
   }

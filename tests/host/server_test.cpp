@@ -45,7 +45,7 @@ class Served : public testing::Test {
     folder_.reset();
     folder_ = std::make_unique<host::RegionFolder>(regions_, hooks_);
     server_ = std::make_unique<host::Server>(reference_, hooks_);
-    server_->adopt(folder_->roster());
+    server_->adopt(folder_->port_table());
   }
 
   void work() {
@@ -53,7 +53,7 @@ class Served : public testing::Test {
   }
 
   [[nodiscard]] ptp::Association association() const {
-    const host::Member& member = folder_->roster().members.at(0);
+    const host::Member& member = folder_->port_table().members.at(0);
     return {{member.guest_id, member.port}, reference_.timescale()};
   }
 
@@ -118,8 +118,8 @@ TEST_F(Served, TheBacklogIsZeroOnceTheRequestsBehindTheLastTrafficAreServed) {
 TEST_F(Served, AFloodOfRequestsTakesNoRoomInTheQueue) {
   const auto flooder = guest::Link::in_folder(regions_, "rogue");
   ASSERT_TRUE(folder_->refresh());
-  server_->adopt(folder_->roster());
-  const host::Member& rogue = folder_->roster().members.at(1);
+  server_->adopt(folder_->port_table());
+  const host::Member& rogue = folder_->port_table().members.at(1);
   const HostTime instant = reference_.now();
   hooks_.occupied = true;
   for (int message = 0; message < 5000; ++message) {
@@ -159,7 +159,7 @@ TEST_F(Served, AGuestThatScribbledOnItsRegionComesBackWhileTheDaemonIsDown) {
   }
   EXPECT_NO_THROW(static_cast<void>(guest::Link::in_folder(regions_, "rogue")));
   restart_daemon();
-  EXPECT_EQ(folder_->roster().members.size(), 2U);
+  EXPECT_EQ(folder_->port_table().members.size(), 2U);
 }
 
 TEST_F(Served, RegionsScribbledBeforeAnyDaemonSawThemAreStillAccepted) {
@@ -172,7 +172,7 @@ TEST_F(Served, RegionsScribbledBeforeAnyDaemonSawThemAreStillAccepted) {
   EXPECT_NO_THROW(static_cast<void>(guest::Link::in_folder(regions_, "innocent")));
   EXPECT_NO_THROW(static_cast<void>(guest::Link::in_folder(regions_, "rogue")));
   restart_daemon();
-  EXPECT_EQ(folder_->roster().members.size(), 2U);
+  EXPECT_EQ(folder_->port_table().members.size(), 2U);
 }
 
 TEST_F(Served, AReplyFromBeforeARestartIsIgnoredAndCounted) {
@@ -187,7 +187,7 @@ TEST_F(Served, AReplyFromBeforeARestartIsIgnoredAndCounted) {
 TEST_F(Served, ALaneCannotSpeakForAnotherGuest) {
   const auto other = guest::Link::in_folder(regions_, "rogue");
   ASSERT_TRUE(folder_->refresh());
-  server_->adopt(folder_->roster());
+  server_->adopt(folder_->port_table());
   other.region().lane.write(EventPacket::of(ptp::Exchange(association(), Path::kLane, 1, 1).request()));
   work();
   EXPECT_EQ(server_->report().rejected, 1U);
@@ -196,11 +196,11 @@ TEST_F(Served, ALaneCannotSpeakForAnotherGuest) {
 
 TEST_F(Served, ANewcomerOnAUsedPortGetsNoneOfTheLeaversReplies) {
   const Packet request = ptp::Exchange(association(), Path::kRing, 1, 1).request();
-  const host::Roster before = folder_->roster();
+  const host::PortTable before = folder_->port_table();
   std::filesystem::remove(transport::guest_path(regions_, "press"));
   const auto newcomer = guest::Link::in_folder(regions_, "lathe");
   ASSERT_TRUE(folder_->refresh());
-  server_->adopt(folder_->roster());
+  server_->adopt(folder_->port_table());
   ASSERT_EQ(association().guest.port, before.members.at(0).port);
   link_.ring().slot(0).write(EventPacket::of(request));
   work();
@@ -220,7 +220,7 @@ TEST_F(Served, ABadGuestRegionIsLeftOutAndTheRestAreServed) {
   const auto future = guest::Link::in_folder(regions_, "future");
   future.region().header.version = transport::kRegionVersion + 1;
   restart_daemon();
-  EXPECT_EQ(folder_->roster().members.size(), 1U);
+  EXPECT_EQ(folder_->port_table().members.size(), 1U);
   EXPECT_TRUE(exchange(Path::kRing));
 }
 

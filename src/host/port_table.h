@@ -24,7 +24,7 @@ struct Member {
   [[nodiscard]] transport::GuestRegion& region() const { return mapping->as<transport::GuestRegion>(); }
 };
 
-struct Roster {
+struct PortTable {
   std::shared_ptr<const platform::Mapping> ring;
   std::vector<Member> members;
 };
