@@ -18,15 +18,15 @@ void declare(CLI::App& app, Options& options) {
   app.add_option_function<std::string>(
          "--mode",
          [&](const std::string& mode) { options.mode = mode == "poll" ? Mode::kPoll : Mode::kWindows; },
-         "Poll on a core of its own, or meet the guests in windows and sleep between them")
+         "Wake for the rounds that guests have booked, or poll on a core of its own")
       ->check(config::one_of({"poll", "windows"}))
-      ->default_str("poll");
+      ->default_str("windows");
   app.add_option("--cpu", options.cpu, "The CPU for the timing thread; -1 lets it move")
       ->transform(config::decimal())
       ->check(config::between(-1, CPU_SETSIZE - 1));
   app.add_option("--reference", options.reference, "raw, monotonic, tai, or a PTP device such as /dev/ptp0");
   app.add_option("--steering-limit-ppm", options.steering_limit_ppm,
-                 "The most by which the reference is steered; needed for all but raw")
+                 "The most by which the reference is steered, or with raw the system clock")
       ->check(config::between(0, 100'000));
   app.add_option("--counter", options.counter, "A counter file to watch the reference against");
   app.add_option("--fault-module", options.fault_module, "For simulation: a module that injects faults");

@@ -10,6 +10,7 @@
 #include <sstream>
 #include <string>
 
+#include "platform/owner_lock.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -20,6 +21,12 @@ namespace fs = std::filesystem;
 ino_t inode_of(const fs::path& path) {
   struct stat facts{};
   return ::stat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
+}
+
+pid_t owner(const fs::path& file) try {
+  return platform::owner_of(file).value_or(0);
+} catch (const std::system_error&) {
+  return 0;
 }
 
 bool void_file(const fs::path& file) try {
@@ -102,8 +109,16 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   }
 
   Predecessors found;
-  for (const auto& [pid, inodes] : holders)
-    (std::ranges::includes(voided, inodes) ? found.voided : found.unvoided).push_back(pid);
+  // The daemon lets go of an old file by itself. So do the readers of an agent that has taken the new one.
+  holders.erase(owner(daemon_lock_path(path.parent_path())));
+  const bool followed = owner(path) != 0;
+  for (const auto& [pid, inodes] : holders) {
+    if (std::ranges::includes(voided, inodes)) {
+      found.voided.push_back(pid);
+    } else if (!followed) {
+      found.unvoided.push_back(pid);
+    }
+  }
   return found;
 }
 

@@ -6,9 +6,11 @@ import json
 import os
 import resource
 import shutil
+import signal
 import socket
 import struct
 import subprocess
+import sys
 import time
 import urllib.request
 
@@ -16,6 +18,13 @@ import pytest
 from rig import PREFIX, cotime, run, wait_for
 
 MIB = 1 << 20
+READER = """
+import cotime, sys
+clock = cotime.Clock(sys.argv[1])
+print(clock.now().error_ns, flush=True)
+input()
+print(clock.now().error_ns)
+"""
 
 
 @pytest.fixture
@@ -69,6 +78,26 @@ def test_a_lost_control_socket_is_made_again(served):
     path.write_text("another file")
     wait_for(path.is_socket, 2, "socket")
     assert served.in_guest("press", "status")["status"] == "SYNCED"
+
+
+@pytest.mark.parametrize("agent, exit_code", [("paused", 0), ("dead", 1)])
+def test_a_guest_whose_regions_were_replaced_unseen_is_unbounded_or_reported(served, agent, exit_code):
+    reader = served.start(sys.executable, "-c", READER, served.clock("press"), stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, text=True, env={"PYTHONPATH": PREFIX / "lib/python3/dist-packages"})
+    reader.stdout.readline()
+    served.kill(served.daemon)
+    if agent == "dead":
+        served.kill(served.agents["press"])
+    else:
+        served.agents["press"].send_signal(signal.SIGSTOP)
+    for file in served.regions.iterdir():
+        file.unlink()
+    served.start_daemon()
+    told = [cotime(command, "press", "--regions", served.regions, expect=exit_code) for command in ("provision", "mark")]
+    if agent == "dead":
+        assert all("must be restarted" in result.stderr for result in told)
+    else:
+        assert int(reader.communicate("\n")[0]) == 2**63 - 1
 
 
 def test_a_region_that_is_removed_again_and_again_stops_neither_program(served):
