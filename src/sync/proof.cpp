@@ -10,13 +10,14 @@ namespace cotime::sync {
 void Proof::restart(const Envelope& envelope, double steering_limit_ppm) {
   assume(envelope, steering_limit_ppm);
   has_evidence_ = false;
+  round_.reset();
   past_samples_left_ = 0;
 }
 
 void Proof::inherit(RawTime at, const Interval& offset, const Interval& frequency) {
   proved_ = {at, offset, frequency, proved_.drift};
   has_evidence_ = true;
-  leave_past_sample();
+  leave_past_sample({{at, offset.low}, {at, offset.high}});
 }
 
 void Proof::assume(const Envelope& envelope, double steering_limit_ppm) {
@@ -39,28 +40,35 @@ Interval Proof::alone(const Bracket& bracket) const {
 void Proof::begin(const Bracket& bracket) {
   proved_ = {bracket.received, alone(bracket), {-max_frequency_, max_frequency_}, proved_.drift};
   has_evidence_ = true;
+  note(bracket);
 }
 
 bool Proof::add(const Bracket& bracket) {
   proved_ = at(bracket.received);
   const double high = bracket.offset.high + proved_.frequency.high * real(bracket.received - bracket.sent);
   proved_.offset = proved_.offset.intersect({bracket.offset.low, high});
+  note(bracket);
   return !proved_.offset.empty();
 }
 
 bool Proof::end_round() {
   Interval& frequency = proved_.frequency;
-  for (const PastSample& past_sample :
-       std::span(past_samples_).first(std::min(past_samples_left_, kPastSamples))) {
-    const double span = real(proved_.at - past_sample.at);
-    const double slack = step_ + proved_.drift * span / 2;
-    const double most = proved_.offset.high - past_sample.offset.low;
-    const double least = proved_.offset.low - past_sample.offset.high;
+  if (!round_) return !frequency.empty();
+  // What the mean frequency between two limits says of it now. `side` is 1 for its upper edge, and -1 for its
+  // lower.
+  const auto narrow = [&](double& edge, double side, const Limit& from, const Limit& to) {
+    const double span = real(to.at - from.at);
+    const double slack = step_ + proved_.drift * (span / 2 + real(proved_.at - to.at));
+    const double rise = side * (to.offset - from.offset);
     // Few past samples improve on the best, so test before dividing.
-    if (most < (frequency.high - slack) * span) frequency.high = most / span + slack;
-    if (least > (frequency.low + slack) * span) frequency.low = least / span - slack;
+    if (span > 0 && rise < (side * edge - slack) * span) edge = side * (rise / span + slack);
+  };
+  for (const PastSample& past : std::span(past_samples_).first(std::min(past_samples_left_, kPastSamples))) {
+    narrow(frequency.high, 1, past.low, round_->high);
+    narrow(frequency.low, -1, past.high, round_->low);
   }
-  leave_past_sample();
+  leave_past_sample(*round_);
+  round_.reset();
   return !frequency.empty();
 }
 
@@ -76,16 +84,28 @@ Proved Proof::at(RawTime time) const {
       proved_.drift};
 }
 
+// Any limit is true. The frequency only helps to guess which will be the more useful.
+void Proof::PastSample::absorb(const PastSample& other, double frequency) {
+  if (other.low.offset - low.offset > frequency * real(other.low.at - low.at)) low = other.low;
+  if (other.high.offset - high.offset < frequency * real(other.high.at - high.at)) high = other.high;
+}
+
+void Proof::note(const Bracket& bracket) {
+  const PastSample sample{{bracket.received, bracket.offset.low}, {bracket.sent, bracket.offset.high}};
+  if (!round_) round_ = sample;
+  round_->absorb(sample, proved_.frequency.middle());
+}
+
 // Past samples lie densest at the start, where they are all that a young proof has.
-void Proof::leave_past_sample() {
+void Proof::leave_past_sample(const PastSample& sample) {
   if (past_samples_left_ == 0) {
     first_past_sample_ = proved_.at;
-  } else {
-    const RawTime last = past_samples_[(past_samples_left_ - 1) % kPastSamples].at;
-    if (real(proved_.at - last) < std::min(real(proved_.at - first_past_sample_) / 4, widest_spacing_))
-      return;
+  } else if (real(proved_.at - last_past_sample_) <
+             std::min(real(proved_.at - first_past_sample_) / 4, widest_spacing_)) {
+    return past_samples_[(past_samples_left_ - 1) % kPastSamples].absorb(sample, proved_.frequency.middle());
   }
-  past_samples_[past_samples_left_++ % kPastSamples] = {proved_.at, proved_.offset};
+  last_past_sample_ = proved_.at;
+  past_samples_[past_samples_left_++ % kPastSamples] = sample;
 }
 
 }  // namespace cotime::sync

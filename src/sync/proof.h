@@ -11,6 +11,7 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 
 #include "sync/offset.h"
 #include "sync/settings.h"
@@ -45,21 +46,32 @@ class Proof {
   [[nodiscard]] Proved at(RawTime time) const;
 
  private:
-  struct PastSample {
+  struct Limit {
     RawTime at{};
-    Interval offset;
+    double offset = 0;
+  };
+
+  // The tightest limit on each side, of some run of exchanges.
+  struct PastSample {
+    Limit low;
+    Limit high;
+
+    void absorb(const PastSample& other, double frequency);
   };
 
   static constexpr std::size_t kPastSamples = 32;
 
-  void leave_past_sample();
+  void note(const Bracket& bracket);
+  void leave_past_sample(const PastSample& sample);
 
   double max_frequency_ = 0;
   double step_ = 0;
   double widest_spacing_ = 0;
   bool has_evidence_ = false;
   Proved proved_;
+  std::optional<PastSample> round_;
   RawTime first_past_sample_{};
+  RawTime last_past_sample_{};
   std::size_t past_samples_left_ = 0;  // Ever, since the restart; the array holds the newest.
   std::array<PastSample, kPastSamples> past_samples_{};
 };
