@@ -18,6 +18,7 @@ from pathlib import Path
 import host_cases
 import program_cases
 import table
+from commands import commands
 from figures import Outcome
 from rig import SOURCE, WAYS, Rig, Variant
 from soak import soak
@@ -45,6 +46,7 @@ def all_cases() -> dict[str, Case]:
     cases["modes/unpinned-windows"] = host_cases.unpinned
     cases |= both_ways("crowd", host_cases.crowd)
     cases |= {f"scale/{guests}": partial(host_cases.scale, guests) for guests in (1, 24, 256, 1024)}
+    cases |= {f"commands/{guests}": partial(commands, guests) for guests in (1, 256)}
     for scenario in ("mixed", "bursts"):
         cases |= both_ways(f"uneven/{scenario}", partial(host_cases.uneven, scenario))
     cases |= both_ways("uneven/busy-cores", host_cases.busy_cores)

@@ -77,6 +77,7 @@ def test_the_host_says_when_for_how_long_and_why(plant):
 
     plant.kill(plant.daemon)
     plant.wait_until("press", "HOLDOVER")
+    plant.wait_until("lathe", "HOLDOVER")
     assert plant.on_host("events", "press")[-1]["cause"] == "daemon_silent"
     plant.start_daemon()
     ended("daemon_silent", "--at", down["utc"])

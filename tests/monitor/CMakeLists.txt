@@ -1,4 +1,5 @@
 cotime_test(monitor cotime_cli cotime_guest cotime_host)
 
 cotime_pytest(metrics live)
-cotime_pytest(prometheus system)
+cotime_pytest(rules system)
+cotime_pytest(prometheus long)

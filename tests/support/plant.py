@@ -81,4 +81,4 @@ def plant():
 @pytest.fixture
 def short_holdover(plant):
     """A process shares the host's oscillator, and would otherwise stay SYNCED for 30 s without help."""
-    plant.agent_flags += ["--max-unchecked-s", 2]
+    plant.agent_flags += ["--max-unchecked-s", 1]

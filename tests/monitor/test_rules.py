@@ -1,0 +1,36 @@
+"""The shipped rules and the daemon's metrics, against promtool."""
+
+import re
+
+from prometheus import unpacked
+from rig import SOURCE, run
+from test_metrics import exposition, scrape_synced
+
+
+def promtool(*arguments, **options):
+    programs, environment = unpacked()
+    return run(programs / "promtool", *arguments, env=environment, cwd=SOURCE / "monitoring", **options)
+
+
+def test_the_rules_pass_their_own_tests_and_each_has_one():
+    promtool("check", "config", "prometheus.yml")
+    promtool("test", "rules", "rules_test.yml")
+    tests = (SOURCE / "monitoring/rules_test.yml").read_text()
+    for name in re.findall(r"- (?:alert|record): (\S+)", (SOURCE / "monitoring/rules.yml").read_text()):
+        assert name in tests
+
+
+def test_the_metrics_are_well_formed_and_are_those_that_rules_dashboard_and_manual_name(plant):
+    address = plant.free_address()
+    plant.start_daemon(address)
+    plant.boot("press")
+    scrape_synced(address)
+    text = exposition(address)
+    promtool("check", "metrics", input=text)
+    served = set(re.findall(r"# TYPE (cotime_\w+)", text))
+
+    def named_in(file):
+        return set(re.findall(r"(?<!:)\bcotime_(?:host|guest)_\w+", (SOURCE / file).read_text()))
+
+    assert named_in("monitoring/rules.yml") | named_in("monitoring/dashboard.json") <= served
+    assert named_in("docs/monitoring.md") == served
