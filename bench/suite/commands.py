@@ -28,6 +28,11 @@ def timed(name: str, call: Callable[[], object]) -> Figure:
     return Figure(name, statistics.median(times), "ms", beside=f"worst of {REPEATS}: {spoken(max(times))}")
 
 
+def line(number: int, began: int, length: int | None) -> str:
+    return "\n" + json.dumps({"began_utc_ns": began, "boot": 2**63, "cause": "marker", "length_ns": length,
+                              "logged_utc_ns": began + 10**9, "number": number}, separators=(",", ":"))
+
+
 def fill_logs(state: Path, guests: int) -> None:
     """The most that the host keeps: every guest has dropped out once an hour for over a month."""
     now = time.time_ns()
@@ -38,9 +43,7 @@ def fill_logs(state: Path, guests: int) -> None:
         for index, name in enumerate(LOG_FILES):
             numbers = range(index * DROPOUTS_IN_A_FILE + 1, (index + 1) * DROPOUTS_IN_A_FILE + 1)
             (folder / name).write_text("".join(
-                "\n" + json.dumps({"began_utc_ns": now - (total - number) * 3600 * 10**9 - guest, "boot": 2**63,
-                                   "cause": "marker", "length_ns": length, "logged_utc_ns": now,
-                                   "number": number}, separators=(",", ":"))
+                line(number, now - (total - number) * 3600 * 10**9 - guest, length)
                 for number in numbers for length in (None, 10**8)))
 
 
@@ -64,7 +67,8 @@ def commands(guests: int, rig: Rig) -> Outcome:
             "doctor, on the host": ("doctor", *regions),
             "events, on the host": ("events", *regions),
             "events, with full logs": ("events", *full),
-            "events NAME --at, with full logs": ("events", "g0", "--at", "03:12", *full),
+            "events NAME --last 0, with full logs": ("events", "g0", "--last", "0", *full),
+            "events --at, with full logs": ("events", "--at", "03:12", *full),
             "now": ("now", *clock),
             "status, in a guest": ("status", *clock),
             "doctor, in a guest": ("doctor", *clock),

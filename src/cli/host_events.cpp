@@ -35,7 +35,7 @@ void add_what_the_region_shows(std::vector<Incident>& logged, const fs::path& pa
   return;  // It has no region that can be read, so its log is all there is.
 }
 
-Logs read_logs(const fs::path& folder, const fs::path& regions, const std::string& wanted) {
+Logs read_logs(const fs::path& folder, const fs::path& regions, const std::string& wanted, std::size_t last, Nanos since) {
   Logs logs;
   for (const std::string& guest : monitor::logged_guests(folder)) logs[guest];
   if (!regions.empty()) {
@@ -45,7 +45,7 @@ Logs read_logs(const fs::path& folder, const fs::path& regions, const std::strin
   if (!wanted.empty() && logs.empty())
     throw BadInput("no guest \"" + wanted + "\" has a region or an event log");
   for (auto& [guest, incidents] : logs) {
-    incidents = monitor::read_incidents(monitor::log_folder(folder, guest));
+    incidents = monitor::read_incidents(monitor::log_folder(folder, guest), last, since);
     if (!regions.empty()) add_what_the_region_shows(incidents, transport::guest_path(regions, guest));
   }
   return logs;
@@ -74,7 +74,7 @@ std::string length_text(const json& event) {
 
 std::vector<json> host_events(const fs::path& logs, const fs::path& regions, const std::string& guest,
                               const Period& period, std::size_t last) {
-  const Logs read = read_logs(logs, regions, guest);
+  const Logs read = read_logs(logs, regions, guest, period.until == Nanos::max() ? last : SIZE_MAX, period.since);
   std::vector<Entry> entries;
   for (const auto& [name, incidents] : read) {
     const auto newest = std::find_if(incidents.rbegin(), incidents.rend(),

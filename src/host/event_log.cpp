@@ -47,7 +47,7 @@ Watches resume_watches(const fs::path& logs, const std::vector<std::string>& new
     fs::create_directories(logs);
     forget_oldest_departed(logs, present);
     for (auto& [guest, watch] : watches)
-      watch = IncidentWatch(monitor::read_incidents(monitor::log_folder(logs, guest)));
+      watch = IncidentWatch(monitor::read_incidents(monitor::log_folder(logs, guest), 0));
   } catch (const std::exception& error) {
     spdlog::warn("cannot read the event log: {}", error.what());
   }

@@ -4,6 +4,7 @@
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
 
 #include "base/errors.h"
@@ -16,6 +17,15 @@ using Sink = spdlog::sinks::rotating_file_sink_st;
 constexpr std::size_t kOlderFiles = 3;
 
 std::string newest_file(const std::filesystem::path& folder) { return folder / "events.jsonl"; }
+
+std::vector<std::string> lines_of(const std::string& path) {
+  if (!std::filesystem::exists(path)) return {};
+  std::ifstream file(path);
+  if (!file) throw_errno("cannot read " + path);
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(file, line);) lines.push_back(std::move(line));
+  return lines;
+}
 
 }  // namespace
 
@@ -37,18 +47,19 @@ void append_events(const std::filesystem::path& folder, const std::vector<std::s
   if (!flushed) throw std::runtime_error("cannot flush " + newest_file(folder));
 }
 
-std::vector<nlohmann::json> read_events(const std::filesystem::path& folder) {
+std::vector<nlohmann::json> read_events(const std::filesystem::path& folder, const Enough& enough) {
   std::vector<nlohmann::json> events;
-  for (std::size_t age = kOlderFiles + 1; age-- > 0;) {
-    const std::string path = Sink::calc_filename(newest_file(folder), age);
-    if (!std::filesystem::exists(path)) continue;
-    std::ifstream file(path);
-    if (!file) throw_errno("cannot read " + path);
-    for (std::string line; std::getline(file, line);) {
-      auto event = nlohmann::json::parse(line, nullptr, false);
-      if (event.is_object()) events.push_back(std::move(event));
+  bool done = false;
+  for (std::size_t age = 0; age <= kOlderFiles && !done; ++age) {
+    const std::vector<std::string> lines = lines_of(Sink::calc_filename(newest_file(folder), age));
+    for (auto line = lines.rbegin(); line != lines.rend() && !done; ++line) {
+      auto event = nlohmann::json::parse(*line, nullptr, false);
+      if (!event.is_object()) continue;
+      done = enough && enough(event);
+      events.push_back(std::move(event));
     }
   }
+  std::ranges::reverse(events);
   return events;
 }
 

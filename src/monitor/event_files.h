@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
@@ -12,7 +13,10 @@ namespace cotime::monitor {
 void append_events(const std::filesystem::path& folder, const std::vector<std::string>& lines,
                    std::size_t most_bytes);
 
+// Is shown the events from the newest back, and says when no older one is wanted.
+using Enough = std::function<bool(const nlohmann::json&)>;
+
 // Oldest first. Lines that a crash or the disk has damaged are left out. Throws if a file is unreadable.
-[[nodiscard]] std::vector<nlohmann::json> read_events(const std::filesystem::path& folder);
+[[nodiscard]] std::vector<nlohmann::json> read_events(const std::filesystem::path& folder, const Enough& enough = {});
 
 }  // namespace cotime::monitor

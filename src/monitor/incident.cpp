@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "monitor/event_files.h"
 
@@ -48,9 +49,16 @@ std::vector<Incident> standing(const std::vector<Incident>& lines) {
   return incidents;
 }
 
-std::vector<Incident> read_incidents(const std::filesystem::path& folder) {
+std::vector<Incident> read_incidents(const std::filesystem::path& folder, std::size_t last, Nanos since) {
+  std::set<Incident::Key> seen;
+  const auto enough = [&](const json& line) {
+    const auto incident = parse(line);
+    if (incident && incident->cause != kWithdrawn) seen.insert(incident->key);
+    // Whatever was last written before `since` had ended by then.
+    return seen.size() > kOpenToChange && (seen.size() - kOpenToChange > last || line.value("logged_utc_ns", json()) < since.count());
+  };
   std::vector<Incident> lines;
-  for (const json& line : read_events(folder)) {
+  for (const json& line : read_events(folder, enough)) {
     if (auto incident = parse(line)) lines.push_back(std::move(*incident));
   }
   return standing(lines);

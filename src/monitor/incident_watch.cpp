@@ -8,7 +8,7 @@ namespace {
 
 using records::GuestReport;
 
-constexpr std::ptrdiff_t kRemembered = 32;  // Far more than a report holds.
+constexpr std::ptrdiff_t kRemembered = kOpenToChange;
 
 // A clock that is unbounded may be on another timescale. Its times then count back from its report, taken as
 // new, and are put right when the dropout ends.

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "monitor/incident.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::monitor {
@@ -43,6 +44,28 @@ TEST(EventFiles, ALineThatWasCutShortCostsOnlyItself) {
   ASSERT_EQ(events.size(), 2);
   EXPECT_EQ(events[0].at("n"), 0);
   EXPECT_EQ(events[1].at("n"), 2);
+}
+
+TEST(EventFiles, TheEndOfALogOfIncidentsIsTheSameAsIfAllWereRead) {
+  const ScratchFolder log;
+  std::vector<std::string> lines;
+  for (std::uint64_t number = 1; number <= 300; ++number) {
+    const Nanos began = number * std::chrono::seconds{10};
+    for (const auto length : {std::optional<Nanos>{}, std::optional<Nanos>{std::chrono::seconds{5}}}) {
+      nlohmann::json line = describe(Incident{{1, true, number}, "marker", began, length});
+      line["logged_utc_ns"] = (began + length.value_or(Nanos{})).count();
+      lines.push_back(line.dump());
+    }
+  }
+  append_events(log.path(), lines, std::size_t{128} << 10);
+
+  EXPECT_EQ(read_incidents(log.path(), SIZE_MAX).size(), 300);
+  for (const auto& end : {read_incidents(log.path(), 100), read_incidents(log.path(), SIZE_MAX, std::chrono::seconds{2014})}) {
+    ASSERT_GE(end.size(), 100);
+    EXPECT_LT(end.size(), 150);
+    EXPECT_EQ(end[end.size() - 100].key.number, 201);
+    for (const Incident& incident : end) EXPECT_TRUE(incident.length);
+  }
 }
 
 TEST(EventFiles, AFullDiskIsAnError) {
