@@ -167,6 +167,11 @@ Finding check_oscillator(const json& guest) {
 }
 
 Finding check_application(const json& guest, bool excused) {
+  if (reporting(guest) && guest.at("page_lost") == true) {
+    return {"application", kBroken,
+            "the clock page or a file beside it is gone, and the agent cannot make it again",
+            "In the guest, read the agent's log for why, and let it write the page's folder."};
+  }
   if (guest.contains("page_problem")) {
     return {"application", excused ? kAffected : kBroken, guest.at("page_problem"),
             excused ? ""

@@ -35,7 +35,8 @@ void add_what_the_region_shows(std::vector<Incident>& logged, const fs::path& pa
   return;  // It has no region that can be read, so its log is all there is.
 }
 
-Logs read_logs(const fs::path& folder, const fs::path& regions, const std::string& wanted, std::size_t last, Nanos since) {
+Logs read_logs(const fs::path& folder, const fs::path& regions, const std::string& wanted, std::size_t last,
+               Nanos since) {
   Logs logs;
   for (const std::string& guest : monitor::logged_guests(folder)) logs[guest];
   if (!regions.empty()) {
@@ -74,7 +75,8 @@ std::string length_text(const json& event) {
 
 std::vector<json> host_events(const fs::path& logs, const fs::path& regions, const std::string& guest,
                               const Period& period, std::size_t last) {
-  const Logs read = read_logs(logs, regions, guest, period.until == Nanos::max() ? last : SIZE_MAX, period.since);
+  const Logs read =
+      read_logs(logs, regions, guest, period.until == Nanos::max() ? last : SIZE_MAX, period.since);
   std::vector<Entry> entries;
   for (const auto& [name, incidents] : read) {
     const auto newest = std::find_if(incidents.rbegin(), incidents.rend(),

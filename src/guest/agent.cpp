@@ -164,6 +164,7 @@ class Agent {
       if (writer_.mend()) spdlog::warn("the clock page or a file beside it was deleted; it is back");
       if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
     });
+    loop_.set_page_lost(!page_trouble_.empty());
   }
 
   template <class Work>

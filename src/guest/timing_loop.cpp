@@ -129,11 +129,22 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   report.period = machine_.period();
   report.disruptions = writer_.disruptions();
   report.host_time = machine_.rough_time(writer_.counter().now());
-  if (plugged_in) region_->report.write(report);
+  report.page_lost = page_lost_.load() ? 1 : 0;
+  if (plugged_in) write_report(report);
   report_.write(report);
   round_.report = report;
   rounds_.push(round_);  // If the services have fallen behind, they miss a round.
   if (round_.disruption != Disruption::kNone) doorbell_.ring();
+}
+
+void TimingLoop::write_report(const records::GuestReport& report) {
+  if (report_seal_ != 0 && region_->report.seal() != report_seal_) {
+    if (const auto found = region_->report.read(); found && found->agent_id != report.agent_id)
+      statistics_.note_rival();
+  }
+  const auto sealed = transport::Image<records::GuestReport>::of(report);
+  region_->report.store(sealed);
+  report_seal_ = sealed.seal;
 }
 
 rounds::Action TimingLoop::wake() {

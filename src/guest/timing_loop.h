@@ -34,6 +34,7 @@ class TimingLoop {
   void adopt(const Calibration& calibration) { calibration_.write(calibration); }
   void set_own_counter(const OwnCounter& counter) { own_counter_.write(counter); }
   void start_new_epoch() { new_epoch_ = true; }
+  void set_page_lost(bool lost) { page_lost_ = lost; }
   // Rung after each disruption, which may have work for the services.
   [[nodiscard]] const platform::Doorbell& doorbell() const { return doorbell_; }
 
@@ -52,6 +53,7 @@ class TimingLoop {
 
   void begin_round();
   void end_round(const rounds::Booking& booking);
+  void write_report(const records::GuestReport& report);
   [[nodiscard]] rounds::Action wake();
   [[nodiscard]] bool disrupted();
   [[nodiscard]] rounds::Heartbeat heartbeat() const;
@@ -70,6 +72,7 @@ class TimingLoop {
   std::array<std::uint64_t, rounds::Burst::kExchanges> nonces_{};
   std::size_t nonces_left_ = 0;
   RoundRecord round_;
+  std::uint64_t report_seal_ = 0;  // Of the last that this agent wrote to the region.
   transport::Follower<records::HostInfo> host_;
   transport::Follower<records::Launch> launch_;
   transport::Follower<OwnCounter> own_;
@@ -80,6 +83,7 @@ class TimingLoop {
   transport::Sealed<OwnCounter> own_counter_{};
   platform::Doorbell doorbell_;
   std::atomic<bool> new_epoch_ = false;
+  std::atomic<bool> page_lost_ = false;
   boost::lockfree::spsc_queue<RoundRecord> rounds_;
 };
 

@@ -120,6 +120,7 @@ json describe(const Snapshot& snapshot) {
              {"holdover_margin_ns", snapshot.holdover_margin.count()}};
   if (!snapshot.report) return guest;
   guest["marked"] = snapshot.marked;
+  guest["page_lost"] = snapshot.report->page_lost != 0;
   guest["contested"] = snapshot.report->contested != 0;
   guest.update(assumptions(*snapshot.report));
   guest.update(counts(*snapshot.report));

@@ -17,6 +17,7 @@ void append_events(const std::filesystem::path& folder, const std::vector<std::s
 using Enough = std::function<bool(const nlohmann::json&)>;
 
 // Oldest first. Lines that a crash or the disk has damaged are left out. Throws if a file is unreadable.
-[[nodiscard]] std::vector<nlohmann::json> read_events(const std::filesystem::path& folder, const Enough& enough = {});
+[[nodiscard]] std::vector<nlohmann::json> read_events(const std::filesystem::path& folder,
+                                                      const Enough& enough = {});
 
 }  // namespace cotime::monitor

@@ -55,7 +55,8 @@ std::vector<Incident> read_incidents(const std::filesystem::path& folder, std::s
     const auto incident = parse(line);
     if (incident && incident->cause != kWithdrawn) seen.insert(incident->key);
     // Whatever was last written before `since` had ended by then.
-    return seen.size() > kOpenToChange && (seen.size() - kOpenToChange > last || line.value("logged_utc_ns", json()) < since.count());
+    return seen.size() > kOpenToChange &&
+           (seen.size() - kOpenToChange > last || line.value("logged_utc_ns", json()) < since.count());
   };
   std::vector<Incident> lines;
   for (const json& line : read_events(folder, enough)) {

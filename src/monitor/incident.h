@@ -52,9 +52,10 @@ struct Incident {
 // A watch rewrites none but its last so many incidents, which is far more than a report holds.
 constexpr std::size_t kOpenToChange = 16;
 
-// What stands at the end of one guest's log: at least those that are open to change, and beyond them the `last`
-// so many that had not ended by `since`. Damaged lines are left out. Throws if a file is unreadable.
-[[nodiscard]] std::vector<Incident> read_incidents(const std::filesystem::path& folder, std::size_t last, Nanos since = Nanos::min());
+// What stands at the end of one guest's log: at least those that are open to change, and beyond them the
+// `last` so many that had not ended by `since`. Damaged lines are left out. Throws if a file is unreadable.
+[[nodiscard]] std::vector<Incident> read_incidents(const std::filesystem::path& folder, std::size_t last,
+                                                   Nanos since = Nanos::min());
 
 // Each guest has a log of its own, so that one which flaps or lies cannot push out another's history.
 [[nodiscard]] std::filesystem::path logs_folder(const std::filesystem::path& state_or_regions);

@@ -28,7 +28,7 @@ IncidentWatch::IncidentWatch(const std::vector<Incident>& logged)
     : known_(logged.end() - std::min(std::ssize(logged), kRemembered), logged.end()) {}
 
 std::vector<Incident> IncidentWatch::observe(const Snapshot& snapshot, const HostMoment& now) {
-  if (!snapshot.report) return {};
+  if (!snapshot.report || snapshot.report->contested != 0) return {};
   const GuestReport& report = *snapshot.report;
   if (const auto last = std::exchange(last_synced_, std::nullopt);
       last && last->next.boot != report.first_agent_id)
@@ -80,7 +80,7 @@ void IncidentWatch::presume_dropout(const Snapshot& snapshot, const GuestReport&
     presume(next_dropout(report),
             name(snapshot.marked ? records::Cause::kMarker : records::Cause::kReferenceBroke),
             std::min(now.utc, utc_of(report.synced_until, report, now)));
-  } else if (now.reference) {
+  } else if (now.reference >= report.synced_until) {
     presume(next_dropout(report), kAgentSilent, utc_of(report.synced_until, report, now));
   }
 }

@@ -79,7 +79,8 @@ Snapshot snapshot_of(const transport::GuestRegion& region, bool alive, std::opti
                     .alarmed = region.notice.alarm.load() != report->alarm};
   if (snapshot.marked || snapshot.alarmed) {
     report->error = kUnbounded;
-  } else if (static_cast<State>(report->status) == State::kSynced && (now || alive)) {
+  } else if (static_cast<State>(report->status) == State::kSynced && report->page_lost == 0 &&
+             (now || alive)) {
     snapshot.holdover_margin =
         std::max(saturating_difference(report->synced_until, now.value_or(report->time)), Nanos::zero());
   }

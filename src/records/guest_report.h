@@ -55,7 +55,9 @@ struct GuestReport {
   RawTime paired_counter{};
   HostTime paired_host{};
   std::uint64_t contested = 0;  // 1 while another agent's reports keep taking the place of this one's.
-  std::array<std::uint64_t, 4> spare{};
+  std::uint64_t page_lost =
+      0;  // 1 while the clock page or a file beside it is gone, and cannot be made again.
+  std::array<std::uint64_t, 3> spare{};
 };
 static_assert(sizeof(GuestReport) == 760);
 

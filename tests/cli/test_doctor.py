@@ -1,10 +1,11 @@
 """Each link is broken in turn, and it alone must be named. The chrony feed's turn is in test_chrony.py."""
 
 import os
+import shutil
 import signal
 
 import pytest
-from rig import PREFIX, cotime
+from rig import PREFIX, cotime, wait_for
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
 
@@ -75,6 +76,28 @@ def test_agent(healthy):
     healthy.wait_until_readers_hold_over("press")
     assert broken_on_host(healthy) == [("agent", "press")]
     assert broken_in_guest(healthy) == [("agent",)]
+
+
+def test_a_page_that_is_deleted_and_cannot_be_made_again(healthy):
+    page = healthy.clock("press")
+    healthy.agents["press"].send_signal(signal.SIGSTOP)
+    page.unlink()
+    (page / "in the way").mkdir(parents=True)
+    healthy.agents["press"].send_signal(signal.SIGCONT)
+    assert healthy.in_guest("press", "status")["status"] == "unusable"
+    wait_for(lambda: healthy.on_host("status")["guests"][1]["page_lost"], 10, "report of the lost page")
+    assert healthy.on_host("status")["guests"][1]["status"] == "HOLDOVER"
+    assert broken_on_host(healthy) == [("application", "press")]
+    assert broken_in_guest(healthy) == [("application",)]
+    shutil.rmtree(page)
+    wait_for(lambda: healthy.on_host("status")["guests"][1]["synced"], 10, "mended page")
+
+
+def test_a_clone_on_the_same_region_does_not_pass_for_its_original(healthy):
+    healthy.start(PREFIX / "bin/cotime-guest", "--regions", healthy.regions, "--name", "press",
+                  "--clock", healthy.clock("clone"), "--state", healthy.folder / "clone")
+    wait_for(lambda: "two agents" in cotime("status", "--regions", healthy.regions).stdout, 10, "word of a clone")
+    assert healthy.on_host("status")["guests"][1]["synced"] is False
 
 
 def test_a_guest_where_no_agent_has_ever_run(plant):

@@ -60,7 +60,8 @@ TEST(EventFiles, TheEndOfALogOfIncidentsIsTheSameAsIfAllWereRead) {
   append_events(log.path(), lines, std::size_t{128} << 10);
 
   EXPECT_EQ(read_incidents(log.path(), SIZE_MAX).size(), 300);
-  for (const auto& end : {read_incidents(log.path(), 100), read_incidents(log.path(), SIZE_MAX, std::chrono::seconds{2014})}) {
+  for (const auto& end :
+       {read_incidents(log.path(), 100), read_incidents(log.path(), SIZE_MAX, std::chrono::seconds{2014})}) {
     ASSERT_GE(end.size(), 100);
     EXPECT_LT(end.size(), 150);
     EXPECT_EQ(end[end.size() - 100].key.number, 201);
