@@ -6,7 +6,7 @@
 
 #include "base/errors.h"
 #include "transport/replacement.h"
-#include "vm/definition.h"
+#include "vm/devices.h"
 #include "vm/launch_record.h"
 
 namespace cotime::cli {

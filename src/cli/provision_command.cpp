@@ -9,8 +9,8 @@
 #include "cli/commands.h"
 #include "cli/predecessors.h"
 #include "cli/text.h"
-#include "cli/vm_snippets.h"
 #include "transport/replacement.h"
+#include "vm/definition.h"
 #include "vm/region_files.h"
 
 namespace cotime::cli {
@@ -61,13 +61,13 @@ int remove_guest(const Arguments& arguments, const fs::path& region) {
 }
 
 void print_devices(const Arguments& arguments, const fs::path& region, const vm::Devices& devices) {
-  const bool for_libvirt = devices.region != region;
+  const bool for_libvirt = devices.carrier == transport::Carrier::kIvshmem && devices.region != region;
   if (arguments.json) {
     nlohmann::json result{{"name", arguments.name},
                           {"region", region},
                           {"qemu", qemu_arguments(devices)},
                           {"libvirt", nullptr}};
-    if (for_libvirt) result["libvirt"] = vm::devices_xml(devices);
+    if (for_libvirt) result["libvirt"] = vm::shmem_xml(devices);
     return print_json(result);
   }
   fmt::print("{} is ready.{}\n\n", region.string(),
@@ -77,9 +77,9 @@ void print_devices(const Arguments& arguments, const fs::path& region, const vm:
     fmt::print("QEMU's -m needs a maxmem that leaves {}M for the device.\n\n",
                transport::kPmemFileSize >> 20U);
   } else if (for_libvirt) {
-    fmt::print("To plug the devices into one that is running:\n\n{}\n", vm::devices_xml(devices));
+    fmt::print("To plug the devices into one that is running:\n\n{}\n", vm::shmem_xml(devices));
   }
-  fmt::print("For QEMU:\n\n{}", as_shell_lines(qemu_arguments(devices)));
+  fmt::print("For QEMU:\n\n{}", vm::as_shell_lines(qemu_arguments(devices)));
 }
 
 int provision(const Arguments& arguments) {

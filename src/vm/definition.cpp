@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
-#include <cctype>
 #include <sstream>
 
 #include "base/errors.h"
@@ -15,48 +13,27 @@ namespace {
 namespace fs = std::filesystem;
 using transport::Carrier;
 
-constexpr std::string_view kSharedMemory = "/dev/shm";
+// libvirt has an element for virtio-pmem, but version 9.0 cannot start a VM that has one. So that device goes
+// on QEMU's command line, which every version takes.
+constexpr const char* kCommandLine = "qemu:commandline";
+constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
 
-fs::path file_of(pugi::xml_node device) {
-  if (std::string_view{device.name()} == "memory") return device.child("source").child_value("path");
-  return fs::path{kSharedMemory} / device.attribute("name").value();
-}
-
-// The first device whose file has an alias of the folder that `wanted` accepts.
-pugi::xml_node find_device(const Definition& definition, const auto& wanted) {
-  for (const auto& found :
-       definition.root().select_nodes("devices/shmem | devices/memory[@model='virtio-pmem']")) {
-    const fs::path file = file_of(found.node());
-    const std::string prefix = definition.regions().string() + "-";
-    if (file.parent_path() == kSharedMemory && file.string().starts_with(prefix) &&
-        wanted(file.string().substr(prefix.size()))) {
-      return found.node();
-    }
-  }
-  return {};
-}
-
-void append_size(pugi::xml_node parent, std::size_t bytes) {
-  auto size = parent.append_child("size");
-  size.append_attribute("unit") = "M";
-  size.text() = bytes >> 20U;
+fs::path file_of(pugi::xml_node shmem) {
+  return shmem.empty() ? fs::path{} : fs::path{"/dev/shm"} / shmem.attribute("name").value();
 }
 
 // The role "peer" keeps a saved or migrated VM from bringing old bytes back into a live region.
-void append_shmem(pugi::xml_node parent, const fs::path& alias, std::size_t bytes) {
-  auto shmem = parent.append_child("shmem");
-  shmem.append_attribute("name") = alias.filename().c_str();
-  shmem.append_attribute("role") = "peer";
-  shmem.append_child("model").append_attribute("type") = "ivshmem-plain";
-  append_size(shmem, bytes);
-}
-
-void append_pmem(pugi::xml_node parent, const fs::path& alias) {
-  auto memory = parent.append_child("memory");
-  memory.append_attribute("model") = "virtio-pmem";
-  memory.append_attribute("access") = "shared";
-  memory.append_child("source").append_child("path").text() = alias.c_str();
-  append_size(memory.append_child("target"), transport::kPmemFileSize);
+void append_shmem(pugi::xml_node parent, const Devices& devices) {
+  for (const auto& [alias, bytes] : {std::pair{devices.ring, transport::kRingDeviceSize},
+                                     std::pair{devices.region, transport::kPrivateDeviceSize}}) {
+    auto shmem = parent.append_child("shmem");
+    shmem.append_attribute("name") = alias.filename().c_str();
+    shmem.append_attribute("role") = "peer";
+    shmem.append_child("model").append_attribute("type") = "ivshmem-plain";
+    auto size = shmem.append_child("size");
+    size.append_attribute("unit") = "M";
+    size.text() = bytes >> 20U;
+  }
 }
 
 std::string text_of(const pugi::xml_document& document, unsigned format) {
@@ -66,15 +43,6 @@ std::string text_of(const pugi::xml_document& document, unsigned format) {
 }
 
 }  // namespace
-
-std::string_view name(Carrier carrier) { return carrier == Carrier::kPmem ? "pmem" : "ivshmem"; }
-
-Carrier carrier_named(std::string_view text) {
-  for (const Carrier carrier : {Carrier::kPmem, Carrier::kIvshmem}) {
-    if (text == name(carrier)) return carrier;
-  }
-  throw BadInput(fmt::format("the carrier {:?} is not pmem or ivshmem", text));
-}
 
 Definition::Definition(const std::string& xml) {
   // White space is kept, since it may be part of a description or of another program's metadata.
@@ -93,7 +61,10 @@ std::string Definition::uuid() const {
 
 bool Definition::is_kvm() const { return std::string_view{root().attribute("type").value()} == "kvm"; }
 
-pugi::xml_node Definition::metadata() const { return root().child("metadata").child(kMetadataElement); }
+std::string Definition::qemu_user() const {
+  const std::string label = root().find_child_by_attribute("seclabel", "model", "dac").child_value("label");
+  return label.substr(0, label.find(':'));
+}
 
 fs::path Definition::regions() const {
   return metadata().attribute("regions").as_string(std::string{transport::kDefaultRegionFolder}.c_str());
@@ -101,52 +72,74 @@ fs::path Definition::regions() const {
 
 bool Definition::may_change_epoch() const { return metadata().attribute("may_change_epoch").as_bool(); }
 
-pugi::xml_node Definition::region_element() const {
-  return find_device(*this, [](const std::string& file) { return file.starts_with("guest-"); });
-}
-
-pugi::xml_node Definition::ring_element() const {
-  return find_device(*this, [](const std::string& file) { return file == "ring"; });
-}
-
 std::optional<Devices> Definition::devices() const {
-  const auto region = region_element();
+  const std::string backend = find_argument("id").attribute("value").value();
+  const std::string key = "mem-path=";
+  if (const std::size_t at = backend.find(key + regions().string() + "-guest-"); at != std::string::npos) {
+    const fs::path region = backend.substr(at + key.size(), backend.find(',', at) - at - key.size());
+    if (region.parent_path() == "/dev/shm") return Devices{.carrier = Carrier::kPmem, .region = region};
+  }
+  const auto region = find_shmem("guest-");
   if (region.empty()) return std::nullopt;
-  const auto ring = ring_element();
-  return Devices{.carrier = std::string_view{region.name()} == "memory" ? Carrier::kPmem : Carrier::kIvshmem,
-                 .region = file_of(region),
-                 .ring = ring.empty() ? fs::path{} : file_of(ring)};
+  return Devices{.carrier = Carrier::kIvshmem, .region = file_of(region), .ring = file_of(find_shmem("ring"))};
 }
 
-std::string Definition::qemu_user() const {
-  const std::string label = root().find_child_by_attribute("seclabel", "model", "dac").child_value("label");
-  return label.substr(0, label.find(':'));
+void Definition::add_devices(const Devices& devices) {
+  if (devices.carrier == Carrier::kIvshmem) return append_shmem(container("devices"), devices);
+  auto arguments = qemu_arguments(devices);
+  arguments.back() += fmt::format(",addr={:#x}", free_slot());
+  if (root().attribute("xmlns:qemu").empty()) root().append_attribute("xmlns:qemu") = kQemuNamespace;
+  for (const std::string& argument : arguments) {
+    container(kCommandLine).append_child("qemu:arg").append_attribute("value") = argument.c_str();
+  }
+}
+
+void Definition::remove_devices() {
+  for (const char* file : {"guest-", "ring"}) root().child("devices").remove_child(find_shmem(file));
+  for (const char* key : {"id", "memdev"}) {
+    const auto value = find_argument(key);
+    root().child(kCommandLine).remove_child(value.previous_sibling("qemu:arg"));
+    root().child(kCommandLine).remove_child(value);
+  }
+}
+
+pugi::xml_node Definition::metadata() const { return root().child("metadata").child(kMetadataElement); }
+
+// NOLINTNEXTLINE(readability-make-member-function-const): it changes the document, through a handle.
+pugi::xml_node Definition::container(const char* name) {
+  return root().child(name).empty() ? root().append_child(name) : root().child(name);
 }
 
 std::string Definition::xml() const { return text_of(document_, pugi::format_raw); }
 
-std::optional<fs::path> libvirt_alias(const fs::path& file) {
-  const auto folder = file.parent_path();
-  const bool plain = std::ranges::all_of(file.string(), [](char c) {
-    return std::isalnum(static_cast<unsigned char>(c)) != 0 ||
-           std::string_view{"._-/"}.find(c) != std::string_view::npos;
+pugi::xml_node Definition::find_shmem(std::string_view file_start) const {
+  const std::string start = fmt::format("{}-{}", regions().string(), file_start);
+  return root().child("devices").find_child([&start](pugi::xml_node device) {
+    return std::string_view{device.name()} == "shmem" && file_of(device).string().starts_with(start);
   });
-  if (folder.parent_path() != kSharedMemory || !plain) return std::nullopt;
-  return folder.string() + "-" + file.filename().string();
 }
 
-void append_devices(pugi::xml_node parent, const Devices& devices) {
-  if (!devices.ring.empty()) append_shmem(parent, devices.ring, transport::kRingDeviceSize);
-  if (devices.carrier == Carrier::kPmem) {
-    append_pmem(parent, devices.region);
-  } else {
-    append_shmem(parent, devices.region, transport::kPrivateDeviceSize);
+// The argument in which that key names the region's memory.
+pugi::xml_node Definition::find_argument(std::string_view key) const {
+  const std::string wanted = fmt::format(",{}={},", key, kRegionBackend);
+  return root().child(kCommandLine).find_child([&wanted](pugi::xml_node argument) {
+    return fmt::format("{},", argument.attribute("value").value()).find(wanted) != std::string::npos;
+  });
+}
+
+// libvirt does not know of the device. It fills the root bus from below, and keeps the slots above for the chipset.
+int Definition::free_slot() const {
+  constexpr int kHighest = 0x19;
+  for (int slot = kHighest; slot > 0; --slot) {
+    const auto taken = fmt::format("devices//address[@type='pci' and @bus='0x00' and @slot='{:#04x}']", slot);
+    if (!root().select_node(taken.c_str())) return slot;
   }
+  throw BadInput("this VM's root PCI bus has no free slot. Use --carrier ivshmem");
 }
 
-std::string devices_xml(const Devices& devices) {
+std::string shmem_xml(const Devices& devices) {
   pugi::xml_document document;
-  append_devices(document, devices);
+  append_shmem(document, devices);
   return text_of(document, pugi::format_indent);
 }
 

@@ -91,9 +91,7 @@ void make_region(const fs::path& region, Carrier carrier) {
   if ((transport::region_offset(region) != 0) != (carrier == Carrier::kPmem)) {
     throw BadInput(fmt::format("{} was made for the other carrier. Remove it first", region.string()));
   }
-  if (carrier != Carrier::kPmem) return;
-  describe_namespace(region);
-  grant(region, owner_of(region.parent_path()));  // libvirt will give the file to QEMU's user.
+  if (carrier == Carrier::kPmem) describe_namespace(region);
 }
 
 // Its header is not checked, since a neighbour that scribbles must not keep a VM from starting.

@@ -3,14 +3,14 @@ none of this machine's services, and its clocks are this machine's plus an offse
 
 import json
 import os
+import shutil
 import socket
-import subprocess
 import uuid
 from pathlib import Path
 
 from image import FILES, PACKAGE_NAMES, kernel
-from rig import extract_packages, run, unpack, wait_for
-from vm import KERNEL_ARGUMENTS, Shell
+from rig import PREFIX, extract_packages, run, unpack, wait_for
+from vm import KERNEL_ARGUMENTS, Shell, post_device
 
 LIBVIRT = ("libvirt-daemon", "libvirt-daemon-driver-qemu", "libvirt-clients", "libvirt-daemon-system",
            "libvirt-daemon-system-systemd", "libvirt0", "qemu-utils", "apparmor")
@@ -29,6 +29,8 @@ mount -t overlay -o "lowerdir=packages/usr:$1/usr:/usr" overlay /usr
 for folder in /run /dev/shm /sys/fs/cgroup /var/cache /var/lib /var/log; do
   mount -t tmpfs -o size=256M tmpfs $folder
 done
+mkdir -p "$3" /var/cache/libvirt/qemu/capabilities
+mount --bind "$3" /var/cache/libvirt/qemu/capabilities
 install -d -m 700 -o $2 -g $2 /dev/shm/cotime /var/lib/cotime-host
 libvirtd &
 while wait; do sleep 1000; done
@@ -40,7 +42,7 @@ stdio_handler = "file"
 cgroup_controllers = []
 namespaces = []
 """
-DOMAIN = """<domain type='qemu'>
+DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
   <name>{name}</name>
   <memory unit='MiB'>{mebibytes}</memory>
   <os><type machine='q35'>hvm</type>{boot}</os>
@@ -77,7 +79,8 @@ class LibvirtHost:
             self.outer = start(
                 ["unshare", *([] if IS_ROOT else ["--map-root-user"]), "--mount", "--net", "--uts", "--ipc", "--pid",
                  "--mount-proc", "--kill-child", "--time", "--monotonic", days * 86400, "--boottime", days * 86400,
-                 "sh", "-c", f"hostname {name}; {BOOT}", "boot", unpack(*LIBVIRT), DAEMON_UID],
+                 "sh", "-c", f"hostname {name}; {BOOT}", "boot", unpack(*LIBVIRT), DAEMON_UID,
+                 PREFIX / "tests/qemu-capabilities"],
                 cwd=self.folder, env=self.environment, stdout=log, stderr=log)
         wait_for(lambda: (self.folder / "libvirt-sock").exists() or self.outer.poll(), 60, "libvirtd")
         assert self.outer.poll() is None, (self.folder / "log").read_text()
@@ -115,20 +118,20 @@ class LibvirtHost:
         self.run("virsh", "define", "/dev/stdin", input=xml)
 
     def define_linux(self, name, image, post, kernel_arguments=""):
-        subprocess.run(["cp", kernel(), self.shared / "kernel"], check=True)
+        shutil.copy(kernel(), self.shared / "kernel")
+        arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in post_device(post))
         self.run("qemu-img", "create", "-f", "qcow2", self.shared / "snapshots.qcow2", "1M")
         self.define(
-            name, 352,
+            name, 320,
             boot=f"<kernel>{self.shared}/kernel</kernel><initrd>{image}</initrd>"
                  f"<cmdline>{KERNEL_ARGUMENTS} {kernel_arguments}</cmdline>",
             extra="<maxMemory slots='1' unit='MiB'>352</maxMemory>"
-                  "<cpu><numa><cell cpus='0' memory='320' unit='MiB'/></numa></cpu>",
+                  "<cpu><numa><cell cpus='0' memory='320' unit='MiB'/></numa></cpu>"
+                  f"<qemu:commandline>{arguments}</qemu:commandline>",
             devices=f"<serial type='file'><source path='{self.shared}/console' append='on'/></serial>"
                     "<serial type='unix'><source mode='bind' path='/run/shell'/></serial>"
                     f"<disk><driver type='qcow2'/><source file='{self.shared}/snapshots.qcow2'/>"
-                    "<target dev='vda'/></disk>"
-                    f"<memory model='virtio-pmem' access='shared'><source><path>{post}</path></source>"
-                    "<target><size unit='MiB'>32</size></target></memory>")
+                    "<target dev='vda'/></disk>")
 
     def shell(self):
         """Of the Linux VM that runs here."""

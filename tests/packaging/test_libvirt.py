@@ -5,7 +5,7 @@ import threading
 
 import pytest
 
-from libvirt_host import IS_ROOT, QEMU_UID, LibvirtHost
+from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost
 from rig import wait_for
 
 CARRIERS = pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
@@ -62,10 +62,7 @@ def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, c
     assert not list(host.root.glob("dev/shm/cotime-guest-*")), "no other QEMU can open it now"
     assert not vms(host)["press"]["vouched"] and "emulated" in vms(host)["press"]["trouble"]
     assert "in use" in host.run("cotime", "provision", "press", "--remove", expect=2).stderr
-    if IS_ROOT and carrier == "pmem":
-        assert (host.root / "dev/shm/cotime/guest-press").stat().st_uid == QEMU_UID
-    host.run("setpriv", *(["--reuid=64000", "--regid=64000", "--clear-groups"] if IS_ROOT else []),
-             "sh", "-c", ": >>/dev/shm/cotime/guest-press")
+    assert (host.root / "dev/shm/cotime/guest-press").stat().st_uid == DAEMON_UID
 
     assert host.cotime("detach", "press")["restart_needed"]
     host.virsh("destroy", "press")

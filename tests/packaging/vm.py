@@ -97,7 +97,7 @@ def make_post(file):
 
 def post_device(file):
     return ["-object", f"memory-backend-file,id=post,share=on,size=32M,mem-path={file}",
-            "-device", "virtio-pmem-pci,memdev=post"]
+            "-device", "virtio-pmem-pci,memdev=post,addr=0x10"]
 
 
 def start_relay(vm):

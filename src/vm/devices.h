@@ -1,0 +1,37 @@
+// The devices by which a VM sees its regions, from the host's side.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "transport/regions.h"
+
+namespace cotime::vm {
+
+// The files that a VM's QEMU opens.
+struct Devices {
+  transport::Carrier carrier = transport::Carrier::kPmem;
+  std::filesystem::path region;
+  std::filesystem::path ring;  // Empty if it has none.
+};
+
+[[nodiscard]] std::string_view name(transport::Carrier carrier);
+[[nodiscard]] transport::Carrier carrier_named(std::string_view text);  // Throws BadInput.
+
+// libvirt opens shared memory only directly in /dev/shm. So /dev/shm/FOLDER/FILE gets the second name
+// /dev/shm/FOLDER-FILE, which this returns. A file anywhere else has none.
+[[nodiscard]] std::optional<std::filesystem::path> libvirt_alias(const std::filesystem::path& file);
+
+// QEMU's name for the private region's memory.
+constexpr std::string_view kRegionBackend = "cotime-region";
+
+// Options and their values, in pairs. The private region's device comes last.
+[[nodiscard]] std::vector<std::string> qemu_arguments(const Devices& devices);
+
+// A pair a line, quoted for a shell.
+[[nodiscard]] std::string as_shell_lines(const std::vector<std::string>& arguments);
+
+}  // namespace cotime::vm
