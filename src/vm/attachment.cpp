@@ -27,7 +27,8 @@ void count_pmem(const Definition& definition, int devices) {
 // QEMU needs room for more memory, which libvirt gives only to a VM that has a NUMA cell.
 void make_room_for_pmem(Definition& definition) {
   if (!find(definition, "devices/memory").empty()) {
-    throw BadInput("libvirt 9.0 cannot start a VM that has both a memory device and virtio-pmem. Use --carrier ivshmem");
+    throw BadInput(
+        "libvirt 9.0 cannot start a VM that has both a memory device and virtio-pmem. Use --carrier ivshmem");
   }
   auto root = definition.root();
   const long long memory = root.child("memory").text().as_llong();
@@ -54,7 +55,8 @@ void fix_tsc(Definition& definition, std::int64_t tsc_hz) {
   auto feature = find(definition, kFeature);
   const std::string_view policy = feature.attribute("policy").value();
   if (policy == "disable" || policy == "forbid") {
-    throw BadInput("this VM turns off the CPU feature invtsc, which cotime needs. Remove that with `virsh edit`");
+    throw BadInput(
+        "this VM turns off the CPU feature invtsc, which cotime needs. Remove that with `virsh edit`");
   }
   if (feature.empty()) {
     note_addition(definition, kFeature);
@@ -66,7 +68,8 @@ void fix_tsc(Definition& definition, std::int64_t tsc_hz) {
   auto timer = find(definition, kTimer);
   if (!timer.attribute("frequency").empty()) return;
   if (tsc_hz == 0) {
-    throw BadInput("libvirt does not know this host's TSC frequency. Give it with --tsc-hz; `dmesg | grep tsc:` has it");
+    throw BadInput(
+        "libvirt does not know this host's TSC frequency. Give it with --tsc-hz; `dmesg | grep tsc:` has it");
   }
   note_addition(definition, timer.empty() ? kTimer : "clock/timer[@name='tsc']/@frequency");
   if (timer.empty()) {
@@ -85,7 +88,8 @@ void attach(Definition& definition, const Attachment& attachment) {
     throw BadInput("libvirt can use regions only from a plainly named folder directly in /dev/shm");
   }
   // A VM that came from another host keeps its frequency.
-  const std::int64_t earlier_hz = find(definition, "clock/timer[@name='tsc']").attribute("frequency").as_llong();
+  const std::int64_t earlier_hz =
+      find(definition, "clock/timer[@name='tsc']").attribute("frequency").as_llong();
   detach(definition);
 
   auto metadata = definition.container("metadata").append_child(kMetadataElement);

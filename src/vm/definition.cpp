@@ -81,7 +81,8 @@ std::optional<Devices> Definition::devices() const {
   }
   const auto region = find_shmem("guest-");
   if (region.empty()) return std::nullopt;
-  return Devices{.carrier = Carrier::kIvshmem, .region = file_of(region), .ring = file_of(find_shmem("ring"))};
+  return Devices{
+      .carrier = Carrier::kIvshmem, .region = file_of(region), .ring = file_of(find_shmem("ring"))};
 }
 
 void Definition::add_devices(const Devices& devices) {
@@ -127,7 +128,8 @@ pugi::xml_node Definition::find_argument(std::string_view key) const {
   });
 }
 
-// libvirt does not know of the device. It fills the root bus from below, and keeps the slots above for the chipset.
+// libvirt does not know of the device. It fills the root bus from below, and keeps the slots above for the
+// chipset.
 int Definition::free_slot() const {
   constexpr int kHighest = 0x19;
   for (int slot = kHighest; slot > 0; --slot) {

@@ -70,6 +70,10 @@ class Image:
             folder = "etc" if (self.root / f"etc/systemd/system/{unit}.service").exists() else "lib"
             (wants / f"{unit}.service").symlink_to(f"/{folder}/systemd/system/{unit}.service")
 
+    def declare_pauses_marked(self):
+        """Nobody vouches for an emulated TSC, so the test promises to mark each `stop`."""
+        self.write("etc/cotime/guest.toml", "pauses_are_marked = true\n")
+
     def add_modules(self):
         tree = unpack("linux-image-cloud-amd64")
         [modules] = (folder.relative_to(tree) for folder in tree.glob("lib/modules/*"))

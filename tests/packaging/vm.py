@@ -11,7 +11,7 @@ import struct
 import time
 
 from image import kernel
-from rig import Witness, wait_for
+from rig import Witness, cotime, wait_for
 
 # An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays.
 KERNEL_ARGUMENTS = ("console=ttyS0 quiet panic=-1 tsc=reliable no_timer_check cryptomgr.notests "
@@ -20,6 +20,11 @@ KERNEL_ARGUMENTS = ("console=ttyS0 quiet panic=-1 tsc=reliable no_timer_check cr
 # exchanges are completing.
 CAN_SYNC = len(os.sched_getaffinity(0)) >= 4
 WORKING_BOUND_NS = 1_000_000
+
+
+def provision(regions, carrier):
+    """Returns QEMU's arguments for a guest named press."""
+    return json.loads(cotime("provision", "press", "--carrier", carrier, "--regions", regions, "--json").stdout)["qemu"]
 
 
 def as_nobody(command):

@@ -1,0 +1,139 @@
+"""An agent under its own unit, on each carrier, in an emulated VM. Every reading is judged on the host."""
+
+import json
+import time
+
+import pytest
+
+from image import Image
+from rig import cotime, daemon_command, wait_for
+from vm import Judge, Vm, as_nobody, make_post, post_device, provision, start_relay
+
+MEBIBYTE = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def image(tmp_path_factory):
+    image = Image(tmp_path_factory.mktemp("image"))
+    image.declare_pauses_marked()
+    image.enable("cotime-guest")
+    return image.pack()
+
+
+class Guest:
+    def __init__(self, image, regions, start, folder):
+        self.image, self.regions, self.start, self.folder = image, regions, start, folder
+        self.post = make_post(regions / "post")
+        self.judge = Judge(start, self.post)
+        self.start_daemon()
+
+    def start_daemon(self):
+        self.daemon = self.start(daemon_command(self.regions, self.folder))
+
+    def boot(self, devices, **options):
+        self.vm = Vm(self.start, self.image, self.folder, *devices, *post_device(self.post), **options)
+        start_relay(self.vm)
+        return self.judge.recovers("after boot", 60)
+
+    def stop_and_continue(self):
+        with self.judge.between_readings():
+            self.vm.qmp("stop")
+        time.sleep(2)  # The emulated TSC stands still meanwhile.
+        cotime("mark", "press", "--regions", self.regions)
+        self.vm.qmp("cont")
+
+
+@pytest.fixture
+def guest(image, regions, start, tmp_path):
+    return Guest(image, regions, start, tmp_path)
+
+
+class Foreign:
+    """Another program's ivshmem device."""
+
+    def __init__(self, folder, name, size):
+        self.file = folder / name
+        self.content = b"\x5a" * size
+        self.file.write_bytes(self.content)
+
+    def is_untouched(self):
+        return self.file.read_bytes() == self.content
+
+
+def plug(vm, name, file):
+    backend = f"memory-{time.monotonic_ns()}"  # QEMU 7.2 aborts if it is given an earlier device's.
+    vm.qmp("object-add", **{"qom-type": "memory-backend-file", "id": backend, "share": True, "mem-path": str(file),
+                            "size": file.stat().st_size})
+    vm.qmp("device_add", driver="ivshmem-plain", id=name, memdev=backend)
+
+
+def unplug(vm, *names):
+    for name in names:
+        vm.qmp("device_del", id=name)
+    wait_for(lambda: not {child["name"] for child in vm.qmp("qom-list", path="/machine/peripheral")} & set(names),
+             60, "unplugging")
+
+
+@pytest.mark.parametrize("carrier, kernel_arguments", [("ivshmem", ""), ("pmem", "lockdown=confidentiality")])
+def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier, kernel_arguments):
+    disruptions = guest.boot(provision(guest.regions, carrier), kernel_arguments=kernel_arguments)["disruptions"]
+    vm, judge = guest.vm, guest.judge
+    assert vm.show("cotime-guest", "NRestarts") == "0"
+    if kernel_arguments:
+        assert "[confidentiality]" in vm.sh("cat /sys/kernel/security/lockdown")
+
+    mapped = vm.sh(f"grep -oE '/(dev/dax|sys/).*' /proc/{vm.show('cotime-guest', 'MainPID')}/maps").split()
+    assert len(set(mapped)) == {"ivshmem": 2, "pmem": 1}[carrier]
+    for file in (*mapped, "/run/cotime/clock"):
+        output, status = vm.attempt(as_nobody(f": >> {file}"))
+        assert status != 0 and "Permission denied" in output, file
+    assert json.loads(vm.attempt(as_nobody("cotime now --json"))[0])["time_ns"] > 0
+    saved = json.loads(vm.sh("cotime calibration save --json"))
+
+    guest.stop_and_continue()
+    assert judge.recovers("after a marked stop")["disruptions"] > disruptions
+
+    guest.daemon.kill()
+    guest.daemon.wait()
+    earlier, later = judge.watch(1), judge.watch(1)
+    assert earlier["last_bound_ns"] < later["last_bound_ns"]
+    guest.stop_and_continue()
+    time.sleep(0.5)
+    assert judge.watch(1)["bounded"] == 0
+    guest.start_daemon()
+    judge.recovers("after the daemon's restart")
+
+    vm.sh("systemctl restart cotime-guest")
+    judge.recovers("after the agent's restart")
+    assert json.loads(vm.sh("cotime calibration show --json"))["version"] >= saved["version"]
+
+
+def test_only_cotimes_own_devices_are_written_or_believed(guest):
+    """The VM has another program's device of the ring's size, and at first no ring."""
+    first = Foreign(guest.regions, "first", 2 * MEBIBYTE)
+    devices = provision(guest.regions, "ivshmem")
+    guest.boot(["-object", f"memory-backend-file,id=first,share=on,size=2M,mem-path={first.file}",
+                "-device", "ivshmem-plain,memdev=first", *devices[4:-1], f"{devices[-1]},id=region"])
+    vm, judge = guest.vm, guest.judge
+    agent = vm.show("cotime-guest", "MainPID")
+    plug(vm, "ring", guest.regions / "ring")
+    wait_for(lambda: vm.sh(f"grep -c resource2 /proc/{agent}/maps") == "2", 60, "use of the ring")
+    judge.recovers("with the ring")
+
+    # These take the addresses that the agent and the application still map.
+    successors = [Foreign(guest.regions, "second", MEBIBYTE), Foreign(guest.regions, "third", 2 * MEBIBYTE)]
+    vm.sh(f"kill -STOP {agent} $(pidof cotime-watchdog)")
+    unplug(vm, "region", "ring")
+    for foreign in successors:
+        plug(vm, foreign.file.name, foreign.file)
+    wait_for(lambda: vm.sh("grep -l 0x1110 /sys/bus/pci/devices/*/device | wc -l") == "3", 60, "new devices")
+    vm.sh(f"kill -CONT {agent} $(pidof cotime-watchdog)")
+    guest.stop_and_continue()
+    tally = judge.watch(2)
+    assert tally["readings"] > 0 and tally["bounded"] == 0
+
+    plug(vm, "ring", guest.regions / "ring")
+    plug(vm, "region", guest.regions / "guest-press")
+    judge.recovers("after a new plug", 10)
+    assert vm.show("cotime-guest", "MainPID") == agent
+    assert all(foreign.is_untouched() for foreign in (first, *successors))

@@ -1,0 +1,60 @@
+"""A whole host, emulated: Debian's systemd, libvirt and AppArmor, with cotime's packages."""
+
+import json
+
+import pytest
+
+from image import Image
+from libvirt_host import DOMAIN, LIBVIRT
+from rig import PACKAGES, run, unpack
+from vm import Vm
+
+APPLICATION = "[Unit]\nAfter=cotime-guest.service\n[Service]\nExecStart=/bin/sleep 1000\n"
+
+
+@pytest.fixture(scope="module")
+def image(tmp_path_factory):
+    """Its daemon is set to a CPU that it lacks, and it has no devices for its agent."""
+    image = Image(tmp_path_factory.mktemp("image"))
+    image.merge(unpack(*LIBVIRT))
+    image.copy("usr/share/libvirt", source=unpack(*LIBVIRT))
+    image.copy("usr/bin/qemu-system-x86_64", "usr/lib/x86_64-linux-gnu/qemu/accel-tcg-x86_64.so",
+               "usr/share/seabios", "usr/share/qemu/kvmvapic.bin")
+    [package] = PACKAGES.glob("cotime-host_*.deb")
+    run("dpkg-deb", "--control", package, image.root / "control")
+    image.write("etc/cotime/host.toml", "cpu = 7\n")
+    image.write("etc/apparmor.d/local/abstractions/libvirt-qemu", "# A site's own, with no end of line")
+    for profile in ("usr.sbin.libvirtd", "usr.lib.libvirt.virt-aa-helper"):
+        image.write(f"etc/apparmor.d/local/{profile}", "")
+    image.write("etc/press.xml", DOMAIN.format(name="press", mebibytes=32, boot="", extra="", devices=""))
+    image.write("etc/systemd/system/application.service", APPLICATION)
+    image.enable("cotime-host", "cotime-guest", "libvirtd", "application")
+    return image.pack()
+
+
+@pytest.fixture
+def host(image, start, tmp_path):
+    host = Vm(start, image, tmp_path, memory="1536M")
+    host.sh("for second in $(seq 120); do systemctl -q is-active multi-user.target && exit; sleep 1; done; exit 1")
+    return host
+
+
+def test_no_refusal_holds_up_the_boot_and_a_confined_vm_starts_and_is_marked(host):
+    assert host.sh("systemctl is-active libvirtd application").split() == ["active", "active"]
+    assert "CPU" in host.sh("journalctl -u cotime-host") and "cotime attach" in host.sh("journalctl -u cotime-guest")
+    host.sh("systemctl stop cotime-guest; : >/etc/cotime/host.toml")
+    host.sh("until systemctl -q is-active cotime-host; do sleep 1; done")
+
+    host.sh("apparmor_parser -r /etc/apparmor.d/usr.*libvirt* && systemctl restart libvirtd")
+    host.sh("virsh -c qemu:///system define /etc/press.xml && cotime attach press")
+    output, status = host.attempt("virsh start press")
+    assert status != 0 and "Permission denied" in output, "without the package's rule, AppArmor refuses"
+    host.sh("/control/postinst configure; virsh start press")
+
+    for launch in ("start", "restore"):
+        qemu = host.sh("cat /run/libvirt/qemu/press.pid")
+        assert host.sh(f"cat /proc/{qemu}/attr/current").endswith("(enforce)"), launch
+        assert json.loads(host.sh("cotime vms --json"))["vms"][0]["guest"] == "press"
+        assert json.loads(host.sh("cotime mark press --json"))["markers"] == {"press": 2}, "the hook's was the first"
+        host.sh("virsh managedsave press && virsh start press")
+    assert "VM press is not vouched for: it is emulated" in host.sh("journalctl -t cotime")

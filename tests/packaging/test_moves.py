@@ -1,0 +1,116 @@
+"""Save, restore, snapshot revert and migration under libvirt. Only the hook marks, and every reading is judged."""
+
+import json
+import time
+
+import pytest
+
+from image import Image
+from libvirt_host import LibvirtHost
+from vm import Judge, make_post, start_relay
+
+
+class Guest:
+    def __init__(self, host, shared, *attach_options):
+        image = Image(shared / "image")
+        image.declare_pauses_marked()
+        image.enable("cotime-guest")
+        self.post = make_post(shared / "post")
+        host.define_linux("press", image.pack(), self.post, "lockdown=confidentiality")
+        host.cotime("attach", "press", *attach_options)
+        self.host = host
+        self.judge = Judge(host.start_on_its_clock, self.post)
+        host.virsh("start", "press")
+        self.shell = host.shell()
+        while "up" not in self.shell.attempt("echo up")[0]:
+            pass
+        start_relay(self.shell)
+        self.tally = self.judge.recovers("after boot", 60)
+
+    def resume_on(self, host):
+        """The guest has been loaded there, and is paused."""
+        if host is not self.host:
+            self.judge.process.kill()
+            self.judge.process.wait()
+            self.judge = Judge(host.start_on_its_clock, self.post)
+        self.host = host
+        self.shell = host.shell()
+        host.virsh("resume", "press")
+
+    def recovers(self, after):
+        """Returns whether the epoch has changed."""
+        before, self.tally = self.tally, self.judge.recovers(after)
+        assert self.tally["disruptions"] > before["disruptions"]
+        return self.tally["epoch"] != before["epoch"]
+
+    def migrate_to(self, host):
+        with self.judge.between_readings():
+            self.host.virsh("migrate", "--live", "--suspend", "--unsafe", "--persistent", "--undefinesource",
+                            "press", host.uri, f"unix://{host.shared}/migration-{time.monotonic_ns()}")
+        self.resume_on(host)
+
+    def calibration(self):
+        return json.loads(self.shell.sh("cotime calibration save --json"))
+
+
+@pytest.fixture
+def power_on(start, shared):
+    def host(name, days):
+        host = LibvirtHost(start, shared, name, days)
+        host.start_daemon()
+        return host
+
+    return host
+
+
+def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_consent(power_on, shared):
+    host = power_on("one", days=1)
+    guest = Guest(host, shared)
+
+    with guest.judge.between_readings():
+        host.virsh("save", "press", shared / "saved")
+    for restore in ("after a restore", "after a second restore of the same file"):
+        time.sleep(2)
+        host.virsh("restore", "--paused", shared / "saved")
+        guest.resume_on(host)
+        assert not guest.recovers(restore)
+        with guest.judge.between_readings():
+            host.virsh("save", "press", shared / "later")
+
+    host.virsh("restore", "--paused", shared / "later")
+    host.virsh("snapshot-create-as", "press", "monday")
+    guest.resume_on(host)
+    guest.recovers("after a snapshot")
+    with guest.judge.between_readings():
+        host.virsh("snapshot-revert", "press", "monday", "--paused")
+    guest.resume_on(host)
+    guest.tally["disruptions"] = 0  # The count has gone back with the rest of the guest.
+    assert not guest.recovers("after a revert")
+
+    with guest.judge.between_readings():
+        host.virsh("save", "press", shared / "saved")
+    host.power_off()
+    host = power_on("one", days=0)
+    host.virsh("restore", "--paused", shared / "saved")
+    guest.resume_on(host)
+    tally = guest.judge.watch(3)
+    assert tally["readings"] > 0 and tally["synced"] == 0 and tally["epoch"] == guest.tally["epoch"]
+    guest.shell.sh("cotime new-epoch")
+    assert guest.recovers("after the host's reboot, and consent")
+
+
+def test_with_consent_a_drain_a_reboot_and_the_return_need_no_person(power_on, shared):
+    home, away = power_on("one", days=1), power_on("two", days=2)
+    guest = Guest(home, shared, "--may-change-epoch")
+    at_home = guest.calibration()
+
+    guest.migrate_to(away)
+    assert guest.recovers("on a host that is ahead")
+    assert not list(home.root.glob("dev/shm/cotime/guest-*"))
+    print(at_home, guest.calibration())
+
+    home.power_off()
+    home = power_on("one", days=0)
+    guest.migrate_to(home)
+    assert guest.recovers("back on a host that is now behind")
+    print(guest.calibration())

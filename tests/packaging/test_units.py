@@ -1,0 +1,61 @@
+"""The packaged units under Debian's systemd, in emulated VMs."""
+
+import signal
+import time
+
+import pytest
+
+from image import Image
+from vm import Vm, provision
+
+
+@pytest.fixture(scope="module")
+def image(tmp_path_factory):
+    return Image(tmp_path_factory.mktemp("image")).pack()
+
+
+def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, tmp_path):
+    """The VM's time is its count of instructions, one a nanosecond, whatever this machine's speed or load."""
+
+    def seconds_to_return(unit, action, wait):
+        before, back = vm.sh(
+            f"pid=$(systemctl show --value -p MainPID {unit}); cut -d ' ' -f 1 /proc/uptime; {action};"
+            f"sleep {wait}; systemctl -q is-active {unit} &&"
+            f"systemctl show --value -p ActiveEnterTimestampMonotonic {unit}").split()
+        seconds = int(back) / 1e6 - float(before)
+        print(f"{unit}: {action}: back in {seconds:.3f} s")
+        assert seconds > 0, "it was not restarted"
+        return seconds
+
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), "-icount", "shift=0,sleep=off")
+    vm.sh("systemctl start cotime-host; cotime provision lathe")
+    vm.sh("sleep 1; wget -q -O - http://127.0.0.1:9788/metrics | grep -q lathe")
+
+    for unit, files in (("cotime-host", "/dev/shm/cotime/*"), ("cotime-guest", "/run/cotime/clock")):
+        vm.sh(f"systemctl start {unit}; sleep 3")
+        assert vm.show(unit, "NRestarts") == "0"
+        inodes = vm.sh(f"ls -i {files}")
+        # More crashes than systemd tolerates by default.
+        for _ in range(6):
+            assert seconds_to_return(unit, "kill -KILL $pid", 0.5) < 0.4
+        assert seconds_to_return(unit, "kill -STOP $pid", 2.5) < 2.5
+        assert seconds_to_return(unit, f"systemctl restart {unit}", 0) < 0.4
+        assert vm.sh(f"ls -i {files}") == inodes
+        assert vm.sh(f"grep CapEff /proc/{vm.show(unit, 'MainPID')}/status").endswith("0" * 16)
+        vm.sh(f"systemctl stop {unit}")
+
+    vm.sh("echo 'nonsense = 1' >> /etc/cotime/host.toml; systemctl start --no-block cotime-host; sleep 3")
+    assert 1 <= int(vm.show("cotime-host", "NRestarts")) <= 3
+
+
+def test_no_pause_of_the_vm_kills_the_agent(image, regions, start, tmp_path):
+    """The TSC runs on through SIGSTOP, as it does through any pause under KVM."""
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"))
+    vm.sh("systemctl start cotime-guest")
+    agent = vm.show("cotime-guest", "MainPID")
+    for pause in range(15):
+        vm.process.send_signal(signal.SIGSTOP)
+        time.sleep(2.5)
+        vm.process.send_signal(signal.SIGCONT)
+        time.sleep(0.3 + 0.05 * pause)
+    assert vm.show("cotime-guest", "MainPID") == agent
