@@ -117,7 +117,9 @@ bool detach(Definition& definition) {
     found.parent().remove_attribute(found.attribute());
     found.parent().remove_child(found.node());
   }
-  metadata.parent().remove_child(metadata);
+  auto all_metadata = metadata.parent();
+  all_metadata.remove_child(metadata);
+  if (!all_metadata.select_node("*")) definition.root().remove_child(all_metadata);
   return definition.xml() != before;
 }
 

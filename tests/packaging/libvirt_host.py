@@ -20,7 +20,10 @@ DAEMON_UID = 64000 if IS_ROOT else 0
 QEMU_UID = 64055 if IS_ROOT else 0
 
 BOOT = """set -e
-mount --bind /dev/null /dev/kvm 2>/dev/null || test ! -e /dev/kvm
+mkdir -p dev/shm drivers
+for node in null zero random urandom; do touch dev/$node; mount --bind /dev/$node dev/$node; done
+ln -s /proc/self/fd/0 dev/stdin
+mount --rbind dev /dev
 mount --bind boot_id /proc/sys/kernel/random/boot_id
 cp -R /etc/alternatives /etc/ld.so.cache /etc/nsswitch.conf etc
 cp -R packages/etc/* etc
@@ -32,7 +35,8 @@ done
 mkdir -p "$3" /var/cache/libvirt/qemu/capabilities
 mount --bind "$3" /var/cache/libvirt/qemu/capabilities
 install -d -m 700 -o $2 -g $2 /dev/shm/cotime /var/lib/cotime-host
-libvirtd &
+ln -s /usr/lib/*/libvirt/connection-driver/libvirt_driver_qemu.so drivers
+LIBVIRT_DRIVER_DIR=$PWD/drivers libvirtd &
 while wait; do sleep 1000; done
 """
 QEMU_CONF = f"""security_driver = "none"

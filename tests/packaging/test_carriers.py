@@ -33,7 +33,7 @@ class Guest:
     def boot(self, devices, **options):
         self.vm = Vm(self.start, self.image, self.folder, *devices, *post_device(self.post), **options)
         start_relay(self.vm)
-        return self.judge.recovers("after boot", 60)
+        return self.judge.recovers(self.vm, "after boot", 20)
 
     def stop_and_continue(self):
         with self.judge.between_readings():
@@ -91,7 +91,7 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
     saved = json.loads(vm.sh("cotime calibration save --json"))
 
     guest.stop_and_continue()
-    assert judge.recovers("after a marked stop")["disruptions"] > disruptions
+    assert judge.recovers(vm, "after a marked stop")["disruptions"] > disruptions
 
     guest.daemon.kill()
     guest.daemon.wait()
@@ -101,10 +101,10 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
     time.sleep(0.5)
     assert judge.watch(1)["bounded"] == 0
     guest.start_daemon()
-    judge.recovers("after the daemon's restart")
+    judge.recovers(vm, "after the daemon's restart")
 
     vm.sh("systemctl restart cotime-guest")
-    judge.recovers("after the agent's restart")
+    judge.recovers(vm, "after the agent's restart")
     assert json.loads(vm.sh("cotime calibration show --json"))["version"] >= saved["version"]
 
 
@@ -118,7 +118,7 @@ def test_only_cotimes_own_devices_are_written_or_believed(guest):
     agent = vm.show("cotime-guest", "MainPID")
     plug(vm, "ring", guest.regions / "ring")
     wait_for(lambda: vm.sh(f"grep -c resource2 /proc/{agent}/maps") == "2", 60, "use of the ring")
-    judge.recovers("with the ring")
+    judge.recovers(vm, "with the ring")
 
     # These take the addresses that the agent and the application still map.
     successors = [Foreign(guest.regions, "second", MEBIBYTE), Foreign(guest.regions, "third", 2 * MEBIBYTE)]
@@ -134,6 +134,6 @@ def test_only_cotimes_own_devices_are_written_or_believed(guest):
 
     plug(vm, "ring", guest.regions / "ring")
     plug(vm, "region", guest.regions / "guest-press")
-    judge.recovers("after a new plug", 10)
+    judge.recovers(vm, "after a new plug", 10)
     assert vm.show("cotime-guest", "MainPID") == agent
     assert all(foreign.is_untouched() for foreign in (first, *successors))

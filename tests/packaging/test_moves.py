@@ -25,7 +25,7 @@ class Guest:
         while "up" not in self.shell.attempt("echo up")[0]:
             pass
         start_relay(self.shell)
-        self.tally = self.judge.recovers("after boot", 60)
+        self.tally = self.judge.recovers(self.shell, "after boot", 20)
 
     def resume_on(self, host):
         """The guest has been loaded there, and is paused."""
@@ -39,7 +39,7 @@ class Guest:
 
     def recovers(self, after):
         """Returns whether the epoch has changed."""
-        before, self.tally = self.tally, self.judge.recovers(after)
+        before, self.tally = self.tally, self.judge.recovers(self.shell, after)
         assert self.tally["disruptions"] > before["disruptions"]
         return self.tally["epoch"] != before["epoch"]
 

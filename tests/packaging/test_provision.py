@@ -1,26 +1,26 @@
 """`cotime provision` and `cotime mark`, with no daemon."""
 
+import ctypes
 import grp
 import json
+import mmap
 import os
 import shlex
 import stat
-import struct
 import subprocess
 
 import pytest
 
-from rig import cotime, unpack
-
-MARKER_OFFSET = 128
+from rig import agent_command, cotime, unpack, wait_for
 
 
 def provision(regions, *arguments):
     return json.loads(cotime("provision", *arguments, "--regions", regions, "--json").stdout)
 
 
-def marker(regions, name):
-    return struct.unpack_from("<Q", (regions / f"guest-{name}").read_bytes(), MARKER_OFFSET)[0]
+def marks(regions, name):
+    """How many there have been. Asking makes one more."""
+    return json.loads(cotime("mark", name, "--regions", regions, "--json").stdout)["markers"][name] - 1
 
 
 def alias(file):
@@ -43,16 +43,21 @@ def test_regions_are_private_until_a_group_is_named(regions):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
-def test_root_gives_the_regions_to_the_daemons_user_and_qemus_group(regions):
+def test_root_gives_the_regions_to_the_daemons_user_and_each_qemus_group(regions):
+    def may_open(group, *files):
+        return [subprocess.run(["sh", "-c", f": >>{alias(regions / file)}"], user=4321, group=group, extra_groups=[],
+                               capture_output=True).returncode == 0 for file in files]
+
     os.chown(regions, 1234, 1234)
     provision(regions, "press", "--group", "nogroup")
-    for file in ("ring", "guest-press"):
-        assert ((regions / file).stat().st_uid, (regions / file).group()) == (1234, "nogroup")
-
-    refusal = cotime("provision", "lathe", "--group", "daemon", "--regions", regions, expect=2)
-    assert "--ring-group" in refusal.stderr
-    provision(regions, "lathe", "--group", "daemon", "--ring-group", "nogroup")
-    assert ((regions / "ring").group(), (regions / "guest-lathe").group()) == ("nogroup", "daemon")
+    provision(regions, "lathe", "--group", "daemon")
+    provision(regions, "mill", "--group", "bin", "--ring-group", "sys")
+    files = ("ring", "guest-press", "guest-lathe", "guest-mill")
+    assert {(regions / file).stat().st_uid for file in files} == {1234}
+    assert may_open("nogroup", *files) == [True, True, False, False]
+    assert may_open("daemon", *files) == [True, False, True, False]
+    assert may_open("bin", *files) == [False, False, False, True]
+    assert may_open("sys", *files) == [True, False, False, False]
 
 
 def test_libvirts_schema_accepts_the_devices(regions, tmp_path):
@@ -80,7 +85,7 @@ def test_provisioning_again_keeps_the_region_and_mends_its_alias(regions):
     alias(region).write_bytes(b"")  # What a QEMU that starts too soon leaves.
     assert provision(f"{regions}/", "press") == first
     assert alias(region).samefile(region)
-    assert marker(regions, "press") == 1
+    assert marks(regions, "press") == 1
 
 
 def test_an_awkward_folder_reaches_qemu_intact(tmp_path):
@@ -107,6 +112,7 @@ def test_removal_takes_one_guest_and_its_alias(regions):
 @pytest.mark.parametrize("arguments, cause", [
     (["provision", "../press"], "guest name"),
     (["provision", "press", "--group", "no such group"], "no group named"),
+    (["provision", "press", "--carrier", "nvdimm"], "not pmem or ivshmem"),
     (["mark", "press"], "no guest named press"),
     (["mark"], "--all"),
     (["mark", "press", "--all"], "--all"),
@@ -121,7 +127,7 @@ def test_mark_raises_only_the_named_guest(regions):
     provision(regions, "lathe")
     assert json.loads(cotime("mark", "press", "--regions", regions, "--json").stdout) == {
         "markers": {"press": 1}}
-    assert (marker(regions, "press"), marker(regions, "lathe")) == (1, 0)
+    assert (marks(regions, "press"), marks(regions, "lathe")) == (1, 0)
 
 
 def test_a_ruined_region_leaves_no_other_guest_unmarked(regions):
@@ -129,4 +135,31 @@ def test_a_ruined_region_leaves_no_other_guest_unmarked(regions):
         provision(regions, name)
     (regions / "guest-b").write_bytes(b"short")
     assert "guest-b" in cotime("mark", "--all", "--regions", regions, expect=2).stderr
-    assert (marker(regions, "a"), marker(regions, "c")) == (1, 1)
+    assert (marks(regions, "a"), marks(regions, "c")) == (1, 1)
+
+
+def test_a_region_keeps_its_carrier(regions):
+    provision(regions, "press", "--carrier", "pmem")
+    assert os.listdir(regions) == ["guest-press"]
+    assert "other carrier" in cotime("provision", "press", "--regions", regions, expect=2).stderr
+
+
+def test_a_region_in_use_is_not_removed(regions, start, tmp_path):
+    agent = start(agent_command(regions, tmp_path))
+    wait_for((tmp_path / "clock.sock").exists, 10, "agent")
+    assert f"in use by process {agent.pid}" in cotime("provision", "press", "--remove", "--regions", regions,
+                                                      expect=2).stderr
+
+
+def test_a_guest_that_no_marker_can_reach_fails_provision_and_mark(regions):
+    provision(regions, "press")
+    libc = ctypes.CDLL(None)
+    libc.mmap.restype = ctypes.c_void_p
+    with (regions / "guest-press").open() as file:  # Python's own mmap would keep a descriptor.
+        address = libc.mmap(None, 4096, mmap.PROT_READ, mmap.MAP_SHARED, file.fileno(), 0)
+    (regions / "guest-press").unlink()
+    alias(regions / "guest-press").unlink()
+    for command in ("provision", "mark"):
+        assert "must be restarted" in cotime(command, "press", "--regions", regions, expect=1).stderr
+    libc.munmap(ctypes.c_void_p(address), 4096)
+    assert cotime("mark", "press", "--regions", regions).stderr == ""

@@ -127,15 +127,15 @@ class Judge(Witness):
         self.process.send_signal(signal.SIGCONT)
         self.tally()
 
-    def recovers(self, after, seconds=3):
+    def recovers(self, vm, after, seconds=3):
         """Asserts that the guest, which is running again, is SYNCED in time, and returns the tally since."""
+        def is_back(tally):
+            return tally["synced"] if CAN_SYNC else tally["least_bound_ns"] < WORKING_BOUND_NS
+
         began = time.monotonic()
-
-        def is_back():
-            tally = self.watch(0.05)
-            return tally["readings"] and tally["last_bound_ns"] <= (1000 if CAN_SYNC else WORKING_BOUND_NS)
-
-        wait_for(is_back, seconds if CAN_SYNC else 60, f"recovery {after}")
+        while not is_back(tally := self.watch(0.05)):
+            assert time.monotonic() - began < (seconds if CAN_SYNC else 60), \
+                f"no recovery {after}: {tally}\n{vm.attempt('cotime status; journalctl -n 20 -u cotime-guest')[0]}"
         taken = time.monotonic() - began
         tally = self.watch(1)
         print(f"{after}: back in {taken:.2f} s, then {tally}")

@@ -1,0 +1,1 @@
+cotime_test(vm cotime_vm)

@@ -1,0 +1,141 @@
+// What the hook vouches for. No test may start a KVM guest, so these call it as libvirt would.
+#include "vm/hook.h"
+
+#include <gmock/gmock.h>
+#include <unistd.h>
+
+#include <future>
+
+#include "support/scratch_folder.h"
+#include "vm/attachment.h"
+#include "vm/launch_record.h"
+#include "vm/qualification.h"
+#include "vm/sample_domain.h"
+
+namespace cotime::vm {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using transport::GuestRegion;
+
+class Hook : public testing::Test {
+ protected:
+  Hook() { root.write("etc/machine-id", "0123456789abcdef0123456789abcdef\n"); }
+
+  [[nodiscard]] Definition attached(const SampleDomain& domain = {}, bool may_change_epoch = false) const {
+    Definition definition(domain.xml());
+    attach(definition, {.regions = regions.path(), .may_change_epoch = may_change_epoch, .tsc_hz = 1});
+    return definition;
+  }
+
+  void run(const char* operation, const Definition& definition, pid_t daemon = ::getpid()) const {
+    run_hook(operation, definition, daemon, places);
+  }
+
+  static fs::path alias(const Definition& definition) {
+    return definition.devices().value_or(Devices{}).region;
+  }
+
+  // What the VM's QEMU maps.
+  [[nodiscard]] platform::Mapping launch(const Definition& definition) const {
+    run("prepare", definition);
+    auto mapping = transport::map_unchecked<GuestRegion>(alias(definition), platform::Access::kRead);
+    run("started", definition);
+    return mapping;
+  }
+
+  static records::Launch told(const platform::Mapping& mapping) {
+    return mapping.as<GuestRegion>().launch.read().value_or(records::Launch{});
+  }
+  static records::Signal signal(const platform::Mapping& mapping) {
+    return mapping.as<GuestRegion>().notice.signal();
+  }
+
+  ScratchFolder regions{"/dev/shm"};
+  ScratchFolder root;
+  Places places{root.path()};
+};
+
+TEST_F(Hook, VouchesForAKvmGuestUntilItsRelease) {
+  const Definition press = attached();
+  const auto region = launch(press);
+  EXPECT_EQ(told(region).pauses_are_marked, 1U);
+  EXPECT_EQ(told(region).shared_oscillator, 0U);
+  EXPECT_EQ(told(region).may_change_epoch, 0U);
+  EXPECT_TRUE(launch_of(press.uuid(), places).value_or(LaunchRecord{}).vouched);
+
+  run("release", Definition(SampleDomain{}.xml()));  // Its devices have been unplugged meanwhile.
+  EXPECT_EQ(told(region).pauses_are_marked, 0U);
+  EXPECT_FALSE(signal(region).sound());
+  EXPECT_TRUE(fs::is_empty(regions.path()));
+  EXPECT_TRUE(fs::is_empty(places.running()));
+}
+
+TEST_F(Hook, GivesAnEmulatedGuestOnlyItsConsent) {
+  record_pass(places);
+  const auto region = launch(attached({.type = "qemu"}, true));
+  record_pass(places);
+  EXPECT_EQ(told(region).pauses_are_marked, 0U);
+  EXPECT_EQ(told(region).shared_oscillator, 0U);
+  EXPECT_EQ(told(region).may_change_epoch, 1U);
+}
+
+TEST_F(Hook, MarksEachLaunchAfreshAndVoidsOneWhoseEndItMissed) {
+  const auto first = launch(attached());
+  const auto second = launch(attached({.name = "renamed"}));
+  EXPECT_NE(signal(second).marker(), 0U);
+  EXPECT_NE(signal(second).marker(), signal(first).marker());
+  EXPECT_FALSE(signal(first).sound());
+  EXPECT_THAT(transport::guest_names(regions.path()), testing::ElementsAre("renamed"));
+}
+
+TEST_F(Hook, APassCountsAtOnceAndOnThisHostOnly) {
+  const auto running = launch(attached());
+  record_pass(places);
+  EXPECT_EQ(told(running).shared_oscillator, 1U);
+  revoke_pass(places);
+  EXPECT_EQ(told(running).shared_oscillator, 0U);
+  record_pass(places);
+  EXPECT_EQ(told(launch(attached())).shared_oscillator, 1U);
+  root.write("etc/machine-id", "ffffffffffffffffffffffffffffffff\n");
+  EXPECT_EQ(told(launch(attached())).shared_oscillator, 0U);
+}
+
+TEST_F(Hook, ARestoreOfAVmThatIsRunningLeavesItsRegionAlone) {
+  const auto region = launch(attached());
+  const records::Signal before = signal(region);
+  run("restore", attached());
+  EXPECT_EQ(signal(region), before);
+  EXPECT_EQ(std::distance(fs::directory_iterator(regions.path()), {}), 1);
+}
+
+TEST_F(Hook, WithoutAFolderItRefusesOnlyALoad) {
+  const Definition press = attached();
+  fs::remove(regions.path());
+  std::ofstream{regions.path()} << "in the way";
+  EXPECT_THROW(run("restore", press), std::runtime_error);
+  EXPECT_THROW(run("migrate", press), std::runtime_error);
+  EXPECT_FALSE(signal(launch(press)).present());
+  EXPECT_THAT(launch_of(press.uuid(), places).value_or(LaunchRecord{}).trouble, testing::HasSubstr("Not a directory"));
+}
+
+TEST_F(Hook, ACloneWaitsUntilItsOriginalHasOpenedTheDevice) {
+  const Definition press = attached();
+  Definition clone(press.xml());
+  clone.root().child("name").text() = "clone";
+  clone.root().child("uuid").text() = "99999999-2222-3333-4444-555555555555";
+  run("prepare", press);
+  auto preparing = std::async(std::launch::async, [&] { run("prepare", clone, 0); });
+  EXPECT_EQ(preparing.wait_for(200ms), std::future_status::timeout);
+  EXPECT_TRUE(fs::equivalent(alias(press), regions / "guest-press"));
+  run("started", press);
+  preparing.get();
+  EXPECT_TRUE(fs::equivalent(alias(press), regions / "guest-clone"));
+
+  // The clone's libvirtd, with the pid 0, is dead.
+  EXPECT_TRUE(signal(launch(press)).sound());
+}
+
+}  // namespace
+}  // namespace cotime::vm
