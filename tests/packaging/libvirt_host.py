@@ -126,11 +126,11 @@ class LibvirtHost:
         arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in post_device(post))
         self.run("qemu-img", "create", "-f", "qcow2", self.shared / "snapshots.qcow2", "1M")
         self.define(
-            name, 320,
+            name, 512,
             boot=f"<kernel>{self.shared}/kernel</kernel><initrd>{image}</initrd>"
                  f"<cmdline>{KERNEL_ARGUMENTS} {kernel_arguments}</cmdline>",
-            extra="<maxMemory slots='1' unit='MiB'>352</maxMemory>"
-                  "<cpu><numa><cell cpus='0' memory='320' unit='MiB'/></numa></cpu>"
+            extra="<maxMemory slots='1' unit='MiB'>544</maxMemory>"
+                  "<cpu><numa><cell cpus='0' memory='512' unit='MiB'/></numa></cpu>"
                   f"<qemu:commandline>{arguments}</qemu:commandline>",
             devices=f"<serial type='file'><source path='{self.shared}/console' append='on'/></serial>"
                     "<serial type='unix'><source mode='bind' path='/run/shell'/></serial>"

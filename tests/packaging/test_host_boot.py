@@ -17,7 +17,7 @@ def image(tmp_path_factory):
     """Its daemon is set to a CPU that it lacks, and it has no devices for its agent."""
     image = Image(tmp_path_factory.mktemp("image"))
     image.merge(unpack(*LIBVIRT))
-    image.copy("usr/share/libvirt", source=unpack(*LIBVIRT))
+    image.copy("usr/share/libvirt", "usr/share/apparmor-features", source=unpack(*LIBVIRT))
     image.copy("usr/bin/qemu-system-x86_64", "usr/lib/x86_64-linux-gnu/qemu/accel-tcg-x86_64.so",
                "usr/share/seabios", "usr/share/qemu/kvmvapic.bin")
     [package] = PACKAGES.glob("cotime-host_*.deb")
@@ -47,8 +47,7 @@ def test_no_refusal_holds_up_the_boot_and_a_confined_vm_starts_and_is_marked(hos
 
     host.sh("apparmor_parser -r /etc/apparmor.d/usr.*libvirt* && systemctl restart libvirtd")
     host.sh("virsh -c qemu:///system define /etc/press.xml && cotime attach press")
-    output, status = host.attempt("virsh start press")
-    assert status != 0 and "Permission denied" in output, "without the package's rule, AppArmor refuses"
+    host.sh("virsh start press 2>&1 | grep 'Permission denied'")  # The package's rule is not in force yet.
     host.sh("/control/postinst configure; virsh start press")
 
     for launch in ("start", "restore"):

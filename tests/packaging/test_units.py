@@ -44,8 +44,10 @@ def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, t
         assert vm.sh(f"grep CapEff /proc/{vm.show(unit, 'MainPID')}/status").endswith("0" * 16)
         vm.sh(f"systemctl stop {unit}")
 
-    vm.sh("echo 'nonsense = 1' >> /etc/cotime/host.toml; systemctl start --no-block cotime-host; sleep 3")
-    assert 1 <= int(vm.show("cotime-host", "NRestarts")) <= 3
+    vm.sh("echo 'nonsense = 1' >/etc/cotime/host.toml; ! systemctl start cotime-host; sleep 3")
+    assert 2 <= int(vm.sh("journalctl -u cotime-host | grep -c nonsense")) <= 4
+    assert vm.show("cotime-guest", "ActiveState") == "inactive", "a unit that was stopped stays so"
+    vm.sh(": >/etc/cotime/host.toml; sleep 2; systemctl -q is-active cotime-host")
 
 
 def test_no_pause_of_the_vm_kills_the_agent(image, regions, start, tmp_path):
