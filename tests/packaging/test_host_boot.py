@@ -23,7 +23,7 @@ def image(tmp_path_factory):
     [package] = PACKAGES.glob("cotime-host_*.deb")
     run("dpkg-deb", "--control", package, image.root / "control")
     image.write("etc/cotime/host.toml", "cpu = 7\n")
-    image.write("etc/apparmor.d/local/abstractions/libvirt-qemu", "# A site's own, with no end of line")
+    image.write("etc/apparmor.d/local/abstractions/libvirt-qemu", "/srv/images/** r,")
     for profile in ("usr.sbin.libvirtd", "usr.lib.libvirt.virt-aa-helper"):
         image.write(f"etc/apparmor.d/local/{profile}", "")
     image.write("etc/press.xml", DOMAIN.format(name="press", mebibytes=32, boot="", extra="", devices=""))

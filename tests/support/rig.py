@@ -65,8 +65,8 @@ class Witness:
         return self.tally()
 
 
-def extract_packages(root, *names):
+def extract_packages(root, *names, packages=PACKAGES):
     for name in names:
-        [package] = PACKAGES.glob(f"{name}_*.deb")
+        [package] = packages.glob(f"{name}_*.deb")
         run("dpkg-deb", "--extract", package, root)
     return root
