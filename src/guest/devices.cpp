@@ -131,12 +131,15 @@ Devices claim_devices(const fs::path& root) {
 Devices await_devices(const fs::path& root) {
   // udev loads four modules in turn, and nothing orders a service after that.
   constexpr auto kPatience = 5s;
-  const auto loading = [&root] {
-    const auto dax = our_dax_devices(root);
-    return !qemu_devices(root, kVirtioPmem).empty() && (dax.empty() || !fs::exists(dax.front()));
-  };
-  for (auto waited = 0ms; waited < kPatience && loading(); waited += 20ms) platform::sleep_for(20ms);
-  return claim_devices(root);
+  constexpr auto kStep = 50ms;
+  for (auto waited = 0ms;; waited += kStep) {
+    try {
+      return claim_devices(root);
+    } catch (const std::runtime_error&) {
+      if (waited >= kPatience || qemu_devices(root, kVirtioPmem).empty()) throw;
+    }
+    platform::sleep_for(kStep);
+  }
 }
 
 bool devices_changed(const Devices& devices, const fs::path& root) {

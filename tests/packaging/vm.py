@@ -109,6 +109,7 @@ def start_relay(vm):
     """An application without privileges, which posts every reading that it takes."""
     uuid = "$(grep -ls ^706f7374 /sys/bus/dax/devices/*/../uuid)"
     post = wait_for(lambda: vm.attempt(f'ls /dev/$(echo "{uuid}" | cut -d / -f 6) | grep ^/dev/dax')[0], 60, "post")
+    wait_for(lambda: vm.attempt("test -e /run/cotime/clock")[1] == 0, 120, "clock page")
     vm.sh(f"chmod 666 {post}; {as_nobody(f'witness relay {post}')} >/dev/null 2>&1 &")
 
 
