@@ -117,7 +117,8 @@ TEST_F(Hook, WithoutAFolderItRefusesOnlyALoad) {
   EXPECT_THROW(run("restore", press), std::runtime_error);
   EXPECT_THROW(run("migrate", press), std::runtime_error);
   EXPECT_FALSE(signal(launch(press)).present());
-  EXPECT_THAT(launch_of(press.uuid(), places).value_or(LaunchRecord{}).trouble, testing::HasSubstr("Not a directory"));
+  EXPECT_THAT(launch_of(press.uuid(), places).value_or(LaunchRecord{}).trouble,
+              testing::HasSubstr("Not a directory"));
 }
 
 TEST_F(Hook, ACloneWaitsUntilItsOriginalHasOpenedTheDevice) {
