@@ -42,6 +42,7 @@ class Host:
         self.disk = Path(stack.enter_context(tempfile.TemporaryDirectory("", "cotime-bench-")))
         self.log = stack.enter_context((rig.out / "by-hand.log").open("w"))
         self.variant = variant
+        self.killed: list[Process] = []
         self.clocks = [self.shared / f"clock{guest}" for guest in range(guests)]
 
         cores = os.sched_getaffinity(0)
@@ -63,7 +64,13 @@ class Host:
     def launch_agent(self, guest: int) -> Process:
         return self.launch("cotime-guest", "--name", f"g{guest}", "--identity", f"g{guest}",
                            "--clock", self.clocks[guest], "--state", self.disk / f"g{guest}",
-                           *flag("--transport", self.variant.transport))
+                           *flag("--transport", self.variant.transport),
+                           *flag("--max-unchecked-s", self.variant.max_unchecked_s))
+
+    def kill(self, processes: list[Process]) -> None:
+        for process in processes:
+            process.kill()
+        self.killed += processes
 
     @contextmanager
     def sampled(self) -> Iterator[None]:
@@ -74,7 +81,7 @@ class Host:
                 yield
             finally:
                 sampler.kill()
-        if any(process.poll() is not None for process in [self.daemon, *self.agents]):
+        if any(process.poll() is not None for process in {self.daemon, *self.agents} - {*self.killed}):
             raise ChildProcessError(f"a program ended early; see {self.log.name}")
 
     def judge(self) -> Outcome:

@@ -1,8 +1,9 @@
 """Measures each goal beside its floor or peer, prints a table, and writes OUT/bench.json.
 
 Name rows, such as `dropouts`, or single cases, such as `dropouts/crash-loop/ring`. With none it runs all but
-`soak` and `fleet`. It uses the cores that it inherits. The exit code is 1 if a promise broke and 3 if a case
-could not run; a missed target is a figure, not a failure.
+`long-outage`, `soak` and `fleet`. It uses the cores that it inherits.
+The exit code is 1 if a promise broke and 3 if a case could not run; a missed target is a figure, not a
+failure.
 """
 
 import argparse
@@ -20,12 +21,13 @@ import program_cases
 import table
 from commands import commands
 from figures import Outcome
+from outage import outage
 from rig import SOURCE, WAYS, Rig, Variant
 from soak import soak
 
 Case = Callable[[Rig], Outcome]
 DROPOUT_SCENARIOS = ("frequent-stalls", "saturated-ring", "preempted-daemon", "crash-loop", "short-outage")
-ONLY_WHEN_NAMED = ("soak", "fleet")
+ONLY_WHEN_NAMED = ("long-outage", "soak", "fleet")
 
 
 def both_ways(name: str, case: Callable[[Variant, Rig], Outcome]) -> dict[str, Case]:
@@ -38,6 +40,9 @@ def all_cases() -> dict[str, Case]:
         cases |= both_ways(f"dropouts/{scenario}", partial(host_cases.dropouts, scenario))
     cases |= both_ways("resume", host_cases.resume)
     cases |= both_ways("holdover", host_cases.holdover)
+    cases |= {f"outage/{victims}": partial(outage, 20, 28, victims) for victims in ("daemon", "agents")}
+    cases["outage/two-minutes"] = partial(outage, 60, 120, "daemon")
+    cases["long-outage"] = partial(outage, 600, 1200, "daemon")
     cases |= both_ways("bound", host_cases.bound)
     cases |= {"reads": program_cases.reads, "python": program_cases.python}
     cases |= {"actuator": program_cases.actuator, "skew": host_cases.skew}

@@ -21,6 +21,7 @@ class Variant:
 
     transport: str | None = None
     host_mode: str | None = None
+    max_unchecked_s: str | None = None  # By hand only.
 
 
 # Most goals are measured both ways.

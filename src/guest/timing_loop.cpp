@@ -43,7 +43,8 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   statistics_.report().period = options.sync.period;
   statistics_.report().has_vmclock = options.vmclock.empty() ? 0 : 1;
   report_.write(statistics_.report());
-  machine_.synchronizer().resume(writer.current());
+  const std::optional<sync::Evidence> kept = keeper_.recall(EvidenceKeeper::Area(writer.agent_area()));
+  machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr);
 }
 
 void TimingLoop::run(const std::stop_token& stop) {
@@ -88,6 +89,7 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
 
 rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   const clock::Course before = writer_.current();
+  keeper_.keep(EvidenceKeeper::Area(writer_.agent_area()), machine_.synchronizer().evidence());
   writer_.publish(*publish.course);
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);

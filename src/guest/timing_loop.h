@@ -8,6 +8,7 @@
 
 #include "base/handoff.h"
 #include "clock/writer.h"
+#include "guest/evidence_keeper.h"
 #include "guest/exchanger.h"
 #include "guest/link.h"
 #include "guest/options.h"
@@ -64,6 +65,7 @@ class TimingLoop {
   clock::Writer& writer_;
   platform::FaultPoints& faults_;
   PerPath<bool> paths_;
+  EvidenceKeeper keeper_;
   Statistics statistics_;
   Statistics::Circumstances circumstances_;
   rounds::AgentMachine machine_;

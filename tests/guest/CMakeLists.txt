@@ -1,3 +1,4 @@
 cotime_test(guest cotime_guest)
 
 cotime_pytest(chrony system)
+cotime_pytest(restart live)
