@@ -42,14 +42,15 @@ std::uint64_t Traffic::top_up(transport::RingRegion& ring, Nanos wait) {
   return count;
 }
 
-// A sleeping daemon shows no backlog, and sending on would have it wake to a full ring.
+// A sleeping daemon's backlog stands still, and sending on would have it wake to a full ring.
 std::uint64_t Traffic::keep_up(transport::RingRegion& ring, Nanos wait) {
   constexpr Nanos kLongerThanASleep = std::chrono::milliseconds{10};
-  if (ring.backlog.load(std::memory_order_relaxed) == 0 && platform::ordered_ticks() < unseen_until_)
-    return 0;
+  const std::uint64_t backlog = ring.backlog.load(std::memory_order_relaxed);
+  if (backlog == last_backlog_ && platform::ordered_ticks() < unseen_until_) return 0;
   const std::uint64_t count = top_up(ring, wait);
-  const bool seen = count == 0 || ring.backlog.load(std::memory_order_relaxed) > 0;
-  unseen_until_ = seen ? 0 : platform::ordered_ticks() + board_.ticks_in(kLongerThanASleep);
+  last_backlog_ = backlog;
+  const bool unseen = count > 0 && ring.backlog.load(std::memory_order_relaxed) == backlog;
+  unseen_until_ = unseen ? platform::ordered_ticks() + board_.ticks_in(kLongerThanASleep) : 0;
   return count;
 }
 

@@ -51,6 +51,7 @@ class Traffic {
  private:
   const Board& board_;
   Random random_;
+  std::uint64_t last_backlog_ = 0;
   std::uint64_t unseen_until_ = 0;  // In ticks.
 };
 
