@@ -74,11 +74,10 @@ void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, st
   fresh_starts_ = SpanSet(std::move(lost_regions));
 
   // A vmclock page has no room for the host's time, and a region that no daemon has served knows none.
-  const bool dates = evidence.is_virtual || scenario.marks_region();
   std::vector<std::pair<Nanos, Nanos>> undated;
   for (const auto& [span, pause] : leaps) {
     const Nanos ahead = pause->jump - (pause->frozen ? span.length() : 0ns);
-    if (ahead > 0ns && (!pause->marker || !dates || fresh_starts_.touches(span)))
+    if (ahead > 0ns && (!pause->marker || !scenario.marks_region() || fresh_starts_.touches(span)))
       undated.emplace_back(span.until, ahead);
   }
   add_clocks_ahead(std::move(undated));

@@ -22,8 +22,8 @@ Nanos gap_between_batches(const Setting& setting) {
   return std::max(kLeastGap, kGapPerGuestOnOneCore * guests / std::ssize(setting.placement.shared_cores()));
 }
 
-clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& log,
-                        TranslationProbe& probe) {
+clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& log, TranslationProbe& probe,
+                        bool asks_promise) {
   const HostTime floor = maximum.load();
   const HostTime before = true_now();
   const cotime_reading reading = cotime_now(clock);
@@ -34,7 +34,9 @@ clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& 
                .before = before,
                .after = after,
                .reading = {host_time(reading.time_ns), Nanos{reading.error_ns}, status},
-               .disruptions = reading.disruptions});
+               .disruptions = reading.disruptions,
+               .synced_until = host_time(
+                   asks_promise && status == clock::Status::kSynced ? cotime_synced_until(clock) : 0)});
   probe.translate(before, reading, after);
   return status;
 }
@@ -65,7 +67,8 @@ OpenClock open_clock(const Setting& setting, std::size_t guest) {
 
 void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, ReaderLog& log,
                 std::size_t readers, double reads_per_s) {
-  constexpr std::int64_t kReadsAtBell = 200;  // Enough for the readers, who all wake, to overlap.
+  constexpr std::int64_t kReadsAtBell = 200;     // Enough for the readers, who all wake, to overlap.
+  constexpr std::int64_t kReadsForPromise = 16;  // The rest follow closely, which a small step back needs.
   GuestBoard& board = setting.board.guest(guest);
   Random random(setting.scenario.seed, {kMachineStream, setting.board.next_stream()});
   const Nanos mean_gap = gap_between_batches(setting) * static_cast<std::int64_t>(readers);
@@ -85,7 +88,7 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
     // However few reads were asked for, the judge needs one in each batch to date a recovery.
     const auto count = std::max(static_cast<std::int64_t>(owed), rung ? kReadsAtBell : 1);
     for (std::int64_t i = 0; i < count; ++i) {
-      const clock::Status status = read_once(clock, board.maximum, log, probe);
+      const clock::Status status = read_once(clock, board.maximum, log, probe, i % kReadsForPromise == 0);
       if (i > 0) continue;
       board.bell.answer(heard);
       board.last_status.store(status, std::memory_order_relaxed);

@@ -17,8 +17,8 @@
 namespace cotime::sim {
 namespace {
 
-// A run keeps the start of every round, at 8 bytes each.
-constexpr double kMostRounds = 2e8;
+// A run keeps every round, at 56 bytes each.
+constexpr double kMostRounds = 5e7;
 
 void require_room(const Scenario& scenario, const FleetOptions& options) {
   if (options.hosts < 1 || options.hosts > kMaxHosts)

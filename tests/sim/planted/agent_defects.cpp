@@ -3,12 +3,18 @@
 
 #include "clock/writer.h"
 #include "planted.h"
+#include "rounds/events.h"
 #include "sync/synchronizer.h"
+
+namespace cotime::rounds {
+class AgentMachine;
+}  // namespace cotime::rounds
 
 namespace cotime {
 
 using Observe = std::optional<ptp::Discard>(sync::Synchronizer*, const ptp::Sample&);
 using Steer = clock::Course(sync::Synchronizer*, const clock::Course&, RawTime);
+using OnPublished = rounds::Action(rounds::AgentMachine*, const rounds::Published&);
 using MakeWriter = void(clock::Writer*, const std::filesystem::path&, const clock::Sources&,
                         platform::FaultPoints&);
 
@@ -16,6 +22,8 @@ Observe real_observe asm("__real_" OBSERVE);
 Observe planted_observe asm("__wrap_" OBSERVE);
 Steer real_steer asm("__real_" STEER);
 Steer planted_steer asm("__wrap_" STEER);
+OnPublished real_published asm("__real_" PUBLISHED);
+OnPublished planted_published asm("__wrap_" PUBLISHED);
 MakeWriter real_writer asm("__real_" WRITER);
 MakeWriter planted_writer asm("__wrap_" WRITER);
 
@@ -75,6 +83,14 @@ clock::Course planted_steer(sync::Synchronizer* self, const clock::Course& curre
     course.ceiling = clock::Status::kSynced;
   }
   return course;
+}
+
+// It hardly sleeps between rounds.
+rounds::Action planted_published(rounds::AgentMachine* self, const rounds::Published& event) {
+  rounds::Action action = real_published(self, event);
+  if (auto* sleep = std::get_if<rounds::Sleep>(&action); sleep != nullptr && planted("restless"))
+    sleep->time /= 16;
+  return action;
 }
 
 void planted_writer(clock::Writer* self, const std::filesystem::path& page, const clock::Sources& sources,

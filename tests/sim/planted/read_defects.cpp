@@ -4,17 +4,55 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <cstdlib>
 
 #include "planted.h"
 
+namespace {
+
+template <class Function>
+Function* real_one(Function* /*planted*/, const char* name) {
+  return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+}
+
+// The bound stays true, so only the promise that is aimed at can catch it.
+void shift(cotime_reading& reading, std::int64_t by_ns) {
+  reading.time_ns += by_ns;
+  if (reading.error_ns != COTIME_UNBOUNDED) reading.error_ns += std::abs(by_ns);
+  if (reading.error_ns > 1000) reading.status = COTIME_HOLDOVER;
+}
+
+}  // namespace
+
+// It wakes 200 us early, and says that the deadline has come.
+int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading) {
+  static const auto real = real_one(cotime_wait_step, "cotime_wait_step");
+  static const std::int64_t early_ns = planted("early_wake") ? 200'000 : 0;
+  reading->time_ns += early_ns;
+  return real(clock, wait, reading);
+}
+
+std::int64_t cotime_synced_until(cotime_clock* clock) {
+  static const auto real = real_one(cotime_synced_until, "cotime_synced_until");
+  static const std::int64_t extra_ns = planted("long_promise") ? 100'000'000 : 0;
+  const std::int64_t until_ns = real(clock);
+  return until_ns == 0 ? 0 : until_ns + extra_ns;
+}
+
 cotime_reading cotime_now(cotime_clock* clock) {
-  static const auto real = reinterpret_cast<decltype(&cotime_now)>(::dlsym(RTLD_NEXT, "cotime_now"));
+  static const auto real = real_one(cotime_now, "cotime_now");
+  static const bool slews_fast = planted("fast_slew");
+  static const bool aims_past_zero = planted("aims_past_zero");
   static const bool steps_back = planted("backward_step");
   static const bool caps_bound = planted("frozen_holdover_bound");
   thread_local std::int64_t last_ns = 0;
   thread_local int synced_reads = 0;
 
   cotime_reading reading = real(clock);
+  // Up and down by 300 ns, at 2%.
+  if (slews_fast && reading.status != COTIME_UNSYNCED)
+    shift(reading, std::abs(reading.time_ns % 30'000 - 15'000) / 50);
+  if (aims_past_zero && reading.disruptions > 0) shift(reading, -2000);
   if (caps_bound) reading.error_ns = std::min<std::int64_t>(reading.error_ns, 1001);
   // Once in each thread, and where two reads are so close that the time stays within its bound.
   if (steps_back && reading.status == COTIME_SYNCED && reading.time_ns - last_ns < 250 &&

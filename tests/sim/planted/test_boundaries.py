@@ -12,7 +12,8 @@ SHIPPED = ["bin/cotime-host", "bin/cotime-guest", "bin/cotime", "lib/libcotime.s
 MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adjtimex?)$|_clock::now\(\)")
 
 # The agent's services date logs, pace saves and feed chrony. Nothing that they read reaches the estimate.
-SERVICES = ("calibration_keeper", "capture", "chrony_feed", "event_log", "status_service")
+SERVICES = ("calibration_keeper", "capture", "chrony_feed", "clock_comparison", "event_log",
+            "status_service")
 
 
 def output_of(*command):

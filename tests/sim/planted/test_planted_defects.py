@@ -18,6 +18,11 @@ DEFECTS = {
     "ignored_marker": ("frozen", "synced_within_1us"),
     "frozen_bound": ("drifting", "synced_within_1us"),
     "frozen_holdover_bound": ("frozen", "holdover_honest"),
+    "fast_slew": ("quiet", "slews_only"),
+    "aims_past_zero": ("ahead", "no_overshoot"),
+    "restless": ("firing", "no_herd"),
+    "early_wake": ("firing", "firing_honest"),
+    "long_promise": ("silent", "synced_until_kept"),
     "skipped_flush": ("power", "calibration_durable"),
 }
 
@@ -37,7 +42,7 @@ def runs(request, tmp_path_factory):
     folder = tmp_path_factory.mktemp("planted")
     defective = installation(folder / "defective", PREFIX / "bin/cotime-host", PLANTED / "defective-guest")
     unflushed = installation(folder / "unflushed", PLANTED / "unflushed-host", PLANTED / "unflushed-guest")
-    with Lab(folder) as lab:
+    with Lab(folder, runs_on_a_bench=2) as lab:  # They are small, and sleep most of the time.
         started = {}
         for defect in chosen(request, "defect"):
             name = DEFECTS[defect][0]
