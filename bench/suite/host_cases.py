@@ -28,7 +28,8 @@ def ferrowind(variant: Variant, rig: Rig) -> Outcome:
     run = Simulation(rig, FERROWIND, variant)
     waits = [fault["ring_residence_ns"]["p50"]
              for fault in run.report["faults"] if fault.get("ring_residence_ns")]
-    return run.outcome(*run.goals("dropouts"), *error_goals(run),
+    return run.outcome(*run.goals("avoidable_dropouts"), *map(run.worst, ("dropouts", "outside_synced_ns")),
+                       *error_goals(run),
                        *run.goals("recovery_ns", "boot_recovery_ns"), run.worst("bound_p50_ns"),
                        Figure("wait in the saturated ring, median", max(waits, default=None), "ns"),
                        run.faults_that_missed())

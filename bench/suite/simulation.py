@@ -13,6 +13,8 @@ from rig import SOURCE, Rig, Variant
 # By key in the report's "worst": the figure's name, its unit, and that unit in the report's.
 WORST_GUEST = {
     "dropouts": ("dropouts, worst guest", "", 1),
+    "avoidable_dropouts": ("avoidable dropouts, worst guest", "", 1),
+    "outside_synced_ns": ("time outside SYNCED, worst guest", "ms", 1e6),
     "error_p99_ns": ("true error, p99", "ns", 1),
     "error_worst_ns": ("true error, worst", "ns", 1),
     "bound_p50_ns": ("proved bound, median", "ns", 1),
@@ -21,7 +23,7 @@ WORST_GUEST = {
     "lateness_p50_ns": ("true lateness, median", "ns", 1),
     "lateness_p99_ns": ("true lateness, p99", "ns", 1),
 }
-GOALS = {"dropouts": 0, "recovery_ns": 100, "boot_recovery_ns": 1000}
+GOALS = {"dropouts": 0, "avoidable_dropouts": 0, "recovery_ns": 100, "boot_recovery_ns": 1000}
 
 
 def with_top_level(text: str, keys: Mapping[str, object]) -> str:
