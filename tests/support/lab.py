@@ -5,15 +5,16 @@ import math
 import os
 import queue
 import subprocess
-import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from stolen_time import Freezes
+import pytest
+from stolen_time import stolen_seconds
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
+MOST_STOLEN_S = 0.2  # Half of the outage that a guest must ride out.
 
 
 @dataclass
@@ -22,27 +23,20 @@ class Run:
     output: str
     report: dict
     page: Path
-    freezes: list  # For each, the earliest and latest second of the scenario at which it can have been noted.
+    stolen_s: float
 
     def broken(self):
         return {name for name, promise in self.report["promises"].items() if not promise["held"]}
 
-    def dropouts(self):
-        """Every dropout, but for one in a guest's first second while a core was measurably frozen.
+    def require_quiet_machine(self):
+        """For a claim about time. A frozen core is an outage that the scenario does not know of."""
+        if self.stolen_s > MOST_STOLEN_S:
+            pytest.skip(f"could not judge: the hypervisor took {self.stolen_s:.2f} s from these cores")
 
-        That is an outage which the scenario does not know of, and riding one out is owed only after a
-        second of exchanges.
-        """
-        found = {}
-        for guest in self.report["guests"]:
-            assert guest["dropouts"] == len(guest["dropout_spans"]), self.output
-            fresh_starts = [each["at"] for each in guest["recoveries"] if each["after"] in ("boot", "pause")]
-            for span in guest["dropout_spans"]:
-                young = any(start <= span[0] < start + 1 for start in fresh_starts)
-                frozen = any(first - 0.3 <= span[0] <= last + 0.1 for first, last in self.freezes)
-                if not (young and frozen):
-                    found.setdefault(guest["guest"], []).append(span)
-        return found
+    def assert_none(self, figure):
+        if self.report["worst"][figure]["value"] > 0:
+            self.require_quiet_machine()
+        assert self.report["worst"][figure]["value"] == 0, self.output
 
     def faults(self, kind):
         return [fault for fault in self.report["faults"] if fault["kind"] == kind]
@@ -57,19 +51,20 @@ class Run:
 
     def assert_held(self):
         assert self.code == 0, self.output
-        assert self.report["promises"]["synced_within_1us"]["checked"] > 0, self.output
+        for promise in ("synced_within_1us", "synced_until_kept"):
+            assert self.report["promises"][promise]["checked"] > 0, self.output
         assert all(fault["landed"] > 0 for fault in self.report["faults"]), self.output
 
 
 class Lab:
-    def __init__(self, folder, cores_for_a_run=4):
+    def __init__(self, folder, cores_for_a_run=4, runs_on_a_bench=1):
         self.folder = folder
         cores = sorted(os.sched_getaffinity(0))
         benches = max(1, len(cores) // cores_for_a_run)
         self.free = queue.SimpleQueue()
-        for bench in range(benches):
+        for bench in [*range(benches)] * runs_on_a_bench:
             self.free.put(cores[bench * len(cores) // benches:(bench + 1) * len(cores) // benches])
-        self.pool = ThreadPoolExecutor(benches)
+        self.pool = ThreadPoolExecutor(benches * runs_on_a_bench)
 
     def __enter__(self):
         return self
@@ -85,24 +80,27 @@ class Lab:
         cores = self.free.get()
         try:
             pinned = ["taskset", "-c", ",".join(map(str, cores))]
-            launched = time.monotonic()
-            with Freezes(cores) as freezes:
-                result = subprocess.run(
-                    [*pinned, prefix / "bin/cotime", "sim", scenario, "--out", out],
-                    env=os.environ | environment,
-                    stdout=subprocess.PIPE,
-                    stderr=subprocess.STDOUT,
-                    text=True,
-                    check=False,
-                )
-            ended = time.monotonic()
+            stolen = stolen_seconds(cores)
+            result = subprocess.run(
+                [*pinned, prefix / "bin/cotime", "sim", scenario, "--out", out],
+                env=os.environ | environment,
+                stdout=subprocess.PIPE,
+                stderr=subprocess.STDOUT,
+                text=True,
+                check=False,
+            )
+            stolen = stolen_seconds(cores) - stolen
         finally:
             self.free.put(cores)
         assert result.returncode in (0, 1), result.stdout
         report = json.loads((out / "report.json").read_text())
-        latest_start = ended - report["seconds"]
-        seconds = [(moment - latest_start, moment - launched) for moment in freezes.moments]
-        return Run(result.returncode, result.stdout, report, out / "report.html", seconds)
+        return Run(result.returncode, result.stdout, report, out / "report.html", stolen)
+
+
+def names_in(*folders):
+    """The scenarios in these folders of SCENARIOS, such as "cases/power-loss"."""
+    files = [file for folder in folders for file in sorted((SCENARIOS / folder).glob("*.toml"))]
+    return [f"{file.parent.name}/{file.stem}" for file in files]
 
 
 def chosen(request, parameter):

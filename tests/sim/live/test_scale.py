@@ -47,5 +47,5 @@ def test_half_of_a_full_host_resumes_at_once_without_a_herd(tmp_path):
     with Lab(tmp_path, cores_for_a_run=CORES) as lab:
         run = lab.start("out", tmp_path / "full.toml").result()
     run.assert_held()
-    assert run.dropouts() == {}, run.output
+    run.assert_none("dropouts")
     assert run.report["promises"]["recovery_3s"]["checked"] >= GUESTS * 2.5, run.output

@@ -107,6 +107,28 @@ def test_an_app_reads_its_own_guests_clock(sim):
     assert "SYNCED" in out.splitlines()[0]
 
 
+def test_an_app_that_fails_by_itself_fails_the_run_and_one_that_is_told_to_end_does_not(sim):
+    failing = sim("seconds = 1\nguests = 1\n", "--app", "exit 1", "--out", "failing")
+    told_to_end = sim("seconds = 1\nguests = 1\n", "--app", "sleep 100")
+    assert "--app exited with code 1 in guest 0" in finished(failing, 1)[0]
+    finished(told_to_end, 0)
+
+
+def test_by_default_there_is_no_vmclock_no_pinning_and_no_privileged_reader(sim):
+    process = sim("seconds = 600\nguests = 1\n")
+    wait_for(lambda: "1 of 1 SYNCED" in process.stderr.readline())
+    folders = [Path(f"/proc/{pid}") for pid in tree_of(process.pid)]
+    folders = {(folder / "comm").read_text().strip(): folder for folder in folders}
+    assert "--vmclock" not in (folders["cotime-guest"] / "cmdline").read_text()
+    assert "--cpu" not in (folders["cotime-host"] / "cmdline").read_text()
+    assert "Uid:\t0\t" not in (folders["cotime-reader"] / "status").read_text()
+
+
+def test_a_guest_that_seldom_reads_is_not_accused(sim):
+    out, _ = finished(sim("seconds = 4\nguests = 1\n[[group]]\nreads_per_s = 1\n", "--json"), 0)
+    assert json.loads(out)["promises"]["recovery_3s"]["checked"] == 1
+
+
 def test_an_app_and_its_children_are_paused_killed_and_restarted_with_their_guest(sim, tmp_path):
     (tmp_path / "ticker.py").write_text(TICKER)
     events = [("0", 'kind = "pause"\ncounter = "frozen"'), ("1", 'kind = "kill"\nprocess = "guest"')]
@@ -177,5 +199,5 @@ def test_an_unmarked_pause_keeps_its_length_when_the_simulator_is_held_up(sim):
     os.kill(conductor, signal.SIGSTOP)
     time.sleep(0.8)
     os.kill(conductor, signal.SIGCONT)
-    pause, = json.loads(finished(process, 0)[0])["broken_assumptions"]
-    assert pause["wrong_readings"] == 0
+    pause, = json.loads(process.communicate(timeout=60)[0])["faults"]
+    assert pause["lasted_ns"]["shortest"] >= 50e6

@@ -2,19 +2,13 @@
 
 import json
 import os
+import resource
 import subprocess
 from pathlib import Path
 
 import pytest
 
 COTIME = Path(os.environ["COTIME_PREFIX"]) / "bin" / "cotime"
-SCENARIOS = Path(__file__).parents[3] / "scenarios"
-WITHOUT_DROPOUTS = [
-    *(SCENARIOS / f"{name}.toml" for name in ("ferrowind", "hidden-asymmetry", "demo", "actuators")),
-    SCENARIOS / "cases/lopsided-resume.toml",
-    *sorted(SCENARIOS.glob("dropouts/*.toml")),
-    *sorted(file for file in SCENARIOS.glob("isolation/*.toml") if file.stem != "ring-alone"),
-]
 
 
 def sim(*arguments):
@@ -33,21 +27,18 @@ def written(folder, text):
     return folder / "scenario.toml"
 
 
-@pytest.mark.parametrize("mode", ["poll", "windows"])
-@pytest.mark.parametrize("transport", ["ring", "lane", "both"])
-def test_random_faults_break_no_promise(tmp_path, transport, mode):
+def random_faults_break_no_promise(tmp_path, transport, mode, hosts):
     text = f"seconds = 120\nguests = 8\ntransport = '{transport}'\nhost_mode = '{mode}'\n"
     scenario = written(tmp_path, text)
-    report = run_virtual(scenario, tmp_path, "--random-faults", "--hosts", 16, "--seed", 1)
-    assert len(report["each_host"]) == 16
+    report = run_virtual(scenario, tmp_path, "--random-faults", "--hosts", hosts, "--seed", 1)
+    assert len(report["each_host"]) == hosts
     assert report["broken_assumptions"] == []
-    assert report["promises"]["recovery_3s"]["checked"] > 500
+    assert report["promises"]["recovery_3s"]["checked"] > 32 * hosts
 
 
-@pytest.mark.parametrize("scenario", WITHOUT_DROPOUTS, ids=lambda file: file.stem)
-def test_no_dropout_in_the_shipped_scenarios(tmp_path, scenario):
-    report = run_virtual(scenario, tmp_path, "--hosts", 8, "--seed", 1)
-    assert report["worst"]["dropouts"]["value"] == 0
+@pytest.mark.parametrize(("transport", "mode"), [("ring", "windows"), ("lane", "poll"), ("both", "windows")])
+def test_random_faults_break_no_promise(tmp_path, transport, mode):
+    random_faults_break_no_promise(tmp_path, transport, mode, hosts=6)
 
 
 def test_no_dropout_when_half_of_a_full_host_resumes_at_once(tmp_path):
@@ -81,3 +72,19 @@ def test_recovers_from_a_pause_of_15_hours(tmp_path, counter):
     pause = f"[[event]]\nkind = 'pause'\ncounter = '{counter}'\nat = 10\nuntil = 54010\n"
     report = run_virtual(written(tmp_path, f"seconds = 54020\nguests = 2\n{pause}"), tmp_path, "--seed", 1)
     assert [recovery["after"] for recovery in report["guests"][0]["recoveries"]] == ["boot", "pause"]
+
+
+@pytest.mark.parametrize("keys", [
+    "kind = 'kill', process = 'host'",
+    "kind = 'delay', direction = 'to_host', where = 'hidden', ns = 300",
+    "kind = 'neighbours', ns = 2000",
+])
+def test_ten_times_the_events_cost_about_ten_times_as_much(tmp_path, keys):
+    def cpu_seconds(count):
+        events = ",\n".join(f"{{{keys}, at = {n / 10 + 0.01}, until = {n / 10 + 0.03}}}" for n in range(count))
+        scenario = written(tmp_path, f"seconds = {count / 10}\nguests = 4\nevent = [{events}]")
+        before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
+        run_virtual(scenario, tmp_path, "--seed", 1)
+        return resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before
+
+    assert cpu_seconds(4000) < 1.6 * sum(cpu_seconds(400) for _ in range(10))

@@ -1,0 +1,62 @@
+"""Every shipped scenario that test_scenarios.py leaves out, with real processes and a fresh seed."""
+
+import pytest
+from lab import names_in
+from test_scenarios import OTHERS, WITHOUT_DROPOUTS
+
+ONLY_HOLDOVER = "2"  # In the page's plots, one bit for each status that was read.
+HEADLINE = ["ferrowind", "ferrowind-shared", "hidden-asymmetry", "demo", "actuators"]
+EVERY = [name for name in HEADLINE + names_in("isolation", "dropouts", "cases", "hard")
+         if name not in WITHOUT_DROPOUTS + OTHERS]
+NEVER_OUT = ["ferrowind-shared", "actuators", *names_in("isolation", "dropouts")]
+
+
+@pytest.mark.parametrize("name", EVERY)
+def test_every_promise_holds(run):
+    run.assert_held()
+
+
+@pytest.mark.parametrize("name", [name for name in EVERY if name in NEVER_OUT and "ring-alone" not in name])
+def test_no_guest_drops_out(run):
+    run.assert_none("dropouts")
+
+
+@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry", "demo", *names_in("hard")])
+def test_no_dropout_was_avoidable(run):
+    run.assert_none("avoidable_dropouts")
+
+
+@pytest.mark.parametrize("name", ["ferrowind"])
+def test_the_neighbours_really_cost_about_4_us(run):
+    assert 3500 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
+
+
+@pytest.mark.parametrize("name", ["hidden-asymmetry"])
+def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(run):
+    for guest in range(len(run.report["guests"])):
+        assert set(run.plotted(guest, "statuses", 23, 32)) == {ONLY_HOLDOVER}
+        assert max(run.plotted(guest, "bound", 20, 36)) <= 5000
+        assert min(run.plotted(guest, "least", 20, 36)) > -1000
+        assert max(run.plotted(guest, "most", 20, 36)) < 1000
+
+
+@pytest.mark.parametrize("name", [name for name in EVERY if "disk" in name])
+def test_acknowledged_calibrations_were_looked_for_again(run):
+    assert run.report["promises"]["calibration_durable"]["checked"] >= len(run.report["guests"]), run.output
+
+
+@pytest.mark.parametrize("name", ["assumptions/no-marker"])
+def test_the_hosts_time_reveals_a_pause_to_the_first_reading(run):
+    assert len(run.report["broken_assumptions"]) == 12
+    run.require_quiet_machine()
+    run.assert_held()
+
+
+@pytest.mark.parametrize("name", ["assumptions/broken-envelope"])
+def test_a_broken_envelope_is_wrong_briefly_and_by_little(run):
+    assumptions = run.report["broken_assumptions"]
+    assert {each["guest"] for each in assumptions} == {0, 1, 2, 3}
+    assert not run.broken() & {"never_backwards", "recovery_3s"}, run.output
+    assert all(breach["assumption"] for breach in run.report["breaches"]), run.output
+    run.require_quiet_machine()
+    assert all(each["wrong_for_ns"] < 100e6 and each["worst_excess_ns"] < 20e3 for each in assumptions)
