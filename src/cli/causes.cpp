@@ -22,8 +22,9 @@ constexpr auto kAdvice = std::to_array<Advice>({
     {"reference_broke", "the host's reference stepped, failed or changed",
      "Read cotime-host's log for what the reference did. With reference = \"raw\", no time daemon can move "
      "it."},
-    {"host_behind", "the host's time is of another boot, and far behind",
-     "When its applications can take a step back, run `cotime new-epoch` in the guest."},
+    {"host_behind", "the host's time is over a second behind the guest's, as after another boot",
+     "When its applications can take a step back, run `cotime new-epoch` in the guest, or with its name on "
+     "the host."},
     {"contradiction", "new exchanges contradicted old ones, so an assumption was false",
      "Check that the declared floors are below the real delays, and raise the envelope_* settings to what "
      "the "

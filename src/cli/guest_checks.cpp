@@ -51,7 +51,7 @@ Reason why_not_synced(const json& guest) {
     return {std::string(advice_for("host_behind").meaning), fix_for("host_behind")};
   if (span(guest, "slew_left_ns") > kNoticeable) {
     return {"slewing for another " + span_text(guest.at("slew_left_ns")),
-            "Wait, or run `cotime new-epoch` to step."};
+            "Wait. Within an epoch the clock never steps."};
   }
   if (span(guest, "since_last_sample_ns") - kNoticeable > span(guest, "period_ns"))
     return why_unanswered(discard);
@@ -96,7 +96,10 @@ Finding check_agent(const json& guest, bool excused) {
     return {"agent", kBroken, "the report is rubbish, so something else writes the region",
             "Find what else in the guest maps the device, or reboot the guest."};
   }
-  if (status == "absent") return {"agent", kBroken, "no agent has run", restart + ", and read its log."};
+  if (status == "absent")
+    return {
+        "agent", kBroken, "no agent has run",
+        restart + ", and read its log. A VM without cotime's device needs `cotime attach NAME` on the host."};
   if (guest.value("marked", false)) {
     return {"agent", kWarning, "marked, and silent since: its guest is taken to be paused",
             "Resume the guest. If it runs, restart cotime-guest in it."};
