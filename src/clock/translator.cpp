@@ -53,6 +53,23 @@ Int128 off_scale(Scale scale, const Calendar& calendar, Int128 time) {
   return std::max<Int128>(time + calendar.leap.count() * kSecond, leap_instant(calendar));
 }
 
+double bound_after(const Segment& segment, double age) {
+  return std::max(real(segment.error),
+                  real(segment.edge_error) + (segment.rate_error + segment.drift * age / 2) * age);
+}
+
+// What a steering limit proved while no daemon ran still holds, unless the next daemon found otherwise.
+bool spans_outage(const Segment& past, const Segment& next) {
+  if ((past.flags & next.flags & Segment::kLimited) == 0 || (next.flags & Segment::kFirst) == 0) return false;
+  const double allowed = bound_after(past, real(next.from - past.until)) + real(next.error);
+  return std::ranges::all_of(std::array{Scale::kUtc, Scale::kTai}, [&](Scale scale) {
+    const auto shown = [&](const Segment& by) {
+      return on_scale(scale, by.calendar, even_time(by, next.from));
+    };
+    return std::abs(static_cast<double>(shown(past) - shown(next))) <= allowed;
+  });
+}
+
 // The two nanoseconds cover the roundings of the time and of the bound.
 cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
   reading.time_ns = static_cast<std::int64_t>(time);
@@ -85,7 +102,8 @@ void Translator::read_history() {
     if (!past || past->timescale != next->segment.timescale || past->from >= next->segment.from) continue;
     const bool joined =
         past->unbroken_since == next->segment.unbroken_since && past->until == next->segment.from;
-    history.places[history.count] = {*past, joined ? next->unbroken_until : past->until};
+    const HostTime reach = spans_outage(*past, next->segment) ? next->segment.from : past->until;
+    history.places[history.count] = {*past, joined ? next->unbroken_until : reach, !joined};
     next = &history.places[history.count++];
   }
 }
@@ -104,15 +122,13 @@ const Translator::Place& Translator::seek(const StartsLater& starts_later) {
 }
 
 // Of the system clock against the segment's line, at a moment within `uncertainty` of `time`.
-double Translator::bound(const Place& place, HostTime time, double uncertainty) const {
+double Translator::bound(const Place& place, HostTime time, double uncertainty) {
   const Segment& segment = place.segment;
   if (time < segment.from || real(time - segment.unbroken_since) < uncertainty) return kNoBound;
   if (place.unbroken_until != HostTime::max() && real(place.unbroken_until - time) < uncertainty)
     return kNoBound;
-  double error = real(segment.error);
-  if (const double age = real(time - segment.until) + uncertainty; age > 0 && &place == &open_)
-    error =
-        std::max(error, real(latest_->edge_error) + (segment.rate_error + latest_->drift * age / 2) * age);
+  const double age = real(time - segment.until) + uncertainty;
+  const double error = place.reaches_on && age > 0 ? bound_after(segment, age) : real(segment.error);
   return error + uncertainty * (1 + std::abs(segment.rate) + segment.rate_error);
 }
 

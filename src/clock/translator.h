@@ -29,6 +29,7 @@ class Translator {
   struct Place {
     records::Segment segment;
     HostTime unbroken_until = HostTime::max();  // No bound reaches past this.
+    bool reaches_on = true;                     // No segment starts where this one ends.
   };
 
   // Newest first.
@@ -41,7 +42,7 @@ class Translator {
   void read_history();
   template <class StartsLater>
   [[nodiscard]] const Place& seek(const StartsLater& starts_later);
-  [[nodiscard]] double bound(const Place& place, HostTime time, double uncertainty) const;
+  [[nodiscard]] static double bound(const Place& place, HostTime time, double uncertainty);
 
   const transport::TranslationPage& page_;
   Scale scale_;

@@ -156,6 +156,7 @@ void SystemClockModel::open_segment(const Point& start) {
   segment.offset = start.offset;
   segment.error = rounded_up(start.error);
   segment.calendar = calendar_;
+  segment.flags = last_ ? 0 : records::Segment::kFirst;
 }
 
 // A steady clock always extends its segment: the line through the start with the true rate misses no look by
@@ -190,12 +191,17 @@ bool SystemClockModel::extend_segment(const Point& point) {
 void SystemClockModel::bound_future(const Point& point) {
   records::Segment& segment = translation_.segment;
   const double miss = real(point.offset - start_.offset) - segment.rate * real(point.at - start_.at);
-  translation_.edge_error = rounded_up(std::abs(miss) + point.error);
+  segment.edge_error = rounded_up(std::abs(miss) + point.error);
   const sync::Proved& proved = proof_.latest();
   const sync::Interval rates =
       limit_in_force() ? proved.frequency : sync::Interval{-kKernelSteering, kKernelSteering};
   segment.rate_error = rates.farthest_from(segment.rate);
-  translation_.drift = limit_in_force() ? proved.drift : 0;
+  segment.drift = limit_in_force() ? proved.drift : 0;
+  if (limit_in_force()) {
+    segment.flags |= records::Segment::kLimited;
+  } else {
+    segment.flags &= ~records::Segment::kLimited;
+  }
 }
 
 }  // namespace cotime::host

@@ -26,6 +26,10 @@ struct Calendar {
 // A span of the reference in which the system clock kept to one line. Without the calendar's leap,
 //
 //   |UTC(t) - (t + offset + rate x (t - from))| <= error,   from <= t <= until.
+//
+// At `age` after that, for as long as anything is claimed, the bound is
+//
+//   max(error, edge_error + rate_error x age + drift x age^2 / 2).
 struct Segment {
   std::uint64_t timescale = 0;
   HostTime from{};
@@ -34,10 +38,16 @@ struct Segment {
   HostTime unbroken_since{};
   Nanos offset{};
   double rate = 0;
-  double rate_error = 0;  // At `until`.
   Nanos error{};
   Calendar calendar;
-  std::array<std::uint64_t, 4> spare{};
+  Nanos edge_error{};
+  double rate_error = 0;
+  double drift = 0;
+  std::uint64_t flags = 0;
+  std::uint64_t spare = 0;
+
+  static constexpr std::uint64_t kLimited = 1;  // A steering limit was in force at `until`.
+  static constexpr std::uint64_t kFirst = 2;    // Of its daemon, which knew nothing of the time before.
 };
 static_assert(sizeof(Segment) == 120);
 
@@ -54,20 +64,16 @@ enum class SteeringLimit : std::uint64_t {
   kSuspended,  // It was broken, and has not been kept for long enough since.
 };
 
-// Written after each look at the system clock. At `age` after the segment's end, the bound is
-//
-//   max(segment.error, edge_error + segment.rate_error x age + drift x age^2 / 2).
+// Written after each look at the system clock.
 struct Translation {
   Segment segment;
-  Nanos edge_error{};
-  double drift = 0;
   SteeringLimit limit = SteeringLimit::kNone;
   double steering_limit_ppm = 0;
   // The alarms, since the daemon's start.
   std::uint64_t steps = 0;
   std::uint64_t breaches = 0;  // Of the steering limit, by less than a step that the kernel's limit shows.
   Standing standing;
-  std::array<std::uint64_t, 7> spare{};
+  std::array<std::uint64_t, 9> spare{};
 };
 static_assert(sizeof(Translation) == 248);
 

@@ -13,7 +13,7 @@ namespace {
 constexpr Nanos kOffset = 1'800'000'000s;
 
 records::Translation translation(HostTime from, std::uint64_t timescale = Rig::kEpoch) {
-  return {.segment = {timescale, from, HostTime{10s}, from, kOffset, 0, 1e-6, 50ns, {37s}},
+  return {.segment = {timescale, from, HostTime{10s}, from, kOffset, 0, 50ns, {37s}},
           .limit = records::SteeringLimit::kInForce,
           .standing = {1, 250us, 3us}};
 }

@@ -119,6 +119,23 @@ TEST(History, OutlastsTheDaemonAndThenRunsOut) {
   EXPECT_EQ(rig.translate(500ms).error_ns, COTIME_UNBOUNDED);
 }
 
+TEST(History, StampsFromAnOutageKeepTheirBoundOnlyIfADeclaredLimitSeemsKept) {
+  const auto error_after_restart = [](const std::string& text) {
+    Rig rig(text + event("rate_ppm = 54"));
+    rig.run_until(5s);
+    rig.now = 5300ms;
+    rig.restart_daemon();
+    rig.run_until(6s);
+    EXPECT_LE(rig.miss(5200ms), rig.translate(5200ms).error_ns);
+    return rig.translate(5200ms).error_ns;
+  };
+  EXPECT_LE(error_after_restart(kDeclared), 1000);
+  EXPECT_LE(error_after_restart(kDeclared + event("at = 5.1\nleap = 'insert'")), 1000);
+  EXPECT_EQ(error_after_restart(kDeclared + event("at = 5.1\nstep_ns = 5000")), COTIME_UNBOUNDED);
+  EXPECT_EQ(error_after_restart(kDeclared + event("at = 5.1\ntai_offset_s = 36")), COTIME_UNBOUNDED);
+  EXPECT_EQ(error_after_restart(""), COTIME_UNBOUNDED);
+}
+
 // A time daemon that changes the rate at random: within the limit if it keeps it, and else with slews and
 // steps.
 std::string drawn_steering(std::mt19937_64& random, bool keeps_limit) {
