@@ -31,7 +31,7 @@ void announce_suspend(const std::filesystem::path& notice) { create_whole(notice
 
 MachineWatch::MachineWatch(std::filesystem::path suspend_notice)
     : suspend_notice_(std::move(suspend_notice)),
-      last_{.sources = clock_sources()},
+      last_{.sources = source_files_.read()},
       most_slept_(most_slept()) {}
 
 MachineNews MachineWatch::look() {
@@ -41,9 +41,9 @@ MachineNews MachineWatch::look() {
   std::error_code ignored;
   if (slept) std::filesystem::remove(suspend_notice_, ignored);
 
-  MachineNews news{.sources = clock_sources(),
+  MachineNews news{.sources = source_files_.read(),
                    .suspending = std::filesystem::exists(suspend_notice_, ignored)};
-  // A read can fail for want of a descriptor, which is no news.
+  // A read that fails is no news.
   if (news.sources.current.empty() || news.sources.available.empty()) news.sources = last_.sources;
   news.source_changed = news.sources.current != last_.sources.current;
   news.resumed = slept || (last_.suspending && !news.suspending);

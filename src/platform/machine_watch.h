@@ -28,6 +28,7 @@ class MachineWatch {
 
  private:
   std::filesystem::path suspend_notice_;
+  ClockSourceFiles source_files_;
   MachineNews last_;
   Nanos most_slept_;  // Since the boot, as of the last look.
 };

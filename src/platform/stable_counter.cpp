@@ -4,8 +4,10 @@
 #include "platform/stable_counter.h"
 
 #include <cpuid.h>
+#include <fcntl.h>
+#include <unistd.h>
 
-#include <fstream>
+#include <array>
 #include <stdexcept>
 #include <string>
 
@@ -28,6 +30,18 @@ bool processor_declares_invariant_tsc() {
                            "<feature policy='require' name='invtsc'/>), on a host whose own TSC is stable");
 }
 
+Descriptor open_list(const std::filesystem::path& sysfs, const char* name) {
+  return Descriptor{
+      ::open((sysfs / "devices/system/clocksource/clocksource0" / name).c_str(), O_RDONLY | O_CLOEXEC)};
+}
+
+std::string words_of(const Descriptor& list) {
+  std::array<char, 256> line{};
+  const ssize_t length = ::pread(list.get(), line.data(), line.size(), 0);
+  const std::string_view text{line.data(), length > 0 ? static_cast<std::size_t>(length) : 0};
+  return std::string{text.substr(0, text.find_last_not_of(" \n") + 1)};
+}
+
 }  // namespace
 
 // It is called tsc-early for the first second or two of a boot, while its frequency is refined.
@@ -37,18 +51,14 @@ bool ClockSources::tsc_withdrawn() const {
          words.find(" tsc-early ") == std::string::npos;
 }
 
-ClockSources clock_sources(const std::filesystem::path& sysfs) {
-  const auto words_of = [&](const char* file) {
-    std::ifstream list{sysfs / "devices/system/clocksource/clocksource0" / file};
-    std::string words;
-    for (std::string word; list >> word;) words += (words.empty() ? "" : " ") + word;
-    return words;
-  };
-  return {.current = words_of("current_clocksource"), .available = words_of("available_clocksource")};
-}
+ClockSourceFiles::ClockSourceFiles(const std::filesystem::path& sysfs)
+    : current_(open_list(sysfs, "current_clocksource")),
+      available_(open_list(sysfs, "available_clocksource")) {}
+
+ClockSources ClockSourceFiles::read() const { return {words_of(current_), words_of(available_)}; }
 
 void require_stable_counter(const std::filesystem::path& sysfs) {
-  const ClockSources sources = clock_sources(sysfs);
+  const ClockSources sources = ClockSourceFiles(sysfs).read();
   if (sources.available.empty() && !processor_declares_invariant_tsc())
     refuse("the processor does not declare it invariant");
   if (sources.tsc_withdrawn())

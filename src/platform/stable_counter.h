@@ -4,6 +4,8 @@
 #include <filesystem>
 #include <string>
 
+#include "platform/mapping.h"
+
 namespace cotime::platform {
 
 struct ClockSources {
@@ -13,7 +15,17 @@ struct ClockSources {
   [[nodiscard]] bool tsc_withdrawn() const;
 };
 
-[[nodiscard]] ClockSources clock_sources(const std::filesystem::path& sysfs = "/sys");
+// Kept open, since finding them costs more than reading them.
+class ClockSourceFiles {
+ public:
+  explicit ClockSourceFiles(const std::filesystem::path& sysfs = "/sys");
+
+  [[nodiscard]] ClockSources read() const;
+
+ private:
+  Descriptor current_;
+  Descriptor available_;
+};
 
 // Throws std::runtime_error, with the remedy, unless it can. Takes microseconds, and disturbs no other CPU.
 void require_stable_counter(const std::filesystem::path& sysfs = "/sys");

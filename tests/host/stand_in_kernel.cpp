@@ -5,9 +5,10 @@
 // those in /sys, and `shifts`: two 64-bit counts of nanoseconds, added to CLOCK_BOOTTIME and
 // CLOCK_MONOTONIC_RAW.
 #include <dlfcn.h>
+#include <fcntl.h>
 
 #include <atomic>
-#include <cstdio>
+#include <cstdarg>
 #include <cstdlib>
 #include <ctime>
 #include <filesystem>
@@ -45,9 +46,17 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
   return result;
 }
 
-extern "C" FILE* fopen64(const char* path, const char* mode) {
-  static const auto real = reinterpret_cast<decltype(&fopen64)>(::dlsym(RTLD_NEXT, "fopen64"));
-  if (!std::string_view{path}.ends_with("_clocksource")) return real(path, mode);
-  return real(stand_in(std::filesystem::path{path}.filename()).c_str(), mode);
+// NOLINTNEXTLINE(cert-dcl50-cpp): it stands in for a variadic function.
+extern "C" int open(const char* path, int flags, ...) {
+  mode_t mode = 0;
+  if ((flags & O_CREAT) != 0) {
+    std::va_list rest;
+    va_start(rest, flags);
+    mode = va_arg(rest, mode_t);
+    va_end(rest);
+  }
+  const bool stood_in = std::string_view{path}.ends_with("_clocksource");
+  return ::openat(AT_FDCWD, stood_in ? stand_in(std::filesystem::path{path}.filename()).c_str() : path, flags,
+                  mode);
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
