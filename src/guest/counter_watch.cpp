@@ -50,7 +50,9 @@ OwnCounter CounterWatch::look(records::Notice* notice) {
     spdlog::error("the kernel has withdrawn the TSC; the clock has no bound until this guest is rebooted");
     counter_.unsound = 1;
   }
-  if (news.resumed && notice != nullptr) mark(*notice);
+  // A process shares its kernel with the reference, and so can tell even while the daemon is down.
+  const bool reference_moved = news.source_changed && counter_.boot_id != 0;
+  if ((news.resumed || reference_moved) && notice != nullptr) mark(*notice);
   counter_.suspending = news.suspending ? 1 : 0;
   return counter_;
 }

@@ -109,7 +109,7 @@ std::vector<GuestView> views_of(const PortTable& port_table) {
 void run_daemon(const Options& options) {
   const platform::StopSignal stop;
   platform::survive_lost_pages();
-  if (platform::ClockSourceFiles{}.read().tsc_withdrawn()) hold_alarms(options.regions);
+  if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
   platform::require_stable_counter();
   if (options.cpu >= 0) platform::require_cpu(options.cpu);
   Reference reference(options.reference);

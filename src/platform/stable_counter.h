@@ -27,6 +27,8 @@ class ClockSourceFiles {
   Descriptor available_;
 };
 
+[[nodiscard]] inline ClockSources clock_sources() { return ClockSourceFiles{}.read(); }
+
 // Throws std::runtime_error, with the remedy, unless it can. Takes microseconds, and disturbs no other CPU.
 void require_stable_counter(const std::filesystem::path& sysfs = "/sys");
 

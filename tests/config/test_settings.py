@@ -68,6 +68,19 @@ def test_a_file_as_windows_saves_it_works_and_a_flag_overrides_it(plant):
     assert plant.in_guest("lathe", "status")["period_ns"] == 4_000_000
 
 
+@pytest.mark.parametrize("text, pauses, oscillator", [
+    ("pauses_are_marked = false", "no_daemon", "no_daemon"),
+    ("pauses_are_marked = true\nenvelope_step_ppm = 0.25", "operator", "declared_own"),
+    ('envelope_max_ppm = 100\noscillator = "shared"', "no_daemon", "no_daemon"),
+])
+def test_the_file_declares_what_the_counter_is(plant, text, pauses, oscillator):
+    (plant.folder / "guest.toml").write_text(text)
+    plant.start_agent("press", "--config", plant.folder / "guest.toml")
+    plant.wait_until("press", "UNSYNCED")
+    status = plant.in_guest("press", "status")
+    assert (status["pauses_vouched_by"], status["oscillator_vouched_by"]) == (pauses, oscillator)
+
+
 def test_a_number_with_a_leading_zero_is_decimal(tmp_path):
     assert "CPU 999 does not exist" in refusal(tmp_path, "host", "--cpu", "0999")
     (tmp_path / "my.toml").write_text('cpu = "01000"\n')

@@ -126,6 +126,26 @@ def test_an_agent_has_no_bound_once_its_own_kernel_has_withdrawn_the_tsc(plant, 
     assert stays_unbounded(plant)
 
 
+@pytest.mark.parametrize("trouble", ["suspend", "another source"])
+def test_a_process_notices_trouble_with_its_hosts_clocks_while_the_daemon_is_down(plant, kernel, trouble):
+    plant.start_daemon()
+    plant.boot("press", env=kernel.env)
+    plant.kill(plant.daemon)
+    if trouble == "suspend":
+        kernel.shifts[0] += 12 * SECOND
+    else:
+        kernel.offer("hpet", "tsc hpet")
+    wait_for(lambda: is_unbounded(plant), 2, "unbounded readings")
+
+
+def test_another_clock_source_ends_the_sharing_of_the_oscillator(plant, kernel):
+    plant.start_daemon(env=kernel.env)
+    plant.boot("press")
+    assert plant.in_guest("press", "status")["oscillator_vouched_by"] == "process"
+    kernel.offer("hpet", "tsc hpet")
+    wait_for(lambda: plant.in_guest("press", "status")["oscillator_vouched_by"] == "reference_off_tsc", 2, "news")
+
+
 @pytest.mark.parametrize("agent", ["running", "dead"])
 def test_a_guest_that_suspends_itself_is_unbounded_first_and_disrupted_after(plant, agent):
     def hook(stage):
