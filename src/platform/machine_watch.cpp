@@ -9,7 +9,7 @@ namespace {
 
 Nanos read(clockid_t clock) {
   timespec time{};
-  ::clock_gettime(clock, &time);
+  static_cast<void>(::clock_gettime(clock, &time));
   return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
 }
 

@@ -73,7 +73,8 @@ bool Mapping::replaced() const {
 void Mapping::restore() const {
   const Descriptor file{
       ::open(path_.c_str(), O_CLOEXEC | ((protection_ & PROT_WRITE) != 0 ? O_RDWR : O_RDONLY))};
-  if (struct stat facts{}; ::fstat(file.get(), &facts) != 0 || facts.st_ino != inode_) return;
+  if (struct stat facts{}; file.get() < 0 || ::fstat(file.get(), &facts) != 0 || facts.st_ino != inode_)
+    return;
   if (::mmap(address_, size_, protection_, MAP_SHARED | MAP_FIXED, file.get(), static_cast<off_t>(offset_)) ==
       MAP_FAILED)
     throw_errno("cannot map " + path_.string());

@@ -143,7 +143,8 @@ def test_another_clock_source_ends_the_sharing_of_the_oscillator(plant, kernel):
     plant.boot("press")
     assert plant.in_guest("press", "status")["oscillator_vouched_by"] == "process"
     kernel.offer("hpet", "tsc hpet")
-    wait_for(lambda: plant.in_guest("press", "status")["oscillator_vouched_by"] == "reference_off_tsc", 2, "news")
+    wait_for(lambda: plant.in_guest("press", "status")["oscillator_vouched_by"] == "reference_off_tsc",
+             2, "news of the clock source")
 
 
 @pytest.mark.parametrize("agent", ["running", "dead"])

@@ -83,7 +83,8 @@ def test_a_lost_control_socket_is_made_again(served):
 @pytest.mark.parametrize("agent, exit_code", [("paused", 0), ("dead", 1)])
 def test_a_guest_whose_regions_were_replaced_unseen_is_unbounded_or_reported(served, agent, exit_code):
     reader = served.start(sys.executable, "-c", READER, served.clock("press"), stdin=subprocess.PIPE,
-                          stdout=subprocess.PIPE, text=True, env={"PYTHONPATH": PREFIX / "lib/python3/dist-packages"})
+                          stdout=subprocess.PIPE, text=True,
+                          env={"PYTHONPATH": PREFIX / "lib/python3/dist-packages"})
     reader.stdout.readline()
     served.kill(served.daemon)
     if agent == "dead":
@@ -93,7 +94,8 @@ def test_a_guest_whose_regions_were_replaced_unseen_is_unbounded_or_reported(ser
     for file in served.regions.iterdir():
         file.unlink()
     served.start_daemon()
-    told = [cotime(command, "press", "--regions", served.regions, expect=exit_code) for command in ("provision", "mark")]
+    told = [cotime(command, "press", "--regions", served.regions, expect=exit_code)
+            for command in ("provision", "mark")]
     if agent == "dead":
         assert all("must be restarted" in result.stderr for result in told)
     else:
@@ -132,7 +134,9 @@ $B/cotime provision late --regions .; echo "provision: $?"
 $B/cotime-guest --regions . --name sparse --clock "$3/sparse" --state "$3/guest"; echo "agent: $?"
 $B/cotime-host --regions . --state "$3/host" --metrics off & daemon=$!
 $B/cotime-guest --regions . --name press --clock "$3/clock" --state "$3/guest" & agent=$!
-for try in $(seq 100); do $B/cotime now --clock "$3/clock" 2> /dev/null | grep -w SYNCED && break; sleep 0.1; done
+for try in $(seq 100); do
+  $B/cotime now --clock "$3/clock" 2> /dev/null | grep -w SYNCED && break; sleep 0.1
+done
 kill $agent $daemon; wait $daemon; echo "daemon: $?"; wait
 """
 
@@ -140,7 +144,7 @@ kill $agent $daemon; wait $daemon; echo "daemon: $?"; wait
 def test_full_memory_refuses_only_the_guest_that_has_no_room(tmp_path):
     private = ["unshare", "--user", "--map-root-user", "--mount"]
     (tmp_path / "shm").mkdir()
-    if subprocess.run([*private, "mount", "-t", "tmpfs", "tmpfs", tmp_path / "shm"], check=False).returncode != 0:
+    if subprocess.call([*private, "mount", "-t", "tmpfs", "tmpfs", tmp_path / "shm"]) != 0:
         pytest.skip("this machine allows no private mount")
     result = run(*private, "sh", "-c", FULL_MEMORY, "sh", tmp_path / "shm", PREFIX, tmp_path, timeout=60)
     for line in ["provision: 3", "agent: 3", "SYNCED", "daemon: 0"]:
