@@ -93,29 +93,29 @@ int Translator::check(const cotime_reading& reading) const {
   return scale_ == Scale::kTai && !knows_tai(latest_->segment.calendar) ? -ENODATA : 0;
 }
 
-void Translator::read_history() {
-  History& history = history_.emplace(History{});
-  const std::uint64_t closed = page_.closed();
-  const Place* next = &open_;
-  for (std::uint64_t back = 1; back <= std::min<std::uint64_t>(closed, history.places.size()); ++back) {
-    const auto past = page_.past(closed - back);
-    if (!past || past->timescale != next->segment.timescale || past->from >= next->segment.from) continue;
+// False if there is none.
+bool Translator::read_older(History& history) const {
+  const Place& next = history.count == 0 ? open_ : history.places[history.count - 1];
+  while (history.unread > history.oldest) {
+    const auto past = page_.past(--history.unread);
+    if (!past || past->timescale != next.segment.timescale || past->from >= next.segment.from) continue;
     const bool joined =
-        past->unbroken_since == next->segment.unbroken_since && past->until == next->segment.from;
-    const HostTime reach = spans_outage(*past, next->segment) ? next->segment.from : past->until;
-    history.places[history.count] = {*past, joined ? next->unbroken_until : reach, !joined};
-    next = &history.places[history.count++];
+        past->unbroken_since == next.segment.unbroken_since && past->until == next.segment.from;
+    const HostTime reach = spans_outage(*past, next.segment) ? next.segment.from : past->until;
+    history.places[history.count++] = {*past, joined ? next.unbroken_until : reach, !joined};
+    return true;
   }
+  return false;
 }
 
 // The newest segment that does not start later, or else the oldest that is left.
 template <class StartsLater>
 const Translator::Place& Translator::seek(const StartsLater& starts_later) {
   if (!starts_later(open_.segment)) return open_;
-  if (!history_) read_history();
+  History& history = history_ ? *history_ : history_.emplace(page_.closed());
   const Place* place = &open_;
-  for (std::size_t i = 0; i < history_->count; ++i) {
-    place = &history_->places[i];
+  for (std::size_t i = 0; i < history.count || read_older(history); ++i) {
+    place = &history.places[i];
     if (!starts_later(place->segment)) break;
   }
   return *place;

@@ -3,6 +3,7 @@
 
 #include <cotime.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <optional>
@@ -14,8 +15,8 @@ namespace cotime::clock {
 
 enum class Scale : bool { kUtc, kTai };
 
-// Meant for one call of the library. It reads each part of the page once at most, and the history only on
-// need.
+// Meant for one call of the library. It reads each part of the page once at most, and only as much history as
+// it needs.
 class Translator {
  public:
   Translator(const transport::TranslationPage& page, Scale scale);
@@ -34,12 +35,17 @@ class Translator {
 
   // Newest first.
   struct History {
+    explicit History(std::uint64_t closed)
+        : unread(closed), oldest(closed - std::min<std::uint64_t>(closed, places.size())) {}
+
     std::array<Place, transport::TranslationPage::kPastSegments> places;
     std::size_t count = 0;
+    std::uint64_t unread;  // The page's count of closed segments, less those that were tried.
+    std::uint64_t oldest;
   };
 
   [[nodiscard]] int check(const cotime_reading& reading) const;
-  void read_history();
+  [[nodiscard]] bool read_older(History& history) const;
   template <class StartsLater>
   [[nodiscard]] const Place& seek(const StartsLater& starts_later);
   [[nodiscard]] static double bound(const Place& place, HostTime time, double uncertainty);

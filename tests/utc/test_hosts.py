@@ -24,13 +24,13 @@ class Host(Plant):
         self.regions.mkdir()
         self.processes = plant.processes
         self.utc_offset, self.utc_ppm = utc_offset, utc_ppm
-        self.flags = ["--steering-limit-ppm", limit, "--reference", reference, "--identity", name]
-        self.launch(raw_offset, raw_ppm)
+        self.flags = ["--steering-limit-ppm", limit, "--reference", reference]
+        self.launch(name, raw_offset, raw_ppm)
         self.boot("press")
 
-    def launch(self, raw_offset, raw_ppm=0):
+    def launch(self, identity, raw_offset, raw_ppm=0):
         clocks = {"OTHER_RAW": f"{raw_offset} {raw_ppm}", "OTHER_UTC": f"{self.utc_offset} {self.utc_ppm}"}
-        self.start_daemon("off", *self.flags,
+        self.start_daemon("off", *self.flags, "--identity", identity,
                           env=os.environ | clocks | {"LD_PRELOAD": str(PREFIX / "tests/other-host.so")})
 
     def tai(self, truth):
@@ -107,7 +107,7 @@ def test_a_guest_that_waits_for_a_new_epoch_has_no_utc(plant):
     host = Host(plant, "north", about_now(), raw_offset=3600 * 10**9)
     assert host.in_guest("press", "now")["host_clock"]["tai_offset_s"] == 37
     host.kill(host.daemon)
-    host.launch(raw_offset=0)
+    host.launch("south", raw_offset=0)
     wait_for(lambda: "utc_ns" not in host.in_guest("press", "now"), 10, "refusal")
     example = host.start_example(0.1)
     example.communicate()
