@@ -8,9 +8,6 @@ using platform::Point;
 // Looks between two reads of the counter. A read in the way of the Sync would be hidden delay.
 constexpr int kLooksPerCheck = 2048;
 
-// A look at the ring, and a read from memory.
-constexpr Nanos kFetchBack{500};
-
 std::uint64_t& count_of(ptp::DiscardCounts& counts, ptp::Discard reason) {
   return counts[static_cast<std::size_t>(reason)];
 }
@@ -43,6 +40,9 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   take_sync(sync, path, exchange, record);
 
   faults_.at(Point::kExchangeBegin, path);
+  // A burst keeps its slot. Only the daemon then holds a copy of that line, and watches it closely, as the
+  // guest does the Sync's. So both directions take equally long.
+  if (path == Path::kRing && !attempt.repeats) ticket_ = link.ring().claim();
   exchange.sent_at(send(link, path, record.delay_req));
   const RawTime sent = counter_.now();
 
@@ -73,14 +73,11 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   return result;
 }
 
-// Claim, stamp, commit. The nonce is written only after the stamp, so a neighbour who copies it cannot make
+// Stamp, then commit. The nonce is written only after the stamp, so a neighbour who copies it cannot make
 // the request arrive before it was sent.
 RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
   const auto image = transport::Image<transport::EventPacket>::of(transport::EventPacket::of(request));
-  transport::EventFrame& frame =
-      path == Path::kRing ? link.ring().slot(link.ring().claim()) : link.region().lane;
-  if (path == Path::kRing && (request.nonce & transport::kHurriedBit) == 0)
-    leave_to_readers(frame, link.region().sync.ring);
+  transport::EventFrame& frame = path == Path::kRing ? link.ring().slot(ticket_) : link.region().lane;
   faults_.at(Point::kBeforeSendStamp, path);
   _mm_mfence();  // Earlier stores would hold this one up.
   transport::take_line_if_hurried(frame, request.nonce);
@@ -89,17 +86,6 @@ RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
   frame.store(image);
   faults_.at(Point::kAfterCommit, path);
   return t3;
-}
-
-// Earlier senders still hold copies of a ring slot, and evicting those after the stamp would delay the
-// request. So its line is flushed first, and the daemon given time to fetch it back. The Sync's line is
-// treated alike, so that each direction starts from the same state.
-void Exchanger::leave_to_readers(const transport::EventFrame& slot, const transport::EventFrame& sync) const {
-  _mm_clflush(&slot);
-  _mm_clflush(&sync);
-  _mm_mfence();
-  const RawTime flushed = counter_.now();
-  while (std::chrono::abs(counter_.now() - flushed) < kFetchBack) static_cast<void>(sync.seal());
 }
 
 // The seal alone shows that the Sync has been sent, so the stamp does not wait for the rest. That must then

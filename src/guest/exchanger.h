@@ -31,7 +31,6 @@ class Exchanger {
   };
 
   RawTime send(const Link& link, Path path, const Packet& request);
-  void leave_to_readers(const transport::EventFrame& slot, const transport::EventFrame& sync) const;
   void take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
                  ExchangeRecord& record);
   void take_general(const transport::GeneralFrame& frame, std::uint64_t& seen, ptp::Exchange& exchange,
@@ -43,6 +42,7 @@ class Exchanger {
   ptp::DiscardCounts& discards_;
   PerPath<Seen> seen_;
   std::uint16_t sequence_id_ = 0;
+  std::uint64_t ticket_ = 0;
 };
 
 }  // namespace cotime::guest

@@ -63,7 +63,7 @@ void TimingLoop::supervise() {
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
   const RawTime began = writer_.counter().now();
   if (sleep.booking) end_round(*sleep.booking);
-  if (sleep.leave_core && cores_.leave_core()) machine_.left_core();
+  if (sleep.leave_core) cores_.leave_core();
   platform::sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
   if (sleep.booking) begin_round();
   return wake();
@@ -169,8 +169,7 @@ rounds::Action TimingLoop::wake() {
                    .assurances = vouched.assurances,
                    .paths = {.ring = plugged_in && ring, .lane = plugged_in && (paths_.lane || !ring)},
                    .daemon = daemon,
-                   .now = writer_.counter().now(),
-                   .core = platform::current_core()});
+                   .now = writer_.counter().now()});
 }
 
 bool TimingLoop::disrupted() {

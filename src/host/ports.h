@@ -17,23 +17,23 @@
 namespace cotime::host {
 
 // A cap on the messages taken from one guest by one path, so that a flood costs the others little.
-class Allowance {
+class RateLimit {
  public:
   [[nodiscard]] bool spent(HostTime now) const { return used_ >= kMessages && current(now); }
 
   void spend(HostTime now) {
-    if (!current(now)) *this = Allowance{now};
+    if (!current(now)) *this = RateLimit{now};
     ++used_;
   }
 
-  Allowance() = default;
+  RateLimit() = default;
 
  private:
   // Four times what a guest sends at the highest sync rate.
   static constexpr int kMessages = 32;
   static constexpr Nanos kSpan{1'000'000};
 
-  explicit Allowance(HostTime since) : since_(since) {}
+  explicit RateLimit(HostTime since) : since_(since) {}
   [[nodiscard]] bool current(HostTime now) const { return now >= since_ && now - since_ < kSpan; }
 
   HostTime since_{};
@@ -48,7 +48,7 @@ struct Port {
   std::uint16_t number = 0;
   std::uint16_t sync_id = 0;
   HostTime last_request{};
-  PerPath<Allowance> allowance;
+  PerPath<RateLimit> rate_limit;
 
   [[nodiscard]] bool lane_changed() const { return region->lane.seal() != lane_seen; }
 };
@@ -88,8 +88,8 @@ class Ports {
     for (count = std::min(count, members_.size()); count > 0; --count) {
       cursor_ = cursor_ + 1 < members_.size() ? cursor_ + 1 : 0;
       Port& port = *members_[cursor_];
-      // The allowance comes first: even a look at a flooded lane costs a cache miss.
-      if (!port.allowance.lane.spent(now) && port.lane_changed()) watch(port, now);
+      // The rate limit comes first: even a look at a flooded lane costs a cache miss.
+      if (!port.rate_limit.lane.spent(now) && port.lane_changed()) watch(port, now);
     }
   }
 
@@ -100,10 +100,10 @@ class Ports {
     }
   }
 
-  // Stops watching the lanes whose burst is over, or whose allowance is spent.
+  // Stops watching the lanes whose burst is over, or that have reached their rate limit.
   void release_idle(HostTime now) {
     const auto idle = [now](const Port* port) {
-      return std::chrono::abs(now - port->last_request) > kBurstGap || port->allowance.lane.spent(now);
+      return std::chrono::abs(now - port->last_request) > kBurstGap || port->rate_limit.lane.spent(now);
     };
     watched_.erase(std::ranges::remove_if(watched_, idle).begin(), watched_.end());
   }

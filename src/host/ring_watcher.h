@@ -2,7 +2,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
 
@@ -26,8 +25,9 @@ class RingWatcher {
     ring.backlog.store(0, std::memory_order_relaxed);
   }
 
-  // Gives `take` a copy of each slot that has a new seal, and returns how many. A stamp taken there is never
-  // earlier than the message's arrival, whatever a neighbour does to the slot afterwards.
+  // Gives `take` a copy of each slot that has a new seal, and returns how many. `take` says whether it was a
+  // request. A stamp taken there is never earlier than the message's arrival, whatever a neighbour does to
+  // the slot afterwards.
   template <class Take>
   std::size_t look(Take take) {
     std::size_t found = 0;
@@ -39,11 +39,10 @@ class RingWatcher {
         ++found;
       }
     }
-    follow_tickets();
     return found;
   }
 
-  // Watches for about 150 ns the one slot that should be filled next. A request there is then found as
+  // Watches for about 150 ns the slot of the last request, which a burst keeps. The next one is then found as
   // promptly as a guest finds its reply.
   template <class Take>
   void dwell(Take take) {
@@ -82,23 +81,8 @@ class RingWatcher {
   template <class Take>
   void take_from(std::size_t slot, Take take) {
     const EventImage image = ring_->slots[slot].load();
-    take(image);
+    if (take(image)) expected_ = slot;
     seen_[slot] = image.seal;
-    filled_.set(slot);
-    last_filled_ = slot;
-  }
-
-  // Only a guess, so a slot that stays empty while later ones are filled is soon given up.
-  void follow_tickets() {
-    constexpr int kMostLooksAtHole = 8;
-    for (; filled_.test(expected_); expected_ = (expected_ + 1) % kSlots) {
-      filled_.reset(expected_);
-      looks_at_hole_ = 0;
-    }
-    if (filled_.none() || ++looks_at_hole_ < kMostLooksAtHole) return;
-    filled_.reset();
-    looks_at_hole_ = 0;
-    expected_ = (last_filled_ + 1) % kSlots;
   }
 
   // Other traffic may not fill the queue, so that time requests still find room under a flood.
@@ -108,9 +92,6 @@ class RingWatcher {
   transport::RingRegion* ring_ = nullptr;
   std::array<std::uint64_t, kSlots> seen_{};
   std::size_t expected_ = 0;
-  std::bitset<kSlots> filled_;  // Out of turn.
-  std::size_t last_filled_ = 0;
-  int looks_at_hole_ = 0;
   boost::circular_buffer<platform::Parcel> queue_{kCapacity};
   std::uint64_t overflows_ = 0;
 };

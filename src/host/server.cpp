@@ -56,7 +56,7 @@ void Server::work(HostTime now) {
   std::size_t taken = 0;
   const bool ring_burst =
       ports_.watched().empty() && std::chrono::abs(now - last_ring_request_) < Ports::kBurstGap;
-  const auto take = [this](const EventImage& image) { take_from_ring(image); };
+  const auto take = [this](const EventImage& image) { return take_from_ring(image); };
   const int passes = lanes_first ? kPassesOverLanesAlone : (ring_burst ? kPassesThatDwell : kPassesPerWork);
   for (int pass = 0; pass < passes && (lanes_first || taken < kMostTakenPerWork); ++pass) {
     if (pass == 0 || !lanes_first) {
@@ -78,12 +78,13 @@ HostTime Server::stamp_arrival(Path path) {
   return stamp;
 }
 
-// Rubbish and floods are dropped here, so that they take no room in the queue.
-void Server::take_from_ring(const EventImage& image) {
+// Rubbish and floods are dropped here, so that they take no room in the queue. True for a request.
+bool Server::take_from_ring(const EventImage& image) {
   if (looks_like_request(image)) {
     if (const auto request = admit(image, stamp_arrival(Path::kRing), nullptr)) {
       last_ring_request_ = now_;
-      return ring_.push(*request);
+      ring_.push(*request);
+      return true;
     }
   } else if (image.value()) {
     ring_.push({.port = RingWatcher::kTrafficPort});
@@ -91,6 +92,7 @@ void Server::take_from_ring(const EventImage& image) {
     ++counts_.rejected;
   }
   last_crowded_ = now_;
+  return false;
 }
 
 // In order, for as long as the device behind the ring is free, but never for long between two looks.
@@ -125,8 +127,8 @@ std::optional<Parcel> Server::admit(const EventImage& image, HostTime entered, P
   Port* const named = request ? ports_.find(request->source.port) : nullptr;
   Port* const sender = lane_owner != nullptr ? lane_owner : named;
 
-  const bool allowed = sender != nullptr && !sender->allowance[path].spent(now_);
-  if (allowed) sender->allowance[path].spend(now_);
+  const bool allowed = sender != nullptr && !sender->rate_limit[path].spent(now_);
+  if (allowed) sender->rate_limit[path].spend(now_);
   if (!allowed || named != sender || !event || !request || request->type != ptp::MessageType::kDelayReq ||
       request->source.clock != sender->guest_id) {
     ++counts_.rejected;

@@ -32,7 +32,7 @@ class Server {
   [[nodiscard]] DaemonReport report() const;
 
  private:
-  void take_from_ring(const EventImage& image);
+  bool take_from_ring(const EventImage& image);
   void serve_ring();
   void serve_lane(Port& port);
   void serve_released();

@@ -19,9 +19,9 @@ std::optional<cpu_set_t> cores_of_process() {
   return ::sched_getaffinity(::getpid(), sizeof cores, &cores) == 0 ? std::optional{cores} : std::nullopt;
 }
 
-}  // namespace
-
 std::size_t current_core() { return static_cast<std::size_t>(std::max(::sched_getcpu(), 0)); }
+
+}  // namespace
 
 bool CoreChanger::leave_core() {
   auto others = cores_of_process();

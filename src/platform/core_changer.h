@@ -8,14 +8,11 @@
 
 #include <atomic>
 #include <chrono>
-#include <cstddef>
 #include <cstdint>
 
 #include "base/time.h"
 
 namespace cotime::platform {
-
-[[nodiscard]] std::size_t current_core();
 
 class CoreChanger {
  public:

@@ -40,7 +40,6 @@ Action AgentMachine::on(const Woke& event) {
   if (event.disrupted) disrupt();
   look_at(event.daemon, event.now);
   woke_at_ = rough_.at(event.now);
-  core_ = event.core;
   if (event.host.timescale == 0) return Check{};
 
   synchronizer_.follow({.id = event.host.timescale, .steering_limit_ppm = event.host.steering_limit_ppm});
@@ -63,8 +62,8 @@ Action AgentMachine::on(const Exchanged& event) {
     samples_.push_back(*event.sample);
     daemon_lives_ = true;
   }
-  // The daemon may be waiting for this very core.
-  if (samples_.empty() && burst_.next()) return Sleep{.time = kQuick, .leave_core = !cores_.trusts(core_)};
+  // The daemon may be waiting for this very core. One miss is more likely a lost message, or another's doing.
+  if (samples_.empty() && burst_.next()) return Sleep{.time = kQuick, .leave_core = !served_};
   return next_exchange();
 }
 
@@ -83,9 +82,15 @@ Action AgentMachine::on(const Published& event) {
   in_round_ = false;
   look_at(event.daemon, event.now);
   const HostTime now = rough_.at(event.now);
-  const bool served = std::ranges::any_of(samples_, was_quick);
-  if (sent_) cores_.note_round(served, core_, now);
-  period_ = choose_period(served);
+  if (sent_) {
+    served_ = std::ranges::any_of(samples_, was_quick);
+    if (served_) {
+      unserved_since_ = {};
+    } else if (unserved_since_ == HostTime{} || unserved_since_ > now) {
+      unserved_since_ = now;
+    }
+  }
+  period_ = choose_period();
 
   // A round that ends just before its own place does not run again in that place. And a daemon that sleeps
   // will see the booking only when it wakes.
@@ -93,8 +98,8 @@ Action AgentMachine::on(const Published& event) {
   const HostTime next =
       next_multiple(std::clamp(event.daemon.asleep_until, soonest, now + kLongestWait), period_, phase_);
   return Sleep{.time = next - now,
-               .leave_core = sent_ && !samples_.empty() && !cores_.trusts(core_),
-               .booking = Booking{next, cores_.unserved_since()}};
+               .leave_core = !samples_.empty() && !served_,
+               .booking = Booking{next, unserved_since_}};
 }
 
 void AgentMachine::disrupt() {
@@ -129,12 +134,12 @@ Action AgentMachine::next_exchange() {
 }
 
 // Always the usual period times a power of two, so that guests at different rates still share wake-ups.
-Nanos AgentMachine::choose_period(bool served) const {
+Nanos AgentMachine::choose_period() const {
   Nanos period = synchronizer_.period();
   Nanos least = std::max({least_period_, kShortestPeriod, std::min(usual_period_, kTick) / kMostHaste});
   if (!daemon_lives_ && !sent_) {
     least = std::max(least, std::min(usual_period_, kTick));  // Haste does not bring it back.
-  } else if (!served) {
+  } else if (samples_.empty() || !served_) {
     while (period > kTick) period /= 2;  // A missed round is made up at once.
   }
   while (period < least) period *= 2;

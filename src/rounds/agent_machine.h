@@ -4,7 +4,6 @@
 
 #include <boost/container/static_vector.hpp>
 
-#include "rounds/core_choice.h"
 #include "rounds/events.h"
 #include "rounds/rough_time.h"
 
@@ -20,9 +19,6 @@ class AgentMachine {
   [[nodiscard]] Action on(const Checked& event);
   [[nodiscard]] Action on(const Published& event);
 
-  // The move that a Sleep asked for has been made.
-  void left_core() { cores_.left_core(woke_at_); }
-
   // For what comes from outside the rounds: an earlier agent's proof, a calibration, consent to a new epoch.
   [[nodiscard]] sync::Synchronizer& synchronizer() { return synchronizer_; }
 
@@ -37,26 +33,27 @@ class AgentMachine {
   void look_at(const Heartbeat& daemon, RawTime now);
   [[nodiscard]] Action wait_for(HostTime waking);
   [[nodiscard]] Action next_exchange();
-  [[nodiscard]] Nanos choose_period(bool served) const;
+  [[nodiscard]] Nanos choose_period() const;
 
   sync::Synchronizer synchronizer_;
   ptp::DiscardCounts& discards_;
   Burst burst_;
   RoughTime rough_;
-  CoreChoice cores_;
   Nanos usual_period_;
   Nanos period_;
   Nanos least_period_{};
   Nanos phase_{};
   HostTime published_{};
   bool daemon_lives_ = false;  // It has answered, or published, since the last round that it left unanswered.
+  // Whether the last round that sent anything had a quick exchange. None can be while the two share a core.
+  bool served_ = false;
+  HostTime unserved_since_{};
 
   // Of the present round.
   bool in_round_ = false;
   bool sent_ = false;
   int naps_ = 0;
   HostTime woke_at_{};
-  std::size_t core_ = 0;
   Attempt attempt_{};
   boost::container::static_vector<ptp::Sample, Burst::kExchanges> samples_;
   clock::Course course_;

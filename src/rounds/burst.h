@@ -13,6 +13,7 @@ struct Attempt {
   Path path;
   Nanos patience;        // How long to spin for the replies.
   bool hurried = false;  // See ptp::Sample.
+  bool repeats = false;  // The exchange before was on this path, and completed.
 };
 
 // The first exchange of a burst meets cold caches, and the best of the rest comes close to the path's
@@ -46,12 +47,10 @@ class Burst {
     for (const Path path : {Path::kLane, Path::kRing}) {
       const State& state = states_[path];
       if (state.tried == state.share || state.spent >= state.usual * 2) continue;
-      // Once the host has answered, a much longer wait means that a message was lost.
-      const Nanos patience = state.completed > 0 ? state.slowest * 2 + kLossMargin : state.usual;
       // Only once the round has a sample for the estimate.
       const bool hurried =
           state.completed > 0 && state.share > kHurried && state.share - state.tried <= kHurried;
-      return Attempt{path, std::min(patience, state.usual), hurried};
+      return Attempt{path, state.usual, hurried, state.answered_last};
     }
     return std::nullopt;
   }
@@ -61,6 +60,7 @@ class Burst {
     State& state = states_[attempt.path];
     took = std::clamp(took, Nanos::zero(), attempt.patience);  // The rest was the guest's own stall.
     ++state.tried;
+    state.answered_last = completed;
     state.spent += took;
     state.late = state.late || late;
     if (completed) {
@@ -73,7 +73,6 @@ class Burst {
   static constexpr int kHurried = 2;  // The last of the main path's share.
   static constexpr Nanos kLeastPatience{80'000};
   static constexpr Nanos kMostPatience{1'280'000};
-  static constexpr Nanos kLossMargin{15'000};
 
   struct State {
     int share = 0;
@@ -83,6 +82,7 @@ class Burst {
     Nanos spent{};
     Nanos slowest{};
     bool late = false;
+    bool answered_last = false;
   };
 
   PerPath<State> states_;

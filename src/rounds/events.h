@@ -3,7 +3,6 @@
 //   Sleep -> Woke      Exchange -> Exchanged      Check -> Checked      Publish -> Published
 #pragma once
 
-#include <cstddef>
 #include <optional>
 #include <variant>
 
@@ -18,7 +17,7 @@ namespace cotime::rounds {
 
 struct Sleep {
   Nanos time{};
-  bool leave_core = false;  // First move to another core, and tell the machine if that worked.
+  bool leave_core = false;  // First move to another core, and stay off this one.
   // Set if the round is over: write it into the region before sleeping. The next Woke begins a round.
   std::optional<Booking> booking;
 };
@@ -30,7 +29,6 @@ struct Woke {
   PerPath<bool> paths;  // Those that the guest has now, and may use.
   Heartbeat daemon;
   RawTime now{};  // Read after `daemon`.
-  std::size_t core = 0;
 };
 
 using Exchange = Attempt;

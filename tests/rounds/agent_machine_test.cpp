@@ -35,7 +35,6 @@ class World {
   bool daemon_runs = true;
   Nanos daemon_latency = 20us;
   std::size_t core = 0;
-  bool may_move = true;
   std::function<bool()> answers = [] { return true; };
   Heartbeat heartbeat;
   Booking booking;
@@ -93,14 +92,13 @@ class World {
   }
 
   Action perform(const Sleep& sleep) {
-    if (sleep.leave_core && may_move) {
+    if (sleep.leave_core) {
       ++core;
       ++tally_.moves;
-      agent_.left_core();
     }
     pass(sleep.time + 20us);
     ++tally_.wakes;
-    return agent_.on(Woke{std::exchange(marked, false), host, {}, {true, true}, heartbeat, counter(), core});
+    return agent_.on(Woke{std::exchange(marked, false), host, {}, {true, true}, heartbeat, counter()});
   }
 
   Action perform(const Exchange& exchange) {
@@ -218,25 +216,25 @@ TEST(AgentMachine, LeavesACoreThatNeverServedWithinTheRound) {
   EXPECT_EQ(world.core, 1U);
 }
 
-TEST(AgentMachine, ForgivesACoreThatHasServed) {
+TEST(AgentMachine, ForgivesACoreOneMissedRound) {
   World world;
   world.run_for(1s);
   world.answers = [&] { return world.core != 0; };
-  EXPECT_EQ(world.run_rounds(2).moves, 0);
-  EXPECT_EQ(world.run_rounds(3).moves, 1);
+  EXPECT_EQ(world.run_rounds(1).moves, 0);
+  EXPECT_EQ(world.run_rounds(1).moves, 1);
 }
 
-TEST(AgentMachine, AsksTheDaemonToMoveOnlyWhenItCannotHelpItself) {
-  const auto unserved_for = [](int rounds, bool may_move) {
-    World world;
-    world.may_move = may_move;
-    world.answers = [] { return false; };
-    world.run_rounds(rounds);
-    return world.now - world.booking.unserved_since;
-  };
-  EXPECT_GT(unserved_for(7, false), 4 * kTick);
-  EXPECT_LT(unserved_for(7, true), kTick);
-  EXPECT_GT(unserved_for(20, true), 4 * kTick);
+TEST(AgentMachine, TellsTheDaemonSinceWhenItHasGoneUnserved) {
+  World world;
+  world.run_for(1s);
+  world.answers = [] { return false; };
+  world.run_rounds(1);
+  const HostTime first = world.now;
+  world.run_rounds(6);
+  EXPECT_LT(abs(world.booking.unserved_since - first), 1us);
+  world.answers = [] { return true; };
+  world.run_rounds(1);
+  EXPECT_EQ(world.booking.unserved_since, HostTime{});
 }
 
 TEST(AgentMachine, ARoundEndsSoonWhateverTheRegionHolds) {
