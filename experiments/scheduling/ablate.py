@@ -2,7 +2,7 @@
 """Switches off each scheduling mechanism in turn, and runs the real programs under loads that it should help.
 
     patch -p1 < experiments/scheduling/switches.patch && scripts/build build
-    experiments/scheduling/ablate.py build
+    experiments/scheduling/ablate.py build [cores|cost|crowd|overload|ring]...
 
 The patch fits the commit that last changed it. This needs 32 idle cores, and about three minutes.
 """
@@ -16,14 +16,14 @@ import tempfile
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 PREFIX = Path(sys.argv[1]).resolve()
-FERROWIND = Path(__file__).parents[2] / "scenarios/ferrowind.toml"
+SCENARIOS = Path(__file__).parents[2] / "scenarios"
 Process = subprocess.Popen[bytes]
 
 
@@ -34,6 +34,7 @@ class Load:
     busy: int = 0  # Endless loops beside them.
     oscillator: str = "own"  # So 128 rounds a second.
     tied: bool = False  # Each guest and each loop may use one core only.
+    settle_s: float = 3
     restart: bool = False  # The daemon is dead for half a second.
 
 
@@ -45,9 +46,15 @@ def on(cores: list[int]) -> list[str]:
     return ["taskset", "-c", ",".join(map(str, cores))]
 
 
-def cpu_seconds(processes: list[Process]) -> float:
-    return sum(int(file.read_text().split()[0]) for process in processes
-               for file in Path(f"/proc/{process.pid}/task").glob("*/schedstat")) / 1e9
+def cpu_seconds(daemon: list[Process], agents: list[Process]) -> list[float]:
+    """Of the daemon's timing thread, of the agents' ones, and of all other threads."""
+    spent = [0.0, 0.0, 0.0]
+    for kind, processes in enumerate([daemon, agents]):
+        for thread in (task for process in processes for task in Path(f"/proc/{process.pid}/task").iterdir()):
+            with suppress(OSError):
+                timing = "timing" in (thread / "comm").read_text()
+                spent[kind if timing else 2] += int((thread / "schedstat").read_text().split()[0]) / 1e9
+    return spent
 
 
 @contextmanager
@@ -89,33 +96,37 @@ def by_hand(load: Load, switch: str, cores: list[int]) -> str:
         agents = [launch(*place(guest), PREFIX / "bin/cotime-guest", *regions, "--name", f"g{guest}",
                          "--clock", folder / f"clock{guest}", "--state", folder / f"g{guest}",
                          "--oscillator", load.oscillator) for guest in range(load.guests)]
-        time.sleep(3 + load.guests / 250)
+        time.sleep(load.settle_s + load.guests / 250)
         before = {guest["name"]: exchanges(guest) for guest in look()}
-        start, spent = time.monotonic(), cpu_seconds(agents if load.restart else [daemon, *agents])
+        start, spent = time.monotonic(), cpu_seconds([] if load.restart else [daemon], agents)
         if load.restart:
             daemon.kill()
             time.sleep(0.5)
             daemon = launch_daemon()
         time.sleep(5)
-        cpu = 100 * (cpu_seconds([daemon, *agents]) - spent) / (time.monotonic() - start)
+        seconds = time.monotonic() - start
+        cpu = [100 * (now - then) / seconds for now, then in zip(cpu_seconds([daemon], agents), spent)]
+        parts = "({:.1f}+{:.1f}+{:.1f})".format(*cpu) if load.oscillator == "auto" else ""
         guests = look()
         fewest = min(exchanges(guest) - before.get(guest["name"], 0) for guest in guests)
         rate = fewest / (time.monotonic() - start)
         outside = load.guests - sum(guest["status"] == "SYNCED" for guest in guests)
         dropouts = sum(guest["dropouts"] for guest in guests)
-        return f"{cpu:.3g}/{rate:.0f}/{dropouts}" + (f"!{outside}" if outside else "")
+        return f"{sum(cpu):.3g}{parts}/{rate:.0f}/{dropouts}" + (f"!{outside}" if outside else "")
 
 
-def saturated_ring(transport: str, switch: str, cores: list[int]) -> str:
-    """The first 16 s of the reference scenario: p99 error / worst error / dropouts."""
-    text = FERROWIND.read_text().split('[[event]]\nkind = "pause"')[0]
-    with tempfile.TemporaryDirectory() as name:
-        scenario = Path(name) / "ring.toml"
-        scenario.write_text(text.replace("seconds = 50", f"seconds = 16\ntransport = '{transport}'"))
-        subprocess.run([*on(cores), PREFIX / "bin/cotime", "sim", scenario, "--out", name],
-                       env=environment(switch), capture_output=True)
+def simulated(text: str, busy: int, switch: str, cores: list[int]) -> str:
+    """p99 error / worst error / dropouts / milliseconds to SYNCED again, and ! if a promise broke."""
+    with tempfile.TemporaryDirectory() as name, launcher(switch) as launch:
+        scenario = Path(name) / "scenario.toml"
+        scenario.write_text(text)
+        for _ in range(busy):
+            launch(*on(cores), "sh", "-c", "while :; do :; done")
+        broke = launch(*on(cores), PREFIX / "bin/cotime", "sim", scenario, "--out", name).wait()
         worst = json.loads((Path(name) / "report.json").read_text())["worst"]
-    return "/".join(str(worst[key]["value"]) for key in ("error_p99_ns", "error_worst_ns", "dropouts"))
+    keys = ("error_p99_ns", "error_worst_ns", "dropouts", "recovery_ns")
+    *figures, recovery = (worst.get(key, {"value": 0})["value"] for key in keys)
+    return "/".join(map(str, [*figures, recovery // 10**6])) + "!" * broke
 
 
 def compare(title: str, width: int, switches: str, measure: Callable[[str, list[int]], str]) -> None:
@@ -140,18 +151,45 @@ def compare_by_hand(title: str, load: Load, switches: str) -> None:
     compare(title, load.cores, switches, lambda switch, cores: by_hand(load, switch, cores))
 
 
-def main() -> None:
-    cores = "guest_moves daemon_moves keep_core credit self_help give_way long_wait"
-    compare_by_hand("2 cores", Load(2), f"{cores} naps head_start adjacent")
-    compare_by_hand("2 busy", Load(2, busy=3), f"{cores} naps head_start adjacent")
-    compare_by_hand("4 busy", Load(4, busy=4), cores)
-    compare_by_hand("tied", Load(2, guests=2, busy=2, tied=True), cores)
-    compare_by_hand("settled", Load(4, oscillator="auto"),
-                    "guest_moves keep_core naps head_start adjacent long_wait")
+def sharing_cores() -> None:
+    switches = "guest_moves daemon_moves keep_core forgive give_way long_wait naps"
+    compare_by_hand("2 cores", Load(2), f"{switches} adjacent")
+    compare_by_hand("2 busy", Load(2, busy=3), f"{switches} adjacent")
+    compare_by_hand("tied", Load(2, guests=2, busy=2, tied=True), switches)
+
+
+def cost() -> None:
+    settled = partial(Load, oscillator="auto", settle_s=8)
+    compare_by_hand("settled 32", settled(32), "")
+    compare_by_hand("settled 4", settled(4), "keep_core head_start early adjacent")
+    compare_by_hand("settled 2", settled(2), "")
+    compare_by_hand("settled 256", settled(32, guests=256), "")
+
+
+def crowd() -> None:
+    text = (SCENARIOS / "crowd.toml").read_text()
+    shared = text.replace("[[group]]", "[[group]]\noscillator = 'shared'\nsync_hz = 'auto'")
+    compare("resume", 32, "", partial(simulated, text, 32))
+    compare("resume auto", 32, "", partial(simulated, shared, 32))
+
+
+def overload() -> None:
     compare_by_hand("restart", Load(8, guests=256, restart=True), "liveness adjacent give_way")
     compare_by_hand("1024", Load(32, guests=1024), "rate_limit")
-    compare("ring", 8, "plain_claim flush dwell", partial(saturated_ring, "ring"))
-    compare("both", 8, "lanes_first flush dwell", partial(saturated_ring, "both"))
+
+
+def ring() -> None:
+    text = (SCENARIOS / "ferrowind.toml").read_text().split('[[event]]\nkind = "pause"')[0]
+    alone = text.replace("seconds = 50", "seconds = 16\ntransport = 'ring'")
+    compare("ring", 8, "keep_slot dwell keep_slot+dwell", partial(simulated, alone, 0))
+    flood = (SCENARIOS / "isolation/flood.toml").read_text()
+    compare("flood", 8, "none lanes_first lanes_first", partial(simulated, flood, 0))
+
+
+def main() -> None:
+    parts = {"cores": sharing_cores, "cost": cost, "crowd": crowd, "overload": overload, "ring": ring}
+    for name in sys.argv[2:] or parts:
+        parts[name]()
 
 
 if __name__ == "__main__":
