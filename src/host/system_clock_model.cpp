@@ -159,13 +159,13 @@ void SystemClockModel::open_segment(const Point& start) {
   segment.flags = last_ ? 0 : records::Segment::kFirst;
 }
 
-// A steady clock always extends its segment: the line through the start with the true rate misses no look by
-// more than that look's error and the start's.
+// The line may miss a look by one look's error. Allowing for the start's as well would double the true error
+// under gentle steering, and is not needed: the system clock is read near the middle of its bracket.
 bool SystemClockModel::extend_segment(const Point& point) {
   records::Segment& segment = translation_.segment;
   const double span = real(point.at - start_.at);
   const double rise = real(point.offset - start_.offset);
-  const double miss = point.error + start_.error;
+  const double miss = std::max(point.error, start_.error);
   const sync::Interval rates = rates_.intersect({(rise - miss) / span, (rise + miss) / span});
 
   // Between two looks the clock strays from their chord by less than the gap times half the range of its
@@ -173,9 +173,7 @@ bool SystemClockModel::extend_segment(const Point& point) {
   const double gap = real(std::max(point.at - segment.until, kLookPeriod));
   const double stray = limit_in_force() ? *limit_ppm_ * sync::kPpm * (1 + gap / real(kLimitSpan)) * gap / 2
                                         : kKernelSteering * gap;
-  const double looks =
-      std::max(miss + point.error, segment.until == segment.from ? 0 : 2 * last_->error + start_.error);
-  const Nanos error = rounded_up(looks + stray);
+  const Nanos error = rounded_up(2 * std::max(miss, last_->error) + stray);
 
   // One bound serves the whole segment, so a much better or worse stretch of time gets one of its own.
   const bool alike =

@@ -1,0 +1,40 @@
+# A system clock that is back within 3 s
+
+## The problem
+
+With the documented refclock line and Debian's defaults, a marked 2 s pause left the guest's system clock wrong for 11 to 47 s, and the
+doctor said that all was well: it checked only that samples were delivered.
+
+## What was tried
+
+chronyd 4.3 ran in a guest under QEMU's emulation, fed ten times a second. The table gives the last moment at which the system clock was over
+1 µs from cotime's UTC, in seconds after the fault. A nudge is one wrong tick length, which puts the clock 10 to 70 µs off. One run each.
+
+| refclock | `makestep` | 2 s pause | 20 ms pause | set ahead | nudge |
+|---|---|---|---|---|---|
+| `poll 0` | `1 3` | over 25 | | | |
+| `poll 0` | 2 µs, always | 6.6 | | | |
+| `poll -3 filter 2` | 2 µs | 1.4 | 1.5 | 1.5 | 1.5 |
+| the same, `maxsamples 8` | 2 µs | 1.6 | 1.4 | 1.3 | 1.5 |
+| the same, without `maxupdateskew 5` | 2 µs | 1.7 | 1.5 | 1.4 | 1.6 |
+| `poll -3 filter 2 maxsamples 8` | 1 ms | 1.5 | 1.4 | 1.6 | 3.6 |
+| `poll -3 filter 1 maxsamples 8` | 2 µs | 0.9 | 0.8 | 0.8 | 0.9 |
+
+The rows with `poll -3` had `maxupdateskew 5` unless they say otherwise. In steady state all were within 70 ns, and none stepped.
+
+Two guesses were wrong. `maxsamples` was meant to flush the samples from before the pause, but chronyd's test on runs of residuals drops them
+in about six polls anyway. `maxupdateskew` was meant to keep the fit across a pause out of the frequency, and changed nothing that could be
+measured. Both were left out, and the shipped `poll -3 filter 1` is back in 0.9 s. The threshold does matter: chronyd slews a small offset away
+with a time constant of about a second. It steps about five times for each fault, as its fit passes over the jump.
+
+## What emulation shows
+
+The comparison is made inside the guest, against cotime's UTC. Its bracket and the reading's bound come to about 0.4 µs there, so the
+measured 5 to 60 ns prove the system clock within about 0.5 µs of the host's, and no better. The emulated counter does not wander, so this
+says nothing about how chronyd tracks a real one; at eight polls a second that should matter little.
+
+## Telling chronyd the host's state
+
+A sample has no field for an error, and chronyd drops one whose leap field says "unsynchronized". Sending that, or nothing, would make the guests of
+a host with no time source drift apart from it, which helps nobody. So such a host is fed to a second refclock with a high stratum. A configuration
+without that socket goes on as before.
