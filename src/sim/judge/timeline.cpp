@@ -6,8 +6,20 @@
 #include "sim/oscillator/oscillator.h"
 
 namespace cotime::sim {
+namespace {
 
 using namespace std::chrono_literals;
+
+// Of an event that stops the guest, or its agent.
+std::optional<Cause> own_cause(const Event& event) {
+  if (event.as<Pause>() != nullptr) return Cause::kPause;
+  if (event.stops(Process::kAgent)) return Cause::kAgentOutage;
+  if (event.stops(Process::kGuest) || event.as<PowerLoss>() != nullptr) return Cause::kBoot;
+  if (event.as<Rogue>() != nullptr) return Cause::kRogue;
+  return std::nullopt;
+}
+
+}  // namespace
 
 std::string_view name(Cause cause) {
   constexpr std::array<std::string_view, kCauses> kNames{"boot",
@@ -32,6 +44,7 @@ Timeline::Timeline(const Scenario& scenario, const Evidence& evidence, std::size
   add({{0ns, evidence.guests.at(guest).booted}}, Cause::kBoot);
   add(joined(spans_without_clean_samples(scenario, guest, evidence.is_virtual), 0ns), Cause::kNoCleanSample);
   add_landed(scenario, evidence, guest);
+  add_disruptions(scenario, evidence, guest);
   if (scenario.guests.at(guest).pauses_are_marked) {
     add_excursions(scenario, guest);
   } else {
@@ -47,40 +60,35 @@ Timeline::Timeline(const Scenario& scenario, const Evidence& evidence, std::size
 
 void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
   std::vector<Span> daemon_outages;
-  std::vector<Span> disruptions;
   std::vector<Span> lost_regions;
-  std::vector<std::pair<Span, const Pause*>> leaps;
-  const auto add_pause = [&](const Pause& pause, const Span& span) {
-    add({span}, Cause::kPause);
-    if (!pause.disrupts()) return;
-    disruptions.push_back(span);
-    if (!scenario.guests.at(guest).pauses_are_marked) return;
-    if (!pause.marker) add({span}, Cause::kNoMarker);
-    leaps.emplace_back(span, &pause);
-  };
   for (const LandedFault& fault : evidence.faults) {
     if (!strikes(fault, scenario, guest)) continue;
     const Event& event = scenario.events.at(fault.event);
-    if (const auto* pause = event.as<Pause>()) add_pause(*pause, fault.span);
     if (event.stops(Process::kHost)) daemon_outages.push_back(fault.span);
     if (const auto* kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions)
       lost_regions.push_back(fault.span);
-    if (event.stops(Process::kAgent)) add({fault.span}, Cause::kAgentOutage);
-    if (event.stops(Process::kGuest) || event.as<PowerLoss>() != nullptr) add({fault.span}, Cause::kBoot);
-    if (event.as<Rogue>() != nullptr) add({fault.span}, Cause::kRogue);
+    if (const auto cause = own_cause(event)) add({fault.span}, *cause);
   }
   add(joined(daemon_outages, 0ns), Cause::kDaemonOutage);
-  disruptions_ = SpanSet(std::move(disruptions));
   fresh_starts_ = SpanSet(std::move(lost_regions));
+}
 
-  // A vmclock page has no room for the host's time, and a region that no daemon has served knows none.
-  std::vector<std::pair<Nanos, Nanos>> undated;
-  for (const auto& [span, pause] : leaps) {
-    const Nanos ahead = pause->jump - (pause->frozen ? span.length() : 0ns);
-    if (ahead > 0ns && (!pause->marker || !scenario.marks_region() || fresh_starts_.touches(span)))
-      undated.emplace_back(span.until, ahead);
+void Timeline::add_disruptions(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
+  std::vector<Span> disruptions;
+  std::vector<std::pair<Nanos, Nanos>> leaps;
+  for (const LandedFault& fault : evidence.faults) {
+    const auto* pause = scenario.events.at(fault.event).as<Pause>();
+    if (pause == nullptr || !pause->disrupts() || !strikes(fault, scenario, guest)) continue;
+    disruptions.push_back(fault.span);
+    if (!scenario.guests.at(guest).pauses_are_marked) continue;
+    if (!pause->marker) add({fault.span}, Cause::kNoMarker);
+    // A vmclock page has no room for the host's time, and a region that no daemon has served knows none.
+    const bool dated = pause->marker && scenario.marks_region() && !fresh_starts_.touches(fault.span);
+    const Nanos ahead = pause->jump - (pause->frozen ? fault.span.length() : 0ns);
+    if (ahead > 0ns && !dated) leaps.emplace_back(fault.span.until, ahead);
   }
-  add_clocks_ahead(std::move(undated));
+  disruptions_ = SpanSet(std::move(disruptions));
+  add_clocks_ahead(std::move(leaps));
 }
 
 // The slowing down starts with the first exchange after the jump, and one debt may follow another.

@@ -69,6 +69,7 @@ class Timeline {
 
  private:
   void add_landed(const Scenario& scenario, const Evidence& evidence, std::size_t guest);
+  void add_disruptions(const Scenario& scenario, const Evidence& evidence, std::size_t guest);
   void add_clocks_ahead(std::vector<std::pair<Nanos, Nanos>> leaps);
   void add_excursions(const Scenario& scenario, std::size_t guest);
   void add(const std::vector<Span>& spans, Cause cause);
