@@ -83,9 +83,14 @@ class Drawer {
     return {"pause", spread(0.02, 30), keys};
   }
 
-  // The default wander uses a third of the envelope; one of these at a time fits in the rest.
+  // The default wander uses a third of the envelope; one of these at a time fits in the rest. Nothing
+  // is known to fit a shared oscillator, or another envelope.
   Fault frequency() {
-    if (at_ < frequency_free_at_) return {"save", 0.01, guests()};
+    const auto is_narrower = [](const GuestSetup& guest) {
+      return guest.shared_oscillator || guest.envelope;
+    };
+    if (at_ < frequency_free_at_ || std::ranges::any_of(base_.guests, is_narrower))
+      return {"save", 0.01, guests()};
     const double seconds = spread(1, 20);
     frequency_free_at_ = at_ + seconds + 5;
     const bool steps = random_.chance(0.5);

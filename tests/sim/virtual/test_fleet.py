@@ -41,6 +41,32 @@ def test_random_faults_break_no_promise(tmp_path, transport, mode):
     random_faults_break_no_promise(tmp_path, transport, mode, hosts=6)
 
 
+def test_random_faults_keep_to_what_a_shared_oscillator_assumes(tmp_path):
+    group = "group = [{oscillator = 'shared', sync_hz = 'auto'}]"
+    scenario = written(tmp_path, f"seconds = 120\nguests = 4\n{group}")
+    report = run_virtual(scenario, tmp_path, "--random-faults", "--hosts", 16, "--seed", 1)
+    assert report["broken_assumptions"] == []
+
+
+def test_a_bound_that_creeps_past_1_us_costs_one_dropout(tmp_path):
+    text = """seconds = 200
+guests = 4
+group = [{envelope_step_ppm = 0, envelope_ramp_ppm_per_s = 0, sine_ppm = 0, walk_ppb = 0}]
+event = [{kind = "kill", process = "host", at = 10}]"""
+    report = run_virtual(written(tmp_path, text), tmp_path, "--seed", 1)
+    assert [guest["dropouts"] for guest in report["guests"]] == [1] * 4
+
+
+def test_delay_hidden_on_every_path_shows_as_a_dropout_and_as_time_lost(tmp_path):
+    text = """seconds = 20
+guests = 2
+event = [{kind = "delay", direction = "to_host", where = "hidden", ns = 4000, at = 5}]"""
+    report = run_virtual(written(tmp_path, text), tmp_path, "--seed", 1)
+    assert report["dropouts_by_cause"]["no_clean_sample"] == 2
+    assert report["worst"]["outside_synced_ns"]["value"] > 12e9  # Out within 3 s, and for good.
+    assert report["worst"]["recoveries_not_judged"]["value"] == 1
+
+
 def test_no_dropout_when_half_of_a_full_host_resumes_at_once(tmp_path):
     events = """seconds = 9
 guests = 256
@@ -81,7 +107,8 @@ def test_recovers_from_a_pause_of_15_hours(tmp_path, counter):
 ])
 def test_ten_times_the_events_cost_about_ten_times_as_much(tmp_path, keys):
     def cpu_seconds(count):
-        events = ",\n".join(f"{{{keys}, at = {n / 10 + 0.01}, until = {n / 10 + 0.03}}}" for n in range(count))
+        starts = (n / 10 + 0.01 for n in range(count))
+        events = ",\n".join(f"{{{keys}, at = {at}, until = {at + 0.02}}}" for at in starts)
         scenario = written(tmp_path, f"seconds = {count / 10}\nguests = 4\nevent = [{events}]")
         before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
         run_virtual(scenario, tmp_path, "--seed", 1)
