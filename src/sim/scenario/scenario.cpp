@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <cmath>
 #include <random>
 
@@ -34,6 +35,8 @@ void override_assumptions(GuestSetup& setup, const Table& group) {
 void override_rate(GuestSetup& setup, const Table& group) {
   if (!group.has("sync_hz")) return;
   setup.auto_rate = group.argument("sync_hz") == "auto";
+  if (!setup.auto_rate && boost::istarts_with(group.argument("sync_hz").value(), "auto"))
+    group.refuse("sync_hz", "must be a number or \"auto\"");
   setup.sync_hz = setup.auto_rate ? GuestSetup{}.sync_hz : group.number("sync_hz", {1, 1024}).value();
 }
 

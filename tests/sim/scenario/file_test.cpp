@@ -40,6 +40,30 @@ TEST(ScenarioFile, LaterGroupsOverrideKeyByKey) {
   EXPECT_THAT(rates, ElementsAre(64, 32, 32, 64, 32));
 }
 
+TEST(ScenarioFile, SaysWhatTheAgentIsToldAndWhatTheHostVouchesFor) {
+  const Scenario scenario = scenario_with(
+      "[[group]]\nguests = '1-3'\noscillator = 'shared'\nsync_hz = 'auto'\nmax_unchecked_s = 5\n"
+      "[[group]]\nguests = '2'\nenvelope_step_ppm = 1\n[[group]]\nguests = '3'\npauses_are_marked = "
+      "false\nsync_hz = 16",
+      4);
+  const auto each = [&](auto part) {
+    std::vector<decltype(part(GuestSetup{}))> values;
+    std::ranges::transform(scenario.guests, std::back_inserter(values), part);
+    return values;
+  };
+  EXPECT_THAT(each([](const GuestSetup& guest) { return guest.trusts_shared(); }),
+              ElementsAre(false, true, false, false));
+  EXPECT_THAT(each([](const GuestSetup& guest) { return guest.agent_settings().auto_rate; }),
+              ElementsAre(false, true, true, false));
+  EXPECT_THAT(each([](const GuestSetup& guest) { return guest.launch().pauses_are_marked; }),
+              ElementsAre(1, 1, 1, 0));
+  EXPECT_THAT(each([](const GuestSetup& guest) { return guest.trusted_envelope().step_ppm; }),
+              ElementsAre(0.25, 0, 1, 0.25));
+  EXPECT_EQ(scenario.guests[1].agent_settings().max_unchecked, 5s);
+  EXPECT_THAT([] { scenario_with("[[group]]\nsync_hz = 'Auto'"); },
+              ThrowsMessage<BadInput>(HasSubstr("s.toml:4: sync_hz must be a number or \"auto\"")));
+}
+
 TEST(ScenarioFile, TakesAFileAsWindowsSavesIt) {
   const std::string text = "seconds = 4.0\nguests = 3.0\nseed = 7.0\n[[event]]\nkind = \"save\"\nat = 1\n";
   const Scenario scenario =

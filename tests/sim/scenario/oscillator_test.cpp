@@ -33,6 +33,18 @@ TEST(Oscillator, AFasterReferenceSlowsEveryCounter) {
   EXPECT_EQ(Oscillator::of_host(scenario).count_at(1s), 1s);
 }
 
+TEST(Oscillator, ASharedOneIsExactlyLinearInItsCounterFileToo) {
+  constexpr int kShift = 22;
+  const Oscillator oscillator = Oscillator::of_guest(scenario_with("[[group]]\noscillator = 'shared'"), 0);
+  const auto segments = oscillator.counter_segments(static_cast<std::uint64_t>(0x1p56 / 2.6), kShift, -1s);
+  ASSERT_GT(segments.size(), 10'000);
+  for (std::size_t i = 0; i < segments.size(); ++i) {
+    ASSERT_EQ(segments[i].scale, segments[0].scale);
+    ASSERT_EQ(segments[i].start_ns - segments[0].start_ns,
+              platform::ticks_to_ns(i << kShift, segments[0].scale));
+  }
+}
+
 TEST(Oscillator, ItsCounterFileFollowsItAndNeverGoesBack) {
   constexpr int kShift = 22;
   constexpr auto kScale = static_cast<std::uint64_t>(0x1p56 / 2.6);
