@@ -28,7 +28,8 @@ typedef struct {
 
 /* Returns 0 or a negative errno. A null path means $COTIME_CLOCK, else /run/cotime/clock.
  * -ENOENT: no agent has run. -EINVAL: not a clock page. -EPROTO: a page of another layout version.
- * -ESTALE: a page from an earlier boot. */
+ * -ESTALE: a page from an earlier boot. -ENODEV: a sandbox hides the guest's region or vmclock device, and no
+ * agent is running to lend it. */
 int cotime_open(const char* path, cotime_clock** clock);
 void cotime_close(cotime_clock* clock);
 
@@ -39,8 +40,9 @@ const char* cotime_strerror(int result);
 cotime_reading cotime_now(cotime_clock* clock);
 
 /* ON_TIME: the clock reads between the deadline and tolerance_ns after it. LATE: it reads later.
- * UNTRUSTED outranks both, and returns early: error_ns passed max_error_ns, or a disruption came.
- * -EINTR on a signal. After anything but ON_TIME, re-arm from a fresh reading. `woke` may be null. */
+ * UNTRUSTED outranks both, and returns early: error_ns passed max_error_ns, a disruption came, or the clock
+ * stands at a marker. -EINTR on a signal. After anything but ON_TIME, re-arm from a fresh reading. `woke` may
+ * be null. */
 enum { COTIME_ON_TIME = 0, COTIME_LATE = 1, COTIME_UNTRUSTED = 2 };
 int cotime_wait_until(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
                       cotime_reading* woke);
@@ -64,13 +66,13 @@ static __inline__ __attribute__((always_inline)) int cotime_wait_here(cotime_clo
                                                                       int64_t max_error_ns,
                                                                       cotime_reading* woke) {
   cotime_wait wait = {deadline_ns, tolerance_ns, max_error_ns, {0, 0, 0, 0}};
-  int result = COTIME_WAITING;
-  if (!clock || tolerance_ns < 0 || max_error_ns < 0) return -EINVAL;
+  cotime_reading reading = {0, COTIME_UNBOUNDED, COTIME_UNSYNCED, 0, 0};
+  int result = !clock || tolerance_ns < 0 || max_error_ns < 0 ? -EINVAL : COTIME_WAITING;
   while (result == COTIME_WAITING) {
-    cotime_reading reading = cotime_now(clock);
+    reading = cotime_now(clock);
     result = cotime_wait_step(clock, &wait, &reading);
-    if (woke) *woke = reading;
   }
+  if (woke) *woke = reading;
   return result;
 }
 #define cotime_wait_until(...) cotime_wait_here(__VA_ARGS__)
@@ -106,7 +108,8 @@ typedef struct {
 cotime_stamp cotime_stamp_now(cotime_clock* clock);
 
 /* Each reading bounds the moment of its stamp, also across a disruption. A stamp that is older than the
- * page's history, or that was taken while the clock could not be trusted, is HOLDOVER and unbounded. */
+ * page's history, was taken while the clock could not be trusted, or comes from a stretch that has since been
+ * found wrong, is HOLDOVER and unbounded. */
 void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t count, cotime_reading* readings);
 
 /* The same moment in nanoseconds since 1970, as the host's CLOCK_REALTIME or CLOCK_TAI has it. The error

@@ -15,6 +15,9 @@ cotime_manual(cotime 1 cotime_tool)
 cotime_manual(cotime-host 8 cotime-host)
 cotime_manual(cotime-guest 8 cotime-guest)
 
+configure_file(man/cotime.3.in cotime.3 @ONLY)
+install(FILES ${CMAKE_CURRENT_BINARY_DIR}/cotime.3 DESTINATION ${CMAKE_INSTALL_MANDIR}/man3)
+
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime
   PATTERN "*test*" EXCLUDE)

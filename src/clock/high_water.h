@@ -14,11 +14,13 @@ class HighWater {
   // change in one instruction, so neither a thread nor a signal handler can lower the mark.
   [[gnu::target("cx16")]] HostTime raise(std::uint64_t epoch, HostTime time) {
     const Uint128 wanted = Uint128{epoch} << 64 | static_cast<std::uint64_t>(ns(time));
-    for (Uint128 guess = 0;;) {
-      const Uint128 seen = __sync_val_compare_and_swap(&pair_, guess, wanted);
-      const HostTime mark = host_time(static_cast<std::int64_t>(seen));
-      if (seen == guess) return time;
-      if (seen >> 64 == epoch && mark >= time) return mark;
+    Uint128 guess;  // It may be torn, which the exchange finds out.
+    asm volatile("movdqa %1, %0" : "=x"(guess) : "m"(pair_));
+    for (;;) {
+      const HostTime mark = host_time(static_cast<std::int64_t>(guess));
+      const bool stays = guess >> 64 == epoch && mark >= time;
+      const Uint128 seen = __sync_val_compare_and_swap(&pair_, guess, stays ? guess : wanted);
+      if (seen == guess) return stays ? mark : time;
       guess = seen;
     }
   }

@@ -1,8 +1,10 @@
 #include "clock/page_file.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -25,6 +27,11 @@ BootId this_boot() {
   BootId boot{};
   if (::read(file.get(), boot.data(), boot.size()) <= 0) throw_errno("cannot read the boot id");
   return boot;
+}
+
+bool in_memory(const std::filesystem::path& path) {
+  struct statfs facts{};
+  return ::statfs(path.c_str(), &facts) == 0 && facts.f_type == TMPFS_MAGIC;
 }
 
 template <class T>
@@ -97,7 +104,10 @@ platform::Mapping map_page(const std::filesystem::path& path, Access access) {
                               std::to_string(PageHeader::kVersion));
   }
   platform::Mapping mapping(path, access, sizeof(Page));
-  if (mapping.as<Page>().header.boot != this_boot()) throw refusal(ESTALE, "is from an earlier boot");
+  // A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
+  const bool may_be_old = access == Access::kWrite || !in_memory(path);
+  if (may_be_old && mapping.as<Page>().header.boot != this_boot())
+    throw refusal(ESTALE, "is from an earlier boot");
   return mapping;
 }
 

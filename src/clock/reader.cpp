@@ -28,6 +28,23 @@ cotime_reading to_c(const Reading& reading, const Terms& terms, std::uint32_t di
           terms.course.epoch};
 }
 
+// `then` is the stamp's own entry if that has been `kept`, and otherwise the one in force.
+cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept, std::uint32_t extra) {
+  const Terms& terms = then.terms;
+  const Course& course = terms.course;
+  if (!terms.is_set()) return to_c({}, terms, terms.disruptions + extra);
+  Reading reading{stamp.host, kUnbounded, Status::kHoldover};
+  bool disrupted = stamp.kind == Stamp::Kind::kDisrupted;
+  if (stamp.kind == Stamp::Kind::kBounded && kept) {
+    reading = reading_at(course, stamp.counter);
+    disrupted = host_is_ahead(stamp.host, reading);
+    if (disrupted || then.retracted != 0) distrust(reading);
+  } else if (stamp.kind == Stamp::Kind::kBounded) {
+    reading.time = host_time(static_cast<std::int64_t>(course.target.at(stamp.counter)));
+  }
+  return to_c(reading, terms, terms.disruptions + extra + (disrupted ? 1 : 0));
+}
+
 // Hides a read's rare system calls from the caller: errno stays, and the thread is not cancelled in them.
 class Unobtrusive {
  public:
@@ -153,10 +170,17 @@ bool Reader::follow_page(const Finding& found) noexcept {
   const Terms& terms = found.entry.terms;
   const bool silent =
       std::chrono::abs(now - std::min(terms.published_at, terms.course.slew.anchor)) >= kSilence;
-  if (!(found.head.moved() || silent) || !look_is_due(now)) return false;
+  // Two heads cannot move together, so order is certain only among the readers of one page.
+  const bool urgent = found.head.moved() && !stranded_.load();
+  if (!urgent && !((found.head.moved() || silent) && look_is_due(now))) return false;
   looked_.store(now);
   const Unobtrusive unobtrusive;
-  if (!map_successor(page_, path_.c_str())) return false;
+  if (!map_successor(page_, path_.c_str())) {
+    if (found.head.moved() && !page_.head().moved()) return true;  // Another thread was quicker.
+    stranded_.store(found.head.moved());
+    return false;
+  }
+  stranded_.store(false);
   if (found.head.moved()) return true;
   // The other agent knew nothing of this page's readings, or of its count.
   wary_.store(true);
@@ -218,26 +242,20 @@ cotime_reading Reader::reading_of(const Finding& found) {
   }
 }
 
-cotime_reading Reader::convert(const Stamp& stamp) const noexcept {
-  const std::uint64_t generation = stamp.head.generation();
-  Entry then = page_.load(generation);
-  const bool kept = page_.holds(generation);
-  if (!kept) then = entry();
-  const Terms& terms = then.terms;
-  const Course& course = terms.course;
-  const std::uint32_t disruptions = terms.disruptions + count_.load(std::memory_order_relaxed).extra;
-  if (!terms.is_set()) return to_c({}, terms, disruptions);
-
-  Reading reading{stamp.host, kUnbounded, Status::kHoldover};
-  bool disrupted = stamp.kind == Stamp::Kind::kDisrupted;
-  if (stamp.kind == Stamp::Kind::kBounded && kept) {
-    reading = reading_at(course, std::max(stamp.counter, course.slew.anchor));
-    disrupted = host_is_ahead(stamp.host, reading);
-    if (disrupted || then.retracted != 0) distrust(reading);
-  } else if (stamp.kind == Stamp::Kind::kBounded) {
-    reading.time = host_time(static_cast<std::int64_t>(course.target.at(stamp.counter)));
+// Stamps in a row mostly share an entry, so it is fetched once for them.
+void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readings) const noexcept {
+  const std::uint32_t extra = count_.load(std::memory_order_relaxed).extra;
+  for (auto next = stamps.begin(); next != stamps.end();) {
+    const auto generation_of = [](const cotime_stamp& stamp) {
+      return std::bit_cast<Stamp>(stamp).head.generation();
+    };
+    const std::uint64_t generation = generation_of(*next);
+    Entry then = page_.load(generation);
+    const bool kept = page_.holds(generation);
+    if (!kept) then = entry();
+    for (; next != stamps.end() && generation_of(*next) == generation; ++next)
+      *readings++ = reading_of_stamp(std::bit_cast<Stamp>(*next), then, kept, extra);
   }
-  return to_c(reading, terms, disruptions + (disrupted ? 1 : 0));
 }
 
 }  // namespace cotime::clock

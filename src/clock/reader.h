@@ -60,7 +60,7 @@ class Reader {
 
   [[nodiscard]] Outlook outlook() noexcept;
 
-  [[nodiscard]] cotime_reading convert(const Stamp& stamp) const noexcept;
+  void convert(std::span<const cotime_stamp> stamps, cotime_reading* readings) const noexcept;
 
   // The entry in force.
   [[nodiscard]] Entry entry() const noexcept;
@@ -183,6 +183,7 @@ class Reader {
   std::string path_;
   std::string lender_;
   std::atomic<RawTime> borrowed_{};
+  std::atomic<bool> stranded_{false};  // On a deleted page, whose copy it has failed to reach.
   std::atomic<std::uint64_t> counted_digest_{0};
   // The generation in which a thread saw a disruption. The evidence may fade, but the doubt must not.
   std::atomic<std::uint64_t> doubted_{UINT64_MAX};

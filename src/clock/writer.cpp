@@ -89,6 +89,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     // Nobody can tell any more what the old files said.
     unreported_ = change_files(false);
   } else {
+    look();
     settle();
   }
   current_ = entry_.terms.course;
@@ -129,7 +130,16 @@ void Writer::repeat_in_deleted_pages() {
   }
 }
 
-Sight Writer::look() const { return surroundings_.look(surroundings_.view(), entry_.terms.markers.signal); }
+const Sight& Writer::look() {
+  sight_ = surroundings_.look(surroundings_.view(), entry_.terms.markers.signal);
+  return sight_;
+}
+
+Sight Writer::recall() const {
+  Sight sight = sight_;
+  sight.counter = counter_.now();
+  return sight;
+}
 
 Verdict Writer::verdict_on(const Sight& sight) const {
   const Head head = page_.head();
@@ -153,8 +163,8 @@ Disruption Writer::check() {
 }
 
 Disruption Writer::account_for_disruption() {
-  settle();
   const Sight first = look();
+  settle();
   Disruption found = verdict_on(first).disruption;
   current_ = course_in_force(entry_.terms, first);
   if (found == Disruption::kNone) return found;
@@ -232,7 +242,7 @@ void Writer::publish(const Course& course) {
     const auto terms = continued(before, sight, course);
     return terms ? std::optional{Entry{*terms, entry_.files}} : std::nullopt;
   };
-  const auto draft = next(look());
+  const auto draft = next(recall());
   if (!draft) return;
   page_.store(page_.head().generation() + 1,
               *draft);  // Fetches the spare's cache lines, so that the write that counts is quick.
@@ -248,16 +258,17 @@ void Writer::publish(const Course& course) {
 
 // It leaves the entry unsettled if the clock stands. The entry that accounts for that replaces it.
 void Writer::settle() {
-  for (Head head = page_.head(); !head.settled(); head = page_.head()) {
-    const Terms before = page_.load(head.generation() - 1).terms;
-    const Sight sight = look();
+  for (Head head = page_.head(); !head.settled(); look()) {
+    const Sight sight = recall();
     faults_.at(Point::kPublishSettling);
     const Verdict verdict = judge(entry_.terms, sight);
     if (verdict.stands && verdict.disruption != Disruption::kNone) return;
-    outwait(before, entry_.terms, sight, counter_);
+    outwait(page_.load(head.generation() - 1).terms, entry_.terms, sight, counter_);
     const PromptStore attempt(std::nullopt);
-    if (commit(Head::of(head.generation(), true), {counter_.now(), sight.markers}, kMostAllowed))
+    if (commit(Head::of(head.generation(), true), {counter_.now(), sight.markers}, kMostAllowed)) {
       repeat_in_deleted_pages();
+      return;
+    }
   }
 }
 

@@ -70,7 +70,9 @@ class Writer {
     PathText region{};
   };
 
-  [[nodiscard]] Sight look() const;
+  const Sight& look();
+  // The last sight with a fresh counter, which costs no access to the region.
+  [[nodiscard]] Sight recall() const;
   [[nodiscard]] Verdict verdict_on(const Sight& sight) const;
   [[nodiscard]] Disruption account_for_disruption();
   [[nodiscard]] Disruption change_files(bool old_files_accounted_for);
@@ -95,6 +97,7 @@ class Writer {
   platform::Counter counter_;
   Entry entry_;  // The one in force.
   Course current_;
+  Sight sight_;
   Files wanted_;
   std::optional<Stretch> retracted_;
   Disruption unreported_ = Disruption::kNone;

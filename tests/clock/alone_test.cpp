@@ -126,6 +126,22 @@ TEST_F(Alone, InASandboxItBorrowsTheHiddenFilesAndSeesTheirMarkers) {
   EXPECT_EQ(result, 0);
 }
 
+// As under ProcSubset=pid.
+TEST_F(Alone, APageInMemoryOpensWithoutTheBootId) {
+  fs::create_directory(rig.folder / "run");
+  rig.page = rig.folder / "run/clock";
+  rig.writer.reset();
+  const int result = in_child([&] {
+    if (!cover(rig.folder / "run", "")) return kCannotIsolate;
+    rig.start_agent();
+    rig.set();
+    if (::mount("none", "/proc/sys", "tmpfs", 0, "") != 0) return kCannotIsolate;
+    return open_result(rig.page);
+  });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+  EXPECT_EQ(result, 0);
+}
+
 TEST_F(Alone, WithNobodyToLendThemOpeningFailsWithTheCause) {
   move_markers_to_dev();
   rig.writer.reset();

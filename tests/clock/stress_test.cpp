@@ -24,6 +24,7 @@ void raise_to(std::atomic<std::int64_t>& word, std::int64_t value) {
 struct Tally {
   std::atomic<std::int64_t> highest;
   std::atomic<std::int64_t> reads;
+  std::array<std::atomic<std::int64_t>, 3> reads_by;
   std::atomic<std::int64_t> backwards;
   std::atomic<std::int64_t> count_fell;
   std::atomic<std::int64_t> synced;
@@ -65,11 +66,11 @@ struct Stress : testing::Test {
 
   void start_readers() {
     const Handle inherited = rig.open();
-    for (int i = 0; i < 3; ++i) start([&] { read_for_ever(inherited); });
+    for (auto& reads : tally.reads_by) start([&] { read_for_ever(inherited, reads); });
   }
 
-  void read_for_ever(const Handle& clock) {
-    for (std::uint32_t disruptions = 0;; ++tally.reads) {
+  void read_for_ever(const Handle& clock, std::atomic<std::int64_t>& reads) {
+    for (std::uint32_t disruptions = 0;; ++tally.reads, ++reads) {
       const std::int64_t highest = tally.highest;
       const std::int64_t earliest = ns(reference());
       const cotime_stamp stamp = cotime_stamp_now(clock.get());
@@ -211,11 +212,10 @@ TEST_F(Stress, ReadersFollowAPageThatIsDeletedAgainAndAgain) {
       rig.steer(round % 2 == 0 ? 1ms : -1ms, round % 2 == 0 ? times(1.5) : times(0.5));
     }
   });
-  for (int round = 0; round < 50; ++round) {
+  for (int round = 0; round < 50 && !HasFailure(); ++round) {
     std::filesystem::remove(rig.page);
     EXPECT_TRUE(rig.writer->mend());
-    wait_for(tally.reads, 1000);
-    if (round % 10 == 0) std::this_thread::sleep_for(kSilence / 2);  // So that readers look again.
+    for (const auto& reads : tally.reads_by) wait_for(reads, 300);
   }
   expect_order();
 }

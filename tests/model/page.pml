@@ -1,15 +1,25 @@
-/* The clock page: Writer::publish, hold and settle against Reader::try_read, of which Reader::now is a case.
+/* The clock page: Writer's publish, settle and check against Reader::try_read, of which Reader::now is a case.
  *
  * Time passes between any two steps, so the writer stalls anywhere. It may also be killed anywhere and start
- * again, and the counter may jump back once, with a marker. Checked: no reading is below one that had been
- * returned before it began, and no reader ever blocks.
+ * again. The host marks the guest, in two steps while it runs, and the counter may then jump either way. A
+ * course runs at 1 or 3 times the reference, so the clock may be ahead of the marker's date.
+ * Checked: no reading is below one that had been returned before it began. Readers of different handles share
+ * nothing, so one reader stands for all of them, with a new handle for each read. THREADS makes two share one.
  *
- * Options that plant a fault: NAIVE (two copies, no settling), NO_MARKS, NO_OFFERS, LATE_CLEARED.
+ * Options that plant a fault:
+ *   NAIVE          two copies, and no settling
+ *   LATE_OUTWAITED a handle's note that it has waited is loaded after the counter
+ *   UNDATED        after a marker, readers go on with the counter
+ *   NO_REACH       they stand at the marker's date itself
+ *   DATE_FIRST     the host reads its time before it raises the marker
+ *   BLIND_FLIP     the head may move after a marker that the writer has not seen
+ *   NEW_ONLY       a reader of an unsettled entry stands by that entry alone
+ *   NO_LAST_STAIR  the first course after a marker starts from the host's time as the writer saw it
  * Not modelled: weak memory ordering, the ring of entries wrapping round, error bounds, and the dropping of a
  * late flip. That only takes schedules away, and order must hold without it. */
 
-#ifndef JUMPS
-#define JUMPS 0
+#ifndef MARKS
+#define MARKS 0
 #endif
 #ifndef DEATHS
 #define DEATHS 0
@@ -23,169 +33,203 @@
 #ifndef READS
 #define READS 2
 #endif
-#define LONGEST_WAIT 2
-#define ENTRIES (1 + 2 * (ROUNDS + JUMPS) + DEATHS)
+#ifndef STAIRS
+#define STAIRS 0
+#endif
+#define ENTRIES (2 + ROUNDS + MARKS)
+#define START 8
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define HELD(g, t) (base[g] + ((t) > anchor[g] -> rate[g] * ((t) - anchor[g]) : 0))
 #define GENERATION(h) ((h) / 2)
 #define SETTLED(h) ((h) % 2 == 0)
 
-byte counter;
-byte marker;
+byte truth;
+byte counter = START;
+byte marker, date, host;
+bit marking;
 byte head;
-byte anchor[ENTRIES], base[ENTRIES], rate[ENTRIES], accounted[ENTRIES];
-bit rebased[ENTRIES];
-byte offered[2], given[2];
-byte cleared; /* The two readers are threads of one handle. */
-byte life;    /* Which writer is alive. */
+/* A rate of 0 is a clock that follows the host. `tie` is the reference's time at `anchor`. */
+byte anchor[ENTRIES], base[ENTRIES], rate[ENTRIES], accounted[ENTRIES], tie[ENTRIES];
+byte outwaited; /* All that a handle remembers. */
+byte life;      /* Which writer is alive. */
 byte rounds;
 byte highest_returned; /* For the check only. */
 
-#define WRITE_SPARE(from, value, new_rate, markers, is_rebased) \
-  d_step { \
-    g = GENERATION(head) + 1; \
-    anchor[g] = from; base[g] = value; rate[g] = new_rate; accounted[g] = markers; rebased[g] = is_rebased \
-  }
-
-inline settle() {
-  d_step { g = GENERATION(head); now = counter; most = HELD(g - 1, now) }
-#ifndef NO_MARKS
-  if
-  :: rebased[g] || most > HELD(g, now) + LONGEST_WAIT ->
-#ifdef NO_OFFERS
-    seen = given[0];
-    seen = MAX(seen, given[1]);
+/* judge(): entry g, seen with counter c, marker m, date d and the host's time v. */
+#ifdef UNDATED
+#define MARKED(g) HELD(g, c)
 #else
-    seen = MAX(offered[0], given[0]);
-    seen = MAX(seen, MAX(offered[1], given[1]));
+#ifdef NO_REACH
+#define MARKED(g) MAX(MAX(base[g], d), v)
+#else
+#define MARKED(g) MAX(MAX(HELD(g, anchor[g] + d - tie[g]), d), v)
 #endif
-    d_step { most = (rebased[g] || seen < most -> seen : most); seen = 0 }
-  :: else
-  fi;
 #endif
-  now = counter; /* Waiting is just a later read. */
-  if
-  :: HELD(g, now) >= most -> head = 2 * g
-  :: else ->
-    WRITE_SPARE(MAX(now, anchor[g - 1]), most, rate[g - 1], accounted[g - 1], rebased[g - 1]);
-    head = 2 * g
-  fi;
-  d_step { now = 0; most = 0 }
+#define JUDGE(g) (m != accounted[g] -> MARKED(g) : (rate[g] == 0 -> MAX(base[g], v) : HELD(g, c)))
+#ifdef NEW_ONLY
+#define VERDICT(h) JUDGE(GENERATION(h))
+#else
+#define VERDICT(h) \
+  (!SETTLED(h) && m != accounted[GENERATION(h)] -> MAX(JUDGE(GENERATION(h)), JUDGE(GENERATION(h) - 1)) \
+                                                 : JUDGE(GENERATION(h)))
+#endif
+
+/* Surroundings::look(), whose retries come to a wait for the date. */
+inline look() {
+#if STAIRS
+  v = host;
+#endif
+  c = counter;
+  atomic { !marking -> m = marker; d = date }
 }
+#define FORGET_SIGHT c = 0; m = 0; d = 0; v = 0
+
+#ifdef BLIND_FLIP
+#define STILL true
+#else
+#define STILL (marker == m)
+#endif
+#define COMMIT(word) d_step { head = (STILL -> (word) : head); FORGET_SIGHT; g = 0; then = 0 }
+#define WRITE_SPARE(value, new_rate) \
+  g = GENERATION(head) + 1; \
+  base[g] = value; anchor[g] = c; rate[g] = new_rate; accounted[g] = m; tie[g] = then
 
 inline write() {
-  byte g, now, most, seen, next_rate;
-  if
-  :: !SETTLED(head) -> settle()
-  :: else
-  fi;
+  byte g, c, m, d, v, then, most;
   do
-  :: atomic { marker != accounted[GENERATION(head)] -> seen = marker };
-    now = counter;
-    WRITE_SPARE(now, HELD(g - 1, now), 1, seen, 1);
-    head = 2 * g + 1;
-    settle()
-  :: atomic { rounds < ROUNDS -> rounds++; now = counter };
-    atomic {
-      if
-      :: next_rate = 1
-      :: next_rate = 3
-      fi;
-      WRITE_SPARE(MAX(now, anchor[g - 1]), HELD(g - 1, now), next_rate, accounted[g - 1], 0);
-      next_rate = 0
-    }
-#ifdef NAIVE
-    head = 2 * g
+  :: !SETTLED(head) && marker == accounted[GENERATION(head)] ->
+    look();
+    if
+    :: m == accounted[GENERATION(head)] ->
+      most = JUDGE(GENERATION(head) - 1);
+      atomic { HELD(GENERATION(head), counter) >= most || marker != m -> most = 0 };
+      COMMIT(2 * GENERATION(head))
+    :: else -> d_step { FORGET_SIGHT }
+    fi
+  :: marker != accounted[GENERATION(head)] ->
+    look();
+    d_step { WRITE_SPARE(VERDICT(head), 0) };
+    COMMIT(2 * g)
+  :: atomic { rounds < ROUNDS && SETTLED(head) -> rounds++; v = host };
+    /* The exchanges, which tell the reference's time at a value of the counter. */
+    d_step { c = counter; then = truth };
+    atomic { !marking -> m = marker; d = date };
+    if
+    :: m == accounted[GENERATION(head)] ->
+      atomic {
+#ifdef NO_LAST_STAIR
+        most = VERDICT(head);
 #else
-    head = 2 * g + 1;
-    settle()
+        most = MAX(VERDICT(head), then);
 #endif
+        if
+        :: WRITE_SPARE(most, 1)
+        :: WRITE_SPARE(most, 3)
+        fi;
+        most = 0
+      }
+#ifdef NAIVE
+      COMMIT(2 * g)
+#else
+      COMMIT(2 * g + 1)
+#endif
+    :: else -> d_step { FORGET_SIGHT; then = 0 }
+    fi
   od
 }
 
 proctype FirstWriter() provided (life == 0) { write() }
 proctype SecondWriter() provided (life == 1) { write() }
 
-#define STATE (1 + h + 2 * ENTRIES * (m + 2 * disrupted))
 /* Locals are zeroed once they are spent, which keeps the search small. */
-#define TRY_AGAIN_IF(changed) \
-  if \
-  :: changed -> h = 0; own = 0; was_cleared = 0; t = 0; m = 0; value = 0; most_offered = 0; most_given = 0; \
-     disrupted = 0; goto again \
-  :: else \
-  fi
-
-proctype Reader(byte me, reads) {
-  byte floor, h, own, was_cleared, t, m, value, most_offered, most_given;
-  bit disrupted;
-#define G GENERATION(h)
-next:
-  atomic { if :: reads == 0 -> goto done :: else -> floor = highest_returned fi }
-again:
-  atomic { h = head; own = given[me]; was_cleared = cleared }
-  t = counter;
-  atomic {
-    TRY_AGAIN_IF(head != h);
-    m = marker;
-    value = HELD(G, t);
-    disrupted = m != accounted[G] || t < anchor[G] || (SETTLED(h) && value < own);
-#ifdef LATE_CLEARED
-    was_cleared = cleared;
+proctype Reader(byte reads) {
+  byte least, h, c, m, d, v, most;
+  bit waited;
+  do
+  :: atomic { reads > 0 -> reads--; least = highest_returned; h = head };
+try:
+#ifndef LATE_OUTWAITED
+    waited = outwaited == h;
 #endif
+    look();
+#ifdef LATE_OUTWAITED
+    waited = outwaited == h;
+#endif
+    atomic {
+      if
+      :: head != h -> h = head; waited = 0; FORGET_SIGHT; goto try
+      :: else
+      fi
+    };
     if
-    :: value < own || ((disrupted || !SETTLED(h)) && (was_cleared != STATE || t < anchor[G])) -> was_cleared = 0
-    :: else -> own = 0; t = 0; was_cleared = 0; disrupted = 0; goto offer
-    fi
-  }
-  if
-  :: atomic {
-      !disrupted && !rebased[G] && HELD(G - 1, t) <= value + LONGEST_WAIT && HELD(G - 1, t) >= own &&
-      HELD(G, counter) >= HELD(G - 1, t) -> value = 0
-    }
-    atomic { cleared = STATE; TRY_AGAIN_IF(true) }
-#ifdef NO_MARKS
-  :: skip
-#else
-  :: d_step { most_given = MAX(own, given[1 - me]); most_offered = MAX(most_given, offered[1 - me]); value = 0 }
+    :: !SETTLED(h) && !waited && m == accounted[GENERATION(h)] ->
+      d_step {
+        most = JUDGE(GENERATION(h) - 1);
+#ifdef NO_LAST_STAIR
+        /* Without that stair, the gap is wider than a reader waits for. */
+        most = (rate[GENERATION(h) - 1] == 0 -> 0 : most);
 #endif
-  fi;
-  atomic { TRY_AGAIN_IF(counter < t); value = HELD(G, counter); t = 0; own = 0 }
-  atomic {
-    cleared = (most_offered <= value -> STATE : cleared);
-    value = MAX(value, most_given);
-    most_offered = 0; most_given = 0; disrupted = 0
-  }
-offer:
-  offered[me] = value;
-  atomic { TRY_AGAIN_IF(marker != m || head != h); h = 0; m = 0 }
-  atomic {
-    given[me] = MAX(given[me], value);
-    assert(value >= floor);
-    highest_returned = MAX(highest_returned, value);
-    reads--; floor = 0; value = 0;
-    goto next
-  }
-done:
-  false
+        FORGET_SIGHT
+      };
+      /* A counter that has jumped ends the wait too. */
+      atomic { HELD(GENERATION(h), counter) >= most || marker != accounted[GENERATION(h)] -> most = 0 };
+      outwaited = h;
+      h = head;
+      goto try
+    :: else ->
+      d_step {
+        assert(VERDICT(h) >= least);
+        highest_returned = MAX(highest_returned, VERDICT(h));
+#ifndef THREADS
+        outwaited = 0;
+#endif
+        least = 0; h = 0; waited = 0; FORGET_SIGHT
+      }
+    fi
+  od
 }
 
-proctype World() {
-  byte ticks, jumps, deaths;
+proctype Host() {
+  byte read;
   do
-  :: d_step { ticks < TICKS -> ticks++; counter++ }
-  :: d_step { jumps < JUMPS && counter >= 2 -> jumps++; counter = counter - 2; marker++ }
-  :: atomic { deaths < DEATHS -> deaths++; life = 1; run SecondWriter() }
+  :: atomic { marker < MARKS -> marker++; date = truth;
+       if
+       :: counter = counter - 2
+       :: counter = counter + 2
+       fi
+     }
+#ifdef DATE_FIRST
+  :: atomic { marker < MARKS -> read = truth };
+    d_step { marker++; date = read; read = 0 }
+#else
+  :: atomic { marker < MARKS -> marker++; marking = 1 };
+    read = truth;
+    d_step { date = read; marking = 0; read = 0 }
+#endif
   od
 }
 
 init {
-  atomic { rate[0] = 3; run Reader(0, READS); run Reader(1, 1); run FirstWriter(); run World() }
-}
-
-/* The readers have pids 1 and 2. */
-never {
+  atomic {
+    anchor[0] = START;
+    if
+    :: rate[0] = 1
+    :: rate[0] = 3
+    fi;
+    run FirstWriter();
+#if DEATHS > 0
+    run SecondWriter();
+#endif
+    run Reader(READS);
+#ifdef THREADS
+    run Reader(1);
+#endif
+    run Host()
+  };
   do
-  :: assert(_nr_pr < 3 || ((enabled(1) || Reader[1]@done) && (enabled(2) || Reader[2]@done)))
+  :: d_step { truth < TICKS -> truth++; counter++ }
+  :: d_step { STAIRS && host < truth -> host = truth }
+  :: d_step { life < DEATHS -> life++ }
   od
 }

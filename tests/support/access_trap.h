@@ -21,7 +21,8 @@ class AccessTrap {
     int locked = 0;
   };
 
-  explicit AccessTrap(std::vector<std::span<std::byte>> ranges) : ranges_(std::move(ranges)) {
+  explicit AccessTrap(std::vector<std::span<std::byte>> ranges, int usual = PROT_READ | PROT_WRITE)
+      : ranges_(std::move(ranges)), usual_(usual) {
     active = this;
     before_fault_ = handle(SIGSEGV, on_fault);
     before_step_ = handle(SIGTRAP, on_step);
@@ -30,7 +31,7 @@ class AccessTrap {
   AccessTrap(const AccessTrap&) = delete;
   AccessTrap& operator=(const AccessTrap&) = delete;
   ~AccessTrap() {
-    protect(PROT_READ | PROT_WRITE);
+    protect(usual_);
     ::sigaction(SIGSEGV, &before_fault_, nullptr);
     ::sigaction(SIGTRAP, &before_step_, nullptr);
     active = nullptr;
@@ -72,7 +73,7 @@ class AccessTrap {
     ++((registers[REG_ERR] & kWasWrite) != 0 ? active->counts_.stores : active->counts_.loads);
     // NOLINTNEXTLINE(performance-no-int-to-ptr): the register holds an address.
     if (locks(reinterpret_cast<const std::uint8_t*>(registers[REG_RIP]))) ++active->counts_.locked;
-    active->protect(PROT_READ | PROT_WRITE);
+    active->protect(active->usual_);
     registers[REG_EFL] |= kSingleStep;
   }
 
@@ -87,6 +88,7 @@ class AccessTrap {
 
   static inline AccessTrap* active = nullptr;
   std::vector<std::span<std::byte>> ranges_;
+  int usual_;
   Counts counts_;
   struct sigaction before_fault_{};
   struct sigaction before_step_{};

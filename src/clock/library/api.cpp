@@ -1,7 +1,6 @@
 // The C API over Reader. No exception crosses it.
 #include <cotime.h>
 
-#include <bit>
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
@@ -11,8 +10,6 @@
 #include "base/default_paths.h"
 #include "clock/library/handle.h"
 
-using cotime::clock::Stamp;
-
 namespace {
 
 const char* default_path() {
@@ -21,6 +18,9 @@ const char* default_path() {
 }
 
 }  // namespace
+
+// Programs built on earlier headers have these on their stacks.
+static_assert(sizeof(cotime_reading) == 32 && sizeof(cotime_wait) == 56 && sizeof(cotime_stamp) == 32);
 
 int cotime_open(const char* path, cotime_clock** clock) {
   if (clock == nullptr) return -EINVAL;
@@ -77,5 +77,5 @@ int(cotime_wait_until)(cotime_clock* clock, int64_t deadline_ns, int64_t toleran
 cotime_stamp cotime_stamp_now(cotime_clock* clock) { return clock->reader.stamp(); }
 
 void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t count, cotime_reading* readings) {
-  for (size_t i = 0; i < count; ++i) readings[i] = clock->reader.convert(std::bit_cast<Stamp>(stamps[i]));
+  clock->reader.convert({stamps, count}, readings);
 }

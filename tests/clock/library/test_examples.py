@@ -49,12 +49,3 @@ def test_the_actuator_goes_safe_in_a_pause_and_fires_no_burst(prefix, clock, mar
     assert len({at // MS for at in fired}) == len(fired)
     assert next(word for word, at in events if at >= resumed and word != "armed") == "safe"
     assert re.fullmatch("(a[fm]*s)+", "".join(word[0] for word, _ in events))
-
-
-def test_the_library_exports_the_header_and_needs_only_the_runtime(prefix):
-    library = prefix / "lib/libcotime.so"
-    exported = set(re.findall(r" [A-Zu](?<!A) (\w+)", output("nm", "-D", "--defined-only", library)))
-    declared = set(re.findall(r"(cotime_\w+)\(", (ROOT / "include/cotime.h").read_text()))
-    assert exported == declared - {"cotime_wait_here"}  # The header defines that one.
-    needed = re.findall(r"NEEDED.*\[([\w+-]+)", output("readelf", "-d", library))
-    assert set(needed) <= {"libc", "libm", "libstdc++", "libgcc_s", "ld-linux-x86-64"}

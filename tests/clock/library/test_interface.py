@@ -1,0 +1,52 @@
+"""What programs compile and link against."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[3]
+DECLARED = set(re.findall(r"(cotime_\w+)\(", (ROOT / "include/cotime.h").read_text())) - {"cotime_wait_here"}
+
+# A program keeps the version that it was linked with, so these may never move.
+RELEASED = {f"cotime_{name}@@COTIME_0" for name in (
+    "open", "close", "strerror", "now", "wait_until", "stamp_now", "convert", "to_utc", "to_tai",
+)} | {"cotime_wait_step@@COTIME_0.2"}
+
+# It uses the reading whatever the result, which is where an inlined wait once drew a warning.
+CALLER = """
+#include <cotime.h>
+int64_t wake(cotime_clock* clock, int64_t deadline, int64_t tolerance);
+int64_t wake(cotime_clock* clock, int64_t deadline, int64_t tolerance) {
+  cotime_reading woke;
+  cotime_wait_until(clock, deadline, tolerance, 1000, &woke);
+  return woke.time_ns;
+}
+"""
+
+
+def output(*command):
+    return subprocess.run(command, check=True, text=True, stdout=subprocess.PIPE).stdout
+
+
+def test_the_library_exports_the_header_and_needs_only_the_runtime(prefix):
+    library = prefix / "lib/libcotime.so"
+    exported = set(re.findall(r" [A-Zu](?<!A) (\S+)", output("nm", "-D", "--defined-only", library)))
+    assert {symbol.split("@")[0] for symbol in exported} == DECLARED
+    assert RELEASED <= exported
+    needed = re.findall(r"NEEDED.*\[([\w+-]+)", output("readelf", "-d", library))
+    assert set(needed) <= {"libc", "libm", "libstdc++", "libgcc_s", "ld-linux-x86-64"}
+
+
+@pytest.mark.parametrize("language, standard, more", [
+    ("c", "c99", ""), ("c", "c17", ""), ("c++", "c++11", ""), ("c++", "c++17", "#include <cotime.hpp>\n")])
+def test_the_headers_compile_without_a_warning(language, standard, more):
+    subprocess.run(["cc", "-x", language, f"-std={standard}", "-O2", "-Wall", "-Wextra", "-Wpedantic", "-Wconversion",
+                    "-Wshadow", "-Werror", "-I", ROOT / "include", "-c", "-o", "/dev/null", "-"],
+                   input=CALLER + more, text=True, check=True)
+
+
+def test_the_manual_page_has_every_call():
+    page = (ROOT / "packaging/man/cotime.3.in").read_text()
+    assert DECLARED - set(re.findall(r"(cotime_\w+)\(", page)) == {"cotime_wait_step"}  # Only the header calls it.
