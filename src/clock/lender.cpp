@@ -42,7 +42,9 @@ struct Message {
 Descriptor open_if_public(const PathField& path) {
   Descriptor file{::open(path.get().data(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
   struct stat facts{};
-  return ::fstat(file.get(), &facts) == 0 && (facts.st_mode & S_IROTH) != 0 ? std::move(file) : Descriptor{};
+  return file.get() >= 0 && ::fstat(file.get(), &facts) == 0 && (facts.st_mode & S_IROTH) != 0
+             ? std::move(file)
+             : Descriptor{};
 }
 
 void lend(const Page& page, const Descriptor& client) {
@@ -69,7 +71,8 @@ Lender::Lender(const Page& page, std::filesystem::path socket) : page_(page), pa
   if (!address) return;
   socket_ = Descriptor{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)};
   ::unlink(path_.c_str());
-  if (::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0 ||
+  if (socket_.get() < 0 ||
+      ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0 ||
       ::chmod(path_.c_str(), 0666) != 0 || ::listen(socket_.get(), SOMAXCONN) != 0) {
     throw_errno("cannot listen on " + path_.string());
   }
@@ -103,7 +106,8 @@ void Lender::serve() const {
 Loan borrow(const char* socket, Nanos patience) noexcept {
   const auto address = address_of(socket);
   const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
-  if (!address || ::connect(agent.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0)
+  if (!address || agent.get() < 0 ||
+      ::connect(agent.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0)
     return {};
   pollfd answer{.fd = agent.get(), .events = POLLIN};
   const timespec timeout{patience.count() / 1'000'000'000, patience.count() % 1'000'000'000};

@@ -158,12 +158,13 @@ bool map_successor(const Page& page, const char* path) noexcept {
   struct stat facts{};
   PageHeader header;
   std::uint64_t is_set = 0;
-  return ::fstat(file.get(), &facts) == 0 && std::cmp_greater_equal(facts.st_size, sizeof page) &&
-         read_at(file, 0, header) && read_at(file, offsetof(Page, is_set), is_set) &&
-         header.magic == PageHeader::kMagic && header.version == PageHeader::kVersion &&
-         header.inode == facts.st_ino && header.inode != page.header.inode &&
-         header.boot == page.header.boot && header.counter_file == page.header.counter_file &&
-         (is_set != 0 || page.is_set.load() == 0) && map_over(page, file, PROT_READ);
+  return file.get() >= 0 && ::fstat(file.get(), &facts) == 0 &&
+         std::cmp_greater_equal(facts.st_size, sizeof page) && read_at(file, 0, header) &&
+         read_at(file, offsetof(Page, is_set), is_set) && header.magic == PageHeader::kMagic &&
+         header.version == PageHeader::kVersion && header.inode == facts.st_ino &&
+         header.inode != page.header.inode && header.boot == page.header.boot &&
+         header.counter_file == page.header.counter_file && (is_set != 0 || page.is_set.load() == 0) &&
+         map_over(page, file, PROT_READ);
 }
 
 std::filesystem::path beside(const std::filesystem::path& page, const char* suffix) {

@@ -43,8 +43,8 @@ Shortcut shortcut_of(const Course& course) {
   const Nanos span = std::min(start + kSpan, course.trusted_until) - start;
   const Int128 last_slope =
       bound.growth.scaled + ((Int128{(lead_in + span).count()} * bound.curve) >> Rate::kShift) + 1;
-  if (std::max<Int128>({course.target.rate.scaled, course.slew.rate.scaled, bound.curve, last_slope}) >=
-      kRateLimit)
+  if (std::max({course.target.rate.scaled, course.slew.rate.scaled, bound.curve}) >= kRateLimit ||
+      last_slope >= kRateLimit)
     return {};
   return {.start = start,
           .span = span,

@@ -54,6 +54,7 @@ std::optional<platform::Mapping> counter_file_of(const PageHeader& header) {
 template <class T>
 int map_start(const platform::Descriptor& file, std::uint64_t identity, std::size_t least, const T*& start,
               std::size_t& size) {
+  if (file.get() < 0) return EBADF;
   struct stat facts{};
   if (::fstat(file.get(), &facts) != 0) return errno;
   if (identity_from(facts) != identity) return ESTALE;

@@ -42,11 +42,12 @@ def test_the_library_exports_the_header_and_needs_only_the_runtime(prefix):
 @pytest.mark.parametrize("language, standard, more", [
     ("c", "c99", ""), ("c", "c17", ""), ("c++", "c++11", ""), ("c++", "c++17", "#include <cotime.hpp>\n")])
 def test_the_headers_compile_without_a_warning(language, standard, more):
-    subprocess.run(["cc", "-x", language, f"-std={standard}", "-O2", "-Wall", "-Wextra", "-Wpedantic", "-Wconversion",
-                    "-Wshadow", "-Werror", "-I", ROOT / "include", "-c", "-o", "/dev/null", "-"],
-                   input=CALLER + more, text=True, check=True)
+    warnings = ["-Wall", "-Wextra", "-Wpedantic", "-Wconversion", "-Wshadow", "-Werror"]
+    command = ["cc", "-x", language, f"-std={standard}", "-O2", *warnings, "-I", ROOT / "include"]
+    subprocess.run([*command, "-c", "-o", "/dev/null", "-"], input=CALLER + more, text=True, check=True)
 
 
 def test_the_manual_page_has_every_call():
     page = (ROOT / "packaging/man/cotime.3.in").read_text()
-    assert DECLARED - set(re.findall(r"(cotime_\w+)\(", page)) == {"cotime_wait_step"}  # Only the header calls it.
+    documented = set(re.findall(r"(cotime_\w+)\(", page))
+    assert DECLARED - documented == {"cotime_wait_step"}  # Only the header calls it.
