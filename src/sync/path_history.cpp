@@ -20,6 +20,9 @@ constexpr Nanos kFilterLag = 550ms;
 constexpr Nanos kRampMemory = 2s;
 constexpr double kSteepestRamp = 0.15 * kPpm * 1e-9;
 
+// The round trip must have been level for this many baselines before the one that a change is judged by.
+constexpr std::size_t kLevelBefore = 3;
+
 constexpr double kMostOfTheWay = 0.92;
 constexpr double kJitterBlocks = 32;
 
@@ -69,15 +72,19 @@ void PathHistory::remember(const StateEstimate& state, const Delays& delays) {
 }
 
 std::optional<PathHistory::Change> PathHistory::change(RawTime now, double least_step) const {
+  const std::size_t held = std::min(remembered_, kBaselines);
+  const auto earlier = [&](std::size_t back) -> const Baseline& { return baselines_[(remembered_ - back) % kBaselines]; };
   std::optional<Change> chosen;
   double farthest = 0;
   double later = level_;
   bool stepped = false;
-  for (std::size_t back = 1; back <= std::min(remembered_, kBaselines); ++back) {
-    const Baseline& baseline = baselines_[(remembered_ - back) % kBaselines];
+  for (std::size_t back = 1; back + kLevelBefore <= held; ++back) {
+    const Baseline& baseline = earlier(back);
     const double round_trip = baseline.delays.round_trip();
     stepped = stepped || std::abs(std::exchange(later, round_trip) - round_trip) > least_step;
     if (now - baseline.state.at > (stepped ? kFreshStep : kOldestBaseline)) break;
+    // In the midst of a ramp the estimate's frequency is already bent, and would blame the wrong direction.
+    if (std::abs(round_trip - earlier(back + kLevelBefore).delays.round_trip()) > least_step / 3) continue;
     const double distance = std::abs(level_ - round_trip);
     if (distance * kMostOfTheWay <= farthest) continue;
     farthest = distance;

@@ -52,7 +52,7 @@ class PathHistory {
   };
 
   static constexpr std::size_t kLevelBlocks = 5;
-  static constexpr std::size_t kBaselines = 16;
+  static constexpr std::size_t kBaselines = 20;
 
   Jitter to_host_;
   Jitter to_guest_;
