@@ -31,7 +31,7 @@ Json worst_of_seeds(std::size_t exchanges, const Script& script) {
   int broken = 0;
   for (int seed = 1; seed <= kSeeds; ++seed) {
     Rig rig(seed);
-    rig.burst.resize(exchanges);
+    rig.exchanges = exchanges;
     rig.run(60);
     const Tally tally = script(rig);
     error = std::max(error, tally.worst());

@@ -52,7 +52,7 @@ StateEstimate regression_at(RawTime now, HostTime origin, const std::vector<ptp:
 
 Errors one_run(std::uint64_t seed, std::size_t exchanges) {
   Rig rig(seed);
-  rig.burst.resize(exchanges);
+  rig.exchanges = exchanges;
   std::vector<ptp::Sample> firsts;
   std::size_t seen = 0;
   rig.on_sample = [&](const ptp::Sample& sample) {

@@ -21,7 +21,7 @@ constexpr Nanos kRampMemory = 2s;
 constexpr double kSteepestRamp = 0.15 * kPpm * 1e-9;
 
 // The round trip must have been level for this many baselines before the one that a change is judged by.
-constexpr std::size_t kLevelBefore = 3;
+constexpr std::size_t kLevelBefore = 6;
 
 constexpr double kMostOfTheWay = 0.92;
 constexpr double kJitterBlocks = 32;
@@ -73,7 +73,9 @@ void PathHistory::remember(const StateEstimate& state, const Delays& delays) {
 
 std::optional<PathHistory::Change> PathHistory::change(RawTime now, double least_step) const {
   const std::size_t held = std::min(remembered_, kBaselines);
-  const auto earlier = [&](std::size_t back) -> const Baseline& { return baselines_[(remembered_ - back) % kBaselines]; };
+  const auto earlier = [&](std::size_t back) -> const Baseline& {
+    return baselines_[(remembered_ - back) % kBaselines];
+  };
   std::optional<Change> chosen;
   double farthest = 0;
   double later = level_;

@@ -52,7 +52,7 @@ class PathHistory {
   };
 
   static constexpr std::size_t kLevelBlocks = 5;
-  static constexpr std::size_t kBaselines = 20;
+  static constexpr std::size_t kBaselines = 22;
 
   Jitter to_host_;
   Jitter to_guest_;

@@ -96,12 +96,15 @@ void Proof::note(const Bracket& bracket) {
   round_->absorb(sample, proved_.frequency.middle());
 }
 
-// Past samples lie densest at the start, where they are all that a young proof has.
+// Past samples lie densest at the start, where they are all that a young proof has. After a silence the older
+// ones are of little use, so it is much the same.
 void Proof::leave_past_sample(const PastSample& sample) {
+  const double gap = real(proved_.at - last_past_sample_);
   if (past_samples_left_ == 0) {
     first_past_sample_ = proved_.at;
-  } else if (real(proved_.at - last_past_sample_) <
-             std::min(real(proved_.at - first_past_sample_) / 4, widest_spacing_)) {
+  } else if (gap > 2 * widest_spacing_) {
+    first_past_sample_ = proved_.at - Nanos{std::llround(widest_spacing_ / 4)};
+  } else if (gap < std::min(real(proved_.at - first_past_sample_) / 4, widest_spacing_)) {
     return past_samples_[(past_samples_left_ - 1) % kPastSamples].absorb(sample, proved_.frequency.middle());
   }
   last_past_sample_ = proved_.at;

@@ -93,6 +93,19 @@ TEST_P(Hidden, RampsAreFollowedUpAndDown) {
   }
 }
 
+TEST_P(Hidden, ASlowRampWithOutagesIsNeverWorseThanLearningNothing) {
+  for (int seed = 0; seed < 40; ++seed) {
+    rig = Rig(seed);
+    rig.world.wander = thermal_sine(seed);
+    rig.run(5);
+    direction() = ramp(0, 600, 6);
+    std::int64_t worst = 0;
+    for (int outage = 0; outage < 4; ++outage)
+      worst = std::max({worst, rig.run(1.7).worst(), rig.run_without_daemon(0.3).worst()});
+    EXPECT_LE(worst, 350) << "seed " << seed;
+  }
+}
+
 TEST_P(Hidden, ALopsidedPathThatCanProveAMicrosecondCostsNoDropout) {
   direction() = extra(700);
   EXPECT_EQ(rig.run(5).dropouts + rig.run_without_daemon(0.4).dropouts + rig.run(1).dropouts, 0);
@@ -128,7 +141,7 @@ TEST_P(Hidden, DelaysInBothDirectionsMayOverlap) {
 }
 
 TEST_P(Hidden, ACleanPathHidesADirtyOne) {
-  rig.burst[0] = rig.burst[1] = Path::kRing;
+  rig.paths.ring = true;
   direction() = [dirty = ramp(0, 4000, 6), clean = extra(0)](World& world, Path path) {
     return (path == Path::kRing ? dirty : clean)(world, path);
   };
@@ -138,7 +151,7 @@ TEST_P(Hidden, ACleanPathHidesADirtyOne) {
 }
 
 TEST_P(Hidden, JitterInOneDirectionOfTheRingHardlyMovesTheClock) {
-  rig.burst.assign(6, Path::kRing);
+  rig.paths = {.ring = true};
   direction() = [](World& world, Path) { return 300 + world.uniform(0, 400); };
   other_direction() = [](World& world, Path) { return 300 + world.uniform(0, 20); };
   rig.run(3);

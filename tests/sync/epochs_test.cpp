@@ -70,7 +70,7 @@ TEST_F(Epochs, ConsentWaitsForTheDaemon) {
 }
 
 TEST_F(Epochs, ConsentMayBeGivenInAdvanceButOnlyForAnotherTimescale) {
-  rig.synchronizer().assure({.may_change_epoch = true});
+  rig.assurances = {.may_change_epoch = true};
   change_reference(-1h, 2);
   expect_synced_within(250ms);
   change_reference(-1h, 2);
@@ -115,7 +115,7 @@ TEST(Counters, MayHaveRunForCenturies) {
 
 TEST(Counters, ThatNobodyVouchesForTrackTheReferenceWithNoBound) {
   Rig rig(1);
-  rig.synchronizer().assure({.pauses_are_marked = false});
+  rig.assurances = {.pauses_are_marked = false};
   rig.run(1);
   const Tally tally = rig.run(5);
   EXPECT_TRUE(tally.synced_errors.empty());
@@ -123,9 +123,9 @@ TEST(Counters, ThatNobodyVouchesForTrackTheReferenceWithNoBound) {
   EXPECT_EQ(rig.reading().error, kUnbounded);
   EXPECT_LE(tally.worst(), 100);
 
-  rig.synchronizer().assure({});
+  rig.assurances = {};
   EXPECT_LE(rig.run(1).synced_after.value_or(kUnbounded), 50ms);
-  rig.synchronizer().assure({.pauses_are_marked = false});
+  rig.assurances = {.pauses_are_marked = false};
   rig.run(0.001);
   EXPECT_EQ(rig.reading().error, kUnbounded);
 }

@@ -70,7 +70,7 @@ Tally any_fault(Rig& rig) {
 RC_GTEST_PROP(Promises, HoldUnderAnyFaults, (std::uint64_t seed, std::uint8_t rate, std::uint8_t burst)) {
   const Nanos period = Nanos{1s} / (16 << (rate % 7));
   Rig rig(seed, {.period = period});
-  rig.burst.resize(1 + burst % 8);
+  rig.exchanges = 1 + burst % 8;
   strain_envelope(rig.world);
   for (int fault = 0; fault < 25; ++fault) {
     const Tally tally = any_fault(rig);
@@ -78,6 +78,7 @@ RC_GTEST_PROP(Promises, HoldUnderAnyFaults, (std::uint64_t seed, std::uint8_t ra
     RC_ASSERT(tally.dishonest == 0);
     RC_ASSERT(tally.too_slow == 0);
     RC_ASSERT(tally.off_rate == 0);
+    RC_ASSERT(tally.shortened == 0);
     RC_ASSERT(rig.synchronizer().diagnostics().contradictions == 0U);
   }
 

@@ -51,7 +51,7 @@ TEST(Boot, AStoredCalibrationMayComeAfterTheFirstRound) {
 TEST(Boot, AClockSetFromStalledSamplesDoesNotOvershoot) {
   for (int seed = 0; seed < 100; ++seed) {
     Rig rig(seed);
-    rig.burst.resize(1);
+    rig.exchanges = 1;
     rig.world.stall_share = 1.5;
     rig.run(0.001);
     const std::int64_t first = rig.error();
@@ -117,7 +117,7 @@ TEST_F(Recovery, DoesNotOvershootWhenThePauseAlsoChangesFrequencyAndAsymmetry) {
 }
 
 TEST_F(Recovery, DoesNotOvershootOnFewAndLopsidedSamples) {
-  rig.burst.resize(2);
+  rig.exchanges = 2;
   rig.world.to_host = [](World& world, Path) {
     return 300 + world.exponential(400) + (world.chance(0.4) ? 4000 : 0);
   };
@@ -148,7 +148,18 @@ TEST_F(Recovery, LastingShiftsOfTheReferenceNeedNoRestart) {
   }
 }
 
-TEST_F(Recovery, ACounterThatLeapsAheadIsSlewedAwayAtHalfSpeed) {
+TEST_F(Recovery, AMarkedJumpOfAnySizeCostsNoMoreThanAFreeze) {
+  for (const Nanos jump : std::initializer_list<Nanos>{5s, -5s, 1000h, -20h}) {
+    SCOPED_TRACE(jump.count());
+    rig.freeze(0.1, jump);
+    const Tally tally = rig.run(1);
+    expect_recovery(tally, kRecovery);
+    EXPECT_LE(tally.most_ahead, kOvershoot);
+  }
+}
+
+TEST_F(Recovery, ALeapAheadThatIsNotDatedIsSlewedAwayAtHalfSpeed) {
+  rig.dates_markers = false;
   rig.freeze(0, 30s);
   EXPECT_EQ(rig.run(1).broken(), 0);
   EXPECT_NEAR(real(rig.synchronizer().diagnostics().slew_left), 59e9, 0.2e9);
@@ -165,7 +176,7 @@ TEST_F(Recovery, ACounterThatGoesBackIsReanchored) {
 }
 
 TEST_F(Recovery, AnAgentStoppedInMidSlewDoesNotOvershoot) {
-  rig.freeze(30);
+  rig.world.jump_reference(30s);
   rig.run(0.001);
   ASSERT_LT(rig.error(), -1'000'000'000);
   const Tally stopped = rig.run_without_agent(5);

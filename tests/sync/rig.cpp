@@ -16,79 +16,110 @@ std::int64_t quantile(std::vector<std::int64_t> values, double share) {
 }
 
 Rig::Rig(std::uint64_t seed, const Settings& settings)
-    : world(seed), settings_(settings), synchronizer_(settings) {}
+    : world(seed), settings_(settings), agent_(std::make_unique<Agent>(settings)) {}
 
 void Rig::freeze(double duration_s, Nanos jump, bool marker) {
+  if (marker && dates_markers) {
+    ++markers_.signal.word;
+    marked_ = {timescale.id, world.reference()};
+  } else if (marker) {
+    ++markers_.vmclock;
+  }
   const RawTime before = world.raw();
-  const HostTime held = reading().time;
   world.advance(seconds(duration_s));
   world.jump_counter(before - world.raw() + jump);
   if (last_) last_->uptime = world.uptime();
-  if (!marker) return;
-  if (last_) last_->reading.status = std::min(last_->reading.status, Status::kHoldover);
-  synchronizer().disrupt();
-  if (course_.ceiling == Status::kUnsynced) return;
-  const clock::Line line{world.raw(), jump > 0ns ? reading().time : held, {clock::Rate::kOne}};
-  course_ = {line, line, {}, Status::kHoldover, course_.epoch};
+  if (last_ && marker) last_->reading = {last_->reading.time, kUnbounded, Status::kHoldover};
 }
 
 void Rig::restart_agent() {
-  const Evidence kept = synchronizer_->evidence();
-  synchronizer_.emplace(settings_).resume(course_, &kept);
+  const Evidence kept = synchronizer().evidence();
+  agent_ = std::make_unique<Agent>(settings_);
+  synchronizer().resume(course(), &kept);
 }
 
 Tally Rig::run(double duration_s, bool agent, bool daemon) {
+  constexpr Nanos kMidSlew = 100us;
   Tally tally;
-  const Nanos start = world.uptime();
-  for (Nanos next = start; world.uptime() - start < seconds(duration_s);) {
-    if (daemon) {
-      synchronizer().follow(timescale);
-      for (const Path path : burst) {
-        const ptp::Sample sample = world.exchange(path);
-        on_sample(sample);
-        synchronizer().observe(sample);
-      }
+  for (const Nanos start = world.uptime(); world.uptime() - start < seconds(duration_s);) {
+    const Nanos sleep = agent ? round(daemon, tally, start) : settings_.period;
+    for (const Nanos span : {kMidSlew, sleep - kMidSlew}) {
+      world.advance(span);
+      judge(tally, start);
     }
-    world.advance(1us);
-    judge(tally, start);
-    if (agent) course_ = synchronizer().steer(course_, world.raw());
-    judge(tally, start);
-    world.advance(100us);  // In the midst of most slews.
-    judge(tally, start);
-    while (next <= world.uptime()) next += agent ? synchronizer().period() : settings_.period;
-    world.advance(next - world.uptime());
-    judge(tally, start);
   }
   return tally;
 }
 
+Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
+  rounds::AgentMachine& machine = agent_->machine;
+  const records::HostInfo host{.timescale = timescale.id, .steering_limit_ppm = timescale.steering_limit_ppm};
+  const auto disrupted = [&] { return page_.check(sight()) != clock::Disruption::kNone; };
+  const auto wake = [&] {
+    if (daemon) heartbeat_.published = world.reference();
+    return machine.on(rounds::Woke{disrupted(), host, assurances, paths, heartbeat_, world.raw()});
+  };
+  ++tally.rounds;
+  for (rounds::Action action = wake();;) {
+    if (const auto* exchange = std::get_if<rounds::Exchange>(&action)) {
+      if (!daemon || machine.samples().size() == exchanges) {
+        action = machine.on(rounds::Exchanged{.took = exchange->patience});
+        continue;
+      }
+      ptp::Sample sample = world.exchange(exchange->path);
+      sample.hurried = exchange->hurried;
+      on_sample(sample);
+      action = machine.on(rounds::Exchanged{&sample, sample.t2 - sample.t3});
+    } else if (std::holds_alternative<rounds::Check>(action)) {
+      world.advance(1us);
+      action = machine.on(rounds::Checked{disrupted(), page_.current(), page_.next_switch(world.raw())});
+    } else if (const auto* publish = std::get_if<rounds::Publish>(&action)) {
+      judge(tally, start);
+      page_.publish(*publish->course, sight());
+      judge(tally, start);
+      action = machine.on(rounds::Published{heartbeat_, world.raw()});
+    } else {
+      const auto& sleep = std::get<rounds::Sleep>(action);
+      if (sleep.booking) return sleep.time;
+      world.advance(sleep.time);
+      action = wake();
+    }
+  }
+}
+
 void Rig::judge(Tally& tally, Nanos start) {
-  const clock::Reading now = reading();
+  const clock::Reading now = page_.read(sight());
   if (now.status == Status::kUnsynced) return;
-  const std::int64_t size = std::abs(error());
+  const std::int64_t off = (now.time - world.reference()).count();
+  const std::int64_t size = std::abs(off);
   const bool synced = now.status == Status::kSynced;
   ++tally.readings;
   tally.dishonest += size > now.error.count() ? 1 : 0;
-  tally.most_ahead = std::max(tally.most_ahead, error());
-  tally.most_behind = std::max(tally.most_behind, -error());
+  tally.most_ahead = std::max(tally.most_ahead, off);
+  tally.most_behind = std::max(tally.most_behind, -off);
   tally.widest_bound = std::max(tally.widest_bound, now.error);
   if (size > kSyncedLimit.count()) tally.within_1us_after = world.uptime() - start;
   if (synced) tally.synced_errors.push_back(size);
   if (!synced) tally.synced_after.reset();
   if (synced && !tally.synced_after) tally.synced_after = world.uptime() - start;
 
-  if (last_ && last_->epoch == course_.epoch) {
+  const Seen seen{now, world.uptime(), course().epoch, page_.synced_until(now),
+                  page_.disruptions() + course().contradictions};
+  if (last_ && last_->epoch == course().epoch) {
     const Nanos ran = now.time - last_->reading.time;
     const Nanos passed = world.uptime() - last_->uptime;
     const bool was_synced = last_->reading.status == Status::kSynced;
     constexpr Nanos kRounding{3};
     tally.backwards += ran < 0ns ? 1 : 0;
-    tally.too_slow += ran + kRounding < passed / 2 ? 1 : 0;
+    tally.too_slow +=
+        last_->reading.error != kUnbounded && now.error != kUnbounded && ran + kRounding < passed / 2 ? 1 : 0;
     tally.off_rate += was_synced && synced && abs(ran - passed) > passed / 2000 + kRounding ? 1 : 0;
+    if (was_synced && seen.upsets == last_->upsets)
+      tally.shortened += (synced ? seen.synced_until : now.time) < last_->synced_until ? 1 : 0;
     tally.dropouts += was_synced && !synced ? 1 : 0;
     if (synced && size > kSyncedLimit.count()) tally.synced_while_wrong += passed;
   }
-  last_ = {now, world.uptime(), course_.epoch};
+  last_ = seen;
 }
 
 }  // namespace cotime::sync::rig

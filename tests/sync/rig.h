@@ -1,11 +1,14 @@
-// Drives a Synchronizer through a World as the agent would, and judges the clock against the truth.
+// Drives the agent's state machine and the page's model through a World, and judges the clock against the
+// truth.
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
-#include "sync/synchronizer.h"
+#include "clock/model.h"
+#include "rounds/agent_machine.h"
 #include "sync/world.h"
 
 namespace cotime::sync::rig {
@@ -15,10 +18,12 @@ struct Tally {
   // Broken promises.
   int backwards = 0;
   int dishonest = 0;
-  int too_slow = 0;  // Below half speed.
-  int off_rate = 0;  // Over 500 ppm off while SYNCED.
+  int too_slow = 0;   // Below half speed.
+  int off_rate = 0;   // Over 500 ppm off while SYNCED.
+  int shortened = 0;  // The end of SYNCED came forward, or SYNCED ended before it.
 
   int dropouts = 0;
+  int rounds = 0;
   int readings = 0;
   std::optional<Nanos> synced_after;  // From the run's start to the SYNCED that lasted to its end.
   Nanos within_1us_after{};           // Likewise, to the true error's last return within 1 us.
@@ -28,7 +33,7 @@ struct Tally {
   Nanos widest_bound{};
   std::vector<std::int64_t> synced_errors;  // Their sizes.
 
-  [[nodiscard]] int broken() const { return backwards + dishonest + too_slow + off_rate; }
+  [[nodiscard]] int broken() const { return backwards + dishonest + too_slow + off_rate + shortened; }
   [[nodiscard]] std::int64_t worst() const { return std::max(most_ahead, most_behind); }
 };
 
@@ -41,22 +46,24 @@ class Rig {
 
   World world;
   Timescale timescale{.id = 1};
-  std::vector<Path> burst = std::vector(8, Path::kLane);
+  Assurances assurances;
+  PerPath<bool> paths{.lane = true};
+  std::size_t exchanges = rounds::Burst::kExchanges;  // Those after so many in a round are lost.
+  bool dates_markers = true;                          // A vmclock's are not dated.
   std::function<void(const ptp::Sample&)> on_sample = [](const ptp::Sample&) {};
 
   Tally run(double duration_s) { return run(duration_s, true, true); }
   Tally run_without_daemon(double duration_s) { return run(duration_s, true, false); }
   Tally run_without_agent(double duration_s) { return run(duration_s, false, false); }
 
-  // Pauses the guest with its counter frozen, then moves the counter. With a marker the page is held
-  // and the agent is told, as the clock page's writer would do.
+  // Pauses the guest with its counter frozen, then moves the counter.
   void freeze(double duration_s, Nanos jump = {}, bool marker = true);
 
   void restart_agent();
 
-  [[nodiscard]] Synchronizer& synchronizer() { return *synchronizer_; }
-  [[nodiscard]] const clock::Course& course() const { return course_; }
-  [[nodiscard]] clock::Reading reading() const { return reading_at(course_, world.raw()); }
+  [[nodiscard]] Synchronizer& synchronizer() { return agent_->machine.synchronizer(); }
+  [[nodiscard]] const clock::Course& course() const { return page_.current(); }
+  [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(sight()); }
   [[nodiscard]] std::int64_t error() const { return (reading().time - world.reference()).count(); }
 
  private:
@@ -64,14 +71,29 @@ class Rig {
     clock::Reading reading;
     Nanos uptime;
     std::uint64_t epoch;
+    HostTime synced_until;
+    std::uint32_t upsets;  // Disruptions and contradictions.
   };
 
+  struct Agent {
+    explicit Agent(const Settings& settings) : machine(settings, discards) {}
+
+    ptp::DiscardCounts discards{};
+    rounds::AgentMachine machine;
+  };
+
+  [[nodiscard]] clock::Sight sight() const { return {world.raw(), markers_, {timescale.id}, marked_}; }
   Tally run(double duration_s, bool agent, bool daemon);
+  // Returns the time to the next one.
+  Nanos round(bool daemon, Tally& tally, Nanos start);
   void judge(Tally& tally, Nanos start);
 
   Settings settings_;
-  std::optional<Synchronizer> synchronizer_;
-  clock::Course course_;
+  std::unique_ptr<Agent> agent_;
+  clock::PageModel page_;
+  clock::Markers markers_;
+  records::Dated marked_;
+  rounds::Heartbeat heartbeat_;
   std::optional<Seen> last_;
 };
 

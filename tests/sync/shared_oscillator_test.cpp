@@ -19,12 +19,7 @@ class SharedRig : public Rig {
     world.walk_ppb = 0;
     world.stall_share = 0.001;
     world.to_host = world.to_guest = [](World& now, Path) { return 180 + now.exponential(40); };
-    synchronizer().assure(kVouched);
-  }
-
-  void restart() {
-    restart_agent();
-    synchronizer().assure(kVouched);
+    assurances = kVouched;
   }
 
   Oscillator oscillator() { return synchronizer().diagnostics().oscillator; }
@@ -76,7 +71,7 @@ TEST(SharedOscillator, IsNotAssumedUnlessVouchedForOrDeclared) {
   SharedRig steered(4, {.oscillator = OscillatorSetting::kShared});
   steered.timescale.steering_limit_ppm = 0.1;
   for (SharedRig* rig : {&unvouched, &declared, &steered}) {
-    rig->synchronizer().assure({});
+    rig->assurances = {};
     rig->run(10);
     EXPECT_EQ(rig->run_without_daemon(10).dropouts, rig == &declared ? 0 : 1);
   }
@@ -86,14 +81,14 @@ TEST(SharedOscillator, TheEvidenceOutlivesTheAgentButNotAMarker) {
   SharedRig rig(5, {.max_unchecked = 1h});
   for (int restart = 0; restart < 20; ++restart) {
     rig.run(1);
-    rig.restart();
+    rig.restart_agent();
   }
   expect_undisturbed(rig.run_without_daemon(40));
 
   rig.run(1);
   rig.freeze(1);
   rig.run(1);
-  rig.restart();
+  rig.restart_agent();
   EXPECT_EQ(rig.run_without_daemon(10).dropouts, 1);
   EXPECT_EQ(rig.oscillator(), Oscillator::kShared);
 }
@@ -125,7 +120,7 @@ TEST(SharedOscillator, ACounterThatWandersIsFoundOutBeforeItIsAMicrosecondOff) {
     EXPECT_EQ(rig.synchronizer().diagnostics().contradictions, 1);
     EXPECT_EQ(rig.synchronizer().diagnostics().widened_step_ppm, 0);
 
-    rig.restart();
+    rig.restart_agent();
     rig.freeze(1);
     rig.run(3);
     expect_undisturbed(rig.run(100));

@@ -1,0 +1,165 @@
+// Each rule of the policy, on a path where the guest is worse off without it.
+#include "clock/margin.h"
+#include "sync/fixture.h"
+
+namespace cotime::sync::rig {
+namespace {
+
+using namespace std::chrono_literals;
+using clock::Status;
+using Policy = SettledGuest;
+
+World::Delay delay(double least, double jitter) {
+  return [=](World& world, Path) { return least + world.exponential(jitter); };
+}
+
+World::Delay seldom_clean(double least, double share) {
+  return [=](World& world, Path) { return least + world.exponential(50) + (world.chance(share) ? 0 : 4000); };
+}
+
+Nanos margin_of(Rig& rig) { return rig.synchronizer().diagnostics().holdover_margin; }
+
+TEST(Lock, SyncedOutlastsAnOutageThatBeginsAsItIsEntered) {
+  Rig rig(1);
+  while (rig.reading().status != Status::kSynced) rig.run(0.001);
+  EXPECT_GE(margin_of(rig), 200ms);
+  EXPECT_EQ(rig.run_without_agent(0.18).dropouts, 0);
+}
+
+TEST(Lock, ASlowPathThatNeverGivesTheWholeMarginIsSyncedAndStaysSo) {
+  Rig rig(1);
+  rig.world.to_host = rig.world.to_guest = delay(900, 50);
+  const Tally tally = rig.run(20);
+  EXPECT_LE(tally.synced_after.value_or(kUnbounded), 3s);
+  EXPECT_EQ(tally.dropouts + tally.broken(), 0);
+  EXPECT_LT(margin_of(rig), 200ms);
+}
+
+TEST(Lock, ALuckySampleIsNotEnough) {
+  for (int seed = 0; seed < 10; ++seed) {
+    Rig rig(seed);
+    rig.world.to_host = seldom_clean(800, 0.001);
+    rig.world.to_guest = delay(700, 50);
+    EXPECT_LE(rig.run(30).dropouts, 1) << "seed " << seed;
+  }
+}
+
+TEST_F(Policy, APathThatFailsAgainAndAgainIsHeldDown) {
+  rig.world.to_host = rig.world.to_guest = [](World& world, Path) {
+    return (std::fmod(world.elapsed(), 2.2) < 1.4 ? 850 : 3000) + world.exponential(50);
+  };
+  EXPECT_LE(rig.run(60).dropouts, 5);  // It fails 27 times.
+  rig.world.to_host = rig.world.to_guest = delay(300, 100);
+  EXPECT_LE(rig.run(4).synced_after.value_or(kUnbounded), 3s);
+}
+
+TEST_F(Policy, AClockNearOneEdgeLastsAsLongAsTheMiddleWouldWithoutItsAgent) {
+  Rig even(1);
+  even.world.to_host = even.world.to_guest = delay(550, 100);
+  even.run(11);
+  rig.world.to_host = delay(800, 100);
+  rig.run(5);
+  EXPECT_LE(rig.run(1).worst(), 100);  // The middle is 250 ns off.
+  EXPECT_GE(margin_of(rig), margin_of(even) * 0.95);
+
+  const double margin_s = real(margin_of(rig)) / 1e9;
+  const Tally alone = rig.run_without_agent(margin_s - 0.02);
+  EXPECT_EQ(alone.dropouts + alone.broken(), 0);
+  const Tally after = rig.run_without_agent(20);
+  EXPECT_EQ(after.dropouts, 1);
+  EXPECT_EQ(after.broken(), 0);
+}
+
+TEST_F(Policy, AnAgentThatKeptNoEvidenceStillKeepsThePromise) {
+  rig.world.to_host = delay(800, 100);
+  rig.run(3);
+  clock::Course course = rig.course();
+  Synchronizer successor({});
+  successor.resume(course);
+  successor.follow(rig.timescale);
+  for (int round = 0; round < 400; ++round) {
+    rig.world.advance(8ms);
+    for (int exchange = 0; exchange < 6; ++exchange) successor.observe(rig.world.exchange(Path::kLane));
+    const clock::Course next = successor.steer(course, rig.world.raw());
+    ASSERT_GE(synced_until(next), synced_until(course)) << "round " << round;
+    course = next;
+  }
+  EXPECT_GT(synced_end(course) - rig.world.raw(), 500ms);
+}
+
+TEST(Rounds, ASlowGuestHurriesUntilItIsSyncedAndThenKeepsItsRate) {
+  Rig rig(1, {.period = 250ms});
+  EXPECT_LE(rig.run(5).synced_after.value_or(kUnbounded), 250ms);
+  EXPECT_NEAR(rig.run(10).rounds, 40, 1);
+}
+
+TEST(Rounds, ASlowGuestOnASlowPathAddsEnoughToRideOutAnOutage) {
+  Rig rig(1, {.period = 250ms});
+  rig.world.to_host = rig.world.to_guest = delay(600, 50);
+  rig.run(6);
+  for (int outage = 0; outage < 10; ++outage) {
+    EXPECT_EQ(rig.run_without_daemon(0.39).dropouts + rig.run(2.1).dropouts, 0) << "outage " << outage;
+  }
+}
+
+TEST(Rounds, JitterThatKeepsTheMarginShortBringsUpToFourTimesAsMany) {
+  Rig rig(1);
+  rig.world.to_host = rig.world.to_guest = delay(850, 1500);
+  rig.run(5);
+  const Tally tally = rig.run(20);
+  EXPECT_EQ(tally.dropouts, 0);
+  EXPECT_EQ(tally.synced_errors.size(), tally.readings);
+  EXPECT_GT(tally.rounds, 20 * 128);
+  EXPECT_LE(tally.rounds, 20 * 512 + 1);
+}
+
+TEST(Rounds, APathThatCanNeverBeSyncedGetsNoHaste) {
+  Rig rig(1);
+  rig.world.to_host = delay(4300, 100);
+  EXPECT_NEAR(rig.run(10).rounds, 1280, 2);
+}
+
+TEST(Rounds, OnASharedOscillatorASettledGuestRunsEightASecondUnlessItsRateIsSet) {
+  for (const bool auto_rate : {true, false}) {
+    Rig rig(1, {.auto_rate = auto_rate});
+    rig.world.walk_ppb = 0;
+    rig.assurances.shared_oscillator = true;
+    rig.run(3);
+    EXPECT_NEAR(rig.run(10).rounds, auto_rate ? 80 : 1280, 1);
+    rig.freeze(1);
+    EXPECT_LE(rig.run(2).synced_after.value_or(kUnbounded), 250ms);
+  }
+}
+
+TEST_F(Policy, AfterALongOutageSyncedWaitsForAnEstimate) {
+  for (int outage = 0; outage < 10; ++outage) {
+    rig.run_without_daemon(3);
+    rig.world.to_host = delay(700, 100);  // The first rounds are cold.
+    const Tally cold = rig.run(0.02);
+    rig.world.to_host = delay(300, 100);
+    const Tally warm = rig.run(3);
+    EXPECT_TRUE(cold.synced_errors.empty());
+    EXPECT_LE(quantile(warm.synced_errors, 1), 100);
+  }
+}
+
+// With every pair of exchanges to choose from, the frequency is within step + ramp x T / 2 + round trip / T.
+TEST_F(Policy, AYoungProofLosesNoTimeToItsFirstRounds) {
+  rig.world.stall_share = 0;
+  rig.world.to_host = rig.world.to_guest = delay(100, 0);
+  const auto frequency_bound_after = [&](double span_s) {
+    rig.run(span_s + 0.007);
+    const Interval frequency = rig.synchronizer().evidence().latest().frequency;
+    return frequency.width() / 2 / kPpb / (250 + 50 * span_s + 204 / span_s);
+  };
+  rig.freeze(1);
+  EXPECT_LE(frequency_bound_after(0.125), 1.05);
+  for (int outage = 0; outage < 5; ++outage) {
+    rig.run(20);
+    rig.run_without_daemon(30);
+    EXPECT_LE(frequency_bound_after(0.4), 1.1);
+  }
+}
+
+}  // namespace
+}  // namespace cotime::sync::rig
