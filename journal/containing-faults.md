@@ -14,7 +14,8 @@ Each of these stopped a whole host's time, or made a healthy program look dead. 
 
 **Idle threads.** With 24 guests at 8 rounds a second, the agents' main threads took 2.2% of a core for ten ticks a second, and their stores 1.3%, beside 2.8% for all timing threads.
 An agent now ticks every 0.9 s, which still finds a lost file within a second. A service that needs more says so, and the timing thread rings an eventfd after a disruption. That gave 27 wake-ups
-a second and 0.8% for the 24, on a busy machine. A wake-up costs about 0.3 ms there, most of it presumably in cold caches, since its two dozen system calls are all cheap.
+a second and 0.8% for the 24, on a busy machine, and 0.5% in one later run, once the two files in `/sys` were kept open. A wake-up still costs 0.2 ms there, presumably
+in cold caches, since its twenty system calls are all cheap.
 
 inotify would find lost files at once and for nothing, but a user may have only 128 instances by default, and a host may have 256 guests that are processes.
 
