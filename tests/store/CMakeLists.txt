@@ -2,7 +2,7 @@ cotime_test(store cotime_guest cotime_host cotime_sim_disk cotime_store)
 target_compile_definitions(store_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 set_tests_properties(store PROPERTIES ENVIRONMENT GTEST_FILTER=-ServicesThatWait.*)
 add_test(NAME store_waits COMMAND store_test --gtest_filter=ServicesThatWait.*)
-set_tests_properties(store_waits PROPERTIES LABELS live TIMEOUT 300)
+set_tests_properties(store_waits PROPERTIES LABELS long TIMEOUT 300)
 add_test(NAME store_sweeps COMMAND store_test --gtest_filter=DamagedLocalStore.*:TwoCopies.NoSchedule*)
 set_tests_properties(store_sweeps PROPERTIES LABELS long TIMEOUT 900 ENVIRONMENT COTIME_FULL_SWEEP=1)
 
@@ -21,4 +21,4 @@ set_tests_properties(store_skipped_flush PROPERTIES
   LABELS unit PASS_REGULAR_EXPRESSION "an acknowledged record was lost")
 
 cotime_pytest(calibration live)
-cotime_pytest(disks live)
+cotime_pytest(disks long)
