@@ -10,30 +10,31 @@ wait for the new course to catch up, or they leave a record of what they saw. On
 
 | Option | Outcome |
 |---|---|
-| Two copies, flip, nothing more | Goes backwards: 77,836 of 6.8 million reads in the stress test, against none. Spin finds it in 1,945 states (`page.pml`, `NAIVE`). |
-| Two copies with a future switch point; a reader of an unsettled copy waits until the new course passes the old one's present value | The starting plan. Rejected on arithmetic, not built whole. The wait is tiny for slews of ppm, but an 8 ms stall while ending a 1000× catch-up leaves the old course 8 s ahead, and behind a dead writer the gap grows without end. It survives as the case of gaps up to 2 µs. |
+| Two copies, flip, nothing more | Goes backwards: 77,836 of 6.8 million reads in the stress test, against none. Spin finds it in 9,078 states (`page.pml`, `NAIVE`). |
 | Unsettled readers take the greater of both courses | No wait, but settling is then the same late store again. |
 | One shared maximum, or one shared file of slots | Not built. Any application could write a huge value, or truncate the file and kill every reader with SIGBUS. |
-| A mark for each thread, in a file for each handle, read with `pread` and only when in doubt | Chosen. A backward jump needs such a record anyway, so the late writer gets it free. |
+| A mark for each thread, in a file for each handle, read with `pread` and only when in doubt | Shipped in 0.2.0, and withdrawn: see [order-without-marks.md](order-without-marks.md). |
+| A reader of an unsettled entry waits until the new course passes the old one's present value | Chosen. |
 
-With marks, the future switch point had no use left. A course now starts at the moment that it is made, and a lowered bound shows at once.
+The wait was first rejected on arithmetic. It is tiny for slews of ppm, but an 8 ms stall while ending a 1000× catch-up leaves the old course
+8 s ahead, and behind a dead writer the gap grows without end. Three things made it usable:
 
-A mark is two words. With one, a value stored just before a failed recheck is seen by some readers and not others, and they disagree on where to
-hold. The agent must count such offers, though: with `NO_OFFERS` the model goes backwards.
+- The writer never publishes a course that loses ground on the last faster than real time. The catch-up runs to its end without a bound, which
+  takes tens of milliseconds and only follows a contradiction.
+- The gap that matters is the one at the flip, and the flip is [tied to time](#the-late-flip-that-shows-as-a-step). So the wait is capped at 2 ms of gap,
+  a hundred times what a timed flip can leave.
+- A handle waits once for each generation.
 
-Opening fails if the mark file cannot be made. Carrying on without it would weaken the order promise in silence.
+A course starts at the moment that it is made, with no future switch point, so a lowered bound shows at once.
 
 ## What the checks found
 
-- A handle remembers that the course has passed all marks. The first version loaded that note *after* reading the counter, so a thread
-  stopped in between could use it for an older counter value. The stress tests passed with this fault. It was noticed while writing the model,
-  which then confirmed it (`LATE_CLEARED`), but only with three ticks of the counter: with two, 1.6 million states were clean. Small bounds hide faults.
-- A fresh page is all zeros, and a zero error read as a perfect translation to UTC.
+- A handle remembers that it has waited. The first version loaded that note *after* reading the counter, so a thread stopped in between could use it
+  for an older counter value. The stress tests passed with this fault. It was noticed while writing the model, which then confirmed it
+  (`LATE_OUTWAITED`), in 0.2.0 only with three ticks of the counter: with two, 1.6 million states were clean. Small bounds hide faults.
 - A stamp taken after an unmarked pause was trusted once the host's time had gone stale, though readings on that handle were not.
-- The agent first replaced a page of another version, which strands running applications on the old one. It now refuses.
-
-The largest clean search is a jump during a publication: 25.9 million states, 3.6 GB. Stalls with three reads take 8.3 million, a death and
-restart 13.9 million, and two publications 11.6 million. All faults at once were not searched.
+- A new course was allowed to start 2 ns below the old, since the wait covers that. Virtual time runs the same rule with no wait, and went back
+  in 1,107 of 89,894 readings. The rule is now exact.
 
 The ring's model is clean for three senders on two slots, and for two senders with a rogue that writes twice. Three senders with that rogue did not
 finish in 40 s on a busy machine. Serving tickets in order, stamping before copying and skipping the checksum are each found within 7,000 states.
@@ -68,5 +69,4 @@ What is left is to tie the store to time, or to let readers agree on when it lan
 | sequence and timer | 152,382 | 5 | 0 | 0 | 15.6 µs |
 
 The timer costs six system calls, so a course that could add 50 ns at most goes without. The old loop also gave up after three rewrites and
-flipped whatever the time; now each attempt doubles the allowance. The holding course after a disruption, and the raised one after a late flip,
-had no last look at all, and go the same way now.
+flipped whatever the time; now each attempt doubles the allowance. The holding course after a disruption had no last look at all, and goes the same way now.
