@@ -14,7 +14,7 @@ class HighWater {
   // change in one instruction, so neither a thread nor a signal handler can lower the mark.
   [[gnu::target("cx16")]] HostTime raise(std::uint64_t epoch, HostTime time) {
     const Uint128 wanted = Uint128{epoch} << 64 | static_cast<std::uint64_t>(ns(time));
-    Uint128 guess;  // It may be torn, which the exchange finds out.
+    Uint128 guess = 0;  // It may be torn, which the exchange finds out.
     asm volatile("movdqa %1, %0" : "=x"(guess) : "m"(pair_));
     for (;;) {
       const HostTime mark = host_time(static_cast<std::int64_t>(guess));

@@ -105,7 +105,9 @@ class Inspector {
     }
     const bool continues = last_.set() && reading.disruptions == last_.disruptions;
     check_rate(reading, continues);
-    check_step(reading, continues);
+    // From a disruption to the next bounded reading, the clock may follow the host's time in stairs.
+    check_step(reading, continues && !on_stairs_);
+    on_stairs_ = (on_stairs_ || !continues) && !reading.bounded();
     check_overshoot(reading, continues);
     note(reading);
     last_ = reading;
@@ -221,6 +223,7 @@ class Inspector {
   }
 
   Tally order_{"never_backwards"}, synced_{"synced_within_1us"}, holdover_{"holdover_honest"};
+  bool on_stairs_ = false;
   Tally rate_{"rate_500ppm"}, half_speed_{"half_speed"}, steps_{"no_step"}, overshoot_{"no_overshoot"};
   Tally fields_{"fields"}, waits_{"waits"}, stamps_{"stamps"}, utc_{"utc"};
   Reading last_, lowest_, highest_;
