@@ -20,7 +20,7 @@ using namespace std::chrono_literals;
 using clock::PromptStore;
 
 enum Way : std::uint8_t { kPlain, kSequence, kFused, kWays };
-constexpr std::array kNames{"plain store", "restartable sequence", "sequence and 20 us fuse"};
+constexpr std::array kNames{"plain store", "restartable sequence", "sequence and 20 us timer"};
 constexpr std::array<Nanos, 3> kLimits{5us, 30us, 100us};
 // Widens the window a hundredfold, so that stalls land in it within seconds.
 constexpr Nanos kWindow = 3us;

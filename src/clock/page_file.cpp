@@ -14,7 +14,7 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "clock/surroundings.h"
+#include "clock/mapped_inputs.h"
 
 namespace cotime::clock {
 namespace {

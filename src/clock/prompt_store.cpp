@@ -37,10 +37,10 @@ cotime_store_sequence:
 namespace cotime::clock {
 namespace {
 
-thread_local std::atomic<bool> burnt{false};
+thread_local std::atomic<bool> expired{false};
 
 // The last one is Valgrind's.
-int fuse_signal() { return SIGRTMAX - 1; }
+int watchdog_signal() { return SIGRTMAX - 1; }
 
 // The C library registers each thread's area. Where it could not, nothing clears the pointer.
 volatile auto& watched_sequence() {
@@ -48,31 +48,31 @@ volatile auto& watched_sequence() {
       ->rseq_cs;
 }
 
-void admit_fuse_signal() {
+void admit_watchdog_signal() {
   struct sigaction action{};
   action.sa_flags = SA_RESTART;
-  action.sa_handler = [](int /*signal*/) { burnt = true; };
-  ::sigaction(fuse_signal(), &action, nullptr);
+  action.sa_handler = [](int /*signal*/) { expired = true; };
+  ::sigaction(watchdog_signal(), &action, nullptr);
   sigset_t only;
   ::sigemptyset(&only);
-  ::sigaddset(&only, fuse_signal());
+  ::sigaddset(&only, watchdog_signal());
   ::pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
 }
 
 }  // namespace
 
-PromptStore::PromptStore(std::optional<Nanos> fuse) {
-  burnt = false;
-  if (!fuse) return;
-  admit_fuse_signal();
+PromptStore::PromptStore(std::optional<Nanos> watchdog) {
+  expired = false;
+  if (!watchdog) return;
+  admit_watchdog_signal();
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
-  event.sigev_signo = fuse_signal();
+  event.sigev_signo = watchdog_signal();
   event._sigev_un._tid = ::gettid();
-  // A user who has run out of timers is better served by a store without a fuse than by none.
+  // A user who has run out of timers is better served by a store without a watchdog than by none.
   if (timer_t timer{}; ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) {
     timer_ = timer;
-    const itimerspec once{{}, {fuse->count() / 1'000'000'000, fuse->count() % 1'000'000'000}};
+    const itimerspec once{{}, {watchdog->count() / 1'000'000'000, watchdog->count() % 1'000'000'000}};
     static_cast<void>(::timer_settime(timer, 0, &once, nullptr));
   }
 }
@@ -88,7 +88,7 @@ void PromptStore::watch() {
 }
 
 bool PromptStore::commit(std::atomic<std::uint64_t>& word, std::uint64_t value) {
-  return !burnt && cotime_store_if_watched(&word, value, &watched_sequence());
+  return !expired && cotime_store_if_watched(&word, value, &watched_sequence());
 }
 
 }  // namespace cotime::clock

@@ -67,7 +67,7 @@ Reader::Reader(const std::filesystem::path& page)
     : mapping_(map_page(page, platform::Access::kRead)),
       page_(mapping_.as<const Page>()),
       plain_(page_.header.plain_scale != 0),
-      surroundings_(page_),
+      inputs_(page_),
       path_(std::filesystem::absolute(page)),
       lender_(beside(page, kLenderSuffix)) {
   int failure = follow_files(entry().files, {});
@@ -131,13 +131,13 @@ std::optional<Reader::Finding> Reader::try_read() {
   const Entry entry = page_.load(head.generation());
   if (page_.head() != head) return std::nullopt;
   const Terms& terms = entry.terms;
-  if (surroundings_.view().files != entry.files) find_files(entry.files);
-  const View& view = surroundings_.view();
+  if (inputs_.view().files != entry.files) find_files(entry.files);
+  const View& view = inputs_.view();
   const bool blind = view.files != entry.files;
   // Before the counter: what another thread found speaks only for later values of it.
   const bool outwaited = outwaited_.load() == head.generation();
   const Sight sight =
-      blind ? Sight{counter().now(), terms.markers} : surroundings_.look(view, terms.markers.signal);
+      blind ? Sight{counter().now(), terms.markers} : inputs_.look(view, terms.markers.signal);
   const Terms before = head.settled() ? Terms{} : page_.load(head.generation() - 1).terms;
   if (platform::after(static_cast<std::uint64_t>(ns(sight.counter)), page_).head() != head)
     return std::nullopt;
@@ -153,7 +153,7 @@ std::optional<Reader::Finding> Reader::try_read() {
 }
 
 int Reader::follow_files(const MarkerFiles& files, std::span<const platform::Descriptor> lent) noexcept {
-  return surroundings_.follow(files, page_.vmclock.get(), page_.region.get(), lent);
+  return inputs_.follow(files, page_.vmclock.get(), page_.region.get(), lent);
 }
 
 void Reader::find_files(const MarkerFiles& files) noexcept {

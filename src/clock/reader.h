@@ -13,8 +13,8 @@
 #include <string>
 
 #include "clock/high_water.h"
+#include "clock/mapped_inputs.h"
 #include "clock/page.h"
-#include "clock/surroundings.h"
 #include "platform/mapping.h"
 
 namespace cotime::clock {
@@ -65,12 +65,10 @@ class Reader {
   // The entry in force.
   [[nodiscard]] Entry entry() const noexcept;
 
-  [[nodiscard]] platform::Counter counter() const { return surroundings_.counter(); }
+  [[nodiscard]] platform::Counter counter() const { return inputs_.counter(); }
 
   // Of the region that the last read followed.
-  [[nodiscard]] const transport::TranslationPage& translations() const {
-    return surroundings_.translations();
-  }
+  [[nodiscard]] const transport::TranslationPage& translations() const { return inputs_.translations(); }
 
  private:
   // The handle's count of disruptions is the entry's plus `extra`, for those that the agent never saw.
@@ -122,7 +120,7 @@ class Reader {
     if (rarely(!head.ordinary()) || !covers(summary, counter, elapsed)) return false;
     const auto [time, error] = Shortcut::at(counter, elapsed, word);
     // A host's time that is ahead only because it was read after the counter is cleared by the careful read.
-    const auto [digest, host] = surroundings_.view().glance(elapsed);
+    const auto [digest, host] = inputs_.view().glance(elapsed);
     if (rarely(digest != word(offsetof(Summary, digest))) || rarely(host > time + error)) return false;
     result.time_ns = ns(time);
     result.error_ns = error.count();
@@ -144,7 +142,7 @@ class Reader {
     };
     const Page& page = page_;
     const Head head = page.head();
-    const View& view = surroundings_.view();
+    const View& view = inputs_.view();
     const HostTime host = host_time(view.notice().host_time_ns.load(std::memory_order_acquire));
     const RawTime counter = read_counter(page);
     std::atomic_signal_fence(std::memory_order_seq_cst);
@@ -179,7 +177,7 @@ class Reader {
   std::atomic<bool> wary_{false};
   std::atomic<Count> count_{};
   std::atomic<RawTime> looked_{};  // For another page.
-  Surroundings surroundings_;
+  MappedInputs inputs_;
   std::string path_;
   std::string lender_;
   std::atomic<RawTime> borrowed_{};

@@ -63,8 +63,8 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
       mapping_(take_page(page, sources.counter)),
       page_(mapping_.as<Page>()),
       twin_(map_page(page, platform::Access::kWrite)),
-      surroundings_(page_),
-      counter_(surroundings_.counter()),
+      inputs_(page_),
+      counter_(inputs_.counter()),
       entry_(page_.load(page_.head().generation())),
       wanted_{{identity_of(sources.vmclock), identity_of(sources.region)},
               text_of(sources.vmclock),
@@ -74,7 +74,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
       throw BadInput(sources.vmclock.string() + " is not a vmclock page");
   }
-  if (const int failure = surroundings_.follow(wanted_.identities, wanted_.vmclock, wanted_.region))
+  if (const int failure = inputs_.follow(wanted_.identities, wanted_.vmclock, wanted_.region))
     throw std::system_error(failure, std::generic_category(),
                             "cannot map the markers of " + sources.region.string());
   page_.vmclock.set(wanted_.vmclock);
@@ -131,7 +131,7 @@ void Writer::repeat_in_deleted_pages() {
 }
 
 const Sight& Writer::look() {
-  sight_ = surroundings_.look(surroundings_.view(), entry_.terms.markers.signal);
+  sight_ = inputs_.look(inputs_.view(), entry_.terms.markers.signal);
   return sight_;
 }
 
@@ -155,7 +155,7 @@ Disruption Writer::check() {
   };
   note(account_for_disruption());
   if (entry_.files != wanted_.identities &&
-      surroundings_.follow(wanted_.identities, wanted_.vmclock, wanted_.region) == 0) {
+      inputs_.follow(wanted_.identities, wanted_.vmclock, wanted_.region) == 0) {
     page_.region.set(wanted_.region);
     note(change_files(true));
   }
@@ -179,7 +179,7 @@ Disruption Writer::account_for_disruption() {
   return found;
 }
 
-// The surroundings already show the new files. A region that nobody has marked yet disrupts nothing.
+// The inputs already show the new files. A region that nobody has marked yet disrupts nothing.
 Disruption Writer::change_files(bool old_files_accounted_for) {
   Terms before = entry_.terms;
   before.course = old_files_accounted_for ? current_ : before.course;
@@ -222,7 +222,7 @@ bool Writer::flip(bool settled, bool timed, Next next) {
 bool Writer::commit(Head head, const Sight& sight, Nanos allowed) {
   PromptStore::watch();
   const Nanos late = counter_.now() - sight.counter;
-  return surroundings_.view().markers() == sight.markers && late >= Nanos::zero() && late <= allowed &&
+  return inputs_.view().markers() == sight.markers && late >= Nanos::zero() && late <= allowed &&
          PromptStore::commit(page_.head_word, head.word);
 }
 

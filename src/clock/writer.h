@@ -16,8 +16,8 @@
 
 #include "base/time.h"
 #include "clock/lender.h"
+#include "clock/mapped_inputs.h"
 #include "clock/page.h"
-#include "clock/surroundings.h"
 #include "clock/terms.h"
 #include "platform/counter.h"
 #include "platform/fault_points.h"
@@ -93,7 +93,7 @@ class Writer {
   platform::Mapping twin_;  // The same page, at an address that stays with it when it is deleted.
   // Deleted pages, which are kept current for readers that cannot reach the new one.
   std::vector<platform::Mapping> deleted_;
-  Surroundings surroundings_;
+  MappedInputs inputs_;
   platform::Counter counter_;
   Entry entry_;  // The one in force.
   Course current_;

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "clock/surroundings.h"
+#include "clock/mapped_inputs.h"
 #include "host/cadence.h"
 
 namespace cotime::host {

@@ -75,7 +75,7 @@ byte highest_returned; /* For the check only. */
                                                  : JUDGE(GENERATION(h)))
 #endif
 
-/* Surroundings::look(), whose retries come to a wait for the date. */
+/* MappedInputs::look(), whose retries come to a wait for the date. */
 inline look() {
 #if STAIRS
   v = host;

@@ -1,4 +1,4 @@
-#include "clock/surroundings.h"
+#include "clock/mapped_inputs.h"
 
 #include <fcntl.h>
 #include <sys/mman.h>
@@ -103,15 +103,15 @@ platform::Mapping map_counter_file(const std::filesystem::path& path) {
   return file;
 }
 
-Surroundings::Surroundings(const Page& page)
+MappedInputs::MappedInputs(const Page& page)
     : view_(first_view()), page_(page), counter_file_(counter_file_of(page.header)) {}
 
-Surroundings::~Surroundings() {
+MappedInputs::~MappedInputs() {
   for (const View* view = view_; view != first_view();) unmap(std::exchange(view, view->older));
 }
 
 // Each change of files gets a view of its own, since other threads may still be reading the last.
-int Surroundings::follow(const MarkerFiles& files, const PathText& vmclock, const PathText& region,
+int MappedInputs::follow(const MarkerFiles& files, const PathText& vmclock, const PathText& region,
                          std::span<const platform::Descriptor> lent) noexcept {
   const View* older = &view();
   if (older->files == files) return 0;
@@ -138,7 +138,7 @@ int Surroundings::follow(const MarkerFiles& files, const PathText& vmclock, cons
   return failure;
 }
 
-Sight Surroundings::look(const View& view, records::Signal known) const {
+Sight MappedInputs::look(const View& view, records::Signal known) const {
   const records::Notice& notice = view.notice();
   const platform::Counter source = counter();
   std::optional<RawTime> first;

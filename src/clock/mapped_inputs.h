@@ -33,7 +33,7 @@ constexpr std::uint64_t kDeviceIdentity = std::uint64_t{1} << 63;
 // Throws BadInput unless it is a whole counter file.
 [[nodiscard]] platform::Mapping map_counter_file(const std::filesystem::path& path);
 
-// One pair of marker files, mapped. It never changes, and lasts as long as its Surroundings.
+// One pair of marker files, mapped. It never changes, and lasts as long as its MappedInputs.
 struct View {
   struct Glance {
     std::uint64_t digest;
@@ -67,13 +67,13 @@ struct View {
   }
 };
 
-class Surroundings {
+class MappedInputs {
  public:
   // Maps the page's counter. It has no marker files until follow().
-  explicit Surroundings(const Page& page);
-  Surroundings(const Surroundings&) = delete;
-  Surroundings& operator=(const Surroundings&) = delete;
-  ~Surroundings();
+  explicit MappedInputs(const Page& page);
+  MappedInputs(const MappedInputs&) = delete;
+  MappedInputs& operator=(const MappedInputs&) = delete;
+  ~MappedInputs();
 
   // Maps these files, unless it has them already, from their paths or else from descriptors that were `lent`.
   // Returns 0 or an errno: ESTALE if a path names another file. It takes no lock and does not allocate, so
