@@ -119,16 +119,21 @@ struct alignas(64) Slot {
   std::array<std::atomic<std::uint64_t>, sizeof(T) / 8> words;
 
   // The value, or its part at `offset`.
-  template <class Part = T>
-  [[nodiscard, gnu::always_inline]] Part load(std::size_t offset = 0) const {
+  template <class Part>
+  [[gnu::always_inline]] void load_into(Part& part, std::size_t offset = 0) const {
     const auto* source = &words[offset / 8];
-    Part part;
 #pragma GCC unroll 64
     for (std::size_t i = 0; i < sizeof part / 8; ++i) {
       // Pairs with store(): whoever sees a newer word also sees the head that made this slot the spare.
       const std::uint64_t word = source[i].load(std::memory_order_acquire);
       std::memcpy(reinterpret_cast<std::byte*>(&part) + i * sizeof word, &word, sizeof word);
     }
+  }
+
+  template <class Part = T>
+  [[nodiscard, gnu::always_inline]] Part load(std::size_t offset = 0) const {
+    Part part;
+    load_into(part, offset);
     return part;
   }
 
@@ -159,6 +164,10 @@ struct Page {
     return summaries[generation % 2];
   }
   [[nodiscard]] Entry load(std::uint64_t generation) const { return entries[generation % kEntries].load(); }
+
+  void load_into(std::uint64_t generation, Entry& entry) const {
+    entries[generation % kEntries].load_into(entry);
+  }
 
   [[nodiscard]] bool holds(std::uint64_t generation) const {
     return head().generation() - generation < kEntries - 1;

@@ -119,37 +119,42 @@ Outlook Reader::outlook() noexcept {
 }
 
 Reader::Finding Reader::read_carefully() noexcept {
+  Finding found;
   // A try fails only if the writer or the clock itself has made progress.
-  for (;;) {
-    auto found = try_read();
-    if (found && !follow_page(*found) && keep_order(*found)) return *found;
+  while (!try_read(found) || follow_page(found) || !keep_order(found)) {
   }
+  return found;
 }
 
-std::optional<Reader::Finding> Reader::try_read() {
-  const Head head = page_.head();
-  const Entry entry = page_.load(head.generation());
-  if (page_.head() != head) return std::nullopt;
-  const Terms& terms = entry.terms;
+bool Reader::try_read(Finding& found) {
+  auto& [head, entry, sight, verdict] = found;
+  head = page_.head();
+  page_.load_into(head.generation(), entry);
+  if (page_.head() != head) return false;
   if (inputs_.view().files != entry.files) find_files(entry.files);
   const View& view = inputs_.view();
   const bool blind = view.files != entry.files;
   // Before the counter: what another thread found speaks only for later values of it.
   const bool outwaited = outwaited_.load() == head.generation();
-  const Sight sight =
-      blind ? Sight{counter().now(), terms.markers} : inputs_.look(view, terms.markers.signal);
-  const Terms before = head.settled() ? Terms{} : page_.load(head.generation() - 1).terms;
-  if (platform::after(static_cast<std::uint64_t>(ns(sight.counter)), page_).head() != head)
-    return std::nullopt;
+  sight =
+      blind ? Sight{counter().now(), entry.terms.markers} : inputs_.look(view, entry.terms.markers.signal);
+  const Page& page_afterwards = platform::after(static_cast<std::uint64_t>(ns(sight.counter)), page_);
+  if (page_afterwards.head() != head) return false;
 
-  Verdict verdict = head.settled() ? judge(terms, sight) : judge_unsettled(before, terms, sight);
-  if (!head.settled() && !outwaited && !verdict.stands) {
-    outwait(before, terms, sight, counter());
-    outwaited_.store(head.generation());
-    return std::nullopt;
+  if (head.settled()) {
+    verdict = judge(entry.terms, sight);
+  } else {
+    const Terms before = page_.load(head.generation() - 1).terms;
+    if (page_.head() != head) return false;
+    verdict = judge_unsettled(before, entry.terms, sight);
+    if (!outwaited && !verdict.stands) {
+      outwait(before, entry.terms, sight, counter());
+      outwaited_.store(head.generation());
+      return false;
+    }
   }
   if (blind) distrust(verdict.reading);
-  return Finding{head, entry, sight, verdict};
+  return true;
 }
 
 int Reader::follow_files(const MarkerFiles& files, std::span<const platform::Descriptor> lent) noexcept {
@@ -198,9 +203,9 @@ bool Reader::keep_order(Finding& found) {
   Reading& reading = verdict.reading;
   const Course& course = found.entry.terms.course;
   if (reading.status == Status::kUnsynced) return true;
-  if (verdict.disruption != Disruption::kNone) {
-    doubted_.store(found.head.generation());
-  } else if (doubted_.load() == found.head.generation()) {
+  const bool doubted = doubted_.load() == found.head.generation();
+  if (verdict.disruption != Disruption::kNone && !doubted) doubted_.store(found.head.generation());
+  if (verdict.disruption == Disruption::kNone && doubted) {
     verdict.disruption = Disruption::kHostAhead;
     distrust(reading);
   }

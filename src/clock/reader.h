@@ -8,7 +8,6 @@
 #include <bit>
 #include <cstdint>
 #include <filesystem>
-#include <optional>
 #include <span>
 #include <string>
 
@@ -162,7 +161,7 @@ class Reader {
   void read_otherwise(cotime_reading& result) noexcept;
   void stamp_otherwise(cotime_stamp& result) noexcept;
   [[nodiscard]] Finding read_carefully() noexcept;
-  [[nodiscard]] std::optional<Finding> try_read();
+  [[nodiscard]] bool try_read(Finding& found);
   [[nodiscard]] int follow_files(const MarkerFiles& files,
                                  std::span<const platform::Descriptor> lent) noexcept;
   void find_files(const MarkerFiles& files) noexcept;
