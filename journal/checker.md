@@ -77,6 +77,8 @@ force with a heap, and every question about time is a binary search in a set of 
 ## Wrong guesses
 
 - **We took `reads_per_s = 1` for a fault in the judge.** Readers that look once in 3 s cannot date a recovery either way, so judging by the near end would only have flattered. They now read at least once in each batch.
+- **We thought that only the scenario could make things worse.** In a live run of slow-path.toml this machine's median round trip fell from 2,400 to 2,060 ns for three seconds. Guests rightly entered SYNCED,
+  dropped out as it rose to 2,300, and were accused of entering too soon. A live run now looks at the measured round trip too. Virtual time does not, since there a lucky spell is just what an agent must not trust.
 - **The neighbours were right only for a daemon that never sleeps.** A sleeping one shows no backlog, so they filled the whole ring, and a wait of 4 µs was measured as 6.2.
 - **Calibration was first too lenient.** It gave a guest with a damaged disk 3 s to fetch the host's copy, and excused a save made during a daemon outage. The store never
   acknowledges without both copies, so both allowances went. Only harm to both copies excuses a loss.

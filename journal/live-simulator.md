@@ -18,6 +18,10 @@ the backlog crosses to the sender and its messages cross back; we did not measur
 now times each request's wait and nudges the aim. The report's figure is another measurement, the correction field
 that the agents received, rounded up to 3%.
 
+A daemon that sleeps leaves its backlog standing, at zero or not. Senders that went on topping it up had it wake to a
+full ring, and ferrowind.toml measured 6,015 ns. Pausing at a backlog of zero gave 5,503; pausing whenever it does not
+move gave 4,607.
+
 A sender needs a core. On two cores it would share one with the agents, and so be off the CPU exactly when an agent
 sends, with the queue empty 4 µs later. We did not build that, and let the victim's injector stand in there.
 
@@ -26,8 +30,9 @@ sends, with the queue empty 4 µs later. We did not build that, and let the vict
 The first rule gave the daemon a free core, and left everything to the kernel when other runs had taken them. With
 three runs started together on six cores, one never reached SYNCED in 2 s, with its daemon at 38% of a core and its
 two agents at 51%: the picture of agents spinning on the core that their daemon needs. We did not find out how that
-run had lost its reservation. Now a run always pins its daemon, to the least reserved core, and keeps its agents off
+run had lost its reservation. So a run pinned its daemon, to the least reserved core, and kept its agents off
 that core. Three runs on two cores then all reached SYNCED in 151 to 165 ms. One core cannot work, and is refused.
+That also hid whatever goes wrong only with an unpinned daemon, which is what users get, so pinning is now the scenario's choice.
 
 That failure also showed a fault of the product's: a clock that is first set from a stalled sample overshot by 1.3 ms
 on its way in. Live random faults on two cores showed it again, at 4.4 ms, and showed that a guest which had scribbled
@@ -59,3 +64,5 @@ A clock that steps back 1 ns inside the page cannot be seen by reads that are 60
 where it can show, in the value that the library returns. Dropping the correction field breaks no bound, because the
 interval just gets wider; the promise that catches it is recovery. An ignored marker is hidden by the daemon's published
 time, so its scenario kills the daemon first. A skipped flush has to be in both programs, or the honest copy hides it.
+That step back needs two reads within 250 ns. When the readers began to ask for `cotime_synced_until` after each one,
+the checker went blind to it, and only the planted defect told us. They now ask at every sixteenth.

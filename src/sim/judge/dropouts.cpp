@@ -72,10 +72,21 @@ SpanSet quick_spells(const Hearing& hearing, Nanos period) {
   return SpanSet(std::move(spans));
 }
 
+// Zero if there was no exchange.
+Nanos median_round_trip(const ExchangeLog& exchanges, const Span& span) {
+  std::vector<Nanos> trips;
+  for (auto burst = std::ranges::lower_bound(exchanges.bursts, span.at, {}, &Burst::at);
+       burst != exchanges.bursts.end() && burst->at <= span.until; ++burst)
+    trips.push_back(burst->round_trip);
+  std::ranges::sort(trips);
+  return trips.empty() ? 0ns : trips[trips.size() / 2];
+}
+
 class Inquest {
  public:
   Inquest(const Hearing& hearing, const Provable& provable)
-      : timeline_(hearing.timeline),
+      : hearing_(hearing),
+        timeline_(hearing.timeline),
         provable_(provable),
         period_(period_of(hearing.setup())),
         set_aside_(
@@ -110,7 +121,16 @@ class Inquest {
     const Nanos decided = entered - kFirstRound - period_;
     const auto is_news = [&](const Span& span) { return span.at >= decided || span.until > entered; };
     return leaving.until - entered < kPremature &&
-           std::ranges::none_of(worsenings_.touching({decided, leaving.until}), is_news);
+           std::ranges::none_of(worsenings_.touching({decided, leaving.until}), is_news) &&
+           !machine_slowed(entered, leaving.until);
+  }
+
+  // A real machine's own round trip moves with its load, which no scenario knows of.
+  [[nodiscard]] bool machine_slowed(Nanos entered, Nanos left) const {
+    const ExchangeLog& exchanges = hearing_.evidence().exchanges;
+    return !hearing_.all.is_virtual &&
+           median_round_trip(exchanges, {left - 250ms, left}) >
+               median_round_trip(exchanges, {entered - 1s, entered}) + kSyncedLimit - kProvableLimit;
   }
 
   [[nodiscard]] bool in_short_outage(const Span& leaving) const {
@@ -121,6 +141,7 @@ class Inquest {
     });
   }
 
+  const Hearing& hearing_;
   const Timeline& timeline_;
   const Provable& provable_;
   Nanos period_;

@@ -95,6 +95,18 @@ TEST(Avoidable, SoonAfterEnteringUnlessSomethingGotWorse) {
   EXPECT_EQ(reason(Trial().exchange({0s, 5500ms}, 1900ns).lapse({{0s, 5s}, {6s, 20s}})), std::nullopt);
 }
 
+TEST(Avoidable, NotIfARealMachineItselfSlowedDown) {
+  const auto with = [](Nanos later, bool is_virtual) {
+    Trial trial;
+    trial.evidence.is_virtual = is_virtual;
+    return reason(
+        trial.exchange({0s, 5200ms}, 1900ns).exchange({5200ms, 20s}, later).lapse({{0s, 5s}, {6900ms, 20s}}));
+  };
+  EXPECT_EQ(with(2000ns, false), Avoidable::kEnteredTooSoon);
+  EXPECT_EQ(with(2010ns, false), std::nullopt);
+  EXPECT_EQ(with(2010ns, true), Avoidable::kEnteredTooSoon);
+}
+
 // With this envelope no proof lasts for 300 ms, so only the promise of a ride-through makes it avoidable.
 TEST(Avoidable, InAShortOutageAfterASecondOfQuickExchanges) {
   const auto with = [](double until, Nanos from, Nanos round_trip) {
