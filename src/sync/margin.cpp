@@ -37,9 +37,8 @@ double Margin::within_reach(double wanted, double clock) const {
   return middle + std::clamp(wanted - middle, (from - usable) / 2, (from + usable) / 2);
 }
 
-std::optional<Course> Margin::synced_course(double offset, const Course& current) const {
+std::optional<Course> Margin::synced_course(double offset, const Course& current, bool promised) const {
   // The promise is in the clock's own time, which the new course may put back by the rounding.
-  const bool promised = reading_at(current, proved_.at).status == clock::Status::kSynced;
   const RawTime end = promised ? std::max(end_, synced_end(current) + 2 * kRoundingRoom) : end_;
   const double span = real(end - proved_.at);
   if (span <= 0) return std::nullopt;

@@ -27,9 +27,10 @@ class Margin {
   // The nearest offset to `wanted` that a clock at `clock` can be sent to without losing SYNCED.
   [[nodiscard]] double within_reach(double wanted, double clock) const;
 
-  // A SYNCED course from `current` to `offset`, that lasts at least as long as `current` does. Empty if there
-  // is none.
-  [[nodiscard]] std::optional<clock::Course> synced_course(double offset, const clock::Course& current) const;
+  // A SYNCED course from `current` to `offset`, that lasts at least as long as `current` if that was
+  // `promised`. Empty if there is none.
+  [[nodiscard]] std::optional<clock::Course> synced_course(double offset, const clock::Course& current,
+                                                           bool promised) const;
 
  private:
   const Evidence& evidence_;

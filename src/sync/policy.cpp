@@ -43,7 +43,8 @@ void Policy::restart() {
   useful_ = {};
 }
 
-void Policy::inherit(const Course& course) {
+void Policy::inherit(const Course& course, bool shared) {
+  shared_ = shared;
   if (course.ceiling != Status::kSynced) return;
   synced_since_ = course.slew.anchor;
   acquisition_.finish();
@@ -52,38 +53,46 @@ void Policy::inherit(const Course& course) {
 Course Policy::steer(const Course& current, const Round& round) {
   const RawTime now = round.proved.at;
   const bool silent = !last_sampled_ || now - *last_sampled_ > std::max(period_, usual_period_) + kSilence;
-  if (round.excess.has_value()) last_sampled_ = now;
+  if (round.sampled()) last_sampled_ = now;
   if (synced_since_ && reading_at(current, now).status != Status::kSynced) {
     lock_.hold_down(now - *synced_since_);
     synced_since_.reset();
   }
   if (silent && !synced_since_) {
     lock_ = {};
-    if (round.excess.has_value()) acquisition_.restart();
+    if (round.sampled()) acquisition_.restart();
   }
 
   const Margin margin(round.evidence, round.proved, round.epoch);
   if (round.excess) useful_.add(*round.excess, margin.room());
   const double aim = margin.within_reach(round.estimate.offset, round.clock);
   const Course next =
-      synced_since_
-          ? margin.synced_course(aim, current).value_or(restarted(current, now, time_at(current, now)))
-          : seek_lock(current, round, margin, aim);
+      synced_since_ ? keep_lock(current, round, margin, aim) : seek_lock(current, round, margin, aim);
+  shared_ = round.evidence.shared();
   period_ = round.may_sync ? next_period(round, useful_.discounted(margin.length()), silent) : usual_period_;
   return next;
+}
+
+Course Policy::keep_lock(const Course& current, const Round& round, const Margin& margin, double aim) {
+  // What was promised on a shared oscillator lapses if that is no longer vouched for.
+  const bool promised = !shared_ || round.evidence.shared();
+  if (const std::optional<Course> synced = margin.synced_course(aim, current, promised)) return *synced;
+  if (promised) return restarted(current, round.proved.at, time_at(current, round.proved.at));
+  synced_since_.reset();
+  return seek_lock(current, round, margin, aim);
 }
 
 Course Policy::seek_lock(const Course& current, const Round& round, const Margin& margin, double aim) {
   const RawTime now = round.proved.at;
   const bool fit = lock_.fit(now, useful_.discounted(margin.length()));
-  if (fit && acquisition_.done() && round.excess.has_value() && round.may_sync) {
-    if (const std::optional<Course> synced = margin.synced_course(aim, current)) {
+  if (fit && acquisition_.done() && round.sampled() && round.may_sync) {
+    if (const std::optional<Course> synced = margin.synced_course(aim, current, false)) {
       synced_since_ = now;
       return *synced;
     }
   }
   const StateEstimate target =
-      acquisition_.aim(round.proved, round.estimate.frequency, {round.clock, round.excess.has_value(), fit})
+      acquisition_.aim(round.proved, round.estimate.frequency, {round.clock, round.sampled(), fit})
           .value_or(StateEstimate{now, aim, round.estimate.frequency});
   return joined_quickly(round.evidence.course_along(target, round.proved, round.epoch), current);
 }

@@ -32,6 +32,8 @@ class Policy {
     std::uint64_t epoch = 0;
     std::optional<Delays> excess;  // If it brought samples: see UsefulRounds.
     bool may_sync = true;          // Somebody vouches for the counter.
+
+    [[nodiscard]] bool sampled() const { return excess.has_value(); }
   };
 
   explicit Policy(const Settings& settings);
@@ -39,14 +41,16 @@ class Policy {
   // The evidence was voided, or the clock set.
   void restart();
 
-  // An earlier agent's course is taken over, with its status.
-  void inherit(const clock::Course& course);
+  // An earlier agent's course is taken over, with its status. It may rest on a shared oscillator.
+  void inherit(const clock::Course& course, bool shared);
 
   [[nodiscard]] clock::Course steer(const clock::Course& current, const Round& round);
 
   [[nodiscard]] Nanos period() const { return period_; }
 
  private:
+  [[nodiscard]] clock::Course keep_lock(const clock::Course& current, const Round& round,
+                                        const Margin& margin, double aim);
   [[nodiscard]] clock::Course seek_lock(const clock::Course& current, const Round& round,
                                         const Margin& margin, double aim);
   [[nodiscard]] Nanos next_period(const Round& round, Nanos margin, bool silent) const;
@@ -54,6 +58,7 @@ class Policy {
   Nanos usual_period_;
   bool auto_rate_;
   Nanos period_;
+  bool shared_ = false;  // What the present course rests on.
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
   Acquisition acquisition_;

@@ -40,7 +40,7 @@ void Synchronizer::resume(const Course& course, const Evidence* kept) {
   timescale_.id = course.epoch;
   estimator_.inherit({proved.at, real(offset_between(course.target.time, proved.at) - evidence_.origin()),
                       proved.frequency.middle()});
-  policy_.inherit(course);
+  policy_.inherit(course, kept != nullptr && kept->shared());
   // While the frequency was barely proved, the target may have been an edge of the interval, and no estimate.
   wants_calibration_ = course.ceiling != Status::kSynced && proved.frequency.width() > kMatureFrequencyWidth;
   if (wants_calibration_) estimator_.restart();

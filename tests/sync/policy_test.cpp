@@ -87,6 +87,20 @@ TEST_F(Policy, AnAgentThatKeptNoEvidenceStillKeepsThePromise) {
   EXPECT_GT(synced_end(course) - rig.world.raw(), 500ms);
 }
 
+TEST(Promise, OneMadeOnASharedOscillatorLapsesWhenThatIsNoLongerVouchedFor) {
+  for (const bool restarts : {false, true}) {
+    Rig rig(1);
+    rig.world.walk_ppb = 0;
+    rig.assurances.shared_oscillator = true;
+    rig.run(30);
+    ASSERT_GT(margin_of(rig), 20s);
+    if (restarts) rig.restart_agent();
+    rig.assurances.shared_oscillator = false;
+    EXPECT_EQ(rig.run(0.001).dropouts, 0);
+    EXPECT_LT(margin_of(rig), 2s);
+  }
+}
+
 TEST(Rounds, ASlowGuestHurriesUntilItIsSyncedAndThenKeepsItsRate) {
   Rig rig(1, {.period = 250ms});
   EXPECT_LE(rig.run(5).synced_after.value_or(kUnbounded), 250ms);
