@@ -78,7 +78,7 @@ void Estimator::add(const Delays& delays) {
 void Estimator::end_round(const Proved& proved, Nanos period) {
   if (!round_) return;
   delay_variation_.end_round();
-  if (round_->round_trip() > (rounds_in_a_row_ < kRoundsForFrequency ? kVagueNs : kStalledNs)) {
+  if (round_->round_trip() > kStalledNs) {
     // All that such a round says is that the offset lies somewhere within it.
     kalman_.advance(proved.at);
     kalman_.update(-round_->asymmetry(), square(round_->round_trip()));
@@ -121,7 +121,7 @@ void Estimator::end_block(const Proved& proved, Nanos period, std::size_t whole_
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(whole_block) / static_cast<double>(block_.rounds());
   const Asymmetry::Finding finding =
-      asymmetry_.weigh({block_.floor(), state(), std::sqrt(kalman_.offset_variance()), noisiness,
+      asymmetry_.weigh({block_.least(), state(), std::sqrt(kalman_.offset_variance()), noisiness,
                         proved.offset.width(), std::sqrt(kalman_.frequency_variance())});
   const double thinness = static_cast<double>(whole_block) / block_.weight();
   // An asymmetry estimate rests on one direction alone, so the other's scatter does not matter.
