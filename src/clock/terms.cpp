@@ -7,8 +7,8 @@ namespace {
 
 constexpr Nanos kRounding{2};
 
-// No counter that can be steered is further than one part in this many from its course's rate.
-constexpr int kWorstFrequency = 64;
+// One part in this many is the widest envelope of frequency that a counter can be given.
+constexpr int kWorstFrequency = 100;
 
 // The most that a marker allows for the clock having drifted ahead unknown to the agent. The bound alone
 // would put a guest that was saved for a day minutes ahead.
