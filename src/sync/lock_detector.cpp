@@ -13,18 +13,20 @@ constexpr Nanos kForgivenAfter = 30s;
 
 }  // namespace
 
-bool LockDetector::fit(RawTime now, Nanos margin) {
-  if (margin < kLeastShare * kLockMargin) {
+bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth) {
+  // On a quick path only a wide envelope keeps the margin that short, and no waiting would lengthen it.
+  const bool brittle = margin.length() < kPreemption && margin.room() < real(kSyncedLimit) / 2;
+  if (brittle || worth < kLeastShare * kLockMargin) {
     steady_since_.reset();
     return false;
   }
   if (!steady_since_) steady_since_ = now;
-  return now - *steady_since_ >= hold_down_ + (margin < kLockMargin ? kTrial : 0s);
+  return now - *steady_since_ >= hold_down_ + (worth < kLockMargin ? kTrial : 0s);
 }
 
-void LockDetector::hold_down(Nanos was_synced_for) {
+void LockDetector::lost(Nanos was_synced_for, Nanos last_margin) {
   if (was_synced_for > kForgivenAfter) hold_down_ = {};
-  hold_down_ = std::clamp(2 * hold_down_, kLockMargin, kLongestHoldDown);
+  if (last_margin < kLockMargin) hold_down_ = std::clamp(2 * hold_down_, kLockMargin, kLongestHoldDown);
   steady_since_.reset();
 }
 

@@ -4,23 +4,29 @@
 
 #include <optional>
 
-#include "base/time.h"
+#include "sync/margin.h"
 
 namespace cotime::sync {
 
-// The holdover margin with which SYNCED is entered. It outlasts a preempted daemon or a run of poor samples.
+// The holdover margin with which SYNCED is entered. It outlasts a run of poor samples.
 constexpr Nanos kLockMargin = std::chrono::milliseconds{200};
 
 // A slow path never gives that much. This share of it will do, once it has been seen to last.
 constexpr double kLeastShare = 1.0 / 16;
 
+// The daemon may be kept off its core for this long. Rounds that go unanswered for longer show an outage.
+constexpr Nanos kPreemption = std::chrono::milliseconds{50};
+
 class LockDetector {
  public:
-  // Call in each round outside SYNCED, with the margin that the clock could have.
-  [[nodiscard]] bool fit(RawTime now, Nanos margin);
+  // Call in each round outside SYNCED, with the margin that the clock could have, and what that is worth.
+  [[nodiscard]] bool fit(RawTime now, const Margin& margin, Nanos worth);
 
-  // SYNCED was lost although samples came, so the bound hovers at the limit.
-  void hold_down(Nanos was_synced_for);
+  // Nothing has been seen of the margin for a while.
+  void interrupt() { steady_since_.reset(); }
+
+  // SYNCED was lost. If the last samples had left a short margin, the bound hovers at the limit.
+  void lost(Nanos was_synced_for, Nanos last_margin);
 
  private:
   std::optional<RawTime> steady_since_;  // The margin has not run low since.

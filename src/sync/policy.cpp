@@ -9,9 +9,6 @@ using namespace std::chrono_literals;
 using clock::Course;
 using clock::Status;
 
-// Rounds that have gone unanswered for this long show an outage, and not just a stall.
-constexpr Nanos kSilence = 50ms;
-
 // Exchanges are the only check on a shared oscillator.
 constexpr Nanos kLongestPeriod = 125ms;
 
@@ -52,19 +49,22 @@ void Policy::inherit(const Course& course, bool shared) {
 
 Course Policy::steer(const Course& current, const Round& round) {
   const RawTime now = round.proved.at;
-  const bool silent = !last_sampled_ || now - *last_sampled_ > std::max(period_, usual_period_) + kSilence;
+  const bool silent = !last_sampled_ || now - *last_sampled_ > std::max(period_, usual_period_) + kPreemption;
   if (round.sampled()) last_sampled_ = now;
   if (synced_since_ && reading_at(current, now).status != Status::kSynced) {
-    lock_.hold_down(now - *synced_since_);
+    lock_.lost(now - *synced_since_, sampled_margin_);
     synced_since_.reset();
   }
   if (silent && !synced_since_) {
-    lock_ = {};
+    lock_.interrupt();
     if (round.sampled()) acquisition_.restart();
   }
 
   const Margin margin(round.evidence, round.proved, round.epoch);
-  if (round.excess) useful_.add(*round.excess, margin.room());
+  if (round.excess) {
+    useful_.add(*round.excess, margin.room());
+    sampled_margin_ = margin.length();
+  }
   const double aim = margin.within_reach(round.estimate.offset, round.clock);
   const Course next =
       synced_since_ ? keep_lock(current, round, margin, aim) : seek_lock(current, round, margin, aim);
@@ -84,7 +84,7 @@ Course Policy::keep_lock(const Course& current, const Round& round, const Margin
 
 Course Policy::seek_lock(const Course& current, const Round& round, const Margin& margin, double aim) {
   const RawTime now = round.proved.at;
-  const bool fit = lock_.fit(now, useful_.discounted(margin.length()));
+  const bool fit = lock_.fit(now, margin, useful_.discounted(margin.length()));
   if (fit && acquisition_.done() && round.sampled() && round.may_sync) {
     if (const std::optional<Course> synced = margin.synced_course(aim, current, false)) {
       synced_since_ = now;

@@ -61,6 +61,7 @@ class Policy {
   bool shared_ = false;  // What the present course rests on.
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
+  Nanos sampled_margin_ = kLockMargin;  // As that round left it.
   Acquisition acquisition_;
   LockDetector lock_;
   UsefulRounds useful_;

@@ -35,6 +35,15 @@ TEST(Lock, ASlowPathThatNeverGivesTheWholeMarginIsSyncedAndStaysSo) {
   EXPECT_LT(margin_of(rig), 200ms);
 }
 
+TEST(Lock, AMarginThatAPreemptedDaemonWouldUseUpIsNotEnough) {
+  Rig rig(1);
+  rig.world.to_host = rig.world.to_guest = delay(960, 10);
+  int dropouts = 0;
+  for (int preemption = 0; preemption < 10; ++preemption)
+    dropouts += rig.run(3).dropouts + rig.run_without_daemon(0.045).dropouts;
+  EXPECT_EQ(dropouts, 0);
+}
+
 TEST(Lock, ALuckySampleIsNotEnough) {
   for (int seed = 0; seed < 10; ++seed) {
     Rig rig(seed);
