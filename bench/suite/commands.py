@@ -80,4 +80,5 @@ def commands(guests: int, rig: Rig) -> Outcome:
             "mark --all": ("mark", "--all", *regions),
             "provision": ("provision", "new", *regions)}
         scrape = timed("a scrape", lambda: opener.open(f"http://{address}/metrics", timeout=10).read())
-        return Outcome([scrape, *(timed(name, partial(run, *words)) for name, words in (lines | disturbing).items())])
+        return Outcome([scrape, *(timed(name, partial(run, *words))
+                                  for name, words in (lines | disturbing).items())])

@@ -79,11 +79,12 @@ std::vector<json> host_events(const fs::path& logs, const fs::path& regions, con
       read_logs(logs, regions, guest, period.until == Nanos::max() ? last : SIZE_MAX, period.since);
   std::vector<Entry> entries;
   for (const auto& [name, incidents] : read) {
-    const auto newest = std::find_if(incidents.rbegin(), incidents.rend(),
-                                     [](const Incident& incident) { return incident.key.is_dropout; });
+    const Incident* newest = nullptr;
     for (const Incident& incident : incidents) {
-      const Entry entry{&name, &incident,
-                        !incident.length && newest != incidents.rend() && &incident == &*newest};
+      if (incident.key.is_dropout) newest = &incident;
+    }
+    for (const Incident& incident : incidents) {
+      const Entry entry{&name, &incident, !incident.length && &incident == newest};
       if (overlaps(entry, period)) entries.push_back(entry);
     }
   }

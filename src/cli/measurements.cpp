@@ -194,7 +194,7 @@ json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
   const OpenClock opened = open_clock(clock);
   timespec time{};
   measured["clock_read_ns"] = qualify::cost_ns([&] { cotime_now(opened.get()); });
-  measured["system_read_ns"] = qualify::cost_ns([&] { ::clock_gettime(CLOCK_MONOTONIC, &time); });
+  measured["system_read_ns"] = qualify::cost_ns([&] { return ::clock_gettime(CLOCK_MONOTONIC, &time); });
   measured["ptp_kvm"] = compare_with_kvm_clock(opened.get());
   return measured;
 }

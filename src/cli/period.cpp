@@ -16,8 +16,7 @@ using namespace std::chrono_literals;
 
 std::optional<Nanos> parse_span(const std::string& text) {
   std::smatch parts;
-  if (!std::regex_match(text, parts, std::regex(R"((\d{1,4}) ?([smhd]))")))
-    return std::nullopt;
+  if (!std::regex_match(text, parts, std::regex(R"((\d{1,4}) ?([smhd]))"))) return std::nullopt;
   constexpr std::array<Nanos, 4> kUnits{1s, 1min, 1h, 24h};
   return std::stoi(parts[1]) * kUnits.at(std::string_view("smhd").find(parts.str(2)));
 }
@@ -42,7 +41,8 @@ std::optional<Nanos> parse_as(const std::string& text, const std::string& format
 Nanos parse_moment(const std::string& text, Nanos now) {
   constexpr std::size_t kLongest = 64;
   // A pasted time may have decimals, which no question needs.
-  const std::string whole = std::regex_replace(text.substr(0, kLongest), std::regex(R"((:\d\d)[.,]\d+)"), "$1");
+  const std::string whole =
+      std::regex_replace(text.substr(0, kLongest), std::regex(R"((:\d\d)[.,]\d+)"), "$1");
   if (const auto span = parse_span(whole)) return now - *span;
   if (const auto date = parse_as(whole, " %F ")) return *date;
   for (const std::string time : {"%R ", "%T ", "%R %z ", "%T %z ", "%R UTC", "%T UTC"}) {

@@ -82,7 +82,7 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   }
 
   const std::vector<bool> alive = heartbeats.check(probes);
-  monitor::HostClock host_clock;
+  monitor::SystemClockCopies host_clock;
   bool serving = mappings.empty();  // With nobody to serve, a daemon that runs is all that can be asked.
   for (std::size_t i = 0; i < mappings.size(); ++i) {
     json& guest = guests[rows[i]];

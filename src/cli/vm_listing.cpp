@@ -39,14 +39,15 @@ void VmListing::add_to(json& guests) {
 }
 
 void add_vms(json& guests, const json& vms, const fs::path& regions) {
+  auto& rows = guests.get_ref<json::array_t&>();
   for (const json& vm : vms) {
     if (!same_folder(vm.at("regions").get<std::string>(), regions)) continue;
-    auto guest = std::find_if(guests.begin(), guests.end(),
-                              [&](const json& row) { return row.at("name") == vm.at("guest"); });
-    if (guest == guests.end()) {
-      guest = guests.insert(guest, json{{"name", vm.at("name")},
-                                        {"status", vm.at("running") == true ? "no region" : "off"},
-                                        {"synced", false}});
+    auto guest =
+        std::ranges::find_if(rows, [&](const json& row) { return row.at("name") == vm.at("guest"); });
+    if (guest == rows.end()) {
+      guest = rows.insert(guest, json{{"name", vm.at("name")},
+                                      {"status", vm.at("running") == true ? "no region" : "off"},
+                                      {"synced", false}});
     }
     (*guest)["vm"] = vm.at("name");
     if (!vm.at("trouble").is_null()) (*guest)["vm_trouble"] = vm.at("trouble");

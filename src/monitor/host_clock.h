@@ -10,7 +10,7 @@
 
 namespace cotime::monitor {
 
-class HostClock {
+class SystemClockCopies {
  public:
   void add(const transport::GuestRegion& region);
 

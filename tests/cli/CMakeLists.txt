@@ -1,8 +1,11 @@
 cotime_test(cli cotime_cli)
 
-add_executable(correction_vectors correction_vectors.cpp)
-target_link_libraries(correction_vectors PRIVATE cotime_cli)
-set_target_properties(correction_vectors PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+foreach(program IN ITEMS correction_vectors clone_agent)
+  add_executable(${program} ${program}.cpp)
+  target_include_directories(${program} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_link_libraries(${program} PRIVATE cotime_cli)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+endforeach()
 cotime_test_module(failing_reference failing_reference.cpp)
 
 cotime_pytest(status live)

@@ -5,7 +5,7 @@ import shutil
 import signal
 
 import pytest
-from rig import PREFIX, cotime, wait_for
+from rig import PREFIX, cotime, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
 
@@ -37,7 +37,7 @@ def healthy(plant):
 
 def test_a_process_on_the_hosts_tsc_needs_no_marker(healthy):
     for report in healthy.on_host("doctor"), healthy.in_guest("press", "doctor"):
-        assert {link["health"] for link in report["links"] if link["link"] not in ("utc", "dropouts")} == {"ok"}
+        assert {link["link"] for link in report["links"] if link["health"] != "ok"} <= {"utc", "dropouts"}
         assert any("steering_limit_ppm" in link["detail"] for link in report["links"])
 
 
@@ -94,9 +94,8 @@ def test_a_page_that_is_deleted_and_cannot_be_made_again(healthy):
 
 
 def test_a_clone_on_the_same_region_does_not_pass_for_its_original(healthy):
-    healthy.start(PREFIX / "bin/cotime-guest", "--regions", healthy.regions, "--name", "press",
-                  "--clock", healthy.clock("clone"), "--state", healthy.folder / "clone")
-    wait_for(lambda: "two agents" in cotime("status", "--regions", healthy.regions).stdout, 10, "word of a clone")
+    run(PREFIX / "tests/clone_agent", healthy.regions / "guest-press")
+    wait_for(lambda: "two agents" in cotime("status", "--regions", healthy.regions).stdout, 10, "clone")
     assert healthy.on_host("status")["guests"][1]["synced"] is False
 
 

@@ -86,8 +86,10 @@ def test_the_host_says_when_for_how_long_and_why(plant):
     def on_disk():
         return json.loads(cotime("events", "--state", plant.folder / "host", "--json").stdout)
 
-    wait_for(lambda: [event["goes_on"] for event in on_disk() if event["cause"] == "daemon_silent"] == [False] * 2,
-             20, "log on the disk")
+    def outages_go_on():
+        return [event["goes_on"] for event in on_disk() if event["cause"] == "daemon_silent"]
+
+    wait_for(lambda: outages_go_on() == [False, False], 20, "log on the disk")
     causes = [event["cause"] for event in on_disk() if event["guest"] == "press"]
     assert [causes.count(cause) for cause in ("marker", "agent_silent", "agent_down")] == [1, 0, 1]
     assert "marker (planned)" in cotime("events", "--regions", plant.regions).stdout

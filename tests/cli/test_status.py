@@ -36,7 +36,8 @@ def test_now_is_the_reference_within_its_bound(two_guests):
 def test_a_host_has_a_row_for_each_guest_and_a_guest_its_detail(two_guests):
     table = cotime("status", "--regions", two_guests.regions).stdout
     assert "2 of 2 guests SYNCED" in table
-    assert [line.split()[:2] for line in table.splitlines()[3:5]] == [["lathe", "SYNCED"], ["press", "SYNCED"]]
+    rows = table.split("\n\n")[1].splitlines()[1:]
+    assert [row.split()[:2] for row in rows] == [["lathe", "SYNCED"], ["press", "SYNCED"]]
     detail = two_guests.in_guest("press", "status")
     assert detail["pid"] == two_guests.agents["press"].pid
     assert {"timeout", "stalled"} < detail["discards"].keys()

@@ -30,8 +30,8 @@ class IncidentWatchTest : public testing::Test {
     lines.insert(lines.end(), news.begin(), news.end());
     std::vector<std::string> summaries;
     for (const Incident& incident : standing(lines)) {
-      summaries.push_back(incident.cause + " " + std::to_string((incident.began_utc - kUtcOffset) / 1s) + "+" +
-                          (incident.length ? std::to_string(*incident.length / 1s) : ""));
+      summaries.push_back(incident.cause + " " + std::to_string((incident.began_utc - kUtcOffset) / 1s) +
+                          "+" + (incident.length ? std::to_string(*incident.length / 1s) : ""));
     }
     return summaries;
   }

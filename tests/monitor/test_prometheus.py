@@ -32,6 +32,6 @@ def test_alerts_name_the_right_host_and_guest_and_every_panel_shows_something(pl
     plant.kill(plant.daemon)  # For a moment, so that there are discards to show.
     plant.wait_until("press", "HOLDOVER")
     plant.start_daemon(address)
-    wait_for(lambda: ("CotimeGuestDroppedOut", "north", "press") in prometheus.firing(), 30, "unplanned dropout")
+    wait_for(lambda: ("CotimeGuestDroppedOut", "north", "press") in prometheus.firing(), 30, "page")
     wait_for(lambda: all(prometheus.draw(panel, "north", 3600) for panel in dashboard_panels()), 30,
              "series in every panel")

@@ -12,7 +12,7 @@ cotime_pytest(provision system)
 cotime_pytest(upgrade live)
 
 # Each of these has a few cores to itself, so that a large machine runs them side by side.
-foreach(name IN ITEMS packages units carriers libvirt moves host_boot release_upgrade)
+foreach(name IN ITEMS packages units carriers libvirt moves host_boot release_upgrade operator)
   cotime_pytest(${name} long FIXTURES_REQUIRED packages RUN_SERIAL FALSE PROCESSORS 4)
 endforeach()
 set_property(TEST packaging_release_upgrade APPEND PROPERTY FIXTURES_REQUIRED old_packages)

@@ -1,4 +1,4 @@
-"""With processes for guests. They share the host's TSC, so a pause leaves their counters alone, as KVM's does."""
+"""With processes for guests. They share the host's TSC, so a pause leaves their counters alone."""
 
 import json
 import signal
@@ -37,7 +37,7 @@ def pausing(plant):
 
 def test_a_host_with_nothing_running_gets_a_trial_that_leaves_nothing():
     report = qualify("--host")
-    assert {"tsc", "cpus", "reference", "mapping", "ring", "lane", "clock", "holdover", "line"} < health(report).keys()
+    assert set("tsc cpus reference mapping ring lane clock holdover line".split()) < health(report).keys()
     assert report["measured"]["guest"]["line"]["fits"]
     assert not Path(report["measured"]["survey"]["regions"]).parent.exists()
 

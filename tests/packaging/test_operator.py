@@ -1,0 +1,52 @@
+"""What an operator sees of a real VM under libvirt: status, events and the fitness check, on both sides."""
+
+import json
+
+from libvirt_host import LibvirtHost
+from rig import wait_for
+from test_moves import Guest
+
+
+def health(report):
+    return {check["link"]: check["health"] for check in report["checks"]}
+
+
+def either_verdict(result):
+    """Whether an emulated guest stays SYNCED depends on the cores that it is given."""
+    report = json.loads(result)
+    print(*(f"{check['link']} {check['health']}: {check['detail']}" for check in report["checks"]), sep="\n")
+    assert {link for link, verdict in health(report).items() if verdict == "BROKEN"} <= {"clock"}
+    return report
+
+
+def on_host(host, options):
+    return either_verdict(host.run("sh", "-c", f"cotime qualify {options} --json || true").stdout)
+
+
+def test_an_emulated_vm_is_measured_and_paused_and_earns_no_pass(start, shared):
+    host = LibvirtHost(start, shared, "one")
+    host.start_daemon()
+    host.define("lathe")
+    host.cotime("attach", "lathe")
+    guest = Guest(host, shared)
+    assert {row["name"]: row["status"] for row in host.cotime("status")["guests"]}["lathe"] == "off"
+    assert "not running" in host.run("cotime", "qualify", "--vm", "lathe", expect=3).stderr
+
+    inside = either_verdict(guest.shell.attempt("cotime qualify --seconds 5 --json")[0])
+    assert (inside["side"], health(inside)["mapping"], health(inside)["ptp_kvm"]) == ("guest", "ok", "unknown")
+
+    outside = on_host(host, "--vm press --seconds 5")
+    pause = outside["measured"]["pause"]
+    assert pause["counter"] == "froze" and abs(pause["shift_ns"] + pause["paused_ns"]) < 500e6
+    assert health(outside)["pause"] == "warning" and health(outside)["record"] == "unknown"
+    assert not (host.root / "var/lib/cotime-vms/qualified").exists()
+    assert host.virsh("domstate", "press").strip() == "running"
+
+    trial = on_host(host, "--seconds 3")
+    assert "lane" in trial["measured"]["guest"]["round_trips"], "the package has all that a trial needs"
+
+    host.virsh("destroy", "press")
+    assert {row["status"] for row in host.cotime("status")["guests"]} == {"off"}
+    if outside["measured"]["guest"]["ever_synced"]:
+        wait_for(lambda: "marker" in host.run("cotime", "events", "press").stdout, 10, "lasting log")
+    print(host.run("cotime", "events").stdout)
