@@ -17,7 +17,8 @@ std::optional<Incident> parse(const json& line) try {
   const std::string cause = line.at("cause");
   const json& length = line.at("length_ns");
   return Incident{
-      .key = {line.at("boot"), cause != kFoundWrong, line.at("number")},
+      .key = {line.at("boot"), cause != kFoundWrong, line.at("number"),
+              line.value("repeat", std::uint64_t{0})},
       .cause = cause,
       .began_utc = Nanos{line.at("began_utc_ns").get<std::int64_t>()},
       .length = length.is_null() ? std::nullopt : std::optional{Nanos{length.get<std::int64_t>()}},
@@ -34,6 +35,7 @@ json describe(const Incident& incident) {
             {"cause", incident.cause},
             {"began_utc_ns", incident.began_utc.count()},
             {"length_ns", incident.length ? json(incident.length->count()) : json()}};
+  if (incident.key.repeat > 0) line["repeat"] = incident.key.repeat;
   if (incident.missed > 0) line["missed"] = incident.missed;
   return line;
 }

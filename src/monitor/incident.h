@@ -33,6 +33,7 @@ struct Incident {
     std::uint64_t boot = 0;  // GuestReport::first_agent_id.
     bool is_dropout = true;
     std::uint64_t number = 0;  // The guest's count of such incidents, with this one.
+    std::uint64_t repeat = 0;  // A guest that goes back to a saved state counts the same numbers again.
 
     friend auto operator<=>(const Key&, const Key&) = default;
   };

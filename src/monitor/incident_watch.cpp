@@ -87,14 +87,15 @@ void IncidentWatch::presume_dropout(const Snapshot& snapshot, const GuestReport&
 
 // The guest is SYNCED, and its agent has ended all the dropouts that it knows of.
 void IncidentWatch::end_what_is_open(const GuestReport& report, const HostMoment& now) {
+  const Incident* const presumed = latest(next_dropout(report));
   for (Incident& incident : known_) {
     if (incident.length) continue;
-    if (incident.key.boot != report.first_agent_id) {
+    if (&incident == presumed) {
+      incident.cause = kWithdrawn;
+      news_.push_back(incident);
+    } else if (incident.key.boot != report.first_agent_id || incident.key.number > report.dropouts) {
       incident.length =
           std::max(saturating_difference(HostTime{now.utc}, HostTime{incident.began_utc}), Nanos::zero());
-      news_.push_back(incident);
-    } else if (incident.key == next_dropout(report)) {
-      incident.cause = kWithdrawn;
       news_.push_back(incident);
     }
   }
@@ -102,21 +103,32 @@ void IncidentWatch::end_what_is_open(const GuestReport& report, const HostMoment
 }
 
 void IncidentWatch::presume(const Incident::Key& key, std::string_view cause, Nanos began_utc) {
-  if (std::ranges::find(known_, key, &Incident::key) == known_.end())
+  if (const Incident* known = latest(key); known == nullptr || known->length)
     note({key, std::string(cause), began_utc});
 }
 
-void IncidentWatch::note(const Incident& incident) {
-  const auto known = std::ranges::find(known_, incident.key, &Incident::key);
-  if (known == known_.end()) {
-    known_.push_back(incident);
-    news_.push_back(incident);
-  } else if (known->cause != incident.cause || known->length != incident.length) {
-    const std::uint64_t missed = known->missed;
+// What has ended is never rewritten. If it is told differently, it is another incident with the same number.
+void IncidentWatch::note(Incident incident) {
+  Incident* const known = latest(incident.key);
+  if (known != nullptr && known->cause == incident.cause && known->length == incident.length) return;
+  if (known != nullptr && !known->length) {
+    incident.key = known->key;
+    incident.missed = known->missed;
     *known = incident;
-    known->missed = missed;
-    news_.push_back(*known);
+  } else {
+    incident.key.repeat = known == nullptr ? 0 : known->key.repeat + 1;
+    known_.push_back(incident);
   }
+  news_.push_back(std::move(incident));
+}
+
+Incident* IncidentWatch::latest(Incident::Key key) {
+  Incident* found = nullptr;
+  for (Incident& incident : known_) {
+    key.repeat = incident.key.repeat;
+    if (incident.key == key) found = &incident;
+  }
+  return found;
 }
 
 std::vector<Incident> IncidentWatch::take_news() {

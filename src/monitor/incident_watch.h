@@ -39,7 +39,8 @@ class IncidentWatch {
   void presume_dropout(const Snapshot& snapshot, const records::GuestReport& report, const HostMoment& now);
   void end_what_is_open(const records::GuestReport& report, const HostMoment& now);
   void presume(const Incident::Key& key, std::string_view cause, Nanos began_utc);
-  void note(const Incident& incident);
+  void note(Incident incident);
+  [[nodiscard]] Incident* latest(Incident::Key key);  // Of any repeat.
   [[nodiscard]] std::vector<Incident> take_news();
 
   std::vector<Incident> known_;  // The last few, oldest first.

@@ -104,6 +104,17 @@ TEST_F(IncidentWatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {
   EXPECT_THAT(look(102s), ElementsAre("marker 1+100"));
 }
 
+TEST_F(IncidentWatchTest, AGuestThatGoesBackToASnapshotErasesNoHistory) {
+  const records::GuestReport saved = report;
+  recover(Cause::kContradiction, 5s, 2s);
+  look(10s);
+  report = saved;
+  recover(Cause::kMarker, 1s, 20s);
+  EXPECT_THAT(look(22s), ElementsAre("contradiction 5+2", "marker 1+20"));
+  look(23s);
+  EXPECT_EQ(lines.size(), 2);
+}
+
 TEST_F(IncidentWatchTest, AStretchThatWasFoundWrongIsListed) {
   report.wrong = {1, HostTime{3s}, HostTime{5s}};
   EXPECT_THAT(look(6s), ElementsAre("found_wrong 3+2"));
