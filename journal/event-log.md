@@ -22,9 +22,35 @@ An event with its 24 exchanges takes about 3.5 KB, so 2 MiB holds about 500.
 ## Causes
 
 Readers age the bound themselves, so a dropout can begin and end without the agent ever publishing HOLDOVER: it was
-stopped, and its first round back is good. Logging only changes in the published status would miss exactly these. The
-round carries a `lapsed` flag, and one round can give two events. The dropout counter is checked as well, because rounds
-are dropped when the services fall behind; such an event gets the cause `unseen` rather than a guess.
+stopped, and its first round back is good. Logging only changes in the published status would miss exactly these. So the
+log follows the report's count of dropouts, and its record of the last four, and one round can give two events. That also
+covers the rounds that are dropped when the services fall behind.
+
+## On the host
+
+"Why did press drop out at 03:12?" had to be asked inside the guest, whose log is dated by a system clock that may be the very thing that was wrong, and
+which has no line at all while its agent is dead.
+
+| design | verdict |
+|---|---|
+| The daemon watches each status change | It must wake as often as the shortest dropout, knows no cause, and misses all that happens while it is dead, which is the commonest cause |
+| The agent sends its events through a mailbox | A second protocol with acknowledgements, and still nothing from a dead agent |
+| The report holds the last four dropouts, and the daemon looks once a second | Built. No new channel, and one wake-up a second for all guests |
+
+Only the third was built; the others were weighed on paper.
+
+**A dead agent.** The host presumes a dropout when `synced_until` passes, which needs no heartbeat. The trouble is counting it twice, since the next agent counts
+it too. So a line is keyed by the guest's boot and the dropout's number, the host uses the number that the agent would, and the last line with a key stands. The same rule
+makes a restart of the daemon harmless, lets a dropout be logged before it has a length, and lets the tool add what the regions show while the daemon is dead.
+
+I first took that key to be unique. It is not: a guest that is reverted to a snapshot counts the same numbers again, and its new dropouts replaced the old ones in the log.
+Now what has ended is never rewritten, and a different story under the same number is a new incident.
+
+**A log for each guest.** With one shared log, a guest that flaps, or lies, would push out every other's history within hours.
+
+**Reading from the end.** `scripts/bench commands` showed the worst command to be `cotime events` over 256 full logs: 3.5 s to print 20 lines, all of it parsing JSON. The daemon did
+the same work at each start. An index, or SQLite, would have cured that at the price of a second file that can be damaged. But only the last few incidents can still change, and whatever was last
+written before a time had ended by then. So a reader starts at the end and stops early. @NUMBERS@
 
 ## Capture
 

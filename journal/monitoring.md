@@ -27,6 +27,40 @@ That broke the case of a lost reference twice, and the test that breaks each lin
 zeroes the published time, and zero meant "never written, do not wait". Second, without a reference nothing in the
 daemon's record changed, so a living daemon was blamed in place of its clock. The record gained a serial number.
 
+## Judging as a reader does
+
+A living agent is not enough. Its report said SYNCED for a guest whose page had been deleted, whose region a clone was also writing, or whose
+marker had been raised since the last round; and with eight rounds a second, "since the last round" is 125 ms. The other way round, a dead agent's guest
+on a shared oscillator reads SYNCED for 30 s, and an operator should know that there is time left.
+
+So the report carries the three things by which a reader judges the page: `synced_until`, and the marker and alarm that it accounts for. The host compares
+them with the region and the reference. The objection above, that the tool has no reference without the daemon, fell away when the region came to name its
+reference, so that markers could be dated. A first version took the daemon's last published time plus a margin; that knew nothing once both were dead,
+and was dropped before it was committed.
+
+`stale` keeps its released meaning, and the margin stands beside it. Calling a dead agent's guest SYNCED would have been true, and would have hidden the death
+for up to an hour of `max_unchecked_s`.
+
+Two things only the agent can see, so it reports them. One is a page that it cannot make again. The other is a clone: each agent finds another's report in
+place of its own. Watching from the host for two alternating ids was rejected on paper: both guests get the same phase, so the same one
+usually writes last. The first test of this started a second agent as a process, and failed, because a lock refuses that. Only VMs can share a region, and
+the test now has a stand-in for one.
+
+## Planned and unplanned
+
+Every dropout paged, a marked pause included, and a dead daemon was noticed after a minute, when its guests had been out for half of that. The count now has a
+cause, and only `marker` is planned. The cause is decided in one place, `guest/statistics.cpp`, on the timing thread. It used to be worked out again by the event log
+from rounds that could be dropped, which needed a cause called `unseen`.
+
+All eleven causes are exported from the start, as zeros. Exporting only those that have occurred would save series, but `increase()` cannot see a counter
+that is born at 1, and that is the first dropout of each cause. A guest has 45 series in place of 27.
+
+A dead daemon takes the metrics with it, so the early warning can only be the failed scrape. Scraping every 10 s and evaluating that rule every 5 s gives it within
+15 s, of 30. At the old 15 s for both, it could have come at the moment of the dropout.
+
+What remains: libvirt tells nobody of a plain suspend, so a long one pages unless somebody marks it; and a VM that crashes loses its region just as one that is shut
+down does, so it warns and does not page.
+
 ## Who keeps the counts?
 
 The first plan had each agent count from zero. Prometheus copes with a counter that resets, but 1, a restart, and then
@@ -49,7 +83,7 @@ predecessor may hold the port, and time must never wait for that.
 
 ## 400 hosts
 
-A guest has 27 series, and no histograms: its status is one number rather than a series for each state, and residence
+For these runs a guest had 27 series. There are no histograms: its status is one number rather than a series for each state, and residence
 is a sum beside a count. `bench/fleet_metrics/run.py` had Prometheus 2.42 scrape 400 copies of the real metrics service.
 All three runs shared 14 cores with compilers. Speed 10 shrinks every interval and window tenfold, but for Prometheus's
 five-minute look-back, to gather an hour of samples in six minutes.
