@@ -2,9 +2,10 @@
 
 import json
 
+from image import Image
 from libvirt_host import LibvirtHost
 from rig import wait_for
-from test_moves import Guest
+from vm import make_post
 
 
 def health(report):
@@ -23,16 +24,30 @@ def on_host(host, options):
     return either_verdict(host.run("sh", "-c", f"cotime qualify {options} --json || true").stdout)
 
 
+def boot_press(host, shared):
+    image = Image(shared / "image")
+    image.declare_pauses_marked()
+    image.enable("cotime-guest")
+    host.define_linux("press", image.pack(), make_post(shared / "post"))
+    host.cotime("attach", "press")
+    host.virsh("start", "--paused", "press")
+    shell = host.shell()
+    host.virsh("resume", "press")
+    shell.output_and_status()
+    wait_for(lambda: any("pairing" in row for row in host.cotime("status")["guests"]), 120, "exchange")
+    return shell
+
+
 def test_an_emulated_vm_is_measured_and_paused_and_earns_no_pass(start, shared):
     host = LibvirtHost(start, shared, "one")
     host.start_daemon()
     host.define("lathe")
     host.cotime("attach", "lathe")
-    guest = Guest(host, shared)
+    shell = boot_press(host, shared)
     assert {row["name"]: row["status"] for row in host.cotime("status")["guests"]}["lathe"] == "off"
     assert "not running" in host.run("cotime", "qualify", "--vm", "lathe", expect=3).stderr
 
-    inside = either_verdict(guest.shell.attempt("cotime qualify --seconds 5 --json")[0])
+    inside = either_verdict(shell.attempt("cotime qualify --seconds 5 --json")[0])
     assert (inside["side"], health(inside)["mapping"], health(inside)["ptp_kvm"]) == ("guest", "ok", "unknown")
 
     outside = on_host(host, "--vm press --seconds 5")
