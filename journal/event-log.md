@@ -50,7 +50,11 @@ Now what has ended is never rewritten, and a different story under the same numb
 
 **Reading from the end.** `scripts/bench commands` showed the worst command to be `cotime events` over 256 full logs: 3.5 s to print 20 lines, all of it parsing JSON. The daemon did
 the same work at each start. An index, or SQLite, would have cured that at the price of a second file that can be damaged. But only the last few incidents can still change, and whatever was last
-written before a time had ended by then. So a reader starts at the end and stops early. @NUMBERS@
+written before a time had ended by then. So a reader starts at the end and stops early. That took it to 73 ms, and `--at` over all guests to 45 ms. The first run was on a noisier machine (`--version` took 63 ms then, and 6 ms
+afterwards), so not all of that gain is real.
+
+What is left is `status` and `doctor`, at 125 ms for one guest and about 170 ms for 256. They wait for one round of a settled guest, and that wait is what makes a dead agent
+show at once. `mark --all` took 0.6 to 1.1 s with 256 agents resynchronizing on the tool's own core, and 44 ms with none running.
 
 ## Capture
 

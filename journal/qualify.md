@@ -37,4 +37,12 @@ side has never been measured.
 
 ## Runs
 
-@RUNS@
+On two cores of a cloud VM. A host's default run took 20.2 s.
+
+| subject | lane, median | bound | holdover | line | pause |
+|---|---|---|---|---|---|
+| The trial, watched for 6 s | 241 ns | 131 ns | 21.2 s, shared | fits | |
+| A VM under emulation, from inside, for 5 s | 601 ns | 282 ns | 1.34 s, own | fits | |
+| The same from the host | 581 ns | 282 ns | 1.34 s, own | fits | froze: 2.01 s short after 2.00 s |
+
+The last row is the reason that a line alone earns no pass: the emulated counter fits one perfectly, until it is paused.

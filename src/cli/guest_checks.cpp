@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <chrono>
 
 #include "base/time.h"
@@ -53,7 +54,7 @@ Reason why_not_synced(const json& guest) {
     return {"slewing for another " + span_text(guest.at("slew_left_ns")),
             "Wait. Within an epoch the clock never steps."};
   }
-  if (span(guest, "since_last_sample_ns") - kNoticeable > span(guest, "period_ns"))
+  if (span(guest, "since_last_sample_ns") / 2 > std::max(span(guest, "period_ns"), kNoticeable))
     return why_unanswered(discard);
   if (discard == "impossible") {
     return {"the round trip is shorter than the declared floors",

@@ -1,3 +1,4 @@
 cotime_test(qualify cotime_cli)
 
 cotime_pytest(qualify live)
+cotime_pytest(pause long)
