@@ -3,10 +3,31 @@
 Guests ride out 400 ms, and are owed SYNCED 3 s after a hang. systemd's defaults miss both: it waits 100 ms, gives up after
 five starts in 10 s, and has no watchdog.
 
-`RestartSec=0` with no start limit fixes crashes, but would retry a bad configuration in a tight loop, and systemd 252 has no
-back-off. `RestartPreventExitStatus` would leave an agent dead that merely started before its devices or met a daemon in
-mid-upgrade. So `ExecStopPost` sleeps a second, only after a non-zero exit. It was seen to work when an agent was installed
-before its devices were plugged in. The watchdog sends SIGKILL, since a stopped process does not act on SIGABRT.
+`RestartSec=0` with no start limit fixes crashes. The watchdog sends SIGKILL, since a stopped process does not act on SIGABRT.
+
+## A refusal must not hold up a boot
+
+A refusal to start has to be retried too, or an agent that came before its devices stays dead. systemd 252 has no back-off, so 0.2.0
+slept a second in `ExecStopPost`. But the next start job is then queued the moment that the last one fails, and whatever is ordered
+after the unit never gets a turn: with `cpu = 7` on two CPUs, libvirtd never started.
+
+| option | result |
+|---|---|
+| `Type=exec`, so that a start always succeeds | Not built. `After=cotime-guest.service` would no longer mean that the clock can be opened, and `systemctl restart` would hide a bad setting |
+| No ordering before libvirtd and `multi-user.target` | Kept, since it also covers a start that hangs. Not enough alone: an application that is ordered after the agent still holds up the target |
+| `RestartSec=20ms`, to leave a gap | The boot completed. The guess was that a crash would cost 20 ms more. It cost 280 ms more (490 ms against 208), because systemd gives that timer 250 ms of slack |
+| **Restart only after a signal; a timer unit retries an exit** | Chosen. The failed unit has no job for a whole second, a crash costs 202 to 208 ms, and no root shell runs at each stop |
+
+The timer is `PartOf` its service, so a unit that someone stops stays stopped. A program that dies of a signal at every start would
+still keep a job queued, and hold up the units that are ordered after it.
+
+## A watchdog that a pause cannot fool
+
+Under KVM the guest's clock runs on through a pause, so at the resume systemd's deadline has passed, and it is a race whether the agent
+speaks first. It lost 3 of 20. A longer `WatchdogSec` only moves the length of pause that loses, and a hang must be over in 3 s. A thread
+in the agent would be stopped with it. So the agent forks a process that counts its own wake-ups: three in a row without a sign of life
+kill the agent, and a pause of any length is one. It costs two wake-ups a second. The daemon keeps systemd's watchdog, since a host's
+monotonic clock stops while it is suspended.
 
 ## Measuring it
 

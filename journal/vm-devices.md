@@ -10,9 +10,28 @@ The guest sees two ivshmem devices with the same PCI ids.
 3. **By size,** chosen. The ring's device is 2 MiB and a private one 1 MiB. No guest can change a device's size, and the
    extra megabyte is never touched. Magic is still used to ignore other programs' devices.
 
+Size alone turned out to be a hole of its own. A VM with another program's 2 MiB device and no ring had 4,095 bytes of that device
+overwritten. So a ring now needs the size and the magic. The first hole stays shut because the ring is optional: an agent that finds
+it scribbled over starts on its lane, and takes the ring once the daemon has mended the header. A pmem device is known by the UUID
+of its namespace, which sysfs shows, so another program's is never even opened.
+
+## A device that is unplugged
+
+Unplugging does not revoke a mapping, the absent device reads as zeros, and the next device gets its address. 0.2.0 took the zeros for
+"no marker", claimed 1.6 µs while 5 s behind, and wrote 168 bytes into the newcomer. Listening for the kernel's event was not built, since
+it comes to another thread at no particular time. Instead the proof is in the memory: the notice has a fixed pattern that neither
+zeros nor ones match, and the timing thread loads the header before each round. The test stops the agent, swaps both devices for
+foreign ones at the same addresses, and continues it: no byte changed, no reading had a bound, and a new plug gave SYNCED in 0.9 s.
+What is left is an agent that is stopped inside one round for the whole of an unplug and a plug. No check in user space can close that.
+
+## Files and their names
+
 libvirt takes only a name directly in /dev/shm, and the daemon wants one folder to watch. Hard links give both, and let
 the folder stay 0700. `provision` first created a region as root and then changed its owner. Under real libvirt the daemon
 logged "Permission denied" in between, and admitted the guest 13 ms later. Regions are now created as the folder's owner.
+
+A file has one group, so 0.2.0 refused a second group for the ring, and its hook forced `libvirt-qemu` on every region. Access control
+lists end both: each `--group` is one more entry, and the hook adds the very user that libvirt has chosen for that QEMU.
 
 ## A stable counter
 

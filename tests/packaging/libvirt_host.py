@@ -125,6 +125,7 @@ class LibvirtHost:
         shutil.copy(kernel(), self.shared / "kernel")
         arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in post_device(post))
         self.run("qemu-img", "create", "-f", "qcow2", self.shared / "snapshots.qcow2", "1M")
+        (self.shared / "snapshots.qcow2").chmod(0o666)
         self.define(
             name, 512,
             boot=f"<kernel>{self.shared}/kernel</kernel><initrd>{image}</initrd>"
@@ -134,7 +135,8 @@ class LibvirtHost:
                   f"<qemu:commandline>{arguments}</qemu:commandline>",
             devices=f"<serial type='file'><source path='{self.shared}/console' append='on'/></serial>"
                     "<serial type='unix'><source mode='bind' path='/run/shell'/></serial>"
-                    f"<disk><driver type='qcow2'/><source file='{self.shared}/snapshots.qcow2'/>"
+                    f"<disk><driver type='qcow2'/><source file='{self.shared}/snapshots.qcow2'>"
+                    "<seclabel model='dac' relabel='no'/></source>"
                     "<target dev='vda'/></disk>")
 
     def shell(self):

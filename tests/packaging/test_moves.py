@@ -20,10 +20,9 @@ class Guest:
         host.cotime("attach", "press", *attach_options)
         self.host = host
         self.judge = Judge(host.start_on_its_clock, self.post)
-        host.virsh("start", "press")
-        self.shell = host.shell()
-        while "up" not in self.shell.attempt("echo up")[0]:
-            pass
+        host.virsh("start", "--paused", "press")
+        self.resume_on(host)
+        self.shell.output_and_status()
         start_relay(self.shell)
         self.tally = self.judge.recovers(self.shell, "after boot", 20)
 
@@ -69,8 +68,10 @@ def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_con
 
     with guest.judge.between_readings():
         host.virsh("save", "press", shared / "saved")
+    when_saved = guest.tally
     for restore in ("after a restore", "after a second restore of the same file"):
         time.sleep(2)
+        guest.tally = when_saved
         host.virsh("restore", "--paused", shared / "saved")
         guest.resume_on(host)
         assert not guest.recovers(restore)
@@ -79,12 +80,13 @@ def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_con
 
     host.virsh("restore", "--paused", shared / "later")
     host.virsh("snapshot-create-as", "press", "monday")
+    when_saved = guest.tally
     guest.resume_on(host)
     guest.recovers("after a snapshot")
     with guest.judge.between_readings():
         host.virsh("snapshot-revert", "press", "monday", "--paused")
     guest.resume_on(host)
-    guest.tally["disruptions"] = 0  # The count has gone back with the rest of the guest.
+    guest.tally = when_saved
     assert not guest.recovers("after a revert")
 
     with guest.judge.between_readings():
@@ -107,10 +109,11 @@ def test_with_consent_a_drain_a_reboot_and_the_return_need_no_person(power_on, s
     guest.migrate_to(away)
     assert guest.recovers("on a host that is ahead")
     assert not list(home.root.glob("dev/shm/cotime/guest-*"))
-    print(at_home, guest.calibration())
+    while_away = guest.calibration()
+    assert while_away["host"] != at_home["host"] and while_away["started_from"] == 0
 
     home.power_off()
     home = power_on("one", days=0)
     guest.migrate_to(home)
     assert guest.recovers("back on a host that is now behind")
-    print(guest.calibration())
+    assert guest.calibration()["host"] == at_home["host"]

@@ -49,6 +49,7 @@ class Shell:
         return text[:end.start()].decode().strip(), int(end[1])
 
     def attempt(self, command):
+        print(f"# {command}", flush=True)
         self.line.sendall(f"{command}\n".encode())
         return self.output_and_status()
 
