@@ -57,7 +57,7 @@ class Launch {
 
   void prepare(std::int64_t daemon) const {
     attempt([&] { lock_alias(places_, devices_.region, uuid_, daemon); });
-    attempt([&] { remove_region(); });  // Of a launch whose end libvirt missed.
+    attempt([&] { end_launch(); });  // In case libvirt missed the end of the last one.
     // From here on, QEMU finds this launch's region or zeros, and a restored guest trusts neither unchecked.
     fs::remove(devices_.region);
     LaunchRecord record{.alias = devices_.region};
@@ -90,8 +90,7 @@ class Launch {
 
   void release() const {
     started();
-    attempt([&] { remove_region(); });
-    attempt([&] { forget_launch(places_, uuid_); });
+    attempt([&] { end_launch(); });
   }
 
  private:
@@ -112,7 +111,13 @@ class Launch {
 
   [[nodiscard]] fs::path blank() const { return places_.lasting() / ("blank-" + uuid_); }
 
-  // The VM's name if a region may have it, and if no process has a region of that name.
+  // No process has it open, and no other VM is about to.
+  [[nodiscard]] bool is_free(const fs::path& region) const {
+    return std::ranges::count(launches(places_), region, &LaunchRecord::region) == 0 &&
+           users_of(region).empty();
+  }
+
+  // The VM's name, if a region may have it and it is free.
   [[nodiscard]] std::string guest_name() const {
     constexpr std::size_t kLongest = 64;
     constexpr std::size_t kUuidDigits = 8;
@@ -120,7 +125,7 @@ class Launch {
     std::ranges::replace_if(
         name, [](char c) { return std::isalnum(static_cast<unsigned char>(c)) == 0 && c != '.' && c != '-'; },
         '_');
-    if (name == definition_.name() && users_of(transport::guest_path(definition_.regions(), name)).empty()) {
+    if (name == definition_.name() && is_free(transport::guest_path(definition_.regions(), name))) {
       return name;
     }
     return name.substr(0, kLongest - kUuidDigits - 1) + "-" + uuid_.substr(0, kUuidDigits);
@@ -147,7 +152,7 @@ class Launch {
     const fs::path folder = definition_.regions();
     // `cotime provision` may have made one under the device's name, which nothing will use now.
     const fs::path unused = folder / devices_.region.string().substr(folder.string().size() + 1);
-    if (users_of(unused).empty()) transport::remove_region(unused);
+    if (is_free(unused)) transport::remove_region(unused);
 
     const std::string guest = guest_name();
     record.region = transport::guest_path(folder, guest);
@@ -174,11 +179,11 @@ class Launch {
     fs::create_symlink(blank(), devices_.region);
   }
 
-  void remove_region() const {
+  void end_launch() const {
     const auto record = launch_of(uuid_, places_);
-    if (record && !record->region.empty() && users_of(record->region).empty()) {
-      transport::remove_region(record->region);
-    }
+    if (!record) return;
+    forget_launch(places_, uuid_);
+    if (!record->region.empty() && is_free(record->region)) transport::remove_region(record->region);
   }
 
   const Definition& definition_;

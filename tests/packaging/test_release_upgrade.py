@@ -47,7 +47,7 @@ def image_with_dpkg(folder):
 
 
 def install(vm, release):
-    vm.sh(f"dpkg --force-depends --force-confold --install /{release}/*.deb")
+    vm.sh(f"/usr/bin/dpkg --force-depends --force-confold --install /{release}/*.deb")
 
 
 def bound_ns(vm):
@@ -92,7 +92,7 @@ def test_calibration_and_an_old_program_outlast_the_upgrade(regions, start, tmp_
 
     # The VM is shut down, attached and started. Its disk is an archive.
     disk = base64.b64decode(vm.sh("tar -C / -c var/lib/cotime | base64"))
-    vm.sh("dpkg --force-depends --purge cotime-host && ! grep cotime /etc/apparmor.d/local/abstractions/libvirt-qemu")
+    vm.sh("/usr/bin/dpkg --force-depends --purge cotime-host && ! grep cotime /etc/apparmor.d/local/abstractions/libvirt-qemu")
     vm.process.kill()
     vm.process.wait()
     daemon.terminate()

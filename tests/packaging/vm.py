@@ -55,7 +55,7 @@ class Shell:
 
     def sh(self, command):
         output, status = self.attempt(command)
-        assert status == 0, f"{command}\n{output}\n{self.attempt('journalctl -n 40')[0]}"
+        assert status == 0, f"{command}\n{output}\n{self.attempt('journalctl -n 15')[0]}"
         return output
 
     def show(self, unit, name):
