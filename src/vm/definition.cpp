@@ -141,7 +141,7 @@ int Definition::free_slot() const {
 
 std::string shmem_xml(const Devices& devices) {
   pugi::xml_document document;
-  append_shmem(document, devices);
+  append_shmem(document.root(), devices);
   return text_of(document, pugi::format_indent);
 }
 

@@ -9,7 +9,7 @@ from pathlib import Path
 from rig import LIBRARIES, WITNESS, extract_packages, run, unpack
 
 PACKAGE_NAMES = ("cotime-host", "cotime-guest", "cotime-tools", "libcotime0")
-MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/virtio_blk.ko", "security/keys")
+MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/virtio_blk.ko")
 FILES = {
     "etc/passwd": "root:x:0:0::/:/bin/sh\nnobody:x:65534:65534::/:/bin/sh\n"
                   "libvirt-qemu:x:64055:64055::/:/bin/false\n",
@@ -50,7 +50,8 @@ class Image:
 
     def merge(self, *trees):
         for tree in trees:
-            run("sh", "-c", 'tar -C "$0" --exclude=./usr/share -c . | tar -C "$1" --keep-directory-symlink -x',
+            run("sh", "-c",
+                'tar -C "$0" --exclude=./usr/share -c . | tar -C "$1" --keep-directory-symlink -x',
                 tree, self.root)
 
     def copy(self, *paths, source=Path("/")):
@@ -77,7 +78,7 @@ class Image:
     def add_modules(self):
         tree = unpack("linux-image-cloud-amd64")
         [modules] = (folder.relative_to(tree) for folder in tree.glob("lib/modules/*"))
-        self.copy(*(modules / "kernel" / name for name in MODULES if (tree / modules / "kernel" / name).exists()),
+        self.copy(*(modules / "kernel" / name for name in MODULES),
                   *(file.relative_to(tree) for file in (tree / modules).glob("modules.*")), source=tree)
         tools = unpack("udev", "kmod")
         run("depmod", "-b", self.root, modules.name, executable=tools / "bin/kmod",

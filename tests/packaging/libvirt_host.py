@@ -59,7 +59,7 @@ DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qe
 
 
 class LibvirtHost:
-    """`shared` is a folder that every host sees, and `days` how long this one has been up, less this machine."""
+    """Every host sees the folder `shared`. This one has been up for `days` longer than this machine."""
 
     def __init__(self, start, shared, name, days=0):
         self.start_process = start
@@ -81,8 +81,9 @@ class LibvirtHost:
         self.environment = {"PATH": "/usr/sbin:/usr/bin", "LIBVIRT_DEFAULT_URI": self.uri}
         with (self.folder / "log").open("w") as log:
             self.outer = start(
-                ["unshare", *([] if IS_ROOT else ["--map-root-user"]), "--mount", "--net", "--uts", "--ipc", "--pid",
-                 "--mount-proc", "--kill-child", "--time", "--monotonic", days * 86400, "--boottime", days * 86400,
+                ["unshare", *([] if IS_ROOT else ["--map-root-user"]), "--mount", "--net", "--uts", "--ipc",
+                 "--pid", "--mount-proc", "--kill-child",
+                 "--time", "--monotonic", days * 86400, "--boottime", days * 86400,
                  "sh", "-c", f"hostname {name}; {BOOT}", "boot", unpack(*LIBVIRT), DAEMON_UID,
                  PREFIX / "tests/qemu-capabilities"],
                 cwd=self.folder, env=self.environment, stdout=log, stderr=log)
@@ -90,7 +91,8 @@ class LibvirtHost:
         assert self.outer.poll() is None, (self.folder / "log").read_text()
         self.pid = Path(f"/proc/{self.outer.pid}/task/{self.outer.pid}/children").read_text().strip()
         self.root = Path(f"/proc/{self.pid}/root")
-        self.enter = ["nsenter", "--target", self.pid, "--all", *([] if IS_ROOT else ["--preserve-credentials"])]
+        self.enter = ["nsenter", "--target", self.pid, "--all",
+                      *([] if IS_ROOT else ["--preserve-credentials"])]
 
     def run(self, *command, expect=0, **options):
         return run(*self.enter, *command, expect=expect, env=self.environment, timeout=300, **options)
@@ -102,15 +104,19 @@ class LibvirtHost:
     def cotime(self, *arguments, expect=0):
         return json.loads(self.run("cotime", *arguments, "--json", expect=expect).stdout)
 
-    def start_daemon(self, *flags):
+    def start_daemon(self):
         user = ["setpriv", "--reuid", DAEMON_UID, "--regid", DAEMON_UID, "--clear-groups"] if IS_ROOT else []
-        self.start_process([*self.enter, *user, "cotime-host", "--metrics", "off", *flags], env=self.environment)
+        self.start_process([*self.enter, *user, "cotime-host", "--metrics", "off"], env=self.environment)
         wait_for((self.root / "dev/shm/cotime/ring").exists, 10, "daemon")
 
     def start_on_its_clock(self, command, **options):
         """Starts one of this machine's programs, as a child of the test."""
         user = [] if IS_ROOT else ["--user", "--preserve-credentials"]
-        return self.start_process(["nsenter", "--target", self.pid, *user, "--time", "--no-fork", *command], **options)
+        return self.start_process(["nsenter", "--target", self.pid, *user, "--time", "--no-fork", *command],
+                                  **options)
+
+    def fill_shared_memory(self):
+        self.run("sh", "-c", "cat /dev/zero >/dev/shm/filler", expect=1)
 
     def power_off(self):
         self.outer.kill()

@@ -7,15 +7,25 @@ import pytest
 
 from image import Image
 from rig import cotime, daemon_command, wait_for
-from vm import Judge, Vm, as_nobody, make_post, post_device, provision, start_relay
+from vm import WORKING_BOUND_NS, Judge, Vm, as_nobody, make_post, post_device, provision, start_relay
 
 MEBIBYTE = 1 << 20
+SANDBOXED = """[Service]
+Type=oneshot
+ExecStart=cotime now --json
+StandardOutput=file:/tmp/sandboxed
+User=nobody
+PrivateDevices=yes
+ProtectSystem=strict
+InaccessiblePaths=/sys
+"""
 
 
 @pytest.fixture(scope="module")
 def image(tmp_path_factory):
     image = Image(tmp_path_factory.mktemp("image"))
     image.declare_pauses_marked()
+    image.write("etc/systemd/system/sandboxed.service", SANDBOXED)
     image.enable("cotime-guest")
     return image.pack()
 
@@ -62,21 +72,22 @@ class Foreign:
 
 def plug(vm, name, file):
     backend = f"memory-{time.monotonic_ns()}"  # QEMU 7.2 aborts if it is given an earlier device's.
-    vm.qmp("object-add", **{"qom-type": "memory-backend-file", "id": backend, "share": True, "mem-path": str(file),
-                            "size": file.stat().st_size})
+    vm.qmp("object-add", id=backend, share=True, size=file.stat().st_size,
+           **{"qom-type": "memory-backend-file", "mem-path": str(file)})
     vm.qmp("device_add", driver="ivshmem-plain", id=name, memdev=backend)
 
 
 def unplug(vm, *names):
     for name in names:
         vm.qmp("device_del", id=name)
-    wait_for(lambda: not {child["name"] for child in vm.qmp("qom-list", path="/machine/peripheral")} & set(names),
+    wait_for(lambda: all(child["name"] not in names for child in vm.qmp("qom-list", path="peripheral")),
              60, "unplugging")
 
 
 @pytest.mark.parametrize("carrier, kernel_arguments", [("ivshmem", ""), ("pmem", "lockdown=confidentiality")])
 def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier, kernel_arguments):
-    disruptions = guest.boot(provision(guest.regions, carrier), kernel_arguments=kernel_arguments)["disruptions"]
+    devices = provision(guest.regions, carrier)
+    disruptions = guest.boot(devices, kernel_arguments=kernel_arguments)["disruptions"]
     vm, judge = guest.vm, guest.judge
     assert vm.show("cotime-guest", "NRestarts") == "0"
     if kernel_arguments:
@@ -88,6 +99,8 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
         output, status = vm.attempt(as_nobody(f": >> {file}"))
         assert status != 0 and "Permission denied" in output, file
     assert json.loads(vm.attempt(as_nobody("cotime now --json"))[0])["time_ns"] > 0
+    vm.sh("systemctl start sandboxed")
+    assert json.loads(vm.sh("cat /tmp/sandboxed"))["error_ns"] < WORKING_BOUND_NS
     saved = json.loads(vm.sh("cotime calibration save --json"))
 
     guest.stop_and_continue()

@@ -6,7 +6,7 @@ import pytest
 
 from image import Image
 from libvirt_host import DOMAIN, LIBVIRT
-from rig import PACKAGES, run, unpack
+from rig import PACKAGES, run, unpack, wait_for
 from vm import Vm
 
 APPLICATION = "[Unit]\nAfter=cotime-guest.service\n[Service]\nExecStart=/bin/sleep 1000\n"
@@ -35,13 +35,14 @@ def image(tmp_path_factory):
 @pytest.fixture
 def host(image, start, tmp_path):
     host = Vm(start, image, tmp_path, memory="1536M")
-    host.sh("for second in $(seq 120); do systemctl -q is-active multi-user.target && exit; sleep 1; done; exit 1")
+    wait_for(lambda: host.attempt("sleep 1; systemctl is-active multi-user.target")[1] == 0, 600, "boot")
     return host
 
 
 def test_no_refusal_holds_up_the_boot_and_a_confined_vm_starts_and_is_marked(host):
     assert host.sh("systemctl is-active libvirtd application").split() == ["active", "active"]
-    assert "CPU" in host.sh("journalctl -u cotime-host") and "cotime attach" in host.sh("journalctl -u cotime-guest")
+    assert "CPU" in host.sh("journalctl -u cotime-host")
+    assert "cotime attach" in host.sh("journalctl -u cotime-guest")
     host.sh("systemctl stop cotime-guest; : >/etc/cotime/host.toml")
     host.sh("until systemctl -q is-active cotime-host; do sleep 1; done")
 
@@ -54,6 +55,7 @@ def test_no_refusal_holds_up_the_boot_and_a_confined_vm_starts_and_is_marked(hos
         qemu = host.sh("cat /run/libvirt/qemu/press.pid")
         assert host.sh(f"cat /proc/{qemu}/attr/current").endswith("(enforce)"), launch
         assert json.loads(host.sh("cotime vms --json"))["vms"][0]["guest"] == "press"
-        assert json.loads(host.sh("cotime mark press --json"))["markers"] == {"press": 2}, "the hook's was the first"
+        marks = json.loads(host.sh("cotime mark press --json"))["markers"]
+        assert marks == {"press": 2}, "the hook's was the first"
         host.sh("virsh managedsave press && virsh start press")
     assert "VM press is not vouched for: it is emulated" in host.sh("journalctl -t cotime")

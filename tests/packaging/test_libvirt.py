@@ -35,20 +35,16 @@ def open_regions(host, name):
             if any(file.samefile(host.root / f"dev/shm/cotime/guest-{guest}") for file in files)]
 
 
-def clone(host, name):
+def clone(host, original, name):
     """As virt-clone does: another name and UUID, and the same devices."""
-    xml = re.sub("<uuid>.*</uuid>", "", host.virsh("dumpxml", "--inactive", "press"))
-    host.run("virsh", "define", "/dev/stdin", input=xml.replace("<name>press<", f"<name>{name}<"))
-
-
-def fill_shared_memory(host):
-    host.run("sh", "-c", "cat /dev/zero >/dev/shm/filler", expect=1)
+    xml = re.sub("<uuid>.*</uuid>", "", host.virsh("dumpxml", "--inactive", original))
+    host.run("virsh", "define", "/dev/stdin", input=xml.replace(f"<name>{original}<", f"<name>{name}<"))
 
 
 @CARRIERS
 def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, carrier):
     def definition():  # libvirt keeps the PCI controllers that it adds for a device.
-        return re.sub(r" *<controller type='pci'.*?</controller>\n", "", host.virsh("dumpxml", "press"), flags=re.S)
+        return re.sub(r"(?s) *<controller type='pci'.*?</controller>\n", "", host.virsh("dumpxml", "press"))
 
     before = definition()
     assert not host.cotime("attach", "press", "--carrier", carrier)["restart_needed"]
@@ -56,6 +52,8 @@ def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, c
     host.cotime("attach", "press", "--carrier", carrier)
     assert definition() == once
     assert guests(host) == [] and not vms(host)["press"]["running"]
+    assert [(row["name"], row["status"]) for row in host.cotime("status")["guests"]] == [("press", "off")]
+    host.cotime("doctor")
 
     host.virsh("start", "press")
     assert open_regions(host, "press") == ["press"]
@@ -75,7 +73,7 @@ def test_clones_that_start_at_once_each_get_their_own_region(host, carrier):
     host.cotime("attach", "press", "--carrier", carrier)
     names = ["press", "press-1", "press-2", "press-3"]
     for name in names[1:]:
-        clone(host, name)
+        clone(host, "press", name)
     starts = [threading.Thread(target=host.virsh, args=("start", name)) for name in names]
     for thread in starts:
         thread.start()
@@ -107,8 +105,7 @@ def test_a_vm_that_was_attached_while_it_ran_is_told_to_restart(host):
 def test_devices_that_were_added_by_hand_still_work(host):
     devices = host.cotime("provision", "lathe")["libvirt"]
     host.define("lathe", devices=devices)
-    clone_xml = re.sub("<uuid>.*</uuid>", "", host.virsh("dumpxml", "lathe")).replace("<name>lathe", "<name>copy")
-    host.run("virsh", "define", "/dev/stdin", input=clone_xml)
+    clone(host, "lathe", "copy")
     for name in ("lathe", "copy"):
         host.virsh("start", name)
     assert host.run("cotime", "mark", "lathe").stderr == "", "the clone's region is no earlier one of lathe's"
@@ -119,7 +116,8 @@ def test_devices_that_were_added_by_hand_still_work(host):
 @CARRIERS
 def test_each_qemu_may_have_a_user_of_its_own(host, carrier):
     for user in (64100, 64101):
-        host.define(f"vm{user}", extra=f"<seclabel type='static' model='dac'><label>+{user}:+{user}</label></seclabel>")
+        host.define(f"vm{user}",
+                    extra=f"<seclabel type='static' model='dac'><label>+{user}:+{user}</label></seclabel>")
         host.cotime("attach", f"vm{user}", "--carrier", carrier)
         host.virsh("start", f"vm{user}")
         assert open_regions(host, f"vm{user}") == [f"vm{user}"]
@@ -128,10 +126,11 @@ def test_each_qemu_may_have_a_user_of_its_own(host, carrier):
 @CARRIERS
 def test_a_cold_start_is_never_refused(host, carrier):
     host.cotime("attach", "press", "--carrier", carrier)
-    fill_shared_memory(host)
+    host.fill_shared_memory()
     host.virsh("start", "press")
     row = vms(host)["press"]
     assert row["guest"] is None and "No space left" in row["trouble"]
+    assert "No space left" in host.run("cotime", "doctor", expect=1).stdout
     host.virsh("destroy", "press")
     assert not list(host.root.glob("var/lib/cotime-vms/*"))
 
@@ -146,7 +145,7 @@ def test_a_restore_that_cannot_be_marked_is_refused(host):
     host.virsh("start", "press")
     host.virsh("managedsave", "press")
     wait_for(lambda: guests(host) == [], 10, "release")
-    fill_shared_memory(host)
+    host.fill_shared_memory()
     assert "No space left" in host.virsh("start", "press", expect=1)
     (host.root / "dev/shm/filler").unlink()
     host.virsh("start", "press")

@@ -1,4 +1,4 @@
-"""Save, restore, snapshot revert and migration under libvirt. Only the hook marks, and every reading is judged."""
+"""Save, restore, snapshot revert and migration under libvirt. Only the hook marks. Each reading is judged."""
 
 import json
 import time
@@ -26,9 +26,9 @@ class Guest:
         start_relay(self.shell)
         self.tally = self.judge.recovers(self.shell, "after boot", 20)
 
-    def resume_on(self, host):
+    def resume_on(self, host, forget=False):
         """The guest has been loaded there, and is paused."""
-        if host is not self.host:
+        if forget or host is not self.host:
             self.judge.process.kill()
             self.judge.process.wait()
             self.judge = Judge(host.start_on_its_clock, self.post)
@@ -88,6 +88,23 @@ def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_con
     guest.resume_on(host)
     guest.tally = when_saved
     assert not guest.recovers("after a revert")
+
+    # libvirt does not tell the hook that this is no cold start. With no word from the host, the guest's clock
+    # goes on from the snapshot, so the judge has to forget the readings since.
+    with guest.judge.between_readings():
+        host.virsh("destroy", "press")
+    host.fill_shared_memory()
+    host.virsh("snapshot-revert", "press", "monday", "--paused")
+    guest.resume_on(host, forget=True)
+    tally = guest.judge.watch(2)
+    assert tally["readings"] > 0 and tally["bounded"] == 0
+    (host.root / "dev/shm/filler").unlink()
+    with guest.judge.between_readings():
+        host.virsh("managedsave", "press")
+    host.virsh("start", "--paused", "press")
+    guest.resume_on(host)
+    guest.tally = when_saved
+    assert not guest.recovers("after a revert that had no region, a save and a restore")
 
     with guest.judge.between_readings():
         host.virsh("save", "press", shared / "saved")

@@ -45,8 +45,8 @@ def test_regions_are_private_until_a_group_is_named(regions):
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
 def test_root_gives_the_regions_to_the_daemons_user_and_each_qemus_group(regions):
     def may_open(group, *files):
-        return [subprocess.run(["sh", "-c", f": >>{alias(regions / file)}"], user=4321, group=group, extra_groups=[],
-                               capture_output=True).returncode == 0 for file in files]
+        return [subprocess.run(["sh", "-c", f": >>{alias(regions / file)}"], user=4321, group=group,
+                               extra_groups=[], capture_output=True).returncode == 0 for file in files]
 
     os.chown(regions, 1234, 1234)
     provision(regions, "press", "--group", "nogroup")

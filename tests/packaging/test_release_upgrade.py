@@ -25,13 +25,14 @@ int main(void) {
   }
 }
 """
+APPARMOR_RULES = "/etc/apparmor.d/local/abstractions/libvirt-qemu"
 UNBOUNDED = 2**63 - 1
 
 
 def image_with_dpkg(folder):
     image = Image(folder, packages=())
-    image.copy(*(f"usr/bin/{name}" for name in ("dpkg", "dpkg-deb", "dpkg-split", "dpkg-trigger", "tar", "perl",
-                                                "deb-systemd-helper", "deb-systemd-invoke")),
+    image.copy(*(f"usr/bin/{name}" for name in ("dpkg", "dpkg-deb", "dpkg-split", "dpkg-trigger", "tar",
+                                                "perl", "deb-systemd-helper", "deb-systemd-invoke")),
                "sbin/ldconfig", "usr/share/dpkg", f"{LIBRARIES}/perl-base")
     image.write("var/lib/dpkg/status", "")
     for release, packages in (("old", OLD_PACKAGES), ("new", PACKAGES)):
@@ -62,8 +63,8 @@ def await_narrow_bound(vm):
 def test_calibration_and_an_old_program_outlast_the_upgrade(regions, start, tmp_path):
     old = extract_packages(tmp_path / "old", *PACKAGE_NAMES, "libcotime-dev", packages=OLD_PACKAGES)
     as_old = {"LD_LIBRARY_PATH": old / LIBRARIES}
-    run("cc", "-x", "c", "-", f"-I{old}/usr/include", f"-L{old}/{LIBRARIES}", "-lcotime", "-o", tmp_path / "application",
-        input=APPLICATION)
+    run("cc", "-x", "c", "-", f"-I{old}/usr/include", f"-L{old}/{LIBRARIES}", "-lcotime",
+        "-o", tmp_path / "application", input=APPLICATION)
 
     image = image_with_dpkg(tmp_path / "before")
     image.write("etc/cotime/host.toml", 'mode = "windows"\n')  # The VM has one CPU.
@@ -85,14 +86,14 @@ def test_calibration_and_an_old_program_outlast_the_upgrade(regions, start, tmp_
     install(vm, "new")
     assert vm.sh("cotime --version") != "cotime 0.2.0"
     vm.sh("systemctl -q is-active cotime-host && cotime provision lathe")
-    vm.sh("grep -q cotime /etc/apparmor.d/local/abstractions/libvirt-qemu")
+    vm.sh(f"grep -q cotime {APPARMOR_RULES}")
     assert "region version 1" in vm.sh("journalctl -u cotime-guest")
     time.sleep(2)
     assert bound_ns(vm) == UNBOUNDED, "the application that still runs has no bound"
 
     # The VM is shut down, attached and started. Its disk is an archive.
     disk = base64.b64decode(vm.sh("tar -C / -c var/lib/cotime | base64"))
-    vm.sh("/usr/bin/dpkg --force-depends --purge cotime-host && ! grep cotime /etc/apparmor.d/local/abstractions/libvirt-qemu")
+    vm.sh(f"/usr/bin/dpkg --force-depends --purge cotime-host && ! grep cotime {APPARMOR_RULES}")
     vm.process.kill()
     vm.process.wait()
     daemon.terminate()

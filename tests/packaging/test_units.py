@@ -31,7 +31,8 @@ def test_the_units_bring_back_a_crashed_or_hung_program(image, regions, start, t
     vm.sh("systemctl start cotime-host; cotime provision lathe")
     vm.sh("sleep 1; wget -q -O - http://127.0.0.1:9788/metrics | grep -q lathe")
 
-    for unit, files in (("cotime-host", "/dev/shm/cotime/ring /dev/shm/cotime/guest-*"), ("cotime-guest", "/run/cotime/clock")):
+    for unit, files in (("cotime-host", "/dev/shm/cotime/ring /dev/shm/cotime/guest-*"),
+                        ("cotime-guest", "/run/cotime/clock")):
         vm.sh(f"systemctl start {unit}; sleep 3")
         assert vm.show(unit, "NRestarts") == "0"
         inodes = vm.sh(f"ls -i {files}")

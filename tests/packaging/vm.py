@@ -24,7 +24,8 @@ WORKING_BOUND_NS = 1_000_000
 
 def provision(regions, carrier):
     """Returns QEMU's arguments for a guest named press."""
-    return json.loads(cotime("provision", "press", "--carrier", carrier, "--regions", regions, "--json").stdout)["qemu"]
+    result = cotime("provision", "press", "--carrier", carrier, "--regions", regions, "--json")
+    return json.loads(result.stdout)["qemu"]
 
 
 def as_nobody(command):
@@ -89,7 +90,7 @@ class Vm(Shell):
 
 
 def make_post(file):
-    """Another program's pmem device, through which a VM posts its readings. Unlike ivshmem, it can be saved."""
+    """Another program's pmem device, through which a VM posts its readings. ivshmem would forbid a save."""
     block = struct.pack("<16s16s16xIHHQQIIII4008x", b"NVDIMM_DAX_INFO", b"post" * 4, 0, 1, 2, 2 << 20, 512, 1,
                         0, 0, 4096)
     low = high = 0
@@ -108,8 +109,8 @@ def post_device(file):
 
 def start_relay(vm):
     """An application without privileges, which posts every reading that it takes."""
-    uuid = "$(grep -ls ^706f7374 /sys/bus/dax/devices/*/../uuid)"
-    post = wait_for(lambda: vm.attempt(f'ls /dev/$(echo "{uuid}" | cut -d / -f 6) | grep ^/dev/dax')[0], 60, "post")
+    name = f"$(grep -ls ^{b'post'.hex()} /sys/bus/dax/devices/*/../uuid | cut -d / -f 6)"
+    post = wait_for(lambda: vm.attempt(f"ls /dev/{name} 2>&1 | grep ^/dev/dax")[0], 60, "post")
     wait_for(lambda: vm.attempt("test -e /run/cotime/clock")[1] == 0, 120, "clock page")
     vm.sh(f"chmod 666 {post}; {as_nobody(f'witness relay {post}')} >/dev/null 2>&1 &")
 
@@ -137,7 +138,7 @@ class Judge(Witness):
         began = time.monotonic()
         while not is_back(tally := self.watch(0.05)):
             assert time.monotonic() - began < (seconds if CAN_SYNC else 60), \
-                f"no recovery {after}: {tally}\n{vm.attempt('cotime status; journalctl -n 20 -u cotime-guest')[0]}"
+                f"no recovery {after}: {tally}\n{vm.attempt('cotime status; journalctl -n 9')[0]}"
         taken = time.monotonic() - began
         tally = self.watch(1)
         print(f"{after}: back in {taken:.2f} s, then {tally}")

@@ -19,8 +19,7 @@ struct Releaser {
   void operator()(auto* pointer) const { kRelease(pointer); }
 };
 using DomainHandle = std::unique_ptr<virDomain, Releaser<&virDomainFree>>;
-template <class T>
-using Allocated = std::unique_ptr<T, Releaser<&::free>>;
+using Allocated = std::unique_ptr<void, Releaser<&::free>>;
 
 [[noreturn]] void fail(std::string_view attempt) {
   throw std::runtime_error(fmt::format("cannot {}: {}", attempt, virGetLastErrorMessage()));
@@ -28,7 +27,8 @@ using Allocated = std::unique_ptr<T, Releaser<&::free>>;
 
 std::string take_text(char* text, std::string_view attempt) {
   if (text == nullptr) fail(attempt);
-  return Allocated<char>(text).get();
+  const Allocated owner(text);
+  return text;
 }
 
 Domain describe(virDomain* handle) {
@@ -63,7 +63,7 @@ class Connection final : public Hypervisor {
     virDomain** list = nullptr;
     const int count = virConnectListAllDomains(connection_.get(), &list, 0);
     if (count < 0) fail("list the VMs");
-    const Allocated<virDomain*> owner(list);
+    const Allocated owner(static_cast<void*>(list));
     const std::span listed(list, static_cast<std::size_t>(count));
     const std::vector<DomainHandle> handles(listed.begin(), listed.end());
     std::vector<Domain> result;
