@@ -105,9 +105,9 @@ def test_calibration_and_an_old_program_outlast_the_upgrade(regions, start, tmp_
     run("tar", "-C", image.root, "-xf", tmp_path / "disk")
     shutil.copy(tmp_path / "application", image.root / "usr/bin")
     vm = Vm(start, image.pack(), tmp_path, *provision(regions, "pmem"))
-    vm.sh("systemctl start cotime-guest")
+    start(daemon_command(regions, tmp_path / "after"))  # With no copy of its own.
+    vm.sh("systemctl start cotime-guest; sleep 1")
     shown = json.loads(vm.sh("cotime calibration show --json"))
-    assert {key: shown[key] for key in ("frequency_ppb", "asymmetry_ns", "version")}.items() <= saved.items()
-    start(daemon_command(regions, tmp_path))
+    assert all(shown[key] == saved[key] for key in ("version", "frequency_ppb", "asymmetry_ns", "host"))
     await_narrow_bound(vm)
     assert json.loads(vm.sh("cotime calibration save --json"))["version"] > saved["version"]
