@@ -10,6 +10,7 @@ from rig import cotime, daemon_command, wait_for
 from vm import WORKING_BOUND_NS, Judge, Vm, as_nobody, make_post, post_device, provision, start_relay
 
 MEBIBYTE = 1 << 20
+ADDRESSES = "for d in /sys/bus/pci/devices/*; do ! grep -q 0x1110 $d/device || sed -n 3p $d/resource; done"
 SANDBOXED = """[Service]
 Type=oneshot
 ExecStart=cotime now --json
@@ -70,11 +71,18 @@ class Foreign:
         return self.file.read_bytes() == self.content
 
 
+def count_devices(vm):
+    # The guest can miss QEMU's news of a device that comes just after another.
+    return int(vm.sh("echo 1 >/sys/bus/pci/rescan; grep -l 0x1110 /sys/bus/pci/devices/*/device | wc -l"))
+
+
 def plug(vm, name, file):
+    before = count_devices(vm)
     backend = f"memory-{time.monotonic_ns()}"  # QEMU 7.2 aborts if it is given an earlier device's.
     vm.qmp("object-add", id=backend, share=True, size=file.stat().st_size,
            **{"qom-type": "memory-backend-file", "mem-path": str(file)})
     vm.qmp("device_add", driver="ivshmem-plain", id=name, memdev=backend)
+    wait_for(lambda: count_devices(vm) > before, 60, "new device")
 
 
 def unplug(vm, *names):
@@ -135,11 +143,12 @@ def test_only_cotimes_own_devices_are_written_or_believed(guest):
 
     # These take the addresses that the agent and the application still map.
     successors = [Foreign(guest.regions, "second", MEBIBYTE), Foreign(guest.regions, "third", 2 * MEBIBYTE)]
+    addresses = vm.sh(ADDRESSES).split()
     vm.sh(f"kill -STOP {agent} $(pidof cotime-watchdog)")
     unplug(vm, "region", "ring")
     for foreign in successors:
         plug(vm, foreign.file.name, foreign.file)
-    wait_for(lambda: vm.sh("grep -l 0x1110 /sys/bus/pci/devices/*/device | wc -l") == "3", 60, "new devices")
+    assert set(addresses) <= set(vm.sh(ADDRESSES).split())
     vm.sh(f"kill -CONT {agent} $(pidof cotime-watchdog)")
     guest.stop_and_continue()
     tally = judge.watch(2)

@@ -44,7 +44,8 @@ def clone(host, original, name):
 @CARRIERS
 def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, carrier):
     def definition():  # libvirt keeps the PCI controllers that it adds for a device.
-        return re.sub(r"(?s) *<controller type='pci'.*?</controller>\n", "", host.virsh("dumpxml", "press"))
+        added = r"(?s) *<controller type='pci' index='[1-9].*?</controller>\n"
+        return re.sub(added, "", host.virsh("dumpxml", "press"))
 
     before = definition()
     assert not host.cotime("attach", "press", "--carrier", carrier)["restart_needed"]

@@ -100,8 +100,8 @@ def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_con
     assert tally["readings"] > 0 and tally["bounded"] == 0
     (host.root / "dev/shm/filler").unlink()
     with guest.judge.between_readings():
-        host.virsh("managedsave", "press")
-    host.virsh("start", "--paused", "press")
+        host.virsh("save", "press", shared / "saved")
+    host.virsh("restore", "--paused", shared / "saved")
     guest.resume_on(host)
     guest.tally = when_saved
     assert not guest.recovers("after a revert that had no region, a save and a restore")

@@ -52,7 +52,7 @@ def test_a_region_of_another_version_is_refused_by_name(regions, start, tmp_path
     wait_for(lambda: "version 99" in (tmp_path / "log").read_text(), 10, "complaint from the daemon")
     assert daemon.poll() is None, "one guest's region must not stop the daemon"
     for refusal in [*refusals, (tmp_path / "log").read_text()]:
-        assert "guest-press has region version 99" in refusal and "speaks region version 1" in refusal
+        assert "guest-press has region version 99" in refusal and "speaks region version 2" in refusal
 
 
 def test_a_page_of_another_version_is_refused_by_name(regions, start, tmp_path):

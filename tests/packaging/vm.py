@@ -52,7 +52,9 @@ class Shell:
     def attempt(self, command):
         print(f"# {command}", flush=True)
         self.line.sendall(f"{command}\n".encode())
-        return self.output_and_status()
+        output, status = self.output_and_status()
+        print(output[-300:])
+        return output, status
 
     def sh(self, command):
         output, status = self.attempt(command)
