@@ -17,7 +17,7 @@ LIBVIRT = ("libvirt-daemon", "libvirt-daemon-driver-qemu", "libvirt-clients", "l
 # A user namespace has only one user, so only root can give the daemon and QEMU users of their own.
 IS_ROOT = os.geteuid() == 0
 DAEMON_UID = 64000 if IS_ROOT else 0
-QEMU_UID = 64055 if IS_ROOT else 0
+QEMU_UID = 64055 if IS_ROOT else 2**32 - 1  # That one tells libvirt to keep its own user and groups.
 
 BOOT = """set -e
 mkdir -p dev/shm drivers
@@ -45,6 +45,7 @@ group = "+{QEMU_UID}"
 stdio_handler = "file"
 cgroup_controllers = []
 namespaces = []
+remember_owner = {int(IS_ROOT)}
 """
 DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
   <name>{name}</name>
@@ -91,8 +92,9 @@ class LibvirtHost:
         assert self.outer.poll() is None, (self.folder / "log").read_text()
         self.pid = Path(f"/proc/{self.outer.pid}/task/{self.outer.pid}/children").read_text().strip()
         self.root = Path(f"/proc/{self.pid}/root")
-        self.enter = ["nsenter", "--target", self.pid, "--all",
-                      *([] if IS_ROOT else ["--preserve-credentials"])]
+        self.join = ["nsenter", "--target", self.pid, "--time",
+                     *([] if IS_ROOT else ["--user", "--preserve-credentials"])]
+        self.enter = [*self.join, "--mount", "--net", "--uts", "--ipc", "--pid"]
 
     def run(self, *command, expect=0, **options):
         return run(*self.enter, *command, expect=expect, env=self.environment, timeout=300, **options)
@@ -111,9 +113,7 @@ class LibvirtHost:
 
     def start_on_its_clock(self, command, **options):
         """Starts one of this machine's programs, as a child of the test."""
-        user = [] if IS_ROOT else ["--user", "--preserve-credentials"]
-        return self.start_process(["nsenter", "--target", self.pid, *user, "--time", "--no-fork", *command],
-                                  **options)
+        return self.start_process([*self.join, "--no-fork", *command], **options)
 
     def fill_shared_memory(self):
         self.run("sh", "-c", "cat /dev/zero >/dev/shm/filler", expect=1)
