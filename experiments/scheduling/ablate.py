@@ -169,8 +169,9 @@ def cost() -> None:
 def crowd() -> None:
     text = (SCENARIOS / "crowd.toml").read_text()
     shared = text.replace("[[group]]", "[[group]]\noscillator = 'shared'\nsync_hz = 'auto'")
-    compare("resume", 32, "", partial(simulated, text, 32))
-    compare("resume auto", 32, "", partial(simulated, shared, 32))
+    for busy in (0, 16, 32):
+        compare(f"resume, {busy} busy", 32, "", partial(simulated, text, busy))
+        compare(f"resume on auto, {busy} busy", 32, "", partial(simulated, shared, busy))
 
 
 def overload() -> None:
@@ -181,7 +182,7 @@ def overload() -> None:
 def ring() -> None:
     text = (SCENARIOS / "ferrowind.toml").read_text().split('[[event]]\nkind = "pause"')[0]
     alone = text.replace("seconds = 50", "seconds = 16\ntransport = 'ring'")
-    compare("ring", 8, "keep_slot dwell keep_slot+dwell", partial(simulated, alone, 0))
+    compare("ring", 8, "keep_slot none none", partial(simulated, alone, 0))
     flood = (SCENARIOS / "isolation/flood.toml").read_text()
     compare("flood", 8, "none lanes_first lanes_first", partial(simulated, flood, 0))
 

@@ -40,8 +40,8 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   take_sync(sync, path, exchange, record);
 
   faults_.at(Point::kExchangeBegin, path);
-  // A burst keeps its slot. Only the daemon then holds a copy of that line, and watches it closely, as the
-  // guest does the Sync's. So both directions take equally long.
+  // A burst keeps its slot. Earlier senders then hold no copy of that line, whose eviction would delay the
+  // request and not the Sync.
   if (path == Path::kRing && !attempt.repeats) ticket_ = link.ring().claim();
   exchange.sent_at(send(link, path, record.delay_req));
   const RawTime sent = counter_.now();

@@ -25,9 +25,8 @@ class RingWatcher {
     ring.backlog.store(0, std::memory_order_relaxed);
   }
 
-  // Gives `take` a copy of each slot that has a new seal, and returns how many. `take` says whether it was a
-  // request. A stamp taken there is never earlier than the message's arrival, whatever a neighbour does to
-  // the slot afterwards.
+  // Gives `take` a copy of each slot that has a new seal, and returns how many. A stamp taken there is never
+  // earlier than the message's arrival, whatever a neighbour does to the slot afterwards.
   template <class Take>
   std::size_t look(Take take) {
     std::size_t found = 0;
@@ -35,23 +34,13 @@ class RingWatcher {
 #pragma GCC unroll 8
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
       if (slots[slot].seal() != seen_[slot]) [[unlikely]] {
-        take_from(slot, take);
+        const EventImage image = slots[slot].load();
+        take(image);
+        seen_[slot] = image.seal;
         ++found;
       }
     }
     return found;
-  }
-
-  // Watches for about 150 ns the slot of the last request, which a burst keeps. The next one is then found as
-  // promptly as a guest finds its reply.
-  template <class Take>
-  void dwell(Take take) {
-    constexpr int kLooks = 256;
-    const transport::EventFrame& frame = ring_->slots[expected_];
-    const std::uint64_t seen = seen_[expected_];
-    for (int look = 0; look < kLooks; ++look) {
-      if (frame.seal() != seen) return take_from(expected_, take);
-    }
   }
 
   void push(const platform::Parcel& parcel) {
@@ -78,20 +67,12 @@ class RingWatcher {
  private:
   static constexpr std::size_t kSlots = transport::RingRegion::kSlots;
 
-  template <class Take>
-  void take_from(std::size_t slot, Take take) {
-    const EventImage image = ring_->slots[slot].load();
-    if (take(image)) expected_ = slot;
-    seen_[slot] = image.seal;
-  }
-
   // Other traffic may not fill the queue, so that time requests still find room under a flood.
   static constexpr std::size_t kCapacity = 1024;
   static constexpr std::size_t kTrafficLimit = 768;
 
   transport::RingRegion* ring_ = nullptr;
   std::array<std::uint64_t, kSlots> seen_{};
-  std::size_t expected_ = 0;
   boost::circular_buffer<platform::Parcel> queue_{kCapacity};
   std::uint64_t overflows_ = 0;
 };

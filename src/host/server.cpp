@@ -12,7 +12,6 @@ using platform::Point;
 using platform::Queue;
 
 constexpr int kPassesPerWork = 16;
-constexpr int kPassesThatDwell = 6;
 
 // One look at a crowded ring takes as long as a hundred passes over a lane.
 constexpr int kPassesOverLanesAlone = 256;
@@ -54,13 +53,10 @@ void Server::work(HostTime now) {
   // can delay it.
   const bool lanes_first = !ports_.watched().empty() && std::chrono::abs(now - last_crowded_) < kCrowdedFor;
   std::size_t taken = 0;
-  const bool ring_burst =
-      ports_.watched().empty() && std::chrono::abs(now - last_ring_request_) < Ports::kBurstGap;
-  const auto take = [this](const EventImage& image) { return take_from_ring(image); };
-  const int passes = lanes_first ? kPassesOverLanesAlone : (ring_burst ? kPassesThatDwell : kPassesPerWork);
+  const auto take = [this](const EventImage& image) { take_from_ring(image); };
+  const int passes = lanes_first ? kPassesOverLanesAlone : kPassesPerWork;
   for (int pass = 0; pass < passes && (lanes_first || taken < kMostTakenPerWork); ++pass) {
     if (pass == 0 || !lanes_first) {
-      if (ring_burst) ring_.dwell(take);
       taken += ring_.look(take);
       serve_ring();
     }
@@ -78,13 +74,11 @@ HostTime Server::stamp_arrival(Path path) {
   return stamp;
 }
 
-// Rubbish and floods are dropped here, so that they take no room in the queue. True for a request.
-bool Server::take_from_ring(const EventImage& image) {
+// Rubbish and floods are dropped here, so that they take no room in the queue.
+void Server::take_from_ring(const EventImage& image) {
   if (looks_like_request(image)) {
     if (const auto request = admit(image, stamp_arrival(Path::kRing), nullptr)) {
-      last_ring_request_ = now_;
-      ring_.push(*request);
-      return true;
+      return ring_.push(*request);
     }
   } else if (image.value()) {
     ring_.push({.port = RingWatcher::kTrafficPort});
@@ -92,7 +86,6 @@ bool Server::take_from_ring(const EventImage& image) {
     ++counts_.rejected;
   }
   last_crowded_ = now_;
-  return false;
 }
 
 // In order, for as long as the device behind the ring is free, but never for long between two looks.

@@ -32,7 +32,7 @@ class Server {
   [[nodiscard]] DaemonReport report() const;
 
  private:
-  bool take_from_ring(const EventImage& image);
+  void take_from_ring(const EventImage& image);
   void serve_ring();
   void serve_lane(Port& port);
   void serve_released();
@@ -53,7 +53,6 @@ class Server {
   platform::Parcel released_;
   HostTime now_{};
   HostTime last_request_{};
-  HostTime last_ring_request_{};
   HostTime last_crowded_{};
 };
 

@@ -27,10 +27,12 @@ using transport::EventPacket;
 struct Hooks : platform::FaultPoints {
   void at(Point point, Path /*path*/, std::uint16_t /*port*/) override {
     if (point == Point::kAfterCommit) after_commit();
+    if (point == Point::kTrafficServed) traffic_served();
   }
   bool ring_occupied() override { return occupied; }
 
   std::function<void()> after_commit;
+  std::function<void()> traffic_served = [] {};
   bool occupied = false;
 };
 
@@ -130,6 +132,28 @@ TEST_F(Served, AFloodOfRequestsTakesNoRoomInTheQueue) {
   EXPECT_EQ(server_->report().overflows, 0U);
   hooks_.occupied = false;
   EXPECT_TRUE(exchange(Path::kRing));
+}
+
+TEST_F(Served, OnlyTheFirstExchangeOfABurstClaimsARingSlot) {
+  ASSERT_TRUE(exchange(Path::kRing));
+  const rounds::Attempt again{.path = Path::kRing, .patience = Nanos{1000}, .repeats = true};
+  EXPECT_NE(exchanger_.run(link_, association(), again, random_(), record_).sample, nullptr);
+  EXPECT_EQ(link_.ring().tickets, 1U);
+}
+
+TEST_F(Served, ABurstOnALaneIsWatchedInPreferenceToACrowdedRing) {
+  const HostTime instant = reference_.now();
+  const auto traffic_served_in_one_step = [&] {
+    const std::uint64_t before = server_->report().traffic;
+    server_->work(instant);
+    return server_->report().traffic - before;
+  };
+  hooks_.traffic_served = [this] { send_traffic(); };
+  send_traffic();
+  EXPECT_GT(traffic_served_in_one_step(), 1U);
+  link_.region().lane.write(EventPacket::of(ptp::Exchange(association(), Path::kLane, 1, 2).request()));
+  EXPECT_EQ(traffic_served_in_one_step(), 1U);
+  EXPECT_EQ(server_->report().requests.lane, 1U);
 }
 
 TEST_F(Served, ClaimedSlotsThatAreNeverFilledBlockNobody) {

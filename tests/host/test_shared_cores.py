@@ -3,6 +3,7 @@
 import os
 import time
 from contextlib import contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -35,3 +36,15 @@ def test_an_unpinned_daemon_serves_a_guest_that_is_tied_to_each_of_its_cores(pla
     time.sleep(3)
     guests = plant.on_host("status")["guests"]
     assert [(guest["status"], guest["dropouts"]) for guest in guests] == [("SYNCED", n) for n in before]
+
+
+def test_a_daemon_that_sleeps_stays_on_one_core_so_that_guests_can_avoid_it(plant):
+    plant.start_daemon("off")
+    plant.start_agent("press")
+    plant.wait_until("press", "SYNCED")
+    threads = Path(f"/proc/{plant.daemon.pid}/task").iterdir()
+    [timing] = [int(thread.name) for thread in threads if "timing" in (thread / "comm").read_text()]
+    deadline = time.monotonic() + 10  # It gets all its cores back for a while if it has been starved.
+    while len(os.sched_getaffinity(timing)) > 1:
+        assert time.monotonic() < deadline
+        time.sleep(0.01)

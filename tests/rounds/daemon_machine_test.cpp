@@ -99,6 +99,10 @@ TEST(Timetable, GuestsHavePlacesOfTheirOwnAtTheDefaultRateAndBelow) {
   }
 }
 
+TEST(Timetable, AHostOfTheUsualSizeIsServedInOneWakeUpThatIsDueAnyway) {
+  for (std::uint16_t port = 1; port <= 24; ++port) EXPECT_LT(phase_of(port), 500us);
+}
+
 TEST(Timetable, OnlyACrowdIsSlowed) {
   EXPECT_LT(least_period(24), kTick / 8);
   EXPECT_LT(least_period(256), kTick);

@@ -94,6 +94,13 @@ TEST(VirtualHost, TheSlowestRateStillRecoversInTime) {
   EXPECT_THAT(judge(scenario, run_host(scenario)).breaches, testing::IsEmpty());
 }
 
+TEST(VirtualHost, AGuestLearnsToWaitOutALongQueue) {
+  const Verdict verdict =
+      verdict_on(event("delay", 5, 20, "direction = 'to_host'\nwhere = 'queue'\nns = 300000"));
+  EXPECT_TRUE(verdict.held());
+  EXPECT_TRUE(verdict.guests[0].dropouts.empty());
+}
+
 TEST(VirtualHost, NeighboursShowAsResidenceAndNotAsError) {
   const Scenario scenario = scenario_with("transport = 'ring'\n" + event("neighbours", 5, 20, "ns = 4000"));
   const Evidence evidence = run_host(scenario);
