@@ -44,6 +44,8 @@ void Proof::begin(const Bracket& bracket) {
 }
 
 bool Proof::add(const Bracket& bracket) {
+  // Across a stall, a young proof could not tell which limits are the tighter.
+  if (real(bracket.received - proved_.at) > kStalledNs && !end_round()) return false;
   proved_ = at(bracket.received);
   const double high = bracket.offset.high + proved_.frequency.high * real(bracket.received - bracket.sent);
   proved_.offset = proved_.offset.intersect({bracket.offset.low, high});
