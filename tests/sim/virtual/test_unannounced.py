@@ -62,5 +62,5 @@ if __name__ == "__main__":
         for name, guests in ({"0.2.0": OLD_GUESTS} if "old" in sys.argv else GUESTS).items():
             for failure, dead in product(FAILURES, (False, True)):
                 lasted, excess, synced_for = wrongness(Path(scratch), guests, failure, dead)
-                print(f"{name:7}{failure:7} daemon {'dead' if dead else 'up  '} wrong for {lasted / S:7.3f} s,"
+                print(f"{name:7}{failure:7} daemon {'dead' if dead else 'up  '} wrong {lasted / S:7.3f} s,"
                       f" by {excess:8} ns; SYNCED for {synced_for / S:7.3f} s")
