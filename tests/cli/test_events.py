@@ -6,6 +6,8 @@ import time
 import pytest
 from rig import cotime, wait_for
 
+PUBLISHED_TIME_OFFSET = 136  # In a guest's region.
+
 pytestmark = pytest.mark.usefixtures("short_holdover")
 
 
@@ -94,6 +96,21 @@ def test_the_host_says_when_for_how_long_and_why(plant):
     assert [causes.count(cause) for cause in ("marker", "agent_silent", "agent_down")] == [1, 0, 1]
     assert "marker (planned)" in cotime("events", "--regions", plant.regions).stdout
     cotime("events", "pres", "--regions", plant.regions, expect=2)
+
+
+def test_a_stretch_that_turns_out_wrong_is_in_both_logs(plant):
+    """A host's time that is suddenly 2 s ahead is what a guest sees after an unmarked freeze."""
+    plant.start_daemon()
+    plant.agent_flags = []
+    plant.boot("press")
+    plant.kill(plant.daemon)
+    before = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    with open(plant.regions / "guest-press", "r+b", buffering=0) as region:
+        os.pwrite(region.fileno(), (before + 2 * 10**9).to_bytes(8, "little"), PUBLISHED_TIME_OFFSET)
+    [stretch] = wait_for(lambda: [event for event in logged(plant) if event["cause"] == "found_wrong"],
+                         10, "wrong stretch")
+    assert stretch["began_ns"] < before < stretch["began_ns"] + stretch["length_ns"]
+    assert {event["cause"] for event in plant.on_host("events")} >= {"found_wrong", "unmarked_pause"}
 
 
 def test_events_wait_for_a_failing_disk(plant):
