@@ -32,10 +32,10 @@ void receive(Shared& shared, std::size_t slots, const platform::Counter& counter
   std::vector<std::uint64_t> seen(slots);
   for (std::size_t count = 0; count < stamps.size();) {
     for (std::size_t slot = 0; slot < slots; ++slot) {
-      const std::uint64_t seal = shared.ring.slots[slot].seal();
-      if (seal == seen[slot]) continue;
+      const std::uint64_t checksum = shared.ring.slots[slot].checksum();
+      if (checksum == seen[slot]) continue;
       stamps[count] = counter.now();
-      seen[slot] = seal;
+      seen[slot] = checksum;
       shared.received = ++count;
     }
   }
@@ -52,13 +52,13 @@ Nanos measure(int receiver_cpu, std::size_t slots, Before before, const platform
   std::vector<RawTime> departures(kMessages);
   for (std::size_t message = 0; message < kMessages; ++message) {
     if (message % kBurst == 0) platform::sleep_for(Nanos{100'000});
-    const auto image = transport::Image<transport::EventPacket>::of({.nonce = message});
+    const auto snapshot = transport::Snapshot<transport::EventPacket>::of({.nonce = message});
     transport::EventFrame& frame = shared->ring.slot(message % slots);
-    if (before == Before::kRead) static_cast<void>(frame.seal());
+    if (before == Before::kRead) static_cast<void>(frame.checksum());
     if (before == Before::kWrite) frame.take_line();
     _mm_mfence();
     const RawTime departure = counter.now();
-    frame.store(image);
+    frame.store(snapshot);
     departures[message] = departure;
     while (shared->received.load() <= message) _mm_pause();
   }

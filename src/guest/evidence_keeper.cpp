@@ -2,8 +2,8 @@
 
 #include <array>
 
+#include "transport/checksummed.h"
 #include "transport/identity.h"
-#include "transport/sealed.h"
 
 namespace cotime::guest {
 namespace {
@@ -15,7 +15,7 @@ struct Copy {
 };
 
 // Written in turn, so that an agent which is killed while it writes leaves the one before.
-using Copies = std::array<transport::Sealed<Copy>, 2>;
+using Copies = std::array<transport::Checksummed<Copy>, 2>;
 
 std::uint64_t this_release() { return transport::identity_of(COTIME_VERSION); }
 

@@ -76,31 +76,31 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
 // Stamp, then commit. The nonce is written only after the stamp, so a neighbour who copies it cannot make
 // the request arrive before it was sent.
 RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
-  const auto image = transport::Image<transport::EventPacket>::of(transport::EventPacket::of(request));
+  const auto snapshot = transport::Snapshot<transport::EventPacket>::of(transport::EventPacket::of(request));
   transport::EventFrame& frame = path == Path::kRing ? link.ring().slot(ticket_) : link.region().lane;
   faults_.at(Point::kBeforeSendStamp, path);
   _mm_mfence();  // Earlier stores would hold this one up.
   transport::take_line_if_hurried(frame, request.nonce);
   const RawTime t3 = counter_.now();
   faults_.at(Point::kAfterSendStamp, path);
-  frame.store(image);
+  frame.store(snapshot);
   faults_.at(Point::kAfterCommit, path);
   return t3;
 }
 
-// The seal alone shows that the Sync has been sent, so the stamp does not wait for the rest. That must then
-// match this very seal.
+// The checksum alone shows that the Sync has been sent, so the stamp does not wait for the rest. That must
+// then match this very checksum.
 inline void Exchanger::take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
                                  ExchangeRecord& record) {
   const transport::Front front = frame.front();
-  if (front.seal == seen_[path].sync) return;
+  if (front.checksum == seen_[path].sync) return;
   RawTime t2{};
   if (front.first_word == record.delay_req.nonce) {
     faults_.at(Point::kBeforeReceiveStamp, path);
     t2 = counter_.now();
     faults_.at(Point::kAfterReceiveStamp, path);
   }
-  seen_[path].sync = front.seal;
+  seen_[path].sync = front.checksum;
   if (const auto event = frame.load_behind(front).value()) {
     offer(exchange, event->widened(), t2, record.sync);
   } else {
@@ -111,8 +111,8 @@ inline void Exchanger::take_sync(const transport::EventFrame& frame, Path path, 
 void Exchanger::take_general(const transport::GeneralFrame& frame, std::uint64_t& seen,
                              ptp::Exchange& exchange, Packet& kept) {
   const transport::Front front = frame.front();
-  if (front.seal == seen) return;
-  seen = front.seal;
+  if (front.checksum == seen) return;
+  seen = front.checksum;
   const auto reply = frame.load_behind(front).value();
   // Only take_sync() has a receive stamp to give.
   if (reply && ptp::type_in(reply->bytes[0]) != ptp::MessageType::kSync) {

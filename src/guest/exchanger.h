@@ -23,7 +23,7 @@ class Exchanger {
                         std::uint64_t nonce, ExchangeRecord& record);
 
  private:
-  // The seals of the replies that were last taken.
+  // The checksums of the replies that were last taken.
   struct Seen {
     std::uint64_t sync = 0;
     std::uint64_t follow_up = 0;

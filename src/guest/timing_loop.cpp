@@ -140,13 +140,13 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
 }
 
 void TimingLoop::write_report(const records::GuestReport& report) {
-  if (report_seal_ != 0 && region_->report.seal() != report_seal_) {
+  if (report_checksum_ != 0 && region_->report.checksum() != report_checksum_) {
     if (const auto found = region_->report.read(); found && found->agent_id != report.agent_id)
       statistics_.note_rival();
   }
-  const auto sealed = transport::Image<records::GuestReport>::of(report);
-  region_->report.store(sealed);
-  report_seal_ = sealed.seal;
+  const auto checksummed = transport::Snapshot<records::GuestReport>::of(report);
+  region_->report.store(checksummed);
+  report_checksum_ = checksummed.checksum;
 }
 
 rounds::Action TimingLoop::wake() {

@@ -74,15 +74,15 @@ class TimingLoop {
   std::array<std::uint64_t, rounds::Burst::kExchanges> nonces_{};
   std::size_t nonces_left_ = 0;
   RoundRecord round_;
-  std::uint64_t report_seal_ = 0;  // Of the last that this agent wrote to the region.
+  std::uint64_t report_checksum_ = 0;  // Of the last that this agent wrote to the region.
   transport::Follower<records::HostInfo> host_;
   transport::Follower<records::Launch> launch_;
   transport::Follower<OwnCounter> own_;
   transport::Follower<Calibration> adopted_;
 
   transport::Latest<records::GuestReport> report_;
-  transport::Sealed<Calibration> calibration_{};
-  transport::Sealed<OwnCounter> own_counter_{};
+  transport::Checksummed<Calibration> calibration_{};
+  transport::Checksummed<OwnCounter> own_counter_{};
   platform::Doorbell doorbell_;
   std::atomic<bool> new_epoch_ = false;
   std::atomic<bool> page_lost_ = false;

@@ -50,7 +50,7 @@ struct Port {
   HostTime last_request{};
   PerPath<RateLimit> rate_limit;
 
-  [[nodiscard]] bool lane_changed() const { return region->lane.seal() != lane_seen; }
+  [[nodiscard]] bool lane_changed() const { return region->lane.checksum() != lane_seen; }
 };
 
 class Ports {
@@ -66,7 +66,7 @@ class Ports {
     for (const Member& member : port_table.members) {
       Port& port = ports_[member.port];
       if (port.serial != member.serial) {
-        port = {.lane_seen = member.region().lane.seal(),
+        port = {.lane_seen = member.region().lane.checksum(),
                 .guest_id = member.guest_id,
                 .serial = member.serial,
                 .number = member.port};

@@ -10,7 +10,7 @@
 
 namespace cotime::host {
 
-using EventImage = transport::Image<transport::EventPacket>;
+using EventSnapshot = transport::Snapshot<transport::EventPacket>;
 
 class RingWatcher {
  public:
@@ -21,22 +21,22 @@ class RingWatcher {
   void attach(transport::RingRegion& ring) {
     if (ring_ == &ring) return;
     ring_ = &ring;
-    for (std::size_t slot = 0; slot < seen_.size(); ++slot) seen_[slot] = ring.slots[slot].seal();
+    for (std::size_t slot = 0; slot < seen_.size(); ++slot) seen_[slot] = ring.slots[slot].checksum();
     ring.backlog.store(0, std::memory_order_relaxed);
   }
 
-  // Gives `take` a copy of each slot that has a new seal, and returns how many. A stamp taken there is never
-  // earlier than the message's arrival, whatever a neighbour does to the slot afterwards.
+  // Gives `take` a copy of each slot that has a new checksum, and returns how many. A stamp taken there is
+  // never earlier than the message's arrival, whatever a neighbour does to the slot afterwards.
   template <class Take>
   std::size_t look(Take take) {
     std::size_t found = 0;
     const auto& slots = ring_->slots;
 #pragma GCC unroll 8
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
-      if (slots[slot].seal() != seen_[slot]) [[unlikely]] {
-        const EventImage image = slots[slot].load();
-        take(image);
-        seen_[slot] = image.seal;
+      if (slots[slot].checksum() != seen_[slot]) [[unlikely]] {
+        const EventSnapshot snapshot = slots[slot].load();
+        take(snapshot);
+        seen_[slot] = snapshot.checksum;
         ++found;
       }
     }

@@ -27,8 +27,8 @@ constexpr std::size_t kSweptInBurst = 16;
 constexpr Nanos kCrowdedFor{20'000};
 
 // Before validation, so only a hint. The first word is the nonce.
-bool looks_like_request(const EventImage& image) {
-  return ptp::type_in(static_cast<std::uint8_t>(image.words[1])) == ptp::MessageType::kDelayReq;
+bool looks_like_request(const EventSnapshot& snapshot) {
+  return ptp::type_in(static_cast<std::uint8_t>(snapshot.words[1])) == ptp::MessageType::kDelayReq;
 }
 
 }  // namespace
@@ -53,7 +53,7 @@ void Server::work(HostTime now) {
   // can delay it.
   const bool lanes_first = !ports_.watched().empty() && std::chrono::abs(now - last_crowded_) < kCrowdedFor;
   std::size_t taken = 0;
-  const auto take = [this](const EventImage& image) { take_from_ring(image); };
+  const auto take = [this](const EventSnapshot& snapshot) { take_from_ring(snapshot); };
   const int passes = lanes_first ? kPassesOverLanesAlone : kPassesPerWork;
   for (int pass = 0; pass < passes && (lanes_first || taken < kMostTakenPerWork); ++pass) {
     if (pass == 0 || !lanes_first) {
@@ -75,12 +75,12 @@ HostTime Server::stamp_arrival(Path path) {
 }
 
 // Rubbish and floods are dropped here, so that they take no room in the queue.
-void Server::take_from_ring(const EventImage& image) {
-  if (looks_like_request(image)) {
-    if (const auto request = admit(image, stamp_arrival(Path::kRing), nullptr)) {
+void Server::take_from_ring(const EventSnapshot& snapshot) {
+  if (looks_like_request(snapshot)) {
+    if (const auto request = admit(snapshot, stamp_arrival(Path::kRing), nullptr)) {
       return ring_.push(*request);
     }
-  } else if (image.value()) {
+  } else if (snapshot.value()) {
     ring_.push({.port = RingWatcher::kTrafficPort});
   } else {
     ++counts_.rejected;
@@ -106,16 +106,16 @@ void Server::serve_ring() {
 }
 
 void Server::serve_lane(Port& port) {
-  const EventImage image = port.region->lane.load();
+  const EventSnapshot snapshot = port.region->lane.load();
   port.last_request = stamp_arrival(Path::kLane);
-  port.lane_seen = image.seal;
-  if (const auto request = admit(image, port.last_request, &port)) serve(*request);
+  port.lane_seen = snapshot.checksum;
+  if (const auto request = admit(snapshot, port.last_request, &port)) serve(*request);
 }
 
 // `lane_owner` is null for the ring, where a request is charged to the guest that it names.
-std::optional<Parcel> Server::admit(const EventImage& image, HostTime entered, Port* lane_owner) {
+std::optional<Parcel> Server::admit(const EventSnapshot& snapshot, HostTime entered, Port* lane_owner) {
   const Path path = lane_owner != nullptr ? Path::kLane : Path::kRing;
-  const auto event = image.value();
+  const auto event = snapshot.value();
   const auto request = event ? ptp::decode(event->bytes) : std::nullopt;
   Port* const named = request ? ports_.find(request->source.port) : nullptr;
   Port* const sender = lane_owner != nullptr ? lane_owner : named;
@@ -176,7 +176,7 @@ void Server::deliver(const Parcel& reply) {
 void Server::deliver_sync(const Parcel& parcel, Port& port) {
   const ptp::Message sync =
       ptp::sync_for({reference_.timescale(), port.number}, ++port.sync_id, parcel.entered);
-  const auto image = transport::Image<transport::EventPacket>::of(
+  const auto snapshot = transport::Snapshot<transport::EventPacket>::of(
       transport::EventPacket::of(ptp::encode(sync, parcel.packet.nonce)));
   transport::EventFrame& frame = port.region->sync[parcel.path];
 
@@ -186,7 +186,7 @@ void Server::deliver_sync(const Parcel& parcel, Port& port) {
   transport::take_line_if_hurried(frame, parcel.packet.nonce);
   const HostTime left = reference_.now();
   faults_.at(Point::kAfterDepartureStamp, parcel.path, port.number);
-  frame.store(image);
+  frame.store(snapshot);
   faults_.at(Point::kAfterSyncCommit, parcel.path, port.number);
 
   if (left < sync.timestamp) return;

@@ -32,11 +32,11 @@ class Server {
   [[nodiscard]] DaemonReport report() const;
 
  private:
-  void take_from_ring(const EventImage& image);
+  void take_from_ring(const EventSnapshot& snapshot);
   void serve_ring();
   void serve_lane(Port& port);
   void serve_released();
-  [[nodiscard]] std::optional<platform::Parcel> admit(const EventImage& image, HostTime entered,
+  [[nodiscard]] std::optional<platform::Parcel> admit(const EventSnapshot& snapshot, HostTime entered,
                                                       Port* lane_owner);
   void serve(const platform::Parcel& request);
   void answer(const platform::Parcel& request);

@@ -48,10 +48,10 @@ void SystemClockWatch::keep(HostTime now, const PortTable& port_table) {
   const auto seen = look();
   kernel_ = kernel_news_.read().value_or(kernel_);
   if (!seen || !model_.add(*seen, kernel_, reference_.timescale())) return;
-  const auto image = transport::Image<records::Translation>::of(model_.translation());
+  const auto snapshot = transport::Snapshot<records::Translation>::of(model_.translation());
   for (const Member& member : port_table.members)
-    member.region().translations.publish(image, model_.translation().segment.from);
-  translation_.store(image);
+    member.region().translations.publish(snapshot, model_.translation().segment.from);
+  translation_.store(snapshot);
 }
 
 void SystemClockWatch::tend() {

@@ -8,7 +8,7 @@
 #include "host/reference.h"
 #include "host/system_clock_model.h"
 #include "platform/fault_points.h"
-#include "transport/sealed.h"
+#include "transport/checksummed.h"
 
 namespace cotime::host {
 
@@ -33,8 +33,8 @@ class SystemClockWatch {
   SystemClockModel model_;
   HostTime looked_{};
   KernelReport kernel_;
-  transport::Sealed<KernelReport> kernel_news_{};
-  transport::Sealed<records::Translation> translation_{};
+  transport::Checksummed<KernelReport> kernel_news_{};
+  transport::Checksummed<records::Translation> translation_{};
   records::Translation logged_;
 };
 

@@ -15,7 +15,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using platform::Access;
-using Stored = transport::Sealed<TimescaleRecord>;
+using Stored = transport::Checksummed<TimescaleRecord>;
 
 constexpr const char* kFile = "timescale";
 

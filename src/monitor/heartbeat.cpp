@@ -19,30 +19,31 @@ constexpr Nanos kGlance = 4ms;
 Probe agent_probe(const std::string& guest, const transport::GuestRegion& region) {
   const auto report = region.report.read();
   const Nanos period = report ? std::clamp(report->period, Nanos{}, kLongestPeriod) : Nanos{};
-  return {"agent " + guest, [&region] { return region.report.seal(); }, period + kGrace};
+  return {"agent " + guest, [&region] { return region.report.checksum(); }, period + kGrace};
 }
 
 // The timing thread itself publishes the time. Without a reference it cannot, and the record that says so
 // has to do instead.
 Probe daemon_probe(const std::string& guest, const transport::GuestRegion& region) {
-  const auto seal = [&region] {
+  const auto checksum = [&region] {
     const auto host = region.host.read();
-    if (host && host->reference != records::ReferenceState::kFine) return region.host.seal();
+    if (host && host->reference != records::ReferenceState::kFine) return region.host.checksum();
     // An alarm zeroes the time, which must not pass for a region that was never served.
     const auto time = static_cast<std::uint64_t>(region.notice.host_time_ns.load(std::memory_order_relaxed));
     return time == 0 && host ? 1 : time;
   };
-  return {"daemon " + guest, seal, kDaemonPeriod + kGrace};
+  return {"daemon " + guest, checksum, kDaemonPeriod + kGrace};
 }
 
 std::vector<bool> Heartbeats::check(const std::vector<Probe>& probes) {
   const auto start = std::chrono::steady_clock::now();
   std::vector<Stillness> before;
   for (const Probe& probe : probes) {
-    const std::uint64_t seal = probe.seal();
+    const std::uint64_t checksum = probe.checksum();
     const auto known = still_.find(probe.key);
-    before.push_back(known != still_.end() && known->second.seal == seal ? known->second
-                                                                         : Stillness{seal, start});
+    before.push_back(known != still_.end() && known->second.checksum == checksum
+                         ? known->second
+                         : Stillness{checksum, start});
   }
 
   std::vector<bool> alive(probes.size());
@@ -52,8 +53,8 @@ std::vector<bool> Heartbeats::check(const std::vector<Probe>& probes) {
     waiting = false;
     for (std::size_t i = 0; i < probes.size(); ++i) {
       if (alive[i]) continue;
-      alive[i] = probes[i].seal() != before[i].seal;
-      if (!alive[i] && before[i].seal != 0 && now - before[i].since < probes[i].patience) waiting = true;
+      alive[i] = probes[i].checksum() != before[i].checksum;
+      if (!alive[i] && before[i].checksum != 0 && now - before[i].since < probes[i].patience) waiting = true;
     }
   }
 

@@ -17,9 +17,9 @@
 namespace cotime::monitor {
 
 struct Probe {
-  std::string key;                      // Names the record from one look to the next.
-  std::function<std::uint64_t()> seal;  // 0 if the record was never written.
-  Nanos patience{};                     // Its writer is silent once it has stood still for this long.
+  std::string key;                          // Names the record from one look to the next.
+  std::function<std::uint64_t()> checksum;  // 0 if the record was never written.
+  Nanos patience{};                         // Its writer is silent once it has stood still for this long.
 };
 
 [[nodiscard]] Probe agent_probe(const std::string& guest, const transport::GuestRegion& region);
@@ -33,7 +33,7 @@ class Heartbeats {
 
  private:
   struct Stillness {
-    std::uint64_t seal = 0;
+    std::uint64_t checksum = 0;
     std::chrono::steady_clock::time_point since;
   };
 

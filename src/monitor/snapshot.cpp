@@ -67,7 +67,7 @@ std::string_view name(records::ReferenceState state) {
 }
 
 Snapshot snapshot_of(const transport::GuestRegion& region, bool alive, std::optional<HostTime> now) {
-  if (region.report.seal() == 0) return {};
+  if (region.report.checksum() == 0) return {};
   auto report = alive ? read_patiently(region) : region.report.read();
   if (!report || !plausible(*report)) return {.state = alive ? State::kGarbled : State::kStale};
 

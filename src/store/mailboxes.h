@@ -8,8 +8,8 @@
 
 #include "store/local_store.h"
 #include "store/record.h"
+#include "transport/checksummed.h"
 #include "transport/layout.h"
-#include "transport/sealed.h"
 
 namespace cotime::store {
 
@@ -35,8 +35,8 @@ struct Receipt {
 };
 
 struct Mailboxes {
-  transport::Sealed<Offer> offer;
-  transport::Sealed<Receipt> receipt;
+  transport::Checksummed<Offer> offer;
+  transport::Checksummed<Receipt> receipt;
 };
 
 [[nodiscard]] inline Mailboxes& mailboxes_of(transport::GuestRegion& region) {
@@ -45,7 +45,7 @@ struct Mailboxes {
 }
 
 template <class T>
-void post(transport::Sealed<T>& mailbox, const T& value) {
+void post(transport::Checksummed<T>& mailbox, const T& value) {
   if (mailbox.load().value() != value) mailbox.write(value);
 }
 

@@ -1,7 +1,7 @@
 // A reader's own copy of a value in shared memory. While that stays the same, a look costs one load.
 #pragma once
 
-#include "transport/sealed.h"
+#include "transport/checksummed.h"
 
 namespace cotime::transport {
 
@@ -10,12 +10,12 @@ class Follower {
  public:
   // True if the copy changed. It stays as it is while the source is damaged or half-written, and goes back
   // to the default if the source is cleared.
-  bool follow(const Sealed<T>& source) {
+  bool follow(const Checksummed<T>& source) {
     const Front front = source.front();
-    if (front.seal == seal_) return false;
-    const std::optional<T> value = front.seal == 0 ? T{} : source.load_behind(front).value();
+    if (front.checksum == checksum_) return false;
+    const std::optional<T> value = front.checksum == 0 ? T{} : source.load_behind(front).value();
     if (!value) return false;
-    seal_ = front.seal;
+    checksum_ = front.checksum;
     value_ = *value;
     return true;
   }
@@ -23,7 +23,7 @@ class Follower {
   [[nodiscard]] const T& value() const { return value_; }
 
  private:
-  std::uint64_t seal_ = 0;
+  std::uint64_t checksum_ = 0;
   T value_{};
 };
 

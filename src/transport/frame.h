@@ -6,12 +6,12 @@
 #include <cstring>
 
 #include "base/packet.h"
-#include "transport/sealed.h"
+#include "transport/checksummed.h"
 
 namespace cotime::transport {
 
-// The first 48 bytes of a packet's message hold a whole Sync or Delay_Req. With the nonce and the seal they
-// fill one cache line, so a timed message costs one transfer.
+// The first 48 bytes of a packet's message hold a whole Sync or Delay_Req. With the nonce and the checksum
+// they fill one cache line, so a timed message costs one transfer.
 struct EventPacket {
   std::uint64_t nonce = 0;
   std::array<std::uint8_t, 48> bytes{};
@@ -28,13 +28,13 @@ struct EventPacket {
     return packet;
   }
 };
-static_assert(sizeof(Image<EventPacket>) == 64);
+static_assert(sizeof(Snapshot<EventPacket>) == 64);
 
 // A nonce's lowest bit asks both senders to take their frame's line before they stamp: see Sample::hurried.
 constexpr std::uint64_t kHurriedBit = 1;
 
-using EventFrame = Sealed<EventPacket>;
-using GeneralFrame = Sealed<Packet>;
+using EventFrame = Checksummed<EventPacket>;
+using GeneralFrame = Checksummed<Packet>;
 
 // Without a branch: a wrongly predicted one would fetch the line too, and hurry a message that must not be.
 inline void take_line_if_hurried(EventFrame& frame, std::uint64_t nonce) {

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <string_view>
 
-#include "transport/sealed.h"
+#include "transport/checksummed.h"
 
 namespace cotime::transport {
 

@@ -3,7 +3,7 @@
 
 #include <mutex>
 
-#include "transport/sealed.h"
+#include "transport/checksummed.h"
 
 namespace cotime::transport {
 
@@ -11,17 +11,17 @@ template <class T>
 class Latest {
  public:
   // Never waits.
-  void write(const T& value) { sealed_.write(value); }
+  void write(const T& value) { checksummed_.write(value); }
 
   // Gives the value before, if the writer is stalled half-way.
   [[nodiscard]] T read() {
     const std::scoped_lock lock(mutex_);
-    last_ = sealed_.read().value_or(last_);
+    last_ = checksummed_.read().value_or(last_);
     return last_;
   }
 
  private:
-  Sealed<T> sealed_{};
+  Checksummed<T> checksummed_{};
   std::mutex mutex_;
   T last_{};
 };

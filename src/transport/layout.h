@@ -30,7 +30,7 @@ struct alignas(128) RegionHeader {
 };
 
 // The queue that all guests share. A sender claims a ticket and fills that ticket's slot. The daemon
-// watches every slot for a new seal and keeps no cursor here, so a slot that is never filled, or a ticket
+// watches every slot for a new checksum and keeps no cursor here, so a slot that is never filled, or a ticket
 // counter full of rubbish, blocks nobody. A message that is overwritten unseen is lost, like any packet.
 struct RingRegion {
   static constexpr std::uint64_t kMagic = 0x47'4E'49'52'4D'54'4F'43;  // "COTMRING"
@@ -64,12 +64,12 @@ struct GuestRegion {
 
   RegionHeader header;
   records::Notice notice;
-  Sealed<records::Launch> launch;
-  Sealed<records::HostInfo> host;
+  Checksummed<records::Launch> launch;
+  Checksummed<records::HostInfo> host;
   // When the daemon will next wake, or 0 while it listens. A guest sends nothing to a daemon that sleeps.
   alignas(128) std::atomic<std::int64_t> asleep_until_ns;
   PerPath<Replies> replies;
-  Sealed<records::GuestReport> report;
+  Checksummed<records::GuestReport> report;
   // The guest's rounds::Booking.
   alignas(128) std::atomic<std::int64_t> next_round_ns;
   std::atomic<std::int64_t> unserved_since_ns;

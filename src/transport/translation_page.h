@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "records/translation.h"
-#include "transport/sealed.h"
+#include "transport/checksummed.h"
 
 namespace cotime::transport {
 
@@ -20,8 +20,8 @@ class alignas(4096) TranslationPage {
  public:
   static constexpr std::size_t kPastSegments = 27;
 
-  // `from` is the start of the image's segment. The segment before it goes into the history.
-  void publish(const Image<records::Translation>& image, HostTime from) {
+  // `from` is the start of the snapshot's segment. The segment before it goes into the history.
+  void publish(const Snapshot<records::Translation>& snapshot, HostTime from) {
     if (open_from_.load(std::memory_order_relaxed) != ns(from)) {
       // One try only, since a guest could keep latest() going.
       if (const auto last = copies_[turn_.load(std::memory_order_relaxed) % 2].load().value()) {
@@ -33,7 +33,7 @@ class alignas(4096) TranslationPage {
     }
     // Two copies, so that a daemon that stops half-way leaves a whole one.
     const std::uint64_t turn = turn_.load(std::memory_order_relaxed) + 1;
-    copies_[turn % 2].store(image);
+    copies_[turn % 2].store(snapshot);
     turn_.store(turn,
                 std::memory_order_release);  // Pairs with latest(): the copy and the history come first.
   }
@@ -61,8 +61,8 @@ class alignas(4096) TranslationPage {
   std::atomic<std::uint64_t> turn_;
   std::atomic<std::uint64_t> closed_;
   std::atomic<std::int64_t> open_from_;
-  std::array<Sealed<records::Translation>, 2> copies_;
-  std::array<Sealed<records::Segment>, kPastSegments> past_;
+  std::array<Checksummed<records::Translation>, 2> copies_;
+  std::array<Checksummed<records::Segment>, kPastSegments> past_;
 };
 static_assert(sizeof(TranslationPage) == 4096);
 

@@ -24,10 +24,10 @@ void tell_running_guests(const Places& places, bool passed) {
     if (!record.vouched || !std::filesystem::exists(record.region)) continue;
     const auto mapping =
         transport::map_unchecked<transport::GuestRegion>(record.region, platform::Access::kWrite);
-    auto& sealed = mapping.as<transport::GuestRegion>().launch;
-    if (auto launch = sealed.read(); launch && (launch->shared_oscillator != 0) != passed) {
+    auto& checksummed = mapping.as<transport::GuestRegion>().launch;
+    if (auto launch = checksummed.read(); launch && (launch->shared_oscillator != 0) != passed) {
       launch->shared_oscillator = passed ? 1 : 0;
-      sealed.write(*launch);
+      checksummed.write(*launch);
     }
   }
 }

@@ -50,7 +50,7 @@ void misbehave(Input& input, const Machine& machine, const host::Member& rogue) 
       return input.scribble(machine.ring());
     case 1:
       return input.scribble(rogue.region());
-    default:  // Well sealed, and perhaps in the other guest's name.
+    default:  // Well checksummed, and perhaps in the other guest's name.
       const Packet request =
           machine.exchange(machine.port_table.members.at(input.choice(2)), path, 0).request();
       Packet packet = input.mutated(request);
@@ -78,7 +78,7 @@ void serve(Input& input) {
     misbehave(input, machine, rogue);
     work(input.choice(2));
   }
-  require(honest.region().sync.lane.seal() == 0, "nobody can speak on another's lane");
+  require(honest.region().sync.lane.checksum() == 0, "nobody can speak on another's lane");
 
   work(80);
   for (const Path path : kPaths) {

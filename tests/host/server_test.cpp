@@ -215,7 +215,7 @@ TEST_F(Served, ALaneCannotSpeakForAnotherGuest) {
   other.region().lane.write(EventPacket::of(ptp::Exchange(association(), Path::kLane, 1, 1).request()));
   work();
   EXPECT_EQ(server_->report().rejected, 1U);
-  EXPECT_EQ(link_.region().sync.lane.seal(), 0U);
+  EXPECT_EQ(link_.region().sync.lane.checksum(), 0U);
 }
 
 TEST_F(Served, ANewcomerOnAUsedPortGetsNoneOfTheLeaversReplies) {
@@ -228,7 +228,7 @@ TEST_F(Served, ANewcomerOnAUsedPortGetsNoneOfTheLeaversReplies) {
   ASSERT_EQ(association().guest.port, before.members.at(0).port);
   link_.ring().slot(0).write(EventPacket::of(request));
   work();
-  EXPECT_EQ(newcomer.region().sync.ring.seal(), 0U);
+  EXPECT_EQ(newcomer.region().sync.ring.checksum(), 0U);
 }
 
 TEST_F(Served, ASecondDaemonOrAgentIsRefusedByName) {

@@ -1,14 +1,14 @@
-/* The shared ring: Exchanger::send against RingWatcher, with Sealed's checksum.
+/* The shared ring: Exchanger::send against RingWatcher, with Checksummed's checksum.
  *
  * A ticket is claimed by a plain load and a plain store, so senders may collide and the counter may go back.
  * Senders may stop for good at any step. A rogue writes what it likes over the tickets, the words and the
- * seals, though it cannot guess a nonce that has not been written yet. Checked:
+ * checksums, though it cannot guess a nonce that has not been written yet. Checked:
  *   whole    a message that passes its checksum is one that was sent, word for word;
  *   honest   its arrival stamp is no earlier than its sender's stamp;
  *   live     one look finds every message that was committed before it began and not written over, whatever
  *            the other senders left undone.
  *
- * Options that plant a fault: CURSOR (serve tickets in order), STAMP_FIRST, NO_SEAL.
+ * Options that plant a fault: CURSOR (serve tickets in order), STAMP_FIRST, NO_CHECKSUM.
  * Not modelled: weak memory ordering, collisions of the checksum. */
 
 #define SLOTS 2
@@ -20,9 +20,9 @@
 #endif
 #define RUBBISH 9
 
-/* Sender n's message is the words (n, n) with the seal n. */
+/* Sender n's message is the words (n, n) with the checksum n. */
 byte tickets;
-byte first[SLOTS], second[SLOTS], seal[SLOTS];
+byte first[SLOTS], second[SLOTS], checksum[SLOTS];
 
 /* For the checks only. Instead of times: who had taken its stamp, as a set of bits. */
 byte stamped;
@@ -41,7 +41,7 @@ proctype Sender(byte n) {
   stamped = stamped | BIT(n);
   WRITE(first, n, n);
   WRITE(second, n, n);
-  d_step { seal[slot] = n; committed = committed | BIT(n) }
+  d_step { checksum[slot] = n; committed = committed | BIT(n) }
 }
 
 proctype Rogue() {
@@ -58,7 +58,7 @@ proctype Rogue() {
       :: tickets++
       :: WRITE(first, value, 0)
       :: WRITE(second, value, 0)
-      :: WRITE(seal, value, 0)
+      :: WRITE(checksum, value, 0)
       fi;
       slot = 0; value = 0
     }
@@ -80,11 +80,11 @@ proctype Daemon() {
     for (slot : 0 .. SLOTS - 1) {
       if
 #ifdef CURSOR
-      :: slot == cursor && seal[slot] != seen[slot] -> cursor = (cursor + 1) % SLOTS;
+      :: slot == cursor && checksum[slot] != seen[slot] -> cursor = (cursor + 1) % SLOTS;
 #else
-      :: seal[slot] != seen[slot] ->
+      :: checksum[slot] != seen[slot] ->
 #endif
-        s = seal[slot];
+        s = checksum[slot];
         a = first[slot];
         b = second[slot];
         d_step {
@@ -93,7 +93,7 @@ proctype Daemon() {
 #endif
           seen[slot] = s;
           if
-#ifdef NO_SEAL
+#ifdef NO_CHECKSUM
           :: a != RUBBISH && a != 0 ->
 #else
           :: a == s && b == s && s != RUBBISH && s != 0 ->

@@ -86,7 +86,7 @@ TEST_F(SnapshotTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
   Probe probe{"key", [] { return 1; }, 100ms};
   EXPECT_FALSE(heartbeats.check({probe})[0]);
   int glances = 0;
-  probe.seal = [&] { return ++glances > 0; };
+  probe.checksum = [&] { return ++glances > 0; };
   EXPECT_FALSE(heartbeats.check({probe})[0]);
   EXPECT_EQ(glances, 2);
 }
@@ -108,8 +108,8 @@ TEST_F(SnapshotTest, AnUnboundedErrorIsInfinite) {
 }
 
 // Random words almost never pass as plausible, so the few fields that are checked are put right.
-TEST_F(SnapshotTest, AnyWellSealedRubbishCanBeShown) {
-  using Words = transport::Image<GuestReport>::Words;
+TEST_F(SnapshotTest, AnyWellChecksummedRubbishCanBeShown) {
+  using Words = transport::Snapshot<GuestReport>::Words;
   const auto word = rc::gen::oneOf(rc::gen::resize(100, rc::gen::arbitrary<std::uint64_t>()),
                                    rc::gen::element<std::uint64_t>(0, 1, ~0ULL, 1ULL << 63, ~0ULL >> 1));
   EXPECT_TRUE(rc::check([&] {

@@ -36,7 +36,7 @@ class Rig {
     const host::Look seen{HostTime{kUptime + now - half}, HostTime{kUptime + now + half}, truth.utc(read),
                           std::chrono::round<std::chrono::seconds>(truth.tai(read) - truth.utc(read))};
     if (!model_->add(seen, {{1, 50us, 1us}, truth.calendar(now / 250ms * 250ms)}, timescale)) return;
-    page->publish(transport::Image<records::Translation>::of(model_->translation()),
+    page->publish(transport::Snapshot<records::Translation>::of(model_->translation()),
                   model_->translation().segment.from);
   }
 

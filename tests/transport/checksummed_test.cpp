@@ -1,4 +1,4 @@
-#include "transport/sealed.h"
+#include "transport/checksummed.h"
 
 #include <gtest/gtest.h>
 
@@ -18,28 +18,28 @@ Value all(std::uint64_t word) {
   return value;
 }
 
-TEST(Sealed, IsEmptyUntilWritten) {
-  Sealed<Value> sealed{};
-  EXPECT_FALSE(sealed.read());
-  sealed.write(all(0));
-  EXPECT_EQ(sealed.read(), all(0));
+TEST(Checksummed, IsEmptyUntilWritten) {
+  Checksummed<Value> checksummed{};
+  EXPECT_FALSE(checksummed.read());
+  checksummed.write(all(0));
+  EXPECT_EQ(checksummed.read(), all(0));
 }
 
-TEST(Sealed, RefusesEveryFlippedBit) {
+TEST(Checksummed, RefusesEveryFlippedBit) {
   for (std::size_t bit = 0; bit < sizeof(Value) * 8; ++bit) {
-    auto image = Image<Value>::of(all(7));
-    image.words.at(bit / 64) ^= std::uint64_t{1} << (bit % 64);
-    EXPECT_FALSE(image.value()) << bit;
+    auto snapshot = Snapshot<Value>::of(all(7));
+    snapshot.words.at(bit / 64) ^= std::uint64_t{1} << (bit % 64);
+    EXPECT_FALSE(snapshot.value()) << bit;
   }
 }
 
-TEST(Sealed, NeverGivesATornValue) {
-  Sealed<Value> sealed{};
+TEST(Checksummed, NeverGivesATornValue) {
+  Checksummed<Value> checksummed{};
   const std::jthread writer([&](const std::stop_token& stop) {
-    for (std::uint64_t word = 0; !stop.stop_requested(); ++word) sealed.write(all(word));
+    for (std::uint64_t word = 0; !stop.stop_requested(); ++word) checksummed.write(all(word));
   });
   for (int whole = 0; whole < 2000;) {
-    if (const auto value = sealed.read()) {
+    if (const auto value = checksummed.read()) {
       ASSERT_EQ(*value, all(value->front()));
       ++whole;
     }
