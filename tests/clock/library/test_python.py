@@ -1,4 +1,5 @@
 import array
+import os
 import pickle
 import signal
 import struct
@@ -7,6 +8,7 @@ import time
 
 import cotime
 import pytest
+from rig import wait_for
 
 
 def reference():
@@ -23,12 +25,28 @@ def test_readings_and_stamps_bound_the_reference(clock):
     assert clock.convert([]) == []
 
 
-@pytest.mark.parametrize("method, system", [("to_utc", time.CLOCK_REALTIME), ("to_tai", time.CLOCK_TAI)])
-def test_translations_bound_the_hosts_clocks(clock, method, system):
-    before, reading, after = time.clock_gettime_ns(system), clock.now(), time.clock_gettime_ns(system)
-    translated = getattr(clock, method)(reading)
-    assert before - translated.error_ns <= translated.time_ns <= after + translated.error_ns
-    assert translated.error_ns < 1_000_000
+def test_utc_bounds_this_machines_system_clock(clock):
+    before, reading, after = time.time_ns(), clock.now(), time.time_ns()
+    utc = clock.to_utc(reading)
+    assert before - utc.error_ns <= utc.time_ns <= after + utc.error_ns
+    assert utc.error_ns < cotime.UNBOUNDED
+
+
+@pytest.mark.parametrize("method, ahead_s", [("to_utc", 0), ("to_tai", 37)])
+def test_translations_are_synced_on_a_host_with_a_steering_limit(plant, prefix, method, ahead_s):
+    offset = time.time_ns() - reference()
+    other_host = {"LD_PRELOAD": str(prefix / "tests/other-host.so"), "OTHER_UTC": f"{offset} 0"}
+    plant.start_daemon("off", "--steering-limit-ppm", 1, env=os.environ | other_host)
+    plant.boot("press")
+    with cotime.Clock(plant.clock("press")) as clock:
+        def synced():
+            before, reading, after = reference(), clock.now(), reference()
+            translated = getattr(clock, method)(reading)
+            truth = translated.time_ns - offset - ahead_s * 10**9
+            assert before - translated.error_ns <= truth <= after + translated.error_ns
+            return translated.status is cotime.Status.SYNCED and translated
+
+        assert wait_for(synced, 10, "SYNCED translation").error_ns <= 1000
 
 
 def test_a_wait_is_never_early(clock):
