@@ -2,6 +2,19 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 
 add_custom_target(unit_tests)
+set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEs -p no:cacheprovider -p plant)
+
+# cotime_check(name label [PROCESSORS count] COMMAND command... [PROPERTIES properties...]) adds a test. It gets
+# that many cores to itself, by default one, or all of a smaller machine.
+function(cotime_check name label)
+  cmake_parse_arguments(PARSE_ARGV 2 given "" PROCESSORS "COMMAND;PROPERTIES")
+  if(NOT given_PROCESSORS)
+    set(given_PROCESSORS 1)
+  endif()
+  add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/support/on-cores ${given_PROCESSORS} ${given_COMMAND})
+  set_tests_properties(${name} PROPERTIES LABELS ${label} PROCESSORS ${given_PROCESSORS} TIMEOUT 3600
+    ${given_PROPERTIES})
+endfunction()
 
 # cotime_test(name [dependencies...]) makes one GoogleTest program from this folder's *_test.cpp files.
 # They carry the label "unit", and also run under the sanitizers.
@@ -12,22 +25,25 @@ function(cotime_test name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck Threads::Threads)
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   add_dependencies(unit_tests ${name}_test)
-  add_test(NAME ${name} COMMAND ${name}_test)
-  set_tests_properties(${name} PROPERTIES LABELS unit TIMEOUT 900)
+  # Two cores, or threads would seldom race.
+  cotime_check(${name} unit PROCESSORS 2 COMMAND $<TARGET_FILE:${name}_test> PROPERTIES TIMEOUT 900)
 endfunction()
 
-# cotime_pytest(name label [properties...]) runs this folder's test_<name>.py, with the machine to itself
-# unless the label is "model". The test is named after its folder and file.
+# cotime_pytest(name label [PROCESSORS count] [properties...]) runs this folder's test_<name>.py, by default on
+# three cores: the daemon's, an agent's and its own. The test is named after its folder and file.
 function(cotime_pytest name label)
+  cmake_parse_arguments(PARSE_ARGV 2 given "" PROCESSORS "")
+  if(NOT given_PROCESSORS)
+    set(given_PROCESSORS 3)
+  endif()
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR FILENAME folder)
   set(modules tests/support bench/fleet_metrics bench/suite)
   list(TRANSFORM modules PREPEND ${PROJECT_SOURCE_DIR}/)
   list(JOIN modules : modules)
-  string(COMPARE NOTEQUAL ${label} model serial)
-  add_test(NAME ${folder}_${name}
-    COMMAND /usr/bin/python3 -B -m pytest -p no:cacheprovider -p plant ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py)
-  set_tests_properties(${folder}_${name} PROPERTIES LABELS ${label} RUN_SERIAL ${serial} TIMEOUT 1800
-    ENVIRONMENT "COTIME_PREFIX=${PROJECT_BINARY_DIR};PYTHONPATH=${modules}" ${ARGN})
+  cotime_check(${folder}_${name} ${label} PROCESSORS ${given_PROCESSORS}
+    COMMAND ${COTIME_PYTEST} ${CMAKE_CURRENT_SOURCE_DIR}/test_${name}.py PROPERTIES ${given_UNPARSED_ARGUMENTS})
+  set_property(TEST ${folder}_${name} APPEND PROPERTY
+    ENVIRONMENT COTIME_PREFIX=${PROJECT_BINARY_DIR} PYTHONPATH=${modules})
 endfunction()
 
 # cotime_test_module(name source) builds a fault module, or a library to preload, as tests/<name>.so.

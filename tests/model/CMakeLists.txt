@@ -1,9 +1,8 @@
 # model_test(name holds|breaks model [options...]); a model that breaks has a planted fault.
 function(model_test name expected model)
   list(TRANSFORM ARGN PREPEND -D)
-  add_test(NAME model_${name}
+  cotime_check(model_${name} model
     COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/check ${expected} ${CMAKE_CURRENT_SOURCE_DIR}/${model}.pml ${ARGN})
-  set_tests_properties(model_${name} PROPERTIES LABELS model TIMEOUT 1800)
 endfunction()
 
 model_test(page_stalls holds page ROUNDS=2)

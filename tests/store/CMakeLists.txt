@@ -1,10 +1,10 @@
 cotime_test(store cotime_guest cotime_host cotime_sim_disk cotime_store)
 target_compile_definitions(store_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 set_tests_properties(store PROPERTIES ENVIRONMENT GTEST_FILTER=-ServicesThatWait.*)
-add_test(NAME store_waits COMMAND store_test --gtest_filter=ServicesThatWait.*)
-set_tests_properties(store_waits PROPERTIES LABELS long TIMEOUT 300)
-add_test(NAME store_sweeps COMMAND store_test --gtest_filter=DamagedLocalStore.*:TwoCopies.NoSchedule*)
-set_tests_properties(store_sweeps PROPERTIES LABELS long TIMEOUT 900 ENVIRONMENT COTIME_FULL_SWEEP=1)
+cotime_check(store_waits long COMMAND $<TARGET_FILE:store_test> --gtest_filter=ServicesThatWait.*)
+cotime_check(store_sweeps long
+  COMMAND $<TARGET_FILE:store_test> --gtest_filter=DamagedLocalStore.*:TwoCopies.NoSchedule*
+  PROPERTIES ENVIRONMENT COTIME_FULL_SWEEP=1)
 
 add_library(cotime_planted_skipped_flush INTERFACE)
 target_sources(cotime_planted_skipped_flush INTERFACE skipped_flush.cpp)
@@ -16,9 +16,8 @@ target_include_directories(store_skipped_flush PRIVATE ${PROJECT_SOURCE_DIR}/tes
 target_link_libraries(store_skipped_flush PRIVATE cotime_planted_skipped_flush cotime_sim_disk GTest::gmock_main)
 set_target_properties(store_skipped_flush PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 add_dependencies(unit_tests store_skipped_flush)
-add_test(NAME store_skipped_flush COMMAND store_skipped_flush --gtest_filter=*EachStep*)
-set_tests_properties(store_skipped_flush PROPERTIES
-  LABELS unit PASS_REGULAR_EXPRESSION "an acknowledged record was lost")
+cotime_check(store_skipped_flush unit COMMAND $<TARGET_FILE:store_skipped_flush> --gtest_filter=*EachStep*
+  PROPERTIES PASS_REGULAR_EXPRESSION "an acknowledged record was lost")
 
 cotime_pytest(calibration live)
-cotime_pytest(disks long)
+cotime_pytest(disks long PROCESSORS 4)

@@ -1,4 +1,5 @@
-cotime_pytest(scenarios live)
+cotime_pytest(scenarios live PROCESSORS 4)
 cotime_pytest(simulator live)
-cotime_pytest(long_scenarios long)
-cotime_pytest(scale long)
+# A cost starts a wide test early, before narrow ones have scattered over the cores.
+cotime_pytest(long_scenarios long PROCESSORS 8 COST 900)
+cotime_pytest(scale long PROCESSORS 17 COST 1000)

@@ -26,5 +26,5 @@ add_library(defective-reads MODULE read_defects.cpp)
 target_include_directories(defective-reads PRIVATE ${PROJECT_SOURCE_DIR}/include)
 set_target_properties(defective-reads PROPERTIES PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${planted})
 
-cotime_pytest(planted_defects live)
-cotime_pytest(boundaries model)
+cotime_pytest(planted_defects live PROCESSORS 4)
+cotime_pytest(boundaries model PROCESSORS 1)

@@ -1,5 +1,5 @@
 cotime_test(virtual cotime_sim_virtual)
 cotime_pytest(fleet model)
 cotime_pytest(scenarios model)
-cotime_pytest(many_hosts long)
+cotime_pytest(many_hosts long PROCESSORS 4)
 cotime_pytest(unannounced long)
