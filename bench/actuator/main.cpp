@@ -182,7 +182,7 @@ nlohmann::json notice_marker(cotime_clock* clock, const std::filesystem::path& r
     std::jthread marker([&] {
       std::this_thread::sleep_for(3ms + trial * 7us);
       marked = steady_clock::now();
-      records::raise_marker(mapping.as<records::Notice>(records::kNoticeOffset));
+      records::raise_marker(mapping.as<records::HostStatus>(records::kHostStatusOffset));
     });
     cotime_wait_until(clock, INT64_MAX, 0, COTIME_UNBOUNDED - 1, nullptr);
     const auto returned = steady_clock::now();

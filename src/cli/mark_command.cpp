@@ -27,7 +27,7 @@ std::uint64_t raise_marker(const std::filesystem::path& folder, const std::strin
     throw BadInput(fmt::format("{} has no guest named {}", folder.string(), name));
   }
   const auto region = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
-  return records::raise_marker(region.as<transport::GuestRegion>().notice);
+  return records::raise_marker(region.as<transport::GuestRegion>().host_status);
 }
 
 int mark(const Arguments& arguments) {

@@ -81,7 +81,7 @@ json measure_mapping(const GuestRegion& region) {
 }
 
 void add_reference_cost(json& measured, const GuestRegion& region) {
-  const records::ServedReference reference(region.notice);
+  const records::ServedReference reference(region.host_status);
   if (reference.now().timescale != 0)
     measured["reference_read_ns"] = qualify::cost_ns([&] { static_cast<void>(reference.now()); });
 }
@@ -95,7 +95,7 @@ json glance_at(const GuestRegion& region) {
 Nanos pause_and_mark(GuestRegion& region, const Pauser& pauser, const platform::StopSignal& stop) {
   pauser.pause();
   const auto paused = Steady::now();
-  records::raise_marker(region.notice);
+  records::raise_marker(region.host_status);
   const bool interrupted = stop.wait(kPause);
   const Nanos length = Steady::now() - paused;
   pauser.resume();

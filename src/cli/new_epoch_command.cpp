@@ -27,16 +27,16 @@ nlohmann::json consent_from_host(const Arguments& arguments) {
     throw BadInput(fmt::format("{} has no guest named {}", arguments.regions.string(), arguments.name));
   const auto mapping = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
   auto& region = mapping.as<transport::GuestRegion>();
-  const std::uint64_t timescale = region.notice.timescale;
+  const std::uint64_t timescale = region.host_status.timescale;
   if (timescale == 0) throw std::runtime_error("no daemon has served this guest yet");
 
   const auto epoch = [&] { return region.report.read().value_or(records::GuestReport{}).epoch; };
   const std::uint64_t before = epoch();
-  region.notice.consented_timescale = timescale;
+  region.host_status.consented_timescale = timescale;
   for (const auto give_up = std::chrono::steady_clock::now() + 5s;
        std::chrono::steady_clock::now() < give_up;) {
     std::this_thread::sleep_for(10ms);
-    const bool answered = region.notice.consented_timescale != timescale;
+    const bool answered = region.host_status.consented_timescale != timescale;
     if (const std::uint64_t now = epoch(); now != 0 && (answered || now != before))
       return {{"started", now != before}, {"epoch", now}};
   }

@@ -114,11 +114,11 @@ struct Reading {
 [[nodiscard]] constexpr Course restarted(Course course, RawTime from, HostTime value) {
   constexpr std::int64_t kLeastSlew = Rate::kOne / 100'000;  // 10 ppm, so that the slew ends.
   const std::int64_t target = course.target.rate.scaled;
-  const std::int64_t lead = course.slew.rate.scaled - target;
-  const std::int64_t speed = std::max(lead < 0 ? -lead : lead, kLeastSlew);
+  const std::int64_t gain = course.slew.rate.scaled - target;
+  const std::int64_t speed = std::max(gain < 0 ? -gain : gain, kLeastSlew);
   const bool behind = ns(value) < course.target.at(from);
-  if (behind && lead <= 0) course.slew.rate = {target + speed};
-  if (!behind && lead >= 0) course.slew.rate = {target - std::min(speed, target / 2)};
+  if (behind && gain <= 0) course.slew.rate = {target + speed};
+  if (!behind && gain >= 0) course.slew.rate = {target - std::min(speed, target / 2)};
   course.slew.anchor = from;
   course.slew.time = value;
   return course;

@@ -24,7 +24,7 @@ constexpr int kMostMarkingLooks = 2'000'000;  // The same, on a counter that sta
 
 // What stands in for a file that the guest does not have.
 struct Blank {
-  std::array<std::byte, records::kNoticeOffset> header{};
+  std::array<std::byte, records::kHostStatusOffset> header{};
   std::uint64_t signal = records::Signal::kFresh;
   std::array<std::byte, kRegionPart> rest{};
 };
@@ -138,30 +138,31 @@ int MappedInputs::follow(const MarkerFiles& files, const PathText& vmclock, cons
   return failure;
 }
 
-Sight MappedInputs::look(const View& view, records::Signal known) const {
-  const records::Notice& notice = view.notice();
+Snapshot MappedInputs::look(const View& view, records::Signal known) const {
+  const records::HostStatus& host_status = view.host_status();
   const platform::Counter source = counter();
   std::optional<RawTime> first;
   Markers seen{known, 0};
   for (int looks = 0;; ++looks) {
-    Sight sight;
+    Snapshot snapshot;
     // Before the counter, or it may be later than the reading for no fault of the clock's.
-    sight.host = {notice.timescale.load(), host_time(notice.host_time_ns.load())};
+    snapshot.host = {host_status.timescale.load(), host_time(host_status.host_time_ns.load())};
     if (seen.signal != known) {
-      if (!seen.signal.marking() && notice.dated_marker.load() == seen.signal.marker())
-        sight.marked = notice.marked.load();
-      sight.before_alarm = notice.before_alarm.load();
+      if (!seen.signal.marking() && host_status.dated_marker.load() == seen.signal.marker())
+        snapshot.marked = host_status.marked.load();
+      snapshot.before_alarm = host_status.before_alarm.load();
     }
-    sight.counter = source.now();
+    snapshot.counter = source.now();
     _mm_lfence();
-    sight.markers = view.markers();
-    const records::Signal signal = sight.markers.signal;
-    if (!signal.present()) return {sight.counter, sight.markers};
-    if (std::exchange(seen, sight.markers).signal != signal) continue;
-    if (!signal.marking() || signal == known || signal.word == abandoned_.load()) return sight;
+    snapshot.markers = view.markers();
+    const records::Signal signal = snapshot.markers.signal;
+    if (!signal.present()) return {snapshot.counter, snapshot.markers};
+    if (std::exchange(seen, snapshot.markers).signal != signal) continue;
+    if (!signal.marking() || signal == known || signal.word == abandoned_.load()) return snapshot;
     // Whatever this read gave now, the date might prove it to be ahead.
-    if (!first) first = sight.counter;
-    if (sight.counter - *first > kMarkingPatience || looks > kMostMarkingLooks) abandoned_.store(signal.word);
+    if (!first) first = snapshot.counter;
+    if (snapshot.counter - *first > kMarkingPatience || looks > kMostMarkingLooks)
+      abandoned_.store(signal.word);
   }
 }
 

@@ -12,7 +12,7 @@
 #include "clock/page.h"
 #include "platform/counter.h"
 #include "platform/mapping.h"
-#include "records/notice.h"
+#include "records/host_status.h"
 #include "transport/translation_page.h"
 
 namespace cotime::clock {
@@ -21,7 +21,7 @@ namespace cotime::clock {
 struct Sources {
   std::filesystem::path counter;  // A counter file; empty for the TSC at its nominal rate.
   std::filesystem::path vmclock;  // Empty if there is none.
-  std::filesystem::path region;   // The guest's private region, which holds the Notice.
+  std::filesystem::path region;   // The guest's private region, which holds the HostStatus.
 };
 
 constexpr std::uint64_t kDeviceIdentity = std::uint64_t{1} << 63;
@@ -48,19 +48,19 @@ struct View {
   std::size_t vmclock_size = 0;
   const View* older = nullptr;
 
-  [[nodiscard]] const records::Notice& notice() const {
-    return *reinterpret_cast<const records::Notice*>(region + records::kNoticeOffset);
+  [[nodiscard]] const records::HostStatus& host_status() const {
+    return *reinterpret_cast<const records::HostStatus*>(region + records::kHostStatusOffset);
   }
 
   // Take these after the counter: they are raised before a guest runs again.
   [[nodiscard]] Markers markers() const {
-    return {notice().signal(), vmclock->disruption_marker.load(std::memory_order_acquire)};
+    return {host_status().signal(), vmclock->disruption_marker.load(std::memory_order_acquire)};
   }
 
   // The markers and the host's time, in one access to the region, made after `counter` was read.
   [[nodiscard, gnu::always_inline]] Glance glance(std::uint64_t counter) const {
     __m128i words;
-    asm volatile("movdqa %1, %0" : "=x"(words) : "m"(platform::after(counter, notice())) : "memory");
+    asm volatile("movdqa %1, %0" : "=x"(words) : "m"(platform::after(counter, host_status())) : "memory");
     const auto signal = static_cast<std::uint64_t>(_mm_cvtsi128_si64(words));
     return {digest_of({{signal}, vmclock->disruption_marker.load(std::memory_order_acquire)}, files_digest),
             host_time(_mm_cvtsi128_si64(_mm_unpackhi_epi64(words, words)))};
@@ -91,7 +91,7 @@ class MappedInputs {
   }
 
   // The dates of the marker and the alarm are fetched only if the signal is not the `known` one.
-  [[nodiscard]] Sight look(const View& view, records::Signal known) const;
+  [[nodiscard]] Snapshot look(const View& view, records::Signal known) const;
 
   [[nodiscard]] const transport::TranslationPage& translations() const {
     return *reinterpret_cast<const transport::TranslationPage*>(view().region +

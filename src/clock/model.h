@@ -14,8 +14,8 @@ namespace cotime::clock {
 class PageModel {
  public:
   // As cotime_now(). Doubt lasts until the next publication, even if its evidence fades.
-  [[nodiscard]] Reading read(const Sight& sight) {
-    const Verdict verdict = judge(terms_, sight);
+  [[nodiscard]] Reading read(const Snapshot& snapshot) {
+    const Verdict verdict = judge(terms_, snapshot);
     doubted_ = doubted_ || (terms_.is_set() && verdict.disruption != Disruption::kNone);
     return doubted_ ? Reading{verdict.reading.time, kUnbounded, Status::kHoldover} : verdict.reading;
   }
@@ -29,13 +29,13 @@ class PageModel {
   [[nodiscard]] std::uint32_t disruptions() const { return terms_.disruptions + faded_ + (doubted_ ? 1 : 0); }
 
   // The rest are as Writer's.
-  [[nodiscard]] Disruption check(const Sight& sight) {
-    const Verdict verdict = judge(terms_, sight);
+  [[nodiscard]] Disruption check(const Snapshot& snapshot) {
+    const Verdict verdict = judge(terms_, snapshot);
     if (verdict.disruption != Disruption::kNone) {
       doubted_ = false;
-      replace(disrupted(terms_, sight, verdict), verdict.disruption);
+      replace(disrupted(terms_, snapshot, verdict), verdict.disruption);
     }
-    current_ = course_in_force(terms_, sight);
+    current_ = course_in_force(terms_, snapshot);
     return verdict.disruption;
   }
 
@@ -45,9 +45,9 @@ class PageModel {
     return terms_.is_set() ? std::max(now, current_.slew.anchor) : now;
   }
 
-  // `sight` is of the moment of the flip, which may be later than the course's start.
-  void publish(const Course& course, const Sight& sight) {
-    if (const auto next = continued(terms_, sight, course)) replace(*next, Disruption::kNone);
+  // `snapshot` is of the moment of the flip, which may be later than the course's start.
+  void publish(const Course& course, const Snapshot& snapshot) {
+    if (const auto next = continued(terms_, snapshot, course)) replace(*next, Disruption::kNone);
   }
 
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }

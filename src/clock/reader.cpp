@@ -101,7 +101,7 @@ void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
   if (stamp_quickly([this](const Page&) { return counter().now_unordered(); }, result)) return;
   const Finding found = read_carefully();
   const Reading& reading = found.verdict.reading;
-  Stamp stamp{found.head, found.sight.host.time, found.sight.counter, Stamp::Kind::kBounded};
+  Stamp stamp{found.head, found.snapshot.host.time, found.snapshot.counter, Stamp::Kind::kBounded};
   if (reading.error == kUnbounded) {
     stamp.host = reading.time;
     stamp.kind =
@@ -127,7 +127,7 @@ Reader::Finding Reader::read_carefully() noexcept {
 }
 
 bool Reader::try_read(Finding& found) {
-  auto& [head, entry, sight, verdict] = found;
+  auto& [head, entry, snapshot, verdict] = found;
   head = page_.head();
   page_.load_into(head.generation(), entry);
   if (page_.head() != head) return false;
@@ -136,19 +136,19 @@ bool Reader::try_read(Finding& found) {
   const bool blind = view.files != entry.files;
   // Before the counter: what another thread found speaks only for later values of it.
   const bool outwaited = outwaited_.load() == head.generation();
-  sight =
-      blind ? Sight{counter().now(), entry.terms.markers} : inputs_.look(view, entry.terms.markers.signal);
-  const Page& page_afterwards = platform::after(static_cast<std::uint64_t>(ns(sight.counter)), page_);
+  snapshot =
+      blind ? Snapshot{counter().now(), entry.terms.markers} : inputs_.look(view, entry.terms.markers.signal);
+  const Page& page_afterwards = platform::after(static_cast<std::uint64_t>(ns(snapshot.counter)), page_);
   if (page_afterwards.head() != head) return false;
 
   if (head.settled()) {
-    verdict = judge(entry.terms, sight);
+    verdict = judge(entry.terms, snapshot);
   } else {
     const Terms before = page_.load(head.generation() - 1).terms;
     if (page_.head() != head) return false;
-    verdict = judge_unsettled(before, entry.terms, sight);
+    verdict = judge_unsettled(before, entry.terms, snapshot);
     if (!outwaited && !verdict.stands) {
-      outwait(before, entry.terms, sight, counter());
+      outwait(before, entry.terms, snapshot, counter());
       outwaited_.store(head.generation());
       return false;
     }
@@ -171,7 +171,7 @@ void Reader::find_files(const MarkerFiles& files) noexcept {
 
 // An agent that finds its page deleted says where it has gone. One that starts afterwards cannot.
 bool Reader::follow_page(const Finding& found) noexcept {
-  const RawTime now = found.sight.counter;
+  const RawTime now = found.snapshot.counter;
   const Terms& terms = found.entry.terms;
   const bool silent =
       std::chrono::abs(now - std::min(terms.published_at, terms.course.slew.anchor)) >= kSilence;
@@ -229,7 +229,7 @@ bool Reader::keep_order(Finding& found) {
 cotime_reading Reader::reading_of(const Finding& found) {
   const Terms& terms = found.entry.terms;
   const bool disrupted = terms.is_set() && found.verdict.disruption != Disruption::kNone;
-  const std::uint64_t digest = digest_of(found.sight.markers, 0);
+  const std::uint64_t digest = digest_of(found.snapshot.markers, 0);
   const bool news =
       disrupted && counted_digest_.load() != digest && counted_digest_.exchange(digest) != digest;
   for (Count seen = count_.load();;) {

@@ -80,7 +80,7 @@ class Reader {
   struct Finding {
     Head head;
     Entry entry;
-    Sight sight;
+    Snapshot snapshot;
     Verdict verdict;
   };
 
@@ -142,7 +142,7 @@ class Reader {
     const Page& page = page_;
     const Head head = page.head();
     const View& view = inputs_.view();
-    const HostTime host = host_time(view.notice().host_time_ns.load(std::memory_order_acquire));
+    const HostTime host = host_time(view.host_status().host_time_ns.load(std::memory_order_acquire));
     const RawTime counter = read_counter(page);
     std::atomic_signal_fence(std::memory_order_seq_cst);
     const std::uint64_t digest = digest_of(view.markers(), view.files_digest);

@@ -13,20 +13,21 @@ namespace cotime::clock {
 constexpr Nanos kWidestGap = std::chrono::milliseconds{2};
 
 // As judge(), for an unsettled entry. A clock that stands cannot be waited for, so it stands at the higher.
-[[nodiscard]] inline Verdict judge_unsettled(const Terms& before, const Terms& next, const Sight& sight) {
-  Verdict verdict = judge(next, sight);
+[[nodiscard]] inline Verdict judge_unsettled(const Terms& before, const Terms& next,
+                                             const Snapshot& snapshot) {
+  Verdict verdict = judge(next, snapshot);
   if (verdict.stands)
-    verdict.reading.time = std::max(verdict.reading.time, judge(before, sight).reading.time);
+    verdict.reading.time = std::max(verdict.reading.time, judge(before, snapshot).reading.time);
   return verdict;
 }
 
-// Waits until `next` has passed every reading that `before` can have given by `sight`.
-inline void outwait(const Terms& before, const Terms& next, const Sight& sight,
+// Waits until `next` has passed every reading that `before` can have given by `snapshot`.
+inline void outwait(const Terms& before, const Terms& next, const Snapshot& snapshot,
                     const platform::Counter& counter) {
   constexpr int kStillReads = 400;  // A counter that stands, or has gone back, is not waited for.
   const HostTime highest =
-      std::min(judge(before, sight).reading.time, held_time(next.course, sight.counter) + kWidestGap);
-  RawTime latest = sight.counter;
+      std::min(judge(before, snapshot).reading.time, held_time(next.course, snapshot.counter) + kWidestGap);
+  RawTime latest = snapshot.counter;
   for (int still = 0; held_time(next.course, latest) < highest && still < kStillReads;) {
     const RawTime now = counter.now();
     still = now > latest && next.course.slew.rate.scaled > 0 ? 0 : still + 1;

@@ -39,14 +39,14 @@ RawTime reach(const Terms& terms, HostTime time) {
 }
 
 // The latest time that the host has vouched for on the clock's timescale.
-HostTime vouched(const Terms& terms, const Sight& sight, bool marked) {
+HostTime vouched(const Terms& terms, const Snapshot& snapshot, bool marked) {
   const auto on_timescale = [&](const records::Dated& date) {
     return date.timescale != 0 && date.timescale == terms.timescale ? date.time : HostTime::min();
   };
   // After an alarm, the host's time may have stepped.
-  const bool alarmed = sight.markers.signal.alarms() != terms.markers.signal.alarms();
-  return std::max(on_timescale(alarmed ? sight.before_alarm : sight.host),
-                  marked ? on_timescale(sight.marked) : HostTime::min());
+  const bool alarmed = snapshot.markers.signal.alarms() != terms.markers.signal.alarms();
+  return std::max(on_timescale(alarmed ? snapshot.before_alarm : snapshot.host),
+                  marked ? on_timescale(snapshot.marked) : HostTime::min());
 }
 
 // The same lines, moved so that they have begun by `now` and show at least `value` there.
@@ -66,54 +66,56 @@ Rate rate_at(const Course& course, RawTime now) {
 }
 
 // A bounded course ties itself to the host. Any other is tied by a host's time that has just been published.
-void tie(Terms& terms, const Terms& before, const Sight& sight) {
-  terms.host_seen = sight.host.time;
-  terms.published_at = sight.counter;
+void tie(Terms& terms, const Terms& before, const Snapshot& snapshot) {
+  terms.host_seen = snapshot.host.time;
+  terms.published_at = snapshot.counter;
   if (terms.is_bounded()) {
-    terms.tied_at = std::max(sight.counter, terms.course.slew.anchor);
+    terms.tied_at = std::max(snapshot.counter, terms.course.slew.anchor);
     const auto aim = host_time(static_cast<std::int64_t>(terms.course.target.at(terms.tied_at)));
     terms.tie = {terms.timescale, aim - bound_at(terms.course, terms.tied_at)};
     return;
   }
-  const bool moved = sight.host.time != before.host_seen && sight.counter - before.published_at < kRecent;
+  const bool moved =
+      snapshot.host.time != before.host_seen && snapshot.counter - before.published_at < kRecent;
   const bool first_evidence = terms.tie.timescale == 0 && !terms.follows_host && !terms.course.free_running;
-  if (ns(sight.host.time) != 0 && (moved || first_evidence)) {
-    terms.tied_at = sight.counter;
-    terms.tie = sight.host;
+  if (ns(snapshot.host.time) != 0 && (moved || first_evidence)) {
+    terms.tied_at = snapshot.counter;
+    terms.tie = snapshot.host;
   }
 }
 
 }  // namespace
 
-Verdict judge(const Terms& terms, const Sight& sight) {
+Verdict judge(const Terms& terms, const Snapshot& snapshot) {
   const Course& course = terms.course;
-  const records::Signal signal = sight.markers.signal;
+  const records::Signal signal = snapshot.markers.signal;
   const bool marked = signal.present() && signal.marker() != terms.markers.signal.marker();
   Verdict verdict;
-  if (marked || sight.markers.vmclock != terms.markers.vmclock) {
+  if (marked || snapshot.markers.vmclock != terms.markers.vmclock) {
     verdict.disruption = Disruption::kMarker;
   } else if (signal != terms.markers.signal) {
     verdict.disruption = Disruption::kAlarm;
   }
   if (!terms.is_set()) return verdict;
 
-  const bool dated = marked && sight.marked.timescale != 0 && sight.marked.timescale == terms.tie.timescale;
-  const bool went_back = sight.counter < course.slew.anchor;
+  const bool dated =
+      marked && snapshot.marked.timescale != 0 && snapshot.marked.timescale == terms.tie.timescale;
+  const bool went_back = snapshot.counter < course.slew.anchor;
   verdict.stands = dated || course.target.rate.scaled == 0;
   Reading& reading = verdict.reading;
-  reading = reading_at(course,
-                       std::max(dated ? reach(terms, sight.marked.time) : sight.counter, course.slew.anchor));
+  reading = reading_at(
+      course, std::max(dated ? reach(terms, snapshot.marked.time) : snapshot.counter, course.slew.anchor));
   if (verdict.disruption == Disruption::kMarker || went_back || terms.follows_host)
-    reading.time = std::max(reading.time, vouched(terms, sight, marked));
+    reading.time = std::max(reading.time, vouched(terms, snapshot, marked));
 
   if (verdict.disruption == Disruption::kNone) {
     const bool elsewhere =
-        sight.host.timescale != 0 && terms.timescale != 0 && sight.host.timescale != terms.timescale;
+        snapshot.host.timescale != 0 && terms.timescale != 0 && snapshot.host.timescale != terms.timescale;
     if (went_back) {
       verdict.disruption = Disruption::kWentBack;
     } else if (elsewhere && terms.is_bounded()) {
       verdict.disruption = Disruption::kAlarm;
-    } else if (host_is_ahead(sight.host.time, reading)) {
+    } else if (host_is_ahead(snapshot.host.time, reading)) {
       verdict.disruption = Disruption::kHostAhead;
     }
   }
@@ -121,42 +123,42 @@ Verdict judge(const Terms& terms, const Sight& sight) {
   return verdict;
 }
 
-Course course_in_force(const Terms& terms, const Sight& sight) {
+Course course_in_force(const Terms& terms, const Snapshot& snapshot) {
   if (!terms.follows_host) return terms.course;
-  return lifted(terms.course, sight.counter, judge(terms, sight).reading.time);
+  return lifted(terms.course, snapshot.counter, judge(terms, snapshot).reading.time);
 }
 
-Terms disrupted(const Terms& before, const Sight& sight, const Verdict& verdict) {
+Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& verdict) {
   Terms next = before;
-  next.markers = sight.markers;
-  next.host_seen = sight.host.time;
-  next.published_at = sight.counter;
+  next.markers = snapshot.markers;
+  next.host_seen = snapshot.host.time;
+  next.published_at = snapshot.counter;
   next.tie = {};
   ++next.disruptions;
   if (!before.is_set()) return next;
   next.follows_host = before.follows_host || verdict.disruption == Disruption::kMarker ||
                       verdict.disruption == Disruption::kWentBack;
-  next.course = unbounded(lifted(before.course, sight.counter, verdict.reading.time));
-  if (verdict.stands) next.course.target = next.course.slew = {sight.counter, verdict.reading.time, {}};
+  next.course = unbounded(lifted(before.course, snapshot.counter, verdict.reading.time));
+  if (verdict.stands) next.course.target = next.course.slew = {snapshot.counter, verdict.reading.time, {}};
   return next;
 }
 
-std::optional<Terms> continued(const Terms& before, const Sight& sight, const Course& course) {
-  const Verdict verdict = judge(before, sight);
+std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, const Course& course) {
+  const Verdict verdict = judge(before, snapshot);
   if (verdict.disruption != Disruption::kNone) return std::nullopt;
   if (course.ceiling == Status::kUnsynced) {
     Terms same = before;
-    same.published_at = sight.counter;
+    same.published_at = snapshot.counter;
     return same;
   }
 
-  const RawTime now = std::max(sight.counter, course.slew.anchor);
-  const bool sound = sight.markers.signal.sound();
+  const RawTime now = std::max(snapshot.counter, course.slew.anchor);
+  const bool sound = snapshot.markers.signal.sound();
   const bool steered = sound && !course.free_running;
   Terms next = before;
   next.course = sound ? course : unbounded(course);
   next.follows_host = false;
-  if (steered && sight.host.timescale != 0) next.timescale = sight.host.timescale;
+  if (steered && snapshot.host.timescale != 0) next.timescale = snapshot.host.timescale;
 
   if (!sets_clock(before, next)) {
     HostTime present = std::max(verdict.reading.time, held_time(before.course, now));
@@ -168,7 +170,7 @@ std::optional<Terms> continued(const Terms& before, const Sight& sight, const Co
 
     // On another timescale the host's time is of no use to stand on.
     const bool waits = before.follows_host && !steered && sound &&
-                       (sight.host.timescale == 0 || sight.host.timescale == before.timescale);
+                       (snapshot.host.timescale == 0 || snapshot.host.timescale == before.timescale);
     // Readers would have to wait a thousand times as long as the flip was late.
     const bool cuts_short =
         rate_at(before.course, now).scaled > rate_at(next.course, now).scaled + Rate::kOne;
@@ -178,7 +180,7 @@ std::optional<Terms> continued(const Terms& before, const Sight& sight, const Co
       next.course.contradictions = course.contradictions;
     }
   }
-  tie(next, before, sight);
+  tie(next, before, snapshot);
   return next;
 }
 

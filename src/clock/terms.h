@@ -10,7 +10,7 @@
 #include <optional>
 
 #include "clock/course.h"
-#include "records/notice.h"
+#include "records/host_status.h"
 
 namespace cotime::clock {
 
@@ -31,7 +31,7 @@ struct Markers {
 };
 
 // All that a guest can see of the world at one moment.
-struct Sight {
+struct Snapshot {
   RawTime counter{};
   Markers markers;
   records::Dated host;          // As the daemon last published it. Its time is 0 if there is none.
@@ -74,16 +74,17 @@ struct Stretch {
          Int128{ns(host)} - ns(reading.time) > reading.error.count();
 }
 
-[[nodiscard]] Verdict judge(const Terms& terms, const Sight& sight);
+[[nodiscard]] Verdict judge(const Terms& terms, const Snapshot& snapshot);
 
 // The course that the next one must continue.
-[[nodiscard]] Course course_in_force(const Terms& terms, const Sight& sight);
+[[nodiscard]] Course course_in_force(const Terms& terms, const Snapshot& snapshot);
 
 // Terms that account for what `verdict` found. They are unbounded, and nowhere lower than it.
-[[nodiscard]] Terms disrupted(const Terms& before, const Sight& sight, const Verdict& verdict);
+[[nodiscard]] Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& verdict);
 
 // The terms that publish `course` at this moment. Empty if a disruption has come, which voids the course.
-[[nodiscard]] std::optional<Terms> continued(const Terms& before, const Sight& sight, const Course& course);
+[[nodiscard]] std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot,
+                                             const Course& course);
 
 // Whether `next` sets the clock, so that it owes no order to `before`.
 [[nodiscard]] bool sets_clock(const Terms& before, const Terms& next);

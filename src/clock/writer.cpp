@@ -81,9 +81,10 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   page_.region.set(wanted_.region);
   if (!entry_.terms.is_set()) {
     // What happened before the clock's first setting disrupts nothing.
-    flip(true, false, [&](const Sight& sight) {
-      return Entry{{.markers = sight.markers, .published_at = sight.counter, .disruptions = disruptions()},
-                   wanted_.identities};
+    flip(true, false, [&](const Snapshot& snapshot) {
+      return Entry{
+          {.markers = snapshot.markers, .published_at = snapshot.counter, .disruptions = disruptions()},
+          wanted_.identities};
     });
   } else if (entry_.files != wanted_.identities) {
     // Nobody can tell any more what the old files said.
@@ -117,7 +118,7 @@ bool Writer::mend() {
   return true;
 }
 
-// This comes before the sight by which an entry is settled, so that the wait covers these pages' readers too.
+// This comes before the snapshot by which an entry is settled, so that the wait covers these readers too.
 void Writer::repeat_in_deleted_pages() {
   const Head head = page_.head();
   for (const platform::Mapping& mapping : deleted_) {
@@ -130,21 +131,21 @@ void Writer::repeat_in_deleted_pages() {
   }
 }
 
-const Sight& Writer::look() {
-  sight_ = inputs_.look(inputs_.view(), entry_.terms.markers.signal);
-  return sight_;
+const Snapshot& Writer::look() {
+  snapshot_ = inputs_.look(inputs_.view(), entry_.terms.markers.signal);
+  return snapshot_;
 }
 
-Sight Writer::recall() const {
-  Sight sight = sight_;
-  sight.counter = counter_.now();
-  return sight;
+Snapshot Writer::recall() const {
+  Snapshot snapshot = snapshot_;
+  snapshot.counter = counter_.now();
+  return snapshot;
 }
 
-Verdict Writer::verdict_on(const Sight& sight) const {
+Verdict Writer::verdict_on(const Snapshot& snapshot) const {
   const Head head = page_.head();
-  return head.settled() ? judge(entry_.terms, sight)
-                        : judge_unsettled(page_.load(head.generation() - 1).terms, entry_.terms, sight);
+  return head.settled() ? judge(entry_.terms, snapshot)
+                        : judge_unsettled(page_.load(head.generation() - 1).terms, entry_.terms, snapshot);
 }
 
 Disruption Writer::check() {
@@ -163,17 +164,17 @@ Disruption Writer::check() {
 }
 
 Disruption Writer::account_for_disruption() {
-  const Sight first = look();
+  const Snapshot first = look();
   settle();
   Disruption found = verdict_on(first).disruption;
   current_ = course_in_force(entry_.terms, first);
   if (found == Disruption::kNone) return found;
   const Terms before = entry_.terms;
-  flip(true, true, [&](const Sight& sight) {
-    Verdict verdict = verdict_on(sight);
+  flip(true, true, [&](const Snapshot& snapshot) {
+    Verdict verdict = verdict_on(snapshot);
     if (verdict.disruption != Disruption::kNone) found = verdict.disruption;
     verdict.disruption = found;
-    return Entry{disrupted(before, sight, verdict), entry_.files};
+    return Entry{disrupted(before, snapshot, verdict), entry_.files};
   });
   retract(before, found);
   return found;
@@ -187,14 +188,14 @@ Disruption Writer::change_files(bool old_files_accounted_for) {
   if (!head.settled())
     outwait(page_.load(head.generation() - 1).terms, before, {counter_.now(), before.markers}, counter_);
   Disruption found = Disruption::kNone;
-  flip(true, true, [&](const Sight& sight) {
+  flip(true, true, [&](const Snapshot& snapshot) {
     Terms next = before;
-    next.markers.signal = sight.markers.signal;
-    Verdict verdict = judge(next, sight);
-    if (!old_files_accounted_for || sight.markers.signal != records::Signal{})
-      verdict.disruption = sight.markers.signal.marker() != 0 ? Disruption::kMarker : Disruption::kAlarm;
+    next.markers.signal = snapshot.markers.signal;
+    Verdict verdict = judge(next, snapshot);
+    if (!old_files_accounted_for || snapshot.markers.signal != records::Signal{})
+      verdict.disruption = snapshot.markers.signal.marker() != 0 ? Disruption::kMarker : Disruption::kAlarm;
     found = verdict.disruption;
-    return Entry{found == Disruption::kNone ? next : disrupted(next, sight, verdict), wanted_.identities};
+    return Entry{found == Disruption::kNone ? next : disrupted(next, snapshot, verdict), wanted_.identities};
   });
   return found;
 }
@@ -206,11 +207,11 @@ bool Writer::flip(bool settled, bool timed, Next next) {
   const std::uint64_t generation = page_.head().generation() + 1;
   for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
     const PromptStore attempt(timed ? std::optional{kTimerOverFreshness * allowed} : std::nullopt);
-    const Sight sight = look();
-    const std::optional<Entry> entry = next(sight);
+    const Snapshot snapshot = look();
+    const std::optional<Entry> entry = next(snapshot);
     if (!entry) return false;
     page_.store(generation, *entry);
-    if (!commit(Head::of(generation, settled), sight, allowed)) continue;
+    if (!commit(Head::of(generation, settled), snapshot, allowed)) continue;
     entry_ = *entry;
     current_ = entry_.terms.course;
     repeat_in_deleted_pages();
@@ -219,10 +220,10 @@ bool Writer::flip(bool settled, bool timed, Next next) {
 }
 
 // Readers that have seen a marker stand where the entry in force puts them, so no other may slip in after it.
-bool Writer::commit(Head head, const Sight& sight, Nanos allowed) {
+bool Writer::commit(Head head, const Snapshot& snapshot, Nanos allowed) {
   PromptStore::watch();
-  const Nanos late = counter_.now() - sight.counter;
-  return inputs_.view().markers() == sight.markers && late >= Nanos::zero() && late <= allowed &&
+  const Nanos late = counter_.now() - snapshot.counter;
+  return inputs_.view().markers() == snapshot.markers && late >= Nanos::zero() && late <= allowed &&
          PromptStore::commit(page_.head_word, head.word);
 }
 
@@ -238,8 +239,8 @@ void Writer::publish(const Course& course) {
   const std::unique_lock staying(moving_, std::try_to_lock);
   if (!staying || entry_.files != wanted_.identities || !page_.head().settled()) return;
   const Terms before = entry_.terms;
-  const auto next = [&](const Sight& sight) -> std::optional<Entry> {
-    const auto terms = continued(before, sight, course);
+  const auto next = [&](const Snapshot& snapshot) -> std::optional<Entry> {
+    const auto terms = continued(before, snapshot, course);
     return terms ? std::optional{Entry{*terms, entry_.files}} : std::nullopt;
   };
   const auto draft = next(recall());
@@ -259,13 +260,13 @@ void Writer::publish(const Course& course) {
 // It leaves the entry unsettled if the clock stands. The entry that accounts for that replaces it.
 void Writer::settle() {
   for (Head head = page_.head(); !head.settled(); look()) {
-    const Sight sight = recall();
+    const Snapshot snapshot = recall();
     faults_.at(Point::kPublishSettling);
-    const Verdict verdict = judge(entry_.terms, sight);
+    const Verdict verdict = judge(entry_.terms, snapshot);
     if (verdict.stands && verdict.disruption != Disruption::kNone) return;
-    outwait(page_.load(head.generation() - 1).terms, entry_.terms, sight, counter_);
+    outwait(page_.load(head.generation() - 1).terms, entry_.terms, snapshot, counter_);
     const PromptStore attempt(std::nullopt);
-    if (commit(Head::of(head.generation(), true), {counter_.now(), sight.markers}, kMostAllowed)) {
+    if (commit(Head::of(head.generation(), true), {counter_.now(), snapshot.markers}, kMostAllowed)) {
       repeat_in_deleted_pages();
       return;
     }

@@ -70,17 +70,17 @@ class Writer {
     PathText region{};
   };
 
-  const Sight& look();
-  // The last sight with a fresh counter, which costs no access to the region.
-  [[nodiscard]] Sight recall() const;
-  [[nodiscard]] Verdict verdict_on(const Sight& sight) const;
+  const Snapshot& look();
+  // The last snapshot with a fresh counter, which costs no access to the region.
+  [[nodiscard]] Snapshot recall() const;
+  [[nodiscard]] Verdict verdict_on(const Snapshot& snapshot) const;
   [[nodiscard]] Disruption account_for_disruption();
   [[nodiscard]] Disruption change_files(bool old_files_accounted_for);
-  // Publishes what `next` makes of a fresh sight, unless that is empty, and keeps at it until the flip
-  // follows the sight at once.
+  // Publishes what `next` makes of a fresh snapshot, unless that is empty, and keeps at it until the flip
+  // follows the snapshot at once.
   template <class Next>
   bool flip(bool settled, bool timed, Next next);
-  [[nodiscard]] bool commit(Head head, const Sight& sight, Nanos allowed);
+  [[nodiscard]] bool commit(Head head, const Snapshot& snapshot, Nanos allowed);
   void settle();
   void repeat_in_deleted_pages();
   void retract(const Terms& before, Disruption cause);
@@ -97,7 +97,7 @@ class Writer {
   platform::Counter counter_;
   Entry entry_;  // The one in force.
   Course current_;
-  Sight sight_;
+  Snapshot snapshot_;
   Files wanted_;
   std::optional<Stretch> retracted_;
   Disruption unreported_ = Disruption::kNone;

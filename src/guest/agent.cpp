@@ -141,19 +141,19 @@ class Agent {
 
   void watch_counter() {
     const auto link = links_.latest();
-    loop_.set_own_counter(counter_watch_.look(link->plugged_in() ? &link->region().notice : nullptr));
+    loop_.set_own_counter(counter_watch_.look(link->plugged_in() ? &link->region().host_status : nullptr));
   }
 
   void follow_consent(const records::GuestReport& report) {
     const auto link = links_.latest();
     if (!link->plugged_in()) return;
-    records::Notice& notice = link->region().notice;
-    const std::uint64_t consent = notice.consented_timescale;
-    if (consent == 0 || consent != notice.timescale) return;
+    records::HostStatus& host_status = link->region().host_status;
+    const std::uint64_t consent = host_status.consented_timescale;
+    if (consent == 0 || consent != host_status.timescale) return;
     if (report.sync.needs_new_epoch != 0) {
       loop_.start_new_epoch();
     } else if (sync::names_timescale(report.epoch, consent) && report.since_last_sample < kIdlePeriod) {
-      notice.consented_timescale.store(0, std::memory_order_relaxed);
+      host_status.consented_timescale.store(0, std::memory_order_relaxed);
     }
   }
 

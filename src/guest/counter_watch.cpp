@@ -12,8 +12,8 @@ namespace cotime::guest {
 namespace {
 
 // A guest cannot read the host's clock, so the marker goes undated.
-void mark(records::Notice& notice) {
-  notice.raise_marker([] { return records::Dated{}; });
+void mark(records::HostStatus& host_status) {
+  host_status.raise_marker([] { return records::Dated{}; });
 }
 
 }  // namespace
@@ -33,7 +33,7 @@ void before_suspend(const Options& options) {
                                               : transport::guest_path(options.regions, options.name);
     mark(transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite)
              .as<transport::GuestRegion>()
-             .notice);
+             .host_status);
   }
 }
 
@@ -44,7 +44,7 @@ CounterWatch::CounterWatch(const Options& options)
     counter_.boot_id = transport::identity_of(platform::boot_id());
 }
 
-OwnCounter CounterWatch::look(records::Notice* notice) {
+OwnCounter CounterWatch::look(records::HostStatus* host_status) {
   const platform::MachineNews news = machine_.look();
   if (news.sources.tsc_withdrawn() && counter_.unsound == 0) {
     spdlog::error("the kernel has withdrawn the TSC; the clock has no bound until this guest is rebooted");
@@ -52,7 +52,7 @@ OwnCounter CounterWatch::look(records::Notice* notice) {
   }
   // A process shares its kernel with the reference, and so can tell even while the daemon is down.
   const bool reference_moved = news.source_changed && counter_.boot_id != 0;
-  if ((news.resumed || reference_moved) && notice != nullptr) mark(*notice);
+  if ((news.resumed || reference_moved) && host_status != nullptr) mark(*host_status);
   counter_.suspending = news.suspending ? 1 : 0;
   return counter_;
 }

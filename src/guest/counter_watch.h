@@ -7,7 +7,7 @@
 #include "guest/options.h"
 #include "guest/vouching.h"
 #include "platform/machine_watch.h"
-#include "records/notice.h"
+#include "records/host_status.h"
 
 namespace cotime::guest {
 
@@ -20,8 +20,8 @@ class CounterWatch {
  public:
   explicit CounterWatch(const Options& options);
 
-  // Raises the marker after a suspend, unless `notice` is null because the region's device is gone.
-  [[nodiscard]] OwnCounter look(records::Notice* notice);
+  // Raises the marker after a suspend, unless `host_status` is null because the region's device is gone.
+  [[nodiscard]] OwnCounter look(records::HostStatus* host_status);
 
  private:
   platform::MachineWatch machine_;

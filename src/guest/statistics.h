@@ -19,7 +19,7 @@ class Statistics {
   struct Circumstances {
     clock::Disruption disruption = clock::Disruption::kNone;
     bool reference_is_fine = true;
-    // The Notice's words, loaded before the round's last check for a disruption.
+    // The HostStatus's words, loaded before the round's last check for a disruption.
     std::uint64_t marker = 0;
     std::uint64_t alarm = 0;
   };

@@ -173,8 +173,8 @@ rounds::Action TimingLoop::wake() {
 }
 
 bool TimingLoop::disrupted() {
-  circumstances_.marker = region_->notice.marker.load();
-  circumstances_.alarm = region_->notice.alarm.load();
+  circumstances_.marker = region_->host_status.marker.load();
+  circumstances_.alarm = region_->host_status.alarm.load();
   const Disruption disruption = writer_.check();
   if (disruption == Disruption::kNone) return false;
   round_.disruption = disruption;
@@ -184,7 +184,7 @@ bool TimingLoop::disrupted() {
 rounds::Heartbeat TimingLoop::heartbeat() const {
   // Pairs with the daemon's store, which follows that of its time.
   const HostTime asleep_until = host_time(region_->asleep_until_ns.load(std::memory_order_acquire));
-  return {host_time(region_->notice.host_time_ns.load(std::memory_order_acquire)), asleep_until};
+  return {host_time(region_->host_status.host_time_ns.load(std::memory_order_acquire)), asleep_until};
 }
 
 }  // namespace cotime::guest

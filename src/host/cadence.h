@@ -9,6 +9,6 @@ namespace cotime::host {
 constexpr Nanos kHousePeriod{250'000};
 
 // The reference must behave for this long before it is served again.
-constexpr Nanos kProbation = std::chrono::milliseconds{200};
+constexpr Nanos kHoldDown = std::chrono::milliseconds{200};
 
 }  // namespace cotime::host

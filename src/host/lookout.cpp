@@ -42,21 +42,22 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
 
 // It also mends what a guest has written over, which would otherwise outlast that guest's reboot.
 void Lookout::tell(const Member& member, ReferenceState trouble) const {
-  records::Notice& notice = member.region().notice;
-  const records::Signal signal = notice.signal();
-  if (!signal.present() || notice.timescale != timescale_.id() || notice.reference != reference_.code())
-    notice.serve(timescale_.id(), reference_.code());
+  records::HostStatus& host_status = member.region().host_status;
+  const records::Signal signal = host_status.signal();
+  if (!signal.present() || host_status.timescale != timescale_.id() ||
+      host_status.reference != reference_.code())
+    host_status.serve(timescale_.id(), reference_.code());
   // If the region is in fact being removed, it is voided again when it has gone.
-  if (signal.voided() && !member.mapping->replaced()) notice.signal_word &= ~records::Signal::kVoid;
+  if (signal.voided() && !member.mapping->replaced()) host_status.signal_word &= ~records::Signal::kVoid;
 
   if (trouble == ReferenceState::kSuspended || trouble == ReferenceState::kTscWithdrawn) {
-    if (!signal.held()) notice.hold_alarm();
+    if (!signal.held()) host_status.hold_alarm();
     return;
   }
   // The hook leaves its notice before it holds an alarm, so this order cannot clear one too soon.
   if (std::error_code error; signal.held() && !std::filesystem::exists(suspend_notice_, error)) {
-    notice.raise_alarm();
-    notice.clear_alarm();
+    host_status.raise_alarm();
+    host_status.clear_alarm();
   }
 }
 

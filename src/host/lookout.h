@@ -16,7 +16,7 @@ class Lookout {
  public:
   Lookout(const Options& options, Reference& reference, std::uint64_t host_id);
 
-  // Tells the timing thread, `info` and each guest's Notice.
+  // Tells the timing thread, `info` and each guest's HostStatus.
   void look(records::HostInfo& info, const PortTable& port_table);
 
  private:

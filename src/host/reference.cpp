@@ -12,8 +12,8 @@ namespace {
 std::int64_t code_of_device(const std::filesystem::path& device) {
   constexpr std::string_view kPrefix = "/dev/ptp";
   const std::string path = std::filesystem::canonical(device);
-  if (!path.starts_with(kPrefix)) return records::Notice::kUnknownReference;
-  return records::Notice::kPtpDevice + std::strtol(path.substr(kPrefix.size()).c_str(), nullptr, 10);
+  if (!path.starts_with(kPrefix)) return records::HostStatus::kUnknownReference;
+  return records::HostStatus::kPtpDevice + std::strtol(path.substr(kPrefix.size()).c_str(), nullptr, 10);
 }
 
 }  // namespace

@@ -23,7 +23,7 @@ class Reference {
 
   [[nodiscard]] bool settable() const { return steered() && clock_ != CLOCK_MONOTONIC; }
 
-  // As records::Notice::reference.
+  // As records::HostStatus::reference.
   [[nodiscard]] std::int64_t code() const { return code_; }
 
   // What the main thread finds out, for the timing thread, which may not make the system calls for it.

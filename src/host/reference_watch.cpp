@@ -49,13 +49,13 @@ bool ReferenceWatch::check() {
   troubles_seen_ = troubles;
   last_check_ = after;
   if (found == ReferenceState::kFine) {
-    if (after - last_trouble_ > kProbation && looks >= looks_needed_) state_ = found;
+    if (after - last_trouble_ > kHoldDown && looks >= looks_needed_) state_ = found;
     return false;
   }
   proof_.restart(kEnvelope, steering_limit_ppm_);
   last_trouble_ = after;
   looks_needed_ = looks + 2;  // One may have begun before the trouble.
-  // Nothing is served during probation, so no bound can have been rebuilt since the first alarm.
+  // Nothing is served during the hold-down, so no bound can have been rebuilt since the first alarm.
   if (std::exchange(state_, found) != ReferenceState::kFine) return false;
   ++alarms_;
   return true;

@@ -15,7 +15,7 @@ void hold_alarms(const std::filesystem::path& regions) {
       const auto path = transport::guest_path(regions, name);
       transport::map_unchecked<GuestRegion>(path, platform::Access::kWrite)
           .as<GuestRegion>()
-          .notice.hold_alarm();
+          .host_status.hold_alarm();
       return kExitFine;
     });
   }

@@ -53,7 +53,7 @@ void TimingLoop::keep_house(HostTime now) {
   }
 
   if (watch_.check()) {
-    for (const Port* port : server_.ports().members()) port->region->notice.raise_alarm();
+    for (const Port* port : server_.ports().members()) port->region->host_status.raise_alarm();
   }
   if (watch_.state() == ReferenceState::kFine) last_fine_ = now;
 
@@ -77,7 +77,7 @@ std::span<const rounds::Booking> TimingLoop::read_bookings() {
 void TimingLoop::publish(HostTime now) {
   if (watch_.state() != ReferenceState::kFine) return;
   for (const Port* port : server_.ports().members())
-    port->region->notice.host_time_ns.store(ns(now), std::memory_order_relaxed);
+    port->region->host_status.host_time_ns.store(ns(now), std::memory_order_relaxed);
   system_clock_.keep(now, *port_table_);
 }
 

@@ -29,7 +29,8 @@ Probe daemon_probe(const std::string& guest, const transport::GuestRegion& regio
     const auto host = region.host.read();
     if (host && host->reference != records::ReferenceState::kFine) return region.host.checksum();
     // An alarm zeroes the time, which must not pass for a region that was never served.
-    const auto time = static_cast<std::uint64_t>(region.notice.host_time_ns.load(std::memory_order_relaxed));
+    const auto time =
+        static_cast<std::uint64_t>(region.host_status.host_time_ns.load(std::memory_order_relaxed));
     return time == 0 && host ? 1 : time;
   };
   return {"daemon " + guest, checksum, kDaemonPeriod + kGrace};

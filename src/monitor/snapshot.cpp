@@ -75,8 +75,8 @@ Snapshot snapshot_of(const transport::GuestRegion& region, bool alive, std::opti
   if (report->contested != 0) return {.state = alive ? State::kGarbled : State::kStale, .report = report};
 
   Snapshot snapshot{.state = alive ? static_cast<State>(report->status) : State::kStale,
-                    .marked = region.notice.marker.load() != report->marker,
-                    .alarmed = region.notice.alarm.load() != report->alarm};
+                    .marked = region.host_status.marker.load() != report->marker,
+                    .alarmed = region.host_status.alarm.load() != report->alarm};
   if (snapshot.marked || snapshot.alarmed) {
     report->error = kUnbounded;
   } else if (static_cast<State>(report->status) == State::kSynced && report->page_lost == 0 &&
@@ -93,7 +93,7 @@ Snapshot snapshot_of(const transport::GuestRegion& region, bool alive, std::opti
 }
 
 std::optional<HostTime> reference_now(const transport::GuestRegion& region) {
-  const records::Dated now = records::ServedReference(region.notice).now();
+  const records::Dated now = records::ServedReference(region.host_status).now();
   return now.timescale == 0 ? std::nullopt : std::optional{now.time};
 }
 

@@ -43,7 +43,7 @@ struct GuestReport {
   SyncReport sync;
   Vouching vouching;
   std::uint64_t first_agent_id = 0;  // Of the agent with which the counts started.
-  // Readers stay SYNCED up to here with no more help, while the Notice has these two words. 0 if not SYNCED.
+  // Readers stay SYNCED up to here unaided, while the HostStatus has these two words. 0 if not SYNCED.
   HostTime synced_until{};
   std::uint64_t marker = 0;
   std::uint64_t alarm = 0;

@@ -7,7 +7,7 @@
 #include <ctime>
 #include <string>
 
-#include "records/notice.h"
+#include "records/host_status.h"
 
 namespace cotime::records {
 
@@ -19,13 +19,13 @@ namespace cotime::records {
 // The reference that a region was last served from, as any process on the host can read it.
 class ServedReference {
  public:
-  explicit ServedReference(const Notice& notice)
-      : notice_(notice),
-        timescale_(notice.timescale.load()),
-        reference_(notice.reference.load()),
-        device_(reference_ < Notice::kPtpDevice
+  explicit ServedReference(const HostStatus& host_status)
+      : host_status_(host_status),
+        timescale_(host_status.timescale.load()),
+        reference_(host_status.reference.load()),
+        device_(reference_ < HostStatus::kPtpDevice
                     ? -1
-                    : ::open(("/dev/ptp" + std::to_string(reference_ - Notice::kPtpDevice)).c_str(),
+                    : ::open(("/dev/ptp" + std::to_string(reference_ - HostStatus::kPtpDevice)).c_str(),
                              O_RDONLY | O_CLOEXEC)) {}
   ServedReference(const ServedReference&) = delete;
   ServedReference& operator=(const ServedReference&) = delete;
@@ -37,23 +37,23 @@ class ServedReference {
   [[nodiscard]] Dated now() const {
     const auto clock = device_ >= 0 ? clock_of_descriptor(device_) : static_cast<clockid_t>(reference_);
     timespec now{};
-    if (reference_ < 0 || ::clock_gettime(clock, &now) != 0 || notice_.timescale.load() != timescale_)
+    if (reference_ < 0 || ::clock_gettime(clock, &now) != 0 || host_status_.timescale.load() != timescale_)
       return {};
     return {timescale_, host_time(now.tv_sec * 1'000'000'000 + now.tv_nsec)};
   }
 
  private:
-  const Notice& notice_;
+  const HostStatus& host_status_;
   std::uint64_t timescale_;
   std::int64_t reference_;
   int device_;
 };
 
 // Dates the marker by that reference. Returns the number of marks so far.
-inline std::uint64_t raise_marker(Notice& notice) {
-  const ServedReference reference(
-      notice);  // Opened beforehand, since a running guest's readers wait for the date.
-  return notice.raise_marker([&] { return reference.now(); });
+inline std::uint64_t raise_marker(HostStatus& host_status) {
+  // Opened beforehand, since a running guest's readers wait for the date.
+  const ServedReference reference(host_status);
+  return host_status.raise_marker([&] { return reference.now(); });
 }
 
 }  // namespace cotime::records

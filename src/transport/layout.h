@@ -10,8 +10,8 @@
 #include "base/path.h"
 #include "records/guest_report.h"
 #include "records/host_info.h"
+#include "records/host_status.h"
 #include "records/launch.h"
-#include "records/notice.h"
 #include "transport/frame.h"
 #include "transport/translation_page.h"
 
@@ -25,7 +25,7 @@ constexpr std::size_t kMaxGuests = 4096;
 struct alignas(128) RegionHeader {
   std::atomic<std::uint64_t> magic;
   std::atomic<std::uint64_t> version;
-  // In a guest's region, the timescale that the Notice is about; 0 until a daemon has served the region.
+  // In a guest's region, the timescale that the HostStatus is about; 0 until a daemon has served the region.
   std::atomic<std::uint64_t> timescale;
 };
 
@@ -63,7 +63,7 @@ struct GuestRegion {
   static constexpr std::uint64_t kMagic = 0x54'53'45'47'4D'54'4F'43;  // "COTMGEST"
 
   RegionHeader header;
-  records::Notice notice;
+  records::HostStatus host_status;
   Checksummed<records::Launch> launch;
   Checksummed<records::HostInfo> host;
   // When the daemon will next wake, or 0 while it listens. A guest sends nothing to a daemon that sleeps.
@@ -82,7 +82,7 @@ struct GuestRegion {
   alignas(4096) std::array<std::byte, 4096> calibration;
 };
 
-static_assert(offsetof(GuestRegion, notice) == records::kNoticeOffset);
+static_assert(offsetof(GuestRegion, host_status) == records::kHostStatusOffset);
 static_assert(offsetof(GuestRegion, translations) == kTranslationPageOffset);
 static_assert(sizeof(GuestRegion) == 20480);
 

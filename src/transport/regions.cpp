@@ -63,7 +63,7 @@ template <class Region>
 bool create_region(const std::filesystem::path& path, const platform::BeforeLinking& before_linking,
                    Carrier carrier) {
   create_folder(path.parent_path());
-  std::array<std::uint64_t, records::kNoticeOffset / 8 + 1> head{Region::kMagic, kRegionVersion};
+  std::array<std::uint64_t, records::kHostStatusOffset / 8 + 1> head{Region::kMagic, kRegionVersion};
   if (std::is_same_v<Region, GuestRegion>) head.back() = records::Signal::kFresh;
   const bool pmem = carrier == Carrier::kPmem;
   return platform::create_whole(path, {reinterpret_cast<const char*>(head.data()), sizeof head},

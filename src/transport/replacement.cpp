@@ -65,7 +65,7 @@ std::set<ino_t> mapped_by(const fs::path& process, const std::set<std::string>& 
 
 void void_region(GuestRegion& region) {
   region.launch.write({});
-  region.notice.make_void();
+  region.host_status.make_void();
 }
 
 bool remove_region(const fs::path& path) {

@@ -133,7 +133,7 @@ class Launch {
 
   void mark_and_vouch(transport::GuestRegion& region) const {
     await_daemon(region);
-    records::raise_marker(region.notice);
+    records::raise_marker(region.host_status);
     // Under KVM only a new launch changes the TSC. An emulator stops it at each pause, and tells no hook.
     const bool kvm = definition_.is_kvm();
     region.launch.write({.pauses_are_marked = kvm ? 1U : 0U,
@@ -145,7 +145,8 @@ class Launch {
   void await_daemon(const transport::GuestRegion& region) const {
     const fs::path lock = transport::daemon_lock_path(definition_.regions());
     if (!fs::exists(lock) || !platform::owner_of(lock)) return;
-    for (auto waited = 0ms; waited < 1s && region.notice.timescale == 0; ++waited) platform::sleep_for(1ms);
+    for (auto waited = 0ms; waited < 1s && region.host_status.timescale == 0; ++waited)
+      platform::sleep_for(1ms);
   }
 
   void provide_region(LaunchRecord& record) const {

@@ -62,12 +62,12 @@ TEST_F(Disrupted, ByVmclocksMarker) {
 }
 
 TEST_F(Disrupted, ByTheDaemonsAlarm) {
-  rig.notice().raise_alarm();
+  rig.host_status().raise_alarm();
   expect_noticed(Disruption::kAlarm);
 }
 
 TEST_F(Disrupted, ByAPauseThatOnlyTheHostsTimeShows) {
-  rig.notice().host_time_ns = before.time_ns + before.error_ns;
+  rig.host_status().host_time_ns = before.time_ns + before.error_ns;
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
   rig.freeze(5ms);
   rig.publish_host_time();
@@ -141,16 +141,16 @@ TEST_F(Disrupted, TheClockFollowsTheHostInStairsUntilThereIsEvidence) {
   EXPECT_EQ(now(clock).time_ns, stood);
   rig.publish_host_time();
   EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
-  rig.notice().raise_alarm();
+  rig.host_status().raise_alarm();
   EXPECT_EQ(elsewhere().time_ns, ns(rig.truth())) << "an alarm takes no stair back";
   EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
   expect_recovery();
 }
 
 TEST_F(Disrupted, AMarkerOfAnotherTimescaleLeavesTheClockToItsCounter) {
-  rig.notice().serve(99, records::Notice::kUnknownReference);
-  rig.notice().raise_marker([&] { return records::Dated{99, rig.truth() + 1000h}; });
-  rig.notice().host_time_ns = ns(rig.truth() + 1000h);
+  rig.host_status().serve(99, records::HostStatus::kUnknownReference);
+  rig.host_status().raise_marker([&] { return records::Dated{99, rig.truth() + 1000h}; });
+  rig.host_status().host_time_ns = ns(rig.truth() + 1000h);
   EXPECT_EQ(now(clock).time_ns, before.time_ns);
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   for (int round = 0; round < 3; ++round) {
@@ -173,7 +173,7 @@ TEST_F(Disrupted, WithVmclockAloneTheDaemonsTimeKeepsOrderAcrossAJumpBack) {
 }
 
 TEST_F(Disrupted, AMarkerThatIsNeverDatedHoldsUpOneRead) {
-  rig.notice().signal_word += records::Signal::kMarking + 1;
+  rig.host_status().signal_word += records::Signal::kMarking + 1;
   expect_noticed(Disruption::kMarker);
 }
 
@@ -207,7 +207,7 @@ TEST_F(Disrupted, EachMarkerCountsWithoutAnAgentAndTheCountNeverFalls) {
 }
 
 TEST_F(Disrupted, DoubtOutlastsItsEvidence) {
-  rig.notice().host_time_ns = before.time_ns + 1'000'000;
+  rig.host_status().host_time_ns = before.time_ns + 1'000'000;
   EXPECT_TRUE(distrusted(now(clock)));
   rig.advance(2ms);
   EXPECT_TRUE(distrusted(now(clock)));
@@ -226,17 +226,17 @@ TEST_F(Disrupted, WhereNobodyMarksAHandleNoticesEvenAJumpOfOneNanosecond) {
 }
 
 TEST_F(Disrupted, NothingHasABoundWhileAnAlarmIsHeld) {
-  rig.notice().hold_alarm();
+  rig.host_status().hold_alarm();
   EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
   rig.resync();
   EXPECT_TRUE(distrusted(now(clock)));
-  rig.notice().clear_alarm();
+  rig.host_status().clear_alarm();
   EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
   expect_recovery();
 }
 
 TEST_F(Disrupted, AVoidedRegionGivesNoBoundUntilItsSuccessorDoes) {
-  rig.notice().make_void();
+  rig.host_status().make_void();
   EXPECT_TRUE(distrusted(now(clock)));
   EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
   rig.resync();
@@ -249,7 +249,7 @@ TEST_F(Disrupted, AVoidedRegionGivesNoBoundUntilItsSuccessorDoes) {
 
 TEST_F(Disrupted, AnAbsentDeviceIsNeverNoNews) {
   for (const int fill : {0x00, 0xFF}) {
-    std::memset(static_cast<void*>(&rig.notice()), fill, sizeof(records::Notice));
+    std::memset(static_cast<void*>(&rig.host_status()), fill, sizeof(records::HostStatus));
     EXPECT_TRUE(distrusted(now(clock)));
     EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
     EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);

@@ -62,7 +62,7 @@ class Rig {
   void replace_region() {
     std::filesystem::remove(sources.region);
     region_ = make(sources.region, "");
-    notice().serve(kTimescale, records::Notice::kUnknownReference);
+    host_status().serve(kTimescale, records::HostStatus::kUnknownReference);
   }
 
   // As the agent does when its link has moved.
@@ -92,18 +92,18 @@ class Rig {
   }
   void freeze(Nanos span) { truth_less_counter_ += span; }
 
-  void publish_host_time() const { notice().host_time_ns = ns(truth()); }
+  void publish_host_time() const { host_status().host_time_ns = ns(truth()); }
   void mark() const { mark(truth()); }
   // `date` is the host's time.
   void mark(HostTime date) const {
-    notice().raise_marker([&] { return records::Dated{kTimescale, date}; });
+    host_status().raise_marker([&] { return records::Dated{kTimescale, date}; });
   }
   void mark_undated() const {
-    notice().raise_marker([] { return records::Dated{}; });
+    host_status().raise_marker([] { return records::Dated{}; });
   }
   void mark_by_vmclock() { ++vmclock_->as<records::VmclockPage>().disruption_marker; }
-  [[nodiscard]] records::Notice& notice() const {
-    return region_->as<records::Notice>(records::kNoticeOffset);
+  [[nodiscard]] records::HostStatus& host_status() const {
+    return region_->as<records::HostStatus>(records::kHostStatusOffset);
   }
 
   [[nodiscard]] transport::TranslationPage& translations() const {

@@ -75,7 +75,7 @@ TEST_F(Stamps, LastAlmostTwoSecondsAtTheHighestRateAndMinutesAtTheLowest) {
 
 TEST_F(Stamps, OneTakenInDoubtStaysUnboundedWhenTheEvidenceFades) {
   const cotime_stamp early = stamp();
-  rig.notice().host_time_ns = ns(rig.truth() + 1ms);
+  rig.host_status().host_time_ns = ns(rig.truth() + 1ms);
   const cotime_stamp unnoticed = stamp();
   EXPECT_TRUE(distrusted(now(clock)));
   rig.advance(2ms);

@@ -13,7 +13,7 @@ namespace {
 class History {
  public:
   explicit History(std::uint64_t seed) : random_(seed), frequency_(any(-80, 80)), vouched_(any(0, 3) != 0) {
-    sight_.host.timescale = Rig::kTimescale;
+    snapshot_.host.timescale = Rig::kTimescale;
     pass(0ns);
     round();
   }
@@ -43,7 +43,7 @@ class History {
       pass(8ms);
       round();
     }
-    EXPECT_LT(std::chrono::abs(page_.read(sight_).time - truth_), 1us);
+    EXPECT_LT(std::chrono::abs(page_.read(snapshot_).time - truth_), 1us);
   }
 
  private:
@@ -53,25 +53,25 @@ class History {
 
   void pass(Nanos span) {
     truth_ += span;
-    sight_.counter += span + span * frequency_ / 1'000'000;
-    if (daemon_) sight_.host.time = std::max(sight_.host.time, truth_ - Nanos{any(0, 8'000'000)});
+    snapshot_.counter += span + span * frequency_ / 1'000'000;
+    if (daemon_) snapshot_.host.time = std::max(snapshot_.host.time, truth_ - Nanos{any(0, 8'000'000)});
     read();
   }
 
   void pause() {
-    ++sight_.markers.signal.word;
+    ++snapshot_.markers.signal.word;
     truth_ += Nanos{any(0, std::int64_t{1} << any(0, 36))};
-    sight_.marked = {Rig::kTimescale, truth_};
-    sight_.counter += Nanos{any(-1, 1) * any(0, std::int64_t{1} << any(0, 50))};
+    snapshot_.marked = {Rig::kTimescale, truth_};
+    snapshot_.counter += Nanos{any(-1, 1) * any(0, std::int64_t{1} << any(0, 50))};
   }
 
   // The agent's idea of the frequency is out by up to 100 ppm, which its bound admits.
   void round() {
-    static_cast<void>(page_.check(sight_));
+    static_cast<void>(page_.check(snapshot_));
     read();
     const Course& current = page_.current();
     const bool is_set = current.ceiling != Status::kUnsynced;
-    const RawTime from = page_.next_switch(sight_.counter);
+    const RawTime from = page_.next_switch(snapshot_.counter);
     const Line target{from, truth_ + Nanos{any(-100, 100)},
                       ppm(static_cast<double>(any(-10, 10) - frequency_))};
     const HostTime time = is_set ? time_at(current, from) : target.time;
@@ -84,11 +84,11 @@ class History {
                                    .ceiling = Status::kHoldover,
                                    .epoch = Rig::kEpoch,
                                    .free_running = true},
-                  sight_);
+                  snapshot_);
   }
 
   void read() {
-    const Reading reading = page_.read(sight_);
+    const Reading reading = page_.read(snapshot_);
     ASSERT_GE(ns(reading.time), ns(last_));
     if (reading.status != Status::kUnsynced) {
       ASSERT_LE(std::chrono::abs(reading.time - truth_), reading.error);
@@ -103,7 +103,7 @@ class History {
   bool agent_ = true;
   HostTime truth_{5000s};
   HostTime last_{};
-  Sight sight_;
+  Snapshot snapshot_;
   PageModel page_;
 };
 

@@ -83,14 +83,14 @@ inline look() {
   c = counter;
   atomic { !marking -> m = marker; d = date }
 }
-#define FORGET_SIGHT c = 0; m = 0; d = 0; v = 0
+#define FORGET_SNAPSHOT c = 0; m = 0; d = 0; v = 0
 
 #ifdef BLIND_FLIP
 #define STILL true
 #else
 #define STILL (marker == m)
 #endif
-#define COMMIT(word) d_step { head = (STILL -> (word) : head); FORGET_SIGHT; g = 0; then = 0 }
+#define COMMIT(word) d_step { head = (STILL -> (word) : head); FORGET_SNAPSHOT; g = 0; then = 0 }
 #define WRITE_SPARE(value, new_rate) \
   g = GENERATION(head) + 1; \
   base[g] = value; anchor[g] = c; rate[g] = new_rate; accounted[g] = m; tie[g] = then
@@ -105,7 +105,7 @@ inline write() {
       most = JUDGE(GENERATION(head) - 1);
       atomic { HELD(GENERATION(head), counter) >= most || marker != m -> most = 0 };
       COMMIT(2 * GENERATION(head))
-    :: else -> d_step { FORGET_SIGHT }
+    :: else -> d_step { FORGET_SNAPSHOT }
     fi
   :: marker != accounted[GENERATION(head)] ->
     look();
@@ -134,7 +134,7 @@ inline write() {
 #else
       COMMIT(2 * g + 1)
 #endif
-    :: else -> d_step { FORGET_SIGHT; then = 0 }
+    :: else -> d_step { FORGET_SNAPSHOT; then = 0 }
     fi
   od
 }
@@ -158,7 +158,7 @@ try:
 #endif
     atomic {
       if
-      :: head != h -> h = head; waited = 0; FORGET_SIGHT; goto try
+      :: head != h -> h = head; waited = 0; FORGET_SNAPSHOT; goto try
       :: else
       fi
     };
@@ -170,7 +170,7 @@ try:
         /* Without that stair, the gap is wider than a reader waits for. */
         most = (rate[GENERATION(h) - 1] == 0 -> 0 : most);
 #endif
-        FORGET_SIGHT
+        FORGET_SNAPSHOT
       };
       /* A counter that has jumped ends the wait too. */
       atomic { HELD(GENERATION(h), counter) >= most || marker != accounted[GENERATION(h)] -> most = 0 };
@@ -184,7 +184,7 @@ try:
 #ifndef THREADS
         outwaited = 0;
 #endif
-        least = 0; h = 0; waited = 0; FORGET_SIGHT
+        least = 0; h = 0; waited = 0; FORGET_SNAPSHOT
       }
     fi
   od

@@ -62,7 +62,7 @@ TEST_F(IncidentWatchTest, ADeadAgentsGuestDropsOutWhenItsMarginEndsAndOnlyOnce) 
 }
 
 TEST_F(IncidentWatchTest, AMarkerEndsSyncedWithoutTheAgent) {
-  ++region->notice.marker;
+  ++region->host_status.marker;
   EXPECT_THAT(look(5s), ElementsAre("marker 5+"));
 }
 

@@ -65,7 +65,7 @@ TEST_F(SnapshotTest, ADeadAgentsGuestIsSyncedUntilItsLastPromiseAndNoLonger) {
 
 TEST_F(SnapshotTest, AMarkerOrAlarmThatTheAgentHasNotSeenOutranksItsReport) {
   region->report.write(synced_report());
-  for (auto* raised : {&region->notice.marker, &region->notice.alarm}) {
+  for (auto* raised : {&region->host_status.marker, &region->host_status.alarm}) {
     *raised = 1;
     const Snapshot snapshot = snapshot_of(*region, true, HostTime{1s});
     EXPECT_EQ(describe(snapshot).at("status"), "HOLDOVER");

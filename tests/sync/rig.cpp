@@ -54,7 +54,7 @@ Tally Rig::run(double duration_s, bool agent, bool daemon) {
 Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
   rounds::AgentMachine& machine = agent_->machine;
   const records::HostInfo host{.timescale = timescale.id, .steering_limit_ppm = timescale.steering_limit_ppm};
-  const auto disrupted = [&] { return page_.check(sight()) != clock::Disruption::kNone; };
+  const auto disrupted = [&] { return page_.check(snapshot()) != clock::Disruption::kNone; };
   const auto wake = [&] {
     if (daemon) heartbeat_.published = world.reference();
     return machine.on(rounds::Woke{disrupted(), host, assurances, paths, heartbeat_, world.raw()});
@@ -75,7 +75,7 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
       action = machine.on(rounds::Checked{disrupted(), page_.current(), page_.next_switch(world.raw())});
     } else if (const auto* publish = std::get_if<rounds::Publish>(&action)) {
       judge(tally, start);
-      page_.publish(*publish->course, sight());
+      page_.publish(*publish->course, snapshot());
       judge(tally, start);
       action = machine.on(rounds::Published{heartbeat_, world.raw()});
     } else {
@@ -88,7 +88,7 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
 }
 
 void Rig::judge(Tally& tally, Nanos start) {
-  const clock::Reading now = page_.read(sight());
+  const clock::Reading now = page_.read(snapshot());
   if (now.status == Status::kUnsynced) return;
   const std::int64_t off = (now.time - world.reference()).count();
   const std::int64_t size = std::abs(off);

@@ -63,7 +63,7 @@ class Rig {
 
   [[nodiscard]] Synchronizer& synchronizer() { return agent_->machine.synchronizer(); }
   [[nodiscard]] const clock::Course& course() const { return page_.current(); }
-  [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(sight()); }
+  [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(snapshot()); }
   [[nodiscard]] std::int64_t error() const { return (reading().time - world.reference()).count(); }
 
  private:
@@ -82,7 +82,7 @@ class Rig {
     rounds::AgentMachine machine;
   };
 
-  [[nodiscard]] clock::Sight sight() const { return {world.raw(), markers_, {timescale.id}, marked_}; }
+  [[nodiscard]] clock::Snapshot snapshot() const { return {world.raw(), markers_, {timescale.id}, marked_}; }
   Tally run(double duration_s, bool agent, bool daemon);
   // Returns the time to the next one.
   Nanos round(bool daemon, Tally& tally, Nanos start);

@@ -26,7 +26,7 @@ class Replacement : public ::testing::TestWithParam<Carrier> {
 
   [[nodiscard]] static bool is_void(const platform::Mapping& mapping) {
     const auto& region = mapping.as<GuestRegion>();
-    return region.notice.alarm != 0 &&
+    return region.host_status.alarm != 0 &&
            region.launch.read().value_or(records::Launch{}).pauses_are_marked == 0;
   }
 

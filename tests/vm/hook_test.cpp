@@ -49,7 +49,7 @@ class Hook : public testing::Test {
     return mapping.as<GuestRegion>().launch.read().value_or(records::Launch{});
   }
   static records::Signal signal(const platform::Mapping& mapping) {
-    return mapping.as<GuestRegion>().notice.signal();
+    return mapping.as<GuestRegion>().host_status.signal();
   }
 
   ScratchFolder regions{"/dev/shm"};

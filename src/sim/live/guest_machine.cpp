@@ -135,7 +135,7 @@ void GuestMachine::vouch() const {
 void GuestMachine::mark() {
   if (setting_.scenario.has_vmclock()) counter_.bump_marker();
   if (setting_.scenario.marks_region() && on_)
-    records::raise_marker(map_region().as<transport::GuestRegion>().notice);
+    records::raise_marker(map_region().as<transport::GuestRegion>().host_status);
 }
 
 void GuestMachine::boot() {

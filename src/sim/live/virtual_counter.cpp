@@ -5,7 +5,7 @@
 #include <string>
 #include <thread>
 
-#include "records/notice.h"
+#include "records/host_status.h"
 #include "sim/injector/workspace.h"
 #include "sim/live/mapped_file.h"
 

@@ -62,13 +62,13 @@ class GuestRun {
 
   rounds::Action wake() {
     warm_.reset();
-    const clock::Sight sight = machine_.sight();
-    return agent_->on(rounds::Woke{.disrupted = machine_.page().check(sight) != clock::Disruption::kNone,
+    const clock::Snapshot snapshot = machine_.snapshot();
+    return agent_->on(rounds::Woke{.disrupted = machine_.page().check(snapshot) != clock::Disruption::kNone,
                                    .host = host_,
                                    .assurances = assurances_,
                                    .paths = paths_,
                                    .daemon = daemon_.heartbeat(machine_.now()),
-                                   .now = sight.counter});
+                                   .now = snapshot.counter});
   }
 
   rounds::Action perform(const rounds::Exchange& exchange) {
@@ -84,7 +84,7 @@ class GuestRun {
 
   rounds::Action perform(const rounds::Check& /*check*/) {
     clock::PageModel& page = machine_.page();
-    const bool disrupted = page.check(machine_.sight()) != clock::Disruption::kNone;
+    const bool disrupted = page.check(machine_.snapshot()) != clock::Disruption::kNone;
     machine_.run_for(kThinking);
     if (!lives()) return {};
     return agent_->on(rounds::Checked{disrupted, page.current(), page.next_switch(machine_.counter())});
@@ -96,7 +96,7 @@ class GuestRun {
     if (stall > 0ns) machine_.run_for(stall);
     if (!lives()) return {};
     machine_.read();
-    machine_.page().publish(*publish.course, machine_.sight());
+    machine_.page().publish(*publish.course, machine_.snapshot());
     machine_.read();
     return agent_->on(rounds::Published{daemon_.heartbeat(machine_.now()), machine_.counter()});
   }

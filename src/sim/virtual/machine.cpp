@@ -101,7 +101,7 @@ void Machine::boot() {
 
 void Machine::read() {
   if (holds_[kOff] > 0 || holds_[kPaused] > 0 || over()) return;
-  const clock::Reading reading = page_.read(sight());
+  const clock::Reading reading = page_.read(snapshot());
   const HostTime truth = kVirtualStart + now_;
   log_.observe({.before = truth,
                 .after = truth,

@@ -26,7 +26,7 @@ class Machine {
   [[nodiscard]] std::uint64_t deaths() const { return deaths_; }
 
   [[nodiscard]] RawTime counter() const { return counter_base_ + oscillator_.count_at(now_); }
-  [[nodiscard]] clock::Sight sight() const {
+  [[nodiscard]] clock::Snapshot snapshot() const {
     return {counter(), markers_, {kVirtualTimescale, daemon_.heartbeat(now_).published}, marked_};
   }
   [[nodiscard]] clock::PageModel& page() { return page_; }

@@ -96,7 +96,7 @@ Outages::Outages(const Scenario& scenario)
     if (const Span* stopped = stop(seen)) seen = stopped->until;
     if (silence(seen) != nullptr) continue;
     alarms_.push_back(seen);
-    silences.push_back({seen, seen + host::kProbation});
+    silences.push_back({seen, seen + host::kHoldDown});
   }
   silent_ = SpanCursor(silences);
 }

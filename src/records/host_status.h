@@ -63,8 +63,8 @@ struct Dated {
   HostTime time{};
 };
 
-// At kNoticeOffset in the guest's private region. A new region has Signal::kFresh in `signal`, and zeros.
-struct alignas(64) Notice {
+// At kHostStatusOffset in the guest's private region. A new region has Signal::kFresh in `signal`, and zeros.
+struct alignas(64) HostStatus {
   struct SharedDate {
     std::atomic<std::uint64_t> timescale;
     std::atomic<std::int64_t> time_ns;
@@ -160,8 +160,8 @@ struct alignas(64) Notice {
     alarm.fetch_add(1);
   }
 };
-static_assert(sizeof(Notice) == 128);
+static_assert(sizeof(HostStatus) == 128);
 
-constexpr std::size_t kNoticeOffset = 128;
+constexpr std::size_t kHostStatusOffset = 128;
 
 }  // namespace cotime::records
