@@ -1,3 +1,6 @@
 add_executable(compare_line_fits main.cpp)
-target_link_libraries(compare_line_fits PRIVATE sync_rig fmt::fmt)
-set_target_properties(compare_line_fits PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/experiments)
+add_executable(compare_recorded_fits recorded.cpp)
+foreach(program compare_line_fits compare_recorded_fits)
+  target_link_libraries(${program} PRIVATE sync_rig fmt::fmt)
+  set_target_properties(${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/experiments)
+endforeach()

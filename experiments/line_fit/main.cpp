@@ -10,20 +10,15 @@
 #include <cmath>
 #include <string>
 
-#include "sync/line_fit.h"
+#include "steepness.h"
 #include "sync/rig.h"
 
 namespace cotime::sync::rig {
 namespace {
 
-constexpr std::array kSteepnesses{0, 2, 4, 8, 12};
+constexpr std::array kSteepnesses{0, 2, 4, 5, 8, 12};
 constexpr std::size_t kCandidates = kSteepnesses.size() + 1;
 constexpr double kCalmSeconds = 20;
-
-// The round trip to which the product's fit gives the weight that another steepness would.
-double as_if(double round_trip, int steepness) {
-  return 100 * (std::pow(1 + round_trip / 100, steepness / 8.0) - 1);
-}
 
 void draw_path(World& world) {
   world.walk_ppb = 0;
@@ -55,7 +50,7 @@ std::array<std::array<std::int64_t, kCandidates>, 2> try_path(std::uint64_t seed
   rig.on_sample = [&](const ptp::Sample& sample) {
     if (sample.t3 - began > std::chrono::milliseconds{1}) {
       for (std::size_t i = 0; round && i < fits.size(); ++i)
-        fits[i].add(began, -round->asymmetry(), as_if(round->round_trip(), kSteepnesses[i]));
+        fits[i].add(began, -round->asymmetry(), experiment::as_if(round->round_trip(), kSteepnesses[i]));
       round.reset();
       began = sample.t3;
     }

@@ -125,7 +125,11 @@ void Evidence::end_round(double asymmetry) {
   if (shared() && !on_line()) line_.inherit(before.at, before.offset, own_.latest().frequency);
   last_round_ = before.at;
   assumptions_.frequency_is_within(own_.latest().frequency);
-  if (round_) fit_.add(round_start_.at, asymmetry - round_->asymmetry(), round_->round_trip());
+  // The asymmetry may be wrong by all of itself, as much as if the round had been slower by twice that.
+  if (round_) {
+    fit_.add(round_start_.at, asymmetry - round_->asymmetry(),
+             round_->round_trip() + 2 * std::abs(asymmetry));
+  }
   round_.reset();
 }
 

@@ -4,13 +4,6 @@
 #include <cmath>
 
 namespace cotime::sync {
-namespace {
-
-// Declared floors can bring a round trip near zero, and its stamps are no better for that.
-constexpr double kStampNoiseNs = 100;
-constexpr double kSteepness = 8;
-
-}  // namespace
 
 void LineFit::add(RawTime at, double offset, double round_trip) {
   if (weight_ == 0) first_ = at;

@@ -13,6 +13,12 @@ namespace cotime::sync {
 
 class LineFit {
  public:
+  // Declared floors can bring a round trip near zero, and its stamps are no better for that.
+  static constexpr double kStampNoiseNs = 100;
+  // Less lets a slowly congesting path drag the line. More leaves it to the few rounds in which the guest ran
+  // near the daemon, and the slope that those give is noisy.
+  static constexpr double kSteepness = 5;
+
   void add(RawTime at, double offset, double round_trip);
 
   // Empty until two rounds at different times have come.

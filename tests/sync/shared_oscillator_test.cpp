@@ -106,6 +106,21 @@ TEST(SharedOscillator, HiddenDelayAsLongAsTheCleanTimeCostsNothing) {
   }
 }
 
+TEST(SharedOscillator, AMomentsWrongAsymmetryDoesNotBendTheLine) {
+  SharedRig rig(8, {.period = 125ms});
+  Evidence evidence;
+  evidence.assume_shared(true);
+  rig.on_sample = [&](const ptp::Sample& sample) {
+    const double second = rig.world.elapsed();
+    evidence.add(sample);
+    evidence.end_round(second > 2.5 ? 700 : 0);
+  };
+  rig.run(3);
+  const RawTime now = rig.world.raw();
+  EXPECT_NEAR(evidence.line_at(now).value_or(StateEstimate{.offset = 1e9}).offset,
+              evidence.offset_of(rig.world.reference(), now), 50);
+}
+
 // While exchanges come, the truth and the clock both lie in the latest one's interval.
 TEST(SharedOscillator, ACounterThatWandersIsFoundOutBeforeItIsAMicrosecondOff) {
   const std::vector<std::function<double(double)>> wanders{
