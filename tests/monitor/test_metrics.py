@@ -63,9 +63,13 @@ def test_so_is_one_that_the_agent_did_not_survive_and_one_while_it_was_dead(plan
 def test_so_is_one_while_the_daemon_was_dead(plant, address):
     before = scrape_synced(address)
     plant.kill(plant.daemon)
-    plant.wait_until("press", "HOLDOVER")
+    # HOLDOVER begins at max_unchecked_s, when the bound may still be under 1 us.
+    wait_for(lambda: plant.in_guest("press", "now")["error_ns"] > 1000, 20, "bound over 1 us")
+    seen_ns = plant.in_guest("press", "now")["error_ns"]
     plant.start_daemon(address)
-    assert_dropouts_show(before, scrape_synced(address), 1)
+    after = scrape_synced(address)
+    assert_dropouts_show(before, after, 1)
+    assert press(after, "widest_recent_error_bound_seconds") >= seen_ns / 1e9
 
 
 def test_a_silent_guest_has_no_bound_and_a_removed_one_no_series(plant, address):
