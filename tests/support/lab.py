@@ -9,12 +9,10 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-import pytest
-from stolen_time import stolen_seconds
+from stolen_time import require_quiet_machine, stolen_seconds
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
-MOST_STOLEN_S = 0.2  # Half of the outage that a guest must ride out.
 
 
 @dataclass
@@ -29,9 +27,7 @@ class Run:
         return {name for name, promise in self.report["promises"].items() if not promise["held"]}
 
     def require_quiet_machine(self):
-        """For a claim about time. A frozen core is an outage that the scenario does not know of."""
-        if self.stolen_s > MOST_STOLEN_S:
-            pytest.skip(f"could not judge: the hypervisor took {self.stolen_s:.2f} s from these cores")
+        require_quiet_machine(self.stolen_s)
 
     def assert_none(self, figure):
         if self.report["worst"][figure]["value"] > 0:

@@ -21,9 +21,7 @@ def test_no_guest_drops_out(run):
     run.assert_none("dropouts")
 
 
-# On slow-path, a few tens of nanoseconds of the machine's own decide. Virtual time holds it to this.
-@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry", "demo",
-                                  *(name for name in names_in("hard") if name != "hard/slow-path")])
+@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry", "demo", *names_in("hard")])
 def test_no_dropout_was_avoidable(run):
     run.assert_none("avoidable_dropouts")
 

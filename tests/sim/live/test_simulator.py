@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from lab import PREFIX
+from stolen_time import require_quiet_machine, stolen_seconds
 
 COTIME = PREFIX / "bin/cotime"
 
@@ -192,6 +193,7 @@ def test_several_run_at_once(sim, tmp_path):
 
 def test_an_unmarked_pause_keeps_its_length_when_the_simulator_is_held_up(sim):
     """Cut short, it would be too brief for the host's time to reveal."""
+    stolen_s = stolen_seconds(os.sched_getaffinity(0))
     process = sim('seconds = 3\nguests = 1\n[[event]]\nkind = "pause"\ncounter = "frozen"\nmarker = false\n'
                   "at = 1.5\nuntil = 1.55\n", "--json")
     assert any("1 of 1 SYNCED" in line for line in process.stderr)
@@ -199,5 +201,7 @@ def test_an_unmarked_pause_keeps_its_length_when_the_simulator_is_held_up(sim):
     os.kill(conductor, signal.SIGSTOP)
     time.sleep(0.8)
     os.kill(conductor, signal.SIGCONT)
-    pause, = json.loads(process.communicate(timeout=60)[0])["faults"]
-    assert pause["lasted_ns"]["shortest"] >= 50e6
+    report = json.loads(process.communicate(timeout=60)[0])
+    assert report["faults"][0]["lasted_ns"]["shortest"] >= 50e6
+    require_quiet_machine(stolen_seconds(os.sched_getaffinity(0)) - stolen_s)
+    assert report["held"] and report["broken_assumptions"][0]["wrong_readings"] == 0

@@ -7,8 +7,7 @@ from test_fleet import random_faults_break_no_promise, run_virtual
 
 @pytest.mark.parametrize("name", names_in("hard"))
 def test_no_dropout_on_a_hard_path_was_avoidable(tmp_path, name):
-    hosts = 20 if name == "hard/slow-path" else 100  # That one makes twenty times the rounds.
-    report = run_virtual(SCENARIOS / f"{name}.toml", tmp_path, "--hosts", hosts, "--seed", 1)
+    report = run_virtual(SCENARIOS / f"{name}.toml", tmp_path, "--hosts", 100, "--seed", 1)
     assert report["worst"]["avoidable_dropouts"]["value"] == 0
     assert report["worst"]["overshoot_ns"]["value"] <= 250
 

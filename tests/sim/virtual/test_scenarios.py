@@ -12,10 +12,12 @@ WITHOUT_DROPOUTS = ["ferrowind-shared", "actuators", "cases/lopsided-resume", "h
 EVERY = sorted({"ferrowind", "hidden-asymmetry", "demo", *WITHOUT_DROPOUTS,
                 *names_in("cases", "hard", "isolation")})
 
+COSTLY = ["ferrowind", "hidden-asymmetry", "demo", "hard/slow-path"]
+
 
 @pytest.fixture
 def report(name, tmp_path):
-    hosts = "10" if name.startswith("hard/") and name != "hard/slow-path" else "2"
+    hosts = "2" if name in COSTLY else "10"
     result = subprocess.run([PREFIX / "bin/cotime", "sim", SCENARIOS / f"{name}.toml", "--virtual", "--json",
                              "--hosts", hosts, "--seed", "1", "--out", tmp_path], capture_output=True)
     found = json.loads(result.stdout)
@@ -49,7 +51,7 @@ def test_the_long_outage_costs_each_running_guest_one_dropout(report):
 @pytest.mark.parametrize("name", ["assumptions/no-marker"])
 def test_the_hosts_time_reveals_an_unmarked_pause_to_the_first_reading(report):
     assert report["held"]
-    assert len(report["broken_assumptions"]) == 2 * 12
+    assert len(report["broken_assumptions"]) == report["hosts"] * 12
 
 
 @pytest.mark.parametrize(("name", "longest_s", "furthest_s"), [
@@ -59,7 +61,8 @@ def test_the_hosts_time_reveals_an_unmarked_pause_to_the_first_reading(report):
 ])
 def test_a_broken_assumption_fails_the_run_is_named_and_does_bounded_harm(report, longest_s, furthest_s):
     assumptions = report["broken_assumptions"]
-    assert report["held"] == all(each["wrong_readings"] == 0 for each in assumptions)
+    assert not report["held"]
+    assert any(each["wrong_readings"] > 0 for each in assumptions)
     assert all(breach["assumption"] for breach in report["breaches"])
     assert report["promises"]["never_backwards"]["held"] and report["promises"]["recovery_3s"]["held"]
     assert max(each["wrong_for_ns"] for each in assumptions) <= longest_s * 1e9
