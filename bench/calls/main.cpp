@@ -23,7 +23,7 @@ using Figures = nlohmann::ordered_json;
 
 constexpr std::size_t kSamples = 1'000'000;
 constexpr std::size_t kCalls = 50'000;
-constexpr int kThreads = 4;
+constexpr int kThreads = 16;
 
 std::int64_t machine_ns(clockid_t id) {
   timespec now{};
@@ -81,7 +81,7 @@ double cost_among_threads(const Call& call) {
   threads.reserve(costs.size());
   for (double& own : costs) threads.emplace_back([&] { own = cost_of_each(4 * kCalls, call); });
   threads.clear();
-  return std::ranges::max(costs);
+  return quantile(costs, 0.5);
 }
 
 std::vector<Sample> take_samples(cotime_clock* clock, std::mt19937& random) {
@@ -105,13 +105,15 @@ void time_reads(const cotime::Clock& typed, Figures& figures) {
   cotime_clock* const clock = typed.handle();
   const auto now = [clock](std::size_t) { return cotime_now(clock); };
   const auto synced_until = [clock](std::size_t) { return cotime_synced_until(clock); };
-  figures["clock_gettime"] = cost_of_each(kCalls, [](std::size_t) { return machine_ns(CLOCK_MONOTONIC); });
+  const auto peer = [](std::size_t) { return machine_ns(CLOCK_MONOTONIC); };
+  figures["clock_gettime"] = cost_of_each(kCalls, peer);
   figures["now"] = cost_of_each(kCalls, now);
-  figures["now, 4 threads"] = cost_among_threads(now);
+  figures["clock_gettime, 16 threads"] = cost_among_threads(peer);
+  figures["now, 16 threads"] = cost_among_threads(now);
   figures["C++ now"] = cost_of_each(kCalls, [&](std::size_t) { return typed.now(); });
   figures["stamp_now"] = cost_of_each(kCalls, [clock](std::size_t) { return cotime_stamp_now(clock); });
   figures["synced_until"] = cost_of_each(kCalls, synced_until);
-  figures["synced_until, 4 threads"] = cost_among_threads(synced_until);
+  figures["synced_until, 16 threads"] = cost_among_threads(synced_until);
   cotime::Clock::Watch watch(typed, 1ms, 1s);
   figures["watch_check"] = cost_of_each(kCalls / 10, [&](std::size_t) { return watch.check(); });
 
@@ -127,8 +129,10 @@ void time_reads(const cotime::Clock& typed, Figures& figures) {
 void time_handles(Figures& figures) {
   const auto open_and_read = [](std::size_t) { return cotime::Clock().now(); };
   figures["open, read and close"] = cost_of_each(100, open_and_read);
-  const std::vector<cotime::Clock> others(4000);
+  std::vector<cotime::Clock> others(4000);
   figures["open, read and close, beside 4,000 handles"] = cost_of_each(100, open_and_read);
+  others.clear();
+  figures["open, read and close, after 4,000 closed"] = cost_of_each(100, open_and_read);
 }
 
 // The first `count` samples, `length` at a call.
@@ -178,9 +182,8 @@ void time_typed_translations(const cotime::Clock& clock, Figures& figures) {
   std::ranges::generate(readings, [&] { return clock.now(); });
   std::vector<cotime::Clock::Utc> results(kCalls);
   figures["C++ to_utc, one"] = cost_of_each(kCalls, [&](std::size_t i) { return clock.to_utc(readings[i]); });
-  figures["C++ to_utc, 50,000"] = cost(kCalls, [&] {
-    require(clock.to_utc(readings.data(), kCalls, results.data()) == 0, "C++ to_utc");
-  });
+  figures["C++ to_utc, 50,000"] = cost(
+      kCalls, [&] { require(clock.to_utc(readings.data(), kCalls, results.data()) == 0, "C++ to_utc"); });
 }
 
 Figures measure() {
@@ -202,9 +205,7 @@ Figures measure() {
 }  // namespace
 }  // namespace cotime::bench
 
-int main() try {
-  std::cout << cotime::bench::measure() << '\n';
-} catch (const std::exception& error) {
+int main() try { std::cout << cotime::bench::measure() << '\n'; } catch (const std::exception& error) {
   std::cerr << "bench_calls: " << error.what() << '\n';
   return 1;
 }

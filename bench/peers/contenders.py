@@ -152,8 +152,10 @@ class Cotime(Contender):
         self.guest_options = guest_options
         self.readings = Tail(folder / "readings")
         pages = [folder / f"clock{client}" for client in self.clients]
-        with (folder / "readings").open("a") as output:
-            self.sampler = subprocess.Popen([build / "bench/peers_sampler", *pages], stdout=output)
+        self.breaches = folder / "breaches"
+        with (folder / "readings").open("a") as output, self.breaches.open("w") as breaches:
+            self.sampler = subprocess.Popen([build / "bench/peers_sampler", *pages], stdout=output,
+                                            stderr=breaches)
 
     def start_server(self) -> None:
         self.launch(self.build / "bin/cotime-host", "--regions", self.folder / "regions", "--state",

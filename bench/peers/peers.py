@@ -17,7 +17,7 @@ from pathlib import Path
 from contenders import Chrony, Contender, Cotime, Ptp4l, Sample
 
 SOURCE = Path(__file__).resolve().parents[2]
-NAMES = ["chrony-plain", "chrony-tuned", "ptp4l", "cotime", "cotime-ring", "cotime-poll", "cotime-windows"]
+NAMES = ["chrony-plain", "chrony-tuned", "ptp4l", "cotime", "cotime-own", "cotime-ring", "cotime-poll"]
 SAMPLING_PERIOD_S = 0.02
 CPU_SECONDS = 2
 
@@ -90,6 +90,7 @@ def measure(contender: Contender, settle_s: float, measure_s: float) -> dict[str
     }
     if isinstance(contender, Cotime):
         figures["error_far_end_ns"] = worst_client(kept, lambda s: abs(s.error_ns) + s.uncertainty_ns)
+        figures["breaches"] = contender.breaches.read_text().splitlines()[:5]
         figures["bound_ns"] = worst_client(kept, lambda sample: sample.bound_ns or 0)
         figures["samples_not_synced"] = sum(not each.claims_sync for samples in kept for each in samples)
     return figures
@@ -103,8 +104,8 @@ def make_contender(name: str, arguments: argparse.Namespace) -> Contender:
         return Chrony(folder, arguments.clients, unpack("chrony") / "usr/sbin/chronyd", variant == "tuned")
     if family == "ptp4l":
         return Ptp4l(folder, arguments.clients, unpack("linuxptp") / "usr/sbin/ptp4l")
-    host_options = ["--mode", variant] if variant in ("poll", "windows") else []
-    guest_options = ["--transport", variant] if variant == "ring" else []
+    host_options = ["--mode", variant] if variant == "poll" else []
+    guest_options = {"ring": ["--transport", "ring"], "own": ["--oscillator", "own"]}.get(variant, [])
     return Cotime(folder, arguments.clients, arguments.build.resolve(), host_options, guest_options)
 
 

@@ -42,7 +42,11 @@ def arrays(clock: cotime.Clock, count: int) -> dict[str, float]:
 
 def main() -> None:
     with cotime.Clock() as clock:
+        before = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
         reading, room = clock.now(), bytearray(cotime.STAMP_SIZE)
+        after = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+        if not before - reading.error_ns <= reading.time_ns <= after + reading.error_ns:
+            raise SystemExit(f"{before} to {after} read as {reading}")
         stamps = [clock.stamp() for _ in range(1000)]
         costs = {"time.monotonic_ns": cost(time.monotonic_ns), "now": cost(clock.now),
                  "stamp": cost(clock.stamp), "stamp_into": cost(lambda: clock.stamp_into(room, 0)),

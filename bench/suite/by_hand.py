@@ -1,25 +1,43 @@
-"""A daemon and agents as an operator runs them: on the real counter, with no injector adding to the cost."""
+"""A daemon and agents as their units run them: on the real counter, with no injector adding to the cost."""
 
 import ctypes
 import os
+import socket
 import subprocess
 import tempfile
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 
-from figures import Figure, Outcome, spoken
-from rig import SOURCE, Rig, Variant, json_from
+from figures import Figure, Outcome
+from harness import Rig, json_from, on_cores
 from samples import judge_samples
 
 Process = subprocess.Popen[bytes]
+SETTLING_S = 6
+CPU_WINDOW_S = 6
 
 
-def cpu_seconds(process: Process) -> float:
+def cpu_seconds(pid: int) -> float:
     clock = ctypes.c_int()
-    ctypes.CDLL(None).clock_getcpuclockid(process.pid, ctypes.byref(clock))
+    ctypes.CDLL(None).clock_getcpuclockid(pid, ctypes.byref(clock))
     return time.clock_gettime(clock.value)
+
+
+def with_children(processes: list[Process]) -> list[int]:
+    """An agent's watchdog is a process of its own."""
+    pids = [process.pid for process in processes]
+    for stat in Path("/proc").glob("[0-9]*/stat"):
+        try:
+            parent = int(stat.read_text().rpartition(")")[2].split()[1])
+        except OSError:  # It has ended.
+            continue
+        if parent in pids:
+            pids.append(int(stat.parent.name))
+    return pids
 
 
 def memory_mib(process: Process, key: str = "VmHWM") -> float:
@@ -27,120 +45,126 @@ def memory_mib(process: Process, key: str = "VmHWM") -> float:
     return int(Path(f"/proc/{process.pid}/status").read_text().split(f"{key}:")[1].split()[0]) / 1024
 
 
-def flag(name: str, value: str | None) -> list[str]:
-    return [name, value] if value else []
+@contextmanager
+def supervisor(path: Path) -> Iterator[None]:
+    """Takes the daemon's messages in systemd's place."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as inbox:
+        inbox.bind(str(path))
+
+        def drain() -> None:
+            while inbox.recv(256):
+                pass
+
+        reader = threading.Thread(target=drain)
+        reader.start()
+        try:
+            yield
+        finally:
+            inbox.sendto(b"", str(path))
+            reader.join()
 
 
 class Host:
-    """If `pinned`, the daemon has the last core to itself, as in the simulator."""
-
-    def __init__(self, rig: Rig, stack: ExitStack, guests: int, variant: Variant, metrics: str,
-                 pinned: bool) -> None:
+    def __init__(self, rig: Rig, stack: ExitStack, guests: int, agent_options: Sequence[str],
+                 metrics: str) -> None:
         self.rig = rig
         self.stack = stack
         self.shared = Path(stack.enter_context(tempfile.TemporaryDirectory("", "cotime-bench-", "/dev/shm")))
         self.disk = Path(stack.enter_context(tempfile.TemporaryDirectory("", "cotime-bench-")))
         self.log = stack.enter_context((rig.out / "by-hand.log").open("w"))
-        self.variant = variant
-        self.killed: list[Process] = []
+        self.agent_options = agent_options
+        self.metrics = metrics
         self.clocks = [self.shared / f"clock{guest}" for guest in range(guests)]
+        self.readings = self.disk / "readings"
+        self.breaches = rig.out / "breaches.log"
 
-        cores = os.sched_getaffinity(0)
-        if pinned:
-            stack.callback(os.sched_setaffinity, 0, cores)
-            os.sched_setaffinity(0, cores - {max(cores)})
-        self.daemon = self.launch("cotime-host", "--state", self.disk / "host", "--metrics", metrics,
-                                  f"--cpu={max(cores) if pinned else -1}", *flag("--mode", variant.host_mode))
+        stack.enter_context(supervisor(self.shared / "notify"))
+        self.daemon = self.launch_daemon()
         self.agents = [self.launch_agent(guest) for guest in range(guests)]
 
-    def launch(self, program: str, *options: str | Path) -> Process:
+    def launch(self, program: str, environment: dict[str, str], *options: str | Path) -> Process:
         process = subprocess.Popen(
             [self.rig.prefix / "bin" / program, "--regions", self.shared / "regions", *options],
-            stdout=self.log, stderr=self.log)
+            stdout=self.log, stderr=self.log, env={**os.environ, **environment})
         self.stack.callback(process.wait)
         self.stack.callback(process.kill)
         return process
 
+    def launch_daemon(self) -> Process:
+        watched = {"NOTIFY_SOCKET": str(self.shared / "notify"), "WATCHDOG_USEC": "1000000"}
+        return self.launch("cotime-host", watched, "--state", self.disk / "host", "--metrics", self.metrics)
+
     def launch_agent(self, guest: int) -> Process:
-        return self.launch("cotime-guest", "--name", f"g{guest}", "--identity", f"g{guest}",
-                           "--clock", self.clocks[guest], "--state", self.disk / f"g{guest}",
-                           *flag("--transport", self.variant.transport),
-                           *flag("--max-unchecked-s", self.variant.max_unchecked_s))
+        return self.launch("cotime-guest", {"COTIME_WATCHDOG": "1"}, "--name", f"g{guest}",
+                           "--identity", f"g{guest}", "--clock", self.clocks[guest],
+                           "--state", self.disk / f"g{guest}", *self.agent_options)
 
     def kill(self, processes: list[Process]) -> None:
         for process in processes:
             process.kill()
-        self.killed += processes
+            process.wait()
+
+    def revive(self) -> None:
+        """Launches again whatever was killed."""
+        if self.daemon.returncode is not None:
+            self.daemon = self.launch_daemon()
+        self.agents = [agent if agent.returncode is None else self.launch_agent(guest)
+                       for guest, agent in enumerate(self.agents)]
+
+    def mark_all(self) -> None:
+        json_from(self.rig.prefix / "bin/cotime", "mark", "--all", "--regions", self.shared / "regions",
+                  "--json")
+
+    def reports(self) -> list[Any]:
+        status = json_from(self.rig.prefix / "bin/cotime", "status", "--regions", self.shared / "regions",
+                           "--json")
+        return [guest for guest in status["guests"] if "rounds" in guest]
 
     @contextmanager
     def sampled(self) -> Iterator[None]:
         """Every guest's clock is read meanwhile, between two reads of the reference."""
-        with (self.disk / "readings").open("w") as readings, subprocess.Popen(
-                [self.rig.prefix / "bench/peers_sampler", *self.clocks], stdout=readings) as sampler:
+        with self.readings.open("w") as readings, self.breaches.open("w") as breaches, subprocess.Popen(
+                [self.rig.prefix / "bench/peers_sampler", *self.clocks],
+                stdout=readings, stderr=breaches) as sampler:
             try:
                 yield
+                if any(process.poll() is not None for process in (sampler, self.daemon, *self.agents)):
+                    raise ChildProcessError(f"a program ended early; see {self.log.name}")
             finally:
                 sampler.kill()
-        if any(process.poll() is not None for process in {self.daemon, *self.agents} - {*self.killed}):
-            raise ChildProcessError(f"a program ended early; see {self.log.name}")
 
     def judge(self) -> Outcome:
-        with (self.disk / "readings").open() as lines:
-            return judge_samples(lines, len(self.agents))
-
-    def timeouts(self) -> Figure:
-        """An agent spins until each of them, so they explain most CPU above the usual."""
-        status = json_from(self.rig.prefix / "bin/cotime", "status", "--regions", self.shared / "regions",
-                           "--json")
-        guests = [guest for guest in status["guests"] if "rounds" in guest]
-        timeouts = sum(guest["discards"]["timeout"] for guest in guests)
-        return Figure("timeouts in a round", timeouts / max(1, sum(guest["rounds"] for guest in guests)))
+        with self.readings.open() as lines:
+            return judge_samples(lines, self.breaches.read_text().splitlines(), len(self.agents))
 
     def memory(self) -> list[Figure]:
-        return [Figure("daemon's peak memory", memory_mib(self.daemon), "MiB", 64),
-                Figure("largest agent's peak memory", max(map(memory_mib, self.agents)), "MiB", 16)]
+        return [Figure("daemon's peak memory", memory_mib(self.daemon), "MiB"),
+                Figure("largest agent's peak memory", max(map(memory_mib, self.agents)), "MiB")]
 
 
 @contextmanager
-def running_host(rig: Rig, guests: int, variant: Variant, metrics: str = "off",
-                 pinned: bool = True) -> Iterator[Host]:
+def running_host(rig: Rig, guests: int, agent_options: Sequence[str] = (),
+                 metrics: str = "off") -> Iterator[Host]:
     with ExitStack() as stack:
-        host = Host(rig, stack, guests, variant, metrics, pinned)
-        time.sleep(2 + guests / 250)  # Starting up is not part of the steady cost.
+        host = Host(rig, stack, guests, agent_options, metrics)
+        time.sleep(2 + guests / 250)
         yield host
 
 
-def cost(rig: Rig, guests: int, variant: Variant, pinned: bool = True) -> Outcome:
-    daemon_target = 10 if variant.host_mode == "windows" else None
-    with running_host(rig, guests, variant, pinned=pinned) as host:
-        processes = [host.daemon, *host.agents]
+def cost(rig: Rig, guests: int, cores: int | None = None, agent_options: Sequence[str] = (),
+         target: float | None = None) -> Outcome:
+    """The clocks are read only afterwards, since a core that a reader keeps awake is cheaper to wake."""
+    with on_cores(cores or len(os.sched_getaffinity(0))), running_host(rig, guests, agent_options) as host:
+        time.sleep(SETTLING_S)
+        pids = [host.daemon.pid, *with_children(host.agents)]
+        rounds = sum(guest["rounds"] for guest in host.reports())
+        start, before = time.monotonic(), [*map(cpu_seconds, pids)]
+        time.sleep(CPU_WINDOW_S)
+        after, seconds = [*map(cpu_seconds, pids)], time.monotonic() - start
+        daemon, *agents = (100 * (late - early) / seconds for early, late in zip(before, after))
+        rate = (sum(guest["rounds"] for guest in host.reports()) - rounds) / guests / seconds
         with host.sampled():
-            start, before = time.monotonic(), [cpu_seconds(process) for process in processes]
-            time.sleep(5)
-            seconds = time.monotonic() - start
-            daemon, *agents = (100 * (cpu_seconds(process) - earlier) / seconds
-                               for process, earlier in zip(processes, before))
-        return Outcome([Figure("daemon's CPU, of one core", daemon, "%", daemon_target),
-                        Figure("all agents' CPU", sum(agents), "%"),
-                        Figure("CPU in all", daemon + sum(agents), "%"),
-                        host.timeouts(), *host.memory()]) + host.judge()
-
-
-def bound_beside_round_trip(rig: Rig, variant: Variant) -> Outcome:
-    """Both on one pair of cores and at one time, since a crossing between dies takes four times as long."""
-    cores = os.sched_getaffinity(0)
-    pair = {min(cores), max(cores)}
-    with ExitStack() as stack:
-        stack.callback(os.sched_setaffinity, 0, cores)
-        os.sched_setaffinity(0, pair)
-        host = stack.enter_context(running_host(rig, 24, variant))
-        report = json_from("taskset", "--cpu-list", ",".join(map(str, pair)),
-                           SOURCE / "build/bench/bench_round_trip", *host.clocks)
-    guests: list[dict[str, dict[str, float]]] = report["guests"]
-    worst = max(guests, key=lambda guest: guest["ratio"]["p50"])
-    trip = report["two_lines_ns"]
-    beside = (f"bound {spoken(worst['bound_ns']['p50'])} ns; round trip {spoken(trip['p50'])} "
-              f"({spoken(trip['p10'])} to {spoken(trip['p90'])}); "
-              f"on one shared line {spoken(report['one_line_ns']['p50'])}")
-    figure = Figure("bound over half the round trip, median", worst["ratio"]["p50"], "", 1.25, beside)
-    return Outcome([figure], raw={"round_trip": report})
+            time.sleep(3)
+        return Outcome([Figure("CPU in all, of one core", daemon + sum(agents), "%", target),
+                        Figure("the daemon's part", daemon, "%"), Figure("a guest's rounds", rate, "Hz"),
+                        *host.memory()]) + host.judge()

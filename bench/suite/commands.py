@@ -1,31 +1,36 @@
 """How long each command of the tool, and a scrape, takes on a host with that many running guests."""
 
 import json
-import socket
+import re
 import statistics
 import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
+from datetime import UTC, datetime
 from functools import partial
+from itertools import count
 from pathlib import Path
+from typing import Any
 
 from by_hand import running_host
 from figures import Figure, Outcome, spoken
-from rig import Rig, Variant
+from harness import Rig, scratch_address
 
+Check = Callable[[Any], object]
 REPEATS = 7
 LOG_FILES = ("events.3.jsonl", "events.2.jsonl", "events.1.jsonl", "events.jsonl")
 DROPOUTS_IN_A_FILE = 230  # As many as fit, at two lines each.
 
 
-def timed(name: str, call: Callable[[], object]) -> Figure:
-    times = []
+def timed(name: str, call: Callable[[], Any], right: Check) -> Outcome:
+    times, answers = [], []
     for _ in range(REPEATS):
         start = time.perf_counter()
-        call()
+        answers.append(call())
         times.append(1000 * (time.perf_counter() - start))
-    return Figure(name, statistics.median(times), "ms", beside=f"worst of {REPEATS}: {spoken(max(times))}")
+    figure = Figure(name, statistics.median(times), "ms", beside=f"worst of {REPEATS}: {spoken(max(times))}")
+    return Outcome([figure], True, [f"{name} gave a wrong answer"] * (not all(map(right, answers))))
 
 
 def line(number: int, began: int, length: int | None) -> str:
@@ -47,38 +52,49 @@ def fill_logs(state: Path, guests: int) -> None:
                 for number in numbers for length in (None, 10**8)))
 
 
-def commands(guests: int, rig: Rig) -> Outcome:
-    def run(*words: str | Path) -> None:
-        result = subprocess.run([rig.prefix / "bin/cotime", *words], stdout=subprocess.DEVNULL, check=False)
-        if result.returncode != 0 and (words[0] != "doctor" or result.returncode != 1):
-            result.check_returncode()
+def healthy(answer: Any) -> bool:
+    return all(link["health"].lower() != "broken" for link in answer["links"])
 
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        address = f"127.0.0.1:{probe.getsockname()[1]}"
+
+def commands(guests: int, rig: Rig) -> Outcome:
+    def run(*words: str | Path) -> bytes:
+        return subprocess.run([rig.prefix / "bin/cotime", *words, "--json"], stdout=subprocess.PIPE).stdout
+
+    def command(name: str, right: Check, *words: str | Path) -> Outcome:
+        return timed(name, partial(run, *words), lambda answer: answer and right(json.loads(answer)))
+
+    def synced(answer: Any) -> bool:
+        return bool(answer["status"] == "SYNCED")
+
+    address = scratch_address()
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with running_host(rig, guests, Variant(), address) as host:
+    logged = len(LOG_FILES) * DROPOUTS_IN_A_FILE
+    versions, marks = count(1), count(1)
+    with running_host(rig, guests, metrics=address) as host:
         time.sleep(5)  # Until the guests run at their settled rate, the slowest to wait for.
+        last_dropout = datetime.now(UTC).isoformat(timespec="seconds")
         fill_logs(host.disk / "full", guests)
         regions, clock = ("--regions", host.shared / "regions"), ("--clock", host.clocks[0])
-        full = ("--state", host.disk / "full")
-        lines: dict[str, tuple[str | Path, ...]] = {
-            "--version": ("--version",),
-            "status, on the host": ("status", *regions),
-            "doctor, on the host": ("doctor", *regions),
-            "events, on the host": ("events", *regions),
-            "events, with full logs": ("events", *full),
-            "events NAME --last 0, with full logs": ("events", "g0", "--last", "0", *full),
-            "events --at, with full logs": ("events", "--at", "03:12", *full),
-            "now": ("now", *clock),
-            "status, in a guest": ("status", *clock),
-            "doctor, in a guest": ("doctor", *clock),
-            "events, in a guest": ("events", *clock),
-            "calibration save": ("calibration", "save", *clock),
-            "calibration show": ("calibration", "show", *clock)}
-        disturbing: dict[str, tuple[str | Path, ...]] = {
-            "mark NAME": ("mark", "g0", *regions),
-            "mark --all": ("mark", "--all", *regions),
-            "provision": ("provision", "new", *regions)}
-        scrape = timed("a scrape", lambda: opener.open(f"http://{address}/metrics", timeout=10).read())
-        return Outcome([scrape, *(timed(name, partial(run, *words))
-                                  for name, words in (lines | disturbing).items())])
+        full = ("events", "--state", host.disk / "full")
+        return sum([
+            timed("a scrape", lambda: opener.open(f"http://{address}/metrics", timeout=10).read(),
+                  lambda text: len(re.findall(rb"^cotime_guest_status{.*} 2$", text, re.M)) == guests),
+            command("status, on the host", lambda a: sum(map(synced, a["guests"])) == guests,
+                    "status", *regions),
+            command("doctor, on the host", healthy, "doctor", *regions),
+            command("events, on the host", lambda a: a == [], "events", *regions),
+            command("events, with full logs", lambda a: len(a) == 20, *full),
+            command("events NAME --last 0, with full logs", lambda a: len(a) == logged,
+                    *full, "g0", "--last", "0"),
+            command("events --at, with full logs", lambda a: len(a) == guests, *full, "--at", last_dropout),
+            command("now", synced, "now", *clock),
+            command("status, in a guest", synced, "status", *clock),
+            command("doctor, in a guest", healthy, "doctor", *clock),
+            command("events, in a guest", lambda a: a[-1]["to"] == "SYNCED", "events", *clock),
+            command("calibration save", lambda a: a["version"] >= next(versions),
+                    "calibration", "save", *clock),
+            command("calibration show", lambda a: a["version"] >= REPEATS, "calibration", "show", *clock),
+            command("mark NAME", lambda a: a["markers"] == {"g0": next(marks)}, "mark", "g0", *regions),
+            command("mark --all", lambda a: len(a["markers"]) == guests, "mark", "--all", *regions),
+            command("provision", lambda a: Path(a["region"]).exists(), "provision", "new", *regions),
+        ], Outcome())

@@ -5,17 +5,22 @@ from dataclasses import dataclass, field
 
 @dataclass(frozen=True)
 class Figure:
-    """Lower is always better. A value of None could not be measured, and so misses its target."""
+    """A value of None could not be measured, and so misses its target."""
 
     name: str
     value: float | None
     unit: str = ""
     target: float | None = None
     beside: str = ""  # The floor or peer, from the same run.
+    higher_is_better: bool = False
 
     @property
     def met(self) -> bool | None:
-        return None if self.target is None else self.value is not None and self.value <= self.target
+        if self.target is None:
+            return None
+        if self.value is None:
+            return False
+        return self.value >= self.target if self.higher_is_better else self.value <= self.target
 
 
 @dataclass

@@ -1,97 +1,96 @@
-"""The cases that run a whole host."""
+"""The cases that run a whole host in the live simulator."""
 
 import os
 import subprocess
-import time
 from contextlib import ExitStack
 from statistics import median
 
-from by_hand import bound_beside_round_trip, cost
-from figures import Figure, Outcome, spoken
-from rig import Rig, Variant, floor
-from simulation import Simulation
+from figures import Figure, Outcome
+from harness import SOURCE, Rig, floor
+from simulation import AS_WRITTEN, AUTO, SHARED, Setup, Simulation
 
-FERROWIND = "scenarios/ferrowind.toml"
 OWN = "bench/suite/scenarios"
 ERRORS = ("error_p99_ns", "error_worst_ns")
 
 
-def error_goals(run: Simulation) -> list[Figure]:
+def dropouts(run: Simulation, target: float | None = None) -> list[Figure]:
+    """A guest that stays out has no dropouts, so the time outside stands beside them."""
+    return [run.worst("dropouts", target), run.worst("avoidable_dropouts", 0), run.worst("outside_synced_ns")]
+
+
+def recovery_target_ms(setup: Setup) -> int:
+    return 1000 if setup.guests.get("sync_hz") == "auto" else 250
+
+
+def ferrowind(setup: Setup, rig: Rig) -> Outcome:
+    shared = setup.guests.get("oscillator") == "shared"
+    run = Simulation(rig, "scenarios/ferrowind.toml", setup)
     perfect = floor("bench_bracket")
+    floors = "floor_to_host_ns" not in setup.guests  # Without them, half the path's asymmetry is error.
     typical = median(guest["error_ns"]["p99"] for guest in run.report["guests"] if guest["error_ns"])
-    return [run.worst("error_p99_ns", 100, f"a perfect clock shows {perfect['p99_ns']}"),
-            run.worst("error_worst_ns", 250, f"a perfect clock shows {perfect['worst_ns']}"),
-            Figure("true error, p99, median guest", typical, "ns")]
-
-
-def ferrowind(variant: Variant, rig: Rig) -> Outcome:
-    run = Simulation(rig, FERROWIND, variant)
     waits = [fault["ring_residence_ns"]["p50"]
              for fault in run.report["faults"] if fault.get("ring_residence_ns")]
-    return run.outcome(*run.goals("avoidable_dropouts"), *map(run.worst, ("dropouts", "outside_synced_ns")),
-                       *error_goals(run),
-                       *run.goals("recovery_ns", "boot_recovery_ns"), run.worst("bound_p50_ns"),
-                       Figure("wait in the saturated ring, median", max(waits, default=None), "ns"),
+    return run.outcome(
+        *dropouts(run, 0 if shared else None),
+        run.worst("error_p99_ns", 100 if floors else None, f"a perfect clock shows {perfect['p99_ns']}"),
+        run.worst("error_worst_ns", 250 if floors else None, f"a perfect clock shows {perfect['worst_ns']}"),
+        Figure("true error, p99, median guest", typical, "ns"), run.worst("bound_p50_ns"),
+        run.worst("recovery_ns", recovery_target_ms(setup)),
+        Figure("wait in the saturated ring, median", max(waits, default=None), "ns"),
+        run.faults_that_missed())
+
+
+def hidden(direction: str, rig: Rig) -> Outcome:
+    scenario = rig.out / "hidden.toml"
+    scenario.write_text((SOURCE / OWN / "hidden.toml").read_text().replace("to_host", direction))
+    run = Simulation(rig, str(scenario), SHARED | AUTO)
+    guests = run.report["guests"]
+    delayed, others = (max(guest["error_ns"]["worst"] for guest in half)
+                       for half in (guests[:len(guests) // 2], guests[len(guests) // 2:]))
+    return run.outcome(*dropouts(run, 0),
+                       Figure("true error, worst, under 4 us hidden", delayed, "ns", others + 100),
+                       Figure("true error, worst, of the other guests", others, "ns"),
                        run.faults_that_missed())
 
 
-def dropouts(scenario: str, variant: Variant, rig: Rig) -> Outcome:
-    run = Simulation(rig, f"scenarios/dropouts/{scenario}.toml", variant, guests=24)
-    return run.outcome(*run.goals("dropouts"), *map(run.worst, ERRORS), run.faults_that_missed())
+def recovery(setup: Setup, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"{OWN}/recovery.toml", setup)
+    return run.outcome(*(run.worst(key, recovery_target_ms(setup))
+                         for key in ("recovery_ns", "boot_recovery_ns")),
+                       run.worst("avoidable_dropouts", 0), run.faults_that_missed())
 
 
-def resume(variant: Variant, rig: Rig) -> Outcome:
-    run = Simulation(rig, f"{OWN}/resume.toml", variant)
-    return run.outcome(*run.goals("dropouts", "recovery_ns"), *map(run.worst, ERRORS))
-
-
-def holdover(variant: Variant, rig: Rig) -> Outcome:
-    run = Simulation(rig, f"{OWN}/holdover.toml", variant)
+def holdover(rig: Rig) -> Outcome:
+    run = Simulation(rig, f"{OWN}/holdover.toml")
     widest = max(guest["holdover_bound_ns"] for guest in run.report["guests"])
     return run.outcome(Figure("bound after 20 s without a daemon", widest / 1000, "us", 50),
                        run.faults_that_missed())
 
 
-def bound(variant: Variant, rig: Rig) -> Outcome:
-    run = Simulation(rig, f"{OWN}/calm.toml", variant)
-    return bound_beside_round_trip(rig, variant) + run.outcome(*map(run.worst, ("bound_p50_ns", *ERRORS)))
+def utc(setup: Setup, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"{OWN}/utc.toml", SHARED | AUTO | setup)
+    return run.outcome(run.worst("translation_error_ns", 100), run.faults_that_missed())
 
 
-def modes(variant: Variant, rig: Rig) -> Outcome:
-    run = Simulation(rig, FERROWIND, variant)
-    keys = ("dropouts", *ERRORS, "recovery_ns", "boot_recovery_ns", "bound_p50_ns")
-    return run.outcome(*map(run.worst, keys)) + cost(rig, 24, variant)
-
-
-def unpinned(rig: Rig) -> Outcome:
-    return cost(rig, 24, Variant(host_mode="windows"), pinned=False)
-
-
-def scale(guests: int, rig: Rig) -> Outcome:
-    run = Simulation(rig, f"{OWN}/calm.toml", guests=guests, seconds=6)
-    return run.outcome(*map(run.worst, ("dropouts", *ERRORS, "bound_p50_ns"))) + cost(rig, guests, Variant())
-
-
-def crowd(variant: Variant, rig: Rig) -> Outcome:
-    run = Simulation(rig, f"{OWN}/crowd.toml", variant)
-    return run.outcome(*run.goals("dropouts"), *error_goals(run), run.worst("bound_p50_ns"),
+def crowd(setup: Setup, rig: Rig) -> Outcome:
+    run = Simulation(rig, "scenarios/crowd.toml", setup)
+    return run.outcome(*dropouts(run, 0), *map(run.worst, (*ERRORS, "boot_recovery_ns", "recovery_ns")),
                        run.faults_that_missed())
 
 
-def uneven(scenario: str, variant: Variant, rig: Rig) -> Outcome:
-    run = Simulation(rig, f"{OWN}/{scenario}.toml", variant)
-    return run.outcome(*run.goals("dropouts"), *map(run.worst, (*ERRORS, "recovery_ns")),
-                       run.faults_that_missed())
+def under_load(scenario: str, setup: Setup, rig: Rig) -> Outcome:
+    run = Simulation(rig, scenario, setup)
+    return run.outcome(*dropouts(run), *map(run.worst, (*ERRORS, "recovery_ns")), run.faults_that_missed())
 
 
-def busy_cores(variant: Variant, rig: Rig) -> Outcome:
-    """An endless loop competes for every core, the daemon's too."""
+def busy_cores(rig: Rig) -> Outcome:
+    """An endless loop competes for every core."""
     with ExitStack() as stack:
         for core in os.sched_getaffinity(0):
             loop = stack.enter_context(
                 subprocess.Popen(["taskset", "--cpu-list", str(core), "sh", "-c", "while :; do :; done"]))
             stack.callback(loop.kill)
-        outcome = uneven("bursts", variant, rig)
+        outcome = under_load(f"{OWN}/bursts.toml", AS_WRITTEN, rig)
     return outcome
 
 
@@ -101,14 +100,3 @@ def skew(rig: Rig) -> Outcome:
     skews = [Figure(f"skew between guests, {part}, {share}", spread[f"{part}_ns"][share], "ns")
              for part in ("total", "clock") for share in ("p50", "p99")]
     return run.outcome(run.worst("lateness_p50_ns"), run.worst("lateness_p99_ns"), *skews)
-
-
-def fleet(rig: Rig) -> Outcome:
-    hosts = 400
-    start = time.monotonic()
-    run = Simulation(rig, "scenarios/fleet.toml", Variant(), "--virtual", "--random-faults",
-                     "--hosts", str(hosts))
-    took = time.monotonic() - start
-    speed = hosts * run.report["seconds"] / took / len(os.sched_getaffinity(0))
-    return run.outcome(Figure(f"{hosts} hosts in virtual time: real time taken", took, "s",
-                              beside=f"{spoken(speed)} times real time for a host on one core"))

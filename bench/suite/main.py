@@ -1,7 +1,7 @@
 """Measures each goal beside its floor or peer, prints a table, and writes OUT/bench.json.
 
-Name rows, such as `dropouts`, or single cases, such as `dropouts/crash-loop/ring`. With none it runs all but
-`long-outage`, `soak` and `fleet`. It uses the cores that it inherits.
+Name rows, such as `ferrowind`, or single cases, such as `ferrowind/own-128/ring`. With none it runs all but
+`long-outage`, `fleet` and `soak`. It uses the cores that it inherits.
 The exit code is 1 if a promise broke and 3 if a case could not run; a missed target is a figure, not a
 failure.
 """
@@ -11,57 +11,48 @@ import json
 import os
 import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Iterator
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict
 from functools import partial
+from multiprocessing import SimpleQueue
 from pathlib import Path
 
-import host_cases
-import program_cases
 import table
-from commands import commands
+from cases import ALONE, CASES, ONLY_WHEN_NAMED, row_of
 from figures import Outcome
-from outage import outage
-from rig import SOURCE, WAYS, Rig, Variant
-from soak import soak
-
-Case = Callable[[Rig], Outcome]
-DROPOUT_SCENARIOS = ("frequent-stalls", "saturated-ring", "preempted-daemon", "crash-loop", "short-outage")
-ONLY_WHEN_NAMED = ("long-outage", "soak", "fleet")
+from harness import SOURCE, Rig
 
 
-def both_ways(name: str, case: Callable[[Variant, Rig], Outcome]) -> dict[str, Case]:
-    return {f"{name}/{way}": partial(case, variant) for way, variant in WAYS.items()}
+def run_case(prefix: Path, out: Path, name: str) -> Outcome | str:
+    """A text says why it could not run."""
+    rig = Rig(prefix, out / name)
+    rig.out.mkdir(parents=True, exist_ok=True)
+    try:
+        return CASES[name](rig)
+    except (OSError, subprocess.CalledProcessError) as error:
+        return str(error)
 
 
-def all_cases() -> dict[str, Case]:
-    cases = both_ways("ferrowind", host_cases.ferrowind)
-    for scenario in DROPOUT_SCENARIOS:
-        cases |= both_ways(f"dropouts/{scenario}", partial(host_cases.dropouts, scenario))
-    cases |= both_ways("resume", host_cases.resume)
-    cases |= both_ways("holdover", host_cases.holdover)
-    cases |= {f"outage/{victims}": partial(outage, 20, 28, victims) for victims in ("daemon", "agents")}
-    cases["outage/two-minutes"] = partial(outage, 60, 120, "daemon")
-    cases["long-outage"] = partial(outage, 600, 1200, "daemon")
-    cases |= both_ways("bound", host_cases.bound)
-    cases |= {"reads": program_cases.reads, "python": program_cases.python}
-    cases |= {"actuator": program_cases.actuator, "skew": host_cases.skew}
-    cases |= {f"modes/{mode}/{transport}": partial(host_cases.modes, Variant(transport, mode))
-              for mode in ("poll", "windows") for transport in ("ring", "lane", "both")}
-    cases["modes/unpinned-windows"] = host_cases.unpinned
-    cases |= both_ways("crowd", host_cases.crowd)
-    cases |= {f"scale/{guests}": partial(host_cases.scale, guests) for guests in (1, 24, 256, 1024)}
-    cases |= {f"commands/{guests}": partial(commands, guests) for guests in (1, 256)}
-    for scenario in ("mixed", "bursts"):
-        cases |= both_ways(f"uneven/{scenario}", partial(host_cases.uneven, scenario))
-    cases |= both_ways("uneven/busy-cores", host_cases.busy_cores)
-    return cases | {"peers": program_cases.peers, "model": program_cases.model,
-                    "fleet": host_cases.fleet, "soak": soak}
+def take_cores(shares: "SimpleQueue[list[int]]") -> None:
+    os.sched_setaffinity(0, shares.get())
+
+
+def run_cases(prefix: Path, out: Path, names: list[str], jobs: int) -> Iterator[tuple[str, Outcome | str]]:
+    run = partial(run_case, prefix, out)
+    cores = sorted(os.sched_getaffinity(0))
+    shares: SimpleQueue[list[int]] = SimpleQueue()
+    for job in range(jobs):
+        shares.put(cores[job * len(cores) // jobs:(job + 1) * len(cores) // jobs])
+    together = [name for name in names if row_of(name) not in ALONE]
+    with ProcessPoolExecutor(jobs, initializer=take_cores, initargs=(shares,)) as pool:
+        yield from zip(together, pool.map(run, together))
+    yield from ((name, run(name)) for name in names if name not in together)
 
 
 def main() -> int:
-    cases = all_cases()
-    rows = list(dict.fromkeys(name.partition("/")[0] for name in cases))
+    rows = list(dict.fromkeys(map(row_of, CASES)))
+    cores = len(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser("scripts/bench", description=__doc__)
     parser.add_argument("rows", nargs="*", metavar="ROW", help=", ".join(rows),
                         default=[row for row in rows if row not in ONLY_WHEN_NAMED])
@@ -69,39 +60,39 @@ def main() -> int:
                         help="the build tree to measure, made with -DCOTIME_TESTS=ON")
     parser.add_argument("--out", type=Path, default=SOURCE / "build/bench-out",
                         help="for bench.json, and each case's report and logs")
+    parser.add_argument("--jobs", type=int, choices=range(1, max(cores // 2, 1) + 1), default=1, metavar="N",
+                        help=f"cases at a time, each on its share of the cores, which is two or more; "
+                             f"not {', '.join(ALONE)}")
+    parser.add_argument("--brief", action="store_true", help="print one line of bare figures for each case")
     arguments = parser.parse_args()
 
-    chosen: dict[str, Case] = {}
+    chosen: list[str] = []
     for row in arguments.rows:
-        found = {name: case for name, case in cases.items() if f"{name}/".startswith(f"{row.rstrip('/')}/")}
-        chosen |= found or parser.error(f"there is no row {row}; the cases are {', '.join(cases)}")
+        found = [name for name in CASES if f"{name}/".startswith(f"{row.rstrip('/')}/")]
+        chosen += found or parser.error(f"there is no row {row}; the cases are {', '.join(CASES)}")
     prefix = arguments.prefix.resolve()
     if not (prefix / "bin/cotime").exists():
         parser.error(f"{prefix} is not a build of cotime: it has no bin/cotime")
 
-    cores = len(os.sched_getaffinity(0))
     results: dict[str, object] = {}
-    report = {"prefix": str(prefix), "cores": cores, "load_at_start": os.getloadavg()[0], "cases": results}
+    report = {"prefix": str(prefix), "cores": cores, "jobs": arguments.jobs,
+              "load_at_start": os.getloadavg()[0], "cases": results}
     outcomes: dict[str, Outcome] = {}
-    could_not_run = False
-    print(f"{prefix} on {cores} cores")
-    table.print_heading()
-    for name, case in chosen.items():
-        rig = Rig(prefix, arguments.out.resolve() / name)
-        rig.out.mkdir(parents=True, exist_ok=True)
-        try:
-            outcome = outcomes[name] = case(rig)
-        except (OSError, subprocess.CalledProcessError) as error:
-            could_not_run = True
-            results[name] = {"could_not_run": str(error)}
-            print(f"{name}: COULD NOT RUN: {error}")
+    if not arguments.brief:
+        print(f"{prefix} on {cores} cores")
+        table.print_heading()
+    for name, outcome in run_cases(prefix, arguments.out.resolve(), [*dict.fromkeys(chosen)], arguments.jobs):
+        if isinstance(outcome, str):
+            results[name] = {"could_not_run": outcome}
+            print(f"{name}: COULD NOT RUN: {outcome}")
         else:
+            outcomes[name] = outcome
             figures = [asdict(figure) | {"met": figure.met} for figure in outcome.figures]
             results[name] = asdict(outcome) | {"figures": figures}
-            table.print_case(name, outcome)
+            (table.print_brief if arguments.brief else table.print_case)(name, outcome)
         (arguments.out / "bench.json").write_text(json.dumps(report, indent=1))
     table.print_totals(outcomes)
-    return 1 if any(outcome.broken for outcome in outcomes.values()) else 3 if could_not_run else 0
+    return 1 if any(outcome.broken for outcome in outcomes.values()) else 3 * (len(outcomes) < len(results))
 
 
 if __name__ == "__main__":

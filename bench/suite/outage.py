@@ -3,27 +3,30 @@
 import time
 
 from by_hand import running_host
-from figures import Figure, Outcome
-from rig import Rig, Variant
-from samples import SYNCED
+from figures import Figure, Outcome, spoken
+from harness import Rig
+
+DEFAULT_MAX_UNCHECKED_S = 30
+LONGEST_MAX_UNCHECKED_S = 3600
+STALEST_S = 0.25  # The last exchange is up to a period old, and the reports take another to gather.
 
 
 def outage(exchanging_s: float, outage_s: float, victims: str, rig: Rig) -> Outcome:
-    """Every reading from the second second on is judged. The settings are the defaults, if they allow it."""
+    """The settings are the defaults, if they allow so long an outage. The victims come back at its end."""
     start = time.monotonic()
-    variant = Variant(max_unchecked_s="3600" if outage_s > 30 else None)
-    with running_host(rig, 24, variant, pinned=False) as host:
+    raised = outage_s > DEFAULT_MAX_UNCHECKED_S
+    most_s = LONGEST_MAX_UNCHECKED_S if raised else DEFAULT_MAX_UNCHECKED_S
+    with running_host(rig, 24, ["--max-unchecked-s", str(most_s)] * raised) as host:
         with host.sampled():
             time.sleep(exchanging_s - (time.monotonic() - start))
+            reports = host.reports()
             host.kill([host.daemon] if victims == "daemon" else host.agents)
             time.sleep(outage_s)
-        status: dict[int, int] = {}
-        dropouts = widest = worst = 0
-        with (host.disk / "readings").open() as lines:
-            for guest, now, error, _, bound in (map(int, line.split()) for line in lines if line[-1] == "\n"):
-                dropouts += status.get(guest) == SYNCED and now != SYNCED
-                status[guest] = now
-                widest, worst = max(widest, bound), max(worst, abs(error) if now == SYNCED else 0)
-        return Outcome([Figure("dropouts of all guests", dropouts, "", 0),
-                        Figure("widest bound", widest, "ns"),
-                        Figure("true error, worst, by the bracket's middle", worst, "ns")]) + host.judge()
+            host.revive()
+            time.sleep(2)
+        trip = max(guest["round_trip_ns"] for guest in reports)
+        due = min(min(2, (1000 - trip / 2) / trip) * exchanging_s, most_s - STALEST_S)
+        margin = min(guest["holdover_margin_ns"] for guest in reports) / 1e9
+        return Outcome([Figure("SYNCED ahead at the kill, worst guest", margin, "s", due,
+                               f"the slowest round trip {spoken(trip)} ns", higher_is_better=True),
+                        ]) + host.judge()

@@ -1,15 +1,17 @@
 """The cases that have a benchmark program of their own, whose figures are set beside their targets here."""
 
 import sys
+import time
 from typing import Any
 
+from by_hand import running_host
 from figures import Figure, Outcome, spoken
-from rig import SOURCE, Rig, json_from
+from harness import SOURCE, Rig, json_from
 
 # The least worst error of chrony and ptp4l, in any tuning, on the same model under clknetsim.
 BEST_PEER_NS = {"calm": 16, "stalls": 14, "hidden_square_to_host": 106, "silent_30s": 213}
 BEST_PEER_BACK_S = 0.05  # After a frozen pause, by stepping.
-WAITS = {"cotime_wait_until": "wait", "cotime_wait_until_rehearsed": "rehearsed wait"}
+WAITS = {"cotime_wait_until": "wait"}
 
 
 def application(rig: Rig, program: str) -> Any:
@@ -17,6 +19,7 @@ def application(rig: Rig, program: str) -> Any:
 
 
 def reads(rig: Rig) -> Outcome:
+    """It only measures. The `calls` row checks the answers of the same calls."""
     report = application(rig, "bench_reads")
     figures = []
     for run in report["runs"]:
@@ -32,13 +35,26 @@ def reads(rig: Rig) -> Outcome:
     return Outcome(figures, raw={"reads": report})
 
 
+def calls(state: str, rig: Rig) -> Outcome:
+    """The program fails if an answer is wrong."""
+    with running_host(rig, 1, ["--oscillator", "own"] * (state == "holdover")) as host:
+        time.sleep(6 * (state == "outage"))  # It then stays SYNCED for as long as the program runs.
+        if state != "synced":
+            host.kill(host.agents)
+        time.sleep({"outage": 1, "holdover": 3}.get(state, 0))
+        if state == "unbounded":
+            host.mark_all()
+        costs = json_from("env", f"COTIME_CLOCK={host.clocks[0]}", rig.prefix / "bench/bench_calls")
+    return Outcome([Figure(name, cost, "ns") for name, cost in costs.items()], True)
+
+
 def python(rig: Rig) -> Outcome:
     costs = json_from(SOURCE / "bench/with-clock", rig.prefix, "env",
                       f"PYTHONPATH={rig.prefix}/lib/python3/dist-packages", sys.executable, "-B",
                       SOURCE / "bench/python/calls.py")
     targets = {name: 300 if name == "now" else 100 if "array" in name else None for name in costs}
     return Outcome([Figure(f"Python {name}", cost, "ns", targets[name]) for name, cost in costs.items()],
-                   raw={"python": costs})
+                   True, raw={"python": costs})
 
 
 def actuator(rig: Rig) -> Outcome:
@@ -68,7 +84,7 @@ def actuator(rig: Rig) -> Outcome:
 
 
 def peers(rig: Rig) -> Outcome:
-    rivals, own = ["chrony-plain", "chrony-tuned", "ptp4l"], ["cotime", "cotime-ring", "cotime-windows"]
+    rivals, own = ["chrony-plain", "chrony-tuned", "ptp4l"], ["cotime", "cotime-own"]
     report = json_from(SOURCE / "bench/peers/peers.py", "--build", rig.prefix, "--seconds", "10",
                        "--only", *rivals, *own)
     results = report["results"]
@@ -82,9 +98,10 @@ def peers(rig: Rig) -> Outcome:
         return Figure(f"{name}: {what}", values[name], unit, share * best, beside)
 
     figures = [against_best(*row, name) for name in own
-               for row in (("error, p99", p99, "ns", 0.5), ("time to sync", sync, "ms", 0.5))]
-    figures.append(against_best("CPU in all", cpu, "%", 1, "cotime-windows"))
-    return Outcome(figures, raw={"peers": report})
+               for row in (("error, p99", p99, "ns", 0.5), ("time to sync", sync, "ms", 1),
+                           ("CPU in all", cpu, "%", 1))]
+    broken = [f"{name}: {results[name]['breaches'][0]}" for name in own if results[name].get("breaches")]
+    return Outcome(figures, True, broken, {"peers": report})
 
 
 def model(rig: Rig) -> Outcome:

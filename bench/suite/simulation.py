@@ -4,11 +4,11 @@ import json
 import re
 import subprocess
 from collections.abc import Mapping
-from dataclasses import asdict
+from dataclasses import dataclass, field
 from typing import Any
 
 from figures import Figure, Outcome
-from rig import SOURCE, Rig, Variant
+from harness import SOURCE, Rig
 
 # By key in the report's "worst": the figure's name, its unit, and that unit in the report's.
 WORST_GUEST = {
@@ -18,29 +18,51 @@ WORST_GUEST = {
     "error_p99_ns": ("true error, p99", "ns", 1),
     "error_worst_ns": ("true error, worst", "ns", 1),
     "bound_p50_ns": ("proved bound, median", "ns", 1),
+    "bound_worst_ns": ("widest bound while SYNCED", "ns", 1),
     "recovery_ns": ("last guest SYNCED again", "ms", 1e6),
     "boot_recovery_ns": ("last guest SYNCED after its boot", "ms", 1e6),
+    "translation_error_ns": ("true error that UTC and TAI add, worst", "ns", 1),
     "lateness_p50_ns": ("true lateness, median", "ns", 1),
     "lateness_p99_ns": ("true lateness, p99", "ns", 1),
 }
-GOALS = {"dropouts": 0, "avoidable_dropouts": 0, "recovery_ns": 100, "boot_recovery_ns": 1000}
 
 
-def with_top_level(text: str, keys: Mapping[str, object]) -> str:
-    """Sets each key, or with None takes it out. The standard library can read TOML but not write it."""
-    head, bracket, tables = text.partition("\n[")
-    for key, value in keys.items():
-        head = re.sub(rf"^{key} *=.*\n?", "", head, flags=re.MULTILINE)
-        if value is not None:
-            head += f"\n{key} = {json.dumps(value)}"
-    return f"{head}\n{bracket}{tables}"
+@dataclass(frozen=True)
+class Setup:
+    """Changes to a scenario: to its top level, and to every guest."""
+
+    top: Mapping[str, object] = field(default_factory=dict)
+    guests: Mapping[str, object] = field(default_factory=dict)
+
+    def __or__(self, other: "Setup") -> "Setup":
+        return Setup({**self.top, **other.top}, {**self.guests, **other.guests})
+
+    def applied_to(self, text: str) -> str:
+        """The standard library can read TOML but not write it. The last group overrides the others."""
+        head, bracket, tables = text.partition("\n[")
+        for key in self.top:
+            head = re.sub(rf"^{key} *=.*\n?", "", head, flags=re.MULTILINE)
+        group = f"\n[[group]]\n{as_lines(self.guests)}" if self.guests else ""
+        return f"{head}\n{as_lines(self.top)}{bracket}{tables}{group}"
+
+
+AS_WRITTEN = Setup()
+RING = Setup({"transport": "ring"})
+LANE = Setup({"transport": "lane"})
+POLLING = Setup({"host_mode": "poll", "pin_daemon": True})
+NO_FLOORS = Setup(guests={"floor_to_host_ns": 0, "floor_to_guest_ns": 0})
+AUTO = Setup(guests={"sync_hz": "auto"})
+SHARED = Setup(guests={"oscillator": "shared"})
+
+
+def as_lines(keys: Mapping[str, object]) -> str:
+    return "".join(f"{key} = {json.dumps(value)}\n" for key, value in keys.items())
 
 
 class Simulation:
-    def __init__(self, rig: Rig, scenario: str, variant: Variant = Variant(), *options: str,
-                 **top_level: object) -> None:
+    def __init__(self, rig: Rig, scenario: str, setup: Setup = AS_WRITTEN, *options: str) -> None:
         varied = rig.out / "scenario.toml"
-        varied.write_text(with_top_level((SOURCE / scenario).read_text(), asdict(variant) | top_level))
+        varied.write_text(setup.applied_to((SOURCE / scenario).read_text()))
         run = subprocess.run([rig.prefix / "bin/cotime", "sim", varied, "--out", rig.out, "--json", *options],
                              capture_output=True, text=True)
         if run.returncode not in (0, 1):
@@ -51,9 +73,6 @@ class Simulation:
         name, unit, scale = WORST_GUEST[key]
         worst = self.report["worst"].get(key)
         return Figure(name, worst["value"] / scale if worst else None, unit, target, beside)
-
-    def goals(self, *keys: str) -> list[Figure]:
-        return [self.worst(key, GOALS[key]) for key in keys]
 
     def outcome(self, *figures: Figure) -> Outcome:
         report = self.report

@@ -1,24 +1,18 @@
 """Memory over 30 minutes, while the programs do everything that allocates."""
 
 import signal
-import socket
 import subprocess
 import time
 import urllib.request
 
 from by_hand import Host, memory_mib, running_host
 from figures import Figure, Outcome
-from rig import Rig, Variant
+from harness import Rig, scratch_address
 
 GUESTS = 24
 MINUTES = 30
 TURNS_A_MINUTE = 4
 WARM_UP_MINUTES = 5
-
-
-def free_address() -> str:
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
 def exercise(host: Host, metrics: str) -> None:
@@ -28,19 +22,18 @@ def exercise(host: Host, metrics: str) -> None:
         for command in (["status"], ["calibration", "save"]):
             subprocess.run([host.rig.prefix / "bin/cotime", *command, "--clock", clock],
                            stdout=subprocess.DEVNULL, check=True)
-    host.agents[0].kill()
-    host.agents[0].wait()
-    host.agents[0] = host.launch_agent(0)
+    host.kill(host.agents[:1])
+    host.revive()
     host.daemon.send_signal(signal.SIGSTOP)
     time.sleep(2)
     host.daemon.send_signal(signal.SIGCONT)
 
 
 def soak(rig: Rig) -> Outcome:
-    metrics = free_address()
+    metrics = scratch_address()
     daemon: list[float] = []  # At the end of each minute.
     agents: list[list[float]] = []
-    with running_host(rig, GUESTS, Variant(), metrics) as host:
+    with running_host(rig, GUESTS, metrics=metrics) as host:
         with host.sampled():
             start = time.monotonic()
             for turn in range(1, MINUTES * TURNS_A_MINUTE + 1):

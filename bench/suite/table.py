@@ -21,6 +21,12 @@ def print_case(name: str, outcome: Outcome) -> None:
         print(COLUMNS.format(figure.name, target, value, VERDICTS[figure.met], figure.beside).rstrip())
 
 
+def print_brief(name: str, outcome: Outcome) -> None:
+    """The figures alone, in the table's order. A miss has a star."""
+    figures = (f"{spoken(figure.value)}{'*' * (figure.met is False)}" for figure in outcome.figures)
+    print(name, *figures, *(f"! {problem}" for problem in outcome.broken))
+
+
 def print_totals(outcomes: dict[str, Outcome]) -> None:
     verdicts = [figure.met for outcome in outcomes.values() for figure in outcome.figures]
     broken = ", ".join(name for name, outcome in outcomes.items() if outcome.broken)

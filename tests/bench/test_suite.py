@@ -6,12 +6,10 @@ import subprocess
 import sys
 import tomllib
 
-import pytest
-
 from figures import Figure
-from rig import SOURCE
+from harness import SOURCE
 from samples import judge_samples
-from simulation import with_top_level
+from simulation import Setup
 
 
 def bench(out, *rows):
@@ -19,14 +17,15 @@ def bench(out, *rows):
                            "--prefix", os.environ["COTIME_PREFIX"], *rows], capture_output=True, text=True)
 
 
-def test_a_case_runs_both_simulated_and_by_hand(tmp_path):
-    run = bench(tmp_path, "scale/1")
+def test_cases_run_side_by_side_simulated_or_not(tmp_path):
+    jobs = min(2, len(os.sched_getaffinity(0)) // 2)
+    run = bench(tmp_path, "--jobs", str(jobs), "skew", "python")
     assert run.returncode == 0, run.stdout + run.stderr
     cases = json.loads((tmp_path / "bench.json").read_text())["cases"]
-    assert list(cases) == ["scale/1"]
-    assert cases["scale/1"]["raw"]["simulation"]["held"]
-    assert cases["scale/1"]["raw"]["readings_by_hand"] > 0
-    assert all(figure["value"] is not None for figure in cases["scale/1"]["figures"])
+    assert list(cases) == ["skew", "python"]
+    assert cases["skew"]["raw"]["simulation"]["held"]
+    costs = {figure["name"]: figure["value"] for figure in cases["python"]["figures"]}
+    assert costs["Python now"] > 0
 
 
 def test_an_unknown_row_is_refused_by_name(tmp_path):
@@ -36,19 +35,34 @@ def test_an_unknown_row_is_refused_by_name(tmp_path):
 
 def test_a_figure_that_is_missing_misses_its_target():
     assert [Figure("", value, target=100).met for value in (100, 101, None)] == [True, False, False]
+    assert [Figure("", value, target=100, higher_is_better=True).met for value in (100, 99, None)] == [
+        True, False, False]
 
 
-@pytest.mark.parametrize("line, broken", [("0 2 -330 30 300\n", False), ("0 2 -332 30 300\n", True),
-                                          ("0 2 0 30 1001\n", True), ("0 1 9000 30 5000\n", True)])
-def test_a_reading_outside_its_bound_is_caught(line, broken):
-    assert bool(judge_samples(["0 2 10 30 300\n", line, "0 2 99999"], 1).broken) == broken
+def test_the_sampler_names_a_clock_that_is_outside_its_bound():
+    """This daemon serves another reference than the one that the sampler compares with."""
+    prefix = os.environ["COTIME_PREFIX"]
+    run = subprocess.run([SOURCE / "bench/with-clock", prefix, "sh", "-c",
+                          f'timeout 1 {prefix}/bench/peers_sampler "$COTIME_CLOCK"'],
+                         env={**os.environ, "HOST_OPTIONS": "--reference tai --steering-limit-ppm 0.1"},
+                         capture_output=True, text=True)
+    outcome = judge_samples(run.stdout.splitlines(keepends=True), run.stderr.splitlines(), 1)
+    assert "synced_within_1us, guest 0" in outcome.broken[0]
+
+
+def test_dropouts_are_the_worst_guests_leavings_of_synced():
+    statuses = [(0, 1), (0, 2), (1, 2), (0, 1), (0, 1), (1, 1), (0, 2), (0, 1)]
+    lines = [f"{guest} {status} 10 30 300\n" for guest, status in statuses]
+    outcome = judge_samples([*lines, "1 2 9"], [], 2)
+    assert (outcome.figures[0].value, outcome.figures[0].met, outcome.broken) == (2, False, [])
 
 
 def test_a_guest_that_never_syncs_is_caught():
-    assert judge_samples(["0 2 10 30 300\n", "1 1 10 30 3000\n"], 2).broken
+    assert judge_samples(["0 2 10 30 300\n", "1 1 10 30 3000\n"], [], 2).broken
 
 
-def test_only_top_level_keys_are_varied():
-    text = 'guests = 8\ntransport = "ring"\n\n[[event]]\nguests = "0-3"\n'
-    varied = with_top_level(text, {"guests": 24, "transport": None, "host_mode": "poll"})
-    assert tomllib.loads(varied) == {"guests": 24, "host_mode": "poll", "event": [{"guests": "0-3"}]}
+def test_a_setup_changes_the_top_level_and_adds_a_last_group():
+    text = 'guests = 8\ntransport = "ring"\n\n[[group]]\nguests = "0-3"\n'
+    varied = (Setup({"guests": 24}) | Setup({"pin_daemon": True}, {"sync_hz": "auto"})).applied_to(text)
+    assert tomllib.loads(varied) == {"guests": 24, "transport": "ring", "pin_daemon": True,
+                                     "group": [{"guests": "0-3"}, {"sync_hz": "auto"}]}

@@ -1,7 +1,11 @@
 """The build that is measured, and how its benchmark programs are run."""
 
 import json
+import os
+import socket
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -15,17 +19,20 @@ class Rig:
     out: Path  # This case's own folder.
 
 
-@dataclass(frozen=True)
-class Variant:
-    """Where a setting is None, the build's own default holds."""
-
-    transport: str | None = None
-    host_mode: str | None = None
-    max_unchecked_s: str | None = None  # By hand only.
+def scratch_address() -> str:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return f"127.0.0.1:{probe.getsockname()[1]}"
 
 
-# Most goals are measured both ways.
-WAYS = {"ring": Variant(transport="ring"), "default": Variant()}
+@contextmanager
+def on_cores(count: int) -> Iterator[None]:
+    """What is started meanwhile has no more than that many."""
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, sorted(cores)[:count])
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cores)
 
 
 def json_from(*command: str | Path) -> Any:

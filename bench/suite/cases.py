@@ -1,0 +1,77 @@
+"""Every case of the suite, by name. The part before the first slash is its row."""
+
+from collections.abc import Callable
+from functools import partial
+
+import host_cases
+import program_cases
+import virtual_cases
+from by_hand import cost
+from commands import commands
+from figures import Outcome
+from outage import outage
+from harness import Rig
+from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, POLLING, RING, SHARED, Setup
+from soak import soak
+
+Case = Callable[[Rig], Outcome]
+ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak")
+# These have the machine to themselves, whatever --jobs says.
+ALONE = ("cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet")
+FAULTS = ("frequent-stalls", "saturated-ring", "preempted-daemon", "crash-loop", "short-outage")
+GUESTS = {"own-128": AS_WRITTEN, "own-auto": AUTO, "shared-128": SHARED, "shared-auto": SHARED | AUTO}
+WAYS = {"default": AS_WRITTEN, "ring": RING, "lane": LANE, "no-floors": NO_FLOORS,
+        "ring-no-floors": RING | NO_FLOORS}
+
+
+def simulated() -> dict[str, Case]:
+    cases: dict[str, Case] = {}
+    for name, setup in GUESTS.items():
+        cases |= {f"ferrowind/{name}/{way}": partial(host_cases.ferrowind, setup | change)
+                  for way, change in WAYS.items()}
+        cases[f"recovery/{name}"] = partial(host_cases.recovery, setup)
+    cases["ferrowind/own-128/polling"] = partial(host_cases.ferrowind, POLLING)
+    cases |= {f"crowd/{name}": partial(host_cases.crowd, GUESTS[name]) for name in ("own-128", "shared-auto")}
+    cases |= {f"hidden/{direction}": partial(host_cases.hidden, direction)
+              for direction in ("to_host", "to_guest")}
+    cases["holdover"] = host_cases.holdover
+    cases["utc/default"] = partial(host_cases.utc, AS_WRITTEN)
+    cases["utc/declared"] = partial(host_cases.utc, Setup({"steering_limit_ppm": 1}))
+    cases |= {f"faults/{name}": partial(host_cases.under_load, f"scenarios/dropouts/{name}.toml",
+                                        Setup({"guests": 24})) for name in FAULTS}
+    cases |= {f"uneven/{name}": partial(host_cases.under_load, f"{host_cases.OWN}/{name}.toml", AS_WRITTEN)
+              for name in ("mixed", "bursts")}
+    return cases | {"uneven/busy-cores": host_cases.busy_cores, "skew": host_cases.skew}
+
+
+def on_the_real_counter() -> dict[str, Case]:
+    cases: dict[str, Case] = {
+        "outage/daemon": partial(outage, 20, 28, "daemon"),
+        "outage/agents": partial(outage, 20, 28, "agents"),
+        "outage/two-minutes": partial(outage, 60, 120, "daemon"),
+        "long-outage": partial(outage, 600, 1200, "daemon"),
+        "cpu/24": partial(cost, guests=24, target=5),
+        "cpu/4-cores": partial(cost, guests=24, cores=4, target=5),
+        "cpu/2-cores": partial(cost, guests=24, cores=2),
+        "cpu/own": partial(cost, guests=24, agent_options=["--oscillator", "own"]),
+        "cpu/1": partial(cost, guests=1),
+        "cpu/256": partial(cost, guests=256),
+        "reads": program_cases.reads, "python": program_cases.python, "actuator": program_cases.actuator,
+        "peers": program_cases.peers, "soak": soak}
+    cases |= {f"calls/{state}": partial(program_cases.calls, state)
+              for state in ("synced", "outage", "holdover", "unbounded")}
+    return cases | {f"commands/{guests}": partial(commands, guests) for guests in (1, 256)}
+
+
+def in_virtual_time() -> dict[str, Case]:
+    return {"paths": partial(virtual_cases.drawn, "scenarios/paths.toml", "--random-paths", 2000, AS_WRITTEN),
+            "fleet": partial(virtual_cases.drawn, "scenarios/fleet.toml", "--random-faults", 400, AS_WRITTEN),
+            "virtual-hour": virtual_cases.hour, "events": virtual_cases.events,
+            "model": program_cases.model}
+
+
+CASES = simulated() | on_the_real_counter() | in_virtual_time()
+
+
+def row_of(name: str) -> str:
+    return name.partition("/")[0]
