@@ -39,20 +39,29 @@ struct Message {
       .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
 
-Descriptor open_if_public(const PathField& path) {
-  Descriptor file{::open(path.get().data(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+// A link could lead to any of the agent's secrets, so it is followed only to a file that all users may read.
+Descriptor open_to_lend(const PathText& path) {
+  constexpr int kFlags = O_RDONLY | O_NONBLOCK | O_CLOEXEC;
+  if (Descriptor file{::open(path.data(), kFlags | O_NOFOLLOW)}; file.get() >= 0) return file;
+  Descriptor target{::open(path.data(), kFlags)};
   struct stat facts{};
-  return file.get() >= 0 && ::fstat(file.get(), &facts) == 0 && (facts.st_mode & S_IROTH) != 0
-             ? std::move(file)
+  return target.get() >= 0 && ::fstat(target.get(), &facts) == 0 && (facts.st_mode & S_IROTH) != 0
+             ? std::move(target)
              : Descriptor{};
 }
 
+// An answer without a file says that the file is gone for the agent too, and so that another will follow.
 void lend(const Page& page, const Descriptor& client) {
-  const std::array files{open_if_public(page.vmclock), open_if_public(page.region)};
+  const std::array paths{page.vmclock.get(), page.region.get()};
+  const std::array files{open_to_lend(paths[0]), open_to_lend(paths[1])};
   Message::Numbers numbers{};
   std::size_t count = 0;
-  for (const Descriptor& file : files) {
-    if (file.get() >= 0) numbers[count++] = file.get();
+  for (std::size_t i = 0; i < files.size(); ++i) {
+    if (files[i].get() >= 0) {
+      numbers[count++] = files[i].get();
+    } else if (::access(paths[i].data(), F_OK) == 0) {
+      return;
+    }
   }
   Message message;
   cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);

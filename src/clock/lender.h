@@ -14,8 +14,8 @@ namespace cotime::clock {
 // The socket beside the page.
 constexpr const char* kLenderSuffix = ".markers";
 
-// Gives whoever connects a read-only descriptor of each file that the page names, if all users may read it.
-// It reads nothing from them, so an idle client costs nothing.
+// Gives whoever connects a read-only descriptor of each file that the page names. So whoever may reach the
+// page can read the clock. It reads nothing from them, so an idle client costs nothing.
 class Lender {
  public:
   // It lends nothing if `socket` is too long for a socket's address.

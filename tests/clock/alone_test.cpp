@@ -150,12 +150,24 @@ TEST_F(Alone, WithNobodyToLendThemOpeningFailsWithTheCause) {
   EXPECT_THAT(cotime_strerror(-ENODEV), testing::HasSubstr("hidden"));
 }
 
-TEST_F(Alone, AFileThatNotAllMayReadIsNotLent) {
+// As the region of a guest that is a process is.
+TEST_F(Alone, AFileThatOnlyTheAgentMayReadIsLentReadOnly) {
   fs::permissions(rig.sources.region, fs::perms::owner_read | fs::perms::owner_write);
   const Loan loan = borrow((rig.page.string() + kLenderSuffix).c_str(), 10s);
-  EXPECT_TRUE(loan.answered);
-  EXPECT_EQ(::fcntl(loan.files[0].get(), F_GETFL) & O_ACCMODE, O_RDONLY);
-  EXPECT_EQ(loan.files[1].get(), -1);
+  for (const platform::Descriptor& file : loan.files)
+    EXPECT_EQ(::fcntl(file.get(), F_GETFL) & O_ACCMODE, O_RDONLY);
+}
+
+TEST_F(Alone, ALinkToSuchAFileIsNotFollowedAndOpeningFailsWithTheCause) {
+  move_markers_to_dev();
+  const fs::path secret = rig.folder / "dev/secret";
+  fs::rename(rig.sources.region, secret);
+  fs::permissions(secret, fs::perms::owner_read | fs::perms::owner_write);
+  fs::create_symlink(secret, rig.sources.region);
+  EXPECT_FALSE(borrow((rig.page.string() + kLenderSuffix).c_str(), 10s).answered);
+  const int result = with_hidden_markers([&] { return open_result(rig.page) == -ENODEV ? 0 : 1; });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+  EXPECT_EQ(result, 0);
 }
 
 TEST_F(Alone, ADeviceIsKnownByItsNumber) {

@@ -102,6 +102,17 @@ def test_a_guest_whose_regions_were_replaced_unseen_is_unbounded_or_reported(ser
         assert int(reader.communicate("\n")[0]) == 2**63 - 1
 
 
+def test_a_container_that_hides_the_regions_reads_like_any_other_application(served):
+    hidden = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c",
+              'mount -t tmpfs tmpfs "$0" && exec "$@"', served.regions]
+    if subprocess.call([*hidden, "true"]) != 0:
+        pytest.skip("this machine allows no private mount")
+    now = [*hidden, PREFIX / "bin/cotime", "now", "--json", "--clock", served.clock("press")]
+    assert json.loads(run(*now).stdout)["status"] == "SYNCED"
+    served.kill(served.agents["press"])
+    assert "hidden from this process" in run(*now, expect=3).stderr
+
+
 def test_a_region_that_is_removed_again_and_again_stops_neither_program(served):
     until = time.monotonic() + 2
     while time.monotonic() < until:
