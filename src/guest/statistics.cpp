@@ -62,12 +62,12 @@ void Statistics::count_round(const clock::Course& before, const clock::Course& n
   const bool lapsed = was_synced && aged.status != Status::kSynced;
 
   if (lapsed || (was_synced && !is_synced)) {
-    const RawTime aged_out = std::clamp(clock::synced_end(published_), start, start + elapsed);
-    report_.outside_synced += start + elapsed - aged_out;
     // A disruption came at some moment since the last round, which the counter cannot tell.
     const bool disrupted = circumstances.disruption != Disruption::kNone;
-    begin_dropout(cause_of_dropout(diagnostics, circumstances, elapsed),
-                  clock::time_at(published_, disrupted ? start : aged_out));
+    const RawTime left =
+        disrupted ? start : std::clamp(clock::synced_end(published_), start, start + elapsed);
+    report_.outside_synced += start + elapsed - left;
+    begin_dropout(cause_of_dropout(diagnostics, circumstances, elapsed), clock::time_at(published_, left));
   } else if (!was_synced && ever_synced_) {
     report_.outside_synced += elapsed;
   }
@@ -138,6 +138,8 @@ void Statistics::end_dropout(HostTime ended) {
 
 void Statistics::follow_epoch(Nanos step) {
   for (records::Dropout& dropout : report_.history.recent) dropout.began += step;
+  report_.wrong.from += step;
+  report_.wrong.until += step;
 }
 
 void Statistics::note_discards() {

@@ -89,7 +89,14 @@ TEST_F(StatisticsTest, AFrozenPauseIsPartOfItsDropoutsLength) {
   answered(course_at(200ms, Status::kSynced, 30s));
   expect_only(Cause::kMarker);
   EXPECT_EQ(report.history.numbered(1).length, 30200ms);
-  EXPECT_EQ(report.outside_synced, 100ms);
+  EXPECT_EQ(report.outside_synced, 200ms);
+}
+
+TEST_F(StatisticsTest, APauseThatIsMarkedWithinTheMarginCountsAsTimeOutside) {
+  answered(course_at(400ms, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
+  answered(course_at(500ms));
+  EXPECT_EQ(report.outside_synced, 500ms);
+  EXPECT_EQ(report.history.numbered(1).length, report.outside_synced);
 }
 
 TEST_F(StatisticsTest, AContradictionIsToldFromSlowExchanges) {
@@ -102,6 +109,7 @@ TEST_F(StatisticsTest, AContradictionIsToldFromSlowExchanges) {
 }
 
 TEST_F(StatisticsTest, ANewEpochAddsNothingToADropoutsLength) {
+  statistics.count_wrong_stretch(HostTime{}, HostTime{100ms});
   answered(course_at(100ms, Status::kHoldover), {.disruption = Disruption::kAlarm});
   Course afresh = course_at(300ms, Status::kSynced, -1h);
   afresh.epoch = 2;
@@ -109,6 +117,8 @@ TEST_F(StatisticsTest, ANewEpochAddsNothingToADropoutsLength) {
   expect_only(Cause::kReferenceBroke);
   EXPECT_EQ(report.history.numbered(1).length, 300ms);
   EXPECT_EQ(report.history.numbered(1).began, HostTime{-1h});
+  EXPECT_EQ(report.wrong.from, HostTime{-1h});
+  EXPECT_EQ(report.wrong.until, HostTime{100ms - 1h});
 }
 
 TEST(Statistics, DoesNotCountTheWayToTheFirstSynced) {
