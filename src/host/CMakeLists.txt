@@ -1,7 +1,8 @@
 find_package(prometheus-cpp REQUIRED)
+find_package(ZLIB REQUIRED)
 
 cotime_library(host cotime_clock cotime_monitor cotime_platform cotime_ptp cotime_rounds cotime_store cotime_sync cotime_transport
-               Boost::headers prometheus-cpp::core spdlog::spdlog Threads::Threads)
+               Boost::headers prometheus-cpp::core spdlog::spdlog Threads::Threads ZLIB::ZLIB)
 
 add_executable(cotime-host main.cpp)
 target_link_libraries(cotime-host PRIVATE cotime_host cotime_config)

@@ -1,6 +1,7 @@
 #include "host/http_server.h"
 
 #include <spdlog/spdlog.h>
+#include <zlib.h>
 
 #include <deque>
 #include <thread>
@@ -33,6 +34,23 @@ struct Connection {
   http::request<http::empty_body> request;
   http::response<http::string_body> response;
 };
+
+std::string gzipped(std::string text) {
+  constexpr int kGzipFormat = MAX_WBITS + 16;
+  z_stream stream{};
+  if (::deflateInit2(&stream, Z_BEST_SPEED, Z_DEFLATED, kGzipFormat, MAX_MEM_LEVEL, Z_DEFAULT_STRATEGY) !=
+      Z_OK)
+    throw std::bad_alloc();
+  const std::unique_ptr<z_stream, decltype(&::deflateEnd)> ending(&stream, ::deflateEnd);
+  std::string packed(::deflateBound(&stream, text.size()), '\0');
+  stream.next_in = reinterpret_cast<Bytef*>(text.data());
+  stream.avail_in = static_cast<uInt>(text.size());
+  stream.next_out = reinterpret_cast<Bytef*>(packed.data());
+  stream.avail_out = static_cast<uInt>(packed.size());
+  ::deflate(&stream, Z_FINISH);  // With that much room, one call does it all.
+  packed.resize(stream.total_out);
+  return packed;
+}
 
 }  // namespace
 
@@ -95,6 +113,10 @@ class HttpServer::State {
     } else {
       try {
         response.body() = page_.render();
+        if (http::ext_list(connection->request[http::field::accept_encoding]).exists("gzip")) {
+          response.body() = gzipped(std::move(response.body()));
+          response.set(http::field::content_encoding, "gzip");
+        }
         response.set(http::field::content_type, page_.content_type);
       } catch (const std::exception& error) {
         response.result(http::status::internal_server_error);

@@ -1,5 +1,8 @@
 """The shipped rules and dashboard, against a real Prometheus that scrapes a real daemon."""
 
+import gzip
+import urllib.request
+
 import pytest
 from prometheus import Prometheus, dashboard_panels
 from rig import cotime, wait_for
@@ -29,9 +32,19 @@ def test_alerts_name_the_right_host_and_guest_and_every_panel_shows_something(pl
     wait_for(lambda: prometheus.firing() >= expected, 30, "alerts")
     assert prometheus.firing() - {("CotimeGuestCoasting", "north", "lathe")} == expected
 
-    plant.kill(plant.daemon)  # For a moment, so that there are discards to show.
+    plant.kill(plant.daemon)
     plant.wait_until("press", "HOLDOVER")
     plant.start_daemon(address)
     wait_for(lambda: ("CotimeGuestDroppedOut", "north", "press") in prometheus.firing(), 30, "page")
-    wait_for(lambda: all(prometheus.draw(panel, "north", 3600) for panel in dashboard_panels()), 30,
-             "series in every panel")
+
+    plant.kill(plant.agents["press"])
+    plant.start_agent("press", "--lane-floor-to-host-ns", 100_000)  # So that there are discards to show.
+    for panel in dashboard_panels():
+        wait_for(lambda: prometheus.draw(panel, "north", 3600), 30, f"series in {panel['title']!r}")
+
+
+def test_the_page_is_compressed_for_a_scraper_that_asks(address):
+    request = urllib.request.Request(f"http://{address}/metrics", headers={"Accept-Encoding": "zstd, gzip"})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=10) as reply:
+        assert reply.headers["Content-Encoding"] == "gzip"
+        assert b'cotime_guest_status{guest="press"}' in gzip.decompress(reply.read())
