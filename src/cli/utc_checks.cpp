@@ -33,7 +33,8 @@ Finding check_steering_limit(const json& clock) {
 }
 
 // The feed can be in order while chronyd follows another source, or slews for a minute.
-Finding compare_system_clock(const json& feed, const std::string& socket) {
+Finding compare_system_clock(const json& guest, const std::string& socket) {
+  const json& feed = guest.at("chrony");
   // Well above what chronyd's own steering leaves, and well below what a lost pause does.
   constexpr Nanos kTolerated = std::chrono::microseconds{10};
   if (!feed.value("offset_ns", json()).is_number()) return {"chrony", kOk, "fed at " + socket};
@@ -42,11 +43,20 @@ Finding compare_system_clock(const json& feed, const std::string& socket) {
   const std::string detail =
       fmt::format("the system clock is {} {} cotime's UTC", span_text(std::chrono::abs(offset).count()),
                   offset < Nanos::zero() ? "behind" : "ahead of");
-  if (std::chrono::abs(offset) - kTolerated <= doubt)
-    return {"chrony", kOk, "fed at " + socket + "; " + detail};
-  return {"chrony", kBroken, "fed, but " + detail,
-          "Use the chrony configuration that cotime ships, and see with `chronyc sources` that it follows "
-          "this feed."};
+  if (std::chrono::abs(offset) - kTolerated > doubt) {
+    return {"chrony", kBroken, "fed, but " + detail,
+            "Use the chrony configuration that cotime ships, and see with `chronyc sources` that it follows "
+            "this feed."};
+  }
+  // A sample cannot carry the TAI offset, so chronyd takes it from the guest's own time zone files.
+  const int hosts = guest.value("/host_clock/tai_offset_s"_json_pointer, 0);
+  if (const int own = feed.value("tai_offset_s", hosts); hosts != 0 && own != hosts) {
+    return {
+        "chrony", kWarning,
+        fmt::format("fed, but CLOCK_TAI is wrong: its offset is {} s here, and {} s on the host", own, hosts),
+        "Give chronyd `leapsectz right/UTC`, and install that time zone (tzdata, or tzdata-legacy)."};
+  }
+  return {"chrony", kOk, "fed at " + socket + "; " + detail};
 }
 
 }  // namespace
@@ -76,7 +86,7 @@ Finding check_chrony(const json& guest, bool excused) {
   const std::string socket = feed.at("socket");
   const std::string detail = feed.at("detail");
   if (feed.at("state") == "off") return {"chrony", kOk, "no feed is configured"};
-  if (feed.at("state") == "feeding") return compare_system_clock(feed, socket);
+  if (feed.at("state") == "feeding") return compare_system_clock(guest, socket);
   if (feed.at("state") == "waiting") return {"chrony", excused ? kAffected : kWarning, "not fed: " + detail};
   return {
       "chrony", kBroken, fmt::format("cannot send to {}: {}", socket, detail),

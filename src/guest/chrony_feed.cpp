@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "control/control.h"
 #include "guest/clock_comparison.h"
+#include "platform/system_clock.h"
 
 namespace cotime::guest {
 namespace {
@@ -112,10 +113,12 @@ class ChronyFeed final : public Service {
   json describe() {
     const std::scoped_lock lock(mutex_);
     const auto& comparison = outcome_.comparison;
+    const platform::SystemClock system;
     return {{"socket", options_.chrony_socket.string()},
             {"state", outcome_.state},
             {"detail", outcome_.detail},
             {"sent", sent_},
+            {"tai_offset_s", std::chrono::round<std::chrono::seconds>(system.tai() - system.utc()).count()},
             {"offset_ns", comparison ? json(comparison->offset.count()) : json()},
             {"bound_ns", comparison ? json(comparison->bound.count()) : json()}};
   }

@@ -2,8 +2,8 @@
 //
 // That protocol has no room for an error bound, so the feed falls silent whenever the guest is not SYNCED.
 // The control command "chrony" returns {"socket": PATH, "state": "off" | "waiting" | "feeding" | "failing",
-// "detail": TEXT, "sent": N, "offset_ns": N | null, "bound_ns": N | null}; the last two are a
-// ClockComparison.
+// "detail": TEXT, "sent": N, "tai_offset_s": N, "offset_ns": N | null, "bound_ns": N | null}. The TAI
+// offset is this guest's kernel's, and the last two are a ClockComparison.
 #pragma once
 
 #include <memory>

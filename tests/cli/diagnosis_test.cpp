@@ -133,6 +133,19 @@ TEST(Diagnosis, AFedSystemClockThatIsOffIsBroken) {
   EXPECT_EQ(health(-2'000'000'000), Health::kBroken);
 }
 
+TEST(Diagnosis, AFedKernelWithAnotherTaiOffsetThanTheHostsIsAWarning) {
+  const auto health = [](int own, int hosts) {
+    json guest = holding_guest(synced_report());
+    guest["host_clock"] = {{"limit", "none"}, {"synchronized", true}, {"leap", 0}, {"tai_offset_s", hosts}};
+    guest["chrony"] = {{"state", "feeding"}, {"socket", "s"},   {"detail", ""},
+                       {"offset_ns", 0},     {"bound_ns", 900}, {"tai_offset_s", own}};
+    return diagnose(guest).back().health;
+  };
+  EXPECT_EQ(health(37, 37), Health::kOk);
+  EXPECT_EQ(health(0, 37), Health::kWarning);
+  EXPECT_EQ(health(37, 0), Health::kOk);
+}
+
 TEST(Diagnosis, AVmThatIsOffIsListedAndOneWithoutItsRegionIsBroken) {
   const auto vm = [](const char* name, bool running, const char* regions, const json& trouble) {
     return json{

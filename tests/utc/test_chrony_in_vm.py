@@ -20,6 +20,7 @@ Comparison = namedtuple("Comparison", "utc offset bound disruptions")
 def make_image(folder):
     image = Image(folder, packages=())
     image.copy("usr/sbin/chronyd", "usr/bin/chronyc", source=unpack("chrony"))
+    image.copy("usr/share/zoneinfo/right/UTC")
     for library in [*unpack("chrony").glob(f"{LIBRARIES}/*.so*"), *PREFIX.glob("lib/libcotime.so*")]:
         shutil.copy(library, image.root / LIBRARIES)
     for program in ("bin/cotime-guest", "bin/cotime", "tests/system-clock-probe"):
@@ -59,6 +60,8 @@ def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, tmp_pa
     comparisons(vm, 5)
     steady = comparisons(vm, 10)
     check_within_a_microsecond(steady, "steady")
+    status = json.loads(vm.sh("cotime status --json"))
+    assert status["chrony"]["tai_offset_s"] == status["host_clock"]["tai_offset_s"] == 37
 
     for pause in (2, 0.02):
         disruptions = comparisons(vm, 1)[-1].disruptions
