@@ -14,6 +14,7 @@ def pkg_config(option: str) -> list[str]:
 
 NATIVE = Extension("cotime._native", sorted(glob("native/*.cpp")), depends=glob("native/*.h"),
                    extra_compile_args=["-std=c++20", "-fvisibility=hidden", *pkg_config("--cflags")],
-                   extra_link_args=pkg_config("--libs"))
+                   extra_link_args=pkg_config("--libs"),
+                   runtime_library_dirs=[flag.removeprefix("-L") for flag in pkg_config("--libs-only-L")])
 
 setup(ext_modules=[NATIVE])

@@ -39,11 +39,12 @@ def test_the_library_exports_the_header_and_needs_only_the_runtime(prefix):
     assert set(needed) <= {"libc", "libm", "libstdc++", "libgcc_s", "ld-linux-x86-64"}
 
 
+@pytest.mark.parametrize("compiler", ["gcc", "clang-19"])
 @pytest.mark.parametrize("language, standard, more", [
     ("c", "c99", ""), ("c", "c17", ""), ("c++", "c++11", ""), ("c++", "c++17", "#include <cotime.hpp>\n")])
-def test_the_headers_compile_without_a_warning(language, standard, more):
+def test_the_headers_compile_without_a_warning(compiler, language, standard, more):
     warnings = ["-Wall", "-Wextra", "-Wpedantic", "-Wconversion", "-Wshadow", "-Werror"]
-    command = ["cc", "-x", language, f"-std={standard}", "-O2", *warnings, "-I", ROOT / "include"]
+    command = [compiler, "-x", language, f"-std={standard}", "-O2", *warnings, "-I", ROOT / "include"]
     subprocess.run([*command, "-c", "-o", "/dev/null", "-"], input=CALLER + more, text=True, check=True)
 
 

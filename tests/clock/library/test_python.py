@@ -1,14 +1,16 @@
 import array
 import os
 import pickle
+import shutil
 import signal
 import struct
+import sys
 import threading
 import time
 
 import cotime
 import pytest
-from rig import wait_for
+from rig import SOURCE, run, wait_for
 
 
 def reference():
@@ -149,3 +151,15 @@ def test_stamps_and_readings_cross_between_processes(clock):
     stamp, reading = pickle.loads(pickle.dumps((clock.stamp(), clock.now())))
     assert 0 <= reading.time_ns - clock.convert([stamp])[0].time_ns < 10**9
     assert reading.status is cotime.Status.SYNCED
+
+
+def test_pip_builds_a_package_that_reads_the_clock(prefix, tmp_path):
+    installed, site = tmp_path / "prefix", tmp_path / "site"
+    run("cmake", "--install", prefix / "src/clock/library", "--prefix", installed)
+    sources = shutil.copytree(SOURCE / "bindings/python", tmp_path / "python")
+    environment = {name: os.environ[name] for name in ("PATH", "COTIME_CLOCK")}
+    run(sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--target", site,
+        sources, env=environment | {"PKG_CONFIG_PATH": installed / "lib/pkgconfig", "HOME": tmp_path})
+    program = "import cotime; print(cotime.__file__, cotime.Clock().now().status.name)"
+    output = run(sys.executable, "-c", program, env=environment | {"PYTHONPATH": site}).stdout
+    assert output.split() == [str(site / "cotime/__init__.py"), "SYNCED"]
