@@ -29,16 +29,40 @@ for choosing. Each is calm for 20 s, and then gains up to 4 µs of hidden delay 
 
 | estimate | calm | congested |
 |---|---|---|
-| the own oscillator's filter | 10, 39 | 749, 896 |
-| plain least squares, p = 0 | 4, 21 | 2,066, 2,677 |
-| p = 2, which is weighting by variance | 4, 15 | 908, 2,489 |
-| p = 4 | 3, 11 | 22, 412 |
-| **p = 8** | 3, 8 | 3, 17 |
+| the own oscillator's filter | 10, 45 | 753, 1,077 |
+| plain least squares, p = 0 | 4, 22 | 2,066, 2,677 |
+| p = 2, which is weighting by variance | 4, 16 | 911, 2,481 |
+| p = 4 | 3, 11 | 22, 420 |
+| **p = 5** | 3, 10 | 7, 102 |
+| p = 8 | 3, 9 | 3, 17 |
 | p = 12 | 2, 7 | 3, 11 |
 
 The textbook weight, p = 2, was the first guess and is poor. It treats a slow round's error as noise, but a congested path's error has one sign and lasts, so enough slow rounds
-outvote the clean ones. p = 12 is a little better still in this model. We kept 8 because real paths have rare quick rounds that are quick in one direction only, which the model lacks,
-and a steeper weight gives the line to them.
+outvote the clean ones.
+
+The second guess was p = 8, from this table, and it failed live: on `ferrowind-shared.toml` the worst guest had a p99 of 183 to 351 ns, where an own oscillator had 85. We suspected rare rounds that
+were quick in one direction. Traces of every exchange against the truth showed two other causes, and the model has neither.
+
+- Real round trips have two levels, about 300 and 700 ns, and a guest stays at one for seconds; it seems to depend on how near the daemon it runs. Both are even. At p = 8 a slower round counts for 1/256,
+  so a tenth of a second of quick rounds fixed the slope, and the line ran off at 100 ns a second.
+- At 8 rounds a second the asymmetry learner now and then believes 400 ns or more for a round or two. In a quick round, that bent the line for five seconds. A round now counts as slower by twice
+  the asymmetry that it was given, so a stored one still works on a path that is always lopsided.
+
+So we chose again on recorded rounds, with drawn congestion laid over them, and report on three later recordings: `build/experiments/compare_recorded_fits experiments/line_fit/recorded/*.txt`.
+Each cell is a guest's worst error in ns, as the median, 90th and 99th percentile. About 30 ns is the path's own lopsidedness.
+
+| weight | as recorded | congested later, for as long as it was calm | lopsided at first, from 3 s after that ends |
+|---|---|---|---|
+| p = 2 | 46, 59, 70 | 152, 350, 503 | 78, 171, 268 |
+| p = 4 | 45, 58, 65 | 49, 135, 228 | 55, 113, 156 |
+| **p = 5** | 44, 63, 72 | 40, 103, 185 | 46, 98, 143 |
+| p = 6 | 44, 63, 84 | 35, 82, 163 | 42, 93, 133 |
+| p = 8 | 46, 74, 122 | 30, 69, 135 | 41, 84, 128 |
+| p = 2, and less the further from the line | 44, 59, 70 | 29, 58, 95 | 239, 619, 9,379 |
+
+The robust fit wins the first two columns, and we nearly took it. The third column was added when a steeper variant locked on to a wrong line: it rejects the clean rounds that would correct it.
+Blaming whichever side had the slower exchanges cured most of that, for two more constants and a worse tail than p = 5. On the recordings that we chose by, weighting rounds by the time that they stand for,
+clamping a gentle fit to a steep one, and regressing on the round trip as chrony does, were each no better than a plain power. Live, p = 5 gave a p99 of 87 ns in two runs.
 
 A weight that depends on the round trip's excess over the best one seen looked more natural. It needs every old round reweighed when a better one comes, so the rounds would have to be
 kept. A power of the round trip itself needs five sums.
