@@ -3,13 +3,14 @@ none of this machine's services, and its clocks are this machine's plus an offse
 
 import json
 import os
+import re
 import shutil
 import socket
 import uuid
 from pathlib import Path
 
 from image import FILES, PACKAGE_NAMES, kernel
-from rig import PREFIX, extract_packages, run, unpack, wait_for
+from rig import PACKAGES, PREFIX, extract_packages, run, unpack, wait_for
 from vm import KERNEL_ARGUMENTS, Shell, post_device
 
 LIBVIRT = ("libvirt-daemon", "libvirt-daemon-driver-qemu", "libvirt-clients", "libvirt-daemon-system",
@@ -57,22 +58,27 @@ DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qe
     <controller type='usb' model='none'/><memballoon model='none'/>{devices}
   </devices>
 </domain>"""
+HOOK = "/etc/libvirt/hooks/qemu.d/cotime"
+AS_KVM = """#!/bin/bash
+exec /etc/libvirt/cotime "$@" <<<"$(sed "s/<domain type='qemu'/<domain type='kvm'/")"
+"""
 
 
 class LibvirtHost:
     """Every host sees the folder `shared`. This one has been up for `days` longer than this machine."""
 
-    def __init__(self, start, shared, name, days=0):
+    def __init__(self, start, shared, name, days=0, packages=PACKAGES):
         self.start_process = start
         self.shared = shared
         self.folder = shared / f"{name}-{uuid.uuid4().hex[:4]}"
         self.uri = f"qemu+unix:///system?socket={self.folder}/libvirt-sock"
         self.folder.mkdir()
-        extract_packages(self.folder / "packages", *PACKAGE_NAMES)
+        extract_packages(self.folder / "packages", *PACKAGE_NAMES, packages=packages)
         identity = uuid.uuid5(uuid.NAMESPACE_DNS, name)
         for file, text in {
             "boot_id": f"{uuid.uuid4()}\n", "etc/machine-id": f"{identity.hex}\n",
-            "etc/passwd": FILES["etc/passwd"], "etc/group": FILES["etc/group"],
+            "etc/passwd": FILES["etc/passwd"],
+            "etc/group": FILES["etc/group"] if IS_ROOT else FILES["etc/group"].replace("64055", "0"),
             "etc/hosts": f"127.0.0.1 localhost {name}\n", "etc/libvirt/qemu.conf": QEMU_CONF,
             "etc/libvirt/libvirtd.conf": f'host_uuid = "{identity}"\nunix_sock_dir = "{self.folder}"\n'
                                          'auth_unix_ro = "none"\nauth_unix_rw = "none"\n',
@@ -108,14 +114,44 @@ class LibvirtHost:
 
     def start_daemon(self):
         user = ["setpriv", "--reuid", DAEMON_UID, "--regid", DAEMON_UID, "--clear-groups"] if IS_ROOT else []
-        self.start_process([*self.enter, *user, "cotime-host", "--metrics", "off"], env=self.environment)
+        script = "echo $$ >/run/daemon.pid; exec \"$@\" cotime-host --metrics off"
+        self.daemon = self.start_process([*self.enter, "sh", "-c", script, "sh", *user], env=self.environment)
         wait_for((self.root / "dev/shm/cotime/ring").exists, 10, "daemon")
+
+    def stop_daemon(self):
+        self.run("sh", "-c", "kill $(cat /run/daemon.pid)")
+        self.daemon.wait()
+
+    def upgrade(self):
+        """Does what dpkg does with this release's packages."""
+        new = extract_packages(self.folder / "upgrade", *PACKAGE_NAMES)
+        self.run("mount", "-t", "overlay", "-o", f"lowerdir={new}/usr:{unpack(*LIBVIRT)}/usr:/usr", "overlay",
+                 "/usr")
+        self.run("cp", "-R", f"{new}/etc/.", "/etc")
+        self.stop_daemon()
+        self.start_daemon()
+
+    def take_vms_for_kvm(self):
+        """Tells the hook that each VM runs under KVM, so that it vouches. That is sound as long as a stopped
+        VM goes on only in a new QEMU."""
+        self.run("sh", "-c", f"mv {HOOK} /etc/libvirt && cat >{HOOK} && chmod +x {HOOK}", input=AS_KVM)
+
+    def record_pass(self):
+        """As `cotime qualify --vm` does for a KVM guest."""
+        cpu = dict(re.findall(r"\n([a-z ]+)\t+: (\d+)", Path("/proc/cpuinfo").read_text()))
+        family, model, stepping = (int(cpu[key]) for key in ("cpu family", "model", "stepping"))
+        signature = (max(family - 15, 0) << 20 | model >> 4 << 16 | min(family, 15) << 8 | model % 16 << 4
+                     | stepping)
+        self.run("sh", "-c", "mkdir -p /var/lib/cotime-vms &&"
+                             f"echo $(cat /etc/machine-id)/{signature:x} >/var/lib/cotime-vms/qualified")
 
     def start_on_its_clock(self, command, **options):
         """Starts one of this machine's programs, as a child of the test."""
         return self.start_process([*self.join, "--no-fork", *command], **options)
 
     def fill_shared_memory(self):
+        mapped = "cat /proc/[0-9]*/maps | grep '/dev/shm/.*(deleted)' || true"
+        wait_for(lambda: not self.run("sh", "-c", mapped).stdout, 10, "release of deleted regions")
         self.run("sh", "-c", "cat /dev/zero >/dev/shm/filler", expect=1)
 
     def power_off(self):
@@ -127,23 +163,31 @@ class LibvirtHost:
         xml = DOMAIN.format(name=name, mebibytes=mebibytes, boot=boot, extra=extra, devices=devices)
         self.run("virsh", "define", "/dev/stdin", input=xml)
 
-    def define_linux(self, name, image, post, kernel_arguments=""):
+    def define_linux(self, name, image, post, kernel_arguments="", mebibytes=512, devices=""):
         shutil.copy(kernel(), self.shared / "kernel")
         arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in post_device(post))
         self.run("qemu-img", "create", "-f", "qcow2", self.shared / "snapshots.qcow2", "1M")
         (self.shared / "snapshots.qcow2").chmod(0o666)
         self.define(
-            name, 512,
+            name, mebibytes,
             boot=f"<kernel>{self.shared}/kernel</kernel><initrd>{image}</initrd>"
                  f"<cmdline>{KERNEL_ARGUMENTS} {kernel_arguments}</cmdline>",
-            extra="<maxMemory slots='1' unit='MiB'>544</maxMemory>"
-                  "<cpu><numa><cell cpus='0' memory='512' unit='MiB'/></numa></cpu>"
+            extra=f"<maxMemory slots='1' unit='MiB'>{mebibytes + 32}</maxMemory>"
+                  f"<cpu><numa><cell cpus='0' memory='{mebibytes}' unit='MiB'/></numa></cpu>"
                   f"<qemu:commandline>{arguments}</qemu:commandline>",
             devices=f"<serial type='file'><source path='{self.shared}/console' append='on'/></serial>"
                     "<serial type='unix'><source mode='bind' path='/run/shell'/></serial>"
                     f"<disk><driver type='qcow2'/><source file='{self.shared}/snapshots.qcow2'>"
                     "<seclabel model='dac' relabel='no'/></source>"
-                    "<target dev='vda'/></disk>")
+                    f"<target dev='vda'/></disk>{devices}")
+
+    def boot(self, name):
+        """Starts the Linux VM, and returns its shell."""
+        self.virsh("start", "--paused", name)
+        shell = self.shell()
+        self.virsh("resume", name)
+        shell.output_and_status()
+        return shell
 
     def shell(self):
         """Of the Linux VM that runs here."""

@@ -6,7 +6,6 @@ import threading
 import pytest
 
 from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost
-from rig import wait_for
 
 CARRIERS = pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
 
@@ -61,7 +60,7 @@ def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, c
     assert not list(host.root.glob("dev/shm/cotime-guest-*")), "no other QEMU can open it now"
     assert not vms(host)["press"]["vouched"] and "emulated" in vms(host)["press"]["trouble"]
     assert "in use" in host.run("cotime", "provision", "press", "--remove", expect=2).stderr
-    assert (host.root / "dev/shm/cotime/guest-press").stat().st_uid == DAEMON_UID
+    assert host.run("stat", "-c", "%u", "/dev/shm/cotime/guest-press").stdout == f"{DAEMON_UID}\n"
 
     assert host.cotime("detach", "press")["restart_needed"]
     host.virsh("destroy", "press")
@@ -83,6 +82,17 @@ def test_clones_that_start_at_once_each_get_their_own_region(host, carrier):
     assert [open_regions(host, name) for name in names] == [[name] for name in names]
     host.virsh("destroy", "press-1")
     assert guests(host) == ["press", "press-2", "press-3"]
+
+
+def test_a_start_that_fails_leaves_nothing_in_a_clones_way(host):
+    host.cotime("attach", "press")
+    clone(host, "press", "copy")
+    host.run("touch", "/run/disk")
+    host.virsh("attach-disk", "press", "/run/disk", "vda", "--config")
+    host.run("rm", "/run/disk")
+    host.virsh("start", "press", expect=1)
+    host.virsh("start", "copy")
+    assert guests(host) == open_regions(host, "copy") == ["copy"]
 
 
 def test_a_region_follows_a_rename_and_ends_with_an_undefined_vm(host):
@@ -141,14 +151,54 @@ def test_a_cold_start_is_never_refused(host, carrier):
     assert guests(host) == []
 
 
-def test_a_restore_that_cannot_be_marked_is_refused(host):
+def test_a_restore_that_cannot_be_marked_is_refused_and_the_saved_state_is_kept(host, shared):
     host.cotime("attach", "press")
     host.virsh("start", "press")
+    host.virsh("save", "press", shared / "saved")
+    host.virsh("start", "press")
     host.virsh("managedsave", "press")
-    wait_for(lambda: guests(host) == [], 10, "release")
+    definition = host.virsh("dumpxml", "press")
+
     host.fill_shared_memory()
     assert "No space left" in host.virsh("start", "press", expect=1)
     (host.root / "dev/shm/filler").unlink()
+    host.run("mount", "--bind", "/bin/false", "/usr/bin/cotime")
+    assert "Hook script execution failed" in host.virsh("start", "press", expect=1)
+    host.run("umount", "/usr/bin/cotime")
+
+    assert host.virsh("dumpxml", "press") == definition
     host.virsh("start", "press")
     assert "restored" in host.virsh("domstate", "--reason", "press")
     assert open_regions(host, "press") == ["press"]
+
+    host.virsh("destroy", "press")
+    host.fill_shared_memory()
+    assert "No space left" in host.virsh("restore", shared / "saved", expect=1)
+    host.virsh("start", "press")
+
+
+def test_a_migration_that_cannot_be_marked_is_refused_and_the_vm_runs_on(host, start, shared):
+    away = LibvirtHost(start, shared, "two")
+    away.fill_shared_memory()
+    host.cotime("attach", "press")
+    host.virsh("start", "press")
+    assert "No space left" in host.virsh("migrate", "--live", "press", away.uri, f"unix://{shared}/migration",
+                                         expect=1)
+    assert host.virsh("domstate", "press").strip() == "running" and open_regions(host, "press") == ["press"]
+
+
+@pytest.mark.parametrize("mebibytes, extra", [
+    (4097, "<vcpu current='2'>4</vcpu><currentMemory unit='MiB'>2000</currentMemory>"),
+    (65, "<vcpu>4</vcpu><cpu><topology sockets='1' cores='2' threads='2'/></cpu>"),
+    (128, "<vcpu>2</vcpu><cpu><numa><cell cpus='0' memory='65536'/>"
+          "<cell cpus='1' memory='65536'/></numa></cpu>"),
+], ids=["balloon", "topology", "numa"])
+def test_there_is_room_for_pmem_in_a_vm_of_any_shape(host, mebibytes, extra):
+    host.define("lathe", mebibytes, extra=extra)
+    before = host.virsh("dumpxml", "lathe")
+    host.cotime("attach", "lathe")
+    host.virsh("start", "lathe")
+    assert open_regions(host, "lathe") == ["lathe"]
+    host.virsh("destroy", "lathe")
+    host.cotime("detach", "lathe")
+    assert host.virsh("dumpxml", "lathe") == before
