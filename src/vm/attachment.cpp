@@ -69,7 +69,8 @@ void fix_tsc(Definition& definition, std::int64_t tsc_hz) {
   if (!timer.attribute("frequency").empty()) return;
   if (tsc_hz == 0) {
     throw BadInput(
-        "libvirt does not know this host's TSC frequency. Give it with --tsc-hz; `dmesg | grep tsc:` has it");
+        "libvirt does not know this host's TSC frequency. If /proc/cpuinfo lacks nonstop_tsc, the host is "
+        "unfit, and the VM would not start. Otherwise give it with --tsc-hz; `dmesg | grep tsc:` has it");
   }
   note_addition(definition, timer.empty() ? kTimer : "clock/timer[@name='tsc']/@frequency");
   if (timer.empty()) {

@@ -91,6 +91,7 @@ class Launch {
   void release() const {
     started();
     attempt([&] { end_launch(); });
+    attempt([&] { remove_provisioned(); });  // The hook may not have seen the VM start.
   }
 
  private:
@@ -149,12 +150,17 @@ class Launch {
       platform::sleep_for(1ms);
   }
 
-  void provide_region(LaunchRecord& record) const {
+  // `cotime provision` may have made a region under the device's name, which no launch needs.
+  void remove_provisioned() const {
+    if (devices_.region.empty()) return;
     const fs::path folder = definition_.regions();
-    // `cotime provision` may have made one under the device's name, which nothing will use now.
     const fs::path unused = folder / devices_.region.string().substr(folder.string().size() + 1);
     if (is_free(unused)) transport::remove_region(unused);
+  }
 
+  void provide_region(LaunchRecord& record) const {
+    const fs::path folder = definition_.regions();
+    remove_provisioned();
     const std::string guest = guest_name();
     record.region = transport::guest_path(folder, guest);
     transport::remove_region(record.region);

@@ -10,6 +10,7 @@
 #include "vm/attachment.h"
 #include "vm/launch_record.h"
 #include "vm/qualification.h"
+#include "vm/region_files.h"
 #include "vm/sample_domain.h"
 
 namespace cotime::vm {
@@ -108,6 +109,13 @@ TEST_F(Hook, ARestoreOfAVmThatIsRunningLeavesItsRegionAlone) {
   run("restore", attached());
   EXPECT_EQ(signal(region), before);
   EXPECT_EQ(std::distance(fs::directory_iterator(regions.path()), {}), 1);
+}
+
+TEST_F(Hook, ARegionEndsWithAVmWhoseStartItDidNotSee) {
+  const Definition press = attached();
+  make_region(transport::guest_path(regions.path(), press.uuid()), transport::Carrier::kPmem);
+  run("release", press);
+  EXPECT_TRUE(fs::is_empty(regions.path()));
 }
 
 TEST_F(Hook, WithoutAFolderItRefusesOnlyALoad) {
