@@ -41,15 +41,24 @@ class Guest:
     def start_daemon(self):
         self.daemon = self.start(daemon_command(self.regions, self.folder))
 
-    def boot(self, devices, **options):
+    def power_on(self, devices, **options):
         self.vm = Vm(self.start, self.image, self.folder, *devices, *post_device(self.post), **options)
+
+    def await_clock(self):
         start_relay(self.vm)
         return self.judge.recovers(self.vm, "after boot", 20)
 
-    def stop_and_continue(self):
+    def kill_daemon(self):
+        self.daemon.kill()
+        self.daemon.wait()
+
+    def stop(self):
         with self.judge.between_readings():
             self.vm.qmp("stop")
         time.sleep(2)  # The emulated TSC stands still meanwhile.
+
+    def stop_and_continue(self):
+        self.stop()
         cotime("mark", "press", "--regions", self.regions)
         self.vm.qmp("cont")
 
@@ -95,7 +104,8 @@ def unplug(vm, *names):
 @pytest.mark.parametrize("carrier, kernel_arguments", [("ivshmem", ""), ("pmem", "lockdown=confidentiality")])
 def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier, kernel_arguments):
     devices = provision(guest.regions, carrier)
-    disruptions = guest.boot(devices, kernel_arguments=kernel_arguments)["disruptions"]
+    guest.power_on(devices, kernel_arguments=kernel_arguments)
+    disruptions = guest.await_clock()["disruptions"]
     vm, judge = guest.vm, guest.judge
     assert vm.show("cotime-guest", "NRestarts") == "0"
     if kernel_arguments:
@@ -114,8 +124,7 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
     guest.stop_and_continue()
     assert judge.recovers(vm, "after a marked stop")["disruptions"] > disruptions
 
-    guest.daemon.kill()
-    guest.daemon.wait()
+    guest.kill_daemon()
     earlier, later = judge.watch(1), judge.watch(1)
     assert earlier["last_bound_ns"] < later["last_bound_ns"]
     guest.stop_and_continue()
@@ -128,14 +137,40 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
     judge.recovers(vm, "after the agent's restart")
     assert json.loads(vm.sh("cotime calibration show --json"))["version"] >= saved["version"]
 
+    # The regions are made again during a pause, so the marker is raised in a file that the VM does not map.
+    guest.kill_daemon()
+    guest.stop()
+    for file in (*guest.regions.glob("guest-*"), guest.regions / "ring",
+                 *guest.regions.parent.glob(f"{guest.regions.name}-*")):
+        file.unlink()
+    guest.start_daemon()
+    provision(guest.regions, carrier)
+    assert "shut down and started" in cotime("mark", "press", "--regions", guest.regions).stderr
+    vm.qmp("cont")
+    tally = judge.watch(2)
+    assert tally["readings"] > 0 and tally["bounded"] == 0
+
+
+def test_the_judge_catches_a_stop_that_is_not_marked(guest):
+    guest.power_on(provision(guest.regions, "pmem"))
+    guest.await_clock()
+    guest.kill_daemon()
+    guest.stop()
+    guest.vm.qmp("cont")
+    with pytest.raises(AssertionError, match="'dishonest': [1-9]"):
+        guest.judge.watch(2)
+
 
 def test_only_cotimes_own_devices_are_written_or_believed(guest):
-    """The VM has another program's device of the ring's size, and at first no ring."""
+    """The VM boots with another program's device of the ring's size, and none of cotime's."""
     first = Foreign(guest.regions, "first", 2 * MEBIBYTE)
-    devices = provision(guest.regions, "ivshmem")
-    guest.boot(["-object", f"memory-backend-file,id=first,share=on,size=2M,mem-path={first.file}",
-                "-device", "ivshmem-plain,memdev=first", *devices[4:-1], f"{devices[-1]},id=region"])
+    provision(guest.regions, "ivshmem")
+    guest.power_on(["-object", f"memory-backend-file,id=first,share=on,size=2M,mem-path={first.file}",
+                    "-device", "ivshmem-plain,memdev=first"])
     vm, judge = guest.vm, guest.judge
+    wait_for(lambda: "Failed to start" in vm.sh("journalctl -u cotime-guest"), 120, "refusal")
+    plug(vm, "region", guest.regions / "guest-press")
+    guest.await_clock()
     agent = vm.show("cotime-guest", "MainPID")
     plug(vm, "ring", guest.regions / "ring")
     wait_for(lambda: vm.sh(f"grep -c resource2 /proc/{agent}/maps") == "2", 60, "use of the ring")

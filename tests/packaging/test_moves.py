@@ -2,27 +2,31 @@
 
 import json
 import time
+from pathlib import Path
 
 import pytest
 
 from image import Image
 from libvirt_host import LibvirtHost
+from rig import wait_for
 from vm import Judge, make_post, start_relay
+
+CLOCK_SOURCE = Path("/sys/devices/system/clocksource/clocksource0/current_clocksource").read_text().strip()
+OSCILLATOR_WITH_PASS = "shared" if CLOCK_SOURCE == "tsc" else "own"
 
 
 class Guest:
+    """It has the packages' default settings."""
+
     def __init__(self, host, shared, *attach_options):
         image = Image(shared / "image")
-        image.declare_pauses_marked()
         image.enable("cotime-guest")
         self.post = make_post(shared / "post")
         host.define_linux("press", image.pack(), self.post, "lockdown=confidentiality")
         host.cotime("attach", "press", *attach_options)
         self.host = host
         self.judge = Judge(host.start_on_its_clock, self.post)
-        host.virsh("start", "--paused", "press")
-        self.resume_on(host)
-        self.shell.output_and_status()
+        self.shell = host.boot("press")
         start_relay(self.shell)
         self.tally = self.judge.recovers(self.shell, "after boot", 20)
 
@@ -42,6 +46,21 @@ class Guest:
         assert self.tally["disruptions"] > before["disruptions"]
         return self.tally["epoch"] != before["epoch"]
 
+    def save(self, file):
+        with self.judge.between_readings():
+            self.host.virsh("save", "press", file)
+
+    def restore(self, file, host=None):
+        (host or self.host).virsh("restore", "--paused", file)
+        self.resume_on(host or self.host)
+
+    def has_no_bound(self):
+        tally = self.judge.watch(2)
+        return tally["readings"] > 0 and tally["bounded"] == 0
+
+    def oscillator(self):
+        return json.loads(self.shell.attempt("cotime status --json")[0])["oscillator"]
+
     def migrate_to(self, host):
         with self.judge.between_readings():
             self.host.virsh("migrate", "--live", "--suspend", "--unsafe", "--persistent", "--undefinesource",
@@ -56,6 +75,7 @@ class Guest:
 def power_on(start, shared):
     def host(name, days):
         host = LibvirtHost(start, shared, name, days)
+        host.take_vms_for_kvm()
         host.start_daemon()
         return host
 
@@ -65,18 +85,21 @@ def power_on(start, shared):
 def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_consent(power_on, shared):
     host = power_on("one", days=1)
     guest = Guest(host, shared)
-
-    with guest.judge.between_readings():
-        host.virsh("save", "press", shared / "saved")
+    guest.save(shared / "saved")
     when_saved = guest.tally
     for restore in ("after a restore", "after a second restore of the same file"):
         time.sleep(2)
         guest.tally = when_saved
-        host.virsh("restore", "--paused", shared / "saved")
-        guest.resume_on(host)
+        guest.restore(shared / "saved")
         assert not guest.recovers(restore)
-        with guest.judge.between_readings():
-            host.virsh("save", "press", shared / "later")
+        guest.save(shared / "later")
+
+    host.stop_daemon()
+    guest.restore(shared / "later")
+    assert guest.has_no_bound()
+    host.start_daemon()
+    guest.judge.recovers(guest.shell, "after a restore with no daemon, and the daemon's start")
+    guest.save(shared / "later")
 
     host.virsh("restore", "--paused", shared / "later")
     host.virsh("snapshot-create-as", "press", "monday")
@@ -96,22 +119,23 @@ def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_con
     host.fill_shared_memory()
     host.virsh("snapshot-revert", "press", "monday", "--paused")
     guest.resume_on(host, forget=True)
-    tally = guest.judge.watch(2)
-    assert tally["readings"] > 0 and tally["bounded"] == 0
+    assert guest.has_no_bound()
     (host.root / "dev/shm/filler").unlink()
-    with guest.judge.between_readings():
-        host.virsh("save", "press", shared / "saved")
-    host.virsh("restore", "--paused", shared / "saved")
-    guest.resume_on(host)
+    guest.save(shared / "saved")
+    guest.restore(shared / "saved")
     guest.tally = when_saved
     assert not guest.recovers("after a revert that had no region, a save and a restore")
 
-    with guest.judge.between_readings():
-        host.virsh("save", "press", shared / "saved")
+    (host.root / "dev/shm/cotime/guest-press").unlink()
+    wait_for(guest.has_no_bound, 10, "end of the deleted region")
+    assert "deleted" in host.cotime("vms")["vms"][0]["trouble"]
+    guest.save(shared / "saved")
+    guest.restore(shared / "saved")
+    assert not guest.recovers("after the region's deletion, a save and a restore")
+
+    guest.save(shared / "saved")
     host.power_off()
-    host = power_on("one", days=0)
-    host.virsh("restore", "--paused", shared / "saved")
-    guest.resume_on(host)
+    guest.restore(shared / "saved", power_on("one", days=0))
     tally = guest.judge.watch(3)
     assert tally["readings"] > 0 and tally["synced"] == 0 and tally["epoch"] == guest.tally["epoch"]
     guest.shell.sh("cotime new-epoch")
@@ -119,18 +143,31 @@ def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_con
 
 
 def test_with_consent_a_drain_a_reboot_and_the_return_need_no_person(power_on, shared):
+    """Only the VM's home has a pass for a shared oscillator."""
     home, away = power_on("one", days=1), power_on("two", days=2)
+    home.record_pass()
     guest = Guest(home, shared, "--may-change-epoch")
     at_home = guest.calibration()
+    assert guest.oscillator() == OSCILLATOR_WITH_PASS
 
     guest.migrate_to(away)
     assert guest.recovers("on a host that is ahead")
     assert not list(home.root.glob("dev/shm/cotime/guest-*"))
     while_away = guest.calibration()
     assert while_away["host"] != at_home["host"] and while_away["started_from"] == 0
+    assert guest.oscillator() == "own"
 
     home.power_off()
     home = power_on("one", days=0)
+    home.record_pass()
     guest.migrate_to(home)
     assert guest.recovers("back on a host that is now behind")
-    assert guest.calibration()["host"] == at_home["host"]
+    back_home = guest.calibration()
+    assert back_home["host"] == at_home["host"] and guest.oscillator() == OSCILLATOR_WITH_PASS
+
+    # The same QEMU and region, with a new TSC and an empty disk.
+    guest.shell.line.sendall(b"reboot -f\n")
+    guest.shell.output_and_status()
+    start_relay(guest.shell)
+    guest.judge.recovers(guest.shell, "after a reboot from inside", 20)
+    assert guest.calibration()["version"] > back_home["version"]

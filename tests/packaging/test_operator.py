@@ -30,10 +30,7 @@ def boot_press(host, shared):
     image.enable("cotime-guest")
     host.define_linux("press", image.pack(), make_post(shared / "post"))
     host.cotime("attach", "press")
-    host.virsh("start", "--paused", "press")
-    shell = host.shell()
-    host.virsh("resume", "press")
-    shell.output_and_status()
+    shell = host.boot("press")
     wait_for(lambda: any("pairing" in row for row in host.cotime("status")["guests"]), 120, "exchange")
     return shell
 
@@ -48,7 +45,8 @@ def test_an_emulated_vm_is_measured_and_paused_and_earns_no_pass(start, shared):
     assert "not running" in host.run("cotime", "qualify", "--vm", "lathe", expect=3).stderr
 
     inside = either_verdict(shell.attempt("cotime qualify --seconds 5 --json")[0])
-    assert (inside["side"], health(inside)["mapping"], health(inside)["ptp_kvm"]) == ("guest", "ok", "unknown")
+    assert inside["side"] == "guest"
+    assert (health(inside)["mapping"], health(inside)["ptp_kvm"]) == ("ok", "unknown")
 
     outside = on_host(host, "--vm press --seconds 5")
     pause = outside["measured"]["pause"]

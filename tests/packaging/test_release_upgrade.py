@@ -1,14 +1,15 @@
-"""From 0.2.0 to this release, by the changelog's steps. This machine is the VM's host. The VM has the host's
-package too, so that dpkg upgrades both."""
+"""From 0.2.0 to this release, by the changelog's steps, on a host with libvirt."""
 
 import base64
 import json
 import shutil
-import time
+
+import pytest
 
 from image import PACKAGE_NAMES, Image
-from rig import LIBRARIES, PACKAGES, PREFIX, daemon_command, extract_packages, run, wait_for
-from vm import CAN_SYNC, WORKING_BOUND_NS, Vm, provision
+from libvirt_host import LibvirtHost
+from rig import LIBRARIES, PACKAGES, PREFIX, extract_packages, run, wait_for
+from vm import CAN_SYNC, WORKING_BOUND_NS, make_post
 
 OLD_PACKAGES = PREFIX / "packages-0.2.0"
 APPLICATION = """
@@ -27,6 +28,9 @@ int main(void) {
 """
 APPARMOR_RULES = "/etc/apparmor.d/local/abstractions/libvirt-qemu"
 UNBOUNDED = 2**63 - 1
+
+pytestmark = pytest.mark.skipif(not (OLD_PACKAGES / "complete").exists(),
+                                reason="0.2.0's packages can be built only in a git clone with its history")
 
 
 def image_with_dpkg(folder):
@@ -56,58 +60,85 @@ def bound_ns(vm):
 
 
 def await_narrow_bound(vm):
+    wait_for(lambda: vm.attempt("test -e /run/cotime/clock")[1] == 0, 120, "clock page")
     vm.sh("application >/tmp/bounds &")
     wait_for(lambda: bound_ns(vm) <= (1000 if CAN_SYNC else WORKING_BOUND_NS), 120, "narrow bound")
 
 
-def test_calibration_and_an_old_program_outlast_the_upgrade(regions, start, tmp_path):
-    old = extract_packages(tmp_path / "old", *PACKAGE_NAMES, "libcotime-dev", packages=OLD_PACKAGES)
-    as_old = {"LD_LIBRARY_PATH": old / LIBRARIES}
+@pytest.fixture(scope="module")
+def application(tmp_path_factory):
+    """Built against 0.2.0."""
+    old = tmp_path_factory.mktemp("old")
+    extract_packages(old, "libcotime0", "libcotime-dev", packages=OLD_PACKAGES)
     run("cc", "-x", "c", "-", f"-I{old}/usr/include", f"-L{old}/{LIBRARIES}", "-lcotime",
-        "-o", tmp_path / "application", input=APPLICATION)
+        "-o", old / "application", input=APPLICATION)
+    return old / "application"
 
-    image = image_with_dpkg(tmp_path / "before")
+
+@pytest.fixture
+def host(start, shared):
+    host = LibvirtHost(start, shared, "one", packages=OLD_PACKAGES)
+    host.start_daemon()
+    return host
+
+
+@pytest.fixture
+def vm(host, application, shared):
+    """Set up as 0.2.0's guide says, with the application running."""
+    image = image_with_dpkg(shared / "image")
     image.write("etc/cotime/host.toml", 'mode = "windows"\n')  # The VM has one CPU.
-    shutil.copy(tmp_path / "application", image.root / "usr/bin")
-    devices = json.loads(run(old / "usr/bin/cotime", "provision", "press", "--regions", regions, "--json",
-                             env=as_old).stdout)["qemu"]
-    daemon = start([old / "usr/bin/cotime-host", *daemon_command(regions, tmp_path)[1:]], env=as_old)
-    vm = Vm(start, image.pack(), tmp_path, *devices, memory="1G")
+    shutil.copy(application, image.root / "usr/bin")
+    devices = host.cotime("provision", "press", "--group", "libvirt-qemu")["libvirt"]
+    host.define_linux("press", image.pack(), make_post(shared / "post"), mebibytes=1024, devices=devices)
+    vm = host.boot("press")
     install(vm, "old")
     await_narrow_bound(vm)
+    return vm
+
+
+def test_calibration_and_an_old_program_outlast_the_upgrade(host, vm, application, shared):
     vm.sh("cotime calibration save; cotime provision lathe")
 
-    # The host is upgraded, and then the guest.
-    daemon.terminate()
-    daemon.wait()
-    daemon = start(daemon_command(regions, tmp_path))
+    # 1. The host.
+    host.upgrade()
+    host.take_vms_for_kvm()
     wait_for(lambda: bound_ns(vm) == UNBOUNDED, 10, "end of the old region")
     saved = json.loads(vm.sh("cotime calibration show --json"))
+    assert "ut the VM down" in host.cotime("vms")["vms"][0]["trouble"]
+
+    # 2. The guest, which has the host's package too, so that dpkg itself upgrades both.
     install(vm, "new")
     assert vm.sh("cotime --version") != "cotime 0.2.0"
     vm.sh("systemctl -q is-active cotime-host && cotime provision lathe")
     vm.sh(f"grep -q cotime {APPARMOR_RULES}")
     assert "region version 1" in vm.sh("journalctl -u cotime-guest")
-    time.sleep(2)
     assert bound_ns(vm) == UNBOUNDED, "the application that still runs has no bound"
-
-    # The VM is shut down, attached and started. Its disk is an archive.
-    disk = base64.b64decode(vm.sh("tar -C / -c var/lib/cotime | base64"))
     vm.sh(f"/usr/bin/dpkg --force-depends --purge cotime-host && ! grep cotime {APPARMOR_RULES}")
-    vm.process.kill()
-    vm.process.wait()
-    daemon.terminate()
-    daemon.wait()
-    run(PREFIX / "bin/cotime", "provision", "press", "--remove", "--regions", regions)
-    image = Image(tmp_path / "after")
-    image.declare_pauses_marked()
-    (tmp_path / "disk").write_bytes(disk)
-    run("tar", "-C", image.root, "-xf", tmp_path / "disk")
-    shutil.copy(tmp_path / "application", image.root / "usr/bin")
-    vm = Vm(start, image.pack(), tmp_path, *provision(regions, "pmem"))
-    start(daemon_command(regions, tmp_path / "after"))  # With no copy of its own.
-    vm.sh("systemctl start cotime-guest; sleep 1")
+
+    # 3. The VM is attached, shut down and started. Its next image has the new packages and its state.
+    assert host.cotime("attach", "press")["restart_needed"]
+    disk = base64.b64decode(vm.sh("tar -C / -c var/lib/cotime | base64"))
+    host.virsh("destroy", "press")
+    shutil.rmtree(shared / "image")
+    image = Image(shared / "image")
+    (shared / "disk").write_bytes(disk)
+    run("tar", "-C", image.root, "-xf", shared / "disk")
+    shutil.copy(application, image.root / "usr/bin")
+    image.pack()
+    vm = host.boot("press")
+    vm.sh("systemctl start cotime-guest")
     shown = json.loads(vm.sh("cotime calibration show --json"))
     assert all(shown[key] == saved[key] for key in ("version", "frequency_ppb", "asymmetry_ns", "host"))
     await_narrow_bound(vm)
-    assert json.loads(vm.sh("cotime calibration save --json"))["version"] > saved["version"]
+    newer = json.loads(vm.sh("cotime calibration save --json"))
+    assert newer["version"] > newer["started_from"] == saved["version"]
+    assert newer["notes"] == [], "neither copy needed the other"
+    assert [(row["guest"], row["vouched"]) for row in host.cotime("vms")["vms"]] == [("press", True)]
+
+
+def test_a_guest_that_is_upgraded_before_its_host_refuses_and_leaves_no_bound(vm):
+    install(vm, "new")
+    assert "region version 1" in vm.sh("journalctl -u cotime-guest")
+    assert bound_ns(vm) == UNBOUNDED
+    output, status = vm.attempt("cotime now 2>&1")
+    assert status != 0 and "version" in output
