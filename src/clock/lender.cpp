@@ -115,8 +115,8 @@ void Lender::serve() const {
 Loan borrow(const char* socket, Nanos patience) noexcept {
   const auto address = address_of(socket);
   const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
-  if (!address || agent.get() < 0 ||
-      ::connect(agent.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0)
+  if (agent.get() < 0) return {.no_room = errno == EMFILE};
+  if (!address || ::connect(agent.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0)
     return {};
   pollfd answer{.fd = agent.get(), .events = POLLIN};
   const timespec timeout{patience.count() / 1'000'000'000, patience.count() % 1'000'000'000};
@@ -131,7 +131,8 @@ Loan borrow(const char* socket, Nanos patience) noexcept {
   if (const cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
       rights != nullptr && rights->cmsg_type == SCM_RIGHTS)
     std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
-  return {true, {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
+  return {
+      true, (message.header.msg_flags & MSG_CTRUNC) != 0, {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
 }
 
 }  // namespace cotime::clock

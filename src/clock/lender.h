@@ -38,6 +38,7 @@ class Lender {
 
 struct Loan {
   bool answered = false;
+  bool no_room = false;  // This process is out of descriptors.
   std::array<platform::Descriptor, 2> files;
 };
 

@@ -14,7 +14,6 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "clock/mapped_inputs.h"
 
 namespace cotime::clock {
 namespace {
@@ -111,7 +110,8 @@ platform::Mapping map_page(const std::filesystem::path& path, Access access) {
   return mapping;
 }
 
-platform::Mapping take_page(const std::filesystem::path& path, const std::filesystem::path& counter) {
+platform::Mapping take_page(const std::filesystem::path& path, const Sources& sources) {
+  const std::filesystem::path& counter = sources.counter;
   try {
     auto mapping = map_page(path, Access::kWrite);
     const Page& page = mapping.as<Page>();
@@ -128,12 +128,19 @@ platform::Mapping take_page(const std::filesystem::path& path, const std::filesy
   } else {
     static_cast<void>(map_counter_file(counter));
   }
-  std::string start(offsetof(Page, summaries), '\0');
-  std::memcpy(start.data(), &header, sizeof header);
-  // Zeros are the entry of an unset clock. Generations start anywhere, so that a reader that moves here from
-  // another page never finds the head unchanged.
-  const Head head = Head::of(std::uint64_t{::arc4random()} << 24U, true);
-  std::memcpy(start.data() + offsetof(Page, head_word), &head, sizeof head);
+  std::string start(offsetof(Page, entries) + sizeof(Entry), '\0');
+  const auto put = [&](std::size_t offset, const auto& value) {
+    std::memcpy(&start[offset], &value, sizeof value);
+  };
+  put(0, header);
+  // Generations start at any first entry, so that a reader that moves here from another page never finds the
+  // head unchanged.
+  put(offsetof(Page, head_word), Head::of(std::uint64_t{::arc4random()} << 24U, true));
+  // Zeros are the entry of an unset clock. It names the files, so that every handle maps them as it opens.
+  put(offsetof(Page, entries) + offsetof(Entry, files),
+      MarkerFiles{identity_of(sources.vmclock), identity_of(sources.region)});
+  put(offsetof(Page, vmclock), text_of(sources.vmclock));
+  put(offsetof(Page, region), text_of(sources.region));
   create_page(path, start);
   return map_page(path, Access::kWrite);
 }

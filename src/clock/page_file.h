@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "clock/mapped_inputs.h"
 #include "clock/page.h"
 #include "platform/mapping.h"
 
@@ -12,10 +13,9 @@ namespace cotime::clock {
 // EPROTO if it has another version, ESTALE if it is from another boot.
 [[nodiscard]] platform::Mapping map_page(const std::filesystem::path& path, platform::Access access);
 
-// For the agent: the page that an earlier one left, if its courses are in terms of this boot's `counter`, or
-// else a new one. An empty `counter` is the TSC.
-[[nodiscard]] platform::Mapping take_page(const std::filesystem::path& path,
-                                          const std::filesystem::path& counter);
+// For the agent: the page that an earlier one left, if its courses are in terms of this boot's counter, or
+// else a new one.
+[[nodiscard]] platform::Mapping take_page(const std::filesystem::path& path, const Sources& sources);
 
 // For the agent: copies `page` to `path`, which no longer names it, and maps the copy in its place. Returns a
 // second mapping of the copy.

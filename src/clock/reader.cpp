@@ -11,6 +11,7 @@
 #include "clock/margin.h"
 #include "clock/page_file.h"
 #include "clock/settling.h"
+#include "clock/spare_descriptors.h"
 
 namespace cotime::clock {
 namespace {
@@ -153,7 +154,11 @@ bool Reader::try_read(Finding& found) {
       return false;
     }
   }
-  if (blind) distrust(verdict.reading);
+  if (blind) {
+    // It ends SYNCED before its time, which only a disruption may do.
+    if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
+    distrust(verdict.reading);
+  }
   return true;
 }
 
@@ -161,12 +166,21 @@ int Reader::follow_files(const MarkerFiles& files, std::span<const platform::Des
   return inputs_.follow(files, page_.vmclock.get(), page_.region.get(), lent);
 }
 
+// A reader without the files would run on where the others stand at a marker, so it tries every way.
 void Reader::find_files(const MarkerFiles& files) noexcept {
   const Unobtrusive unobtrusive;
-  const RawTime now = counter().now();
-  if (follow_files(files, {}) == 0 || std::chrono::abs(now - borrowed_.load()) < kSilence) return;
-  borrowed_.store(now);
-  static_cast<void>(follow_files(files, borrow(lender_.c_str(), kPatienceInARead).files));
+  if (follow_files(files, {}) != 0) {
+    if (std::chrono::abs(counter().now() - borrowed_.load()) < back_off_.load()) return;
+    const auto lacks_room = [&] {
+      const Loan loan = borrow(lender_.c_str(), kPatienceInARead);
+      return follow_files(files, loan.files) != 0 && loan.no_room;
+    };
+    if (lacks_room()) with_spare_descriptors([&] { return follow_files(files, {}) == 0 || lacks_room(); });
+  }
+  borrowed_.store(counter().now());
+  back_off_.store(inputs_.view().files == files
+                      ? Nanos::zero()
+                      : std::clamp(2 * back_off_.load(), kPatienceInARead, kSilence));
 }
 
 // An agent that finds its page deleted says where it has gone. One that starts afterwards cannot.

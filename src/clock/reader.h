@@ -179,7 +179,8 @@ class Reader {
   MappedInputs inputs_;
   std::string path_;
   std::string lender_;
-  std::atomic<RawTime> borrowed_{};
+  std::atomic<RawTime> borrowed_{};    // When that last failed,
+  std::atomic<Nanos> back_off_{};      // and how long it is not tried again.
   std::atomic<bool> stranded_{false};  // On a deleted page, whose copy it has failed to reach.
   std::atomic<std::uint64_t> counted_digest_{0};
   // The generation in which a thread saw a disruption. The evidence may fade, but the doubt must not.

@@ -60,7 +60,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     : faults_(faults),
       path_(std::filesystem::absolute(page)),
       lock_(lock_page(page)),
-      mapping_(take_page(page, sources.counter)),
+      mapping_(take_page(page, sources)),
       page_(mapping_.as<Page>()),
       twin_(map_page(page, platform::Access::kWrite)),
       inputs_(page_),

@@ -11,6 +11,7 @@
 #include <fstream>
 
 #include "base/errors.h"
+#include "clock/page_file.h"
 #include "clock/rig.h"
 
 namespace cotime::clock {
@@ -80,21 +81,87 @@ TEST_F(Alone, WithNoDescriptorToSpareItReadsAsOthersDo) {
   EXPECT_NEAR(now(clock).time_ns, 5001'000'000'000, 2000);
 }
 
-TEST_F(Alone, OneThatCannotOpenANewRegionHasNoBoundUntilItCan) {
+// Its table is full at the hard limit, or has room for the agent's socket but not for what is lent.
+TEST_F(Alone, WithTooFewDescriptorsItFollowsANewRegionAndItsMarker) {
+  move_markers_to_dev();
+  for (const bool sandboxed : {false, true}) {
+    const Handle clock = rig.open();
+    rig.replace_region();
+    ASSERT_EQ(rig.follow_region(), Disruption::kNone);
+    const int result = in_child([&] {
+      if (sandboxed && !cover(rig.folder / "dev", "")) return kCannotIsolate;
+      const rlimit few{64, 64};
+      ::setrlimit(RLIMIT_NOFILE, &few);
+      while (::dup(STDERR_FILENO) >= 0) {
+      }
+      if (sandboxed) ::close(STDIN_FILENO);
+      // The agent's answer may miss a read's patience on a busy machine.
+      for (int i = 0; i < 100 && ::usleep(1000) == 0 && distrusted(now(clock)); ++i)
+        rig.advance(sandboxed ? 1ms : 0ms);
+      const cotime_reading before = now(clock);
+      if (!sandboxed && before.status != COTIME_SYNCED) return 1;
+      rig.jump(5s);
+      rig.mark();
+      if (std::abs(now(clock).time_ns - before.time_ns) > 2000) return 2;
+      return ::waitpid(-1, nullptr, __WALL | WNOHANG) == -1 && ::fcntl(STDERR_FILENO, F_GETFD) >= 0 ? 0 : 3;
+    });
+    if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+    EXPECT_EQ(result, 0) << sandboxed;
+    ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+    rig.resync();
+  }
+}
+
+TEST_F(Alone, OneThatCannotReachANewRegionIsDisruptedUntilItCan) {
+  const Handle clock = rig.open();
+  const cotime_reading before = now(clock);
+  rig.replace_region();
+  ASSERT_EQ(rig.follow_region(), Disruption::kNone);
+  fs::rename(rig.sources.region, rig.folder / "hidden");
+  const cotime_reading blind = now(clock);
+  EXPECT_TRUE(distrusted(blind));
+  EXPECT_EQ(blind.time_ns, ns(rig.truth()));
+  EXPECT_GT(blind.disruptions, before.disruptions);
+
+  fs::rename(rig.folder / "hidden", rig.sources.region);
+  rig.steer();
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+  EXPECT_EQ(now(clock).disruptions, blind.disruptions);
+}
+
+TEST_F(Alone, ASandboxedOneThatMissesTheAgentAsksAgainWithinMilliseconds) {
+  move_markers_to_dev();
   const Handle clock = rig.open();
   rig.replace_region();
   ASSERT_EQ(rig.follow_region(), Disruption::kNone);
-  const int result = in_child([&] {
-    rlimit usual{};
-    ::getrlimit(RLIMIT_NOFILE, &usual);
-    const rlimit none{0, usual.rlim_max};
-    ::setrlimit(RLIMIT_NOFILE, &none);
-    const cotime_reading blind = now(clock);
-    ::setrlimit(RLIMIT_NOFILE, &usual);
-    return distrusted(blind) && blind.time_ns == ns(rig.truth()) && now(clock).status == COTIME_SYNCED ? 0
-                                                                                                       : 1;
+  const fs::path lender = rig.page.string() + kLenderSuffix;
+  const int result = with_hidden_markers([&] {
+    fs::rename(lender, rig.folder / "away");
+    if (!distrusted(now(clock))) return 1;
+    fs::rename(rig.folder / "away", lender);
+    rig.mark();
+    const std::int64_t marked = now(clock).time_ns;
+    // Only a reader that has the new region stands at its marker.
+    for (int i = 0; i < 200; ++i) {
+      rig.advance(1ms);
+      now(clock);
+    }
+    return now(clock).time_ns < marked + 100'000'000 ? 0 : 2;
   });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
   EXPECT_EQ(result, 0);
+}
+
+TEST_F(Alone, AHandleThatOpensBeforeTheAgentsFirstEntryHasTheFiles) {
+  rig.writer.reset();
+  fs::remove(rig.page);
+  static_cast<void>(take_page(rig.page, rig.sources));
+  const Handle clock = rig.open();
+  EXPECT_EQ(now(clock).status, COTIME_UNSYNCED);
+  rig.start_agent();
+  rig.set();
+  fs::remove(rig.sources.region);
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
 }
 
 TEST_F(Alone, HandlesLeaveNothingBehind) {
