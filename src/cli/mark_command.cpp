@@ -47,7 +47,7 @@ int mark(const Arguments& arguments) {
                        return kExitFine;
                      }));
   }
-  worst = std::max(worst, void_earlier_regions(regions));
+  worst = std::max(worst, void_earlier_regions(regions, transport::AndMark::kYes));
   if (arguments.json) print_json({{"markers", markers}});
   return worst;
 }

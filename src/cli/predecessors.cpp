@@ -5,13 +5,12 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "transport/replacement.h"
 #include "vm/devices.h"
 #include "vm/launch_record.h"
 
 namespace cotime::cli {
 
-int void_earlier_regions(const std::vector<std::filesystem::path>& regions) {
+int void_earlier_regions(const std::vector<std::filesystem::path>& regions, transport::AndMark mark) {
   if (regions.empty()) return kExitFine;
   std::vector<std::filesystem::path> names = regions;
   for (const auto& region : regions) {
@@ -20,7 +19,7 @@ int void_earlier_regions(const std::vector<std::filesystem::path>& regions) {
   for (const vm::LaunchRecord& launch : vm::launches()) {
     if (std::ranges::count(regions, launch.region) != 0) names.push_back(launch.alias);
   }
-  const transport::Predecessors found = transport::void_predecessors(regions.front(), names);
+  const transport::Predecessors found = transport::void_predecessors(regions.front(), names, mark);
   if (!found.voided.empty()) {
     fmt::print(stderr,
                "cotime: process {} has an earlier file of the region, which is now void. If that is a VM, it "

@@ -4,10 +4,13 @@
 #include <filesystem>
 #include <vector>
 
+#include "transport/replacement.h"
+
 namespace cotime::cli {
 
 // Voids those files, for regions of one folder. Says so on stderr, and returns kExitCheckFailed, if a guest
 // must be restarted.
-[[nodiscard]] int void_earlier_regions(const std::vector<std::filesystem::path>& regions);
+[[nodiscard]] int void_earlier_regions(const std::vector<std::filesystem::path>& regions,
+                                       transport::AndMark mark);
 
 }  // namespace cotime::cli

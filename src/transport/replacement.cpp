@@ -11,6 +11,7 @@
 #include <string>
 
 #include "platform/owner_lock.h"
+#include "records/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -29,8 +30,10 @@ pid_t owner(const fs::path& file) try {
   return 0;
 }
 
-bool void_file(const fs::path& file) try {
-  void_region(map_unchecked<GuestRegion>(file, platform::Access::kWrite).as<GuestRegion>());
+bool void_file(const fs::path& file, AndMark mark = AndMark::kNo) try {
+  const platform::Mapping mapping = map_unchecked<GuestRegion>(file, platform::Access::kWrite);
+  if (mark == AndMark::kYes) records::raise_marker(mapping.as<GuestRegion>().host_status);
+  void_region(mapping.as<GuestRegion>());
   return true;
 } catch (const std::runtime_error&) {
   return false;
@@ -73,7 +76,7 @@ bool remove_region(const fs::path& path) {
   return fs::remove(path);
 }
 
-Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>& aliases) {
+Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>& aliases, AndMark mark) {
   // A clone opens its own region by its original's alias, so no region that is still in the folder is
   // earlier.
   std::set<ino_t> present{0};
@@ -88,7 +91,7 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
     const std::string canonical = fs::weakly_canonical(fs::absolute(name));
     names.insert({canonical, canonical + " (deleted)"});
     if (const ino_t inode = inode_of(name);
-        !present.contains(inode) && !fs::is_symlink(name) && void_file(name))
+        !present.contains(inode) && !fs::is_symlink(name) && void_file(name, mark))
       voided.insert(inode);
   }
 
@@ -103,7 +106,8 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
       std::error_code closed;
       if (!names.contains(fs::read_symlink(descriptor, closed))) continue;
       const ino_t inode = inode_of(descriptor);
-      if (inodes.contains(inode) && !voided.contains(inode) && void_file(descriptor)) voided.insert(inode);
+      if (inodes.contains(inode) && !voided.contains(inode) && void_file(descriptor, mark))
+        voided.insert(inode);
     }
     holders.emplace(pid, std::move(inodes));
   }

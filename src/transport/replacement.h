@@ -26,9 +26,13 @@ struct Predecessors {
   std::vector<pid_t> unvoided;  // No descriptor reaches their file, so they may go on reading SYNCED.
 };
 
+enum class AndMark : bool { kNo, kYes };
+
 // Voids every earlier file that had the name `path` or one of the `aliases`. It finds them through /proc, so
-// it sees only this user's processes, unless it runs as root.
+// it sees only this user's processes, unless it runs as root. Voiding takes the bound away, but only a marker
+// keeps order across a jump of the counter.
 [[nodiscard]] Predecessors void_predecessors(const std::filesystem::path& path,
-                                             const std::vector<std::filesystem::path>& aliases = {});
+                                             const std::vector<std::filesystem::path>& aliases = {},
+                                             AndMark mark = AndMark::kNo);
 
 }  // namespace cotime::transport

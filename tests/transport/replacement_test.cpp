@@ -57,6 +57,18 @@ TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsHoldersDescriptor) {
   EXPECT_FALSE(is_void(fresh));
 }
 
+TEST_P(Replacement, AMarkerReachesADeletedRegionWithItsDate) {
+  records::HostStatus& status = old_.as<GuestRegion>().host_status;
+  status.serve(7, CLOCK_MONOTONIC_RAW);
+  const auto held = platform::Descriptor::open(path_, O_RDWR);
+  fs::remove(path_);
+  EXPECT_THAT(void_predecessors(path_).voided, ElementsAre(::getpid()));
+  EXPECT_EQ(status.signal().marker(), 0U);
+  EXPECT_THAT(void_predecessors(path_, {}, AndMark::kYes).voided, ElementsAre(::getpid()));
+  EXPECT_NE(status.signal().marker(), 0U);
+  EXPECT_EQ(status.marked.load().timescale, 7U);
+}
+
 TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsAlias) {
   const fs::path alias = folder_.path() / "alias";
   fs::create_hard_link(path_, alias);
