@@ -109,6 +109,14 @@ struct Reading {
   return course;
 }
 
+// What the course gives from `trusted_until` on.
+[[nodiscard]] constexpr Course lapsed(Course course) {
+  course.bound = course.unchecked;
+  course.ceiling = std::min(course.ceiling, Status::kHoldover);
+  course.trusted_until = RawTime::max();
+  return course;
+}
+
 // The same target and bound, approached from `value` at `from`. The slew turns round if `value` lies on the
 // other side of the target, so the result is continuous there.
 [[nodiscard]] constexpr Course restarted(Course course, RawTime from, HostTime value) {

@@ -27,13 +27,20 @@ PathText PathField::get() const {
 
 void Page::store(std::uint64_t generation, const Entry& entry) {
   const Course& course = entry.terms.course;
-  const Shortcut shortcut = shortcut_of(course);
+  const auto summary_of = [&](const Course& part) {
+    const Shortcut shortcut = shortcut_of(part);
+    return Summary{.shortcut = shortcut,
+                   .fresh = std::min(shortcut.span, kSilence),
+                   .digest = entry.digest(),
+                   .epoch = part.epoch,
+                   .standing = {entry.terms.disruptions, part.ceiling}};
+  };
+  const Summary first = summary_of(course.trusted_until > course.slew.anchor ? course : lapsed(course));
+  const bool hands_over = first.shortcut.span > Nanos::zero() &&
+                          first.shortcut.start + first.shortcut.span == course.trusted_until;
   entries[generation % kEntries].store(entry);
-  summaries[generation % 2].store({.shortcut = shortcut,
-                                   .fresh = std::min(shortcut.span, kSilence),
-                                   .digest = entry.digest(),
-                                   .epoch = course.epoch,
-                                   .standing = {entry.terms.disruptions, course.ceiling}});
+  summaries[generation % 2].store(first);
+  summaries[generation % 2 + kToLapsed].store(hands_over ? summary_of(lapsed(course)) : Summary{});
 }
 
 }  // namespace cotime::clock

@@ -146,6 +146,8 @@ struct alignas(64) Slot {
 
 struct Page {
   static constexpr std::size_t kEntries = 2048;  // Two seconds of history at the highest rate of rounds.
+  // This far past a summary lies the one that takes over when its trust has lapsed.
+  static constexpr std::size_t kToLapsed = 2;
 
   PageHeader header;
   // A reader that catches these half-written finds no file with the entry's identity, and tries again.
@@ -153,7 +155,7 @@ struct Page {
   PathField region;
   std::atomic<std::uint64_t> is_set;  // 1 once the clock has been. Readers move only to such a page.
   alignas(128) std::atomic<std::uint64_t> head_word;
-  alignas(128) std::array<Slot<Summary>, 2> summaries;
+  alignas(128) std::array<Slot<Summary>, 2 + kToLapsed> summaries;
   alignas(4096) std::array<std::byte, 8192> agent_area;  // Readers never look at it.
   std::array<Slot<Entry>, kEntries> entries;
 

@@ -92,11 +92,14 @@ class Reader {
     return {page.header.plain_scale};
   }
 
-  // False if the shortcut has ended, or it is time to look whether a silent agent has moved to another page.
-  [[nodiscard, gnu::always_inline]] bool covers(const Slot<Summary>& summary, RawTime counter,
-                                                std::uint64_t elapsed) const {
-    return !rarely(elapsed >= summary.load<std::uint64_t>(offsetof(Summary, fresh))) ||
-           (elapsed < summary.load<std::uint64_t>(offsetof(Summary, shortcut.span)) && !look_is_due(counter));
+  // Moves on to the summary that covers `elapsed`. False if none does, or it is time to look whether a silent
+  // agent has moved to another page.
+  [[nodiscard, gnu::always_inline]] bool find_cover(const Slot<Summary>*& summary, RawTime counter,
+                                                    std::uint64_t elapsed) const {
+    const auto within = [&](std::size_t span) { return elapsed < summary->load<std::uint64_t>(span); };
+    if (!rarely(!within(offsetof(Summary, fresh)))) return true;
+    if (!within(offsetof(Summary, shortcut.span))) summary += Page::kToLapsed;
+    return within(offsetof(Summary, shortcut.span)) && !look_is_due(counter);
   }
 
   [[nodiscard]] bool look_is_due(RawTime counter) const {
@@ -112,11 +115,11 @@ class Reader {
     const Page& page = page_;
     const Head head = page.head();
     const RawTime counter = read_counter(page);
-    const Slot<Summary>& summary = page.summary(head.generation());
-    const auto word = [&](std::size_t offset) { return summary.load<std::uint64_t>(offset); };
+    const Slot<Summary>* summary = &page.summary(head.generation());
+    const auto word = [&](std::size_t offset) { return summary->load<std::uint64_t>(offset); };
 
     const auto elapsed = static_cast<std::uint64_t>(ns(counter)) - word(offsetof(Summary, shortcut.start));
-    if (rarely(!head.ordinary()) || !covers(summary, counter, elapsed)) return false;
+    if (rarely(!head.ordinary()) || !find_cover(summary, counter, elapsed)) return false;
     const auto [time, error] = Shortcut::at(counter, elapsed, word);
     // A host's time that is ahead only because it was read after the counter is cleared by the careful read.
     const auto [digest, host] = inputs_.view().glance(elapsed);
@@ -124,7 +127,7 @@ class Reader {
     result.time_ns = ns(time);
     result.error_ns = error.count();
 
-    const auto [disruptions, ceiling] = summary.load<Summary::Standing>(offsetof(Summary, standing));
+    const auto [disruptions, ceiling] = summary->load<Summary::Standing>(offsetof(Summary, standing));
     result.status = static_cast<std::int32_t>(rarely(error > kSyncedLimit) ? Status::kHoldover : ceiling);
     const Count count = count_.load(std::memory_order_relaxed);
     result.disruptions = disruptions + count.extra;
@@ -150,11 +153,11 @@ class Reader {
     note(offsetof(Stamp, head), head);
     note(offsetof(Stamp, host), host);
     note(offsetof(Stamp, counter), counter);
-    const Slot<Summary>& summary = page.summary(head.generation());
-    const auto word = [&](std::size_t offset) { return summary.load<std::uint64_t>(offset); };
+    const Slot<Summary>* summary = &page.summary(head.generation());
+    const auto word = [&](std::size_t offset) { return summary->load<std::uint64_t>(offset); };
     return !rarely(digest != word(offsetof(Summary, digest))) && !rarely(!head.ordinary()) &&
-           covers(summary, counter,
-                  static_cast<std::uint64_t>(ns(counter)) - word(offsetof(Summary, shortcut.start))) &&
+           find_cover(summary, counter,
+                      static_cast<std::uint64_t>(ns(counter)) - word(offsetof(Summary, shortcut.start))) &&
            !rarely(wary_.load(std::memory_order_relaxed)) && !rarely(page.head() != head);
   }
 

@@ -91,6 +91,34 @@ TEST(Course, TheShortcutGivesExactlyTheSameTimeAndError) {
   EXPECT_TRUE(rc::check(property));
 }
 
+TEST(Course, AHandleReadsExactlyTheCourseOnBothSidesOfTheEndOfTrust) {
+  for (const Nanos trusted : {-1ms, 0ms, 2ms, 900ms, 3'600'000ms, 10'000'000ms}) {
+    Rig rig;
+    const Handle clock = rig.open();
+    const RawTime start = rig.counter();
+    const Line target{start - 5ms, HostTime{5000s}, ppm(40)};
+    const Line slew{start, host_time(static_cast<std::int64_t>(target.at(start))) - 300ns, ppm(90)};
+    const Course course{.target = target,
+                        .slew = slew,
+                        .bound = {100ns, {}, 0},
+                        .ceiling = Status::kSynced,
+                        .epoch = Rig::kEpoch,
+                        .trusted_until = start + trusted,
+                        .unchecked = {200ns, {Rate::kOne / 1'000'000}, 60'000'000}};
+    rig.writer->publish(course);
+    for (const Nanos after : {-1ns, 0ns, 1ns, Nanos{1ms}, Nanos{1s}, Nanos{1001ms}, Nanos{3h}}) {
+      rig.advance(std::max(start + trusted + after - rig.counter(), 0ns));
+      const Reading exact = reading_at(course, rig.counter());
+      for (const cotime_reading& reading :
+           {now(clock), now(clock), converted(clock, cotime_stamp_now(clock.get()))}) {
+        EXPECT_EQ(std::tuple(reading.time_ns, reading.error_ns, Status{reading.status}),
+                  std::tuple(ns(exact.time), exact.error.count(), exact.status))
+            << after.count() << " ns after " << trusted.count();
+      }
+    }
+  }
+}
+
 TEST(PlainCounter, GivesTheCountersValuesOrStandsAside) {
   EXPECT_TRUE(rc::check([] {
     const auto ticks = *rc::gen::resize(100, rc::gen::inRange(std::uint64_t{0}, std::uint64_t{1} << 62));
