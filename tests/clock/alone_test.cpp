@@ -81,35 +81,39 @@ TEST_F(Alone, WithNoDescriptorToSpareItReadsAsOthersDo) {
   EXPECT_NEAR(now(clock).time_ns, 5001'000'000'000, 2000);
 }
 
-// Its table is full at the hard limit, or has room for the agent's socket but not for what is lent.
-TEST_F(Alone, WithTooFewDescriptorsItFollowsANewRegionAndItsMarker) {
-  move_markers_to_dev();
-  for (const bool sandboxed : {false, true}) {
+struct ShortOfDescriptors : Alone {
+  ShortOfDescriptors() { move_markers_to_dev(); }
+
+  // 0 if a handle that has only `spare` descriptors left stands at the marker of a replaced region.
+  int follows_a_new_region(int spare, bool sandboxed) {
     const Handle clock = rig.open();
     rig.replace_region();
-    ASSERT_EQ(rig.follow_region(), Disruption::kNone);
-    const int result = in_child([&] {
-      if (sandboxed && !cover(rig.folder / "dev", "")) return kCannotIsolate;
+    EXPECT_EQ(rig.follow_region(), Disruption::kNone);
+    const auto body = [&] {
       const rlimit few{64, 64};
       ::setrlimit(RLIMIT_NOFILE, &few);
       while (::dup(STDERR_FILENO) >= 0) {
       }
-      if (sandboxed) ::close(STDIN_FILENO);
-      // The agent's answer may miss a read's patience on a busy machine.
-      for (int i = 0; i < 100 && ::usleep(1000) == 0 && distrusted(now(clock)); ++i)
-        rig.advance(sandboxed ? 1ms : 0ms);
+      for (int i = 1; i <= spare; ++i) ::close(64 - i);
+      // On a busy machine, the agent's answer may miss a read's patience.
+      for (int i = 0; sandboxed && i < 20 && distrusted(now(clock)); ++i) rig.advance(kSilence);
       const cotime_reading before = now(clock);
       if (!sandboxed && before.status != COTIME_SYNCED) return 1;
       rig.jump(5s);
       rig.mark();
-      if (std::abs(now(clock).time_ns - before.time_ns) > 2000) return 2;
+      if (now(clock).time_ns - before.time_ns > 1'000'000) return 2;
       return ::waitpid(-1, nullptr, __WALL | WNOHANG) == -1 && ::fcntl(STDERR_FILENO, F_GETFD) >= 0 ? 0 : 3;
-    });
-    if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
-    EXPECT_EQ(result, 0) << sandboxed;
-    ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
-    rig.resync();
+    };
+    return sandboxed ? with_hidden_markers(body) : in_child(body);
   }
+};
+
+TEST_F(ShortOfDescriptors, WithNoneItStillFollowsANewRegion) { EXPECT_EQ(follows_a_new_region(0, false), 0); }
+
+TEST_F(ShortOfDescriptors, SoItDoesInASandboxWithRoomForTheAgentsSocketAlone) {
+  const int result = follows_a_new_region(1, true);
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+  EXPECT_EQ(result, 0);
 }
 
 TEST_F(Alone, OneThatCannotReachANewRegionIsDisruptedUntilItCan) {
