@@ -1,6 +1,8 @@
 """The cases that run a whole host in the live simulator."""
 
+import json
 import os
+import shlex
 import subprocess
 from contextlib import ExitStack
 from statistics import median
@@ -61,8 +63,12 @@ def recovery(setup: Setup, rig: Rig) -> Outcome:
 
 
 def holdover(rig: Rig) -> Outcome:
-    run = Simulation(rig, f"{OWN}/holdover.toml")
-    widest = max(guest["holdover_bound_ns"] for guest in run.report["guests"])
+    """The report's widest bound would not do: a boot's first readings are wider."""
+    reading = shlex.join([str(rig.prefix / "bin/cotime"), "now", "--json"])
+    run = Simulation(rig, f"{OWN}/holdover.toml", AS_WRITTEN, "--app",
+                     f"sleep 26 && {reading} >{shlex.quote(str(rig.out))}/reading-$COTIME_SIM_GUEST")
+    widest = max(json.loads((rig.out / f"reading-{guest}").read_text())["error_ns"]
+                 for guest in range(len(run.report["guests"])))
     return run.outcome(Figure("bound after 20 s without a daemon", widest / 1000, "us", 50),
                        run.faults_that_missed())
 
