@@ -32,6 +32,8 @@ def run_case(prefix: Path, out: Path, name: str) -> Outcome | str:
         return CASES[name](rig)
     except (OSError, subprocess.CalledProcessError) as error:
         return str(error)
+    except KeyError as error:
+        return f"this build does not report {error}"
 
 
 def take_cores(shares: "SimpleQueue[list[int]]") -> None:
