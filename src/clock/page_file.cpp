@@ -110,6 +110,10 @@ platform::Mapping map_page(const std::filesystem::path& path, Access access) {
   return mapping;
 }
 
+void void_earlier_page(const std::filesystem::path& path) {
+  if (version_of(path) == 1) void_version_1(path);
+}
+
 platform::Mapping take_page(const std::filesystem::path& path, const Sources& sources) {
   const std::filesystem::path& counter = sources.counter;
   try {

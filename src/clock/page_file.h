@@ -17,6 +17,9 @@ namespace cotime::clock {
 // else a new one.
 [[nodiscard]] platform::Mapping take_page(const std::filesystem::path& path, const Sources& sources);
 
+// For the agent: if the page is of version 1, ends the bounds of the applications that still read it.
+void void_earlier_page(const std::filesystem::path& path);
+
 // For the agent: copies `page` to `path`, which no longer names it, and maps the copy in its place. Returns a
 // second mapping of the copy.
 [[nodiscard]] platform::Mapping move_page(Page& page, const std::filesystem::path& path);

@@ -56,6 +56,12 @@ bool lateness_matters(const Course& shown, const Course& next) {
 
 }  // namespace
 
+void retire_earlier_page(const std::filesystem::path& page) {
+  if (!std::filesystem::is_regular_file(page)) return;
+  const platform::Descriptor lock = lock_page(page);
+  void_earlier_page(page);
+}
+
 Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
     : faults_(faults),
       path_(std::filesystem::absolute(page)),

@@ -25,6 +25,10 @@
 
 namespace cotime::clock {
 
+// Comes before anything that may keep an agent from starting, such as a region of that same earlier release.
+// Throws if another agent owns the page.
+void retire_earlier_page(const std::filesystem::path& page);
+
 class Writer {
  public:
   // Creates the page, or takes over and settles the one that an earlier agent left in this boot.

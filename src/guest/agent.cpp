@@ -223,6 +223,7 @@ class Agent {
 void run_agent(Options options, const std::function<void()>& feed_watchdog) {
   const platform::StopSignal stop;
   platform::survive_lost_pages();
+  clock::retire_earlier_page(options.clock);
   platform::require_stable_counter();
   if (options.identity.empty()) options.identity = platform::machine_id();
   Agent(std::move(options)).run(stop, feed_watchdog);
