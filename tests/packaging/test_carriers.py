@@ -137,6 +137,15 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
     judge.recovers(vm, "after the agent's restart")
     assert json.loads(vm.sh("cotime calibration show --json"))["version"] >= saved["version"]
 
+    guest.kill_daemon()
+    vm.send("systemctl start suspend.target")
+    wait_for(lambda: vm.qmp("query-status")["status"] == "suspended", 120, "suspend")
+    vm.qmp("system_wakeup")
+    assert vm.output_and_status()[1] == 0
+    assert judge.watch(1)["bounded"] == 0
+    guest.start_daemon()
+    judge.recovers(vm, "after the guest's suspend, and the daemon's start")
+
     # The regions are made again during a pause, so the marker is raised in a file that the VM does not map.
     guest.kill_daemon()
     guest.stop()

@@ -166,7 +166,7 @@ def test_with_consent_a_drain_a_reboot_and_the_return_need_no_person(power_on, s
     assert back_home["host"] == at_home["host"] and guest.oscillator() == OSCILLATOR_WITH_PASS
 
     # The same QEMU and region, with a new TSC and an empty disk.
-    guest.shell.line.sendall(b"reboot -f\n")
+    guest.shell.send("reboot -f")
     guest.shell.output_and_status()
     start_relay(guest.shell)
     guest.judge.recovers(guest.shell, "after a reboot from inside", 20)

@@ -49,9 +49,12 @@ class Shell:
             text += more
         return text[:end.start()].decode().strip(), int(end[1])
 
-    def attempt(self, command):
+    def send(self, command):
         print(f"# {command}", flush=True)
         self.line.sendall(f"{command}\n".encode())
+
+    def attempt(self, command):
+        self.send(command)
         output, status = self.output_and_status()
         print(output[-300:])
         return output, status
