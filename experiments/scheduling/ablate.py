@@ -2,9 +2,10 @@
 """Switches off each scheduling mechanism in turn, and runs the real programs under loads that it should help.
 
     patch -p1 < experiments/scheduling/switches.patch && scripts/build build
-    experiments/scheduling/ablate.py build [cores|cost|crowd|overload|ring]...
+    experiments/scheduling/ablate.py build [cores|cost|crowd|overload|paths]...
 
-The patch fits the commit that last changed it. This needs 32 idle cores, and about three minutes.
+The patch fits the commit that last changed it. This needs 32 idle cores, and about four minutes.
+`cost` and `crowd` run without the patch too.
 """
 
 import json
@@ -39,18 +40,25 @@ class Load:
 
 
 def environment(switch: str) -> dict[str, str]:
-    return os.environ | {"COTIME_OFF": switch}
+    return os.environ | {"COTIME_OFF": switch, "COTIME_WATCHDOG": "1"}
 
 
 def on(cores: list[int]) -> list[str]:
     return ["taskset", "-c", ",".join(map(str, cores))]
 
 
+def threads_of(process: Process) -> Iterator[Path]:
+    """With those of its watchdog."""
+    children = Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text().split()
+    for pid in [process.pid, *children]:
+        yield from Path(f"/proc/{pid}/task").iterdir()
+
+
 def cpu_seconds(daemon: list[Process], agents: list[Process]) -> list[float]:
     """Of the daemon's timing thread, of the agents' ones, and of all other threads."""
     spent = [0.0, 0.0, 0.0]
     for kind, processes in enumerate([daemon, agents]):
-        for thread in (task for process in processes for task in Path(f"/proc/{process.pid}/task").iterdir()):
+        for thread in (task for process in processes for task in threads_of(process)):
             with suppress(OSError):
                 timing = "timing" in (thread / "comm").read_text()
                 spent[kind if timing else 2] += int((thread / "schedstat").read_text().split()[0]) / 1e9
@@ -159,19 +167,20 @@ def sharing_cores() -> None:
 
 
 def cost() -> None:
-    settled = partial(Load, oscillator="auto", settle_s=8)
+    settled = partial(Load, oscillator="auto", settle_s=4)
     compare_by_hand("settled 32", settled(32), "")
-    compare_by_hand("settled 4", settled(4), "keep_core head_start early adjacent")
+    compare_by_hand("settled 4", settled(4), "keep_core head_start adjacent")
     compare_by_hand("settled 2", settled(2), "")
+    compare_by_hand("settled 4, busy", settled(4, busy=4), "long_wait naps make_up")
     compare_by_hand("settled 256", settled(32, guests=256), "")
 
 
 def crowd() -> None:
     text = (SCENARIOS / "crowd.toml").read_text()
     shared = text.replace("[[group]]", "[[group]]\noscillator = 'shared'\nsync_hz = 'auto'")
-    for busy in (0, 16, 32):
-        compare(f"resume, {busy} busy", 32, "", partial(simulated, text, busy))
-        compare(f"resume on auto, {busy} busy", 32, "", partial(simulated, shared, busy))
+    slow = text.replace("guests = 256", "guests = 144") + "[[group]]\nguests = '0-15'\nsync_hz = 16\n"
+    for title, scenario in {"128 Hz": text, "auto": shared, "16 Hz": slow}.items():
+        compare(f"resume, {title}", 32, "", partial(simulated, scenario, 32))
 
 
 def overload() -> None:
@@ -179,16 +188,18 @@ def overload() -> None:
     compare_by_hand("1024", Load(32, guests=1024), "rate_limit")
 
 
-def ring() -> None:
+def paths() -> None:
     text = (SCENARIOS / "ferrowind.toml").read_text().split('[[event]]\nkind = "pause"')[0]
     alone = text.replace("seconds = 50", "seconds = 16\ntransport = 'ring'")
-    compare("ring", 8, "keep_slot none none", partial(simulated, alone, 0))
+    compare("ring", 8, "keep_slot keep_slot none", partial(simulated, alone, 0))
     flood = (SCENARIOS / "isolation/flood.toml").read_text()
     compare("flood", 8, "none lanes_first lanes_first", partial(simulated, flood, 0))
+    held = "seconds = 5\nguests = 4\n[[event]]\nkind = 'delay'\ndirection = 'to_host'\nwhere = 'queue'\n"
+    compare("300 us of queue", 8, "patience", partial(simulated, held + "at = 1.5\nns = 300000", 0))
 
 
 def main() -> None:
-    parts = {"cores": sharing_cores, "cost": cost, "crowd": crowd, "overload": overload, "ring": ring}
+    parts = {"cores": sharing_cores, "cost": cost, "crowd": crowd, "overload": overload, "paths": paths}
     for name in sys.argv[2:] or parts:
         parts[name]()
 
