@@ -9,14 +9,6 @@
 #include "transport/regions.h"
 
 namespace cotime::guest {
-namespace {
-
-// A guest cannot read the host's clock, so the marker goes undated.
-void mark(records::HostStatus& host_status) {
-  host_status.raise_marker([] { return records::Dated{}; });
-}
-
-}  // namespace
 
 std::filesystem::path suspend_notice(const Options& options) {
   return std::filesystem::path{options.clock} += ".suspending";
@@ -31,9 +23,9 @@ void before_suspend(const Options& options) {
     // With no agent, a marker is enough. One that starts now finds the notice.
     const auto path = options.regions.empty() ? claim_devices().region
                                               : transport::guest_path(options.regions, options.name);
-    mark(transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite)
-             .as<transport::GuestRegion>()
-             .host_status);
+    transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite)
+        .as<transport::GuestRegion>()
+        .host_status.raise_own_marker();
   }
 }
 
@@ -52,7 +44,7 @@ OwnCounter CounterWatch::look(records::HostStatus* host_status) {
   }
   // A process shares its kernel with the reference, and so can tell even while the daemon is down.
   const bool reference_moved = news.source_changed && counter_.boot_id != 0;
-  if ((news.resumed || reference_moved) && host_status != nullptr) mark(*host_status);
+  if ((news.resumed || reference_moved) && host_status != nullptr) host_status->raise_own_marker();
   counter_.suspending = news.suspending ? 1 : 0;
   return counter_;
 }

@@ -1,4 +1,5 @@
-// The words from outside a guest that every read of its clock checks. Only the host writes them.
+// The words from outside a guest that every read of its clock checks. The host writes them, with locked
+// instructions, since its own mapping is cached. A guest's may not be, so it has raise_own_marker().
 #pragma once
 
 #include <array>
@@ -117,6 +118,17 @@ struct alignas(64) HostStatus {
     change(
         [&](std::uint64_t word) { return Signal{word}.marker() == drawn ? word & ~Signal::kMarking : word; });
     return marker.fetch_add(1) + 1;
+  }
+
+  // For a guest that has suspended itself. It cannot read the host's clock, so the marker goes undated. A
+  // plain store to the marker's low half locks no bus, and undoes nothing that the host changes meanwhile.
+  void raise_own_marker() {
+    const auto low_half = [](std::uint64_t word) { return static_cast<std::uint32_t>(word); };
+    std::uint32_t drawn = 0;
+    while (drawn == 0 || drawn == low_half(signal_word.load()) || drawn == low_half(dated_marker.load()))
+      drawn = ::arc4random();
+    asm volatile("movl %1, %0\n\tmfence" : "+m"(signal_word) : "r"(drawn) : "memory");
+    marker.store(marker.load() + 1, std::memory_order_relaxed);
   }
 
   // The reference stepped, broke its steering limit or failed. Guests start again from fresh evidence.

@@ -3,6 +3,7 @@
 // daemon's server has its own mapping, and runs at the fault points.
 #include <gtest/gtest.h>
 
+#include "guest/counter_watch.h"
 #include "guest/timing_loop.h"
 #include "host/region_folder.h"
 #include "host/server.h"
@@ -98,6 +99,25 @@ TEST_F(DeviceAccess, TheRestOfARoundMakesFewAndNoneThatLocks) {
   EXPECT_EQ(loop.report().rounds, kRounds);
   EXPECT_EQ(counts.locked, 0);
   EXPECT_LE((counts.loads + counts.stores) / kRounds, 70);
+}
+
+TEST_F(DeviceAccess, AGuestThatMarksItsOwnResumeLocksNothingAndKeepsTheHostsAlarm) {
+  const guest::Options options{.clock = scratch_.path() / "clock"};
+  records::HostStatus& status = link_.region().host_status;
+  status.raise_marker([] { return records::Dated{1, host_time(1)}; });
+  status.hold_alarm();
+  const records::Signal before = status.signal();
+  platform::announce_suspend(guest::suspend_notice(options));
+  guest::CounterWatch watch(options);
+  static_cast<void>(watch.look(&status));
+  std::filesystem::remove(guest::suspend_notice(options));
+
+  const AccessTrap trapped = trap();
+  static_cast<void>(watch.look(&status));
+  EXPECT_EQ(trapped.counts().locked, 0);
+  EXPECT_NE(status.signal().marker(), before.marker());
+  EXPECT_NE(status.signal().marker(), status.dated_marker.load());
+  EXPECT_EQ(status.signal().word & ~records::Signal::kMarker, before.word & ~records::Signal::kMarker);
 }
 
 }  // namespace
