@@ -43,8 +43,8 @@ class PathDrawer {
     if (random_.chance(0.3)) bursts();
     if (random_.chance(0.3)) ramp(kMostBaseDelayNs - delay);
     if (random_.chance(0.5)) write("\n[[event]]\nkind = \"stall\"\nshare = 0.001\nms = [2, 8]\n");
-    for (double at = random_.within(kCalmSeconds); at < length_ - 0.01; at += random_.within(kCalmSeconds))
-      at = interruption(at);
+    double at = 0;
+    while ((at += random_.within(kCalmSeconds)) < length_ - 0.01) at = interruption(at);
     return std::move(text_);
   }
 
