@@ -54,7 +54,7 @@ class GuestRun {
       daemon_.book(machine_.now(), *sleep.booking);
       look_on();
     }
-    machine_.run_for(sleep.time + wake_up_latency(random_));
+    machine_.sleep_for(sleep.time + wake_up_latency(random_));
     if (!lives()) return {};
     if (sleep.booking) evidence_.round_starts.push_back(machine_.now());
     return wake();

@@ -46,6 +46,14 @@ void Machine::plan(const Event& event) {
     hold(kOff, kAgentStartUp);
 }
 
+void Machine::sleep_for(Nanos span) {
+  const Nanos due = now_ - frozen_for_ + span;
+  const std::uint64_t deaths = deaths_;
+  do {
+    run_until(due + frozen_for_);
+  } while (now_ < due + frozen_for_ && deaths == deaths_ && !over());
+}
+
 void Machine::run_through_events(Nanos time) {
   for (;;) {
     const Edge& edge = edges_[next_edge_];
@@ -80,10 +88,13 @@ void Machine::cross(const Edge& edge) {
 }
 
 void Machine::cross_pause(const Pause& pause, int change) {
-  if (pause.frozen && freezes_ == 0) frozen_since_ = oscillator_.count_at(now_);
+  if (pause.frozen && freezes_ == 0) frozen_at_ = now_;
   if (pause.frozen) freezes_ += change;
   if (change > 0) return;
-  if (pause.frozen && freezes_ == 0) counter_base_ -= oscillator_.count_at(now_) - frozen_since_;
+  if (pause.frozen && freezes_ == 0) {
+    counter_base_ -= oscillator_.count_at(now_) - oscillator_.count_at(frozen_at_);
+    frozen_for_ += now_ - frozen_at_;
+  }
   counter_base_ += pause.jump;
   if (!pause.bumps_marker() || !scenario_.guests[guest_].pauses_are_marked) return;
   if (scenario_.has_vmclock()) ++markers_.vmclock;
@@ -93,8 +104,8 @@ void Machine::cross_pause(const Pause& pause, int change) {
 }
 
 void Machine::boot() {
-  frozen_since_ = oscillator_.count_at(now_);
-  counter_base_ = counter_at_boot(scenario_, guest_, boots_++) - frozen_since_;
+  frozen_at_ = now_;
+  counter_base_ = counter_at_boot(scenario_, guest_, boots_++) - oscillator_.count_at(now_);
   page_ = {};
   log_.begin();
 }

@@ -40,6 +40,8 @@ class Machine {
     }
   }
   void run_for(Nanos span) { run_until(now_ + span); }
+  // A guest's timers run off its counter, so time spent frozen does not count.
+  void sleep_for(Nanos span);
 
   // Takes a reading, and judges it.
   void read();
@@ -71,7 +73,8 @@ class Machine {
   std::size_t next_edge_ = 0;
   std::array<int, kHolds> holds_{1};  // Off, until the first boot.
   int freezes_ = 0;
-  Nanos frozen_since_{};
+  Nanos frozen_at_{};
+  Nanos frozen_for_{};  // In all, as of the last thaw.
   Nanos now_{};
   Nanos next_reading_{};
   Nanos undisturbed_until_{};

@@ -48,6 +48,20 @@ TEST(VirtualHost, AMarkerOrARunningDaemonRevealsIt) {
   EXPECT_EQ(verdict.guests[0].assumptions.at(0).wrong_readings, 0);
 }
 
+TEST(VirtualHost, AFrozenPauseFreezesTheAgentsSleepAndARunningOneDoesNot) {
+  const auto rounds_around_pause = [](const std::string& counter) {
+    const Scenario scenario =
+        scenario_with("[[group]]\nsync_hz = 4\n" + event("pause", 10.1, 12.1, "counter = '" + counter + "'"), 1);
+    const std::vector<Nanos> starts = run_host(scenario).guests[0].round_starts;
+    const auto next = std::ranges::lower_bound(starts, 12100ms);
+    return Span{*std::prev(next), *next};
+  };
+  const Span frozen = rounds_around_pause("frozen");
+  ASSERT_GT(frozen.at, 10100ms - 240ms) << "too little of the sleep was left to tell";
+  EXPECT_NEAR(in_seconds(frozen.length()), 2.25, 0.001);
+  EXPECT_LT(rounds_around_pause("running").until, 12101ms);
+}
+
 TEST(VirtualHost, ReadersAgeTheBoundWhileTheAgentOrDaemonIsAway) {
   for (const char* kind : {"kill", "hang"}) {
     const Verdict no_agent = verdict_on(event(kind, 5, 10, "process = 'agent'"));
