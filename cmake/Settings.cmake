@@ -27,6 +27,8 @@ if(COTIME_WERROR)
 endif()
 if(COTIME_SANITIZE)
   add_compile_options(-fsanitize=${COTIME_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer -g1)
+  # Under a sanitizer, GCC raises these by the page from inside std::regex and Asio.
+  add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized;-Wno-tsan>")
   add_link_options(-fsanitize=${COTIME_SANITIZE})
 endif()
 
