@@ -1,6 +1,7 @@
 #include "cli/measurements.h"
 
 #include <cotime.h>
+#include <unistd.h>
 
 #include <chrono>
 #include <ctime>
@@ -185,8 +186,9 @@ json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
     return !survey.contains("agent_problem");
   });
   json measured{{"guest", observation.results()}, {"survey", survey}};
-  if (survey.contains("region") && !survey.at("region").contains("problem")) {
-    const fs::path path = survey.at("region").at("path").get<std::string>();
+  // The region of a guest that is a process is the agent's user's alone, and is ordinary memory anyway.
+  if (const fs::path path = survey.value("/region/path"_json_pointer, "");
+      ::access(path.c_str(), R_OK) == 0 && !survey.at("region").contains("problem")) {
     measured["mapping"] =
         measure_mapping(transport::map_region<GuestRegion>(path, platform::Access::kRead).as<GuestRegion>());
   }

@@ -43,7 +43,9 @@ nlohmann::json consent_from_host(const Arguments& arguments) {
   throw std::runtime_error("the guest or the daemon does not answer; the guest has consent for when they do");
 }
 
-int start_new_epoch(const Arguments& arguments) {
+int start_new_epoch(const Command& command, const Arguments& arguments) {
+  if (command.given(arguments.name.empty() ? "--regions" : "--clock"))
+    throw BadInput("on a host, give the guest's name; in a guest, give at most --clock");
   const nlohmann::json result = arguments.name.empty()
                                     ? control::call(arguments.clock, {{"command", "new-epoch"}}, 5s)
                                     : consent_from_host(arguments);
@@ -68,7 +70,7 @@ void add_new_epoch_command(Command& tool) {
       .clock(arguments.clock)
       .regions(arguments.regions)
       .json(arguments.json)
-      .runs([&arguments] { return start_new_epoch(arguments); });
+      .runs([command, &arguments] { return start_new_epoch(command, arguments); });
 }
 
 }  // namespace cotime::cli

@@ -153,6 +153,7 @@ def test_exit_codes(tmp_path):
         (2, ["provision", "press", "--regions", tmp_path / "text"]),
         (2, ["events", "--state", tmp_path / "missing"]),
         (2, ["capture", tmp_path / "out", "--seconds", "-1", "--clock", tmp_path / "missing"]),
+        (2, ["new-epoch", "--regions", tmp_path]),
         (3, ["now", "--clock", tmp_path / "missing"]),
         (3, ["status", "--clock", tmp_path / "missing"]),
         (3, ["new-epoch", "--clock", tmp_path / "missing"]),

@@ -1,10 +1,11 @@
 """With processes for guests."""
 
 import json
+import subprocess
 from pathlib import Path
 
 import pytest
-from rig import cotime
+from rig import PREFIX, cotime, run
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
 
@@ -42,6 +43,18 @@ def test_inside_a_guest_with_and_without_its_daemon(plant):
     [clock] = [check for check in qualify("--clock", plant.clock("press"), expect=1)["checks"]
                if check["health"] == "BROKEN"]
     assert "daemon: silent" in clock["detail"] and "cotime-host" in clock["fix"]
+
+
+def test_a_guests_application_that_cannot_open_the_region_can_run_it(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    hidden = ["unshare", "--user", "--map-root-user", "--mount", "sh", "-c",
+              'mount -t tmpfs tmpfs "$0" && exec "$@"', plant.regions]
+    if subprocess.call([*hidden, "true"]) != 0:
+        pytest.skip("this machine allows no private mount")
+    result = run(*hidden, PREFIX / "bin/cotime", "qualify", "--clock", plant.clock("press"), "--seconds", 3,
+                 "--json")
+    assert "mapping" not in health(json.loads(result.stdout))
 
 
 def test_wrong_usage(tmp_path):
