@@ -15,6 +15,14 @@ def prefix():
 
 
 @pytest.fixture
+def installed(prefix, tmp_path):
+    """A prefix with the library alone."""
+    folder = tmp_path / "prefix"
+    subprocess.run(["cmake", "--install", prefix / "src/clock/library", "--prefix", folder], check=True)
+    return folder
+
+
+@pytest.fixture
 def clock():
     with cotime.Clock() as opened:
         deadline = time.monotonic() + 10

@@ -153,9 +153,8 @@ def test_stamps_and_readings_cross_between_processes(clock):
     assert reading.status is cotime.Status.SYNCED
 
 
-def test_pip_builds_a_package_that_reads_the_clock(prefix, tmp_path):
-    installed, site = tmp_path / "prefix", tmp_path / "site"
-    run("cmake", "--install", prefix / "src/clock/library", "--prefix", installed)
+def test_pip_builds_a_package_that_reads_the_clock(installed, tmp_path):
+    site = tmp_path / "site"
     sources = shutil.copytree(SOURCE / "bindings/python", tmp_path / "python")
     environment = {name: os.environ[name] for name in ("PATH", "COTIME_CLOCK")}
     run(sys.executable, "-m", "pip", "install", "--no-index", "--no-build-isolation", "--target", site,

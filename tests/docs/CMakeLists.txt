@@ -1,0 +1,1 @@
+cotime_pytest(links model PROCESSORS 1)
