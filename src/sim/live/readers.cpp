@@ -5,7 +5,7 @@
 #include <thread>
 #include <utility>
 
-#include "sim/live/translation_probe.h"
+#include "sim/judge/translation_probe.h"
 #include "sim/scenario/random.h"
 
 namespace cotime::sim {
@@ -74,7 +74,11 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
   const Nanos mean_gap = gap_between_batches(setting) * static_cast<std::int64_t>(readers);
   const double rate = reads_per_s / static_cast<double>(readers);
 
-  TranslationProbe probe(setting.scenario, setting.board, clock,
+  const auto translate = [clock](clock::Scale scale, const cotime_reading& reading, cotime_reading& result) {
+    return (scale == clock::Scale::kTai ? cotime_to_tai : cotime_to_utc)(clock, &reading, &result);
+  };
+  TranslationProbe probe(setting.scenario,
+                         {setting.board.start, [&] { return setting.board.now(); }, translate},
                          board.translations[board.readers_started++ % board.translations.size()]);
   log.begin();
   std::uint32_t heard = board.bell.rings();

@@ -4,16 +4,23 @@
 #include <cotime.h>
 
 #include <deque>
+#include <functional>
 #include <optional>
 
-#include "sim/injector/board.h"
+#include "clock/translator.h"
 #include "sim/judge/translation_log.h"
 
 namespace cotime::sim {
 
 class TranslationProbe {
  public:
-  TranslationProbe(const Scenario& scenario, const Board& board, cotime_clock* clock, TranslationLog& log);
+  struct Subject {
+    HostTime start;              // The scenario's second 0.
+    std::function<Nanos()> now;  // The truth, since then.
+    std::function<int(clock::Scale, const cotime_reading&, cotime_reading&)> translate;  // As cotime_to_utc.
+  };
+
+  TranslationProbe(const Scenario& scenario, Subject subject, TranslationLog& log);
 
   // Does nothing unless the scenario has a system clock.
   void translate(HostTime before, const cotime_reading& reading, HostTime after);
@@ -27,8 +34,7 @@ class TranslationProbe {
   bool judge(const Kept& kept);
 
   std::optional<HostSystemClock> truth_;
-  const Board& board_;
-  cotime_clock* clock_;
+  Subject subject_;
   TranslationLog& log_;
   std::deque<Kept> kept_;
 };
