@@ -20,8 +20,8 @@ from pathlib import Path
 from queue import Queue
 
 import by_hand
+import draws
 import verdict
-from by_hand import Release
 from timeline import occurrences
 
 HERE = Path(__file__).resolve().parent
@@ -39,21 +39,13 @@ def build_tools(prefix, folder):
 
 def recorder_command(options):
     rates = [str(options.reads_per_s), str(options.calls_per_s)]
-    return lambda home, using: [using.tools / "audit-recorder", home, using.prefix / "bin/cotime", *rates]
-
-
-def releases(options):
-    """With an older one: as it is, its applications on the new library, and all new."""
-    new, old_tools = Release(options.prefix, options.tools), options.tools / "older"
-    if not options.older:
-        return [new]
-    return [Release(options.older, old_tools), Release(options.prefix, old_tools), new]
+    return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rates]
 
 
 def with_capture(recorder):
     """A capture ends with its agent, so another is started."""
     loop = 'for ((n = 0; ; n++)); do "$3" capture "$2/$$-$n.pcap" --seconds 600; sleep 0.05; done & exec "$@"'
-    return lambda *where: ["bash", "-c", loop, "bash", *recorder(*where)]
+    return lambda home: ["bash", "-c", loop, "bash", *recorder(home)]
 
 
 def serving_metrics(prefix, address, folder):
@@ -74,7 +66,7 @@ def simulate(options, file, seed, random_faults, folder):
     printing = [*sim, file, "--print-scenario", *(["--random-faults"] if random_faults else [])]
     text = subprocess.run(printing, check=True, capture_output=True, text=True).stdout
     (folder / "scenario.toml").write_text(text)
-    words = recorder_command(options)("", releases(options)[-1])
+    words = recorder_command(options)("")
     program, _, *rest = (shlex.quote(str(word)) for word in words)
     app = f'cd {shlex.quote(str(folder))}; g=guest-$COTIME_SIM_GUEST; mkdir -p $g; '
     app += f'echo $COTIME_SIM_START_NS >>start; exec {program} $g {" ".join(rest)}'
@@ -93,12 +85,19 @@ def run_by_hand(options, file, seed, random_faults, folder):
     scenario = tomllib.loads(file.read_text())
     events = [{"process": "guest", **event} for event in occurrences(scenario)]
     if random_faults:
-        events += by_hand.random_faults(scenario["seconds"], scenario["guests"], seed)
-    memory = Path(tempfile.mkdtemp(prefix="cotime-audit-", dir="/dev/shm"))
-    state = options.state or folder / "state"
+        events += draws.random_faults(scenario["seconds"], scenario["guests"], seed, options.may_fill)
+    if any(event["kind"] == "full" for event in events) and not options.may_fill:
+        raise SystemExit(f"{file} fills file systems, so it needs --may-fill")
+    memory = options.memory or Path(tempfile.mkdtemp(prefix="cotime-audit-", dir="/dev/shm"))
+    places = by_hand.Places(folder, memory / "audit", options.state or folder / "state")
     recorder = with_capture(recorder_command(options)) if options.capture else recorder_command(options)
-    host = ["--metrics", options.metrics]
-    by_hand.Machine(releases(options), recorder, folder, memory, state, scenario, host).run(events)
+    memory.chmod(0o755)
+    try:
+        machine = by_hand.Machine(options.prefix, recorder, places, scenario, ["--metrics", options.metrics])
+        machine.run(events)
+    finally:
+        if not options.memory:
+            memory.rmdir()
 
 
 def run(options, file, folder, hand=False, random_faults=False):
@@ -157,17 +156,21 @@ def parse(arguments):
     parser.add_argument("scenario", type=path, nargs="?")
     parser.add_argument("--out", type=path, help="for the records; default: a new temporary folder")
     parser.add_argument("--tools", type=path, help="holds the recorder and inspector; default: build them")
-    parser.add_argument("--by-hand", action="store_true", help="no simulator: only kill, hang and pause")
-    parser.add_argument("--older", type=path, help="by hand, an earlier installation to mix in")
+    parser.add_argument("--by-hand", action="store_true", help="no simulator, on the real counter")
     parser.add_argument("--random-faults", action="store_true")
     parser.add_argument("--seed", type=int)
     parser.add_argument("--state", type=path, help="with --by-hand, where the programs keep calibration")
+    parser.add_argument("--memory", type=path, help="with --by-hand, a tmpfs for the regions and pages")
+    parser.add_argument("--may-fill", action="store_true", help="--state and --memory may be filled up")
     parser.add_argument("--capture", action="store_true", help="with --by-hand, also look for a herd")
     parser.add_argument("--metrics", default="off", help="an address for the daemon's metrics")
     parser.add_argument("--reads-per-s", type=float, default=50000, help="in each guest")
     parser.add_argument("--calls-per-s", type=float, default=0.5, help="to `cotime calibration`, likewise")
     parser.add_argument("--keep", action="store_true", help="keep the readings even if all is well")
-    return parser.parse_intermixed_args(arguments)
+    options = parser.parse_intermixed_args(arguments)
+    if options.may_fill and not all(p and p.is_mount() for p in (options.state, options.memory)):
+        parser.error("--may-fill needs --state and --memory, each the top of a file system of its own")
+    return options
 
 
 def main():
@@ -177,8 +180,6 @@ def main():
     if not options.tools:
         options.tools = options.out
         build_tools(options.prefix, options.tools)
-        if options.older:
-            build_tools(options.older, options.tools / "older")
     if options.scenario:
         folder = options.out / options.scenario.stem
         results = [run(options, options.scenario, folder, options.by_hand, options.random_faults)]

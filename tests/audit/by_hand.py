@@ -1,4 +1,4 @@
-"""A host and its guests on the real counter, without the simulator, and faults dealt by signals.
+"""A host and its guests on the real counter, without the simulator, and faults dealt from outside.
 
 The faults are logged as they land. A run that is started again on the same folder, after the machine lost
 power, carries on from there.
@@ -6,52 +6,82 @@ power, carries on from there.
 
 import json
 import os
-import random
 import shutil
 import signal
 import subprocess
 import time
 from contextlib import suppress
-from functools import partial
-from itertools import cycle
 from pathlib import Path
 from typing import NamedTuple
+
+from timeline import selects
+
+REFUSED = (2, 3)
 
 
 def now_ns():
     return time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
 
 
-class Release(NamedTuple):
-    """An installation, and the folder of a recorder that may have been built against an older one."""
+class Places(NamedTuple):
+    records: Path
+    memory: Path  # On a tmpfs.
+    state: Path
 
-    prefix: Path
-    tools: Path
+    @property
+    def regions(self):
+        return self.memory / "host/regions"
 
-    def environment(self, **more):
-        libraries = [str(self.prefix / "lib"), *filter(None, [os.environ.get("LD_LIBRARY_PATH")])]
-        return {**os.environ, "LD_LIBRARY_PATH": ":".join(libraries), **more}
+    def file(self, what, guest):
+        """What a `delete` event removes, or a wiped disk on that side."""
+        return {
+            "region": self.regions / f"guest-{guest}",
+            "regions": self.regions,
+            "ring": self.regions / "ring",
+            "page": self.memory / f"{guest}/clock",
+            "page_folder": self.memory / str(guest),
+            "guest": self.state / f"guest-{guest}",
+            "host": self.state / "host",
+        }[what]
+
+    def filler(self, what):
+        return {"memory": self.memory, "disks": self.state}[what] / "filler"
+
+
+def remove(path):
+    if path.is_dir():
+        shutil.rmtree(path, ignore_errors=True)
+    else:
+        path.unlink(missing_ok=True)
+
+
+def fill(file):
+    """Takes all that is left of its file system."""
+    with suppress(OSError), open(file, "ab") as filler:
+        for size in (2**power for power in range(30, 11, -3)):
+            with suppress(OSError):
+                while True:
+                    os.posix_fallocate(filler.fileno(), os.fstat(filler.fileno()).st_size, size)
 
 
 class Program:
-    """A process group that is off or stopped while any fault says so. Each launch is of the next release."""
+    """A process group that is off or stopped while any fault says so."""
 
-    def __init__(self, releases, command, cores, log, **variables):
-        self.releases, self.command, self.log, self.variables = cycle(releases), command, log, variables
+    def __init__(self, command, cores, log, guest=None, **variables):
+        self.command, self.log, self.guest, self.variables = command, log, guest, variables
         self.process, self.off, self.stopped = None, 0, 0
         self.cores = set(cores)
 
     def follow(self):
         if self.off and self.process:
-            os.killpg(self.process.pid, signal.SIGKILL)
+            with suppress(ProcessLookupError):
+                os.killpg(self.process.pid, signal.SIGKILL)
             self.process.wait()
             self.process = None
         if not self.off and not self.stopped and not self.process:
-            release = next(self.releases)
-            command = ["taskset", "-c", ",".join(map(str, self.cores)), *map(str, self.command(release))]
+            command = ["taskset", "-c", ",".join(map(str, self.cores)), *map(str, self.command)]
             with open(self.log, "a") as log:
-                print("launching", *release, file=log, flush=True)
-                env = release.environment(**self.variables)
+                env = {**os.environ, **self.variables}
                 self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env, process_group=0)
         if self.process:
             os.killpg(self.process.pid, signal.SIGSTOP if self.stopped else signal.SIGCONT)
@@ -64,124 +94,138 @@ class Program:
         return False
 
 
-def random_faults(seconds, guests, seed):
-    draw, at = random.Random(seed), 2
-    while (at := at + draw.expovariate(1 / 2.5)) < seconds - 4:
-        kind, process = draw.choice(
-            [(kind, process) for kind in ("kill", "hang") for process in ("host", "agent")]
-            + [("kill", "guest"), ("pause", "guest"), ("pause", "guest")]
-        )
-        event = {"kind": kind, "process": process, "at": at, "until": at + 0.02 * 150 ** draw.random()}
-        if process != "host":
-            first = draw.randrange(guests)
-            event["guests"] = f"{first}-{draw.choice([first, draw.randrange(first, guests)])}"
-        yield {**event, "mark": kind == "pause" and draw.random() < 0.5}
-
-
-def installed(program, *arguments):
-    return lambda release: [release.prefix / "bin" / program, *arguments]
-
-
-def rotated(items, by):
-    return items[by % len(items):] + items[:by % len(items)]
+def flags(table, *keys):
+    return [word for key in keys if key in table for word in ("--" + key.replace("_", "-"), table[key])]
 
 
 class Machine:
-    def __init__(self, releases, recorder, folder, memory, state, scenario, host_options=()):
-        """`recorder` gives the command for a guest's folder and a release. `memory` should be on a tmpfs."""
-        self.tool, self.folder, self.memory = releases[-1].prefix / "bin/cotime", folder, memory
-        installations = list({release.prefix: release for release in releases}.values())
-        self.regions = memory / "regions"
-        self.scenario = scenario
-        words = ["--regions", self.regions, "--state", state / "host", "--identity", "host"]
-        words += ["--mode", scenario.get("host_mode", "poll"), *host_options]
+    def __init__(self, prefix, recorder, places, scenario, host_options=()):
+        """`recorder` gives the command for a guest's folder. What the scenario leaves out has its default."""
+        self.tool, self.places, self.scenario = prefix / "bin/cotime", places, scenario
+        words = ["--regions", places.regions, "--state", places.file("host", None), "--identity", "host"]
+        words += ["--mode", scenario["host_mode"]] if "host_mode" in scenario else []
+        words += [*flags(scenario, "steering_limit_ppm"), *host_options]
         *others, own = cores = sorted(os.sched_getaffinity(0))
-        placement = scenario.get("placement", "own")
+        placement = scenario.get("placement", "shared")
         words += ["--cpu", own] if placement == "own" else []
-        self.host = Program(installations, installed("cotime-host", *words), cores, folder / "host.log")
+        self.host = Program([prefix / "bin/cotime-host", *words], cores, places.records / "host.log")
         self.agents, self.applications = [], []
+        groups = scenario.get("group", [])
         for guest in range(scenario["guests"]):
-            home, clock = folder / f"guest-{guest}", memory / str(guest) / "clock"
+            home, clock = places.records / f"guest-{guest}", places.file("page", guest)
             home.mkdir(parents=True, exist_ok=True)
-            words = ["--regions", self.regions, "--name", guest, "--identity", guest, "--clock", clock]
-            words += ["--state", state / f"guest-{guest}", "--transport", scenario.get("transport", "both")]
-            agent, application = installed("cotime-guest", *words), partial(recorder, home)
-            mine = {"own": others, "shared": cores, "tied": rotated(cores, guest)[:1]}[placement]
-            self.agents.append(Program(rotated(installations, guest), agent, mine, home / "agent.log"))
-            order, log = rotated(releases, guest), home / "recorder.log"
-            self.applications.append(Program(order, application, mine, log, COTIME_CLOCK=str(clock)))
+            setup = {key: value for group in groups if selects(group, guest) for key, value in group.items()}
+            words = ["--regions", places.regions, "--name", guest, "--identity", guest, "--clock", clock]
+            words += ["--state", places.file("guest", guest), *flags(scenario, "transport")]
+            words += ["--oscillator", "own"] if setup.get("oscillator") == "own" else []
+            words += flags(setup, "sync_hz", "max_unchecked_s")
+            mine = {"own": others, "shared": cores, "tied": [cores[guest % len(cores)]]}[placement]
+            agent = [prefix / "bin/cotime-guest", *words]
+            self.agents.append(Program(agent, mine, home / "agent.log", guest))
+            log = home / "recorder.log"
+            self.applications.append(Program(recorder(home), mine, log, COTIME_CLOCK=str(clock)))
         self.programs = [self.host, *self.agents, *self.applications]
-        self.log = {**scenario, "start_ns": now_ns(), "event": [], "crashes": [], "alive": 0}
-        self.log |= {"looks_at_cores": 0, "strays": {}}
+        self.full = []
+        self.log = {**scenario, "group": [{"oscillator": "shared"}, *groups], "start_ns": now_ns()}
+        self.log |= {"event": [], "crashes": [], "refusals": [], "strays": {}}
+        self.log |= {"alive": 0, "looks_at_cores": 0}
 
     def now(self):
         return (now_ns() - self.log["start_ns"]) / 1e9
 
     def write_log(self):
         self.log["alive"] = self.now()
-        (self.folder / "faults.new").write_text(json.dumps(self.log))
-        (self.folder / "faults.new").replace(self.folder / "faults.json")
+        (self.places.records / "faults.new").write_text(json.dumps(self.log))
+        (self.places.records / "faults.new").replace(self.places.records / "faults.json")
 
     def wipe_memory(self, guest):
-        shutil.rmtree(self.memory / str(guest), ignore_errors=True)
-        (self.memory / str(guest)).mkdir(parents=True)
+        remove(self.places.file("page_folder", guest))
+        self.places.file("page_folder", guest).mkdir(parents=True, exist_ok=True)
 
-    def deal(self, event, change):
-        first, _, last = event.get("guests", f"0-{len(self.agents) - 1}").partition("-")
-        guests = range(int(first), int(last or first) + 1)
+    def mark(self, guests):
+        """Whether every mark was acknowledged."""
+        marks = [[self.tool, "mark", str(guest), "--regions", self.places.regions] for guest in guests]
+        with open(self.places.records / "marks.log", "a") as log:
+            marking = [subprocess.Popen(mark, stdout=log, stderr=log) for mark in marks]
+        return not any([process.wait() for process in marking])
+
+    def signal(self, event, guests, change):
         targets = [self.host] if event["process"] == "host" else [self.agents[guest] for guest in guests]
         if event["process"] == "guest":
             targets = [self.applications[guest] for guest in guests] + targets
-        for guest in guests if change < 0 and event.get("mark") else []:
-            mark = [self.tool, "mark", str(guest), "--regions", self.regions]
-            subprocess.run(mark, check=True, stdout=subprocess.DEVNULL)
-        if change < 0:
-            event["landed"]["until"] = self.now()
-        else:
-            event["landed"] = {**event, "kind": event["kind"], "at": self.now(), "until": self.log["seconds"]}
-            self.log["event"].append(event["landed"])
         for program in targets:
             program.off += change * (event["kind"] == "kill")
             program.stopped += change * (event["kind"] != "kill")
             program.follow()
         for guest in guests if change > 0 and (event["kind"], event["process"]) == ("kill", "guest") else []:
             self.wipe_memory(guest)
+
+    def deal(self, event, change):
+        kind, guests = event["kind"], [guest for guest in range(len(self.agents)) if selects(event, guest)]
+        if change > 0:
+            event["landed"] = {**event, "at": self.now(), "until": self.log["seconds"]}
+            self.log["event"].append(event["landed"])
+            self.write_log()
+        elif event.get("mark") or kind == "mark":
+            event["landed"]["marked"] = self.mark(guests)
+        if kind in ("kill", "hang", "pause"):
+            self.signal(event, guests, change)
+        elif kind in ("delete", "disk") and change > 0:
+            for path in {self.places.file(event.get("what") or event["side"], guest) for guest in guests}:
+                remove(path)
+        elif kind == "full":
+            (self.full.append if change > 0 else self.full.remove)(event["what"])
+            (fill if event["what"] in self.full else remove)(self.places.filler(event["what"]))
         if change < 0:  # The last of many programs is launched well after the first.
             event["landed"]["until"] = self.now()
+
+    def supervise(self, program):
+        """Starts a program that has ended again, as its unit would."""
+        if program.process and (code := program.process.poll()) is not None:
+            if code in REFUSED and program not in self.applications:
+                self.log["refusals"].append((self.now(), code, program.guest))
+            else:
+                self.log["crashes"].append((self.now(), f"{program.log} ended with {code}"))
+            program.off += 1
+            program.follow()
+            program.off -= 1
+            program.follow()
+        elif program.process and program not in self.applications:
+            self.log["looks_at_cores"] += 1
+            if program.strays():
+                self.log["strays"].setdefault(str(program.log), self.now())
 
     def wait_until(self, moment):
         """Meanwhile notes crashes, and what is done to the whole machine from outside."""
         while (before := self.now()) < moment:
-            wall = time.time() - before
             time.sleep(min(moment - before, 0.1))
-            if abs(time.time() - self.now() - wall) > 0.5:
-                self.log["event"].append({"kind": "wall_step", "at": before, "until": self.now()})
             for program in self.programs:
-                if program.process and program.process.poll() is not None:
-                    what = f"{program.log} ended with {program.process.returncode}"
-                    self.log["crashes"].append((self.now(), what))
-                    program.process = None
-                if program.process and program not in self.applications:
-                    self.log["looks_at_cores"] += 1
-                    if program.strays():
-                        self.log["strays"].setdefault(str(program.log), self.now())
+                self.supervise(program)
+            for what in self.full:
+                fill(self.places.filler(what))
+            (looked, wall), self.wall = self.wall, (self.now(), time.time() - self.now())
+            if abs(self.wall[1] - wall) > 0.5:
+                self.log["event"].append({"kind": "wall_step", "at": looked, "until": self.now()})
             if self.now() - self.log["alive"] > 2:
-                self.log["event"].append({"kind": "pause", "at": self.log["alive"], "until": self.now()})
+                frozen = {"kind": "pause", "what": "machine", "at": self.log["alive"], "until": self.now()}
+                self.log["event"].append(frozen)
             self.write_log()
 
     def boot(self):
-        if (self.folder / "faults.json").exists():
-            self.log = json.loads((self.folder / "faults.json").read_text())
+        if (self.places.records / "faults.json").exists():
+            self.log = json.loads((self.places.records / "faults.json").read_text())
             for event in self.log["event"]:
                 event["until"] = min(event["until"], self.now())
         outage = {"kind": "power_loss", "at": self.log["alive"]}
-        shutil.rmtree(self.memory, ignore_errors=True)
+        remove(self.places.memory)
+        remove(self.places.filler("disks"))
         for guest in range(len(self.agents)):
             self.wipe_memory(guest)
-        self.host.follow()
-        self.log["event"].append({**outage, "until": self.now()})
+        self.places.regions.parent.mkdir()
         for program in self.programs:
             program.follow()
+        self.log["event"].append({**outage, "until": self.now()})
+        self.wall = (self.now(), time.time() - self.now())
         self.write_log()
 
     def run(self, events):
@@ -199,4 +243,5 @@ class Machine:
             for program in reversed(self.programs):
                 program.off += 1
                 program.follow()
-            shutil.rmtree(self.memory, ignore_errors=True)
+            remove(self.places.memory)
+            remove(self.places.filler("disks"))

@@ -15,12 +15,14 @@ from collections import Counter
 from pathlib import Path
 
 from audit import print_totals
-from timeline import Timeline, merged
+from timeline import Span, Timeline, merged
 
-# The rules wait 30 s or a minute, and scrapes and evaluations come every 15 s.
+# The rules wait 30 s or a minute, and scrapes come every 10 s and evaluations every 15.
+SCRAPE_S = 10
 SURELY_SILENT_S = 65
 SURELY_UNREACHABLE_S = 95
 FIRST_SCRAPE_S = 30
+HOST_ALERTS = {"rogue": "CotimeRingAbused", "wall_step": "CotimeHostClockBroke"}
 
 
 def watch(prometheus, rules, folder, *targets):
@@ -46,28 +48,37 @@ def save(url, file):
 def alerts_for_guest(faults, guest, gaps):
     """Those that may name it, and those that must."""
     timeline = Timeline(faults, guest)
-    boots = [span for span in timeline.boots if span.at > 0] + timeline.spans("kill", region="recreated")
-    away = merged(boots + timeline.pauses + [span for span in timeline.outages if span.what == "agent"])
-    left = [(at, until) for at, until in gaps if at > 3]
-    may, must = set(), set()
-    if left or timeline.pauses:
-        may |= {"CotimeGuestDroppedOut"}
-    if any(until - at > 25 for at, until in left):
-        may |= {"CotimeGuestNotSynced"}
-    # Several short absences may each meet a scrape.
-    if len(away) > 2 or any(span.until - span.at > 15 for span in away):
-        may |= {"CotimeGuestSilent"}
-    if boots:
-        may |= {"CotimeGuestRebooted"}
-    for span in away:
-        if span.until - span.at > SURELY_SILENT_S and span.what == "agent":
-            must |= {"CotimeGuestSilent"}
-    watched = range(FIRST_SCRAPE_S, int(timeline.end) - FIRST_SCRAPE_S)
-    if any(int(span.at) in watched for span in boots):
-        must |= {"CotimeGuestRebooted"}
-    elif any(int(at) in watched for at, _ in left):
-        must |= {"CotimeGuestDroppedOut"}
-    return may, must
+    # A guest's counts are in its region, so one that is made anew looks like a reboot.
+    boots = [span for span in timeline.boots if span.at > 0] + timeline.lost_regions
+    dead = [span for span in timeline.outages if span.what == "agent"]
+    away = merged(boots + timeline.pauses + dead)
+    left = [Span(at, until) for at, until in gaps if at > 3]
+    unvouched = not timeline.setup.get("pauses_are_marked", True)
+    may = {
+        "CotimeGuestDroppedOut": left or away,
+        "CotimeGuestPlannedDropout": timeline.pauses,
+        "CotimeGuestCoasting": away or timeline.outages or timeline.unclean,
+        "CotimeGuestNotSynced": unvouched or any(span.until - span.at > 25 for span in left),
+        # Several short absences may each meet a scrape.
+        "CotimeGuestSilent": len(away) > 2 or any(span.until - span.at > 15 for span in away),
+        "CotimeGuestRebooted": boots,
+        "CotimeGuestFoundWrong": timeline.lost_regions,
+        "CotimeGuestHasNoMarker": unvouched,
+        "CotimeGuestAssumptionFalse": unvouched and timeline.pauses,
+    }
+
+    def watched(span):
+        return FIRST_SCRAPE_S < span.at < timeline.end - FIRST_SCRAPE_S
+
+    def unplanned(span):
+        return not any(pause.touches(span.at - 1, span.until) for pause in timeline.pauses)
+
+    must = {
+        "CotimeGuestSilent": any(span.until - span.at > SURELY_SILENT_S for span in dead),
+        "CotimeGuestRebooted": any(map(watched, timeline.boots)),
+        "CotimeGuestDroppedOut": not boots and any(watched(span) and unplanned(span) for span in left),
+    }
+    return [{name for name, cause in causes.items() if cause} for causes in (may, must)]
 
 
 def judge(file, *machines):
@@ -81,8 +92,8 @@ def judge(file, *machines):
         for guest, found in enumerate(results[-1]["guests"]):
             for alerts, names in zip((may, must), alerts_for_guest(faults, guest, found["gaps"])):
                 alerts |= {(instance, str(guest), name) for name in names}
-        if any(event["kind"] == "rogue" for event in faults.get("event", [])):
-            may.add((instance, None, "CotimeRingAbused"))
+        kinds = {event["kind"] for event in faults.get("event", [])}
+        may |= {(instance, None, name) for kind, name in HOST_ALERTS.items() if kind in kinds}
         worst = ", ".join(f"{key} {value}" for key, (value, _) in results[-1]["worst"].items())
         print(f"{instance}: {len(results[-1]['breaches'])} breaches; worst guest: {worst}")
 
@@ -90,7 +101,8 @@ def judge(file, *machines):
     for each in series["up"]:
         failed = "".join(value for _, value in each["values"]).split("1")
         alert = (each["metric"]["instance"], None, "CotimeHostUnreachable")
-        longest_s = 15 * max(map(len, failed))
+        longest_s = SCRAPE_S * max(map(len, failed))
+        may |= {(*alert[:2], "CotimeDaemonDown")} if longest_s else set()
         may |= {alert} if longest_s >= 60 else set()
         must |= {alert} if longest_s >= SURELY_UNREACHABLE_S else set()
 

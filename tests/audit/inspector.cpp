@@ -9,6 +9,9 @@
 //   error NS COUNT                            true error while SYNCED, at the far end of narrow brackets
 //   certain NS                                the most by which a SYNCED reading lay outside its bracket
 //   leap NS                                   the largest advance that no slew explains
+//   bounded COUNT                             readings that had a bound
+//
+// Given two times as well, it lists the records between them instead.
 #include <cotime.h>
 
 #include <algorithm>
@@ -93,24 +96,25 @@ class Inspector {
     const Reading reading(record);
     const Ns dishonesty = reading.bounded() ? std::abs(reading.off()) - reading.error : 0;
     const Ns over_1us = reading.synced() ? reading.error - 1000 : 0;
-    if (record[kKind] == kUtc) return utc_.check(last_.after, std::max(dishonesty, over_1us));
-    if (record[kKind] == kStamp) return stamps_.check(reading.before, std::max(dishonesty, over_1us));
-
-    if (reading.synced()) synced_.check(reading.after, std::max(dishonesty, over_1us));
-    if (reading.status == COTIME_HOLDOVER) holdover_.check(reading.after, dishonesty);
-    order_.check(reading.after, std::max(record[kFloor], last_.time) - reading.time);
-    check_fields(reading);
-    if (record[kKind] == kWait) {
-      waits_.check(reading.after, wait_is_right(record, reading) ? 0 : 1);
+    const Ns wrong = std::max(dishonesty, over_1us);
+    switch (record[kKind]) {
+      case kUtc:
+      case kLateUtc:
+        if (record[kResult] != 0) return;
+        synced_translations_ += reading.synced() ? 1 : 0;
+        return (record[kKind] == kUtc ? utc_ : late_utc_).check(record[kDeadline], wrong);
+      case kFromUtc:
+        return from_utc_.check(reading.before, wrong);
+      case kStamp:
+        return stamps_.check(reading.before, wrong);
+      case kTimer:
+        return watch_.check(reading.after, record[kResult] == 1 ? record[kDeadline] - ring_within_ : 1);
+      case kOpened:
+        opened_ = true;
+        return;
+      default:
+        take_reading(record, reading, wrong);
     }
-    const bool continues = last_.set() && reading.disruptions == last_.disruptions;
-    check_rate(reading, continues);
-    // From a disruption to the next bounded reading, the clock may follow the host's time in stairs.
-    check_step(reading, continues && !on_stairs_);
-    on_stairs_ = (on_stairs_ || !continues) && !reading.bounded();
-    check_overshoot(reading, continues);
-    note(reading);
-    last_ = reading;
   }
 
   void finish() const {
@@ -119,10 +123,34 @@ class Inspector {
     for (std::size_t ns = 0; ns < errors_.size(); ++ns) {
       if (errors_[ns] > 0) std::cout << "error " << ns << ' ' << errors_[ns] << '\n';
     }
-    std::cout << "certain " << certain_ << "\nleap " << largest_leap_ << '\n';
+    std::cout << "certain " << certain_ << "\nleap " << largest_leap_ << "\nbounded " << bounded_
+              << "\nchecked translations_synced " << synced_translations_ << '\n';
   }
 
  private:
+  void take_reading(const Record& record, const Reading& reading, Ns wrong) {
+    // A new handle has its own count of disruptions, and may have come in the middle of one.
+    if (opened_) last_.disruptions = reading.disruptions;
+    const bool continues =
+        !std::exchange(opened_, false) && last_.set() && reading.disruptions == last_.disruptions;
+    if (reading.synced()) synced_.check(reading.after, wrong);
+    if (reading.status == COTIME_HOLDOVER) holdover_.check(reading.after, wrong);
+    order_.check(reading.after, std::max(record[kFloor], last_.time) - reading.time);
+    check_fields(reading);
+    if (record[kKind] == kWait) waits_.check(reading.after, wait_is_right(record, reading) ? 0 : 1);
+    if (record[kKind] == kWatch) check_watch(record, reading);
+    check_promise(record, reading, continues);
+    check_rate(reading, continues);
+    // From a disruption to the first bounded reading, and only there, the clock may move in stairs.
+    const bool in_stairs = stairs_ || !continues;
+    stairs_ = in_stairs && !reading.bounded();
+    check_step(reading, !in_stairs);
+    check_lead(reading);
+    check_overshoot(reading, continues);
+    note(reading);
+    last_ = reading;
+  }
+
   void check_fields(const Reading& reading) {
     const bool right = reading.status >= COTIME_UNSYNCED && reading.status <= COTIME_SYNCED &&
                        reading.error >= 0 && (reading.set() || reading.time == 0) &&
@@ -137,7 +165,50 @@ class Inspector {
     // A disruption may fall between the reading before the call and the call itself. The wait then starts
     // unbounded, so it is UNTRUSTED all the same unless the agent has recovered in that instant.
     if (woke.disruptions != last_.disruptions) return wait[kResult] == COTIME_UNTRUSTED;
+    if (!woke.bounded() && wait[kResult] == COTIME_UNTRUSTED) return true;  // It may stand at a marker.
     return late >= 0 && wait[kResult] == (late <= wait[kTolerance] ? COTIME_ON_TIME : COTIME_LATE);
+  }
+
+  // Until the clock reaches the latest answer, it is SYNCED and no answer is earlier, short of a disruption.
+  void check_promise(const Record& record, const Reading& reading, bool continues) {
+    if (!continues) promised_ = 0;
+    const bool answers = record[kKind] == kPromise || record[kKind] == kWatch;
+    const Ns until = record[kDeadline];
+    if (reading.time < promised_) {
+      const Ns owed = promised_ - reading.time;
+      promise_.check(reading.after, !reading.synced() ? owed : answers ? promised_ - until : 0);
+    }
+    if (!answers || !continues) return;
+    // Between two close readings that agree, the answer must agree too.
+    if (record[kKind] == kPromise && reading.after - last_.before < 20'000 && reading.status == last_.status)
+      promise_.check(reading.after, (reading.synced() ? until >= last_.time : until == 0) ? 0 : 1);
+    promised_ = std::max(promised_, until);
+  }
+
+  void check_watch(const Record& record, const Reading& reading) {
+    const Ns left = record[kDeadline] - reading.time;
+    int expected = left > record[kTolerance] ? COTIME_WATCH_STEADY : COTIME_WATCH_ENDING;
+    ring_within_ = std::min(record[kMaxError], left > record[kTolerance] ? left - record[kTolerance] : left);
+    // SYNCED may have begun within the call, but not if the reading before it was SYNCED with a promise left.
+    if (!reading.synced() || (record[kDeadline] == 0 && reading.time >= promised_)) {
+      expected = COTIME_WATCH_NOT_SYNCED;
+      ring_within_ = record[kMaxError];
+    }
+    if (last_.set() && reading.disruptions != last_.disruptions) {
+      expected = COTIME_WATCH_DISRUPTED;
+      ring_within_ = 1;
+    }
+    watch_.check(reading.after, record[kResult] == expected ? 0 : 1);
+  }
+
+  // In stairs the clock is no further ahead than its last bound can have grown to. No counter is 1% off.
+  void check_lead(const Reading& reading) {
+    if (stairs_ && reading.set() && last_bounded_.set()) {
+      const Ns most = last_bounded_.error + 1000 + (reading.after - last_bounded_.before) / 100;
+      lead_.check(reading.after, reading.off() - most);
+    }
+    if (reading.bounded()) last_bounded_ = reading;
+    bounded_ += reading.bounded() ? 1 : 0;
   }
 
   // Compares with every earlier reading of the stretch, by keeping the one that is tightest on each side.
@@ -183,11 +254,11 @@ class Inspector {
   }
 
   // From an error of over 10 us, until 100 ms after it has first come within 1 us. An unbounded clock is not
-  // correcting: it may hold while the truth passes it.
+  // correcting, and one that stands ahead at a marker is passed by the truth.
   void check_overshoot(const Reading& reading, bool continues) {
     if (!continues || !reading.bounded() || (arrived_ != 0 && reading.before - arrived_ > 100'000'000))
       side_ = 0;
-    if (!reading.set()) return;
+    if (!reading.set() || (stairs_ && reading.off() > 0)) return;
     if (side_ == 0 && std::abs(reading.off()) > 10'000) {
       side_ = reading.off() > 0 ? 1 : -1;
       arrived_ = 0;
@@ -223,28 +294,44 @@ class Inspector {
   }
 
   Tally order_{"never_backwards"}, synced_{"synced_within_1us"}, holdover_{"holdover_honest"};
-  bool on_stairs_ = false;
   Tally rate_{"rate_500ppm"}, half_speed_{"half_speed"}, steps_{"no_step"}, overshoot_{"no_overshoot"};
   Tally fields_{"fields"}, waits_{"waits"}, stamps_{"stamps"}, utc_{"utc"};
-  Reading last_, lowest_, highest_;
+  Tally late_utc_{"late_utc"}, from_utc_{"from_utc"}, promise_{"synced_until"}, watch_{"watch"};
+  Tally lead_{"no_leap_ahead"};
+  Reading last_, lowest_, highest_, last_bounded_;
+  bool opened_ = false, stairs_ = false;
+  Ns promised_ = 0, ring_within_ = 0;
+  std::int64_t bounded_ = 0, synced_translations_ = 0;
   std::pair<Stride, Stride> strides_;
   Ns largest_leap_ = 0, side_ = 0, arrived_ = 0;
   Ns seen_from_ = 0, last_synced_ = 0, gap_first_ = 0, certain_ = 0;
   std::vector<std::int64_t> errors_ = std::vector<std::int64_t>(1200);
 };
 
+void list(std::string_view bytes, Ns from, Ns until) {
+  for (Record record{}; decode(bytes, record);) {
+    if (record[kBefore] < from || record[kBefore] > until) continue;
+    for (const std::int64_t field : record) std::cout << field << ' ';
+    std::cout << '\n';
+  }
+}
+
 }  // namespace
 }  // namespace audit
 
 int main(int argc, char** argv) {
-  std::ifstream file(argc == 2 ? argv[1] : "", std::ios::binary);
+  std::ifstream file(argc == 2 || argc == 4 ? argv[1] : "", std::ios::binary);
   if (!file) {
-    std::cerr << "usage: audit-inspector FILE.rec\n";
+    std::cerr << "usage: audit-inspector FILE.rec [FROM UNTIL]\n";
     return 2;
   }
   std::ostringstream whole;
   whole << file.rdbuf();
   std::string_view bytes = whole.view();
+  if (argc == 4) {
+    audit::list(bytes, std::stoll(argv[2]), std::stoll(argv[3]));
+    return 0;
+  }
   audit::Inspector inspector;
   for (audit::Record record{}; audit::decode(bytes, record);) inspector.take(record);
   inspector.finish();

@@ -1,10 +1,12 @@
-// One guest's applications: three processes that use the clock in every way, and write down what they got.
-// It judges nothing.
+// One guest's applications: processes, some of them confined, that use the clock in every way, and write down
+// what they got. It judges nothing.
 //
 //   audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S
 #include <cotime.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/mman.h>
+#include <sys/timerfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #include <x86intrin.h>
@@ -14,11 +16,13 @@
 #include <cstdio>
 #include <cstdlib>
 #include <ctime>
+#include <optional>
 #include <random>
 #include <thread>
 #include <utility>
 #include <vector>
 
+#include "confinement.h"
 #include "records.h"
 
 namespace audit {
@@ -71,22 +75,44 @@ Record record_of(Kind kind, std::int64_t before, std::int64_t after, const cotim
           static_cast<std::int64_t>(reading.epoch)};
 }
 
+enum class Habit : std::uint8_t { kPlain, kReopens, kStarves };
+
 class Application {
  public:
-  Application(cotime_clock* clock, std::atomic<std::int64_t>& highest, const std::string& path)
-      : clock_(clock), highest_(&highest), file_(open_to_append(path)) {}
+  Application(cotime_clock* clock, std::atomic<std::int64_t>& highest, int file)
+      : clock_(clock), highest_(&highest), file_(file) {}
 
   // Bursts of 4 to 1,200 reads, 210 on average. After a disruption they come closer, to watch the slew.
-  [[noreturn]] void read(double reads_per_s) {
+  [[noreturn]] void read(double reads_per_s, Habit habit = Habit::kPlain) {
     const double pause = 210 / reads_per_s;
     for (int hurry = 0;; --hurry) {
+      if (habit == Habit::kReopens && spread(1, 1000) < 2) reopen();
+      if (habit == Habit::kStarves) allow_descriptors(truth() % 3'700'000'000 > 3'000'000'000);
       const std::uint32_t disruptions = last_.disruptions;
       for (auto left = std::lround(spread(4, 1200)); left > 0; --left) now();
+      ask_until();
       stamp();
-      if (last_.status != COTIME_UNSYNCED) utc();
+      if (last_.status != COTIME_UNSYNCED) translate();
       if (last_.disruptions != disruptions) hurry = 30;
       flush();
       nap(hurry > 0 ? spread(0.0005, 0.004) : pause * spread(0.4, 2));
+    }
+  }
+
+  // An event loop. A watch sees its own first reading, so the loop notes one on each side of the opening.
+  [[noreturn]] void watch() {
+    for (;;) {
+      const std::int64_t notice = std::llround(spread(1e7, 2e10));
+      const std::int64_t interval = std::llround(spread(1e7, 1e9));
+      cotime_watch* watch = nullptr;
+      now();
+      const cotime_reading opening = last_;
+      if (cotime_watch_open(clock_, notice, interval, &watch) != 0) fail("cotime_watch_open");
+      now();
+      if (last_.disruptions == opening.disruptions && last_.status == opening.status) {
+        for (const std::int64_t end = truth() + 5'000'000'000; truth() < end;) look(watch, notice, interval);
+      }
+      cotime_watch_close(watch);
     }
   }
 
@@ -95,7 +121,9 @@ class Application {
       now();
       const std::int64_t deadline = last_.time_ns + std::llround(spread(2e4, 3e7)) - 50'000;
       const std::int64_t tolerance = std::llround(spread(100, 1e6));
-      const std::int64_t max_error = spread(1, 100) < 10 ? 1000 : std::llround(spread(200, 1e6));
+      const std::int64_t max_error = spread(1, 100) < 10  ? 1000
+                                     : spread(1, 100) < 3 ? COTIME_UNBOUNDED
+                                                          : std::llround(spread(200, 1e6));
       int result = 0;
       Record record = observe(kWait, [&] {
         cotime_reading woke{};
@@ -132,12 +160,82 @@ class Application {
     encoder_.add(observe(kNow, [&] { return cotime_now(clock_); }));
   }
 
-  void utc() {
-    const std::int64_t before = truth(CLOCK_REALTIME);
+  void reopen() {
+    cotime_clock* fresh = nullptr;
+    if (cotime_open(nullptr, &fresh) != 0) return;
+    cotime_close(std::exchange(clock_, fresh));
+    encoder_.add(record_of(kOpened, truth(), truth(), {}));
+  }
+
+  void ask_until() {
+    const std::int64_t until = cotime_synced_until(clock_);
+    Record record = observe(kPromise, [&] { return cotime_now(clock_); });
+    record[kDeadline] = until;
+    encoder_.add(record);
+  }
+
+  void look(cotime_watch* watch, std::int64_t notice, std::int64_t interval) {
+    int result = 0;
+    std::int64_t until = 0;
+    Record record = observe(kWatch, [&] {
+      cotime_reading reading{};
+      result = cotime_watch_check(watch, &reading, &until);
+      return reading;
+    });
+    record[kDeadline] = until;
+    record[kTolerance] = notice;
+    record[kMaxError] = interval;
+    record[kResult] = result;
+    encoder_.add(record);
+    flush();
+
+    // When the loop wakes is the scheduler's affair, but when the descriptor becomes ready is not.
+    pollfd news{cotime_watch_fd(watch), POLLIN, 0};
+    itimerspec timer{};
+    if (::timerfd_gettime(news.fd, &timer) != 0) fail("timerfd_gettime");
+    record[kKind] = kTimer;
+    record[kDeadline] = timer.it_value.tv_sec * 1'000'000'000 + timer.it_value.tv_nsec;
+    record[kResult] = ::poll(&news, 1, 3000);
+    if (record[kResult] == 0) record[kResult] = ::poll(&news, 1, 100);  // Both may have ended in one pause.
+    encoder_.add(record);
+  }
+
+  struct Moment {
+    bool tai;
+    std::int64_t taken, before, after;
+    cotime_reading reading;
+  };
+
+  void add_translation(Kind kind, const Moment& moment) {
+    cotime_reading out{};
+    const int result = (moment.tai ? cotime_to_tai : cotime_to_utc)(clock_, &moment.reading, &out);
+    Record record = record_of(kind, moment.before, moment.after, result == 0 ? out : cotime_reading{});
+    record[kResult] = result;
+    record[kDeadline] = moment.taken;
+    encoder_.add(record);
+  }
+
+  // UTC and TAI in turn, both ways. Some readings are translated again up to 5 s later.
+  void translate() {
+    tai_ = !tai_;
+    const clockid_t system = tai_ ? CLOCK_TAI : CLOCK_REALTIME;
+    const std::int64_t taken = truth();
+    const std::int64_t before = truth(system);
     const cotime_reading reading = cotime_now(clock_);
-    const std::int64_t after = truth(CLOCK_REALTIME);
-    cotime_reading utc{};
-    if (cotime_to_utc(clock_, &reading, &utc) == 0) encoder_.add(record_of(kUtc, before, after, utc));
+    const Moment moment{tai_, taken, before, truth(system), reading};
+    add_translation(kUtc, moment);
+    if (kept_ && taken > translate_at_) add_translation(kLateUtc, *std::exchange(kept_, std::nullopt));
+    if (!kept_) {
+      kept_ = moment;
+      translate_at_ = truth() + std::llround(spread(2e7, 5e9));
+    }
+
+    const std::int64_t from = truth();
+    const std::int64_t shown = truth(system);
+    const std::int64_t until = truth();
+    cotime_reading back{};
+    if ((tai_ ? cotime_from_tai : cotime_from_utc)(clock_, shown, &back) == 0)
+      encoder_.add(record_of(kFromUtc, from, until, back));
   }
 
   // Some are converted at once, and some when they are older than the page's history.
@@ -171,6 +269,9 @@ class Application {
   std::vector<std::pair<std::int64_t, std::int64_t>> brackets_;
   std::int64_t born_ = truth();
   std::int64_t convert_at_ = 0;
+  bool tai_ = false;
+  std::optional<Moment> kept_;
+  std::int64_t translate_at_ = 0;
 };
 
 // A line for each call: the verb, the truth before and after, the exit code, and what it printed.
@@ -205,7 +306,7 @@ int main(int argc, char** argv) {
     return 2;
   }
   const std::string boot = arguments[1] + "/" + std::to_string(audit::truth());
-  const double each = std::stod(arguments[3]) / 4;
+  const double each = std::stod(arguments[3]) / 6;
   void* shared = ::mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (shared == MAP_FAILED) audit::fail("mmap");
   auto& highest = *new (shared) std::atomic<std::int64_t>(0);
@@ -213,14 +314,28 @@ int main(int argc, char** argv) {
   cotime_clock* clock = audit::open_clock();
   if (::fork() == 0)
     audit::call_calibration(arguments[1] + "/calibration", arguments[2], std::stod(arguments[4]));
-  if (::fork() == 0) Application(clock, highest, boot + "-inherited.rec").read(each);
-  if (::fork() == 0) {
+  const auto file = [&](const std::string& name) {
+    return audit::open_to_append(boot + "-" + name + ".rec");
+  };
+  if (::fork() == 0) Application(clock, highest, file("starved")).read(each, audit::Habit::kStarves);
+  for (const std::string name : {"nobody", "sandboxed"}) {
+    if (::fork() != 0) continue;
+    cotime_close(clock);
+    const std::array files{file(name + "-a"), file(name + "-b")};
+    const int confined = audit::open_to_append(arguments[1] + "/confined");
+    if (name == "sandboxed" && audit::hide_region(std::getenv("COTIME_CLOCK")))
+      audit::append(confined, "sandboxed\n");
+    if (audit::become_nobody()) audit::append(confined, "unprivileged\n");
     cotime_clock* own = audit::open_clock();
-    const std::jthread other([&] { Application(own, highest, boot + "-second-a.rec").read(each); });
-    Application(own, highest, boot + "-second-b.rec").read(each);
+    // Two threads on one handle, or one of them on ever new ones.
+    cotime_clock* second = name == "nobody" ? own : audit::open_clock();
+    const audit::Habit habit = name == "nobody" ? audit::Habit::kPlain : audit::Habit::kReopens;
+    const std::jthread other([&] { Application(second, highest, files[1]).read(each, habit); });
+    Application(own, highest, files[0]).read(each);
   }
-  const std::jthread actuator([&] { Application(clock, highest, boot + "-actuator.rec").fire(); });
-  const std::jthread reader([&] { Application(clock, highest, boot + "-first.rec").read(each); });
+  const std::jthread actuator([&] { Application(clock, highest, file("actuator")).fire(); });
+  const std::jthread watcher([&] { Application(clock, highest, file("watcher")).watch(); });
+  const std::jthread reader([&] { Application(clock, highest, file("first")).read(each); });
 
   // The children never end by themselves. A sweep that kills them first ends this process within a moment.
   int status = 0;

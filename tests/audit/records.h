@@ -22,16 +22,26 @@ enum Field : std::uint8_t {
   kStatus,
   kDisruptions,
   kEpoch,
-  kDeadline,  // The rest describe a wait.
+  kDeadline,  // The rest describe a wait, or as below.
   kTolerance,
   kMaxError,
   kResult,
   kFieldCount
 };
 
-// The truth is CLOCK_MONOTONIC_RAW, but for kUtc it is CLOCK_REALTIME. A kWait directly follows the kNow
-// from which its deadline was taken.
-enum Kind : std::uint8_t { kNow, kWait, kStamp, kUtc };
+// The truth is CLOCK_MONOTONIC_RAW, unless it says otherwise.
+enum Kind : std::uint8_t {
+  kNow,
+  kWait,  // Directly follows the kNow from which its deadline was taken.
+  kStamp,
+  kUtc,      // Against CLOCK_REALTIME or CLOCK_TAI. kResult is the call's.
+  kLateUtc,  // The same, of a reading that is at least 20 ms old.
+  kFromUtc,
+  kPromise,  // The reading after a cotime_synced_until, whose answer is kDeadline.
+  kWatch,    // A check: kDeadline is the answer, kTolerance the notice, and kMaxError the interval.
+  kTimer,    // After a kWatch: kDeadline is how far ahead the timer was set, and kResult what poll gave.
+  kOpened,   // From here on, another handle.
+};
 
 using Record = std::array<std::int64_t, kFieldCount>;
 

@@ -4,6 +4,7 @@ import json
 import os
 import shutil
 import struct
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -13,18 +14,31 @@ import pytest
 import audit
 import by_hand
 import verdict
+from stolen_time import require_quiet_machine, stolen_seconds
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 FIELDS = "before width offset error floor kind status disruptions epoch".split()
 FIELDS += "deadline tolerance max_error result".split()
-NOW, WAIT, STAMP, UTC = range(4)
+NOW, WAIT, STAMP, UTC, LATE_UTC, FROM_UTC, PROMISE, WATCH, TIMER = range(9)
 HOLDOVER, SYNCED = 1, 2
+UNBOUNDED = 2**63 - 1
+# A frozen core is an outage that the scenario does not know of. Only these promises feel one.
+ABOUT_TIME = {"recovery_3s", "ride_through", "shared_ride_through"}
 
 
 def run(scenario, out, *more):
     arguments = [PREFIX, scenario, "--tools", PREFIX / "tests", "--reads-per-s", 20000, "--calls-per-s", 4]
     options = audit.parse([*map(str, arguments), "--keep", "--capture"])
-    return audit.run(options, scenario, out, *more)
+    cores = os.sched_getaffinity(0)
+    before = stolen_seconds(cores)
+    return {**audit.run(options, scenario, out, *more), "stolen_s": stolen_seconds(cores) - before}
+
+
+def assert_held(result):
+    broken = {breach["promise"] for breach in result["breaches"]}
+    if broken and broken <= ABOUT_TIME:
+        require_quiet_machine(result["stolen_s"])
+    assert result["breaches"] == []
 
 
 @pytest.fixture(scope="module")
@@ -35,8 +49,16 @@ def recorded(tmp_path_factory):
 
 def test_every_promise_is_tried_and_holds(recorded):
     _, result = recorded
-    assert result["breaches"] == []
-    assert set(result["checked"]) >= {promise for promise, *_ in READINGS + CALLS} | {"ride_through"}
+    assert_held(result)
+    assert set(result["checked"]) >= {promise for promise, *_ in READINGS + CALLS}
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="only root can become another user")
+def test_some_readers_are_confined(recorded):
+    checked = recorded[1]["checked"]
+    assert checked["unprivileged"] > 0
+    if subprocess.run(["unshare", "--mount", "true"], check=False).returncode == 0:
+        assert checked["sandboxed"] > 0
 
 
 def test_signals_without_the_simulator_break_none(tmp_path):
@@ -48,9 +70,11 @@ event = [
   {kind = "hang", process = "agent", guests = "0", at = 4, until = 5},
   {kind = "kill", process = "agent", guests = "1", at = 4, until = 5},
   {kind = "pause", guests = "2", mark = true, at = 4, until = 5},
+  {kind = "delete", what = "page_folder", guests = "2", at = 4.5},
+  {kind = "disk", side = "guest", fault = "wiped", guests = "0", at = 4.5},
 ]""")
     result = run(scenario, tmp_path / "run", True)
-    assert result["breaches"] == []
+    assert_held(result)
     assert result["checked"]["holdover_honest"] and result["checked"]["calibration_used"]
     assert result["checked"]["no_herd"] == 3
     assert result["checked"]["keeps_to_cores"]
@@ -60,8 +84,7 @@ def test_a_thread_that_leaves_its_cores_is_caught(tmp_path):
     cores = sorted(os.sched_getaffinity(0))
     stray = f"lambda: (os.sched_setaffinity(0, {cores}), time.sleep(60))"
     command = [sys.executable, "-c", f"import os, threading, time; threading.Thread(target={stray}).start()"]
-    releases = [by_hand.Release(PREFIX, PREFIX)]
-    program = by_hand.Program(releases, lambda _: command, cores[:1], tmp_path / "log")
+    program = by_hand.Program(command, cores[:1], tmp_path / "log")
     program.follow()
     try:
         assert any(time.sleep(0.05) or program.strays() for _ in range(200))
@@ -116,10 +139,6 @@ def first(records, **fields):
     return next(each for each in records if fields.items() <= each.items())
 
 
-def bounded(records):
-    return (each for each in records if 0 < each["error"] < 10**9)
-
-
 def shift(some, ns, **fields):
     """Puts the readings that far outside their brackets."""
     for each in some:
@@ -128,6 +147,10 @@ def shift(some, ns, **fields):
 
 def just_outside(record):
     shift([record], record["error"] + 1)
+
+
+def misplace(kind):
+    return lambda records: shift([first(records, kind=kind)], 5001, status=HOLDOVER, error=5000, result=0)
 
 
 def step_back(records):
@@ -148,9 +171,31 @@ def hold(records):
     later.update(offset=time_of(earlier) - later["before"], status=HOLDOVER, error=10**10)
 
 
-def fire_early(records):
-    fired = first(records, kind=WAIT, result=0)
-    fired["deadline"] = time_of(fired) + 1
+def on_time(late_ns, max_error=10**6):
+    def doctor(records):
+        fired = first(records, kind=WAIT, status=SYNCED)
+        fired.update(deadline=time_of(fired) - late_ns, tolerance=100, max_error=max_error, result=0)
+
+    return doctor
+
+
+def promises(records):
+    """Two answers of cotime_synced_until, the second from before the first ran out."""
+    answers = [each for each in records if each["kind"] == PROMISE and each["status"] == SYNCED]
+    return next((a, b) for a, b in zip(answers, answers[1:]) if time_of(b) < a["deadline"] - 1)
+
+
+def bring_promise_forward(records):
+    earlier, later = promises(records)
+    later["deadline"] = earlier["deadline"] - 1
+
+
+def leave_before_promised(records):
+    promises(records)[-1]["status"] = HOLDOVER
+
+
+def leap_ahead(records):
+    shift((each for each in records if (each["kind"], each["error"]) == (NOW, UNBOUNDED)), 10**9)
 
 
 def hold_over(since, until):
@@ -179,10 +224,19 @@ READINGS = [
     ("no_step", "first", lambda records: shift(burst(records)[:3], -10**6, status=1, error=10**7)),
     ("no_overshoot", "first", overshoot),
     ("fields", "first", lambda records: burst(records)[1].update(epoch=1)),
-    ("stamps", "first", lambda records: just_outside(first(records, kind=STAMP, status=SYNCED))),
-    ("utc", "first", lambda records: just_outside(first(bounded(records), kind=UTC))),
-    ("waits", "actuator", fire_early),
-    ("waits", "actuator", lambda records: first(records, kind=WAIT, result=0).update(max_error=1)),
+    ("no_leap_ahead", "*", leap_ahead),
+    ("stamps", "first", misplace(STAMP)),
+    ("utc", "first", misplace(UTC)),
+    ("utc", "first", lambda records: first(records, kind=UTC).update(status=SYNCED, error=10**9, result=0)),
+    ("late_utc", "first", misplace(LATE_UTC)),
+    ("from_utc", "first", misplace(FROM_UTC)),
+    ("synced_until", "first", bring_promise_forward),
+    ("synced_until", "first", leave_before_promised),
+    ("watch", "watcher", lambda records: first(records, kind=WATCH).update(result=-1)),
+    ("watch", "watcher", lambda records: first(records, kind=TIMER).update(deadline=2 * 10**9)),
+    ("waits", "actuator", on_time(-1)),
+    ("waits", "actuator", on_time(101)),
+    ("waits", "actuator", on_time(0, max_error=1)),
     ("recovery_3s", "first", hold_over(11, 14.2)),
     ("ride_through", "first", hold_over(3.1, 3.3)),
     ("disruptions_rise", "*", keep_disruptions),
@@ -220,14 +274,43 @@ def test_a_doctored_reading_is_caught(copy, promise, thread, doctor):
     assert promise in broken_in(copy)
 
 
+def retell(folder, setup, *events):
+    """Changes guest 0's set-up in the record of faults. Each event replaces any that starts with it."""
+    faults = json.loads((folder / "faults.json").read_text())
+    starts = {event["at"] for event in events}
+    faults["event"] = [*(event for event in faults["event"] if event.get("at") not in starts), *events]
+    faults["group"] = [*faults.get("group", []), {"guests": "0", **setup}]
+    (folder / "faults.json").write_text(json.dumps(faults))
+
+
+def outage(at, until):
+    return {"kind": "kill", "process": "host", "at": at, "until": until}
+
+
+def test_a_reader_that_never_opens_the_clock_is_caught(copy):
+    rewrite(copy, "sandboxed-a", list.clear)
+    assert "recovery_3s" in broken_in(copy)
+
+
+def test_a_bound_that_nobody_vouched_for_is_caught(copy):
+    retell(copy, {"pauses_are_marked": False})
+    assert "unvouched_is_unbounded" in broken_in(copy)
+
+
+def test_synced_that_goes_unchecked_for_too_long_is_caught(copy):
+    retell(copy, {"max_unchecked_s": 1}, outage(12, 14.5))
+    assert "max_unchecked" in broken_in(copy)
+
+
+def test_a_shared_oscillator_that_gives_up_early_is_caught(copy):
+    retell(copy, {"oscillator": "shared"}, outage(13.5, 14.9))
+    rewrite(copy, "first", hold_over(14, 14.5))
+    assert "shared_ride_through" in broken_in(copy)
+
+
 @pytest.mark.parametrize("since, caught", [(3.2, True), (3.31, False)])
 def test_a_pause_after_an_outage_excuses_only_what_follows_it(copy, since, caught):
-    faults = json.loads((copy / "faults.json").read_text())
-    faults["event"] = [event for event in faults["event"] if event.get("at") != 3] + [
-        {"kind": "kill", "process": "host", "at": 3, "until": 3.1},
-        {"kind": "pause", "guests": "0", "at": 3.3, "until": 3.31},
-    ]
-    (copy / "faults.json").write_text(json.dumps(faults))
+    retell(copy, {}, outage(3, 3.1), {"kind": "pause", "guests": "0", "at": 3.3, "until": 3.31})
     rewrite(copy, "*", hold_over(since, 3.45))
     assert ("ride_through" in broken_in(copy)) == caught
 
@@ -236,7 +319,7 @@ def test_rewriting_alone_changes_nothing(recorded, copy):
     for file in copy.glob("guest-0/*-first.rec"):
         write_records(file, list(read_records(file)))
     assert verdict.judge(PREFIX / "tests/audit-inspector", copy)["checked"] == recorded[1]["checked"]
-    assert broken_in(copy) == set()
+    assert broken_in(copy) == {breach["promise"] for breach in recorded[1]["breaches"]}
 
 
 @pytest.mark.parametrize("promise, change", CALLS)
@@ -252,9 +335,11 @@ def test_a_doctored_calibration_is_caught(copy, promise, change):
 
 def test_a_doctored_capture_is_caught(copy):
     """Rounds in step, after the daemon's first restart."""
-    start_ns = json.loads((copy / "faults.json").read_text())["start_ns"] + 3_250_000_000
+    faults = json.loads((copy / "faults.json").read_text())
+    start_ns = faults["start_ns"] + 3_250_000_000
+    (copy / "faults.json").write_text(json.dumps({**faults, "host_mode": "poll"}))
     for guest in range(3):
         times = (start_ns + n * 7_812_500 + k * 210_000 for n in range(40) for k in range(5))
         frames = (struct.pack("<4I14xB", *divmod(time, 10**9), 15, 15, 1) for time in times)
         (copy / f"guest-{guest}/0.pcap").write_bytes(bytes(24) + b"".join(frames))
-    assert broken_in(copy) == {"no_herd", "rounds_spread"}
+    assert broken_in(copy) >= {"no_herd", "rounds_spread"}

@@ -6,6 +6,10 @@ from typing import NamedTuple
 SLACK = 0.15
 # The documented limit: with more hidden delay than this in each exchange, no clean sample exists.
 CLEAN_NS = 1300
+# The agent makes a deleted file again within this.
+MENDED = 1
+# A reader moves to a new agent's page within this, once that page's clock is set.
+FOLLOWED = 1
 DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
 
 
@@ -41,7 +45,9 @@ def selects(table, guest):
 
 def occurrences(scenario):
     for event in scenario.get("event", []):
-        at, until = event.get("at", 0), event.get("until", scenario["seconds"])
+        at = event.get("at", 0)
+        instant = event["kind"] in ("mark", "delete") or event.get("fault") in DAMAGE
+        until = event.get("until", at if instant and "every" not in event else scenario["seconds"])
         while "every" in event and at < until:
             yield {**event, "at": at, "until": min(at + event.get("lasts", 0), until)}
             at += event["every"]
@@ -55,21 +61,34 @@ class Timeline:
         self.setup = {}
         for group in scenario.get("group", []):
             self.setup.update(group if selects(group, guest) else {})
+        self.marker = scenario.get("marker", "region")
         transport = scenario.get("transport", "both")
         self.paths = ["ring", "lane"] if transport == "both" else [transport]
         self.all_events = list(occurrences(scenario))
         self.events = [event for event in self.all_events if selects(event, guest)]
         self._hidden = [e for e in self.events if e["kind"] == "delay" and e["where"] == "hidden"]
 
+        self.has_delays = any(event["kind"] in ("delay", "rogue", "neighbours") for event in self.events)
+
         stops = self.spans("kill") + self.spans("hang")
         self.boots = [Span(0, self.setup.get("start", 0), "boot")] + [
             span._replace(what="boot")
             for span in self.spans("kill", process="guest") + self.spans("power_loss") + self.spans("rogue")
         ]
-        self.pauses = self.spans("pause")
+        self.pauses = self.spans("pause") + self.spans("mark")
         self.outages = [span for span in stops if span.what in ("host", "agent")]
         self.unclean = self._unclean()
-        self.hindrances = self.boots + self.pauses + self.outages + self.unclean
+        self.refusals = self._refusals()
+        self.lost_regions = self._until_mended("region", "regions") + self._recreated()
+        # An agent that is killed while its guest is stopped is launched again only when that ends.
+        dead = self.spans("kill", process="agent") + self.boots + self.refusals
+        unwatched = [stop for stop in merged(self._agent_stops() + dead)
+                     if any(span.touches(*stop[:2]) for span in dead)]
+        self.lost_pages = self._until_mended("page", "page_folder")
+        self.orphaned_pages = [p for p in self.lost_pages if any(span.touches(*p[:2]) for span in unwatched)]
+        self.hindrances = self.boots + self.pauses + self.outages + self.unclean + self.refusals
+        self.hindrances += self.lost_regions + self.orphaned_pages
+        self.hindrances += self._until_mended("ring") if transport == "ring" else []
         self.hindrances += self._waits_after_jumps()
         self.free = outside(self.hindrances, self.end)
 
@@ -103,6 +122,54 @@ class Timeline:
                     return True
         return False
 
+    def undated(self):
+        """The pauses whose marker may carry no time: a vmclock's, or one in a region not yet served."""
+        unserved = [Span(at, until + MENDED) for at, until, _ in self.lost_regions + self.spans("power_loss")]
+        return [
+            event
+            for event in self.events
+            if event["kind"] in ("pause", "mark")
+            and (self.marker == "vmclock" or any(s.touches(event["at"], event["until"]) for s in unserved))
+        ]
+
+    def on_two_pages(self):
+        """From each deletion of a page that no agent could mend, until every reader can be on the new one."""
+        stops = self._agent_stops() + self.outages + self.refusals + self.lost_regions
+        losses = self.orphaned_pages
+        return merged(Span(at, self._after_running(until, FOLLOWED, stops)) for at, until, _ in losses)
+
+    def _after_running(self, at, seconds, stops):
+        """When a program has had that long to itself, from `at` on."""
+        for free in outside(stops, self.end):
+            if free.until - max(free.at, at) >= seconds:
+                return max(free.at, at) + seconds
+        return self.end
+
+    def _agent_stops(self):
+        return self.boots + self.pauses + [span for span in self.outages if span.what == "agent"]
+
+    def _until_mended(self, *files):
+        stops = self._agent_stops() + self.refusals
+        losses = [span for file in files for span in self.spans("delete", what=file)]
+        return [Span(at, self._after_running(until, MENDED, stops), "deleted") for at, until, _ in losses]
+
+    def _recreated(self):
+        return [span._replace(what="recreated") for span in self.spans("kill", region="recreated")]
+
+    def _refusals(self):
+        """While memory is full, what is new or was deleted cannot be made."""
+        needs = self.boots + [
+            Span(event["at"], self._after_running(event["until"], MENDED, self._agent_stops() + self.outages))
+            for event in self.events
+            if event["kind"] == "delete"
+        ]
+        return [
+            Span(max(full.at, need.at), full.until + MENDED, "no memory")
+            for full in self.spans("full", what="memory")
+            for need in needs
+            if full.touches(need.at, need.until + MENDED)
+        ]
+
     def _unclean(self):
         scribbles = [Span(e["at"], e["until"]) for e in self.all_events if e.get("does") == "scribble"]
 
@@ -115,9 +182,9 @@ class Timeline:
         return merged(Span(time - 0.05, time + 0.05, "no clean sample") for time in bad)
 
     def _waits_after_jumps(self):
-        """A clock that is ahead by A needs 2A, while nothing else is in its way."""
+        """Under a marker with no time, a jump ahead by A needs 2A, while nothing else is in the way."""
         waits = []
-        for event in sorted(self.events, key=lambda event: event["until"]):
+        for event in sorted(self.undated(), key=lambda event: event["until"]):
             left = 2 * event.get("jump_ns", 0) / 1e9
             for free in outside(self.hindrances + waits, self.end) if left > 0 else []:
                 if free.at >= event["until"] and left > 0:

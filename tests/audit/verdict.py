@@ -3,15 +3,18 @@
 import json
 import os
 import subprocess
-from collections import Counter
+from collections import Counter, defaultdict
 from concurrent.futures import ThreadPoolExecutor
 
 import herd
-from timeline import SLACK, Span, Timeline, merged, outside
+from timeline import SLACK, Span, Timeline, merged, occurrences, outside
 
 RIDE_THROUGH = 0.4
-# The daemon measures the offset to UTC anew well within this.
-WALL_STEP_NOTICED = 2
+# A shared oscillator lasts (1 us - R/2) / R times as long as it has exchanged. This is for R = 0.9 us.
+SHARED_RIDE = 0.6
+MAX_UNCHECKED = 30
+WALL_STEP_NOTICED = 0.02
+READERS = ["first", "starved", "nobody-a", "nobody-b", "sandboxed-a", "sandboxed-b"]
 
 
 class Hearing:
@@ -23,18 +26,31 @@ class Hearing:
         self.start_ns = scenario["start_ns"]
         self.checked, self.errors = Counter(), Counter()
         self.breaches, self.dropouts, self.recoveries = [], [], []
-        self.gaps, self.seen, self.disrupted, self.leavings = [], [], [], []
+        self.gaps, self.disrupted = [], []
+        self.seen_by = defaultdict(list)
+        self.leavings = defaultdict(list)  # By thread: the last SYNCED reading, and the gap after it.
         self.largest = Counter()
+        self.steering_limit = scenario.get("steering_limit_ppm")
+        self.checked.update(self.lines("confined"))
         for file in self.folder.glob("*.rec"):
+            self.thread = file.stem.partition("-")[2]
             facts = subprocess.run([inspector, file], capture_output=True, text=True, check=True).stdout
             for line in facts.splitlines():
                 self.take(*line.split())
-        self.gaps = merged(self.gaps)
+        self.gaps, self.seen = merged(self.gaps), merged(sum(self.seen_by.values(), []))
         for line in self.lines("crashes"):
             self.check("no_crash", False, self.time(line), "an application crashed")
-        self.judge_recovery()
+        for at, code, who in scenario.get("refusals", []):
+            if who == guest:
+                founded = any(span.touches(at - 1, at) for span in self.timeline.refusals)
+                self.check("no_crash", founded, at, f"the agent ended with {code}")
+        if self.timeline.setup.get("pauses_are_marked", True):
+            self.judge_recovery()
+        else:
+            self.check("unvouched_is_unbounded", not self.largest["bounded"], 0, "a reading had a bound")
         self.judge_dropouts()
         self.judge_ride_through()
+        self.judge_long_outages()
         self.judge_disruptions()
         self.judge_calibration()
         self.rounds = herd.rounds_in(self.folder)
@@ -63,30 +79,50 @@ class Hearing:
         elif fact == "gap":
             last_synced, first, last, _ = map(self.time, words)
             self.gaps.append(Span(first, last))
-            self.leavings += [Span(last_synced, first)] if words[0] != "0" else []
-        elif fact in ("seen", "disrupted"):
-            getattr(self, fact).append(Span(*map(self.time, words)))
+            if words[0] != "0":
+                self.leavings[self.thread].append((last_synced, Span(first, last)))
+        elif fact == "seen":
+            self.seen_by[self.thread].append(Span(*map(self.time, words)))
+        elif fact == "disrupted":
+            self.disrupted.append(Span(*map(self.time, words)))
         elif fact == "error":
             self.errors[int(words[0])] += int(words[1])
-        elif fact in ("certain", "leap"):
+        elif fact in ("certain", "leap", "bounded"):
             self.largest[fact] = max(self.largest[fact], int(words[0]))
 
     def take_breach(self, promise, at, until, count, worst_ns):
         timeline = self.timeline
-        if promise == "utc":
-            steps = timeline.spans("wall_step")
-            if any(step.at - SLACK <= at and until <= step.at + WALL_STEP_NOTICED for step in steps):
+        if promise in ("utc", "from_utc"):
+            if any(s.at <= at and until <= s.until + WALL_STEP_NOTICED for s in self.unseen_steps()):
+                return
+        if promise in ("never_backwards", "fields"):
+            # A stated limit: the page was deleted while no agent ran. Counted, so that it is not silent.
+            if any(span.at <= at and until <= span.until for span in timeline.on_two_pages()):
+                self.checked["stated_limits_met"] += 1
+                return
+        if promise == "no_leap_ahead":
+            leaps = [Span(e["at"], e["until"]) for e in timeline.undated() if e.get("jump_ns", 0) > 0]
+            if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
+                   for leap in leaps for span in merged(timeline.hindrances)):
                 return
         if promise == "no_overshoot":
             unclean = any(span.touches(at - SLACK, until) for span in timeline.unclean)
             if unclean or worst_ns <= timeline.least_hidden_ns(at) / 2:
                 return
-        what = f"{count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
+        what = f"{self.thread}: {count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
         self.check(promise, False, at, what)
 
+    def unseen_steps(self):
+        """With a declared limit, only a running daemon can tell of a step of the system clock."""
+        away = [span for span in self.timeline.outages if span.what == "host"] + self.timeline.lost_regions
+        for step in self.timeline.spans("wall_step"):
+            spans = merged([step, *(Span(at, until + SLACK) for at, until, _ in away if self.steering_limit)])
+            yield Span(step.at, next(span.until for span in spans if span.touches(step.at, step.at)))
+
     def judge_recovery(self):
-        """Silence is no evidence, so it counts as time outside SYNCED. A SYNCED must last 1 s."""
-        gaps = merged(self.gaps + outside(self.seen, self.timeline.end))
+        """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
+        silences = [span for reader in READERS for span in outside(self.seen_by[reader], self.timeline.end)]
+        gaps = merged(self.gaps + silences)
         for free in self.timeline.free:
             recovered = free.at
             for gap in (gap for gap in gaps if gap.touches(free.at, free.until)):
@@ -105,10 +141,13 @@ class Hearing:
         timeline = self.timeline
         owed = self.owed_outages()
         causes = [span for span in timeline.hindrances if span not in owed]
-        for gap in self.gaps:
-            leavings = [span for span in self.leavings if span.until == gap.at]
-            if leavings and not any(span.touches(leavings[0].at - SLACK, gap.at) for span in causes):
-                self.dropouts.append((round(gap.at, 3), round(gap.until - gap.at, 3)))
+        for leavings in self.leavings.values():
+            unexplained = [
+                (round(gap.at, 3), round(gap.until - gap.at, 3))
+                for last_synced, gap in leavings
+                if not any(span.touches(last_synced - SLACK, gap.at) for span in causes)
+            ]
+            self.dropouts = max(self.dropouts, unexplained, key=len)
 
     def owed_outages(self):
         """Those of at most 400 ms that come alone, after a whole second of SYNCED with nothing in the way."""
@@ -124,13 +163,37 @@ class Hearing:
         ]
 
     def judge_ride_through(self):
-        """For 400 ms from the outage's start, or until the guest is itself paused or rebooted."""
-        own = [span.at for span in self.timeline.pauses + self.timeline.boots]
+        """For 400 ms from the outage's start, or until the guest is paused, is rebooted or loses a file."""
+        own = [span.at for span in self.timeline.hindrances if span not in self.timeline.outages]
         for at, until, what in self.owed_outages():
             end = min([at + RIDE_THROUGH, *(start for start in own if start > at)])
             left = [gap.at - at for gap in self.gaps if gap.touches(at, end)]
             said = f"left SYNCED {min(left, default=0):.3f} s into {until - at:.3f} s without the {what}"
             self.check("ride_through", not left, at, said)
+
+    def judge_long_outages(self):
+        """A shared oscillator lasts in step with its evidence, and never past `max_unchecked_s`."""
+        timeline = self.timeline
+        longest = timeline.setup.get("max_unchecked_s", MAX_UNCHECKED)
+        voiding = [span for span in timeline.hindrances if span not in timeline.outages]
+        for at, until, _ in merged(timeline.outages):
+            if until - at > longest + 1 and any(span.touches(until - 0.5, until) for span in self.seen):
+                due = at + longest + 2 * SLACK
+                left = any(gap.at <= due and gap.until > until - SLACK for gap in self.gaps)
+                stopped = any(span.touches(at + longest - SLACK, until) for span in voiding)
+                self.check("max_unchecked", left or stopped, at, f"SYNCED for over {longest} s with no help")
+            if timeline.setup.get("oscillator") != "shared" or timeline.has_delays:
+                continue
+            # Evidence runs from the first SYNCED after the last thing that voided it.
+            since = max(span.until for span in voiding + self.gaps if span.at < at)
+            since = max([since, *(span.until for span in timeline.outages if span.at <= since + 1 < at + 1
+                                  and span.at < at)])
+            end = min([until, at + SHARED_RIDE * (at - since), at + longest - 2 * SLACK]
+                      + [span.at - SLACK for span in voiding if span.at >= at - SLACK])
+            if end - at > RIDE_THROUGH:
+                left = [gap.at - at for gap in self.gaps if gap.touches(at, end)]
+                said = f"left SYNCED {min(left, default=0):.2f} s into an outage, after {at - since:.2f} s"
+                self.check("shared_ride_through", not left, at, said)
 
     def judge_disruptions(self):
         timeline = self.timeline
@@ -138,8 +201,11 @@ class Hearing:
             at, until = event["at"], event["until"]
             others = [span for span in timeline.boots + timeline.pauses if span.touches(at - 1, until + 1)]
             watched = any(span.touches(at - 1, at - SLACK) for span in self.seen) and until < timeline.end - 1
-            if (event.get("counter") == "frozen" or event.get("jump_ns")) and len(others) == 1 and watched:
-                rose = any(span.touches(until, until + 1) for span in self.disrupted)
+            marked = event.get("counter") == "frozen" or event.get("jump_ns") or event.get("marked")
+            marked = marked and timeline.setup.get("pauses_are_marked", True)
+            if marked and len(others) == 1 and watched:
+                since = at if event.get("marked") else until
+                rose = any(span.touches(since, until + 1) for span in self.disrupted)
                 self.check("disruptions_rise", rose, until, "the count of disruptions did not rise")
 
     def judge_calibration(self):
@@ -181,8 +247,11 @@ class Hearing:
         return 0
 
     def figures(self):
+        left = merged(gap for leavings in self.leavings.values() for _, gap in leavings)
         return {
-            "dropouts": len(self.dropouts),
+            "dropouts": max(map(len, self.leavings.values()), default=0),
+            "unexplained_dropouts": len(self.dropouts),
+            "outside_synced_s": round(sum(gap.until - gap.at for gap in left), 3),
             "error_p99_ns": self.error_ns(0.99),
             "error_worst_ns": self.error_ns(1),
             "error_certain_ns": self.largest["certain"],
@@ -201,17 +270,28 @@ def judge_spread(guests):
             guest.check("rounds_spread", crowding <= 2, end, f"{crowding:.1f} times as crowded as even")
 
 
+def fault_name(event):
+    keys = ("what", "side", "fault", "does", "counter") + ("process",) * (event["kind"] in ("kill", "hang"))
+    return " ".join([event["kind"], *(event[key] for key in keys if key in event)])
+
+
 def judge(inspector, folder):
     """The folder holds faults.json, which is a scenario plus `start_ns`, and a folder for each guest."""
     scenario = json.loads((folder / "faults.json").read_text())
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         guests = list(pool.map(lambda n: Hearing(inspector, folder, scenario, n), range(scenario["guests"])))
-    if scenario.get("host_mode") != "windows":
+    if scenario.get("host_mode") == "poll":
         judge_spread(guests)
     figures = [guest.figures() for guest in guests]
     breaches = [breach for guest in guests for breach in guest.breaches] + [
         {"promise": "no_crash", "guest": None, "at": at, "what": what}
         for at, what in scenario.get("crashes", [])
+    ]
+    needy = [span for guest in guests for span in guest.timeline.refusals]
+    breaches += [
+        {"promise": "no_crash", "guest": None, "at": at, "what": f"the daemon ended with {code}"}
+        for at, code, who in scenario.get("refusals", [])
+        if who is None and not any(span.touches(at - 1, at) for span in needy)
     ]
     breaches += [
         {"promise": "keeps_to_cores", "guest": None, "at": at, "what": what}
@@ -220,6 +300,7 @@ def judge(inspector, folder):
     looks = Counter(keeps_to_cores=scenario.get("looks_at_cores", 0))
     return {
         "checked": dict(sum((guest.checked for guest in guests), looks)),
+        "faults": dict(Counter(fault_name(event) for event in occurrences(scenario))),
         "breaches": sorted(breaches, key=lambda breach: breach["at"]),
         "worst": {key: max((each[key], n) for n, each in enumerate(figures)) for key in figures[0]},
         "guests": [
