@@ -83,6 +83,8 @@ rounds::Action TimingLoop::perform(const rounds::Exchange& exchange) {
 }
 
 rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
+  // Not before this round has read the host's timescale, since a new one would void the calibration.
+  if (offer_is_new_) machine_.synchronizer().adopt(offered_.value().calibration);
   const bool found = disrupted();
   return machine_.on(rounds::Checked{found, writer_.current(), writer_.next_switch()});
 }
@@ -115,7 +117,7 @@ void TimingLoop::begin_round() {
     region_ = &link_->region();
     writer_.region_replaced(*link_->region_mapping());
   }
-  if (adopted_.follow(calibration_)) machine_.synchronizer().adopt(adopted_.value());
+  offer_is_new_ = offered_.follow(offer_);
   if (new_epoch_.load() && new_epoch_.exchange(false)) machine_.synchronizer().start_new_epoch();
   own_.follow(own_counter_);
 }

@@ -32,7 +32,7 @@ class TimingLoop {
 
   // For other threads.
   [[nodiscard]] records::GuestReport report() { return report_.read(); }
-  void adopt(const Calibration& calibration) { calibration_.write(calibration); }
+  void adopt(const Calibration& calibration) { offer_.write({++offers_, calibration}); }  // One at a time.
   void set_own_counter(const OwnCounter& counter) { own_counter_.write(counter); }
   void start_new_epoch() { new_epoch_ = true; }
   void set_page_lost(bool lost) { page_lost_ = lost; }
@@ -47,6 +47,11 @@ class TimingLoop {
   void supervise();
 
  private:
+  struct Offer {
+    std::uint64_t number = 0;  // The same calibration comes again, for another timescale.
+    Calibration calibration;
+  };
+
   [[nodiscard]] rounds::Action perform(const rounds::Sleep& sleep);
   [[nodiscard]] rounds::Action perform(const rounds::Exchange& exchange);
   [[nodiscard]] rounds::Action perform(const rounds::Check& check);
@@ -78,10 +83,12 @@ class TimingLoop {
   transport::Follower<records::HostInfo> host_;
   transport::Follower<records::Launch> launch_;
   transport::Follower<OwnCounter> own_;
-  transport::Follower<Calibration> adopted_;
+  transport::Follower<Offer> offered_;
+  bool offer_is_new_ = false;
 
   transport::Latest<records::GuestReport> report_;
-  transport::Checksummed<Calibration> calibration_{};
+  transport::Checksummed<Offer> offer_{};
+  std::uint64_t offers_ = 0;
   transport::Checksummed<OwnCounter> own_counter_{};
   platform::Doorbell doorbell_;
   std::atomic<bool> new_epoch_ = false;
