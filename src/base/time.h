@@ -28,6 +28,8 @@ template <class Clock>
   return time.time_since_epoch().count();
 }
 
+[[nodiscard]] constexpr double real(Nanos span) { return static_cast<double>(span.count()); }
+
 [[nodiscard]] constexpr RawTime raw_time(std::int64_t count) { return RawTime{Nanos{count}}; }
 [[nodiscard]] constexpr HostTime host_time(std::int64_t count) { return HostTime{Nanos{count}}; }
 

@@ -67,8 +67,7 @@ Command& Command::flag(const std::string& name, bool& value, const std::string& 
 Command& Command::json(bool& value) { return flag("--json", value, "Print JSON"); }
 
 Command& Command::clock(std::filesystem::path& page) {
-  const char* chosen = std::getenv("COTIME_CLOCK");  // NOLINT(concurrency-mt-unsafe): no threads yet.
-  page = chosen != nullptr && *chosen != '\0' ? chosen : kDefaultClockPage;
+  page = chosen_clock_page();
   return option("--clock", page, "The guest's clock page; $COTIME_CLOCK sets the default");
 }
 

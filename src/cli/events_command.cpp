@@ -5,6 +5,7 @@
 
 #include "base/default_paths.h"
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
 #include "cli/commands.h"
 #include "cli/guest_events.h"
 #include "cli/host_events.h"
@@ -35,7 +36,7 @@ struct Arguments {
 
 Period period_of(const Command& command, const Arguments& arguments) {
   constexpr Nanos kAround = std::chrono::minutes{5};
-  const Nanos now = monitor::utc_now();
+  const Nanos now = utc_now();
   Period period;
   if (command.given("--at")) {
     const Nanos moment = parse_moment(arguments.at, now);

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
 #include "cli/causes.h"
 #include "cli/text.h"
 #include "monitor/incident_watch.h"
@@ -25,7 +26,7 @@ using Logs = std::map<std::string, std::vector<Incident>>;
 void add_what_the_region_shows(std::vector<Incident>& logged, const fs::path& path) try {
   const auto mapping = transport::map_region<GuestRegion>(path, platform::Access::kRead);
   const auto& region = mapping.as<GuestRegion>();
-  const monitor::HostMoment now{monitor::utc_now(), monitor::reference_now(region)};
+  const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
   if (!now.reference) return;
   const auto news =
       monitor::IncidentWatch(logged).observe(monitor::snapshot_of(region, false, now.reference), now);

@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "platform/process.h"
 
 namespace cotime::cli {
 
@@ -14,7 +15,7 @@ void add_sim_command(Command& tool) {
 }
 
 void become_simulator(char** arguments) {
-  const auto prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+  const auto prefix = platform::installed_prefix();
   std::string program = prefix / "libexec/cotime/cotime-sim";
   arguments[0] = program.data();
   ::execv(program.c_str(), arguments);

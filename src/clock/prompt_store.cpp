@@ -6,6 +6,8 @@
 
 #include <csignal>
 
+#include "base/kernel_clocks.h"
+
 // The kernel clears a thread's pointer to this description whenever it holds the thread up, and if the thread
 // is inside the sequence, resumes it at the label behind the signature. The arguments are the word, the
 // value, and the address of that pointer.
@@ -72,7 +74,7 @@ PromptStore::PromptStore(std::optional<Nanos> watchdog) {
   // A user who has run out of timers is better served by a store without a watchdog than by none.
   if (timer_t timer{}; ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) {
     timer_ = timer;
-    const itimerspec once{{}, {watchdog->count() / 1'000'000'000, watchdog->count() % 1'000'000'000}};
+    const itimerspec once{.it_value = to_timespec(*watchdog)};
     static_cast<void>(::timer_settime(timer, 0, &once, nullptr));
   }
 }

@@ -23,7 +23,6 @@ constexpr std::int64_t kFarthest = std::int64_t{1} << 62;
 constexpr auto kLeastTaiOffset = 10s;
 
 constexpr bool in_range(Int128 time) { return time > -kFarthest && time < kFarthest; }
-constexpr double real(Nanos span) { return static_cast<double>(span.count()); }
 constexpr bool knows_tai(const Calendar& calendar) { return calendar.tai_offset >= kLeastTaiOffset; }
 
 // The arithmetic is done on "even" time: UTC as it would be without the calendar's leap second.

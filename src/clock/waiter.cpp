@@ -1,11 +1,12 @@
 #include "clock/waiter.h"
 
 #include <poll.h>
-#include <pthread.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <csignal>
+
+#include "base/blocked_signals.h"
+#include "base/kernel_clocks.h"
 
 namespace cotime::clock {
 namespace {
@@ -24,27 +25,12 @@ constexpr Nanos kMostMargin = microseconds{700};
 // Several margins' worth. A clock that still has not got there is holding, and may for long.
 constexpr std::uint64_t kMostSpins = 200'000;
 
-// Signals are let in only while asleep, so that one which comes between two slices still ends the wait.
-class Sleeper {
- public:
-  Sleeper() {
-    sigset_t all;
-    ::sigfillset(&all);
-    ::pthread_sigmask(SIG_BLOCK, &all, &usual_);
-  }
-  Sleeper(const Sleeper&) = delete;
-  Sleeper& operator=(const Sleeper&) = delete;
-  ~Sleeper() { ::pthread_sigmask(SIG_SETMASK, &usual_, nullptr); }
-
-  // False if a signal was handled.
-  [[nodiscard]] bool sleep(Nanos span) const {
-    const timespec timeout{0, span.count()};
-    return ::ppoll(nullptr, 0, &timeout, &usual_) == 0 || errno != EINTR;
-  }
-
- private:
-  sigset_t usual_{};
-};
+// Signals are let in only while asleep, so that one which comes between two slices still ends the wait. False
+// if one was handled.
+bool sleep_slice(Nanos span, const BlockedSignals& blocked) {
+  const timespec timeout = to_timespec(span);
+  return ::ppoll(nullptr, 0, &timeout, &blocked.usual()) == 0 || errno != EINTR;
+}
 
 // The words of cotime_wait::opaque.
 enum Note : std::uint8_t { kSteps, kDisruptions, kEpoch };
@@ -84,10 +70,10 @@ Nanos next_sleep(const cotime_wait& wait, const cotime_reading& now, const SpinM
 // Keeps `now` fresh. Out of line, so that the spin and its end lie in a few cache lines.
 [[gnu::noinline]] int sleep_until_near(Reader& reader, SpinMargin& margin, const cotime_wait& wait,
                                        cotime_reading& now) {
-  const Sleeper sleeper;
+  const BlockedSignals blocked;
   for (Nanos span; (span = next_sleep(wait, now, margin)) != Nanos::zero();) {
     const RawTime due = reader.counter().now() + span;
-    const bool slept = sleeper.sleep(span);
+    const bool slept = sleep_slice(span, blocked);
     if (slept) margin.learn(reader.counter().now() - due);
     now = reader.now();
     if (!slept) return -EINTR;

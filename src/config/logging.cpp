@@ -5,9 +5,10 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <future>
 #include <thread>
+
+#include "base/blocked_signals.h"
 
 namespace cotime::config {
 namespace {
@@ -28,13 +29,8 @@ class StandardError final : public spdlog::sinks::base_sink<spdlog::details::nul
 }  // namespace
 
 Logging::Logging(const std::string& program) {
-  // The writer inherits this mask, and so leaves every signal to the program.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  ::pthread_sigmask(SIG_BLOCK, &all, &before);
+  const BlockedSignals left_to_the_program;
   writer_ = std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1);
-  ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
   spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
       program, std::make_shared<StandardError>(), writer_, spdlog::async_overflow_policy::overrun_oldest));
 }

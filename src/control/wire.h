@@ -12,6 +12,7 @@
 #include <boost/asio/local/stream_protocol.hpp>
 
 #include "base/errors.h"
+#include "platform/mapping.h"
 
 namespace cotime::control {
 
@@ -20,17 +21,12 @@ using Protocol = boost::asio::local::stream_protocol;
 // A socket's address holds only 107 bytes. This gives any existing path a short name.
 class ShortName {
  public:
-  explicit ShortName(const std::filesystem::path& path) : fd_(::open(path.c_str(), O_PATH | O_CLOEXEC)) {
-    if (fd_ < 0) throw_errno(path.string());
-  }
-  ShortName(const ShortName&) = delete;
-  ShortName& operator=(const ShortName&) = delete;
-  ~ShortName() { ::close(fd_); }
+  explicit ShortName(const std::filesystem::path& path) : file_(platform::Descriptor::open(path, O_PATH)) {}
 
-  [[nodiscard]] std::string str() const { return "/proc/self/fd/" + std::to_string(fd_); }
+  [[nodiscard]] std::string str() const { return "/proc/self/fd/" + std::to_string(file_.get()); }
 
  private:
-  int fd_;
+  platform::Descriptor file_;
 };
 
 inline void send(Protocol::iostream& stream, const nlohmann::json& message) {

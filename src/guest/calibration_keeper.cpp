@@ -5,9 +5,9 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <random>
 #include <thread>
 
+#include "base/random.h"
 #include "control/control.h"
 #include "guest/calibration_policy.h"
 #include "store/reconciler.h"
@@ -31,17 +31,12 @@ constexpr auto kBusyPoll = 10ms;      // Of the mailbox, while a command waits.
 constexpr auto kStartingPoll = 50ms;  // For a starting guess, which is of no use once the guest is SYNCED.
 constexpr std::size_t kKeptNotes = 8;
 
-std::uint64_t random_ticket() {
-  std::random_device device;
-  return std::uniform_int_distribution<std::uint64_t>{}(device);
-}
-
 // Three kinds of thread meet here under one mutex, which none holds while it waits for a disk: the shared
 // service thread, this service's disk thread, and one for each command.
 class CalibrationKeeper final : public Service {
  public:
   explicit CalibrationKeeper(const ServiceContext& context)
-      : context_(context), reconciler_(transport::identity_of(context.options.identity), random_ticket()) {
+      : context_(context), reconciler_(transport::identity_of(context.options.identity), random_word()) {
     context.control.add("calibration.save", [this](const json&) { return save(); });
     context.control.add("calibration.show", [this](const json&) { return show(); }, control::Allow::kAnyone);
     disk_thread_ = std::jthread([this](const std::stop_token& stop) { keep_own_copy(stop); });

@@ -1,11 +1,8 @@
 #include "guest/clock_comparison.h"
 
+#include "base/kernel_clocks.h"
+
 namespace cotime::guest {
-namespace {
-
-Nanos system_now() { return std::chrono::system_clock::now().time_since_epoch(); }
-
-}  // namespace
 
 std::optional<ClockComparison> compare_clocks(cotime_clock* clock) {
   // The first try runs on cold caches, and any may be interrupted.
@@ -14,9 +11,9 @@ std::optional<ClockComparison> compare_clocks(cotime_clock* clock) {
   Nanos middle{};
   Nanos narrowest = kUnbounded;
   for (int attempt = 0; attempt < kTries; ++attempt) {
-    const Nanos before = system_now();
+    const Nanos before = utc_now();
     const cotime_reading reading = cotime_now(clock);
-    const Nanos width = system_now() - before;
+    const Nanos width = utc_now() - before;
     if (width < Nanos{} || width >= narrowest) continue;
     best = reading;
     middle = before + width / 2;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "base/random.h"
 #include "platform/process.h"
 
 namespace cotime::guest {
@@ -10,12 +11,6 @@ namespace {
 
 using clock::Disruption;
 using clock::Status;
-
-std::uint64_t drawn_at_random() {
-  std::uint64_t value = 0;
-  ::arc4random_buf(&value, sizeof value);
-  return value;
-}
 
 // Two seconds of usual rounds, which the services drain at least once a second.
 std::size_t backlog_for(Nanos period) {
@@ -36,7 +31,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       writer_(writer),
       faults_(faults),
       paths_(options.paths),
-      statistics_(drawn_at_random(), earlier_report(*link_, writer), writer.current()),
+      statistics_(random_word(), earlier_report(*link_, writer), writer.current()),
       machine_(options.sync, statistics_.report().discards),
       exchanger_(writer.counter(), faults, statistics_.report().discards),
       rounds_(backlog_for(options.sync.period)) {

@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "base/kernel_clocks.h"
 #include "monitor/detached.h"
 #include "monitor/event_writer.h"
 #include "monitor/incident_watch.h"
@@ -95,12 +96,12 @@ class EventLog final : public Service {
       if (watch == watches_.end()) continue;
       // The report's own dates say all that is needed here, so no heartbeat is waited for.
       const auto& region = guest.region->as<transport::GuestRegion>();
-      const monitor::HostMoment now{monitor::utc_now(), monitor::reference_now(region)};
+      const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
       const auto snapshot = monitor::snapshot_of(region, false, now.reference);
       log(guest.name, watch->second.observe(snapshot, now));
     }
     for (auto& [name, watch] : watches_) {
-      if (!present.contains(name)) log(name, watch.region_gone({monitor::utc_now()}));
+      if (!present.contains(name)) log(name, watch.region_gone({utc_now()}));
     }
     std::erase_if(watches_, [&](const auto& watch) { return !present.contains(watch.first); });
   }

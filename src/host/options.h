@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 
+#include "base/default_paths.h"
 #include "transport/regions.h"
 
 namespace cotime::host {
@@ -12,7 +13,7 @@ enum class Mode : bool { kPoll, kWindows };
 
 struct Options {
   std::filesystem::path regions{transport::kDefaultRegionFolder};  // --regions
-  std::filesystem::path state = "/var/lib/cotime-host";            // --state
+  std::filesystem::path state = kDefaultHostState;                 // --state
   std::string identity;                                            // --identity: by default the machine id.
   std::string metrics = "127.0.0.1:9788";  // --metrics: an address and port, or "off".
   Mode mode = Mode::kWindows;              // --mode poll|windows

@@ -2,10 +2,9 @@
 #pragma once
 
 #include <atomic>
-#include <ctime>
 #include <string>
 
-#include "base/time.h"
+#include "base/kernel_clocks.h"
 #include "platform/mapping.h"
 #include "records/host_info.h"
 
@@ -17,7 +16,7 @@ class Reference {
   explicit Reference(const std::string& choice);
 
   // Negative if it cannot be read. The kernel's read is ordered after earlier loads.
-  [[nodiscard]] HostTime now() const { return read(clock_); }
+  [[nodiscard]] HostTime now() const { return HostTime{try_read_clock(clock_).value_or(Nanos{-1})}; }
 
   [[nodiscard]] bool steered() const { return clock_ != CLOCK_MONOTONIC_RAW; }
 
@@ -37,12 +36,6 @@ class Reference {
   [[nodiscard]] const Findings& findings() const { return findings_; }
   [[nodiscard]] std::uint64_t timescale() const {
     return findings_.timescale.load(std::memory_order_relaxed);
-  }
-
-  [[nodiscard]] static HostTime read(clockid_t clock) {
-    timespec time{};
-    if (::clock_gettime(clock, &time) != 0) return host_time(-1);
-    return host_time(time.tv_sec * 1'000'000'000 + time.tv_nsec);
   }
 
  private:

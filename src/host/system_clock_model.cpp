@@ -8,7 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using records::SteeringLimit;
-using sync::real;
 
 // A counter may move in steps of 10 ns, and each clock rounds in its own way.
 constexpr double kResolutionNs = 15;

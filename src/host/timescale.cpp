@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <cstdlib>
 #include <fstream>
 #include <sstream>
 
+#include "base/kernel_clocks.h"
+#include "base/random.h"
 #include "platform/machine.h"
 #include "store/database.h"
 #include "transport/identity.h"
@@ -24,11 +25,7 @@ constexpr double kLongestStepNs = 1e9;
 // The kernel's limit on the steering of CLOCK_BOOTTIME.
 constexpr double kWitnessPpm = 500;
 
-std::uint64_t drawn_id() {
-  std::uint64_t id = 0;
-  ::arc4random_buf(&id, sizeof id);
-  return id | 1U;
-}
+std::uint64_t drawn_id() { return random_word() | 1U; }
 
 // A time namespace shifts the kernel's clocks, and so is as good as another boot.
 std::uint64_t boot_of(std::uint64_t host_id) {
@@ -63,7 +60,6 @@ bool write_to_disk(const fs::path& folder, const TimescaleRecord& record) try {
 
 bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present, double steering_limit_ppm) {
   if (earlier.boot != present.boot || earlier.choice != present.choice) return false;
-  const auto real = [](Nanos span) { return static_cast<double>(span.count()); };
   const double advance = real(present.reference - earlier.reference);
   const double least = real(present.before - earlier.after);
   const double most = real(present.after - earlier.before);
@@ -89,12 +85,12 @@ Timescale::Timescale(const Options& options, const Reference& reference, std::ui
 
 TimescaleRecord Timescale::sighted(TimescaleRecord record) const {
   if (!reference_.settable()) return record;
-  const Nanos before = Reference::read(CLOCK_BOOTTIME).time_since_epoch();
+  const Nanos before = read_clock(CLOCK_BOOTTIME);
   const HostTime reference = reference_.now();
   if (ns(reference) < 0) return record;
   record.before = before;
   record.reference = reference;
-  record.after = Reference::read(CLOCK_BOOTTIME).time_since_epoch();
+  record.after = read_clock(CLOCK_BOOTTIME);
   return record;
 }
 

@@ -4,7 +4,7 @@
 
 #include <utility>
 
-#include "base/time.h"
+#include "base/kernel_clocks.h"
 #include "monitor/detached.h"
 #include "monitor/event_files.h"
 
@@ -28,7 +28,7 @@ EventWriter::~EventWriter() {
 }
 
 void EventWriter::add(const std::filesystem::path& folder, nlohmann::json event) {
-  event["logged_utc_ns"] = Nanos{std::chrono::system_clock::now().time_since_epoch()}.count();
+  event["logged_utc_ns"] = utc_now().count();
   if (lost_ > 0) event["lost"] = lost_;
   waiting_[folder].push_back(event.dump());
   keep_newest(waiting_[folder]);

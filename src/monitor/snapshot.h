@@ -45,8 +45,6 @@ struct Snapshot {
 // On the host only: the reference's time, with or without a daemon. Empty if it cannot be read.
 [[nodiscard]] std::optional<HostTime> reference_now(const transport::GuestRegion& region);
 
-[[nodiscard]] inline Nanos utc_now() { return std::chrono::system_clock::now().time_since_epoch(); }
-
 // For any two times, as a hostile guest may give them.
 [[nodiscard]] Nanos saturating_difference(HostTime later, HostTime earlier);
 

@@ -1,28 +1,21 @@
 #include "platform/machine_watch.h"
 
-#include <ctime>
-
+#include "base/kernel_clocks.h"
 #include "platform/mapping.h"
 
 namespace cotime::platform {
 namespace {
 
-Nanos read(clockid_t clock) {
-  timespec time{};
-  static_cast<void>(::clock_gettime(clock, &time));
-  return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
-}
-
 // The two clocks differ by exactly the time spent suspended. The order of the reads decides which way the
 // time between them errs, so no threshold is needed.
 Nanos most_slept() {
-  const Nanos awake = read(CLOCK_MONOTONIC);
-  return read(CLOCK_BOOTTIME) - awake;
+  const Nanos awake = read_clock(CLOCK_MONOTONIC);
+  return read_clock(CLOCK_BOOTTIME) - awake;
 }
 
 Nanos least_slept() {
-  const Nanos since_boot = read(CLOCK_BOOTTIME);
-  return since_boot - read(CLOCK_MONOTONIC);
+  const Nanos since_boot = read_clock(CLOCK_BOOTTIME);
+  return since_boot - read_clock(CLOCK_MONOTONIC);
 }
 
 }  // namespace

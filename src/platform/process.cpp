@@ -15,16 +15,9 @@
 #include <string>
 
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
 
 namespace cotime::platform {
-namespace {
-
-timespec as_timespec(Nanos time) {
-  constexpr std::int64_t kSecond = 1'000'000'000;
-  return {.tv_sec = time.count() / kSecond, .tv_nsec = time.count() % kSecond};
-}
-
-}  // namespace
 
 StopSignal::StopSignal() {
   sigset_t stops;
@@ -41,7 +34,7 @@ StopSignal::StopSignal() {
 
 bool StopSignal::wait(Nanos time, int also) const {
   std::array<pollfd, 2> watched{{{.fd = signals_.get(), .events = POLLIN}, {.fd = also, .events = POLLIN}}};
-  const timespec timeout = as_timespec(time);
+  const timespec timeout = to_timespec(time);
   ::ppoll(watched.data(), watched.size(), &timeout, nullptr);
   return watched[0].revents != 0;
 }
@@ -112,8 +105,12 @@ void require_cpu(int cpu) {
 
 void sleep_for(Nanos time) {
   if (time <= Nanos::zero()) return;
-  const timespec span = as_timespec(time);
+  const timespec span = to_timespec(time);
   ::nanosleep(&span, nullptr);
+}
+
+std::filesystem::path installed_prefix() {
+  return std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
 }
 
 }  // namespace cotime::platform

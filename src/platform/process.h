@@ -52,4 +52,7 @@ void require_cpu(int cpu);
 
 void sleep_for(Nanos time);
 
+// The folder above bin/, for a program that is installed there.
+[[nodiscard]] std::filesystem::path installed_prefix();
+
 }  // namespace cotime::platform

@@ -8,6 +8,7 @@
 #include <string>
 
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
 #include "platform/mapping.h"
 #include "records/marking.h"
 
@@ -26,10 +27,9 @@ std::optional<std::filesystem::path> find_kvm_clock(const std::filesystem::path&
 std::function<Nanos()> open_ptp_clock(const std::filesystem::path& device) {
   auto read = [device,
                file = std::make_shared<platform::Descriptor>(platform::Descriptor::open(device, O_RDONLY))] {
-    timespec time{};
-    if (::clock_gettime(records::clock_of_descriptor(file->get()), &time) != 0)
-      throw_errno("cannot read " + device.string());
-    return std::chrono::seconds{time.tv_sec} + Nanos{time.tv_nsec};
+    const auto time = try_read_clock(records::clock_of_descriptor(file->get()));
+    if (!time) throw_errno("cannot read " + device.string());
+    return *time;
   };
   read();
   return read;

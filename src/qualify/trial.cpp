@@ -11,6 +11,7 @@
 
 #include "base/errors.h"
 #include "platform/mapping.h"
+#include "platform/process.h"
 #include "transport/regions.h"
 
 namespace cotime::qualify {
@@ -22,7 +23,7 @@ constexpr const char* kGuest = "trial";
 
 // The host's package has the agent in libexec, without its service.
 fs::path installed(const std::string& program) {
-  const fs::path prefix = fs::read_symlink("/proc/self/exe").parent_path().parent_path();
+  const fs::path prefix = platform::installed_prefix();
   for (const char* folder : {"bin", "libexec/cotime"}) {
     if (fs::exists(prefix / folder / program)) return prefix / folder / program;
   }

@@ -4,9 +4,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <ctime>
 #include <string>
 
+#include "base/kernel_clocks.h"
 #include "records/host_status.h"
 
 namespace cotime::records {
@@ -36,10 +36,9 @@ class ServedReference {
   // Undated if no daemon has served the region, or that clock cannot be read.
   [[nodiscard]] Dated now() const {
     const auto clock = device_ >= 0 ? clock_of_descriptor(device_) : static_cast<clockid_t>(reference_);
-    timespec now{};
-    if (reference_ < 0 || ::clock_gettime(clock, &now) != 0 || host_status_.timescale.load() != timescale_)
-      return {};
-    return {timescale_, host_time(now.tv_sec * 1'000'000'000 + now.tv_nsec)};
+    const auto now = reference_ < 0 ? std::nullopt : try_read_clock(clock);
+    if (!now || host_status_.timescale.load() != timescale_) return {};
+    return {timescale_, HostTime{*now}};
   }
 
  private:

@@ -23,8 +23,6 @@ constexpr double kStalledNs = 100'000;
 // An interval this wide is no basis for an estimate.
 constexpr double kVagueNs = 10'000;
 
-[[nodiscard]] constexpr double real(Nanos span) { return static_cast<double>(span.count()); }
-
 // Each edge of a bracket comes from two stamps and a residence time, all in whole nanoseconds.
 constexpr double kStampRounding = 2;
 

@@ -7,10 +7,12 @@
 #include <filesystem>
 #include <stdexcept>
 
+#include "platform/process.h"
+
 namespace cotime::vm {
 
 std::unique_ptr<Hypervisor> connect(const std::string& uri) {
-  const auto prefix = std::filesystem::read_symlink("/proc/self/exe").parent_path().parent_path();
+  const auto prefix = platform::installed_prefix();
   // Never closed: libvirt cannot be unloaded.
   void* module = ::dlopen((prefix / "libexec/cotime/cotime-libvirt.so").c_str(), RTLD_NOW);
   void* entry = module == nullptr ? nullptr : ::dlsym(module, "cotime_connect_libvirt");

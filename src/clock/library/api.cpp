@@ -10,14 +10,7 @@
 #include "base/default_paths.h"
 #include "clock/library/handle.h"
 
-namespace {
-
-const char* default_path() {
-  const char* const named = ::secure_getenv("COTIME_CLOCK");
-  return named != nullptr && *named != '\0' ? named : cotime::kDefaultClockPage;
-}
-
-}  // namespace
+namespace {}  // namespace
 
 // Programs built on earlier headers have these on their stacks.
 static_assert(sizeof(cotime_reading) == 32 && sizeof(cotime_wait) == 56 && sizeof(cotime_stamp) == 32);
@@ -26,7 +19,7 @@ int cotime_open(const char* path, cotime_clock** clock) {
   if (clock == nullptr) return -EINVAL;
   *clock = nullptr;
   try {
-    *clock = new cotime_clock(path != nullptr ? path : default_path());
+    *clock = new cotime_clock(path != nullptr ? path : cotime::chosen_clock_page());
     return 0;
   } catch (const std::system_error& error) {
     return -error.code().value();

@@ -1,4 +1,4 @@
-// A timer for event loops, set to ring before SYNCED would end. It rests on the public calls alone.
+// A timer for event loops, set to ring before SYNCED would end. It needs only the public calls.
 #include <cotime.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cerrno>
 #include <new>
+
+#include "base/kernel_clocks.h"
 
 struct cotime_watch {
   cotime_clock* clock;
@@ -17,12 +19,10 @@ struct cotime_watch {
 
 namespace {
 
-constexpr int64_t kSecond = 1'000'000'000;
-
 // Setting a timerfd also makes it unready.
 int arm(const cotime_watch& watch, int64_t after_ns) {
   after_ns = std::max<int64_t>(after_ns, 1);  // Zero would disarm it.
-  const itimerspec once{.it_value{.tv_sec = after_ns / kSecond, .tv_nsec = after_ns % kSecond}};
+  const itimerspec once{.it_value = cotime::to_timespec(cotime::Nanos{after_ns})};
   return ::timerfd_settime(watch.timer, 0, &once, nullptr) == 0 ? 0 : -errno;
 }
 

@@ -40,7 +40,7 @@ class alignas(64) Bell {
 
   // Returns early unless rings() is, and stays, `heard`.
   void wait(std::uint32_t heard, Nanos longest) {
-    const timespec span = timespec_of(longest);
+    const timespec span = to_timespec(longest);
     ::syscall(SYS_futex, &rings_, FUTEX_WAIT, heard, &span);
   }
 
