@@ -36,7 +36,6 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       exchanger_(writer.counter(), faults, statistics_.report().discards),
       rounds_(backlog_for(options.sync.period)) {
   statistics_.report().period = options.sync.period;
-  statistics_.report().has_vmclock = options.vmclock.empty() ? 0 : 1;
   report_.write(statistics_.report());
   const std::optional<sync::Evidence> kept = keeper_.recall(EvidenceKeeper::Area(writer.agent_area()));
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr);
@@ -127,7 +126,6 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   records::GuestReport& report = statistics_.report();
   report.period = machine_.period();
   report.disruptions = writer_.disruptions();
-  report.host_time = machine_.rough_time(writer_.counter().now());
   report.page_lost = page_lost_.load() ? 1 : 0;
   if (plugged_in) write_report(report);
   report_.write(report);

@@ -46,7 +46,6 @@ void announce(const PortTable& port_table, records::HostInfo info) {
     info.port = member.port;
     info.phase = rounds::phase_of(member.port);
     transport::restore_header<transport::GuestRegion>(member.region().header);
-    member.region().header.timescale.store(info.timescale, std::memory_order_relaxed);
     member.region().host.write(info);
   }
 }
@@ -130,7 +129,6 @@ void run_daemon(const Options& options) {
   const std::jthread timing([&loop](const std::stop_token& token) { loop.run(token); });
 
   const ServiceContext context{.options = options,
-                               .host_id = info.host_id,
                                .guests = [&port_tables] { return views_of(*port_tables.latest()); },
                                .report = [&loop] { return loop.report(); },
                                .translation = [&loop] { return loop.system_clock().translation(); }};

@@ -38,7 +38,6 @@ struct DaemonReport {
 // It outlives the services. Its functions may be called from any thread.
 struct ServiceContext {
   const Options& options;
-  std::uint64_t host_id;
   std::function<std::vector<GuestView>()> guests;
   std::function<DaemonReport()> report;
   std::function<std::optional<records::Translation>()> translation;

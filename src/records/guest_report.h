@@ -25,10 +25,7 @@ struct GuestReport {
   std::uint64_t agent_id = 0;  // Drawn at the agent's start.
   std::uint64_t rounds = 0;
   Nanos period{};
-  HostTime time{};  // The guest's clock at the end of the round.
-  // The last time that the agent had from the host, moved on by its counter. It dates the report for the
-  // host even while the clock is unset or far off.
-  HostTime host_time{};
+  HostTime time{};          // The guest's clock at the end of the round.
   std::int64_t status = 0;  // A clock::Status.
   Nanos error = kUnbounded;
   Nanos widest_recent_error{};  // That a reader could have got in the last 30 to 60 s.
@@ -36,7 +33,6 @@ struct GuestReport {
   Nanos outside_synced{};       // Since the first SYNCED.
   std::uint64_t disruptions = 0;
   std::uint64_t epoch = 0;
-  std::uint64_t has_vmclock = 0;
   Nanos since_last_sample = kUnbounded;
   PerPath<PathReport> paths;
   std::array<std::uint64_t, 8> discards{};  // By ptp::Discard.
@@ -55,9 +51,8 @@ struct GuestReport {
   RawTime paired_counter{};
   HostTime paired_host{};
   std::uint64_t contested = 0;  // 1 while another agent's reports keep taking the place of this one's.
-  std::uint64_t page_lost =
-      0;  // 1 while the clock page or a file beside it is gone, and cannot be made again.
-  std::array<std::uint64_t, 3> spare{};
+  std::uint64_t page_lost = 0;  // 1 while the clock page or a file beside it is gone, and cannot be remade.
+  std::array<std::uint64_t, 5> spare{};
 };
 static_assert(sizeof(GuestReport) == 760);
 

@@ -24,7 +24,6 @@ class AgentMachine {
 
   // Those of the round that is under way, or has just ended.
   [[nodiscard]] const auto& samples() const { return samples_; }
-  [[nodiscard]] HostTime rough_time(RawTime now) const { return rough_.at(now); }
   // The one by which the last round was booked.
   [[nodiscard]] Nanos period() const { return period_; }
 

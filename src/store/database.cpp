@@ -73,11 +73,6 @@ void Statement::bind(int place, std::int64_t value) {
   check(sqlite3_db_handle(handle_.get()), sqlite3_bind_int64(handle_.get(), place, value));
 }
 
-void Statement::bind(int place, std::string_view text) {
-  check(sqlite3_db_handle(handle_.get()),
-        sqlite3_bind_text64(handle_.get(), place, text.data(), text.size(), SQLITE_TRANSIENT, SQLITE_UTF8));
-}
-
 void Statement::bind(int place, Blob blob) {
   check(sqlite3_db_handle(handle_.get()),
         sqlite3_bind_blob64(handle_.get(), place, blob.bytes.data(), blob.bytes.size(), SQLITE_TRANSIENT));

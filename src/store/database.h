@@ -55,7 +55,6 @@ class Statement {
 
   void reset();
   void bind(int place, std::int64_t value);
-  void bind(int place, std::string_view text);
   void bind(int place, Blob blob);
 
   std::unique_ptr<sqlite3_stmt, int (*)(sqlite3_stmt*)> handle_;

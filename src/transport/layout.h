@@ -25,8 +25,6 @@ constexpr std::size_t kMaxGuests = 4096;
 struct alignas(128) RegionHeader {
   std::atomic<std::uint64_t> magic;
   std::atomic<std::uint64_t> version;
-  // In a guest's region, the timescale that the HostStatus is about; 0 until a daemon has served the region.
-  std::atomic<std::uint64_t> timescale;
 };
 
 // The queue that all guests share. A sender claims a ticket and fills that ticket's slot. The daemon

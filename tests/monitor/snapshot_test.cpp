@@ -44,7 +44,7 @@ TEST_F(SnapshotTest, AnAgentIsItsStatusOnlyWhileItWrites) {
 TEST_F(SnapshotTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
   GuestReport report = synced_report();
   report.dropouts = 3;
-  report.host_time = HostTime::max();  // No date can vouch for it.
+  report.time = HostTime::max();  // No date can vouch for it.
   region->report.write(report);
   const Snapshot snapshot = look();
 

@@ -110,7 +110,7 @@ class Services : public testing::Test {
   host::Options host_options_{.state = folder_ / "host"};
   guest::Options guest_options_{.state = folder_ / "guest", .identity = "one"};
   control::Server control_{folder_ / "clock"};
-  host::ServiceContext host_context_{.options = host_options_, .host_id = 7, .guests = [this] {
+  host::ServiceContext host_context_{.options = host_options_, .guests = [this] {
                                        return std::vector<host::GuestView>{{"one", 1, region_}};
                                      }};
   guest::ServiceContext guest_context_{.options = guest_options_,
