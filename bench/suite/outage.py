@@ -25,8 +25,8 @@ def outage(exchanging_s: float, outage_s: float, victims: str, rig: Rig) -> Outc
             host.revive()
             time.sleep(2)
         trip = max(guest["round_trip_ns"] for guest in reports)
-        due = min(min(2, (1000 - trip / 2) / trip) * exchanging_s, most_s - STALEST_S)
+        due = min(2 * exchanging_s, most_s - STALEST_S)  # For a best round trip of up to 400 ns.
         margin = min(guest["holdover_margin_ns"] for guest in reports) / 1e9
         return Outcome([Figure("SYNCED ahead at the kill, worst guest", margin, "s", due,
-                               f"the slowest round trip {spoken(trip)} ns", higher_is_better=True),
+                               f"the slowest last round trip {spoken(trip)} ns", higher_is_better=True),
                         ]) + host.judge()
