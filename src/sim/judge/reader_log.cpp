@@ -15,8 +15,7 @@ using clock::Status;
 constexpr Nanos kEpisodeGap = 250ms;
 // Two readings of two clocks, each rounded to a nanosecond.
 constexpr Nanos kRounding = 4ns;
-constexpr std::int64_t kRateDivisor = 2000;    // 500 ppm.
-constexpr std::int64_t kSlowestCounter = 100;  // The widest envelope is 1%.
+constexpr std::int64_t kRateDivisor = 2000;  // 500 ppm.
 // A correction counts as a step if most of it passes in less than this.
 constexpr Nanos kStepTime = 100us;
 // Smaller errors are not recoveries, and may drift across zero as they please.
@@ -129,6 +128,7 @@ void ReaderLog::check_hold(const Seen& seen) {
     return;
   }
   if (seen.disruptions != previous.disruptions) {
+    if (!limit) memory_.read_before_hold = previous.before;
     const Nanos lead = limit.value_or(previous.bound);
     const Nanos growth = kSyncedLimit + (seen.after - previous.before) / kSlowestCounter;
     limit = lead > Nanos{kWildTime} ? kUnbounded : std::max(lead, previous.most_error) + growth;
@@ -212,8 +212,10 @@ void ReaderLog::measure(const Seen& seen) {
 
 void ReaderLog::breach(Check check, const Seen& seen, Nanos by) {
   auto& list = episodes[static_cast<std::size_t>(check)];
-  if (list.size == 0 || (seen.after - list.back().span.until > kEpisodeGap && !list.full()))
-    list.push({.span = {seen.after, seen.after}, .read_before = memory_.previous.before});
+  if (list.size == 0 || (seen.after - list.back().span.until > kEpisodeGap && !list.full())) {
+    list.push({.span = {seen.after, seen.after},
+               .read_before = check == Check::kHolding ? memory_.read_before_hold : memory_.previous.before});
+  }
   Episode& episode = list.back();
   episode.span.until = seen.after;
   ++episode.readings;

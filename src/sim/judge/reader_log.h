@@ -51,7 +51,7 @@ struct Episode {
   Span span;
   std::uint64_t readings = 0;
   Nanos worst{};         // By how much the check was missed.
-  Nanos read_before{};   // The reading before its first.
+  Nanos read_before{};   // The reading before its first; in a hold, before the hold.
   bool bounded = false;  // Whether any of them, or of the readings before them, had a bound.
 };
 
@@ -93,6 +93,7 @@ class ReaderLog {
  public:
   static constexpr std::size_t kSlices = 500;
   static constexpr Nanos kNarrowBracket{150};
+  static constexpr std::int64_t kSlowestCounter = 100;  // The widest envelope is 1%.
   static constexpr Nanos kOvershootLimit{250};
 
   // `start` is second 0 on the reference.
@@ -139,6 +140,7 @@ class ReaderLog {
     Nanos largest_error{};  // Since the clock was last nearly right.
     // From a disruption until the next bounded reading: how far ahead of the truth the clock may be.
     std::optional<Nanos> hold_limit;
+    Nanos read_before_hold{};
     Nanos promised = Nanos::min();  // The latest answer of cotime_synced_until since the last disruption.
   };
 

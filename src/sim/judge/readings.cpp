@@ -93,6 +93,14 @@ bool overshoot_is_not_promised(const Hearing& hearing, const Episode& episode) {
          episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at);
 }
 
+// Each further marker in one hold lets an earlier reading have been further ahead. A reader cannot allow for
+// that, since markers count as one disruption until the agent has run.
+Nanos drift_between_markers(const Hearing& hearing, const Episode& episode) {
+  const auto pauses = hearing.timeline.disruptions().touching({episode.read_before, episode.span.until});
+  return pauses.empty() ? Nanos{0}
+                        : (pauses.back().until - pauses.front().until) / ReaderLog::kSlowestCounter;
+}
+
 bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode) {
   const Timeline& timeline = hearing.timeline;
   if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
@@ -103,7 +111,8 @@ bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode
       return !episode.bounded && episode.readings <= disruptions_in(hearing, episode);
     case Check::kHolding:  // It needs a marker that carries the host's time.
       return timeline.hindered(Cause::kUnvouched, episode.span) ||
-             timeline.hindered(Cause::kClockAhead, episode.span);
+             timeline.hindered(Cause::kClockAhead, episode.span) ||
+             episode.worst <= drift_between_markers(hearing, episode);
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
     default:

@@ -237,6 +237,16 @@ TEST(Readings, AfterADatedMarkerTheClockDoesNotRunAheadOfTheHost) {
   EXPECT_THAT(broken_by_hold(true, ahead_by(1s), "marker = 'vmclock'\n"), IsEmpty());
 }
 
+TEST(Readings, ASecondMarkerInOneHoldAllowsOnePercentOfTheTimeBetweenThem) {
+  const auto ahead_from_second = [](Nanos lead) {
+    return [=](Nanos time) { return time + (time >= 5050ms ? lead : 0ns); };
+  };
+  const std::string second = event("pause", 5.0499, 5.05, "counter = 'frozen'");
+  EXPECT_THAT(broken_by_hold(true, ahead_from_second(500us), second), IsEmpty());
+  EXPECT_THAT(broken_by_hold(true, ahead_from_second(503us), second), ElementsAre(Promise::kSlewing));
+  EXPECT_THAT(broken_by_hold(true, ahead_from_second(500us)), ElementsAre(Promise::kSlewing));
+}
+
 // Until 5 s the clock promises SYNCED for another second.
 std::set<Promise> broken_by_promise(const std::function<void(Observation&)>& later,
                                     const std::string& events = "") {
