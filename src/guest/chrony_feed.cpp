@@ -20,6 +20,8 @@ namespace {
 using nlohmann::json;
 using namespace std::chrono_literals;
 
+constexpr Nanos kPeriod = 100ms;
+
 struct SockSample {
   timeval system_time{};
   double offset_s = 0;  // True time minus system time.
@@ -57,7 +59,7 @@ class ChronyFeed final : public Service {
   }
   ~ChronyFeed() override { control_.remove("chrony"); }
 
-  Nanos period() override { return options_.chrony_socket.empty() ? kIdlePeriod : 100ms; }
+  Nanos period() override { return options_.chrony_socket.empty() ? kIdlePeriod : kPeriod; }
 
   void tick() override {
     if (options_.chrony_socket.empty()) return;
@@ -90,6 +92,9 @@ class ChronyFeed final : public Service {
       return {"waiting", synced ? "the host has published no UTC for this epoch" : "the guest is not SYNCED"};
     }
 
+    // A guest stays SYNCED long after its daemon has died, but the host's clock is steered on unseen.
+    if (Nanos{host.age_ns} > kPeriod)
+      return {"waiting", "the daemon has not looked at the host's clock lately"};
     const auto micros = std::chrono::floor<std::chrono::microseconds>(comparison->system_time);
     const SockSample sample{.system_time = {.tv_sec = micros / 1s, .tv_usec = (micros % 1s).count()},
                             .offset_s = -std::chrono::duration<double>(comparison->offset).count(),

@@ -98,6 +98,17 @@ def test_a_pending_leap_second_is_passed_on(plant):
         assert leap() == 1
 
 
+def test_the_feed_ends_with_the_daemon_although_the_guest_stays_synced(plant):
+    """The host's clock may be steered or stepped meanwhile, and chronyd would step the guest's to a guess."""
+    start_other_host(plant)
+    start_chronyd(plant)
+    wait_for(lambda: feed(plant)["state"] == "feeding", 10, "feed")
+    wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 1e9, 20, "a second of margin")
+    plant.kill(plant.daemon)
+    wait_for(lambda: feed(plant)["state"] == "waiting", 10, "silent feed")
+    assert plant.in_guest("press", "now")["status"] == "SYNCED"
+
+
 def test_a_host_that_follows_nothing_is_fed_as_another_source_if_there_is_one(plant):
     start_other_host(plant, OTHER_FREE="1")
     with refclock(plant.folder / "feed.sock") as leap:
