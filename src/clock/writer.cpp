@@ -62,6 +62,11 @@ void retire_earlier_page(const std::filesystem::path& page) {
   void_earlier_page(page);
 }
 
+RegionName RegionName::of(const platform::Mapping& region) {
+  const bool device = std::filesystem::is_character_file(region.path());
+  return {device ? identity_of(region.path()) : region.inode(), text_of(region.path())};
+}
+
 Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
     : faults_(faults),
       path_(std::filesystem::absolute(page)),
@@ -103,12 +108,9 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   lender_ = std::make_unique<Lender>(page_, beside(path_, kLenderSuffix));
 }
 
-void Writer::region_replaced(const platform::Mapping& region) noexcept try {
-  wanted_.identities.region = region.inode();
-  wanted_.region = text_of(region.path());
-  if (std::filesystem::is_character_file(region.path()))
-    wanted_.identities.region = identity_of(region.path());
-} catch (const std::exception&) {  // NOLINT(bugprone-empty-catch): it is gone again, and another will follow.
+void Writer::region_replaced(const RegionName& region) {
+  wanted_.identities.region = region.identity;
+  wanted_.region = region.path;
 }
 
 bool Writer::mend() {

@@ -29,6 +29,14 @@ namespace cotime::clock {
 // Throws if another agent owns the page.
 void retire_earlier_page(const std::filesystem::path& page);
 
+// What readers find a region by. Naming one allocates and may ask the kernel, which a timing thread must not.
+struct RegionName {
+  [[nodiscard]] static RegionName of(const platform::Mapping& region);
+
+  std::uint64_t identity = 0;
+  PathText path{};
+};
+
 class Writer {
  public:
   // Creates the page, or takes over and settles the one that an earlier agent left in this boot.
@@ -56,7 +64,7 @@ class Writer {
 
   // The private region is now this one. Readers follow by themselves. Nothing is published until it has been
   // mapped, which each check() tries.
-  void region_replaced(const platform::Mapping& region) noexcept;
+  void region_replaced(const RegionName& region);
 
   // Makes the page, its folder and the files beside it again if they were deleted, and takes running readers
   // along. True if it had to. Throws if it cannot, and may be called again.

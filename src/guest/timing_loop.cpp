@@ -109,7 +109,7 @@ void TimingLoop::begin_round() {
   link_ = &links_.acquire();
   if (region_ != &link_->region()) {
     region_ = &link_->region();
-    writer_.region_replaced(*link_->region_mapping());
+    writer_.region_replaced(link_->region_name());
   }
   offer_is_new_ = offered_.follow(offer_);
   if (new_epoch_.load() && new_epoch_.exchange(false)) machine_.synchronizer().start_new_epoch();

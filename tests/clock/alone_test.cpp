@@ -245,7 +245,7 @@ TEST_F(Alone, ADeviceIsKnownByItsNumber) {
   struct stat facts{};
   ASSERT_EQ(::stat("/dev/zero", &facts), 0);
   EXPECT_EQ(identity_of("/dev/zero"), facts.st_rdev | kDeviceIdentity);
-  rig.writer->region_replaced({"/dev/zero", platform::Access::kRead, 4096});
+  rig.writer->region_replaced(RegionName::of({"/dev/zero", platform::Access::kRead, 4096}));
   EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
   rig.resync();
   EXPECT_TRUE(distrusted(now(rig.open())));

@@ -67,7 +67,7 @@ class Rig {
 
   // As the agent does when its link has moved.
   [[nodiscard]] Disruption follow_region() {
-    writer->region_replaced(*region_);
+    writer->region_replaced(RegionName::of(*region_));
     return writer->check();
   }
 
