@@ -1,8 +1,9 @@
-find_package(prometheus-cpp REQUIRED)
+# Its CMake package would also ask for a web server and client that we do not use.
+pkg_check_modules(PROMETHEUS REQUIRED IMPORTED_TARGET GLOBAL prometheus-cpp-core)
 find_package(ZLIB REQUIRED)
 
 cotime_library(host cotime_clock cotime_monitor cotime_platform cotime_ptp cotime_rounds cotime_store cotime_sync cotime_transport
-               Boost::headers prometheus-cpp::core spdlog::spdlog Threads::Threads ZLIB::ZLIB)
+               Boost::headers PkgConfig::PROMETHEUS spdlog::spdlog Threads::Threads ZLIB::ZLIB)
 
 add_executable(cotime-host main.cpp)
 target_link_libraries(cotime-host PRIVATE cotime_host cotime_config)
