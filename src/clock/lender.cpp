@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -13,20 +12,15 @@
 #include <optional>
 #include <utility>
 
+#include "base/blocked_signals.h"
 #include "base/errors.h"
+#include "base/kernel_clocks.h"
+#include "platform/socket_address.h"
 
 namespace cotime::clock {
 namespace {
 
 using platform::Descriptor;
-
-std::optional<sockaddr_un> address_of(const char* path) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t length = std::strlen(path);
-  if (length >= sizeof address.sun_path) return std::nullopt;
-  std::memcpy(address.sun_path, path, length + 1);
-  return address;
-}
 
 // One byte, with room for the descriptors.
 struct Message {
@@ -76,12 +70,11 @@ void lend(const Page& page, const Descriptor& client) {
 }  // namespace
 
 Lender::Lender(const Page& page, std::filesystem::path socket) : page_(page), path_(std::move(socket)) {
-  const auto address = address_of(path_.c_str());
+  const auto address = platform::SocketAddress::of(path_.native());
   if (!address) return;
   socket_ = Descriptor{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)};
   ::unlink(path_.c_str());
-  if (socket_.get() < 0 ||
-      ::bind(socket_.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0 ||
+  if (socket_.get() < 0 || ::bind(socket_.get(), address->get(), address->size()) != 0 ||
       ::chmod(path_.c_str(), 0666) != 0 || ::listen(socket_.get(), SOMAXCONN) != 0) {
     throw_errno("cannot listen on " + path_.string());
   }
@@ -97,9 +90,7 @@ Lender::~Lender() {
 bool Lender::lost() const { return thread_.joinable() && !std::filesystem::is_socket(path_); }
 
 void Lender::serve() const {
-  sigset_t all;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  const BlockedSignals left_to_the_program;
   for (;;) {
     const Descriptor client{::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
     if (client.get() >= 0) {
@@ -113,13 +104,12 @@ void Lender::serve() const {
 }
 
 Loan borrow(const char* socket, Nanos patience) noexcept {
-  const auto address = address_of(socket);
+  const auto address = platform::SocketAddress::of(socket);
   const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
   if (agent.get() < 0) return {.no_room = errno == EMFILE};
-  if (!address || ::connect(agent.get(), reinterpret_cast<const sockaddr*>(&*address), sizeof *address) != 0)
-    return {};
+  if (!address || ::connect(agent.get(), address->get(), address->size()) != 0) return {};
   pollfd answer{.fd = agent.get(), .events = POLLIN};
-  const timespec timeout{patience.count() / 1'000'000'000, patience.count() % 1'000'000'000};
+  const timespec timeout = to_timespec(patience);
   // A signal is put off, so that a runtime's own cannot cut the wait short.
   sigset_t all;
   ::sigfillset(&all);

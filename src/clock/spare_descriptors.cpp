@@ -6,8 +6,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <csignal>
 #include <cstddef>
+
+#include "base/blocked_signals.h"
 
 // glibc's clone under its other name, since ThreadSanitizer takes the usual one for a fork.
 extern "C" int raw_clone(int (*start)(void*), void* stack, int flags, void* argument) asm("__clone");
@@ -40,15 +41,11 @@ void with_spare_descriptors(void (*work)(void*), void* argument) noexcept {
       ::mmap(nullptr, kStackSize, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
   if (stack == MAP_FAILED) return;
   // The application's handlers must not run in the child.
-  sigset_t all;
-  sigset_t usual;
-  ::sigfillset(&all);
-  ::pthread_sigmask(SIG_SETMASK, &all, &usual);
+  const BlockedSignals blocked;
   Job job{work, argument};
   const int child =
       raw_clone(run, static_cast<std::byte*>(stack) + kStackSize, CLONE_VM | CLONE_VFORK | CLONE_FILES, &job);
   if (child > 0) ::waitpid(child, nullptr, __WALL);
-  ::pthread_sigmask(SIG_SETMASK, &usual, nullptr);
   ::munmap(stack, kStackSize);
 }
 

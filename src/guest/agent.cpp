@@ -15,6 +15,7 @@
 #include "guest/service.h"
 #include "guest/status_service.h"
 #include "guest/timing_loop.h"
+#include "monitor/trouble.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
 #include "platform/process.h"
@@ -159,23 +160,12 @@ class Agent {
 
   // Each is tried whatever became of the other, and again at the next tick.
   void mend_files() {
-    attempt(link_trouble_, [this] { follow_regions(); });
-    attempt(page_trouble_, [this] {
+    link_trouble_.attempt([this] { follow_regions(); });
+    page_trouble_.attempt([this] {
       if (writer_.mend()) spdlog::warn("the clock page or a file beside it was deleted; it is back");
       if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
     });
-    loop_.set_page_lost(!page_trouble_.empty());
-  }
-
-  template <class Work>
-  static void attempt(std::string& trouble, Work work) {
-    try {
-      work();
-      trouble.clear();
-    } catch (const std::exception& error) {
-      if (trouble != error.what()) spdlog::error("{}", error.what());
-      trouble = error.what();
-    }
+    loop_.set_page_lost(page_trouble_.stands());
   }
 
   void follow_regions() {
@@ -213,8 +203,8 @@ class Agent {
   control::Server control_;
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;
-  std::string link_trouble_;
-  std::string page_trouble_;
+  monitor::Trouble link_trouble_;
+  monitor::Trouble page_trouble_;
   std::uint64_t lost_pages_ = 0;
 };
 

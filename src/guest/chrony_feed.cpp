@@ -4,7 +4,6 @@
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/time.h>
-#include <sys/un.h>
 
 #include <chrono>
 #include <mutex>
@@ -12,12 +11,14 @@
 #include "base/errors.h"
 #include "control/control.h"
 #include "guest/clock_comparison.h"
+#include "platform/socket_address.h"
 #include "platform/system_clock.h"
 
 namespace cotime::guest {
 namespace {
 
 using nlohmann::json;
+using platform::SocketAddress;
 using namespace std::chrono_literals;
 
 constexpr Nanos kPeriod = 100ms;
@@ -32,12 +33,6 @@ struct SockSample {
 };
 static_assert(sizeof(SockSample) == 40);
 
-sockaddr_un address_of(const std::string& path) {
-  sockaddr_un address{.sun_family = AF_UNIX};
-  path.copy(address.sun_path, sizeof address.sun_path - 1);
-  return address;
-}
-
 // chronyd drops a sample that is marked unsynchronized, and a sample has no room for an error. So the host's
 // state reaches it by the choice of socket.
 std::filesystem::path free_running_socket(std::filesystem::path socket) {
@@ -48,8 +43,7 @@ class ChronyFeed final : public Service {
  public:
   explicit ChronyFeed(const ServiceContext& context) : options_(context.options), control_(context.control) {
     const std::string& path = options_.chrony_socket.native();
-    if (path.size() >= sizeof(sockaddr_un::sun_path))
-      throw BadInput("chrony-socket: a socket's path holds at most 107 bytes: " + path);
+    if (!address_) throw BadInput("chrony-socket: a socket's path holds at most 107 bytes: " + path);
     if (!path.empty()) {
       socket_ = platform::Descriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
       if (socket_.get() < 0) throw_errno("cannot make a socket for chrony");
@@ -110,9 +104,9 @@ class ChronyFeed final : public Service {
   }
 
   // Addressed each time, so that a chronyd that starts late or restarts needs no reconnecting.
-  [[nodiscard]] bool send(const SockSample& sample, const sockaddr_un& address) const {
-    return ::sendto(socket_.get(), &sample, sizeof sample, 0, reinterpret_cast<const sockaddr*>(&address),
-                    sizeof address) >= 0;
+  [[nodiscard]] bool send(const SockSample& sample, const std::optional<SocketAddress>& address) const {
+    return address &&
+           ::sendto(socket_.get(), &sample, sizeof sample, 0, address->get(), address->size()) >= 0;
   }
 
   json describe() {
@@ -130,8 +124,9 @@ class ChronyFeed final : public Service {
 
   const Options& options_;
   control::Server& control_;
-  sockaddr_un address_ = address_of(options_.chrony_socket);
-  sockaddr_un free_running_ = address_of(free_running_socket(options_.chrony_socket));
+  std::optional<SocketAddress> address_ = SocketAddress::of(options_.chrony_socket.native());
+  std::optional<SocketAddress> free_running_ =
+      SocketAddress::of(free_running_socket(options_.chrony_socket).native());
   platform::Descriptor socket_;
   std::unique_ptr<cotime_clock, decltype(&cotime_close)> clock_{nullptr, cotime_close};
   std::mutex mutex_;  // Only tick() changes what follows.

@@ -13,6 +13,7 @@
 #include "host/service.h"
 #include "host/sleep_hook.h"
 #include "host/timing_loop.h"
+#include "monitor/trouble.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
 #include "platform/process.h"
@@ -69,31 +70,16 @@ void log_reference(ReferenceState state) {
   }
 }
 
-// The guests already admitted are served on, whatever happens to the folder.
-class Admissions {
- public:
-  Admissions(RegionFolder& folder, Handoff<PortTable>& port_tables)
-      : folder_(folder), port_tables_(port_tables) {}
-
-  // True if the guests may have changed.
-  bool update() {
-    try {
-      if (!folder_.refresh() && trouble_.empty()) return false;
-      trouble_.clear();
-      port_tables_.publish(std::make_shared<const PortTable>(folder_.port_table()));
-      return true;
-    } catch (const std::exception& error) {
-      if (trouble_ != error.what()) spdlog::error("{}", error.what());
-      trouble_ = error.what();
-      return false;
-    }
-  }
-
- private:
-  RegionFolder& folder_;
-  Handoff<PortTable>& port_tables_;
-  std::string trouble_;
-};
+// True if the guests may have changed. Those already admitted are served on, whatever happens to the folder.
+bool follow_folder(RegionFolder& folder, Handoff<PortTable>& port_tables, monitor::Trouble& trouble) {
+  // A refresh that failed may have done a part of its work.
+  bool changed = trouble.stands();
+  const auto refresh = [&] {
+    changed |= folder.refresh();
+    if (changed) port_tables.publish(std::make_shared<const PortTable>(folder.port_table()));
+  };
+  return trouble.attempt(refresh) && changed;
+}
 
 std::vector<GuestView> views_of(const PortTable& port_table) {
   std::vector<GuestView> views;
@@ -136,12 +122,12 @@ void run_daemon(const Options& options) {
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");
 
-  Admissions admissions(folder, port_tables);
+  monitor::Trouble folder_trouble;
   std::uint64_t heartbeats = 0;
   while (!stop.wait(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod,
                     folder.changes())) {
     loop.supervise();
-    if (admissions.update()) {
+    if (follow_folder(folder, port_tables, folder_trouble)) {
       for (const auto& service : services) service->guests_changed();
     }
     const ReferenceState state = loop.report().reference;

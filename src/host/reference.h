@@ -10,6 +10,10 @@
 
 namespace cotime::host {
 
+// Of a comparison with another clock. A counter may move in steps of 10 ns, and each clock rounds its own
+// way.
+constexpr double kResolutionNs = 15;
+
 class Reference {
  public:
   // "raw", "monotonic", "tai", or the path of a PTP device clock. Throws BadInput otherwise.

@@ -10,9 +10,6 @@ namespace {
 
 using records::ReferenceState;
 
-// A counter may move in steps of 10 ns, and each clock rounds in its own way.
-constexpr double kResolutionNs = 15;
-
 // No steering moves a clock by this much between two checks. It only names the cause.
 constexpr double kStepNs = 100'000;
 

@@ -25,12 +25,6 @@ using transport::AllowList;
 using transport::GuestRegion;
 using transport::RingRegion;
 
-// Says so unless it is what was said last.
-void complain(std::string& last, const std::string& subject, const std::exception& error) {
-  if (last != error.what()) spdlog::error("{} is not served: {}", subject, error.what());
-  last = error.what();
-}
-
 }  // namespace
 
 RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults)
@@ -62,14 +56,12 @@ void RegionFolder::open_ring() {
 }
 
 // Lanes do without it.
-bool RegionFolder::follow_ring() try {
+bool RegionFolder::follow_ring() {
   const bool replaced = port_table_.ring->replaced();
-  if (replaced) open_ring();
-  ring_refusal_.clear();
-  return replaced;
-} catch (const std::exception& error) {
-  complain(ring_refusal_, "the ring", error);
-  return false;
+  const auto follow = [&] {
+    if (replaced) open_ring();
+  };
+  return ring_refusal_.attempt(follow, "the ring is not served: ") && replaced;
 }
 
 // A file that was cut short and has grown again is still the same region.
@@ -105,9 +97,9 @@ bool RegionFolder::refresh() {
     return !std::binary_search(names.begin(), names.end(), refusal.first);
   });
   for (const std::string& name : names) {
-    if (!members.contains(name)) changed |= admit(name);
+    if (!members.contains(name)) changed |= try_to_admit(name);
   }
-  incomplete_ = !refusals_.empty() || !ring_refusal_.empty();
+  incomplete_ = !refusals_.empty() || ring_refusal_.stands();
   return changed;
 }
 
@@ -120,29 +112,28 @@ bool RegionFolder::has_left(const Member& member) {
 }
 
 // One guest's bad region must not stop the service of the others, so it is logged and left alone.
-bool RegionFolder::admit(const std::string& name) {
-  try {
-    const auto path = transport::guest_path(folder_, name);
-    if (allow_list_->retire_if_outdated<GuestRegion>(path)) {
-      spdlog::warn("guest {} had a region of an earlier release; upgrade the guest, and restart it", name);
-      allow_list_->create<GuestRegion>(path);
-    }
-    Member member{.name = name,
-                  .guest_id = transport::identity_of(name),
-                  .port = free_port(),
-                  .serial = ++admissions_,
-                  .mapping = std::make_shared<const Mapping>(
-                      transport::map_unchecked<GuestRegion>(path, Access::kWrite))};
-    allow_list_->accept<GuestRegion>(*member.mapping);
-    faults_.assigned(member.port, name);
-    spdlog::info("guest {} joined on port {}", name, member.port);
-    port_table_.members.push_back(std::move(member));
-    refusals_.erase(name);
-    return true;
-  } catch (const std::exception& error) {
-    complain(refusals_[name], "guest " + name, error);
-    return false;
+bool RegionFolder::try_to_admit(const std::string& name) {
+  const bool admitted = refusals_[name].attempt([&] { admit(name); }, "guest " + name + " is not served: ");
+  if (admitted) refusals_.erase(name);
+  return admitted;
+}
+
+void RegionFolder::admit(const std::string& name) {
+  const auto path = transport::guest_path(folder_, name);
+  if (allow_list_->retire_if_outdated<GuestRegion>(path)) {
+    spdlog::warn("guest {} had a region of an earlier release; upgrade the guest, and restart it", name);
+    allow_list_->create<GuestRegion>(path);
   }
+  Member member{.name = name,
+                .guest_id = transport::identity_of(name),
+                .port = free_port(),
+                .serial = ++admissions_,
+                .mapping = std::make_shared<const Mapping>(
+                    transport::map_unchecked<GuestRegion>(path, Access::kWrite))};
+  allow_list_->accept<GuestRegion>(*member.mapping);
+  faults_.assigned(member.port, name);
+  spdlog::info("guest {} joined on port {}", name, member.port);
+  port_table_.members.push_back(std::move(member));
 }
 
 std::uint16_t RegionFolder::free_port() const {

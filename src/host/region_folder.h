@@ -9,6 +9,7 @@
 #include <string>
 
 #include "host/port_table.h"
+#include "monitor/trouble.h"
 #include "platform/fault_points.h"
 #include "platform/mapping.h"
 #include "transport/allow_list.h"
@@ -35,7 +36,8 @@ class RegionFolder {
   void restore_lost_pages();
   [[nodiscard]] bool drain_changes() const;
   [[nodiscard]] bool has_left(const Member& member);
-  [[nodiscard]] bool admit(const std::string& name);
+  [[nodiscard]] bool try_to_admit(const std::string& name);
+  void admit(const std::string& name);
   [[nodiscard]] std::uint16_t free_port() const;
 
   std::filesystem::path folder_;
@@ -45,8 +47,8 @@ class RegionFolder {
   std::unique_ptr<transport::AllowList> allow_list_;
   PortTable port_table_;
   std::uint64_t admissions_ = 0;
-  std::map<std::string, std::string> refusals_;  // By guest; each is logged once, and tried again.
-  std::string ring_refusal_;
+  std::map<std::string, monitor::Trouble> refusals_;  // By guest; each is logged once, and tried again.
+  monitor::Trouble ring_refusal_;
   std::uint64_t lost_pages_ = 0;
   bool incomplete_ = true;
 };

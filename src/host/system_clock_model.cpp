@@ -3,14 +3,13 @@
 #include <algorithm>
 #include <cmath>
 
+#include "host/reference.h"
+
 namespace cotime::host {
 namespace {
 
 using namespace std::chrono_literals;
 using records::SteeringLimit;
-
-// A counter may move in steps of 10 ns, and each clock rounds in its own way.
-constexpr double kResolutionNs = 15;
 
 // Twice what spread-spectrum clocking calls for. A faster rate is a slew, which must end, so it keeps no
 // limit.

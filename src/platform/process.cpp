@@ -7,7 +7,6 @@
 #include <sys/prctl.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
-#include <sys/un.h>
 
 #include <array>
 #include <csignal>
@@ -16,6 +15,7 @@
 
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
+#include "platform/socket_address.h"
 
 namespace cotime::platform {
 
@@ -59,15 +59,13 @@ std::optional<Nanos> supervisor_period() {
 // One datagram. libsystemd would do no more, and would tie every build to systemd's packages.
 void notify_supervisor(std::string_view state) {
   const char* const variable = std::getenv("NOTIFY_SOCKET");
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::string_view path = variable == nullptr ? "" : variable;
-  if (path.empty() || path.size() > sizeof address.sun_path) return;
-  path.copy(address.sun_path, path.size());
-  if (path.front() == '@') address.sun_path[0] = '\0';
+  std::string path = variable == nullptr ? "" : variable;
+  if (path.starts_with('@')) path.front() = '\0';
+  const auto address = SocketAddress::of(path);
+  if (path.empty() || !address) return;
   const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
   if (socket.get() < 0) return;
-  ::sendto(socket.get(), state.data(), state.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-           static_cast<socklen_t>(offsetof(sockaddr_un, sun_path) + path.size()));
+  ::sendto(socket.get(), state.data(), state.size(), 0, address->get(), address->size());
 }
 
 std::vector<int> inherited_cores() {

@@ -10,8 +10,6 @@
 #include "base/default_paths.h"
 #include "clock/library/handle.h"
 
-namespace {}  // namespace
-
 // Programs built on earlier headers have these on their stacks.
 static_assert(sizeof(cotime_reading) == 32 && sizeof(cotime_wait) == 56 && sizeof(cotime_stamp) == 32);
 
