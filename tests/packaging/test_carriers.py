@@ -20,6 +20,9 @@ PrivateDevices=yes
 ProtectSystem=strict
 InaccessiblePaths=/sys
 """
+# Debian 12 has neither the device nor its driver, so a file stands in. It comes late, as the device does.
+VMCLOCK_DRIVER = ("install ptp_vmclock grep -q vmclock /proc/cmdline && sleep 5 && "
+                  "printf VCLK >/dev/vmclock0 && truncate -s 4096 /dev/vmclock0\n")
 
 
 @pytest.fixture(scope="module")
@@ -27,6 +30,7 @@ def image(tmp_path_factory):
     image = Image(tmp_path_factory.mktemp("image"))
     image.declare_pauses_marked()
     image.write("etc/systemd/system/sandboxed.service", SANDBOXED)
+    image.write("etc/modprobe.d/vmclock.conf", VMCLOCK_DRIVER)
     image.enable("cotime-guest")
     return image.pack()
 
@@ -158,6 +162,16 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
     vm.qmp("cont")
     tally = judge.watch(2)
     assert tally["readings"] > 0 and tally["bounded"] == 0
+
+
+def test_vmclock_is_watched_from_boot_and_is_lent_to_a_sandbox(guest):
+    guest.power_on(provision(guest.regions, "ivshmem"), kernel_arguments="vmclock")
+    disruptions = guest.await_clock()["disruptions"]
+    vm = guest.vm
+    vm.sh("systemctl start sandboxed")
+    assert json.loads(vm.sh("cat /tmp/sandboxed"))["error_ns"] < WORKING_BOUND_NS
+    vm.sh("printf x | dd of=/dev/vmclock0 bs=1 seek=16 conv=notrunc")
+    assert guest.judge.recovers(vm, "after vmclock's marker")["disruptions"] > disruptions
 
 
 def test_the_judge_catches_a_stop_that_is_not_marked(guest):
