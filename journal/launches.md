@@ -36,8 +36,24 @@ notice, so even a reverted guest has no bound. The blank is on disk, because the
 of its first touch. The `restore` and `migrate` hooks rehearse on a scratch file and refuse if that fails. They cannot do the real work, since
 libvirt calls them before it checks that the VM is not running already.
 
+The first version refused a restore by failing the `restore` step. Trying libvirt 11.3 showed that this loses data: `virsh start` then
+printed "started", left the VM off, and deleted its managed save. libvirt 9.0 does not. A failure at `prepare` is handled properly by both, so
+the refusal has to travel from one step to the next.
+
+| option | why not, or why |
+|---|---|
+| Never refuse, and restore with a blank device | Safe for the clock, but a guest that was SYNCED comes back with no bound, and nobody asked for that |
+| A note in a file, which `prepare` reads | libvirt may give up between the two steps. The note would then refuse a later cold start |
+| **A title in the XML that the `restore` step returns** | Chosen. It lives exactly as long as that launch, and the shell script can write it when the tool itself is broken |
+
 ## What the hook vouches for
 
 Under KVM the TSC changes only with a new QEMU or inside the guest, so a marked launch is enough. Under emulation `stop` freezes it and no hook
 runs, so an emulated VM gets its mark and its consent, and no vouching. The pass of `cotime qualify` is kept for the host and not for each VM:
 it is about the hypervisor and the processor, and a pass for each would mean pausing every production VM once.
+
+No test can start a KVM guest, and at first they all set `pauses_are_marked`, so the default path had never run in a VM. Now a wrapper tells the hook
+that the VM is KVM's. That is sound in those tests, where a stopped VM goes on only in a new QEMU.
+
+In one run of 30 restores, 10 reverts and 10 live migrations between two hosts, one of them with a pass, none of 81 million readings was wrong or
+out of order. The guest was SYNCED again after 0.20 to 0.41 s, measured in steps of 50 ms. As a check on the judge, a test leaves one stop unmarked and expects wrong readings.

@@ -24,6 +24,14 @@ zeros nor ones match, and the timing thread loads the header before each round. 
 foreign ones at the same addresses, and continues it: no byte changed, no reading had a bound, and a new plug gave SYNCED in 0.9 s.
 What is left is an agent that is stopped inside one round for the whole of an unplug and a plug. No check in user space can close that.
 
+## A device that comes late
+
+The agent looks for /dev/vmclock0 once, as it starts. That passed every test with a stand-in file. With the real device (QEMU 10.0, Linux 7.3), udev
+loaded the driver 1.5 s after the unit had started. On ivshmem the agent never watched the device, so a raw `loadvm` would have gone unnoticed. On pmem it was still waiting
+for /dev/dax, found vmclock, and was denied it, since systemd resolves `DeviceAllow` at the start. Waiting for the device would delay every guest whose kernel
+has no driver. So the unit is ordered after `modprobe@ptp_vmclock.service`, which added 7 ms to a restart. Ten raw `loadvm`s, five with the daemon dead, gave no wrong reading,
+and SYNCED within 0.3 s.
+
 ## Files and their names
 
 libvirt takes only a name directly in /dev/shm, and the daemon wants one folder to watch. Hard links give both, and let
@@ -61,4 +69,4 @@ Without chrony there were none in 24 s of idleness, and at least five in 15 s on
 explain it; we did not measure the offset. The test uses one vCPU.
 
 Another wrong guess: that UEFI leaves a driverless device switched off. Under OVMF the devices worked untouched. The udev rule
-that switches them on stays, for devices plugged in after boot, which was tried once and reached SYNCED.
+that switches them on stays, for devices plugged in after boot, as the unplugging test's are.
