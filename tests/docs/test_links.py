@@ -4,8 +4,8 @@ import re
 
 from rig import SOURCE
 
-DOCUMENTS = sorted([*SOURCE.glob("*.md"), *(page for folder in ("bench", "docs", "experiments", "journal", "tests")
-                                            for page in (SOURCE / folder).rglob("*.md"))])
+FOLDERS = ("bench", "docs", "experiments", "journal", "tests")
+DOCUMENTS = [*SOURCE.glob("*.md"), *(page for folder in FOLDERS for page in (SOURCE / folder).rglob("*.md"))]
 
 
 def prose(document):

@@ -241,7 +241,7 @@ Json faults_of(const Scenario& scenario, const Evidence& evidence) {
     // These are built into the counters.
     if (landed == 0 && (event.as<Frequency>() != nullptr || event.as<Reference>() != nullptr))
       landed = event.occurrences().size();
-    if (event.as<SystemClock>() != nullptr && !evidence.is_virtual) landed = event.occurrences().size();
+    if (event.as<SystemClock>() != nullptr) landed = event.occurrences().size();
     Json fault{{"line", event.line},
                {"kind", event.kind()},
                {"label", event.label()},

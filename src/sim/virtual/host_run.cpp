@@ -18,7 +18,8 @@ class GuestRun {
   GuestRun(const Scenario& scenario, std::size_t guest, Outages& outages, Evidence& all)
       : evidence_(all.guests.at(guest)),
         daemon_(scenario, guest, outages),
-        machine_(scenario, guest, daemon_, evidence_.readers.emplace_back(kVirtualStart, scenario.length)),
+        machine_(scenario, guest, daemon_, evidence_.readers.emplace_back(kVirtualStart, scenario.length),
+                 evidence_.translations),
         wire_(scenario, guest, machine_, daemon_, all.hits),
         random_(scenario.seed, {kMachineStream, guest, 2}),
         settings_(scenario.guests.at(guest).agent_settings()),

@@ -14,13 +14,17 @@ constexpr Nanos kAgentStartUp = 5ms;
 
 }  // namespace
 
-Machine::Machine(const Scenario& scenario, std::size_t guest, Daemon& daemon, ReaderLog& log)
+Machine::Machine(const Scenario& scenario, std::size_t guest, Daemon& daemon, ReaderLog& log,
+                 TranslationLog& translations)
     : scenario_(scenario),
       guest_(guest),
       daemon_(daemon),
       log_(log),
       oscillator_(Oscillator::of_guest(scenario, guest)),
       random_(scenario.seed, {kMachineStream, guest}) {
+  if (has_system_clock(scenario))
+    translations_ =
+        std::make_unique<Translations>(scenario, kVirtualTimescale, daemon.outages(), translations);
   edges_.push_back({scenario.guests.at(guest).start + kAgentStartUp, kOff, -1});
   for (const Event& event : scenario.events) {
     if (event.guests[guest]) plan(event);
@@ -119,6 +123,7 @@ void Machine::read() {
                 .reading = reading,
                 .disruptions = page_.disruptions(),
                 .synced_until = page_.synced_until(reading)});
+  if (translations_) translations_->judge(now_, reading, page_.current().epoch);
 }
 
 }  // namespace cotime::sim

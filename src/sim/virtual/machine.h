@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <memory>
 #include <vector>
 
 #include "clock/model.h"
@@ -10,6 +11,7 @@
 #include "sim/oscillator/oscillator.h"
 #include "sim/scenario/random.h"
 #include "sim/virtual/daemon.h"
+#include "sim/virtual/translations.h"
 
 namespace cotime::sim {
 
@@ -17,7 +19,8 @@ constexpr std::uint64_t kVirtualTimescale = 1;
 
 class Machine {
  public:
-  Machine(const Scenario& scenario, std::size_t guest, Daemon& daemon, ReaderLog& log);
+  Machine(const Scenario& scenario, std::size_t guest, Daemon& daemon, ReaderLog& log,
+          TranslationLog& translations);
 
   // True time. The agent's logic never gets to see it.
   [[nodiscard]] Nanos now() const { return now_; }
@@ -84,6 +87,7 @@ class Machine {
   std::uint64_t deaths_ = 0;
   std::size_t boots_ = 0;
   clock::PageModel page_;
+  std::unique_ptr<Translations> translations_;  // Only if the scenario has a system clock.
 };
 
 }  // namespace cotime::sim
