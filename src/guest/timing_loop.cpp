@@ -58,7 +58,7 @@ rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
   const RawTime began = writer_.counter().now();
   if (sleep.booking) end_round(*sleep.booking);
   if (sleep.leave_core) cores_.leave_core();
-  platform::sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
+  faults_.sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
   if (sleep.booking) begin_round();
   return wake();
 }

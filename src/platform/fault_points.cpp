@@ -3,8 +3,11 @@
 #include <dlfcn.h>
 
 #include "base/errors.h"
+#include "platform/process.h"
 
 namespace cotime::platform {
+
+void FaultPoints::sleep_for(Nanos time) { platform::sleep_for(time); }
 
 FaultPoints& load_fault_points(const std::string& module, const std::string& argument) {
   static FaultPoints none;

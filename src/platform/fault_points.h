@@ -65,6 +65,10 @@ class FaultPoints {
   // kBeforeServeStamp on; a ring message's sender is not known before.
   virtual void at(Point /*point*/, Path /*path*/ = Path::kRing, std::uint16_t /*port*/ = 0) {}
 
+  // The agent's timing thread sleeps. A VM's timers stand still while its counter is frozen; a stopped
+  // process's do not.
+  virtual void sleep_for(Nanos time);
+
   // The agent completed an exchange.
   virtual void exchanged(const ptp::Sample& /*sample*/) {}
 

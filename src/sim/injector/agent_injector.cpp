@@ -55,6 +55,18 @@ class AgentInjector final : public platform::FaultPoints {
       do_more(point, path);
   }
 
+  // Time that the guest spends frozen does not count.
+  void sleep_for(Nanos time) override {
+    const Nanos began = stage_.board.now();
+    Nanos frozen = board_.frozen_for;
+    const Nanos due = began + time - frozen;
+    FaultPoints::sleep_for(time);
+    while (frozen != board_.frozen_for.load()) {
+      frozen = board_.frozen_for;
+      FaultPoints::sleep_for(due + frozen - stage_.board.now());
+    }
+  }
+
   void exchanged(const ptp::Sample& sample) override {
     const Burst next = Burst::of(stage_.board.now(), sample);
     if (burst_ && burst_->absorb(next)) return;

@@ -62,6 +62,7 @@ struct GuestBoard {
   std::atomic<pid_t> applications;      // The root of their tree, or 0.
   std::atomic<int> app_wait_status;     // Of --app, if it ended by itself.
   std::atomic<int> reader_wait_status;  // Of the reader in the second process, likewise.
+  std::atomic<Nanos> frozen_for;        // In all. It rises only while the guest is stopped.
   std::atomic<bool> logs_begun;
   std::atomic<bool> ending;  // The applications have been told to end.
   Tape<Nanos, 2048> round_starts;

@@ -94,7 +94,10 @@ void GuestMachine::power_off() {
 
 void GuestMachine::end_pause(const Pause& pause) {
   if (pause.step_ppm != 0) counter_.step_frequency(pause.step_ppm);
-  if (holds.frozen == 0 && frozen_at_) counter_.set(*std::exchange(frozen_at_, std::nullopt));
+  if (holds.frozen == 0 && frozen_at_) {
+    board_.frozen_for = board_.frozen_for.load() + (counter_.now() - *frozen_at_);
+    counter_.set(*std::exchange(frozen_at_, std::nullopt));
+  }
   counter_.add(pause.jump);
   if (frozen_at_) *frozen_at_ += pause.jump;
   if (pause.bumps_marker() && setting_.scenario.guests[number_].pauses_are_marked) mark();

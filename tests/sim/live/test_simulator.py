@@ -130,6 +130,25 @@ def test_a_guest_that_seldom_reads_is_not_accused(sim):
     assert json.loads(out)["promises"]["recovery_3s"]["checked"] == 1
 
 
+def test_a_delay_strikes_every_retry_and_holds_up_no_other_guest(sim):
+    scenario = "seconds = 2\nguests = 2\n"
+    scenario += "event = [{kind = 'delay', guests = '0', direction = 'to_host', where = 'queue', ns = 1e9}]\n"
+    delayed, other = json.loads(finished(sim(scenario, "--json"), 0)[0])["guests"]
+    assert delayed["bound_ns"] is None
+    assert other["bound_ns"]["count"] > 0
+
+
+def test_a_frozen_guest_finishes_its_sleep_before_it_recovers(sim):
+    """Each freezes at another point of its 250 ms sleep. Had that run on, all would wake at their resume."""
+    scenario = "seconds = 4\nguests = 8\n[[group]]\nsync_hz = 4\n"
+    for guest in range(8):
+        scenario += f"[[event]]\nkind = 'pause'\ncounter = 'frozen'\nguests = '{guest}'\n"
+        scenario += f"at = {2 + guest / 32}\nuntil = {2.5 + guest / 32}\n"
+    report = json.loads(finished(sim(scenario, "--json"), 0)[0])
+    took_ns = [guest["recovery_ns"] for guest in report["guests"]]
+    assert max(took_ns) - min(took_ns) > 125e6, took_ns
+
+
 def test_an_app_and_its_children_are_paused_killed_and_restarted_with_their_guest(sim, tmp_path):
     (tmp_path / "ticker.py").write_text(TICKER)
     events = [("0", 'kind = "pause"\ncounter = "frozen"'), ("1", 'kind = "kill"\nprocess = "guest"')]
