@@ -61,10 +61,12 @@ std::optional<records::GuestReport> await_report(TimingLoop& loop, Wanted wanted
 }
 
 json start_new_epoch(TimingLoop& loop) {
-  // Just after a disruption, the guest does not yet know whether it needs one.
-  const records::GuestReport before = await_report(loop, [](const auto& report) {
-                                        return report.sync.needs_new_epoch != 0 || report.error != kUnbounded;
-                                      }).value_or(loop.report());
+  // Just after a disruption, the guest does not yet know whether it needs one, and only a round that began
+  // after this command is sure to have seen the disruption.
+  const auto knows = [fresh = loop.report().rounds + 2](const records::GuestReport& report) {
+    return report.sync.needs_new_epoch != 0 || (report.rounds >= fresh && report.error != kUnbounded);
+  };
+  const records::GuestReport before = await_report(loop, knows).value_or(loop.report());
   if (before.sync.needs_new_epoch == 0) return {{"started", false}, {"epoch", before.epoch}};
   loop.start_new_epoch();
   const auto after = await_report(loop, [&](const auto& report) { return report.epoch != before.epoch; });
