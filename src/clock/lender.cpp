@@ -1,6 +1,5 @@
 #include "clock/lender.h"
 
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -33,29 +32,11 @@ struct Message {
       .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
 
-// A link could lead to any of the agent's secrets, so it is followed only to a file that all users may read.
-Descriptor open_to_lend(const PathText& path) {
-  constexpr int kFlags = O_RDONLY | O_NONBLOCK | O_CLOEXEC;
-  if (Descriptor file{::open(path.data(), kFlags | O_NOFOLLOW)}; file.get() >= 0) return file;
-  Descriptor target{::open(path.data(), kFlags)};
-  struct stat facts{};
-  return target.get() >= 0 && ::fstat(target.get(), &facts) == 0 && (facts.st_mode & S_IROTH) != 0
-             ? std::move(target)
-             : Descriptor{};
-}
-
-// An answer without a file says that the file is gone for the agent too, and so that another will follow.
-void lend(const Page& page, const Descriptor& client) {
-  const std::array paths{page.vmclock.get(), page.region.get()};
-  const std::array files{open_to_lend(paths[0]), open_to_lend(paths[1])};
+void lend(const MarkerDescriptors& files, const Descriptor& client) {
   Message::Numbers numbers{};
   std::size_t count = 0;
-  for (std::size_t i = 0; i < files.size(); ++i) {
-    if (files[i].get() >= 0) {
-      numbers[count++] = files[i].get();
-    } else if (::access(paths[i].data(), F_OK) == 0) {
-      return;
-    }
+  for (const Descriptor& file : files) {
+    if (file.get() >= 0) numbers[count++] = file.get();
   }
   Message message;
   cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
@@ -69,7 +50,8 @@ void lend(const Page& page, const Descriptor& client) {
 
 }  // namespace
 
-Lender::Lender(const Page& page, std::filesystem::path socket) : page_(page), path_(std::move(socket)) {
+Lender::Lender(const MarkerDescriptors& files, std::filesystem::path socket)
+    : files_(files), path_(std::move(socket)) {
   const auto address = platform::SocketAddress::of(path_.native());
   if (!address) return;
   socket_ = Descriptor{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)};
@@ -94,7 +76,7 @@ void Lender::serve() const {
   for (;;) {
     const Descriptor client{::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
     if (client.get() >= 0) {
-      lend(page_, client);
+      lend(files_, client);
     } else if (errno == EINVAL) {
       return;  // It was shut down.
     } else {
@@ -121,8 +103,7 @@ Loan borrow(const char* socket, Nanos patience) noexcept {
   if (const cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
       rights != nullptr && rights->cmsg_type == SCM_RIGHTS)
     std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
-  return {
-      true, (message.header.msg_flags & MSG_CTRUNC) != 0, {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
+  return {(message.header.msg_flags & MSG_CTRUNC) != 0, {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
 }
 
 }  // namespace cotime::clock

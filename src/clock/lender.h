@@ -6,7 +6,7 @@
 #include <filesystem>
 #include <thread>
 
-#include "clock/page.h"
+#include "base/time.h"
 #include "platform/mapping.h"
 
 namespace cotime::clock {
@@ -14,12 +14,15 @@ namespace cotime::clock {
 // The socket beside the page.
 constexpr const char* kLenderSuffix = ".markers";
 
-// Gives whoever connects a read-only descriptor of each file that the page names. So whoever may reach the
-// page can read the clock. It reads nothing from them, so an idle client costs nothing.
+// Read-only, of the vmclock page and the region. They reach a file that has been deleted, as no path does.
+using MarkerDescriptors = std::array<platform::Descriptor, 2>;
+
+// Gives `files` to whoever connects. So whoever may reach the page can read the clock. It reads nothing from
+// them, so an idle client costs nothing.
 class Lender {
  public:
   // It lends nothing if `socket` is too long for a socket's address.
-  Lender(const Page& page, std::filesystem::path socket);
+  Lender(const MarkerDescriptors& files, std::filesystem::path socket);
   Lender(const Lender&) = delete;
   Lender& operator=(const Lender&) = delete;
   ~Lender();
@@ -30,16 +33,15 @@ class Lender {
  private:
   void serve() const;
 
-  const Page& page_;
+  const MarkerDescriptors& files_;
   std::filesystem::path path_;
   platform::Descriptor socket_;
   std::thread thread_;
 };
 
 struct Loan {
-  bool answered = false;
   bool no_room = false;  // This process is out of descriptors.
-  std::array<platform::Descriptor, 2> files;
+  MarkerDescriptors files;
 };
 
 // Waits for the agent's answer for at most `patience`. It does not allocate.

@@ -72,14 +72,14 @@ Reader::Reader(const std::filesystem::path& page)
       path_(std::filesystem::absolute(page)),
       lender_(beside(page, kLenderSuffix)) {
   int failure = follow_files(entry().files, {});
-  if (failure == 0) return;
-  const Loan loan = borrow(lender_.c_str(), kPatienceAtOpening);
-  failure = follow_files(entry().files, loan.files);
-  // A region that is being replaced, for the agent too, costs trust until the agent has followed it. Other
-  // failures would last.
-  const bool regular = (entry().files.region & kDeviceIdentity) == 0;
-  const bool replaced = failure == ESTALE || (failure == ENOENT && loan.answered && regular);
-  if (failure == 0 || (replaced && follow_files({entry().files.vmclock, 0}, loan.files) == 0)) return;
+  // Twice, since the agent may be moving to another region.
+  for (int tries = 0; tries < 2 && failure != 0; ++tries) {
+    const Loan loan = borrow(lender_.c_str(), kPatienceAtOpening / 2);
+    failure = follow_files(entry().files, loan.files);
+  }
+  // A handle without the region would miss its markers, unless that is an absent device, which has none.
+  const bool absent = !entry().terms.markers.signal.present() && entry().terms.is_set();
+  if (failure == 0 || absent) return;
   const bool hidden = failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE;
   throw std::system_error(hidden ? ENODEV : failure, std::generic_category(),
                           "cannot map the markers of " + page.string());

@@ -1,6 +1,8 @@
 #include "clock/writer.h"
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <system_error>
@@ -85,7 +87,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
       throw BadInput(sources.vmclock.string() + " is not a vmclock page");
   }
-  if (const int failure = inputs_.follow(wanted_.identities, wanted_.vmclock, wanted_.region))
+  if (const int failure = follow_wanted())
     throw std::system_error(failure, std::generic_category(),
                             "cannot map the markers of " + sources.region.string());
   page_.vmclock.set(wanted_.vmclock);
@@ -105,7 +107,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     settle();
   }
   current_ = entry_.terms.course;
-  lender_ = std::make_unique<Lender>(page_, beside(path_, kLenderSuffix));
+  lender_ = std::make_unique<Lender>(lent_, beside(path_, kLenderSuffix));
 }
 
 void Writer::region_replaced(const RegionName& region) {
@@ -117,7 +119,7 @@ bool Writer::mend() {
   const bool unlocked = !still_locks(lock_, path_);
   if (unlocked) lock_ = lock_page(path_);
   const bool unreachable = lender_->lost();
-  if (unreachable) lender_ = std::make_unique<Lender>(page_, beside(path_, kLenderSuffix));
+  if (unreachable) lender_ = std::make_unique<Lender>(lent_, beside(path_, kLenderSuffix));
   if (!is_orphan(page_, path_.c_str())) return unlocked || unreachable;
   const std::lock_guard moving(moving_);
   deleted_.push_back(std::exchange(twin_, move_page(page_, path_)));
@@ -137,6 +139,22 @@ void Writer::repeat_in_deleted_pages() {
     }
     page.head_word.store(head.word | Head::kMoved);
   }
+}
+
+int Writer::follow_wanted() {
+  const auto open = [](const PathText& path) {
+    return platform::Descriptor{::open(path.data(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  };
+  MarkerDescriptors opened{open(wanted_.vmclock), open(wanted_.region)};
+  // Without the paths, so that what is lent has been seen to be the wanted file.
+  if (const int failure = inputs_.follow(wanted_.identities, {}, {}, opened)) return failure;
+  if (lent_[1].get() < 0) {
+    lent_ = std::move(opened);
+  } else {
+    ::dup3(opened[1].get(), lent_[1].get(),
+           O_CLOEXEC);  // The number stays, since the lender's thread uses it.
+  }
+  return 0;
 }
 
 const Snapshot& Writer::look() {
@@ -163,8 +181,7 @@ Disruption Writer::check() {
     if (unreported_ == Disruption::kNone) unreported_ = found;
   };
   note(account_for_disruption());
-  if (entry_.files != wanted_.identities &&
-      inputs_.follow(wanted_.identities, wanted_.vmclock, wanted_.region) == 0) {
+  if (entry_.files != wanted_.identities && follow_wanted() == 0) {
     page_.region.set(wanted_.region);
     note(change_files(true));
   }

@@ -82,6 +82,8 @@ class Writer {
     PathText region{};
   };
 
+  // Maps the wanted files, and keeps them for lending. Returns 0 or an errno.
+  [[nodiscard]] int follow_wanted();
   const Snapshot& look();
   // The last snapshot with a fresh counter, which costs no access to the region.
   [[nodiscard]] Snapshot recall() const;
@@ -115,6 +117,7 @@ class Writer {
   Disruption unreported_ = Disruption::kNone;
   // Held while the page is copied. The timing thread never waits for it, but leaves out a publication.
   std::mutex moving_;
+  MarkerDescriptors lent_;
   std::unique_ptr<Lender> lender_;
 };
 

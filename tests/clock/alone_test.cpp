@@ -122,6 +122,7 @@ TEST_F(Alone, OneThatCannotReachANewRegionIsDisruptedUntilItCan) {
   rig.replace_region();
   ASSERT_EQ(rig.follow_region(), Disruption::kNone);
   fs::rename(rig.sources.region, rig.folder / "hidden");
+  fs::remove(rig.page.string() + kLenderSuffix);
   const cotime_reading blind = now(clock);
   EXPECT_TRUE(distrusted(blind));
   EXPECT_EQ(blind.time_ns, ns(rig.truth()));
@@ -229,16 +230,18 @@ TEST_F(Alone, AFileThatOnlyTheAgentMayReadIsLentReadOnly) {
     EXPECT_EQ(::fcntl(file.get(), F_GETFL) & O_ACCMODE, O_RDONLY);
 }
 
-TEST_F(Alone, ALinkToSuchAFileIsNotFollowedAndOpeningFailsWithTheCause) {
-  move_markers_to_dev();
-  const fs::path secret = rig.folder / "dev/secret";
-  fs::rename(rig.sources.region, secret);
-  fs::permissions(secret, fs::perms::owner_read | fs::perms::owner_write);
-  fs::create_symlink(secret, rig.sources.region);
-  EXPECT_FALSE(borrow((rig.page.string() + kLenderSuffix).c_str(), 10s).answered);
-  const int result = with_hidden_markers([&] { return open_result(rig.page) == -ENODEV ? 0 : 1; });
-  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
-  EXPECT_EQ(result, 0);
+TEST_F(Alone, OneThatOpensAfterTheRegionIsDeletedStillSeesItsMarker) {
+  fs::remove(rig.sources.region);
+  std::ofstream(rig.sources.region) << "another file, which is not lent";
+  const Handle clock = rig.open();
+  const cotime_reading before = now(clock);
+  EXPECT_EQ(before.status, COTIME_SYNCED);
+  rig.jump(5s);
+  rig.mark();
+  EXPECT_TRUE(distrusted(now(clock)));
+  EXPECT_NEAR(now(clock).time_ns, before.time_ns, 2000);
+  rig.writer.reset();
+  EXPECT_EQ(open_result(rig.page), -ENODEV);
 }
 
 TEST_F(Alone, ADeviceIsKnownByItsNumber) {

@@ -39,8 +39,8 @@ const char* cotime_strerror(int result) {
     case -EPROTO:
       return "the clock page has another layout version than this library";
     case -ENODEV:
-      return "the guest's region or vmclock device is hidden from this process, and no agent is there to "
-             "lend it";
+      return "the guest's region or vmclock device is gone or hidden from this process, and no agent is "
+             "there to lend it";
     case -ESTALE:
       return "from an earlier boot or another epoch";
     case -ENODATA:
