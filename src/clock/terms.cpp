@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "clock/margin.h"
+
 namespace cotime::clock {
 namespace {
 
@@ -167,6 +169,12 @@ std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, co
       present = std::max(present, host_time(static_cast<std::int64_t>(course.target.at(now))));
     if (const Nanos step = time_at(next.course, now) - present; step < Nanos::zero() || step > kRounding)
       next.course = restarted(next.course, now, present);
+
+    // Two courses part as the flip grows late, and their gap counts as error. It must not end SYNCED early.
+    if (verdict.reading.status == Status::kSynced && reading_at(next.course, now).status != Status::kSynced &&
+        course.contradictions == before.course.contradictions &&
+        synced_until(next.course) >= synced_until(before.course))
+      next.course = before.course;
 
     // On another timescale the host's time is of no use to stand on.
     const bool waits = before.follows_host && !steered && sound &&
