@@ -34,7 +34,10 @@ Synchronizer::Synchronizer(const Settings& settings)
 
 void Synchronizer::resume(const Course& course, const Evidence* kept) {
   if (course.ceiling == Status::kUnsynced) return;
-  evidence_.resume(course, kept);
+  // Evidence is kept before its course is published. If it began after this one, it has refuted it.
+  contradicted_ = kept != nullptr && course.bound.initial != kUnbounded &&
+                  (kept->empty() || kept->since() > course.target.anchor);
+  evidence_.resume(contradicted_ ? unbounded(course) : course, kept);
   if (evidence_.empty()) return;
   const Proved proved = proof_within(course.target, course.bound);
   timescale_.id = course.epoch;
@@ -109,12 +112,10 @@ Course Synchronizer::steer(const Course& current, RawTime from) {
   round_by_path_ = {};
   Course next = choose_course(current, from);
   excess_.reset();
-  if (!assurances_.pauses_are_marked) {
-    next.bound = next.unchecked = {};
-    next.ceiling = std::min(next.ceiling, Status::kHoldover);
-  }
+  if (!assurances_.pauses_are_marked) next = unbounded(next);
   next.checked_at = evidence_.empty() ? current.checked_at : evidence_.latest().at;
-  next.contradictions = current.contradictions + (std::exchange(contradicted_, false) ? 1 : 0);
+  if (std::exchange(contradicted_, false)) counted_ = current.contradictions + 1;
+  next.contradictions = std::max(current.contradictions, counted_);
   const bool synced = next.ceiling == Status::kSynced;
   wants_calibration_ = wants_calibration_ && !synced;
   holdover_margin_ = synced ? synced_end(next) - from : Nanos{};

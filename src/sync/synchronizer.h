@@ -66,7 +66,7 @@ class Synchronizer {
   [[nodiscard]] clock::Course steer(const clock::Course& current, RawTime from);
 
   // The time until the next round is needed. Ask after steer. It is settings.period times a power of two,
-  // and never under a quarter of the default period or of its own, if that is shorter.
+  // or shortest_period().
   [[nodiscard]] Nanos period() const { return policy_.period(); }
 
   [[nodiscard]] records::SyncReport diagnostics() const;
@@ -94,6 +94,7 @@ class Synchronizer {
   PerPath<std::optional<Delays>> last_by_path_;
   std::uint64_t contradictions_ = 0;  // Those of the evidence that the rest has started afresh for.
   bool contradicted_ = false;         // Since the last course.
+  std::uint32_t counted_ = 0;         // For the page, which may drop a course.
   Nanos slew_left_{};
   Nanos holdover_margin_{};
 };
