@@ -13,9 +13,6 @@ constexpr Nanos kQuick{20'000};
 constexpr Nanos kNap{50'000};
 constexpr int kMostNaps = 10;
 
-// No herd: however urgent, rounds come at most four times as often as at the default rate, or the guest's
-// own.
-constexpr int kMostHaste = 4;
 // The highest rate that can be set, and a quarter of what the daemon takes from one guest.
 constexpr Nanos kShortestPeriod = kTick / 8;
 
@@ -133,10 +130,10 @@ Action AgentMachine::next_exchange() {
   return attempt_;
 }
 
-// Always the usual period times a power of two, so that guests at different rates still share wake-ups.
+// Always the usual period or the tick, times a power of two, so that guests still share wake-ups.
 Nanos AgentMachine::choose_period() const {
   Nanos period = synchronizer_.period();
-  Nanos least = std::max({least_period_, kShortestPeriod, std::min(usual_period_, kTick) / kMostHaste});
+  Nanos least = std::max({least_period_, kShortestPeriod, sync::shortest_period(usual_period_)});
   if (!daemon_lives_ && !sent_) {
     least = std::max(least, std::min(usual_period_, kTick));  // Haste does not bring it back.
   } else if (samples_.empty() || !served_) {

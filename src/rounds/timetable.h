@@ -12,11 +12,12 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "sync/settings.h"
 
 namespace cotime::rounds {
 
 // The daemon never sleeps for longer. It is the default period, so default rounds cost it no extra wake-up.
-constexpr Nanos kTick{7'812'500};
+constexpr Nanos kTick = sync::kDefaultPeriod;
 
 // The daemon wakes this long before a booking, since a guest that finds it asleep has to wake twice.
 constexpr Nanos kHeadStart{30'000};

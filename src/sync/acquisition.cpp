@@ -33,7 +33,9 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
   }
   if (round.sampled) {
     since_ = since_.value_or(proved.at);
-    if (proved.at - *since_ >= (round.fit || side_ == Side::kInside ? kSettling : kLongest)) finish();
+    // In an interval that only stalled exchanges have proved, a clock may be far off and not know it.
+    const bool near = side_ == Side::kInside && proved.offset.width() <= kStalledNs;
+    if (proved.at - *since_ >= (round.fit || near ? kSettling : kLongest)) finish();
   }
   if (done_) return std::nullopt;
   // At the edge's own frequency, the clock stays short of the truth even if the agent now dies.

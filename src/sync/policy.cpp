@@ -12,9 +12,6 @@ using clock::Status;
 // Exchanges are the only check on a shared oscillator.
 constexpr Nanos kLongestPeriod = 125ms;
 
-// The promise of no herd allows four times the default rate.
-constexpr Nanos kShortestPeriod = kDefaultPeriod / 4;
-
 // The outage that is promised to cost no dropout.
 constexpr Nanos kRideThrough = 400ms;
 
@@ -57,7 +54,7 @@ Course Policy::steer(const Course& current, const Round& round) {
   }
   if (silent && !synced_since_) {
     lock_.interrupt();
-    if (round.sampled()) acquisition_.restart();
+    acquisition_.restart();
   }
 
   const Margin margin(round.evidence, round.proved, round.epoch);
@@ -98,14 +95,12 @@ Course Policy::seek_lock(const Course& current, const Round& round, const Margin
 }
 
 Nanos Policy::next_period(const Round& round, Nanos margin, bool silent) const {
-  Nanos period = usual_period_;
-  while (auto_rate_ && round.evidence.shared() && 2 * period <= kLongestPeriod) period *= 2;
-  period = period_for_margin(period, synced_since_ ? margin : 0ns);
   // More samples narrow an interval that jitter keeps wide. A young proof needs only time.
   const bool young = round.proved.at - round.evidence.since() < kLockMargin;
-  const bool struggling = !silent && !young && 0ns < margin && margin < kLockMargin;
-  while (struggling && period >= 2 * kShortestPeriod) period /= 2;
-  return period;
+  if (!silent && !young && 0ns < margin && margin < kLockMargin) return shortest_period(usual_period_);
+  Nanos period = usual_period_;
+  while (auto_rate_ && round.evidence.shared() && 2 * period <= kLongestPeriod) period *= 2;
+  return period_for_margin(period, synced_since_ ? margin : 0ns);
 }
 
 }  // namespace cotime::sync
