@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include <utility>
 
 namespace cotime::sync {
 namespace {
@@ -13,8 +12,8 @@ using namespace std::chrono_literals;
 constexpr double kLeastChange = 150;
 constexpr double kChangeInJitters = 9;
 
-// On an even path, one block starts an asymmetry estimate only if it is this far off. A smaller change must
-// last, and is then judged like a ramp, by an older estimate.
+// On an even path, one block starts an asymmetry estimate only if it is this far off. A smaller change is
+// judged like a ramp, by an older estimate.
 constexpr double kStepInThresholds = 4;
 constexpr double kRampInThresholds = 1.3;
 
@@ -31,9 +30,7 @@ constexpr double kNoSlip = 10;
 constexpr double kJumpInThresholds = 2;
 constexpr double kPlausibleFrequency = 1 * kPpm;
 
-// A baseline is taken only after this many blocks near the level, and with a frequency that can be carried
-// forward.
-constexpr std::int64_t kCalmBlocks = 8;
+// A baseline is taken only with a frequency that can be carried forward.
 constexpr double kSettledFrequency = 45 * kPpb;
 
 // An asymmetry estimate ends when the two directions differ by less than this.
@@ -73,27 +70,20 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   Finding finding{.variance = jitter * jitter * measurement.noisiness};
   history_.add(delays, measurement.noisiness);
   const bool stepped = std::abs(rise) > least_step || std::abs(jump) > plausible_jump;
-  // The first round after a silence may just be cold, and the estimate is then too vague to tell.
-  const bool believable = std::exchange(stepped_, stepped) || measurement.noisiness <= 1 ||
-                          measurement.state_deviation < kLeastChange || following_ != Follow::kBoth;
   if (!stepped) {
     finding.undisturbed = place_ramp(measurement, threshold);
-  } else if (believable && place_step(measurement, before, noise)) {
+  } else if (place_step(measurement, before, noise)) {
     history_.start_level(delays.round_trip());
   } else {
     history_.forget_states();
   }
   // A block that is off the level may be lopsided by as much. A change that lasts soon becomes the level.
-  // So may one that is far wider than what other samples have lately proved.
-  const double usual = std::min(history_.level(), measurement.proved_width + kStepInThresholds * threshold);
-  const double unexplained = (delays.round_trip() - usual) / 2;
+  const double unexplained = (delays.round_trip() - history_.level()) / 2;
   if (following_ == Follow::kBoth) finding.variance += unexplained * unexplained;
   settle(measurement, threshold);
-  calm_blocks_ = std::abs(rise) < threshold * 2 / 3 && !finding.undisturbed ? calm_blocks_ + 1 : 0;
-  if (calm_blocks_ >= kCalmBlocks && measurement.state_deviation < kStillShare * threshold &&
-      measurement.frequency_deviation < kSettledFrequency) {
+  if (measurement.state_deviation < kStillShare * threshold &&
+      measurement.frequency_deviation < kSettledFrequency)
     history_.remember(measurement.state, divide(history_.level()));
-  }
   measured_at_ = now;
 
   value_ = divide(delays.round_trip()).asymmetry();
@@ -143,8 +133,7 @@ bool Asymmetry::place_step(const Measurement& measurement, const Delays& before,
 
 std::optional<StateEstimate> Asymmetry::place_ramp(const Measurement& measurement, double threshold) {
   const RawTime now = measurement.state.at;
-  const Follow suspected = std::exchange(suspected_, Follow::kBoth);
-  const std::optional<PathHistory::Change> change = history_.change(now, threshold / 2);
+  const std::optional<PathHistory::Change> change = history_.change(now, threshold);
   if (!change) return std::nullopt;
 
   // A fall in one direction usually makes a path more even, so it starts no asymmetry estimate.
@@ -162,8 +151,6 @@ std::optional<StateEstimate> Asymmetry::place_ramp(const Measurement& measuremen
   const bool going_on = measurement.delays.round_trip() - history_.level() > threshold / 4;
   const double most_slip = kAbruptShare * (std::abs(rise) - (going_on ? 1 : 2) * threshold);
   if (change->abrupt && slip(before, after) > std::max(most_slip, kNoSlip)) return std::nullopt;
-  suspected_ = still;
-  if (still != suspected) return std::nullopt;
   follow(still, before);
   history_.forget_states();
   return undisturbed;
@@ -175,10 +162,8 @@ void Asymmetry::settle(const Measurement& measurement, double threshold) {
   least_round_trip_ = std::min(least_round_trip_, level);
   even_round_trip_ = std::min(even_round_trip_, level + kMoveBetweenDies);
   if (following_ == Follow::kBoth) {
-    if (calm_blocks_ >= kCalmBlocks) {
-      even_blocks_ = std::min(even_blocks_ + 1, kEvenMemoryBlocks);
-      even_round_trip_ += (level - even_round_trip_) / even_blocks_;
-    }
+    even_blocks_ = std::min(even_blocks_ + 1, kEvenMemoryBlocks);
+    even_round_trip_ += (level - even_round_trip_) / even_blocks_;
     return;
   }
 

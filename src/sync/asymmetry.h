@@ -22,7 +22,6 @@ class Asymmetry {
     StateEstimate state;     // At the time of the measurement.
     double state_deviation;  // How wrong its offset may well be.
     double noisiness;        // The variance of `delays`, relative to that of a whole block.
-    double proved_width;
     double frequency_deviation;
   };
 
@@ -59,8 +58,6 @@ class Asymmetry {
   [[nodiscard]] static Follow stood_still(const Delays& before, const Delays& now);
 
   Follow following_ = Follow::kBoth;
-  bool stepped_ = false;              // In the last block.
-  Follow suspected_ = Follow::kBoth;  // What the last block alone would have had us follow.
   double followed_delay_ = 0;
   double value_;
   double unwitnessed_ = 0;  // The part of the asymmetry estimate that is hearsay or noise, and so fades.
@@ -68,7 +65,6 @@ class Asymmetry {
   double least_round_trip_ = 0;
   double even_round_trip_ = 0;  // The usual level while there is no asymmetry estimate.
   double even_blocks_ = 0;
-  std::int64_t calm_blocks_ = 0;
   PathHistory history_;
 };
 

@@ -39,7 +39,7 @@ class Block {
   [[nodiscard]] double weight() const { return weight_; }
 
  private:
-  // The least of n delays scatters as 1 / n, and a round's first exchanges are its slowest.
+  // The least of n delays varies as 1 / n, and a round's first exchanges are its slowest.
   static constexpr double kFullRound = 5;
 
   std::size_t rounds_ = 0;

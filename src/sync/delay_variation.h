@@ -1,7 +1,7 @@
 // Measures how far each direction's least delays lie above their floor.
 //
-// A direction that scatters more stays further above it, and half of the difference would be clock error.
-// The spacing of one burst's least delays shows the scatter, and needs no clock.
+// A direction that varies more stays further above it, and half of the difference would be clock error.
+// The spacing of one burst's least delays shows the variation, and needs no clock.
 #pragma once
 
 #include <array>
@@ -16,7 +16,7 @@ class DelayVariation {
   void add(Delays delays);
   void end_round();
 
-  // What scatter alone adds to the asymmetry of a block of so many rounds.
+  // What delay variation alone adds to the asymmetry of a block of so many rounds.
   [[nodiscard]] double asymmetry(std::size_t rounds) const;
 
  private:

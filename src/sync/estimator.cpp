@@ -13,9 +13,6 @@ constexpr Nanos kBlockSpan = 64ms;
 // A young estimate cannot wait for whole blocks. Each is kept to this fraction of the rounds before it.
 constexpr std::size_t kRoundsPerBlockRound = 6;
 
-// After this long a silence the estimate is young again.
-constexpr Nanos kSilence = 500ms;
-
 // However steady the round trip looks, a block is not trusted beyond this. Trusting it more would widen the
 // filter's bandwidth, and the noise in the frequency would spoil holdover.
 constexpr double kBlockDeviation = 20;
@@ -36,7 +33,7 @@ constexpr double kInheritedFrequencyVariance = square(50 * kPpb);
 }  // namespace
 
 void Estimator::adopt(const Calibration& calibration) {
-  if (rounds_in_a_row_ < kRoundsForFrequency)
+  if (rounds_ < kRoundsForFrequency)
     kalman_.set_frequency(reciprocal_error(calibration.frequency_ppb * kPpb));
   asymmetry_ = Asymmetry(static_cast<double>(calibration.asymmetry_ns));
   restart();
@@ -52,8 +49,7 @@ void Estimator::restart() {
   started_ = false;
   round_.reset();
   delay_variation_ = {};
-  rounds_in_a_row_ = 0;
-  last_outlier_ = 0;
+  rounds_ = 0;
   prediction_ = {};
   block_.clear();
   asymmetry_.forget_state();
@@ -78,27 +74,14 @@ void Estimator::add(const Delays& delays) {
 void Estimator::end_round(const Proved& proved, Nanos period) {
   if (!round_) return;
   delay_variation_.end_round();
-  if (round_->round_trip() > kStalledNs) {
-    // All that such a round says is that the offset lies somewhere within it.
-    kalman_.advance(proved.at);
-    kalman_.update(-round_->asymmetry(), square(round_->round_trip()));
-    round_.reset();
-    block_.clear();
-    return;
-  }
-  if (proved.at - last_round_ > period + kSilence) {
-    block_.clear();
-    rounds_in_a_row_ = 0;
-  }
-  last_round_ = proved.at;
   block_.add(proved.at, *round_, exchanges_);
   round_.reset();
-  ++rounds_in_a_row_;
+  ++rounds_;
 
   const auto whole_block = std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds);
-  const std::size_t wanted = std::min(rounds_in_a_row_ / kRoundsPerBlockRound, whole_block);
+  const std::size_t wanted = std::min(rounds_ / kRoundsPerBlockRound, whole_block);
   if (block_.rounds() < wanted && proved.at - block_.first() < 2 * kBlockSpan) return;
-  end_block(proved, period, whole_block);
+  end_block(whole_block);
   // The offset is not confined here. If the proof held it away from the measurements, the frequency would
   // wind up.
   kalman_.set_frequency(proved.frequency.clamp(state().frequency));
@@ -116,29 +99,24 @@ Calibration Estimator::calibration() const {
   return {reciprocal_error(state().frequency) / kPpb, std::llround(asymmetry_.value())};
 }
 
-void Estimator::end_block(const Proved& proved, Nanos period, std::size_t whole_block) {
-  const double span = real(std::max(block_.middle() - state().at, period));
+void Estimator::end_block(std::size_t whole_block) {
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(whole_block) / static_cast<double>(block_.rounds());
   const Asymmetry::Finding finding =
       asymmetry_.weigh({block_.least(), state(), std::sqrt(kalman_.offset_variance()), noisiness,
-                        proved.offset.width(), std::sqrt(kalman_.frequency_variance())});
+                        std::sqrt(kalman_.frequency_variance())});
   const double thinness = static_cast<double>(whole_block) / block_.weight();
-  // An asymmetry estimate rests on one direction alone, so the other's scatter does not matter.
+  // An asymmetry estimate rests on one direction alone, so the other's variation does not matter.
   const double offset =
       finding.offset + (asymmetry_.value() == 0 ? delay_variation_.asymmetry(block_.rounds()) : 0);
   block_.clear();
   if (finding.undisturbed) inherit(*finding.undisturbed);
 
-  // An innovation far beyond the variances means that the estimate is wrong: once, in its offset; twice
-  // running and to the same side, in its frequency too.
+  // An innovation far beyond the variances means that the estimate is wrong.
   const double variance = finding.variance + thinness * square(kBlockDeviation);
   const double innovation = offset - state().offset;
-  const bool outlier =
-      square(innovation) > square(kOutlierDeviations) * (variance + kalman_.offset_variance());
-  if (outlier)
-    kalman_.doubt(square(innovation), innovation * last_outlier_ > 0 ? square(innovation / span) : 0);
-  last_outlier_ = outlier ? innovation : 0;
+  if (square(innovation) > square(kOutlierDeviations) * (variance + kalman_.offset_variance()))
+    kalman_.doubt(square(innovation));
   kalman_.update(innovation, variance);
 }
 

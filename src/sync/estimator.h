@@ -1,5 +1,6 @@
 // The best guess at the offset. It takes the least delay in each direction over all paths, so a clean path
-// hides a dirty one; gathers rounds into blocks; allows for asymmetry and scatter; and feeds a Kalman filter.
+// hides a dirty one; gathers rounds into blocks; allows for asymmetry and delay variation; and feeds a Kalman
+// filter.
 #pragma once
 
 #include <cstddef>
@@ -41,14 +42,12 @@ class Estimator {
   [[nodiscard]] Calibration calibration() const;
 
  private:
-  void end_block(const Proved& proved, Nanos period, std::size_t whole_block);
+  void end_block(std::size_t whole_block);
 
   bool started_ = false;
   std::optional<Delays> round_;
   std::size_t exchanges_ = 0;  // In this round.
-  RawTime last_round_{};
-  std::size_t rounds_in_a_row_ = 0;
-  double last_outlier_ = 0;  // The last block's innovation, if it was far too large; else 0.
+  std::size_t rounds_ = 0;     // Since the start.
   Block block_;
   DelayVariation delay_variation_;
   Asymmetry asymmetry_;

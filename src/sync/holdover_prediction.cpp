@@ -35,9 +35,9 @@ void HoldoverPrediction::add(const StateEstimate& state) {
 
 std::optional<double> HoldoverPrediction::frequency() const {
   if (!last_) return std::nullopt;
-  // A trend that is not believed is also taken back out of the level, which leaves a plain average.
-  const double belief = trend_ * trend_ / (trend_ * trend_ + kIdleTrend * kIdleTrend);
-  return level_ + trend_ * (belief * kAheadNs - (1 - belief) * kMemoryNs);
+  // A trend that gets no weight is also taken back out of the level, which leaves a plain average.
+  const double weight = trend_ * trend_ / (trend_ * trend_ + kIdleTrend * kIdleTrend);
+  return level_ + trend_ * (weight * kAheadNs - (1 - weight) * kMemoryNs);
 }
 
 }  // namespace cotime::sync

@@ -36,9 +36,4 @@ void Kalman::update(double innovation, double variance) {
   offset_variance_ *= variance / total;
 }
 
-void Kalman::doubt(double offset_variance, double frequency_variance) {
-  offset_variance_ += offset_variance;
-  frequency_variance_ += frequency_variance;
-}
-
 }  // namespace cotime::sync

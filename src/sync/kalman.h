@@ -16,7 +16,7 @@ class Kalman {
   void update(double innovation, double variance);
 
   // Admits that the estimate may be further off than its history suggests.
-  void doubt(double offset_variance, double frequency_variance);
+  void doubt(double offset_variance) { offset_variance_ += offset_variance; }
 
   // Changes the frequency from the estimate's own moment on.
   void set_frequency(double frequency) { state_.frequency = frequency; }

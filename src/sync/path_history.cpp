@@ -23,7 +23,6 @@ constexpr double kSteepestRamp = 0.15 * kPpm * 1e-9;
 // The round trip must have been level for this many baselines before the one that a change is judged by.
 constexpr std::size_t kLevelBefore = 6;
 
-constexpr double kMostOfTheWay = 0.92;
 constexpr double kJitterBlocks = 32;
 
 }  // namespace
@@ -71,7 +70,7 @@ void PathHistory::remember(const StateEstimate& state, const Delays& delays) {
   baselines_[remembered_++ % kBaselines] = {state, delays, ramp_};
 }
 
-std::optional<PathHistory::Change> PathHistory::change(RawTime now, double least_step) const {
+std::optional<PathHistory::Change> PathHistory::change(RawTime now, double threshold) const {
   const std::size_t held = std::min(remembered_, kBaselines);
   const auto earlier = [&](std::size_t back) -> const Baseline& {
     return baselines_[(remembered_ - back) % kBaselines];
@@ -79,16 +78,23 @@ std::optional<PathHistory::Change> PathHistory::change(RawTime now, double least
   std::optional<Change> chosen;
   double farthest = 0;
   double later = level_;
+  RawTime later_at = now;
   bool stepped = false;
   for (std::size_t back = 1; back + kLevelBefore <= held; ++back) {
     const Baseline& baseline = earlier(back);
     const double round_trip = baseline.delays.round_trip();
+    // Few rounds leave baselines further apart, and a ramp is no more abrupt for that.
+    const Nanos span =
+        std::max(std::exchange(later_at, baseline.state.at) - baseline.state.at, kBaselineSpacing);
+    const double least_step = threshold * 2 / 3 * real(span) / real(kBaselineSpacing);
     stepped = stepped || std::abs(std::exchange(later, round_trip) - round_trip) > least_step;
     if (now - baseline.state.at > (stepped ? kFreshStep : kOldestBaseline)) break;
     // In the midst of a ramp the estimate's frequency is already bent, and would blame the wrong direction.
-    if (std::abs(round_trip - earlier(back + kLevelBefore).delays.round_trip()) > least_step / 3) continue;
+    // That is, unless it was following the other direction alone.
+    const Delays& before = earlier(back + kLevelBefore).delays;
+    if (before.asymmetry() == 0 && std::abs(round_trip - before.round_trip()) > threshold / 4) continue;
     const double distance = std::abs(level_ - round_trip);
-    if (distance * kMostOfTheWay <= farthest) continue;
+    if (distance <= farthest) continue;
     farthest = distance;
     chosen = {baseline, stepped};
   }

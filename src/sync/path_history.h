@@ -20,7 +20,7 @@ class PathHistory {
   };
 
   struct Change {
-    Baseline from;  // The last one before the round trip went most of the way.
+    Baseline from;  // The one from which the round trip has gone furthest.
     bool abrupt = false;
   };
 
@@ -40,7 +40,8 @@ class PathHistory {
   [[nodiscard]] double jitter() const { return std::min(to_host_.deviation, to_guest_.deviation); }
 
   // How the round trip came to its level. An abrupt change is reported only while it is fresh.
-  [[nodiscard]] std::optional<Change> change(RawTime now, double least_step) const;
+  // `threshold` is the least change that is looked into.
+  [[nodiscard]] std::optional<Change> change(RawTime now, double threshold) const;
 
  private:
   struct Jitter {
