@@ -106,6 +106,58 @@ TEST_P(Hidden, ASlowRampWithOutagesIsNeverWorseThanLearningNothing) {
   }
 }
 
+TEST_P(Hidden, ASlowRampIsLearnedOnAWarmingOscillator) {
+  for (int seed = 0; seed < 16; ++seed) {
+    rig = Rig(seed);
+    rig.world.wander = thermal_sine(seed);
+    rig.run(5);
+    direction() = ramp(0, 600, 5);
+    rig.run(6);
+    EXPECT_LE(rig.run(1).worst(), 50) << "seed " << seed;
+  }
+}
+
+TEST_P(Hidden, ARampIsLearnedSavedAndUsedAfterARebootOnEitherOscillator) {
+  for (int seed = 0; seed < 20; ++seed) {
+    const auto boot = [&] {
+      rig = Rig(seed);
+      rig.assurances.shared_oscillator = seed % 2 == 0;  // And then 8 rounds a second.
+      rig.world.walk_ppb = rig.assurances.shared_oscillator ? 0 : 1;
+    };
+    boot();
+    rig.run(5);
+    direction() = ramp(0, 700, 3);
+    rig.run(5);
+    const Calibration saved = rig.synchronizer().diagnostics().calibration;
+    boot();
+    direction() = extra(700);
+    rig.synchronizer().adopt(saved);
+    EXPECT_LE(quantile(rig.run(3).synced_errors, 1), 200) << "seed " << seed;  // Else 350.
+    EXPECT_EQ(rig.reading().status, Status::kSynced);
+  }
+}
+
+TEST_P(Hidden, ARampSoonAfterABootIsNeverWorseThanLearningNothing) {
+  for (int seed = 0; seed < 80; ++seed) {
+    rig = Rig(seed);
+    rig.world.wander = thermal_sine(seed);
+    rig.run(3);
+    direction() = ramp(0, 500, 3);
+    rig.run(5);
+    EXPECT_LE(rig.run(1).worst(), 270) << "seed " << seed;
+  }
+}
+
+TEST_P(Hidden, ARampThatFollowsAFallAtOnceIsLearnedToo) {
+  for (int cycle = 0; cycle < 4; ++cycle) {
+    direction() = ramp(0, 4000, 10);
+    rig.run(10);
+    EXPECT_LE(std::abs(rig.error()), 100) << "cycle " << cycle;
+    direction() = ramp(4000, 0, 10);
+    rig.run(10);
+  }
+}
+
 TEST_P(Hidden, ALopsidedPathThatCanProveAMicrosecondCostsNoDropout) {
   direction() = extra(700);
   EXPECT_EQ(rig.run(5).dropouts + rig.run_without_daemon(0.4).dropouts + rig.run(1).dropouts, 0);
@@ -129,6 +181,19 @@ TEST_P(Hidden, TheDelayMayChangeDirectionAtOnce) {
   // For a moment the old bound on one side and the new on the other prove SYNCED again.
   EXPECT_LE(rig.run(3.5).worst(), kWhileKeepingSynced);
   expect_accurate(5);
+}
+
+// The round trip then stays as it was, even within a block.
+TEST_P(Hidden, AChangeOfDirectionIsSeenAtAnyRound) {
+  for (int round = 0; round < 8; ++round) {
+    rig = Rig(round);
+    rig.run(5);
+    direction() = extra(4000);
+    rig.run(5 + round / 128.0);
+    std::swap(direction(), other_direction());
+    rig.run(3.5);
+    expect_accurate(1);
+  }
 }
 
 TEST_P(Hidden, DelaysInBothDirectionsMayOverlap) {
@@ -200,6 +265,42 @@ TEST_P(Hidden, ABoundThatHoversAtTheLimitDoesNotFlap) {
   EXPECT_EQ(tally.broken(), 0);
   EXPECT_LE(tally.dropouts, 4);  // The delay crosses the limit 95 times.
 }
+
+struct Moves {
+  double rounds_per_second;
+  double mean_stay_s;
+  double skew;  // How far each direction may then lie from their mean.
+  double jitter;
+};
+
+// The worst of a dozen guests' p99 errors.
+std::int64_t error_under(const Moves& moves) {
+  std::int64_t worst = 0;
+  for (int seed = 0; seed < 12; ++seed) {
+    Rig rig(seed, {.period = period_for(moves.rounds_per_second)});
+    rig.world.wander = thermal_sine(seed);
+    rig.run(3);
+    std::vector<std::int64_t> errors;
+    for (int move = 0; move < 300; ++move) {
+      const double common = rig.world.uniform(150, 400);
+      const double skew = rig.world.uniform(-moves.skew, moves.skew);
+      rig.world.to_host = [=](World& world, Path) { return common + skew + world.exponential(moves.jitter); };
+      rig.world.to_guest = [=](World& world, Path) {
+        return common - skew + world.exponential(moves.jitter);
+      };
+      std::ranges::copy(rig.run(rig.world.exponential(moves.mean_stay_s)).synced_errors,
+                        std::back_inserter(errors));
+    }
+    worst = std::max(worst, quantile(errors, 0.99));
+  }
+  return worst;
+}
+
+TEST(Migration, MovesThatAreNotQuiteEvenAreNotTakenForAsymmetry) {
+  EXPECT_LE(error_under({128, 0.3, 60, 80}), 120);
+}
+
+TEST(Migration, NorAreMovesAmidJitter) { EXPECT_LE(error_under({16, 1, 0, 400}), 80); }
 
 INSTANTIATE_TEST_SUITE_P(Direction, Hidden, testing::Bool(),
                          [](const auto& test) { return test.param ? "ToHost" : "ToGuest"; });

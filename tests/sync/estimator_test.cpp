@@ -38,6 +38,14 @@ TEST(Estimates, RoundsWithFewExchangesCountForLess) {
   EXPECT_LE(worst, 25);
 }
 
+TEST(Estimates, BlocksCountForLessOnAJitteryPath) {
+  Rig rig(1);
+  rig.world.to_host =
+      rig.world.to_guest = [](World& world, Path) { return std::max(1500 + world.normal(300), 0.0); };
+  rig.run(10);
+  EXPECT_LE(rig.run(100).worst(), 100);
+}
+
 TEST(Estimates, AThermalRampIsFollowedThroughAnOutage) {
   Rig rig(1);
   rig.world.wander = [](double time) { return 0.05 * time; };

@@ -62,6 +62,28 @@ TEST_F(Policy, APathThatFailsAgainAndAgainIsHeldDown) {
   EXPECT_LE(rig.run(4).synced_after.value_or(kUnbounded), 3s);
 }
 
+TEST_F(Policy, AHoldDownIsForgivenAfterAGoodSpell) {
+  rig.world.to_host = rig.world.to_guest = [](World& world, Path) {
+    return (std::fmod(world.elapsed(), 4) < 3.2 ? 850 : 3000) + world.exponential(50);
+  };
+  ASSERT_GE(rig.run(20).dropouts, 4);
+  rig.world.to_host = rig.world.to_guest = delay(300, 100);
+  rig.run(40);
+  rig.run_without_daemon(3);
+  EXPECT_LE(rig.run(3).synced_after.value_or(kUnbounded), 250ms);
+}
+
+TEST_F(Policy, ACourseThatIsPublishedLateDoesNotEndSyncedEarly) {
+  rig.world.to_host = rig.world.to_guest = delay(800, 400);
+  rig.run(5);
+  for (int stall = 0; stall < 300; ++stall) {
+    rig.publishing_stall = margin_of(rig) * 9 / 10;
+    const Tally late = rig.run(0.001);
+    rig.publishing_stall = {};
+    ASSERT_EQ(late.broken() + rig.run(0.2).broken(), 0) << "stall " << stall;
+  }
+}
+
 TEST_F(Policy, AClockNearOneEdgeLastsAsLongAsTheMiddleWouldWithoutItsAgent) {
   Rig even(1);
   even.world.to_host = even.world.to_guest = delay(550, 100);
@@ -136,6 +158,20 @@ TEST(Rounds, JitterThatKeepsTheMarginShortBringsUpToFourTimesAsMany) {
   EXPECT_LE(tally.rounds, 20 * 512 + 1);
 }
 
+TEST(Rounds, HasteIsAllThatThePromiseOfNoHerdAllowsAtAnyRate) {
+  for (const auto& [rate, most] : {std::pair{33, 512}, {200, 800}}) {
+    Rig rig(1, {.period = period_for(rate)});
+    rig.world.to_host = rig.world.to_guest = delay(900, 1500);
+    rig.run(5);
+    EXPECT_NEAR(rig.run(10).rounds, 10 * most, 10) << rate;
+  }
+}
+
+TEST_F(Policy, AResumeOnAQuickPathBringsNoHaste) {
+  rig.freeze(1);
+  EXPECT_LE(rig.run(1).rounds, 132);
+}
+
 TEST(Rounds, APathThatCanNeverBeSyncedGetsNoHaste) {
   Rig rig(1);
   rig.world.to_host = delay(4300, 100);
@@ -166,6 +202,13 @@ TEST_F(Policy, AfterALongOutageSyncedWaitsForAnEstimate) {
   }
 }
 
+TEST_F(Policy, AClockThatCannotBeSyncedLeavesTheEdgeInTheEnd) {
+  rig.world.to_host = rig.world.to_guest = delay(2000, 100);
+  rig.freeze(1);
+  rig.run(3.5);
+  EXPECT_LE(rig.run(1).worst(), 100);
+}
+
 // With every pair of exchanges to choose from, the frequency is within step + ramp x T / 2 + round trip / T.
 TEST_F(Policy, AYoungProofLosesNoTimeToItsFirstRounds) {
   rig.world.stall_share = 0;
@@ -182,6 +225,22 @@ TEST_F(Policy, AYoungProofLosesNoTimeToItsFirstRounds) {
     rig.run_without_daemon(30);
     EXPECT_LE(frequency_bound_after(0.4), 1.1);
   }
+}
+
+TEST_F(Policy, ASeldomCleanPathKeepsMostOfTheMarginOfACleanOne) {
+  const auto mean_margin = [&] {
+    rig.run(10);
+    Nanos sum{};
+    for (int look = 0; look < 200; ++look) {
+      rig.run(0.1);
+      sum += margin_of(rig);
+    }
+    return real(sum) / 200;
+  };
+  rig.world.to_host = rig.world.to_guest = delay(100, 50);
+  const double clean = mean_margin();
+  rig.world.to_host = rig.world.to_guest = seldom_clean(100, 0.02);
+  EXPECT_GE(mean_margin() / clean, 0.92);
 }
 
 }  // namespace

@@ -88,7 +88,7 @@ RC_GTEST_PROP(Promises, HoldUnderAnyFaults, (std::uint64_t seed, std::uint8_t ra
 }
 
 // A host that lies breaks the bound's assumptions, but must not break the clock's order.
-RC_GTEST_PROP(Promises, OrderSurvivesAnyStamps, (std::uint64_t seed)) {
+void expect_order_on_any_stamps(std::uint64_t seed) {
   World world(seed);
   Synchronizer synchronizer({});
   clock::Course course;
@@ -105,10 +105,21 @@ RC_GTEST_PROP(Promises, OrderSurvivesAnyStamps, (std::uint64_t seed)) {
     if (course.ceiling != clock::Status::kUnsynced && next.epoch == course.epoch) {
       RC_ASSERT(ns(time_at(next, world.raw())) == ns(time_at(course, world.raw())));
       RC_ASSERT(std::min(next.slew.rate, next.target.rate).scaled > 0);
+    } else if (course.ceiling != clock::Status::kUnsynced) {
+      RC_ASSERT(ns(time_at(next, world.raw())) > ns(time_at(course, world.raw())));  // Nobody has consented.
     }
     course = next;
     world.advance(8ms);
   }
+}
+
+RC_GTEST_PROP(Promises, OrderSurvivesAnyStamps, (std::uint64_t seed)) { expect_order_on_any_stamps(seed); }
+
+// On these, a frequency that the proof did not confine once ran the clock backwards.
+TEST(Promises, OrderSurvivesStampsThatThrowTheFilter) {
+  for (const std::uint64_t seed : {1066674195387ULL, 4136ULL})
+    EXPECT_NO_THROW(expect_order_on_any_stamps(seed));
+  for (std::uint64_t seed = 0; seed < 2000; ++seed) ASSERT_NO_THROW(expect_order_on_any_stamps(seed)) << seed;
 }
 
 }  // namespace

@@ -127,6 +127,44 @@ TEST_F(Recovery, DoesNotOvershootOnFewAndLopsidedSamples) {
   }
 }
 
+// The clock has coasted tens of microseconds away, and so has the estimate, perhaps to the other side.
+TEST(Silence, AClockThatCoastedFarOffMovesOnlyAsTheProofForcesIt) {
+  for (int seed = 0; seed < 40; ++seed) {
+    Rig rig(seed);
+    rig.world.wander = thermal_sine(seed);
+    rig.run(5);
+    rig.world.to_host = [](World& world, Path) { return 800 + world.exponential(100); };
+    rig.run(5);
+    rig.run_without_agent(40);
+    const std::int64_t before = rig.error();
+    const auto crossed = [&](const Tally& tally) {
+      return before > 0 ? tally.most_behind : tally.most_ahead;
+    };
+    if (std::abs(before) < 5000) continue;
+    EXPECT_LE(crossed(rig.run_without_daemon(0.05)), kOvershoot) << "seed " << seed;
+    rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return world.uniform(1e5, 2e5); };
+    EXPECT_LE(crossed(rig.run(0.3)), kOvershoot) << "seed " << seed;
+  }
+}
+
+TEST_F(Recovery, AContradictionIsCountedEvenIfItsCourseIsDropped) {
+  rig.world.jump_reference(5us);
+  rig.synchronizer().observe(rig.world.exchange(Path::kLane));
+  static_cast<void>(rig.synchronizer().steer(rig.course(), rig.world.raw()));
+  rig.run(1);
+  EXPECT_EQ(rig.course().contradictions, 1U);
+}
+
+TEST_F(Recovery, AnAgentThatDiesOnFindingAContradictionLeavesNoSyncedToInherit) {
+  rig.world.jump_reference(5us);
+  rig.synchronizer().observe(rig.world.exchange(Path::kLane));
+  rig.restart_agent();
+  rig.run_without_daemon(0.001);
+  EXPECT_EQ(rig.reading().status, Status::kHoldover);
+  EXPECT_EQ(rig.course().contradictions, 1U);
+  expect_recovery(rig.run(1), kRecovery);
+}
+
 TEST_F(Recovery, FindsAPauseThatHadNoMarker) {
   rig.freeze(0.005, 0ns, false);
   rig.run(0.001);  // Until this round, nothing inside the guest can know.

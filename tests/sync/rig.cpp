@@ -29,7 +29,11 @@ void Rig::freeze(double duration_s, Nanos jump, bool marker) {
   world.advance(seconds(duration_s));
   world.jump_counter(before - world.raw() + jump);
   if (last_) last_->uptime = world.uptime();
-  if (last_ && marker) last_->reading = {last_->reading.time, kUnbounded, Status::kHoldover};
+  held_ = held_ || marker;
+  if (last_ && marker) {
+    last_->reading = {last_->reading.time, kUnbounded, Status::kHoldover};
+    last_->held = true;
+  }
 }
 
 void Rig::restart_agent() {
@@ -74,8 +78,10 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
       world.advance(1us);
       action = machine.on(rounds::Checked{disrupted(), page_.current(), page_.next_switch(world.raw())});
     } else if (const auto* publish = std::get_if<rounds::Publish>(&action)) {
+      world.advance(publishing_stall);
       judge(tally, start);
       page_.publish(*publish->course, snapshot());
+      held_ = held_ && synchronizer().evidence().empty();
       judge(tally, start);
       action = machine.on(rounds::Published{heartbeat_, world.raw()});
     } else {
@@ -103,23 +109,31 @@ void Rig::judge(Tally& tally, Nanos start) {
   if (!synced) tally.synced_after.reset();
   if (synced && !tally.synced_after) tally.synced_after = world.uptime() - start;
 
-  const Seen seen{now, world.uptime(), course().epoch, page_.synced_until(now),
-                  page_.disruptions() + course().contradictions};
-  if (last_ && last_->epoch == course().epoch) {
-    const Nanos ran = now.time - last_->reading.time;
-    const Nanos passed = world.uptime() - last_->uptime;
-    const bool was_synced = last_->reading.status == Status::kSynced;
-    constexpr Nanos kRounding{3};
-    tally.backwards += ran < 0ns ? 1 : 0;
-    tally.too_slow +=
-        last_->reading.error != kUnbounded && now.error != kUnbounded && ran + kRounding < passed / 2 ? 1 : 0;
-    tally.off_rate += was_synced && synced && abs(ran - passed) > passed / 2000 + kRounding ? 1 : 0;
-    if (was_synced && seen.upsets == last_->upsets)
-      tally.shortened += (synced ? seen.synced_until : now.time) < last_->synced_until ? 1 : 0;
-    tally.dropouts += was_synced && !synced ? 1 : 0;
-    if (synced && size > kSyncedLimit.count()) tally.synced_while_wrong += passed;
+  const Seen seen{now,
+                  world.uptime(),
+                  course().epoch,
+                  page_.synced_until(now),
+                  page_.disruptions() + course().contradictions,
+                  held_};
+  if (last_ && last_->epoch == seen.epoch) {
+    compare(*last_, seen, tally);
+    if (synced && size > kSyncedLimit.count()) tally.synced_while_wrong += seen.uptime - last_->uptime;
   }
   last_ = seen;
+}
+
+void Rig::compare(const Seen& last, const Seen& seen, Tally& tally) {
+  constexpr Nanos kRounding{3};
+  const Nanos ran = seen.reading.time - last.reading.time;
+  const Nanos passed = seen.uptime - last.uptime;
+  const bool synced = seen.reading.status == Status::kSynced;
+  if (ran < 0ns) ++tally.backwards;
+  if (!last.held && ran + kRounding < passed / 2) ++tally.too_slow;
+  if (last.reading.status != Status::kSynced) return;
+  if (!synced) ++tally.dropouts;
+  if (synced && abs(ran - passed) > passed / 2000 + kRounding) ++tally.off_rate;
+  if (seen.upsets == last.upsets && (synced ? seen.synced_until : seen.reading.time) < last.synced_until)
+    ++tally.shortened;
 }
 
 }  // namespace cotime::sync::rig

@@ -50,6 +50,7 @@ class Rig {
   PerPath<bool> paths{.lane = true};
   std::size_t exchanges = rounds::Burst::kExchanges;  // Those after so many in a round are lost.
   bool dates_markers = true;                          // A vmclock's are not dated.
+  Nanos publishing_stall{};                           // Between each course's start and its publication.
   std::function<void(const ptp::Sample&)> on_sample = [](const ptp::Sample&) {};
 
   Tally run(double duration_s) { return run(duration_s, true, true); }
@@ -73,6 +74,7 @@ class Rig {
     std::uint64_t epoch;
     HostTime synced_until;
     std::uint32_t upsets;  // Disruptions and contradictions.
+    bool held;             // From a marker until fresh evidence, the clock may stand.
   };
 
   struct Agent {
@@ -87,6 +89,7 @@ class Rig {
   // Returns the time to the next one.
   Nanos round(bool daemon, Tally& tally, Nanos start);
   void judge(Tally& tally, Nanos start);
+  static void compare(const Seen& last, const Seen& seen, Tally& tally);
 
   Settings settings_;
   std::unique_ptr<Agent> agent_;
@@ -94,6 +97,7 @@ class Rig {
   clock::Markers markers_;
   records::Dated marked_;
   rounds::Heartbeat heartbeat_;
+  bool held_ = false;
   std::optional<Seen> last_;
 };
 

@@ -34,10 +34,19 @@ def test_the_neighbours_really_cost_about_4_us(run):
 @pytest.mark.parametrize("name", ["hidden-asymmetry"])
 def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(run):
     for guest in range(len(run.report["guests"])):
-        assert set(run.plotted(guest, "statuses", 24, 32)) == {ONLY_HOLDOVER}
+        # The file expects 23. But the exchanges before second 20 can honestly prove 1 us for 3.2 s.
+        assert set(run.plotted(guest, "statuses", 23.3, 32)) == {ONLY_HOLDOVER}
         assert max(run.plotted(guest, "bound", 20, 36)) <= 5000
         assert min(run.plotted(guest, "least", 20, 36)) > -1000
         assert max(run.plotted(guest, "most", 20, 36)) < 1000
+
+
+@pytest.mark.parametrize("name", ["cases/learned-ramp"])
+def test_a_one_way_ramp_is_learned_saved_and_used_after_a_reboot(run):
+    run.require_quiet_machine()
+    for guest in range(len(run.report["guests"])):
+        assert min(run.plotted(guest, "least", 14, 16)) > -350, run.output
+        assert max(run.plotted(guest, "most", 14, 16)) < 350, run.output
 
 
 @pytest.mark.parametrize("name", [name for name in EVERY if "disk" in name])
