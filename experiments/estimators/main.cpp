@@ -1,7 +1,7 @@
 // Compares estimators in virtual time: 128 Hz, bursts of 8, stalls, and the simulator's default wander.
 // Prints the p99 and worst true error, in nanoseconds, from 100 ms on, for the worst of 12 seeds.
 //
-//   compare_estimators [RECORDED-DELAYS...]
+//   compare_estimators [--product] [RECORDED-DELAYS...]
 #include <fmt/core.h>
 
 #include <cmath>
@@ -54,9 +54,9 @@ std::vector<std::int64_t> errors_of(Candidate& candidate, const Shape& shape, in
   return errors;
 }
 
-std::string row(const Shape& shape) {
+std::string row(const Shape& shape, std::span<const Entry> entries) {
   std::string text = "| " + shape.name + " |";
-  for (const Entry& entry : candidates()) {
+  for (const Entry& entry : entries) {
     std::int64_t p99 = 0;
     std::int64_t worst = 0;
     for (int seed = 0; seed < kSeeds; ++seed) {
@@ -69,17 +69,17 @@ std::string row(const Shape& shape) {
   return text;
 }
 
-void print_table(const std::string& title, const std::vector<Shape>& shapes) {
+void print_table(const std::string& title, const std::vector<Shape>& shapes, std::span<const Entry> entries) {
   std::string rule = "|---|";
   fmt::print("\n| {} |", title);
-  for (const Entry& entry : candidates()) {
+  for (const Entry& entry : entries) {
     fmt::print(" {} |", entry.name);
     rule += "---|";
   }
   fmt::print("\n{}\n", rule);
   std::vector<std::future<std::string>> rows;
   rows.reserve(shapes.size());
-  for (const Shape& shape : shapes) rows.push_back(std::async(std::launch::async, row, shape));
+  for (const Shape& shape : shapes) rows.push_back(std::async(std::launch::async, row, shape, entries));
   for (auto& text : rows) fmt::print("{}\n", text.get());
 }
 
@@ -88,12 +88,15 @@ void print_table(const std::string& title, const std::vector<Shape>& shapes) {
 
 int main(int argc, char** argv) {
   using namespace cotime::sync::experiment;
-  if (argc > 1) {
+  const std::vector<Entry> all = candidates();
+  const bool alone = argc > 1 && std::string_view(argv[1]) == "--product";
+  const auto entries = std::span(all).last(alone ? 1 : all.size());
+  if (const auto files = std::span(argv, argc).subspan(alone ? 2 : 1); !files.empty()) {
     std::vector<Shape> shapes;
-    for (const char* file : std::span(argv, argc).subspan(1)) shapes.push_back(recorded_shape(file));
-    print_table("recorded", shapes);
+    for (const char* file : files) shapes.push_back(recorded_shape(file));
+    print_table("recorded", shapes, entries);
     return 0;
   }
-  print_table("tuned on", tuning_shapes());
-  print_table("not tuned on", fresh_shapes());
+  print_table("tuned on", tuning_shapes(), entries);
+  print_table("not tuned on", fresh_shapes(), entries);
 }

@@ -72,6 +72,8 @@ std::vector<Shape> tuning_shapes() {
       each_way("look-ahead jitter", plus(calm, [](World& world) { return world.uniform(0, 400); }), calm),
       migrating("migrating", 1, 0),
       migrating("migrating, skew 80", 1, 80),
+      migrating("migrating often, skew 80", 0.15, 80),
+      migrating("migrating, skew 160", 1, 160),
       each_way("98% hidden", plus(calm, [](World& world) { return world.chance(0.98) ? 4000 : 0; }), calm),
       each_way("step 300", plus(calm, trapezium(300, 1e-3)), calm),
       each_way("step 4000, rough", plus(rough, trapezium(4000, 1e-3)), rough),

@@ -1,9 +1,14 @@
 #!/usr/bin/env python3
-"""Builds variants of the policy in a scratch copy of the tree, and compares them in virtual time."""
+"""Builds variants of src/sync in a scratch copy of the tree, and compares them in virtual time.
+
+Each gets a row for each load, and a line with the shapes of delay whose error it changes, and the
+unit tests that it fails.
+"""
 
 import argparse
 import io
 import json
+import re
 import shutil
 import statistics
 import subprocess
@@ -16,6 +21,7 @@ from typing import Any
 HERE = Path(__file__).resolve().parent
 ROOT = HERE.parents[1]
 Report = dict[str, Any]
+TESTS = ["sync_test", "rounds_test"]
 COLUMNS = ["variant", "load", "hosts", "broken", "with avoidable", "dropouts", "outside s", "recovery ms",
            "p99 ns", "worst ns", "guests better, worse"]
 
@@ -25,21 +31,26 @@ def read_tree() -> dict[str, bytes]:
     return {name: (ROOT / name).read_bytes() for name in listed.splitlines() if (ROOT / name).is_file()}
 
 
+def read_commit(commit: str) -> dict[str, bytes]:
+    archive = subprocess.check_output(["git", "archive", commit], cwd=ROOT)
+    with tarfile.open(fileobj=io.BytesIO(archive)) as tar:
+        return {each.name: text.read() for each in tar if each.isfile() and (text := tar.extractfile(each))}
+
+
 def build(tree: dict[str, bytes], variant: dict[str, Any], scratch: Path, jobs: int) -> Path:
     """Makes `scratch` the tree with the variant's edits, touching only the files that differ."""
     files = dict(tree)
     if "commit" in variant:
-        archive = subprocess.check_output(["git", "archive", variant["commit"]], cwd=ROOT)
-        with tarfile.open(fileobj=io.BytesIO(archive)) as old:
-            files = {each.name: text.read() for each in old if each.isfile() and (text := old.extractfile(each))}
+        files = read_commit(variant["commit"])
         files |= {name: tree[name] for name in tree if Path(name).parent == HERE.relative_to(ROOT)}
     for name, old, new in variant.get("edits", []):
         if old.encode() not in files[name]:
             raise SystemExit(f"{name} no longer holds: {old}")
         files[name] = files[name].replace(old.encode(), new.encode())
-    for stale in [path for part in ("src", "tests", "bench", "experiments") for path in (scratch / part).rglob("*")]:
-        if stale.is_file() and str(stale.relative_to(scratch)) not in files:
-            stale.unlink()
+    for part in ("src", "tests", "bench", "experiments"):
+        for stale in list((scratch / part).rglob("*")):
+            if stale.is_file() and str(stale.relative_to(scratch)) not in files:
+                stale.unlink()
     for name, content in files.items():
         copy = scratch / name
         if not copy.exists() or copy.read_bytes() != content:
@@ -51,10 +62,30 @@ def build(tree: dict[str, bytes], variant: dict[str, Any], scratch: Path, jobs: 
     if not (folder / "build.ninja").exists():
         subprocess.run(["cmake", "-S", scratch, "-B", folder, "-G", "Ninja", "-DCOTIME_TESTS=ON",
                         "--compile-no-warning-as-error"], check=True, stdout=subprocess.DEVNULL)
-    made = subprocess.run(["ninja", "-C", folder, f"-j{jobs}", "each_host"], capture_output=True, text=True)
+    targets = ["each_host", "compare_estimators", *TESTS]
+    made = subprocess.run(["ninja", "-C", folder, f"-j{jobs}", *targets], capture_output=True, text=True)
     if made.returncode != 0:
         raise SystemExit(made.stdout[-4000:])
-    return folder / "experiments/each_host"
+    return folder
+
+
+def shape_errors(folder: Path) -> dict[str, int]:
+    """The estimator's p99 on each shape of delay, and on each recording."""
+    command = [str(folder / "experiments/compare_estimators"), "--product"]
+    recordings = sorted(map(str, (ROOT / "experiments/estimators/recorded").glob("*.txt")))
+    tables = "".join(subprocess.check_output(each, text=True) for each in (command, command + recordings))
+    return {shape: int(p99) for shape, p99 in re.findall(r"\| (.*) \| (\d+) / ", tables)}
+
+
+def changed_shapes(errors: dict[str, int], first: dict[str, int]) -> str:
+    return "; ".join(f"{shape} {first[shape]} to {p99}" for shape, p99 in errors.items()
+                     if abs(p99 - first[shape]) > max(15, first[shape] / 5))
+
+
+def failed_tests(folder: Path) -> list[str]:
+    runs = (subprocess.run([folder / "tests" / name], capture_output=True, text=True) for name in TESTS)
+    output = "".join(run.stdout for run in runs)
+    return sorted(set(re.findall(r"^\[  FAILED  \] \S*\.(\w+)", output, re.MULTILINE)))
 
 
 def run(program: Path, load: str, seed: int, jobs: int) -> list[Report]:
@@ -111,17 +142,22 @@ def main() -> None:
     parser.add_argument("--jobs", type=int, default=8)
     parser.add_argument("--scratch", type=Path, default=ROOT / "build/policies", help="also gets the reports")
     options = parser.parse_args()
-    variants = {"product": {}} | tomllib.loads(options.variants.read_text())
+    variants: dict[str, Any] = {"product": {}} | tomllib.loads(options.variants.read_text())
     print("|", " | ".join(COLUMNS), "|\n" + "|---" * len(COLUMNS) + "|")
     tree = read_tree()
     first: dict[str, list[Report]] = {}
+    first_errors: dict[str, int] = {}
     for name in options.names or variants:
-        program = build(tree, variants[name], options.scratch, options.jobs)
+        folder = build(tree, variants[name], options.scratch, options.jobs)
         for load in options.load or ["paths:2000:paths"]:
-            reports = run(program, load, options.seed, options.jobs)
+            reports = run(folder / "experiments/each_host", load, options.seed, options.jobs)
             (options.scratch / f"{name}-{Path(load.split(':')[0]).name}.json").write_text(json.dumps(reports))
             cells = [name, load, *summary(reports), against(reports, first.setdefault(load, reports))]
-            print("|", " | ".join(map(str, cells)), "|", flush=True)
+            print("|", " | ".join(map(str, cells)), "|")
+        errors = shape_errors(folder)
+        first_errors = first_errors or errors
+        shapes = changed_shapes(errors, first_errors)
+        print(f"| {name} | shapes: {shapes} | fails:", *failed_tests(folder), "|", flush=True)
 
 
 if __name__ == "__main__":
