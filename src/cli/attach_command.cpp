@@ -5,6 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/region_paths.h"
 #include "cli/text.h"
 #include "vm/attachment.h"
 #include "vm/hypervisor.h"
@@ -47,7 +48,7 @@ int attach(const Arguments& arguments) {
     throw BadInput(fmt::format("--tsc-hz must be from {} to {}", kLeastHz, kMostHz));
   }
   vm::Attachment attachment{.carrier = vm::carrier_named(arguments.carrier),
-                            .regions = weakly_canonical(absolute(arguments.regions) / "ring").parent_path(),
+                            .regions = canonical_folder(arguments.regions),
                             .may_change_epoch = arguments.may_change_epoch,
                             .tsc_hz = arguments.tsc_hz};
   const auto hypervisor = vm::connect(arguments.uri);

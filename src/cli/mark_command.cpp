@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/predecessors.h"
+#include "cli/region_paths.h"
 #include "cli/text.h"
 #include "records/marking.h"
 #include "transport/regions.h"
@@ -22,17 +23,14 @@ struct Arguments {
 
 // Returns the number of marks so far.
 std::uint64_t raise_marker(const std::filesystem::path& folder, const std::string& name) {
-  const auto path = transport::guest_path(folder, name);
-  if (!std::filesystem::exists(path)) {
-    throw BadInput(fmt::format("{} has no guest named {}", folder.string(), name));
-  }
+  const auto path = existing_region(folder, name);
   const auto region = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
   return records::raise_marker(region.as<transport::GuestRegion>().host_status);
 }
 
 int mark(const Arguments& arguments) {
   if (arguments.all == !arguments.name.empty()) throw BadInput("give either a guest's name or --all");
-  const auto folder = weakly_canonical(absolute(arguments.regions) / "ring").parent_path();
+  const auto folder = canonical_folder(arguments.regions);
   auto markers = nlohmann::json::object();
   int worst = kExitFine;
   std::vector<std::filesystem::path> regions;

@@ -4,6 +4,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
+#include "cli/region_paths.h"
 #include "cli/text.h"
 #include "control/control.h"
 #include "transport/regions.h"
@@ -22,9 +23,7 @@ struct Arguments {
 
 // The consent stays in the region until the agent has acted on it, or found that it does not need it.
 nlohmann::json consent_from_host(const Arguments& arguments) {
-  const auto path = transport::guest_path(arguments.regions, arguments.name);
-  if (!std::filesystem::exists(path))
-    throw BadInput(fmt::format("{} has no guest named {}", arguments.regions.string(), arguments.name));
+  const auto path = existing_region(arguments.regions, arguments.name);
   const auto mapping = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
   auto& region = mapping.as<transport::GuestRegion>();
   const std::uint64_t timescale = region.host_status.timescale;

@@ -8,6 +8,7 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/predecessors.h"
+#include "cli/region_paths.h"
 #include "cli/text.h"
 #include "transport/replacement.h"
 #include "vm/definition.h"
@@ -48,9 +49,7 @@ int remove_guest(const Arguments& arguments, const fs::path& region) {
     throw BadInput(fmt::format("{} is in use by process {}. Shut that guest down first", region.string(),
                                fmt::join(users, ", ")));
   }
-  if (!transport::remove_region(region)) {
-    throw BadInput(fmt::format("{} has no guest named {}", region.parent_path().string(), arguments.name));
-  }
+  transport::remove_region(region);
   if (const auto alias = vm::libvirt_alias(region)) fs::remove(*alias);
   if (arguments.json) {
     print_json({{"removed", arguments.name}});
@@ -83,9 +82,9 @@ void print_devices(const Arguments& arguments, const fs::path& region, const vm:
 }
 
 int provision(const Arguments& arguments) {
-  const fs::path region = fs::weakly_canonical(fs::absolute(arguments.regions)) /
-                          transport::guest_path(arguments.regions, arguments.name).filename();
-  if (arguments.remove) return remove_guest(arguments, region);
+  const fs::path folder = canonical_folder(arguments.regions);
+  if (arguments.remove) return remove_guest(arguments, existing_region(folder, arguments.name));
+  const fs::path region = transport::guest_path(folder, arguments.name);
 
   vm::Devices devices{.carrier = vm::carrier_named(arguments.carrier)};
   const auto group = group_named(arguments.group);

@@ -8,6 +8,7 @@
 #include "cli/commands.h"
 #include "cli/fitness.h"
 #include "cli/measurements.h"
+#include "cli/region_paths.h"
 #include "cli/survey.h"
 #include "cli/text.h"
 #include "qualify/trial.h"
@@ -100,9 +101,7 @@ json measure_subject(const Command& command, const Arguments& arguments, const S
   Pauser pauser;
   if (command.given("--pause"))
     pauser = {[&] { qualify::run_shell(arguments.pause); }, [&] { qualify::run_shell(arguments.resume); }};
-  const fs::path region = transport::guest_path(arguments.subject.regions(), arguments.guest);
-  if (!fs::exists(region)) throw BadInput("there is no region " + region.string());
-  return measure_named_guest(region, pauser, watch);
+  return measure_named_guest(existing_region(arguments.subject.regions(), arguments.guest), pauser, watch);
 }
 
 Finding record(const json& measured, const Arguments& arguments) {

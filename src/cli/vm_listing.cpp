@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cstdlib>
 
+#include "cli/region_paths.h"
 #include "monitor/detached.h"
 #include "transport/regions.h"
 #include "vm/attached_vms.h"
@@ -14,7 +15,7 @@ namespace fs = std::filesystem;
 using nlohmann::json;
 
 bool same_folder(const fs::path& one, const fs::path& other) {
-  return fs::weakly_canonical(one) / "" == fs::weakly_canonical(other) / "";
+  return canonical_folder(one) == canonical_folder(other);
 }
 
 }  // namespace

@@ -98,8 +98,8 @@ void Statistics::count_round(const clock::Course& before, const clock::Course& n
 }
 
 void Statistics::note_rival() {
-  constexpr std::uint64_t kRounds =
-      128;  // A rival runs a round within this many of ours, at any two usual rates.
+  // A rival runs a round within this many of ours, at any two usual rates.
+  constexpr std::uint64_t kRounds = 128;
   contested_until_ = report_.rounds + kRounds;
 }
 

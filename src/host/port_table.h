@@ -17,8 +17,8 @@ struct Member {
   std::string name;
   std::uint64_t guest_id = 0;
   std::uint16_t port = 0;  // From 1, as in IEEE 1588.
-  std::uint64_t serial =
-      0;  // Differs for each admission, so that a newcomer on a used port inherits nothing.
+  // Differs for each admission, so that a newcomer on a used port inherits nothing.
+  std::uint64_t serial = 0;
   std::shared_ptr<const platform::Mapping> mapping;
 
   [[nodiscard]] transport::GuestRegion& region() const { return mapping->as<transport::GuestRegion>(); }

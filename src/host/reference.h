@@ -10,8 +10,7 @@
 
 namespace cotime::host {
 
-// Of a comparison with another clock. A counter may move in steps of 10 ns, and each clock rounds its own
-// way.
+// Of a comparison of clocks. A counter may move in steps of 10 ns, and each clock rounds in its own way.
 constexpr double kResolutionNs = 15;
 
 class Reference {

@@ -26,8 +26,8 @@ StopSignal::StopSignal() {
   sigaddset(&stops, SIGINT);
   ::pthread_sigmask(SIG_BLOCK, &stops, nullptr);
   static_cast<void>(std::signal(SIGPIPE, SIG_IGN));  // A log reader that went away must not stop the time.
-  static_cast<void>(
-      std::signal(SIGXFSZ, SIG_IGN));  // Nor must a limit on file size; the write fails instead.
+  // Nor must a limit on file size; the write fails instead.
+  static_cast<void>(std::signal(SIGXFSZ, SIG_IGN));
   signals_ = Descriptor{::signalfd(-1, &stops, SFD_CLOEXEC)};
   if (signals_.get() < 0) throw_errno("cannot catch signals");
 }

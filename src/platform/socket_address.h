@@ -11,8 +11,7 @@ namespace cotime::platform {
 
 class SocketAddress {
  public:
-  // Empty if the path is too long. One that starts with a zero byte is an abstract name. It does not
-  // allocate.
+  // Empty if the path is too long. A zero byte in front makes it an abstract name. It does not allocate.
   [[nodiscard]] static std::optional<SocketAddress> of(std::string_view path) {
     SocketAddress result;
     if (path.size() >= sizeof result.address_.sun_path) return std::nullopt;

@@ -29,8 +29,8 @@ class Observation {
 
   nlohmann::json last_ = nlohmann::json::object();
   std::size_t synced_ = 0;
-  std::size_t lapses_ =
-      0;  // Looks since the first SYNCED that found it otherwise, or found a dropout counted.
+  // Looks since the first SYNCED that found it otherwise, or found a dropout counted.
+  std::size_t lapses_ = 0;
   PerPath<std::vector<std::int64_t>> round_trips_;
   std::vector<std::int64_t> errors_;
   std::vector<Pairing> pairings_;

@@ -11,7 +11,6 @@
 namespace cotime::transport {
 namespace {
 
-constexpr std::string_view kGuestPrefix = "guest-";
 constexpr std::size_t kMaxNameLength = 64;
 
 bool valid_name(std::string_view name) {

@@ -12,6 +12,7 @@
 namespace cotime::transport {
 
 constexpr std::string_view kDefaultRegionFolder = "/dev/shm/cotime";
+constexpr std::string_view kGuestPrefix = "guest-";
 
 [[nodiscard]] std::filesystem::path ring_path(const std::filesystem::path& folder);
 

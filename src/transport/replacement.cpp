@@ -3,7 +3,6 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <fstream>
 #include <map>
 #include <set>
@@ -11,6 +10,7 @@
 #include <string>
 
 #include "platform/owner_lock.h"
+#include "platform/procfs.h"
 #include "records/marking.h"
 #include "transport/regions.h"
 
@@ -39,20 +39,10 @@ bool void_file(const fs::path& file, AndMark mark = AndMark::kNo) try {
   return false;
 }
 
-// Processes come and go, and most are another user's, so a listing that fails is merely short.
-std::vector<fs::path> entries_of(const fs::path& folder) {
-  std::vector<fs::path> entries;
-  std::error_code error;
-  for (fs::directory_iterator entry{folder, error}; !error && entry != fs::directory_iterator{};
-       entry.increment(error))
-    entries.push_back(entry->path());
-  return entries;
-}
-
 // The inodes that a process maps under any of these names.
-std::set<ino_t> mapped_by(const fs::path& process, const std::set<std::string>& names) {
+std::set<ino_t> mapped_by(pid_t process, const std::set<std::string>& names) {
   std::set<ino_t> inodes;
-  std::ifstream maps{process / "maps"};
+  std::ifstream maps{platform::proc_folder(process) / "maps"};
   for (std::string line; std::getline(maps, line);) {
     const std::size_t name = line.find('/');
     if (name == std::string::npos || !names.contains(line.substr(name))) continue;
@@ -80,8 +70,8 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   // A clone opens its own region by its original's alias, so no region that is still in the folder is
   // earlier.
   std::set<ino_t> present{0};
-  for (const fs::path& file : entries_of(path.parent_path())) {
-    if (file.filename().string().starts_with("guest-")) present.insert(inode_of(file));
+  for (const fs::path& file : platform::entries_of(path.parent_path())) {
+    if (file.filename().string().starts_with(kGuestPrefix)) present.insert(inode_of(file));
   }
   std::set<ino_t> voided;
   std::set<std::string> names;
@@ -96,15 +86,13 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   }
 
   std::map<pid_t, std::set<ino_t>> holders;
-  for (const fs::path& process : entries_of("/proc")) {
-    const auto pid = static_cast<pid_t>(std::strtol(process.filename().c_str(), nullptr, 10));
-    std::set<ino_t> inodes = pid > 0 ? mapped_by(process, names) : std::set<ino_t>{};
+  for (const pid_t pid : platform::all_processes()) {
+    std::set<ino_t> inodes = mapped_by(pid, names);
     std::erase_if(inodes, [&present](ino_t inode) { return present.contains(inode); });
     if (inodes.empty()) continue;
     // An agent and QEMU each keep a descriptor, which opens the file although it has no name.
-    for (const fs::path& descriptor : entries_of(process / "fd")) {
-      std::error_code closed;
-      if (!names.contains(fs::read_symlink(descriptor, closed))) continue;
+    for (const auto& [descriptor, name] : platform::files_open_in(pid)) {
+      if (!names.contains(name)) continue;
       const ino_t inode = inode_of(descriptor);
       if (inodes.contains(inode) && !voided.contains(inode) && void_file(descriptor, mark))
         voided.insert(inode);

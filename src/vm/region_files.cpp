@@ -10,10 +10,12 @@
 
 #include <acl/libacl.h>
 
+#include <algorithm>
 #include <memory>
 #include <regex>
 
 #include "base/errors.h"
+#include "platform/procfs.h"
 #include "transport/device.h"
 #include "vm/namespace_description.h"
 
@@ -66,18 +68,12 @@ void let_read_and_write(const fs::path& file, const std::string& who) {
   if (!set) throw_errno("cannot change the access control list of " + file.string());
 }
 
-bool has_open(const fs::path& process, const fs::path& file) {
-  std::error_code gone;  // Processes come and go, and most are another user's.
-  for (fs::directory_iterator entry{process / "fd", gone}; !gone && entry != fs::directory_iterator{};
-       entry.increment(gone)) {
-    // The name is tried first, since examining a file on a dead network mount would hang.
+bool has_open(pid_t process, const fs::path& region) {
+  return std::ranges::any_of(platform::files_open_in(process), [&](const platform::OpenFile& open) {
     std::error_code closed;
-    if (fs::read_symlink(entry->path(), closed).string().find("guest-") != std::string::npos &&
-        fs::equivalent(entry->path(), file, closed)) {
-      return true;
-    }
-  }
-  return false;
+    return open.name.string().find(transport::kGuestPrefix) != std::string::npos &&
+           fs::equivalent(open.link, region, closed);
+  });
 }
 
 }  // namespace
@@ -120,12 +116,9 @@ void grant(const fs::path& file, uid_t user) { let_read_and_write(file, fmt::for
 void grant_group(const fs::path& file, gid_t group) { let_read_and_write(file, fmt::format("g:{}:", group)); }
 
 std::vector<pid_t> users_of(const fs::path& file) {
-  std::vector<pid_t> users;
-  if (!fs::exists(file)) return users;
-  for (const auto& process : fs::directory_iterator{"/proc"}) {
-    const auto pid = static_cast<pid_t>(std::strtol(process.path().filename().c_str(), nullptr, 10));
-    if (pid > 0 && has_open(process.path(), file)) users.push_back(pid);
-  }
+  if (!fs::exists(file)) return {};
+  std::vector<pid_t> users = platform::all_processes();
+  std::erase_if(users, [&](pid_t process) { return !has_open(process, file); });
   return users;
 }
 

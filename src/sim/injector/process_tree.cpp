@@ -7,6 +7,8 @@
 #include <string>
 #include <string_view>
 
+#include "platform/procfs.h"
+
 namespace cotime::sim {
 namespace {
 
@@ -14,13 +16,7 @@ namespace fs = std::filesystem;
 
 // Empty if the process is gone.
 std::vector<fs::path> threads_of(pid_t pid) {
-  std::vector<fs::path> threads;
-  std::error_code gone;
-  for (fs::directory_iterator thread("/proc/" + std::to_string(pid) + "/task", gone);
-       !gone && thread != fs::directory_iterator(); thread.increment(gone)) {
-    threads.push_back(thread->path());
-  }
-  return threads;
+  return platform::entries_of(platform::proc_folder(pid) / "task");
 }
 
 // The state follows the last parenthesis, since the program's name may hold any character.

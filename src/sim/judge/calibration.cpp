@@ -74,20 +74,21 @@ void judge_calibration(const Hearing& hearing) {
 
 // Guests whose frequencies lie close together are told apart by this: no two measure the very same.
 void judge_calibration_owners(const Evidence& evidence, Verdict& verdict) {
-  struct Sight {
+  struct Appearance {
     Nanos at{};
     std::size_t guest = 0;
   };
-  std::map<std::tuple<std::uint64_t, double, std::int64_t>, std::vector<Sight>> sights;
+  std::map<std::tuple<std::uint64_t, double, std::int64_t>, std::vector<Appearance>> appearances;
   for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest) {
     for (const auto& [kind, span, version, values] : evidence.guests[guest].calibration) {
       if (kind != Kind::kStarted && version != 0)
-        sights[{version, values.frequency_ppb, values.asymmetry_ns}].push_back({span.until, guest});
+        appearances[{version, values.frequency_ppb, values.asymmetry_ns}].push_back({span.until, guest});
     }
   }
-  for (const auto& [record, all] : sights) {
-    const std::size_t owner = std::ranges::min(all, {}, &Sight::at).guest;
-    const auto other = std::ranges::find_if(all, [&](const Sight& sight) { return sight.guest != owner; });
+  for (const auto& [record, all] : appearances) {
+    const std::size_t owner = std::ranges::min(all, {}, &Appearance::at).guest;
+    const auto other =
+        std::ranges::find_if(all, [&](const Appearance& appearance) { return appearance.guest != owner; });
     if (other == all.end()) continue;
     verdict.breaches.push_back(
         {.promise = Promise::kCalibration,

@@ -1,9 +1,6 @@
 #include "sim/live/mapped_file.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
-
-#include "base/errors.h"
 
 namespace cotime::sim {
 
@@ -11,9 +8,6 @@ platform::Mapping make_mapped_file(const std::filesystem::path& path, std::strin
                                    std::size_t size) {
   std::filesystem::create_directories(path.parent_path());
   platform::create_whole(path, head, size, 0600);
-  const auto file = platform::Descriptor::open(path, O_RDWR);
-  errno = ::posix_fallocate(file.get(), 0, static_cast<off_t>(size));
-  if (errno != 0) throw_errno("cannot make room for " + path.string());
   return {path, platform::Access::kWrite};
 }
 

@@ -14,7 +14,7 @@ using namespace std::chrono_literals;
 
 // The model's figures for what the real daemon does.
 constexpr Nanos kStartUp = 5ms;
-// An agent looks for new regions ten times a second, and every 10 ms once it has noticed the silence.
+// How long an agent takes to find new regions. It looks more often once it has noticed the silence.
 constexpr Nanos kSlowLook = 100ms;
 constexpr Nanos kQuickLook = 10ms;
 constexpr Nanos kSilenceNoticed = 150ms;

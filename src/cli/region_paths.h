@@ -1,0 +1,25 @@
+// From what the operator typed to the files that are meant.
+#pragma once
+
+#include <filesystem>
+#include <string>
+
+#include "base/errors.h"
+#include "transport/regions.h"
+
+namespace cotime::cli {
+
+// The one spelling of a folder, with no slash at its end. libvirt's names for regions are made from it.
+[[nodiscard]] inline std::filesystem::path canonical_folder(const std::filesystem::path& folder) {
+  return weakly_canonical(absolute(folder) / "file").parent_path();
+}
+
+// Throws BadInput unless the guest has one.
+[[nodiscard]] inline std::filesystem::path existing_region(const std::filesystem::path& folder,
+                                                           const std::string& guest) {
+  std::filesystem::path region = transport::guest_path(folder, guest);
+  if (!exists(region)) throw BadInput(folder.string() + " has no guest named " + guest);
+  return region;
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,24 @@
+// Other processes, as /proc shows them. They come and go, and most are another user's, so a listing that
+// fails is merely short.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <vector>
+
+namespace cotime::platform {
+
+[[nodiscard]] std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder);
+
+[[nodiscard]] std::vector<pid_t> all_processes();
+[[nodiscard]] std::filesystem::path proc_folder(pid_t process);
+
+struct OpenFile {
+  std::filesystem::path link;  // It opens the file, even one that has been deleted.
+  std::filesystem::path name;  // Judge by this first, since examining a file on a dead network mount hangs.
+};
+
+[[nodiscard]] std::vector<OpenFile> files_open_in(pid_t process);
+
+}  // namespace cotime::platform
