@@ -6,6 +6,7 @@
 #include <atomic>
 #include <condition_variable>
 #include <future>
+#include <limits>
 #include <list>
 #include <map>
 #include <mutex>
@@ -42,8 +43,14 @@ json read_request(Protocol::iostream& stream) {
   std::array<char, kMaxRequestBytes + 1> line{};
   stream.expires_after(kPatience);
   stream.getline(line.data(), line.size());
+  const bool whole = !stream.fail();
+  if (!whole && !stream.eof()) {
+    // A client that is cut off while it still writes would never read why.
+    stream.clear();
+    stream.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  }
   json request = json::parse(line.data(), nullptr, false);
-  if (stream.fail() || !request.contains("command") || !request.at("command").is_string()) {
+  if (!whole || !request.contains("command") || !request.at("command").is_string()) {
     throw BadInput("a request is one line of JSON with a \"command\", of at most " +
                    std::to_string(kMaxRequestBytes) + " bytes");
   }

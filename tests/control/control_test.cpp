@@ -50,7 +50,7 @@ TEST_F(Control, PassesFailuresOnWithTheirKind) {
 
 TEST_F(Control, RefusesMalformedAndOversizedRequests) {
   for (const std::string& line : {std::string{"{"}, std::string{"[]"}, std::string{R"({"command":1})"},
-                                  std::string(kMaxRequestBytes + 100, '[')}) {
+                                  std::string(kMaxRequestBytes + 100, '['), std::string(1 << 20, '[')}) {
     Protocol::iostream stream{endpoint()};
     stream << line << '\n' << std::flush;
     std::string reply;
