@@ -45,7 +45,9 @@ int mark(const Arguments& arguments) {
                        return kExitFine;
                      }));
   }
-  worst = std::max(worst, void_earlier_regions(regions, transport::AndMark::kYes));
+  // Voiding takes the bound away, but only a marker keeps order across a jump of the counter.
+  const auto mark_too = [](transport::GuestRegion& earlier) { records::raise_marker(earlier.host_status); };
+  worst = std::max(worst, void_earlier_regions(regions, mark_too));
   if (arguments.json) print_json({{"markers", markers}});
   return worst;
 }

@@ -10,7 +10,8 @@
 
 namespace cotime::cli {
 
-int void_earlier_regions(const std::vector<std::filesystem::path>& regions, transport::AndMark mark) {
+int void_earlier_regions(const std::vector<std::filesystem::path>& regions,
+                         const transport::BeforeVoiding& before_voiding) {
   if (regions.empty()) return kExitFine;
   std::vector<std::filesystem::path> names = regions;
   for (const auto& region : regions) {
@@ -19,7 +20,7 @@ int void_earlier_regions(const std::vector<std::filesystem::path>& regions, tran
   for (const vm::LaunchRecord& launch : vm::launches()) {
     if (std::ranges::count(regions, launch.region) != 0) names.push_back(launch.alias);
   }
-  const transport::Predecessors found = transport::void_predecessors(regions.front(), names, mark);
+  const transport::Predecessors found = transport::void_predecessors(regions.front(), names, before_voiding);
   if (!found.voided.empty()) {
     fmt::print(stderr,
                "cotime: process {} has an earlier file of the region, which is now void. If that is a VM, it "

@@ -11,6 +11,6 @@ namespace cotime::cli {
 // Voids those files, for regions of one folder. Says so on stderr, and returns kExitCheckFailed, if a guest
 // must be restarted.
 [[nodiscard]] int void_earlier_regions(const std::vector<std::filesystem::path>& regions,
-                                       transport::AndMark mark);
+                                       const transport::BeforeVoiding& before_voiding = {});
 
 }  // namespace cotime::cli

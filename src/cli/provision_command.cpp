@@ -90,7 +90,7 @@ int provision(const Arguments& arguments) {
   const auto group = group_named(arguments.group);
   const auto ring_group = arguments.ring_group.empty() ? group : group_named(arguments.ring_group);
   vm::make_region(region, devices.carrier);
-  const int result = void_earlier_regions({region}, transport::AndMark::kNo);
+  const int result = void_earlier_regions({region});
   devices.region = share(region, group);
   if (devices.carrier == transport::Carrier::kIvshmem) {
     const fs::path ring = transport::ring_path(region.parent_path());

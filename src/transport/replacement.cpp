@@ -11,7 +11,6 @@
 
 #include "platform/owner_lock.h"
 #include "platform/procfs.h"
-#include "records/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -30,9 +29,9 @@ pid_t owner(const fs::path& file) try {
   return 0;
 }
 
-bool void_file(const fs::path& file, AndMark mark = AndMark::kNo) try {
+bool void_file(const fs::path& file, const BeforeVoiding& before_voiding = {}) try {
   const platform::Mapping mapping = map_unchecked<GuestRegion>(file, platform::Access::kWrite);
-  if (mark == AndMark::kYes) records::raise_marker(mapping.as<GuestRegion>().host_status);
+  if (before_voiding) before_voiding(mapping.as<GuestRegion>());
   void_region(mapping.as<GuestRegion>());
   return true;
 } catch (const std::runtime_error&) {
@@ -66,7 +65,8 @@ bool remove_region(const fs::path& path) {
   return fs::remove(path);
 }
 
-Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>& aliases, AndMark mark) {
+Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>& aliases,
+                               const BeforeVoiding& before_voiding) {
   // A clone opens its own region by its original's alias, so no region that is still in the folder is
   // earlier.
   std::set<ino_t> present{0};
@@ -81,7 +81,7 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
     const std::string canonical = fs::weakly_canonical(fs::absolute(name));
     names.insert({canonical, canonical + " (deleted)"});
     if (const ino_t inode = inode_of(name);
-        !present.contains(inode) && !fs::is_symlink(name) && void_file(name, mark))
+        !present.contains(inode) && !fs::is_symlink(name) && void_file(name, before_voiding))
       voided.insert(inode);
   }
 
@@ -94,7 +94,7 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
     for (const auto& [descriptor, name] : platform::files_open_in(pid)) {
       if (!names.contains(name)) continue;
       const ino_t inode = inode_of(descriptor);
-      if (inodes.contains(inode) && !voided.contains(inode) && void_file(descriptor, mark))
+      if (inodes.contains(inode) && !voided.contains(inode) && void_file(descriptor, before_voiding))
         voided.insert(inode);
     }
     holders.emplace(pid, std::move(inodes));

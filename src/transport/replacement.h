@@ -7,6 +7,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <vector>
 
 #include "transport/layout.h"
@@ -26,13 +27,12 @@ struct Predecessors {
   std::vector<pid_t> unvoided;  // No descriptor reaches their file, so they may go on reading SYNCED.
 };
 
-enum class AndMark : bool { kNo, kYes };
+using BeforeVoiding = std::function<void(GuestRegion&)>;
 
 // Voids every earlier file that had the name `path` or one of the `aliases`. It finds them through /proc, so
-// it sees only this user's processes, unless it runs as root. Voiding takes the bound away, but only a marker
-// keeps order across a jump of the counter.
+// it sees only this user's processes, unless it runs as root.
 [[nodiscard]] Predecessors void_predecessors(const std::filesystem::path& path,
                                              const std::vector<std::filesystem::path>& aliases = {},
-                                             AndMark mark = AndMark::kNo);
+                                             const BeforeVoiding& before_voiding = {});
 
 }  // namespace cotime::transport

@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include "records/marking.h"
 #include "support/scratch_folder.h"
 #include "transport/regions.h"
 
@@ -64,7 +65,8 @@ TEST_P(Replacement, AMarkerReachesADeletedRegionWithItsDate) {
   fs::remove(path_);
   EXPECT_THAT(void_predecessors(path_).voided, ElementsAre(::getpid()));
   EXPECT_EQ(status.signal().marker(), 0U);
-  EXPECT_THAT(void_predecessors(path_, {}, AndMark::kYes).voided, ElementsAre(::getpid()));
+  const auto mark = [](GuestRegion& earlier) { records::raise_marker(earlier.host_status); };
+  EXPECT_THAT(void_predecessors(path_, {}, mark).voided, ElementsAre(::getpid()));
   EXPECT_NE(status.signal().marker(), 0U);
   EXPECT_EQ(status.marked.load().timescale, 7U);
 }
