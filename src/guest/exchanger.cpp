@@ -40,9 +40,6 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   take_sync(sync, path, exchange, record);
 
   faults_.at(Point::kExchangeBegin, path);
-  // A burst keeps its slot. Earlier senders then hold no copy of that line, whose eviction would delay the
-  // request and not the Sync.
-  if (path == Path::kRing && !attempt.repeats) ticket_ = link.ring().claim();
   exchange.sent_at(send(link, path, record.delay_req));
   const RawTime sent = counter_.now();
 
@@ -77,7 +74,8 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
 // the request arrive before it was sent.
 RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
   const auto snapshot = transport::Snapshot<transport::EventPacket>::of(transport::EventPacket::of(request));
-  transport::EventFrame& frame = path == Path::kRing ? link.ring().slot(ticket_) : link.region().lane;
+  transport::EventFrame& frame =
+      path == Path::kRing ? link.ring().slot(link.ring().claim()) : link.region().lane;
   faults_.at(Point::kBeforeSendStamp, path);
   _mm_mfence();  // Earlier stores would hold this one up.
   transport::take_line_if_hurried(frame, request.nonce);

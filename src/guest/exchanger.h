@@ -42,7 +42,6 @@ class Exchanger {
   ptp::DiscardCounts& discards_;
   PerPath<Seen> seen_;
   std::uint16_t sequence_id_ = 0;
-  std::uint64_t ticket_ = 0;
 };
 
 }  // namespace cotime::guest

@@ -13,7 +13,6 @@ struct Attempt {
   Path path;
   Nanos patience;        // How long to spin for the replies.
   bool hurried = false;  // See ptp::Sample.
-  bool repeats = false;  // The exchange before was on this path, and completed.
 };
 
 // The first exchange of a burst meets cold caches, and the best of the rest comes close to the path's
@@ -50,7 +49,7 @@ class Burst {
       // Only once the round has a sample for the estimate.
       const bool hurried =
           state.completed > 0 && state.share > kHurried && state.share - state.tried <= kHurried;
-      return Attempt{path, state.usual, hurried, state.answered_last};
+      return Attempt{path, state.usual, hurried};
     }
     return std::nullopt;
   }
@@ -60,7 +59,6 @@ class Burst {
     State& state = states_[attempt.path];
     took = std::clamp(took, Nanos::zero(), attempt.patience);  // The rest was the guest's own stall.
     ++state.tried;
-    state.answered_last = completed;
     state.spent += took;
     state.late = state.late || late;
     if (completed) {
@@ -82,7 +80,6 @@ class Burst {
     Nanos spent{};
     Nanos slowest{};
     bool late = false;
-    bool answered_last = false;
   };
 
   PerPath<State> states_;

@@ -25,11 +25,11 @@ DaemonMachine::Actions DaemonMachine::next(HostTime now, std::span<const Booking
   // A guest's times are compared before they are subtracted.
   for (const Booking& booking : bookings) {
     if (booking.next_round <= now - kLongestWait) continue;  // Paused or dead.
-    if (booking.next_round <= now + kHeadStart + kShortestSleep) {
+    if (booking.next_round <= now + kShortestSleep) {
       awaited = true;
       give_up = std::min(give_up, booking.next_round + kLongestWait);
     } else {
-      wake = std::min(wake, booking.next_round - kHeadStart);
+      wake = std::min(wake, booking.next_round);
     }
     if (booking.unserved_since > HostTime{} && booking.unserved_since < now)
       unserved_for = std::max(unserved_for, now - booking.unserved_since);

@@ -19,9 +19,6 @@ namespace cotime::rounds {
 // The daemon never sleeps for longer. It is the default period, so default rounds cost it no extra wake-up.
 constexpr Nanos kTick = sync::kDefaultPeriod;
 
-// The daemon wakes this long before a booking, since a guest that finds it asleep has to wake twice.
-constexpr Nanos kHeadStart{30'000};
-
 // The daemon gives up on a booking this long after its time. A guest that knows the host's time only from
 // the last tick comes up to a tick late, and a busy host adds to that.
 constexpr Nanos kLongestWait = 2 * kTick;
@@ -51,7 +48,7 @@ struct Heartbeat {
   constexpr double kSlowestPeriodNs = 125e6;
   const int group = (port - 1) / kGroup;
   const Nanos apart{std::llround(std::fmod(group * 0.6180339887498949, 1.0) * kSlowestPeriodNs)};
-  return apart + kHeadStart + kPlace * ((port - 1) % kGroup);
+  return apart + kPlace * ((port - 1) % kGroup);
 }
 
 // The rate limit: a period must have a place for every guest. Past that, bursts overlap, requests wait unseen

@@ -134,13 +134,6 @@ TEST_F(Served, AFloodOfRequestsTakesNoRoomInTheQueue) {
   EXPECT_TRUE(exchange(Path::kRing));
 }
 
-TEST_F(Served, OnlyTheFirstExchangeOfABurstClaimsARingSlot) {
-  ASSERT_TRUE(exchange(Path::kRing));
-  const rounds::Attempt again{.path = Path::kRing, .patience = Nanos{1000}, .repeats = true};
-  EXPECT_NE(exchanger_.run(link_, association(), again, random_(), record_).sample, nullptr);
-  EXPECT_EQ(link_.ring().tickets, 1U);
-}
-
 TEST_F(Served, ABurstOnALaneIsWatchedInPreferenceToACrowdedRing) {
   const HostTime instant = reference_.now();
   const auto traffic_served_in_one_step = [&] {

@@ -30,17 +30,6 @@ TEST(Burst, AJammedRingTakesNothingFromTheLane) {
   EXPECT_EQ(run_round(burst, {kUnbounded, Nanos{2000}}).first.lane, usual);
 }
 
-TEST(Burst, KeepsItsRingSlotUntilAMessageIsLost) {
-  Burst burst;
-  burst.begin_round({.ring = true});
-  for (const auto& [repeats, completes] :
-       {std::pair{false, true}, {true, true}, {true, false}, {false, true}}) {
-    const Attempt attempt = burst.next().value_or(Attempt{});
-    EXPECT_EQ(attempt.repeats, repeats);
-    burst.finished(attempt, completes, Nanos{2000});
-  }
-}
-
 TEST(Burst, SpinsOnlyBrieflyForADeadDaemon) {
   Burst burst;
   for (int round = 0; round < 100; ++round)

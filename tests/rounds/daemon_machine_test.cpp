@@ -30,7 +30,7 @@ TEST(DaemonMachine, ListensFromABookingUntilTheLastGuestHasBookedAgain) {
   std::vector<Booking> bookings{{due}, {due + kPlace}};
   const auto asleep = daemon.next(kStart, bookings);
   EXPECT_FALSE(asleep.listen);
-  EXPECT_EQ(asleep.until, due - kHeadStart);
+  EXPECT_EQ(asleep.until, due);
 
   EXPECT_TRUE(daemon.next(asleep.until, bookings).listen);
   bookings[0].next_round += 125ms;
