@@ -89,11 +89,15 @@ Action AgentMachine::on(const Published& event) {
   }
   period_ = choose_period();
 
+  // A daemon that takes turns on its core can be away at the same place for dozens of periods on end. So each
+  // unanswered round moves the next to another place, but never so as to add a round.
+  const std::uint16_t missed_before = std::exchange(missed_, sent_ && samples_.empty() ? missed_ + 1 : 0);
+  const Nanos place = phase_ - spread_over(period_, missed_);
   // A round that ends just before its own place does not run again in that place. And a daemon that sleeps
   // will see the booking only when it wakes.
-  const HostTime soonest = now + std::min(period_, kTick) / 4;
+  const HostTime soonest = now + std::min(period_, kTick) / (missed_ == missed_before ? 4 : 2);
   const HostTime next =
-      next_multiple(std::clamp(event.daemon.asleep_until, soonest, now + kLongestWait), period_, phase_);
+      next_multiple(std::clamp(event.daemon.asleep_until, soonest, now + kLongestWait), period_, place);
   return Sleep{.time = next - now,
                .leave_core = !samples_.empty() && !served_,
                .booking = Booking{next, unserved_since_}};

@@ -47,6 +47,7 @@ class AgentMachine {
   // Whether the last round that sent anything had a quick exchange. None can be while the two share a core.
   bool served_ = false;
   HostTime unserved_since_{};
+  std::uint16_t missed_ = 0;  // Rounds in a row that sent and had no answer.
 
   // Of the present round.
   bool in_round_ = false;

@@ -40,15 +40,18 @@ struct Heartbeat {
   HostTime asleep_until{};  // Zero while it listens.
 };
 
-// Rounds start this long after the multiples of their period. Groups of adjacent places are set apart by the
-// golden ratio, which spreads any number of them over each of the usual periods, and moves nobody when a
-// guest joins or leaves. Ports count from 1.
+// The `n`th of a sequence of points that is spread evenly over `span`, however many are taken. It goes by the
+// golden ratio.
+[[nodiscard]] inline Nanos spread_over(Nanos span, int n) {
+  return Nanos{std::llround(std::fmod(n * 0.6180339887498949, 1.0) * static_cast<double>(span.count()))};
+}
+
+// Rounds start this long after the multiples of their period. Groups of adjacent places are spread over each
+// of the usual periods, and nobody moves when a guest joins or leaves. Ports count from 1.
 [[nodiscard]] inline Nanos phase_of(std::uint16_t port) {
   constexpr int kGroup = 32;
-  constexpr double kSlowestPeriodNs = 125e6;
-  const int group = (port - 1) / kGroup;
-  const Nanos apart{std::llround(std::fmod(group * 0.6180339887498949, 1.0) * kSlowestPeriodNs)};
-  return apart + kPlace * ((port - 1) % kGroup);
+  constexpr Nanos kSlowestPeriod = 16 * kTick;
+  return spread_over(kSlowestPeriod, (port - 1) / kGroup) + kPlace * ((port - 1) % kGroup);
 }
 
 // The rate limit: a period must have a place for every guest. Past that, bursts overlap, requests wait unseen

@@ -203,6 +203,19 @@ TEST(AgentMachine, ASlowGuestMakesUpAMissedRoundAtOnce) {
   EXPECT_LT(world.time_until_served(), 2 * kTick);
 }
 
+// Linux's usual tick gives slices of 4 ms, and a cycle of two is nearly the default period.
+TEST(AgentMachine, DoesNotKeepMissingADaemonThatTakesTurnsOnItsCore) {
+  for (const Nanos slice : {Nanos{1ms}, Nanos{3ms}, kTick / 2, Nanos{4ms}, Nanos{10ms}}) {
+    World world;
+    world.run_for(1s);
+    world.answers = [&] { return world.now.time_since_epoch() / slice % 2 == 0; };
+    Nanos longest{};
+    for (int round = 0; round < 200; ++round) longest = std::max(longest, world.time_until_served());
+    EXPECT_LT(longest, sync::kPreemption) << slice.count();
+    EXPECT_LE(world.run_for(1s).rounds, 1s / kTick + 2) << slice.count();
+  }
+}
+
 TEST(AgentMachine, ObeysTheRateLimit) {
   World world(kTick / 4);
   world.host.least_period = kTick * 3 / 2;
