@@ -95,11 +95,11 @@ double nanoseconds_per_round() {
     samples.push_back(world.exchange(Path::kLane));
   }
   Synchronizer synchronizer(settings);
-  clock::Course course;
+  clock::ClockModel model;
   const auto start = std::chrono::steady_clock::now();
   for (std::size_t i = 0; i < samples.size(); ++i) {
     synchronizer.observe(samples[i]);
-    if (i % kExchanges == kExchanges - 1) course = synchronizer.steer(course, samples[i].t2 + Nanos{1000});
+    if (i % kExchanges == kExchanges - 1) model = synchronizer.steer(model, samples[i].t2 + Nanos{1000});
   }
   return real(std::chrono::steady_clock::now() - start) / kRounds;
 }

@@ -84,7 +84,7 @@ void unmap(const View* view) {
 
 }  // namespace
 
-std::uint64_t identity_of(const std::filesystem::path& path) {
+std::uint64_t file_identity(const std::filesystem::path& path) {
   if (path.empty()) return 0;
   struct stat facts{};
   if (::stat(path.c_str(), &facts) != 0) throw_errno("cannot examine " + path.string());

@@ -28,7 +28,7 @@ constexpr std::uint64_t kDeviceIdentity = std::uint64_t{1} << 63;
 
 // A file's inode, or a device's number, since each sandbox has its own node for a device. 0 for an empty
 // path. Throws std::system_error.
-[[nodiscard]] std::uint64_t identity_of(const std::filesystem::path& path);
+[[nodiscard]] std::uint64_t file_identity(const std::filesystem::path& path);
 
 // Throws BadInput unless it is a whole counter file.
 [[nodiscard]] platform::Mapping map_counter_file(const std::filesystem::path& path);

@@ -1,19 +1,19 @@
-// How long a course stays SYNCED with no more help.
+// How long a model stays SYNCED with no more help.
 #pragma once
 
 #include <cmath>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 
 namespace cotime::clock {
 
-// The last moment at which the target's bound allows SYNCED; its anchor if there is none. The course's
+// The last moment at which the target's bound allows SYNCED; its anchor if there is none. The model's
 // ceiling and slew play no part: a slew that starts within the limit stays within it.
-[[nodiscard]] inline RawTime synced_end(const Course& course) {
+[[nodiscard]] inline RawTime synced_end(const ClockModel& model) {
   constexpr double kLongestNs = 0x1p55;  // A year.
   constexpr double kRounding = 1e-6;
-  const Bound& bound = course.bound;
-  if (bound.initial >= kSyncedLimit) return course.target.anchor;
+  const Bound& bound = model.bound;
+  if (bound.initial >= kSyncedLimit) return model.target.anchor;
   // The root of curve x age^2 + growth x age = room, in the form that also serves for a curve of 0.
   const double room = static_cast<double>((kSyncedLimit - bound.initial).count()) - kRounding;
   const double growth = std::ldexp(static_cast<double>(bound.growth.scaled + 1), -Rate::kShift);
@@ -28,13 +28,13 @@ namespace cotime::clock {
   Nanos step{1};
   for (; age < kLongestNs && holds(step); step *= 2) last += step;
   for (step /= 2; step > Nanos::zero(); step /= 2) last += holds(step) ? step : Nanos::zero();
-  return std::min(course.target.anchor + last, course.trusted_until - Nanos{1});
+  return std::min(model.target.anchor + last, model.trusted_until - Nanos{1});
 }
 
-// The same moment by the clock itself. Zero for a course that never says SYNCED.
-[[nodiscard]] inline HostTime synced_until(const Course& course) {
-  if (course.ceiling != Status::kSynced) return {};
-  return host_time(static_cast<std::int64_t>(course.target.at(synced_end(course))));
+// The same moment by the clock itself. Zero for a model that never says SYNCED.
+[[nodiscard]] inline HostTime synced_until(const ClockModel& model) {
+  if (model.ceiling != Status::kSynced) return {};
+  return host_time(static_cast<std::int64_t>(model.target.at(synced_end(model))));
 }
 
 }  // namespace cotime::clock

@@ -26,8 +26,8 @@ PathText PathField::get() const {
 }
 
 void Page::store(std::uint64_t generation, const Entry& entry) {
-  const Course& course = entry.terms.course;
-  const auto summary_of = [&](const Course& part) {
+  const ClockModel& model = entry.terms.model;
+  const auto summary_of = [&](const ClockModel& part) {
     const Shortcut shortcut = shortcut_of(part);
     return Summary{.shortcut = shortcut,
                    .fresh = std::min(shortcut.span, kSilence),
@@ -35,12 +35,12 @@ void Page::store(std::uint64_t generation, const Entry& entry) {
                    .epoch = part.epoch,
                    .standing = {entry.terms.disruptions, part.ceiling}};
   };
-  const Summary first = summary_of(course.trusted_until > course.slew.anchor ? course : lapsed(course));
+  const Summary first = summary_of(model.trusted_until > model.slew.anchor ? model : lapsed(model));
   const bool hands_over = first.shortcut.span > Nanos::zero() &&
-                          first.shortcut.start + first.shortcut.span == course.trusted_until;
+                          first.shortcut.start + first.shortcut.span == model.trusted_until;
   entries[generation % kEntries].store(entry);
   summaries[generation % 2].store(first);
-  summaries[generation % 2 + kToLapsed].store(hands_over ? summary_of(lapsed(course)) : Summary{});
+  summaries[generation % 2 + kToLapsed].store(hands_over ? summary_of(lapsed(model)) : Summary{});
 }
 
 }  // namespace cotime::clock

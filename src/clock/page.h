@@ -2,8 +2,8 @@
 //
 // It is a ring of entries, and `head` names the one in force. The writer fills the next entry and then
 // moves `head`, so a writer that stalls or dies leaves a whole entry behind. The move may come later than
-// the writer meant, when the old course has already passed the new one. So a new entry is *unsettled* until
-// the writer has waited for the new course to pass every reading of the old; until then each handle does
+// the writer meant, when the old model has already passed the new one. So a new entry is *unsettled* until
+// the writer has waited for the new model to pass every reading of the old; until then each handle does
 // that wait itself, once. docs/clock-page.md has the argument, and tests/model checks it.
 #pragma once
 
@@ -20,7 +20,7 @@
 
 namespace cotime::clock {
 
-// The files that hold the markers, as identity_of() names them; 0 for none.
+// The files that hold the markers, as file_identity() names them; 0 for none.
 struct MarkerFiles {
   std::uint64_t vmclock = 0;
   std::uint64_t region = 0;

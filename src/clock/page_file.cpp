@@ -120,12 +120,12 @@ platform::Mapping take_page(const std::filesystem::path& path, const Sources& so
     auto mapping = map_page(path, Access::kWrite);
     const Page& page = mapping.as<Page>();
     // A copy of a page is older than what its readers have seen.
-    if (page.header.counter_file == identity_of(counter) && !is_orphan(page, path.c_str())) return mapping;
+    if (page.header.counter_file == file_identity(counter) && !is_orphan(page, path.c_str())) return mapping;
   } catch (const std::system_error& error) {
     const int code = error.code().value();
     if (code != ENOENT && code != ESTALE && code != EINVAL && code != EPROTO) throw;
   }
-  PageHeader header{.boot = this_boot(), .counter_file = identity_of(counter), .counter = text_of(counter)};
+  PageHeader header{.boot = this_boot(), .counter_file = file_identity(counter), .counter = text_of(counter)};
   if (counter.empty()) {
     header.tick_scale = platform::nominal_tick_scale();
     header.plain_scale = platform::Counter(header.tick_scale).plain().scale;
@@ -142,7 +142,7 @@ platform::Mapping take_page(const std::filesystem::path& path, const Sources& so
   put(offsetof(Page, head_word), Head::of(std::uint64_t{::arc4random()} << 24U, true));
   // Zeros are the entry of an unset clock. It names the files, so that every handle maps them as it opens.
   put(offsetof(Page, entries) + offsetof(Entry, files),
-      MarkerFiles{identity_of(sources.vmclock), identity_of(sources.region)});
+      MarkerFiles{file_identity(sources.vmclock), file_identity(sources.region)});
   put(offsetof(Page, vmclock), text_of(sources.vmclock));
   put(offsetof(Page, region), text_of(sources.region));
   create_page(path, start);

@@ -13,7 +13,7 @@ namespace cotime::clock {
 // EPROTO if it has another version, ESTALE if it is from another boot.
 [[nodiscard]] platform::Mapping map_page(const std::filesystem::path& path, platform::Access access);
 
-// For the agent: the page that an earlier one left, if its courses are in terms of this boot's counter, or
+// For the agent: the page that an earlier one left, if its models are in terms of this boot's counter, or
 // else a new one.
 [[nodiscard]] platform::Mapping take_page(const std::filesystem::path& path, const Sources& sources);
 

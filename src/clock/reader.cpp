@@ -26,22 +26,22 @@ void distrust(Reading& reading) {
 
 cotime_reading to_c(const Reading& reading, const Terms& terms, std::uint32_t disruptions) {
   return {ns(reading.time), reading.error.count(), static_cast<std::int32_t>(reading.status), disruptions,
-          terms.course.epoch};
+          terms.model.epoch};
 }
 
 // `then` is the stamp's own entry if that has been `kept`, and otherwise the one in force.
 cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept, std::uint32_t extra) {
   const Terms& terms = then.terms;
-  const Course& course = terms.course;
+  const ClockModel& model = terms.model;
   if (!terms.is_set()) return to_c({}, terms, terms.disruptions + extra);
   Reading reading{stamp.host, kUnbounded, Status::kHoldover};
   bool disrupted = stamp.kind == Stamp::Kind::kDisrupted;
   if (stamp.kind == Stamp::Kind::kBounded && kept) {
-    reading = reading_at(course, stamp.counter);
+    reading = reading_at(model, stamp.counter);
     disrupted = host_is_ahead(stamp.host, reading);
     if (disrupted || then.retracted != 0) distrust(reading);
   } else if (stamp.kind == Stamp::Kind::kBounded) {
-    reading.time = host_time(static_cast<std::int64_t>(course.target.at(stamp.counter)));
+    reading.time = host_time(static_cast<std::int64_t>(model.target.at(stamp.counter)));
   }
   return to_c(reading, terms, terms.disruptions + extra + (disrupted ? 1 : 0));
 }
@@ -115,7 +115,7 @@ Outlook Reader::outlook() noexcept {
   const Finding found = read_carefully();
   const Reading& reading = found.verdict.reading;
   const bool synced = reading.status == Status::kSynced;
-  return {reading_of(found), synced ? synced_until(found.entry.terms.course) : HostTime{},
+  return {reading_of(found), synced ? synced_until(found.entry.terms.model) : HostTime{},
           found.verdict.stands};
 }
 
@@ -188,7 +188,7 @@ bool Reader::follow_page(const Finding& found) noexcept {
   const RawTime now = found.snapshot.counter;
   const Terms& terms = found.entry.terms;
   const bool silent =
-      std::chrono::abs(now - std::min(terms.published_at, terms.course.slew.anchor)) >= kSilence;
+      std::chrono::abs(now - std::min(terms.published_at, terms.model.slew.anchor)) >= kSilence;
   // Two heads cannot move together, so order is certain only among the readers of one page.
   const bool urgent = found.head.moved() && !stranded_.load();
   if (!urgent && !((found.head.moved() || silent) && look_is_due(now))) return false;
@@ -203,7 +203,7 @@ bool Reader::follow_page(const Finding& found) noexcept {
   if (found.head.moved()) return true;
   // The other agent knew nothing of this page's readings, or of its count.
   wary_.store(true);
-  high_water_.raise(terms.course.epoch, found.verdict.reading.time);
+  high_water_.raise(terms.model.epoch, found.verdict.reading.time);
   for (Count seen = count_.load();
        !count_.compare_exchange_weak(seen, {seen.extra + terms.disruptions + 1, seen.reported});) {
   }
@@ -215,7 +215,7 @@ bool Reader::follow_page(const Finding& found) noexcept {
 bool Reader::keep_order(Finding& found) {
   Verdict& verdict = found.verdict;
   Reading& reading = verdict.reading;
-  const Course& course = found.entry.terms.course;
+  const ClockModel& model = found.entry.terms.model;
   if (reading.status == Status::kUnsynced) return true;
   const bool doubted = doubted_.load() == found.head.generation();
   if (verdict.disruption != Disruption::kNone && !doubted) doubted_.store(found.head.generation());
@@ -228,13 +228,13 @@ bool Reader::keep_order(Finding& found) {
     if (bounded) return true;
     wary_.store(true);
   }
-  const HostTime mark = high_water_.raise(course.epoch, reading.time);
+  const HostTime mark = high_water_.raise(model.epoch, reading.time);
   if (bounded && mark == reading.time) {
     wary_.store(false);
     if (doubted_.load() == page_.head().generation()) wary_.store(true);
     return true;
   }
-  if (bounded && (held_time(course, counter().now()) >= mark || page_.head() != found.head)) return false;
+  if (bounded && (held_time(model, counter().now()) >= mark || page_.head() != found.head)) return false;
   reading.time = mark;
   distrust(reading);
   return true;

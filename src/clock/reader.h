@@ -175,7 +175,7 @@ class Reader {
   platform::Mapping mapping_;
   const Page& page_;
   bool plain_;  // The counter is a platform::PlainCounter.
-  // Set while reads must be careful: from a reading without a bound until the course has passed it.
+  // Set while reads must be careful: from a reading without a bound until the model has passed it.
   std::atomic<bool> wary_{false};
   std::atomic<Count> count_{};
   std::atomic<RawTime> looked_{};  // For another page.
@@ -188,7 +188,7 @@ class Reader {
   std::atomic<std::uint64_t> counted_digest_{0};
   // The generation in which a thread saw a disruption. The evidence may fade, but the doubt must not.
   std::atomic<std::uint64_t> doubted_{UINT64_MAX};
-  // The unsettled generation whose course was seen to have passed every earlier reading.
+  // The unsettled generation whose model was seen to have passed every earlier reading.
   std::atomic<std::uint64_t> outwaited_{UINT64_MAX};
   HighWater high_water_;
 };

@@ -8,7 +8,7 @@
 
 namespace cotime::clock {
 
-// The old course runs on in arithmetic long after the flip, and behind a dead agent the gap would grow
+// The old model runs on in arithmetic long after the flip, and behind a dead agent the gap would grow
 // without end. No flip is so late that it leaves a wider one: see Writer::publish().
 constexpr Nanos kWidestGap = std::chrono::milliseconds{2};
 
@@ -26,11 +26,11 @@ inline void outwait(const Terms& before, const Terms& next, const Snapshot& snap
                     const platform::Counter& counter) {
   constexpr int kStillReads = 400;  // A counter that stands, or has gone back, is not waited for.
   const HostTime highest =
-      std::min(judge(before, snapshot).reading.time, held_time(next.course, snapshot.counter) + kWidestGap);
+      std::min(judge(before, snapshot).reading.time, held_time(next.model, snapshot.counter) + kWidestGap);
   RawTime latest = snapshot.counter;
-  for (int still = 0; held_time(next.course, latest) < highest && still < kStillReads;) {
+  for (int still = 0; held_time(next.model, latest) < highest && still < kStillReads;) {
     const RawTime now = counter.now();
-    still = now > latest && next.course.slew.rate.scaled > 0 ? 0 : still + 1;
+    still = now > latest && next.model.slew.rate.scaled > 0 ? 0 : still + 1;
     latest = std::max(latest, now);
   }
 }

@@ -13,9 +13,9 @@ constexpr std::int64_t kRateLimit = std::int64_t{1} << (64 - Shortcut::kRateShif
 
 // Whole nanoseconds from the slew's anchor until the unrounded lines have met. Rounding down keeps their
 // order, so the shortcut gives what the least or greatest of the rounded lines gives.
-Nanos meeting(const Course& course) {
-  const Line& slew = course.slew;
-  const Line& target = course.target;
+Nanos meeting(const ClockModel& model) {
+  const Line& slew = model.slew;
+  const Line& target = model.target;
   Int128 gap = (Int128{(target.time - slew.time).count()} << Rate::kShift) +
                Int128{(slew.anchor - target.anchor).count()} * target.rate.scaled;
   Int128 closing = Int128{slew.rate.scaled} - target.rate.scaled;
@@ -32,31 +32,31 @@ std::uint64_t shifted(std::int64_t rate) { return static_cast<std::uint64_t>(rat
 
 }  // namespace
 
-Shortcut shortcut_of(const Course& course) {
-  const RawTime start = course.slew.anchor;
-  const Bound& bound = course.bound;
-  const Nanos lead_in = start - course.target.anchor;
-  if (course.ceiling == Status::kUnsynced || bound.initial > kWidestError || course.trusted_until <= start ||
+Shortcut shortcut_of(const ClockModel& model) {
+  const RawTime start = model.slew.anchor;
+  const Bound& bound = model.bound;
+  const Nanos lead_in = start - model.target.anchor;
+  if (model.ceiling == Status::kUnsynced || bound.initial > kWidestError || model.trusted_until <= start ||
       lead_in < Nanos::zero() || lead_in > kSpan) {
     return {};
   }
-  const Nanos span = std::min(start + kSpan, course.trusted_until) - start;
+  const Nanos span = std::min(start + kSpan, model.trusted_until) - start;
   const Int128 last_slope =
       bound.growth.scaled + ((Int128{(lead_in + span).count()} * bound.curve) >> Rate::kShift) + 1;
-  if (std::max({course.target.rate.scaled, course.slew.rate.scaled, bound.curve}) >= kRateLimit ||
+  if (std::max({model.target.rate.scaled, model.slew.rate.scaled, bound.curve}) >= kRateLimit ||
       last_slope >= kRateLimit)
     return {};
   return {.start = start,
           .span = span,
-          .turn = meeting(course),
-          .anchor = course.target.anchor,
-          .time = course.target.time,
-          .rate = shifted(course.target.rate.scaled),
+          .turn = meeting(model),
+          .anchor = model.target.anchor,
+          .time = model.target.time,
+          .rate = shifted(model.target.rate.scaled),
           .error = bound.initial + Nanos{1},
           .growth = static_cast<std::uint64_t>(bound.growth.scaled + 1),
           .curve = shifted(bound.curve),
-          .slew_time = course.slew.time,
-          .slew_rate = shifted(course.slew.rate.scaled)};
+          .slew_time = model.slew.time,
+          .slew_rate = shifted(model.slew.rate.scaled)};
 }
 
 }  // namespace cotime::clock

@@ -1,4 +1,4 @@
-// A bounded course, laid out so that a read needs only the upper halves of 64-bit products.
+// A bounded model, laid out so that a read needs only the upper halves of 64-bit products.
 //
 // It gives exactly what reading_at() gives, so a status cannot depend on which of the two a read used.
 #pragma once
@@ -7,7 +7,7 @@
 #include <cstdint>
 #include <utility>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 
 namespace cotime::clock {
 
@@ -17,7 +17,7 @@ struct Shortcut {
   static constexpr int kRateShift = 64 - Rate::kShift - kAgeShift;
 
   RawTime start{};
-  Nanos span{};  // Zero if the course is unset, unbounded or too extreme for 64 bits.
+  Nanos span{};  // Zero if the model is unset, unbounded or too extreme for 64 bits.
   Nanos turn{};  // The slew lasts this long from the start.
   RawTime anchor{};
   HostTime time{};
@@ -56,6 +56,6 @@ struct Shortcut {
   }
 };
 
-[[nodiscard]] Shortcut shortcut_of(const Course& course);
+[[nodiscard]] Shortcut shortcut_of(const ClockModel& model);
 
 }  // namespace cotime::clock

@@ -19,25 +19,25 @@ constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
 // An older `host_seen` was left by an agent that died, and does not show that the daemon is alive.
 constexpr Nanos kRecent = std::chrono::seconds{1};
 
-Nanos bound_at(const Course& course, RawTime now) {
-  Course target = course;
-  target.slew = course.target;
-  return reading_at(target, std::max(now, course.target.anchor)).error;
+Nanos bound_at(const ClockModel& model, RawTime now) {
+  ClockModel target = model;
+  target.slew = model.target;
+  return reading_at(target, std::max(now, model.target.anchor)).error;
 }
 
 // The furthest that the counter can have got, had it neither frozen nor jumped, when the host's time was
 // `time`.
 RawTime reach(const Terms& terms, HostTime time) {
-  const Course& course = terms.course;
-  if (time < terms.tie.time || course.target.rate.scaled <= 0) return terms.tied_at;
+  const ClockModel& model = terms.model;
+  if (time < terms.tie.time || model.target.rate.scaled <= 0) return terms.tied_at;
   constexpr Nanos kLongest{std::int64_t{1} << 60};
   const Nanos elapsed = std::min(time - terms.tie.time, kLongest);
   Nanos drift = elapsed / kWorstFrequency;
   if (terms.is_bounded())
     drift = std::min(drift,
-                     bound_at(course, terms.tied_at + elapsed + 2 * drift) - bound_at(course, terms.tied_at));
+                     bound_at(model, terms.tied_at + elapsed + 2 * drift) - bound_at(model, terms.tied_at));
   const Int128 span = Int128{(elapsed + std::min(drift, kMostDrift) + kRounding).count()} << Rate::kShift;
-  return terms.tied_at + Nanos{static_cast<std::int64_t>(span / course.target.rate.scaled)} + kRounding;
+  return terms.tied_at + Nanos{static_cast<std::int64_t>(span / model.target.rate.scaled)} + kRounding;
 }
 
 // The latest time that the host has vouched for on the clock's timescale.
@@ -52,34 +52,34 @@ HostTime vouched(const Terms& terms, const Snapshot& snapshot, bool marked) {
 }
 
 // The same lines, moved so that they have begun by `now` and show at least `value` there.
-Course lifted(Course course, RawTime now, HostTime value) {
-  const Nanos early = std::max(course.slew.anchor - now, Nanos::zero());
-  const Nanos low = std::max(value - held_time(course, now), Nanos::zero());
-  for (Line* line : {&course.target, &course.slew}) {
+ClockModel lifted(ClockModel model, RawTime now, HostTime value) {
+  const Nanos early = std::max(model.slew.anchor - now, Nanos::zero());
+  const Nanos low = std::max(value - held_time(model, now), Nanos::zero());
+  for (Line* line : {&model.target, &model.slew}) {
     line->anchor -= early;
     line->time += low;
   }
-  return course;
+  return model;
 }
 
-Rate rate_at(const Course& course, RawTime now) {
-  now = std::max(now, course.slew.anchor);
-  return ns(time_at(course, now)) == course.target.at(now) ? course.target.rate : course.slew.rate;
+Rate rate_at(const ClockModel& model, RawTime now) {
+  now = std::max(now, model.slew.anchor);
+  return ns(time_at(model, now)) == model.target.at(now) ? model.target.rate : model.slew.rate;
 }
 
-// A bounded course ties itself to the host. Any other is tied by a host's time that has just been published.
+// A bounded model ties itself to the host. Any other is tied by a host's time that has just been published.
 void tie(Terms& terms, const Terms& before, const Snapshot& snapshot) {
   terms.host_seen = snapshot.host.time;
   terms.published_at = snapshot.counter;
   if (terms.is_bounded()) {
-    terms.tied_at = std::max(snapshot.counter, terms.course.slew.anchor);
-    const auto aim = host_time(static_cast<std::int64_t>(terms.course.target.at(terms.tied_at)));
-    terms.tie = {terms.timescale, aim - bound_at(terms.course, terms.tied_at)};
+    terms.tied_at = std::max(snapshot.counter, terms.model.slew.anchor);
+    const auto aim = host_time(static_cast<std::int64_t>(terms.model.target.at(terms.tied_at)));
+    terms.tie = {terms.timescale, aim - bound_at(terms.model, terms.tied_at)};
     return;
   }
   const bool moved =
       snapshot.host.time != before.host_seen && snapshot.counter - before.published_at < kRecent;
-  const bool first_evidence = terms.tie.timescale == 0 && !terms.follows_host && !terms.course.free_running;
+  const bool first_evidence = terms.tie.timescale == 0 && !terms.follows_host && !terms.model.free_running;
   if (ns(snapshot.host.time) != 0 && (moved || first_evidence)) {
     terms.tied_at = snapshot.counter;
     terms.tie = snapshot.host;
@@ -89,7 +89,7 @@ void tie(Terms& terms, const Terms& before, const Snapshot& snapshot) {
 }  // namespace
 
 Verdict judge(const Terms& terms, const Snapshot& snapshot) {
-  const Course& course = terms.course;
+  const ClockModel& model = terms.model;
   const records::Signal signal = snapshot.markers.signal;
   const bool marked = signal.present() && signal.marker() != terms.markers.signal.marker();
   Verdict verdict;
@@ -102,11 +102,11 @@ Verdict judge(const Terms& terms, const Snapshot& snapshot) {
 
   const bool dated =
       marked && snapshot.marked.timescale != 0 && snapshot.marked.timescale == terms.tie.timescale;
-  const bool went_back = snapshot.counter < course.slew.anchor;
-  verdict.stands = dated || course.target.rate.scaled == 0;
+  const bool went_back = snapshot.counter < model.slew.anchor;
+  verdict.stands = dated || model.target.rate.scaled == 0;
   Reading& reading = verdict.reading;
   reading = reading_at(
-      course, std::max(dated ? reach(terms, snapshot.marked.time) : snapshot.counter, course.slew.anchor));
+      model, std::max(dated ? reach(terms, snapshot.marked.time) : snapshot.counter, model.slew.anchor));
   if (verdict.disruption == Disruption::kMarker || went_back || terms.follows_host)
     reading.time = std::max(reading.time, vouched(terms, snapshot, marked));
 
@@ -125,9 +125,9 @@ Verdict judge(const Terms& terms, const Snapshot& snapshot) {
   return verdict;
 }
 
-Course course_in_force(const Terms& terms, const Snapshot& snapshot) {
-  if (!terms.follows_host) return terms.course;
-  return lifted(terms.course, snapshot.counter, judge(terms, snapshot).reading.time);
+ClockModel model_in_force(const Terms& terms, const Snapshot& snapshot) {
+  if (!terms.follows_host) return terms.model;
+  return lifted(terms.model, snapshot.counter, judge(terms, snapshot).reading.time);
 }
 
 Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& verdict) {
@@ -140,52 +140,51 @@ Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& ve
   if (!before.is_set()) return next;
   next.follows_host = before.follows_host || verdict.disruption == Disruption::kMarker ||
                       verdict.disruption == Disruption::kWentBack;
-  next.course = unbounded(lifted(before.course, snapshot.counter, verdict.reading.time));
-  if (verdict.stands) next.course.target = next.course.slew = {snapshot.counter, verdict.reading.time, {}};
+  next.model = unbounded(lifted(before.model, snapshot.counter, verdict.reading.time));
+  if (verdict.stands) next.model.target = next.model.slew = {snapshot.counter, verdict.reading.time, {}};
   return next;
 }
 
-std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, const Course& course) {
+std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, const ClockModel& model) {
   const Verdict verdict = judge(before, snapshot);
   if (verdict.disruption != Disruption::kNone) return std::nullopt;
-  if (course.ceiling == Status::kUnsynced) {
+  if (model.ceiling == Status::kUnsynced) {
     Terms same = before;
     same.published_at = snapshot.counter;
     return same;
   }
 
-  const RawTime now = std::max(snapshot.counter, course.slew.anchor);
+  const RawTime now = std::max(snapshot.counter, model.slew.anchor);
   const bool sound = snapshot.markers.signal.sound();
-  const bool steered = sound && !course.free_running;
+  const bool steered = sound && !model.free_running;
   Terms next = before;
-  next.course = sound ? course : unbounded(course);
+  next.model = sound ? model : unbounded(model);
   next.follows_host = false;
   if (steered && snapshot.host.timescale != 0) next.timescale = snapshot.host.timescale;
 
   if (!sets_clock(before, next)) {
-    HostTime present = std::max(verdict.reading.time, held_time(before.course, now));
+    HostTime present = std::max(verdict.reading.time, held_time(before.model, now));
     // The last stair, which leaves the host's published time behind for good.
     if (before.follows_host && steered)
-      present = std::max(present, host_time(static_cast<std::int64_t>(course.target.at(now))));
-    if (const Nanos step = time_at(next.course, now) - present; step < Nanos::zero() || step > kRounding)
-      next.course = restarted(next.course, now, present);
+      present = std::max(present, host_time(static_cast<std::int64_t>(model.target.at(now))));
+    if (const Nanos step = time_at(next.model, now) - present; step < Nanos::zero() || step > kRounding)
+      next.model = restarted(next.model, now, present);
 
-    // Two courses part as the flip grows late, and their gap counts as error. It must not end SYNCED early.
-    if (verdict.reading.status == Status::kSynced && reading_at(next.course, now).status != Status::kSynced &&
-        course.contradictions == before.course.contradictions &&
-        synced_until(next.course) >= synced_until(before.course))
-      next.course = before.course;
+    // Two models part as the flip grows late, and their gap counts as error. It must not end SYNCED early.
+    if (verdict.reading.status == Status::kSynced && reading_at(next.model, now).status != Status::kSynced &&
+        model.contradictions == before.model.contradictions &&
+        synced_until(next.model) >= synced_until(before.model))
+      next.model = before.model;
 
     // On another timescale the host's time is of no use to stand on.
     const bool waits = before.follows_host && !steered && sound &&
                        (snapshot.host.timescale == 0 || snapshot.host.timescale == before.timescale);
     // Readers would have to wait a thousand times as long as the flip was late.
-    const bool cuts_short =
-        rate_at(before.course, now).scaled > rate_at(next.course, now).scaled + Rate::kOne;
+    const bool cuts_short = rate_at(before.model, now).scaled > rate_at(next.model, now).scaled + Rate::kOne;
     if (waits || cuts_short) {
       next = before;
-      next.course = unbounded(lifted(before.course, now, verdict.reading.time));
-      next.course.contradictions = course.contradictions;
+      next.model = unbounded(lifted(before.model, now, verdict.reading.time));
+      next.model.contradictions = model.contradictions;
     }
   }
   tie(next, before, snapshot);
@@ -193,18 +192,18 @@ std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, co
 }
 
 bool sets_clock(const Terms& before, const Terms& next) {
-  return !before.is_set() || next.course.epoch != before.course.epoch;
+  return !before.is_set() || next.model.epoch != before.model.epoch;
 }
 
 std::optional<Stretch> found_wrong(const Terms& before, const Terms& next, Disruption cause) {
-  const bool contradicted = next.course.contradictions > before.course.contradictions;
+  const bool contradicted = next.model.contradictions > before.model.contradictions;
   // Whatever came after a marker was never given a bound.
   const bool unannounced = cause != Disruption::kNone && cause != Disruption::kMarker;
   if (!before.is_bounded() || !(contradicted || unannounced)) return std::nullopt;
-  const Course& course = before.course;
-  const RawTime since = course.checked_at == RawTime::min() ? course.slew.anchor : course.checked_at;
-  const auto from = host_time(static_cast<std::int64_t>(course.target.at(since)));
-  return Stretch{from, std::max(from, held_time(course, next.published_at))};
+  const ClockModel& model = before.model;
+  const RawTime since = model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at;
+  const auto from = host_time(static_cast<std::int64_t>(model.target.at(since)));
+  return Stretch{from, std::max(from, held_time(model, next.published_at))};
 }
 
 }  // namespace cotime::clock

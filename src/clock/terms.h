@@ -9,7 +9,7 @@
 #include <cstdint>
 #include <optional>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "records/host_status.h"
 
 namespace cotime::clock {
@@ -39,11 +39,11 @@ struct Snapshot {
   records::Dated before_alarm;  // The host's last time before its last alarm.
 };
 
-// A course, and what it takes to keep it honest and in order.
+// A model, and what it takes to keep it honest and in order.
 struct Terms {
-  Course course;
-  Markers markers;              // The values that the course accounts for.
-  std::uint64_t timescale = 0;  // The one that the course was last steered to.
+  ClockModel model;
+  Markers markers;              // The values that the model accounts for.
+  std::uint64_t timescale = 0;  // The one that the model was last steered to.
   // A time that the host had passed at `tied_at`. It tells how far the counter can have got by a later one.
   records::Dated tie;
   RawTime tied_at{};
@@ -52,8 +52,8 @@ struct Terms {
   std::uint32_t disruptions = 0;
   bool follows_host = false;  // From a marker until fresh evidence.
 
-  [[nodiscard]] bool is_set() const { return course.ceiling != Status::kUnsynced; }
-  [[nodiscard]] bool is_bounded() const { return is_set() && course.bound.initial != kUnbounded; }
+  [[nodiscard]] bool is_set() const { return model.ceiling != Status::kUnsynced; }
+  [[nodiscard]] bool is_bounded() const { return is_set() && model.bound.initial != kUnbounded; }
 };
 
 struct Verdict {
@@ -76,15 +76,15 @@ struct Stretch {
 
 [[nodiscard]] Verdict judge(const Terms& terms, const Snapshot& snapshot);
 
-// The course that the next one must continue.
-[[nodiscard]] Course course_in_force(const Terms& terms, const Snapshot& snapshot);
+// The model that the next one must continue.
+[[nodiscard]] ClockModel model_in_force(const Terms& terms, const Snapshot& snapshot);
 
 // Terms that account for what `verdict` found. They are unbounded, and nowhere lower than it.
 [[nodiscard]] Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& verdict);
 
-// The terms that publish `course` at this moment. Empty if a disruption has come, which voids the course.
+// The terms that publish `model` at this moment. Empty if a disruption has come, which voids the model.
 [[nodiscard]] std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot,
-                                             const Course& course);
+                                             const ClockModel& model);
 
 // Whether `next` sets the clock, so that it owes no order to `before`.
 [[nodiscard]] bool sets_clock(const Terms& before, const Terms& next);

@@ -24,7 +24,7 @@ constexpr Nanos kFreshFor{2000};
 constexpr int kTimerOverFreshness = 10;
 // Each attempt allows twice the lateness of the last, so that the slowest machine gets through.
 constexpr Nanos kMostAllowed = std::chrono::seconds{1};
-// A course that cannot add more than this is not worth a timer. Few do while the clock is SYNCED.
+// A model that cannot add more than this is not worth a timer. Few do while the clock is SYNCED.
 constexpr Nanos kSlightStep{50};
 // Nor is one that falls behind the last by no more than this, which readers wait out.
 constexpr Nanos kSlightGap{2000};
@@ -47,7 +47,7 @@ bool still_locks(const platform::Descriptor& lock, const std::filesystem::path& 
 }
 
 // Whether `next`, shown up to a second late, could be more than slightly ahead of `shown`, or behind it.
-bool lateness_matters(const Course& shown, const Course& next) {
+bool lateness_matters(const ClockModel& shown, const ClockModel& next) {
   for (Nanos late = std::chrono::seconds{1}; late > kFreshFor; late /= 8) {
     const RawTime then = next.slew.anchor + late;
     const Nanos ahead = time_at(next, then) - held_time(shown, then);
@@ -66,7 +66,7 @@ void retire_earlier_page(const std::filesystem::path& page) {
 
 RegionName RegionName::of(const platform::Mapping& region) {
   const bool device = std::filesystem::is_character_file(region.path());
-  return {device ? identity_of(region.path()) : region.inode(), text_of(region.path())};
+  return {device ? file_identity(region.path()) : region.inode(), text_of(region.path())};
 }
 
 Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
@@ -79,7 +79,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
       inputs_(page_),
       counter_(inputs_.counter()),
       entry_(page_.load(page_.head().generation())),
-      wanted_{{identity_of(sources.vmclock), identity_of(sources.region)},
+      wanted_{{file_identity(sources.vmclock), file_identity(sources.region)},
               text_of(sources.vmclock),
               text_of(sources.region)} {
   if (!sources.vmclock.empty()) {
@@ -106,7 +106,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     look();
     settle();
   }
-  current_ = entry_.terms.course;
+  current_ = entry_.terms.model;
   lender_ = std::make_unique<Lender>(lent_, beside(path_, kLenderSuffix));
 }
 
@@ -192,7 +192,7 @@ Disruption Writer::account_for_disruption() {
   const Snapshot first = look();
   settle();
   Disruption found = verdict_on(first).disruption;
-  current_ = course_in_force(entry_.terms, first);
+  current_ = model_in_force(entry_.terms, first);
   if (found == Disruption::kNone) return found;
   const Terms before = entry_.terms;
   flip(true, true, [&](const Snapshot& snapshot) {
@@ -208,7 +208,7 @@ Disruption Writer::account_for_disruption() {
 // The inputs already show the new files. A region that nobody has marked yet disrupts nothing.
 Disruption Writer::change_files(bool old_files_accounted_for) {
   Terms before = entry_.terms;
-  before.course = old_files_accounted_for ? current_ : before.course;
+  before.model = old_files_accounted_for ? current_ : before.model;
   const Head head = page_.head();
   if (!head.settled())
     outwait(page_.load(head.generation() - 1).terms, before, {counter_.now(), before.markers}, counter_);
@@ -238,7 +238,7 @@ bool Writer::flip(bool settled, bool timed, Next next) {
     page_.store(generation, *entry);
     if (!commit(Head::of(generation, settled), snapshot, allowed)) continue;
     entry_ = *entry;
-    current_ = entry_.terms.course;
+    current_ = entry_.terms.model;
     repeat_in_deleted_pages();
     return true;
   }
@@ -259,13 +259,13 @@ RawTime Writer::next_switch() const {
 
 // A flip whose lateness could leave a gap wider than readers wait out has a timer, and so is never late by
 // much.
-void Writer::publish(const Course& course) {
+void Writer::publish(const ClockModel& model) {
   faults_.at(Point::kPublishBegin);
   const std::unique_lock staying(moving_, std::try_to_lock);
   if (!staying || entry_.files != wanted_.identities || !page_.head().settled()) return;
   const Terms before = entry_.terms;
   const auto next = [&](const Snapshot& snapshot) -> std::optional<Entry> {
-    const auto terms = continued(before, snapshot, course);
+    const auto terms = continued(before, snapshot, model);
     return terms ? std::optional{Entry{*terms, entry_.files}} : std::nullopt;
   };
   const auto draft = next(recall());
@@ -274,7 +274,7 @@ void Writer::publish(const Course& course) {
               *draft);  // Fetches the spare's cache lines, so that the write that counts is quick.
   faults_.at(Point::kPublishWritten);
   const bool sets = sets_clock(before, draft->terms);
-  if (!flip(sets, !sets && lateness_matters(before.course, draft->terms.course), next)) return;
+  if (!flip(sets, !sets && lateness_matters(before.model, draft->terms.model), next)) return;
   faults_.at(Point::kPublishFlipped);
   settle();
   if (entry_.terms.is_set() && page_.is_set.load() == 0) page_.is_set.store(1);
@@ -303,13 +303,13 @@ void Writer::retract(const Terms& before, Disruption cause) {
   const auto stretch = found_wrong(before, entry_.terms, cause);
   if (!stretch) return;
   retracted_ = stretch;
-  const RawTime checked = before.course.checked_at;
+  const RawTime checked = before.model.checked_at;
   std::uint64_t generation = page_.head().generation() - 1;
   do {
     for (const platform::Mapping& mapping : deleted_) mapping.as<Page>().retract(generation);
     page_.retract(generation--);
   } while (checked != RawTime::min() && page_.holds(generation) &&
-           page_.load(generation).terms.course.checked_at == checked);
+           page_.load(generation).terms.model.checked_at == checked);
 }
 
 }  // namespace cotime::clock

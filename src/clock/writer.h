@@ -1,6 +1,6 @@
 // The agent's side of the clock page. Each round:
 //
-//   check()  ...exchanges...  check()  next_switch()  publish(course)
+//   check()  ...exchanges...  check()  next_switch()  publish(model)
 //
 // One thread makes those calls. Another may call mend().
 #pragma once
@@ -49,15 +49,15 @@ class Writer {
   // after the check() that reported it, and current() is unbounded from that check() on.
   [[nodiscard]] Disruption check();
 
-  // The course that the next one must continue. After a marker it may stand still.
-  [[nodiscard]] const Course& current() const { return current_; }
+  // The model that the next one must continue. After a marker it may stand still.
+  [[nodiscard]] const ClockModel& current() const { return current_; }
 
-  // Where the next course may take over.
+  // Where the next model may take over.
   [[nodiscard]] RawTime next_switch() const;
 
-  // Requires course.slew.anchor to be the last next_switch(). continued() says what becomes of the course,
+  // Requires model.slew.anchor to be the last next_switch(). continued() says what becomes of the model,
   // and current() shows it.
-  void publish(const Course& course);
+  void publish(const ClockModel& model);
 
   // The last stretch whose stamps were made unbounded, once.
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
@@ -110,7 +110,7 @@ class Writer {
   MappedInputs inputs_;
   platform::Counter counter_;
   Entry entry_;  // The one in force.
-  Course current_;
+  ClockModel current_;
   Snapshot snapshot_;
   Files wanted_;
   std::optional<Stretch> retracted_;

@@ -17,7 +17,7 @@ class EvidenceKeeper {
   // The newest whole copy that this release left in `area`.
   [[nodiscard]] std::optional<sync::Evidence> recall(Area area);
 
-  // Call before publishing the course that rests on it, so that it is never older than the page.
+  // Call before publishing the model that rests on it, so that it is never older than the page.
   void keep(Area area, const sync::Evidence& evidence);
 
  private:

@@ -15,18 +15,18 @@ using records::Cause;
 
 constexpr Nanos kBucket = std::chrono::seconds{30};
 
-bool synced_at(const clock::Course& course, RawTime now) {
-  return clock::reading_at(course, now).status == Status::kSynced;
+bool synced_at(const clock::ClockModel& model, RawTime now) {
+  return clock::reading_at(model, now).status == Status::kSynced;
 }
 
 }  // namespace
 
 Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
-                       const clock::Course& course)
+                       const clock::ClockModel& model)
     : report_(earlier.value_or(records::GuestReport{.first_agent_id = agent_id})),
       earlier_contradictions_(report_.sync.contradictions),
-      published_(course),
-      ever_synced_(course.ceiling == Status::kSynced || report_.dropouts > 0),
+      published_(model),
+      ever_synced_(model.ceiling == Status::kSynced || report_.dropouts > 0),
       discards_before_(report_.discards),
       widest_before_(report_.widest_recent_error) {
   report_.agent_id = agent_id;
@@ -50,7 +50,7 @@ void Statistics::count_sample(const ptp::Sample& sample) {
   path.round_trip = quickest_in_round_[sample.path] = std::min(quickest_in_round_[sample.path], round_trip);
 }
 
-void Statistics::count_round(const clock::Course& before, const clock::Course& next,
+void Statistics::count_round(const clock::ClockModel& before, const clock::ClockModel& next,
                              const records::SyncReport& diagnostics, const Circumstances& circumstances) {
   const RawTime start = published_.slew.anchor;
   const RawTime now = next.slew.anchor;

@@ -1,12 +1,12 @@
 // Keeps the guest's report, as its applications experienced the clock. No I/O and no clock.
 //
 // A dropout is every leaving of SYNCED. Readers age the bound themselves, so one can begin and end between
-// two rounds without any HOLDOVER being published. It is therefore judged from the course that readers had.
+// two rounds without any HOLDOVER being published. It is therefore judged from the model that readers had.
 #pragma once
 
 #include <optional>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "clock/writer.h"
 #include "ptp/sample.h"
 #include "records/guest_report.h"
@@ -27,15 +27,15 @@ class Statistics {
   // `earlier` is the last report of an agent whose page this one has taken over. Its counts go on, so a
   // dropout cannot vanish between two scrapes.
   Statistics(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
-             const clock::Course& course);
+             const clock::ClockModel& model);
 
   // The caller keeps `period`, `discards`, `disruptions` and what is said of the counter.
   [[nodiscard]] records::GuestReport& report() { return report_; }
 
   void count_sample(const ptp::Sample& sample);
 
-  // `before` is the course that readers had until `next` took over.
-  void count_round(const clock::Course& before, const clock::Course& next,
+  // `before` is the model that readers had until `next` took over.
+  void count_round(const clock::ClockModel& before, const clock::ClockModel& next,
                    const records::SyncReport& diagnostics, const Circumstances& circumstances);
 
   // The region held another agent's report in place of this one's last: two guests have the same region.
@@ -54,7 +54,7 @@ class Statistics {
 
   records::GuestReport report_;
   std::uint64_t earlier_contradictions_ = 0;
-  clock::Course published_;
+  clock::ClockModel published_;
   bool ever_synced_ = false;
   bool first_round_ = true;
   std::optional<RawTime> last_sample_;

@@ -84,9 +84,9 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
 }
 
 rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
-  const clock::Course before = writer_.current();
+  const clock::ClockModel before = writer_.current();
   keeper_.keep(EvidenceKeeper::Area(writer_.agent_area()), machine_.synchronizer().evidence());
-  writer_.publish(*publish.course);
+  writer_.publish(*publish.model);
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);
   circumstances_.disruption = round_.disruption;
@@ -94,7 +94,7 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   if (const auto wrong = writer_.take_retracted()) statistics_.count_wrong_stretch(wrong->from, wrong->until);
   // The page may know better than the synchronizer, as it does under an alarm that is held.
   const bool withheld = writer_.current().bound.initial == kUnbounded;
-  statistics_.count_round(before, withheld ? unbounded(*publish.course) : *publish.course,
+  statistics_.count_round(before, withheld ? unbounded(*publish.model) : *publish.model,
                           machine_.synchronizer().diagnostics(), circumstances_);
   const rounds::Heartbeat daemon = heartbeat();
   return machine_.on(rounds::Published{daemon, writer_.counter().now()});

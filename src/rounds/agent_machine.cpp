@@ -71,8 +71,8 @@ Action AgentMachine::on(const Checked& event) {
     if (discard) ++discards_[static_cast<std::size_t>(*discard)];
     if (!event.disrupted) rough_.heard(sample);
   }
-  course_ = synchronizer_.steer(event.current, event.next_switch);
-  return Publish{&course_};
+  model_ = synchronizer_.steer(event.current, event.next_switch);
+  return Publish{&model_};
 }
 
 Action AgentMachine::on(const Published& event) {

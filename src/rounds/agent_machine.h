@@ -56,7 +56,7 @@ class AgentMachine {
   HostTime woke_at_{};
   Attempt attempt_{};
   boost::container::static_vector<ptp::Sample, Burst::kExchanges> samples_;
-  clock::Course course_;
+  clock::ClockModel model_;
 };
 
 }  // namespace cotime::rounds

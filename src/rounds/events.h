@@ -6,7 +6,7 @@
 #include <optional>
 #include <variant>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "ptp/sample.h"
 #include "records/host_info.h"
 #include "rounds/burst.h"
@@ -44,12 +44,12 @@ struct Check {};
 
 struct Checked {
   bool disrupted = false;
-  const clock::Course& current;
+  const clock::ClockModel& current;
   RawTime next_switch{};
 };
 
 struct Publish {
-  const clock::Course* course;  // Valid until the next Checked.
+  const clock::ClockModel* model;  // Valid until the next Checked.
 };
 
 struct Published {

@@ -1,7 +1,7 @@
 // Learns how the round trip divides between the two directions.
 //
 // One exchange cannot tell asymmetry from offset, but a change can be told apart: the round trip does not
-// depend on the clocks, so when it moves, the path has changed, and the oscillator's recent course shows
+// depend on the clocks, so when it moves, the path has changed, and the oscillator's recent behaviour shows
 // which direction moved. The estimate then follows the other direction alone, whatever the first goes on to
 // do. Real paths are nearly even most of the time, so an asymmetry estimate needs a large, clear change, and
 // ends as soon as the path looks even again.

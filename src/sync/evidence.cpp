@@ -23,18 +23,18 @@ Evidence::Evidence(const Settings& settings)
   restart();
 }
 
-void Evidence::resume(const clock::Course& course, const Evidence* kept) {
+void Evidence::resume(const clock::ClockModel& model, const Evidence* kept) {
   if (kept != nullptr && kept->assumptions_.began_as(assumptions_)) {
     const Evidence fresh = std::exchange(*this, *kept);
     setting_ = fresh.setting_;
     max_unchecked_ = fresh.max_unchecked_;
     contradictions_ = 0;
-    // A writer that met a disruption has voided the course.
-    if (course.bound.initial == kUnbounded) restart();
-  } else if (course.bound.initial != kUnbounded) {
-    const bool lapses = course.trusted_until != RawTime::max();
-    const Proved proved = proof_within(course.target, lapses ? course.unchecked : course.bound);
-    origin_ = offset_between(course.target.time, proved.at);
+    // A writer that met a disruption has voided the model.
+    if (model.bound.initial == kUnbounded) restart();
+  } else if (model.bound.initial != kUnbounded) {
+    const bool lapses = model.trusted_until != RawTime::max();
+    const Proved proved = proof_within(model.target, lapses ? model.unchecked : model.bound);
+    origin_ = offset_between(model.target.time, proved.at);
     since_ = last_round_ = proved.at;
     own_.inherit(proved.at, proved.offset, proved.frequency);
   }
@@ -143,16 +143,16 @@ std::optional<StateEstimate> Evidence::line_at(RawTime time) const {
   return on_line() ? fit_.at(time) : std::nullopt;
 }
 
-clock::Course Evidence::course_along(const StateEstimate& aim, const Proved& proved,
-                                     std::uint64_t epoch) const {
-  clock::Course course = sync::course_along(aim, proved, origin_, epoch);
-  if (!on_line()) return course;
+clock::ClockModel Evidence::model_along(const StateEstimate& aim, const Proved& proved,
+                                        std::uint64_t epoch) const {
+  clock::ClockModel model = sync::model_along(aim, proved, origin_, epoch);
+  if (!on_line()) return model;
   Proved own = own_.at(proved.at);
   own.offset = own.offset.hull(proved.offset);
   own.frequency = own.frequency.hull(proved.frequency);
-  course.trusted_until = line_.latest().at + max_unchecked_;
-  course.unchecked = sync::course_along(aim, own, origin_, epoch).bound;
-  return course;
+  model.trusted_until = line_.latest().at + max_unchecked_;
+  model.unchecked = sync::model_along(aim, own, origin_, epoch).bound;
+  return model;
 }
 
 void Evidence::describe(records::SyncReport& report) const {

@@ -11,7 +11,7 @@
 #include <optional>
 #include <type_traits>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "ptp/sample.h"
 #include "records/sync_report.h"
 #include "sync/assumptions.h"
@@ -29,8 +29,8 @@ class Evidence {
 
   explicit Evidence(const Settings& settings = {});
 
-  // Takes over from an earlier agent: all of `kept` if it has these settings, else what `course` proves.
-  void resume(const clock::Course& course, const Evidence* kept);
+  // Takes over from an earlier agent: all of `kept` if it has these settings, else what `model` proves.
+  void resume(const clock::ClockModel& model, const Evidence* kept);
 
   // These two hold for the evidence that is still to come.
   void assume_steering(double limit_ppm);
@@ -43,7 +43,7 @@ class Evidence {
   Finding add(const ptp::Sample& sample);
   void end_round(double asymmetry);
 
-  // A course is about to start at this time.
+  // A model is about to start at this time.
   void check_order(RawTime time);
 
   [[nodiscard]] bool empty() const { return !own_.has_evidence(); }
@@ -64,9 +64,9 @@ class Evidence {
   // On a shared oscillator, the line through all rounds.
   [[nodiscard]] std::optional<StateEstimate> line_at(RawTime time) const;
 
-  // A course whose target follows `aim` from `proved.at`, with all that is proved about it.
-  [[nodiscard]] clock::Course course_along(const StateEstimate& aim, const Proved& proved,
-                                           std::uint64_t epoch) const;
+  // A model whose target follows `aim` from `proved.at`, with all that is proved about it.
+  [[nodiscard]] clock::ClockModel model_along(const StateEstimate& aim, const Proved& proved,
+                                              std::uint64_t epoch) const;
 
  private:
   [[nodiscard]] bool on_line() const { return shared() && line_.has_evidence(); }

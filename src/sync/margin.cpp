@@ -9,21 +9,21 @@ namespace cotime::sync {
 namespace {
 
 using namespace std::chrono_literals;
-using clock::Course;
+using clock::ClockModel;
 
-// Courses round differently from one to the next, by less than this.
+// Models round differently from one to the next, by less than this.
 constexpr Nanos kRoundingRoom = 4ns;
 
 // The share of the room between the middle's bound and the limit that the clock may use. The rest is for a
-// course that is published late, and for translations.
+// model that is published late, and for translations.
 constexpr double kUsableRoom = 0.8;
 
 }  // namespace
 
 Margin::Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch)
     : evidence_(evidence), proved_(proved), epoch_(epoch) {
-  Course middle =
-      evidence.course_along({proved.at, proved.offset.middle(), proved.frequency.middle()}, proved, epoch);
+  ClockModel middle =
+      evidence.model_along({proved.at, proved.offset.middle(), proved.frequency.middle()}, proved, epoch);
   middle.bound.initial += kRoundingRoom;
   end_ = std::max(synced_end(middle), proved.at);
 }
@@ -37,8 +37,9 @@ double Margin::within_reach(double wanted, double clock) const {
   return middle + std::clamp(wanted - middle, (from - usable) / 2, (from + usable) / 2);
 }
 
-std::optional<Course> Margin::synced_course(double offset, const Course& current, bool promised) const {
-  // The promise is in the clock's own time, which the new course may put back by the rounding.
+std::optional<ClockModel> Margin::synced_model(double offset, const ClockModel& current,
+                                               bool promised) const {
+  // The promise is in the clock's own time, which the new model may put back by the rounding.
   const RawTime end = promised ? std::max(end_, synced_end(current) + 2 * kRoundingRoom) : end_;
   const double span = real(end - proved_.at);
   if (span <= 0) return std::nullopt;
@@ -49,12 +50,12 @@ std::optional<Course> Margin::synced_course(double offset, const Course& current
   const double aside = offset - proved_.offset.middle();
   const double frequency = proved_.frequency.middle() - (aside - std::clamp(aside, -left, left)) / span;
 
-  Course course = evidence_.course_along({proved_.at, offset, frequency}, proved_, epoch_);
-  course = joined_gently(tightened_until(course, end, proved_, evidence_.origin()), current);
-  course.ceiling = clock::Status::kSynced;
-  if (reading_at(course, proved_.at).error >= kSyncedLimit) return std::nullopt;
-  if (promised && synced_until(course) < synced_until(current)) return std::nullopt;
-  return course;
+  ClockModel model = evidence_.model_along({proved_.at, offset, frequency}, proved_, epoch_);
+  model = joined_gently(tightened_until(model, end, proved_, evidence_.origin()), current);
+  model.ceiling = clock::Status::kSynced;
+  if (reading_at(model, proved_.at).error >= kSyncedLimit) return std::nullopt;
+  if (promised && synced_until(model) < synced_until(current)) return std::nullopt;
+  return model;
 }
 
 }  // namespace cotime::sync

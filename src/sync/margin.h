@@ -1,7 +1,7 @@
 // The holdover margin is how long SYNCED would last with no more help.
 //
 // The bound is the distance to the interval's far edge, so the margin is longest in the middle. But the
-// estimate may rightly lie near one edge. A SYNCED course has both: it starts on the estimate, and makes for
+// estimate may rightly lie near one edge. A SYNCED model has both: it starts on the estimate, and makes for
 // the middle just fast enough to be there when the interval grows too wide. So the margin depends on the
 // proof alone, more evidence can only lengthen it, and it holds even if the agent dies.
 #pragma once
@@ -9,14 +9,14 @@
 #include <cstdint>
 #include <optional>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "sync/evidence.h"
 
 namespace cotime::sync {
 
 class Margin {
  public:
-  // `proved` is what `evidence` proves when the next course starts. Both must outlive this.
+  // `proved` is what `evidence` proves when the next model starts. Both must outlive this.
   Margin(const Evidence& evidence, const Proved& proved, std::uint64_t epoch);
 
   [[nodiscard]] Nanos length() const { return end_ - proved_.at; }
@@ -27,10 +27,10 @@ class Margin {
   // The nearest offset to `wanted` that a clock at `clock` can be sent to without losing SYNCED.
   [[nodiscard]] double within_reach(double wanted, double clock) const;
 
-  // A SYNCED course from `current` to `offset`, that lasts at least as long as `current` if that was
+  // A SYNCED model from `current` to `offset`, that lasts at least as long as `current` if that was
   // `promised`. Empty if there is none.
-  [[nodiscard]] std::optional<clock::Course> synced_course(double offset, const clock::Course& current,
-                                                           bool promised) const;
+  [[nodiscard]] std::optional<clock::ClockModel> synced_model(double offset, const clock::ClockModel& current,
+                                                              bool promised) const;
 
  private:
   const Evidence& evidence_;

@@ -6,7 +6,7 @@ namespace cotime::sync {
 namespace {
 
 using namespace std::chrono_literals;
-using clock::Course;
+using clock::ClockModel;
 using clock::Status;
 
 // Exchanges are the only check on a shared oscillator.
@@ -37,14 +37,14 @@ void Policy::restart() {
   useful_ = {};
 }
 
-void Policy::inherit(const Course& course, bool shared) {
+void Policy::inherit(const ClockModel& model, bool shared) {
   shared_ = shared;
-  if (course.ceiling != Status::kSynced) return;
-  synced_since_ = course.slew.anchor;
+  if (model.ceiling != Status::kSynced) return;
+  synced_since_ = model.slew.anchor;
   acquisition_.finish();
 }
 
-Course Policy::steer(const Course& current, const Round& round) {
+ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   const RawTime now = round.proved.at;
   const bool silent = !last_sampled_ || now - *last_sampled_ > std::max(period_, usual_period_) + kPreemption;
   if (round.sampled()) last_sampled_ = now;
@@ -63,27 +63,29 @@ Course Policy::steer(const Course& current, const Round& round) {
     sampled_margin_ = margin.length();
   }
   const double aim = margin.within_reach(round.estimate.offset, round.clock);
-  const Course next =
+  const ClockModel next =
       synced_since_ ? keep_lock(current, round, margin, aim) : seek_lock(current, round, margin, aim);
   shared_ = round.evidence.shared();
   period_ = round.may_sync ? next_period(round, useful_.discounted(margin.length()), silent) : usual_period_;
   return next;
 }
 
-Course Policy::keep_lock(const Course& current, const Round& round, const Margin& margin, double aim) {
+ClockModel Policy::keep_lock(const ClockModel& current, const Round& round, const Margin& margin,
+                             double aim) {
   // What was promised on a shared oscillator lapses if that is no longer vouched for.
   const bool promised = !shared_ || round.evidence.shared();
-  if (const std::optional<Course> synced = margin.synced_course(aim, current, promised)) return *synced;
+  if (const std::optional<ClockModel> synced = margin.synced_model(aim, current, promised)) return *synced;
   if (promised) return restarted(current, round.proved.at, time_at(current, round.proved.at));
   synced_since_.reset();
   return seek_lock(current, round, margin, aim);
 }
 
-Course Policy::seek_lock(const Course& current, const Round& round, const Margin& margin, double aim) {
+ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, const Margin& margin,
+                             double aim) {
   const RawTime now = round.proved.at;
   const bool fit = lock_.fit(now, margin, useful_.discounted(margin.length()));
   if (fit && acquisition_.done() && round.sampled() && round.may_sync) {
-    if (const std::optional<Course> synced = margin.synced_course(aim, current, false)) {
+    if (const std::optional<ClockModel> synced = margin.synced_model(aim, current, false)) {
       synced_since_ = now;
       return *synced;
     }
@@ -91,7 +93,7 @@ Course Policy::seek_lock(const Course& current, const Round& round, const Margin
   const StateEstimate target =
       acquisition_.aim(round.proved, round.estimate.frequency, {round.clock, round.sampled(), fit})
           .value_or(StateEstimate{now, aim, round.estimate.frequency});
-  return joined_quickly(round.evidence.course_along(target, round.proved, round.epoch), current);
+  return joined_quickly(round.evidence.model_along(target, round.proved, round.epoch), current);
 }
 
 Nanos Policy::next_period(const Round& round, Nanos margin, bool silent) const {

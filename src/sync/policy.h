@@ -1,18 +1,18 @@
-// Chooses each course and the time to the next round, from what is proved and what is estimated.
+// Chooses each model and the time to the next round, from what is proved and what is estimated.
 //
 //   1. After a fresh start or a silence, the clock is pulled in along the interval's near edge
 //   (acquisition.h).
-//   2. Otherwise it is kept as near the estimate as SYNCED allows, on the course that lasts longest
+//   2. Otherwise it is kept as near the estimate as SYNCED allows, on the model that lasts longest
 //   (margin.h).
 //   3. It enters SYNCED when its holdover margin is long enough (lock_detector.h).
-//   4. Once SYNCED, no course brings the end of SYNCED forward.
+//   4. Once SYNCED, no model brings the end of SYNCED forward.
 //   5. Rounds are added while it is not SYNCED or its margin is short.
 #pragma once
 
 #include <cstdint>
 #include <optional>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "sync/acquisition.h"
 #include "sync/evidence.h"
 #include "sync/lock_detector.h"
@@ -26,7 +26,7 @@ class Policy {
  public:
   struct Round {
     const Evidence& evidence;
-    Proved proved;  // When the next course starts.
+    Proved proved;  // When the next model starts.
     StateEstimate estimate;
     double clock = 0;  // The clock's own offset.
     std::uint64_t epoch = 0;
@@ -41,24 +41,24 @@ class Policy {
   // The evidence was voided, or the clock set.
   void restart();
 
-  // An earlier agent's course is taken over, with its status. It may rest on a shared oscillator.
-  void inherit(const clock::Course& course, bool shared);
+  // An earlier agent's model is taken over, with its status. It may rest on a shared oscillator.
+  void inherit(const clock::ClockModel& model, bool shared);
 
-  [[nodiscard]] clock::Course steer(const clock::Course& current, const Round& round);
+  [[nodiscard]] clock::ClockModel steer(const clock::ClockModel& current, const Round& round);
 
   [[nodiscard]] Nanos period() const { return period_; }
 
  private:
-  [[nodiscard]] clock::Course keep_lock(const clock::Course& current, const Round& round,
-                                        const Margin& margin, double aim);
-  [[nodiscard]] clock::Course seek_lock(const clock::Course& current, const Round& round,
-                                        const Margin& margin, double aim);
+  [[nodiscard]] clock::ClockModel keep_lock(const clock::ClockModel& current, const Round& round,
+                                            const Margin& margin, double aim);
+  [[nodiscard]] clock::ClockModel seek_lock(const clock::ClockModel& current, const Round& round,
+                                            const Margin& margin, double aim);
   [[nodiscard]] Nanos next_period(const Round& round, Nanos margin, bool silent) const;
 
   Nanos usual_period_;
   bool auto_rate_;
   Nanos period_;
-  bool shared_ = false;  // What the present course rests on.
+  bool shared_ = false;  // What the present model rests on.
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.

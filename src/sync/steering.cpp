@@ -7,7 +7,7 @@
 namespace cotime::sync {
 namespace {
 
-using clock::Course;
+using clock::ClockModel;
 using clock::Rate;
 
 constexpr double kRateOne = 0x1p40;
@@ -34,15 +34,14 @@ double frequency_of(const clock::Line& line) { return to_ratio({line.rate.scaled
 // Requires a value that is not negative.
 std::int64_t above(double value) { return static_cast<std::int64_t>(std::min(value, 0x1p62)) + 1; }
 
-Course with_slew(Course course, double extra) {
-  course.slew.rate.scaled =
-      course.target.rate.scaled + to_rate(gap(course) < Nanos{} ? -extra : extra).scaled;
-  return course;
+ClockModel with_slew(ClockModel model, double extra) {
+  model.slew.rate.scaled = model.target.rate.scaled + to_rate(gap(model) < Nanos{} ? -extra : extra).scaled;
+  return model;
 }
 
 }  // namespace
 
-Course course_along(const StateEstimate& aim, const Proved& proved, Nanos origin, std::uint64_t epoch) {
+ClockModel model_along(const StateEstimate& aim, const Proved& proved, Nanos origin, std::uint64_t epoch) {
   const Nanos offset{static_cast<std::int64_t>(aim.offset + std::copysign(0.5, aim.offset))};
   const clock::Line target{
       proved.at, host_time(ns(proved.at)) + origin + offset, {Rate::kOne + to_rate(aim.frequency).scaled}};
@@ -53,20 +52,20 @@ Course course_along(const StateEstimate& aim, const Proved& proved, Nanos origin
 }
 
 // The distance to the far edge is convex in time, so it stays under the chord from the start to `end`.
-Course tightened_until(Course course, RawTime end, const Proved& proved, Nanos origin) {
-  if (course.trusted_until == RawTime::max()) course.unchecked = course.bound;
-  course.trusted_until = std::min(course.trusted_until, end + Nanos{1});
-  const double span = real(course.trusted_until - proved.at);
-  const double start = real(offset_between(course.target.time, proved.at) - origin);
+ClockModel tightened_until(ClockModel model, RawTime end, const Proved& proved, Nanos origin) {
+  if (model.trusted_until == RawTime::max()) model.unchecked = model.bound;
+  model.trusted_until = std::min(model.trusted_until, end + Nanos{1});
+  const double span = real(model.trusted_until - proved.at);
+  const double start = real(offset_between(model.target.time, proved.at) - origin);
   const Interval last{proved.offset.low + proved.frequency.low * span,
                       proved.offset.high + proved.frequency.high * span};
   const double rise =
-      last.farthest_from(start + frequency_of(course.target) * span) - proved.offset.farthest_from(start);
-  course.bound.growth = {above(std::max(rise, 0.0) / span * kRateOne)};
-  return course;
+      last.farthest_from(start + frequency_of(model.target) * span) - proved.offset.farthest_from(start);
+  model.bound.growth = {above(std::max(rise, 0.0) / span * kRateOne)};
+  return model;
 }
 
-Course free_running(const Course& current, RawTime from, double frequency) {
+ClockModel free_running(const ClockModel& current, RawTime from, double frequency) {
   const clock::Line line{from, time_at(current, from), to_rate(1 + frequency)};
   return {.target = line,
           .slew = line,
@@ -75,34 +74,34 @@ Course free_running(const Course& current, RawTime from, double frequency) {
           .free_running = true};
 }
 
-Course joined_gently(Course course, const Course& current) {
-  course.slew.time = time_at(current, course.slew.anchor);
-  return with_slew(course, kGentle);
+ClockModel joined_gently(ClockModel model, const ClockModel& current) {
+  model.slew.time = time_at(current, model.slew.anchor);
+  return with_slew(model, kGentle);
 }
 
-Course joined_quickly(Course course, const Course& current) {
-  const RawTime from = course.slew.anchor;
-  course.slew.time = time_at(current, from);
-  double extra = std::max(std::abs(real(gap(course))) / kCatchUpNs, kSlowestQuick);
+ClockModel joined_quickly(ClockModel model, const ClockModel& current) {
+  const RawTime from = model.slew.anchor;
+  model.slew.time = time_at(current, from);
+  double extra = std::max(std::abs(real(gap(model))) / kCatchUpNs, kSlowestQuick);
 
   // A slew that is under way keeps its pace. Dividing what is left anew each round would never finish.
-  const Int128 left = current.target.at(from) - ns(course.slew.time);
-  if (left != 0 && (left < 0) == (gap(course) < Nanos{})) {
+  const Int128 left = current.target.at(from) - ns(model.slew.time);
+  if (left != 0 && (left < 0) == (gap(model) < Nanos{})) {
     extra = std::max(extra, std::abs(to_ratio(current.slew.rate) - to_ratio(current.target.rate)));
   }
 
   // Never below half the speed of the fastest reference that the proof allows, with room for ageing.
-  const double target = to_ratio(course.target.rate);
-  const double half_speed = (target + to_ratio(course.bound.growth)) * (0.5 + 500 * kPpm);
-  const double most = gap(course) < Nanos{} ? std::max(target - half_speed, kGentle) : kFastest;
-  return with_slew(course, std::min(extra, most));
+  const double target = to_ratio(model.target.rate);
+  const double half_speed = (target + to_ratio(model.bound.growth)) * (0.5 + 500 * kPpm);
+  const double most = gap(model) < Nanos{} ? std::max(target - half_speed, kGentle) : kFastest;
+  return with_slew(model, std::min(extra, most));
 }
 
-Nanos gap(const Course& course) { return course.target.time - course.slew.time; }
+Nanos gap(const ClockModel& model) { return model.target.time - model.slew.time; }
 
-Nanos slew_time(const Course& course) {
-  if (gap(course) == Nanos{}) return {};
-  return Nanos{above(real(gap(course)) / to_ratio({course.slew.rate.scaled - course.target.rate.scaled}))};
+Nanos slew_time(const ClockModel& model) {
+  if (gap(model) == Nanos{}) return {};
+  return Nanos{above(real(gap(model)) / to_ratio({model.slew.rate.scaled - model.target.rate.scaled}))};
 }
 
 Proved proof_within(const clock::Line& target, const clock::Bound& bound) {

@@ -1,36 +1,37 @@
-// Builds courses: the step from real-valued offsets to the integers that readers evaluate.
+// Builds models: the step from real-valued offsets to the integers that readers evaluate.
 #pragma once
 
 #include <cstdint>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "sync/offset.h"
 
 namespace cotime::sync {
 
-// A HOLDOVER course that starts on `aim`, with the bound that `proved` gives it. Both are at one moment.
-[[nodiscard]] clock::Course course_along(const StateEstimate& aim, const Proved& proved, Nanos origin,
-                                         std::uint64_t epoch);
+// A HOLDOVER model that starts on `aim`, with the bound that `proved` gives it. Both are at one moment.
+[[nodiscard]] clock::ClockModel model_along(const StateEstimate& aim, const Proved& proved, Nanos origin,
+                                            std::uint64_t epoch);
 
 // A target that makes for the middle gains on the far edge, so up to `end` its bound can grow more slowly
-// than course_along allows for. After that the course is not SYNCED, and has its old bound.
-[[nodiscard]] clock::Course tightened_until(clock::Course course, RawTime end, const Proved& proved,
-                                            Nanos origin);
+// than model_along allows for. After that the model is not SYNCED, and has its old bound.
+[[nodiscard]] clock::ClockModel tightened_until(clock::ClockModel model, RawTime end, const Proved& proved,
+                                                Nanos origin);
 
-// An unbounded course that carries on from `current` at the given frequency.
-[[nodiscard]] clock::Course free_running(const clock::Course& current, RawTime from, double frequency);
+// An unbounded model that carries on from `current` at the given frequency.
+[[nodiscard]] clock::ClockModel free_running(const clock::ClockModel& current, RawTime from,
+                                             double frequency);
 
-// These make `course` start where `current` then is. A gentle slew is fit for SYNCED.
-[[nodiscard]] clock::Course joined_gently(clock::Course course, const clock::Course& current);
-[[nodiscard]] clock::Course joined_quickly(clock::Course course, const clock::Course& current);
+// These make `model` start where `current` then is. A gentle slew is fit for SYNCED.
+[[nodiscard]] clock::ClockModel joined_gently(clock::ClockModel model, const clock::ClockModel& current);
+[[nodiscard]] clock::ClockModel joined_quickly(clock::ClockModel model, const clock::ClockModel& current);
 
-// How far the clock is behind its target when the course starts.
-[[nodiscard]] Nanos gap(const clock::Course& course);
+// How far the clock is behind its target when the model starts.
+[[nodiscard]] Nanos gap(const clock::ClockModel& model);
 
-// How long the course's slew lasts.
-[[nodiscard]] Nanos slew_time(const clock::Course& course);
+// How long the model's slew lasts.
+[[nodiscard]] Nanos slew_time(const clock::ClockModel& model);
 
-// The inverse of course_along, with the target's own offset as the origin. Requires a bound.
+// The inverse of model_along, with the target's own offset as the origin. Requires a bound.
 [[nodiscard]] Proved proof_within(const clock::Line& target, const clock::Bound& bound);
 
 }  // namespace cotime::sync

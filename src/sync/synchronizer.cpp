@@ -10,7 +10,7 @@
 namespace cotime::sync {
 namespace {
 
-using clock::Course;
+using clock::ClockModel;
 using clock::Status;
 
 constexpr double kMatureFrequencyWidth = 10 * kPpm;
@@ -32,20 +32,20 @@ bool in_range(const ptp::Sample& sample) {
 Synchronizer::Synchronizer(const Settings& settings)
     : settings_(settings), evidence_(settings), policy_(settings) {}
 
-void Synchronizer::resume(const Course& course, const Evidence* kept) {
-  if (course.ceiling == Status::kUnsynced) return;
-  // Evidence is kept before its course is published. If it began after this one, it has refuted it.
-  contradicted_ = kept != nullptr && course.bound.initial != kUnbounded &&
-                  (kept->empty() || kept->since() > course.target.anchor);
-  evidence_.resume(contradicted_ ? unbounded(course) : course, kept);
+void Synchronizer::resume(const ClockModel& model, const Evidence* kept) {
+  if (model.ceiling == Status::kUnsynced) return;
+  // Evidence is kept before its model is published. If it began after this one, it has refuted it.
+  contradicted_ = kept != nullptr && model.bound.initial != kUnbounded &&
+                  (kept->empty() || kept->since() > model.target.anchor);
+  evidence_.resume(contradicted_ ? unbounded(model) : model, kept);
   if (evidence_.empty()) return;
-  const Proved proved = proof_within(course.target, course.bound);
-  timescale_.id = course.epoch;
-  estimator_.inherit({proved.at, real(offset_between(course.target.time, proved.at) - evidence_.origin()),
+  const Proved proved = proof_within(model.target, model.bound);
+  timescale_.id = model.epoch;
+  estimator_.inherit({proved.at, real(offset_between(model.target.time, proved.at) - evidence_.origin()),
                       proved.frequency.middle()});
-  policy_.inherit(course, kept != nullptr && kept->shared());
+  policy_.inherit(model, kept != nullptr && kept->shared());
   // While the frequency was barely proved, the target may have been an edge of the interval, and no estimate.
-  wants_calibration_ = course.ceiling != Status::kSynced && proved.frequency.width() > kMatureFrequencyWidth;
+  wants_calibration_ = model.ceiling != Status::kSynced && proved.frequency.width() > kMatureFrequencyWidth;
   if (wants_calibration_) estimator_.restart();
 }
 
@@ -101,7 +101,7 @@ std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
   return finding.discard;
 }
 
-Course Synchronizer::steer(const Course& current, RawTime from) {
+ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   evidence_.check_order(from);
   if (excess_) evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns));
   heed_contradictions();
@@ -110,7 +110,7 @@ Course Synchronizer::steer(const Course& current, RawTime from) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
   }
   round_by_path_ = {};
-  Course next = choose_course(current, from);
+  ClockModel next = choose_model(current, from);
   excess_.reset();
   if (!assurances_.pauses_are_marked) next = unbounded(next);
   next.checked_at = evidence_.empty() ? current.checked_at : evidence_.latest().at;
@@ -158,11 +158,11 @@ void Synchronizer::estimate_from(const ptp::Sample& sample, const Bracket& brack
   round_by_path_[sample.path] = least_of(round_by_path_[sample.path], delays);
 }
 
-Course Synchronizer::choose_course(const Course& current, RawTime from) {
+ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   const bool unset = current.ceiling == Status::kUnsynced;
   const StateEstimate& state = estimator_.state();
   if (evidence_.empty()) {
-    return unset ? Course{.target{from}, .slew{from}} : free_running(current, from, state.frequency);
+    return unset ? ClockModel{.target{from}, .slew{from}} : free_running(current, from, state.frequency);
   }
 
   const Proved proved = evidence_.at(from);
@@ -179,7 +179,7 @@ Course Synchronizer::choose_course(const Course& current, RawTime from) {
   if (choice.move == EpochChoice::Move::kRunFree) return free_running(current, from, estimate.frequency);
   if (choice.move == EpochChoice::Move::kSet) {
     policy_.restart();
-    return evidence_.course_along(estimate, proved, choice.epoch);
+    return evidence_.model_along(estimate, proved, choice.epoch);
   }
   return policy_.steer(
       current, {evidence_, proved, estimate, clock, choice.epoch, excess_, assurances_.pauses_are_marked});

@@ -1,4 +1,4 @@
-// Turns samples into the course of the guest's clock. It does no I/O, reads no clock and, once
+// Turns samples into a model of the guest's clock. It does no I/O, reads no clock and, once
 // constructed, does not allocate. The agent and the virtual-time simulator drive it alike:
 //
 //   each round:  [disrupt]  observe x N (in time order; N may be 0)  steer
@@ -10,7 +10,7 @@
 #include "base/calibration.h"
 #include "base/path.h"
 #include "base/time.h"
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "ptp/sample.h"
 #include "records/sync_report.h"
 #include "sync/estimator.h"
@@ -38,9 +38,9 @@ class Synchronizer {
   explicit Synchronizer(const Settings& settings);
 
   // Takes over what an earlier agent left in the page, so that a restart costs no dropout.
-  void resume(const clock::Course& course, const Evidence* kept = nullptr);
+  void resume(const clock::ClockModel& model, const Evidence* kept = nullptr);
 
-  // For the next agent. Keep it after each steer, before the course is published.
+  // For the next agent. Keep it after each steer, before the model is published.
   [[nodiscard]] const Evidence& evidence() const { return evidence_; }
 
   // A stored calibration as the starting guess. Fresh evidence outweighs it, so it is ignored after a
@@ -63,7 +63,7 @@ class Synchronizer {
   std::optional<ptp::Discard> observe(const ptp::Sample& sample);
 
   // Ends the round. The result takes over from `current` at `from`, which is later than every sample.
-  [[nodiscard]] clock::Course steer(const clock::Course& current, RawTime from);
+  [[nodiscard]] clock::ClockModel steer(const clock::ClockModel& current, RawTime from);
 
   // The time until the next round is needed. Ask after steer. It is settings.period times a power of two,
   // or shortest_period().
@@ -75,7 +75,7 @@ class Synchronizer {
   void estimate_from(const ptp::Sample& sample, const Bracket& bracket);
   void start_afresh();
   void heed_contradictions();
-  [[nodiscard]] clock::Course choose_course(const clock::Course& current, RawTime from);
+  [[nodiscard]] clock::ClockModel choose_model(const clock::ClockModel& current, RawTime from);
 
   Settings settings_;
   Assurances assurances_;
@@ -93,8 +93,8 @@ class Synchronizer {
   PerPath<std::optional<Delays>> round_by_path_;
   PerPath<std::optional<Delays>> last_by_path_;
   std::uint64_t contradictions_ = 0;  // Those of the evidence that the rest has started afresh for.
-  bool contradicted_ = false;         // Since the last course.
-  std::uint32_t counted_ = 0;         // For the page, which may drop a course.
+  bool contradicted_ = false;         // Since the last model.
+  std::uint32_t counted_ = 0;         // For the page, which may drop a model.
   Nanos slew_left_{};
   Nanos holdover_margin_{};
 };

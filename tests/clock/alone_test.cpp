@@ -247,7 +247,7 @@ TEST_F(Alone, OneThatOpensAfterTheRegionIsDeletedStillSeesItsMarker) {
 TEST_F(Alone, ADeviceIsKnownByItsNumber) {
   struct stat facts{};
   ASSERT_EQ(::stat("/dev/zero", &facts), 0);
-  EXPECT_EQ(identity_of("/dev/zero"), facts.st_rdev | kDeviceIdentity);
+  EXPECT_EQ(file_identity("/dev/zero"), facts.st_rdev | kDeviceIdentity);
   rig.writer->region_replaced(RegionName::of({"/dev/zero", platform::Access::kRead, 4096}));
   EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
   rig.resync();

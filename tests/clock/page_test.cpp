@@ -63,7 +63,7 @@ TEST(Page, AnOrdinaryReadIsSyncedUpToExactlyOneMicrosecond) {
   EXPECT_EQ(now(clock).status, COTIME_HOLDOVER);
 }
 
-// With a flat bound this took four turns, as reads went by the shortcut or by the whole course.
+// With a flat bound this took four turns, as reads went by the shortcut or by the whole model.
 TEST(Page, SyncedEndsOnceAndWhenItSaidItWould) {
   for (const Bound& bound : {Bound{300ns, {3000}, 0}, Bound{150ns, {Rate::kOne / 4'000'000}, 60'000'000}}) {
     for (const Nanos trusted : {Nanos{1s}, Nanos{1h}}) {

@@ -13,12 +13,12 @@ struct Stamps : testing::Test {
 
   // A round in which the last exchange that agreed was at `checked_at`.
   void publish(RawTime checked_at, std::uint32_t contradictions = 0) {
-    Course course = rig.writer->current();
+    ClockModel model = rig.writer->current();
     const RawTime from = rig.writer->next_switch();
-    course.target = course.slew = {from, time_at(course, from), ppm(0)};
-    course.checked_at = checked_at;
-    course.contradictions = contradictions;
-    rig.writer->publish(course);
+    model.target = model.slew = {from, time_at(model, from), ppm(0)};
+    model.checked_at = checked_at;
+    model.contradictions = contradictions;
+    rig.writer->publish(model);
   }
 
   [[nodiscard]] cotime_stamp stamp() const { return cotime_stamp_now(clock.get()); }

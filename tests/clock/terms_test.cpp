@@ -4,7 +4,7 @@
 
 #include <random>
 
-#include "clock/model.h"
+#include "clock/page_model.h"
 #include "clock/rig.h"
 
 namespace cotime::clock {
@@ -69,7 +69,7 @@ class History {
   void round() {
     static_cast<void>(page_.check(snapshot_));
     read();
-    const Course& current = page_.current();
+    const ClockModel& current = page_.current();
     const bool is_set = current.ceiling != Status::kUnsynced;
     const RawTime from = page_.next_switch(snapshot_.counter);
     const Line target{from, truth_ + Nanos{any(-100, 100)},
@@ -78,12 +78,12 @@ class History {
     const Line slew{from, time, time < target.time ? times(1000) : times(0.5)};
     const Line free{from, time, target.rate};
     const Bound bound = vouched_ ? Bound{110ns, {Rate::kOne / 10'000}, 0} : Bound{};
-    page_.publish(daemon_ ? Course{target, slew, bound, Status::kSynced, Rig::kEpoch}
-                          : Course{.target = free,
-                                   .slew = free,
-                                   .ceiling = Status::kHoldover,
-                                   .epoch = Rig::kEpoch,
-                                   .free_running = true},
+    page_.publish(daemon_ ? ClockModel{target, slew, bound, Status::kSynced, Rig::kEpoch}
+                          : ClockModel{.target = free,
+                                       .slew = free,
+                                       .ceiling = Status::kHoldover,
+                                       .epoch = Rig::kEpoch,
+                                       .free_running = true},
                   snapshot_);
   }
 

@@ -6,14 +6,14 @@ namespace cotime::guest {
 namespace {
 
 using namespace std::chrono_literals;
-using clock::Course;
+using clock::ClockModel;
 using clock::Disruption;
 using clock::Rate;
 using clock::Status;
 using records::Cause;
 
 // Its bound starts at 500 ns and grows by 1 ppm, so it says SYNCED for half a second.
-Course course_at(Nanos start, Status ceiling = Status::kSynced, Nanos offset = 0s) {
+ClockModel model_at(Nanos start, Status ceiling = Status::kSynced, Nanos offset = 0s) {
   const clock::Line line{RawTime{start}, HostTime{start + offset}, {Rate::kOne}};
   return {.target = line, .slew = line, .bound = {500ns, {Rate::kOne / 1'000'000}}, .ceiling = ceiling};
 }
@@ -24,16 +24,16 @@ class StatisticsTest : public testing::Test {
  protected:
   void SetUp() override {
     report.period = 100ms;
-    answered(course_at(0s));
+    answered(model_at(0s));
   }
 
-  void unanswered(const Course& next, const Statistics::Circumstances& circumstances = {}) {
+  void unanswered(const ClockModel& next, const Statistics::Circumstances& circumstances = {}) {
     const bool disrupted = circumstances.disruption != Disruption::kNone;
-    if (disrupted) course.bound = {};
-    statistics.count_round(std::exchange(course, next), next, diagnostics, circumstances);
+    if (disrupted) model.bound = {};
+    statistics.count_round(std::exchange(model, next), next, diagnostics, circumstances);
   }
 
-  void answered(const Course& next, const Statistics::Circumstances& circumstances = {}) {
+  void answered(const ClockModel& next, const Statistics::Circumstances& circumstances = {}) {
     const RawTime now = next.slew.anchor;
     for (const Nanos round_trip : {900ns, 300ns})
       statistics.count_sample({.t1 = HostTime{50ns}, .t2 = now, .t3 = now - round_trip - 50ns});
@@ -46,24 +46,24 @@ class StatisticsTest : public testing::Test {
     EXPECT_EQ(report.history.by_cause[static_cast<std::size_t>(cause)], 1U);
   }
 
-  Course course;
+  ClockModel model;
   records::SyncReport diagnostics;
-  Statistics statistics{1, {}, course};
+  Statistics statistics{1, {}, model};
   records::GuestReport& report = statistics.report();
 };
 
 TEST_F(StatisticsTest, SaysHowLongSyncedLastsAndNeverLonger) {
   EXPECT_NEAR(ms(report.synced_until.time_since_epoch()), 499.5, 0.6);
-  EXPECT_EQ(reading_at(course, RawTime{report.synced_until.time_since_epoch()}).status, Status::kSynced);
+  EXPECT_EQ(reading_at(model, RawTime{report.synced_until.time_since_epoch()}).status, Status::kSynced);
   EXPECT_EQ(report.round_trip, 300ns);
-  unanswered(course_at(100ms, Status::kHoldover));
+  unanswered(model_at(100ms, Status::kHoldover));
   EXPECT_EQ(report.synced_until, HostTime{});
 }
 
 TEST_F(StatisticsTest, CountsALapseThatBeganAndEndedBetweenTwoRounds) {
-  answered(course_at(400ms));
+  answered(model_at(400ms));
   EXPECT_EQ(report.dropouts, 0U);
-  answered(course_at(950ms));
+  answered(model_at(950ms));
   expect_only(Cause::kAgentHeldUp);
   EXPECT_NEAR(ms(report.outside_synced), 50, 3);
   EXPECT_NEAR(ms(report.history.numbered(1).began.time_since_epoch()), 900, 3);
@@ -73,45 +73,45 @@ TEST_F(StatisticsTest, CountsALapseThatBeganAndEndedBetweenTwoRounds) {
 
 TEST_F(StatisticsTest, AnOutageIsOneDropoutHoweverLong) {
   for (Nanos now = 100ms; now <= 2s; now += 100ms) {
-    Course aged = course;
-    aged.slew = course_at(now).slew;
+    ClockModel aged = model;
+    aged.slew = model_at(now).slew;
     unanswered(aged);
   }
   expect_only(Cause::kDaemonSilent);
   EXPECT_EQ(report.history.numbered(1).length, kUnbounded);
-  answered(course_at(2100ms));
+  answered(model_at(2100ms));
   EXPECT_NEAR(ms(report.history.numbered(1).length), 1600, 3);
   EXPECT_NEAR(ms(report.outside_synced), 1600, 3);
 }
 
 TEST_F(StatisticsTest, AFrozenPauseIsPartOfItsDropoutsLength) {
-  answered(course_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
-  answered(course_at(200ms, Status::kSynced, 30s));
+  answered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
+  answered(model_at(200ms, Status::kSynced, 30s));
   expect_only(Cause::kMarker);
   EXPECT_EQ(report.history.numbered(1).length, 30200ms);
   EXPECT_EQ(report.outside_synced, 200ms);
 }
 
 TEST_F(StatisticsTest, APauseThatIsMarkedWithinTheMarginCountsAsTimeOutside) {
-  answered(course_at(400ms, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
-  answered(course_at(500ms));
+  answered(model_at(400ms, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
+  answered(model_at(500ms));
   EXPECT_EQ(report.outside_synced, 500ms);
   EXPECT_EQ(report.history.numbered(1).length, report.outside_synced);
 }
 
 TEST_F(StatisticsTest, AContradictionIsToldFromSlowExchanges) {
-  answered(course_at(100ms, Status::kHoldover));
+  answered(model_at(100ms, Status::kHoldover));
   expect_only(Cause::kNoCleanSample);
-  answered(course_at(200ms));
+  answered(model_at(200ms));
   ++diagnostics.contradictions;
-  answered(course_at(300ms, Status::kHoldover));
+  answered(model_at(300ms, Status::kHoldover));
   EXPECT_EQ(report.history.numbered(2).cause, Cause::kContradiction);
 }
 
 TEST_F(StatisticsTest, ANewEpochAddsNothingToADropoutsLength) {
   statistics.count_wrong_stretch(HostTime{}, HostTime{100ms});
-  answered(course_at(100ms, Status::kHoldover), {.disruption = Disruption::kAlarm});
-  Course afresh = course_at(300ms, Status::kSynced, -1h);
+  answered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kAlarm});
+  ClockModel afresh = model_at(300ms, Status::kSynced, -1h);
   afresh.epoch = 2;
   answered(afresh);
   expect_only(Cause::kReferenceBroke);
@@ -122,16 +122,16 @@ TEST_F(StatisticsTest, ANewEpochAddsNothingToADropoutsLength) {
 }
 
 TEST(Statistics, DoesNotCountTheWayToTheFirstSynced) {
-  Statistics statistics(1, {}, Course{});
-  statistics.count_round({}, course_at(1s, Status::kHoldover), {}, {});
-  statistics.count_round(course_at(1s, Status::kHoldover), course_at(2s), {}, {});
+  Statistics statistics(1, {}, ClockModel{});
+  statistics.count_round({}, model_at(1s, Status::kHoldover), {}, {});
+  statistics.count_round(model_at(1s, Status::kHoldover), model_at(2s), {}, {});
   EXPECT_EQ(statistics.report().dropouts, 0U);
   EXPECT_EQ(statistics.report().outside_synced, 0ns);
 }
 
 TEST_F(StatisticsTest, ANewAgentCountsTheDropoutThatTheDeadOneCouldNot) {
-  Statistics next(2, report, course);
-  next.count_round(course, course_at(2s, Status::kHoldover), {}, {});
+  Statistics next(2, report, model);
+  next.count_round(model, model_at(2s, Status::kHoldover), {}, {});
   EXPECT_EQ(next.report().dropouts, 1U);
   EXPECT_EQ(next.report().history.numbered(1).cause, Cause::kAgentDown);
   EXPECT_EQ(next.report().agent_id, 2U);

@@ -17,5 +17,5 @@ def test_a_shared_oscillators_evidence_outlives_the_agent(plant):
     plant.kill(plant.agents["press"])
     plant.boot("press")
     time.sleep(1)
-    # A successor with only the course to go on would be using up the old margin.
+    # A successor with only the model to go on would be using up the old margin.
     assert margin() > before

@@ -2,7 +2,7 @@
  *
  * Time passes between any two steps, so the writer stalls anywhere. It may also be killed anywhere and start
  * again. The host marks the guest, in two steps while it runs, and the counter may then jump either way. A
- * course runs at 1 or 3 times the reference, so the clock may be ahead of the marker's date.
+ * model runs at 1 or 3 times the reference, so the clock may be ahead of the marker's date.
  * Checked: no reading is below one that had been returned before it began. Readers of different handles share
  * nothing, so one reader stands for all of them, with a new handle for each read. THREADS makes two share one.
  *
@@ -14,7 +14,7 @@
  *   DATE_FIRST     the host reads its time before it raises the marker
  *   BLIND_FLIP     the head may move after a marker that the writer has not seen
  *   NEW_ONLY       a reader of an unsettled entry stands by that entry alone
- *   NO_LAST_STAIR  the first course after a marker starts from the host's time as the writer saw it
+ *   NO_LAST_STAIR  the first model after a marker starts from the host's time as the writer saw it
  * Not modelled: weak memory ordering, the ring of entries wrapping round, error bounds, and the dropping of a
  * late flip. That only takes schedules away, and order must hold without it. */
 

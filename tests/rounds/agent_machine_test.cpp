@@ -116,10 +116,10 @@ class World {
     return agent_.on(Exchanged{&sample, 1us});
   }
 
-  Action perform(const Check& /*check*/) { return agent_.on(Checked{false, course_, counter()}); }
+  Action perform(const Check& /*check*/) { return agent_.on(Checked{false, model_, counter()}); }
 
   Action perform(const Publish& publish) {
-    course_ = *publish.course;
+    model_ = *publish.model;
     return agent_.on(Published{heartbeat, counter()});
   }
 
@@ -128,7 +128,7 @@ class World {
   DaemonMachine daemon_{false};
   HostTime daemon_step_{};
   Sleep pending_;
-  clock::Course course_;
+  clock::ClockModel model_;
   Tally tally_;
 };
 

@@ -31,7 +31,7 @@ struct Outcome {
 Outcome first_setting(const ptp::Sample& sample, const Floors& floors = {}, const Calibration& stored = {}) {
   Synchronizer synchronizer({.floors = {.ring = floors}});
   synchronizer.adopt(stored);
-  // The same exchange, twice before, measures the frequency. Those courses are not published.
+  // The same exchange, twice before, measures the frequency. Those models are not published.
   for (const Nanos before : {20ms, 10ms}) {
     ptp::Sample earlier = sample;
     std::apply([before](auto&... stamp) { ((stamp -= before), ...); },

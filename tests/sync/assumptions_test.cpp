@@ -61,13 +61,13 @@ TEST(Assumptions, FloorsThatAnExchangeBeatsAreDropped) {
   EXPECT_EQ(rig.reading().status, Status::kSynced);
 }
 
-TEST(Assumptions, OtherSettingsStartFromTheCourseAlone) {
+TEST(Assumptions, OtherSettingsStartFromTheModelAlone) {
   Rig rig(6, {.floors = {.lane = {.to_host = 700ns}}});
   rig.run(1);
   Synchronizer corrected({.floors = {.lane = {.to_host = 200ns}}});
-  corrected.resume(rig.course(), &rig.synchronizer().evidence());
+  corrected.resume(rig.model(), &rig.synchronizer().evidence());
   EXPECT_EQ(corrected.diagnostics().floors_dropped, 0);
-  EXPECT_NE(corrected.steer(rig.course(), rig.world.raw()).bound.initial, kUnbounded);
+  EXPECT_NE(corrected.steer(rig.model(), rig.world.raw()).bound.initial, kUnbounded);
 }
 
 }  // namespace

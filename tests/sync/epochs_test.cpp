@@ -33,7 +33,7 @@ class Epochs : public SettledGuest {
 TEST_F(Epochs, ATimescaleThatIsAheadIsSetAtItsStart) {
   for (const Nanos jump : std::initializer_list<Nanos>{1ms, 37s, days{70}, years{57}}) {
     change_reference(jump, rig.timescale.id + 1);
-    EXPECT_EQ(rig.course().epoch, rig.timescale.id);
+    EXPECT_EQ(rig.model().epoch, rig.timescale.id);
     EXPECT_LE(std::abs(rig.error()), 1000);
     expect_synced_within(250ms);
   }
@@ -41,7 +41,7 @@ TEST_F(Epochs, ATimescaleThatIsAheadIsSetAtItsStart) {
 
 TEST_F(Epochs, ATimescaleThatIsSlightlyBehindIsSlewedTo) {
   change_reference(-900ms, 2);
-  EXPECT_EQ(rig.course().epoch, 2U);
+  EXPECT_EQ(rig.model().epoch, 2U);
   EXPECT_GT(rig.error(), 890'000'000);
   expect_synced_within(2100ms);
 }
@@ -53,12 +53,12 @@ TEST_F(Epochs, ATimescaleThatIsFarBehindWaitsForConsent) {
   const Tally waiting = rig.run(5);
   EXPECT_EQ(waiting.broken(), 0);
   EXPECT_EQ(rig.reading().error, kUnbounded);
-  EXPECT_EQ(rig.course().epoch, 1U);
+  EXPECT_EQ(rig.model().epoch, 1U);
   EXPECT_TRUE(needs_consent());
 
   rig.synchronizer().start_new_epoch();
   expect_synced_within(250ms);
-  EXPECT_EQ(rig.course().epoch, 2U);
+  EXPECT_EQ(rig.model().epoch, 2U);
 }
 
 TEST_F(Epochs, ConsentWaitsForTheDaemon) {
@@ -78,18 +78,18 @@ TEST_F(Epochs, ConsentMayBeGivenInAdvanceButOnlyForAnotherTimescale) {
 }
 
 TEST_F(Epochs, AReferenceSteppedWithinOneTimescaleNeverRepeatsAnId) {
-  std::set<std::uint64_t> used{rig.course().epoch};
+  std::set<std::uint64_t> used{rig.model().epoch};
   for (const Nanos step : std::initializer_list<Nanos>{-37s, -years{57}, years{57}, -37s}) {
     change_reference(step, 1);
     EXPECT_EQ(needs_consent(), step < 0s);
     rig.synchronizer().start_new_epoch();
     expect_synced_within(250ms);
-    const std::uint64_t epoch = rig.course().epoch;
+    const std::uint64_t epoch = rig.model().epoch;
     EXPECT_TRUE(used.insert(epoch).second);
 
     rig.restart_agent();
     EXPECT_EQ(rig.run(1).dropouts, 0);
-    EXPECT_EQ(rig.course().epoch, epoch);
+    EXPECT_EQ(rig.model().epoch, epoch);
   }
 }
 

@@ -73,7 +73,7 @@ TEST_F(Policy, AHoldDownIsForgivenAfterAGoodSpell) {
   EXPECT_LE(rig.run(3).synced_after.value_or(kUnbounded), 250ms);
 }
 
-TEST_F(Policy, ACourseThatIsPublishedLateDoesNotEndSyncedEarly) {
+TEST_F(Policy, AModelThatIsPublishedLateDoesNotEndSyncedEarly) {
   rig.world.to_host = rig.world.to_guest = delay(800, 400);
   rig.run(5);
   for (int stall = 0; stall < 300; ++stall) {
@@ -104,18 +104,18 @@ TEST_F(Policy, AClockNearOneEdgeLastsAsLongAsTheMiddleWouldWithoutItsAgent) {
 TEST_F(Policy, AnAgentThatKeptNoEvidenceStillKeepsThePromise) {
   rig.world.to_host = delay(800, 100);
   rig.run(3);
-  clock::Course course = rig.course();
+  clock::ClockModel model = rig.model();
   Synchronizer successor({});
-  successor.resume(course);
+  successor.resume(model);
   successor.follow(rig.timescale);
   for (int round = 0; round < 400; ++round) {
     rig.world.advance(8ms);
     for (int exchange = 0; exchange < 6; ++exchange) successor.observe(rig.world.exchange(Path::kLane));
-    const clock::Course next = successor.steer(course, rig.world.raw());
-    ASSERT_GE(synced_until(next), synced_until(course)) << "round " << round;
-    course = next;
+    const clock::ClockModel next = successor.steer(model, rig.world.raw());
+    ASSERT_GE(synced_until(next), synced_until(model)) << "round " << round;
+    model = next;
   }
-  EXPECT_GT(synced_end(course) - rig.world.raw(), 500ms);
+  EXPECT_GT(synced_end(model) - rig.world.raw(), 500ms);
 }
 
 TEST(Promise, OneMadeOnASharedOscillatorLapsesWhenThatIsNoLongerVouchedFor) {

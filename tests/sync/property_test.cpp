@@ -91,7 +91,7 @@ RC_GTEST_PROP(Promises, HoldUnderAnyFaults, (std::uint64_t seed, std::uint8_t ra
 void expect_order_on_any_stamps(std::uint64_t seed) {
   World world(seed);
   Synchronizer synchronizer({});
-  clock::Course course;
+  clock::ClockModel model;
   const auto lie = [&] {
     return Nanos{static_cast<std::int64_t>(world.uniform(-1, 1) * std::pow(10, world.uniform(0, 18.3)))};
   };
@@ -101,14 +101,14 @@ void expect_order_on_any_stamps(std::uint64_t seed) {
     sample.t1 += shift + (world.chance(0.2) ? lie() : 0ns);
     sample.t4 += shift + (world.chance(0.2) ? lie() : 0ns);
     synchronizer.observe(sample);
-    const clock::Course next = synchronizer.steer(course, world.raw());
-    if (course.ceiling != clock::Status::kUnsynced && next.epoch == course.epoch) {
-      RC_ASSERT(ns(time_at(next, world.raw())) == ns(time_at(course, world.raw())));
+    const clock::ClockModel next = synchronizer.steer(model, world.raw());
+    if (model.ceiling != clock::Status::kUnsynced && next.epoch == model.epoch) {
+      RC_ASSERT(ns(time_at(next, world.raw())) == ns(time_at(model, world.raw())));
       RC_ASSERT(std::min(next.slew.rate, next.target.rate).scaled > 0);
-    } else if (course.ceiling != clock::Status::kUnsynced) {
-      RC_ASSERT(ns(time_at(next, world.raw())) > ns(time_at(course, world.raw())));  // Nobody has consented.
+    } else if (model.ceiling != clock::Status::kUnsynced) {
+      RC_ASSERT(ns(time_at(next, world.raw())) > ns(time_at(model, world.raw())));  // Nobody has consented.
     }
-    course = next;
+    model = next;
     world.advance(8ms);
   }
 }

@@ -147,12 +147,12 @@ TEST(Silence, AClockThatCoastedFarOffMovesOnlyAsTheProofForcesIt) {
   }
 }
 
-TEST_F(Recovery, AContradictionIsCountedEvenIfItsCourseIsDropped) {
+TEST_F(Recovery, AContradictionIsCountedEvenIfItsModelIsDropped) {
   rig.world.jump_reference(5us);
   rig.synchronizer().observe(rig.world.exchange(Path::kLane));
-  static_cast<void>(rig.synchronizer().steer(rig.course(), rig.world.raw()));
+  static_cast<void>(rig.synchronizer().steer(rig.model(), rig.world.raw()));
   rig.run(1);
-  EXPECT_EQ(rig.course().contradictions, 1U);
+  EXPECT_EQ(rig.model().contradictions, 1U);
 }
 
 TEST_F(Recovery, AnAgentThatDiesOnFindingAContradictionLeavesNoSyncedToInherit) {
@@ -161,7 +161,7 @@ TEST_F(Recovery, AnAgentThatDiesOnFindingAContradictionLeavesNoSyncedToInherit) 
   rig.restart_agent();
   rig.run_without_daemon(0.001);
   EXPECT_EQ(rig.reading().status, Status::kHoldover);
-  EXPECT_EQ(rig.course().contradictions, 1U);
+  EXPECT_EQ(rig.model().contradictions, 1U);
   expect_recovery(rig.run(1), kRecovery);
 }
 

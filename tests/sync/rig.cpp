@@ -39,7 +39,7 @@ void Rig::freeze(double duration_s, Nanos jump, bool marker) {
 void Rig::restart_agent() {
   const Evidence kept = synchronizer().evidence();
   agent_ = std::make_unique<Agent>(settings_);
-  synchronizer().resume(course(), &kept);
+  synchronizer().resume(model(), &kept);
 }
 
 Tally Rig::run(double duration_s, bool agent, bool daemon) {
@@ -80,7 +80,7 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
     } else if (const auto* publish = std::get_if<rounds::Publish>(&action)) {
       world.advance(publishing_stall);
       judge(tally, start);
-      page_.publish(*publish->course, snapshot());
+      page_.publish(*publish->model, snapshot());
       held_ = held_ && synchronizer().evidence().empty();
       judge(tally, start);
       action = machine.on(rounds::Published{heartbeat_, world.raw()});
@@ -111,9 +111,9 @@ void Rig::judge(Tally& tally, Nanos start) {
 
   const Seen seen{now,
                   world.uptime(),
-                  course().epoch,
+                  model().epoch,
                   page_.synced_until(now),
-                  page_.disruptions() + course().contradictions,
+                  page_.disruptions() + model().contradictions,
                   held_};
   if (last_ && last_->epoch == seen.epoch) {
     compare(*last_, seen, tally);

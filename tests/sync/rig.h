@@ -7,7 +7,7 @@
 #include <optional>
 #include <vector>
 
-#include "clock/model.h"
+#include "clock/page_model.h"
 #include "rounds/agent_machine.h"
 #include "sync/world.h"
 
@@ -50,7 +50,7 @@ class Rig {
   PerPath<bool> paths{.lane = true};
   std::size_t exchanges = rounds::Burst::kExchanges;  // Those after so many in a round are lost.
   bool dates_markers = true;                          // A vmclock's are not dated.
-  Nanos publishing_stall{};                           // Between each course's start and its publication.
+  Nanos publishing_stall{};                           // Between each model's start and its publication.
   std::function<void(const ptp::Sample&)> on_sample = [](const ptp::Sample&) {};
 
   Tally run(double duration_s) { return run(duration_s, true, true); }
@@ -63,7 +63,7 @@ class Rig {
   void restart_agent();
 
   [[nodiscard]] Synchronizer& synchronizer() { return agent_->machine.synchronizer(); }
-  [[nodiscard]] const clock::Course& course() const { return page_.current(); }
+  [[nodiscard]] const clock::ClockModel& model() const { return page_.current(); }
   [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(snapshot()); }
   [[nodiscard]] std::int64_t error() const { return (reading().time - world.reference()).count(); }
 

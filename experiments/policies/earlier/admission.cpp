@@ -51,16 +51,16 @@ constexpr Nanos kForgivenAfter = 30s;
 
 }  // namespace
 
-void Admission::inherit(const clock::Course& course) {
-  synced_ = course.ceiling == clock::Status::kSynced;
-  entered_ = course.slew.anchor;
+void Admission::inherit(const clock::ClockModel& model) {
+  synced_ = model.ceiling == clock::Status::kSynced;
+  entered_ = model.slew.anchor;
 }
 
-bool Admission::unbroken(const clock::Course& current, RawTime from) const {
+bool Admission::unbroken(const clock::ClockModel& current, RawTime from) const {
   return synced_ && reading_at(current, from).status == clock::Status::kSynced;
 }
 
-bool Admission::admit(const clock::Course& next, const Round& round, bool arrived) {
+bool Admission::admit(const clock::ClockModel& next, const Round& round, bool arrived) {
   const RawTime now = next.slew.anchor;
   const bool outage = !last_sampled_ || now - *last_sampled_ > 2 * period_ + kOutage;
   if (round.sampled) {
@@ -99,7 +99,7 @@ bool Admission::admit(const clock::Course& next, const Round& round, bool arrive
   return synced_;
 }
 
-Nanos Admission::spare_for(const clock::Course& next) const {
+Nanos Admission::spare_for(const clock::ClockModel& next) const {
   const Nanos waited = next.slew.anchor - flowing_since_;
   if (next.bound.initial > (waited < kGoalMissed ? kWide : kHalfWide))
     return waited < kWidePatience || probation_ > Nanos{} ? kPreemption : kTwoStalls;
@@ -107,7 +107,7 @@ Nanos Admission::spare_for(const clock::Course& next) const {
   return std::clamp(kPreemption - kPatienceLoss * (waited - kFullPatience), least, kPreemption);
 }
 
-bool Admission::would_last(const clock::Course& next, Nanos spare) const {
+bool Admission::would_last(const clock::ClockModel& next, Nanos spare) const {
   const RawTime now = next.slew.anchor;
   const Nanos limit =
       probation_ > Nanos{} && next.bound.initial <= kWide ? kSyncedLimit - kProbationRoom : kSyncedLimit;

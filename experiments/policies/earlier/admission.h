@@ -1,11 +1,11 @@
-// Decides whether a course may say SYNCED. The bound alone makes SYNCED true; this makes it last, because
+// Decides whether a model may say SYNCED. The bound alone makes SYNCED true; this makes it last, because
 // leaving it can stop a machine.
 #pragma once
 
 #include <optional>
 
 #include "base/time.h"
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "earlier/round.h"
 
 namespace cotime::sync {
@@ -17,20 +17,20 @@ class Admission {
   // The evidence was voided.
   void restart() { *this = Admission(period_); }
 
-  // An earlier agent's course is taken over, with its status.
-  void inherit(const clock::Course& course);
+  // An earlier agent's model is taken over, with its status.
+  void inherit(const clock::ClockModel& model);
 
   // Whether the clock has been SYNCED without a break up to `from`.
-  [[nodiscard]] bool unbroken(const clock::Course& current, RawTime from) const;
+  [[nodiscard]] bool unbroken(const clock::ClockModel& current, RawTime from) const;
 
   // Call once a round. `next` starts with a gentle slew. `arrived` says that its target is no
   // longer an edge of the interval.
-  [[nodiscard]] bool admit(const clock::Course& next, const Round& round, bool arrived);
+  [[nodiscard]] bool admit(const clock::ClockModel& next, const Round& round, bool arrived);
 
  private:
   // How long past its next round the bound must hold.
-  [[nodiscard]] Nanos spare_for(const clock::Course& next) const;
-  [[nodiscard]] bool would_last(const clock::Course& next, Nanos spare) const;
+  [[nodiscard]] Nanos spare_for(const clock::ClockModel& next) const;
+  [[nodiscard]] bool would_last(const clock::ClockModel& next, Nanos spare) const;
 
   Nanos period_;
   int rounds_ = 0;  // With samples, since the agent started.

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "sim/scenario/host_system_clock.h"
 
 namespace cotime::sim {

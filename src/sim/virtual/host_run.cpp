@@ -97,7 +97,7 @@ class GuestRun {
     if (stall > 0ns) machine_.run_for(stall);
     if (!lives()) return {};
     machine_.read();
-    machine_.page().publish(*publish.course, machine_.snapshot());
+    machine_.page().publish(*publish.model, machine_.snapshot());
     machine_.read();
     return agent_->on(rounds::Published{daemon_.heartbeat(machine_.now()), machine_.counter()});
   }

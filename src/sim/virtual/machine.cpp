@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// Error and bound are at their worst where a course begins or ends, and readings are always taken there and
+// Error and bound are at their worst where a model begins or ends, and readings are always taken there and
 // on both sides of each fault. These others fill in.
 constexpr Range kReadingGapNs{2e6, 14e6};
 constexpr Nanos kAgentStartUp = 5ms;

@@ -6,7 +6,7 @@
 #include <memory>
 #include <vector>
 
-#include "clock/model.h"
+#include "clock/page_model.h"
 #include "sim/judge/reader_log.h"
 #include "sim/oscillator/oscillator.h"
 #include "sim/scenario/random.h"

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "clock/course.h"
+#include "clock/clock_model.h"
 #include "host/system_clock_model.h"
 #include "sim/judge/translation_probe.h"
 #include "sim/scenario/random.h"

@@ -13,7 +13,7 @@ class AgentMachine;
 namespace cotime {
 
 using Observe = std::optional<ptp::Discard>(sync::Synchronizer*, const ptp::Sample&);
-using Steer = clock::Course(sync::Synchronizer*, const clock::Course&, RawTime);
+using Steer = clock::ClockModel(sync::Synchronizer*, const clock::ClockModel&, RawTime);
 using OnPublished = rounds::Action(rounds::AgentMachine*, const rounds::Published&);
 using MakeWriter = void(clock::Writer*, const std::filesystem::path&, const clock::Sources&,
                         platform::FaultPoints&);
@@ -42,12 +42,12 @@ class NaiveServo {
   }
 
   // The real synchronizer brings it to lock.
-  clock::Course steer(const clock::Course& current, RawTime from, clock::Course course) {
-    if (!rate_ && course.ceiling != clock::Status::kSynced) return course;
-    if (!rate_) rate_ = static_cast<double>(course.target.rate.scaled) / clock::Rate::kOne;
+  clock::ClockModel steer(const clock::ClockModel& current, RawTime from, clock::ClockModel model) {
+    if (!rate_ && model.ceiling != clock::Status::kSynced) return model;
+    if (!rate_) rate_ = static_cast<double>(model.target.rate.scaled) / clock::Rate::kOne;
     *rate_ -= 0.0431e-9 * offset_ns_;
     line_ = {from, time_at(current, from), {std::llround((*rate_ - 3e-9 * offset_ns_) * clock::Rate::kOne)}};
-    return {line_, line_, {.initial = Nanos{900}}, clock::Status::kSynced, course.epoch};
+    return {line_, line_, {.initial = Nanos{900}}, clock::Status::kSynced, model.epoch};
   }
 
  private:
@@ -71,18 +71,18 @@ std::optional<ptp::Discard> planted_observe(sync::Synchronizer* self, const ptp:
   return real_observe(self, taken);
 }
 
-clock::Course planted_steer(sync::Synchronizer* self, const clock::Course& current, RawTime from) {
+clock::ClockModel planted_steer(sync::Synchronizer* self, const clock::ClockModel& current, RawTime from) {
   static clock::Bound first_synced;
-  clock::Course course = real_steer(self, current, from);
-  if (planted("naive_servo")) return naive_servo.steer(current, from, course);
+  clock::ClockModel model = real_steer(self, current, from);
+  if (planted("naive_servo")) return naive_servo.steer(current, from, model);
   if (planted("frozen_bound")) {
-    if (course.ceiling == clock::Status::kSynced && first_synced.initial == kUnbounded)
-      first_synced.initial = course.bound.initial;
-    if (first_synced.initial == kUnbounded) return course;
-    course.bound = first_synced;
-    course.ceiling = clock::Status::kSynced;
+    if (model.ceiling == clock::Status::kSynced && first_synced.initial == kUnbounded)
+      first_synced.initial = model.bound.initial;
+    if (first_synced.initial == kUnbounded) return model;
+    model.bound = first_synced;
+    model.ceiling = clock::Status::kSynced;
   }
-  return course;
+  return model;
 }
 
 // It hardly sleeps between rounds.

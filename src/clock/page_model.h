@@ -35,19 +35,19 @@ class PageModel {
       doubted_ = false;
       replace(disrupted(terms_, snapshot, verdict), verdict.disruption);
     }
-    current_ = course_in_force(terms_, snapshot);
+    current_ = model_in_force(terms_, snapshot);
     return verdict.disruption;
   }
 
-  [[nodiscard]] const Course& current() const { return current_; }
+  [[nodiscard]] const ClockModel& current() const { return current_; }
 
   [[nodiscard]] RawTime next_switch(RawTime now) const {
     return terms_.is_set() ? std::max(now, current_.slew.anchor) : now;
   }
 
-  // `snapshot` is of the moment of the flip, which may be later than the course's start.
-  void publish(const Course& course, const Snapshot& snapshot) {
-    if (const auto next = continued(terms_, snapshot, course)) replace(*next, Disruption::kNone);
+  // `snapshot` is of the moment of the flip, which may be later than the model's start.
+  void publish(const ClockModel& model, const Snapshot& snapshot) {
+    if (const auto next = continued(terms_, snapshot, model)) replace(*next, Disruption::kNone);
   }
 
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
@@ -57,12 +57,12 @@ class PageModel {
     if (const auto stretch = found_wrong(terms_, next, cause)) retracted_ = stretch;
     if (std::exchange(doubted_, false)) ++faded_;
     terms_ = next;
-    current_ = next.course;
+    current_ = next.model;
     synced_until_ = clock::synced_until(current_);
   }
 
   Terms terms_;
-  Course current_;
+  ClockModel current_;
   HostTime synced_until_{};
   std::optional<Stretch> retracted_;
   bool doubted_ = false;

@@ -1,4 +1,4 @@
-// The guest's clock as a pure function of its counter: what the agent publishes and readers evaluate.
+// The clock model: the guest's clock as a pure function of its counter, which the agent publishes.
 #pragma once
 
 #include <algorithm>
@@ -40,16 +40,16 @@ struct Bound {
 
 enum class Status : std::int32_t { kUnsynced = 0, kHoldover = 1, kSynced = 2 };
 
-struct Course {
+struct ClockModel {
   // The best estimate of the reference.
   Line target;
-  // Starts at the value that the previous course had at `slew.anchor`. The clock follows this line until
+  // Starts at the value that the previous model had at `slew.anchor`. The clock follows this line until
   // it meets the target, so a slew ends unaided. Neither line's rate is negative.
   Line slew;
   Bound bound;
-  // The best status that this course may give. Readers lower kSynced as the bound ages.
+  // The best status that this model may give. Readers lower kSynced as the bound ages.
   Status ceiling = Status::kUnsynced;
-  // Names the timescale. The clock is continuous from one course to the next, except at its first setting
+  // Names the timescale. The clock is continuous from one model to the next, except at its first setting
   // and when the operator starts a new epoch.
   std::uint64_t epoch = 0;
   // A shared oscillator is trusted only so long after its last exchange. From then on the clock is not
@@ -60,7 +60,7 @@ struct Course {
   RawTime checked_at = RawTime::min();
   // Rises when evidence is found false. The page then takes back the bounds since the last `checked_at`.
   std::uint32_t contradictions = 0;
-  // It rests on no evidence, and only runs on from the course before. It does not end a marker's hold.
+  // It rests on no evidence, and only runs on from the model before. It does not end a marker's hold.
   bool free_running = false;
 };
 
@@ -71,16 +71,16 @@ struct Reading {
 };
 
 // Requires now >= slew.anchor. The least or greatest of two rising lines never falls.
-[[nodiscard]] constexpr HostTime time_at(const Course& course, RawTime now) {
-  const Int128 slew = course.slew.at(now);
-  const Int128 target = course.target.at(now);
-  const bool catching_up = course.slew.rate > course.target.rate;
+[[nodiscard]] constexpr HostTime time_at(const ClockModel& model, RawTime now) {
+  const Int128 slew = model.slew.at(now);
+  const Int128 target = model.target.at(now);
+  const bool catching_up = model.slew.rate > model.target.rate;
   return host_time(static_cast<std::int64_t>(catching_up ? std::min(slew, target) : std::max(slew, target)));
 }
 
-// A counter that went back leaves the clock at the course's start.
-[[nodiscard]] constexpr HostTime held_time(const Course& course, RawTime now) {
-  return time_at(course, std::max(now, course.slew.anchor));
+// A counter that went back leaves the clock at the model's start.
+[[nodiscard]] constexpr HostTime held_time(const ClockModel& model, RawTime now) {
+  return time_at(model, std::max(now, model.slew.anchor));
 }
 
 // Rounds up, because a bound may only err wide.
@@ -90,46 +90,46 @@ struct Reading {
 }
 
 // Requires now >= both anchors.
-[[nodiscard]] constexpr Reading reading_at(const Course& course, RawTime now) {
-  if (course.ceiling == Status::kUnsynced) return {};
-  const HostTime time = time_at(course, now);
-  const Int128 age = (now - course.target.anchor).count();
-  const bool trusted = now < course.trusted_until;
-  const Int128 unslewed = course.target.at(now) - ns(time);
+[[nodiscard]] constexpr Reading reading_at(const ClockModel& model, RawTime now) {
+  if (model.ceiling == Status::kUnsynced) return {};
+  const HostTime time = time_at(model, now);
+  const Int128 age = (now - model.target.anchor).count();
+  const bool trusted = now < model.trusted_until;
+  const Int128 unslewed = model.target.at(now) - ns(time);
   const Int128 error =
-      error_after(trusted ? course.bound : course.unchecked, age) + (unslewed < 0 ? -unslewed : unslewed);
+      error_after(trusted ? model.bound : model.unchecked, age) + (unslewed < 0 ? -unslewed : unslewed);
   const Nanos clamped{static_cast<std::int64_t>(std::min<Int128>(error, kUnbounded.count()))};
-  return {time, clamped, trusted && clamped <= kSyncedLimit ? course.ceiling : Status::kHoldover};
+  return {time, clamped, trusted && clamped <= kSyncedLimit ? model.ceiling : Status::kHoldover};
 }
 
 // The same clock, with nothing said of its error.
-[[nodiscard]] constexpr Course unbounded(Course course) {
-  course.bound = course.unchecked = {};
-  course.ceiling = std::min(course.ceiling, Status::kHoldover);
-  return course;
+[[nodiscard]] constexpr ClockModel unbounded(ClockModel model) {
+  model.bound = model.unchecked = {};
+  model.ceiling = std::min(model.ceiling, Status::kHoldover);
+  return model;
 }
 
-// What the course gives from `trusted_until` on.
-[[nodiscard]] constexpr Course lapsed(Course course) {
-  course.bound = course.unchecked;
-  course.ceiling = std::min(course.ceiling, Status::kHoldover);
-  course.trusted_until = RawTime::max();
-  return course;
+// What the model gives from `trusted_until` on.
+[[nodiscard]] constexpr ClockModel lapsed(ClockModel model) {
+  model.bound = model.unchecked;
+  model.ceiling = std::min(model.ceiling, Status::kHoldover);
+  model.trusted_until = RawTime::max();
+  return model;
 }
 
 // The same target and bound, approached from `value` at `from`. The slew turns round if `value` lies on the
 // other side of the target, so the result is continuous there.
-[[nodiscard]] constexpr Course restarted(Course course, RawTime from, HostTime value) {
+[[nodiscard]] constexpr ClockModel restarted(ClockModel model, RawTime from, HostTime value) {
   constexpr std::int64_t kLeastSlew = Rate::kOne / 100'000;  // 10 ppm, so that the slew ends.
-  const std::int64_t target = course.target.rate.scaled;
-  const std::int64_t gain = course.slew.rate.scaled - target;
+  const std::int64_t target = model.target.rate.scaled;
+  const std::int64_t gain = model.slew.rate.scaled - target;
   const std::int64_t speed = std::max(gain < 0 ? -gain : gain, kLeastSlew);
-  const bool behind = ns(value) < course.target.at(from);
-  if (behind && gain <= 0) course.slew.rate = {target + speed};
-  if (!behind && gain >= 0) course.slew.rate = {target - std::min(speed, target / 2)};
-  course.slew.anchor = from;
-  course.slew.time = value;
-  return course;
+  const bool behind = ns(value) < model.target.at(from);
+  if (behind && gain <= 0) model.slew.rate = {target + speed};
+  if (!behind && gain >= 0) model.slew.rate = {target - std::min(speed, target / 2)};
+  model.slew.anchor = from;
+  model.slew.time = value;
+  return model;
 }
 
 }  // namespace cotime::clock
