@@ -41,7 +41,10 @@ struct Entry {
   Terms terms;
   MarkerFiles files;
   std::uint64_t retracted = 0;  // Set to 1, in place, if its bound is later found to be false.
-  std::array<std::uint64_t, 3> spare{};
+  // 1 if the files changed while the clock follows the host. Some readers may not have the new ones yet, so
+  // none looks at the host's time, and the agent publishes the stairs.
+  std::uint64_t agent_leads = 0;
+  std::array<std::uint64_t, 2> spare{};
 
   [[nodiscard]] std::uint64_t digest() const { return digest_of(terms.markers, files.digest()); }
 };

@@ -139,6 +139,7 @@ bool Reader::try_read(Finding& found) {
   const bool outwaited = outwaited_.load() == head.generation();
   snapshot =
       blind ? Snapshot{counter().now(), entry.terms.markers} : inputs_.look(view, entry.terms.markers.signal);
+  if (entry.agent_leads != 0 && snapshot.markers == entry.terms.markers) snapshot.host = {};
   const Page& page_afterwards = platform::after(static_cast<std::uint64_t>(ns(snapshot.counter)), page_);
   if (page_afterwards.head() != head) return false;
 
@@ -194,7 +195,11 @@ bool Reader::follow_page(const Finding& found) noexcept {
   if (!urgent && !((found.head.moved() || silent) && look_is_due(now))) return false;
   looked_.store(now);
   const Unobtrusive unobtrusive;
-  if (!map_successor(page_, path_.c_str())) {
+  errno = 0;
+  bool mapped = map_successor(page_, path_.c_str());
+  if (!mapped && errno == EMFILE)
+    with_spare_descriptors([&] { mapped = map_successor(page_, path_.c_str()); });
+  if (!mapped) {
     if (found.head.moved() && !page_.head().moved()) return true;  // Another thread was quicker.
     stranded_.store(found.head.moved());
     return false;

@@ -233,8 +233,10 @@ bool Writer::flip(bool settled, bool timed, Next next) {
   for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
     const PromptStore attempt(timed ? std::optional{kTimerOverFreshness * allowed} : std::nullopt);
     const Snapshot snapshot = look();
-    const std::optional<Entry> entry = next(snapshot);
+    std::optional<Entry> entry = next(snapshot);
     if (!entry) return false;
+    const bool same_hold = entry_.agent_leads != 0 && entry->terms.markers == entry_.terms.markers;
+    entry->agent_leads = entry->terms.follows_host && (entry->files != entry_.files || same_hold) ? 1 : 0;
     page_.store(generation, *entry);
     if (!commit(Head::of(generation, settled), snapshot, allowed)) continue;
     entry_ = *entry;

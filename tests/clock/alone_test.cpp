@@ -42,6 +42,14 @@ bool cover(const fs::path& folder, const char* options) {
          ::mount("none", folder.c_str(), "tmpfs", 0, options) == 0;
 }
 
+void use_up_descriptors(int spare = 0) {
+  const rlimit few{64, 64};
+  ::setrlimit(RLIMIT_NOFILE, &few);
+  while (::dup(STDERR_FILENO) >= 0) {
+  }
+  for (int i = 1; i <= spare; ++i) ::close(64 - i);
+}
+
 std::ptrdiff_t count_in(const fs::path& folder) { return std::distance(fs::directory_iterator(folder), {}); }
 
 struct Alone : testing::Test {
@@ -90,11 +98,7 @@ struct ShortOfDescriptors : Alone {
     rig.replace_region();
     EXPECT_EQ(rig.follow_region(), Disruption::kNone);
     const auto body = [&] {
-      const rlimit few{64, 64};
-      ::setrlimit(RLIMIT_NOFILE, &few);
-      while (::dup(STDERR_FILENO) >= 0) {
-      }
-      for (int i = 1; i <= spare; ++i) ::close(64 - i);
+      use_up_descriptors(spare);
       // On a busy machine, the agent's answer may miss a read's patience.
       for (int i = 0; sandboxed && i < 20 && distrusted(now(clock)); ++i) rig.advance(kSilence);
       const cotime_reading before = now(clock);
@@ -154,6 +158,42 @@ TEST_F(Alone, ASandboxedOneThatMissesTheAgentAsksAgainWithinMilliseconds) {
     return now(clock).time_ns < marked + 100'000'000 ? 0 : 2;
   });
   if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+  EXPECT_EQ(result, 0);
+}
+
+TEST_F(Alone, OneThatLacksANewRegionReadsAsTheOthersDoAfterAPause) {
+  const Handle sighted = rig.open();
+  const Handle blind = rig.open();
+  rig.freeze(4s);
+  rig.replace_region();
+  rig.mark();
+  rig.publish_host_time();
+  ASSERT_EQ(rig.follow_region(), Disruption::kMarker);
+  const std::int64_t first = now(sighted).time_ns;
+  fs::remove(rig.sources.region);
+  fs::remove(rig.page.string() + kLenderSuffix);
+  EXPECT_EQ(now(blind).time_ns, first);
+  for (int round = 0; round < 3; ++round) {
+    ASSERT_EQ(rig.writer->check(), Disruption::kNone);
+    rig.run_free();
+    EXPECT_EQ(now(sighted).time_ns, ns(rig.truth()));
+    rig.freeze(10ms);
+    rig.publish_host_time();
+    EXPECT_EQ(now(sighted).time_ns, now(blind).time_ns);
+  }
+}
+
+TEST_F(Alone, WithNoDescriptorToSpareItFindsTheNextAgentsPage) {
+  const Handle clock = rig.open();
+  rig.writer.reset();
+  fs::remove(rig.page);
+  rig.start_agent();
+  rig.advance(10s);
+  rig.set(rig.truth());
+  const int result = in_child([&] {
+    use_up_descriptors();
+    return now(clock).status == COTIME_SYNCED ? 0 : 1;
+  });
   EXPECT_EQ(result, 0);
 }
 
