@@ -38,3 +38,8 @@ says nothing about how chronyd tracks a real one; at eight polls a second that s
 A sample has no field for an error, and chronyd drops one whose leap field says "unsynchronized". Sending that, or nothing, would make the guests of
 a host with no time source drift apart from it, which helps nobody. So such a host is fed to a second refclock with a high stratum. A configuration
 without that socket goes on as before.
+
+The TAI offset has no field either. chronyd sets the kernel's only from a time zone, so the shipped configuration names one, and the doctor
+compares the result with the host's. For the stated error we considered a socket for each decade of error, each with its own `delay`, and an NTP
+server in the agent, whose packets do carry a root dispersion. Neither was built. The first makes chronyd change source whenever the host's error crosses
+a decade, and with the second chronyd would report that error only by following NTP's timestamps in place of the feed's.

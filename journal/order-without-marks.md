@@ -70,6 +70,22 @@ Readers first moved to the copy and the old page was left behind. A reader that 
 reads were out of order in a test that slews hard. Keeping the old page current, and letting readers move at leisure, gave 13,812 of 5.7 million, since two heads
 cannot move together. Readers now move at their next read, and the old page is kept current only for those that cannot: 0.
 
+## A reader without its region
+
+Such a reader runs on where the others stand at a marker. We first listed that as a limit, guessing that it took three faults at once. The
+independent check met it on 3 of 10 machines in its first run, and a user's trial met it with no fault at all.
+
+| How it came about | Seen | Chosen |
+|---|---|---|
+| A process's region is private, and the agent lent only public files | A container read HOLDOVER for ever, with no error | Lend it. Making it public would show it to users who cannot even reach the page. |
+| A handle opened a new page before its first entry | 1.53 s backwards | The page is born with its files named. |
+| The agent lent by path, and the file was deleted | 5.5 ms backwards | It lends the descriptor that it mapped. With no agent, opening fails. |
+| No descriptor to spare when the region was replaced | 13 to 42 ms ahead of the others | Map it from a child with its own table. A reserved descriptor is lost to `closefrom` and to races. Standing still would put it out of order with no marker at all. |
+| A loan took over 2 ms, at a resume that replaced the region | 3.7 s backwards | The agent publishes that pause's stairs. A longer wait would make a read wait for the agent. |
+
+What is left needs a further marker while the loan is outstanding. A lent descriptor also lets a hostile reader lock a process's region, and
+so keep the next agent from starting; only the permissions of the page's folder prevent that.
+
 ## The model
 
 A reader that remembers nothing can stand for all of them, which took the search of a marker during a publication from 33 million states to 1.2 million.
