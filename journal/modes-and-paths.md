@@ -26,6 +26,8 @@ The suite gained an unpinned case.
 
 ## The choice
 
+This choice has since been reversed: see [sleeping-daemon.md](sleeping-daemon.md).
+
 **Polling stays the default.** Windows cost a quarter of the CPU and had no more error, which we had not expected. But they
 recovered later, 106 to 119 ms with both paths against 83 to 99. And unpinned, as a default must be, they left SYNCED in two of three runs with no fault at
 all, and once took 0.96 s to sync. [That was later cured](sharing-cores.md). What remains is that a resumed guest waits for the next window,

@@ -160,7 +160,7 @@ def compare_by_hand(title: str, load: Load, switches: str) -> None:
 
 
 def sharing_cores() -> None:
-    switches = "guest_moves daemon_moves keep_core forgive give_way long_wait naps"
+    switches = "guest_moves daemon_moves keep_core forgive give_way long_wait naps other_place"
     compare_by_hand("2 cores", Load(2), f"{switches} adjacent")
     compare_by_hand("2 busy", Load(2, busy=3), f"{switches} adjacent")
     compare_by_hand("tied", Load(2, guests=2, busy=2, tied=True), switches)
@@ -169,7 +169,7 @@ def sharing_cores() -> None:
 def cost() -> None:
     settled = partial(Load, oscillator="auto", settle_s=4)
     compare_by_hand("settled 32", settled(32), "")
-    compare_by_hand("settled 4", settled(4), "keep_core head_start adjacent")
+    compare_by_hand("settled 4", settled(4), "keep_core adjacent")
     compare_by_hand("settled 2", settled(2), "")
     compare_by_hand("settled 4, busy", settled(4, busy=4), "long_wait naps make_up")
     compare_by_hand("settled 256", settled(32, guests=256), "")
@@ -189,9 +189,6 @@ def overload() -> None:
 
 
 def paths() -> None:
-    text = (SCENARIOS / "ferrowind.toml").read_text().split('[[event]]\nkind = "pause"')[0]
-    alone = text.replace("seconds = 50", "seconds = 16\ntransport = 'ring'")
-    compare("ring", 8, "keep_slot keep_slot none", partial(simulated, alone, 0))
     flood = (SCENARIOS / "isolation/flood.toml").read_text()
     compare("flood", 8, "none lanes_first lanes_first", partial(simulated, flood, 0))
     held = "seconds = 5\nguests = 4\n[[event]]\nkind = 'delay'\ndirection = 'to_host'\nwhere = 'queue'\n"

@@ -25,9 +25,9 @@ class CoreChanger {
   // Whether another thread has taken the caller's core since the last call.
   [[nodiscard]] bool was_preempted();
 
-  // For one other thread, ten times a second. Real-time tasks may own the remaining cores. So if `progress`
-  // has stood still for `patience`, this gives the timing thread all its cores back, and for a while it is
-  // left to the kernel.
+  // For one other thread, at least once a second. Real-time tasks may own the remaining cores. So if
+  // `progress` has stood still for `patience`, this gives the timing thread all its cores back, and for a
+  // while it is left to the kernel.
   void supervise(std::uint64_t progress, Nanos patience);
 
  private:

@@ -19,7 +19,7 @@ enum class ReferenceState : std::uint64_t {
   kSuspended,      // The host is about to be suspended, or has just been.
 };
 
-// Written by the daemon ten times a second.
+// Written by the daemon four times a second.
 struct HostInfo {
   std::uint64_t host_id = 0;    // The machine. It outlasts reboots.
   std::uint64_t timescale = 0;  // The epoch: drawn at random when the reference's times stop comparing.
