@@ -96,10 +96,10 @@ class Reader {
   // agent has moved to another page.
   [[nodiscard, gnu::always_inline]] bool find_cover(const Slot<Summary>*& summary, RawTime counter,
                                                     std::uint64_t elapsed) const {
-    const auto within = [&](std::size_t span) { return elapsed < summary->load<std::uint64_t>(span); };
-    if (!rarely(!within(offsetof(Summary, fresh)))) return true;
-    if (!within(offsetof(Summary, shortcut.span))) summary += Page::kToLapsed;
-    return within(offsetof(Summary, shortcut.span)) && !look_is_due(counter);
+    constexpr std::size_t kSpan = offsetof(Summary, shortcut.span);
+    if (!rarely(elapsed >= summary->load<std::uint64_t>(offsetof(Summary, fresh)))) return true;
+    if (elapsed >= summary->load<std::uint64_t>(kSpan)) summary += Page::kToLapsed;
+    return elapsed < summary->load<std::uint64_t>(kSpan) && !look_is_due(counter);
   }
 
   [[nodiscard]] bool look_is_due(RawTime counter) const {
