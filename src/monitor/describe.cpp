@@ -66,6 +66,7 @@ json measurements(const records::GuestReport& report) {
              {"round_trip_ns", report.round_trip.count()},
              {"frequency_ppb", report.sync.calibration.frequency_ppb},
              {"frequency_bound_ppb", report.sync.frequency_bound_ppb},
+             {"evidence_span_ns", report.sync.evidence_span.count()},
              {"asymmetry_ns", report.sync.calibration.asymmetry_ns},
              {"slew_left_ns", report.sync.slew_left.count()},
              {"needs_new_epoch", report.sync.needs_new_epoch != 0},
