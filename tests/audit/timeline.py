@@ -132,6 +132,13 @@ class Timeline:
             and (self.marker == "vmclock" or any(s.touches(event["at"], event["until"]) for s in unserved))
         ]
 
+    def may_refuse(self, at):
+        """Whether an agent may have ended then: for want of memory, or as it lost a file while it started."""
+        def lately(spans):
+            return any(span.touches(at - 1, at) for span in spans)
+
+        return lately(self.refusals) or (lately(self.spans("delete")) and lately(self._agent_stops()))
+
     def on_two_pages(self):
         """From each deletion of a page that no agent could mend, until every reader can be on the new one."""
         stops = self._agent_stops() + self.outages + self.refusals + self.lost_regions

@@ -42,8 +42,7 @@ class Hearing:
             self.check("no_crash", False, self.time(line), "an application crashed")
         for at, code, who in scenario.get("refusals", []):
             if who == guest:
-                founded = any(span.touches(at - 1, at) for span in self.timeline.refusals)
-                self.check("no_crash", founded, at, f"the agent ended with {code}")
+                self.check("no_crash", self.timeline.may_refuse(at), at, f"the agent ended with {code}")
         if self.timeline.setup.get("pauses_are_marked", True):
             self.judge_recovery()
         else:
