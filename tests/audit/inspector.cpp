@@ -202,9 +202,13 @@ class Inspector {
   }
 
   // In stairs the clock is no further ahead than its last bound can have grown to. No counter is 1% off.
+  // A marker that finds it unbounded already goes by an exchange of unknown age, and may add 100 ms.
   void check_lead(const Reading& reading) {
+    if (!last_.bounded() && reading.disruptions != last_.disruptions) marked_while_unbounded_ = true;
+    if (reading.bounded()) marked_while_unbounded_ = false;
     if (stairs_ && reading.set() && last_bounded_.set()) {
-      const Ns most = last_bounded_.error + 1000 + (reading.after - last_bounded_.before) / 100;
+      const Ns most = last_bounded_.error + 1000 + (reading.after - last_bounded_.before) / 100 +
+                      (marked_while_unbounded_ ? 100'000'000 : 0);
       lead_.check(reading.after, reading.off() - most);
     }
     if (reading.bounded()) last_bounded_ = reading;
@@ -299,7 +303,7 @@ class Inspector {
   Tally late_utc_{"late_utc"}, from_utc_{"from_utc"}, promise_{"synced_until"}, watch_{"watch"};
   Tally lead_{"no_leap_ahead"};
   Reading last_, lowest_, highest_, last_bounded_;
-  bool opened_ = false, stairs_ = false;
+  bool opened_ = false, stairs_ = false, marked_while_unbounded_ = false;
   Ns promised_ = 0, ring_within_ = 0;
   std::int64_t bounded_ = 0, synced_translations_ = 0;
   std::pair<Stride, Stride> strides_;

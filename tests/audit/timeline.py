@@ -172,7 +172,7 @@ class Timeline:
         ]
         return [
             Span(max(full.at, need.at), full.until + MENDED, "no memory")
-            for full in self.spans("full", what="memory")
+            for full in merged(self.spans("full", what="memory"))
             for need in needs
             if full.touches(need.at, need.until + MENDED)
         ]
