@@ -10,6 +10,8 @@ CLEAN_NS = 1300
 MENDED = 1
 # A reader moves to a new agent's page within this, once that page's clock is set.
 FOLLOWED = 1
+# The agent has made a region again and lent it to every reader within this, on a busy machine.
+LENT = 0.25
 DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
 
 
@@ -144,6 +146,16 @@ class Timeline:
         stops = self._agent_stops() + self.outages + self.refusals + self.lost_regions
         losses = self.orphaned_pages
         return merged(Span(at, self._after_running(until, FOLLOWED, stops)) for at, until, _ in losses)
+
+    def marked_early(self):
+        """The moments after each marker that came before every reader can have had a new region."""
+        losses = [span for file in ("region", "regions") for span in self.spans("delete", what=file)]
+        losses += self._recreated()
+        return [
+            Span(pause.at, pause.until + LENT)
+            for pause in self.pauses
+            if any(0 < pause.at - loss.until < LENT for loss in losses)
+        ]
 
     def _after_running(self, at, seconds, stops):
         """When a program has had that long to itself, from `at` on."""

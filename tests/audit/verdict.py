@@ -95,10 +95,12 @@ class Hearing:
             if any(s.at <= at and until <= s.until + WALL_STEP_NOTICED for s in self.unseen_steps()):
                 return
         if promise in ("never_backwards", "fields"):
-            # A stated limit: the page was deleted while no agent ran. Counted, so that it is not silent.
-            if any(span.at <= at and until <= span.until for span in timeline.on_two_pages()):
-                self.checked["stated_limits_met"] += 1
-                return
+            # The manual's stated limits. They are counted, so that they are not silent.
+            limits = {"limit_lost_page": timeline.on_two_pages(), "limit_new_region": timeline.marked_early()}
+            for limit, spans in limits.items():
+                if any(span.at <= at and until <= span.until for span in spans):
+                    self.checked[limit] += 1
+                    return
         if promise == "no_leap_ahead":
             leaps = [Span(e["at"], e["until"]) for e in timeline.undated() if e.get("jump_ns", 0) > 0]
             if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
