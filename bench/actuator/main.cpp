@@ -17,7 +17,7 @@
 #include "application.h"
 #include "base/errors.h"
 #include "platform/mapping.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 #include "records/marking.h"
 #include "transport/regions.h"
 

@@ -12,7 +12,7 @@
 
 #include "base/errors.h"
 #include "host/metrics.h"
-#include "platform/process.h"
+#include "platform/stop_signal.h"
 #include "ptp/sample.h"
 #include "transport/regions.h"
 

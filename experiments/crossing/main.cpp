@@ -12,7 +12,7 @@
 
 #include "base/errors.h"
 #include "platform/counter.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 #include "transport/layout.h"
 
 namespace cotime {

@@ -8,10 +8,11 @@
 #include <array>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "clock/prompt_store.h"
 #include "platform/counter.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace {
 

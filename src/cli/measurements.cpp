@@ -11,6 +11,7 @@
 #include "cli/survey.h"
 #include "monitor/describe.h"
 #include "platform/counter.h"
+#include "platform/scheduling.h"
 #include "platform/stable_counter.h"
 #include "qualify/cost.h"
 #include "qualify/cpu_agreement.h"

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
-#include "platform/process.h"
+#include "platform/stop_signal.h"
 
 namespace cotime::cli {
 

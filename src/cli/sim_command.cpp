@@ -5,7 +5,7 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
-#include "platform/process.h"
+#include "platform/procfs.h"
 
 namespace cotime::cli {
 

@@ -18,8 +18,10 @@
 #include "monitor/trouble.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 #include "platform/stable_counter.h"
+#include "platform/stop_signal.h"
+#include "platform/supervisor.h"
 #include "sync/epochs.h"
 
 namespace cotime::guest {

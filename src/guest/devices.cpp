@@ -10,7 +10,7 @@
 
 #include "platform/machine.h"
 #include "platform/mapping.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 #include "transport/device.h"
 
 namespace cotime::guest {

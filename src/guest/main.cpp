@@ -6,7 +6,7 @@
 #include "guest/agent.h"
 #include "guest/counter_watch.h"
 #include "guest/watchdog.h"
-#include "platform/process.h"
+#include "platform/supervisor.h"
 
 namespace cotime::guest {
 namespace {

@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "base/random.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace cotime::guest {
 namespace {

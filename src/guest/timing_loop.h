@@ -16,7 +16,7 @@
 #include "guest/statistics.h"
 #include "guest/vouching.h"
 #include "platform/core_changer.h"
-#include "platform/process.h"
+#include "platform/stop_signal.h"
 #include "rounds/agent_machine.h"
 #include "transport/follower.h"
 #include "transport/latest.h"

@@ -10,7 +10,7 @@
 #include <string_view>
 
 #include "base/errors.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace cotime::guest {
 namespace {

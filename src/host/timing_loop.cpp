@@ -1,7 +1,7 @@
 #include "host/timing_loop.h"
 
 #include "host/cadence.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace cotime::host {
 namespace {

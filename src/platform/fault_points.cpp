@@ -3,7 +3,7 @@
 #include <dlfcn.h>
 
 #include "base/errors.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace cotime::platform {
 

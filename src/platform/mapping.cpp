@@ -11,16 +11,6 @@
 
 namespace cotime::platform {
 
-Descriptor::~Descriptor() {
-  if (number_ >= 0) ::close(number_);
-}
-
-Descriptor Descriptor::open(const std::filesystem::path& path, int flags, mode_t mode) {
-  const int number = ::open(path.c_str(), flags | O_CLOEXEC, mode);
-  if (number < 0) throw_errno("cannot open " + path.string());
-  return Descriptor{number};
-}
-
 Mapping::Mapping(const std::filesystem::path& path, Access access, std::size_t size, std::size_t offset)
     : path_(path), offset_(offset), protection_(PROT_READ | (access == Access::kWrite ? PROT_WRITE : 0)) {
   const bool writable = access == Access::kWrite;

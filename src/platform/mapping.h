@@ -9,27 +9,9 @@
 #include <string_view>
 #include <utility>
 
+#include "platform/descriptor.h"
+
 namespace cotime::platform {
-
-class Descriptor {
- public:
-  Descriptor() = default;
-  explicit Descriptor(int number) : number_(number) {}
-  Descriptor(Descriptor&& other) noexcept : number_(std::exchange(other.number_, -1)) {}
-  Descriptor& operator=(Descriptor&& other) noexcept {
-    std::swap(number_, other.number_);
-    return *this;
-  }
-  ~Descriptor();
-
-  // Adds O_CLOEXEC. Throws std::system_error.
-  static Descriptor open(const std::filesystem::path& path, int flags, mode_t mode = 0);
-
-  [[nodiscard]] int get() const { return number_; }
-
- private:
-  int number_ = -1;
-};
 
 enum class Access : bool { kRead, kWrite };
 

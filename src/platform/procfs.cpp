@@ -36,4 +36,6 @@ std::vector<OpenFile> files_open_in(pid_t process) {
   return files;
 }
 
+fs::path installed_prefix() { return fs::read_symlink("/proc/self/exe").parent_path().parent_path(); }
+
 }  // namespace cotime::platform

@@ -1,5 +1,4 @@
-// Other processes, as /proc shows them. They come and go, and most are another user's, so a listing that
-// fails is merely short.
+// What /proc shows. Processes come and go, and most are another user's, so a failed listing is merely short.
 #pragma once
 
 #include <sys/types.h>
@@ -20,5 +19,8 @@ struct OpenFile {
 };
 
 [[nodiscard]] std::vector<OpenFile> files_open_in(pid_t process);
+
+// The folder above bin/, for a program that is installed there.
+[[nodiscard]] std::filesystem::path installed_prefix();
 
 }  // namespace cotime::platform

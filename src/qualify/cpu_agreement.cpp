@@ -5,7 +5,7 @@
 #include <chrono>
 #include <thread>
 
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace cotime::qualify {
 namespace {

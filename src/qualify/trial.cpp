@@ -11,7 +11,7 @@
 
 #include "base/errors.h"
 #include "platform/mapping.h"
-#include "platform/process.h"
+#include "platform/procfs.h"
 #include "transport/regions.h"
 
 namespace cotime::qualify {

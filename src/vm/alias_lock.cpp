@@ -6,8 +6,9 @@
 
 #include <fstream>
 
+#include "platform/descriptor.h"
 #include "platform/machine.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 #include "vm/launch_record.h"
 
 namespace cotime::vm {

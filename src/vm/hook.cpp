@@ -11,7 +11,7 @@
 
 #include "base/errors.h"
 #include "platform/owner_lock.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 #include "records/marking.h"
 #include "transport/device.h"
 #include "transport/replacement.h"

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <stdexcept>
 
-#include "platform/process.h"
+#include "platform/procfs.h"
 
 namespace cotime::vm {
 

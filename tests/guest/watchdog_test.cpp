@@ -6,7 +6,7 @@
 
 #include <csignal>
 
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace cotime::guest {
 namespace {

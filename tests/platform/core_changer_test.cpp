@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <thread>
 
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace cotime::platform {
 namespace {

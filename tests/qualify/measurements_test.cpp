@@ -3,7 +3,7 @@
 #include <fstream>
 
 #include "platform/counter.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 #include "qualify/cpu_agreement.h"
 #include "qualify/kvm_clock.h"
 #include "support/scratch_folder.h"

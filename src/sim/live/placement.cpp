@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/errors.h"
-#include "platform/process.h"
+#include "platform/scheduling.h"
 
 namespace cotime::sim {
 namespace {

@@ -1,0 +1,52 @@
+#include "platform/scheduling.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+
+#include <string>
+
+#include "base/errors.h"
+#include "base/kernel_clocks.h"
+
+namespace cotime::platform {
+
+std::vector<int> inherited_cores() {
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) != 0) throw_errno("cannot read the CPU affinity");
+  std::vector<int> cores;
+  for (int core = 0; core < CPU_SETSIZE; ++core) {
+    if (CPU_ISSET(core, &allowed)) cores.push_back(core);
+  }
+  return cores;
+}
+
+void prepare_timing_thread(int cpu) {
+  ::prctl(PR_SET_NAME, "cotime-timing");
+  ::prctl(PR_SET_TIMERSLACK, 1UL);
+  if (cpu < 0) return;
+  cpu_set_t only;
+  CPU_ZERO(&only);
+  CPU_SET(cpu, &only);
+  ::sched_setaffinity(0, sizeof only, &only);
+}
+
+// An isolated CPU is outside the inherited mask but may still be asked for, so the test is to ask.
+void require_cpu(int cpu) {
+  cpu_set_t before;
+  cpu_set_t only;
+  CPU_ZERO(&only);
+  CPU_SET(cpu, &only);
+  if (::sched_getaffinity(0, sizeof before, &before) != 0) throw_errno("cannot read the CPU affinity");
+  if (::sched_setaffinity(0, sizeof only, &only) != 0) {
+    throw BadInput("CPU " + std::to_string(cpu) + " does not exist, or this process may not use it");
+  }
+  ::sched_setaffinity(0, sizeof before, &before);
+}
+
+void sleep_for(Nanos time) {
+  if (time <= Nanos::zero()) return;
+  const timespec span = to_timespec(time);
+  ::nanosleep(&span, nullptr);
+}
+
+}  // namespace cotime::platform

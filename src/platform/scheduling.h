@@ -1,0 +1,21 @@
+// Where a thread runs, and how punctually it wakes.
+#pragma once
+
+#include <vector>
+
+#include "base/time.h"
+
+namespace cotime::platform {
+
+// The cores that the calling thread may run on, in order.
+[[nodiscard]] std::vector<int> inherited_cores();
+
+// Asks for punctual wake-ups, and pins the calling thread unless `cpu` is negative.
+void prepare_timing_thread(int cpu);
+
+// Throws BadInput unless this process may run on that CPU.
+void require_cpu(int cpu);
+
+void sleep_for(Nanos time);
+
+}  // namespace cotime::platform

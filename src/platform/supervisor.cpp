@@ -1,0 +1,31 @@
+#include "platform/supervisor.h"
+
+#include <sys/socket.h>
+
+#include <cstdlib>
+#include <string>
+
+#include "platform/descriptor.h"
+#include "platform/socket_address.h"
+
+namespace cotime::platform {
+
+std::optional<Nanos> supervisor_period() {
+  const char* const variable = std::getenv("WATCHDOG_USEC");
+  const std::chrono::microseconds limit{variable == nullptr ? 0 : std::strtoll(variable, nullptr, 10)};
+  return limit > Nanos::zero() ? std::optional<Nanos>{limit / 2} : std::nullopt;
+}
+
+// One datagram. libsystemd would do no more, and would tie every build to systemd's packages.
+void notify_supervisor(std::string_view state) {
+  const char* const variable = std::getenv("NOTIFY_SOCKET");
+  std::string path = variable == nullptr ? "" : variable;
+  if (path.starts_with('@')) path.front() = '\0';
+  const auto address = SocketAddress::of(path);
+  if (path.empty() || !address) return;
+  const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
+  if (socket.get() < 0) return;
+  ::sendto(socket.get(), state.data(), state.size(), 0, address->get(), address->size());
+}
+
+}  // namespace cotime::platform
