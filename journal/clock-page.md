@@ -3,29 +3,29 @@
 ## The problem
 
 The agent may stall or die between any two instructions, readers may not wait for it, and the clock may not fall. A store that *lowers* a
-course can land at any later moment, by when readers of the old course are ahead of the new one. So with a read-only page, either readers
-wait for the new course to catch up, or they leave a record of what they saw. Only a course that is nowhere lower is safe to publish blind.
+model can land at any later moment, by when readers of the old model are ahead of the new one. So with a read-only page, either readers
+wait for the new model to catch up, or they leave a record of what they saw. Only a model that is nowhere lower is safe to publish blind.
 
 ## Options
 
 | Option | Outcome |
 |---|---|
 | Two copies, flip, nothing more | Goes backwards: 77,836 of 6.8 million reads in the stress test, against none. Spin finds it in 9,078 states (`page.pml`, `NAIVE`). |
-| Unsettled readers take the greater of both courses | No wait, but settling is then the same late store again. |
+| Unsettled readers take the greater of both models | No wait, but settling is then the same late store again. |
 | One shared maximum, or one shared file of slots | Not built. Any application could write a huge value, or truncate the file and kill every reader with SIGBUS. |
 | A mark for each thread, in a file for each handle, read with `pread` and only when in doubt | Shipped in 0.2.0, and withdrawn: see [order-without-marks.md](order-without-marks.md). |
-| A reader of an unsettled entry waits until the new course passes the old one's present value | Chosen. |
+| A reader of an unsettled entry waits until the new model passes the old one's present value | Chosen. |
 
-The wait was first rejected on arithmetic. It is tiny for slews of ppm, but an 8 ms stall while ending a 1000× catch-up leaves the old course
+The wait was first rejected on arithmetic. It is tiny for slews of ppm, but an 8 ms stall while ending a 1000× catch-up leaves the old model
 8 s ahead, and behind a dead writer the gap grows without end. Three things made it usable:
 
-- The writer never publishes a course that loses ground on the last faster than real time. The catch-up runs to its end without a bound, which
+- The writer never publishes a model that loses ground on the last faster than real time. The catch-up runs to its end without a bound, which
   takes tens of milliseconds and only follows a contradiction.
 - The gap that matters is the one at the flip, and the flip is [tied to time](#the-late-flip-that-shows-as-a-step). So the wait is capped at 2 ms of gap,
   a hundred times what a timed flip can leave.
 - A handle waits once for each generation.
 
-A course starts at the moment that it is made, with no future switch point, so a lowered bound shows at once.
+A model starts at the moment that it is made, with no future switch point, so a lowered bound shows at once.
 
 ## What the checks found
 
@@ -33,7 +33,7 @@ A course starts at the moment that it is made, with no future switch point, so a
   for an older counter value. The stress tests passed with this fault. It was noticed while writing the model, which then confirmed it
   (`LATE_OUTWAITED`), in 0.2.0 only with three ticks of the counter: with two, 1.6 million states were clean. Small bounds hide faults.
 - A stamp taken after an unmarked pause was trusted once the host's time had gone stale, though readings on that handle were not.
-- A new course was allowed to start 2 ns below the old, since the wait covers that. Virtual time runs the same rule with no wait, and went back
+- A new model was allowed to start 2 ns below the old, since the wait covers that. Virtual time runs the same rule with no wait, and went back
   in 1,107 of 89,894 readings. The rule is now exact.
 
 The ring's model is clean for three senders on two slots, and for two senders with a rogue that writes twice. Three senders with that rogue did not
@@ -68,5 +68,5 @@ What is left is to tie the store to time, or to let readers agree on when it lan
 | sequence | 155,441 | 74 | 41 | 3 | 870 µs |
 | sequence and timer | 152,382 | 5 | 0 | 0 | 15.6 µs |
 
-The timer costs six system calls, so a course that could add 50 ns at most goes without. The old loop also gave up after three rewrites and
-flipped whatever the time; now each attempt doubles the allowance. The holding course after a disruption had no last look at all, and goes the same way now.
+The timer costs six system calls, so a model that could add 50 ns at most goes without. The old loop also gave up after three rewrites and
+flipped whatever the time; now each attempt doubles the allowance. The holding model after a disruption had no last look at all, and goes the same way now.

@@ -24,13 +24,13 @@ value that depends on the page and that date alone. What was left to decide is h
 | The date | Goes back whenever the clock was ahead by more than the pause had lasted, as it is on a running guest or during a slew back. Spin: `NO_REACH`. |
 | The counter's value, clamped between the date and the date plus the bound | Exact for a frozen counter, with no overshoot. Rejected on paper: a jump back after an early mark falls from one end of the clamp to the other. |
 | The date plus a constant | Too little for a dead agent, or too much for a live one. |
-| The most that the course can have shown by the date | Chosen. About the bound: 0.1 µs with a live agent, 50 µs for a mark at the end of a 30 s pause on an own oscillator. |
+| The most that the model can have shown by the date | Chosen. About the bound: 0.1 µs with a live agent, 50 µs for a mark at the end of a 30 s pause on an own oscillator. |
 
 The bound of an own oscillator reaches six minutes after a day, and a guest that was saved overnight must not come back that far ahead. So the allowance for
 drift stops at 100 ms. That gives up order for a clock that has really drifted further with no agent, which takes days at ordinary rates.
 
-A course without a bound has no such line. It is tied to the host's published time instead, whenever that has just moved. A test on drawn histories found the
-hole in that at its sixteenth seed: the first course after a marker had no tie yet, so a second marker counted as undated, and the clock fell by 22 ms.
+A model without a bound has no such line. It is tied to the host's published time instead, whenever that has just moved. A test on drawn histories found the
+hole in that at its sixteenth seed: the first model after a marker had no tie yet, so a second marker counted as undated, and the clock fell by 22 ms.
 
 ## Every lowering store can be late
 
@@ -38,8 +38,8 @@ The same trap came back three times.
 
 - **Dating the marker.** Reading the host's time and then raising the marker is wrong for a running guest: if the marking process is preempted in
   between, readers run past the date. So the marker goes up first, flagged, and a read waits for the date. Spin: `DATE_FIRST`.
-- **Leaving the stairs.** A stair that lands just before the flip is 8 ms ahead of a course that starts from the last one, more than readers wait for.
-  So the first course with evidence starts at its own estimate. That also removed the catch-up from recovery. Spin: `NO_LAST_STAIR`.
+- **Leaving the stairs.** A stair that lands just before the flip is 8 ms ahead of a model that starts from the last one, more than readers wait for.
+  So the first model with evidence starts at its own estimate. That also removed the catch-up from recovery. Spin: `NO_LAST_STAIR`.
 - **A flip after the marker.** A newer entry has a narrower bound, so it stands lower, and a clock that stands cannot be waited for. No page can close
   this: the knowledge that the agent was alive later is exactly what lowers the value. The writer's last look at the markers is therefore inside the
   restartable sequence. What is left is a VM paused within those few instructions. Spin: `BLIND_FLIP`, `NEW_ONLY`.

@@ -6,7 +6,7 @@ and `clock_gettime` 29 to 31.
 
 | Version | ns | × `clock_gettime` |
 |---|---|---|
-| Copy the entry, read the counter, evaluate the whole course in 64-bit sums | 44.8 | 1.51 |
+| Copy the entry, read the counter, evaluate the whole model in 64-bit sums | 44.8 | 1.51 |
 | Load the entry after the counter; no vectorizing | 36.4 | 1.25 |
 | Two straight legs worked out by the writer | 33.8 | 1.08 |
 
@@ -16,8 +16,8 @@ error into one vector through the stack, where a load cannot be forwarded from t
 fence, where nothing overlaps them. Both were changed at once, so their shares are not known.
 
 The legs need one multiplication after the counter's, with the error's beside it, and a foreseeable branch in place of a minimum. Their time is
-exactly the course's, which order depends on, because rounding down keeps the order of two lines. A property test agrees on 100,000 random courses.
-The price is an error about 4 ns wider, and a slower read once the agent has been silent for 250 ms. The whole course is still what those reads
+exactly the model's, which order depends on, because rounding down keeps the order of two lines. A property test agrees on 100,000 random models.
+The price is an error about 4 ns wider, and a slower read once the agent has been silent for 250 ms. The whole model is still what those reads
 and stamps use.
 
 A stamp was first meant to be 16 bytes. But an unmarked pause shows only in the host's time *at the stamp*, so it holds every input of a read,

@@ -71,7 +71,7 @@ The asymmetry learner still runs, and its value is added to each round before th
 
 ## Keeping the evidence
 
-A restarted agent could already rebuild the two intervals from the published course, and that alone keeps the ride-through. But the proof then stops improving until the new agent has run as long as
+A restarted agent could already rebuild the two intervals from the published model, and that alone keeps the ride-through. But the proof then stops improving until the new agent has run as long as
 the old one had, and the news that a counter is not to be trusted is lost. So the whole of `sync::Evidence` is copied into the clock page, in two alternating places, before each publication.
 Copying it afterwards would take it off the timed path, but an agent killed in between would leave evidence older than the page, and perhaps from before a marker.
 

@@ -19,7 +19,7 @@ of its namespace, which sysfs shows, so another program's is never even opened.
 
 Unplugging does not revoke a mapping, the absent device reads as zeros, and the next device gets its address. 0.2.0 took the zeros for
 "no marker", claimed 1.6 µs while 5 s behind, and wrote 168 bytes into the newcomer. Listening for the kernel's event was not built, since
-it comes to another thread at no particular time. Instead the proof is in the memory: the notice has a fixed pattern that neither
+it comes to another thread at no particular time. Instead the proof is in the memory: the host status has a fixed pattern that neither
 zeros nor ones match, and the timing thread loads the header before each round. The test stops the agent, swaps both devices for
 foreign ones at the same addresses, and continues it: no byte changed, no reading had a bound, and a new plug gave SYNCED in 0.9 s.
 What is left is an agent that is stopped inside one round for the whole of an unplug and a plug. No check in user space can close that.
