@@ -55,7 +55,14 @@ double slip(const Delays& before, const Delays& now) {
 Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   const Delays& delays = measurement.delays;
   const RawTime now = measurement.state.at;
-  if (!measured_at_) begin(measurement);
+  if (!measured_at_ && measurement.state_deviation < kLeastChange) {
+    // So good an estimate comes from an earlier agent, and shows what that agent had learned.
+    begin(std::abs(delays.asymmetry()) > kLeastChange ? delays.asymmetry() : 0, delays.round_trip());
+  } else if (!measured_at_ || (stored_ != 0 && delays.round_trip() < history_.level())) {
+    // The first rounds are cold, and their fall is no change of the path.
+    begin(stored_, delays.round_trip());
+  }
+  if (measurement.noisiness <= 1) stored_ = 0;
   const double jitter = history_.jitter();
   const double threshold = std::max(kLeastChange, kChangeInJitters * jitter);
   const double noise = threshold * std::sqrt(measurement.noisiness);
@@ -91,20 +98,15 @@ Asymmetry::Finding Asymmetry::weigh(const Measurement& measurement) {
   return finding;
 }
 
-void Asymmetry::begin(const Measurement& measurement) {
-  const double round_trip = measurement.delays.round_trip();
-  if (measurement.state_deviation < kLeastChange) {
-    // So good an estimate comes from an earlier agent, and shows what that agent had learned.
-    const double seen = measurement.delays.asymmetry();
-    value_ = std::abs(seen) > kLeastChange ? seen : 0;
-  }
+void Asymmetry::begin(double asymmetry, double round_trip) {
   history_.start_level(round_trip);
   // No delay is negative, so a round trip that is too short for the stored value refutes it.
-  if (2 * std::abs(value_) >= round_trip) value_ = 0;
-  least_round_trip_ = round_trip - 2 * std::abs(value_);
-  if (value_ == 0) return;
-  follow(value_ < 0 ? Follow::kToGuest : Follow::kToHost, {round_trip / 2 - value_, round_trip / 2 + value_});
-  unwitnessed_ = std::min(std::abs(value_), kMostUnwitnessed);
+  if (2 * std::abs(asymmetry) >= round_trip) asymmetry = 0;
+  least_round_trip_ = round_trip - 2 * std::abs(asymmetry);
+  unwitnessed_ = std::min(std::abs(asymmetry), kMostUnwitnessed);
+  follow(asymmetry < 0 ? Follow::kToGuest : Follow::kToHost,
+         {round_trip / 2 - asymmetry, round_trip / 2 + asymmetry});
+  if (asymmetry == 0) following_ = Follow::kBoth;
 }
 
 // Returns false if the estimate is too uncertain to say which direction moved.

@@ -33,7 +33,7 @@ class Asymmetry {
   };
 
   // `stored` has the sign of base/time.h.
-  explicit Asymmetry(double stored = 0) : value_(stored) {}
+  explicit Asymmetry(double stored = 0) : stored_(stored), value_(stored) {}
 
   // The estimate has started afresh, so its past says nothing about the next change.
   void forget_state() { history_.forget_states(); }
@@ -45,7 +45,7 @@ class Asymmetry {
  private:
   enum class Follow : std::uint8_t { kBoth, kToHost, kToGuest };
 
-  void begin(const Measurement& measurement);
+  void begin(double asymmetry, double round_trip);
   [[nodiscard]] bool place_step(const Measurement& measurement, const Delays& before, double threshold);
   [[nodiscard]] std::optional<StateEstimate> place_ramp(const Measurement& measurement, double threshold);
   void settle(const Measurement& measurement, double threshold);
@@ -59,6 +59,7 @@ class Asymmetry {
 
   Follow following_ = Follow::kBoth;
   double followed_delay_ = 0;
+  double stored_;  // Until the first whole block.
   double value_;
   double unwitnessed_ = 0;  // The part of the asymmetry estimate that is hearsay or noise, and so fades.
   std::optional<RawTime> measured_at_;

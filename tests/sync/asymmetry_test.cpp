@@ -242,6 +242,22 @@ TEST_P(Hidden, ABeliefFromADirtyStartEndsWhenThePathIsClean) {
   expect_accurate(3);
 }
 
+TEST_P(Hidden, AStoredValueOutlastsColdFirstRounds) {
+  for (const double cold : {200, 600, 3000}) {
+    for (const double other_cold : {0, 600}) {
+      rig = Rig(2);
+      rig.synchronizer().adopt({.frequency_ppb = 50'000, .asymmetry_ns = GetParam() ? -300 : 300});
+      direction() = extra(600 + cold);
+      other_direction() = extra(other_cold);
+      rig.run(0.01);
+      direction() = extra(600);
+      other_direction() = extra(0);
+      rig.run(2);
+      EXPECT_LE(rig.run(1).worst(), 80) << cold << " and " << other_cold;
+    }
+  }
+}
+
 TEST_P(Hidden, AStoredValueThatIsOutOfDateFades) {
   rig = Rig(2);
   rig.synchronizer().adopt({.frequency_ppb = 50'000, .asymmetry_ns = GetParam() ? 200 : -200});

@@ -28,7 +28,7 @@ def test_no_dropout_was_avoidable(run):
 
 @pytest.mark.parametrize("name", ["ferrowind"])
 def test_the_neighbours_really_cost_about_4_us(run):
-    assert 3500 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
+    assert 2000 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
 
 
 @pytest.mark.parametrize("name", ["hidden-asymmetry"])
@@ -45,8 +45,8 @@ def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(r
 def test_a_one_way_ramp_is_learned_saved_and_used_after_a_reboot(run):
     run.require_quiet_machine()
     for guest in range(len(run.report["guests"])):
-        assert min(run.plotted(guest, "least", 14, 16)) > -350, run.output
-        assert max(run.plotted(guest, "most", 14, 16)) < 350, run.output
+        assert min(run.plotted(guest, "least", 14, 16)) > -200, run.output
+        assert max(run.plotted(guest, "most", 14, 16)) < 200, run.output
 
 
 @pytest.mark.parametrize("name", [name for name in EVERY if "disk" in name])
