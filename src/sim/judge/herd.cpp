@@ -34,6 +34,16 @@ std::optional<double> crowding(const Evidence& evidence, const Span& span) {
   return followers / count / (count * in_seconds(kHeels) / in_seconds(span.length()));
 }
 
+// The median over the seconds before `until`.
+double resting_crowding(const Evidence& evidence, Nanos until) {
+  std::vector<double> each;
+  for (Nanos at = 0ns; at + kSpreadSpan <= until; at += kSpreadSpan) {
+    if (const auto found = crowding(evidence, {at, at + kSpreadSpan})) each.push_back(*found);
+  }
+  std::ranges::sort(each);
+  return each.empty() ? 0 : each[each.size() / 2];
+}
+
 // The outages and pauses that enough guests come out of together.
 std::vector<Span> shared_faults(const Scenario& scenario, const Evidence& evidence) {
   std::vector<Span> spans;
@@ -73,6 +83,8 @@ void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verd
     const auto usual = crowding(evidence, before);
     const auto now = crowding(evidence, after);
     if (!usual || !now || *now <= 2 * std::max(*usual, 1.0)) continue;
+    // Guests that add rounds fill the gaps between the others', so the second before may be the odd one.
+    if (*now <= 2 * resting_crowding(evidence, fault.at)) continue;
     verdict.breaches.push_back(
         {.promise = Promise::kHerd,
          .at = after.at,

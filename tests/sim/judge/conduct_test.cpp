@@ -22,19 +22,21 @@ TEST(Herd, AGuestMayStartFourTimesTheRoundsOf128HzPlusEight) {
 }
 
 TEST(Herd, GuestsMustSpreadOutAgain) {
-  const auto in_step = [](Span span) {
+  const auto in_step = [](Span span, Span apart = {}) {
     constexpr Nanos kPeriod = 8ms;
     Trial trial(outage(5, 7), 24);
     for (int guest = 0; guest < 24; ++guest) {
       for (Nanos at = 0s; at < 20s; at += kPeriod)
         trial.evidence.guests[guest].round_starts.push_back(
-            at + guest * (span.contains(at) ? 10us : kPeriod / 24));
+            at + guest * (span.contains(at) && !apart.contains(at) ? 10us : kPeriod / 24));
     }
     return trial.broken();
   };
   EXPECT_THAT(in_step({7s, 7100ms}), IsEmpty());
   EXPECT_THAT(in_step({7s, 20s}), ElementsAre(Promise::kHerd));
-  EXPECT_THAT(in_step({0s, 20s}), IsEmpty());  // As before, which is how windows look.
+  EXPECT_THAT(in_step({0s, 20s}), IsEmpty());            // As before, which is how windows look.
+  EXPECT_THAT(in_step({0s, 20s}, {4s, 5s}), IsEmpty());  // As at rest, though not as in the last second.
+  EXPECT_THAT(in_step({0s, 20s}, {1s, 5s}), ElementsAre(Promise::kHerd));
 }
 
 std::set<Promise> broken_by_look(CalibrationCall look, const std::string& events = "") {
