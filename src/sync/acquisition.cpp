@@ -41,7 +41,11 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
   // At the edge's own frequency, the clock stays short of the truth even if the agent now dies.
   if (side_ == Side::kBehind) return {{proved.at, proved.offset.low, proved.frequency.low}};
   if (side_ == Side::kAhead) return {{proved.at, proved.offset.high, proved.frequency.high}};
-  return {{proved.at, nearest, frequency}};
+  // A frequency from a few exchanges may be anywhere in its interval, and is no reason to leave one inside
+  // it.
+  const bool keeps = proved.frequency.width() > kMatureFrequencyWidth &&
+                     proved.frequency.clamp(round.frequency) == round.frequency;
+  return {{proved.at, nearest, keeps ? round.frequency : frequency}};
 }
 
 }  // namespace cotime::sync

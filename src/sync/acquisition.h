@@ -12,10 +12,14 @@
 
 namespace cotime::sync {
 
+// While the proved frequency is wider, the estimated one is a guess.
+constexpr double kMatureFrequencyWidth = 10 * kPpm;
+
 class Acquisition {
  public:
   struct Round {
-    double clock = 0;  // The clock's own offset.
+    double clock = 0;      // The clock's own offset.
+    double frequency = 0;  // And its own frequency.
     bool sampled = false;
     bool fit = false;  // The lock detector would allow SYNCED.
   };

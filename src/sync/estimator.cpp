@@ -74,6 +74,8 @@ void Estimator::add(const Delays& delays) {
 void Estimator::end_round(const Proved& proved, Nanos period) {
   if (!round_) return;
   delay_variation_.end_round();
+  // The estimate has wandered through a silence, so delays from either side of it do not compare.
+  if (block_.rounds() > 0 && proved.at - block_.first() > 4 * kBlockSpan) block_.clear();
   block_.add(proved.at, *round_, exchanges_);
   round_.reset();
   ++rounds_;

@@ -55,6 +55,7 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   if (silent && !synced_since_) {
     lock_.interrupt();
     acquisition_.restart();
+    useful_ = {};  // The path may have changed meanwhile.
   }
 
   const Margin margin(round.evidence, round.proved, round.epoch);
@@ -90,9 +91,10 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
       return *synced;
     }
   }
-  const StateEstimate target =
-      acquisition_.aim(round.proved, round.estimate.frequency, {round.clock, round.sampled(), fit})
-          .value_or(StateEstimate{now, aim, round.estimate.frequency});
+  const StateEstimate target = acquisition_
+                                   .aim(round.proved, round.estimate.frequency,
+                                        {round.clock, frequency_of(current.target), round.sampled(), fit})
+                                   .value_or(StateEstimate{now, aim, round.estimate.frequency});
   return joined_quickly(round.evidence.model_along(target, round.proved, round.epoch), current);
 }
 

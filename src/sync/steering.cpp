@@ -29,7 +29,6 @@ constexpr double kFastest = 2e6;  // 15 hours in 27 ms; a Rate holds four times 
 // Rounds towards zero, which is as good as any way for a rate: the bound uses the rounded one.
 Rate to_rate(double ratio) { return {static_cast<std::int64_t>(ratio * kRateOne)}; }
 double to_ratio(Rate rate) { return static_cast<double>(rate.scaled) / kRateOne; }
-double frequency_of(const clock::Line& line) { return to_ratio({line.rate.scaled - Rate::kOne}); }
 
 // Requires a value that is not negative.
 std::int64_t above(double value) { return static_cast<std::int64_t>(std::min(value, 0x1p62)) + 1; }
@@ -40,6 +39,8 @@ ClockModel with_slew(ClockModel model, double extra) {
 }
 
 }  // namespace
+
+double frequency_of(const clock::Line& line) { return to_ratio({line.rate.scaled - Rate::kOne}); }
 
 ClockModel model_along(const StateEstimate& aim, const Proved& proved, Nanos origin, std::uint64_t epoch) {
   const Nanos offset{static_cast<std::int64_t>(aim.offset + std::copysign(0.5, aim.offset))};

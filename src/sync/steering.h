@@ -8,6 +8,8 @@
 
 namespace cotime::sync {
 
+[[nodiscard]] double frequency_of(const clock::Line& line);
+
 // A HOLDOVER model that starts on `aim`, with the bound that `proved` gives it. Both are at one moment.
 [[nodiscard]] clock::ClockModel model_along(const StateEstimate& aim, const Proved& proved, Nanos origin,
                                             std::uint64_t epoch);

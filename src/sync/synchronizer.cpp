@@ -13,8 +13,6 @@ namespace {
 using clock::ClockModel;
 using clock::Status;
 
-constexpr double kMatureFrequencyWidth = 10 * kPpm;
-
 // Keeps every difference of stamps within 64 bits. It admits a reference until 2116, and a counter of 255
 // years.
 bool in_range(const ptp::Sample& sample) {

@@ -46,6 +46,27 @@ TEST(Estimates, BlocksCountForLessOnAJitteryPath) {
   EXPECT_LE(rig.run(100).worst(), 100);
 }
 
+TEST(Estimates, NoBlockSpansASilence) {
+  for (int seed = 0; seed < 100; ++seed) {
+    Rig rig(seed);
+    rig.world.wander = thermal_sine(seed);
+    rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return 100 + world.exponential(50); };
+    rig.run(5 + seed / 128.0);
+    rig.run_without_daemon(6);
+    EXPECT_LE(quantile(rig.run(2).synced_errors, 1), 50) << "seed " << seed;
+  }
+}
+
+TEST(Estimates, AFrequencyFromLateRoundsIsCorrectedByTheProof) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Rig rig(seed);
+    rig.world.to_host = [](World& world, Path) {
+      return 300 + world.exponential(100) + (world.chance(0.98) ? 4000 : 0);
+    };
+    EXPECT_LE(quantile(rig.run(20).synced_errors, 0.99), 200) << "seed " << seed;
+  }
+}
+
 TEST(Estimates, AThermalRampIsFollowedThroughAnOutage) {
   Rig rig(1);
   rig.world.wander = [](double time) { return 0.05 * time; };

@@ -62,6 +62,15 @@ TEST_F(Policy, APathThatFailsAgainAndAgainIsHeldDown) {
   EXPECT_LE(rig.run(4).synced_after.value_or(kUnbounded), 3s);
 }
 
+// One edge is renewed, and the other rests on what was proved before the outage.
+TEST_F(Policy, APathThatWentBadDuringAnOutageIsNotEntered) {
+  rig.world.to_host = rig.world.to_guest = delay(100, 50);
+  rig.run(5);
+  ASSERT_EQ(rig.run_without_daemon(1.8).dropouts, 1);
+  rig.world.to_guest = delay(6000, 50);
+  EXPECT_EQ(rig.run(4).dropouts, 0);
+}
+
 TEST_F(Policy, AHoldDownIsForgivenAfterAGoodSpell) {
   rig.world.to_host = rig.world.to_guest = [](World& world, Path) {
     return (std::fmod(world.elapsed(), 4) < 3.2 ? 850 : 3000) + world.exponential(50);
@@ -74,7 +83,8 @@ TEST_F(Policy, AHoldDownIsForgivenAfterAGoodSpell) {
 }
 
 TEST_F(Policy, AModelThatIsPublishedLateDoesNotEndSyncedEarly) {
-  rig.world.to_host = rig.world.to_guest = delay(800, 400);
+  rig.world.to_host = delay(500, 1000);
+  rig.world.to_guest = delay(1000, 400);
   rig.run(5);
   for (int stall = 0; stall < 300; ++stall) {
     rig.publishing_stall = margin_of(rig) * 9 / 10;
