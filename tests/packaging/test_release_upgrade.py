@@ -97,7 +97,8 @@ def vm(host, application, shared):
 
 
 def test_calibration_and_an_old_program_outlast_the_upgrade(host, vm, application, shared):
-    vm.sh("cotime calibration save; cotime provision lathe")
+    vm.sh("cotime provision lathe")
+    acknowledged = json.loads(vm.sh("cotime calibration save --json"))
 
     # 1. The host.
     host.upgrade()
@@ -126,13 +127,15 @@ def test_calibration_and_an_old_program_outlast_the_upgrade(host, vm, applicatio
     shutil.copy(application, image.root / "usr/bin")
     image.pack()
     vm = host.boot("press")
-    vm.sh("systemctl start cotime-guest")
-    shown = json.loads(vm.sh("cotime calibration show --json"))
+    # At once, since the agent saves a newer record after 2 s of SYNCED.
+    shown = json.loads(vm.sh("systemctl start cotime-guest && cotime calibration show --json"))
     assert all(shown[key] == saved[key] for key in ("version", "frequency_ppb", "asymmetry_ns", "host"))
     await_narrow_bound(vm)
     newer = json.loads(vm.sh("cotime calibration save --json"))
     assert newer["version"] > newer["started_from"] == saved["version"]
-    assert newer["notes"] == [], "neither copy needed the other"
+    assert saved["version"] >= acknowledged["version"]
+    # A record that the agent saved by itself, just as the old daemon stopped, may be in its copy alone.
+    assert newer["notes"] == [] or saved["version"] > acknowledged["version"], "a copy needed the other"
     assert [(row["guest"], row["vouched"]) for row in host.cotime("vms")["vms"]] == [("press", True)]
 
 
