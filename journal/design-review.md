@@ -1,35 +1,65 @@
 # The design review
 
-A model that had written none of the code read the finished product against its rules of style, its interface and the list of
-failures known from other time services. It read the checker, the tool, the store, the library and most of the daemon and agent. It read only
-parts of `src/sync` and of the live simulator.
+A model that had written none of the code read `src/`, `include/`, `bindings/` and `examples/` against the rules of style and the design.
+It read the timing path first. It did not read the simulator's report or all of its scenario parser, and read tests only where it changed
+them. Faults were found by reading, except where the table says otherwise.
 
-## Checks that were changed after they failed
+## Faults
 
-| change | as strict as before? |
+Each has a test. All but the two about contradictions were seen to fail before the fix.
+
+| fault | cause | now |
+|---|---|---|
+| With the daemon dead, the agent went on feeding chrony along the host clock's last line, for up to `max_unchecked_s`. After a fast slew, that line is soon far off, and chronyd steps to whatever it is fed | The feed asked only for SYNCED, which used to end 1.5 s after the daemon. A shared oscillator made that 30 s | It also needs a look at the host's clock since its last sample. Asking for a bounded translation was rejected: that ends after 20 ms, so a busy host would make the state flicker, and with a declared limit it never ends |
+| A guest on a new timescale, or back on its host, did not use its stored calibration, though `started_from` said that it had | The timing thread took an offer only if its checksum had changed. It could also take one just before the new timescale voided it | Offers are numbered, and taken after the round has read the timescale |
+| A host that lied about its stamps could make the clock run backwards, at 11 and 34 times real speed in 2 of 20,000 seeds | A stalled round updated the Kalman filter without confining its frequency, and a clock without evidence runs at that frequency. A property test met it during the review | The special case is deleted, and both seeds are pinned |
+| A stretch that was found wrong kept its bounds if the next publication was dropped | The contradiction was handed to the page once | It is counted until the page shows it |
+| An agent killed just after a contradiction left a successor that kept the refuted model SYNCED | Evidence is kept before its model is published | Evidence that is younger than the page's model counts as a contradiction |
+| The agent's timing thread allocated four times when its region was replaced | It worked out the file's name itself | The main thread does, and a test counts allocations |
+| The control socket now and then answered an oversized request with a broken pipe | It hung up while the client still wrote. Its test failed once during the review | It reads to the end of the line first |
+| `transport` read a clock of the machine | A fix made during the review marked deleted regions there. The test of the boundaries caught it | The tool does the marking |
+
+The first two are of one kind. Each feature was right alone, and leaned on something that another then changed.
+
+## Structure
+
+| found | now |
 |---|---|
-| The clock's stress test waits for the agent's stall, not for a count of rounds | Yes. The same 200 rounds come before each stall, and the assertions are the same |
-| The sampler's test asks for one block of the right length, not that the shortest has it | No: a sampler that ran too fast in other blocks would have passed. No block may now end sooner than 249 periods after the one before |
-| A converted stamp's error may differ from `cotime_now`'s by 5 ns | Not quite: it allowed either sign, and had stopped comparing the epoch. Both are back. The 5 ns stays, since a read rounds its error up |
-| The hidden-asymmetry test looks at seconds 20 to 36 | Yes. The scenario promises 5 µs only there, and the test now also checks the status and the true error |
-| A ramp of hidden delay may cost 700 ns, not 150 | For the promises and dropouts, yes. For accuracy, no, and it cannot be: the product trades it for staying SYNCED. We tried 150 ns on the first 600 ns of the ramp, and got up to 280. That part now has a limit of 350, which is half the delay and its noise |
-| The overshoot check allows wander across a gap in the readings | Yes. It allows what a perfectly set clock could do, and a slew that ran on is still caught |
-| The VM test starts no reading during QEMU's `stop` | It checks less, but what it leaves out breaks the marker's assumption: the emulator freezes the counter while the guest still runs. The first reading after `cont` is judged. The manual now says so |
+| Words of our own: course, notice (which meant three things), sight, probation, scatter, belief | Clock model, host status, snapshot, hold-down, delay variation. `identity_of` named both a hash and an inode, and the second is now `file_identity` |
+| `timespec` was converted in ten places. Socket addresses, blocked signals, random words, the installed prefix, the walk of `/proc`, a guest's region by name, and the complaint that is logged once each stood two to four times | One small header each |
+| Fields that were still written and no longer read: a report's `host_time` and `has_vmclock`, the region header's timescale, the services' host id | Deleted, with one unused function |
+| civetweb and curl were needed to build, since prometheus-cpp's CMake package asks for them | It is found by pkg-config |
+| `platform/process` had four jobs, and `platform/mapping` two | Split |
 
-## The checker
+A search for repeated lines found none of this: its 24 pairs only had the same shape, mostly lists of constants or options. The copies were
+too short for it. Linking with `--gc-sections` at `-O0` found two unused functions, one of which tests need. It cannot see a field that is
+only written, and cppcheck's 27 reports were all but one false.
 
-- **A false accusation.** An unbounded clock that merely held, while the truth passed it, was charged with a 600 ms overshoot. Such a reading now
-  only starts the watch afresh. That could in turn blame the clock for a second jump in the same unbounded spell, so a crossing is excused if a
-  freeze or jump came between its two readings.
-- **A pause excused too much:** everything until a SYNCED that lasted 1 s, or the rest of the run if none did. It now excuses one spell. That at once showed a
-  fault of the product's which had been booked as recovery time. Under 800 to 1,300 ns of steady hidden delay, a resumed guest was SYNCED, dropped out
-  0.26 to 0.9 s after the resume, and came back at 1.0 s. At 1,000 ns, live, all six guests did. [recovery.md](recovery.md) has the first cause and its cure.
-  After that virtual time was clean from 800 ns up, but seven of seven live runs still had a dropout. A trace showed the aim jumping 150 to 270 ns towards an edge in one round,
-  which counts twice: in the bound, and as error yet to slew. With each round's move limited to what the bound can bear, four of four had none. At 600 ns, 3 of 40 virtual hosts
-  dropped out 0.1 s after the resume; that was not looked into.
-- **A guest whose readers never opened the clock passed,** since it had no reading to be wrong. It now breaks the recovery promise.
-- **Hidden delay excused too much.** The limit was 1,000 ns. The synchronizer's own tests suggested 1,400, and virtual time held there. Live, one run of 8 guests
-  each:
+## Left as it is
+
+| what | why |
+|---|---|
+| `Asymmetry` has over a dozen thresholds, against the rule that one rule beats five | It moves only the estimate, never the bound. [asymmetry.md](asymmetry.md) has its trials. It is the first place to simplify |
+| A reader that is out of descriptors, and must map a new region, makes a child process inside `cotime_now` | Without the region it would lose order at the next marker. A sandbox that kills on `clone` would kill it there |
+| The timing threads make system calls: a timer around some publications, and `open` and `mmap` for a replaced region | None waits for a disk or for another thread |
+| An idle agent looks for a deleted region only every 900 ms, unless that was voided | A wake-up costs as much as a round. An outage that loses the regions is that much longer, and is not among those that are promised to cost no dropout |
+| The daemon reads the timescale's record from its state folder before it serves, if the one beside the regions is gone | Otherwise it might serve under a new epoch for nothing. A hung disk holds up that one start |
+| The narrowest of several brackets is chosen in the daemon, the chrony feed, `qualify` and the simulator | Each is a few lines on other clocks, and the last two must not share code with what they check |
+| The words `floor` and `ramp` | They are in settings and scenario files |
+| Virtual time models the page and the daemon's I/O | All that decides anything is shared. The two can drift apart, and only live runs would show it |
+| The library reads the boot id itself, as does `platform` | It compares the raw bytes with the page's, and must fail with an errno |
+| Two ways to print a span | The report keeps whole nanoseconds up to 10 µs, where the promises' limits lie. The tool wants three digits in a narrow column |
+| A hand-written edit distance, and systemd's one datagram | Each is about a dozen lines. Linking libsystemd would tie every build to systemd's packages |
+| A `--state` that cannot be used does not stop a program | Time comes first. It is logged, and saves fail |
+
+## What the checker may excuse
+
+These are from the review of 0.2.0, and still hold.
+
+- An unbounded clock that merely holds, while the truth passes it, has not overshot. A crossing is also excused if a freeze or jump came between its two readings.
+- A pause excuses one spell outside SYNCED, and not everything until a SYNCED that lasts. The wider excuse had booked a real dropout as recovery time.
+- A guest whose readers never opened the clock breaks the recovery promise. It used to pass, having no reading to be wrong.
+- Hidden delay excuses a recovery only above 1,300 ns. The synchronizer's own tests suggested 1,400, and virtual time held there. Live, on 0.2.0, one run of 8 guests each:
 
   | hidden delay, ns | median bound, ns | SYNCED again within 3 s |
   |---|---|---|
@@ -38,39 +68,4 @@ parts of `src/sync` and of the live simulator.
   | 1,300 | 863 | held |
   | 1,400, by default and on the ring alone | 911 | broken in both |
 
-  The limit is 1,300. It is thus set by what this product proved on one machine, not by physics alone: at 1,400 the path can prove 1 µs, but
-  some resumed guests did not enter SYNCED and stay there. A machine with a slower round trip may break the promise below the limit, and the checker will say so.
-- **Overshoots of 1.7 and 6 µs beside "held".** Both were guests that booted with no clean sample, and coasted at an unproved frequency, inside a bound of
-  over 100 µs, across zero. Nothing was being corrected, so the verdict was right and the report unclear. It now shows which overshoot was not promised.
-  The excuse also had covered a crossing that began *before* the samples went bad; it no longer does.
-
-## Faults found by reading and by trying bad input
-
-| fault | now |
-|---|---|
-| `--state ""`, as from an unset variable, put the calibration and event log in the working folder. `--config ""` ran on the defaults | Exit code 2 |
-| A file in place of the regions' folder, or an empty path, gave exit code 3 and the standard library's text | Exit code 2, and the path |
-| The agent judged the daemon's life by a time that stands still while the reference is unreadable, and so called the host's copy unreachable | It watches the serial number |
-| A scenario could ask for 4,096 rounds a second, but the agent refuses more than 1,024 | Refused with its line |
-| No test tried a bad configuration file | `tests/ops/test_settings.py` |
-
-Two configuration files and a scenario were each saved again in 27 or 28 ways, as editors and people do. None was misread. Each refusal named the line and the cause.
-Every failure on the list from other time services has a test.
-
-## Structure
-
-The folders' includes follow the order in docs/architecture.md, with no cycle. The tool had included the agent's options for two default paths, one of which the
-library and the tool also spelt out. They are now in `base`. The daemon and its virtual model each had their own copy of three periods, and now share `host/cadence.h`. The tool printed JSON in three ways, and the tests' scratch folder lived among the store's tests.
-
-A search for repeated code found 20 pairs of places. Eighteen only have the same shape, and the others are 6 and 8 lines. A search for unused names in headers found only
-fields of the kernel's vmclock layout and one function that tests use.
-
-| left as it is | why |
-|---|---|
-| Virtual time repeats the order of the agent's round, and models the page | All that decides anything is shared: exchange, burst, schedule, synchronizer and course. What is repeated is the I/O around them. One loop for both would need a template over every wait and mapping, on the timing path. The two can drift apart, and only live runs would show it |
-| The library reads the boot id itself, as does `platform` | It compares the raw bytes with the page's, and must fail with an errno |
-| Two ways to print a span | The report keeps whole nanoseconds up to 10 µs, where the promises' limits lie. The tool wants three digits in a narrow column |
-| A hand-written edit distance, and systemd's one datagram | Each is about a dozen lines. Linking libsystemd would tie every build to systemd's packages |
-| A `--state` that cannot be used does not stop a program | Time comes first, and a look at a dead disk could hold up a restart. It is logged, and saves fail |
-| `--cpu 010`, `--hosts 010` and `--last 010` are read as octal | The parser's rule. TOML refuses such a number, and seeds are parsed apart |
-| A refused `--clock` leaves a lock file and an empty folder beside it | The lock must be held before the page is judged |
+  The limit is thus set by what this product proved on one machine, not by physics alone. A machine with a slower round trip may break the promise below it, and the checker will say so.
