@@ -94,8 +94,10 @@ Entry Reader::entry() const noexcept {
 }
 
 void Reader::read_otherwise(cotime_reading& result) noexcept {
-  if (!read_quickly([this](const Page&) { return counter().now(); }, result))
-    result = reading_of(read_carefully());
+  if (read_quickly([this](const Page&) { return counter().now(); }, result)) return;
+  std::optional<cotime_reading> reading;
+  while (!reading) reading = reading_of(read_carefully());
+  result = *reading;
 }
 
 void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
@@ -112,11 +114,12 @@ void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
 }
 
 Outlook Reader::outlook() noexcept {
-  const Finding found = read_carefully();
-  const Reading& reading = found.verdict.reading;
-  const bool synced = reading.status == Status::kSynced;
-  return {reading_of(found), synced ? synced_until(found.entry.terms.model) : HostTime{},
-          found.verdict.stands};
+  for (;;) {
+    const Finding found = read_carefully();
+    const bool synced = found.verdict.reading.status == Status::kSynced;
+    if (const auto reading = reading_of(found))
+      return {*reading, synced ? synced_until(found.entry.terms.model) : HostTime{}, found.verdict.stands};
+  }
 }
 
 Reader::Finding Reader::read_carefully() noexcept {
@@ -245,7 +248,8 @@ bool Reader::keep_order(Finding& found) {
   return true;
 }
 
-cotime_reading Reader::reading_of(const Finding& found) {
+// Empty if another thread has counted a disruption that came after this reading, which must not carry it.
+std::optional<cotime_reading> Reader::reading_of(const Finding& found) {
   const Terms& terms = found.entry.terms;
   const bool disrupted = terms.is_set() && found.verdict.disruption != Disruption::kNone;
   const std::uint64_t digest = digest_of(found.snapshot.markers, 0);
@@ -259,6 +263,8 @@ cotime_reading Reader::reading_of(const Finding& found) {
     } else if (known < seen.reported && page_.head() == found.head &&
                doubted_.load() != found.head.generation()) {
       next.extra += seen.reported - known;
+    } else if (known < seen.reported && found.verdict.reading.error != kUnbounded) {
+      return std::nullopt;
     }
     const bool same = next.extra == seen.extra && next.reported == seen.reported;
     if (same || count_.compare_exchange_weak(seen, next))

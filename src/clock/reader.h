@@ -8,6 +8,7 @@
 #include <bit>
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <span>
 #include <string>
 
@@ -170,7 +171,7 @@ class Reader {
   void find_files(const MarkerFiles& files) noexcept;
   [[nodiscard]] bool follow_page(const Finding& found) noexcept;
   [[nodiscard]] bool keep_order(Finding& found);
-  [[nodiscard]] cotime_reading reading_of(const Finding& found);
+  [[nodiscard]] std::optional<cotime_reading> reading_of(const Finding& found);
 
   platform::Mapping mapping_;
   const Page& page_;

@@ -3,6 +3,10 @@
 
 #include <cstring>
 
+#include <csignal>
+#include <functional>
+
+#include "clock/reader.h"
 #include "clock/rig.h"
 
 namespace cotime::clock {
@@ -204,6 +208,35 @@ TEST_F(Disrupted, EachMarkerCountsWithoutAnAgentAndTheCountNeverFalls) {
   EXPECT_EQ(now(clock).disruptions, 3);
   rig.mark();
   EXPECT_EQ(now(clock).disruptions, 4);
+}
+
+// A signal handler stands in for another thread, which meets the marker while this one is held up in a read.
+TEST_F(Disrupted, AReadingFromBeforeAMarkerNeverCarriesItsCount) {
+  static std::function<void()> interruption;
+  static std::atomic<bool> interrupted;
+  Reader reader(rig.page);
+  interruption = [&] {
+    rig.mark();
+    static_cast<void>(reader.now());
+    interrupted = true;
+  };
+  const auto usual = std::signal(SIGALRM, [](int) { interruption(); });
+  int miscounted = 0;
+  for (int round = 0; round < 1000; ++round) {
+    const std::uint32_t count = reader.now().disruptions;
+    interrupted = false;
+    ::ualarm(100, 0);
+    while (!interrupted) {
+      const cotime_reading reading = reader.outlook().reading;
+      miscounted += !distrusted(reading) && reading.disruptions != count ? 1 : 0;
+    }
+    ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+    rig.advance(1ms);
+    rig.resync();
+    rig.advance(1ms);
+  }
+  static_cast<void>(std::signal(SIGALRM, usual));
+  EXPECT_EQ(miscounted, 0);
 }
 
 TEST_F(Disrupted, DoubtOutlastsItsEvidence) {
