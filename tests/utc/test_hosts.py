@@ -112,6 +112,7 @@ def test_a_guest_that_waits_for_a_new_epoch_has_no_utc(plant):
     example = host.start_example(0.1)
     example.communicate()
     assert example.returncode == 3
+    wait_for(lambda: host.in_guest("press", "status")["needs_new_epoch"], 10, "wait for consent")
     cotime("new-epoch", "--clock", host.clock("press"))
     wait_for(lambda: host.in_guest("press", "now").get("utc_status") == "SYNCED", 10, "UTC in the new epoch")
     assert host.firings(host.start_example(0.3))
