@@ -22,6 +22,10 @@ A daemon that sleeps leaves its backlog standing, at zero or not. Senders that w
 full ring, and ferrowind.toml measured 6,015 ns. Pausing at a backlog of zero gave 5,503; pausing whenever it does not
 move gave 4,607.
 
+With both paths, a ring request also waits for other guests' lanes, which go first, and the more cores the more of
+those overlap. On 12 cores the wait was 10,239 and 10,495 ns while the trim could at most halve the aim. Letting it go down
+to one message gave 6,527 and 6,655. The rest is the daemon's own order of service, which no sender can take back.
+
 A sender needs a core. On two cores it would share one with the agents, and so be off the CPU exactly when an agent
 sends, with the queue empty 4 µs later. We did not build that, and let the victim's injector stand in there.
 

@@ -26,8 +26,8 @@ bool FollowedRegion::refresh() {
 Traffic::Traffic(Board& board) : board_(board), random_(board.seed, {kMachineStream, board.next_stream()}) {}
 
 std::uint64_t Traffic::top_up(transport::RingRegion& ring, Nanos wait) {
-  const Nanos aim =
-      std::clamp(wait + board_.traffic_trim.load(std::memory_order_relaxed), wait / 2, wait * 2);
+  const Nanos aim = std::clamp(wait + board_.traffic_trim.load(std::memory_order_relaxed),
+                               std::min(wait, kServiceTime), wait * 2);
   const auto wanted = static_cast<std::uint64_t>((aim + kServiceTime / 2) / kServiceTime);
   const std::uint64_t waiting = ring.backlog.load(std::memory_order_relaxed);
   if (waiting >= wanted) return 0;
@@ -57,7 +57,7 @@ std::uint64_t Traffic::keep_up(transport::RingRegion& ring, Nanos wait) {
 Nanos trimmed(Nanos trim, Nanos wanted, Nanos waited) {
   constexpr int kRequestsToSettle = 128;
   const Nanos miss = std::clamp(wanted - waited, -wanted, wanted);  // The rest was a stall.
-  return std::clamp(trim + miss / kRequestsToSettle, -wanted / 2, wanted);
+  return std::clamp(trim + miss / kRequestsToSettle, -wanted, wanted);
 }
 
 void count_traffic(const Scenario& scenario, Nanos now, std::uint64_t messages, Hits& hits) {
