@@ -64,7 +64,20 @@ An earlier pass, whose figures were not kept, deleted credits for each core, a t
 
 ## A crowd on a busy host
 
-crowd.toml boots 256 guests at 128 Hz, and later resumes them at once. Beside an endless loop on each of 32 cores, none dropped out, but in two runs of three a guest was not SYNCED again within 3 s.
+crowd.toml boots 256 guests, and later resumes them at once. *Busy* is an endless loop on every core, at the programs' own priority; the shipped units have a higher one. No run had a dropout.
 
-The daemon of so many guests hardly sleeps, so the kernel shares its core out in slices of 4 ms. Their cycle of 8 ms is nearly the period of 7.8 ms. A guest whose place falls in
-the other task's slice therefore stays there for many rounds: 164 ms in a unit test, and every such silence restarts acquisition. An unanswered round now moves the next to another place, later and never sooner, so that an overloaded host gets no more rounds.
+| guests | cores | runs | last guest SYNCED after the resume |
+|---|---|---|---|
+| 256 at 128 Hz; on `auto` | 12, not busy | 2 each | 174 and 196 ms; 184 and 211 ms |
+| 16 at 16 Hz among 128 others | 32, busy; 12, busy | 3; 1 | 243 to 276 ms; 402 ms |
+| 256 on `auto` | 32, busy; 12, busy | 3; 1 | 412 to 488 ms; 712 ms |
+| 256 at 128 Hz, at first | 32, busy | 3 | 386 ms, and **twice 3.45 s** |
+| the same, some commits later | 32, busy | 12 | 348 to 899 ms |
+| the same | 12 or 14, busy | 8 | 0.57 to 1.3 s |
+| the same | 8, busy | 3 | too small a machine: the agents took 7 cores, and **a boot took up to 4.1 s** |
+
+We never found the cause of the two slow runs, whose logs were not kept. Our guess was a beat. The daemon of so many guests hardly sleeps, so the kernel shares its core out in slices of 4 ms, whose cycle is
+nearly the period of 7.8 ms. A guest whose place falls in the other task's slice stays there for many rounds, and each such silence restarts acquisition.
+
+The beat is real. With a polling daemon and a loop on one core, a guest went unserved for up to 147 ms, and for 164 ms in a unit test. An unanswered round now moves the next to another place, without adding a round,
+and the same load gives 36 ms (`DoesNotKeepMissingADaemonThatTakesTurnsOnItsCore`). But the crowd did not confirm the guess: six runs just before that change took 410 to 581 ms, and six just after it 348 to 899.
