@@ -12,6 +12,18 @@ using platform::Mapping;
 using transport::GuestRegion;
 using transport::RingRegion;
 
+namespace {
+
+// Readers are lent the region, so one may hold a read lock on it. Only another agent keeps this one out.
+platform::Descriptor lock_against_agents(const std::filesystem::path& region) try {
+  return platform::lock_as_owner(region, "cotime-guest");
+} catch (const std::runtime_error&) {
+  if (platform::owner_of(region)) throw;
+  return {};
+}
+
+}  // namespace
+
 Link::Link(const std::filesystem::path& ring, const std::filesystem::path& region)
     : ring_(ring.empty() ? nullptr
                          : std::make_shared<const Mapping>(ring, Access::kWrite, sizeof(RingRegion))),
@@ -42,8 +54,7 @@ Link Link::in_folder(const std::filesystem::path& folder, const std::string& nam
     link.region_name_ = before->region_name_;
     link.lock_ = before->lock_;
   } else {
-    link.lock_ =
-        std::make_shared<const platform::Descriptor>(platform::lock_as_owner(region, "cotime-guest"));
+    link.lock_ = std::make_shared<const platform::Descriptor>(lock_against_agents(region));
   }
   return link;
 }

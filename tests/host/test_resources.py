@@ -113,6 +113,14 @@ def test_a_container_that_hides_the_regions_reads_like_any_other_application(ser
     assert "hidden from this process" in run(*now, expect=3).stderr
 
 
+def test_a_reader_that_locks_the_region_does_not_keep_the_next_agent_out(served):
+    served.kill(served.agents["press"])
+    with open(served.regions / "guest-press", "rb") as lent:
+        fcntl.lockf(lent, fcntl.LOCK_SH)
+        served.boot("press")
+        assert is_served_afresh(served)
+
+
 def test_a_region_that_is_removed_again_and_again_stops_neither_program(served):
     until = time.monotonic() + 2
     while time.monotonic() < until:
