@@ -32,7 +32,9 @@ bool Assumptions::began_as(const Assumptions& other) const {
 
 void Assumptions::frequency_is_within(const Interval& frequency) {
   const double least_ppm = std::abs(reciprocal_error(frequency.clamp(0))) / kPpm;
-  if (least_ppm > std::max(declared_.max_ppm, widened_max_ppm_)) widened_max_ppm_ = 2 * least_ppm;
+  // The doctor advises this value, and the setting goes no higher than the limit for an unmeasured counter.
+  if (least_ppm > std::max(declared_.max_ppm, widened_max_ppm_))
+    widened_max_ppm_ = std::clamp(kUnmeasuredPpm, least_ppm, 2 * least_ppm);
 }
 
 bool Assumptions::drop_floors() {

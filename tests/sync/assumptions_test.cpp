@@ -17,6 +17,7 @@ TEST(Assumptions, ACounterPastItsLimitIsNeverWrongAndSyncs) {
     EXPECT_EQ(tally.dishonest + tally.backwards + tally.dropouts, 0) << ppm;
     EXPECT_LT(tally.synced_after.value_or(1h), 3s) << ppm;
     EXPECT_GT(rig.synchronizer().diagnostics().widened_max_ppm, std::abs(ppm));
+    EXPECT_LE(rig.synchronizer().diagnostics().widened_max_ppm, 10'000);  // It can be set.
   }
 }
 
