@@ -78,3 +78,14 @@ from the second that a guest coasts in the 6 s outage, where the ring's remainin
 because the request's edge is 400 ns away and no overshoot can be proved nearer.
 
 One price was not traced: the `mixed` load recovers in 210 to 286 ms, where it took 110 to 146.
+
+## With the sleeping daemon
+
+On the ring alone the worst guest's p99 rose to between 117 and 155 ns. We traced every exchange of four runs on eight cores against the truth, and replayed them through the synchronizer.
+
+Our guess was that a block's least delay, taken for each direction apart, lets one lucky crossing in. On two runs the second least or the median did gain 15%. On the two fresh ones they gained
+nothing, and neither did the median asymmetry, the quickest round, or half the bandwidth. So the estimator stayed as it is.
+
+The traces show the cause in the path. While neighbours saturate the ring, a guest near the daemon has 340 ns to the host and 150 ns back. It seems that each look ahead then waits for the neighbours'
+cache lines, so a request is stamped late. That is too small a change for the asymmetry learner, and the clock sits 50 to 90 ns off until the neighbours stop. The rest is the 1.4 s of coasting at
+the start of the long outage, which is 3% of the SYNCED time. A lane has no look ahead to wait for, which is why the default uses both.
