@@ -1,8 +1,11 @@
 """The suite's printed table."""
 
+import re
+
 from figures import Outcome, spoken
 
 COLUMNS = "  {:46} {:>13} {:>13}  {:6}  {}"
+NUMBER = re.compile(r"(?<= )\d[\d,.]*?(?=[,;]?(?: |$))")
 VERDICTS = {None: "", True: "met", False: "MISSED"}
 
 
@@ -22,8 +25,9 @@ def print_case(name: str, outcome: Outcome) -> None:
 
 
 def print_brief(name: str, outcome: Outcome) -> None:
-    """The figures alone, in the table's order. A miss has a star."""
-    figures = (f"{spoken(figure.value)}{'*' * (figure.met is False)}" for figure in outcome.figures)
+    """The numbers alone, in the table's order. A miss has a star, and floors or peers follow slashes."""
+    figures = ("/".join([spoken(figure.value) + "*" * (figure.met is False), *NUMBER.findall(figure.beside)])
+               for figure in outcome.figures)
     print(name, *figures, *(f"! {problem}" for problem in outcome.broken))
 
 
