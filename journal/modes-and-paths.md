@@ -2,7 +2,7 @@
 
 A polling daemon costs a core, and plants have few. So both daemons were built, and each was run with each path on
 ferrowind.toml (`scripts/bench modes`). CPU comes from programs run by hand, since the injector spins to make its delays.
-[performance.md](../docs/performance.md) has the current figures. These are six runs of 0.2.0, at commit
+[performance.md](../docs/performance.md) has the current figures. These are six runs from before 0.2.0, at commit
 5040083 and its parent, on an idle 32-vCPU VM. None had a dropout.
 
 | | p99, ns | SYNCED again, ms | CPU in all, % |

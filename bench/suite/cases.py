@@ -41,7 +41,9 @@ def simulated() -> dict[str, Case]:
                                         Setup({"guests": 24})) for name in FAULTS}
     cases |= {f"uneven/{name}": partial(host_cases.under_load, f"{host_cases.OWN}/{name}.toml", AS_WRITTEN)
               for name in ("mixed", "bursts")}
-    return cases | {"uneven/busy-cores": host_cases.busy_cores, "skew": host_cases.skew}
+    cases["uneven/busy-cores"] = partial(host_cases.busy_cores, cases["uneven/bursts"])
+    cases["crowd/busy-cores"] = partial(host_cases.busy_cores, cases["crowd/own-128"])
+    return cases | {"skew": host_cases.skew}
 
 
 def on_the_real_counter() -> dict[str, Case]:

@@ -4,6 +4,7 @@ import json
 import os
 import shlex
 import subprocess
+from collections.abc import Callable
 from contextlib import ExitStack
 from statistics import median
 
@@ -89,14 +90,14 @@ def under_load(scenario: str, setup: Setup, rig: Rig) -> Outcome:
     return run.outcome(*dropouts(run), *map(run.worst, (*ERRORS, "recovery_ns")), run.faults_that_missed())
 
 
-def busy_cores(rig: Rig) -> Outcome:
+def busy_cores(case: Callable[[Rig], Outcome], rig: Rig) -> Outcome:
     """An endless loop competes for every core."""
     with ExitStack() as stack:
         for core in os.sched_getaffinity(0):
             loop = stack.enter_context(
                 subprocess.Popen(["taskset", "--cpu-list", str(core), "sh", "-c", "while :; do :; done"]))
             stack.callback(loop.kill)
-        outcome = under_load(f"{OWN}/bursts.toml", AS_WRITTEN, rig)
+        outcome = case(rig)
     return outcome
 
 

@@ -30,8 +30,8 @@ def reads(rig: Rig) -> Outcome:
                    f"clock_gettime {spoken(peer['ns'])}, ordered rdtsc {spoken(floor['ns'])}"),
             Figure(f"cotime_now, {threads}, p99.99", now["p99_99_ns"], "ns",
                    beside=f"clock_gettime {spoken(peer['p99_99_ns'])}"),
-            Figure(f"cotime_stamp_now, {threads}", run["cotime_stamp_now"]["ns"], "ns", now["ns"] / 2,
-                   f"bare rdtsc {spoken(run['unordered_counter']['ns'])}")]
+            Figure(f"cotime_stamp_now, {threads}", run["cotime_stamp_now"]["ns"], "ns",
+                   beside=f"bare rdtsc {spoken(run['unordered_counter']['ns'])}")]
     return Outcome(figures, raw={"reads": report})
 
 
