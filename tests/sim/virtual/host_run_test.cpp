@@ -50,8 +50,8 @@ TEST(VirtualHost, AMarkerOrARunningDaemonRevealsIt) {
 
 TEST(VirtualHost, AFrozenPauseFreezesTheAgentsSleepAndARunningOneDoesNot) {
   const auto rounds_around_pause = [](const std::string& counter) {
-    const Scenario scenario =
-        scenario_with("[[group]]\nsync_hz = 4\n" + event("pause", 10.1, 12.1, "counter = '" + counter + "'"), 1);
+    const Scenario scenario = scenario_with(
+        "[[group]]\nsync_hz = 4\n" + event("pause", 10.1, 12.1, "counter = '" + counter + "'"), 1);
     const std::vector<Nanos> starts = run_host(scenario).guests[0].round_starts;
     const auto next = std::ranges::lower_bound(starts, 12100ms);
     return Span{*std::prev(next), *next};
