@@ -230,7 +230,7 @@ class Hearing:
                 self.check("calibration_durable", kept, at, f"after version {last}, {verb} gave {output}")
             values[version] = value
 
-            life = next((life for life in lives if life.at < at and until < life.until), None)
+            life = next((life for life in lives if life.at + SLACK < at and until < life.until), None)
             earlier = [each for each in acknowledged if life and each[0].until < life.at]
             if earlier and code == 0 and not timeline.harmed("guest", earlier[-1][0].at, until):
                 used = record["started_from"] >= earlier[-1][1]
