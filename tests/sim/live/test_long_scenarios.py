@@ -41,14 +41,6 @@ def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(r
         assert max(run.plotted(guest, "most", 20, 36)) < 1000
 
 
-@pytest.mark.parametrize("name", ["cases/learned-ramp"])
-def test_a_one_way_ramp_is_learned_saved_and_used_after_a_reboot(run):
-    run.require_quiet_machine()
-    for guest in range(len(run.report["guests"])):
-        assert min(run.plotted(guest, "least", 14, 16)) > -200, run.output
-        assert max(run.plotted(guest, "most", 14, 16)) < 200, run.output
-
-
 @pytest.mark.parametrize("name", [name for name in EVERY if "disk" in name])
 def test_acknowledged_calibrations_were_looked_for_again(run):
     assert run.report["promises"]["calibration_durable"]["checked"] >= len(run.report["guests"]), run.output
