@@ -43,5 +43,17 @@ TEST(Burst, LearnsToWaitOutALongQueue) {
     EXPECT_GT(run_round(burst, {Nanos{500'000}, {}}, {.ring = true}).first.ring, 0);
 }
 
+// They give the proof its tightest limits. The estimate needs the others.
+TEST(Burst, EndsWithHurriedExchanges) {
+  Burst burst;
+  burst.begin_round({.lane = true});
+  std::string kinds;
+  while (const auto attempt = burst.next()) {
+    kinds += attempt->hurried ? 'h' : '.';
+    burst.finished(*attempt, true, Nanos{1000});
+  }
+  EXPECT_EQ(kinds, "......hh");
+}
+
 }  // namespace
 }  // namespace cotime::rounds

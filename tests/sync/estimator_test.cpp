@@ -53,7 +53,10 @@ TEST(Estimates, NoBlockSpansASilence) {
     rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return 100 + world.exponential(50); };
     rig.run(5 + seed / 128.0);
     rig.run_without_daemon(6);
-    EXPECT_LE(quantile(rig.run(2).synced_errors, 1), 50) << "seed " << seed;
+    rig.run(0.01);
+    EXPECT_EQ(rig.synchronizer().diagnostics().calibration.asymmetry_ns, 0) << "seed " << seed;
+    const Tally after = rig.run(2);
+    EXPECT_LE(quantile(after.synced_errors, 1), 20) << "seed " << seed;
   }
 }
 
