@@ -24,12 +24,14 @@ that the move has disturbed. Two false beliefs remained in five more recorded ru
 change removed them and also lost fast ramps (2,068 ns on a rough 5 s ramp), so the demand now applies only once the change has
 stopped.
 
+The demands for calm blocks and to show twice were [later deleted](policy.md#deleted-from-the-estimator), when switching them off no longer changed anything.
+
 ## What it cannot do
 
 A ramp is judged by extrapolating a track from before it began. Thermal wander of 30 ppb/s spoils that by about 100 ns in 2 s.
 So a one-way ramp of 50 ns/s is not learned (510 ns of error on 1,000), and a ramp of 50 ns/s in both directions can be taken
 for a one-way one (514 ns). We kept the second failure to have ramps from 100 ns/s, since a one-way ramp is the plant's case.
-With one exchange a round, a ramp of 200 ns/s is missed too.
+With one exchange a round, a ramp of 200 ns/s is missed too. So is [nearly any ramp](policy.md#faults-that-only-a-large-sample-or-a-live-run-showed) while the round trip keeps jumping.
 
 The extrapolation uses the recent slope of the drift. Freezing that slope while the round trip moves seemed
 safer and was worse: 491 ns against 54 on a 20 s ramp.
@@ -39,7 +41,7 @@ safer and was worse: 491 ns against 54 on a 20 s ramp.
 A correct belief puts the target near one edge of the interval, and the bound is the distance to the other. The fleet
 simulation found guests stuck in HOLDOVER under 720 ns of one-way delay, where the interval's middle would have been SYNCED.
 Dropouts come first, so the target now yields towards the middle while the path can prove 1 µs. On a ramp to 4 µs that raises
-the worst error from 8 to 668 ns, all of it within the bound and before HOLDOVER. A step to 4 µs is unaffected.
+the worst error from 8 to 668 ns, all of it within the bound and before HOLDOVER. A step to 4 µs now [pays the same](policy.md#the-price-of-staying-synced).
 
 ## Beliefs that began after a pause
 

@@ -73,7 +73,7 @@ Replayed on the true delays of five live runs (p99 in ns for the worst guest of 
 
 | statistic of 8 rounds | ring | with lanes |
 |---|---|---|
-| second least of each direction (kept) | 84, 75, 76 | 38, 34 |
+| second least of each direction (kept then; [now the least](policy.md#deleted-from-the-estimator)) | 84, 75, 76 | 38, 34 |
 | mean of the 2nd to 4th | 85, 76, 74 | 30, 32 |
 | mean of the 3rd to 6th | 91, 79, 85 | 30, 40 |
 | trimmed mean of each round's own asymmetry | 89, 80, 83 | 31, 40 |
@@ -88,6 +88,7 @@ applied only while the ring was the only path. The share was fitted to these run
 ## Against chrony and ptp4l, on their model
 
 `bench_sync_model`, virtual time, worst of 5 seeds, default settings. The peers make one exchange a round.
+The square wave's row predates the holdover margin, which [gives up accuracy to stay SYNCED](policy.md#the-price-of-staying-synced).
 
 | | best peer | 8 exchanges a round | 1 exchange a round |
 |---|---|---|---|

@@ -35,7 +35,7 @@ under load looks as it does idle. The price is that the ring's measured wait bes
 
 ## Hurried Syncs
 
-The [run-out](recovery.md) holds the clock within 245 ns of the interval's edge, so a good edge is accuracy. Only 60% of hurried Syncs kept their line until it was
+The run-out, [since replaced](policy.md), held the clock within 245 ns of the interval's edge, so a good edge is accuracy. Only 60% of hurried Syncs kept their line until it was
 written. Pauses in the guest's polling gave 66 to 69%, and slowed the quickest. An atomic exchange in place of a store and a fence gave 82%, and was kept.
 
 ## The estimate
@@ -49,10 +49,12 @@ Replayed on six to eight live traces, so without the bracket.
 | Coast along a forecast of the drift (kept) | Error after 1.2 s, at p95: 80 ns became 58. We expected long smoothing to win, but 0.7 s beat 2 s (79): the thermal trend matters more than noise. |
 | Publish that forecast as the clock's rate | Halves the error while an agent is dead, but loses SYNCED 60 ms sooner. Dropouts come first, so no. |
 | A narrower filter | p99 rose from 86 to 121 ns. |
-| No belief in asymmetry from the first round after a silence (kept) | One cold round after the outage had left a guest 280 ns off for a second. |
+| No belief in asymmetry from the first round after a silence ([later deleted](policy.md#deleted-from-the-estimator)) | One cold round after the outage had left a guest 280 ns off for a second. |
 | No baseline for ramps until the drift has settled (kept) | Three of 512 guests took a move between dies for one-way delay, at a cost of 240 ns. |
 
 ## After a recovery
+
+The reserve, the run-out and admission have since [given way to the holdover margin](policy.md).
 
 The guests that are paused for 30 s read for only 20 s, so their first 200 ms after the resume decide their p99. The estimate was fine there. The steering was not.
 

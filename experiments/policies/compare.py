@@ -62,7 +62,7 @@ def build(tree: dict[str, bytes], variant: dict[str, Any], scratch: Path, jobs: 
     if not (folder / "build.ninja").exists():
         subprocess.run(["cmake", "-S", scratch, "-B", folder, "-G", "Ninja", "-DCOTIME_TESTS=ON",
                         "--compile-no-warning-as-error"], check=True, stdout=subprocess.DEVNULL)
-    targets = ["each_host", "compare_estimators", *TESTS]
+    targets = ["each_host"] if "commit" in variant else ["each_host", "compare_estimators", *TESTS]
     made = subprocess.run(["ninja", "-C", folder, f"-j{jobs}", *targets], capture_output=True, text=True)
     if made.returncode != 0:
         raise SystemExit(made.stdout[-4000:])
@@ -154,6 +154,8 @@ def main() -> None:
             (options.scratch / f"{name}-{Path(load.split(':')[0]).name}.json").write_text(json.dumps(reports))
             cells = [name, load, *summary(reports), against(reports, first.setdefault(load, reports))]
             print("|", " | ".join(map(str, cells)), "|")
+        if "commit" in variants[name]:
+            continue  # Its shapes and tests were others.
         errors = shape_errors(folder)
         first_errors = first_errors or errors
         shapes = changed_shapes(errors, first_errors)
