@@ -76,6 +76,28 @@ TEST(Boot, StalledSamplesGiveTheClockNoFrequency) {
   }
 }
 
+TEST(Resume, AnAgentThatRestartsOnAYoungProofDoesNotOvershoot) {
+  for (int seed = 0; seed < 400; ++seed) {
+    Rig rig(seed);
+    rig.world.ppm = rig.world.uniform(-80, 80);
+    rig.world.walk_ppb = 0;
+    rig.assurances.shared_oscillator = seed % 2 == 0;
+    rig.run(2);
+    rig.freeze(1);
+    rig.world.to_host = rig.world.to_guest = [slowest = std::exp(rig.world.uniform(6, 12))](
+                                                 World& world, Path) { return world.uniform(200, slowest); };
+    rig.run(rig.world.uniform(0.001, 0.03));
+    rig.run_without_daemon(rig.world.uniform(0, 0.03));
+    rig.run_without_agent(0.3);
+    const std::int64_t before = rig.error();
+    rig.restart_agent();
+    const Tally tally = rig.run_without_daemon(0.6);
+    EXPECT_EQ(tally.broken(), 0) << "seed " << seed;
+    const std::int64_t past = before < 0 ? tally.most_ahead : tally.most_behind;
+    EXPECT_LE(past, kOvershoot) << "seed " << seed << " from " << before;
+  }
+}
+
 TEST(Boot, AClockSetFromStalledSamplesIsOnTheEstimateBeforeItIsSynced) {
   for (int seed = 0; seed < 20; ++seed) {
     Rig rig(seed);
