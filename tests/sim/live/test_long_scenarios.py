@@ -28,7 +28,7 @@ def test_no_dropout_was_avoidable(run):
 
 @pytest.mark.parametrize("name", ["ferrowind"])
 def test_the_neighbours_really_cost_about_4_us(run):
-    assert 2000 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
+    assert 3500 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
 
 
 @pytest.mark.parametrize("name", ["hidden-asymmetry"])
@@ -39,6 +39,15 @@ def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(r
         assert max(run.plotted(guest, "bound", 20, 36)) <= 5000
         assert min(run.plotted(guest, "least", 20, 36)) > -1000
         assert max(run.plotted(guest, "most", 20, 36)) < 1000
+
+
+@pytest.mark.xfail(reason="a known miss where the round trip keeps jumping; see docs/synchronization.md")
+@pytest.mark.parametrize("name", ["cases/learned-ramp"])
+def test_a_one_way_ramp_is_learned_saved_and_used_after_a_reboot(run):
+    run.require_quiet_machine()
+    for guest in range(len(run.report["guests"])):
+        assert min(run.plotted(guest, "least", 14, 16)) > -200, run.output
+        assert max(run.plotted(guest, "most", 14, 16)) < 200, run.output
 
 
 @pytest.mark.parametrize("name", [name for name in EVERY if "disk" in name])

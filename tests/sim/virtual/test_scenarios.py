@@ -42,6 +42,11 @@ def test_every_promise_holds_and_no_dropout_was_avoidable(report, name):
         assert worst(report, "outside_synced_ns") < 0.25 * report["seconds"] * 1e9
 
 
+@pytest.mark.parametrize("name", ["cases/learned-ramp"])
+def test_a_one_way_ramp_is_learned_and_used_after_a_reboot(report):
+    assert worst(report, "error_worst_ns") < 200
+
+
 @pytest.mark.parametrize("name", ["ferrowind"])
 def test_the_long_outage_costs_each_running_guest_one_dropout(report):
     assert report["dropouts_by_cause"]["daemon_outage"] == sum(report["dropouts_by_cause"].values()) == 2 * 22
