@@ -67,7 +67,7 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   const ClockModel next =
       synced_since_ ? keep_lock(current, round, margin, aim) : seek_lock(current, round, margin, aim);
   shared_ = round.evidence.shared();
-  period_ = round.may_sync ? next_period(round, useful_.discounted(margin.length()), silent) : usual_period_;
+  period_ = round.may_sync ? next_period(round, useful_.discounted(margin), silent) : usual_period_;
   return next;
 }
 
@@ -84,7 +84,7 @@ ClockModel Policy::keep_lock(const ClockModel& current, const Round& round, cons
 ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, const Margin& margin,
                              double aim) {
   const RawTime now = round.proved.at;
-  const bool fit = lock_.fit(now, margin, useful_.discounted(margin.length()));
+  const bool fit = lock_.fit(now, margin, useful_.discounted(margin));
   if (fit && acquisition_.done() && round.sampled() && round.may_sync) {
     if (const std::optional<ClockModel> synced = margin.synced_model(aim, current, false)) {
       synced_since_ = now;

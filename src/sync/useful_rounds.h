@@ -20,13 +20,16 @@ class UsefulRounds {
     to_guest_ += ((excess.to_guest < room ? 1 : 0) - to_guest_) / rounds_;
   }
 
-  // What `margin` is worth. A long one is worth something however few rounds are useful.
-  [[nodiscard]] Nanos discounted(Nanos margin) const {
-    return Nanos{
-        static_cast<std::int64_t>(real(margin) * std::max(std::min(to_host_, to_guest_), kLeastShare))};
+  // What `margin` is worth. A long one with room to spare is worth something however few rounds are useful.
+  [[nodiscard]] Nanos discounted(const Margin& margin) const {
+    const double share =
+        std::max(std::min(to_host_, to_guest_), margin.room() >= kLeastRoomNs ? kLeastShare : 0);
+    return Nanos{static_cast<std::int64_t>(real(margin.length()) * share)};
   }
 
  private:
+  // A bound that grows slowly has a long margin even at the very limit, where only luck renews it.
+  static constexpr double kLeastRoomNs = 100;
   static constexpr double kMemory = 256;
 
   double rounds_ = 0;

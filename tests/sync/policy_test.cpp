@@ -53,6 +53,20 @@ TEST(Lock, ALuckySampleIsNotEnough) {
   }
 }
 
+// There the bound grows so slowly that a lucky sample gives a long margin with hardly any room.
+TEST(Lock, NorAreLuckySamplesAtTheLimitOnASharedOscillator) {
+  int dropouts = 0;
+  for (int seed = 0; seed < 10; ++seed) {
+    Rig rig(seed);
+    rig.world.walk_ppb = 0;
+    rig.assurances.shared_oscillator = true;
+    rig.world.to_host = seldom_clean(900, 0.001);
+    rig.world.to_guest = delay(880, 50);
+    dropouts += rig.run(30).dropouts;
+  }
+  EXPECT_EQ(dropouts, 0);
+}
+
 TEST_F(Policy, APathThatFailsAgainAndAgainIsHeldDown) {
   rig.world.to_host = rig.world.to_guest = [](World& world, Path) {
     return (std::fmod(world.elapsed(), 2.2) < 1.4 ? 850 : 3000) + world.exponential(50);
