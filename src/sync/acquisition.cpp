@@ -41,11 +41,9 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
   // At the edge's own frequency, the clock stays short of the truth even if the agent now dies.
   if (side_ == Side::kBehind) return {{proved.at, proved.offset.low, proved.frequency.low}};
   if (side_ == Side::kAhead) return {{proved.at, proved.offset.high, proved.frequency.high}};
-  // A frequency from a few exchanges may be anywhere in its interval, and is no reason to leave one inside
-  // it.
-  const bool keeps = proved.frequency.width() > kMatureFrequencyWidth &&
-                     proved.frequency.clamp(round.frequency) == round.frequency;
-  return {{proved.at, nearest, keeps ? round.frequency : frequency}};
+  // A frequency from a few exchanges may be anywhere in its interval, so that too moves only as it is forced.
+  const bool young = proved.frequency.width() > kMatureFrequencyWidth;
+  return {{proved.at, nearest, young ? proved.frequency.clamp(round.frequency) : frequency}};
 }
 
 }  // namespace cotime::sync
