@@ -19,9 +19,10 @@ We repeat the live tests on 2, 4 and 6 cores, some as a user who is not root, an
 | a planted promise of too much SYNCED was missed | on a quick path SYNCED outlasted the run | the run outlasts any holdover |
 | the margin did not grow across an agent's restart | it had already reached its limit of 30 s | the test reads the span of the evidence, which only grows |
 | `new-epoch` had nothing to do | UTC is refused a round before the agent waits for consent | the test waits for that state |
+| a guest was still SYNCED 3.3 s into hidden delay | honestly: the next run's guests left after 2.9 to 3.6 s. The limit had been read off a few runs | it is now the 4.3 s that the envelope allows, and SYNCED may not return |
 | chrony got no sample for 20 s, once | not found; we suspect that a polling daemon and its agent shared a core | none, and it has not come back |
 
-Three of these came from the product getting better: a test had used "long enough" in place of the state that it needed,
+Four of these came from the product getting better: a test had used "long enough" in place of the state that it needed,
 and a longer holdover or a quicker path made that false. Hence the rule to wait for states.
 
 ## Dropouts that the machine causes
@@ -52,12 +53,16 @@ repeated runs above were made beside 14 cores of compilers.
 
 ## Cost
 
-| part | CPU-minutes |
-|---|---|
-| clang-tidy | 52 |
-| both sanitizers, with their builds | 38 |
-| the packages of this release and of 0.2.0 | 21 |
+| part | CPU-minutes, on a machine that is half busy | and on one that is full |
+|---|---|---|
+| clang-tidy | 52 | over 70 |
+| both sanitizers, with their builds | 38 | about 60 |
 
 No check dominates clang-tidy: the dearest is 6% of the time, and nearly all of it goes on other people's headers. So we
-kept every check, and give it and the sanitizers a third of the cores from the start, where they used to follow the tests.
+kept every check.
+
+We first gave the linters and the sanitizers a third of the cores, going by the left column. That was wrong. In a fresh
+clone on 30 cores the build and the tests took 639 s on their 20, and the others about 19 minutes on their 10, which
+some other work shared. Now only the linters run beside the tests, and the sanitizers follow on every core.
+
 On 2 cores `.ci/run` would take some three hours. We ran its live and packaging tests there, but never the whole.
