@@ -49,6 +49,7 @@ Every row also fails at least one unit test. Most rows were run before the last 
 | the least margin of 50 ms | 1,390 dropouts; a daemon preempted for 45 ms costs one |
 | the discount by useful rounds | 5 avoidable; 1,623 dropouts |
 | ... starting afresh after a silence | 14 avoidable dropouts in 400 hosts of random faults |
+| ... and 100 ns of room for a margin that rests on luck | 14 of 12,000 shared paths avoidable, not 2 |
 | the doubling hold-down | 1,386 dropouts; a path that fails again and again flaps |
 | ... and its end after 30 good seconds | a later recovery waits out the old hold-down |
 | added rounds | 14 broken, 42 avoidable |
@@ -129,7 +130,7 @@ That happened on 4 of 10,000 paths. We tried these on the 3,126 slowest and most
 
 A stricter trial only trades a dropout for a broken promise. More samples gain on every count. The table leaves out one host that had the late publication below.
 
-What is left, on fresh seeds after the last change, is rare but not zero:
+Fresh seeds then showed what was left:
 
 | | hosts | avoidable dropouts | broken promises |
 |---|---|---|---|
@@ -138,8 +139,13 @@ What is left, on fresh seeds after the last change, is rare but not zero:
 | ... shared, on `auto` | 6,000 | 8 | 0 |
 | random faults for 10 minutes, 24 guests | 402 | 1 | 0 |
 
-The shared ones that we replayed had all entered too soon, at a time when the path had no clean sample. Our guess is that old evidence, which does not age there, gives a long margin that no round renews, and
-that a sixteenth of it still passes the trial. We did not try a cure.
+On a shared oscillator the bound grows so slowly that a lucky sample gives a margin of 200 ms with only 50 ns of room, and a sixteenth of that passed the trial. Counting only the margin beyond 100 ns of room cured
+all 15 paths, but kept an own oscillator out for 11 s on one of 4,000 new ones. So a lucky margin now merely needs 100 ns of room, which an own oscillator's always has. That cured 12 of the 14 shared paths.
+Two more sets of 2,000 paths (seeds from 800,000 and 900,000) then had no avoidable dropout and no broken promise, on any of the three kinds.
+
+The rate is still not zero. Drawn paths 1260880987 (own), 1410208608 and 3383768965 (shared) enter too soon, and 1260881366 takes its 3.12 s. On path 700082, and under random faults with seed 3867186335, SYNCED ends
+within about 20 ms of the daemon's return, though the new exchanges proved it. We did not find out why.
+
 Live, `hard/slow-path.toml` is on the edge itself, since the machine adds its own round trip. Three runs had 2, 1 and 0 avoidable dropouts, and the worst guest was outside SYNCED for most of the minute.
 
 ## The price of staying SYNCED
