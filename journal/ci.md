@@ -62,7 +62,7 @@ No check dominates clang-tidy: the dearest is 6% of the time, and nearly all of 
 kept every check.
 
 We first gave the linters and the sanitizers a third of the cores, going by the left column. That was wrong. In a fresh
-clone on 30 cores the build and the tests took 639 s on their 20, and the others about 19 minutes on their 10, which
+clone on 30 cores the build and the tests took 639 s on their 20, and the others 20 minutes on their 10, which
 some other work shared. Now only the linters run beside the tests, and the sanitizers follow on every core.
 
 On 2 cores `.ci/run` would take some three hours. We ran its live and packaging tests there, but never the whole.
