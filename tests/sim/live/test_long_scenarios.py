@@ -9,6 +9,7 @@ HEADLINE = ["ferrowind", "ferrowind-shared", "hidden-asymmetry", "demo", "actuat
 EVERY = [name for name in HEADLINE + names_in("isolation", "dropouts", "cases", "hard")
          if name not in WITHOUT_DROPOUTS + OTHERS]
 NEVER_OUT = ["ferrowind-shared", "actuators", *names_in("isolation", "dropouts")]
+ENTERS_TOO_SOON = pytest.mark.xfail(reason="a known miss: live, this path is at the edge of what can be kept")
 
 
 @pytest.mark.parametrize("name", EVERY)
@@ -22,7 +23,8 @@ def test_no_guest_drops_out(run):
 
 
 @pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry", "demo",
-                                  *(name for name in names_in("hard") if name != "hard/slow-path")])
+                                  *(name for name in names_in("hard") if name != "hard/slow-path"),
+                                  pytest.param("hard/slow-path", marks=ENTERS_TOO_SOON)])
 def test_no_dropout_was_avoidable(run):
     run.assert_none("avoidable_dropouts")
 
@@ -50,6 +52,13 @@ def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(r
         assert max(run.plotted(guest, "bound", 20, 36)) <= 5000
         assert min(run.plotted(guest, "least", 20, 36)) > -1000
         assert max(run.plotted(guest, "most", 20, 36)) < 1000
+
+
+@pytest.mark.xfail(reason="a known miss: guests stay SYNCED, within their bounds, for up to 0.6 s longer")
+@pytest.mark.parametrize("name", ["hidden-asymmetry"])
+def test_with_no_clean_sample_holdover_comes_by_the_second_that_the_file_expects(run):
+    for guest in range(len(run.report["guests"])):
+        assert set(run.plotted(guest, "statuses", 23, 32)) == {ONLY_HOLDOVER}
 
 
 @pytest.mark.xfail(reason="a known miss where the round trip keeps jumping; see docs/synchronization.md")
