@@ -177,8 +177,11 @@ class Timeline:
 
     def _refusals(self):
         """While memory is full, what is new or was deleted cannot be made."""
-        needs = self.boots + [
-            Span(event["at"], self._after_running(event["until"], MENDED, self._agent_stops() + self.outages))
+        # A guest that reboots during a pause makes its page only when that ends.
+        stops = self._agent_stops()
+        needs = [Span(at, self._after_running(until, SLACK, stops)) for at, until, _ in self.boots]
+        needs += [
+            Span(event["at"], self._after_running(event["until"], MENDED, stops + self.outages))
             for event in self.events
             if event["kind"] == "delete"
         ]
