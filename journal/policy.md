@@ -142,6 +142,7 @@ Fresh seeds then showed what was left:
 On a shared oscillator the bound grows so slowly that a lucky sample gives a margin of 200 ms with only 50 ns of room, and a sixteenth of that passed the trial. Counting only the margin beyond 100 ns of room cured
 all 15 paths, but kept an own oscillator out for 11 s on one of 4,000 new ones. So a lucky margin now merely needs 100 ns of room, which an own oscillator's always has. That cured 12 of the 14 shared paths.
 Two more sets of 2,000 paths (seeds from 800,000 and 900,000) then had no avoidable dropout and no broken promise, on any of the three kinds.
+400 more hosts of random faults (seeds from 1,000,000) broke no promise, and had 1 avoidable dropout in 50,498: seed 1000396 entered too soon.
 
 The rate is still not zero. Drawn paths 1260880987 (own), 1410208608 and 3383768965 (shared) enter too soon, and 1260881366 takes its 3.12 s. On path 700082, and under random faults with seed 3867186335, SYNCED ends
 within about 20 ms of the daemon's return, though the new exchanges proved it. We did not find out why.
