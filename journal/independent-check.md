@@ -170,3 +170,115 @@ The run-out starts again whenever the clock is 100 ns outside the interval, so t
 On `72d97b4`, which has that limit, run once each, the whole check (16 scenarios, 743 million readings) had no breach and no dropout, and its slowest recovery took 0.59 s.
 100 virtual hosts with random faults (seed 1707158340) held every promise; the worst guest had 5 dropouts, each while its own agent was dead or hung.
 The same boots at 4 Hz now take at most 1.26 s.
+
+## Version 0.3.0
+
+**The problem.** This release added shared oscillators, order without readers' marks, sandboxed readers, translations with a rate, and
+`cotime_synced_until`. The check had one plain reader, and dealt only signals. It was extended by a model that wrote none of the product: confined and
+starved readers, watches, and files that are deleted or filled, during pauses too.
+
+**Fixed scenarios, or random faults on many machines?** We ran both. Random faults found all but the last of the defects below. Most needed
+two or three faults close together, and some showed once in dozens of four-minute runs. So we ran ten machines again after each fix.
+
+### The result
+
+On `524324b`, the release's last change to the product, on ten 4-core cloud VMs (AMD EPYC; speeds differ between them, and over time). Each was a host with 24 guest
+processes, of both kinds of oscillator and on default settings, for 240 s. One declared a steering limit. Seven were run by hand on real disks, and three under the simulator.
+
+| faults | landed |
+|---|---|
+| real power cuts: one in a freeze of the whole machine, one on a disk held to 40 operations a second | 6 |
+| kills of the daemon, of agents, of guests | 62, 56, 52 |
+| hangs of the daemon, of agents | 47, 55 |
+| pauses and marks; freezes of a whole machine | 221; 2 |
+| deleted regions, rings, pages and their folders | 88 |
+| full disks; full shared memory; wiped or damaged stores | 27; 32; 45 |
+| steps of the system clock by 1 or 2 hours; machines with a steady correction of 33 or 54 ppm | 3; 2 |
+| the simulator's delays, stalls, lost messages, neighbours and rogues, as planned | 166 |
+
+| promise | checks | broken |
+|---|---|---|
+| Never backwards | 2,711,201,515 | 0, and 3 episodes of the stated limit, a page deleted while no agent ran |
+| SYNCED means 1 µs | 2,565,855,723 | 0 |
+| HOLDOVER is honest | 143,432,466 | 0 |
+| No step; no overshoot | 2.6 billion; 31 million | 0 |
+| SYNCED lasts as long as it said | 2,532,914,764 | 0 |
+| SYNCED again within 3 s | 4,003 | 0 |
+| Ride-through: 400 ms; on a shared oscillator; no longer than `max_unchecked_s` | 952; 507; 37 | 0 |
+| Calibration is durable, of 24,943 acknowledgements | 51,513 | 0 |
+| Stamps; translations; waits; watches | 12.3, 15.6, 0.44 and 2.3 million | 0 |
+
+The worst guest had 14 dropouts, each at a fault, and the slowest recovery took 1.65 s. The worst true error while SYNCED was 373 ns by hand, and 881 ns under the
+simulator's faults. Of 859 alerts none lacked a cause, and none of the 196 required was missing.
+
+Two more runs on that commit:
+
+- **The whole check,** and `ferrowind-shared.toml`: 18 scenarios, 854 million readings, no breach. Two of them ran on a further machine with 8 cores.
+- **Random faults on all eleven machines,** with no power cuts: 3.0 billion readings, and 21 episodes of the same limit. The check raised two `no_crash` alarms, which we take
+  for false: agents that had found memory full were paused as they exited, so their refusal was seen 3 s late. At least five guests with own oscillators
+  dropped out for up to 71 ms, 0.2 s after an outage of their agents of 1.56 s.
+
+**The 3 s do not hold on a machine with no idle time.** `rationed.toml` asks for 49,000 rounds a second beside 450 reader threads. On 8 cores it held in all four runs. On 4 cores it
+held three times, and an hour later failed every time, on the older build too, with recoveries of up to 8.5 s in honest HOLDOVER.
+
+Guests here are processes. No KVM guest was checked.
+
+### What it found
+
+Rounds on earlier commits had 36 billion readings. None lay outside its bound, and no acknowledged calibration was lost. But:
+
+| finding | figure | fix |
+|---|---|---|
+| A handle that was opened in the instant before the agent's first entry had no region. Until it got one it followed the bare counter, where the others stood at a marker | 1.5 s backwards; 3 s unbounded | `dfb4f00` |
+| A sandboxed reader that missed one 2 ms loan of a new region waited 500 ms for the next, with no disruption | SYNCED ended 27 s before it had said | `dfb4f00` |
+| A reader with no spare descriptor could not follow a new region, or a new page. It ran ahead, so that healthy readers read earlier | 42 ms backwards | `dfb4f00`, `0e5476c` |
+| Only root could open the clock of a guest that is a process. The check had hidden that with a `chmod` of its own | | `61204f8` |
+| `cotime_open` gave a handle with no region while that file was deleted | 5.5 ms backwards | `bc59fdc` |
+| With the region replaced during a pause, readers that had the new one followed the host's time, and one that waited for its loan did not | 3.7 s backwards | `0e5476c` |
+| After a long silence, the clock went to the coasting estimate on one slow round | overshoot of 6.4 µs | `62dfdb1` |
+| At a boot, two stalled rounds gave the clock a frequency of 1% | overshoot of 364 µs | `5ea1e63` |
+| An agent that restarted on one round of evidence took the middle of the proved frequencies | overshoot of 680 µs | `524324b` |
+
+The last was first thought to be cured by the fix before it, on the strength of a new unit test. It was not: `scenarios/cases/young-restart.toml` showed it in virtual time.
+
+The simulator's judge saw the three overshoots too. It has no sandboxed or starved reader, so it could not see the rest.
+
+Two findings were left as they are. A marker 25 ms after a region was replaced put two readers 2 ms out of order, once; that is a stated limit. And once, after a restart, a daemon on four
+busy cores served no guest for 0.6 s, which cost one guest a dropout. That was not reproduced.
+
+### Our false alarms
+
+Each made the check more lenient, so each is listed.
+
+| alarm | why it was false | the rule now |
+|---|---|---|
+| SYNCED lost 0.33 s into a short outage | The region was deleted at that moment | The watch ends at the guest's next fault of any kind |
+| An overshoot of 80 µs after a marker | The clock stood ahead, and the truth passed it | A correction is not counted from a clock that stands ahead. One from behind still is |
+| A clock 29 ms ahead at a marker | It was unbounded already, and the manual allows 100 ms there | So does the check |
+| Agents that refused to start, and late recoveries | Two spells of full memory overlapped, and were judged apart | They are joined |
+| An agent that refused to start | Its region was deleted as it started. Its unit starts it again | Allowed, with recovery still timed |
+| More such refusals | The guest had rebooted during a pause, so it needed memory only at the resume | The reboot is timed from there |
+| An old `started_from` after a reboot | The kill landed 100 ms late, so the old agent answered | The usual 150 ms are allowed |
+
+We also began by excusing the starved reader's own dropouts. That excuse went with the fix.
+
+### Tests that their authors changed
+
+| change | verdict |
+|---|---|
+| `hidden-asymmetry.toml` expected HOLDOVER by second 24, where its users wrote 23 | **Weaker.** The file says 23 again, and that check is an expected failure: guests honestly leave at 22.6 to 23.6. The check that must pass allows 24.3, which follows from the envelope, and forbids a return to SYNCED |
+| `slow-path` left the live test for avoidable dropouts | **Weaker.** It must pass for two of the three reasons, and the whole check is an expected failure. Virtual time holds it to all three |
+| A new live test of a learned ramp never passed, and was deleted | It is back as an expected failure |
+| Virtual runs fell from 8 hosts to 2, and from 100 to 20; two tests lost an assertion | **Weaker.** All restored |
+| The rig excused any unbounded clock from running at half speed, and a property skipped every change of epoch | **Weaker.** Both restored |
+| The neighbours' least wait fell from 3,500 to 2,000 ns, in an unrelated commit | **Weaker.** It was an accident, and is restored |
+| After a 4 µs step of hidden delay the error may be 700 ns for 2.5 s, where it was 150. Recovery may take 250 ms, where it was 100; and 1.5 s after a broken envelope or on a steered reference, where it was 0.3 and 1 | **Weaker,** and kept. They are the price of fewer dropouts |
+| The judge excuses an early dropout if a real machine's round trip rose; 1% of the time between two markers in a hold; and crowding that is as at rest | Slightly weaker, and right. Each has a test on both sides of its edge |
+| This check accepts stairs after a marker | As the design allows. `no_leap_ahead` now covers that span |
+| The arithmetic's vectors follow two earlier rounds | As strict: the same values and allowances |
+| Random faults change no shared oscillator's frequency; the benchmark aims at avoidable dropouts and shows all; the operator's VM boots without a judge | Right. What was taken out is judged elsewhere |
+| The store's sweeps take one case in 4 to 17 | As strict, since the long test takes all |
+| The old policy's tests of its reserve were deleted | As strict. A property now holds every round to `cotime_synced_until` |
+| Tests of the metrics, Python's translations, lending, the agent's restart, hot-plugging and the planted long promise were replaced | As strict or stricter |
+
+These verdicts are from reading the changes.
