@@ -190,7 +190,7 @@ processes, of both kinds of oscillator and on default settings, for 240 s. One d
 | real power cuts: one in a freeze of the whole machine, one on a disk held to 40 operations a second | 6 |
 | kills of the daemon, of agents, of guests | 62, 56, 52 |
 | hangs of the daemon, of agents | 47, 55 |
-| pauses and marks; freezes of a whole machine | 221; 2 |
+| pauses and marks; freezes of a whole machine | 256; 2 |
 | deleted regions, rings, pages and their folders | 88 |
 | full disks; full shared memory; wiped or damaged stores | 27; 32; 45 |
 | steps of the system clock by 1 or 2 hours; machines with a steady correction of 33 or 54 ppm | 3; 2 |
