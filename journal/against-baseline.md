@@ -55,3 +55,39 @@ An earlier comparison, at 4e28126, had 81 to 123 ns on the ring and 89 to 113 by
 - A first run showed reads from 16 threads at 1.2 times `clock_gettime`, which the busy development machine had hidden by
   slowing both. A loop of additions then showed the cause: threads share physical cores.
 - An error target of 100 ns leaves less room than it seems to, since a perfect clock shows 49 to 60 ns through the bracket.
+
+## Release 0.3.0
+
+Each old build ran this checkout's suite in turn with the new one, three times, on own oscillators at 128 Hz. The two pairs ran on different VMs of family 25, so
+compare only within a pair. The old builds poll on a core of their own, and the new one sleeps. Values are in run order.
+
+| | 88e7d8e | 5b42fe6 | 0.2.0 | 0a22664 |
+|---|---|---|---|---|
+| seconds for which the VM's CPUs waited | 4, 222, 215 | 31, 710, 152 in runs 2.7 times as long | 32, 3, 2 | 20, 19, 10 |
+| CPU for 24 guests on default settings, % | 120, 142, 148 | 4.2, 8.8, 3.8 | 128, 128, 126 | 6.2, 4.5, 4.4 |
+| ferrowind.toml, p99, ns | 219, 143, 125 | 93, 135, 117 | 97, 103, 123 | 109, 97, 135 |
+| worst, ns | 304, 231, 286 | 190, 317, 202 | 209, 204, 232 | 207, 225, 238 |
+| ring alone, p99, ns | 195, 131, 135 | 167, 151, 127 | 99, 95, 85 | 117, 131, 147 |
+| no floors, p99, ns | 151, 147, 167 | 131, 155, 155 | 131, 135, 125 | 131, 151, 135 |
+| SYNCED again, ms | 134, 187, 226 | 215, 281, 226 | 88, 95, 90 | 233, 259, 261 |
+| mixed load, worst, ns | 344, 229, 486 | 199, 497, 173 | 183, 205, 186 | 183, 187, 195 |
+| bursts, worst, ns | 280, 305, 358 | 267, 313, 239 | 273, 315, 170 | 191, 237, 241 |
+| bursts on busy cores, worst, ns | 173, 179, 324 | 164, 304, 218 | 354, 311, 190 | 240, 335, 363 |
+| 256 guests, p99, ns | 311, 319, 131 | 171, 207, 231 | 151, 103, 131 | 287, 359, 171 |
+| they resume, ms | 114, 378, 193 | 186, 414, 191 | 96, 115, 104 | 328, 171, 173 |
+| `cotime_now`, 1 thread, ns | 29.4, 34.2, 33.0 | 32.0, 34.2, 31.2 | 29.0, 29.2, 29.2 | 31.2, 31.1, 30.1 |
+| 16 threads, ns | 35.2, 35.7, 36.0 | 33.1, 33.5, 32.3 | 31.4, 31.1, 31.3 | 33.2, 33.3, 33.3 |
+
+Against the baseline, only CPU and reads from 16 threads lie outside its range in every run. The errors overlap.
+
+These got worse than in 0.2.0:
+
+- **Recovery** takes 2.5 times as long, by choice: a guest enters SYNCED only with a margin. The simulator is stricter too, since a frozen pause now freezes the agent's sleep.
+- **Error on the ring alone, and among 256 guests.** The first is [traced](precision.md#with-the-sleeping-daemon). The second is not.
+- **A read** costs about 2 ns more on family 25, which is just over its target ([read-cost.md](read-cost.md#after-trust-has-lapsed)).
+- **A hidden square wave** costs 696 ns in the model, where it cost 8 ([policy.md](policy.md)).
+- **`status`, `doctor` and a scrape** take 125 ms in place of 10 to 16, since they wait for one round of a guest that now runs 8 a second.
+- **`mark` and `provision`** search every process, and took 32 to 45 ms in place of 6 on a busy machine.
+
+The old builds count no dropout in the 6 s outage, so that count cannot be compared. One figure misled us: the report's widest HOLDOVER bound gave 226 µs after 20 s
+without a daemon, but that was a boot's first reading. The row now reads the clock at the outage's end.

@@ -45,3 +45,14 @@ to the caller. Storing its first words before `rdtsc` gave 0.46 to 0.50 of a rea
 | the same, 16 threads | 0.51 | 0.45 to 0.47 |
 
 On one thread a stamp got dearer, from 11.1 ns to 12.0; that was not traced. The page did not change, and the released library reads a new agent's.
+
+## After trust has lapsed
+
+Timing every call in every state showed one gap. The page's summary ended where the bound changes its form, so in HOLDOVER with no agent each read took the careful path: 104 ns against
+`clock_gettime`'s 22, and a stamp 74. A second summary now takes over there, which gives 25 and 9 ns. Trying it as a second attempt would have read the counter twice, so the read picks its summary once.
+
+The first version picked it in a lambda that the compiler did not inline, and the ordinary path spilled its address. The development machine, of family 26, showed nothing. A VM of family 25 showed 31 ns against
+0.2.0's 29, and we blamed the spill. With it gone the ordinary path is as it was before the second summary, yet that machine still shows 31. So the guess was wrong. The likelier cause is that the
+bound is now a curve, with two multiplications in a row, and that the host's time is loaded after the counter; we have not measured either. The ratio there is 1.10 to 1.16.
+
+An unbounded read stays on the careful path, at about 330 ns, and 1 µs from 16 threads: it must raise the handle's high-water mark.
