@@ -168,6 +168,8 @@ Staying on the estimate doubles the dropouts on drawn paths, and gives 153 of 50
 
 - **A late publication** started from where the old clock model had got to. That gap counts as error, and ended SYNCED 3.8 ms before the promised time. The page now keeps the old model.
 - **After a long silence** the clock went to the coasting estimate, which lay on the other side of the truth. **At a boot** it took a frequency of 1% from two stalled exchanges. Both broke one rule: move only as the proof forces.
+- **Holding the clock through a silence** began a new clock model at the clock's own value in every round. That value is a whole nanosecond, so the clock lost half of one 128 times a second: 1,768 ns in the model's
+  30 s of silence, where it had lost 252. The benchmark showed it, since its median over seeds was too steady for noise. A round without samples now keeps the model, as a dead agent does, and the figure is 239 ns.
 - **A path that went bad during an outage** was entered on the useful rounds from before it.
 - **A stored asymmetry** was tied to the first round's round trip, which is cold. The unit tests had no cold rounds.
 - **Ramps are mostly not learned live.** On our machines the round trip jumps by about 400 ns several times a second, in both directions alike. The learner watches the round trip, so those jumps hide a ramp of 200 to 300 ns/s,

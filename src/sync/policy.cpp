@@ -95,6 +95,11 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
                                    .aim(round.proved, round.estimate.frequency,
                                         {round.clock, frequency_of(current.target), round.sampled(), fit})
                                    .value_or(StateEstimate{now, aim, round.estimate.frequency});
+  // A new model starts on a whole nanosecond. Round after round, that would drag a clock that is coasting.
+  const bool coasts = !round.sampled() && current.ceiling == Status::kHoldover &&
+                      current.bound.initial != kUnbounded && current.epoch == round.epoch &&
+                      shared_ == round.evidence.shared();
+  if (coasts) return restarted(current, now, time_at(current, now));
   return joined_quickly(round.evidence.model_along(target, round.proved, round.epoch), current);
 }
 

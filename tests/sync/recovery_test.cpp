@@ -164,6 +164,21 @@ TEST_F(Recovery, DoesNotOvershootOnFewAndLopsidedSamples) {
 }
 
 // The clock has coasted tens of microseconds away, and so has the estimate, perhaps to the other side.
+TEST(Silence, RoundsWithoutSamplesDoNotDragTheClock) {
+  for (int seed = 0; seed < 10; ++seed) {
+    Rig running(seed);
+    Rig dead(seed);
+    for (Rig* rig : {&running, &dead}) {
+      rig->world.walk_ppb = 0;
+      rig->run(10);
+      rig->run_without_daemon(4);
+    }
+    running.run_without_daemon(30);
+    dead.run_without_agent(30);
+    EXPECT_LE(std::abs(running.error() - dead.error()), 10) << "seed " << seed;
+  }
+}
+
 TEST(Silence, AClockThatCoastedFarOffMovesOnlyAsTheProofForcesIt) {
   for (int seed = 0; seed < 40; ++seed) {
     Rig rig(seed);
