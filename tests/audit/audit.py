@@ -112,6 +112,7 @@ def run(options, file, folder, hand=False, random_faults=False):
     worst = ", ".join(f"{key} {value} (guest {guest})" for key, (value, guest) in result["worst"].items())
     lines = [f"{folder.name}, seed {seed}: {len(result['breaches'])} breaches; worst {worst}"]
     lines += ["  {promise}, guest {guest} at {at} s: {what:.300}".format(**b) for b in result["breaches"][:8]]
+    lines += ["  excused as {limit}, guest {guest} at {at} s: {what}".format(**e) for e in result["excused"]]
     print("\n".join(lines), flush=True)
     return result
 

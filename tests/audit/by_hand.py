@@ -70,7 +70,7 @@ class Program:
     def __init__(self, command, cores, log, guest=None, **variables):
         self.command, self.log, self.guest, self.variables = command, log, guest, variables
         self.process, self.off, self.stopped = None, 0, 0
-        self.cores = set(cores)
+        self.cores, self.launched_ns = set(cores), None
 
     def follow(self):
         if self.off and self.process:
@@ -81,7 +81,7 @@ class Program:
         if not self.off and not self.stopped and not self.process:
             command = ["taskset", "-c", ",".join(map(str, self.cores)), *map(str, self.command)]
             with open(self.log, "a") as log:
-                env = {**os.environ, **self.variables}
+                env, self.launched_ns = {**os.environ, **self.variables}, now_ns()
                 self.process = subprocess.Popen(command, stdout=log, stderr=log, env=env, process_group=0)
         if self.process:
             os.killpg(self.process.pid, signal.SIGSTOP if self.stopped else signal.SIGCONT)
@@ -143,11 +143,11 @@ class Machine:
         self.places.file("page_folder", guest).mkdir(parents=True, exist_ok=True)
 
     def mark(self, guests):
-        """Whether every mark was acknowledged."""
+        """The guests whose marks were acknowledged."""
         marks = [[self.tool, "mark", str(guest), "--regions", self.places.regions] for guest in guests]
         with open(self.places.records / "marks.log", "a") as log:
             marking = [subprocess.Popen(mark, stdout=log, stderr=log) for mark in marks]
-        return not any([process.wait() for process in marking])
+        return [guest for guest, process in zip(guests, marking) if process.wait() == 0]
 
     def signal(self, event, guests, change):
         targets = [self.host] if event["process"] == "host" else [self.agents[guest] for guest in guests]
@@ -176,6 +176,8 @@ class Machine:
         elif kind == "full":
             (self.full.append if change > 0 else self.full.remove)(event["what"])
             (fill if event["what"] in self.full else remove)(self.places.filler(event["what"]))
+            if change > 0:
+                event["landed"]["pageless"] = [n for n in guests if not self.places.file("page", n).exists()]
         if change < 0:  # The last of many programs is launched well after the first.
             event["landed"]["until"] = self.now()
 
@@ -183,7 +185,8 @@ class Machine:
         """Starts a program that has ended again, as its unit would."""
         if program.process and (code := program.process.poll()) is not None:
             if code in REFUSED and program not in self.applications:
-                self.log["refusals"].append((self.now(), code, program.guest))
+                launched = (program.launched_ns - self.log["start_ns"]) / 1e9
+                self.log["refusals"].append((launched, self.now(), code, program.guest))
             else:
                 self.log["crashes"].append((self.now(), f"{program.log} ended with {code}"))
             program.off += 1

@@ -6,6 +6,7 @@
 //   gap LAST_SYNCED FIRST LAST NEXT_SYNCED    readings that were not SYNCED; 0 for "none"
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
+//   unbounded FIRST LAST                      readings that had a time but no bound
 //   error NS COUNT                            true error while SYNCED, at the far end of narrow brackets
 //   certain NS                                the most by which a SYNCED reading lay outside its bracket
 //   leap NS                                   the largest advance that no slew explains
@@ -119,6 +120,7 @@ class Inspector {
 
   void finish() const {
     if (gap_first_ != 0) print_gap(0);
+    if (unbounded_from_ != 0) print_unbounded();
     if (seen_from_ != 0) std::cout << "seen " << seen_from_ << ' ' << last_.after << '\n';
     for (std::size_t ns = 0; ns < errors_.size(); ++ns) {
       if (errors_[ns] > 0) std::cout << "error " << ns << ' ' << errors_[ns] << '\n';
@@ -129,33 +131,42 @@ class Inspector {
 
  private:
   void take_reading(const Record& record, const Reading& reading, Ns wrong) {
-    // A new handle has its own count of disruptions, and may have come in the middle of one.
-    if (opened_) last_.disruptions = reading.disruptions;
-    const bool continues =
-        !std::exchange(opened_, false) && last_.set() && reading.disruptions == last_.disruptions;
+    const bool opened = std::exchange(opened_, false);
+    const std::int64_t disruptions = std::max<std::int64_t>(0, reading.disruptions - last_.disruptions);
+    if (opened) last_.disruptions = reading.disruptions;  // A new handle has its own count.
+    const bool continues = !opened && last_.set() && reading.disruptions == last_.disruptions;
     if (reading.synced()) synced_.check(reading.after, wrong);
     if (reading.status == COTIME_HOLDOVER) holdover_.check(reading.after, wrong);
-    order_.check(reading.after, std::max(record[kFloor], last_.time) - reading.time);
-    check_fields(reading);
+    check_order(reading, std::max(record[kFloor], last_.time), opened);
+    check_fields(reading, opened);
     if (record[kKind] == kWait) waits_.check(reading.after, wait_is_right(record, reading) ? 0 : 1);
     if (record[kKind] == kWatch) check_watch(record, reading);
     check_promise(record, reading, continues);
     check_rate(reading, continues);
     // From a disruption to the first bounded reading, and only there, the clock may move in stairs.
-    const bool in_stairs = stairs_ || !continues;
+    const bool in_stairs = stairs_ || disruptions > 0;
     stairs_ = in_stairs && !reading.bounded();
-    check_step(reading, !in_stairs);
-    check_lead(reading);
+    check_step(reading, continues && !in_stairs);
+    check_lead(reading, disruptions);
     check_overshoot(reading, continues);
     note(reading);
     last_ = reading;
   }
 
-  void check_fields(const Reading& reading) {
+  // Three tallies, because the manual's limits on order excuse each differently.
+  void check_order(const Reading& reading, Ns floor, bool opened) {
+    if (reading.set()) order_.check(reading.after, floor - reading.time);
+    stays_set_.check(reading.after, !reading.set() && floor > 0 ? 1 : 0);
+    if (opened) own_unbounded_ = 0;
+    if (own_unbounded_ != 0) own_order_.check(reading.after, own_unbounded_ - reading.time);
+    if (!reading.bounded()) own_unbounded_ = std::max(own_unbounded_, reading.time);
+  }
+
+  void check_fields(const Reading& reading, bool opened) {
+    const bool same_epoch = reading.set() ? reading.epoch == last_.epoch : opened;
     const bool right = reading.status >= COTIME_UNSYNCED && reading.status <= COTIME_SYNCED &&
                        reading.error >= 0 && (reading.set() || reading.time == 0) &&
-                       reading.disruptions >= last_.disruptions &&
-                       (!last_.set() || reading.epoch == last_.epoch);
+                       reading.disruptions >= last_.disruptions && (!last_.set() || same_epoch);
     fields_.check(reading.after, right ? 0 : 1);
   }
 
@@ -201,15 +212,14 @@ class Inspector {
     watch_.check(reading.after, record[kResult] == expected ? 0 : 1);
   }
 
-  // In stairs the clock is no further ahead than its last bound can have grown to. No counter is 1% off.
-  // A marker that finds it unbounded already goes by an exchange of unknown age, and may add 100 ms.
-  void check_lead(const Reading& reading) {
-    if (!last_.bounded() && reading.disruptions != last_.disruptions) marked_while_unbounded_ = true;
-    if (reading.bounded()) marked_while_unbounded_ = false;
-    if (stairs_ && reading.set() && last_bounded_.set()) {
-      const Ns most = last_bounded_.error + 1000 + (reading.after - last_bounded_.before) / 100 +
-                      (marked_while_unbounded_ ? 100'000'000 : 0);
-      lead_.check(reading.after, reading.off() - most);
+  // An unbounded clock leads by no more than its last bound and the drift that markers allow for: 1% of the
+  // time since, and at most 100 ms for each.
+  void check_lead(const Reading& reading, std::int64_t disruptions) {
+    since_bounded_ = reading.bounded() ? 0 : since_bounded_ + disruptions;
+    if (reading.set() && !reading.bounded() && last_bounded_.set()) {
+      const Ns drift = std::min((reading.after - last_bounded_.before) / 100,
+                                std::max<std::int64_t>(1, since_bounded_) * 100'000'000);
+      lead_.check(reading.after, reading.off() - (last_bounded_.error + 1000 + drift));
     }
     if (reading.bounded()) last_bounded_ = reading;
     bounded_ += reading.bounded() ? 1 : 0;
@@ -280,6 +290,12 @@ class Inspector {
     if (seen_from_ == 0) seen_from_ = reading.after;
     if (last_.after != 0 && reading.disruptions != last_.disruptions)
       std::cout << "disrupted " << last_.before << ' ' << reading.after << '\n';
+    if (reading.set() && !reading.bounded()) {
+      if (unbounded_from_ == 0) unbounded_from_ = reading.before;
+    } else if (unbounded_from_ != 0) {
+      print_unbounded();
+      unbounded_from_ = 0;
+    }
     if (!reading.synced()) {
       if (gap_first_ == 0) gap_first_ = reading.after;
       return;
@@ -292,6 +308,8 @@ class Inspector {
     if (reading.after - reading.before <= 150) ++errors_[std::min<std::size_t>(far, errors_.size() - 1)];
   }
 
+  void print_unbounded() const { std::cout << "unbounded " << unbounded_from_ << ' ' << last_.after << '\n'; }
+
   void print_gap(Ns next_synced) const {
     std::cout << "gap " << last_synced_ << ' ' << gap_first_ << ' ' << std::max(gap_first_, last_.before)
               << ' ' << next_synced << '\n';
@@ -301,11 +319,11 @@ class Inspector {
   Tally rate_{"rate_500ppm"}, half_speed_{"half_speed"}, steps_{"no_step"}, overshoot_{"no_overshoot"};
   Tally fields_{"fields"}, waits_{"waits"}, stamps_{"stamps"}, utc_{"utc"};
   Tally late_utc_{"late_utc"}, from_utc_{"from_utc"}, promise_{"synced_until"}, watch_{"watch"};
-  Tally lead_{"no_leap_ahead"};
+  Tally lead_{"no_leap_ahead"}, stays_set_{"stays_set"}, own_order_{"handle_order"};
   Reading last_, lowest_, highest_, last_bounded_;
-  bool opened_ = false, stairs_ = false, marked_while_unbounded_ = false;
-  Ns promised_ = 0, ring_within_ = 0;
-  std::int64_t bounded_ = 0, synced_translations_ = 0;
+  bool opened_ = false, stairs_ = false;
+  Ns promised_ = 0, ring_within_ = 0, own_unbounded_ = 0, unbounded_from_ = 0;
+  std::int64_t bounded_ = 0, since_bounded_ = 0, synced_translations_ = 0;
   std::pair<Stride, Stride> strides_;
   Ns largest_leap_ = 0, side_ = 0, arrived_ = 0;
   Ns seen_from_ = 0, last_synced_ = 0, gap_first_ = 0, certain_ = 0;

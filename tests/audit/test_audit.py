@@ -19,7 +19,7 @@ from stolen_time import require_quiet_machine, stolen_seconds
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 FIELDS = "before width offset error floor kind status disruptions epoch".split()
 FIELDS += "deadline tolerance max_error result".split()
-NOW, WAIT, STAMP, UTC, LATE_UTC, FROM_UTC, PROMISE, WATCH, TIMER = range(9)
+NOW, WAIT, STAMP, UTC, LATE_UTC, FROM_UTC, PROMISE, WATCH, TIMER, OPENED = range(10)
 HOLDOVER, SYNCED = 1, 2
 UNBOUNDED = 2**63 - 1
 # A frozen core is an outage that the scenario does not know of. Only these promises feel one.

@@ -12,6 +12,8 @@ MENDED = 1
 FOLLOWED = 1
 # The agent has made a region again and lent it to every reader within this, on a busy machine.
 LENT = 0.25
+# A program that refuses to start does so within this.
+STARTED = 1
 DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
 
 
@@ -59,7 +61,7 @@ def occurrences(scenario):
 
 class Timeline:
     def __init__(self, scenario, guest):
-        self.end = scenario["seconds"]
+        self.guest, self.end = guest, scenario["seconds"]
         self.setup = {}
         for group in scenario.get("group", []):
             self.setup.update(group if selects(group, guest) else {})
@@ -88,8 +90,9 @@ class Timeline:
                      if any(span.touches(*stop[:2]) for span in dead)]
         self.lost_pages = self._until_mended("page", "page_folder")
         self.orphaned_pages = [p for p in self.lost_pages if any(span.touches(*p[:2]) for span in unwatched)]
-        self.hindrances = self.boots + self.pauses + self.outages + self.unclean + self.refusals
-        self.hindrances += self.lost_regions + self.orphaned_pages
+        # Only these may end SYNCED before its time.
+        self.disruptions = self.boots + self.pauses + self.lost_regions
+        self.hindrances = self.disruptions + self.outages + self.unclean + self.refusals + self.orphaned_pages
         self.hindrances += self._until_mended("ring") if transport == "ring" else []
         self.hindrances += self._waits_after_jumps()
         self.free = outside(self.hindrances, self.end)
@@ -134,12 +137,23 @@ class Timeline:
             and (self.marker == "vmclock" or any(s.touches(event["at"], event["until"]) for s in unserved))
         ]
 
-    def may_refuse(self, at):
-        """Whether an agent may have ended then: for want of memory, or as it lost a file while it started."""
-        def lately(spans):
-            return any(span.touches(at - 1, at) for span in spans)
+    def markers(self):
+        """The events that raised a marker for this guest. A run by hand lists who got theirs."""
+        return [
+            event
+            for event in self.events
+            if self.setup.get("pauses_are_marked", True)
+            if self.guest in event.get("marked", [])
+            or event.get("counter") == "frozen"
+            or event.get("jump_ns")
+        ]
 
-        return lately(self.refusals) or (lately(self.spans("delete")) and lately(self._agent_stops()))
+    def may_refuse(self, launched, ended):
+        """Whether an agent may have refused to start: for want of memory, or as it lost its region."""
+        starting = ended <= self._after_running(launched, STARTED, self._agent_stops())
+        deletions = self._deletions("region", "regions")
+        lost = any(span.touches(launched, min(ended, launched + STARTED)) for span in deletions)
+        return starting and (lost or any(span.touches(ended - 1, ended) for span in self.refusals))
 
     def on_two_pages(self):
         """From each deletion of a page that no agent could mend, until every reader can be on the new one."""
@@ -149,12 +163,11 @@ class Timeline:
 
     def marked_early(self):
         """The moments after each marker that came before every reader can have had a new region."""
-        losses = [span for file in ("region", "regions") for span in self.spans("delete", what=file)]
-        losses += self._recreated()
+        losses = self._deletions("region", "regions") + self._recreated()
         return [
-            Span(pause.at, pause.until + LENT)
-            for pause in self.pauses
-            if any(0 < pause.at - loss.until < LENT for loss in losses)
+            Span(marker["at"], marker["until"] + LENT)
+            for marker in self.markers()
+            if any(0 < marker["at"] - loss.until < LENT for loss in losses)
         ]
 
     def _after_running(self, at, seconds, stops):
@@ -167,9 +180,11 @@ class Timeline:
     def _agent_stops(self):
         return self.boots + self.pauses + [span for span in self.outages if span.what == "agent"]
 
+    def _deletions(self, *files):
+        return [span for file in files for span in self.spans("delete", what=file)]
+
     def _until_mended(self, *files):
-        stops = self._agent_stops() + self.refusals
-        losses = [span for file in files for span in self.spans("delete", what=file)]
+        stops, losses = self._agent_stops() + self.refusals, self._deletions(*files)
         return [Span(at, self._after_running(until, MENDED, stops), "deleted") for at, until, _ in losses]
 
     def _recreated(self):
@@ -177,19 +192,19 @@ class Timeline:
 
     def _refusals(self):
         """While memory is full, what is new or was deleted cannot be made."""
-        # A guest that reboots during a pause makes its page only when that ends.
         stops = self._agent_stops()
-        needs = [Span(at, self._after_running(until, SLACK, stops)) for at, until, _ in self.boots]
-        needs += [
-            Span(event["at"], self._after_running(event["until"], MENDED, stops + self.outages))
-            for event in self.events
-            if event["kind"] == "delete"
+        pageless = [event["at"] for event in self.events if self.guest in event.get("pageless", [])]
+        mendings = [
+            Span(at, self._after_running(until, MENDED, stops + self.outages) + MENDED)
+            for at, until, _ in self.spans("delete")
         ]
+        # A guest that reboots during a pause makes its page only when that ends.
+        starts = [Span(at, self._after_running(until, SLACK, stops) + MENDED) for at, until, _ in self.boots]
         return [
             Span(max(full.at, need.at), full.until + MENDED, "no memory")
             for full in merged(self.spans("full", what="memory"))
-            for need in needs
-            if full.touches(need.at, need.until + MENDED)
+            for need in mendings + (starts if full.at in pageless else self.boots)
+            if full.touches(need.at, need.until)
         ]
 
     def _unclean(self):

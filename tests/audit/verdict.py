@@ -14,7 +14,8 @@ RIDE_THROUGH = 0.4
 SHARED_RIDE = 0.6
 MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
-READERS = ["first", "starved", "nobody-a", "nobody-b", "sandboxed-a", "sandboxed-b"]
+CONFINED = ["nobody-a", "nobody-b", "sandboxed-a", "sandboxed-b"]
+READERS = ["first", "starved", *CONFINED]
 
 
 class Hearing:
@@ -27,7 +28,8 @@ class Hearing:
         self.checked, self.errors = Counter(), Counter()
         self.breaches, self.dropouts, self.recoveries = [], [], []
         self.gaps, self.disrupted = [], []
-        self.seen_by = defaultdict(list)
+        self.disorders, self.excused = [], []
+        self.seen_by, self.unbounded = defaultdict(list), defaultdict(list)
         self.leavings = defaultdict(list)  # By thread: the last SYNCED reading, and the gap after it.
         self.largest = Counter()
         self.steering_limit = scenario.get("steering_limit_ppm")
@@ -40,9 +42,11 @@ class Hearing:
         self.gaps, self.seen = merged(self.gaps), merged(sum(self.seen_by.values(), []))
         for line in self.lines("crashes"):
             self.check("no_crash", False, self.time(line), "an application crashed")
-        for at, code, who in scenario.get("refusals", []):
+        for launched, at, code, who in scenario.get("refusals", []):
             if who == guest:
-                self.check("no_crash", self.timeline.may_refuse(at), at, f"the agent ended with {code}")
+                said = f"the agent ended with {code}, {at - launched:.2f} s after its launch"
+                self.check("no_crash", self.timeline.may_refuse(launched, at), at, said)
+        self.judge_order()
         if self.timeline.setup.get("pauses_are_marked", True):
             self.judge_recovery()
         else:
@@ -84,6 +88,8 @@ class Hearing:
             self.seen_by[self.thread].append(Span(*map(self.time, words)))
         elif fact == "disrupted":
             self.disrupted.append(Span(*map(self.time, words)))
+        elif fact == "unbounded":
+            self.unbounded[self.thread].append(Span(*map(self.time, words)))
         elif fact == "error":
             self.errors[int(words[0])] += int(words[1])
         elif fact in ("certain", "leap", "bounded"):
@@ -94,13 +100,6 @@ class Hearing:
         if promise in ("utc", "from_utc"):
             if any(s.at <= at and until <= s.until + WALL_STEP_NOTICED for s in self.unseen_steps()):
                 return
-        if promise in ("never_backwards", "fields"):
-            # The manual's stated limits. They are counted, so that they are not silent.
-            limits = {"limit_lost_page": timeline.on_two_pages(), "limit_new_region": timeline.marked_early()}
-            for limit, spans in limits.items():
-                if any(span.at <= at and until <= span.until for span in spans):
-                    self.checked[limit] += 1
-                    return
         if promise == "no_leap_ahead":
             leaps = [Span(e["at"], e["until"]) for e in timeline.undated() if e.get("jump_ns", 0) > 0]
             if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
@@ -111,7 +110,31 @@ class Hearing:
             if unclean or worst_ns <= timeline.least_hidden_ns(at) / 2:
                 return
         what = f"{self.thread}: {count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
-        self.check(promise, False, at, what)
+        if promise in ("never_backwards", "stays_set"):
+            self.disorders.append((promise, Span(at, until, what), worst_ns))
+        else:
+            self.check(promise, False, at, what)
+
+    def stated_limit(self, promise, at, until):
+        """Which of the manual's limits on order covers an episode, if any."""
+        if any(span.at <= at and until <= span.until for span in self.timeline.on_two_pages()):
+            return "limit_lost_page" if promise == "never_backwards" else "limit_lost_page_unset"
+        # A reader that lacks the region gives no bound, and only a confined one can lack it.
+        doubts = [span for reader in CONFINED for span in self.unbounded[reader] if self.lines("confined")]
+        for span in self.timeline.marked_early() if promise == "never_backwards" else []:
+            if span.at <= at and until <= span.until and any(each.touches(span.at, at) for each in doubts):
+                return "limit_new_region"
+        return None
+
+    def judge_order(self):
+        """What a stated limit excuses is listed with its size, so that it is not silent."""
+        for promise, (at, until, what), worst_ns in self.disorders:
+            if limit := self.stated_limit(promise, at, until):
+                self.checked[limit] += 1
+                episode = {"limit": limit, "guest": self.guest, "at": round(at, 4), "what": what}
+                self.excused.append({**episode, "back_ns": worst_ns if promise == "never_backwards" else 0})
+            else:
+                self.check(promise, False, at, what)
 
     def unseen_steps(self):
         """With a declared limit, only a running daemon can tell of a step of the system clock."""
@@ -164,10 +187,9 @@ class Hearing:
         ]
 
     def judge_ride_through(self):
-        """For 400 ms from the outage's start, or until the guest is paused, is rebooted or loses a file."""
-        own = [span.at for span in self.timeline.hindrances if span not in self.timeline.outages]
+        """For 400 ms from the outage's start, or until a pause, a boot or the region's loss."""
         for at, until, what in self.owed_outages():
-            end = min([at + RIDE_THROUGH, *(start for start in own if start > at)])
+            end = min([at + RIDE_THROUGH, *(span.at for span in self.timeline.disruptions if span.at > at)])
             left = [gap.at - at for gap in self.gaps if gap.touches(at, end)]
             said = f"left SYNCED {min(left, default=0):.3f} s into {until - at:.3f} s without the {what}"
             self.check("ride_through", not left, at, said)
@@ -181,7 +203,7 @@ class Hearing:
             if until - at > longest + 1 and any(span.touches(until - 0.5, until) for span in self.seen):
                 due = at + longest + 2 * SLACK
                 left = any(gap.at <= due and gap.until > until - SLACK for gap in self.gaps)
-                stopped = any(span.touches(at + longest - SLACK, until) for span in voiding)
+                stopped = any(span.touches(at + longest - SLACK, until) for span in timeline.disruptions)
                 self.check("max_unchecked", left or stopped, at, f"SYNCED for over {longest} s with no help")
             if timeline.setup.get("oscillator") != "shared" or timeline.has_delays:
                 continue
@@ -190,7 +212,7 @@ class Hearing:
             since = max([since, *(span.until for span in timeline.outages if span.at <= since + 1 < at + 1
                                   and span.at < at)])
             end = min([until, at + SHARED_RIDE * (at - since), at + longest - 2 * SLACK]
-                      + [span.at - SLACK for span in voiding if span.at >= at - SLACK])
+                      + [span.at - SLACK for span in timeline.disruptions if span.at >= at - SLACK])
             if end - at > RIDE_THROUGH:
                 left = [gap.at - at for gap in self.gaps if gap.touches(at, end)]
                 said = f"left SYNCED {min(left, default=0):.2f} s into an outage, after {at - since:.2f} s"
@@ -198,20 +220,19 @@ class Hearing:
 
     def judge_disruptions(self):
         timeline = self.timeline
-        for event in timeline.events:
+        for event in timeline.markers():
             at, until = event["at"], event["until"]
             others = [span for span in timeline.boots + timeline.pauses if span.touches(at - 1, until + 1)]
             watched = any(span.touches(at - 1, at - SLACK) for span in self.seen) and until < timeline.end - 1
-            marked = event.get("counter") == "frozen" or event.get("jump_ns") or event.get("marked")
-            marked = marked and timeline.setup.get("pauses_are_marked", True)
-            if marked and len(others) == 1 and watched:
+            if len(others) == 1 and watched:
                 since = at if event.get("marked") else until
                 rose = any(span.touches(since, until + 1) for span in self.disrupted)
                 self.check("disruptions_rise", rose, until, "the count of disruptions did not rise")
 
     def judge_calibration(self):
         timeline = self.timeline
-        lives = outside(timeline.boots + timeline.spans("kill", process="agent"), timeline.end + 1)
+        kills = merged(timeline.boots + timeline.spans("kill", process="agent"))
+        lives = outside(kills, timeline.end + 1)
         acknowledged, values = [], {}
         for line in self.lines("calibration"):
             verb, before, after, code, output = line.split(" ", 4)
@@ -230,7 +251,9 @@ class Hearing:
                 self.check("calibration_durable", kept, at, f"after version {last}, {verb} gave {output}")
             values[version] = value
 
-            life = next((life for life in lives if life.at + SLACK < at and until < life.until), None)
+            # A kill may land late, and until then the old agent answers.
+            late = any(kill.at <= at <= kill.at + SLACK for kill in kills)
+            life = next((life for life in lives if life.at < at and until < life.until and not late), None)
             earlier = [each for each in acknowledged if life and each[0].until < life.at]
             if earlier and code == 0 and not timeline.harmed("guest", earlier[-1][0].at, until):
                 used = record["started_from"] >= earlier[-1][1]
@@ -291,7 +314,7 @@ def judge(inspector, folder):
     needy = [span for guest in guests for span in guest.timeline.refusals]
     breaches += [
         {"promise": "no_crash", "guest": None, "at": at, "what": f"the daemon ended with {code}"}
-        for at, code, who in scenario.get("refusals", [])
+        for _, at, code, who in scenario.get("refusals", [])
         if who is None and not any(span.touches(at - 1, at) for span in needy)
     ]
     breaches += [
@@ -303,6 +326,7 @@ def judge(inspector, folder):
         "checked": dict(sum((guest.checked for guest in guests), looks)),
         "faults": dict(Counter(fault_name(event) for event in occurrences(scenario))),
         "breaches": sorted(breaches, key=lambda breach: breach["at"]),
+        "excused": [episode for guest in guests for episode in guest.excused],
         "worst": {key: max((each[key], n) for n, each in enumerate(figures)) for key in figures[0]},
         "guests": [
             {
