@@ -248,7 +248,7 @@ busy cores served no guest for 0.6 s, which cost one guest a dropout. That was n
 
 ### Our false alarms
 
-Each made the check more lenient, so each is listed.
+Each made the check more lenient, so each is listed. Five of these rules were [narrowed again](#narrower-excuses), and one alarm was not false.
 
 | alarm | why it was false | the rule now |
 |---|---|---|
@@ -282,3 +282,30 @@ We also began by excusing the starved reader's own dropouts. That excuse went wi
 | Tests of the metrics, Python's translations, lending, the agent's restart, hot-plugging and the planted long promise were replaced | As strict or stricter |
 
 These verdicts are from reading the changes.
+
+### Narrower excuses
+
+**The problem.** A review by another model found that the check's excuses could hide real breaches. A model that wrote none of the product narrowed them.
+`test_excuses.py` plants faults on both sides of each edge, and plants crashes, which no test had done. The old check fails 33 of its 59 cases.
+
+| what could pass | the rule now |
+|---|---|
+| Any backward step or wrong field, at any pause soon after a region's deletion | It takes a marker, and an unbounded reading by a confined reader. No limit excuses `fields`, or a handle below its own unbounded reading. Each episode is listed with its size |
+| A running agent that exits when its page is deleted in a pause | It must be starting, and have lost its region in its first second or found memory full |
+| A leap of 90 ms at a second marker | 1% of the time since the last bound, and at most 100 ms for each marker |
+| A dropout in an outage, after a deleted ring or page, or with memory full | Only a pause, a boot or the region's loss ends the watch |
+| A refusal or a late recovery when memory filled just after a reboot | Memory must have been full before the page existed |
+| A step or an overshoot on any new handle | Stairs need a disruption |
+| An old `started_from` for 150 ms after every restart | Only for 150 ms after the kill |
+
+**The result.** One run on the product of `524324b`, with fresh seeds: ten 4-core machines as above, 24 guests each, 240 s of random faults, and 5 real power cuts.
+It had 2.76 billion readings and 27,973 acknowledged saves. The slowest recovery took 0.94 s, and the worst error while SYNCED was 439 ns. The alerts were not checked.
+
+- **One breach, of `no_leap_ahead`.** A marker found a guest unbounded after the loss of its region, and put its clock 33 ms ahead, where 6 ms are allowed. Four threads saw it.
+- **The stated limit of a page deleted while no agent ran** was met by two guests, in 14 episodes of a thread. They went back by at most 7.0 and 7.4 ms. One new handle also read UNSYNCED, for 2 ms.
+- Nothing else was broken, and the limit of a new region was not met.
+
+**The breach is a defect, and this run left it open.** An unbounded agent takes a host's time that has changed since its last look for the present, though it may be up to 1 s old.
+The next marker then puts the clock ahead by that age. `stale-host-time.toml` makes the age 0.5 s, and the clock led by 0.5 s; with 0.2 s it led by 0.2 s. Seven earlier schedules did not show it.
+Those readings were unbounded and in order, and SYNCED was back in time. But the manual says that the clock stands at the marker's date plus the bound.
+The lead of 29 ms among our false alarms was probably the same defect: the manual never allowed a flat 100 ms.
