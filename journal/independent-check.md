@@ -248,7 +248,7 @@ busy cores served no guest for 0.6 s, which cost one guest a dropout. That was n
 
 ### Our false alarms
 
-Each made the check more lenient, so each is listed. Five of these rules were [narrowed again](#narrower-excuses), and one alarm was not false.
+Each made the check more lenient, so each is listed. Six of these rules were [narrowed again](#narrower-excuses), and one alarm was probably not false.
 
 | alarm | why it was false | the rule now |
 |---|---|---|
@@ -302,7 +302,7 @@ These verdicts are from reading the changes.
 It had 2.76 billion readings and 27,973 acknowledged saves. The slowest recovery took 0.94 s, and the worst error while SYNCED was 439 ns. The alerts were not checked.
 
 - **One breach, of `no_leap_ahead`.** A marker found a guest unbounded after the loss of its region, and put its clock 33 ms ahead, where 6 ms are allowed. Four threads saw it.
-- **The stated limit of a page deleted while no agent ran** was met by two guests, in 14 episodes of a thread. They went back by at most 7.0 and 7.4 ms. One new handle also read UNSYNCED, for 2 ms.
+- **The stated limit of a page deleted while no agent ran** was met by two guests, in 14 episodes of a thread. They went back by at most 7.6 and 7.4 ms. One new handle also read UNSYNCED, for 2 ms.
 - Nothing else was broken, and the limit of a new region was not met.
 
 **The breach is a defect, and this run left it open.** An unbounded agent takes a host's time that has changed since its last look for the present, though it may be up to 1 s old.
