@@ -182,7 +182,7 @@ two or three faults close together, and some showed once in dozens of four-minut
 
 ### The result
 
-On `524324b`, the release's last change to the product, on ten 4-core cloud VMs (AMD EPYC; speeds differ between them, and over time). Each was a host with 24 guest
+On `524324b`, [one fix before the release](#after-the-last-fix), on ten 4-core cloud VMs (AMD EPYC; speeds differ between them, and over time). Each was a host with 24 guest
 processes, of both kinds of oscillator and on default settings, for 240 s. One declared a steering limit. Seven were run by hand on real disks, and three under the simulator.
 
 | faults | landed |
@@ -305,7 +305,17 @@ It had 2.76 billion readings and 27,973 acknowledged saves. The slowest recovery
 - **The stated limit of a page deleted while no agent ran** was met by two guests, in 14 episodes of a thread. They went back by at most 7.6 and 7.4 ms. One new handle also read UNSYNCED, for 2 ms.
 - Nothing else was broken, and the limit of a new region was not met.
 
-**The breach is a defect, and this run left it open.** An unbounded agent takes a host's time that has changed since its last look for the present, though it may be up to 1 s old.
+**The breach was not fixed: it is now a [stated limit](../docs/clock-page.md#order-across-a-jump).** The check still fails on it.
+An unbounded agent takes a host's time that has changed since its last look for the present, though it may be up to 1 s old.
 The next marker then puts the clock ahead by that age. `stale-host-time.toml` makes the age 0.5 s, and the clock led by 0.5 s; with 0.2 s it led by 0.2 s. Seven earlier schedules did not show it.
-Those readings were unbounded and in order, and SYNCED was back in time. But the manual says that the clock stands at the marker's date plus the bound.
+Those readings were unbounded and in order, and SYNCED was back in time. But the manual then said only that the clock stands at the marker's date plus the bound.
 The lead of 29 ms among our false alarms was probably the same defect: the manual never allowed a flat 100 ms.
+
+### After the last fix
+
+`0702cd1` changed the policy after that run, so we repeated it once on `ed51edf`: the same ten scenarios and size of machine, with fresh seeds. The alerts were not checked.
+It had 2.79 billion readings, 26,225 acknowledged saves and 1,163 faults, 5 of them real power cuts. **Nothing was broken, and no stated limit was met.** The leap above is rare, not cured.
+The worst guest had 15 dropouts, each at a fault. The slowest recovery took 1.09 s, at a launch, and the worst error while SYNCED was 418 ns.
+
+The check could not explain one dropout in each of three guests with own oscillators, of at most 0.14 s in honest HOLDOVER. Their agents were down then, in an outage
+of 0.8 s: the logs show that the simulator restarted them about 0.25 s late, and the check allows 0.15 s.
