@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/erase.hpp>
 #include <cctype>
 #include <map>
@@ -13,9 +14,14 @@
 namespace cotime::config {
 namespace {
 
+namespace fs = std::filesystem;
+using Keys = std::map<std::string, CLI::Option*>;
+
+constexpr const char* kPath = "PATH";
+
 // The fault module is left out: only an explicit flag may load one.
-std::map<std::string, CLI::Option*> keys_of(CLI::App& app) {
-  std::map<std::string, CLI::Option*> keys;
+Keys keys_of(CLI::App& app) {
+  Keys keys;
   for (CLI::Option* option : app.get_options()) {
     std::string key = option->get_single_name();
     if (key == "help" || key == "version" || key == "config" || key == "sleep-hook" ||
@@ -27,45 +33,108 @@ std::map<std::string, CLI::Option*> keys_of(CLI::App& app) {
   return keys;
 }
 
-void apply_file(CLI::App& app, const std::string& file) {
+// Hidden files, and what editors and dpkg leave beside a file, are passed over.
+std::vector<fs::path> drop_ins(fs::path file) {
+  const fs::path folder = file.replace_extension(".conf.d");
+  std::vector<fs::path> files;
+  std::error_code error;
+  for (const fs::path& entry : fs::directory_iterator(folder, error)) {
+    const std::string extension = boost::to_lower_copy(entry.extension().string());
+    if ((extension == ".toml" || extension == ".conf") && !entry.filename().string().starts_with('.'))
+      files.push_back(entry);
+  }
+  if (error && error != std::errc::no_such_file_or_directory)
+    throw BadInput(fmt::format("{}: {}", folder.string(), error.message()));
+  std::ranges::sort(files);
+  return files;
+}
+
+// Sets what has no origin yet.
+void apply_file(const Keys& keys, const fs::path& file, Origins& origins) {
   const toml::table document = parse_toml(read_text(file), file);
   const Table table(document);
-  const auto keys = keys_of(app);
   std::vector<std::string_view> names;
   names.reserve(keys.size());
   for (const auto& entry : keys) names.emplace_back(entry.first);
   table.allow_only(names);
 
   for (const auto& [key, option] : keys) {
-    if (option->get_expected_max() == 0) static_cast<void>(table.boolean(key));  // A flag.
-    const auto value = table.argument(key);
-    if (!value || option->count() > 0) continue;
+    std::optional<std::string> value;
+    if (option->get_expected_max() == 0) {
+      if (const auto set = table.boolean(key)) value = fmt::to_string(*set);
+    } else {
+      value = option->get_type_name() == kPath ? table.text(key) : table.argument(key);
+    }
+    if (!value || !origins.by_key.try_emplace(key, table.place_of(key) + ": " + key).second) continue;
     try {
       option->add_result(*value)->run_callback();
     } catch (const CLI::Error& error) {
       // CLI11 begins with the flag, which the file does not have.
-      table.refuse(key, boost::erase_first_copy(std::string(error.what()), option->get_name() + ": "));
+      origins.refuse(key, boost::erase_first_copy(std::string(error.what()), option->get_name() + ": "));
     }
   }
 }
 
 }  // namespace
 
-bool parse_settings(CLI::App& app, int argc, const char* const* argv) {
-  std::string file;
-  app.add_option("--config", file, "A TOML file whose keys are these flags, with underscores")
+void Origins::refuse(const std::string& key, const std::string& cause) const {
+  throw BadInput(by_key.at(key) + " " + cause);
+}
+
+void Origins::check(const std::string& key, const std::function<void()>& work) const try {
+  if (by_key.contains(key)) work();
+} catch (const BadInput& error) {
+  refuse(key, fmt::format("cannot be used: {}", error.what()));
+}
+
+std::optional<Origins> parse_settings(CLI::App& app, int argc, const char* const* argv) {
+  fs::path file;
+  app.add_option("--config", file,
+                 "NAME.toml, whose keys are these flags with underscores; then the files in NAME.conf.d")
       ->check(not_empty());
   app.set_version_flag("--version", COTIME_VERSION);
   try {
     app.parse(argc, argv);
   } catch (const CLI::Success& request) {
     app.exit(request);
-    return false;
+    return std::nullopt;
   } catch (const CLI::Error& error) {
     throw BadInput(fmt::format("{} (see --help)", error.what()));
   }
-  if (!file.empty()) apply_file(app, file);
-  return true;
+  const Keys keys = keys_of(app);
+  Origins origins;
+  for (const auto& [key, option] : keys) {
+    if (option->count() > 0) origins.by_key[key] = option->get_name();
+  }
+  if (file.empty()) return origins;
+  std::vector<fs::path> files = drop_ins(file);
+  std::ranges::reverse(files);
+  files.push_back(file);
+  for (const fs::path& each : files) apply_file(keys, each, origins);
+  return origins;
+}
+
+CLI::Option* add_path(CLI::App& app, const std::string& flag, fs::path& path, const std::string& help) {
+  const auto literal = [](const std::string& text) {
+    return text.starts_with('~') || text.starts_with('$')
+               ? fmt::format("{:?} needs a shell to expand it; write the whole path", text)
+               : std::string{};
+  };
+  CLI::Option* option = app.add_option(flag, path, help)->type_name(kPath)->check(literal);
+  return path.empty() ? option : option->check(not_empty());
+}
+
+void require_folder(const fs::path& path) {
+  std::error_code error;
+  const fs::file_status found = fs::status(path, error);
+  if (error == std::errc::not_a_directory || (exists(found) && !is_directory(found)))
+    throw BadInput(path.string() + " is not a folder");
+}
+
+void require_file(const fs::path& path) {
+  std::error_code error;
+  if (fs::is_directory(path, error)) error = std::make_error_code(std::errc::is_a_directory);
+  if (error) throw BadInput(fmt::format("{}: {}", path.string(), error.message()));
 }
 
 void add_sleep_hook(CLI::App& app, std::string& stage) {

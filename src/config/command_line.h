@@ -1,16 +1,39 @@
-// The settings of the daemon and the agent. Each is declared once, as a flag; in the file that --config
-// names, it is the key of the same name with underscores. A flag overrides the file.
+// The settings of the daemon and the agent. Each is declared once, as a flag; in a file, it is the key of the
+// same name with underscores. --config DIR/NAME.toml reads that file, and then the drop-in files in
+// DIR/NAME.conf.d in the order of their names. A later file overrides an earlier one, and a flag all of them.
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
 namespace cotime::config {
 
-// Adds --config and --version, then parses. False if it only printed help or the version.
+// Where each setting was given, for the checks that need other settings or the machine.
+struct Origins {
+  std::map<std::string, std::string> by_key;  // "FILE:LINE: KEY", or the flag.
+
+  [[noreturn]] void refuse(const std::string& key, const std::string& cause) const;
+  // If the key was given, runs `work`, and refuses the key with whatever BadInput that throws.
+  void check(const std::string& key, const std::function<void()>& work) const;
+};
+
+// Adds --config and --version, then parses. Empty if it only printed help or the version.
 // Throws BadInput, with the file and line where there is one.
-[[nodiscard]] bool parse_settings(CLI::App& app, int argc, const char* const* argv);
+[[nodiscard]] std::optional<Origins> parse_settings(CLI::App& app, int argc, const char* const* argv);
+
+// A file or a folder. It may be empty only if its default is.
+CLI::Option* add_path(CLI::App& app, const std::string& flag, std::filesystem::path& path,
+                      const std::string& help);
+
+// Throws BadInput if the path exists and is not a folder, or lies under something that is not.
+void require_folder(const std::filesystem::path& path);
+// Throws BadInput if there is nothing at the path, or a folder.
+void require_file(const std::filesystem::path& path);
 
 // --sleep-hook pre|post, which is no key.
 void add_sleep_hook(CLI::App& app, std::string& stage);

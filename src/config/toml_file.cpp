@@ -41,8 +41,12 @@ std::string advice(std::string_view typed, const std::vector<std::string_view>& 
 // Short, and with control characters escaped, so that a message stays one line.
 std::string shown(std::string_view text) { return fmt::format("{:?}", text.substr(0, 60)); }
 
+std::string place(const toml::source_region& where) {
+  return fmt::format("{}:{}", where.path ? *where.path : "", where.begin.line);
+}
+
 [[noreturn]] void refuse_at(const toml::source_region& where, std::string_view cause) {
-  throw BadInput(fmt::format("{}:{}: {}", where.path ? *where.path : "", where.begin.line, cause));
+  throw BadInput(fmt::format("{}: {}", place(where), cause));
 }
 
 // toml++ limits the nesting of brackets to 256, but not of dotted keys, which can overflow its stack. Each
@@ -102,9 +106,13 @@ void Table::require(std::string_view key) const {
 
 int Table::line() const { return static_cast<int>(table_->source().begin.line); }
 
-void Table::refuse(std::string_view key, std::string_view cause) const {
+std::string Table::place_of(std::string_view key) const {
   const toml::node* node = table_->get(key);
-  refuse_at((node != nullptr ? node : table_)->source(), fmt::format("{} {}", key, cause));
+  return place((node != nullptr ? node : table_)->source());
+}
+
+void Table::refuse(std::string_view key, std::string_view cause) const {
+  throw BadInput(fmt::format("{}: {} {}", place_of(key), key, cause));
 }
 
 double Table::checked(std::string_view key, const toml::node& node, Limits limits) const {
@@ -155,7 +163,9 @@ std::optional<bool> Table::boolean(std::string_view key) const {
 
 std::optional<std::string> Table::text(std::string_view key) const {
   if (has(key) && !table_->at(key).is_string()) refuse(key, "must be text in quotes");
-  return (*table_)[key].value_exact<std::string>();
+  auto value = (*table_)[key].value_exact<std::string>();
+  if (value && value->find('\0') != std::string::npos) refuse(key, "must not contain a zero byte");
+  return value;
 }
 
 std::optional<std::string> Table::argument(std::string_view key) const {
@@ -163,7 +173,7 @@ std::optional<std::string> Table::argument(std::string_view key) const {
   const toml::node& node = table_->at(key);
   if (node.is_integer()) return fmt::to_string(node.as_integer()->get());
   if (node.is_floating_point()) return fmt::format("{}", node.as_floating_point()->get());
-  if (node.is_boolean()) return fmt::to_string(node.as_boolean()->get());
+  if (node.is_boolean()) refuse(key, "cannot be true or false; leave it out to get its default");
   if (!node.is_string()) refuse(key, "must be a single value");
   return text(key);
 }

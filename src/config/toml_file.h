@@ -47,7 +47,7 @@ class Table {
   [[nodiscard]] std::optional<std::pair<double, double>> pair(std::string_view key, Limits limits) const;
   [[nodiscard]] std::optional<bool> boolean(std::string_view key) const;
   [[nodiscard]] std::optional<std::string> text(std::string_view key) const;
-  // A string, number or boolean, as it would be typed on a command line. 4.0 gives "4".
+  // A string or a number, as it would be typed on a command line. 4.0 gives "4".
   [[nodiscard]] std::optional<std::string> argument(std::string_view key) const;
   // The value's place among the words.
   [[nodiscard]] std::optional<std::size_t> word(std::string_view key,
@@ -55,7 +55,8 @@ class Table {
   // Each [[key]].
   [[nodiscard]] std::vector<Table> tables(std::string_view key) const;
 
-  // At the key's line, or at the table's if the key is absent.
+  // "FILE:LINE": the key's line, or the table's if the key is absent.
+  [[nodiscard]] std::string place_of(std::string_view key) const;
   [[noreturn]] void refuse(std::string_view key, std::string_view cause) const;
 
  private:

@@ -6,7 +6,9 @@
 #include "guest/agent.h"
 #include "guest/counter_watch.h"
 #include "guest/watchdog.h"
+#include "platform/socket_address.h"
 #include "platform/supervisor.h"
+#include "transport/regions.h"
 
 namespace cotime::guest {
 namespace {
@@ -63,7 +65,7 @@ void declare_counter(CLI::App& app, Options& options) {
            options.sync.max_unchecked = std::chrono::round<Nanos>(std::chrono::duration<double>{seconds});
          },
          "How long after its last exchange a shared oscillator is still trusted")
-      ->check(config::between(0, 3600))
+      ->check(config::between(1, 3600))
       ->default_str("30");
   sync::Envelope& envelope = options.sync.envelope;
   app.add_option("--envelope-max-ppm", envelope.max_ppm, "The most by which the counter is fast or slow")
@@ -76,17 +78,17 @@ void declare_counter(CLI::App& app, Options& options) {
 
 void declare(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
-  app.add_option("--regions", options.regions,
-                 "For a guest that is a process: the daemon's folder of regions");
+  config::add_path(app, "--regions", options.regions,
+                   "For a guest that is a process: the daemon's folder of regions");
   app.add_option("--name", options.name, "With --regions: this guest's name");
-  app.add_option("--clock", options.clock, "Where to publish the clock")->check(config::not_empty());
-  app.add_option("--state", options.state, "The folder for calibration and the event log")
-      ->check(config::not_empty());
+  config::add_path(app, "--clock", options.clock, "Where to publish the clock");
+  config::add_path(app, "--state", options.state, "The folder for calibration and the event log");
   app.add_option("--identity", options.identity,
                  "Names this guest in calibration; by default the machine id");
-  app.add_option("--chrony-socket", options.chrony_socket, "The socket of a chrony SOCK refclock to feed");
-  app.add_option("--vmclock", options.vmclock, "A vmclock page; in a VM, /dev/vmclock0 if it exists");
-  app.add_option("--counter", options.counter, "A counter file, where the hypervisor supplies one");
+  config::add_path(app, "--chrony-socket", options.chrony_socket,
+                   "The socket of a chrony SOCK refclock to feed");
+  config::add_path(app, "--vmclock", options.vmclock, "A vmclock page; in a VM, /dev/vmclock0 if it exists");
+  config::add_path(app, "--counter", options.counter, "A counter file, where the hypervisor supplies one");
   declare_timing(app, options);
   declare_counter(app, options);
   app.add_option("--fault-module", options.fault_module, "For simulation: a module that injects faults");
@@ -95,11 +97,27 @@ void declare(CLI::App& app, Options& options) {
 
 // Whoever states an envelope knows of an oscillator that wanders. With "shared" it is the one to fall back
 // on.
-bool states_envelope(const CLI::App& app) {
-  return !app.get_options([](const CLI::Option* option) {
-               return option->get_single_name().starts_with("envelope-") && option->count() > 0;
-             })
-              .empty();
+bool states_envelope(const config::Origins& origins) {
+  return std::ranges::any_of(origins.by_key,
+                             [](const auto& given) { return given.first.starts_with("envelope_"); });
+}
+
+// The sleep hook skips these, so that nothing which it does not use can stop it. The state folder is not
+// looked at, since time is kept whatever its disk does.
+void check(const config::Origins& origins, const Options& options) {
+  if (!options.name.empty()) {
+    origins.check("name", [&] { static_cast<void>(transport::guest_path(options.regions, options.name)); });
+    origins.check("regions", [&] { config::require_folder(options.regions); });
+  }
+  origins.check("clock", [&] {
+    config::require_folder(options.clock.parent_path());
+    if (!options.clock.has_filename() || is_directory(options.clock))
+      throw BadInput(options.clock.string() + " is a folder; name a file in it");
+  });
+  if (!options.counter.empty()) origins.check("counter", [&] { config::require_file(options.counter); });
+  if (!options.vmclock.empty()) origins.check("vmclock", [&] { config::require_file(options.vmclock); });
+  if (!platform::SocketAddress::of(options.chrony_socket.native()))
+    origins.refuse("chrony_socket", "is longer than the 107 bytes that a socket's path may have");
 }
 
 int run(int argc, const char* const* argv) {
@@ -108,15 +126,18 @@ int run(int argc, const char* const* argv) {
   declare(app, options);
   std::string sleep_hook;
   config::add_sleep_hook(app, sleep_hook);
-  if (!config::parse_settings(app, argc, argv)) return kExitFine;
+  const auto origins = config::parse_settings(app, argc, argv);
+  if (!origins) return kExitFine;
   if (options.regions.empty() != options.name.empty()) {
-    throw BadInput("--regions and --name go together; in a VM, give neither");
+    origins->refuse(options.name.empty() ? "regions" : "name",
+                    "is not enough: regions and name go together; in a VM, give neither");
   }
-  if (options.sync.oscillator == sync::OscillatorSetting::kAuto && states_envelope(app))
+  if (options.sync.oscillator == sync::OscillatorSetting::kAuto && states_envelope(*origins))
     options.sync.oscillator = sync::OscillatorSetting::kOwn;
   if (sleep_hook == "pre") before_suspend(options);
   if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options));
   if (!sleep_hook.empty()) return kExitFine;
+  check(*origins, options);
   // It forks, so it comes before any thread.
   std::optional<Watchdog> watchdog;
   if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::milliseconds{500});

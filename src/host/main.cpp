@@ -2,17 +2,19 @@
 #include "config/command_line.h"
 #include "config/logging.h"
 #include "host/daemon.h"
+#include "host/metrics.h"
+#include "host/reference.h"
 #include "host/sleep_hook.h"
+#include "platform/scheduling.h"
 
 namespace cotime::host {
 namespace {
 
 void declare(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
-  app.add_option("--regions", options.regions, "The folder of shared-memory regions")
-      ->check(config::not_empty());
-  app.add_option("--state", options.state, "The folder for the host's copy of each guest's calibration")
-      ->check(config::not_empty());
+  config::add_path(app, "--regions", options.regions, "The folder of shared-memory regions");
+  config::add_path(app, "--state", options.state,
+                   "The folder for the host's copy of each guest's calibration");
   app.add_option("--identity", options.identity, "Names this host in calibration; by default the machine id");
   app.add_option("--metrics", options.metrics, "ADDRESS:PORT for Prometheus, or off");
   app.add_option_function<std::string>(
@@ -28,9 +30,22 @@ void declare(CLI::App& app, Options& options) {
   app.add_option("--steering-limit-ppm", options.steering_limit_ppm,
                  "The most by which the reference is steered, or with raw the system clock")
       ->check(config::between(0, 100'000));
-  app.add_option("--counter", options.counter, "A counter file to watch the reference against");
+  config::add_path(app, "--counter", options.counter, "A counter file to watch the reference against");
   app.add_option("--fault-module", options.fault_module, "For simulation: a module that injects faults");
   app.add_option("--fault-argument", options.fault_argument, "Passed to the fault module");
+}
+
+// The sleep hook skips these, so that nothing which it does not use can stop it. The state folder is not
+// looked at, since time is kept whatever its disk does.
+void check(const config::Origins& origins, const Options& options) {
+  origins.check("regions", [&] { config::require_folder(options.regions); });
+  origins.check("metrics", [&] { static_cast<void>(metrics_address(options.metrics)); });
+  if (options.cpu >= 0) origins.check("cpu", [&] { platform::require_cpu(options.cpu); });
+  if (!options.counter.empty()) origins.check("counter", [&] { config::require_file(options.counter); });
+  origins.check("reference", [&] {
+    if (Reference(options.reference).steered() && options.steering_limit_ppm == 0)
+      throw BadInput(options.reference + " needs steering_limit_ppm, since only raw is never steered");
+  });
 }
 
 int run(int argc, const char* const* argv) {
@@ -39,15 +54,12 @@ int run(int argc, const char* const* argv) {
   declare(app, options);
   std::string sleep_hook;
   config::add_sleep_hook(app, sleep_hook);
-  if (!config::parse_settings(app, argc, argv)) return kExitFine;
+  const auto origins = config::parse_settings(app, argc, argv);
+  if (!origins) return kExitFine;
   if (sleep_hook == "pre") before_suspend(options.regions);
   if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options.regions));
   if (!sleep_hook.empty()) return kExitFine;
-  if (options.reference != "raw" && options.steering_limit_ppm == 0) {
-    throw BadInput("the reference \"" + options.reference +
-                   "\" needs --steering-limit-ppm: only raw is never steered, and the choices are raw, "
-                   "monotonic, tai or a PTP device");
-  }
+  check(*origins, options);
   const config::Logging logging("cotime-host");
   run_daemon(options);
   return kExitFine;

@@ -1,5 +1,6 @@
 #include "host/metrics.h"
 
+#include <fmt/format.h>
 #include <prometheus/text_serializer.h>
 
 #include <mutex>
@@ -84,9 +85,8 @@ class Metrics final : public Service {
 
 }  // namespace
 
-std::unique_ptr<Service> start_metrics(const ServiceContext& context) {
-  const std::string& address = context.options.metrics;
-  if (address == "off") return std::make_unique<Service>();
+std::optional<std::pair<std::string, std::string>> metrics_address(const std::string& address) {
+  if (address == "off") return std::nullopt;
   // A bare port would have to mean every interface, which nobody should get by accident.
   constexpr std::size_t kLongest = 300;
   constexpr int kLastPort = 65535;
@@ -95,8 +95,14 @@ std::unique_ptr<Service> start_metrics(const ServiceContext& context) {
       !std::regex_match(address, parts,
                         std::regex(R"((?:([\w.-]+)|\[([[:xdigit:]:.]+)\]):([1-9]\d{0,4}))")) ||
       std::stoi(parts[3]) > kLastPort)
-    throw BadInput("metrics: \"" + address + "\" is neither ADDRESS:PORT, such as 127.0.0.1:9788, nor off");
-  return std::make_unique<Metrics>(context, parts.str(1) + parts.str(2), parts.str(3));
+    throw BadInput(fmt::format("{:?} is neither ADDRESS:PORT, such as 127.0.0.1:9788, nor off", address));
+  return std::pair{parts.str(1) + parts.str(2), parts.str(3)};
+}
+
+std::unique_ptr<Service> start_metrics(const ServiceContext& context) {
+  const auto address = metrics_address(context.options.metrics);
+  if (!address) return std::make_unique<Service>();
+  return std::make_unique<Metrics>(context, address->first, address->second);
 }
 
 }  // namespace cotime::host

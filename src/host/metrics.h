@@ -2,13 +2,18 @@
 #pragma once
 
 #include <memory>
+#include <optional>
+#include <string>
+#include <utility>
 
 #include "host/service.h"
 
 namespace cotime::host {
 
-// Throws BadInput unless options.metrics is "off" or ADDRESS:PORT. If that cannot be listened on, it logs
-// so once and keeps trying.
+// The host and the port of ADDRESS:PORT, or nothing for "off". Throws BadInput for anything else.
+[[nodiscard]] std::optional<std::pair<std::string, std::string>> metrics_address(const std::string& address);
+
+// If the address cannot be listened on, it logs so once and keeps trying.
 [[nodiscard]] std::unique_ptr<Service> start_metrics(const ServiceContext& context);
 
 }  // namespace cotime::host
