@@ -19,8 +19,7 @@ constexpr Nanos kShortestSleep = microseconds{10};  // Less costs more CPU than 
 // For the way from the wake-up back to the caller, while it is cold.
 constexpr Nanos kWarmUp = microseconds{20};
 constexpr Nanos kLeastMargin = microseconds{5};
-// Beyond this a thread is being kept off the CPU, which spinning does not cure. It also leaves a 1 kHz loop
-// room to sleep, without which the margin could never learn to shrink.
+// Beyond this a thread is being kept off the CPU, which spinning does not cure.
 constexpr Nanos kMostMargin = microseconds{700};
 // Several margins' worth. A clock that still has not got there is holding, and may for long.
 constexpr std::uint64_t kMostSpins = 200'000;
@@ -92,10 +91,16 @@ void SpinMargin::learn(Nanos lateness) {
   margin_.store(std::clamp(next, kLeastMargin, kMostMargin), std::memory_order_relaxed);
 }
 
+void SpinMargin::doubt() {
+  margin_.store(std::max(get() - get() / 16, kLeastMargin), std::memory_order_relaxed);
+}
+
 int wait_step(Reader& reader, SpinMargin& margin, cotime_wait& wait, cotime_reading& reading) {
   if (wait.opaque[kSteps]++ == 0) {
     wait.opaque[kDisruptions] = reading.disruptions;
     wait.opaque[kEpoch] = reading.epoch;
+    if (reading.time_ns < wait.deadline_ns && next_sleep(wait, reading, margin) == Nanos::zero())
+      margin.doubt();
   }
   const int result = outcome(reader, wait, reading);
   if (result != COTIME_WAITING || next_sleep(wait, reading, margin) == Nanos::zero()) return result;

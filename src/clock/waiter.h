@@ -16,6 +16,8 @@ class SpinMargin {
  public:
   [[nodiscard]] Nanos get() const { return margin_.load(std::memory_order_relaxed); }
   void learn(Nanos lateness);
+  // For a wait that the margin kept from sleeping. Only a sleep can show that wake-ups are punctual again.
+  void doubt();
 
  private:
   std::atomic<Nanos> margin_{std::chrono::microseconds{200}};

@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
 
 #include <csignal>
 #include <future>
@@ -126,6 +128,36 @@ TEST(RunningWait, IsNeverEarlyAtAnyRate) {
     const int result = cotime_wait_until(clock.get(), deadline, 5000, COTIME_UNBOUNDED, &woke);
     ASSERT_GE(woke.time_ns, deadline);
     ASSERT_EQ(result, woke.time_ns - deadline <= 5000 ? COTIME_ON_TIME : COTIME_LATE);
+  }
+}
+
+// Each wait is `span` long. Returns how many of them gave up the CPU.
+int waits_that_slept(const Handle& clock, Nanos span, int waits) {
+  const auto sleeps = [] {
+    rusage usage{};
+    ::getrusage(RUSAGE_THREAD, &usage);
+    return usage.ru_nvcsw;
+  };
+  int slept = 0;
+  for (int wait = 0; wait < waits; ++wait) {
+    const long before = sleeps();
+    cotime_wait_until(clock.get(), now(clock).time_ns + span.count(), 0, COTIME_UNBOUNDED, nullptr);
+    slept += static_cast<int>(sleeps() > before);
+  }
+  return slept;
+}
+
+// Timer slack makes the wake-ups late, as a busy machine would.
+TEST(RunningWait, SleepsAgainSoonAfterWakeUpsWereLate) {
+  for (const Nanos span : {700us, 500us, 250us}) {
+    Rig rig(Ticking::kRunning);
+    rig.set();
+    const Handle clock = rig.open();
+    ::prctl(PR_SET_TIMERSLACK, 2'000'000);
+    waits_that_slept(clock, 1ms, 50);
+    ::prctl(PR_SET_TIMERSLACK, 1);
+    EXPECT_GT(waits_that_slept(clock, span, 400), 200) << span.count();
+    ::prctl(PR_SET_TIMERSLACK, 0);
   }
 }
 
