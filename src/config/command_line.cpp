@@ -33,9 +33,10 @@ Keys keys_of(CLI::App& app) {
   return keys;
 }
 
-// Hidden files, and what editors and dpkg leave beside a file, are passed over.
-std::vector<fs::path> drop_ins(fs::path file) {
-  const fs::path folder = file.replace_extension(".conf.d");
+// The one that wins comes first. Hidden files, and what editors and dpkg leave beside a file, are passed
+// over.
+std::vector<fs::path> files_of(const fs::path& file) {
+  const fs::path folder = fs::path(file).replace_extension(".conf.d");
   std::vector<fs::path> files;
   std::error_code error;
   for (const fs::path& entry : fs::directory_iterator(folder, error)) {
@@ -45,7 +46,8 @@ std::vector<fs::path> drop_ins(fs::path file) {
   }
   if (error && error != std::errc::no_such_file_or_directory)
     throw BadInput(fmt::format("{}: {}", folder.string(), error.message()));
-  std::ranges::sort(files);
+  std::ranges::sort(files, std::greater{});
+  if (error || exists(symlink_status(file))) files.push_back(file);
   return files;
 }
 
@@ -107,10 +109,7 @@ std::optional<Origins> parse_settings(CLI::App& app, int argc, const char* const
     if (option->count() > 0) origins.by_key[key] = option->get_name();
   }
   if (file.empty()) return origins;
-  std::vector<fs::path> files = drop_ins(file);
-  std::ranges::reverse(files);
-  files.push_back(file);
-  for (const fs::path& each : files) apply_file(keys, each, origins);
+  for (const fs::path& each : files_of(file)) apply_file(keys, each, origins);
   return origins;
 }
 

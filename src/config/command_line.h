@@ -1,6 +1,7 @@
 // The settings of the daemon and the agent. Each is declared once, as a flag; in a file, it is the key of the
 // same name with underscores. --config DIR/NAME.toml reads that file, and then the drop-in files in
 // DIR/NAME.conf.d in the order of their names. A later file overrides an earlier one, and a flag all of them.
+// Either the file or the folder must exist.
 #pragma once
 
 #include <CLI/CLI.hpp>

@@ -109,6 +109,12 @@ def test_a_bad_drop_in_is_refused_with_its_own_name_and_line(tmp_path, program, 
     assert "my.conf.d/a.toml:3: " in refusal(tmp_path, program, "--config", "my.toml")
 
 
+def test_the_file_may_be_absent_only_if_its_drop_in_folder_is_there(tmp_path):
+    assert "my.toml: No such file" in refusal(tmp_path, "host", "--config", "my.toml")
+    write_files(tmp_path, {"my.conf.d/a.toml": "cpu = 1000"})
+    assert "my.conf.d/a.toml:1: cpu" in refusal(tmp_path, "host", "--config", "my.toml")
+
+
 @pytest.mark.parametrize("dots, cause", [(999, "limit of 4000 dots"), (62, 'unknown key "a"')])
 def test_keys_that_nest_across_lines_are_refused_and_do_not_overflow_the_stack(tmp_path, dots, cause):
     key = "a." * dots + "a"
