@@ -59,10 +59,11 @@ struct GuestBoard {
   Bell bell;
   SharedMaximum maximum;
   std::atomic<clock::Status> last_status;
-  std::atomic<pid_t> applications;      // The root of their tree, or 0.
-  std::atomic<int> app_wait_status;     // Of --app, if it ended by itself.
-  std::atomic<int> reader_wait_status;  // Of the reader in the second process, likewise.
-  std::atomic<Nanos> frozen_for;        // In all. It rises only while the guest is stopped.
+  std::atomic<pid_t> applications;                 // The root of their tree, or 0.
+  std::atomic<int> app_wait_status;                // Of --app, if it ended by itself.
+  std::atomic<int> reader_wait_status;             // Of a process of readers, likewise.
+  std::array<std::atomic<pid_t>, 2> understudies;  // See SchedulingGroup.
+  std::atomic<Nanos> frozen_for;                   // In all. It rises only while the guest is stopped.
   std::atomic<bool> logs_begun;
   std::atomic<bool> ending;  // The applications have been told to end.
   Tape<Nanos, 2048> round_starts;
@@ -83,6 +84,8 @@ struct alignas(64) Board {
   bool senders_have_core;    // Otherwise each agent's injector sends the neighbours' traffic; see Traffic.
   std::atomic<std::uint64_t> streams;
   alignas(64) std::atomic<Nanos> traffic_trim;  // See Traffic.
+  Bell begun;                                   // Rung once, at second 0.
+  std::array<std::atomic<std::uint64_t>, kMaxEvents> load_hits;
   alignas(64) Hits daemon_hits;
 
   [[nodiscard]] static std::size_t size_for(std::size_t guests) {

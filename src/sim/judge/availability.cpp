@@ -18,7 +18,11 @@ constexpr Nanos kMargin = 200ms;
 class RecoveryJudge {
  public:
   RecoveryJudge(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable)
-      : hearing_(hearing), gaps_(gaps), provable_(provable), proved_(provable.lasting(0ns)) {}
+      : hearing_(hearing),
+        gaps_(gaps),
+        provable_(provable),
+        proved_(provable.lasting(0ns)),
+        starved_(hearing.timeline.busy() | silences_of(hearing)) {}
 
   void judge() {
     for (const FreeStretch& stretch : hearing_.timeline.free_stretches()) judge_stretch(stretch);
@@ -43,16 +47,14 @@ class RecoveryJudge {
     return recovered;
   }
 
-  [[nodiscard]] bool exchanged_in(const Span& span) const {
-    const auto& bursts = hearing_.evidence().exchanges.bursts;
-    const auto next = std::ranges::lower_bound(bursts, span.at, {}, &Burst::at);
-    return next != bursts.end() && next->at <= span.until;
+  [[nodiscard]] bool is_starved(const Span& span) const {
+    return starved_.overlap(span) >= span.length() / 2;
   }
 
-  // The scenario left a clean path, yet the machine itself may have been too slow for a proof. An agent that
-  // made no exchange has no such excuse.
+  // The scenario left a clean path, yet the machine's own may have been too slow for a proof. Only exchanges
+  // that kept coming, on a host that was not busy, can show that.
   void accuse(const Span& waited, std::string what) {
-    if (exchanged_in(waited) && !proved_.touches(waited)) return;
+    if (!is_starved(waited) && !proved_.touches(waited)) return;
     hearing_.breach(Promise::kRecovery, waited.at, std::move(what));
     accused_.push_back(waited);
   }
@@ -84,12 +86,13 @@ class RecoveryJudge {
     }
   }
 
-  // When SYNCED was there for the taking: a proof stood for long, or the guest was free and made no exchange.
+  // When SYNCED was there for the taking: a proof stood for long, or the guest was free and only lacked
+  // exchanges or CPU.
   [[nodiscard]] SpanSet chances() const {
     std::vector<Span> spans = provable_.lasting(kMargin).spans();
     std::erase_if(spans, [](const Span& span) { return span.length() < kLasting; });
     for (const FreeStretch& stretch : hearing_.timeline.free_stretches()) {
-      if (stretch.span.length() >= kLasting && !exchanged_in(stretch.span)) spans.push_back(stretch.span);
+      if (stretch.span.length() >= kLasting && is_starved(stretch.span)) spans.push_back(stretch.span);
     }
     return SpanSet(std::move(spans));
   }
@@ -122,6 +125,7 @@ class RecoveryJudge {
   const std::vector<Gap>& gaps_;
   const Provable& provable_;
   SpanSet proved_;
+  SpanSet starved_;  // The host was busy, or exchanges were overdue.
   std::vector<Span> accused_;
 };
 

@@ -30,6 +30,11 @@ struct Hearing {
 // The stretches in which any of the guest's readers was outside SYNCED, in order.
 [[nodiscard]] std::vector<Gap> gaps_of(const GuestEvidence& evidence);
 
+// The longest that the agent leaves between rounds.
+[[nodiscard]] Nanos period_of(const GuestSetup& setup);
+// From when an exchange was long overdue, whatever the cause, until the next one.
+[[nodiscard]] SpanSet silences_of(const Hearing& hearing);
+
 void judge_readings(const Hearing& hearing);
 void judge_availability(const Hearing& hearing);
 void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable);

@@ -14,14 +14,6 @@ constexpr Nanos kFirstRound = 20ms;
 constexpr Nanos kPremature = 2s;
 constexpr Nanos kQuickRoundTrip{900};
 constexpr Nanos kQuickFor = 1s;
-// A silence this much longer than the period is a change for the worse, whatever caused it.
-constexpr Nanos kUnusualSilence = 100ms;
-
-// The longest that the agent leaves between rounds.
-Nanos period_of(const GuestSetup& setup) {
-  constexpr Nanos kSlowestAuto = 125ms;
-  return setup.auto_rate && setup.trusts_shared() ? kSlowestAuto : sync::period_for(setup.sync_hz);
-}
 
 SpanSet prolonged(const SpanSet& set, Nanos by) {
   std::vector<Span> spans = set.spans();
@@ -33,6 +25,7 @@ SpanSet prolonged(const SpanSet& set, Nanos by) {
 std::optional<bool> worsens_throughout(const Event& event, std::size_t guest) {
   if (event.as<Rogue>() != nullptr) return true;
   if (const auto* neighbours = event.as<Neighbours>()) return neighbours->ns.from < neighbours->ns.to;
+  if (event.takes_cpu()) return false;
   if (!event.guests[guest]) return std::nullopt;
   if (const auto* delay = event.as<Delay>()) return delay->ns.from < delay->ns.to;
   if (const auto* frequency = event.as<Frequency>()) return frequency->ramp_ppm_per_s != 0;
@@ -41,7 +34,7 @@ std::optional<bool> worsens_throughout(const Event& event, std::size_t guest) {
   return std::nullopt;
 }
 
-SpanSet worsenings_of(const Hearing& hearing, Nanos period) {
+SpanSet worsenings_of(const Hearing& hearing) {
   std::vector<Span> spans;
   for (const Event& event : hearing.scenario.events) {
     const auto throughout = worsens_throughout(event, hearing.guest);
@@ -49,14 +42,7 @@ SpanSet worsenings_of(const Hearing& hearing, Nanos period) {
     for (const Span& span : event.occurrences())
       spans.push_back({span.at, *throughout ? span.until : span.at});
   }
-  const auto add_silence = [&](Nanos from, Nanos until) {
-    if (until - from > period + kUnusualSilence) spans.push_back({from + period + kUnusualSilence, until});
-  };
-  Nanos previous{0};
-  for (const Burst& burst : hearing.evidence().exchanges.bursts)
-    add_silence(std::exchange(previous, burst.at), burst.at);
-  add_silence(previous, hearing.scenario.length);
-  return SpanSet(std::move(spans)) |
+  return SpanSet(std::move(spans)) | silences_of(hearing) |
          hearing.timeline.of({Cause::kPause, Cause::kDaemonOutage, Cause::kAgentOutage});
 }
 
@@ -92,7 +78,7 @@ class Inquest {
         set_aside_(
             prolonged(timeline_.of({Cause::kBoot, Cause::kRogue, Cause::kPause}), kFirstRound + period_)),
         outages_(prolonged(timeline_.of({Cause::kDaemonOutage, Cause::kAgentOutage}), kFirstRound)),
-        worsenings_(worsenings_of(hearing, period_)),
+        worsenings_(worsenings_of(hearing)),
         quick_(quick_spells(hearing, period_)) {}
 
   // `leaving` runs from the last SYNCED reading to the first that was not.
@@ -103,7 +89,8 @@ class Inquest {
     if (timeline_.hindered(Cause::kDaemonOutage, lately)) return DropoutCause::kDaemonOutage;
     if (timeline_.hindered(Cause::kAgentOutage, lately)) return DropoutCause::kAgentOutage;
     if (timeline_.hindered(Cause::kNoCleanSample, lately)) return DropoutCause::kNoCleanSample;
-    return timeline_.in_doubt().touches(leaving) ? DropoutCause::kBrokenAssumption : DropoutCause::kOther;
+    if (timeline_.in_doubt().touches(leaving)) return DropoutCause::kBrokenAssumption;
+    return timeline_.busy().touches(lately) ? DropoutCause::kBusyHost : DropoutCause::kOther;
   }
 
   // After a broken assumption the agent must leave SYNCED, and the envelope in force is no longer known.
@@ -152,6 +139,24 @@ class Inquest {
 };
 
 }  // namespace
+
+Nanos period_of(const GuestSetup& setup) {
+  constexpr Nanos kSlowestAuto = 125ms;
+  return setup.auto_rate && setup.trusts_shared() ? kSlowestAuto : sync::period_for(setup.sync_hz);
+}
+
+SpanSet silences_of(const Hearing& hearing) {
+  const Nanos overdue = period_of(hearing.setup()) + 100ms;
+  std::vector<Span> spans;
+  const auto add = [&](Nanos from, Nanos until) {
+    if (until - from > overdue) spans.push_back({from + overdue, until});
+  };
+  Nanos previous{0};
+  for (const Burst& burst : hearing.evidence().exchanges.bursts)
+    add(std::exchange(previous, burst.at), burst.at);
+  add(previous, hearing.scenario.length);
+  return SpanSet(std::move(spans));
+}
 
 void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const Provable& provable) {
   GuestVerdict& findings = hearing.findings();

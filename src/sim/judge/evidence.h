@@ -64,7 +64,16 @@ struct CalibrationCall {
 // Summed over launches.
 struct Usage {
   Nanos cpu{};
+  Nanos early_cpu{};  // The part that was used in the first half of the run.
   std::uint64_t peak_memory_bytes = 0;
+};
+
+// What a live run's machine could give the simulated host.
+struct HostFacts {
+  std::size_t cores = 0;
+  std::size_t spare_cores = 0;  // Beside those, for the readers and the simulator.
+  bool scheduling_groups = false;
+  bool real_time = false;  // Otherwise real-time loads are emulated.
 };
 
 struct GuestEvidence {
@@ -85,6 +94,7 @@ struct Evidence {
   std::vector<LandedFault> faults;
   std::vector<std::uint64_t> hits;  // For each event: FaultDraws' counts, or the neighbours' messages.
   std::optional<Usage> daemon;
+  std::optional<HostFacts> host;
   // What fails a run by itself, such as a crash or a second daemon that was not refused. One sentence each.
   std::vector<std::string> failures;
 };

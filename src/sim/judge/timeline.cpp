@@ -19,6 +19,16 @@ std::optional<Cause> own_cause(const Event& event) {
   return std::nullopt;
 }
 
+SpanSet busy_spans(const Scenario& scenario, std::size_t guest) {
+  std::vector<Span> spans;
+  for (const Event& event : scenario.events) {
+    // A load in one guest takes the cores of all.
+    if (event.takes_cpu() && (event.guests[guest] || event.as<Load>() != nullptr))
+      std::ranges::copy(event.occurrences(), std::back_inserter(spans));
+  }
+  return SpanSet(std::move(spans));
+}
+
 }  // namespace
 
 std::string_view name(Cause cause) {
@@ -40,7 +50,8 @@ bool strikes(const LandedFault& fault, const Scenario& scenario, std::size_t gue
   return fault.guest ? *fault.guest == guest : scenario.events.at(fault.event).guests[guest];
 }
 
-Timeline::Timeline(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
+Timeline::Timeline(const Scenario& scenario, const Evidence& evidence, std::size_t guest)
+    : busy_(busy_spans(scenario, guest)) {
   add({{0ns, evidence.guests.at(guest).booted}}, Cause::kBoot);
   add(joined(spans_without_clean_samples(scenario, guest, evidence.is_virtual), 0ns), Cause::kNoCleanSample);
   add_landed(scenario, evidence, guest);

@@ -56,6 +56,9 @@ class Timeline {
   [[nodiscard]] SpanSet of(std::initializer_list<Cause> causes) const;
   [[nodiscard]] bool hindered(Cause cause, const Span& during) const { return of(cause).touches(during); }
 
+  // While a load, a quota or gaps are in force. That excuses nothing.
+  [[nodiscard]] const SpanSet& busy() const { return busy_; }
+
   // The pauses in which its counter froze or jumped, marked or not.
   [[nodiscard]] const SpanSet& disruptions() const { return disruptions_; }
   // Those, its boots and the loss of its region: no earlier exchange says anything afterwards.
@@ -81,6 +84,7 @@ class Timeline {
   std::array<SpanSet, kCauses> by_cause_;
   std::vector<FreeStretch> free_;
   std::vector<Span> long_free_;  // Those of at least kRecoveryLimit.
+  SpanSet busy_;
   SpanSet disruptions_;
   SpanSet fresh_starts_;
   SpanSet in_doubt_;

@@ -63,10 +63,11 @@ enum class DropoutCause : std::uint8_t {
   kAgentOutage,
   kNoCleanSample,
   kBrokenAssumption,
+  kBusyHost,
   kOther
 };
-constexpr std::array<std::string_view, 5> kDropoutCauseNames{"daemon_outage", "agent_outage",
-                                                             "no_clean_sample", "broken_assumption", "other"};
+constexpr std::array<std::string_view, 6> kDropoutCauseNames{
+    "daemon_outage", "agent_outage", "no_clean_sample", "broken_assumption", "busy_host", "other"};
 
 // The first reason that applies.
 enum class Avoidable : std::uint8_t {

@@ -11,14 +11,17 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "sim/live/loads.h"
 #include "sim/live/mapped_file.h"
 #include "sim/live/readers.h"
+#include "sim/live/scheduling_group.h"
 #include "sim/live/senders.h"
 
 namespace cotime::sim {
 namespace {
 
-// The checker cannot see the readings of --app, so it takes these of its own.
+// The checker cannot see the readings of --app, so it takes these of its own. Readers that share their
+// cores with a load take no more either, or they would be a load themselves.
 constexpr double kWitnessReadsPerSecond = 2000;
 
 // Applications rarely run as the agent's user. Only root can act that out, and not in every container.
@@ -32,14 +35,16 @@ void become_nobody() {
 }
 
 // Readers that share one handle.
-void read_in_threads(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs, bool fires) {
+void read_in_threads(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs) {
   const GuestSetup& setup = setting.scenario.guests[guest];
+  const bool witnesses = !setting.options.app.empty() || setting.placement.watchers_crowded();
   const double reads_per_s =
-      setting.options.app.empty() ? setup.reads_per_s : std::min(setup.reads_per_s, kWitnessReadsPerSecond);
+      witnesses ? std::min(setup.reads_per_s, kWitnessReadsPerSecond) : setup.reads_per_s;
+  // Inside the guest's group they would take a part of its weight, and read only in its turns.
+  if (setting.scenario.has_scheduling_groups()) become_group(setting.placement.watchers_cores());
   become_nobody();
   const OpenClock clock = open_clock(setting, guest);
   std::vector<std::jthread> threads;
-  if (fires) threads.emplace_back([&] { fire_actuator(setting, guest, clock.get()); });
   for (ReaderLog& log : logs) {
     threads.emplace_back([&] {
       yield_to_agents();
@@ -60,6 +65,8 @@ platform::Mapping map_logs(const Setting& setting, std::size_t guest) {
   return {Workspace::reader_logs(setting.workspace.guest(guest)), platform::Access::kWrite};
 }
 
+}  // namespace
+
 void run_applications(const Setting& setting, std::size_t guest) {
   const auto file = map_logs(setting, guest);
   const std::span logs(&file.as<ReaderLog>(), reader_count(setting, guest));
@@ -69,29 +76,31 @@ void run_applications(const Setting& setting, std::size_t guest) {
     board.logs_begun = true;
   }
 
-  Child sender;
-  Child reader;
+  std::vector<pid_t> readers;
+  const std::size_t alone = std::min<std::size_t>(1, logs.size());
+  for (const std::span<ReaderLog> part : {logs.first(alone), logs.subspan(alone)}) {
+    if (!part.empty())
+      readers.push_back(Child::fork("cotime-reader", [&] { read_in_threads(setting, guest, part); }).pid());
+  }
   if (is_sender(setting.scenario, guest))
-    sender = Child::fork("cotime-sender", [&] { send_as_scheduled(setting, guest); });
-  if (!logs.empty())
-    reader = Child::fork("cotime-reader", [&] { read_in_threads(setting, guest, logs.first(1), false); });
+    static_cast<void>(Child::fork("cotime-sender", [&] { send_as_scheduled(setting, guest); }));
+  ::setpgid(0, 0);
 
+  std::vector<std::jthread> threads = start_guest_loads(setting, guest);
   pid_t app = 0;
-  if (setting.options.app.empty()) {
-    const bool fires = setting.scenario.guests[guest].fires_per_s > 0;
-    read_in_threads(setting, guest, logs.empty() ? logs : logs.subspan(1), fires);
-  } else {
+  if (!setting.options.app.empty()) {
     app = start_app(setting, guest);
+  } else if (setting.scenario.guests[guest].fires_per_s > 0) {
+    threads.emplace_back([&] { fire_actuator(setting, guest, open_clock(setting, guest).get()); });
   }
 
   int status = 0;
   for (pid_t ended = 0; (ended = ::wait(&status)) > 0;) {
-    if (ended == app && !board.ending) board.app_wait_status = status;
-    if (ended == reader.pid()) board.reader_wait_status = status;
+    if (board.ending) continue;
+    if (ended == app) board.app_wait_status = status;
+    if (status != 0 && std::ranges::count(readers, ended) > 0) board.reader_wait_status = status;
   }
 }
-
-}  // namespace
 
 std::size_t reader_count(const Setting& setting, std::size_t guest) {
   if (setting.scenario.guests[guest].reads_per_s == 0) return 0;
@@ -108,10 +117,6 @@ std::vector<ReaderLog> reader_logs(const Setting& setting, std::size_t guest) {
   const auto file = map_logs(setting, guest);
   const std::span logs(&file.as<ReaderLog>(), reader_count(setting, guest));
   return {logs.begin(), logs.end()};
-}
-
-Child start_applications(const Setting& setting, std::size_t guest) {
-  return Child::fork("cotime-apps", [&] { run_applications(setting, guest); });
 }
 
 std::vector<std::string> guest_environment(const Setting& setting, std::size_t guest) {

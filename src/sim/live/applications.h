@@ -17,8 +17,9 @@ namespace cotime::sim {
 void make_reader_logs(const Setting& setting, std::size_t guest);
 [[nodiscard]] std::vector<ReaderLog> reader_logs(const Setting& setting, std::size_t guest);
 
-// The root ends once all its descendants have.
-[[nodiscard]] Child start_applications(const Setting& setting, std::size_t guest);
+// The body of the tree's root. It leads a process group that holds all but the built-in readers, and
+// returns once all its descendants have ended.
+void run_applications(const Setting& setting, std::size_t guest);
 
 // The variables that a program in the guest gets.
 [[nodiscard]] std::vector<std::string> guest_environment(const Setting& setting, std::size_t guest);

@@ -1,11 +1,17 @@
 #include "sim/live/child.h"
 
 #include <fcntl.h>
+#include <linux/capability.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <csignal>
 #include <cstring>
 #include <fstream>
@@ -15,19 +21,12 @@
 #include "platform/mapping.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/janitor.h"
+#include "sim/live/placement.h"
 
 namespace cotime::sim {
 namespace {
 
 constexpr std::chrono::microseconds kRetryGap{100};
-
-// Undoes what the janitor set up. It makes only system calls, so it is safe after vfork.
-void become_child_of(pid_t parent) {
-  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  if (::getppid() != parent) ::_exit(kExitCannotRun);
-  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGPIPE})
-    static_cast<void>(std::signal(signal, SIG_DFL));
-}
 
 std::vector<char*> pointers_to(const std::vector<std::string>& texts) {
   std::vector<char*> pointers;
@@ -48,50 +47,110 @@ std::vector<std::string> environment_with(const std::vector<std::string>& additi
   return environment;
 }
 
+// Root loses the capability at the exec.
+void give_up_priority() {
+  ::prctl(PR_CAPBSET_DROP, CAP_SYS_NICE);
+  const rlimit none{};
+  ::setrlimit(RLIMIT_RTPRIO, &none);
+  ::setrlimit(RLIMIT_NICE, &none);
+}
+
+// Only sched_setattr can ask for one.
+void give_up_short_slice() {
+  std::array<sock_filter, 4> steps{{{BPF_LD | BPF_W | BPF_ABS, 0, 0, offsetof(seccomp_data, nr)},
+                                    {BPF_JMP | BPF_JEQ | BPF_K, 0, 1, SYS_sched_setattr},
+                                    {BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ERRNO | ENOSYS},
+                                    {BPF_RET | BPF_K, 0, 0, SECCOMP_RET_ALLOW}}};
+  const sock_fprog filter{steps.size(), steps.data()};
+  if (::prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) != 0 ||
+      ::prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) != 0)
+    ::_exit(kExitCannotRun);
+}
+
+// A launch with its memory allocated and its files open, so that the rest is safe after vfork.
+class Prepared {
+ public:
+  explicit Prepared(const Launch& launch)
+      : launch_(launch),
+        environment_(environment_with(launch.environment)),
+        argument_pointers_(pointers_to(launch.command)),
+        environment_pointers_(pointers_to(environment_)),
+        input_(platform::Descriptor::open("/dev/null", O_RDONLY)) {
+    if (!launch.log.empty())
+      output_ = platform::Descriptor::open(launch.log, O_WRONLY | O_CREAT | O_APPEND, 0666);
+    if (!launch.group_cores.empty()) group_cores_ = core_set(launch.group_cores);
+  }
+
+  [[noreturn]] void execute() const {
+    if (group_cores_) {
+      ::setsid();
+      ::sched_setaffinity(0, sizeof *group_cores_, &*group_cores_);
+    }
+    if (!launch_.may_raise_priority) give_up_priority();
+    if (!launch_.may_shorten_slice) give_up_short_slice();
+    ::dup2(input_.get(), STDIN_FILENO);
+    if (output_.get() >= 0) {
+      ::dup2(output_.get(), STDOUT_FILENO);
+      ::dup2(output_.get(), STDERR_FILENO);
+    }
+    ::execve(argument_pointers_[0], argument_pointers_.data(), environment_pointers_.data());
+    ::_exit(kExitCannotRun);
+  }
+
+ private:
+  const Launch& launch_;
+  std::vector<std::string> environment_;
+  std::vector<char*> argument_pointers_;
+  std::vector<char*> environment_pointers_;
+  platform::Descriptor input_;
+  platform::Descriptor output_;
+  std::optional<cpu_set_t> group_cores_;
+};
+
 // posix_spawn cannot ask for a signal at the parent's death, and fork is slow in a large process.
-[[gnu::noinline]] pid_t spawn(char* const* arguments, char* const* environment, int input, int output) {
+[[gnu::noinline]] pid_t spawn(const Prepared& prepared) {
   const pid_t parent = ::getpid();
   // NOLINTBEGIN(bugprone-unsafe-functions,clang-analyzer-unix.Vfork)
   const pid_t pid = ::vfork();
   if (pid != 0) return pid;
   become_child_of(parent);
-  ::dup2(input, STDIN_FILENO);
-  if (output >= 0) {
-    ::dup2(output, STDOUT_FILENO);
-    ::dup2(output, STDERR_FILENO);
-  }
-  ::execve(arguments[0], arguments, environment);
+  prepared.execute();
   // NOLINTEND(bugprone-unsafe-functions,clang-analyzer-unix.Vfork)
-  ::_exit(kExitCannotRun);
 }
 
 }  // namespace
 
-Child::Child(pid_t pid) : pid_(pid) {
-  if (pid < 0) throw_errno("cannot start a process");
+// It also undoes what the janitor set up.
+void become_child_of(pid_t parent) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (::getppid() != parent) ::_exit(kExitCannotRun);
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP, SIGQUIT, SIGPIPE})
+    static_cast<void>(std::signal(signal, SIG_DFL));
 }
 
-Child Child::launch(const Launch& launch) {
-  using platform::Descriptor;
-  const auto environment = environment_with(launch.environment);
-  const auto input = Descriptor::open("/dev/null", O_RDONLY);
-  const auto output =
-      launch.log.empty() ? Descriptor{} : Descriptor::open(launch.log, O_WRONLY | O_CREAT | O_APPEND, 0666);
-  return Child{
-      spawn(pointers_to(launch.command).data(), pointers_to(environment).data(), input.get(), output.get())};
-}
+void become(const Launch& launch) { Prepared(launch).execute(); }
 
-Child Child::fork(const char* name, const std::function<void()>& body) {
-  const pid_t parent = ::getpid();
-  const pid_t pid = ::fork();
-  if (pid != 0) return Child{pid};
-  become_child_of(parent);
+void run_as_process(const char* name, const std::function<void()>& body) {
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   ::prctl(PR_SET_NAME, name);
   ::_exit(exit_code_of(name, [&] {
     body();
     return kExitFine;
   }));
+}
+
+Child::Child(pid_t pid) : pid_(pid) {
+  if (pid < 0) throw_errno("cannot start a process");
+}
+
+Child Child::launch(const Launch& launch) { return Child{spawn(Prepared(launch))}; }
+
+Child Child::fork(const char* name, const std::function<void()>& body) {
+  const pid_t parent = ::getpid();
+  const pid_t pid = ::fork();
+  if (pid != 0) return Child{pid};
+  become_child_of(parent);
+  run_as_process(name, body);
 }
 
 void Child::signal(int signal) const {

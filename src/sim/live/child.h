@@ -17,6 +17,9 @@ struct Launch {
   std::vector<std::string> command;      // The program's path, then its arguments.
   std::vector<std::string> environment;  // NAME=value, in place of any inherited NAME.
   std::filesystem::path log;             // Output is appended here. If empty, it is inherited.
+  std::vector<int> group_cores;          // If any, it becomes a scheduling group of its own, on these cores.
+  bool may_raise_priority = true;        // If this process may.
+  bool may_shorten_slice = true;
 
   void add(const std::string& flag, const std::string& value) {
     command.insert(command.end(), {flag, value});
@@ -31,6 +34,9 @@ class Child {
 
   // Runs `body` in a copy of this process that is a subreaper, under a name for `ps`.
   [[nodiscard]] static Child fork(const char* name, const std::function<void()>& body);
+
+  // Takes charge of a process that has become this one's child.
+  explicit Child(pid_t pid);
 
   [[nodiscard]] pid_t pid() const { return pid_; }
   [[nodiscard]] bool started() const { return pid_ > 0; }
@@ -57,11 +63,18 @@ class Child {
   [[nodiscard]] std::uint64_t peak_memory_bytes() const;
 
  private:
-  explicit Child(pid_t pid);
-
   pid_t pid_ = 0;
   std::vector<pid_t> stopped_;  // Kept from stop(), so that many guests can resume within a millisecond.
 };
+
+// Turns the calling process into that program.
+[[noreturn]] void become(const Launch& launch);
+
+// Ties a new process's life to its parent's. It makes only system calls, so it is safe after vfork.
+void become_child_of(pid_t parent);
+
+// Runs `body` as a subreaper, under a name for `ps`, and exits.
+[[noreturn]] void run_as_process(const char* name, const std::function<void()>& body);
 
 // "exited with code 3" or "died: Segmentation fault".
 [[nodiscard]] std::string describe_ending(int wait_status);

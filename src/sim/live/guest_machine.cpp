@@ -17,11 +17,16 @@
 namespace cotime::sim {
 namespace {
 
+enum Role : std::uint8_t { kAgent, kApplications };
+
 Launch agent_launch(const Setting& setting, std::size_t guest) {
   const GuestSetup& setup = setting.scenario.guests[guest];
   const auto machine = setting.workspace.guest(guest);
+  // At a higher priority a process would escape its guest's share of the CPU, as no agent in a VM can.
   Launch launch{.command = {setting.programs.agent},
-                .log = setting.logs() / fmt::format("guest-{}.log", guest)};
+                .log = setting.logs() / fmt::format("guest-{}.log", guest),
+                .may_raise_priority = false,
+                .may_shorten_slice = setting.scenario.short_slice == ShortSlice::kAll};
   launch.add("--regions", setting.workspace.regions());
   launch.add("--name", std::to_string(guest));
   launch.add("--identity", fmt::format("simulated-guest-{}", guest));
@@ -57,9 +62,31 @@ GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
       board_(setting.board.guest(number)),
       counter_(setting.workspace.guest(number), Oscillator::of_guest_unpaused(setting.scenario, number),
                setting.board, setting.scenario.length),
-      agent_(fmt::format("the agent of guest {}", number), agent_launch(setting, number)) {
+      agent_(fmt::format("the agent of guest {}", number), agent_launch(setting, number).log,
+             [this] { return start_agent(); }) {
   std::filesystem::create_directories(Workspace::disk(setting.workspace.guest(number)));
   make_reader_logs(setting, number);
+  if (!setting.scenario.has_scheduling_groups()) return;
+  group_.emplace(setting.placement.guest_cores(number), board_.understudies,
+                 SchedulingGroup::Roles{[&] { become(agent_launch(setting, number)); },
+                                        [&] { run_applications(setting, number); }});
+}
+
+void GuestMachine::await_readiness() const {
+  if (group_) group_->await_readiness();
+}
+
+Child GuestMachine::start_agent() {
+  return group_ ? group_->start(kAgent) : Child::launch(agent_launch(setting_, number_));
+}
+
+void GuestMachine::withhold_cpu(Process process, int change) {
+  agent_withheld_ += change;
+  agent_.withhold_cpu(agent_withheld_ > 0);
+  if (process != Process::kGuest) return;
+  applications_withheld_ += change;
+  if (applications_.started() && !paused_)
+    ::kill(-applications_.pid(), applications_withheld_ > 0 ? SIGSTOP : SIGCONT);
 }
 
 void GuestMachine::begin_to_strike() const {
@@ -150,7 +177,8 @@ void GuestMachine::boot() {
   if (!first_boot_) first_boot_ = setting_.board.now();
   on_ = true;
   vouch();
-  applications_ = start_applications(setting_, number_);
+  applications_ = group_ ? group_->start(kApplications)
+                         : Child::fork("cotime-apps", [&] { run_applications(setting_, number_); });
   board_.applications = applications_.pid();
 }
 

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "sim/live/scheduling_group.h"
 #include "sim/live/setting.h"
 #include "sim/live/supervised.h"
 #include "sim/live/virtual_counter.h"
@@ -41,6 +42,14 @@ class GuestMachine {
   // Unless it is held off, the next restore_agent() boots it again.
   void power_off();
 
+  // See Throttles. Each +1 is undone by a -1. The built-in readers read on.
+  void withhold_cpu(Process process, int change);
+  [[nodiscard]] Nanos cpu_time() const { return agent_.cpu_time() + applications_.cpu_time(); }
+  void note_half_time() { agent_.note_half_time(); }
+
+  // Returns once it can boot without delay.
+  void await_readiness() const;
+
   void look_for_failures(Nanos now, std::vector<std::string>& failures);
 
   void terminate_applications();
@@ -57,6 +66,7 @@ class GuestMachine {
 
  private:
   [[nodiscard]] platform::Mapping map_region() const;
+  [[nodiscard]] Child start_agent();
   void mark();
   void boot();
   void kill_applications();
@@ -65,8 +75,11 @@ class GuestMachine {
   std::size_t number_;
   GuestBoard& board_;
   VirtualCounter counter_;
+  std::optional<SchedulingGroup> group_;
   Supervised agent_;
   Child applications_;
+  int agent_withheld_ = 0;
+  int applications_withheld_ = 0;
   bool on_ = false;
   bool paused_ = false;
   std::optional<RawTime> frozen_at_;

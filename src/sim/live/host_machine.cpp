@@ -4,9 +4,11 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <csignal>
 #include <utility>
 
 #include "platform/owner_lock.h"
+#include "sim/live/loads.h"
 #include "transport/regions.h"
 #include "transport/replacement.h"
 
@@ -25,14 +27,20 @@ std::optional<VirtualCounter> counter_if_steered(const Setting& setting) {
 }  // namespace
 
 HostMachine::HostMachine(const Setting& setting)
-    : setting_(setting), counter_(counter_if_steered(setting)), daemon_("the daemon", launch_of("host")) {
+    : setting_(setting),
+      counter_(counter_if_steered(setting)),
+      daemon_("the daemon", launch_of("host").log, [this] { return Child::launch(launch_of("host")); }) {
   std::filesystem::create_directories(setting.workspace.regions());
   std::filesystem::create_directories(Workspace::disk(setting.workspace.host()));
+  loads_ = start_host_loads(setting);
 }
 
 Launch HostMachine::launch_of(const std::string& name) const {
   const auto machine = setting_.workspace.host();
-  Launch launch{.command = {setting_.programs.daemon}, .log = setting_.logs() / (name + ".log")};
+  Launch launch{.command = {setting_.programs.daemon},
+                .log = setting_.logs() / (name + ".log"),
+                .may_raise_priority = false,
+                .may_shorten_slice = setting_.scenario.short_slice != ShortSlice::kNone};
   launch.add("--regions", setting_.workspace.regions());
   launch.add("--state", Workspace::disk(machine));
   launch.add("--identity", "simulated-host");
@@ -41,6 +49,7 @@ Launch HostMachine::launch_of(const std::string& name) const {
   launch.add("--fault-argument", machine);
   if (const auto limit = setting_.scenario.steering_limit_ppm)
     launch.add("--steering-limit-ppm", fmt::to_string(*limit));
+  if (setting_.scenario.has_scheduling_groups()) launch.group_cores = setting_.placement.shared_cores();
   if (counter_) launch.add("--counter", Workspace::counter(machine));
   if (const auto core = setting_.placement.daemon_core()) launch.add("--cpu", std::to_string(*core));
   if (const auto mode = setting_.scenario.host_mode)
@@ -95,7 +104,13 @@ void HostMachine::look_for_failures(Nanos now, std::vector<std::string>& failure
   }
 }
 
+void HostMachine::withhold_cpu(int change) {
+  withheld_ += change;
+  daemon_.withhold_cpu(withheld_ > 0);
+}
+
 Usage HostMachine::shut_down() {
+  for (Child& load : loads_) load.signal(SIGKILL);
   rival_.kill();
   daemon_.kill();
   return daemon_.usage();

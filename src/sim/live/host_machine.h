@@ -1,4 +1,4 @@
-// The simulated host: its daemon, its regions, and a rival daemon.
+// The simulated host: its daemon, its regions, a rival daemon, and loads outside any guest.
 #pragma once
 
 #include <optional>
@@ -33,6 +33,11 @@ class HostMachine {
 
   void look_for_failures(Nanos now, std::vector<std::string>& failures);
 
+  // See Throttles. Each +1 is undone by a -1.
+  void withhold_cpu(int change);
+  [[nodiscard]] Nanos cpu_time() const { return daemon_.cpu_time(); }
+  void note_half_time() { daemon_.note_half_time(); }
+
   [[nodiscard]] Usage shut_down();
 
   Holds holds;
@@ -43,6 +48,8 @@ class HostMachine {
   const Setting& setting_;
   std::optional<VirtualCounter> counter_;  // Only if the reference is steered.
   Supervised daemon_;
+  int withheld_ = 0;
+  std::vector<Child> loads_;
   Child rival_;
   bool rival_launched_ = false;
   std::optional<Nanos> rival_must_end_by_;  // Empty if the regions had no owner.

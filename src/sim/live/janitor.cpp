@@ -58,13 +58,14 @@ void clean_up(const fs::path& workspace) {
 
 [[noreturn]] void be_child(const std::function<int(const fs::path&)>& run, const fs::path& workspace,
                            pid_t janitor) {
-  ::setpgid(0, 0);
+  // A session is a scheduling group, so the run does not share its weight with whatever started it.
+  ::setsid();
   ::prctl(PR_SET_CHILD_SUBREAPER, 1);
   struct sigaction note{};
   note.sa_handler = [](int /*signal*/) { interrupted = 1; };
   for (const int signal : kInterrupts) ::sigaction(signal, &note, nullptr);
-  // It prints from the background, and perhaps to a pipe that has closed.
-  for (const int signal : {SIGTTOU, SIGPIPE}) static_cast<void>(std::signal(signal, SIG_IGN));
+  // It may print to a pipe that has closed.
+  static_cast<void>(std::signal(SIGPIPE, SIG_IGN));
   sigset_t none;
   ::sigemptyset(&none);
   ::sigprocmask(SIG_SETMASK, &none, nullptr);

@@ -12,6 +12,7 @@
 #include "sim/live/mapped_file.h"
 #include "sim/live/progress.h"
 #include "sim/live/recorder.h"
+#include "sim/live/throttles.h"
 
 namespace cotime::sim {
 namespace {
@@ -31,17 +32,21 @@ void prepare_logs(const std::filesystem::path& logs) {
 }
 
 void begin_second_zero(Board& board, Cast& cast) {
+  for (const auto& guest : cast.guests) guest.machine.await_readiness();
   const std::uint64_t ticks = platform::ordered_ticks();
   board.start = true_now();
   cast.host.begin(ticks);
   for (auto& guest : cast.guests) guest.machine.begin(ticks);
+  board.begun.ring();
 }
 
-void play(const Setting& setting, Cast& cast, Conductor& conductor, Recorder& recorder) {
+void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& throttles,
+          Recorder& recorder) {
   Progress progress(setting.scenario);
   begin_second_zero(setting.board, cast);
   for (Nanos next_look = Recorder::kPeriod;;) {
     throw_if_interrupted();
+    const Nanos next_throttle = throttles.act();
     const Nanos now = setting.board.now();
     const Nanos cue = conductor.next_cue();
     if (now >= next_look) {
@@ -51,13 +56,14 @@ void play(const Setting& setting, Cast& cast, Conductor& conductor, Recorder& re
       progress.show(now, static_cast<std::size_t>(synced));
       next_look = setting.board.now() + Recorder::kPeriod;
     } else if (now < cue) {
-      std::this_thread::sleep_for(std::min(cue, next_look) - now);
+      std::this_thread::sleep_for(std::min({cue, next_look, next_throttle}) - now);
     } else if (cue < setting.scenario.length) {
       conductor.act();
     } else {
       break;
     }
   }
+  throttles.finish();
   recorder.look();
   progress.finish();
 }
@@ -98,8 +104,9 @@ Evidence run_live(const Scenario& scenario, const LiveOptions& options,
   Evidence evidence;
   Recorder recorder(setting, cast, evidence);
   Conductor conductor(setting, cast, evidence);
+  Throttles throttles(setting, cast, evidence);
 
-  play(setting, cast, conductor, recorder);
+  play(setting, cast, conductor, throttles, recorder);
   conductor.finish();
   end_applications(setting, cast);
   recorder.ask_last_questions();

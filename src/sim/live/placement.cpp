@@ -4,6 +4,8 @@
 #include <sched.h>
 
 #include <algorithm>
+#include <fstream>
+#include <regex>
 
 #include "base/errors.h"
 #include "platform/scheduling.h"
@@ -43,29 +45,80 @@ bool has_busy_senders(const Scenario& scenario) {
   });
 }
 
+// The kernel makes a scheduling group of each session, unless that is off, or a cgroup already shares out the
+// CPU.
+bool sessions_are_groups() {
+  int enabled = 0;
+  std::ifstream("/proc/sys/kernel/sched_autogroup_enabled") >> enabled;
+  const std::regex below_root("[0-9]+:(.*,)?cpu(,.*)?:/.+");
+  const std::regex unified("0::(/[^/]*).*");
+  std::ifstream cgroups("/proc/self/cgroup");
+  for (std::string line; std::getline(cgroups, line);) {
+    std::smatch top;
+    if (std::regex_match(line, below_root) ||
+        (std::regex_match(line, top, unified) &&
+         std::filesystem::exists("/sys/fs/cgroup" + top[1].str() + "/cpu.weight")))
+      return false;
+  }
+  return enabled != 0;
+}
+
+bool may_run_in_real_time() {
+  const int policy = ::sched_getscheduler(0);
+  sched_param before{};
+  ::sched_getparam(0, &before);
+  const bool allowed = take_real_time_priority();
+  ::sched_setscheduler(0, policy, &before);
+  return allowed;
+}
+
 }  // namespace
 
 Placement::Placement(const Scenario& scenario)
-    : shared_(platform::inherited_cores()), actuator_cores_(scenario.guests.size()) {
+    : scenario_(scenario),
+      loaded_(std::ranges::any_of(scenario.events, [](const Event& event) { return event.as<Load>(); })),
+      shared_(platform::inherited_cores()),
+      actuator_cores_(scenario.guests.size()) {
   if (shared_.size() < 2) throw std::runtime_error("the daemon and its guests need two cores between them");
+  const std::size_t cores = std::min(scenario.cores.value_or(shared_.size()), shared_.size());
+  spare_.assign(shared_.begin() + static_cast<std::ptrdiff_t>(cores), shared_.end());
+  shared_.resize(cores);
+  facts_ = {.cores = cores,
+            .spare_cores = spare_.size(),
+            .scheduling_groups = scenario.has_scheduling_groups() && sessions_are_groups(),
+            .real_time = may_run_in_real_time()};
+
   if (scenario.pin_daemon) daemon_core_ = reserve();
+  if (!scenario.has_scheduling_groups()) {
+    reserve_for_applications();
+  } else if (has_busy_senders(scenario) && spare_.size() > 1) {
+    senders_core_ = spare_.back();
+    spare_.pop_back();
+  }
+  confine_to(watchers_cores());
+}
+
+void Placement::reserve_for_applications() {
   // An unpinned daemon needs a core beside the agent that it answers.
   const std::ptrdiff_t for_daemon = daemon_core_ ? 0 : 1;
-  if (has_busy_senders(scenario) && std::ssize(unreserved(shared_)) > 2 + for_daemon)
+  if (has_busy_senders(scenario_) && std::ssize(unreserved(shared_)) > 2 + for_daemon)
     senders_core_ = reserve();
 
   constexpr std::ptrdiff_t kGuestsForSharedCore = 16;
   const auto fires = [](const GuestSetup& guest) { return guest.fires_per_s > 0; };
   const auto spare =
-      std::ssize(unreserved(shared_)) - 1 - for_daemon - std::ssize(scenario.guests) / kGuestsForSharedCore;
-  if (std::ranges::count_if(scenario.guests, fires) <= spare) {
-    for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest) {
-      if (fires(scenario.guests[guest])) actuator_cores_[guest] = reserve();
+      std::ssize(unreserved(shared_)) - 1 - for_daemon - std::ssize(scenario_.guests) / kGuestsForSharedCore;
+  if (std::ranges::count_if(scenario_.guests, fires) <= spare) {
+    for (std::size_t guest = 0; guest < scenario_.guests.size(); ++guest) {
+      if (fires(scenario_.guests[guest])) actuator_cores_[guest] = reserve();
     }
   }
 
   if (auto quiet = unreserved(shared_); std::ssize(quiet) > for_daemon) shared_ = std::move(quiet);
-  confine_to(shared_);
+}
+
+std::vector<int> Placement::guest_cores(std::size_t guest) const {
+  return scenario_.guests[guest].pinned ? std::vector{shared_[guest % shared_.size()]} : shared_;
 }
 
 // Locks first and looks second, so two runs that start together cannot both keep one place.
@@ -84,11 +137,21 @@ int Placement::reserve() {
   throw std::runtime_error("too many simulations are running");
 }
 
+cpu_set_t core_set(const std::vector<int>& cores) {
+  cpu_set_t set;
+  CPU_ZERO(&set);
+  for (const int core : cores) CPU_SET(core, &set);
+  return set;
+}
+
 void confine_to(const std::vector<int>& cores) {
-  cpu_set_t allowed;
-  CPU_ZERO(&allowed);
-  for (const int core : cores) CPU_SET(core, &allowed);
+  const cpu_set_t allowed = core_set(cores);
   if (::sched_setaffinity(0, sizeof allowed, &allowed) != 0) throw_errno("cannot set the CPU affinity");
+}
+
+bool take_real_time_priority() {
+  const sched_param least{.sched_priority = 1};
+  return ::sched_setscheduler(0, SCHED_FIFO, &least) == 0;
 }
 
 void yield_to_agents() {

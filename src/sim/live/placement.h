@@ -1,17 +1,19 @@
 // Which cores the daemon, the busy senders, the actuators and everything else run on.
 #pragma once
 
+#include <sched.h>
+
 #include <optional>
 #include <vector>
 
 #include "platform/mapping.h"
-#include "sim/scenario/scenario.h"
+#include "sim/judge/evidence.h"
 
 namespace cotime::sim {
 
 class Placement {
  public:
-  // Divides the inherited cores, and confines this process, and so its children, to the shared ones.
+  // Divides the inherited cores, and confines this process, and so its children, to the watchers'.
   // It avoids cores that other simulations have reserved, as long as there are others.
   explicit Placement(const Scenario& scenario);
 
@@ -24,20 +26,39 @@ class Placement {
   // For this guest's actuator, as a plant would give it. Empty unless there is one to spare for each.
   [[nodiscard]] std::optional<int> actuator_core(std::size_t guest) const { return actuator_cores_[guest]; }
 
+  // Those of the simulated host, less any that are reserved above.
   [[nodiscard]] const std::vector<int>& shared_cores() const { return shared_; }
+  [[nodiscard]] std::vector<int> guest_cores(std::size_t guest) const;
+
+  // For the simulator itself and the readers: those that the simulated host leaves over, or else the shared.
+  [[nodiscard]] const std::vector<int>& watchers_cores() const { return spare_.empty() ? shared_ : spare_; }
+  // Whether the readers have to run on cores that a load fills.
+  [[nodiscard]] bool watchers_crowded() const { return spare_.empty() && loaded_; }
+
+  [[nodiscard]] const HostFacts& facts() const { return facts_; }
 
  private:
   int reserve();
+  void reserve_for_applications();
 
+  const Scenario& scenario_;
+  bool loaded_;
   std::vector<int> shared_;
+  std::vector<int> spare_;
+  HostFacts facts_;
   std::vector<platform::Descriptor> reservations_;
   std::optional<int> daemon_core_;
   std::optional<int> senders_core_;
   std::vector<std::optional<int>> actuator_cores_;
 };
 
+[[nodiscard]] cpu_set_t core_set(const std::vector<int>& cores);
+
 // Applies to the calling thread and whatever it starts later.
 void confine_to(const std::vector<int>& cores);
+
+// Gives the calling thread the least real-time priority. False if it may not have it.
+bool take_real_time_priority();
 
 // The calling thread and its later children no longer preempt others when they wake.
 void yield_to_agents();

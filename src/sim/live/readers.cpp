@@ -14,12 +14,13 @@ namespace {
 using namespace std::chrono_literals;
 
 // A wake-up costs as much as a thousand reads, so readers read in batches. Each guest gets one this often,
-// unless the wake-ups would then take more than about a fifth of the shared cores.
+// unless the wake-ups would then take more than about a fifth of their cores, or a twentieth beside a load.
 Nanos gap_between_batches(const Setting& setting) {
   constexpr Nanos kLeastGap = 4ms;
-  constexpr Nanos kGapPerGuestOnOneCore = 300us;
+  const Nanos gap_per_guest_on_one_core = setting.placement.watchers_crowded() ? 1200us : 300us;
   const auto guests = std::ssize(setting.scenario.guests);
-  return std::max(kLeastGap, kGapPerGuestOnOneCore * guests / std::ssize(setting.placement.shared_cores()));
+  return std::max(kLeastGap,
+                  gap_per_guest_on_one_core * guests / std::ssize(setting.placement.watchers_cores()));
 }
 
 clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& log, TranslationProbe& probe,

@@ -28,6 +28,7 @@ Recorder::Recorder(const Setting& setting, Cast& cast, Evidence& evidence)
           std::ranges::any_of(setting.scenario.events, [](const Event& event) { return event.as<Save>(); })),
       inquiries_(cast.guests.size()) {
   evidence.guests.resize(cast.guests.size());
+  evidence.host = setting.placement.facts();
   evidence.hits.resize(setting.scenario.events.size());
 }
 
@@ -37,6 +38,10 @@ void Recorder::look() {
   if (samples_paths)
     next_path_sample_ =
         now + std::max(kLeastPathGap, setting_.scenario.length / kMostPathSamples) - kPeriod / 2;
+  if (now >= setting_.scenario.length / 2 && !std::exchange(past_half_time_, true)) {
+    cast_.host.note_half_time();
+    for (CastGuest& guest : cast_.guests) guest.machine.note_half_time();
+  }
   cast_.host.look_for_failures(now, evidence_.failures);
   for (std::size_t number = 0; number < cast_.guests.size(); ++number) {
     CastGuest& guest = cast_.guests[number];
@@ -79,11 +84,12 @@ void Recorder::ask_last_questions() {
 }
 
 void Recorder::shut_down() {
-  const auto add_hits = [&](const Hits& hits) {
+  const auto add_hits = [&](const auto& hits) {
     std::ranges::transform(evidence_.hits, hits, evidence_.hits.begin(), std::plus{});
   };
   evidence_.daemon = cast_.host.shut_down();
   add_hits(setting_.board.daemon_hits);
+  add_hits(setting_.board.load_hits);
   for (std::size_t guest = 0; guest < cast_.guests.size(); ++guest) {
     GuestEvidence& evidence = evidence_.guests[guest];
     cast_.guests[guest].machine.shut_down(evidence);

@@ -37,6 +37,7 @@ class Recorder {
   Cast& cast_;
   Evidence& evidence_;
   bool saves_;
+  bool past_half_time_ = false;
   std::vector<Inquiry> inquiries_;
   Nanos next_path_sample_{};
 };

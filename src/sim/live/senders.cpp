@@ -5,6 +5,7 @@
 
 #include "ptp/exchange.h"
 #include "sim/injector/traffic.h"
+#include "sim/live/scheduling_group.h"
 #include "sim/scenario/fault_draws.h"
 #include "transport/regions.h"
 
@@ -104,7 +105,7 @@ bool is_sender(const Scenario& scenario, std::size_t guest) {
 
 void send_as_scheduled(const Setting& setting, std::size_t guest) {
   const auto core = setting.placement.senders_core();
-  if (core) confine_to({*core});
+  if (core) become_group({*core});
   Sender sender(setting, guest);
   for (;;) {
     const Nanos now = setting.board.now();

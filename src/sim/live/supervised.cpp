@@ -11,7 +11,7 @@ namespace cotime::sim {
 
 void Supervised::launch() {
   if (std::exchange(launched_, true)) return;
-  child_ = Child::launch(launch_);
+  child_ = start_();
   ++launches_;
 }
 
@@ -24,6 +24,10 @@ void Supervised::kill() {
 
 void Supervised::begin_to_stop() const {
   if (running()) child_.signal(SIGSTOP);
+}
+
+void Supervised::withhold_cpu(bool withheld) const {
+  if (running()) child_.signal(withheld ? SIGSTOP : SIGCONT);
 }
 
 void Supervised::set_stopped(bool stopped) {
@@ -39,7 +43,7 @@ std::optional<std::string> Supervised::crash(Nanos now) {
   const auto status = child_.reap();
   if (!status) return std::nullopt;
   auto what = fmt::format("{} {} at {:.2f} s; the last line of {} is: {}", name_, describe_ending(*status),
-                          in_seconds(now), launch_.log.string(), last_line_of(launch_.log));
+                          in_seconds(now), log_.string(), last_line_of(log_));
   constexpr Nanos kStartingUp = std::chrono::seconds{1};
   if (launches_ == 1 && now < kStartingUp && WIFEXITED(*status)) throw std::runtime_error(what);
   return what;

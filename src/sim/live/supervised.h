@@ -1,6 +1,7 @@
 // The daemon or an agent, through all its launches.
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -11,7 +12,8 @@ namespace cotime::sim {
 
 class Supervised {
  public:
-  Supervised(std::string name, Launch launch) : name_(std::move(name)), launch_(std::move(launch)) {}
+  Supervised(std::string name, std::filesystem::path log, std::function<Child()> start)
+      : name_(std::move(name)), log_(std::move(log)), start_(std::move(start)) {}
 
   // Each does nothing if it is already so. After a crash, launch() waits for a kill().
   void launch();
@@ -20,6 +22,12 @@ class Supervised {
 
   // Lets many begin to stop at once, ahead of set_stopped(). These programs have no children.
   void begin_to_stop() const;
+
+  // Acts out a scheduler that does not run it. It does not wait, and yields to set_stopped().
+  void withhold_cpu(bool withheld) const;
+
+  [[nodiscard]] Nanos cpu_time() const { return usage_.cpu + child_.cpu_time(); }
+  void note_half_time() { usage_.early_cpu = cpu_time(); }
 
   [[nodiscard]] bool launched() const { return launched_; }
   [[nodiscard]] int launches() const { return launches_; }
@@ -33,7 +41,8 @@ class Supervised {
 
  private:
   std::string name_;
-  Launch launch_;
+  std::filesystem::path log_;
+  std::function<Child()> start_;
   Child child_;
   bool launched_ = false;
   bool stopped_ = false;

@@ -42,7 +42,16 @@ Json json_of(const TranslationLog& log) {
 Json json_of(const std::optional<Usage>& usage, Nanos length) {
   if (!usage) return {};
   return {{"cpu_percent", 100 * in_seconds(usage->cpu) / in_seconds(length)},
+          {"second_half_cpu_percent", 200 * in_seconds(usage->cpu - usage->early_cpu) / in_seconds(length)},
           {"peak_memory_bytes", usage->peak_memory_bytes}};
+}
+
+Json json_of(const std::optional<HostFacts>& host) {
+  if (!host) return {};
+  return {{"cores", host->cores},
+          {"spare_cores", host->spare_cores},
+          {"scheduling_groups", host->scheduling_groups},
+          {"real_time", host->real_time}};
 }
 
 Json json_of(const Span& span) { return {in_seconds(span.at), in_seconds(span.until)}; }
@@ -273,7 +282,8 @@ std::optional<Usage> all_agents(const Evidence& evidence) {
   for (const GuestEvidence& guest : evidence.guests) {
     if (!guest.agent) continue;
     const Usage sum = total.value_or(Usage{});
-    total = {sum.cpu + guest.agent->cpu, sum.peak_memory_bytes + guest.agent->peak_memory_bytes};
+    total = {sum.cpu + guest.agent->cpu, sum.early_cpu + guest.agent->early_cpu,
+             sum.peak_memory_bytes + guest.agent->peak_memory_bytes};
   }
   return total;
 }
@@ -296,6 +306,7 @@ Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict
           {"seconds", in_seconds(scenario.length)},
           {"hosts", 1},
           {"transport", paths.ring && paths.lane ? "both" : name(paths.ring ? Path::kRing : Path::kLane)},
+          {"host", json_of(evidence.host)},
           {"promises", promises_of(verdict)},
           {"breaches", listed(verdict.breaches)},
           {"failures", verdict.failures},

@@ -127,7 +127,9 @@ std::string cost(const Json& report) {
     const Json& usage = report[key];
     if (usage.is_null()) continue;
     text += row(key, fmt::format("{:.1f}%", usage["cpu_percent"].get<double>()),
-                fmt::format("of a core, {:.1f} MiB", usage["peak_memory_bytes"].get<double>() / (1 << 20)));
+                fmt::format("of a core, {:.1f}% in the second half; {:.1f} MiB",
+                            usage["second_half_cpu_percent"].get<double>(),
+                            usage["peak_memory_bytes"].get<double>() / (1 << 20)));
   }
   return text.empty() ? text : "\nCost\n" + text;
 }
@@ -170,6 +172,24 @@ std::string breaches(const Json& report) {
   return text.empty() ? text : "\nWhat went wrong first\n" + text;
 }
 
+// What a load's figures depend on.
+std::string machine(const Json& report) {
+  const auto has = [&](std::string_view word) {
+    return std::ranges::any_of(report["faults"], [&](const Json& fault) {
+      return text_of(fault["label"]).find(word) != std::string::npos;
+    });
+  };
+  const Json& host = report["host"];
+  if (host.is_null() || !has("load")) return {};
+  std::string text = fmt::format("The host has {} cores, and the readers {}.\n", host["cores"].dump(),
+                                 host["spare_cores"] == 0 ? "share them" : "have others");
+  if (host["scheduling_groups"] == false)
+    text += "Sessions are not scheduling groups on this machine, so threads compete one by one.\n";
+  if (has("real_time") && host["real_time"] == false)
+    text += "Real-time priority is not allowed here, so those loads stop what they would have preempted.\n";
+  return text;
+}
+
 std::string last_word(const Json& report) {
   if (report["held"] != true) return "FAILED: a promise or a check was broken.";
   if (report["promises"]["never_backwards"]["checked"] == 0)
@@ -185,8 +205,8 @@ std::string table_of(const Json& report) {
                      text_of(report["scenario"]), hosts, report["guests"].size(),
                      report["seconds"].get<double>(), report["time"] == "live" ? "real" : "VIRTUAL",
                      text_of(report["transport"]), report["seed"].dump()) +
-         promises(report) + worst(report) + dropouts(report) + faults(report) + cost(report) +
-         assumptions(report) + breaches(report) + fmt::format("\n{}\n", last_word(report));
+         machine(report) + promises(report) + worst(report) + dropouts(report) + faults(report) +
+         cost(report) + assumptions(report) + breaches(report) + fmt::format("\n{}\n", last_word(report));
 }
 
 }  // namespace cotime::sim

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cmath>
 
 #include "sim/scenario/keys.h"
 
@@ -118,6 +119,45 @@ Action read_system_clock(const Table& table) {
   return clock;
 }
 
+std::optional<Nanos> period_key(const Table& table, double least_ms) {
+  const auto ms = table.number("period_ms", {least_ms, 1000});
+  return ms ? std::optional{Nanos{std::llround(*ms * 1e6)}} : std::nullopt;
+}
+
+Action read_load(const Table& table) {
+  Load load;
+  load.on_host = word_key<bool>(table, "side", {kSides.begin(), kSides.end()}).value_or(false);
+  load.threads = static_cast<std::size_t>(table.integer("threads", 1, 256).value_or(1));
+  load.busy = table.number("busy", {0.01, 1}).value_or(load.busy);
+  load.period = period_key(table, 0.1).value_or(load.period);
+  load.real_time = table.boolean("real_time").value_or(false);
+  if (load.on_host && table.has("guests")) table.refuse("guests", "does not go with side = \"host\"");
+  if (load.real_time && load.busy > Load::kMostOfPeriod)
+    table.refuse("real_time",
+                 fmt::format("needs busy = {} or less, or nothing else could run", Load::kMostOfPeriod));
+  return load;
+}
+
+Action read_quota(const Table& table) {
+  table.require("share");
+  const bool of_guest = choice<bool>(table, "process", std::array{kProcesses[0], kProcesses[2]});
+  return Quota{.process = of_guest ? Process::kGuest : Process::kHost,
+               .share = table.number("share", {0.001, 1024}).value(),
+               .period = period_key(table, 10).value_or(Quota{}.period)};
+}
+
+Action read_gaps(const Table& table) {
+  return Gaps{.process = choice<Process>(table, "process", kProcesses),
+              .ms = range_key(table, "ms", {1, 60'000}).value_or(Gaps{}.ms),
+              .share = table.number("share", {0.001, 0.99}).value_or(Gaps{}.share)};
+}
+
+bool strikes_daemon(const Event& event) {
+  return event.stops(Process::kHost) ||
+         (event.as<Gaps>() != nullptr && event.as<Gaps>()->process == Process::kHost) ||
+         (event.as<Quota>() != nullptr && event.as<Quota>()->process == Process::kHost);
+}
+
 bool leaps(const Event& event) {
   return event.as<SystemClock>() != nullptr && event.as<SystemClock>()->leap != Nanos{0};
 }
@@ -151,6 +191,9 @@ const std::array<Kind, std::variant_size_v<Action>>& kinds() {
       {"disk", {"guests", "side", "fault"}, read_disk},
       {"power_loss", {}, read_nothing<PowerLoss>},
       {"system_clock", {"rate_ppm", "step_ns", "leap", "tai_offset_s", "synchronized"}, read_system_clock},
+      {"load", {"guests", "side", "threads", "busy", "period_ms", "real_time"}, read_load},
+      {"quota", {"guests", "process", "share", "period_ms"}, read_quota},
+      {"gaps", {"guests", "process", "ms", "share"}, read_gaps},
   }};
   return all;
 }
@@ -204,6 +247,11 @@ struct Detail {
   std::string operator()(const Disk& disk) const {
     return word(disk.side, kSides) + word(disk.fault, kDiskFaults);
   }
+  std::string operator()(const Load& load) const {
+    return word(load.on_host, kSides) + (load.real_time ? " real_time" : "");
+  }
+  std::string operator()(const Quota& quota) const { return word(quota.process, kProcesses); }
+  std::string operator()(const Gaps& gaps) const { return word(gaps.process, kProcesses); }
   std::string operator()(const auto& /*other*/) const { return {}; }
 };
 
@@ -218,9 +266,13 @@ bool Event::stops(Process process) const {
          (as<Hang>() != nullptr && as<Hang>()->process == process);
 }
 
+bool Event::takes_cpu() const {
+  return as<Load>() != nullptr || as<Quota>() != nullptr || as<Gaps>() != nullptr;
+}
+
 Event read_event(const Table& table, const Scenario& scenario) {
   Event event{.action = kind_of(table).read(table), .line = table.line()};
-  if (event.stops(Process::kHost) && table.has("guests"))
+  if (strikes_daemon(event) && table.has("guests"))
     table.refuse("guests", "does not go with process = \"host\"");
   if (leaps(event) && (table.has("every") || std::ranges::any_of(scenario.events, leaps)))
     table.refuse("leap", "may come only once in a scenario");

@@ -10,7 +10,14 @@
 
 namespace cotime::sim {
 
-enum Stream : std::uint8_t { kOscillatorStream, kBootStream, kFaultStream, kScheduleStream, kMachineStream };
+enum Stream : std::uint8_t {
+  kOscillatorStream,
+  kBootStream,
+  kFaultStream,
+  kScheduleStream,
+  kMachineStream,
+  kGapStream
+};
 
 // SplitMix64. The standard's engines are either slow or 2.5 KiB large, and each guest needs several.
 class Random {

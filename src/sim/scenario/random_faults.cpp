@@ -17,17 +17,8 @@ class Drawer {
  public:
   explicit Drawer(const Scenario& base) : base_(base), random_(base.seed, {kScheduleStream}) {}
 
-  std::string events() {
-    const double length = in_seconds(base_.length);
-    const double mean_gap = std::max(std::min(kMeanGapSeconds, length / 8), 2 * length / kMaxEvents);
-    std::string text;
-    while ((at_ += random_.exponential(mean_gap)) < length - 0.01) {
-      const Fault fault = draw();
-      text += fmt::format("\n[[event]]\nkind = \"{}\"\nat = {:.4f}\nuntil = {:.4f}\n{}", fault.kind, at_,
-                          std::min(at_ + fault.seconds, length - 0.001), fault.keys);
-    }
-    return text;
-  }
+  // Each schedule is drawn by itself, so they overlap freely.
+  std::string events() { return lines({schedule(&Drawer::draw, 1), schedule(&Drawer::gaps, 8)}); }
 
  private:
   struct Fault {
@@ -35,6 +26,18 @@ class Drawer {
     double seconds;
     std::string keys;
   };
+
+  std::string schedule(Fault (Drawer::*draw_one)(), double rarity) {
+    const double length = in_seconds(base_.length);
+    const double mean_gap = rarity * std::max(std::min(kMeanGapSeconds, length / 8), 2 * length / kMaxEvents);
+    std::string text;
+    for (at_ = 0; (at_ += random_.exponential(mean_gap)) < length - 0.01;) {
+      const Fault fault = (this->*draw_one)();
+      text += fmt::format("\n[[event]]\nkind = \"{}\"\nat = {:.4f}\nuntil = {:.4f}\n{}", fault.kind, at_,
+                          std::min(at_ + fault.seconds, length - 0.001), fault.keys);
+    }
+    return text;
+  }
 
   // Each decade is as likely as the next.
   double spread(double least, double most) { return least * std::pow(most / least, random_.fraction()); }
@@ -105,6 +108,12 @@ class Drawer {
             lines({guests(), word("direction", {"to_host", "to_guest"}), word("where", {where}),
                    word("path", {"ring", "lane", "all"}), ramp(50, most_ns), number("jitter_ns", 10, 1000),
                    random_.chance(0.4) ? number("share", 0.05, 0.9) : ""})};
+  }
+
+  Fault gaps() {
+    return {"gaps", spread(1, 20),
+            lines({random_.chance(0.5) ? "process = \"host\"\n" : guests() + "process = \"guest\"\n",
+                   "ms = [10, 300]\n", number("share", 0.1, 0.6)})};
   }
 
   Fault draw() {

@@ -46,6 +46,7 @@ GuestSetup overridden(GuestSetup setup, const Table& group, Nanos length) {
   };
   setup.start = seconds_key(group, "start").value_or(setup.start);
   if (setup.start >= length) group.refuse("start", "must be before the scenario's end");
+  setup.pinned = group.boolean("pinned").value_or(setup.pinned);
   override_rate(setup, group);
   override_assumptions(setup, group);
   set("reads_per_s", setup.reads_per_s, {0, 1e8});
@@ -64,7 +65,7 @@ void apply_group(const Table& group, Scenario& scenario) {
   group.allow_only({"guests", "start", "sync_hz", "reads_per_s", "fires_per_s", "frequency_ppm",
                     "counter_start_s", "sine_ppm", "sine_period_s", "walk_ppb", "floor_to_host_ns",
                     "floor_to_guest_ns", "oscillator", "pauses_are_marked", "max_unchecked_s",
-                    "envelope_max_ppm", "envelope_step_ppm", "envelope_ramp_ppm_per_s"});
+                    "envelope_max_ppm", "envelope_step_ppm", "envelope_ramp_ppm_per_s", "pinned"});
   const GuestSet selected = guests_key(group, scenario.guests.size());
   for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest) {
     if (selected[guest]) scenario.guests[guest] = overridden(scenario.guests[guest], group, scenario.length);
@@ -125,11 +126,19 @@ std::vector<Span> Event::occurrences() const {
 
 PerPath<bool> Scenario::paths_in_use() const { return paths ? *paths : guest::Options{}.paths; }
 
+bool Scenario::has_scheduling_groups() const {
+  const auto needs_groups = [](const Event& event) {
+    return event.as<Load>() != nullptr || event.as<Quota>() != nullptr;
+  };
+  return cores || std::ranges::any_of(guests, &GuestSetup::pinned) ||
+         std::ranges::any_of(events, needs_groups);
+}
+
 Scenario parse_scenario(std::string text, std::string origin, std::optional<std::uint64_t> seed) {
   const toml::table document = config::parse_toml(text, origin);
   const Table top(document);
   top.allow_only({"seconds", "guests", "seed", "transport", "host_mode", "steering_limit_ppm", "marker",
-                  "pin_daemon", "group", "event"});
+                  "pin_daemon", "cores", "short_slice", "group", "event"});
   top.require("seconds");
   top.require("guests");
 
@@ -143,6 +152,9 @@ Scenario parse_scenario(std::string text, std::string origin, std::optional<std:
   scenario.steering_limit_ppm = top.number("steering_limit_ppm", {0.001, 100'000});
   scenario.marker = word_key<Marker>(top, "marker", {"region", "vmclock", "both"}).value_or(scenario.marker);
   scenario.pin_daemon = top.boolean("pin_daemon").value_or(scenario.pin_daemon);
+  scenario.cores = top.integer("cores", 2, 1024);
+  scenario.short_slice =
+      word_key<ShortSlice>(top, "short_slice", {"all", "daemon", "none"}).value_or(scenario.short_slice);
   for (const Table& group : top.tables("group")) apply_group(group, scenario);
   add_events(top, scenario);
   return scenario;

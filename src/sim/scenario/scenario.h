@@ -59,6 +59,7 @@ struct GuestSetup {
   bool auto_rate = false;  // sync_hz = "auto".
   bool shared_oscillator = false;
   bool pauses_are_marked = true;
+  bool pinned = false;                     // To one of the host's cores.
   std::optional<Nanos> max_unchecked;      // Empty for the agent's default.
   std::optional<sync::Envelope> envelope;  // Likewise.
   double reads_per_s = 50'000;
@@ -163,8 +164,32 @@ struct SystemClock {
   std::optional<std::chrono::seconds> tai_offset;
 };
 
+// Threads that use the CPU.
+struct Load {
+  // A thread that is not always busy gives up what it has not done by this part of its period.
+  static constexpr double kMostOfPeriod = 0.95;
+
+  bool on_host = false;  // Then `threads` is for each core, and each is a scheduling group of its own.
+  std::size_t threads = 1;
+  double busy = 1;  // The share of each period in which a thread wants to run.
+  Nanos period = std::chrono::milliseconds{1};
+  bool real_time = false;
+};
+// A scheduling group that has used its share of a period waits for the next.
+struct Quota {
+  Process process = Process::kGuest;
+  double share = 1;  // Of one core.
+  Nanos period = std::chrono::milliseconds{100};
+};
+// Spells in which the scheduler does not run a process.
+struct Gaps {
+  Process process = Process::kGuest;
+  Range ms{10, 300};
+  double share = 0.5;  // Of the time.
+};
+
 using Action = std::variant<Stall, Delay, Neighbours, Messages, Pause, Frequency, Reference, Kill, Hang,
-                            SecondHost, Rogue, Save, Disk, PowerLoss, SystemClock>;
+                            SecondHost, Rogue, Save, Disk, PowerLoss, SystemClock, Load, Quota, Gaps>;
 
 struct Event {
   Action action;
@@ -183,6 +208,8 @@ struct Event {
   [[nodiscard]] std::string label() const;
   // Whether it kills or hangs that process.
   [[nodiscard]] bool stops(Process process) const;
+  // Whether it keeps the daemon or guests waiting for a core.
+  [[nodiscard]] bool takes_cpu() const;
   [[nodiscard]] std::vector<Span> occurrences() const;
   // The occurrence that holds `time`, or else the next one.
   [[nodiscard]] std::optional<Span> occurrence_from(Nanos time) const;
@@ -190,6 +217,9 @@ struct Event {
 
 // Where the hypervisor marks a pause.
 enum class Marker : std::uint8_t { kRegion, kVmclock, kBoth };
+
+// Who may ask the scheduler for a short slice.
+enum class ShortSlice : std::uint8_t { kAll, kDaemon, kNone };
 
 struct Scenario {
   std::string origin;  // The file's name.
@@ -201,10 +231,14 @@ struct Scenario {
   std::optional<double> steering_limit_ppm;  // As declared to the daemon.
   Marker marker = Marker::kRegion;
   bool pin_daemon = false;
+  std::optional<std::size_t> cores;  // The most that the host has.
+  ShortSlice short_slice = ShortSlice::kAll;
   std::vector<GuestSetup> guests;
   std::vector<Event> events;
 
   [[nodiscard]] PerPath<bool> paths_in_use() const;
+  // Whether the daemon and each guest are scheduling groups, as on a real host.
+  [[nodiscard]] bool has_scheduling_groups() const;
   [[nodiscard]] bool marks_region() const { return marker != Marker::kVmclock; }
   [[nodiscard]] bool has_vmclock() const { return marker != Marker::kRegion; }
 };

@@ -141,7 +141,7 @@ class GuestRun {
 bool lands_as_planned(const Event& event) {
   return event.as<Pause>() != nullptr || event.as<Kill>() != nullptr || event.as<Hang>() != nullptr ||
          event.as<Rogue>() != nullptr || event.as<PowerLoss>() != nullptr ||
-         event.as<Neighbours>() != nullptr;
+         event.as<Neighbours>() != nullptr || event.takes_cpu();
 }
 
 }  // namespace

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "sim/scenario/gap_draws.h"
+
 namespace cotime::sim {
 namespace {
 
@@ -48,6 +50,9 @@ void Machine::plan(const Event& event) {
   if (event.stops(Process::kAgent) && event.as<Kill>() != nullptr) hold(kAgentDead, kAgentStartUp);
   if (event.stops(Process::kGuest) || event.as<PowerLoss>() != nullptr || event.as<Rogue>() != nullptr)
     hold(kOff, kAgentStartUp);
+  // Readers read on, since a guest's other vCPUs might.
+  for (const Span& gap : virtual_gaps(scenario_, event, guest_))
+    edges_.insert(edges_.end(), {{gap.at, kAgentHung, 1}, {gap.until, kAgentHung, -1}});
 }
 
 void Machine::sleep_for(Nanos span) {

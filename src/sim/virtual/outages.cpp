@@ -5,7 +5,7 @@
 #include "rounds/timetable.h"
 #include "sim/judge/timeline.h"
 #include "sim/oscillator/oscillator.h"
-#include "sim/scenario/random.h"
+#include "sim/scenario/gap_draws.h"
 
 namespace cotime::sim {
 namespace {
@@ -74,6 +74,7 @@ std::vector<Span> stops(const Scenario& scenario) {
   for (const Event& event : scenario.events) {
     if (event.as<Stall>() != nullptr && event.as<Stall>()->scope == Process::kHost)
       add_others_stalls(scenario, event, random, spans);
+    std::ranges::copy(virtual_gaps(scenario, event, std::nullopt), std::back_inserter(spans));
   }
   return spans;
 }

@@ -53,6 +53,18 @@ TEST(Recovery, TheExchangesOverruleWhatTheScenarioLeadsOneToExpect) {
   EXPECT_EQ(slow_machine.guests[0].not_judged.size(), 1);
 }
 
+TEST(Recovery, ABusyHostIsNoExcuse) {
+  const auto expect_broken = [](const Trial& trial) {
+    EXPECT_THAT(trial.broken(), ElementsAre(Promise::kRecovery));
+    EXPECT_THAT(trial.findings().not_judged, IsEmpty());
+  };
+  const std::string hangs = event("hang", 2.9, 20, "process = 'host'\nevery = 2.9\nlasts = 0.001");
+  for (const std::string& faults : {std::string{}, hangs}) {
+    expect_broken(Trial(faults).lapse({{0s, 20s}}).exchange({0s, 20s}, 4us, 700ms));
+    expect_broken(Trial(faults + event("load", 0, 20)).lapse({{0s, 20s}}).exchange({0s, 20s}, 4us));
+  }
+}
+
 TEST(Recovery, AGuestThatStaysOutOrFallsSilentBreaksIt) {
   EXPECT_THAT(Trial().lapse({{10s, 20s}}).broken(), ElementsAre(Promise::kRecovery));
   EXPECT_THAT(Trial().read([](Nanos, Observation&) {}, 1ms, 10s).broken(), ElementsAre(Promise::kRecovery));

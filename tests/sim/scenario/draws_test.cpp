@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/scenario/fault_draws.h"
+#include "sim/scenario/gap_draws.h"
 #include "sim/scenario/sample_scenario.h"
 
 namespace cotime::sim {
@@ -49,6 +50,25 @@ TEST(FaultDraws, SharesAndJitterHaveTheStatedMeans) {
   EXPECT_NEAR(in_seconds(stalled / hits[0]), 0.005, 0.0001);
   EXPECT_NEAR(lost, 25'000, 600);
   EXPECT_NEAR((delayed / kDraws).count(), 500, 10);
+}
+
+TEST(GapDraws, KeepToTheirLengthsShareAndOccurrences) {
+  using namespace std::chrono_literals;
+  const Scenario scenario = parse_scenario(
+      "seconds = 2000\nguests = 2\n[[event]]\nkind = 'gaps'\nprocess = 'guest'\nguests = '1'\nshare = 0.4\n"
+      "every = 200\nlasts = 100",
+      "s", 1);
+  const Event& event = scenario.events.front();
+  EXPECT_TRUE(virtual_gaps(scenario, event, 0).empty());
+  EXPECT_TRUE(virtual_gaps(scenario, event, std::nullopt).empty());
+  Nanos total{};
+  for (const Span& gap : virtual_gaps(scenario, event, 1)) {
+    EXPECT_LE(gap.at % 200s + gap.length(), 100s);
+    EXPECT_LE(gap.length(), 300ms);
+    EXPECT_TRUE(gap.length() >= 10ms || gap.until % 200s == 100s);
+    total += gap.length();
+  }
+  EXPECT_NEAR(in_seconds(total), 400, 20);
 }
 
 }  // namespace

@@ -146,8 +146,9 @@ TEST(RandomFaults, ReplayFromTheirTextAndCoverTheKinds) {
     EXPECT_EQ(parse_scenario(drawn.text, "s", seed).events.size(), drawn.events.size());
     for (const Event& event : drawn.events) kinds.emplace(event.kind());
   }
-  // A `reference` step leaves the envelope, and a `system_clock` event reaches no guest's clock.
-  EXPECT_EQ(kinds.size(), std::variant_size_v<Action> - 2);
+  // A `reference` step leaves the envelope, and a `system_clock` event reaches no guest's clock. A `load`
+  // or a `quota` would make it another host, so `gaps` stand for them.
+  EXPECT_EQ(kinds.size(), std::variant_size_v<Action> - 4);
 }
 
 }  // namespace

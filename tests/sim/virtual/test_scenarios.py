@@ -72,3 +72,10 @@ def test_a_broken_assumption_fails_the_run_is_named_and_does_bounded_harm(report
     assert report["promises"]["never_backwards"]["held"] and report["promises"]["recovery_3s"]["held"]
     assert max(each["wrong_for_ns"] for each in assumptions) <= longest_s * 1e9
     assert max(each["worst_excess_ns"] for each in assumptions) <= furthest_s * 1e9
+
+
+@pytest.mark.parametrize("name", ["gaps"])
+def test_nothing_needs_an_unbroken_run_of_rounds(report):
+    assert report["breaches"] == []
+    assert worst(report, "recoveries_not_judged") == 0
+    assert report["promises"]["recovery_3s"]["checked"] == report["hosts"] * 8 * 3

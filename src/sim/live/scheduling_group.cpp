@@ -1,0 +1,101 @@
+#include "sim/live/scheduling_group.h"
+
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <thread>
+
+#include "base/errors.h"
+#include "sim/live/janitor.h"
+#include "sim/live/placement.h"
+
+namespace cotime::sim {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr Nanos kRetryGap = 500us;
+
+// To an understudy, its cue. To the leader, the call for another; these queue, and carry the role.
+int cue() { return SIGRTMIN; }
+
+sigset_t only_cue() {
+  sigset_t set;
+  ::sigemptyset(&set);
+  ::sigaddset(&set, cue());
+  return set;
+}
+
+std::size_t await_cue() {
+  const sigset_t set = only_cue();
+  siginfo_t info{};
+  while (::sigwaitinfo(&set, &info) < 0) {
+  }
+  return static_cast<std::size_t>(info.si_value.sival_int);
+}
+
+void train_understudy(pid_t simulator, std::atomic<pid_t>& ready, const std::function<void()>& role) {
+  const pid_t middle = ::fork();
+  if (middle != 0) {
+    int status = 0;
+    if (middle < 0 || ::waitpid(middle, &status, 0) < 0 || status != 0) ready = -1;
+    return;
+  }
+  const pid_t parent = ::getpid();
+  if (const pid_t understudy = ::fork(); understudy != 0)
+    ::_exit(understudy < 0 ? kExitCannotRun : kExitFine);
+  while (::getppid() == parent) std::this_thread::sleep_for(kRetryGap);
+  become_child_of(simulator);
+  ready = ::getpid();
+  await_cue();
+  const sigset_t set = only_cue();
+  ::sigprocmask(SIG_UNBLOCK, &set, nullptr);
+  run_as_process("cotime-apps", role);
+}
+
+}  // namespace
+
+SchedulingGroup::SchedulingGroup(const std::vector<int>& cores, Understudies& understudies,
+                                 const Roles& roles)
+    : understudies_(understudies) {
+  const pid_t simulator = ::getpid();
+  leader_ = Child::fork("cotime-group", [&] {
+    ::prctl(PR_SET_CHILD_SUBREAPER, 0);
+    become_group(cores);
+    const sigset_t set = only_cue();
+    ::sigprocmask(SIG_BLOCK, &set, nullptr);
+    for (std::size_t made = 0;; ++made) {
+      const std::size_t role = made < kRoles ? made : await_cue();
+      train_understudy(simulator, understudies.at(role), roles.at(role));
+    }
+  });
+}
+
+void SchedulingGroup::await(std::size_t role) const {
+  while (understudies_.at(role) == 0) {
+    throw_if_interrupted();
+    std::this_thread::sleep_for(kRetryGap);
+  }
+  if (understudies_.at(role) < 0) throw std::runtime_error("cannot start a process");
+}
+
+void SchedulingGroup::await_readiness() const {
+  for (std::size_t role = 0; role < kRoles; ++role) await(role);
+}
+
+Child SchedulingGroup::start(std::size_t role) {
+  await(role);
+  Child child{understudies_.at(role).exchange(0)};
+  child.signal(cue());
+  ::sigqueue(leader_.pid(), cue(), {.sival_int = static_cast<int>(role)});
+  return child;
+}
+
+void become_group(const std::vector<int>& cores) {
+  confine_to(cores);
+  ::setsid();
+}
+
+}  // namespace cotime::sim

@@ -1,0 +1,42 @@
+// A guest's scheduling group, as a VM's cgroup is one, made without privilege.
+//
+// The kernel gives each session a group of equal weight. A process can only be born into a session, and one
+// that is born on a busy core is slow to start. So the session's leader keeps an understudy ready for each
+// role. It is forked twice, which makes it the simulator's own child, and it waits for its cue.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <functional>
+#include <vector>
+
+#include "sim/live/child.h"
+
+namespace cotime::sim {
+
+class SchedulingGroup {
+ public:
+  static constexpr std::size_t kRoles = 2;
+  using Roles = std::array<std::function<void()>, kRoles>;
+  using Understudies = std::array<std::atomic<pid_t>, kRoles>;  // Zero until one is ready.
+
+  // The caller must be a subreaper, and `understudies` in shared memory. The roles see the rest of its
+  // memory as it is now.
+  SchedulingGroup(const std::vector<int>& cores, Understudies& understudies, const Roles& roles);
+
+  void await_readiness() const;
+
+  // Starts a process in the group, and does not wait for it to run.
+  [[nodiscard]] Child start(std::size_t role);
+
+ private:
+  void await(std::size_t role) const;
+
+  Understudies& understudies_;
+  Child leader_;
+};
+
+// The calling process leaves its group for one of its own, on these cores.
+void become_group(const std::vector<int>& cores);
+
+}  // namespace cotime::sim

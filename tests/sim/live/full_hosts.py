@@ -1,0 +1,32 @@
+"""Scenarios of hosts with no idle core, on default settings."""
+
+BUSY_VCPUS = '[[group]]\npinned = true\n[[event]]\nkind = "load"\n'
+
+LOADS = {
+    "busy-vcpus": BUSY_VCPUS,
+    "roaming-threads": '[[event]]\nkind = "load"\nthreads = 3\n',
+    "controllers": '[[group]]\npinned = true\n[[event]]\nkind = "load"\nbusy = 0.4\nperiod_ms = 1\n',
+    "real-time-loops": BUSY_VCPUS + '[[event]]\nkind = "load"\nside = "host"\nreal_time = true\nbusy = 0.5\n',
+    "guest-quotas": BUSY_VCPUS + '[[event]]\nkind = "quota"\nprocess = "guest"\nshare = 0.1\n',
+    "loop-on-each-core": '[[event]]\nkind = "load"\nside = "host"\n',
+}
+
+
+def host(guests, cores, seconds, oscillator="own", short_slice="all"):
+    return (f'seconds = {seconds}\nguests = {guests}\ncores = {cores}\nshort_slice = "{short_slice}"\n'
+            f'[[group]]\nsync_hz = "auto"\noscillator = "{oscillator}"\n')
+
+
+def pause_and_restart(pause_at, restart_at):
+    """Every guest resumes at once; later the daemon crashes, and is back 300 ms later."""
+    return (f'[[event]]\nkind = "pause"\ncounter = "frozen"\nat = {pause_at}\nuntil = {pause_at + 0.5}\n'
+            f'[[event]]\nkind = "kill"\nprocess = "host"\nat = {restart_at}\nuntil = {restart_at + 0.3}\n')
+
+
+def assert_back_within_3_s(run, recoveries):
+    """Each guest was seen to return that often. A stretch too short to hold a breach would otherwise hide one."""
+    run.assert_held()
+    for guest in run.report["guests"]:
+        assert len(guest["recoveries"]) >= recoveries, run.output
+        assert all(each["took_ns"] <= 3e9 for each in guest["recoveries"]), run.output
+        assert guest["recoveries_not_judged"] == 0, run.output
