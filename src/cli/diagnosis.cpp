@@ -10,7 +10,7 @@ namespace cotime::cli {
 namespace {
 
 using nlohmann::json;
-using enum Health;
+using enum Grade;
 
 void append(std::vector<Finding>& findings, const std::vector<Finding>& more) {
   findings.insert(findings.end(), more.begin(), more.end());
@@ -76,7 +76,7 @@ std::vector<Finding> diagnose_guest(const json& guest) {
     const Finding silent{"daemon", kBroken, "silent: dead, hung, or not serving this region",
                          "On the host, run `cotime doctor`, or `systemctl restart cotime-host`."};
     findings = {check_reference(guest.at("daemon")),
-                check_daemon(guest.at("daemon"), region.health == kBroken, silent), region};
+                check_daemon(guest.at("daemon"), region.grade == kBroken, silent), region};
   }
   findings.push_back(check_agent(guest, any_broken(findings)));
   findings.push_back(check_marker(guest));
@@ -98,7 +98,7 @@ void add_for_each_guest(std::vector<Finding>& findings, const json& guests,
     if (same == distinct.end()) same = distinct.insert(same, std::move(finding));
     same->guests.push_back(guest.at("name"));
   }
-  const auto sound = [](const Finding& finding) { return finding.health == kOk; };
+  const auto sound = [](const Finding& finding) { return finding.grade == kOk; };
   if (!std::ranges::all_of(distinct, sound)) std::erase_if(distinct, sound);
   if (distinct.size() == 1 && sound(distinct[0])) distinct[0].guests.clear();
   append(findings, distinct);
@@ -138,14 +138,14 @@ std::vector<Finding> diagnose_host(const json& host) {
   Finding ring = check_region(host.at("ring"));
   if (!host.at("ring").value("exists", true) && daemon.at("pid").is_null())
     ring = {"region", kAffected, "there is no ring until a daemon has run"};
-  if (ring.health == kWarning) ring.detail = "the ring: " + ring.detail;
+  if (ring.grade == kWarning) ring.detail = "the ring: " + ring.detail;
   json guests = json::array();
   json vms = json::array();
   for (const json& guest : host.at("guests")) {
     if (guest.contains("region")) guests.push_back(guest);
     if (guest.contains("vm")) vms.push_back(guest);
   }
-  if (ring.health != kOk || guests.empty()) findings.push_back(ring);
+  if (ring.grade != kOk || guests.empty()) findings.push_back(ring);
   if (host.at("guests").empty())
     findings.push_back({"agent", kWarning, "no guest has a region",
                         "Run `cotime attach NAME` for a VM of libvirt, and start it. For any other guest, "
@@ -156,7 +156,7 @@ std::vector<Finding> diagnose_host(const json& host) {
   const auto region = [&](const json& guest) { return check_served_region(guest, daemon.at("serving")); };
   add_for_each_guest(findings, guests, region);
   add_for_each_guest(findings, guests,
-                     [&](const json& guest) { return check_agent(guest, region(guest).health == kBroken); });
+                     [&](const json& guest) { return check_agent(guest, region(guest).grade == kBroken); });
   add_for_each_guest(findings, guests, check_marker);
   add_for_each_guest(findings, guests, check_oscillator);
   add_for_each_guest(findings, guests, [&](const json& guest) {

@@ -9,13 +9,13 @@
 
 namespace cotime::cli {
 
-std::string_view name(Health health) {
+std::string_view name(Grade grade) {
   constexpr std::array<std::string_view, 5> kNames{"ok", "unknown", "warning", "affected", "BROKEN"};
-  return kNames.at(static_cast<std::size_t>(health));
+  return kNames.at(static_cast<std::size_t>(grade));
 }
 
 bool any_broken(const std::vector<Finding>& findings) {
-  return std::ranges::find(findings, Health::kBroken, &Finding::health) != findings.end();
+  return std::ranges::find(findings, Grade::kBroken, &Finding::grade) != findings.end();
 }
 
 std::string summary(const Finding& finding) {
@@ -26,7 +26,7 @@ std::string summary(const Finding& finding) {
 std::string findings_text(const std::vector<Finding>& findings) {
   std::vector<Row> rows;
   for (const Finding& finding : findings) {
-    rows.push_back({finding.link, std::string(name(finding.health)), summary(finding)});
+    rows.push_back({finding.link, std::string(name(finding.grade)), summary(finding)});
     if (!finding.fix.empty()) rows.push_back({"", "", "Fix: " + finding.fix});
   }
   return table(rows);
@@ -36,7 +36,7 @@ nlohmann::json describe(const std::vector<Finding>& findings) {
   nlohmann::json links = nlohmann::json::array();
   for (const Finding& finding : findings) {
     links.push_back({{"link", finding.link},
-                     {"health", name(finding.health)},
+                     {"health", name(finding.grade)},
                      {"detail", finding.detail},
                      {"fix", finding.fix},
                      {"guests", finding.guests}});

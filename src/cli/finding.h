@@ -10,13 +10,13 @@
 namespace cotime::cli {
 
 // A link that fails only because an earlier one has is kAffected, so that kBroken points at the cause.
-enum class Health : std::uint8_t { kOk, kUnknown, kWarning, kAffected, kBroken };
+enum class Grade : std::uint8_t { kOk, kUnknown, kWarning, kAffected, kBroken };
 
-[[nodiscard]] std::string_view name(Health health);
+[[nodiscard]] std::string_view name(Grade grade);
 
 struct Finding {
   std::string link;
-  Health health = Health::kOk;
+  Grade grade = Grade::kOk;
   std::string detail;
   std::string fix;
   std::vector<std::string> guests;  // On a host, those that it concerns.

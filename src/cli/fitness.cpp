@@ -13,7 +13,7 @@ namespace cotime::cli {
 namespace {
 
 using nlohmann::json;
-using enum Health;
+using enum Grade;
 
 std::string span(const json& facts, const char* key) {
   return span_text(std::llround(facts.at(key).get<double>()));
@@ -101,7 +101,7 @@ void check_clock(std::vector<Finding>& findings, const json& measured) {
                 guest.at("ever_synced") == true ? "it dropped out of SYNCED" : "it was never SYNCED",
                 "See `cotime events`."};
   for (const Finding& cause : diagnose(measured.at("survey"))) {
-    if (cause.health != kBroken && (cause.link != "dropouts" || cause.health != kWarning)) continue;
+    if (cause.grade != kBroken && (cause.link != "dropouts" || cause.grade != kWarning)) continue;
     clock.detail += fmt::format("; {}: {}", cause.link, cause.detail);
     clock.fix = cause.fix;
     break;

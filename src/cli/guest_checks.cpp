@@ -14,7 +14,7 @@ namespace {
 
 using namespace std::chrono_literals;
 using nlohmann::json;
-using enum Health;
+using enum Grade;
 
 Nanos span(const json& facts, const char* key) { return Nanos{facts.at(key).get<std::int64_t>()}; }
 

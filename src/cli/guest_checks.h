@@ -11,7 +11,7 @@ namespace cotime::cli {
 [[nodiscard]] inline bool reporting(const nlohmann::json& guest) { return guest.contains("error_ns"); }
 
 [[nodiscard]] inline Finding unseen_without_agent(std::string link) {
-  return {std::move(link), Health::kUnknown, "cannot be seen without the agent"};
+  return {std::move(link), Grade::kUnknown, "cannot be seen without the agent"};
 }
 
 [[nodiscard]] Finding check_agent(const nlohmann::json& guest, bool excused);

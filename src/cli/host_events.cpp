@@ -29,7 +29,7 @@ void add_what_the_region_shows(std::vector<Incident>& logged, const fs::path& pa
   const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
   if (!now.reference) return;
   const auto news =
-      monitor::IncidentWatch(logged).observe(monitor::snapshot_of(region, false, now.reference), now);
+      monitor::IncidentWatch(logged).observe(monitor::condition_of(region, false, now.reference), now);
   logged.insert(logged.end(), news.begin(), news.end());
   logged = monitor::standing(logged);
 } catch (const std::runtime_error&) {
@@ -53,13 +53,13 @@ Logs read_logs(const fs::path& folder, const fs::path& regions, const std::strin
   return logs;
 }
 
-struct Entry {
+struct Listed {
   const std::string* guest;
   const Incident* incident;
   bool goes_on;  // Its end is unknown, and the guest has had no dropout since.
 };
 
-bool overlaps(const Entry& entry, const Period& period) {
+bool overlaps(const Listed& entry, const Period& period) {
   const Incident& incident = *entry.incident;
   return incident.began_utc <= period.until &&
          (entry.goes_on ||
@@ -78,21 +78,21 @@ std::vector<json> host_events(const fs::path& logs, const fs::path& regions, con
                               const Period& period, std::size_t last) {
   const Logs read =
       read_logs(logs, regions, guest, period.until == Nanos::max() ? last : SIZE_MAX, period.since);
-  std::vector<Entry> entries;
+  std::vector<Listed> entries;
   for (const auto& [name, incidents] : read) {
     const Incident* newest = nullptr;
     for (const Incident& incident : incidents) {
       if (incident.key.is_dropout) newest = &incident;
     }
     for (const Incident& incident : incidents) {
-      const Entry entry{&name, &incident, !incident.length && &incident == newest};
+      const Listed entry{&name, &incident, !incident.length && &incident == newest};
       if (overlaps(entry, period)) entries.push_back(entry);
     }
   }
-  std::ranges::stable_sort(entries, {}, [](const Entry& entry) { return entry.incident->began_utc; });
+  std::ranges::stable_sort(entries, {}, [](const Listed& entry) { return entry.incident->began_utc; });
 
   std::vector<json> events;
-  for (const Entry& entry : std::span(entries).last(std::min(last, entries.size()))) {
+  for (const Listed& entry : std::span(entries).last(std::min(last, entries.size()))) {
     events.push_back(describe(*entry.incident));
     events.back().update({{"guest", *entry.guest},
                           {"utc", utc_text(entry.incident->began_utc.count())},

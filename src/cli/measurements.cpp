@@ -90,7 +90,7 @@ void add_reference_cost(json& measured, const GuestRegion& region) {
 
 // The agent counts as alive here, since a report that stands still gives no new pairing and soon runs out.
 json glance_at(const GuestRegion& region) {
-  return monitor::describe(monitor::snapshot_of(region, true, monitor::reference_now(region)));
+  return monitor::describe(monitor::condition_of(region, true, monitor::reference_now(region)));
 }
 
 // The mark keeps its applications right, whatever the counter turns out to do.

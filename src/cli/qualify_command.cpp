@@ -109,19 +109,19 @@ Finding record(const json& measured, const Arguments& arguments) {
   try {
     if (pass == Pass::kRefuted) {
       vm::revoke_pass();
-      return {"record", Health::kAffected,
+      return {"record", Grade::kAffected,
               "any earlier pass is revoked, so this host's VMs count on oscillators of their own"};
     }
     if (pass == Pass::kEarned && arguments.seconds >= kDefaultSeconds) {
       vm::record_pass();
-      return {"record", Health::kOk,
+      return {"record", Grade::kOk,
               "the pass is recorded, so this host's KVM guests may have a shared oscillator"};
     }
   } catch (const std::system_error& error) {
-    return {"record", Health::kBroken, error.what(), "Run it as root."};
+    return {"record", Grade::kBroken, error.what(), "Run it as root."};
   }
-  if (vm::has_pass()) return {"record", Health::kOk, "this host's earlier pass stands"};
-  return {"record", Health::kUnknown, "this host has no pass, so its VMs count on oscillators of their own",
+  if (vm::has_pass()) return {"record", Grade::kOk, "this host's earlier pass stands"};
+  return {"record", Grade::kUnknown, "this host has no pass, so its VMs count on oscillators of their own",
           "For one, run `cotime qualify --vm NAME` on an attached KVM guest, without shortening --seconds."};
 }
 

@@ -108,7 +108,7 @@ std::string guest_text(const json& guest) {
 std::string status_text(const json& survey) {
   std::string broken;
   for (const Finding& finding : diagnose(survey)) {
-    if (finding.health == Health::kBroken)
+    if (finding.grade == Grade::kBroken)
       broken += fmt::format("BROKEN {}: {}\n", finding.link, summary(finding));
   }
   return (survey.at("side") == "host" ? host_text(survey) : guest_text(survey)) +

@@ -88,7 +88,7 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
     json& guest = guests[rows[i]];
     const auto& region = mappings[i].as<GuestRegion>();
     guest.update(
-        monitor::describe(monitor::snapshot_of(region, alive[2 * i], monitor::reference_now(region))));
+        monitor::describe(monitor::condition_of(region, alive[2 * i], monitor::reference_now(region))));
     host_clock.add(region);
     guest["served"] = static_cast<bool>(alive[2 * i + 1]);
     serving = serving || alive[2 * i + 1];

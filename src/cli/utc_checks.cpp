@@ -12,7 +12,7 @@ namespace cotime::cli {
 namespace {
 
 using nlohmann::json;
-using enum Health;
+using enum Grade;
 
 Finding check_steering_limit(const json& clock) {
   const double limit = clock.value("steering_limit_ppm", 0.0);

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "guest/service.h"
-#include "monitor/snapshot.h"
+#include "monitor/condition.h"
 
 namespace cotime::guest {
 

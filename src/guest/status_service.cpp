@@ -37,7 +37,7 @@ json status_of(const ServiceContext& context) {
       monitor::Heartbeats{}.check({monitor::agent_probe("", region), monitor::daemon_probe("", region)});
   const auto host = region.host.read();
 
-  json status = monitor::describe(monitor::snapshot_of(region, alive[0]));
+  json status = monitor::describe(monitor::condition_of(region, alive[0]));
   status["pid"] = ::getpid();
   status["state_folder"] = state_folder(context);
   status["region"] = describe_region(*mapping);

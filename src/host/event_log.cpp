@@ -97,8 +97,8 @@ class EventLog final : public Service {
       // The report's own dates say all that is needed here, so no heartbeat is waited for.
       const auto& region = guest.region->as<transport::GuestRegion>();
       const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
-      const auto snapshot = monitor::snapshot_of(region, false, now.reference);
-      log(guest.name, watch->second.observe(snapshot, now));
+      const auto condition = monitor::condition_of(region, false, now.reference);
+      log(guest.name, watch->second.observe(condition, now));
     }
     for (auto& [name, watch] : watches_) {
       if (!present.contains(name)) log(name, watch.region_gone({utc_now()}));

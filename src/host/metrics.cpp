@@ -42,19 +42,19 @@ class Collector {
   }
 
  private:
-  std::vector<NamedSnapshot> look_at(const std::vector<GuestView>& views) {
+  std::vector<NamedCondition> look_at(const std::vector<GuestView>& views) {
     std::vector<monitor::Probe> probes;
     probes.reserve(views.size());
     for (const GuestView& view : views)
       probes.push_back(monitor::agent_probe(view.name, view.region->as<GuestRegion>()));
     const std::vector<bool> alive = heartbeats_.check(probes);
 
-    std::vector<NamedSnapshot> guests;
+    std::vector<NamedCondition> guests;
     guests.reserve(views.size());
     for (std::size_t i = 0; i < views.size(); ++i) {
       const auto& region = views[i].region->as<GuestRegion>();
       guests.push_back(
-          {views[i].name, monitor::snapshot_of(region, alive[i], monitor::reference_now(region))});
+          {views[i].name, monitor::condition_of(region, alive[i], monitor::reference_now(region))});
     }
     return guests;
   }

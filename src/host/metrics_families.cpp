@@ -145,24 +145,24 @@ void add_measurements(Families& out, const records::GuestReport& report) {
 }  // namespace
 
 std::vector<prometheus::MetricFamily> metric_families(const Options& options, const DaemonReport& daemon,
-                                                      const std::vector<NamedSnapshot>& guests,
+                                                      const std::vector<NamedCondition>& guests,
                                                       const std::optional<cotime_standing>& system_clock) {
   Families out;
   add_daemon(out, options, daemon);
   if (system_clock) add_system_clock(out, *system_clock);
-  for (const auto& [name, snapshot] : guests) {
+  for (const auto& [name, condition] : guests) {
     out.label_all({{"guest", name}});
     out.add("cotime_guest_status", "2 SYNCED, 1 HOLDOVER, 0 UNSYNCED, -1 stale, -2 garbled, -3 absent.",
-            static_cast<int>(snapshot.state));
+            static_cast<int>(condition.state));
     out.add("cotime_guest_holdover_margin_seconds",
             "How much longer applications read SYNCED with no more help; 0 if they do not.",
-            snapshot.holdover_margin);
-    if (!snapshot.report) continue;
-    out.add("cotime_guest_marked", "1 from a marker until the agent has run again.", snapshot.marked);
+            condition.holdover_margin);
+    if (!condition.report) continue;
+    out.add("cotime_guest_marked", "1 from a marker until the agent has run again.", condition.marked);
     out.add("cotime_guest_has_marker", "1 if somebody vouches that its pauses are marked.",
-            is_vouched(snapshot.report->vouching.pauses));
-    add_counts(out, *snapshot.report);
-    if (snapshot.current()) add_measurements(out, *snapshot.report);
+            is_vouched(condition.report->vouching.pauses));
+    add_counts(out, *condition.report);
+    if (condition.current()) add_measurements(out, *condition.report);
   }
   return out.take();
 }

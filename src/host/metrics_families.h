@@ -9,17 +9,17 @@
 #include <vector>
 
 #include "host/service.h"
-#include "monitor/snapshot.h"
+#include "monitor/condition.h"
 
 namespace cotime::host {
 
-struct NamedSnapshot {
+struct NamedCondition {
   std::string name;
-  monitor::Snapshot snapshot;
+  monitor::Condition condition;
 };
 
 [[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(
-    const Options& options, const DaemonReport& daemon, const std::vector<NamedSnapshot>& guests,
+    const Options& options, const DaemonReport& daemon, const std::vector<NamedCondition>& guests,
     const std::optional<cotime_standing>& system_clock = {});
 
 }  // namespace cotime::host

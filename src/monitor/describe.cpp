@@ -115,17 +115,17 @@ std::array<std::pair<std::string_view, double>, 3> widened_settings(const record
            {"envelope_ramp_ppm_per_s", sync.widened_ramp_ppm_per_s}}};
 }
 
-json describe(const Snapshot& snapshot) {
-  json guest{{"status", name(snapshot.state)},
-             {"synced", snapshot.synced()},
-             {"holdover_margin_ns", snapshot.holdover_margin.count()}};
-  if (!snapshot.report) return guest;
-  guest["marked"] = snapshot.marked;
-  guest["page_lost"] = snapshot.report->page_lost != 0;
-  guest["contested"] = snapshot.report->contested != 0;
-  guest.update(assumptions(*snapshot.report));
-  guest.update(counts(*snapshot.report));
-  if (snapshot.current()) guest.update(measurements(*snapshot.report));
+json describe(const Condition& condition) {
+  json guest{{"status", name(condition.state)},
+             {"synced", condition.synced()},
+             {"holdover_margin_ns", condition.holdover_margin.count()}};
+  if (!condition.report) return guest;
+  guest["marked"] = condition.marked;
+  guest["page_lost"] = condition.report->page_lost != 0;
+  guest["contested"] = condition.report->contested != 0;
+  guest.update(assumptions(*condition.report));
+  guest.update(counts(*condition.report));
+  if (condition.current()) guest.update(measurements(*condition.report));
   return guest;
 }
 

@@ -5,7 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "monitor/snapshot.h"
+#include "monitor/condition.h"
 #include "ptp/sample.h"
 
 namespace cotime::monitor {
@@ -20,7 +20,7 @@ namespace cotime::monitor {
 
 // Always "status", "synced" and "holdover_margin_ns". Counts if there is a report, and measurements only if
 // it is current.
-[[nodiscard]] nlohmann::json describe(const Snapshot& snapshot);
+[[nodiscard]] nlohmann::json describe(const Condition& condition);
 
 [[nodiscard]] nlohmann::json describe(const cotime_standing& host_clock);
 

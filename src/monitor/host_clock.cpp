@@ -1,7 +1,7 @@
 #include "monitor/host_clock.h"
 
 #include "clock/translator.h"
-#include "monitor/snapshot.h"
+#include "monitor/condition.h"
 
 namespace cotime::monitor {
 

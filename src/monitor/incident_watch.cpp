@@ -27,9 +27,9 @@ Incident::Key next_dropout(const GuestReport& report) {
 IncidentWatch::IncidentWatch(const std::vector<Incident>& logged)
     : known_(logged.end() - std::min(std::ssize(logged), kRemembered), logged.end()) {}
 
-std::vector<Incident> IncidentWatch::observe(const Snapshot& snapshot, const HostMoment& now) {
-  if (!snapshot.report || snapshot.report->contested != 0) return {};
-  const GuestReport& report = *snapshot.report;
+std::vector<Incident> IncidentWatch::observe(const Condition& condition, const HostMoment& now) {
+  if (!condition.report || condition.report->contested != 0) return {};
+  const GuestReport& report = *condition.report;
   if (const auto last = std::exchange(last_synced_, std::nullopt);
       last && last->next.boot != report.first_agent_id)
     presume(last->next, kGuestRebooted, last->utc);
@@ -41,11 +41,11 @@ std::vector<Incident> IncidentWatch::observe(const Snapshot& snapshot, const Hos
           utc_of(report.wrong.from, report, now),
           saturating_difference(report.wrong.until, report.wrong.from)});
   }
-  if (snapshot.synced()) {
+  if (condition.synced()) {
     end_what_is_open(report, now);
     last_synced_ = {next_dropout(report), now.utc};
   } else if (static_cast<State>(report.status) == State::kSynced) {
-    presume_dropout(snapshot, report, now);
+    presume_dropout(condition, report, now);
   }
   return take_news();
 }
@@ -74,11 +74,11 @@ void IncidentWatch::follow_dropouts(const GuestReport& report, const HostMoment&
   }
 }
 
-void IncidentWatch::presume_dropout(const Snapshot& snapshot, const GuestReport& report,
+void IncidentWatch::presume_dropout(const Condition& condition, const GuestReport& report,
                                     const HostMoment& now) {
-  if (snapshot.marked || snapshot.alarmed) {
+  if (condition.marked || condition.alarmed) {
     presume(next_dropout(report),
-            name(snapshot.marked ? records::Cause::kMarker : records::Cause::kReferenceBroke),
+            name(condition.marked ? records::Cause::kMarker : records::Cause::kReferenceBroke),
             std::min(now.utc, utc_of(report.synced_until, report, now)));
   } else if (now.reference >= report.synced_until) {
     presume(next_dropout(report), kAgentSilent, utc_of(report.synced_until, report, now));

@@ -8,8 +8,8 @@
 #include <optional>
 #include <vector>
 
+#include "monitor/condition.h"
 #include "monitor/incident.h"
-#include "monitor/snapshot.h"
 
 namespace cotime::monitor {
 
@@ -25,7 +25,7 @@ class IncidentWatch {
   explicit IncidentWatch(const std::vector<Incident>& logged = {});
 
   // The lines to append. Both return nothing when there is no news.
-  [[nodiscard]] std::vector<Incident> observe(const Snapshot& snapshot, const HostMoment& now);
+  [[nodiscard]] std::vector<Incident> observe(const Condition& condition, const HostMoment& now);
   [[nodiscard]] std::vector<Incident> region_gone(const HostMoment& now);
 
  private:
@@ -36,7 +36,7 @@ class IncidentWatch {
   };
 
   void follow_dropouts(const records::GuestReport& report, const HostMoment& now);
-  void presume_dropout(const Snapshot& snapshot, const records::GuestReport& report, const HostMoment& now);
+  void presume_dropout(const Condition& condition, const records::GuestReport& report, const HostMoment& now);
   void end_what_is_open(const records::GuestReport& report, const HostMoment& now);
   void presume(const Incident::Key& key, std::string_view cause, Nanos began_utc);
   void note(Incident incident);

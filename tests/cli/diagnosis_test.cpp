@@ -31,7 +31,7 @@ json holding_guest(const records::GuestReport& report) {
 
 Finding only_broken(const json& survey) {
   std::vector<Finding> findings = diagnose(survey);
-  std::erase_if(findings, [](const Finding& finding) { return finding.health != Health::kBroken; });
+  std::erase_if(findings, [](const Finding& finding) { return finding.grade != Grade::kBroken; });
   EXPECT_EQ(findings.size(), 1);
   return findings.at(0);
 }
@@ -127,10 +127,10 @@ TEST(Diagnosis, AFedSystemClockThatIsOffIsBroken) {
     json guest = holding_guest(synced_report());
     guest["chrony"] = {
         {"state", "feeding"}, {"socket", "s"}, {"detail", ""}, {"offset_ns", offset_ns}, {"bound_ns", 900}};
-    return diagnose(guest).back().health;
+    return diagnose(guest).back().grade;
   };
-  EXPECT_EQ(health(1500), Health::kOk);
-  EXPECT_EQ(health(-2'000'000'000), Health::kBroken);
+  EXPECT_EQ(health(1500), Grade::kOk);
+  EXPECT_EQ(health(-2'000'000'000), Grade::kBroken);
 }
 
 TEST(Diagnosis, AFedKernelWithAnotherTaiOffsetThanTheHostsIsAWarning) {
@@ -139,11 +139,11 @@ TEST(Diagnosis, AFedKernelWithAnotherTaiOffsetThanTheHostsIsAWarning) {
     guest["host_clock"] = {{"limit", "none"}, {"synchronized", true}, {"leap", 0}, {"tai_offset_s", hosts}};
     guest["chrony"] = {{"state", "feeding"}, {"socket", "s"},   {"detail", ""},
                        {"offset_ns", 0},     {"bound_ns", 900}, {"tai_offset_s", own}};
-    return diagnose(guest).back().health;
+    return diagnose(guest).back().grade;
   };
-  EXPECT_EQ(health(37, 37), Health::kOk);
-  EXPECT_EQ(health(0, 37), Health::kWarning);
-  EXPECT_EQ(health(37, 0), Health::kOk);
+  EXPECT_EQ(health(37, 37), Grade::kOk);
+  EXPECT_EQ(health(0, 37), Grade::kWarning);
+  EXPECT_EQ(health(37, 0), Grade::kOk);
 }
 
 TEST(Diagnosis, AVmThatIsOffIsListedAndOneWithoutItsRegionIsBroken) {

@@ -23,7 +23,7 @@ class IncidentWatchTest : public testing::Test {
   std::vector<std::string> look(Nanos time) {
     region->report.write(report);
     const HostMoment now{time + kUtcOffset, HostTime{time}};
-    return log(watch.observe(snapshot_of(*region, false, now.reference), now));
+    return log(watch.observe(condition_of(*region, false, now.reference), now));
   }
 
   std::vector<std::string> log(const std::vector<Incident>& news) {
@@ -104,7 +104,7 @@ TEST_F(IncidentWatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {
   EXPECT_THAT(look(102s), ElementsAre("marker 1+100"));
 }
 
-TEST_F(IncidentWatchTest, AGuestThatGoesBackToASnapshotErasesNoHistory) {
+TEST_F(IncidentWatchTest, AGuestThatGoesBackToAConditionErasesNoHistory) {
   const records::GuestReport saved = report;
   recover(Cause::kContradiction, 5s, 2s);
   look(10s);

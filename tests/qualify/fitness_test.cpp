@@ -49,7 +49,7 @@ class FitnessTest : public testing::Test {
   static std::vector<std::string> broken(const json& measured) {
     std::vector<std::string> links;
     for (const Finding& finding : judge_fitness(measured)) {
-      if (finding.health != Health::kBroken) continue;
+      if (finding.grade != Grade::kBroken) continue;
       links.push_back(finding.link);
       EXPECT_THAT(finding.fix, testing::Not(IsEmpty()));
     }

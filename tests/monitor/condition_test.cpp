@@ -1,4 +1,4 @@
-#include "monitor/snapshot.h"
+#include "monitor/condition.h"
 
 #include <gmock/gmock.h>
 #include <prometheus/text_serializer.h>
@@ -18,21 +18,21 @@ using records::GuestReport;
 using testing::HasSubstr;
 using testing::Not;
 
-class SnapshotTest : public testing::Test {
+class ConditionTest : public testing::Test {
  protected:
-  Snapshot look() { return snapshot_of(*region, heartbeats.check({agent_probe("press", *region)})[0]); }
+  Condition look() { return condition_of(*region, heartbeats.check({agent_probe("press", *region)})[0]); }
 
-  static std::string exposition(const Snapshot& snapshot) {
-    return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {{"press", snapshot}}));
+  static std::string exposition(const Condition& condition) {
+    return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {{"press", condition}}));
   }
 
   std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
   Heartbeats heartbeats;
 };
 
-TEST_F(SnapshotTest, AnUnusedRegionIsAbsent) { EXPECT_EQ(look().state, State::kAbsent); }
+TEST_F(ConditionTest, AnUnusedRegionIsAbsent) { EXPECT_EQ(look().state, State::kAbsent); }
 
-TEST_F(SnapshotTest, AnAgentIsItsStatusOnlyWhileItWrites) {
+TEST_F(ConditionTest, AnAgentIsItsStatusOnlyWhileItWrites) {
   auto agent = fake_agent(*region, synced_report());
   EXPECT_EQ(look().state, State::kSynced);
   agent = {};
@@ -41,48 +41,49 @@ TEST_F(SnapshotTest, AnAgentIsItsStatusOnlyWhileItWrites) {
   EXPECT_EQ(look().state, State::kSynced);
 }
 
-TEST_F(SnapshotTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
+TEST_F(ConditionTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
   GuestReport report = synced_report();
   report.dropouts = 3;
   report.time = HostTime::max();  // No date can vouch for it.
   region->report.write(report);
-  const Snapshot snapshot = look();
+  const Condition condition = look();
 
-  EXPECT_EQ(describe(snapshot).at("status"), "stale");
-  EXPECT_EQ(describe(snapshot).at("dropouts"), 3);
-  EXPECT_FALSE(describe(snapshot).contains("error_ns"));
-  EXPECT_THAT(exposition(snapshot), HasSubstr("cotime_guest_status{guest=\"press\"} -1\n"));
-  EXPECT_THAT(exposition(snapshot), HasSubstr("cotime_guest_dropouts_total{guest=\"press\"} 3\n"));
-  EXPECT_THAT(exposition(snapshot), Not(HasSubstr("error_bound")));
+  EXPECT_EQ(describe(condition).at("status"), "stale");
+  EXPECT_EQ(describe(condition).at("dropouts"), 3);
+  EXPECT_FALSE(describe(condition).contains("error_ns"));
+  EXPECT_THAT(exposition(condition), HasSubstr("cotime_guest_status{guest=\"press\"} -1\n"));
+  EXPECT_THAT(exposition(condition), HasSubstr("cotime_guest_dropouts_total{guest=\"press\"} 3\n"));
+  EXPECT_THAT(exposition(condition), Not(HasSubstr("error_bound")));
 }
 
-TEST_F(SnapshotTest, ADeadAgentsGuestIsSyncedUntilItsLastPromiseAndNoLonger) {
+TEST_F(ConditionTest, ADeadAgentsGuestIsSyncedUntilItsLastPromiseAndNoLonger) {
   region->report.write(synced_report());
-  EXPECT_EQ(snapshot_of(*region, false, HostTime{20s}).holdover_margin, 10s);
-  EXPECT_FALSE(snapshot_of(*region, false, HostTime{30s}).synced());
-  EXPECT_FALSE(snapshot_of(*region, false).synced());
+  EXPECT_EQ(condition_of(*region, false, HostTime{20s}).holdover_margin, 10s);
+  EXPECT_FALSE(condition_of(*region, false, HostTime{30s}).synced());
+  EXPECT_FALSE(condition_of(*region, false).synced());
 }
 
-TEST_F(SnapshotTest, AMarkerOrAlarmThatTheAgentHasNotSeenOutranksItsReport) {
+TEST_F(ConditionTest, AMarkerOrAlarmThatTheAgentHasNotSeenOutranksItsReport) {
   region->report.write(synced_report());
   for (auto* raised : {&region->host_status.marker, &region->host_status.alarm}) {
     *raised = 1;
-    const Snapshot snapshot = snapshot_of(*region, true, HostTime{1s});
-    EXPECT_EQ(describe(snapshot).at("status"), "HOLDOVER");
-    EXPECT_EQ(describe(snapshot).at("error_ns"), INT64_MAX);
-    EXPECT_THAT(exposition(snapshot), HasSubstr("cotime_guest_holdover_margin_seconds{guest=\"press\"} 0\n"));
+    const Condition condition = condition_of(*region, true, HostTime{1s});
+    EXPECT_EQ(describe(condition).at("status"), "HOLDOVER");
+    EXPECT_EQ(describe(condition).at("error_ns"), INT64_MAX);
+    EXPECT_THAT(exposition(condition),
+                HasSubstr("cotime_guest_holdover_margin_seconds{guest=\"press\"} 0\n"));
     *raised = 0;
   }
 }
 
-TEST_F(SnapshotTest, AForgedPeriodCannotHoldUpALook) {
+TEST_F(ConditionTest, AForgedPeriodCannotHoldUpALook) {
   GuestReport report = synced_report();
   report.period = Nanos::max();
   region->report.write(report);
   EXPECT_LT(agent_probe("press", *region).patience, 2s);
 }
 
-TEST_F(SnapshotTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
+TEST_F(ConditionTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
   Probe probe{"key", [] { return 1; }, 100ms};
   EXPECT_FALSE(heartbeats.check({probe})[0]);
   int glances = 0;
@@ -91,24 +92,24 @@ TEST_F(SnapshotTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
   EXPECT_EQ(glances, 2);
 }
 
-TEST_F(SnapshotTest, SyncedWithAWideBoundIsGarbled) {
+TEST_F(ConditionTest, SyncedWithAWideBoundIsGarbled) {
   GuestReport report = synced_report();
   report.error = 1001ns;
   const auto agent = fake_agent(*region, report);
   EXPECT_EQ(look().state, State::kGarbled);
 }
 
-TEST_F(SnapshotTest, AnUnboundedErrorIsInfinite) {
+TEST_F(ConditionTest, AnUnboundedErrorIsInfinite) {
   GuestReport report = synced_report();
   report.status = 1;
   report.error = kUnbounded;
   region->report.write(report);
-  EXPECT_THAT(exposition(snapshot_of(*region, true)),
+  EXPECT_THAT(exposition(condition_of(*region, true)),
               HasSubstr("cotime_guest_error_bound_seconds{guest=\"press\"} +Inf"));
 }
 
 // Random words almost never pass as plausible, so the few fields that are checked are put right.
-TEST_F(SnapshotTest, AnyWellChecksummedRubbishCanBeShown) {
+TEST_F(ConditionTest, AnyWellChecksummedRubbishCanBeShown) {
   using Words = transport::Snapshot<GuestReport>::Words;
   const auto word = rc::gen::oneOf(rc::gen::resize(100, rc::gen::arbitrary<std::uint64_t>()),
                                    rc::gen::element<std::uint64_t>(0, 1, ~0ULL, 1ULL << 63, ~0ULL >> 1));
@@ -119,16 +120,16 @@ TEST_F(SnapshotTest, AnyWellChecksummedRubbishCanBeShown) {
     report.contested = 0;
     report.sync.calibration.frequency_ppb = *rc::gen::element(0.0, 9e8, -9e8);
     region->report.write(report);
-    const Snapshot snapshot = snapshot_of(*region, true);
+    const Condition condition = condition_of(*region, true);
 
-    nlohmann::json guest = nlohmann::json::parse(describe(snapshot).dump());
+    nlohmann::json guest = nlohmann::json::parse(describe(condition).dump());
     guest.update({{"name", "press"}, {"region", nlohmann::json::object()}});
     nlohmann::json survey{{"side", "host"},
                           {"daemon", {{"pid", 1}, {"serving", true}, {"reference", "fine"}}},
                           {"ring", nlohmann::json::object()},
                           {"guests", nlohmann::json::array({guest})}};
     RC_ASSERT(cli::status_text(survey).find("press  HOLDOVER") != std::string::npos);
-    RC_ASSERT(exposition(snapshot).find("cotime_guest_status{guest=\"press\"} 1\n") != std::string::npos);
+    RC_ASSERT(exposition(condition).find("cotime_guest_status{guest=\"press\"} 1\n") != std::string::npos);
   }));
 }
 

@@ -1,4 +1,4 @@
-#include "monitor/snapshot.h"
+#include "monitor/condition.h"
 
 #include <algorithm>
 #include <cmath>
@@ -66,7 +66,7 @@ std::string_view name(records::ReferenceState state) {
   return "unknown";
 }
 
-Snapshot snapshot_of(const transport::GuestRegion& region, bool alive, std::optional<HostTime> now) {
+Condition condition_of(const transport::GuestRegion& region, bool alive, std::optional<HostTime> now) {
   if (region.report.checksum() == 0) return {};
   auto report = alive ? read_patiently(region) : region.report.read();
   if (!report || !plausible(*report)) return {.state = alive ? State::kGarbled : State::kStale};
@@ -74,22 +74,22 @@ Snapshot snapshot_of(const transport::GuestRegion& region, bool alive, std::opti
   // Nobody can tell which of two guests a report speaks for.
   if (report->contested != 0) return {.state = alive ? State::kGarbled : State::kStale, .report = report};
 
-  Snapshot snapshot{.state = alive ? static_cast<State>(report->status) : State::kStale,
-                    .marked = region.host_status.marker.load() != report->marker,
-                    .alarmed = region.host_status.alarm.load() != report->alarm};
-  if (snapshot.marked || snapshot.alarmed) {
+  Condition condition{.state = alive ? static_cast<State>(report->status) : State::kStale,
+                      .marked = region.host_status.marker.load() != report->marker,
+                      .alarmed = region.host_status.alarm.load() != report->alarm};
+  if (condition.marked || condition.alarmed) {
     report->error = kUnbounded;
   } else if (static_cast<State>(report->status) == State::kSynced && report->page_lost == 0 &&
              (now || alive)) {
-    snapshot.holdover_margin =
+    condition.holdover_margin =
         std::max(saturating_difference(report->synced_until, now.value_or(report->time)), Nanos::zero());
   }
-  if (snapshot.state == State::kSynced && !snapshot.synced()) {
-    snapshot.state = State::kHoldover;
+  if (condition.state == State::kSynced && !condition.synced()) {
+    condition.state = State::kHoldover;
     report->error = kUnbounded;  // The page has a bound, but it is no longer the report's.
   }
-  snapshot.report = report;
-  return snapshot;
+  condition.report = report;
+  return condition;
 }
 
 std::optional<HostTime> reference_now(const transport::GuestRegion& region) {

@@ -23,7 +23,7 @@ enum class State : std::int8_t {
 [[nodiscard]] std::string_view name(State state);
 [[nodiscard]] std::string_view name(records::ReferenceState state);
 
-struct Snapshot {
+struct Condition {
   State state = State::kAbsent;
   // The last plausible report. Unless current(), only its counts still mean anything.
   std::optional<records::GuestReport> report;
@@ -39,8 +39,8 @@ struct Snapshot {
 
 // Judges the last report as a reader judges the page. `alive` is the agent's heartbeat, and `now` the
 // reference just before this call. Without that, only a living agent's guest can be called SYNCED.
-[[nodiscard]] Snapshot snapshot_of(const transport::GuestRegion& region, bool alive,
-                                   std::optional<HostTime> now = std::nullopt);
+[[nodiscard]] Condition condition_of(const transport::GuestRegion& region, bool alive,
+                                     std::optional<HostTime> now = std::nullopt);
 
 // On the host only: the reference's time, with or without a daemon. Empty if it cannot be read.
 [[nodiscard]] std::optional<HostTime> reference_now(const transport::GuestRegion& region);
