@@ -77,6 +77,52 @@ static __inline__ __attribute__((always_inline)) int cotime_wait_here(cotime_clo
 }
 #define cotime_wait_until(...) cotime_wait_here(__VA_ARGS__)
 
+/* A periodic schedule. Its ticks fall where the clock's time, modulo period_ns, is phase_ns, so guests agree
+ * unaided. -EINVAL unless 0 <= phase_ns < period_ns <= 366 days, and neither limit is negative. Close it when
+ * no thread waits on it, and before its clock. */
+typedef struct cotime_cycle cotime_cycle;
+typedef struct {
+  int64_t deadline_ns;
+  uint64_t missed; /* Ticks since the last one given out that nobody got; 0 for the first of an epoch. */
+  cotime_reading woke;
+} cotime_tick;
+int cotime_cycle_open(cotime_clock* clock, int64_t period_ns, int64_t phase_ns, int64_t tolerance_ns,
+                      int64_t max_error_ns, cotime_cycle** cycle);
+void cotime_cycle_close(cotime_cycle* cycle);
+
+/* ON_TIME, LATE or UNTRUSTED, as for cotime_wait_until, or a negative errno. A disruption since the last tick
+ * is UNTRUSTED too. While the clock cannot be trusted it still returns once a period, paced by the counter,
+ * so that a loop can stop its axis. A caller that is behind gets the newest tick that is due, and never a
+ * burst.
+ *
+ * Several threads may wait on one cycle, each on its own CPU. A tick goes to the first that gets there: at
+ * most once, in order, and never while another is held. A thread holds its tick until it waits again, calls
+ * cotime_cycle_done, or ends. `tick` may be null. */
+int cotime_cycle_wait(cotime_cycle* cycle, cotime_tick* tick);
+void cotime_cycle_done(cotime_cycle* cycle); /* Does nothing if this thread holds no tick. */
+
+/* The same wait for a second thread, at a fraction of the CPU. It hardly spins, so the ticks that it saves
+ * are some tens of microseconds late. */
+int cotime_cycle_back_up(cotime_cycle* cycle, cotime_tick* tick);
+
+/* cotime_cycle_wait too is compiled as a loop in the caller's function. Nothing else should use these. */
+typedef struct {
+  uint64_t backup;
+  uint64_t opaque[4]; /* Zero at first. */
+} cotime_cycle_turn;
+int cotime_cycle_step(cotime_cycle* cycle, cotime_cycle_turn* turn, cotime_tick* tick);
+
+static __inline__ __attribute__((always_inline)) int cotime_cycle_here(cotime_cycle* cycle, uint64_t backup,
+                                                                       cotime_tick* tick) {
+  cotime_cycle_turn turn = {backup, {0, 0, 0, 0}};
+  cotime_tick given = {0, 0, {0, COTIME_UNBOUNDED, COTIME_UNSYNCED, 0, 0}};
+  int result = cycle ? COTIME_WAITING : -EINVAL;
+  while (result == COTIME_WAITING) result = cotime_cycle_step(cycle, &turn, &given);
+  if (tick) *tick = given;
+  return result;
+}
+#define cotime_cycle_wait(cycle, tick) cotime_cycle_here(cycle, 0, tick)
+
 /* The clock's time up to which it stays SYNCED with no more help from the agent or the daemon; 0 if it is not
  * SYNCED. Only a disruption or a broken assumption brings that moment forward. */
 int64_t cotime_synced_until(cotime_clock* clock);

@@ -1,29 +1,20 @@
-// Waiting for a deadline: sleep in short slices, then spin for as long as wake-ups have lately been late.
+// Waiting for one deadline, and the verdict on a reading.
 #pragma once
 
 #include <cotime.h>
 
-#include <atomic>
-#include <cstdint>
-
-#include "base/time.h"
 #include "clock/reader.h"
 
 namespace cotime::clock {
 
-// Follows a high quantile of the lateness of wake-ups. It settles where one in 400 is later than the margin.
-class SpinMargin {
- public:
-  [[nodiscard]] Nanos get() const { return margin_.load(std::memory_order_relaxed); }
-  void learn(Nanos lateness);
-  // For a wait that the margin kept from sleeping. Only a sleep can show that wake-ups are punctual again.
-  void doubt();
-
- private:
-  std::atomic<Nanos> margin_{std::chrono::microseconds{200}};
-};
+// Whether `now` can be fired on, given that the disruptions and the epoch are still those of the wait.
+[[nodiscard]] inline bool trusts(Reader& reader, const cotime_reading& now, std::int64_t max_error_ns) {
+  // A clock that stands at a marker may do so for as long as the daemon is away.
+  return now.status != COTIME_UNSYNCED && now.error_ns <= max_error_ns &&
+         (now.error_ns != COTIME_UNBOUNDED || !reader.outlook().stands);
+}
 
 // As cotime_wait_step.
-int wait_step(Reader& reader, SpinMargin& margin, cotime_wait& wait, cotime_reading& reading);
+int wait_step(Reader& reader, cotime_wait& wait, cotime_reading& reading);
 
 }  // namespace cotime::clock

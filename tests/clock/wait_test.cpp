@@ -5,10 +5,11 @@
 
 #include <csignal>
 #include <future>
+#include <random>
 #include <thread>
 
 #include "clock/rig.h"
-#include "clock/waiter.h"
+#include "clock/sleeper.h"
 
 namespace cotime::clock {
 namespace {
@@ -149,30 +150,56 @@ int waits_that_slept(const Handle& clock, Nanos span, int waits) {
 
 // Timer slack makes the wake-ups late, as a busy machine would.
 TEST(RunningWait, SleepsAgainSoonAfterWakeUpsWereLate) {
-  for (const Nanos span : {700us, 500us, 250us}) {
-    Rig rig(Ticking::kRunning);
-    rig.set();
-    const Handle clock = rig.open();
-    ::prctl(PR_SET_TIMERSLACK, 2'000'000);
-    waits_that_slept(clock, 1ms, 50);
-    ::prctl(PR_SET_TIMERSLACK, 1);
-    EXPECT_GT(waits_that_slept(clock, span, 400), 200) << span.count();
-    ::prctl(PR_SET_TIMERSLACK, 0);
+  Rig rig(Ticking::kRunning);
+  rig.set();
+  for (const Nanos slack : {500us, 2000us}) {
+    for (const Nanos span : {700us, 250us}) {
+      const Handle clock = rig.open();
+      std::jthread([&] {
+        ::prctl(PR_SET_TIMERSLACK, slack.count());
+        waits_that_slept(clock, 1ms, 50);
+        ::prctl(PR_SET_TIMERSLACK, 1);
+        waits_that_slept(clock, span, static_cast<int>(60ms / span));
+        EXPECT_GT(waits_that_slept(clock, span, 400), 200) << span.count() << " after " << slack.count();
+      }).join();
+    }
   }
 }
 
-TEST(SpinMargin, SettlesNearTheLatestWakeUps) {
-  for (const int latest : {40'000, 400'000}) {
-    SpinMargin margin;
-    int missed = 0;
-    for (int wake = 0; wake < 40'000; ++wake) {
-      const Nanos lateness{std::int64_t{wake} * 7919 % latest};
-      if (wake >= 20'000 && lateness > margin.get()) ++missed;
-      margin.learn(lateness);
-    }
-    EXPECT_LT(missed, 100);
-    EXPECT_LT(margin.get(), Nanos{latest} * 3 / 2);
+// Teaches it wake-ups that are spread evenly up to `latest`, but for `stalled` in a hundred, and returns how
+// many in a thousand came after the deadline once it had settled.
+int late_per_thousand(WakeUps& wake_ups, Nanos latest, int stalled = 0) {
+  std::minstd_rand random;  // NOLINT(cert-msc32-c,cert-msc51-cpp): the same draws each time.
+  int late = 0;
+  for (int wake = 0; wake < 20'000; ++wake) {
+    const Nanos lateness = Nanos{random()} % latest;
+    if (wake >= 10'000 && lateness > wake_ups.lead(10ms, Punctuality::kExact, {})) ++late;
+    wake_ups.learn(wake % 100 < stalled ? 5ms : lateness, {});
   }
+  return late / 10;
+}
+
+TEST(WakeUps, TheLeadSettlesNearTheLatestAndIgnoresStalls) {
+  for (const Nanos latest : {40us, 400us}) {
+    for (const int stalled : {0, 5}) {
+      WakeUps wake_ups;
+      EXPECT_LE(late_per_thousand(wake_ups, latest, stalled), 15);
+      EXPECT_LT(wake_ups.lead(10ms, Punctuality::kExact, {}), latest * 3 / 2);
+    }
+  }
+}
+
+TEST(WakeUps, AWaitThatWakeUpsNoLongerAllowIsTriedAgainAfter50Ms) {
+  WakeUps wake_ups;
+  const auto sleeps = [&](Nanos span, Nanos now) {
+    static_cast<void>(wake_ups.lead(span, Punctuality::kExact, RawTime{now}));
+    return span - wake_ups.lead(span, Punctuality::kExact, RawTime{now}) >= kShortestSleep;
+  };
+  for (int wake = 0; wake < 100; ++wake) wake_ups.learn(600us, {});
+  EXPECT_FALSE(sleeps(125us, 50ms));
+  EXPECT_TRUE(sleeps(125us, 51ms));
+  // No wake-up has ever been prompt enough for this one, so a try would only make it late.
+  EXPECT_FALSE(sleeps(20us, 1h));
 }
 
 }  // namespace

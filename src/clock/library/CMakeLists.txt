@@ -1,4 +1,4 @@
-add_library(cotime SHARED api.cpp translation_api.cpp watch.cpp)
+add_library(cotime SHARED api.cpp cycle.cpp hold.cpp translation_api.cpp watch.cpp)
 add_library(cotime::cotime ALIAS cotime)
 target_link_libraries(cotime PRIVATE cotime_clock)
 # Pairing two results into one vector store makes it wait for both, through memory.
@@ -6,7 +6,8 @@ target_compile_options(cotime PRIVATE -fno-tree-slp-vectorize)
 target_include_directories(cotime PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}/include>
                                          $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_options(cotime PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
-                                   LINKER:--as-needed)
+                                   LINKER:--as-needed
+                                   LINKER:-z,nodelete)  # A thread that has waited on a cycle calls in as it exits.
 set_target_properties(cotime PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                                         LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 

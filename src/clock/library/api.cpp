@@ -9,6 +9,7 @@
 
 #include "base/default_paths.h"
 #include "clock/library/handle.h"
+#include "clock/waiter.h"
 
 // Programs built on earlier headers have these on their stacks.
 static_assert(sizeof(cotime_reading) == 32 && sizeof(cotime_wait) == 56 && sizeof(cotime_stamp) == 32);
@@ -56,7 +57,7 @@ cotime_reading cotime_now(cotime_clock* clock) { return clock->reader.now(); }
 int64_t cotime_synced_until(cotime_clock* clock) { return cotime::ns(clock->reader.outlook().synced_until); }
 
 int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading) {
-  return cotime::clock::wait_step(clock->reader, clock->margin, *wait, *reading);
+  return cotime::clock::wait_step(clock->reader, *wait, *reading);
 }
 
 // For callers that do not compile the header.

@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 ROOT = Path(__file__).parents[3]
-DECLARED = set(re.findall(r"(cotime_\w+)\(", (ROOT / "include/cotime.h").read_text())) - {"cotime_wait_here"}
+INLINE = {"cotime_wait_here", "cotime_cycle_here"}
+DECLARED = set(re.findall(r"(cotime_\w+)\(", (ROOT / "include/cotime.h").read_text())) - INLINE
 
 # A program keeps the version that it was linked with, so these may never move.
 RELEASED = {f"cotime_{name}@@COTIME_0" for name in (
@@ -51,4 +52,4 @@ def test_the_headers_compile_without_a_warning(compiler, language, standard, mor
 def test_the_manual_page_has_every_call():
     page = (ROOT / "packaging/man/cotime.3.in").read_text()
     documented = set(re.findall(r"(cotime_\w+)\(", page))
-    assert DECLARED - documented == {"cotime_wait_step"}  # Only the header calls it.
+    assert DECLARED - documented == {"cotime_wait_step", "cotime_cycle_step"}  # Only the header calls them.

@@ -1,0 +1,197 @@
+// A periodic schedule that several threads may wait on. tests/model/cycle.pml checks the claim.
+//
+// Each waiter looks at the schedule without a lock, to learn how long it may sleep. When a tick seems due, it
+// tries to take the hold, and decides again under it, from a fresh reading. So a look that is stale or torn
+// costs a wasted try at worst, and a thread that is stalled anywhere outside the hold delays nobody.
+#include <cotime.h>
+
+#include <algorithm>
+#include <bit>
+#include <cerrno>
+#include <cstring>
+#include <new>
+#include <system_error>
+#include <utility>
+
+#include "clock/library/handle.h"
+#include "clock/library/hold.h"
+#include "clock/sleeper.h"
+#include "clock/waiter.h"
+
+namespace cotime::clock {
+namespace {
+
+constexpr Nanos kLongestPeriod = std::chrono::days{366};
+constexpr std::int64_t kNone = INT64_MIN;
+// About 10 us, in which the winner of a race has moved the schedule on.
+constexpr std::uint32_t kSpinsForHolder = 256;
+
+// Written under the hold, which orders it. Other threads read it as a hint.
+template <class T>
+class Hint {
+ public:
+  explicit Hint(T value = {}) : value_(value) {}
+  [[nodiscard]] T get() const { return value_.load(std::memory_order_relaxed); }
+  void set(T value) { value_.store(value, std::memory_order_relaxed); }
+
+ private:
+  std::atomic<T> value_;
+};
+
+// What cotime_cycle_turn::opaque holds.
+struct Turn {
+  Approach approach;
+  std::int64_t aim;  // That of the approach.
+  std::uint32_t refusals;
+  std::uint32_t begun;
+};
+
+class Cycle {
+ public:
+  struct Schedule {
+    std::int64_t period;
+    std::int64_t phase;
+    std::int64_t tolerance;
+    std::int64_t max_error;
+  };
+
+  Cycle(Reader& reader, const Schedule& schedule)
+      : reader_(reader), schedule_(schedule), paced_(ns(reader.counter().now())) {}
+
+  int step(Turn& turn, Punctuality punctuality, cotime_tick& tick) {
+    if (std::exchange(turn.begun, 1) == 0) {
+      done();
+      if (const int failure = Hold::enrol()) return -failure;
+    }
+    tick = {.woke = reader_.now()};
+    Prospect ahead{};
+    const auto next_sleep = [&] {
+      ahead = prospect(tick.woke);
+      if (turn.aim != ahead.aim) turn = {.aim = ahead.aim, .begun = 1};
+      if (ahead.left > 0) return turn.approach.next_sleep(reader_, Nanos{ahead.left}, punctuality);
+      return hold_.taken() ? back_off(turn.refusals) : Nanos::zero();
+    };
+    if (const Nanos span = next_sleep(); span != Nanos::zero())
+      return sleep_in_slices(reader_, tick.woke, span, next_sleep) ? COTIME_WAITING : -EINTR;
+    if (ahead.left > 0 || !hold_.try_take()) return COTIME_WAITING;
+    const int result = give(tick);
+    if (result == COTIME_WAITING) done();
+    return result;
+  }
+
+  void done() { hold_.release(); }
+
+ private:
+  // The next tick, as one reading sees it.
+  struct Prospect {
+    bool trusted;
+    std::int64_t aim;  // On the clock if it is trusted, else on the counter.
+    std::int64_t left;
+  };
+
+  // The holder may need this very CPU, so only the end of a race is spun for.
+  static Nanos back_off(std::uint32_t& refusals) {
+    if (refusals < kSpinsForHolder + kSlice / kShortestSleep) ++refusals;
+    return kShortestSleep * (std::max(refusals, kSpinsForHolder) - kSpinsForHolder);
+  }
+
+  [[nodiscard]] Prospect prospect(const cotime_reading& now) const {
+    const bool disrupted =
+        begun_.get() && (now.disruptions != disruptions_.get() || now.epoch != epoch_.get());
+    if (!disrupted && trusts(reader_, now, schedule_.max_error)) {
+      const std::int64_t next = next_.get();
+      return {true, next, next == kNone ? 0 : next - now.time_ns};
+    }
+    const std::int64_t paced = paced_.get();
+    const std::int64_t left = paced - ns(reader_.counter().now());
+    return {false, paced, left > schedule_.period ? -schedule_.period : left};  // The counter may jump back.
+  }
+
+  // Call it under the hold. Returns COTIME_WAITING if no tick is due after all.
+  int give(cotime_tick& tick) {
+    const cotime_reading& now = tick.woke = reader_.now();
+    const Prospect ahead = prospect(now);
+    if (ahead.left > 0) return COTIME_WAITING;
+    if (now.epoch != epoch_.get()) last_ = kNone;
+    epoch_.set(now.epoch);
+    disruptions_.set(now.disruptions);
+    begun_.set(true);
+
+    const std::int64_t period = schedule_.period;
+    const std::int64_t past = ((now.time_ns - schedule_.phase) % period + period) % period;
+    const std::int64_t latest = now.time_ns - past;
+    if (ahead.aim == kNone) {
+      // UNTRUSTED ticks run up to a period ahead of the clock, and are not given again. If they have drifted
+      // further, the clock is right.
+      next_.set((last_ > latest && last_ <= latest + 2 * period ? last_ : latest) + period);
+      return COTIME_WAITING;
+    }
+
+    const bool keeps_pace = next_.get() == kNone && last_ != kNone && ahead.left > -period;
+    tick.deadline_ns = ahead.trusted ? latest : std::max(latest, (last_ == kNone ? latest : last_) + period);
+    tick.missed = last_ == kNone || tick.deadline_ns <= last_ ? 0 : (tick.deadline_ns - last_) / period - 1;
+    last_ = tick.deadline_ns;
+    next_.set(ahead.trusted ? latest + period : kNone);
+    if (ahead.trusted) return past <= schedule_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
+    paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
+    return COTIME_UNTRUSTED;
+  }
+
+  Reader& reader_;
+  const Schedule schedule_;
+
+  // One cache line, so that a claim fetches no other.
+  alignas(64) Hold hold_;
+  std::int64_t last_ = kNone;       // The deadline of the last tick given out in this epoch.
+  Hint<std::int64_t> next_{kNone};  // kNone until a trusted reading starts the schedule, or starts it again.
+  Hint<std::int64_t> paced_;        // On the counter: no UNTRUSTED tick comes before this.
+  Hint<std::uint64_t> epoch_;       // These two are as they were at the last tick or start, if it has begun.
+  Hint<std::uint32_t> disruptions_;
+  Hint<bool> begun_;
+};
+
+}  // namespace
+}  // namespace cotime::clock
+
+using cotime::clock::Cycle;
+
+struct cotime_cycle : Cycle {
+  using Cycle::Cycle;
+};
+
+int cotime_cycle_open(cotime_clock* clock, int64_t period_ns, int64_t phase_ns, int64_t tolerance_ns,
+                      int64_t max_error_ns, cotime_cycle** cycle) {
+  if (cycle == nullptr) return -EINVAL;
+  *cycle = nullptr;
+  if (clock == nullptr || phase_ns < 0 || phase_ns >= period_ns ||
+      period_ns > cotime::clock::kLongestPeriod.count() || tolerance_ns < 0 || max_error_ns < 0)
+    return -EINVAL;
+  try {
+    *cycle = new cotime_cycle(clock->reader, {period_ns, phase_ns, tolerance_ns, max_error_ns});
+    return 0;
+  } catch (const std::system_error& error) {
+    return -error.code().value();
+  } catch (const std::bad_alloc&) {
+    return -ENOMEM;
+  }
+}
+
+void cotime_cycle_close(cotime_cycle* cycle) { delete cycle; }
+
+int cotime_cycle_step(cotime_cycle* cycle, cotime_cycle_turn* turn, cotime_tick* tick) {
+  using cotime::clock::Punctuality;
+  auto notes = std::bit_cast<cotime::clock::Turn>(turn->opaque);
+  const int result =
+      cycle->step(notes, turn->backup != 0 ? Punctuality::kBackup : Punctuality::kExact, *tick);
+  std::memcpy(turn->opaque, &notes, sizeof notes);
+  return result;
+}
+
+// For callers that do not compile the header.
+int(cotime_cycle_wait)(cotime_cycle* cycle, cotime_tick* tick) { return cotime_cycle_here(cycle, 0, tick); }
+
+int cotime_cycle_back_up(cotime_cycle* cycle, cotime_tick* tick) { return cotime_cycle_here(cycle, 1, tick); }
+
+void cotime_cycle_done(cotime_cycle* cycle) {
+  if (cycle != nullptr) cycle->done();
+}

@@ -1,0 +1,86 @@
+#include "clock/sleeper.h"
+
+#include <poll.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/kernel_clocks.h"
+
+namespace cotime::clock {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A wait that ends within this needs no slices to notice a marker in time.
+constexpr Nanos kNotice = 1ms;
+// For the way from the wake-up back to the caller, while it is cold.
+constexpr Nanos kWarmUp = 5us;
+// Beyond this a thread is being kept off the CPU, which spinning does not cure.
+constexpr Nanos kMostLateness = 700us;
+constexpr Nanos kLeastLateness = 2us;  // Below this the steps would round to nothing.
+// Only a sleep shows how late wake-ups are now. A quarter of the 200 ms that RealtimeKit allows without one.
+constexpr Nanos kStale = 50ms;
+// Several margins' worth. A clock that still has not got there is holding, and may for long.
+constexpr std::uint64_t kMostSpins = 200'000;
+
+constinit thread_local WakeUps wake_ups;
+
+// Settles where one sample in `odds` is higher.
+Nanos follow_quantile(Nanos estimate, Nanos sample, int odds) {
+  const Nanos step = estimate / 8;
+  return std::clamp(sample > estimate ? estimate + step : estimate - step / (odds - 1), kLeastLateness,
+                    kMostLateness);
+}
+
+}  // namespace
+
+void WakeUps::learn(Nanos lateness, RawTime now) {
+  learned_ = now;
+  if (lateness > kMostLateness) return;
+  median_ = follow_quantile(median_, lateness, 2);
+  best_median_ = std::min(best_median_, median_);
+  margin_ = follow_quantile(margin_, lateness, 100);
+}
+
+Nanos WakeUps::lead(Nanos span, Punctuality punctuality, RawTime now) {
+  // A short wait gives up part of its margin to sleep for a third of its length, but never so much that a
+  // usual wake-up would be late.
+  const Nanos lead = punctuality == Punctuality::kBackup
+                         ? median_
+                         : std::max(std::min(margin_, span - span / 3), median_ * 3 / 2) + kWarmUp;
+  if (span - lead < kShortestSleep && std::chrono::abs(now - learned_) > kStale) median_ = best_median_;
+  return lead;
+}
+
+Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctuality) {
+  span_ns = std::max(span_ns, left.count());
+  const Nanos spare = left - wake_ups.lead(Nanos{span_ns}, punctuality, reader.counter().now_unordered());
+  if (spare < kShortestSleep) return ++spins < kMostSpins ? Nanos::zero() : kSlice;
+  // Equal slices, so that the last is not a sliver that costs a whole wake-up.
+  return left <= kNotice ? spare : spare / (spare / kSlice + 1);
+}
+
+bool sleep_slice(const Reader& reader, Nanos span, const BlockedSignals& blocked) {
+  const RawTime due = reader.counter().now() + span;
+  const timespec timeout = to_timespec(span);
+  if (::ppoll(nullptr, 0, &timeout, &blocked.usual()) != 0 && errno == EINTR) return false;
+  const RawTime woke = reader.counter().now();
+  wake_ups.learn(woke - due, woke);
+  return true;
+}
+
+// The newest words on the stack point to the code that the callers will return to, and to their data.
+// Prefetching cannot fault, so the other words do no harm; and the stack is read only within this page.
+[[gnu::noinline, gnu::no_sanitize("address", "thread")]] void warm_callers() {
+  constexpr std::size_t kWords = 128;
+  const auto* const frame = static_cast<const char* const*>(__builtin_frame_address(0));
+  const std::size_t in_page = (4096 - reinterpret_cast<std::uintptr_t>(frame) % 4096) / sizeof *frame;
+  for (std::size_t i = 0; i < std::min(kWords, in_page); ++i) {
+    // The compiler would drop a function that had only __builtin_prefetch in it.
+    for (std::size_t line = 0; line < 4; ++line)
+      asm volatile("prefetcht0 (%0,%1)" : : "r"(frame[i]), "r"(64 * line));
+  }
+}
+
+}  // namespace cotime::clock

@@ -1,0 +1,67 @@
+// How a thread passes the time before a deadline: it sleeps, and spins for the last stretch, which is as long
+// as its wake-ups have lately been late. journal/sleeping-wait.md has the designs that were compared.
+#pragma once
+
+#include <cotime.h>
+
+#include <cstdint>
+
+#include "base/blocked_signals.h"
+#include "base/time.h"
+#include "clock/reader.h"
+
+namespace cotime::clock {
+
+// Nothing can wake a sleeper when a marker changes. With a usual wake-up, this slice notices within 1 ms.
+constexpr Nanos kSlice = std::chrono::microseconds{600};
+constexpr Nanos kShortestSleep = std::chrono::microseconds{10};  // Less costs more CPU than spinning does.
+
+// A backup aims to wake at the deadline, and so is a little late half of the time.
+enum class Punctuality : bool { kExact, kBackup };
+
+// How late one thread wakes. That depends on its priority, its timer slack and its CPU.
+class WakeUps {
+ public:
+  void learn(Nanos lateness, RawTime now);
+
+  // How long before the deadline a wait of length `span` should ask to be woken.
+  [[nodiscard]] Nanos lead(Nanos span, Punctuality punctuality, RawTime now);
+
+ private:
+  Nanos median_ = std::chrono::microseconds{50};
+  Nanos best_median_ = median_;
+  Nanos margin_ = 4 * median_;  // A high quantile.
+  RawTime learned_{};
+};
+
+// One approach to one deadline. It starts as zeros.
+struct Approach {
+  std::int64_t span_ns;
+  std::uint64_t spins;
+
+  // Zero if it is time to spin.
+  [[nodiscard]] Nanos next_sleep(const Reader& reader, Nanos left, Punctuality punctuality);
+};
+
+// Signals are let in only while asleep, so that one which comes between two slices still ends the wait. False
+// if one was handled.
+[[nodiscard]] bool sleep_slice(const Reader& reader, Nanos span, const BlockedSignals& blocked);
+
+void warm_callers();
+
+// Sleeps for `span`, and then for what `next_sleep` gives, until that is zero. Keeps `now` fresh. False if a
+// signal ended it. Out of line, so that the spin and its end lie in a few cache lines.
+template <class NextSleep>
+[[nodiscard, gnu::noinline]] bool sleep_in_slices(Reader& reader, cotime_reading& now, Nanos span,
+                                                  NextSleep next_sleep) {
+  const BlockedSignals blocked;
+  for (; span != Nanos::zero(); span = next_sleep()) {
+    const bool slept = sleep_slice(reader, span, blocked);
+    now = reader.now();
+    if (!slept) return false;
+  }
+  warm_callers();
+  return true;
+}
+
+}  // namespace cotime::clock

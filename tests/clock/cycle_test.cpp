@@ -1,0 +1,309 @@
+#include <gtest/gtest.h>
+#include <pthread.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <future>
+#include <thread>
+
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+using OpenCycle = std::unique_ptr<cotime_cycle, decltype(&cotime_cycle_close)>;
+
+OpenCycle open_cycle(const Handle& clock, Nanos period, Nanos phase, Nanos tolerance,
+                     std::int64_t max_error = COTIME_UNBOUNDED) {
+  cotime_cycle* cycle = nullptr;
+  EXPECT_EQ(
+      cotime_cycle_open(clock.get(), period.count(), phase.count(), tolerance.count(), max_error, &cycle), 0);
+  return {cycle, cotime_cycle_close};
+}
+
+// A result, its deadline in ms, and the ticks missed.
+using Given = std::tuple<int, std::int64_t, std::uint64_t>;
+
+// The counter stands still but for rig.advance(). Ticks fall at 10,003 ms, 10,013 ms and so on.
+struct Cycle : testing::Test {
+  Cycle() { rig.set(HostTime{10s}); }
+
+  Given wait() {
+    const int result = cotime_cycle_wait(cycle.get(), &tick);
+    return {result, tick.deadline_ns / 1'000'000, tick.missed};
+  }
+
+  // Expects a wait to block until `event`. Its thread ends with the tick in hand.
+  Given wait_through(const std::function<void()>& event) {
+    std::promise<void> begun;
+    auto given = std::async(std::launch::async, [&] {
+      begun.set_value();
+      return wait();
+    });
+    begun.get_future().wait();
+    EXPECT_EQ(given.wait_for(50ms), std::future_status::timeout);
+    event();
+    return given.get();
+  }
+
+  // Expects no tick a nanosecond before `span` has passed, and gives back the one that comes then.
+  Given wait_for(Nanos span) {
+    rig.advance(span - 1ns);
+    cotime_cycle_turn turn{};
+    for (int step = 0; step < 3; ++step)
+      EXPECT_EQ(cotime_cycle_step(cycle.get(), &turn, &tick), COTIME_WAITING);
+    rig.advance(1ns);
+    const Given given = wait();
+    cotime_cycle_done(cycle.get());
+    return given;
+  }
+
+  // Leaves the clock at the first tick, which nobody holds.
+  void start() { ASSERT_EQ(wait_for(3ms), Given(COTIME_ON_TIME, 10'003, 0)); }
+
+  void hold_second_tick() {
+    start();
+    rig.advance(10ms);
+    ASSERT_EQ(wait(), Given(COTIME_ON_TIME, 10'013, 0));
+  }
+
+  Rig rig;
+  Handle clock = rig.open();
+  OpenCycle cycle = open_cycle(clock, 10ms, 3ms, 1us);
+  cotime_tick tick{};
+};
+
+TEST_F(Cycle, RefusesBadArguments) {
+  cotime_cycle* opened = cycle.get();
+  constexpr std::int64_t kYear = Nanos{std::chrono::days{366}}.count();
+  for (const auto [period, phase, tolerance, error] :
+       std::vector<std::array<std::int64_t, 4>>{{0, 0, 0, 0},
+                                                {-5, -6, 0, 0},
+                                                {5, 5, 0, 0},
+                                                {5, -1, 0, 0},
+                                                {5, 0, -1, 0},
+                                                {5, 0, 0, -1},
+                                                {kYear + 1, 0, 0, 0}}) {
+    EXPECT_EQ(cotime_cycle_open(clock.get(), period, phase, tolerance, error, &opened), -EINVAL);
+    EXPECT_EQ(opened, nullptr);
+  }
+  EXPECT_EQ(cotime_cycle_open(nullptr, 5, 0, 0, 0, &opened), -EINVAL);
+  EXPECT_EQ(cotime_cycle_open(clock.get(), 5, 0, 0, 0, nullptr), -EINVAL);
+  EXPECT_EQ(cotime_cycle_wait(nullptr, &tick), -EINVAL);
+  EXPECT_EQ(cotime_cycle_back_up(nullptr, &tick), -EINVAL);
+  cotime_cycle_done(nullptr);
+  cotime_cycle_close(nullptr);
+}
+
+TEST_F(Cycle, StartsAtTheTickAfterTheFirstWait) {
+  rig.advance(1s);
+  EXPECT_EQ(wait_for(3ms), Given(COTIME_ON_TIME, 11'003, 0));
+  EXPECT_EQ(tick.woke.time_ns, tick.deadline_ns);
+  EXPECT_EQ(wait_for(10ms), Given(COTIME_ON_TIME, 11'013, 0));
+}
+
+TEST_F(Cycle, GivesTheNewestTickThatIsDueAndCountsTheRest) {
+  start();
+  rig.advance(10ms + 1000ns);
+  EXPECT_EQ(wait(), Given(COTIME_ON_TIME, 10'013, 0));
+  rig.advance(10ms + 1ns);
+  EXPECT_EQ(wait(), Given(COTIME_LATE, 10'023, 0));
+  rig.advance(30s);
+  EXPECT_EQ(wait(), Given(COTIME_LATE, 40'023, 2999));
+  EXPECT_EQ(wait_for(10ms - 1001ns), Given(COTIME_ON_TIME, 40'033, 0));
+}
+
+TEST_F(Cycle, IsAlsoASymbolOfTheLibraryAndNeedsNoTick) {
+  start();
+  for (const auto by_symbol : {&cotime_cycle_wait, &cotime_cycle_back_up}) {
+    rig.advance(10ms);
+    EXPECT_EQ(by_symbol(cycle.get(), nullptr), COTIME_ON_TIME);
+  }
+}
+
+TEST_F(Cycle, ReturnsAtOnceOnAMarkerAndThenByTheCounter) {
+  start();
+  EXPECT_EQ(wait_through([&] { rig.mark(); }), Given(COTIME_UNTRUSTED, 10'013, 0));
+  EXPECT_EQ(wait_for(10ms), Given(COTIME_UNTRUSTED, 10'023, 0));
+  rig.mark();
+  EXPECT_EQ(wait_for(10ms), Given(COTIME_UNTRUSTED, 10'033, 0));
+}
+
+TEST_F(Cycle, KeepsItsPaceWhenTheCounterJumps) {
+  start();
+  rig.mark();
+  EXPECT_EQ(wait(), Given(COTIME_UNTRUSTED, 10'013, 0));
+  for (const Nanos jump : {-60s, 3600s}) {
+    rig.jump(jump);
+    EXPECT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
+    EXPECT_EQ(std::get<0>(wait_for(10ms)), COTIME_UNTRUSTED);
+  }
+}
+
+TEST_F(Cycle, ReportsADisruptionThatCameAndWentBetweenTwoWaits) {
+  start();
+  rig.mark();
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  rig.resync();
+  rig.advance(5ms);
+  ASSERT_EQ(now(clock).status, COTIME_SYNCED);
+  EXPECT_EQ(wait(), Given(COTIME_UNTRUSTED, 10'013, 0));
+  EXPECT_EQ(wait_for(Nanos{10'023'000'000 - now(clock).time_ns}), Given(COTIME_ON_TIME, 10'023, 0));
+}
+
+TEST_F(Cycle, StartsAgainInANewEpochThatIsBehind) {
+  start();
+  rig.set(HostTime{2s}, 99);
+  EXPECT_EQ(wait(), Given(COTIME_UNTRUSTED, 2'003, 0));
+  EXPECT_EQ(wait_for(13ms), Given(COTIME_ON_TIME, 2'013, 0));
+}
+
+TEST_F(Cycle, IsUntrustedWhileTheErrorIsTooLarge) {
+  cycle = open_cycle(clock, 10ms, 3ms, 1us, 1000);
+  start();
+  rig.advance(1s);
+  EXPECT_EQ(wait(), Given(COTIME_UNTRUSTED, 11'003, 99));
+  EXPECT_EQ(wait_for(10ms), Given(COTIME_UNTRUSTED, 11'013, 0));
+  rig.resync();
+  EXPECT_EQ(wait_for(10ms), Given(COTIME_ON_TIME, 11'023, 0));
+}
+
+TEST_F(Cycle, FollowsTheClockAtOnceIfThePaceRanFarAhead) {
+  cycle = open_cycle(clock, 10ms, 3ms, 1us, 1000);
+  start();
+  rig.steer(-50ms, times(0.5));
+  for (int period = 0; period < 10; ++period, rig.advance(10ms))
+    ASSERT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
+  ASSERT_EQ(tick.deadline_ns, 10'103'000'000);
+  rig.advance(1ms);
+  EXPECT_EQ(wait_for(Nanos{10'063'000'000 - now(clock).time_ns}), Given(COTIME_ON_TIME, 10'063, 0));
+}
+
+TEST_F(Cycle, GivesNoTickWhileAnotherIsHeld) {
+  hold_second_tick();
+  rig.advance(25ms);
+  std::jthread(cotime_cycle_done, cycle.get()).join();
+  EXPECT_EQ(wait_through([&] { cotime_cycle_done(cycle.get()); }), Given(COTIME_LATE, 10'033, 1));
+}
+
+TEST_F(Cycle, DoesNotSpinForAHolder) {
+  hold_second_tick();
+  rig.advance(10ms);
+  const std::clock_t start = std::clock();
+  wait_through([&] {
+    std::this_thread::sleep_for(500ms);
+    cotime_cycle_done(cycle.get());
+  });
+  EXPECT_LT(std::clock() - start, CLOCKS_PER_SEC / 4);
+}
+
+TEST_F(Cycle, OutlivesAThreadThatIsCancelledWhileItHoldsOrWaits) {
+  start();
+  for (const bool holding : {true, false}) {
+    if (holding) rig.advance(10ms);
+    std::thread doomed([&] {
+      cotime_cycle_wait(cycle.get(), nullptr);
+      for (;;) ::pause();
+    });
+    std::this_thread::sleep_for(20ms);
+    ::pthread_cancel(doomed.native_handle());
+    doomed.join();
+  }
+  EXPECT_EQ(wait_for(10ms), Given(COTIME_ON_TIME, 10'023, 0));
+}
+
+TEST_F(Cycle, MayBeClosedBeforeItsHolderEnds) {
+  start();
+  rig.advance(10ms);
+  std::promise<void> held;
+  std::promise<void> closed;
+  const std::jthread holder([&] {
+    EXPECT_EQ(wait(), Given(COTIME_ON_TIME, 10'013, 0));
+    held.set_value();
+    closed.get_future().wait();
+  });
+  held.get_future().wait();
+  cycle.reset();
+  closed.set_value();
+}
+
+TEST_F(Cycle, GoesOnInAForkedChildWhoeverHeldATick) {
+  hold_second_tick();
+  rig.advance(10ms);
+  const auto child_gets_the_next = [&] {
+    const pid_t child = ::fork();
+    if (child == 0) {
+      ::alarm(10);
+      ::_exit(wait() == Given(COTIME_ON_TIME, 10'023, 0) ? 0 : 1);
+    }
+    int status = -1;
+    ::waitpid(child, &status, 0);
+    EXPECT_EQ(status, 0);
+  };
+  child_gets_the_next();
+  std::jthread(child_gets_the_next).join();
+}
+
+TEST_F(Cycle, LosesNoTickToASignal) {
+  struct sigaction action{};
+  action.sa_handler = [](int) {};
+  action.sa_flags = SA_RESTART;
+  ASSERT_EQ(::sigaction(SIGUSR1, &action, nullptr), 0);
+  hold_second_tick();
+  const std::jthread sender([waiter = ::pthread_self()] {
+    std::this_thread::sleep_for(100ms);
+    ::pthread_kill(waiter, SIGUSR1);
+  });
+  EXPECT_EQ(wait(), Given(-EINTR, 0, 0));
+  EXPECT_EQ(wait_through([&] { rig.advance(10ms); }), Given(COTIME_ON_TIME, 10'023, 0));
+}
+
+TEST(RunningCycle, ReturnsOnceAPeriodOnAnUnsetClock) {
+  const Rig rig(Ticking::kRunning);
+  const Handle clock = rig.open();
+  const OpenCycle cycle = open_cycle(clock, 20ms, 0ms, 0ms);
+  const RawTime start = rig.counter();
+  for (int period = 0; period <= 10; ++period)
+    ASSERT_EQ(cotime_cycle_wait(cycle.get(), nullptr), COTIME_UNTRUSTED);
+  EXPECT_GE(rig.counter() - start, 180ms);
+  EXPECT_LT(rig.counter() - start, 1s);
+}
+
+// The log has no lock of its own, so the thread sanitizer checks the hold too.
+TEST(RunningCycle, GivesRacingThreadsEachTickOnceInOrderAndNeverEarly) {
+  constexpr Nanos kPeriod = 100us;
+  constexpr std::size_t kTicks = 10'000;
+  Rig rig(Ticking::kRunning);
+  rig.set();
+  const Handle clock = rig.open();
+  const OpenCycle cycle = open_cycle(clock, kPeriod, 7ns, 5us);
+  std::vector<std::pair<int, cotime_tick>> log;
+  std::atomic<int> holders{0};
+  const auto race = [&](auto wait) {
+    for (bool more = true; more;) {
+      cotime_tick tick{};
+      const int result = wait(cycle.get(), &tick);
+      EXPECT_EQ(++holders, 1);
+      if (log.size() % 500 == 0) std::this_thread::sleep_for(3 * kPeriod);
+      log.emplace_back(result, tick);
+      more = log.size() < kTicks;
+      --holders;
+      if (log.size() % 2 == 0) cotime_cycle_done(cycle.get());
+    }
+  };
+  {
+    const std::array threads{std::jthread(race, &cotime_cycle_wait), std::jthread(race, &cotime_cycle_wait),
+                             std::jthread(race, &cotime_cycle_back_up)};
+  }
+  std::int64_t last = log.front().second.deadline_ns - kPeriod.count();
+  for (const auto& [result, tick] : log) {
+    ASSERT_EQ(tick.deadline_ns % kPeriod.count(), 7);
+    ASSERT_EQ(tick.deadline_ns - last, static_cast<std::int64_t>(tick.missed + 1) * kPeriod.count());
+    ASSERT_GE(tick.woke.time_ns, tick.deadline_ns);
+    ASSERT_EQ(result, tick.woke.time_ns - tick.deadline_ns <= 5000 ? COTIME_ON_TIME : COTIME_LATE);
+    last = tick.deadline_ns;
+  }
+}
+
+}  // namespace
+}  // namespace cotime::clock
