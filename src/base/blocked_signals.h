@@ -10,6 +10,7 @@ class BlockedSignals {
   BlockedSignals() {
     sigset_t all;
     ::sigfillset(&all);
+    ::sigdelset(&all, SIGBUS);  // If it is blocked, a mapped file that was cut short kills the process.
     ::pthread_sigmask(SIG_BLOCK, &all, &usual_);
   }
   BlockedSignals(const BlockedSignals&) = delete;

@@ -5,6 +5,8 @@
 #include <cmath>
 #include <limits>
 
+#include "clock/epoch.h"
+
 namespace cotime::clock {
 namespace {
 
@@ -88,7 +90,7 @@ Translator::Translator(const transport::TranslationPage& page, Scale scale)
 
 int Translator::check(const cotime_reading& reading) const {
   if (!latest_ || reading.status == COTIME_UNSYNCED) return -ENODATA;
-  if (reading.epoch != latest_->segment.timescale) return -ESTALE;
+  if (!names_timescale(reading.epoch, latest_->segment.timescale)) return -ESTALE;
   return scale_ == Scale::kTai && !knows_tai(latest_->segment.calendar) ? -ENODATA : 0;
 }
 

@@ -55,6 +55,8 @@ struct alignas(64) CounterHeader {
   // Changes only while the whole guest is stopped. This is how the counter freezes or jumps. The segments
   // may be rewritten then too, but only along with this.
   std::atomic<std::int64_t> offset_ns;
+  std::uint64_t boots =
+      0;  // Of the guest, which the kernel's boot id does not count if the guest is a process.
 };
 
 // A Counter's usual case, with the same values in the fewest instructions: no file, and a TSC above 1 GHz.

@@ -4,19 +4,14 @@ namespace cotime::sync {
 namespace {
 
 using namespace std::chrono_literals;
+using clock::kNextSetting;
 using Move = EpochChoice::Move;
-
-constexpr std::uint64_t kNextSetting = std::uint64_t{1} << 48;
 
 // What can be slewed away within the 3 s that recovery may take: at half speed, and at the fastest.
 constexpr Nanos kMostAhead = 1s;
 constexpr Nanos kMostBehind = std::chrono::days{30};
 
 }  // namespace
-
-bool names_timescale(std::uint64_t epoch, std::uint64_t timescale) {
-  return (epoch - timescale) % kNextSetting == 0;
-}
 
 EpochChoice choose_epoch(std::uint64_t epoch, std::uint64_t timescale, double ahead, const Consent& consent) {
   const bool far_ahead = ahead > real(kMostAhead);

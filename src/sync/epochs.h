@@ -7,11 +7,12 @@
 
 #include <cstdint>
 
+#include "clock/epoch.h"
 #include "sync/offset.h"
 
 namespace cotime::sync {
 
-[[nodiscard]] bool names_timescale(std::uint64_t epoch, std::uint64_t timescale);
+using clock::names_timescale;
 
 struct EpochChoice {
   enum class Move : std::uint8_t {

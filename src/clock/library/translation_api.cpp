@@ -3,6 +3,7 @@
 
 #include <cerrno>
 
+#include "clock/epoch.h"
 #include "clock/library/handle.h"
 #include "clock/translator.h"
 
@@ -89,7 +90,8 @@ int cotime_host_standing(cotime_clock* clock, cotime_standing* standing) {
   const cotime_reading now = cotime_now(clock);
   const auto translation = clock->reader.translations().latest();
   if (!translation) return -ENODATA;
-  const bool dated = now.status != COTIME_UNSYNCED && now.epoch == translation->segment.timescale;
+  const bool dated = now.status != COTIME_UNSYNCED &&
+                     cotime::clock::names_timescale(now.epoch, translation->segment.timescale);
   *standing = cotime::clock::standing_at(*translation,
                                          dated ? cotime::host_time(now.time_ns) : translation->segment.until);
   if (!dated) standing->age_ns = COTIME_UNBOUNDED;

@@ -30,6 +30,7 @@ class VirtualCounter {
   void add(Nanos jump) { header().offset_ns += jump.count(); }
   void step_frequency(double ppm);  // From now on, with no jump.
   void bump_marker();
+  void count_boot() { ++header().boots; }
 
  private:
   [[nodiscard]] platform::CounterHeader& header() const { return counter_.as<platform::CounterHeader>(); }
