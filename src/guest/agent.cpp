@@ -12,6 +12,7 @@
 #include "guest/devices.h"
 #include "guest/event_log.h"
 #include "guest/link.h"
+#include "guest/rescuer.h"
 #include "guest/service.h"
 #include "guest/status_service.h"
 #include "guest/timing_loop.h"
@@ -88,13 +89,13 @@ json prepare_for_suspend(TimingLoop& loop) {
 // The agent's main thread. A member is declared after all that it uses.
 class Agent {
  public:
-  explicit Agent(Options options)
+  Agent(Options options, Pulses& pulses)
       : options_(std::move(options)),
         faults_(platform::load_fault_points(options_.fault_module, options_.fault_argument)),
         devices_(options_.regions.empty() ? await_devices() : Devices{}),
         links_(connect()),
         writer_(options_.clock, sources_of(options_, *links_.latest()), faults_),
-        loop_(options_, links_, writer_, faults_),
+        loop_(options_, links_, writer_, faults_, pulses.timing),
         counter_watch_(options_),
         timing_(start_timing()),  // The clock is kept first: after a restart, its bound is growing.
         control_(options_.clock),
@@ -109,10 +110,13 @@ class Agent {
     control_.add("suspend", [this](const json&) { return prepare_for_suspend(loop_); });
   }
 
-  void run(const platform::StopSignal& stop, const std::function<void()>& feed_watchdog) {
+  void run(const platform::StopSignal& stop, Pulse& pulse) {
     spdlog::info("publishing the clock at {}", options_.clock.string());
     platform::notify_supervisor("READY=1");
-    for (std::uint64_t rounds = 0; !stop.wait(period(), loop_.doorbell().descriptor());) {
+    for (std::uint64_t rounds = 0;;) {
+      const Nanos rest = period();
+      pulse.beat(rest);
+      if (stop.wait(rest, loop_.doorbell().descriptor())) return;
       loop_.doorbell().silence();
       mend_files();
       watch_counter();
@@ -123,7 +127,7 @@ class Agent {
       for (const auto& service : services_) service->tick();
       const records::GuestReport report = loop_.report();
       follow_consent(report);
-      if (report.rounds != rounds) feed_watchdog();
+      if (report.rounds != rounds) platform::notify_supervisor("WATCHDOG=1");
       rounds = report.rounds;
     }
   }
@@ -214,13 +218,14 @@ class Agent {
 
 }  // namespace
 
-void run_agent(Options options, const std::function<void()>& feed_watchdog) {
+void run_agent(Options options, Pulses& pulses) {
   const platform::StopSignal stop;
   platform::survive_lost_pages();
   clock::retire_earlier_page(options.clock);
   platform::require_stable_counter();
   if (options.identity.empty()) options.identity = platform::machine_id();
-  Agent(std::move(options)).run(stop, feed_watchdog);
+  const Rescuer rescuer(pulses, options.rescue_priority);
+  Agent(std::move(options), pulses).run(stop, pulses.main);
 }
 
 }  // namespace cotime::guest

@@ -7,7 +7,6 @@
 #include "guest/counter_watch.h"
 #include "guest/watchdog.h"
 #include "platform/socket_address.h"
-#include "platform/supervisor.h"
 #include "transport/regions.h"
 
 namespace cotime::guest {
@@ -91,6 +90,10 @@ void declare(CLI::App& app, Options& options) {
   config::add_path(app, "--counter", options.counter, "A counter file, where the hypervisor supplies one");
   declare_timing(app, options);
   declare_counter(app, options);
+  app.add_option("--rescue-priority", options.rescue_priority,
+                 "The highest real-time priority to take while the agent is starved; 0 for none")
+      ->transform(config::decimal())
+      ->check(config::between(0, 99));
   app.add_option("--fault-module", options.fault_module, "For simulation: a module that injects faults");
   app.add_option("--fault-argument", options.fault_argument, "Passed to the fault module");
 }
@@ -140,12 +143,10 @@ int run(int argc, const char* const* argv) {
   check(*origins, options);
   // It forks, so it comes before any thread.
   std::optional<Watchdog> watchdog;
-  if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::milliseconds{500});
+  if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::seconds{1});
   const config::Logging logging("cotime-guest");
-  run_agent(options, [&watchdog] {
-    if (watchdog) watchdog->feed();
-    platform::notify_supervisor("WATCHDOG=1");
-  });
+  Pulses unwatched;
+  run_agent(options, watchdog ? watchdog->pulses() : unwatched);
   return kExitFine;
 }
 

@@ -24,6 +24,7 @@ struct Options {
   bool pauses_are_marked = false;                    // --pauses-are-marked
   // --sync-hz, --oscillator, --max-unchecked-s, --{ring,lane}-floor-to-{host,guest}-ns, --envelope-*
   sync::Settings sync;
+  int rescue_priority = 99;    // --rescue-priority
   std::string fault_module;    // --fault-module
   std::string fault_argument;  // --fault-argument
 };

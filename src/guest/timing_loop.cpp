@@ -4,6 +4,7 @@
 #include <cstdlib>
 
 #include "base/random.h"
+#include "guest/rescuer.h"
 #include "platform/scheduling.h"
 
 namespace cotime::guest {
@@ -24,12 +25,13 @@ std::optional<records::GuestReport> earlier_report(const Link& link, const clock
 }  // namespace
 
 TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writer& writer,
-                       platform::FaultPoints& faults)
+                       platform::FaultPoints& faults, Pulse& pulse)
     : links_(links),
       link_(&links.acquire()),
       region_(&link_->region()),
       writer_(writer),
       faults_(faults),
+      pulse_(pulse),
       paths_(options.paths),
       statistics_(random_word(), earlier_report(*link_, writer), writer.current()),
       machine_(options.sync, statistics_.report().discards),
@@ -56,7 +58,10 @@ void TimingLoop::supervise() {
 
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
   const RawTime began = writer_.counter().now();
-  if (sleep.booking) end_round(*sleep.booking);
+  if (sleep.booking) {
+    end_round(*sleep.booking);
+    pulse_.beat(sleep.time, slack_within(statistics_.report().sync.holdover_margin));
+  }
   if (sleep.leave_core) cores_.leave_core();
   faults_.sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
   if (sleep.booking) begin_round();

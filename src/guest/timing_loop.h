@@ -12,6 +12,7 @@
 #include "guest/exchanger.h"
 #include "guest/link.h"
 #include "guest/options.h"
+#include "guest/pulse.h"
 #include "guest/service.h"
 #include "guest/statistics.h"
 #include "guest/vouching.h"
@@ -26,7 +27,7 @@ namespace cotime::guest {
 class TimingLoop {
  public:
   TimingLoop(const Options& options, Handoff<Link>& links, clock::Writer& writer,
-             platform::FaultPoints& faults);
+             platform::FaultPoints& faults, Pulse& pulse);
 
   void run(const std::stop_token& stop);
 
@@ -69,6 +70,7 @@ class TimingLoop {
   transport::GuestRegion* region_;
   clock::Writer& writer_;
   platform::FaultPoints& faults_;
+  Pulse& pulse_;
   PerPath<bool> paths_;
   EvidenceKeeper keeper_;
   Statistics statistics_;

@@ -15,25 +15,27 @@
 namespace cotime::guest {
 namespace {
 
-using Meals = std::atomic<std::uint64_t>;
+// A freeze of any length counts as one of these.
+constexpr int kSteps = 100;
 
-Meals* share_counter() {
-  void* page = ::mmap(nullptr, sizeof(Meals), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+Pulses* share_pulses() {
+  void* page = ::mmap(nullptr, sizeof(Pulses), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
   if (page == MAP_FAILED) throw_errno("cannot start the watchdog");
-  return new (page) Meals{0};
+  return new (page) Pulses;
 }
 
-[[noreturn]] void watch(pid_t agent, const Meals& meals, Nanos step) {
-  constexpr int kMisses = 3;
+bool has_stopped(const Pulse& pulse, Nanos patience) {
+  const Pulse::Time due = pulse.due();
+  if (due > std::chrono::steady_clock::now()) return false;
+  for (int step = 0; step < kSteps && pulse.due() == due; ++step) platform::sleep_for(patience / kSteps);
+  return pulse.due() == due;
+}
+
+[[noreturn]] void watch(pid_t agent, const Pulses& pulses, Nanos patience) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::prctl(PR_SET_NAME, "cotime-watchdog");
-  std::uint64_t seen = 0;
-  for (int misses = 0; misses < kMisses && ::getppid() == agent;) {
-    platform::sleep_for(step);
-    const std::uint64_t now = meals;
-    misses = now == seen && now != 0 ? misses + 1 : 0;
-    seen = now;
-  }
+  while (::getppid() == agent && !has_stopped(pulses.timing, patience) && !has_stopped(pulses.main, patience))
+    platform::sleep_for(patience / 2);
   if (::getppid() == agent) {
     // The message could block, and the agent's death ends this process, so the kill has to come first.
     ::prctl(PR_SET_PDEATHSIG, 0);
@@ -46,17 +48,17 @@ Meals* share_counter() {
 
 }  // namespace
 
-Watchdog::Watchdog(Nanos step) : meals_(share_counter()) {
+Watchdog::Watchdog(Nanos patience) : pulses_(share_pulses()) {
   const pid_t agent = ::getpid();
   watcher_ = ::fork();
   if (watcher_ < 0) throw_errno("cannot start the watchdog");
-  if (watcher_ == 0) watch(agent, *meals_, step);
+  if (watcher_ == 0) watch(agent, *pulses_, patience);
 }
 
 Watchdog::~Watchdog() {
   ::kill(watcher_, SIGKILL);
   ::waitpid(watcher_, nullptr, 0);
-  ::munmap(meals_, sizeof(Meals));
+  ::munmap(pulses_, sizeof(Pulses));
 }
 
 }  // namespace cotime::guest

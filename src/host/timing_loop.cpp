@@ -47,6 +47,7 @@ void TimingLoop::run(const std::stop_token& stop) {
 
 void TimingLoop::keep_house(HostTime now) {
   house_kept_ = now;
+  platform::give_way();
   if (const PortTable& port_table = port_tables_.acquire(); &port_table != port_table_) {
     port_table_ = &port_table;
     server_.adopt(port_table);

@@ -43,6 +43,10 @@ void require_cpu(int cpu) {
   ::sched_setaffinity(0, sizeof before, &before);
 }
 
+void give_way() {
+  if (sched_param own{}; ::sched_getparam(0, &own) == 0 && own.sched_priority > 0) ::sched_yield();
+}
+
 void sleep_for(Nanos time) {
   if (time <= Nanos::zero()) return;
   const timespec span = to_timespec(time);

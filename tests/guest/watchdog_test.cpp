@@ -1,11 +1,13 @@
 #include "guest/watchdog.h"
 
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
 #include <csignal>
 
+#include "base/kernel_clocks.h"
 #include "platform/scheduling.h"
 
 namespace cotime::guest {
@@ -13,18 +15,23 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Nanos kStep = 100ms;
+constexpr Nanos kPatience = 200ms;
 
-// A process that feeds its watchdog for ever, in a group of its own.
-pid_t start_agent() {
+// A process, in a group of its own, that beats for ever. It sleeps as the agent's main thread does: for
+// nearly the watchdog's patience, in a call that does not count the time for which it is frozen.
+pid_t start_agent(bool timing_thread_hangs = false) {
   const pid_t agent = ::fork();
   if (agent != 0) {
     ::setpgid(agent, agent);
-    platform::sleep_for(3 * kStep);
+    platform::sleep_for(kPatience);
     return agent;
   }
   ::setpgid(0, 0);
-  for (Watchdog watchdog(kStep);; platform::sleep_for(1ms)) watchdog.feed();
+  constexpr Nanos kRest = kPatience * 9 / 10;
+  const timespec rest = to_timespec(kRest);
+  Watchdog watchdog(kPatience);
+  if (timing_thread_hangs) watchdog.pulses().timing.beat({});
+  for (;; ::ppoll(nullptr, 0, &rest, nullptr)) watchdog.pulses().main.beat(kRest);
 }
 
 int fatal_signal(pid_t agent) {
@@ -39,12 +46,14 @@ TEST(Watchdog, KillsAnAgentThatHangs) {
   EXPECT_EQ(fatal_signal(agent), SIGKILL);
 }
 
+TEST(Watchdog, KillsAnAgentOfWhichOneThreadHangs) { EXPECT_EQ(fatal_signal(start_agent(true)), SIGKILL); }
+
 TEST(Watchdog, SparesOneWhoseWholeGuestWasPaused) {
   const pid_t agent = start_agent();
   ::kill(-agent, SIGSTOP);
-  platform::sleep_for(6 * kStep);
+  platform::sleep_for(3 * kPatience);
   ::kill(-agent, SIGCONT);
-  platform::sleep_for(2 * kStep);
+  platform::sleep_for(kPatience);
   ::kill(agent, SIGTERM);
   EXPECT_EQ(fatal_signal(agent), SIGTERM);
 }

@@ -1,0 +1,72 @@
+#!/usr/bin/python3
+"""How much each way of scheduling the agent delays a controller on the same core, in alternating runs.
+
+    taskset -c THREE_CORES compare.py BUILD [SECONDS [REPEATS]]
+
+It needs the privilege to use real-time priorities. journal/real-time-agent.md has the results.
+"""
+
+import itertools
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+WAYS = ("elsewhere", "never", "always", "rescued")
+
+
+def make_timing_thread_real_time(agent: int) -> None:
+    """The agent that lost: it preempts the controller for every round."""
+    for thread in Path(f"/proc/{agent}/task").iterdir():
+        if (thread / "comm").read_text() == "cotime-timing\n":
+            os.sched_setscheduler(int(thread.name), os.SCHED_FIFO, os.sched_param(98))
+
+
+def trial(build: Path, controller: str, oscillator: str, way: str, seconds: int) -> dict[str, int]:
+    spare, daemons, guests = map(str, sorted(os.sched_getaffinity(0))[:3])
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        daemon = subprocess.Popen(
+            ["taskset", "-c", daemons, build / "bin/cotime-host", "--regions", f"{folder}/regions",
+             "--state", f"{folder}/host", "--metrics", "off"], stderr=subprocess.DEVNULL)
+        agent = subprocess.Popen(
+            ["taskset", "-c", spare if way == "elsewhere" else guests, build / "bin/cotime-guest",
+             "--regions", f"{folder}/regions", "--name", "press", "--clock", f"{folder}/clock",
+             "--state", f"{folder}/guest", "--oscillator", oscillator,
+             "--rescue-priority", "99" if way == "rescued" else "0"], stderr=subprocess.DEVNULL)
+        try:
+            time.sleep(3)
+            if way == "always":
+                make_timing_thread_real_time(agent.pid)
+            output = subprocess.check_output(
+                ["taskset", "-c", guests, "chrt", "-f", "70", build / "experiments/controller_experiment",
+                 controller, str(seconds)], env={**os.environ, "COTIME_CLOCK": f"{folder}/clock"})
+        finally:
+            for process in (agent, daemon):
+                process.kill()
+                process.wait()
+    result: dict[str, int] = json.loads(output)
+    return result
+
+
+def main(build: str, seconds: str = "10", repeats: str = "3") -> None:
+    print("| controller | oscillator | real-time | ticks in a million over 20 us late | over 100 us | worst, us "
+          "| not SYNCED | least margin, ms |")
+    for controller, oscillator in itertools.product(("spin", "sleep"), ("auto", "own")):
+        runs: dict[str, list[dict[str, int]]] = {way: [] for way in WAYS}
+        for _, way in itertools.product(range(int(repeats)), WAYS):
+            runs[way].append(trial(Path(build), controller, oscillator, way, int(seconds)))
+        for way, results in runs.items():
+            cells = [controller, oscillator, way]
+            for key in ("over_20us", "over_100us", "worst_us", "outside", "least_margin_ms"):
+                values = [run[key] * (1 if key.endswith("ms") or key == "worst_us" else 1e6 / run["ticks"])
+                          for run in results]
+                cells.append(f"{statistics.median(values):,.0f} ({min(values):,.0f} to {max(values):,.0f})")
+            print("|", " | ".join(cells), "|", flush=True)
+
+
+if __name__ == "__main__":
+    main(*sys.argv[1:])

@@ -1,0 +1,46 @@
+// What the agent's threads tell those who look after them: the rescuer and the watchdog.
+#pragma once
+
+#include <sys/types.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <chrono>
+
+#include "base/time.h"
+
+namespace cotime::guest {
+
+// One thread's word on when it will next have finished its work. It holds no pointer, so another process can
+// read it.
+class Pulse {
+ public:
+  using Time = std::chrono::steady_clock::time_point;
+
+  // The thread has done its work, and will sleep for `rest`. No harm is done if it then comes `slack` late.
+  void beat(Nanos rest, Nanos slack = {}) {
+    if (thread_ == 0) thread_ = ::gettid();
+    slack_ = slack;
+    due_ = std::chrono::steady_clock::now() + rest;
+  }
+
+  // Time::max() until the first beat.
+  [[nodiscard]] Time due() const { return due_; }
+  [[nodiscard]] Nanos slack() const { return slack_; }
+  [[nodiscard]] pid_t thread() const { return thread_; }
+
+ private:
+  std::atomic<Time> due_ = Time::max();
+  std::atomic<Nanos> slack_{};
+  std::atomic<pid_t> thread_ = 0;
+};
+
+struct Pulses {
+  Pulse timing;
+  Pulse main;
+
+  [[nodiscard]] std::array<const Pulse*, 2> both() const { return {&timing, &main}; }
+};
+
+}  // namespace cotime::guest

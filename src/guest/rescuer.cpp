@@ -1,0 +1,162 @@
+// The rescuer's thread takes no lock and allocates nothing, since a starved thread may hold any lock.
+#include "guest/rescuer.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+
+#include <boost/container/static_vector.hpp>
+#include <csignal>
+#include <cstdlib>
+
+#include "base/kernel_clocks.h"
+
+namespace cotime::guest {
+namespace {
+
+using Steady = std::chrono::steady_clock;
+
+// A rescue lasts this long, and as long again passes before the next. It has room for the late round, which
+// the daemon may have given up on, and for the one that this books. The threads sleep through most of it.
+constexpr Nanos kTurn = std::chrono::milliseconds{40};
+
+// Ends a sleep, and does nothing else. On a PREEMPT_RT kernel the timer of a normal thread is served by a
+// kernel thread, which is starved too.
+constexpr int kWakeSignal = SIGURG;
+
+Pulse::Time rescue_time(const Pulse& pulse) {
+  const Pulse::Time due = pulse.due();
+  return due == Pulse::Time::max() ? due : due + std::max(pulse.slack(), kTurn);
+}
+
+// Threads that have been lent a priority, for as long as this lives.
+class Loans {
+ public:
+  explicit Loans(int priority) : lent_{priority} {}
+  Loans(const Loans&) = delete;
+  Loans& operator=(const Loans&) = delete;
+  ~Loans() {
+    for (const Loan& loan : loans_) set(loan.thread, loan.policy, loan.own);
+  }
+
+  void lend(pid_t thread) {
+    Loan loan{.thread = thread, .policy = ::sched_getscheduler(thread)};
+    if (loans_.size() == loans_.capacity() || ::sched_getparam(thread, &loan.own) != 0) return;
+    if (loan.own.sched_priority < lent_.sched_priority && set(thread, SCHED_FIFO, lent_))
+      loans_.push_back(loan);
+  }
+
+  void lend_to_all(int folder) {
+    alignas(dirent64) std::array<char, 4096> names{};
+    ::lseek(folder, 0, SEEK_SET);
+    const ssize_t size = ::getdents64(folder, names.data(), names.size());
+    for (ssize_t at = 0; at < size;) {
+      const auto* const entry = reinterpret_cast<const dirent64*>(names.data() + at);
+      lend(static_cast<pid_t>(std::strtol(static_cast<const char*>(entry->d_name), nullptr, 10)));
+      at += entry->d_reclen;
+    }
+  }
+
+ private:
+  struct Loan {
+    pid_t thread;
+    int policy;
+    sched_param own{};
+  };
+
+  // The id must be one of this process's threads, and still be. What the thread starts does not inherit the
+  // loan.
+  static bool set(pid_t thread, int policy, const sched_param& priority) {
+    return ::tgkill(::getpid(), thread, 0) == 0 &&
+           ::sched_setscheduler(thread, policy | SCHED_RESET_ON_FORK, &priority) == 0;
+  }
+
+  sched_param lent_;
+  boost::container::static_vector<Loan, 64> loans_;
+};
+
+bool may_take(int priority) {
+  bool granted = false;
+  std::jthread([&] {
+    const sched_param wanted{priority};
+    granted = ::sched_setscheduler(0, SCHED_FIFO, &wanted) == 0;
+  }).join();
+  return granted;
+}
+
+// CAP_SYS_NICE grants any priority, and RLIMIT_RTPRIO those up to itself.
+int granted_priority(int wanted) {
+  if (may_take(wanted)) return wanted;
+  rlimit limit{};
+  ::getrlimit(RLIMIT_RTPRIO, &limit);
+  const auto allowed = static_cast<int>(std::min(limit.rlim_cur, static_cast<rlim_t>(wanted)));
+  return may_take(allowed) ? allowed : 0;
+}
+
+}  // namespace
+
+Rescuer::Rescuer(const Pulses& pulses, int priority)
+    : pulses_(pulses), priority_(priority > 0 ? granted_priority(priority) : 0) {
+  if (priority_ < priority) {
+    spdlog::info(
+        "may use real-time priorities only up to {} (RLIMIT_RTPRIO), so a task that never yields can "
+        "starve this agent",
+        priority_);
+  }
+  if (priority_ == 0) return;
+  // A thread that stops being real-time gets the timer slack that its creator had.
+  ::prctl(PR_SET_TIMERSLACK, 1UL);
+  struct sigaction wake{};
+  wake.sa_handler = [](int) {};
+  wake.sa_flags = SA_RESTART;
+  ::sigaction(kWakeSignal, &wake, nullptr);
+  threads_ = platform::Descriptor{::open("/proc/self/task", O_RDONLY | O_DIRECTORY | O_CLOEXEC)};
+  thread_ = std::jthread([this] { run(); });
+  const sched_param own{priority_};
+  ::pthread_setschedparam(thread_.native_handle(), SCHED_FIFO, &own);
+}
+
+Rescuer::~Rescuer() { stop_.ring(); }
+
+void Rescuer::run() const {
+  ::prctl(PR_SET_NAME, "cotime-rescuer");
+  // A thread that got nowhere in its turn may be waiting for a lock that another starved thread holds.
+  for (bool stuck = false; rest(std::max<Nanos>(next_look() - Steady::now(), kTurn));) stuck = rescue(stuck);
+}
+
+// Returns whether a thread was overdue, and still is.
+bool Rescuer::rescue(bool with_all_threads) const {
+  const Pulse::Time began = Steady::now();
+  const auto overdue = [began](const Pulse* pulse) { return rescue_time(*pulse) <= began; };
+  if (std::ranges::none_of(pulses_.both(), overdue)) return false;
+
+  // One below this thread's, so that even a thread that spins for ever loses it again.
+  Loans loans(std::max(priority_ - 1, 1));
+  for (const Pulse* pulse : pulses_.both()) {
+    if (!overdue(pulse)) continue;
+    loans.lend(pulse->thread());
+    ::tgkill(::getpid(), pulse->thread(), kWakeSignal);
+  }
+  if (with_all_threads) loans.lend_to_all(threads_.get());
+  return rest(kTurn) && std::ranges::any_of(pulses_.both(), overdue);
+}
+
+// A thread that has not begun may do so at any moment.
+Pulse::Time Rescuer::next_look() const {
+  const Pulse::Time timing = rescue_time(pulses_.timing);
+  const Pulse::Time main = rescue_time(pulses_.main);
+  return std::max(timing, main) == Pulse::Time::max() ? Steady::now() : std::min(timing, main);
+}
+
+// False once it is time to stop.
+bool Rescuer::rest(Nanos time) const {
+  pollfd stop{.fd = stop_.descriptor(), .events = POLLIN};
+  const timespec timeout = to_timespec(time);
+  return ::ppoll(&stop, 1, &timeout, nullptr) <= 0;
+}
+
+}  // namespace cotime::guest

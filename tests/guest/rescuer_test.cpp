@@ -1,0 +1,110 @@
+#include "guest/rescuer.h"
+
+#include <gtest/gtest.h>
+#include <sched.h>
+
+#include <functional>
+#include <mutex>
+
+#include "platform/scheduling.h"
+
+namespace cotime::guest {
+namespace {
+
+using namespace std::chrono_literals;
+using Steady = std::chrono::steady_clock;
+
+// Shorter than the 950 ms after which a kernel may throttle the controller.
+constexpr Nanos kControllersRun = 600ms;
+
+bool become_real_time(int priority) {
+  const sched_param wanted{priority};
+  return ::sched_setscheduler(0, SCHED_FIFO, &wanted) == 0;
+}
+
+class Rescue : public testing::Test {
+ protected:
+  void SetUp() override {
+    bool allowed = false;
+    std::jthread([&] { allowed = become_real_time(99); }).join();
+    if (!allowed) GTEST_SKIP() << "this user may not use real-time priorities";
+  }
+
+  [[nodiscard]] std::jthread on_the_core(const std::function<void()>& work) const {
+    return std::jthread([this, work] {
+      platform::prepare_timing_thread(core);
+      work();
+    });
+  }
+
+  // Never yields until `done`. False if that did not come.
+  [[nodiscard]] bool control_until(const std::atomic<bool>& done) {
+    bool in_time = false;
+    on_the_core([&] {
+      ASSERT_TRUE(become_real_time(70));
+      controlling = true;
+      for (const auto end = Steady::now() + kControllersRun; !done && Steady::now() < end;) {
+      }
+      in_time = done;
+    }).join();
+    return in_time;
+  }
+
+  void await_controller() const {
+    while (!controlling) std::this_thread::sleep_for(1ms);
+  }
+
+  int core = platform::inherited_cores().back();
+  std::atomic<bool> controlling = false;
+  Pulses pulses;
+};
+
+TEST_F(Rescue, ReachesAThreadThatWaitsForAStarvedThreadsLock) {
+  const Rescuer rescuer(pulses, 99);
+  std::mutex lock;
+  std::atomic<bool> held = false;
+  std::atomic<bool> done = false;
+  const std::jthread holder = on_the_core([&] {
+    const std::scoped_lock holding(lock);
+    held = true;
+    await_controller();
+  });
+  while (!held) std::this_thread::sleep_for(1ms);
+  const std::jthread main = on_the_core([&] {
+    pulses.main.beat({});
+    const std::scoped_lock holding(lock);
+    done = true;
+  });
+  while (pulses.main.thread() == 0) std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(control_until(done));
+}
+
+TEST_F(Rescue, TakesThePriorityBackFromAThreadThatSpins) {
+  std::atomic<bool> was_lent = false;
+  std::atomic<bool> taken_back = false;
+  on_the_core([&] {
+    const Rescuer rescuer(pulses, 99);  // Its thread has the same one core.
+    pulses.timing.beat({});
+    for (const auto end = Steady::now() + kControllersRun; !taken_back && Steady::now() < end;) {
+      const bool lent = (::sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_FIFO;
+      taken_back = was_lent && !lent;
+      was_lent = was_lent || lent;
+    }
+  }).join();
+  EXPECT_TRUE(taken_back);
+}
+
+TEST_F(Rescue, LeavesAThreadAloneWhileItHasSlack) {
+  const Rescuer rescuer(pulses, 99);
+  std::atomic<bool> lent = false;
+  const std::jthread timing = on_the_core([&] {
+    pulses.timing.beat({}, slack_within(30s));
+    for (const auto end = Steady::now() + 200ms; Steady::now() < end;)
+      lent = lent || ::sched_getscheduler(0) != SCHED_OTHER;
+  });
+  std::this_thread::sleep_for(250ms);
+  EXPECT_FALSE(lent);
+}
+
+}  // namespace
+}  // namespace cotime::guest

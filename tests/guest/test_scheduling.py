@@ -1,0 +1,107 @@
+"""The real programs beside real-time tasks, as real-time tasks, and on a machine that keeps freezing."""
+
+import os
+import signal
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+import pytest
+from rig import PREFIX, wait_for
+from stolen_time import require_quiet_machine, stolen_seconds
+
+CORES = sorted(os.sched_getaffinity(0))
+WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
+SAMPLES_PER_LINE = 250
+
+needs_real_time = pytest.mark.skipif(subprocess.run(["chrt", "-f", "99", "true"], check=False).returncode != 0,
+                                     reason="this user may not use real-time priorities")
+
+
+def on(cores, priority=0):
+    def prepare():
+        os.sched_setaffinity(0, cores)
+        if priority:
+            os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(priority))
+
+    return {"preexec_fn": prepare}
+
+
+def priorities(process):
+    return {(thread / "comm").read_text().strip(): os.sched_getparam(int(thread.name)).sched_priority
+            for thread in Path(f"/proc/{process.pid}/task").iterdir()}
+
+
+@needs_real_time
+@pytest.mark.parametrize("oscillator", ["auto", "own"])
+def test_a_sampler_that_never_yields_stays_synced(plant, oscillator):
+    """tests/packaging/test_priorities.py does this for two minutes, with no privilege on this machine."""
+    plant.start_daemon(**on(CORES[:1]))
+    plant.boot("press", "--oscillator", oscillator, "--max-unchecked-s", 1, env=WATCHED, **on(CORES[-1:]))
+    time.sleep(1)
+    stolen = stolen_seconds(CORES)
+    with (plant.folder / "samples").open("w") as samples:
+        sampler = plant.start(PREFIX / "examples/sampler", 4, env={"COTIME_CLOCK": plant.clock("press")},
+                              stdout=samples, **on(CORES[-1:], 70))
+    assert sampler.wait(20) == 0
+    require_quiet_machine(stolen_seconds(CORES) - stolen)
+    synced = [int(line.split()[-1]) for line in (plant.folder / "samples").read_text().splitlines()]
+    assert sum(synced) == len(synced) * SAMPLES_PER_LINE == 4 * 50_000
+    wait_for(lambda: {name for name, priority in priorities(plant.agents["press"]).items() if priority}
+             == {"cotime-rescuer"}, 5, "return to normal priority")
+
+
+@needs_real_time
+@pytest.mark.parametrize("mode", ["windows", "poll"])
+@pytest.mark.parametrize("cores", [1, 2])
+def test_programs_that_are_started_as_real_time_tasks_work(plant, mode, cores):
+    """Every thread has the one priority, and the least, so that none can be given a lower."""
+    def last_cores():
+        return on(CORES[-cores:], 1)
+
+    metrics = plant.free_address()
+    plant.start_daemon(metrics, "--mode", mode, **last_cores())
+    wait_for((plant.regions / "ring").exists, 10, "daemon")
+    plant.start_agent("press", env=WATCHED, **last_cores())
+    os.sched_setaffinity(0, CORES[:1])  # A core that polls would leave nothing for the commands.
+    try:
+        wait_for((plant.folder / "press.clock.sock").exists, 10, "agent")
+        wait_for(lambda: b"press" in urllib.request.urlopen(f"http://{metrics}/metrics", timeout=5).read(), 10,
+                 "admission")
+        rounds = plant.in_guest("press", "status")["rounds"]
+        wait_for(lambda: plant.in_guest("press", "status")["rounds"] > rounds, 10, "rounds")
+        if cores > 1:
+            plant.wait_until("press", "SYNCED")
+        for program in (plant.agents["press"], plant.daemon):
+            program.terminate()
+            assert program.wait(2) == 0
+    finally:
+        os.sched_setaffinity(0, CORES)
+
+
+def test_an_agent_that_may_not_be_real_time_says_so_and_runs(plant):
+    plant.start_daemon()
+    without = ["setpriv", "--bounding-set", "-sys_nice"] if os.geteuid() == 0 else []
+    agent = plant.start("prlimit", "--rtprio=0", *without, PREFIX / "bin/cotime-guest", "--regions",
+                        plant.regions, "--name", "press", "--clock", plant.clock("press"), "--state",
+                        plant.folder / "press", stderr=subprocess.PIPE)
+    plant.wait_until("press", "SYNCED")
+    assert not any(priorities(agent).values())
+    agent.terminate()
+    assert b"RLIMIT_RTPRIO" in agent.communicate()[1]
+
+
+def test_the_watchdog_spares_an_agent_that_is_often_frozen_or_has_few_rounds(plant):
+    plant.start_daemon()
+    plant.boot("press", env=WATCHED, start_new_session=True)
+    plant.start_agent("lathe", "--sync-hz", 1, env=WATCHED)
+    time.sleep(1)
+    for _ in range(10):
+        os.killpg(plant.agents["press"].pid, signal.SIGSTOP)
+        time.sleep(0.45)
+        os.killpg(plant.agents["press"].pid, signal.SIGCONT)
+        time.sleep(0.05)
+    assert [agent.poll() for agent in plant.agents.values()] == [None, None]
+    plant.agents["press"].send_signal(signal.SIGSTOP)
+    assert plant.agents["press"].wait(3) == -signal.SIGKILL
