@@ -7,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// The estimate needs this long's worth of rounds.
+// The estimate needs rounds that lie this far apart, however few come between them.
 constexpr Nanos kSettling = 100ms;
 
 // Even on a path that cannot be SYNCED, the estimate is a better place than an edge once recovery is overdue.
@@ -27,15 +27,19 @@ void Acquisition::finish() {
 
 std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequency, const Round& round) {
   const double nearest = proved.offset.clamp(round.clock);
-  if (std::abs(round.clock - nearest) > real(kSyncedLimit)) {
-    restart();
+  const bool far_off = std::abs(round.clock - nearest) > real(kSyncedLimit);
+  if (far_off) {
+    // After a narrow interval, only a young frequency or a long slew can be the cause. The rounds were good.
+    if (was_wide_) since_.reset();
+    done_ = false;
     side_ = round.clock < nearest ? Side::kBehind : Side::kAhead;
   }
   if (round.sampled) {
     since_ = since_.value_or(proved.at);
+    was_wide_ = proved.offset.width() > 2 * real(kSyncedLimit);
     // In an interval that only stalled exchanges have proved, a clock may be far off and not know it.
     const bool near = side_ == Side::kInside && proved.offset.width() <= kStalledNs;
-    if (proved.at - *since_ >= (round.fit || near ? kSettling : kLongest)) finish();
+    if (!far_off && proved.at - *since_ >= (round.fit || near ? kSettling : kLongest)) finish();
   }
   if (done_) return std::nullopt;
   // At the edge's own frequency, the clock stays short of the truth even if the agent now dies.

@@ -37,7 +37,8 @@ class Acquisition {
 
   bool done_ = false;
   Side side_ = Side::kInside;
-  std::optional<RawTime> since_;  // The first sample, or the last that found the clock far off.
+  bool was_wide_ = true;          // The last samples left the interval too wide for SYNCED.
+  std::optional<RawTime> since_;  // The first of the samples that the estimate can rest on.
 };
 
 }  // namespace cotime::sync

@@ -74,20 +74,20 @@ void Estimator::add(const Delays& delays) {
 void Estimator::end_round(const Proved& proved, Nanos period) {
   if (!round_) return;
   delay_variation_.end_round();
-  // The estimate has wandered through a silence, so delays from either side of it do not compare.
-  if (block_.rounds() > 0 && proved.at - block_.first() > 4 * kBlockSpan) block_.clear();
+  const auto whole_block = std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds);
+  // The estimate has wandered through a long gap, so delays from either side of it do not compare.
+  if (block_.rounds() > 0 && proved.at - block_.first() > 4 * kBlockSpan) {
+    const double before = state().offset_at(proved.at);
+    end_block(proved, whole_block);
+    round_ = round_->if_offset_rose(state().offset_at(proved.at) - before);
+  }
   block_.add(proved.at, *round_, exchanges_);
   round_.reset();
   ++rounds_;
 
-  const auto whole_block = std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds);
   const std::size_t wanted = std::min(rounds_ / kRoundsPerBlockRound, whole_block);
-  if (block_.rounds() < wanted && proved.at - block_.first() < 2 * kBlockSpan) return;
-  end_block(whole_block);
-  // The offset is not confined here. If the proof held it away from the measurements, the frequency would
-  // wind up.
-  kalman_.set_frequency(proved.frequency.clamp(state().frequency));
-  prediction_.add(state());
+  if (block_.rounds() >= wanted || proved.at - block_.first() >= 2 * kBlockSpan)
+    end_block(proved, whole_block);
 }
 
 StateEstimate Estimator::guess(RawTime time) const {
@@ -101,7 +101,7 @@ Calibration Estimator::calibration() const {
   return {reciprocal_error(state().frequency) / kPpb, std::llround(asymmetry_.value())};
 }
 
-void Estimator::end_block(std::size_t whole_block) {
+void Estimator::end_block(const Proved& proved, std::size_t whole_block) {
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(whole_block) / static_cast<double>(block_.rounds());
   const Asymmetry::Finding finding =
@@ -120,6 +120,10 @@ void Estimator::end_block(std::size_t whole_block) {
   if (square(innovation) > square(kOutlierDeviations) * (variance + kalman_.offset_variance()))
     kalman_.doubt(square(innovation));
   kalman_.update(innovation, variance);
+  // The offset is not confined here. If the proof held it away from the measurements, the frequency would
+  // wind up.
+  kalman_.set_frequency(proved.frequency.clamp(state().frequency));
+  prediction_.add(state());
 }
 
 }  // namespace cotime::sync

@@ -42,7 +42,7 @@ class Estimator {
   [[nodiscard]] Calibration calibration() const;
 
  private:
-  void end_block(std::size_t whole_block);
+  void end_block(const Proved& proved, std::size_t whole_block);
 
   bool started_ = false;
   std::optional<Delays> round_;

@@ -7,6 +7,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
+// A guest has seen only a few gaps when it enters SYNCED, so the next may be this many times the longest.
+constexpr int kGapGrowth = 8;
+
 constexpr Nanos kTrial = 1s;
 constexpr Nanos kLongestHoldDown = 1600ms;
 constexpr Nanos kForgivenAfter = 30s;
@@ -21,13 +24,16 @@ bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth) {
     return false;
   }
   if (!steady_since_) steady_since_ = now;
-  return now - *steady_since_ >= hold_down_ + (worth < kLockMargin ? kTrial : 0s);
+  const bool ample =
+      worth >= kLockMargin && margin.length() >= std::min(kGapGrowth * longest_gap_, kRideThrough);
+  return now - *steady_since_ >= hold_down_ + (ample ? 0s : kTrial);
 }
 
 void LockDetector::lost(Nanos was_synced_for, Nanos last_margin) {
   if (was_synced_for > kForgivenAfter) hold_down_ = {};
   if (last_margin < kLockMargin) hold_down_ = std::clamp(2 * hold_down_, kLockMargin, kLongestHoldDown);
   steady_since_.reset();
+  longest_gap_ = {};
 }
 
 }  // namespace cotime::sync

@@ -2,6 +2,7 @@
 // it can stop a machine.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "sync/margin.h"
@@ -14,16 +15,22 @@ constexpr Nanos kLockMargin = std::chrono::milliseconds{200};
 // A slow path never gives that much. This share of it will do, once it has been seen to last.
 constexpr double kLeastShare = 1.0 / 16;
 
-// The daemon may be kept off its core for this long. Rounds that go unanswered for longer show an outage.
+// Even on an idle host, the daemon may be kept off its core for this long.
 constexpr Nanos kPreemption = std::chrono::milliseconds{50};
+
+// The outage that is promised to cost no dropout.
+constexpr Nanos kRideThrough = std::chrono::milliseconds{400};
 
 class LockDetector {
  public:
   // Call in each round outside SYNCED, with the margin that the clock could have, and what that is worth.
   [[nodiscard]] bool fit(RawTime now, const Margin& margin, Nanos worth);
 
-  // Nothing has been seen of the margin for a while.
+  // The margin ran out between two rounds.
   void interrupt() { steady_since_.reset(); }
+
+  // Samples came this long after the last. On a host that keeps a guest waiting, it needs a longer margin.
+  void waited(Nanos gap) { longest_gap_ = std::max(longest_gap_, gap); }
 
   // SYNCED was lost. If the last samples had left a short margin, the bound hovers at the limit.
   void lost(Nanos was_synced_for, Nanos last_margin);
@@ -31,6 +38,7 @@ class LockDetector {
  private:
   std::optional<RawTime> steady_since_;  // The margin has not run low since.
   Nanos hold_down_{};
+  Nanos longest_gap_{};  // Since SYNCED was last lost.
 };
 
 }  // namespace cotime::sync

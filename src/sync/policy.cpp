@@ -10,10 +10,23 @@ using clock::ClockModel;
 using clock::Status;
 
 // Exchanges are the only check on a shared oscillator.
-constexpr Nanos kLongestPeriod = 125ms;
+constexpr Nanos kLongestSharedPeriod = 16 * kDefaultPeriod;
 
-// The outage that is promised to cost no dropout.
-constexpr Nanos kRideThrough = 400ms;
+// The estimate must follow an own oscillator's wander. So such a guest saves rounds only on a busy host, and
+// pays a third more error for it.
+constexpr Nanos kLongestOwnPeriod = 4 * kDefaultPeriod;
+
+// A stall or one lost round delays samples by less. A host that delays them more counts as busy for a while.
+constexpr Nanos kLate = 2 * kDefaultPeriod;
+constexpr Nanos kBusyFor = 2s;
+
+// A guest that is not SYNCED and gets no answer slows down to this, so that a full host can catch up.
+constexpr Nanos kUnansweredPeriod = 2 * kDefaultPeriod;
+
+Nanos doubled_up_to(Nanos period, Nanos longest) {
+  while (2 * period <= longest) period *= 2;
+  return period;
+}
 
 // An outage may begin just before one round is due, and end just after another.
 Nanos period_for_margin(Nanos period, Nanos margin) {
@@ -32,6 +45,7 @@ void Policy::restart() {
   period_ = period_for_margin(usual_period_, {});
   synced_since_.reset();
   last_sampled_.reset();
+  busy_until_ = {};
   acquisition_ = {};
   lock_ = {};
   useful_ = {};
@@ -46,17 +60,13 @@ void Policy::inherit(const ClockModel& model, bool shared) {
 
 ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   const RawTime now = round.proved.at;
-  const bool silent = !last_sampled_ || now - *last_sampled_ > std::max(period_, usual_period_) + kPreemption;
-  if (round.sampled()) last_sampled_ = now;
+  const Nanos gap = now - last_sampled_.value_or(now);
   if (synced_since_ && reading_at(current, now).status != Status::kSynced) {
     lock_.lost(now - *synced_since_, sampled_margin_);
     synced_since_.reset();
   }
-  if (silent && !synced_since_) {
-    lock_.interrupt();
-    acquisition_.restart();
-    useful_ = {};  // The path may have changed meanwhile.
-  }
+  heed_gap(now, gap, round.sampled());
+  if (round.sampled()) last_sampled_ = now;
 
   const Margin margin(round.evidence, round.proved, round.epoch);
   if (round.excess) {
@@ -67,8 +77,22 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   const ClockModel next =
       synced_since_ ? keep_lock(current, round, margin, aim) : seek_lock(current, round, margin, aim);
   shared_ = round.evidence.shared();
-  period_ = round.may_sync ? next_period(round, useful_.discounted(margin), silent) : usual_period_;
+  period_ = round.may_sync ? next_period(round, useful_.discounted(margin), gap) : usual_period_;
   return next;
+}
+
+// Gaps are ordinary on a full host. One that the margin outlasted takes nothing away.
+void Policy::heed_gap(RawTime now, Nanos gap, bool sampled) {
+  const bool outlasted = synced_since_ || (last_sampled_ && gap <= sampled_margin_);
+  if (!outlasted) lock_.interrupt();
+  // A young proof has hardly any margin, but a gap only lengthens the span that it rests on.
+  if (!outlasted && (!last_sampled_ || gap > kRideThrough + period_)) {
+    acquisition_.restart();
+    useful_ = {};  // The path may have changed meanwhile.
+  } else if (sampled && gap > period_ + kLate) {
+    busy_until_ = now + kBusyFor;
+    lock_.waited(gap);
+  }
 }
 
 ClockModel Policy::keep_lock(const ClockModel& current, const Round& round, const Margin& margin,
@@ -103,13 +127,19 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   return joined_quickly(round.evidence.model_along(target, round.proved, round.epoch), current);
 }
 
-Nanos Policy::next_period(const Round& round, Nanos margin, bool silent) const {
-  // More samples narrow an interval that jitter keeps wide. A young proof needs only time.
+Nanos Policy::next_period(const Round& round, Nanos margin, Nanos gap) const {
+  // More samples narrow an interval that jitter keeps wide. A young proof needs only time, and a host that
+  // misses rounds has none to spare.
   const bool young = round.proved.at - round.evidence.since() < kLockMargin;
-  if (!silent && !young && 0ns < margin && margin < kLockMargin) return shortest_period(usual_period_);
-  Nanos period = usual_period_;
-  while (auto_rate_ && round.evidence.shared() && 2 * period <= kLongestPeriod) period *= 2;
-  return period_for_margin(period, synced_since_ ? margin : 0ns);
+  const bool served = gap <= period_ + kLate;
+  if (served && !young && 0ns < margin && margin < kLockMargin) return shortest_period(usual_period_);
+  if (!synced_since_) {
+    const bool unanswered = !round.sampled() && gap > kPreemption;
+    return doubled_up_to(period_for_margin(usual_period_, 0ns), unanswered ? kUnansweredPeriod : 0ns);
+  }
+  Nanos longest = round.proved.at < busy_until_ ? kLongestOwnPeriod : 0ns;
+  if (round.evidence.shared()) longest = kLongestSharedPeriod;
+  return period_for_margin(doubled_up_to(usual_period_, auto_rate_ ? longest : 0ns), margin);
 }
 
 }  // namespace cotime::sync

@@ -6,7 +6,7 @@
 //   (margin.h).
 //   3. It enters SYNCED when its holdover margin is long enough (lock_detector.h).
 //   4. Once SYNCED, no model brings the end of SYNCED forward.
-//   5. Rounds are added while it is not SYNCED or its margin is short.
+//   5. It asks for as few rounds as keep the margin long, and for fewer while they go unanswered.
 #pragma once
 
 #include <cstdint>
@@ -49,11 +49,12 @@ class Policy {
   [[nodiscard]] Nanos period() const { return period_; }
 
  private:
+  void heed_gap(RawTime now, Nanos gap, bool sampled);
   [[nodiscard]] clock::ClockModel keep_lock(const clock::ClockModel& current, const Round& round,
                                             const Margin& margin, double aim);
   [[nodiscard]] clock::ClockModel seek_lock(const clock::ClockModel& current, const Round& round,
                                             const Margin& margin, double aim);
-  [[nodiscard]] Nanos next_period(const Round& round, Nanos margin, bool silent) const;
+  [[nodiscard]] Nanos next_period(const Round& round, Nanos margin, Nanos gap) const;
 
   Nanos usual_period_;
   bool auto_rate_;
@@ -62,6 +63,7 @@ class Policy {
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.
+  RawTime busy_until_{};
   Acquisition acquisition_;
   LockDetector lock_;
   UsefulRounds useful_;

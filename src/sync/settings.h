@@ -47,7 +47,7 @@ struct Settings {
   Envelope envelope;
   PerPath<Floors> floors;
   Nanos period = kDefaultPeriod;
-  bool auto_rate = true;  // Rounds may then be further apart than `period`, on a shared oscillator.
+  bool auto_rate = true;  // Rounds may then be further apart than `period`, while the margin is long.
   OscillatorSetting oscillator = OscillatorSetting::kAuto;
   Nanos max_unchecked =
       std::chrono::seconds{30};  // How long a shared oscillator is trusted with no exchange.
