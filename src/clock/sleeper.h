@@ -2,8 +2,6 @@
 // as its wake-ups have lately been late. journal/sleeping-wait.md has the designs that were compared.
 #pragma once
 
-#include <cotime.h>
-
 #include <cstdint>
 
 #include "base/blocked_signals.h"
@@ -49,16 +47,13 @@ struct Approach {
 
 void warm_callers();
 
-// Sleeps for `span`, and then for what `next_sleep` gives, until that is zero. Keeps `now` fresh. False if a
-// signal ended it. Out of line, so that the spin and its end lie in a few cache lines.
+// Sleeps for `span`, and then for what `next_sleep` gives, until that is zero. False if a signal ended it.
+// Out of line, so that the spin and its end lie in a few cache lines.
 template <class NextSleep>
-[[nodiscard, gnu::noinline]] bool sleep_in_slices(Reader& reader, cotime_reading& now, Nanos span,
-                                                  NextSleep next_sleep) {
+[[nodiscard, gnu::noinline]] bool sleep_in_slices(const Reader& reader, Nanos span, NextSleep next_sleep) {
   const BlockedSignals blocked;
   for (; span != Nanos::zero(); span = next_sleep()) {
-    const bool slept = sleep_slice(reader, span, blocked);
-    now = reader.now();
-    if (!slept) return false;
+    if (!sleep_slice(reader, span, blocked)) return false;
   }
   warm_callers();
   return true;

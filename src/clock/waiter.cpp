@@ -38,7 +38,11 @@ int wait_step(Reader& reader, cotime_wait& wait, cotime_reading& reading) {
     return Nanos::zero();
   };
   const Nanos span = next_sleep();
-  if (span != Nanos::zero() && !sleep_in_slices(reader, reading, span, next_sleep)) result = -EINTR;
+  if (span != Nanos::zero() &&
+      !sleep_in_slices(reader, span, [&] { return reading = reader.now(), next_sleep(); })) {
+    reading = reader.now();
+    result = -EINTR;
+  }
   std::memcpy(wait.opaque, &notes, sizeof notes);
   return result;
 }

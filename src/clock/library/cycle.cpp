@@ -63,20 +63,23 @@ class Cycle {
       done();
       if (const int failure = Hold::enrol()) return -failure;
     }
-    tick = {.woke = reader_.now()};
-    Prospect ahead{};
+    Prospect ahead = look(tick);
     const auto next_sleep = [&] {
-      ahead = prospect(tick.woke);
       if (turn.aim != ahead.aim) turn = {.aim = ahead.aim, .begun = 1};
       if (ahead.left > 0) return turn.approach.next_sleep(reader_, Nanos{ahead.left}, punctuality);
       return hold_.taken() ? back_off(turn.refusals) : Nanos::zero();
     };
-    if (const Nanos span = next_sleep(); span != Nanos::zero())
-      return sleep_in_slices(reader_, tick.woke, span, next_sleep) ? COTIME_WAITING : -EINTR;
+    if (const Nanos span = next_sleep(); span != Nanos::zero()) {
+      if (sleep_in_slices(reader_, span, [&] { return ahead = look(tick), next_sleep(); }))
+        return COTIME_WAITING;
+      tick = {.woke = reader_.now()};
+      return -EINTR;
+    }
     if (ahead.left > 0 || !hold_.try_take()) return COTIME_WAITING;
-    const int result = give(tick);
-    if (result == COTIME_WAITING) done();
-    return result;
+    ahead = look(tick);
+    if (ahead.left <= 0) move_on(ahead, tick);
+    if (ahead.result == COTIME_WAITING) done();
+    return ahead.result;
   }
 
   void done() { hold_.release(); }
@@ -84,8 +87,8 @@ class Cycle {
  private:
   // The next tick, as one reading sees it.
   struct Prospect {
-    bool trusted;
-    std::int64_t aim;  // On the clock if it is trusted, else on the counter.
+    int result;        // COTIME_WAITING unless it is due.
+    std::int64_t aim;  // On the clock if that is trusted, else on the counter.
     std::int64_t left;
   };
 
@@ -95,46 +98,52 @@ class Cycle {
     return kShortestSleep * (std::max(refusals, kSpinsForHolder) - kSpinsForHolder);
   }
 
-  [[nodiscard]] Prospect prospect(const cotime_reading& now) const {
-    const bool disrupted =
-        begun_.get() && (now.disruptions != disruptions_.get() || now.epoch != epoch_.get());
-    if (!disrupted && trusts(reader_, now, schedule_.max_error)) {
-      const std::int64_t next = next_.get();
-      return {true, next, next == kNone ? 0 : next - now.time_ns};
+  // Fills in the tick that would be given now. The spin and the claim share it, so it is warm when it
+  // matters.
+  [[nodiscard, gnu::noinline]] Prospect look(cotime_tick& tick) const {
+    const cotime_reading& now = tick.woke = reader_.now();
+    const std::int64_t period = schedule_.period;
+    const bool same_epoch = now.epoch == epoch_.get();
+    const bool trusted = (!begun_.get() || (same_epoch && now.disruptions == disruptions_.get())) &&
+                         trusts(reader_, now, schedule_.max_error);
+    const std::int64_t last = same_epoch ? last_.get() : kNone;
+    const std::int64_t past = (now.time_ns - schedule_.phase) % period;
+    const std::int64_t newest = now.time_ns - past - (past < 0 ? period : 0);
+    tick.deadline_ns = trusted ? newest : std::max(newest, (last == kNone ? newest : last) + period);
+    tick.missed = last == kNone ? 0 : std::max<std::int64_t>((tick.deadline_ns - last) / period - 1, 0);
+
+    if (!trusted) {
+      const std::int64_t paced = paced_.get();
+      const std::int64_t left = paced - ns(reader_.counter().now());
+      if (left > period) return {COTIME_UNTRUSTED, paced, -period};  // The counter has jumped back.
+      return {left > 0 ? int{COTIME_WAITING} : COTIME_UNTRUSTED, paced, left};
     }
-    const std::int64_t paced = paced_.get();
-    const std::int64_t left = paced - ns(reader_.counter().now());
-    return {false, paced, left > schedule_.period ? -schedule_.period : left};  // The counter may jump back.
+    const std::int64_t next = next_.get();
+    if (next == kNone) return {COTIME_WAITING, next, 0};
+    const int result = now.time_ns - newest <= schedule_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
+    return {now.time_ns < next ? COTIME_WAITING : result, next, next - now.time_ns};
   }
 
-  // Call it under the hold. Returns COTIME_WAITING if no tick is due after all.
-  int give(cotime_tick& tick) {
-    const cotime_reading& now = tick.woke = reader_.now();
-    const Prospect ahead = prospect(now);
-    if (ahead.left > 0) return COTIME_WAITING;
-    if (now.epoch != epoch_.get()) last_ = kNone;
-    epoch_.set(now.epoch);
-    disruptions_.set(now.disruptions);
-    begun_.set(true);
-
+  // Under the hold: notes that the tick is given out, or starts the schedule.
+  void move_on(const Prospect& ahead, const cotime_tick& tick) {
     const std::int64_t period = schedule_.period;
-    const std::int64_t past = ((now.time_ns - schedule_.phase) % period + period) % period;
-    const std::int64_t latest = now.time_ns - past;
-    if (ahead.aim == kNone) {
+    const std::int64_t last = last_.get();
+    if (ahead.result == COTIME_WAITING) {
       // UNTRUSTED ticks run up to a period ahead of the clock, and are not given again. If they have drifted
       // further, the clock is right.
-      next_.set((last_ > latest && last_ <= latest + 2 * period ? last_ : latest) + period);
-      return COTIME_WAITING;
+      const bool given = last > tick.deadline_ns && last <= tick.deadline_ns + 2 * period;
+      next_.set((given ? last : tick.deadline_ns) + period);
+    } else if (ahead.result == COTIME_UNTRUSTED) {
+      const bool keeps_pace = begun_.get() && next_.get() == kNone && ahead.left > -period;
+      paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
+      next_.set(kNone);
+    } else {
+      next_.set(tick.deadline_ns + period);
     }
-
-    const bool keeps_pace = next_.get() == kNone && last_ != kNone && ahead.left > -period;
-    tick.deadline_ns = ahead.trusted ? latest : std::max(latest, (last_ == kNone ? latest : last_) + period);
-    tick.missed = last_ == kNone || tick.deadline_ns <= last_ ? 0 : (tick.deadline_ns - last_) / period - 1;
-    last_ = tick.deadline_ns;
-    next_.set(ahead.trusted ? latest + period : kNone);
-    if (ahead.trusted) return past <= schedule_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
-    paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
-    return COTIME_UNTRUSTED;
+    if (ahead.result != COTIME_WAITING) last_.set(tick.deadline_ns);
+    epoch_.set(tick.woke.epoch);
+    disruptions_.set(tick.woke.disruptions);
+    begun_.set(true);
   }
 
   Reader& reader_;
@@ -142,7 +151,7 @@ class Cycle {
 
   // One cache line, so that a claim fetches no other.
   alignas(64) Hold hold_;
-  std::int64_t last_ = kNone;       // The deadline of the last tick given out in this epoch.
+  Hint<std::int64_t> last_{kNone};  // The deadline of the last tick given out.
   Hint<std::int64_t> next_{kNone};  // kNone until a trusted reading starts the schedule, or starts it again.
   Hint<std::int64_t> paced_;        // On the counter: no UNTRUSTED tick comes before this.
   Hint<std::uint64_t> epoch_;       // These two are as they were at the last tick or start, if it has begun.

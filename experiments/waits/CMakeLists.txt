@@ -1,0 +1,3 @@
+add_executable(waits_experiment main.cpp)
+target_link_libraries(waits_experiment PRIVATE actuator_contest)
+set_target_properties(waits_experiment PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/experiments)
