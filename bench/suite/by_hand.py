@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import signal
 import socket
 import subprocess
 import tempfile
@@ -13,12 +14,11 @@ from pathlib import Path
 from typing import Any
 
 from figures import Figure, Outcome
-from harness import Rig, json_from, on_cores
+from harness import Rig, json_from
 from samples import judge_samples
 
 Process = subprocess.Popen[bytes]
-SETTLING_S = 6
-CPU_WINDOW_S = 6
+TIED = ("setpriv", "--pdeathsig", "KILL")  # To the life of the suite.
 
 
 def cpu_seconds(pid: int) -> float:
@@ -64,7 +64,16 @@ def supervisor(path: Path) -> Iterator[None]:
             reader.join()
 
 
+def end_session(process: Process) -> None:
+    if process.returncode is None:  # Otherwise its id may be another's by now.
+        os.killpg(process.pid, signal.SIGKILL)
+        process.wait()
+
+
 class Host:
+    daemon: Process
+    agents: list[Process]
+
     def __init__(self, rig: Rig, stack: ExitStack, guests: int, agent_options: Sequence[str],
                  metrics: str) -> None:
         self.rig = rig
@@ -79,25 +88,26 @@ class Host:
         self.breaches = rig.out / "breaches.log"
 
         stack.enter_context(supervisor(self.shared / "notify"))
-        self.daemon = self.launch_daemon()
-        self.agents = [self.launch_agent(guest) for guest in range(guests)]
 
-    def launch(self, program: str, environment: dict[str, str], *options: str | Path) -> Process:
-        process = subprocess.Popen(
-            [self.rig.prefix / "bin" / program, "--regions", self.shared / "regions", *options],
-            stdout=self.log, stderr=self.log, env={**os.environ, **environment})
-        self.stack.callback(process.wait)
-        self.stack.callback(process.kill)
+    def launch(self, command: Sequence[str | Path], environment: dict[str, str], stdin: int | None = None) -> Process:
+        """In a session of its own, which ends with the stack."""
+        process = subprocess.Popen(command, stdin=stdin, stdout=self.log, stderr=self.log,
+                                   env={**os.environ, **environment}, start_new_session=True)
+        self.stack.callback(end_session, process)
         return process
 
-    def launch_daemon(self) -> Process:
-        watched = {"NOTIFY_SOCKET": str(self.shared / "notify"), "WATCHDOG_USEC": "1000000"}
-        return self.launch("cotime-host", watched, "--state", self.disk / "host", "--metrics", self.metrics)
+    def command(self, program: str, *options: str | Path) -> list[str | Path]:
+        return [self.rig.prefix / "bin" / program, "--regions", self.shared / "regions", *options]
 
-    def launch_agent(self, guest: int) -> Process:
-        return self.launch("cotime-guest", {"COTIME_WATCHDOG": "1"}, "--name", f"g{guest}",
-                           "--identity", f"g{guest}", "--clock", self.clocks[guest],
-                           "--state", self.disk / f"g{guest}", *self.agent_options)
+    def launch_daemon(self, wrapper: Sequence[str] = TIED) -> Process:
+        watched = {"NOTIFY_SOCKET": str(self.shared / "notify"), "WATCHDOG_USEC": "1000000"}
+        return self.launch([*wrapper, *self.command("cotime-host", "--state", self.disk / "host",
+                                                    "--metrics", self.metrics)], watched)
+
+    def launch_agent(self, guest: int, wrapper: Sequence[str] = TIED, stdin: int | None = None) -> Process:
+        command = self.command("cotime-guest", "--name", f"g{guest}", "--identity", f"g{guest}", "--clock",
+                               self.clocks[guest], "--state", self.disk / f"g{guest}", *self.agent_options)
+        return self.launch([*wrapper, *command], {"COTIME_WATCHDOG": "1"}, stdin)
 
     def kill(self, processes: list[Process]) -> None:
         for process in processes:
@@ -110,6 +120,10 @@ class Host:
             self.daemon = self.launch_daemon()
         self.agents = [agent if agent.returncode is None else self.launch_agent(guest)
                        for guest, agent in enumerate(self.agents)]
+
+    def require_alive(self, *others: Process) -> None:
+        if any(process.poll() is not None for process in (*others, self.daemon, *self.agents)):
+            raise ChildProcessError(f"a program ended early; see {self.log.name}")
 
     def mark_all(self) -> None:
         json_from(self.rig.prefix / "bin/cotime", "mark", "--all", "--regions", self.shared / "regions",
@@ -128,8 +142,7 @@ class Host:
                 stdout=readings, stderr=breaches) as sampler:
             try:
                 yield
-                if any(process.poll() is not None for process in (sampler, self.daemon, *self.agents)):
-                    raise ChildProcessError(f"a program ended early; see {self.log.name}")
+                self.require_alive(sampler)
             finally:
                 sampler.kill()
 
@@ -147,24 +160,7 @@ def running_host(rig: Rig, guests: int, agent_options: Sequence[str] = (),
                  metrics: str = "off") -> Iterator[Host]:
     with ExitStack() as stack:
         host = Host(rig, stack, guests, agent_options, metrics)
+        host.daemon = host.launch_daemon()
+        host.agents = [host.launch_agent(guest) for guest in range(guests)]
         time.sleep(2 + guests / 250)
         yield host
-
-
-def cost(rig: Rig, guests: int, cores: int | None = None, agent_options: Sequence[str] = (),
-         target: float | None = None) -> Outcome:
-    """The clocks are read only afterwards, since a core that a reader keeps awake is cheaper to wake."""
-    with on_cores(cores or len(os.sched_getaffinity(0))), running_host(rig, guests, agent_options) as host:
-        time.sleep(SETTLING_S)
-        pids = [host.daemon.pid, *with_children(host.agents)]
-        rounds = sum(guest["rounds"] for guest in host.reports())
-        start, before = time.monotonic(), [*map(cpu_seconds, pids)]
-        time.sleep(CPU_WINDOW_S)
-        after, seconds = [*map(cpu_seconds, pids)], time.monotonic() - start
-        daemon, *agents = (100 * (late - early) / seconds for early, late in zip(before, after))
-        rate = (sum(guest["rounds"] for guest in host.reports()) - rounds) / guests / seconds
-        with host.sampled():
-            time.sleep(3)
-        return Outcome([Figure("CPU in all, of one core", daemon + sum(agents), "%", target),
-                        Figure("the daemon's part", daemon, "%"), Figure("a guest's rounds", rate, "Hz"),
-                        *host.memory()]) + host.judge()

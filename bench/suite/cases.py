@@ -6,18 +6,18 @@ from functools import partial
 import host_cases
 import program_cases
 import virtual_cases
-from by_hand import cost
 from commands import commands
 from figures import Outcome
+from full_host import full_host, idle_host
 from outage import outage
 from harness import Rig
 from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, POLLING, RING, SHARED, Setup
 from soak import soak
 
 Case = Callable[[Rig], Outcome]
-ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak")
+ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand")
 # These have the machine to themselves, whatever --jobs says.
-ALONE = ("cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet")
+ALONE = ("full-host", "thousand", "cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet")
 FAULTS = ("frequent-stalls", "saturated-ring", "preempted-daemon", "crash-loop", "short-outage")
 GUESTS = {"own-128": AS_WRITTEN, "own-auto": AUTO, "shared-128": SHARED, "shared-auto": SHARED | AUTO}
 WAYS = {"default": AS_WRITTEN, "ring": RING, "lane": LANE, "no-floors": NO_FLOORS,
@@ -41,8 +41,8 @@ def simulated() -> dict[str, Case]:
                                         Setup({"guests": 24})) for name in FAULTS}
     cases |= {f"uneven/{name}": partial(host_cases.under_load, f"{host_cases.OWN}/{name}.toml", AS_WRITTEN)
               for name in ("mixed", "bursts")}
-    cases["uneven/busy-cores"] = partial(host_cases.busy_cores, cases["uneven/bursts"])
-    cases["crowd/busy-cores"] = partial(host_cases.busy_cores, cases["crowd/own-128"])
+    cases["uneven/busy-cores"] = host_cases.busy_cores
+    cases["ferrowind/full-host"] = partial(host_cases.under_load, "scenarios/full-host.toml", AS_WRITTEN)
     return cases | {"skew": host_cases.skew}
 
 
@@ -52,17 +52,29 @@ def on_the_real_counter() -> dict[str, Case]:
         "outage/agents": partial(outage, 20, 28, "agents"),
         "outage/two-minutes": partial(outage, 60, 120, "daemon"),
         "long-outage": partial(outage, 600, 1200, "daemon"),
-        "cpu/24": partial(cost, guests=24, target=5),
-        "cpu/4-cores": partial(cost, guests=24, cores=4, target=5),
-        "cpu/2-cores": partial(cost, guests=24, cores=2),
-        "cpu/own": partial(cost, guests=24, agent_options=["--oscillator", "own"]),
-        "cpu/1": partial(cost, guests=1),
-        "cpu/256": partial(cost, guests=256),
+        "cpu/24": partial(idle_host, guests=24, target=2.5),
+        "cpu/4-cores": partial(idle_host, guests=24, cores=4, target=2.5),
+        "cpu/2-cores": partial(idle_host, guests=24, cores=2),
+        "cpu/own": partial(idle_host, guests=24, oscillator="own"),
+        "cpu/1": partial(idle_host, guests=1),
+        "cpu/256": partial(idle_host, guests=256, target=15),
         "reads": program_cases.reads, "python": program_cases.python, "actuator": program_cases.actuator,
         "peers": program_cases.peers, "soak": soak}
     cases |= {f"calls/{state}": partial(program_cases.calls, state)
               for state in ("synced", "outage", "holdover", "unbounded")}
     return cases | {f"commands/{guests}": partial(commands, guests) for guests in (1, 256)}
+
+
+def on_a_full_host() -> dict[str, Case]:
+    cases: dict[str, Case] = {}
+    for oscillator, cpu_target in (("shared", 8), ("own", 35)):
+        for guests, cores, synced_in_s in ((24, 8, 0.5), (24, 4, 1), (24, 2, 3), (256, 8, 1), (256, 4, 2)):
+            cases[f"full-host/{guests}-on-{cores}/{oscillator}"] = partial(
+                full_host, guests=guests, cores=cores, oscillator=oscillator, synced_in_s=synced_in_s,
+                cpu_target=cpu_target if (guests, cores) == (24, 8) else None)
+        cases[f"thousand/{oscillator}"] = partial(full_host, guests=1024, cores=32, oscillator=oscillator,
+                                                  synced_in_s=3)
+    return cases
 
 
 def in_virtual_time() -> dict[str, Case]:
@@ -72,7 +84,7 @@ def in_virtual_time() -> dict[str, Case]:
             "model": program_cases.model}
 
 
-CASES = simulated() | on_the_real_counter() | in_virtual_time()
+CASES = on_a_full_host() | simulated() | on_the_real_counter() | in_virtual_time()
 
 
 def row_of(name: str) -> str:

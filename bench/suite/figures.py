@@ -13,6 +13,7 @@ class Figure:
     target: float | None = None
     beside: str = ""  # The floor or peer, from the same run.
     higher_is_better: bool = False
+    column: str = ""  # Its heading, if it belongs in the closing summary.
 
     @property
     def met(self) -> bool | None:

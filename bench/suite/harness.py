@@ -4,7 +4,7 @@ import json
 import os
 import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -17,6 +17,7 @@ SOURCE = Path(__file__).resolve().parents[2]
 class Rig:
     prefix: Path  # A build tree, made with -DCOTIME_TESTS=ON.
     out: Path  # This case's own folder.
+    seconds: float | None = None  # For the cases whose length may be chosen.
 
 
 def scratch_address() -> str:
@@ -25,10 +26,10 @@ def scratch_address() -> str:
 
 
 @contextmanager
-def on_cores(count: int) -> Iterator[None]:
-    """What is started meanwhile has no more than that many."""
+def on_cores(chosen: Sequence[int]) -> Iterator[None]:
+    """For this process, and what it starts meanwhile."""
     cores = os.sched_getaffinity(0)
-    os.sched_setaffinity(0, sorted(cores)[:count])
+    os.sched_setaffinity(0, chosen)
     try:
         yield
     finally:

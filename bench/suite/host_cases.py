@@ -1,11 +1,7 @@
 """The cases that run a whole host in the live simulator."""
 
 import json
-import os
 import shlex
-import subprocess
-from collections.abc import Callable
-from contextlib import ExitStack
 from statistics import median
 
 from figures import Figure, Outcome
@@ -90,15 +86,11 @@ def under_load(scenario: str, setup: Setup, rig: Rig) -> Outcome:
     return run.outcome(*dropouts(run), *map(run.worst, (*ERRORS, "recovery_ns")), run.faults_that_missed())
 
 
-def busy_cores(case: Callable[[Rig], Outcome], rig: Rig) -> Outcome:
+def busy_cores(rig: Rig) -> Outcome:
     """An endless loop competes for every core."""
-    with ExitStack() as stack:
-        for core in os.sched_getaffinity(0):
-            loop = stack.enter_context(
-                subprocess.Popen(["taskset", "--cpu-list", str(core), "sh", "-c", "while :; do :; done"]))
-            stack.callback(loop.kill)
-        outcome = case(rig)
-    return outcome
+    scenario = rig.out / "busy.toml"
+    scenario.write_text((SOURCE / OWN / "bursts.toml").read_text() + '\n[[event]]\nkind = "load"\nside = "host"\n')
+    return under_load(str(scenario), AS_WRITTEN, rig)
 
 
 def skew(rig: Rig) -> Outcome:

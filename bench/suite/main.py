@@ -1,7 +1,7 @@
 """Measures each goal beside its floor or peer, prints a table, and writes OUT/bench.json.
 
 Name rows, such as `ferrowind`, or single cases, such as `ferrowind/own-128/ring`. With none it runs all but
-`long-outage`, `fleet` and `soak`. It uses the cores that it inherits.
+`long-outage`, `fleet`, `soak` and `thousand`. It uses the cores that it inherits.
 The exit code is 1 if a promise broke and 3 if a case could not run; a missed target is a figure, not a
 failure.
 """
@@ -11,7 +11,7 @@ import json
 import os
 import subprocess
 import sys
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import asdict
 from functools import partial
@@ -24,9 +24,9 @@ from figures import Outcome
 from harness import SOURCE, Rig
 
 
-def run_case(prefix: Path, out: Path, name: str) -> Outcome | str:
+def run_case(prefix: Path, out: Path, seconds: float | None, name: str) -> Outcome | str:
     """A text says why it could not run."""
-    rig = Rig(prefix, out / name)
+    rig = Rig(prefix, out / name, seconds)
     rig.out.mkdir(parents=True, exist_ok=True)
     try:
         return CASES[name](rig)
@@ -40,8 +40,8 @@ def take_cores(shares: "SimpleQueue[list[int]]") -> None:
     os.sched_setaffinity(0, shares.get())
 
 
-def run_cases(prefix: Path, out: Path, names: list[str], jobs: int) -> Iterator[tuple[str, Outcome | str]]:
-    run = partial(run_case, prefix, out)
+def run_cases(run: Callable[[str], Outcome | str], names: list[str],
+              jobs: int) -> Iterator[tuple[str, Outcome | str]]:
     cores = sorted(os.sched_getaffinity(0))
     shares: SimpleQueue[list[int]] = SimpleQueue()
     for job in range(jobs):
@@ -59,14 +59,19 @@ def main() -> int:
     parser.add_argument("rows", nargs="*", metavar="ROW", help=", ".join(rows),
                         default=[row for row in rows if row not in ONLY_WHEN_NAMED])
     parser.add_argument("--prefix", type=Path, default=SOURCE / "build",
-                        help="the build tree to measure, made with -DCOTIME_TESTS=ON")
+                        help="the build tree to measure, made with -DCOTIME_TESTS=ON; "
+                             "full-host, thousand and cpu take any build or installation, of any release")
     parser.add_argument("--out", type=Path, default=SOURCE / "build/bench-out",
                         help="for bench.json, and each case's report and logs")
     parser.add_argument("--jobs", type=int, choices=range(1, max(cores // 2, 1) + 1), default=1, metavar="N",
                         help=f"cases at a time, each on its share of the cores, which is two or more; "
                              f"not {', '.join(ALONE)}")
+    parser.add_argument("--seconds", type=float, help="how long full-host and cpu measure a steady host; "
+                                                      "by default 20 and 6")
     parser.add_argument("--brief", action="store_true", help="print one line of bare figures for each case")
     arguments = parser.parse_args()
+    if arguments.seconds is not None and not 0 < arguments.seconds <= 86_400:
+        parser.error("--seconds must be above 0, and at most 86400")
 
     chosen: list[str] = []
     for row in arguments.rows:
@@ -83,7 +88,8 @@ def main() -> int:
     if not arguments.brief:
         print(f"{prefix} on {cores} cores")
         table.print_heading()
-    for name, outcome in run_cases(prefix, arguments.out.resolve(), [*dict.fromkeys(chosen)], arguments.jobs):
+    run = partial(run_case, prefix, arguments.out.resolve(), arguments.seconds)
+    for name, outcome in run_cases(run, [*dict.fromkeys(chosen)], arguments.jobs):
         if isinstance(outcome, str):
             results[name] = {"could_not_run": outcome}
             print(f"{name}: COULD NOT RUN: {outcome}")
@@ -94,6 +100,7 @@ def main() -> int:
             (table.print_brief if arguments.brief else table.print_case)(name, outcome)
         (arguments.out / "bench.json").write_text(json.dumps(report, indent=1))
     table.print_totals(outcomes)
+    table.print_summary(outcomes)
     return 1 if any(outcome.broken for outcome in outcomes.values()) else 3 * (len(outcomes) < len(results))
 
 

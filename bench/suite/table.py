@@ -31,6 +31,17 @@ def print_brief(name: str, outcome: Outcome) -> None:
     print(name, *figures, *(f"! {problem}" for problem in outcome.broken))
 
 
+def print_summary(outcomes: dict[str, Outcome]) -> None:
+    """A line for each case that has figures with a column. A miss has a star."""
+    rows = {name: {f"{figure.column} {figure.unit}".strip(): spoken(figure.value) + "*" * (figure.met is False)
+                   for figure in outcome.figures if figure.column} for name, outcome in outcomes.items()}
+    rows = {name: row for name, row in rows.items() if row}
+    headings = list(dict.fromkeys(heading for row in sorted(rows.values(), key=len, reverse=True) for heading in row))
+    for name, row in ({"": dict(zip(headings, headings))} | rows).items() if rows else ():
+        print(name.ljust(max(map(len, rows))), *(row.get(heading, "").rjust(len(heading)) for heading in headings),
+              sep="  ")
+
+
 def print_totals(outcomes: dict[str, Outcome]) -> None:
     verdicts = [figure.met for outcome in outcomes.values() for figure in outcome.figures]
     broken = ", ".join(name for name, outcome in outcomes.items() if outcome.broken)

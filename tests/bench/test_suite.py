@@ -1,5 +1,6 @@
 """The benchmark suite runs, and cannot pass a figure that it should not."""
 
+import io
 import json
 import os
 import subprocess
@@ -10,6 +11,7 @@ from figures import Figure
 from harness import SOURCE
 from samples import judge_samples
 from simulation import Setup
+from watch import Watch
 
 
 def bench(out, *rows):
@@ -55,6 +57,14 @@ def test_dropouts_are_the_worst_guests_leavings_of_synced():
     lines = [f"{guest} {status} 10 30 300\n" for guest, status in statuses]
     outcome = judge_samples([*lines, "1 2 9"], [], 2)
     assert (outcome.figures[0].value, outcome.figures[0].met, outcome.broken) == (2, False, [])
+
+
+def test_a_watch_counts_a_guest_that_stays_out_as_well_as_one_that_leaves(tmp_path):
+    changes = [(0, 1, 1), (0, 4, 0), (0, 4.5, 1), (0, 5, 1), (0, 9, 0)]
+    lines = "".join(f"{guest} {at * 1e9:.0f} {synced} 80\n" for guest, at, synced in changes)
+    for guests, expected in ((1, [2, 1.5, 0]), (2, [2, 8, 1])):
+        watch = Watch(io.StringIO(lines + "0 95"), tmp_path, guests)
+        assert [figure.value for figure in watch.availability(2, 10)] == expected
 
 
 def test_a_guest_that_never_syncs_is_caught():
