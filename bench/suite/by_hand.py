@@ -89,7 +89,8 @@ class Host:
 
         stack.enter_context(supervisor(self.shared / "notify"))
 
-    def launch(self, command: Sequence[str | Path], environment: dict[str, str], stdin: int | None = None) -> Process:
+    def launch(self, command: Sequence[str | Path], environment: dict[str, str],
+               stdin: int | None = None) -> Process:
         """In a session of its own, which ends with the stack."""
         process = subprocess.Popen(command, stdin=stdin, stdout=self.log, stderr=self.log,
                                    env={**os.environ, **environment}, start_new_session=True)
@@ -121,9 +122,11 @@ class Host:
         self.agents = [agent if agent.returncode is None else self.launch_agent(guest)
                        for guest, agent in enumerate(self.agents)]
 
-    def require_alive(self, *others: Process) -> None:
-        if any(process.poll() is not None for process in (*others, self.daemon, *self.agents)):
-            raise ChildProcessError(f"a program ended early; see {self.log.name}")
+    def deaths(self) -> Outcome:
+        """It does not reap them, so that their sessions can still be ended."""
+        dead = sum(os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT) is not None
+                   for process in (self.daemon, *self.agents))
+        return Outcome(broken=[f"{dead} programs ended early; see {self.log.name}"] if dead else [])
 
     def mark_all(self) -> None:
         json_from(self.rig.prefix / "bin/cotime", "mark", "--all", "--regions", self.shared / "regions",
@@ -142,7 +145,8 @@ class Host:
                 stdout=readings, stderr=breaches) as sampler:
             try:
                 yield
-                self.require_alive(sampler)
+                if sampler.poll() is not None or self.deaths().broken:
+                    raise ChildProcessError(f"a program ended early; see {self.log.name}")
             finally:
                 sampler.kill()
 

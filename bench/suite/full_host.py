@@ -28,7 +28,7 @@ def loop() -> str:
 
 
 def oscillator_options(rig: Rig, oscillator: str) -> list[str]:
-    """A process shares the host's oscillator by default. A release with no such option knows only own ones."""
+    """A process shares the host's oscillator by default. A release without the option knows own ones."""
     usage = subprocess.run([rig.prefix / "bin/cotime-guest", "--help"], capture_output=True, text=True).stdout
     return ["--oscillator", "own"] if oscillator == "own" and "--oscillator" in usage else []
 
@@ -95,12 +95,13 @@ class FullHost(Host):
 
 def full_host(rig: Rig, guests: int, cores: int, oscillator: str, synced_in_s: float,
               cpu_target: float | None = None) -> Outcome:
-    """Up to 24 guests each hold a loop and are tied to a core. More than that roam beside a loop on each core."""
+    """Up to 24 guests each hold a loop, and are tied to a core. More roam beside a loop on each core."""
     inherited = sorted(os.sched_getaffinity(0))
     if len(inherited) < cores:
         raise OSError(f"it needs {cores} cores")
     with ExitStack() as stack:
-        host = FullHost(rig, stack, guests, inherited[:cores], guests <= 24, oscillator_options(rig, oscillator))
+        host = FullHost(rig, stack, guests, inherited[:cores], guests <= 24,
+                        oscillator_options(rig, oscillator))
         watch = stack.enter_context(watching(rig, host.clocks, inherited[cores:]))
         stack.enter_context(on_cores(inherited[cores:] or inherited))
         time.sleep(1 + guests / 250)
@@ -116,10 +117,10 @@ def full_host(rig: Rig, guests: int, cores: int, oscillator: str, synced_in_s: f
         host.kill([host.daemon])
         began, _ = host.pause()
         restart = watch.wait_until_synced(host.start_daemon(), PATIENCE_S, began)
-        host.require_alive()
-        times = [Figure(f"last guest SYNCED after a {after}", took, "s", synced_in_s, column=after)
-                 for after, took in (("boot", boot), ("pause", pause), ("restart", restart))]
-        return Outcome(times + availability + cpu) + watch.outcome(500)
+        checks = watch.outcome(500) + host.deaths()
+    times = [Figure(f"last guest SYNCED after a {after}", took, "s", synced_in_s, column=after)
+             for after, took in (("boot", boot), ("pause", pause), ("restart", restart))]
+    return Outcome(times + availability + cpu) + checks
 
 
 def idle_host(rig: Rig, guests: int, cores: int | None = None, oscillator: str = "shared",
@@ -133,5 +134,5 @@ def idle_host(rig: Rig, guests: int, cores: int | None = None, oscillator: str =
             watch.wait_until_synced(now(), PATIENCE_S)
             start = now()
             time.sleep(3)
-            host.require_alive()
-            return Outcome(watch.availability(start, now()) + cpu + host.memory()) + watch.outcome()
+            figures = watch.availability(start, now()) + cpu + host.memory()
+            return Outcome(figures) + watch.outcome() + host.deaths()

@@ -89,7 +89,8 @@ def under_load(scenario: str, setup: Setup, rig: Rig) -> Outcome:
 def busy_cores(rig: Rig) -> Outcome:
     """An endless loop competes for every core."""
     scenario = rig.out / "busy.toml"
-    scenario.write_text((SOURCE / OWN / "bursts.toml").read_text() + '\n[[event]]\nkind = "load"\nside = "host"\n')
+    loops = '\n[[event]]\nkind = "load"\nside = "host"\n'
+    scenario.write_text((SOURCE / OWN / "bursts.toml").read_text() + loops)
     return under_load(str(scenario), AS_WRITTEN, rig)
 
 

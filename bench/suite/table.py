@@ -2,7 +2,7 @@
 
 import re
 
-from figures import Outcome, spoken
+from figures import Figure, Outcome, spoken
 
 COLUMNS = "  {:46} {:>13} {:>13}  {:6}  {}"
 NUMBER = re.compile(r"(?<= )\d[\d,.]*?(?=[,;]?(?: |$))")
@@ -26,20 +26,26 @@ def print_case(name: str, outcome: Outcome) -> None:
 
 def print_brief(name: str, outcome: Outcome) -> None:
     """The numbers alone, in the table's order. A miss has a star, and floors or peers follow slashes."""
-    figures = ("/".join([spoken(figure.value) + "*" * (figure.met is False), *NUMBER.findall(figure.beside)])
+    figures = ("/".join([cell(figure), *NUMBER.findall(figure.beside)])
                for figure in outcome.figures)
     print(name, *figures, *(f"! {problem}" for problem in outcome.broken))
 
 
+def cell(figure: Figure) -> str:
+    return spoken(figure.value) + "*" * (figure.met is False)
+
+
 def print_summary(outcomes: dict[str, Outcome]) -> None:
     """A line for each case that has figures with a column. A miss has a star."""
-    rows = {name: {f"{figure.column} {figure.unit}".strip(): spoken(figure.value) + "*" * (figure.met is False)
-                   for figure in outcome.figures if figure.column} for name, outcome in outcomes.items()}
-    rows = {name: row for name, row in rows.items() if row}
-    headings = list(dict.fromkeys(heading for row in sorted(rows.values(), key=len, reverse=True) for heading in row))
-    for name, row in ({"": dict(zip(headings, headings))} | rows).items() if rows else ():
-        print(name.ljust(max(map(len, rows))), *(row.get(heading, "").rjust(len(heading)) for heading in headings),
-              sep="  ")
+    rows = {name: row for name, outcome in outcomes.items()
+            if (row := {f"{figure.column} {figure.unit}".strip(): cell(figure)
+                        for figure in outcome.figures if figure.column})}
+    if not rows:
+        return
+    headings = {heading: heading for row in sorted(rows.values(), key=len, reverse=True) for heading in row}
+    for name, row in {"": headings, **rows}.items():
+        cells = (row.get(heading, "").rjust(len(heading)) for heading in headings)
+        print(name.ljust(max(map(len, rows))), *cells, sep="  ")
 
 
 def print_totals(outcomes: dict[str, Outcome]) -> None:

@@ -50,10 +50,10 @@ class Watch:
         outside = max(sum(max(0, min(back, end) - max(left, start))
                           for left, back in zip([start, *changes[1::2]], [*changes[0::2], end]))
                       for changes in self.changes)
+        never = sum(not changes or changes[0] > end for changes in self.changes)
         return [Figure("dropouts, worst guest", dropouts, target=0, column="dropouts"),
                 Figure("time outside SYNCED, worst guest", outside, "s", 0, column="outside"),
-                Figure("guests that never were SYNCED", sum(not changes or changes[0] > end
-                                                            for changes in self.changes), target=0, column="never")]
+                Figure("guests that never were SYNCED", never, target=0, column="never")]
 
     def outcome(self, error_target_ns: int | None = None) -> Outcome:
         self.catch_up()
@@ -65,7 +65,7 @@ class Watch:
 
 @contextmanager
 def watching(rig: Rig, clocks: Sequence[Path], spare_cores: Sequence[int] = ()) -> Iterator[Watch]:
-    """With no spare core the watcher asks for real-time priority, so that it sees changes when they happen."""
+    """With no spare core the watcher asks for real-time priority, so that it sees changes at once."""
     program = rig.prefix / "bench/bench_watcher"
     environment = dict(os.environ)
     if not program.exists():  # An older build, or an installation.
@@ -81,7 +81,7 @@ def watching(rig: Rig, clocks: Sequence[Path], spare_cores: Sequence[int] = ()) 
                 os.sched_setaffinity(watcher.pid, spare_cores)
             else:
                 with suppress(PermissionError):
-                    os.sched_setscheduler(watcher.pid, os.SCHED_FIFO | os.SCHED_RESET_ON_FORK, os.sched_param(1))
+                    os.sched_setscheduler(watcher.pid, os.SCHED_FIFO, os.sched_param(1))
             yield Watch(lines, breaches, len(clocks))
             if watcher.poll() is not None:
                 raise ChildProcessError(f"the watcher ended early; see {breaches}")

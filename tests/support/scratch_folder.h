@@ -23,6 +23,10 @@ class ScratchFolder {
   ~ScratchFolder() {
     std::error_code ignored;
     std::filesystem::remove_all(path_, ignored);
+    // A VM's region has a second name beside its folder, which libvirt needs.
+    for (const auto& entry : std::filesystem::directory_iterator(path_.parent_path(), ignored)) {
+      if (entry.path().string().starts_with(path_.string() + "-")) std::filesystem::remove(entry, ignored);
+    }
   }
 
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }

@@ -16,4 +16,7 @@ def stolen_seconds(cores):
 def require_quiet_machine(stolen_s):
     """For a claim about time. A frozen core is an outage that the test does not know of."""
     if stolen_s > MOST_STOLEN_S:
+        if tally := os.environ.get("COTIME_SKIPPED_CHECKS"):  # scripts/test fails a run with too many.
+            with open(tally, "a") as lines:
+                print(os.environ["PYTEST_CURRENT_TEST"], file=lines)
         pytest.skip(f"could not judge: the hypervisor took {stolen_s:.2f} s from these cores")

@@ -173,6 +173,7 @@ void GuestMachine::boot() {
   std::filesystem::remove_all(memory);
   std::filesystem::create_directories(memory);
   counter_.set(counter_at_boot(setting_.scenario, number_, boots_++));
+  counter_.count_boot();
   board_.maximum.time_ns = 0;
   if (!first_boot_) first_boot_ = setting_.board.now();
   on_ = true;

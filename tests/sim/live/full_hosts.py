@@ -24,7 +24,7 @@ def pause_and_restart(pause_at, restart_at):
 
 
 def assert_back_within_3_s(run, recoveries):
-    """Each guest was seen to return that often. A stretch too short to hold a breach would otherwise hide one."""
+    """Each guest was seen to return that often, so no stretch was too short to show a breach."""
     run.assert_held()
     for guest in run.report["guests"]:
         assert len(guest["recoveries"]) >= recoveries, run.output

@@ -32,7 +32,7 @@ def test_guests_come_back_when_an_absurd_load_ends(tmp_path):
 
 
 def test_a_quota_holds_the_daemon_to_its_share(tmp_path):
-    scenario = 'host_mode = "poll"\n' + host(1, 2, 2) + '[[event]]\nkind = "quota"\nprocess = "host"\nshare = 0.3\n'
-    run = simulate(tmp_path, scenario)
+    quota = '[[event]]\nkind = "quota"\nprocess = "host"\nshare = 0.3\n'
+    run = simulate(tmp_path, 'host_mode = "poll"\n' + host(1, 2, 2) + quota)
     assert run.faults("quota")[0]["landed"] >= 10, run.output
     assert 20 < run.report["daemon"]["cpu_percent"] < 36, run.output
