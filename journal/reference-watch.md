@@ -24,8 +24,10 @@ has seen the alarm, which is the reverse of the hook's order.
 | The folder of regions | That is deleted |
 | The state folder | The disk is wiped or fails, and a slow one must not hold up a restart |
 
-So it is in both folders, with the disk's copy written from another thread and never flushed: it is of no use after a reboot. With both gone, a new id would tell applications that their
-times no longer compare, which for `raw` is false. There the id falls back to one derived from the boot's own random id.
+So it is in both folders, with the disk's copy written from another thread and never flushed: it is of no use after a reboot. With both gone, the id is drawn anew.
+
+Release 0.3.0 derived it from the boot's id and the host's identity instead, since for `raw` the times do still compare. But a record of another identity counted as no record, so going from A to B and back
+brought back A's epoch, and so could the loss of both records. Telling "another identity" from "another boot" would have needed a new field and cured only the first. An epoch that ends needlessly is harmless, and one that returns is not.
 
 **When a timescale ends.** A new id for every step would end an epoch over 5 µs, which a guest slews away unnoticed. So the limit is the second that guests will slew, in either direction. It is judged against
 BOOTTIME, which nobody can set, from a pair of readings in the record, so a step while the daemon is down counts too.

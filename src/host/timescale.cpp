@@ -34,9 +34,8 @@ std::uint64_t boot_of(std::uint64_t host_id) {
   return transport::identity_of(fmt::format("{}/{}/{}", platform::boot_id(), host_id, offsets.str()));
 }
 
-std::optional<TimescaleRecord> read_from(const fs::path& folder, std::uint64_t boot) try {
-  const auto record = platform::Mapping(folder / kFile, Access::kRead, sizeof(Stored)).as<Stored>().read();
-  return record && record->boot == boot ? record : std::nullopt;
+std::optional<TimescaleRecord> read_from(const fs::path& folder) try {
+  return platform::Mapping(folder / kFile, Access::kRead, sizeof(Stored)).as<Stored>().read();
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }
@@ -71,15 +70,11 @@ Timescale::Timescale(const Options& options, const Reference& reference, std::ui
     : options_(options),
       reference_(reference),
       record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})) {
-  auto earlier = read_from(options.regions, record_.boot);
-  if (!earlier) earlier = read_from(options.state, record_.boot);
-  if (earlier && continues(*earlier, record_, options.steering_limit_ppm)) {
-    record_.id = earlier->id;
-  } else {
-    // The raw clock begins with the boot, whose own id the kernel drew. So even the loss of both records
-    // changes no epoch on a host that has never served anything else.
-    record_.id = !earlier && !reference.steered() ? record_.boot : drawn_id();
-  }
+  // The disk's copy is written later, and so may be of a timescale that has ended.
+  auto earlier = read_from(options.regions);
+  if (!earlier) earlier = read_from(options.state);
+  const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
+  record_.id = goes_on ? earlier->id : drawn_id();
   keep();
 }
 
