@@ -27,6 +27,22 @@ in about six polls anyway. `maxupdateskew` was meant to keep the fit across a pa
 measured. Both were left out, and the shipped `poll -3 filter 1` is back in 0.9 s. The threshold does matter: chronyd slews a small offset away
 with a time constant of about a second. It steps about five times for each fault, as its fit passes over the jump.
 
+## Six steps, and one of them back
+
+Those five steps were no mere blemish. A line fitted across a jump first falls short of it and then overshoots, so after a pause of 1 s chronyd set the clock 0.5 to 0.8 s
+ahead, and then stepped it back. We had only asked when the clock was right again. Under `-x`, a jump of 200 µs gave the corrections 119, 206, 254, 279, 252 and 200 µs.
+
+| option | why not, or result |
+|---|---|
+| `maxsamples 1` | chronyd then tracks no frequency, so a counter that is 50 ppm off would be stepped at every poll. Not run |
+| `chronyc reset sources` from the agent | the agent may not enter `/run/chrony/` |
+| a sample dated before the last, which makes chronyd discard its history | it must come within 250 ms of that one, so the feed would first have to send a false offset. Not run |
+| a second refclock that takes only the jump | chronyd moves every source's old samples along with a step, so the jump stays in the first one's history. Not run |
+| **`maxjitter 0.000001`** | a source whose fit is that bad is not selected, so nothing happens until the old polls are gone |
+
+In the emulated VM, a pause of 2 s and one of 20 ms each gave one step, forwards. The clock was within 1 µs again after 0.85 and 0.90 s, as before, and never ahead.
+A jump of only a few microseconds can still pass for jitter, and be overshot by a fraction of itself.
+
 ## What emulation shows
 
 The comparison is made inside the guest, against cotime's UTC. Its bracket and the reading's bound come to about 0.4 µs there, so the

@@ -47,7 +47,7 @@ class ChronyFeed final : public Service {
     if (!path.empty()) {
       socket_ = platform::Descriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
       if (socket_.get() < 0) throw_errno("cannot make a socket for chrony");
-      outcome_ = {"waiting", "the agent has only just started"};
+      feeding_ = {"waiting", "the agent has only just started"};
     }
     control_.add("chrony", [this](const json&) { return describe(); }, control::Allow::kAnyone);
   }
@@ -57,22 +57,22 @@ class ChronyFeed final : public Service {
 
   void tick() override {
     if (options_.chrony_socket.empty()) return;
-    Outcome outcome = feed();
-    if (outcome.state == "failing" && outcome_.state != "failing")
-      spdlog::warn("cannot feed chrony at {}: {}", options_.chrony_socket.string(), outcome.detail);
+    Feeding feeding = feed();
+    if (feeding.state == "failing" && feeding_.state != "failing")
+      spdlog::warn("cannot feed chrony at {}: {}", options_.chrony_socket.string(), feeding.detail);
     const std::scoped_lock lock(mutex_);
-    if (outcome.state == "feeding") ++sent_;
-    outcome_ = std::move(outcome);
+    if (feeding.state == "feeding") ++sent_;
+    feeding_ = std::move(feeding);
   }
 
  private:
-  struct Outcome {
+  struct Feeding {
     std::string_view state = "off";
     std::string detail;
     std::optional<ClockComparison> comparison;
   };
 
-  Outcome feed() {
+  Feeding feed() {
     if (!clock_) {
       cotime_clock* opened = nullptr;
       if (const int result = cotime_open(options_.clock.c_str(), &opened); result != 0)
@@ -111,11 +111,11 @@ class ChronyFeed final : public Service {
 
   json describe() {
     const std::scoped_lock lock(mutex_);
-    const auto& comparison = outcome_.comparison;
+    const auto& comparison = feeding_.comparison;
     const platform::SystemClock system;
     return {{"socket", options_.chrony_socket.string()},
-            {"state", outcome_.state},
-            {"detail", outcome_.detail},
+            {"state", feeding_.state},
+            {"detail", feeding_.detail},
             {"sent", sent_},
             {"tai_offset_s", std::chrono::round<std::chrono::seconds>(system.tai() - system.utc()).count()},
             {"offset_ns", comparison ? json(comparison->offset.count()) : json()},
@@ -130,7 +130,7 @@ class ChronyFeed final : public Service {
   platform::Descriptor socket_;
   std::unique_ptr<cotime_clock, decltype(&cotime_close)> clock_{nullptr, cotime_close};
   std::mutex mutex_;  // Only tick() changes what follows.
-  Outcome outcome_;
+  Feeding feeding_;
   std::uint64_t sent_ = 0;
 };
 

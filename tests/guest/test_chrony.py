@@ -3,19 +3,20 @@
 import contextlib
 import getpass
 import os
+import random
 import socket
 import statistics
 import struct
 import time
 
 import pytest
-from rig import PREFIX, unpack, wait_for
+from rig import PREFIX, SOURCE, unpack, wait_for
 
 
-def start_chronyd(plant):
+def start_chronyd(plant, settings=None):
     root = unpack("chrony")
     (plant.folder / "chrony.conf").write_text(f"""
-        refclock SOCK {plant.folder}/feed.sock refid COTM poll 0 precision 1e-7
+        {settings or f"refclock SOCK {plant.folder}/feed.sock refid COTM poll 0 precision 1e-7"}
         port 0
         cmdport 0
         bindcmdaddress /
@@ -76,6 +77,30 @@ def test_chronyd_follows_the_feed_only_while_synced(plant):
     wait_for(lambda: feed(plant)["state"] == "failing", 10, "failing feed")
     start_chronyd(plant)
     wait_for(lambda: feed(plant)["state"] == "feeding", 10, "feed to the new chronyd")
+
+
+def test_on_the_shipped_configuration_chronyd_corrects_a_pause_by_its_length_and_no_more(plant):
+    """Under -x no step succeeds, so each update's offset is the whole step that chronyd would make."""
+    shipped = (SOURCE / "packaging/chrony/chrony.conf").read_text().replace("/run/", f"{plant.folder}/")
+    start_chronyd(plant, shipped.replace("rtcsync", ""))
+    path = plant.folder / "chrony.cotime.sock"
+    wait_for(path.exists, 10, "chronyd's socket")
+    noise = random.Random(1)
+
+    def corrections(behind, seconds):
+        before = len(log(plant, "tracking"))
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
+            for _ in range(seconds * 10):
+                sample = (*divmod(time.time_ns() // 1000, 10**6), behind + noise.gauss(0, 50e-9))
+                sender.sendto(struct.pack("qqdiiii", *sample, 0, 0, 0, 0x534F434B), str(path))
+                time.sleep(0.1)
+        return [-float(row[6]) for row in log(plant, "tracking")[before:] if row[2] == "COTM"]
+
+    assert corrections(0, 2)
+    for was, behind in [(0, 0.0002), (0.0002, 1)]:
+        found = corrections(behind, 3)
+        assert found[-1] == pytest.approx(behind, abs=2e-6)
+        assert all(min(abs(each - was), abs(each - behind)) < 2e-6 for each in found), found
 
 
 def start_other_host(plant, **clocks):

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import shutil
 import sys
 import time
@@ -65,6 +66,7 @@ def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, tmp_pa
 
     for pause in (2, 0.02):
         disruptions = comparisons(vm, 1)[-1].disruptions
+        vm.sh(": > /tmp/chronyd.log")
         vm.qmp("stop")
         time.sleep(pause)  # The emulated TSC stands still meanwhile.
         cotime("mark", "press", "--regions", plant.regions)
@@ -72,6 +74,10 @@ def test_the_system_clock_follows_the_hosts_through_a_marked_pause(plant, tmp_pa
         vm.qmp("cont")
         after = [each for each in comparisons(vm, 6) if each.disruptions > disruptions]
         assert after[0].offset < -pause * 0.9e9, "the pause did not set the system clock back"
+        steps = [float(each) for each in re.findall(r"stepped by (\S+)", vm.sh("cat /tmp/chronyd.log"))]
+        print(f"paused for {pause} s: steps {steps}")
+        assert steps and min(steps) > 0, "the system clock was stepped back"
+        assert all(each.offset <= 1000 + each.bound for each in after), "the system clock overshot"
         wrong = [each for each in after if abs(each.offset) > 1000]
         print(f"paused for {pause} s: last over 1 us after {(wrong[-1].utc - resumed) / 1e9:.2f} s")
         check_within_a_microsecond([each for each in after if each.utc >= resumed + 3e9], "from 3 s after")
