@@ -9,7 +9,7 @@ namespace cotime::guest {
 namespace {
 
 struct Copy {
-  std::uint64_t release = 0;  // Another one may lay the evidence out otherwise.
+  std::uint64_t layout = 0;
   std::uint64_t serial = 0;
   sync::Evidence evidence;
 };
@@ -17,7 +17,9 @@ struct Copy {
 // Written in turn, so that an agent which is killed while it writes leaves the one before.
 using Copies = std::array<transport::Checksummed<Copy>, 2>;
 
-std::uint64_t this_release() { return transport::identity_of(COTIME_VERSION); }
+// Named after the first release that laid the evidence out in this way. An agent that finds another layout
+// must gather its evidence again, so a change costs an upgrade its long margin.
+std::uint64_t this_layout() { return transport::identity_of("0.3.0"); }
 
 Copies& copies_in(EvidenceKeeper::Area area) {
   static_assert(sizeof(Copies) <= EvidenceKeeper::Area::extent);
@@ -30,7 +32,7 @@ std::optional<sync::Evidence> EvidenceKeeper::recall(Area area) {
   std::optional<sync::Evidence> newest;
   for (const auto& place : copies_in(area)) {
     const std::optional<Copy> copy = place.read();
-    if (!copy || copy->release != this_release() || copy->serial < serial_) continue;
+    if (!copy || copy->layout != this_layout() || copy->serial < serial_) continue;
     serial_ = copy->serial;
     newest = copy->evidence;
   }
@@ -39,7 +41,7 @@ std::optional<sync::Evidence> EvidenceKeeper::recall(Area area) {
 
 void EvidenceKeeper::keep(Area area, const sync::Evidence& evidence) {
   ++serial_;
-  copies_in(area)[serial_ % 2].write({this_release(), serial_, evidence});
+  copies_in(area)[serial_ % 2].write({this_layout(), serial_, evidence});
 }
 
 }  // namespace cotime::guest

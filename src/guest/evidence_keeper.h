@@ -14,7 +14,7 @@ class EvidenceKeeper {
  public:
   using Area = std::span<std::byte, 8192>;  // Aligned to 128 bytes.
 
-  // The newest whole copy that this release left in `area`.
+  // The newest whole copy in `area`, if it has the present layout.
   [[nodiscard]] std::optional<sync::Evidence> recall(Area area);
 
   // Call before publishing the model that rests on it, so that it is never older than the page.

@@ -30,6 +30,22 @@ bool Assumptions::began_as(const Assumptions& other) const {
          floors_.lane == other.floors_.lane;
 }
 
+void Assumptions::inherit_failures(const Assumptions& earlier) {
+  line_refuted_ = earlier.line_refuted_;
+  const auto inherit = [&](double Envelope::* limit, double at_first) {
+    if (earlier.envelope_.*limit > at_first)
+      envelope_.*limit = std::max(envelope_.*limit, earlier.envelope_.*limit);
+  };
+  inherit(&Envelope::max_ppm, std::max(earlier.declared_.max_ppm, kUnmeasuredPpm));
+  inherit(&Envelope::step_ppm, earlier.declared_.step_ppm);
+  inherit(&Envelope::ramp_ppm_per_s, earlier.declared_.ramp_ppm_per_s);
+  // Nothing shows which of the floors was too high, so lowering any gives them all another trial.
+  floors_failed_ = earlier.floors_failed_ && std::ranges::all_of(kPaths, [&](Path path) {
+                     return floors_[path].to_host >= earlier.floors_[path].to_host &&
+                            floors_[path].to_guest >= earlier.floors_[path].to_guest;
+                   });
+}
+
 void Assumptions::frequency_is_within(const Interval& frequency) {
   const double least_ppm = std::abs(reciprocal_error(frequency.clamp(0))) / kPpm;
   // The doctor advises this value, and the setting goes no higher than the limit for an unmeasured counter.

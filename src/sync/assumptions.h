@@ -14,6 +14,9 @@ class Assumptions {
   // Whether these grew from the same settings.
   [[nodiscard]] bool began_as(const Assumptions& other) const;
 
+  // What has failed under other settings stays failed, unless these have been loosened enough.
+  void inherit_failures(const Assumptions& earlier);
+
   // The limit on the frequency is not relied on, since two rounds measure it. This has a far wider one.
   [[nodiscard]] const Envelope& envelope() const { return envelope_; }
   [[nodiscard]] Floors floors(Path path) const { return floors_failed_ ? Floors{} : floors_[path]; }

@@ -31,7 +31,13 @@ void Evidence::resume(const clock::ClockModel& model, const Evidence* kept) {
     contradictions_ = 0;
     // A writer that met a disruption has voided the model.
     if (model.bound.initial == kUnbounded) restart();
-  } else if (model.bound.initial != kUnbounded) {
+    return;
+  }
+  if (kept != nullptr) {
+    assumptions_.inherit_failures(kept->assumptions_);
+    restart();
+  }
+  if (model.bound.initial != kUnbounded) {
     const bool lapses = model.trusted_until != RawTime::max();
     const Proved proved = proof_within(model.target, lapses ? model.unchecked : model.bound);
     origin_ = offset_between(model.target.time, proved.at);

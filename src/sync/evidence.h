@@ -4,7 +4,8 @@
 // with no envelope at all is in force: its evidence never ages, and its frequency narrows as 1/T. The first
 // still bounds the clock once the second has gone unchecked for too long.
 //
-// It is a plain value, which an agent leaves in the clock page for its successor.
+// It is a plain value, which an agent leaves in the clock page for its successor. That may be of another
+// release, so the members, and theirs in turn, are a format: see guest/evidence_keeper.cpp.
 #pragma once
 
 #include <cstdint>
@@ -29,7 +30,8 @@ class Evidence {
 
   explicit Evidence(const Settings& settings = {});
 
-  // Takes over from an earlier agent: all of `kept` if it has these settings, else what `model` proves.
+  // Takes over from an earlier agent: all of `kept` if it has these settings. Otherwise it takes what
+  // `model` proves, and which assumptions have failed.
   void resume(const clock::ClockModel& model, const Evidence* kept);
 
   // These two hold for the evidence that is still to come.

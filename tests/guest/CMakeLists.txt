@@ -1,4 +1,5 @@
 cotime_test(guest cotime_guest)
+target_compile_definitions(guest_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 
 cotime_pytest(chrony system)
 cotime_pytest(restart live)

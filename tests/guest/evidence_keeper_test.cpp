@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <array>
+#include <fstream>
 
 namespace cotime::guest {
 namespace {
@@ -38,6 +39,27 @@ TEST(EvidenceKeeper, AnAgentKilledAtAnyByteLeavesTheNewestOrTheOneBefore) {
     }
     EXPECT_EQ(recalled_beginning(area), round);
   }
+}
+
+// The fixture is the area of a 0.3.0 agent, after 20 s on a shared oscillator that is 50 ppm fast.
+TEST(EvidenceKeeper, EvidenceCarriesOverFromRelease030AndBack) {
+  using Bytes = std::array<std::byte, EvidenceKeeper::Area::extent>;
+  alignas(128) Bytes left{};
+  ASSERT_TRUE(
+      std::ifstream(FIXTURES "/evidence-0.3.0").read(reinterpret_cast<char*>(left.data()), left.size()));
+  const sync::Evidence evidence = EvidenceKeeper().recall(left).value_or(sync::Evidence());
+  ASSERT_TRUE(evidence.shared());
+  const sync::Proved& proved = evidence.latest();
+  EXPECT_NEAR(real(proved.at - evidence.since()), 20e9, 0.2e9);
+  EXPECT_NEAR(sync::reciprocal_error(proved.frequency.middle()), 50e-6, 0.01e-6);
+  EXPECT_NEAR(evidence.line_at(proved.at).value_or(sync::StateEstimate{}).offset, proved.offset.middle(),
+              100);
+
+  alignas(128) Bytes again{};
+  EvidenceKeeper keeper;
+  keeper.keep(again, evidence);
+  keeper.keep(again, evidence);
+  EXPECT_EQ(again, left);
 }
 
 }  // namespace

@@ -71,5 +71,44 @@ TEST(Assumptions, OtherSettingsStartFromTheModelAlone) {
   EXPECT_NE(corrected.steer(rig.model(), rig.world.raw()).bound.initial, kUnbounded);
 }
 
+records::SyncReport after_restart(Rig& rig, const Settings& settings) {
+  Synchronizer successor(settings);
+  successor.resume(rig.model(), &rig.synchronizer().evidence());
+  successor.assure(rig.assurances);
+  return successor.diagnostics();
+}
+
+TEST(Assumptions, ARefutedSharedOscillatorIsNotTrustedAgainUnderAnySettings) {
+  Rig rig(7);
+  rig.assurances.shared_oscillator = true;
+  rig.world.wander = thermal_sine(1);
+  rig.run(30);
+  for (const Settings& settings :
+       {Settings{}, Settings{.floors = {.lane = {.to_host = 1ns}}},
+        Settings{.envelope = {.step_ppm = 1}, .oscillator = OscillatorSetting::kShared}})
+    EXPECT_EQ(after_restart(rig, settings).oscillator, records::Oscillator::kRefuted);
+}
+
+TEST(Assumptions, AWidenedEnvelopeStaysWideUntilTheSettingIsAsWide) {
+  Rig rig(3);
+  rig.run(5);
+  rig.world.wander = [](double time) { return time - 5; };
+  rig.run(10);
+  const double widened = rig.synchronizer().diagnostics().widened_ramp_ppm_per_s;
+  ASSERT_GT(widened, 0);
+  EXPECT_EQ(after_restart(rig, {.floors = {.lane = {.to_host = 1ns}}}).widened_ramp_ppm_per_s, widened);
+  EXPECT_EQ(after_restart(rig, {.envelope = {.ramp_ppm_per_s = 0.11}}).widened_ramp_ppm_per_s, widened);
+  EXPECT_EQ(after_restart(rig, {.envelope = {.ramp_ppm_per_s = widened}}).widened_ramp_ppm_per_s, 0);
+}
+
+TEST(Assumptions, DroppedFloorsStayDroppedUntilOneIsLowered) {
+  Rig rig(5, {.floors = {.lane = {.to_host = 700ns}}});
+  rig.run(1);
+  EXPECT_EQ(after_restart(rig, {.floors = {.lane = {.to_host = 701ns}}}).floors_dropped, 1);
+  EXPECT_EQ(after_restart(rig, {.envelope = {.step_ppm = 1}, .floors = {.lane = {.to_host = 700ns}}})
+                .floors_dropped,
+            1);
+}
+
 }  // namespace
 }  // namespace cotime::sync::rig
