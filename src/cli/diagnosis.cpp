@@ -1,8 +1,13 @@
 #include "cli/diagnosis.h"
 
-#include <algorithm>
-#include <functional>
+#include <fmt/format.h>
 
+#include <algorithm>
+#include <array>
+#include <functional>
+#include <map>
+
+#include "cli/causes.h"
 #include "cli/guest_checks.h"
 #include "cli/utc_checks.h"
 
@@ -17,41 +22,52 @@ void append(std::vector<Finding>& findings, const std::vector<Finding>& more) {
 }
 
 Finding check_reference(const json& daemon) {
+  constexpr auto kStates = std::to_array<Advice>({
+      {"unreadable", "the daemon cannot read its reference clock",
+       "On the host, restore the device that `reference` names, or the daemon's access to it."},
+      {"stepped", "the reference clock has stepped",
+       "Stop whatever steps the host's clock, such as chrony's makestep, or use reference = \"raw\"."},
+      {"oversteered", "the reference clock is steered beyond its declared limit",
+       "Lower chrony's maxslewrate on the host, raise steering_limit_ppm, or use reference = \"raw\"."},
+      {"tsc_withdrawn", "the host's kernel has withdrawn the TSC, so no guest's counter can be trusted",
+       "Look for \"TSC\" in the host's dmesg, mend the cause (often firmware), and reboot the host."},
+      {"source_changed", "the host's kernel has just changed its clock source",
+       "Find what wrote current_clocksource on the host, and set it to tsc. Guests resynchronize by "
+       "themselves."},
+      {"suspended", "the host is being suspended, or has just been",
+       "Guests resynchronize by themselves. To keep the host awake, run `systemctl mask sleep.target`."},
+  });
   const std::string state = daemon.at("reference");
-  if (state == "unreadable") {
-    return {"reference", kBroken, "the daemon cannot read its reference clock",
-            "On the host, restore the device that `reference` names, or the daemon's access to it."};
-  }
-  if (state == "stepped") {
-    return {"reference", kBroken, "the reference clock has stepped",
-            "Stop whatever steps the host's clock, such as chrony's makestep, or use reference = \"raw\"."};
-  }
-  if (state == "oversteered") {
-    return {"reference", kBroken, "the reference clock is steered beyond its declared limit",
-            "Lower chrony's maxslewrate on the host, raise steering_limit_ppm, or use reference = \"raw\"."};
-  }
-  if (state == "tsc_withdrawn") {
-    return {"reference", kBroken,
-            "the host's kernel has withdrawn the TSC, so no guest's counter can be trusted",
-            "Look for \"TSC\" in the host's dmesg, mend the cause (often firmware), and reboot the host."};
-  }
-  if (state == "source_changed") {
-    return {"reference", kBroken, "the host's kernel has just changed its clock source",
-            "Find what wrote current_clocksource on the host, and set it to tsc. Guests resynchronize by "
-            "themselves."};
-  }
-  if (state == "suspended") {
-    return {"reference", kBroken, "the host is being suspended, or has just been",
-            "Guests resynchronize by themselves. To keep the host awake, run `systemctl mask sleep.target`."};
-  }
-  if (state == "unknown") return {"reference", kUnknown, "no daemon reports on it"};
-  return {"reference", kOk, "the daemon reads it"};
+  if (state == "fine") return {"reference", kOk, "the daemon reads it"};
+  const auto* known = std::ranges::find(kStates, state, &Advice::cause);
+  if (known == kStates.end()) return {"reference", kUnknown, "no daemon reports on it"};
+  return {"reference", kBroken, std::string(known->meaning), std::string(known->fix)};
 }
 
-Finding check_daemon(const json& daemon, bool excused, const Finding& if_silent) {
-  if (daemon.at("serving") == true) return {"daemon", kOk, "serving"};
-  if (excused) return {"daemon", kAffected, "not serving"};
-  return if_silent;
+// A guest sees only that the daemon is silent. The host can tell why.
+Problem why_not_serving(const json& daemon) {
+  if (!daemon.contains("pid"))
+    return {"silent: dead, hung, starved of CPU, or not serving this region",
+            "On the host, `cotime doctor` tells which, and `journalctl -u cotime-host` why."};
+  if (daemon.at("pid").is_null())
+    return {"not running", "Run `systemctl start cotime-host`, and read its log."};
+  const std::string process = "process " + daemon.at("pid").dump();
+  if (daemon.value("activity", "") == "stopped")
+    return {process + " has been stopped by a signal or a debugger", "Send it SIGCONT."};
+  if (daemon.value("activity", "") == "waits_for_cpu") {
+    return {process + " does not get a CPU",
+            "Let it use a CPU that no real-time task fills, lift any CPU quota, and run it from its packaged "
+            "unit."};
+  }
+  return {process + " runs but serves no guest", "Read its log, then run `systemctl restart cotime-host`."};
+}
+
+std::vector<Finding> check_daemon(const json& daemon, bool excused) {
+  if (daemon.at("serving") == true)
+    return {check_reference(daemon), {"daemon", kOk, "serving"}, check_shortfalls("the daemon", daemon)};
+  if (excused) return {check_reference(daemon), {"daemon", kAffected, "not serving"}};
+  const auto [detail, fix] = why_not_serving(daemon);
+  return {check_reference(daemon), {"daemon", kBroken, detail, fix}};
 }
 
 Finding check_region(const json& region) {
@@ -69,39 +85,39 @@ Finding check_region(const json& region) {
 }
 
 std::vector<Finding> diagnose_guest(const json& guest) {
-  std::vector<Finding> findings{unseen_without_agent("reference"), unseen_without_agent("daemon"),
-                                unseen_without_agent("region")};
+  std::vector<Finding> findings{unseen_without_agent("reference"), unseen_without_agent("daemon")};
+  Finding region = unseen_without_agent("region");
   if (guest.contains("daemon")) {
-    const Finding region = check_region(guest.at("region"));
-    const Finding silent{"daemon", kBroken, "silent: dead, hung, or not serving this region",
-                         "On the host, run `cotime doctor`, or `systemctl restart cotime-host`."};
-    findings = {check_reference(guest.at("daemon")),
-                check_daemon(guest.at("daemon"), region.grade == kBroken, silent), region};
+    region = check_region(guest.at("region"));
+    findings = check_daemon(guest.at("daemon"), region.grade == kBroken);
   }
-  findings.push_back(check_agent(guest, any_broken(findings)));
-  findings.push_back(check_marker(guest));
-  findings.push_back(check_oscillator(guest));
-  findings.push_back(check_application(guest, any_broken(findings)));
-  findings.push_back(check_dropouts(guest));
-  append(findings, check_host_clock(guest));
+  append(findings, check_guest(guest, region, any_broken(findings)));
+  findings.push_back(check_host_clock(guest));
   findings.push_back(check_chrony(guest, any_broken(findings)));
   return findings;
 }
 
-// Guests that fare alike share a finding. If all are sound and alike, it names nobody.
-void add_for_each_guest(std::vector<Finding>& findings, const json& guests,
-                        const std::function<Finding(const json&)>& check) {
-  std::vector<Finding> distinct;
+// Link by link, guests that fare alike share a finding. If all are sound and alike, it names nobody.
+void add_for_each_guest(std::vector<Finding>& findings, const json& guests, const char* having,
+                        const std::function<std::vector<Finding>(const json&)>& check) {
+  std::map<std::size_t, std::vector<Finding>> by_link;
   for (const json& guest : guests) {
-    Finding finding = check(guest);
-    auto same = std::ranges::find(distinct, finding.detail, &Finding::detail);
-    if (same == distinct.end()) same = distinct.insert(same, std::move(finding));
-    same->guests.push_back(guest.at("name"));
+    if (!guest.contains(having)) continue;
+    for (std::size_t link = 0; const Finding& finding : check(guest)) {
+      std::vector<Finding>& distinct = by_link[link++];
+      auto same = std::ranges::find_if(distinct, [&](const Finding& other) {
+        return other.grade == finding.grade && other.detail == finding.detail;
+      });
+      if (same == distinct.end()) same = distinct.insert(same, finding);
+      same->guests.push_back(guest.at("name"));
+    }
   }
   const auto sound = [](const Finding& finding) { return finding.grade == kOk; };
-  if (!std::ranges::all_of(distinct, sound)) std::erase_if(distinct, sound);
-  if (distinct.size() == 1 && sound(distinct[0])) distinct[0].guests.clear();
-  append(findings, distinct);
+  for (auto& [link, distinct] : by_link) {
+    if (!std::ranges::all_of(distinct, sound)) std::erase_if(distinct, sound);
+    if (distinct.size() == 1 && sound(distinct[0])) distinct[0].guests.clear();
+    append(findings, distinct);
+  }
 }
 
 Finding check_vm(const json& guest) {
@@ -129,41 +145,24 @@ Finding check_served_region(const json& guest, bool daemon_serving) {
 
 std::vector<Finding> diagnose_host(const json& host) {
   const json& daemon = host.at("daemon");
-  const Finding silent =
-      daemon.at("pid").is_null()
-          ? Finding{"daemon", kBroken, "not running", "Run `systemctl start cotime-host`, and read its log."}
-          : Finding{"daemon", kBroken, "process " + daemon.at("pid").dump() + " runs but serves no guest",
-                    "Read its log, then run `systemctl restart cotime-host`."};
-  std::vector<Finding> findings{check_reference(daemon), check_daemon(daemon, false, silent)};
+  const json& guests = host.at("guests");
+  std::vector<Finding> findings = check_daemon(daemon, false);
   Finding ring = check_region(host.at("ring"));
   if (!host.at("ring").value("exists", true) && daemon.at("pid").is_null())
     ring = {"region", kAffected, "there is no ring until a daemon has run"};
   if (ring.grade == kWarning) ring.detail = "the ring: " + ring.detail;
-  json guests = json::array();
-  json vms = json::array();
-  for (const json& guest : host.at("guests")) {
-    if (guest.contains("region")) guests.push_back(guest);
-    if (guest.contains("vm")) vms.push_back(guest);
-  }
   if (ring.grade != kOk || guests.empty()) findings.push_back(ring);
-  if (host.at("guests").empty())
+  if (guests.empty())
     findings.push_back({"agent", kWarning, "no guest has a region",
                         "Run `cotime attach NAME` for a VM of libvirt, and start it. For any other guest, "
                         "run `cotime provision NAME`."});
 
   const bool host_broken = any_broken(findings);
-  add_for_each_guest(findings, vms, check_vm);
-  const auto region = [&](const json& guest) { return check_served_region(guest, daemon.at("serving")); };
-  add_for_each_guest(findings, guests, region);
-  add_for_each_guest(findings, guests,
-                     [&](const json& guest) { return check_agent(guest, region(guest).grade == kBroken); });
-  add_for_each_guest(findings, guests, check_marker);
-  add_for_each_guest(findings, guests, check_oscillator);
-  add_for_each_guest(findings, guests, [&](const json& guest) {
-    return check_application(guest, host_broken || any_broken({region(guest), check_marker(guest)}));
+  add_for_each_guest(findings, guests, "vm", [](const json& guest) { return std::vector{check_vm(guest)}; });
+  add_for_each_guest(findings, guests, "region", [&](const json& guest) {
+    return check_guest(guest, check_served_region(guest, daemon.at("serving")), host_broken);
   });
-  add_for_each_guest(findings, guests, check_dropouts);
-  append(findings, check_host_clock(host));
+  findings.push_back(check_host_clock(host));
   return findings;
 }
 
@@ -171,6 +170,14 @@ std::vector<Finding> diagnose_host(const json& host) {
 
 std::vector<Finding> diagnose(const json& survey) {
   return survey.at("side") == "host" ? diagnose_host(survey) : diagnose_guest(survey);
+}
+
+std::string verdict_on(const std::vector<Finding>& findings) {
+  const auto first = std::ranges::find(findings, any_broken(findings) ? kBroken : kWarning, &Finding::grade);
+  if (first == findings.end()) return "healthy";
+  const auto others = std::ranges::count(findings, first->grade, &Finding::grade) - 1;
+  return fmt::format("{} {}: {}{}", first->grade == kBroken ? "BROKEN" : "working, with a warning on",
+                     first->link, summary(*first), others > 0 ? fmt::format(" (and {} more)", others) : "");
 }
 
 }  // namespace cotime::cli

@@ -11,4 +11,7 @@ namespace cotime::cli {
 // Takes a survey of either side. The findings are in the order of the links.
 [[nodiscard]] std::vector<Finding> diagnose(const nlohmann::json& survey);
 
+// "healthy", or the earliest link of the worst grade, which is the one to mend first.
+[[nodiscard]] std::string verdict_on(const std::vector<Finding>& findings);
+
 }  // namespace cotime::cli

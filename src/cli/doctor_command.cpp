@@ -16,12 +16,16 @@ struct Arguments {
 
 int examine(const Command& command, Arguments& arguments) {
   const nlohmann::json survey = arguments.subject.survey(command);
-  const std::vector<Finding> findings = diagnose(survey);
+  std::vector<Finding> findings = diagnose(survey);
   const bool ok = !any_broken(findings);
   if (arguments.json) {
-    print_json({{"side", survey.at("side")}, {"ok", ok}, {"links", describe(findings)}});
+    print_json({{"side", survey.at("side")},
+                {"ok", ok},
+                {"verdict", verdict_on(findings)},
+                {"links", describe(findings)}});
   } else {
-    fmt::print("{}", findings_text(findings));
+    std::erase_if(findings, [&](const Finding& finding) { return !ok && finding.grade == Grade::kUnknown; });
+    fmt::print("{}\nVerdict: {}\n", findings_text(findings), verdict_on(findings));
   }
   return ok ? kExitFine : kExitCheckFailed;
 }

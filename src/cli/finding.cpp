@@ -14,6 +14,16 @@ std::string_view name(Grade grade) {
   return kNames.at(static_cast<std::size_t>(grade));
 }
 
+Finding warn_of(std::string link, const std::vector<Problem>& problems, std::string otherwise) {
+  if (problems.empty()) return {std::move(link), Grade::kOk, std::move(otherwise)};
+  Finding finding{std::move(link), Grade::kWarning};
+  for (const auto& [detail, fix] : problems) {
+    finding.detail += (finding.detail.empty() ? "" : "; ") + detail;
+    if (finding.fix.find(fix) == std::string::npos) finding.fix += (finding.fix.empty() ? "" : " ") + fix;
+  }
+  return finding;
+}
+
 bool any_broken(const std::vector<Finding>& findings) {
   return std::ranges::find(findings, Grade::kBroken, &Finding::grade) != findings.end();
 }

@@ -22,6 +22,14 @@ struct Finding {
   std::vector<std::string> guests;  // On a host, those that it concerns.
 };
 
+struct Problem {
+  std::string detail;
+  std::string fix;
+};
+
+// One warning for them all, or `otherwise` as the detail of a sound link.
+[[nodiscard]] Finding warn_of(std::string link, const std::vector<Problem>& problems, std::string otherwise);
+
 [[nodiscard]] bool any_broken(const std::vector<Finding>& findings);
 
 // The detail, after the names of the guests.

@@ -2,12 +2,13 @@
 
 #include <fmt/format.h>
 
-#include <chrono>
+#include <algorithm>
 #include <cmath>
 
 #include "base/time.h"
 #include "cli/diagnosis.h"
 #include "cli/text.h"
+#include "monitor/condition.h"
 
 namespace cotime::cli {
 namespace {
@@ -87,8 +88,15 @@ Finding check_path(const std::string& path, const json& trips) {
           "Put the guest's CPUs on the daemon's socket, and keep busy neighbours off them."};
 }
 
-// The doctor knows why a guest is not SYNCED, so its findings are taken over.
-void check_clock(std::vector<Finding>& findings, const json& measured) {
+// The doctor knows why a guest is not SYNCED. It is shown the longest waits of the whole watch.
+std::vector<Finding> consult_doctor(const json& measured) {
+  json survey = measured.at("survey");
+  json& guest = survey.at("side") == "host" && !survey.at("guests").empty() ? survey["guests"][0] : survey;
+  guest.update(measured.at("guest").at("longest"));
+  return diagnose(survey);
+}
+
+void check_clock(std::vector<Finding>& findings, const json& measured, const std::vector<Finding>& doctors) {
   const json& guest = measured.at("guest");
   if (guest.at("ever_synced") == true && guest.at("lapses") == 0) {
     findings.push_back(
@@ -100,7 +108,7 @@ void check_clock(std::vector<Finding>& findings, const json& measured) {
   Finding clock{"clock", kBroken,
                 guest.at("ever_synced") == true ? "it dropped out of SYNCED" : "it was never SYNCED",
                 "See `cotime events`."};
-  for (const Finding& cause : diagnose(measured.at("survey"))) {
+  for (const Finding& cause : doctors) {
     if (cause.grade != kBroken && (cause.link != "dropouts" || cause.grade != kWarning)) continue;
     clock.detail += fmt::format("; {}: {}", cause.link, cause.detail);
     clock.fix = cause.fix;
@@ -110,12 +118,11 @@ void check_clock(std::vector<Finding>& findings, const json& measured) {
 }
 
 Finding check_holdover(const json& guest) {
-  constexpr Nanos kPromised = std::chrono::milliseconds{400};
   const std::string detail =
       "an outage of " + span(guest, "holdover_margin_ns") + " would be ridden out, on " +
       (guest.at("oscillator") == "shared" ? "a shared oscillator, and that grows up to max_unchecked_s"
                                           : "an own oscillator");
-  if (guest.at("holdover_margin_ns") >= kPromised.count()) return {"holdover", kOk, detail};
+  if (guest.at("holdover_margin_ns") >= monitor::kRiddenOut.count()) return {"holdover", kOk, detail};
   return {"holdover", kWarning, detail + ", so a restart of the daemon may cost a dropout",
           "Shorten the round trip, or have the host pass `cotime qualify --vm NAME`."};
 }
@@ -190,9 +197,15 @@ std::vector<Finding> judge_fitness(const json& measured) {
   }
   if (measured.contains("mapping")) findings.push_back(check_mapping(measured.at("mapping")));
   const json& guest = measured.at("guest");
-  for (const auto& path : guest.at("round_trips").items())
-    findings.push_back(check_path(path.key(), path.value()));
-  check_clock(findings, measured);
+  const std::vector<Finding> doctors = consult_doctor(measured);
+  const auto scheduling = std::ranges::find(doctors, "scheduling", &Finding::link);
+  if (scheduling != doctors.end()) findings.push_back(*scheduling);
+  // Round trips in which one side waits for a CPU say nothing of the path.
+  if (findings.back().link != "scheduling" || findings.back().grade != kBroken) {
+    for (const auto& path : guest.at("round_trips").items())
+      findings.push_back(check_path(path.key(), path.value()));
+  }
+  check_clock(findings, measured, doctors);
   if (guest.at("ever_synced") == true) findings.push_back(check_holdover(guest));
   findings.push_back(check_line(guest, is_kvm(measured) || guest.value("oscillator", "own") != "own"));
   if (measured.contains("pause"))

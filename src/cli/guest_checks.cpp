@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <chrono>
+#include <optional>
 
 #include "base/time.h"
 #include "cli/causes.h"
 #include "cli/text.h"
+#include "monitor/condition.h"
+#include "monitor/shortfalls.h"
 
 namespace cotime::cli {
 namespace {
@@ -16,7 +19,13 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 using enum Grade;
 
-Nanos span(const json& facts, const char* key) { return Nanos{facts.at(key).get<std::int64_t>()}; }
+constexpr const char* kGiveDaemonCpus =
+    "On the host, let cotime-host use at least one CPU that this guest does not: remove its `cpu` setting, "
+    "or widen its CPU affinity. If the host has no idle core, run it from its packaged unit, whose slice "
+    "comes before the VMs.";
+
+// An older agent gives fewer of these.
+Nanos span(const json& facts, const char* key) { return Nanos{facts.value(key, std::int64_t{0})}; }
 
 std::string fix_for(std::string_view cause) { return std::string(advice_for(cause).fix); }
 
@@ -28,34 +37,25 @@ std::string why_own_oscillator(const std::string& cause) {
   return "until the host vouches for it and the exchanges fit one line";
 }
 
-// Each of these is {what is wrong, the fix}.
-using Reason = std::pair<std::string, std::string>;
-
-Reason why_unanswered(const std::string& discard) {
+// Replies that do come, and are thrown away.
+std::optional<Problem> check_replies(const json& guest) {
+  const std::string discard = guest.value("main_discard", "");
+  if (span(guest, "since_last_sample_ns") <= monitor::kRiddenOut) return std::nullopt;
   if (discard == "wrong_host") {
-    return {"the replies are stamped on another timescale",
-            "Two daemons serve this region. On the host, stop all but one cotime-host."};
+    return Problem{"the replies are stamped on another timescale",
+                   "Two daemons serve this region. On the host, stop all but one cotime-host."};
   }
-  if (discard == "malformed" || discard == "unpaired") {
-    return {"the replies are damaged",
-            "Run the same release on the host and in the guest, and find what else writes the region."};
-  }
-  return {"the daemon runs, but no reply comes while the agent waits",
-          "The two must run at the same moment: give the daemon a core that no guest uses, with its `cpu` "
-          "setting."};
+  if (discard != "malformed" && discard != "unpaired") return std::nullopt;
+  return Problem{"the replies are damaged", "Find what else writes the region, on the host or in the guest."};
 }
 
-Reason why_not_synced(const json& guest) {
-  constexpr Nanos kNoticeable = 100ms;
+// A slew comes late in this list, since whatever spoils the exchanges also sends the clock after a bad
+// estimate.
+Problem why_not_synced(const json& guest) {
   const std::string discard = guest.value("main_discard", "");
   if (guest.at("needs_new_epoch") == true)
     return {std::string(advice_for("host_behind").meaning), fix_for("host_behind")};
-  if (span(guest, "slew_left_ns") > kNoticeable) {
-    return {"slewing for another " + span_text(guest.at("slew_left_ns")),
-            "Wait. Within an epoch the clock never steps."};
-  }
-  if (span(guest, "since_last_sample_ns") / 2 > std::max(span(guest, "period_ns"), kNoticeable))
-    return why_unanswered(discard);
+  if (const auto problem = check_replies(guest)) return *problem;
   if (discard == "impossible") {
     return {"the round trip is shorter than the declared floors",
             "Lower the *_floor_to_*_ns settings, or remove them."};
@@ -64,6 +64,8 @@ Reason why_not_synced(const json& guest) {
     return {"a disruption has just come",
             "Wait three seconds. If it stays so, `cotime events` shows what keeps coming."};
   }
+  if (span(guest, "since_last_sample_ns") > span(guest, "period_ns") + monitor::kRiddenOut)
+    return {"the daemon runs, but no reply comes while the agent waits", kGiveDaemonCpus};
   // The bound is half of the round trip, and whatever the oscillator may have done besides.
   if (span(guest, "round_trip_ns") > 2 * kSyncedLimit) {
     if (guest.at("paths").at("lane").at("exchanges") == 0)
@@ -71,6 +73,10 @@ Reason why_not_synced(const json& guest) {
               "Set transport = \"both\", so that it has its lane."};
     return {"the round trip is too long to prove 1 us",
             fix_for("no_clean_sample") + " Declare any fixed delay as a floor."};
+  }
+  if (span(guest, "slew_left_ns") > 100ms) {
+    return {"slewing for another " + span_text(guest.at("slew_left_ns")),
+            "Wait. Within an epoch the clock never steps."};
   }
   if (!guest.at("widened").empty()) {
     return {"the widened envelope lets the bound grow too fast",
@@ -81,13 +87,36 @@ Reason why_not_synced(const json& guest) {
           "counter allows."};
 }
 
-}  // namespace
+// No figure is in the detail, so that the guests of a full host share one finding.
+Finding check_scheduling(const json& guest, bool excused) {
+  const Problem starved{"the agent does not get a CPU when its rounds are due",
+                        "In the guest, look for a real-time task that never sleeps: run the agent from its "
+                        "packaged unit, which lets it take a higher priority, or leave it a CPU. On the "
+                        "host, look for a CPU quota on the guest, or more vCPUs than the cores can carry."};
+  if (guest.value("activity", "") == "waits_for_cpu")
+    return {"scheduling", kBroken, starved.detail, starved.fix};
+  if (!reporting(guest)) return unseen_without_agent("scheduling");
+  if (excused) return {"scheduling", kUnknown, "cannot be seen without the daemon's time"};
+  const Grade grade = guest.at("synced") == true ? kWarning : kBroken;
+  const json dropout = guest.value("last_unplanned_dropout", json::object());
+  if (span(guest, "overdue_ns") > monitor::kRiddenOut ||
+      (dropout.value("goes_on", false) && dropout.at("cause") == "agent_held_up"))
+    return {"scheduling", grade, starved.detail, starved.fix};
+  if (span(guest, "unserved_ns") > monitor::kRiddenOut && !check_replies(guest)) {
+    return {"scheduling", grade,
+            "the agent runs, but never at the same moment as the daemon: they share one CPU, or the daemon's "
+            "CPUs are taken",
+            kGiveDaemonCpus};
+  }
+  return {"scheduling", kOk, "the agent and the daemon meet in time"};
+}
 
 Finding check_agent(const json& guest, bool excused) {
   const std::string status = guest.at("status");
   if (reporting(guest)) return {"agent", kOk, "reporting"};
   if (excused) return {"agent", kAffected, "not reporting"};
-  const std::string restart = "In the guest, run `systemctl restart cotime-guest`";
+  const std::string restart =
+      "In the guest, read `journalctl -u cotime-guest`, then run `systemctl restart cotime-guest`.";
   if (status == "garbled" && guest.value("contested", false)) {
     return {"agent", kBroken,
             "two agents write this region, so one guest is a clone of another, or has its name",
@@ -98,15 +127,21 @@ Finding check_agent(const json& guest, bool excused) {
             "Find what else in the guest maps the device, or reboot the guest."};
   }
   if (status == "absent")
-    return {
-        "agent", kBroken, "no agent has run",
-        restart + ", and read its log. A VM without cotime's device needs `cotime attach NAME` on the host."};
+    return {"agent", kBroken, "no agent has run",
+            restart + " A VM without cotime's device needs `cotime attach NAME` on the host."};
   if (guest.value("marked", false)) {
     return {"agent", kWarning, "marked, and silent since: its guest is taken to be paused",
             "Resume the guest. If it runs, restart cotime-guest in it."};
   }
-  return {"agent", kBroken, "silent: dead, hung, or its guest is paused or off",
-          restart + ". If the guest is gone for good, remove its region on the host."};
+  if (guest.value("activity", "") == "stopped")
+    return {"agent", kBroken, "its process has been stopped by a signal or a debugger", "Send it SIGCONT."};
+  if (guest.contains("activity"))
+    return {"agent", kBroken, "its process exists, but " + guest.value("agent_problem", "it runs no rounds"),
+            restart};
+  if (guest.contains("agent_problem")) return {"agent", kBroken, guest.at("agent_problem"), restart};
+  return {"agent", kBroken, "silent: dead, hung, starved of CPU, or its guest is paused or off",
+          "If the guest runs, `cotime doctor` in it tells which. If it is gone for good, remove its region "
+          "on the host."};
 }
 
 Finding check_marker(const json& guest) {
@@ -145,29 +180,27 @@ Finding check_marker(const json& guest) {
 
 Finding check_oscillator(const json& guest) {
   if (!reporting(guest)) return unseen_without_agent("oscillator");
-  std::vector<std::string> failed;
-  std::vector<std::string> fixes;
+  std::vector<Problem> failed;
   if (guest.at("oscillator") == "refuted") {
-    failed.emplace_back(
-        "it was vouched for as shared, but the exchanges fit no line, so it counts as its own until the "
-        "guest reboots");
-    fixes.emplace_back("Run `cotime qualify --vm NAME` on the host again, or set oscillator = \"own\".");
+    failed.push_back(
+        {"it was vouched for as shared, but the exchanges fit no line, so it counts as its own until the "
+         "guest reboots",
+         "Run `cotime qualify --vm NAME` on the host again, or set oscillator = \"own\"."});
   }
   for (const auto& setting : guest.at("widened").items()) {
-    failed.push_back(fmt::format("{} was seen to fail, and is widened to {:g}", setting.key(),
-                                 setting.value().get<double>()));
-    fixes.push_back(fmt::format("Set {} to at least that, since readings can be wrong until it is widened.",
-                                setting.key()));
+    failed.push_back({fmt::format("{} was seen to fail, and is widened to {:g}", setting.key(),
+                                  setting.value().get<double>()),
+                      fmt::format("Set {} to at least that, since readings can be wrong until it is widened.",
+                                  setting.key())});
   }
   if (guest.at("floors_dropped") == true) {
-    failed.emplace_back("the declared floors were seen to be too high, and are no longer used");
-    fixes.emplace_back("Lower the *_floor_to_*_ns settings, or remove them.");
+    failed.push_back({"the declared floors were seen to be too high, and are no longer used",
+                      "Lower the *_floor_to_*_ns settings, or remove them."});
   }
-  if (!failed.empty())
-    return {"oscillator", kWarning, fmt::format("{}", fmt::join(failed, "; ")),
-            fmt::format("{}", fmt::join(fixes, " "))};
-  if (guest.at("oscillator") == "shared") return {"oscillator", kOk, "shared with the reference"};
-  return {"oscillator", kOk, "taken to be its own, " + why_own_oscillator(guest.at("oscillator_vouched_by"))};
+  return warn_of("oscillator", failed,
+                 guest.at("oscillator") == "shared"
+                     ? "shared with the reference"
+                     : "taken to be its own, " + why_own_oscillator(guest.at("oscillator_vouched_by")));
 }
 
 Finding check_application(const json& guest, bool excused) {
@@ -203,6 +236,32 @@ Finding check_dropouts(const json& guest) {
   const std::string cause = guest.at("last_unplanned_dropout").at("cause");
   return {"dropouts", kWarning, fmt::format("in the last hour, {}: {}", cause, advice_for(cause).meaning),
           fix_for(cause)};
+}
+
+}  // namespace
+
+Finding check_shortfalls(const std::string& program, const json& facts) {
+  const json names = facts.value("shortfalls", json::array());
+  std::vector<Problem> problems;
+  for (const monitor::ShortfallText& text : monitor::kShortfallTexts) {
+    if (std::ranges::count(names, json(text.name)) > 0)
+      problems.push_back({fmt::format("{} {}", program, text.loss), std::string(text.fix)});
+  }
+  Finding finding = warn_of("features", problems, program + " has all that it needs");
+  if (!problems.empty()) finding.fix += " Its log has the reason.";
+  return finding;
+}
+
+std::vector<Finding> check_guest(const json& guest, const Finding& region, bool host_broken) {
+  std::vector<Finding> findings{region, check_scheduling(guest, host_broken || region.grade == kBroken)};
+  findings.push_back(check_agent(guest, any_broken(findings)));
+  findings.push_back(reporting(guest) ? check_shortfalls("the agent", guest)
+                                      : unseen_without_agent("features"));
+  findings.push_back(check_marker(guest));
+  findings.push_back(check_oscillator(guest));
+  findings.push_back(check_application(guest, host_broken || any_broken(findings)));
+  findings.push_back(check_dropouts(guest));
+  return findings;
 }
 
 }  // namespace cotime::cli

@@ -1,8 +1,9 @@
 // The doctor's checks of one guest, from its agent to its applications. They serve on the host and in the
-// guest. `excused` says that an earlier link is broken.
+// guest.
 #pragma once
 
 #include <nlohmann/json.hpp>
+#include <vector>
 
 #include "cli/finding.h"
 
@@ -14,10 +15,11 @@ namespace cotime::cli {
   return {std::move(link), Grade::kUnknown, "cannot be seen without the agent"};
 }
 
-[[nodiscard]] Finding check_agent(const nlohmann::json& guest, bool excused);
-[[nodiscard]] Finding check_marker(const nlohmann::json& guest);
-[[nodiscard]] Finding check_oscillator(const nlohmann::json& guest);
-[[nodiscard]] Finding check_application(const nlohmann::json& guest, bool excused);
-[[nodiscard]] Finding check_dropouts(const nlohmann::json& guest);
+// The same links in the same order for every guest, of which `region` is the first.
+[[nodiscard]] std::vector<Finding> check_guest(const nlohmann::json& guest, const Finding& region,
+                                               bool host_broken);
+
+// What "the agent" or "the daemon" has had to do without.
+[[nodiscard]] Finding check_shortfalls(const std::string& program, const nlohmann::json& facts);
 
 }  // namespace cotime::cli

@@ -26,6 +26,12 @@ std::string ppm(const json& facts) {
              : "-";
 }
 
+// What applications see comes first.
+std::string status(const json& guest) {
+  const std::string own = guest.at("status");
+  return guest.at("synced") == true && own != "SYNCED" ? "SYNCED (" + own + ")" : own;
+}
+
 std::string margin(const json& guest) {
   return guest.value("synced", false) ? span(guest, "holdover_margin_ns") : "-";
 }
@@ -34,7 +40,7 @@ std::string host_text(const json& host) {
   const json& daemon = host.at("daemon");
   const json& guests = host.at("guests");
   const auto synced =
-      std::ranges::count(guests, json("SYNCED"), [](const json& guest) { return guest.at("status"); });
+      std::ranges::count(guests, json(true), [](const json& guest) { return guest.at("synced"); });
   const std::string state =
       daemon.at("pid").is_null()
           ? "not running"
@@ -43,7 +49,7 @@ std::string host_text(const json& host) {
   std::vector<Row> rows{{"GUEST", "STATUS", "BOUND", "WIDEST", "DROPOUTS", "OUTSIDE", "FREQUENCY",
                          "ASYMMETRY", "ROUND TRIP", "MARGIN", "DISCARDS"}};
   for (const json& guest : guests) {
-    rows.push_back({guest.at("name"), guest.at("status"), span(guest, "error_ns"),
+    rows.push_back({guest.at("name"), status(guest), span(guest, "error_ns"),
                     span(guest, "widest_recent_error_ns"), count(guest, "dropouts"),
                     span(guest, "outside_synced_ns"), ppm(guest), span(guest, "asymmetry_ns"),
                     span(guest, "round_trip_ns"), margin(guest),
@@ -79,7 +85,7 @@ void add_measurements(std::vector<Row>& rows, const json& guest) {
 }
 
 std::string guest_text(const json& guest) {
-  std::vector<Row> rows{{"status", guest.at("status")}};
+  std::vector<Row> rows{{"status", status(guest)}};
   if (guest.contains("reading")) {
     const json& reading = guest.at("reading");
     rows.push_back({"applications read",

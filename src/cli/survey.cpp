@@ -12,6 +12,7 @@
 #include "monitor/describe.h"
 #include "monitor/host_clock.h"
 #include "platform/owner_lock.h"
+#include "platform/procfs.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
@@ -39,13 +40,21 @@ std::optional<platform::Mapping> try_mapping(const fs::path& path, json& facts) 
 }
 
 // A guest can forge the daemon's record in its own region, so the regions vote.
-std::string reference_state(const std::vector<platform::Mapping>& mappings) {
-  std::map<records::ReferenceState, int> votes;
-  for (const platform::Mapping& mapping : mappings) {
-    if (const auto host = mapping.as<GuestRegion>().host.read()) ++votes[host->reference];
+json elect_daemon(bool serving, const std::vector<monitor::NamedRegion>& regions) {
+  std::map<json, int> votes{{monitor::describe_daemon(serving, std::nullopt), 0}};
+  for (const auto& guest : regions) {
+    if (const auto host = guest.region->host.read()) ++votes[monitor::describe_daemon(serving, host)];
   }
-  const auto most = std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; });
-  return most == votes.end() ? "unknown" : std::string(monitor::name(most->first));
+  return std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
+}
+
+// An agent under this kernel holds a lock on its files, and the kernel knows why it is silent.
+void add_activity(json& guest, const fs::path& locked) try {
+  if (guest.at("status") != "stale") return;
+  if (const auto pid = platform::owner_of(locked))
+    guest["activity"] = platform::activity_of(*pid, "cotime-guest");
+} catch (const std::system_error&) {
+  return;  // The doctor then names every cause that there could be.
 }
 
 // The agent speaks of the page that it writes, and the reading of the one that applications find.
@@ -70,36 +79,35 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   json& guests = host["guests"];
   std::vector<platform::Mapping> mappings;
   std::vector<std::size_t> rows;  // Of each mapping's guest.
-  std::vector<monitor::Probe> probes;
+  std::vector<monitor::NamedRegion> mapped;
   for (const std::string& name : names) {
     guests.push_back({{"name", name}, {"status", "unusable"}, {"synced", false}});
     auto mapping = try_mapping<GuestRegion>(transport::guest_path(regions, name), guests.back()["region"]);
     if (!mapping) continue;
-    probes.push_back(monitor::agent_probe(name, mapping->as<GuestRegion>()));
-    probes.push_back(monitor::daemon_probe(name, mapping->as<GuestRegion>()));
+    mapped.push_back({name, &mapping->as<GuestRegion>()});
     mappings.push_back(std::move(*mapping));
     rows.push_back(guests.size() - 1);
   }
 
-  const std::vector<bool> alive = heartbeats.check(probes);
+  const fs::path lock = transport::daemon_lock_path(regions);
+  const auto pid = fs::exists(lock) ? platform::owner_of(lock) : std::nullopt;
+  const std::vector<bool> served = pid ? monitor::are_served(mapped) : std::vector<bool>(mapped.size());
+  const std::vector<monitor::Condition> conditions = heartbeats.conditions(mapped);
   monitor::SystemClockCopies host_clock;
-  bool serving = mappings.empty();  // With nobody to serve, a daemon that runs is all that can be asked.
-  for (std::size_t i = 0; i < mappings.size(); ++i) {
+  for (std::size_t i = 0; i < mapped.size(); ++i) {
     json& guest = guests[rows[i]];
-    const auto& region = mappings[i].as<GuestRegion>();
-    guest.update(
-        monitor::describe(monitor::condition_of(region, alive[2 * i], monitor::reference_now(region))));
-    host_clock.add(region);
-    guest["served"] = static_cast<bool>(alive[2 * i + 1]);
-    serving = serving || alive[2 * i + 1];
+    guest.update(monitor::describe(conditions[i]));
+    guest["served"] = served[i];
+    add_activity(guest, mappings[i].path());
+    host_clock.add(*mapped[i].region);
   }
   if (const auto standing = host_clock.standing()) host["host_clock"] = monitor::describe(*standing);
   vms.add_to(guests);
-  const fs::path lock = transport::daemon_lock_path(regions);
-  const auto pid = fs::exists(lock) ? platform::owner_of(lock) : std::nullopt;
-  host["daemon"] = {{"pid", pid ? json(*pid) : json()},
-                    {"serving", pid && serving},
-                    {"reference", pid && serving ? reference_state(mappings) : "unknown"}};
+  // With nobody to serve, a daemon that runs is all that can be asked.
+  const bool serving = pid && (served.empty() || std::ranges::count(served, true) > 0);
+  json& daemon = host["daemon"] = elect_daemon(serving, mapped);
+  daemon["pid"] = pid ? json(*pid) : json();
+  if (pid && !serving) daemon["activity"] = platform::activity_of(*pid, "cotime-host");
   return host;
 }
 
@@ -112,6 +120,7 @@ json survey_guest(const fs::path& clock) {
     guest["status"] = fs::exists(clock) ? "stale" : "absent";
     guest["agent_problem"] = error.what();
   }
+  add_activity(guest, fs::path(clock) += ".lock");
   try {
     guest["reading"] = take_reading(clock);
   } catch (const std::runtime_error& error) {

@@ -14,24 +14,6 @@ namespace {
 using nlohmann::json;
 using enum Grade;
 
-Finding check_steering_limit(const json& clock) {
-  const double limit = clock.value("steering_limit_ppm", 0.0);
-  if (clock.at("limit") == "in_force")
-    return {"utc", kOk, fmt::format("the host's system clock keeps steering_limit_ppm = {:g}", limit)};
-  if (clock.at("limit") == "suspended") {
-    return {"utc", kWarning,
-            fmt::format("the host's system clock has stepped or broken steering_limit_ppm = {:g}, so UTC and "
-                        "TAI are not SYNCED",
-                        limit),
-            "On the host, make the time daemon gentler (chrony: maxslewrate, no makestep), or raise "
-            "steering_limit_ppm."};
-  }
-  return {
-      "utc", kOk,
-      "UTC and TAI have a wide bound, and are not SYNCED, since the host declares no steering_limit_ppm",
-      "If they are needed within 1 us, set steering_limit_ppm on the host to what its time daemon keeps."};
-}
-
 // The feed can be in order while chronyd follows another source, or slews for a minute.
 Finding compare_system_clock(const json& guest, const std::string& socket) {
   const json& feed = guest.at("chrony");
@@ -61,23 +43,35 @@ Finding compare_system_clock(const json& guest, const std::string& socket) {
 
 }  // namespace
 
-std::vector<Finding> check_host_clock(const json& survey) {
+Finding check_host_clock(const json& survey) {
   if (!survey.contains("host_clock"))
-    return {{"utc", kUnknown, "no daemon reports on the host's system clock"}};
+    return {"utc", kUnknown, "no daemon reports on the host's system clock"};
   const json& clock = survey.at("host_clock");
-  std::vector<Finding> findings{check_steering_limit(clock)};
+  // A plant that uses only the reference has nothing to mend here.
+  if (clock.at("limit") == "none" && survey.value("/chrony/state"_json_pointer, "off") == "off")
+    return {"utc", kOk,
+            "no bound of 1 us is asked for; the host's system clock is " + host_clock_text(clock)};
+  std::vector<Problem> problems;
+  if (clock.at("limit") == "suspended") {
+    problems.push_back({fmt::format("the host's system clock has stepped or broken steering_limit_ppm = "
+                                    "{:g}, so UTC and TAI are not SYNCED",
+                                    clock.value("steering_limit_ppm", 0.0)),
+                        "On the host, make the time daemon gentler (chrony: maxslewrate, no makestep), or "
+                        "raise steering_limit_ppm."});
+  }
   if (clock.at("synchronized") == false) {
-    findings.push_back(
-        {"utc", kWarning, "the host's system clock follows nothing, so its UTC may be any amount off",
+    problems.push_back(
+        {"the host's system clock follows nothing, so its UTC may be any amount off",
          "On the host, run chronyd with rtcsync, or another time daemon that tells the kernel its state."});
   }
   if (clock.at("tai_offset_s") == 0) {
-    findings.push_back(
-        {"utc", kWarning, "the host's TAI offset is unset, so there is no TAI",
+    problems.push_back(
+        {"the host's TAI offset is unset, so there is no TAI",
          "On the host, give chrony `leapsectz right/UTC`; phc2sys sets the offset by itself."});
   }
-  if (clock.at("leap") != 0) findings.push_back({"utc", kOk, leap_text(clock)});
-  return findings;
+  Finding finding = warn_of("utc", problems, "the host's system clock is " + host_clock_text(clock));
+  if (!problems.empty() && clock.at("leap") != 0) finding.detail += "; " + leap_text(clock);
+  return finding;
 }
 
 Finding check_chrony(const json& guest, bool excused) {

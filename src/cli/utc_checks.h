@@ -2,14 +2,13 @@
 #pragma once
 
 #include <nlohmann/json.hpp>
-#include <vector>
 
 #include "cli/finding.h"
 
 namespace cotime::cli {
 
 // Never broken, since the clock on the reference needs none of it.
-[[nodiscard]] std::vector<Finding> check_host_clock(const nlohmann::json& survey);
+[[nodiscard]] Finding check_host_clock(const nlohmann::json& survey);
 
 [[nodiscard]] Finding check_chrony(const nlohmann::json& guest, bool excused);
 

@@ -4,6 +4,7 @@
 #include <functional>
 #include <utility>
 
+#include "base/shortfalls.h"
 #include "clock/margin.h"
 
 namespace cotime::guest {
@@ -14,6 +15,7 @@ using clock::Status;
 using records::Cause;
 
 constexpr Nanos kBucket = std::chrono::seconds{30};
+constexpr Nanos kRecovery = std::chrono::seconds{3};  // As promised.
 
 bool synced_at(const clock::ClockModel& model, RawTime now) {
   return clock::reading_at(model, now).status == Status::kSynced;
@@ -71,6 +73,10 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   } else if (!was_synced && ever_synced_) {
     report_.outside_synced += elapsed;
   }
+  since_marker_ = first_round_ || circumstances.disruption == Disruption::kMarker ? Nanos::zero()
+                                                                                  : since_marker_ + elapsed;
+  if (!is_synced && since_marker_ > kRecovery)
+    unplan_dropout(cause_of_dropout(diagnostics, circumstances, elapsed));
   if (ever_synced_ && next.epoch != before.epoch) follow_epoch(fresh.time - aged.time);
   if (is_synced) end_dropout(fresh.time);
   if (ever_synced_) note_error(std::max(aged.error, fresh.error), elapsed);
@@ -93,6 +99,7 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   report_.epoch = next.epoch;
   report_.since_last_sample = last_sample_ ? std::max(now - *last_sample_, Nanos::zero()) : kUnbounded;
   report_.contested = report_.rounds < contested_until_ ? 1 : 0;
+  report_.shortfalls = shortfall_bits();
   report_.sync = diagnostics;
   report_.sync.contradictions += earlier_contradictions_;
 }
@@ -128,6 +135,15 @@ Cause Statistics::cause_of_dropout(const records::SyncReport& diagnostics, const
 void Statistics::begin_dropout(Cause cause, HostTime began) {
   ++report_.history.by_cause[static_cast<std::size_t>(cause)];
   report_.history.numbered(++report_.dropouts) = {cause, began};
+}
+
+// A marker accounts for the pause and the promised recovery. Whatever keeps the guest out after that was not
+// planned. The marker's count stays, since a counter that fell would read as a reset.
+void Statistics::unplan_dropout(Cause cause) {
+  records::Dropout& last = report_.history.numbered(report_.dropouts);
+  if (report_.dropouts == 0 || last.length != kUnbounded || last.cause != Cause::kMarker) return;
+  last.cause = cause;
+  ++report_.history.by_cause[static_cast<std::size_t>(cause)];
 }
 
 void Statistics::end_dropout(HostTime ended) {

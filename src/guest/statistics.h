@@ -47,6 +47,7 @@ class Statistics {
   [[nodiscard]] records::Cause cause_of_dropout(const records::SyncReport& diagnostics,
                                                 const Circumstances& circumstances, Nanos elapsed) const;
   void begin_dropout(records::Cause cause, HostTime began);
+  void unplan_dropout(records::Cause cause);
   void end_dropout(HostTime ended);
   void follow_epoch(Nanos step);
   void note_discards();
@@ -62,6 +63,7 @@ class Statistics {
   std::uint64_t contested_until_ = 0;    // A count of rounds.
   std::uint64_t unanswered_rounds_ = 0;  // In a row, before this one.
   ptp::DiscardCounts discards_before_;
+  Nanos since_marker_{};
   Nanos bucket_age_{};
   Nanos widest_in_bucket_{};
   Nanos widest_before_{};

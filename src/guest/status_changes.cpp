@@ -57,6 +57,9 @@ std::vector<json> StatusChanges::observe(const RoundRecord& round) {
     settle(now, "new_epoch", newest);
   } else if (report.sync.needs_new_epoch > last_->sync.needs_new_epoch) {
     change(now, "host_behind");
+  } else if (newest.cause != last_->history.numbered(report.dropouts).cause &&
+             report.sync.needs_new_epoch == 0) {
+    change(now, name(newest.cause));
   }
   if (report.wrong.count > last_.value_or(report).wrong.count) {
     change(state_.value_or(now), "found_wrong");

@@ -6,6 +6,7 @@
 #include "control/control.h"
 #include "monitor/describe.h"
 #include "monitor/heartbeat.h"
+#include "monitor/shortfalls.h"
 #include "transport/regions.h"
 
 namespace cotime::guest {
@@ -33,16 +34,17 @@ json state_folder(const ServiceContext& context) {
 json status_of(const ServiceContext& context) {
   const auto mapping = context.region();
   const auto& region = mapping->as<GuestRegion>();
-  const auto alive =
-      monitor::Heartbeats{}.check({monitor::agent_probe("", region), monitor::daemon_probe("", region)});
-  const auto host = region.host.read();
-
-  json status = monitor::describe(monitor::condition_of(region, alive[0]));
+  const std::vector<monitor::NamedRegion> self{{"", &region}};
+  const bool served = monitor::are_served(self)[0];
+  const auto published = [served](const GuestRegion& own) {
+    const std::int64_t time = own.host_status.host_time_ns.load(std::memory_order_relaxed);
+    return served && time != 0 ? std::optional{host_time(time)} : std::nullopt;
+  };
+  json status = monitor::describe(monitor::Heartbeats{}.conditions(self, published)[0]);
   status["pid"] = ::getpid();
   status["state_folder"] = state_folder(context);
   status["region"] = describe_region(*mapping);
-  status["daemon"] = {{"serving", static_cast<bool>(alive[1])},
-                      {"reference", host && alive[1] ? monitor::name(host->reference) : "unknown"}};
+  status["daemon"] = monitor::describe_daemon(served, region.host.read());
   return status;
 }
 
@@ -57,6 +59,8 @@ class StatusService final : public Service {
     control_.remove("status");
     control_.remove("state-folder");
   }
+
+  void tick() override { monitor::log_shortfalls(); }
 
  private:
   control::Server& control_;

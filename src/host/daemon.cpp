@@ -13,6 +13,7 @@
 #include "host/service.h"
 #include "host/sleep_hook.h"
 #include "host/timing_loop.h"
+#include "monitor/shortfalls.h"
 #include "monitor/trouble.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
@@ -136,6 +137,9 @@ void run_daemon(const Options& options) {
     if (info.reference != state) log_reference(state);
     info.reference = state;
     lookout.look(info, *port_tables.latest());
+    note_shortfall(Shortfall::kRegions, folder_trouble.stands() ? kAlreadyLogged : 0);
+    monitor::log_shortfalls();
+    info.shortfalls = shortfall_bits();
     ++info.serial;
     announce(*port_tables.latest(), info);
     ++reference.findings().looks;

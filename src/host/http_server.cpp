@@ -13,6 +13,8 @@
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
+#include "base/shortfalls.h"
+
 namespace cotime::host {
 namespace {
 
@@ -76,11 +78,13 @@ class HttpServer::State {
     acceptor_ =
         tcp::acceptor{io_, tcp::resolver{io_}.resolve(host_, port_, tcp::resolver::passive)->endpoint()};
     spdlog::info("{} is served on port {} of {}", page_.path, port_, host_);
+    note_shortfall(Shortfall::kMetrics, 0);
     accept();
   } catch (const boost::system::system_error& error) {
     if (first)
-      spdlog::warn("no {} until {}:{} is free to listen on ({}); time is served regardless", page_.path,
-                   host_, port_, error.code().message());
+      spdlog::warn("no {} until {}:{} can be listened on ({}); time is served regardless", page_.path, host_,
+                   port_, error.code().message());
+    note_shortfall(Shortfall::kMetrics, kAlreadyLogged);
     later([this] { listen(false); });
   }
 

@@ -43,19 +43,12 @@ class Collector {
 
  private:
   std::vector<NamedCondition> look_at(const std::vector<GuestView>& views) {
-    std::vector<monitor::Probe> probes;
-    probes.reserve(views.size());
-    for (const GuestView& view : views)
-      probes.push_back(monitor::agent_probe(view.name, view.region->as<GuestRegion>()));
-    const std::vector<bool> alive = heartbeats_.check(probes);
-
+    std::vector<monitor::NamedRegion> regions;
+    regions.reserve(views.size());
+    for (const GuestView& view : views) regions.push_back({view.name, &view.region->as<GuestRegion>()});
     std::vector<NamedCondition> guests;
-    guests.reserve(views.size());
-    for (std::size_t i = 0; i < views.size(); ++i) {
-      const auto& region = views[i].region->as<GuestRegion>();
-      guests.push_back(
-          {views[i].name, monitor::condition_of(region, alive[i], monitor::reference_now(region))});
-    }
+    for (const monitor::Condition& condition : heartbeats_.conditions(regions))
+      guests.push_back({views[guests.size()].name, condition});
     return guests;
   }
 

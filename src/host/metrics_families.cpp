@@ -1,10 +1,12 @@
 #include "host/metrics_families.h"
 
 #include <algorithm>
+#include <bit>
 #include <chrono>
 #include <limits>
 #include <string_view>
 
+#include "base/shortfalls.h"
 #include "monitor/describe.h"
 #include "ptp/sample.h"
 
@@ -68,6 +70,8 @@ void add_daemon(Families& out, const Options& options, const DaemonReport& daemo
   out.add("cotime_host_rejected_total", "Messages that were damaged or from no known guest.",
           daemon.rejected);
   out.add("cotime_host_overflows_total", "Messages dropped because the queue was full.", daemon.overflows);
+  out.add("cotime_host_shortfalls", "Things that the daemon needs and has had to do without.",
+          std::popcount(shortfall_bits()));
 }
 
 void add_system_clock(Families& out, const cotime_standing& clock) {
@@ -90,7 +94,8 @@ void add_counts(Families& out, const records::GuestReport& report) {
   out.add("cotime_guest_rounds_total", "Sync rounds.", report.rounds);
   out.add("cotime_guest_dropouts_total", "Times that the guest left SYNCED, for any cause.", report.dropouts);
   for (std::size_t i = 0; i < records::kCauseNames.size(); ++i) {
-    out.add("cotime_guest_dropouts_by_cause_total", "The same, by cause. Only marker is planned.",
+    out.add("cotime_guest_dropouts_by_cause_total",
+            "The same, by cause. Only marker is planned; one that outlasts it counts again.",
             report.history.by_cause[i], {{"cause", std::string(records::kCauseNames[i])}});
   }
   out.add("cotime_guest_wrong_stretches_total", "Stretches of readings that were later found wrong.",
@@ -162,7 +167,14 @@ std::vector<prometheus::MetricFamily> metric_families(const Options& options, co
     out.add("cotime_guest_has_marker", "1 if somebody vouches that its pauses are marked.",
             is_vouched(condition.report->vouching.pauses));
     add_counts(out, *condition.report);
-    if (condition.current()) add_measurements(out, *condition.report);
+    if (!condition.current()) continue;
+    add_measurements(out, *condition.report);
+    out.add("cotime_guest_overdue_seconds", "How far past its booking the agent's round came.",
+            condition.overdue);
+    out.add("cotime_guest_unserved_seconds", "How long its rounds have found no responder.",
+            condition.unserved);
+    out.add("cotime_guest_shortfalls", "Things that the agent needs and has had to do without.",
+            std::popcount(condition.report->shortfalls));
   }
   return out.take();
 }

@@ -26,44 +26,31 @@ std::optional<records::GuestReport> read_patiently(const transport::GuestRegion&
   return std::nullopt;
 }
 
+// An agent dates its bookings by the daemon's published time, so without that they mean nothing.
+std::optional<Nanos> age_of(const std::atomic<std::int64_t>& date, const transport::GuestRegion& region,
+                            std::optional<HostTime> now) {
+  const std::int64_t then = date.load(std::memory_order_relaxed);
+  if (!now || then == 0 || region.host_status.host_time_ns.load(std::memory_order_relaxed) == 0)
+    return std::nullopt;
+  return saturating_difference(*now, host_time(then));
+}
+
 }  // namespace
 
 std::string_view name(State state) {
-  switch (state) {
-    case State::kAbsent:
-      return "absent";
-    case State::kGarbled:
-      return "garbled";
-    case State::kStale:
-      return "stale";
-    case State::kUnsynced:
-      return "UNSYNCED";
-    case State::kHoldover:
-      return "HOLDOVER";
-    case State::kSynced:
-      return "SYNCED";
-  }
-  return "garbled";
+  constexpr std::array<std::string_view, 6> kNames{"absent",   "garbled",  "stale",
+                                                   "UNSYNCED", "HOLDOVER", "SYNCED"};
+  return name_in(kNames, static_cast<int>(state) - static_cast<int>(State::kAbsent));
 }
 
 std::string_view name(records::ReferenceState state) {
-  switch (state) {
-    case records::ReferenceState::kFine:
-      return "fine";
-    case records::ReferenceState::kUnreadable:
-      return "unreadable";
-    case records::ReferenceState::kStepped:
-      return "stepped";
-    case records::ReferenceState::kOversteered:
-      return "oversteered";
-    case records::ReferenceState::kTscWithdrawn:
-      return "tsc_withdrawn";
-    case records::ReferenceState::kSourceChanged:
-      return "source_changed";
-    case records::ReferenceState::kSuspended:
-      return "suspended";
-  }
-  return "unknown";
+  constexpr std::array<std::string_view, 7> kNames{
+      "fine", "unreadable", "stepped", "oversteered", "tsc_withdrawn", "source_changed", "suspended"};
+  return name_in(kNames, state);
+}
+
+std::optional<Nanos> past_booking(const transport::GuestRegion& region, std::optional<HostTime> now) {
+  return age_of(region.next_round_ns, region, now);
 }
 
 Condition condition_of(const transport::GuestRegion& region, bool alive, std::optional<HostTime> now) {
@@ -89,6 +76,8 @@ Condition condition_of(const transport::GuestRegion& region, bool alive, std::op
     report->error = kUnbounded;  // The page has a bound, but it is no longer the report's.
   }
   condition.report = report;
+  condition.overdue = std::max(past_booking(region, now).value_or(Nanos{}), Nanos{});
+  condition.unserved = std::max(age_of(region.unserved_since_ns, region, now).value_or(Nanos{}), Nanos{});
   return condition;
 }
 

@@ -1,6 +1,7 @@
 // What can honestly be said of a guest from its region: never better than its applications see.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <optional>
@@ -9,6 +10,9 @@
 #include "transport/layout.h"
 
 namespace cotime::monitor {
+
+// Every guest stays SYNCED through an outage of this length, so a shorter silence or delay is no fault.
+constexpr Nanos kRiddenOut = std::chrono::milliseconds{400};
 
 // From 0 up these are the guest's own status. The values are those of the metric cotime_guest_status.
 enum class State : std::int8_t {
@@ -19,6 +23,12 @@ enum class State : std::int8_t {
   kHoldover = 1,
   kSynced = 2,
 };
+
+// A guest can write any number in place of one that has a name.
+template <class Value, std::size_t kSize>
+[[nodiscard]] std::string_view name_in(const std::array<std::string_view, kSize>& names, Value value) {
+  return static_cast<std::size_t>(value) < kSize ? names[static_cast<std::size_t>(value)] : "unknown";
+}
 
 [[nodiscard]] std::string_view name(State state);
 [[nodiscard]] std::string_view name(records::ReferenceState state);
@@ -32,6 +42,8 @@ struct Condition {
   bool alarmed = false;
   // How much longer readers stay SYNCED with no more help, whether or not the agent lives. 0 if they are not.
   Nanos holdover_margin{};
+  Nanos overdue{};   // How far past its booking the agent's round is, or came.
+  Nanos unserved{};  // For how long its rounds have found no responder.
 
   [[nodiscard]] bool current() const { return state >= State::kUnsynced; }
   [[nodiscard]] bool synced() const { return holdover_margin > Nanos::zero(); }
@@ -41,6 +53,10 @@ struct Condition {
 // reference just before this call. Without that, only a living agent's guest can be called SYNCED.
 [[nodiscard]] Condition condition_of(const transport::GuestRegion& region, bool alive,
                                      std::optional<HostTime> now = std::nullopt);
+
+// Negative before the round that the agent has booked. Empty if there is none, or no time to compare it with.
+[[nodiscard]] std::optional<Nanos> past_booking(const transport::GuestRegion& region,
+                                                std::optional<HostTime> now);
 
 // On the host only: the reference's time, with or without a daemon. Empty if it cannot be read.
 [[nodiscard]] std::optional<HostTime> reference_now(const transport::GuestRegion& region);

@@ -3,16 +3,13 @@
 #include <cmath>
 #include <string>
 
+#include "monitor/shortfalls.h"
+
 namespace cotime::monitor {
 
 using nlohmann::json;
 
 namespace {
-
-template <class Cause, std::size_t kSize>
-std::string_view name_in(const std::array<std::string_view, kSize>& names, Cause cause) {
-  return static_cast<std::size_t>(cause) < kSize ? names[static_cast<std::size_t>(cause)] : "unknown";
-}
 
 json counts(const records::GuestReport& report) {
   json by_cause;
@@ -83,7 +80,8 @@ json measurements(const records::GuestReport& report) {
     const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
     if (dropout.cause == records::Cause::kMarker) continue;
     facts["last_unplanned_dropout"] = {{"cause", name(dropout.cause)},
-                                       {"age_ns", saturating_difference(report.time, dropout.began).count()}};
+                                       {"age_ns", saturating_difference(report.time, dropout.began).count()},
+                                       {"goes_on", dropout.length == kUnbounded}};
   }
   return facts;
 }
@@ -125,8 +123,26 @@ json describe(const Condition& condition) {
   guest["contested"] = condition.report->contested != 0;
   guest.update(assumptions(*condition.report));
   guest.update(counts(*condition.report));
-  if (condition.current()) guest.update(measurements(*condition.report));
+  if (!condition.current()) return guest;
+  guest.update(measurements(*condition.report));
+  guest.update({{"overdue_ns", condition.overdue.count()},
+                {"unserved_ns", condition.unserved.count()},
+                {"shortfalls", shortfall_names(condition.report->shortfalls)}});
   return guest;
+}
+
+json shortfall_names(std::uint64_t bits) {
+  json names = json::array();
+  for (std::size_t i = 0; i < kShortfalls; ++i) {
+    if ((bits >> i & 1U) != 0) names.push_back(kShortfallTexts[i].name);
+  }
+  return names;
+}
+
+json describe_daemon(bool serving, const std::optional<records::HostInfo>& host) {
+  return {{"serving", serving},
+          {"reference", serving && host ? name(host->reference) : "unknown"},
+          {"shortfalls", shortfall_names(serving && host ? host->shortfalls : 0)}};
 }
 
 json describe(const cotime_standing& host_clock) {

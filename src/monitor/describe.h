@@ -22,6 +22,10 @@ namespace cotime::monitor {
 // it is current.
 [[nodiscard]] nlohmann::json describe(const Condition& condition);
 
+[[nodiscard]] nlohmann::json shortfall_names(std::uint64_t bits);
+
+[[nodiscard]] nlohmann::json describe_daemon(bool serving, const std::optional<records::HostInfo>& host);
+
 [[nodiscard]] nlohmann::json describe(const cotime_standing& host_clock);
 
 [[nodiscard]] nlohmann::json describe(const ptp::DiscardCounts& discards);

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/kernel_clocks.h"
+#include "base/shortfalls.h"
 #include "monitor/detached.h"
 #include "monitor/event_files.h"
 
@@ -65,9 +66,9 @@ void EventWriter::finish_batch() {
   }
   const bool failed = !leftover.lines.empty();
   if (failed) resting_until_ = std::chrono::steady_clock::now() + kRest;
-  if (std::exchange(failing_, failed) == failed) return;
-  if (failed) return spdlog::warn("cannot write the event log: {}", leftover.error);
-  spdlog::info("the event log works again");
+  note_shortfall(Shortfall::kEventLog, failed ? kAlreadyLogged : 0);
+  if (!std::exchange(failing_, failed) && failed)
+    spdlog::warn("cannot write the event log: {}", leftover.error);
 }
 
 void EventWriter::keep_newest(std::vector<std::string>& lines) {

@@ -2,68 +2,99 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 namespace cotime::monitor {
-
-using namespace std::chrono_literals;
-
 namespace {
 
-constexpr Nanos kGrace = 400ms;       // What a guest's readers ride out, so any shorter silence is harmless.
-constexpr Nanos kLongestPeriod = 1s;  // Also limits how long a forged period can hold up a look.
+using namespace std::chrono_literals;
+using transport::GuestRegion;
+
+constexpr Nanos kLongestPeriod = 1s;    // Also limits how long a forged period can hold up a look.
 constexpr Nanos kDaemonPeriod = 250ms;  // The longest between its writes of either record.
-constexpr Nanos kGlance = 4ms;
+constexpr Nanos kGlance = 1ms;
+
+struct Probe {
+  const NamedRegion* guest;
+  Nanos period{};               // Its writer is silent once it has stood still for kRiddenOut beyond this.
+  std::optional<Nanos> waited;  // Until it was known to live.
+};
+
+// A checksum of 0 means that the record was never written.
+template <class Checksum>
+void watch(std::vector<Probe>& probes, Checksum checksum, Heartbeats::Stillness& still) {
+  const auto start = std::chrono::steady_clock::now();
+  Heartbeats::Stillness before;
+  for (const Probe& probe : probes) {
+    if (probe.waited) continue;
+    const std::uint64_t sum = checksum(*probe.guest->region);
+    const auto known = still.find(probe.guest->name);
+    before[probe.guest->name] =
+        known != still.end() && known->second.first == sum ? known->second : std::pair{sum, start};
+  }
+  for (bool waiting = !before.empty(); std::exchange(waiting, false);) {
+    std::this_thread::sleep_for(kGlance);
+    const auto now = std::chrono::steady_clock::now();
+    for (Probe& probe : probes) {
+      if (probe.waited) continue;
+      const auto [sum, since] = before.at(probe.guest->name);
+      if (checksum(*probe.guest->region) != sum) {
+        probe.waited = now - start;
+        before.erase(probe.guest->name);
+      } else if (sum != 0 && now - since < probe.period + kRiddenOut) {
+        waiting = true;
+      }
+    }
+  }
+  still = std::move(before);
+}
+
+// A responder itself publishes the time. Without a reference it cannot, and the record that says so has to do
+// instead.
+std::uint64_t daemons_checksum(const GuestRegion& region) {
+  const auto host = region.host.read();
+  if (host && host->reference != records::ReferenceState::kFine) return region.host.checksum();
+  // An alarm zeroes the time, which must not pass for a region that was never served.
+  const auto time =
+      static_cast<std::uint64_t>(region.host_status.host_time_ns.load(std::memory_order_relaxed));
+  return time == 0 && host ? 1 : time;
+}
 
 }  // namespace
 
-Probe agent_probe(const std::string& guest, const transport::GuestRegion& region) {
-  const auto report = region.report.read();
-  const Nanos period = report ? std::clamp(report->period, Nanos{}, kLongestPeriod) : Nanos{};
-  return {"agent " + guest, [&region] { return region.report.checksum(); }, period + kGrace};
+std::vector<bool> are_served(const std::vector<NamedRegion>& regions) {
+  std::vector<Probe> probes;
+  probes.reserve(regions.size());
+  for (const NamedRegion& guest : regions) probes.push_back({&guest, kDaemonPeriod});
+  Heartbeats::Stillness none;
+  watch(probes, daemons_checksum, none);
+  std::vector<bool> served(probes.size());
+  std::transform(probes.begin(), probes.end(), served.begin(),
+                 [](const Probe& probe) { return probe.waited.has_value(); });
+  return served;
 }
 
-// The timing thread itself publishes the time. Without a reference it cannot, and the record that says so
-// has to do instead.
-Probe daemon_probe(const std::string& guest, const transport::GuestRegion& region) {
-  const auto checksum = [&region] {
-    const auto host = region.host.read();
-    if (host && host->reference != records::ReferenceState::kFine) return region.host.checksum();
-    // An alarm zeroes the time, which must not pass for a region that was never served.
-    const auto time =
-        static_cast<std::uint64_t>(region.host_status.host_time_ns.load(std::memory_order_relaxed));
-    return time == 0 && host ? 1 : time;
-  };
-  return {"daemon " + guest, checksum, kDaemonPeriod + kGrace};
-}
-
-std::vector<bool> Heartbeats::check(const std::vector<Probe>& probes) {
-  const auto start = std::chrono::steady_clock::now();
-  std::vector<Stillness> before;
-  for (const Probe& probe : probes) {
-    const std::uint64_t checksum = probe.checksum();
-    const auto known = still_.find(probe.key);
-    before.push_back(known != still_.end() && known->second.checksum == checksum
-                         ? known->second
-                         : Stillness{checksum, start});
+std::vector<Condition> Heartbeats::conditions(const std::vector<NamedRegion>& regions, const HostClock& now) {
+  std::vector<Probe> probes;
+  std::vector<std::optional<Nanos>> late;
+  for (const NamedRegion& guest : regions) {
+    const auto report = guest.region->report.read();
+    const Nanos period = report ? std::clamp(report->period, Nanos{}, kLongestPeriod) : Nanos{};
+    late.push_back(past_booking(*guest.region, now(*guest.region)));
+    // A round is booked for the guest's next place but one at the latest.
+    const bool not_due = late.back() && *late.back() < Nanos{} && *late.back() > -2 * period;
+    probes.push_back({&guest, period, not_due ? std::optional{Nanos{}} : std::nullopt});
   }
+  watch(probes, [](const GuestRegion& region) { return region.report.checksum(); }, still_);
 
-  std::vector<bool> alive(probes.size());
-  for (bool waiting = true; waiting;) {
-    std::this_thread::sleep_for(kGlance);
-    const auto now = std::chrono::steady_clock::now();
-    waiting = false;
-    for (std::size_t i = 0; i < probes.size(); ++i) {
-      if (alive[i]) continue;
-      alive[i] = probes[i].checksum() != before[i].checksum;
-      if (!alive[i] && before[i].checksum != 0 && now - before[i].since < probes[i].patience) waiting = true;
-    }
+  std::vector<Condition> found;
+  for (std::size_t i = 0; i < regions.size(); ++i) {
+    const GuestRegion& region = *regions[i].region;
+    found.push_back(condition_of(region, probes[i].waited.has_value(), now(region)));
+    if (late[i] && probes[i].waited)
+      found[i].overdue = std::max(found[i].overdue, *late[i] + *probes[i].waited);
   }
-
-  still_.clear();
-  for (std::size_t i = 0; i < probes.size(); ++i) {
-    if (!alive[i]) still_.emplace(probes[i].key, before[i]);
-  }
-  return alive;
+  return found;
 }
 
 }  // namespace cotime::monitor

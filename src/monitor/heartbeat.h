@@ -1,43 +1,42 @@
-// Tells a living writer from a silent one, by whether its record changes while we watch.
+// Tells a living writer from a silent one.
 //
-// A date in the record would not do: a hostile guest can forge one, a paused guest's clock is wrong, and
-// with the daemon dead nobody has the reference to compare it with.
+// An agent whose next round is booked and not yet due has done all that a living one would have. Any other
+// writer is watched until its record changes, since its dates may be forged, wrong, or beyond our checking.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "base/time.h"
-#include "transport/layout.h"
+#include "monitor/condition.h"
 
 namespace cotime::monitor {
 
-struct Probe {
-  std::string key;                          // Names the record from one look to the next.
-  std::function<std::uint64_t()> checksum;  // 0 if the record was never written.
-  Nanos patience{};                         // Its writer is silent once it has stood still for this long.
+struct NamedRegion {
+  std::string name;
+  const transport::GuestRegion* region = nullptr;
 };
 
-[[nodiscard]] Probe agent_probe(const std::string& guest, const transport::GuestRegion& region);
-[[nodiscard]] Probe daemon_probe(const std::string& guest, const transport::GuestRegion& region);
+// For each region, whether the daemon publishes its time there.
+[[nodiscard]] std::vector<bool> are_served(const std::vector<NamedRegion>& regions);
 
 class Heartbeats {
  public:
-  // For each probe, whether its record was written during this call. It waits for all of them at once, and
-  // not at all for one that was already silent at the last call.
-  [[nodiscard]] std::vector<bool> check(const std::vector<Probe>& probes);
+  using HostClock = std::function<std::optional<HostTime>(const transport::GuestRegion&)>;
+
+  // It waits for all the agents at once, and not at all for one that was already silent at the last call.
+  [[nodiscard]] std::vector<Condition> conditions(const std::vector<NamedRegion>& regions,
+                                                  const HostClock& now = reference_now);
+
+  // Since when each silent record has had its checksum, by its guest's name.
+  using Stillness = std::map<std::string, std::pair<std::uint64_t, std::chrono::steady_clock::time_point>>;
 
  private:
-  struct Stillness {
-    std::uint64_t checksum = 0;
-    std::chrono::steady_clock::time_point since;
-  };
-
-  std::map<std::string, Stillness> still_;
+  Stillness still_;
 };
 
 }  // namespace cotime::monitor

@@ -1,7 +1,12 @@
 #include "platform/procfs.h"
 
+#include <ctime>
+#include <fstream>
+#include <thread>
+
 #include <cstdlib>
 #include <string>
+#include "base/kernel_clocks.h"
 
 namespace cotime::platform {
 
@@ -34,6 +39,28 @@ std::vector<OpenFile> files_open_in(pid_t process) {
     files.push_back({link, fs::read_symlink(link, closed)});
   }
   return files;
+}
+
+std::string activity_of(pid_t process, std::string_view program) {
+  std::string name;
+  std::getline(std::ifstream(proc_folder(process) / "comm"), name);
+  clockid_t cpu_clock{};
+  if (name != program || ::clock_getcpuclockid(process, &cpu_clock) != 0) return "";
+  constexpr int kLooks = 5;
+  constexpr Nanos kBetween = std::chrono::milliseconds{4};
+  const Nanos used = try_read_clock(cpu_clock).value_or(Nanos{});
+  for (int look = 0; look < kLooks; ++look) {
+    std::string states;
+    for (const auto& thread : entries_of(proc_folder(process) / "task")) {
+      std::string line;
+      std::getline(std::ifstream(thread / "stat"), line);
+      if (const auto end = line.rfind(") "); end != std::string::npos) states += line[end + 2];
+    }
+    if (states.find_first_of("Tt") != std::string::npos) return "stopped";
+    if (states.find('R') == std::string::npos) return "idle";
+    std::this_thread::sleep_for(kBetween);
+  }
+  return try_read_clock(cpu_clock).value_or(Nanos{}) - used < kBetween ? "waits_for_cpu" : "";
 }
 
 fs::path installed_prefix() { return fs::read_symlink("/proc/self/exe").parent_path().parent_path(); }

@@ -4,6 +4,8 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <string>
+#include <string_view>
 #include <vector>
 
 namespace cotime::platform {
@@ -19,6 +21,10 @@ struct OpenFile {
 };
 
 [[nodiscard]] std::vector<OpenFile> files_open_in(pid_t process);
+
+// Why a process of that name may have fallen silent: "stopped", "waits_for_cpu" or "idle". Empty if it spins,
+// or if the number is not that program's, as when it came from another namespace.
+[[nodiscard]] std::string activity_of(pid_t process, std::string_view program);
 
 // The folder above bin/, for a program that is installed there.
 [[nodiscard]] std::filesystem::path installed_prefix();

@@ -2,9 +2,11 @@
 
 #include <sys/socket.h>
 
+#include <cerrno>
 #include <cstdlib>
 #include <string>
 
+#include "base/shortfalls.h"
 #include "platform/descriptor.h"
 #include "platform/socket_address.h"
 
@@ -21,11 +23,13 @@ void notify_supervisor(std::string_view state) {
   const char* const variable = std::getenv("NOTIFY_SOCKET");
   std::string path = variable == nullptr ? "" : variable;
   if (path.starts_with('@')) path.front() = '\0';
+  if (path.empty()) return;
   const auto address = SocketAddress::of(path);
-  if (path.empty() || !address) return;
+  if (!address) return note_shortfall(Shortfall::kSupervisor, ENAMETOOLONG);
   const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
-  if (socket.get() < 0) return;
-  ::sendto(socket.get(), state.data(), state.size(), 0, address->get(), address->size());
+  const bool sent = socket.get() >= 0 && ::sendto(socket.get(), state.data(), state.size(), 0, address->get(),
+                                                  address->size()) >= 0;
+  note_shortfall(Shortfall::kSupervisor, sent ? 0 : errno);
 }
 
 }  // namespace cotime::platform

@@ -1,6 +1,9 @@
 #include "platform/system_clock.h"
 
+#include <cerrno>
+
 #include "base/kernel_clocks.h"
+#include "base/shortfalls.h"
 
 namespace cotime::platform {
 
@@ -10,6 +13,7 @@ Nanos SystemClock::tai() const { return read_clock(CLOCK_TAI); }
 SystemClock::Discipline SystemClock::discipline() const {
   Discipline result{};  // With no mode set, the call only reads.
   result.state = ::adjtimex(&result.values);
+  note_shortfall(Shortfall::kSystemClock, result.state < 0 ? errno : 0);
   return result;
 }
 

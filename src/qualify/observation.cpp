@@ -27,6 +27,8 @@ void Observation::add(const json& guest) {
     errors_.push_back(guest.at("error_ns"));
   }
   if (!reporting) return;
+  for (const char* key : {"overdue_ns", "unserved_ns"})
+    longest_[key] = std::max(longest_.value(key, std::int64_t{0}), guest.value(key, std::int64_t{0}));
   for (const Path path : kPaths) {
     const json::json_pointer place("/paths/" + std::string(name(path)));
     const json& facts = guest.at(place);
@@ -49,7 +51,10 @@ void Observation::add_pairing(const json& guest) {
 }
 
 json Observation::results() const {
-  json results{{"ever_synced", synced_ > 0}, {"lapses", lapses_}, {"round_trips", json::object()}};
+  json results{{"ever_synced", synced_ > 0},
+               {"lapses", lapses_},
+               {"longest", longest_},
+               {"round_trips", json::object()}};
   for (const Path path : kPaths) {
     if (!round_trips_[path].empty())
       results["round_trips"][std::string(name(path))] = spread_of(round_trips_[path]);

@@ -28,6 +28,7 @@ class Observation {
   void add_pairing(const nlohmann::json& guest);
 
   nlohmann::json last_ = nlohmann::json::object();
+  nlohmann::json longest_ = nlohmann::json::object();  // Of the waits for a CPU, on either side.
   std::size_t synced_ = 0;
   // Looks since the first SYNCED that found it otherwise, or found a dropout counted.
   std::size_t lapses_ = 0;

@@ -60,7 +60,8 @@ struct GuestReport {
   std::uint64_t contested = 0;  // 1 while another agent's reports keep taking the place of this one's.
   std::uint64_t page_lost = 0;  // 1 while the clock page or a file beside it is gone, and cannot be remade.
   std::uint64_t clock_defects = 0;  // ClockDefect bits.
-  std::array<std::uint64_t, 4> spare{};
+  std::array<std::uint64_t, 3> spare{};
+  std::uint64_t shortfalls = 0;  // The agent's shortfall_bits().
 };
 static_assert(sizeof(GuestReport) == 760);
 

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/shortfalls.h"
 #include "store/database.h"
 
 namespace cotime::store {
@@ -39,12 +40,9 @@ std::string first_value(Database& database, std::string_view query) {
 }  // namespace
 
 void log_change(const SyncResult& before, const SyncResult& after) {
-  if (after.health == before.health) return;
-  if (after.health == Health::kFine) {
-    spdlog::info("calibration: the disk works again");
-  } else {
+  note_shortfall(Shortfall::kCalibration, after.health == Health::kFine ? 0 : kAlreadyLogged);
+  if (after.health != before.health && after.health != Health::kFine)
     spdlog::error("calibration: {}", after.error);
-  }
 }
 
 LocalStore::Contents LocalStore::read() const {

@@ -8,6 +8,7 @@
 #include "cli/text.h"
 #include "cli/vm_listing.h"
 #include "monitor/describe.h"
+#include "monitor/shortfalls.h"
 #include "support/fake_agent.h"
 
 namespace cotime::cli {
@@ -43,6 +44,33 @@ TEST(Diagnosis, SaysHowLongASlewWillTake) {
   EXPECT_THAT(status_text(holding_guest(report)), HasSubstr("ends in 60.0 s"));
 }
 
+TEST(Diagnosis, BlamesAWantOfCpuAndNotTheSlewThatItCauses) {
+  records::GuestReport report = synced_report();
+  report.sync.slew_left = 152s;
+  for (const auto& [key, words] :
+       {std::pair{"unserved_ns", "share one CPU"}, {"overdue_ns", "does not get a CPU"}}) {
+    json guest = holding_guest(report);
+    guest[key] = Nanos{500ms}.count();
+    EXPECT_THAT(verdict_on(diagnose(guest)), AllOf(HasSubstr("BROKEN scheduling"), HasSubstr(words)));
+    EXPECT_THAT(only_broken(guest).fix, AllOf(Not(HasSubstr("Wait")), Not(HasSubstr("restart"))));
+    guest["synced"] = true;
+    EXPECT_THAT(verdict_on(diagnose(guest)), HasSubstr("working, with a warning on scheduling"));
+  }
+  report.history.numbered(++report.dropouts).cause = records::Cause::kAgentHeldUp;
+  EXPECT_EQ(only_broken(holding_guest(report)).link, "scheduling");
+}
+
+TEST(Diagnosis, NamesEachShortfallWithItsFix) {
+  for (std::size_t i = 0; i < kShortfalls; ++i) {
+    records::GuestReport report = synced_report();
+    report.shortfalls = std::uint64_t{1} << i;
+    const monitor::ShortfallText& text = monitor::kShortfallTexts[i];
+    ASSERT_FALSE(text.fix.empty());
+    EXPECT_THAT(findings_text(diagnose(holding_guest(report))),
+                AllOf(HasSubstr(text.loss), HasSubstr(text.fix)));
+  }
+}
+
 TEST(Diagnosis, NamesTheCommandThatStartsANewEpoch) {
   records::GuestReport report = synced_report();
   report.sync.needs_new_epoch = 1;
@@ -60,7 +88,7 @@ TEST(Diagnosis, GivesEachReasonForHoldoverItsOwnFix) {
   const std::vector<std::pair<std::function<void(Report&)>, std::string>> cases{
       {discarding(ptp::Discard::kTimeout, 1s), "`cpu`"},
       {discarding(ptp::Discard::kWrongHost, 1s), "Two daemons"},
-      {discarding(ptp::Discard::kMalformed, 1s), "same release"},
+      {discarding(ptp::Discard::kMalformed, 1s), "what else writes"},
       {discarding(ptp::Discard::kImpossible, 0s), "floor"},
       {discarding(ptp::Discard::kDisrupted, 0s), "cotime events"},
       {[](Report& report) { report.round_trip = 4us; }, "transport"},
@@ -111,8 +139,9 @@ TEST(Diagnosis, SaysHowTheHostsClockStands) {
     guest["host_clock"] = monitor::describe(standing);
     return findings_text(diagnose(guest));
   };
-  EXPECT_THAT(text({}), AllOf(HasSubstr("no steering_limit_ppm"), HasSubstr("follows nothing"),
-                              HasSubstr("TAI offset is unset")));
+  EXPECT_THAT(text({}), HasSubstr("not synchronized, TAI offset unset, no steering_limit_ppm\nchrony"));
+  EXPECT_THAT(text({.limit = COTIME_LIMIT_IN_FORCE}),
+              AllOf(HasSubstr("follows nothing"), HasSubstr("TAI offset is unset")));
   EXPECT_THAT(text({.synchronized = 1,
                     .tai_offset_s = 37,
                     .leap = 1,
@@ -136,7 +165,8 @@ TEST(Diagnosis, AFedSystemClockThatIsOffIsBroken) {
 TEST(Diagnosis, AFedKernelWithAnotherTaiOffsetThanTheHostsIsAWarning) {
   const auto health = [](int own, int hosts) {
     json guest = holding_guest(synced_report());
-    guest["host_clock"] = {{"limit", "none"}, {"synchronized", true}, {"leap", 0}, {"tai_offset_s", hosts}};
+    guest["host_clock"] = {
+        {"limit", "none"}, {"synchronized", true}, {"max_error_ns", 1}, {"leap", 0}, {"tai_offset_s", hosts}};
     guest["chrony"] = {{"state", "feeding"}, {"socket", "s"},   {"detail", ""},
                        {"offset_ns", 0},     {"bound_ns", 900}, {"tai_offset_s", own}};
     return diagnose(guest).back().grade;

@@ -3,6 +3,8 @@
 import os
 import shutil
 import signal
+import socket
+import subprocess
 
 import pytest
 from rig import PREFIX, cotime, run, wait_for
@@ -41,6 +43,70 @@ def test_a_process_on_the_hosts_tsc_needs_no_marker(healthy):
         assert any("steering_limit_ppm" in link["detail"] for link in report["links"])
 
 
+def test_a_healthy_host_gets_a_verdict_one_line_on_utc_and_no_fix(plant):
+    plant.agent_flags = []
+    plant.start_daemon()
+    plant.boot("press")
+    for subject in ("--regions", plant.regions), ("--clock", plant.clock("press")):
+        text = cotime("doctor", *subject).stdout
+        assert text.endswith("\nVerdict: healthy\n") and "Fix" not in text and text.count("\nutc ") == 1
+
+
+def on_one_core():
+    os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
+
+
+def verdicts(plant):
+    subjects = ("--regions", plant.regions), ("--clock", plant.clock("press"))
+    return [subprocess.run([PREFIX / "bin/cotime", "doctor", *subject], capture_output=True, text=True,
+                           check=False).stdout.splitlines()[-1] for subject in subjects]
+
+
+def test_a_daemon_and_an_agent_that_have_only_one_core(plant):
+    plant.start_daemon(preexec_fn=on_one_core)
+    plant.start_agent("press", preexec_fn=on_one_core)
+    wait_for(lambda: all("share one CPU" in verdict for verdict in verdicts(plant)), 10, "verdict")
+    assert broken_on_host(plant) == [("scheduling", "press")]
+    assert broken_in_guest(plant) == [("scheduling",)]
+    report = plant.on_host("qualify", "--guest", "press", "--seconds", 3, expect=1)
+    assert ("scheduling", "press") in links({"links": report["checks"]}, "BROKEN")
+
+
+def test_an_agent_that_is_starved(plant):
+    if len(os.sched_getaffinity(0)) < 2:
+        pytest.skip("the doctor needs a core too")
+    plant.start_daemon()
+    plant.boot("press", "--rescue-priority", 0)
+    core = min(os.sched_getaffinity(0))
+    for _ in range(24):
+        plant.start("sh", "-c", "while kill -0 $PPID; do :; done", preexec_fn=on_one_core)
+    for thread in map(int, os.listdir(f"/proc/{plant.agents['press'].pid}/task")):
+        os.sched_setaffinity(thread, {core})
+        os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+    wait_for(lambda: all("does not get a CPU" in verdict for verdict in verdicts(plant)), 20, "verdict")
+
+
+def shortfalls(report):
+    return " ".join(link["detail"] for link in report["links"] if link["link"] == "features" and link["fix"])
+
+
+def test_what_a_feature_needs_and_cannot_have_is_in_the_log_and_the_doctors_report(plant):
+    (plant.folder / "press").write_text("in the way")
+    log = plant.folder / "log"
+    with socket.create_server(("127.0.0.1", 0)) as squatter, log.open("a") as errors:
+        lost = {"env": os.environ | {"NOTIFY_SOCKET": str(plant.folder / "gone")}, "stderr": errors}
+        plant.start_daemon(f"127.0.0.1:{squatter.getsockname()[1]}", **lost)
+        plant.boot("press", **lost)
+        expected = ["daemon cannot listen on its `metrics`", "daemon cannot report to systemd",
+                    "agent cannot report to systemd", "agent cannot store calibration",
+                    "agent cannot write its event log"]
+        for doctor in lambda: plant.on_host("doctor"), lambda: plant.in_guest("press", "doctor"):
+            wait_for(lambda: all(map(shortfalls(doctor()).__contains__, expected)), 10, "shortfalls")
+    wait_for(lambda: "metrics" not in shortfalls(plant.on_host("doctor")), 10, "recovery")
+    assert log.read_text().count("cannot report to systemd, which may therefore restart it (No such file") == 2
+    assert "Address already in use" in log.read_text()
+
+
 def test_a_folder_where_no_daemon_has_run(plant):
     assert broken_on_host(plant) == [("daemon",)]
     cotime("provision", "press", "--regions", plant.regions)
@@ -76,6 +142,13 @@ def test_agent(healthy):
     healthy.wait_until_readers_hold_over("press")
     assert broken_on_host(healthy) == [("agent", "press")]
     assert broken_in_guest(healthy) == [("agent",)]
+    assert healthy.in_guest("press", "doctor", expect=1)["verdict"].startswith("BROKEN agent: no answer")
+
+
+def test_an_agent_that_a_signal_has_stopped(healthy):
+    healthy.agents["press"].send_signal(signal.SIGSTOP)
+    healthy.let_a_round_fall_due()
+    assert all("stopped by a signal" in verdict for verdict in verdicts(healthy))
 
 
 def test_a_page_that_is_deleted_and_cannot_be_made_again(healthy):

@@ -45,9 +45,10 @@ def test_a_host_has_a_row_for_each_guest_and_a_guest_its_detail(two_guests):
 
 
 @pytest.mark.parametrize("how", [signal.SIGKILL, signal.SIGSTOP])
-def test_a_silent_agent_is_stale_at_once(two_guests, how):
+def test_a_silent_agent_is_stale_once_its_round_is_due(two_guests, how):
     two_guests.agents["press"].send_signal(how)
     os.waitid(os.P_PID, two_guests.agents["press"].pid, os.WEXITED | os.WSTOPPED | os.WNOWAIT)
+    two_guests.let_a_round_fall_due()
     assert statuses(two_guests.on_host("status")) == {"lathe": "SYNCED", "press": "stale"}
     assert two_guests.in_guest("press", "status")["status"] == "stale"
 
@@ -62,8 +63,11 @@ def test_a_dead_agents_guest_is_synced_until_its_margin_ends_or_it_is_marked(pla
     wait_for(lambda: row()["holdover_margin_ns"] > 4e9, 30, "long margin")
     plant.kill(plant.agents["press"])
     plant.kill(plant.daemon)
+    plant.let_a_round_fall_due()
     seen, reading = row(), plant.in_guest("press", "now")
     assert (seen["status"], seen["synced"], reading["status"]) == ("stale", True, "SYNCED")
+    table = cotime("status", "--regions", plant.regions).stdout
+    assert "1 of 1 guests SYNCED" in table and "press  SYNCED (stale)" in table
     assert row()["holdover_margin_ns"] <= reading["holdover_margin_ns"]
     cotime("mark", "press", "--regions", plant.regions)
     assert not row()["synced"] and not plant.in_guest("press", "status")["synced"]
@@ -84,7 +88,7 @@ def test_the_host_table_needs_no_daemon(two_guests):
     two_guests.kill(two_guests.agents["press"])
     two_guests.wait_until("lathe", "HOLDOVER")
     survey = two_guests.on_host("status")
-    assert survey["daemon"] == {"pid": None, "serving": False, "reference": "unknown"}
+    assert survey["daemon"] == {"pid": None, "serving": False, "reference": "unknown", "shortfalls": []}
     assert statuses(survey) == {"lathe": "HOLDOVER", "press": "stale"}
 
 
@@ -138,6 +142,30 @@ def test_new_epoch_frees_a_guest_whose_host_is_far_behind(plant):
              "event")
 
 
+def test_new_epoch_for_all_ends_an_outage_that_a_marker_began_and_that_is_not_logged_as_planned(plant):
+    plant.start_daemon("off", "--reference", "tai", "--steering-limit-ppm", 0.1)
+    for name in "lathe", "press":
+        plant.boot(name)
+    plant.kill(plant.daemon)
+    cotime("mark", "--all", "--regions", plant.regions)
+    plant.start_daemon()
+    plant.boot("mill")
+    cotime("provision", "spare", "--regions", plant.regions)
+
+    def last_dropout():
+        event = plant.on_host("events", "press")[-1]
+        return event["cause"], event["planned"], event["goes_on"]
+
+    assert last_dropout() == ("marker", True, True)
+    wait_for(lambda: last_dropout() == ("host_behind", False, True), 10, "true cause")
+    guests = plant.on_host("new-epoch", "--all")["guests"]
+    assert [name for name, guest in guests.items() if guest["started"]] == ["lathe", "press"]
+    assert guests["press"]["epoch"] == guests["mill"]["epoch"]
+    wait_for(lambda: last_dropout() == ("host_behind", False, False), 10, "end of the outage")
+    plant.wait_until("lathe", "SYNCED")
+    assert not any(guest["started"] for guest in plant.on_host("new-epoch", "--all", expect=1)["guests"].values())
+
+
 def test_exit_codes(tmp_path):
     (tmp_path / "text").write_text("not a clock page\n" * 100_000)
     for expect, arguments in [
@@ -154,6 +182,7 @@ def test_exit_codes(tmp_path):
         (2, ["events", "--state", tmp_path / "missing"]),
         (2, ["capture", tmp_path / "out", "--seconds", "-1", "--clock", tmp_path / "missing"]),
         (2, ["new-epoch", "--regions", tmp_path]),
+        (2, ["new-epoch", "press", "--all", "--regions", tmp_path]),
         (3, ["now", "--clock", tmp_path / "missing"]),
         (3, ["status", "--clock", tmp_path / "missing"]),
         (3, ["new-epoch", "--clock", tmp_path / "missing"]),

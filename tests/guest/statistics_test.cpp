@@ -84,6 +84,21 @@ TEST_F(StatisticsTest, AnOutageIsOneDropoutHoweverLong) {
   EXPECT_NEAR(ms(report.outside_synced), 1600, 3);
 }
 
+TEST_F(StatisticsTest, AMarkerExcusesOnlyThePromisedRecovery) {
+  answered(model_at(20s, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
+  diagnostics.needs_new_epoch = 1;
+  for (Nanos now = 20100ms; now <= 31s; now += 100ms) {
+    answered(model_at(now, Status::kHoldover));
+    expect_only(now <= 23s ? Cause::kMarker : Cause::kHostBehind);
+  }
+}
+
+TEST_F(StatisticsTest, ADaemonThatKeepsAMarkedGuestOutIsTheCause) {
+  unanswered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
+  for (Nanos now = 200ms; now <= 4s; now += 100ms) unanswered(model_at(now, Status::kHoldover));
+  expect_only(Cause::kDaemonSilent);
+}
+
 TEST_F(StatisticsTest, AFrozenPauseIsPartOfItsDropoutsLength) {
   answered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker, .marker = 7});
   answered(model_at(200ms, Status::kSynced, 30s));

@@ -20,7 +20,21 @@ using testing::Not;
 
 class ConditionTest : public testing::Test {
  protected:
-  Condition look() { return condition_of(*region, heartbeats.check({agent_probe("press", *region)})[0]); }
+  Condition look() {
+    return heartbeats.conditions({{"press", region.get()}}, [&](const auto&) { return now; })[0];
+  }
+
+  Nanos time_to_look() {
+    const auto start = std::chrono::steady_clock::now();
+    look();
+    return std::chrono::steady_clock::now() - start;
+  }
+
+  void book(Nanos from_now) {
+    now = HostTime{10s};
+    region->host_status.host_time_ns = ns(*now);
+    region->next_round_ns = ns(*now + from_now);
+  }
 
   static std::string exposition(const Condition& condition) {
     return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {{"press", condition}}));
@@ -28,6 +42,7 @@ class ConditionTest : public testing::Test {
 
   std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
   Heartbeats heartbeats;
+  std::optional<HostTime> now;
 };
 
 TEST_F(ConditionTest, AnUnusedRegionIsAbsent) { EXPECT_EQ(look().state, State::kAbsent); }
@@ -80,16 +95,33 @@ TEST_F(ConditionTest, AForgedPeriodCannotHoldUpALook) {
   GuestReport report = synced_report();
   report.period = Nanos::max();
   region->report.write(report);
-  EXPECT_LT(agent_probe("press", *region).patience, 2s);
+  EXPECT_LT(time_to_look(), 2s);
 }
 
 TEST_F(ConditionTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
-  Probe probe{"key", [] { return 1; }, 100ms};
-  EXPECT_FALSE(heartbeats.check({probe})[0]);
-  int glances = 0;
-  probe.checksum = [&] { return ++glances > 0; };
-  EXPECT_FALSE(heartbeats.check({probe})[0]);
-  EXPECT_EQ(glances, 2);
+  region->report.write(synced_report());
+  EXPECT_GE(time_to_look(), kRiddenOut);
+  EXPECT_LT(time_to_look(), kRiddenOut / 2);
+}
+
+TEST_F(ConditionTest, OnlyABookingThatIsNearAndNotYetDueSpeaksForAnAgent) {
+  region->report.write(synced_report());
+  for (const auto& [from_now, state] :
+       {std::pair{5ms, State::kSynced}, {-1ms, State::kStale}, {1000ms, State::kStale}}) {
+    book(from_now);
+    EXPECT_EQ(look().state, state) << from_now.count();
+  }
+  book(5ms);
+  region->host_status.host_time_ns = 0;
+  EXPECT_EQ(look().state, State::kStale);
+}
+
+TEST_F(ConditionTest, TheWaitsForACpuAreMetrics) {
+  const auto agent = fake_agent(*region, synced_report());
+  book(-2s);
+  region->unserved_since_ns = ns(*now - 3s);
+  EXPECT_THAT(exposition(look()), HasSubstr("cotime_guest_overdue_seconds{guest=\"press\"} 2."));
+  EXPECT_THAT(exposition(look()), HasSubstr("cotime_guest_unserved_seconds{guest=\"press\"} 3\n"));
 }
 
 TEST_F(ConditionTest, SyncedWithAWideBoundIsGarbled) {

@@ -75,6 +75,7 @@ def test_so_is_one_while_the_daemon_was_dead(plant, address):
 def test_a_silent_guest_has_no_bound_and_a_removed_one_no_series(plant, address):
     scrape_synced(address)
     plant.kill(plant.agents["press"])
+    plant.let_a_round_fall_due()
     metrics = scrape(address)
     assert press(metrics, "status") == -1 and press(metrics, "error_bound_seconds") is None
     (plant.regions / "guest-press").unlink()

@@ -4,6 +4,7 @@ import json
 import socket
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -63,6 +64,11 @@ class Plant:
 
         wait_for(reached, 20, status)
 
+    @staticmethod
+    def let_a_round_fall_due():
+        """A silent agent cannot be told from a sleeping one before that. The slowest rate is 8 Hz."""
+        time.sleep(0.15)
+
     def wait_until_readers_hold_over(self, name):
         wait_for(lambda: self.in_guest(name, "now")["status"] == "HOLDOVER", 20, "HOLDOVER")
 
@@ -76,6 +82,8 @@ def plant():
         yield plant
         for process in plant.processes:
             plant.kill(process)
+        for alias in Path("/dev/shm").glob(f"{Path(regions).name}-*"):  # `cotime provision` makes them.
+            alias.unlink()
 
 
 @pytest.fixture
