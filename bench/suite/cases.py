@@ -42,8 +42,8 @@ def simulated() -> dict[str, Case]:
     cases |= {f"uneven/{name}": partial(host_cases.under_load, f"{host_cases.OWN}/{name}.toml", AS_WRITTEN)
               for name in ("mixed", "bursts")}
     cases["uneven/busy-cores"] = host_cases.busy_cores
-    cases["ferrowind/full-host"] = partial(host_cases.under_load, "scenarios/full-host.toml", AS_WRITTEN)
-    return cases | {"skew": host_cases.skew}
+    cases["full-host/ferrowind"] = partial(host_cases.under_load, "scenarios/full-host.toml", AS_WRITTEN)
+    return cases | {"skew": host_cases.skew, "stalled-vcpus": host_cases.stalled_vcpus}
 
 
 def on_the_real_counter() -> dict[str, Case]:

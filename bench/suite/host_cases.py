@@ -94,6 +94,14 @@ def busy_cores(rig: Rig) -> Outcome:
     return under_load(str(scenario), AS_WRITTEN, rig)
 
 
+def stalled_vcpus(rig: Rig) -> Outcome:
+    run = Simulation(rig, "scenarios/stalled-vcpus.toml")
+    one, two = (100 * run.report["firings_apart"][key]["share"] for key in ("one_thread", "two_threads"))
+    return run.outcome(Figure("ticks over 100 us apart, one thread each", one, "%"),
+                       Figure("ticks over 100 us apart, two threads each", two, "%", one / 10),
+                       run.faults_that_missed())
+
+
 def skew(rig: Rig) -> Outcome:
     run = Simulation(rig, "scenarios/actuators.toml")
     spread = run.report["firing_skew"]

@@ -68,7 +68,8 @@ struct GuestBoard {
   std::atomic<bool> ending;  // The applications have been told to end.
   Tape<Nanos, 2048> round_starts;
   Tape<Burst, 1024> bursts;
-  Tape<Firing, 1024> firings;
+  std::array<Tape<Firing, 1024>, kMaxFireThreads> firings;
+  std::atomic<std::uint64_t> ticks_given;
   // Each reader takes the next at its start.
   std::array<TranslationLog, 3> translations;
   std::atomic<std::size_t> readers_started;
@@ -83,9 +84,9 @@ struct alignas(64) Board {
   std::uint64_t tick_scale;  // True nanoseconds per tick; see platform::kTickShift.
   bool senders_have_core;    // Otherwise each agent's injector sends the neighbours' traffic; see Traffic.
   std::atomic<std::uint64_t> streams;
-  alignas(64) std::atomic<Nanos> traffic_trim;  // See Traffic.
-  Bell begun;                                   // Rung once, at second 0.
-  std::array<std::atomic<std::uint64_t>, kMaxEvents> load_hits;
+  alignas(64) std::atomic<Nanos> traffic_trim;                     // See Traffic.
+  Bell begun;                                                      // Rung once, at second 0.
+  std::array<std::atomic<std::uint64_t>, kMaxEvents> shared_hits;  // For those that many threads count.
   alignas(64) Hits daemon_hits;
 
   [[nodiscard]] static std::size_t size_for(std::size_t guests) {

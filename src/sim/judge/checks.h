@@ -46,5 +46,6 @@ void judge_translations(const Hearing& hearing);
 void judge_calibration_owners(const Evidence& evidence, Verdict& verdict);
 void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verdict& verdict);
 [[nodiscard]] std::vector<Skew> skews_of(const std::vector<Hearing>& hearings);
+[[nodiscard]] FiringPairs firing_pairs_of(const std::vector<Hearing>& hearings, std::size_t threads);
 
 }  // namespace cotime::sim

@@ -22,7 +22,7 @@ struct LandedFault {
   std::optional<std::size_t> guest;  // Empty for all that the event selects.
 };
 
-// One return from cotime_wait_until.
+// One return from cotime_cycle_wait.
 struct Firing {
   enum class Outcome : std::int32_t { kOnTime, kLate, kUntrusted };
   static constexpr Nanos kTolerance{50'000};  // To pass as tolerance_ns,
@@ -35,6 +35,8 @@ struct Firing {
   Nanos doubt{};  // Half that bracket; unbounded if a disruption came first, or the bound passed kMaxError.
   Nanos bound = kMaxError;        // Of the reading that the call returned.
   Nanos returned = Nanos::max();  // True time, just after the call.
+  std::uint64_t turn = 0;         // Rises with each of the guest's ticks, whichever thread got it.
+  bool overlapped = false;        // Another thread still held a tick.
 };
 
 // A look at one path, about ten times a second. The delays are corrected, so they exclude the residences.
@@ -80,7 +82,7 @@ struct GuestEvidence {
   Nanos booted{};  // The first launch of its agent.
   std::vector<ReaderLog> readers;
   std::vector<Nanos> round_starts;  // In time order.
-  std::vector<Firing> firings;      // In time order.
+  std::vector<Firing> firings;      // By turn.
   ExchangeLog exchanges;
   std::vector<PathSample> paths;
   std::vector<CalibrationCall> calibration;  // In time order.

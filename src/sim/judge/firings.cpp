@@ -1,4 +1,5 @@
-// Actuators: never early, never twice, and a missed deadline is reported, by the clock and in truth.
+// Actuators: never early, never twice, in order, and a missed deadline is reported, by the clock and in
+// truth.
 //
 //   true lateness = (woke - deadline) - clock_error = scheduler delay - clock error
 #include <fmt/format.h>
@@ -24,13 +25,36 @@ bool is_measurable(const Hearing& hearing, const Firing& firing) {
 
 std::string_view fault_in(const Firing& firing, Nanos last_deadline) {
   if (delay_of(firing) < Nanos{0}) return "fired early";
-  if (firing.deadline <= last_deadline) return "fired twice for one deadline";
+  if (firing.deadline == last_deadline) return "fired twice for one deadline";
+  if (firing.deadline < last_deadline) return "fired out of order";
+  if (firing.overlapped) return "fired while another thread held a tick";
   if ((firing.outcome == Outcome::kOnTime) != (delay_of(firing) <= Firing::kTolerance))
     return "was told wrongly whether it was late";
   if (firing.returned < firing.deadline - firing.bound) return "fired before the deadline had truly come";
   if (abs(firing.clock_error) - Firing::kMaxError > firing.doubt)
     return "was told to trust a clock that was off by more than it allowed";
   return {};
+}
+
+// For each deadline, when each guest that was owed the tick truly fired. kUnbounded if it missed it.
+using Volleys = std::map<Nanos, std::vector<Nanos>>;
+
+// Ticks are owed from one trusted firing to the next, unless the guest was paused or off in between.
+void add_owed_ticks(const Hearing& hearing, Volleys& volleys) {
+  const Nanos period = hearing.setup().firing_period();
+  const SpanSet stopped = hearing.timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause});
+  const std::vector<Firing>& firings = hearing.evidence().firings;
+  for (std::size_t i = 1; i < firings.size(); ++i) {
+    const Firing& last = firings[i - 1];
+    const Firing& firing = firings[i];
+    if (last.outcome == Outcome::kUntrusted || firing.outcome == Outcome::kUntrusted ||
+        stopped.touches({last.returned, firing.returned}))
+      continue;
+    const Nanos until = std::min(firing.deadline, hearing.scenario.length);
+    for (Nanos missed = std::max(last.deadline, Nanos{0}) + period; missed < until; missed += period)
+      volleys[missed].push_back(kUnbounded);
+    volleys[firing.deadline].push_back(firing.returned);
+  }
 }
 
 struct Extent {
@@ -65,6 +89,30 @@ void judge_firings(const Hearing& hearing) {
                    first_and_count.second);
   hearing.findings().scheduler_delay = delay.quantiles();
   hearing.findings().lateness = lateness.quantiles();
+}
+
+FiringPairs firing_pairs_of(const std::vector<Hearing>& hearings, std::size_t threads) {
+  std::map<Nanos, Volleys> by_period;
+  for (const Hearing& hearing : hearings) {
+    if (hearing.setup().fires_per_s > 0 && hearing.setup().fire_threads == threads)
+      add_owed_ticks(hearing, by_period[hearing.setup().firing_period()]);
+  }
+  FiringPairs pairs;
+  for (auto& [period, volleys] : by_period) {
+    for (auto& [deadline, times] : volleys) {
+      std::ranges::sort(times);
+      for (auto time = times.begin(); time != times.end(); ++time) {
+        const auto earlier = static_cast<std::uint64_t>(time - times.begin());
+        pairs.ticks += earlier;
+        pairs.apart +=
+            *time == kUnbounded
+                ? earlier
+                : static_cast<std::uint64_t>(
+                      std::lower_bound(times.begin(), time, *time - FiringPairs::kApart) - times.begin());
+      }
+    }
+  }
+  return pairs;
 }
 
 std::vector<Skew> skews_of(const std::vector<Hearing>& hearings) {

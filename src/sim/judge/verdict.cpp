@@ -35,6 +35,8 @@ Verdict judge(const Scenario& scenario, const Evidence& evidence) {
   judge_calibration_owners(evidence, verdict);
   judge_round_spread(scenario, evidence, verdict);
   verdict.skews = skews_of(hearings);
+  for (std::size_t i = 0; i < kMaxFireThreads; ++i)
+    verdict.firing_pairs.at(i) = firing_pairs_of(hearings, i + 1);
   std::ranges::stable_sort(verdict.breaches, {}, &Breach::at);
   return verdict;
 }

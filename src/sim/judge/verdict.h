@@ -111,12 +111,21 @@ struct Skew {
   Nanos scheduler{};
 };
 
+// Over the pairs of guests that share a schedule and a number of threads, and the ticks that both were owed.
+struct FiringPairs {
+  static constexpr Nanos kApart{100'000};
+
+  std::uint64_t ticks = 0;
+  std::uint64_t apart = 0;  // They fired over kApart from each other, or one of them missed the tick.
+};
+
 struct Verdict {
   std::vector<GuestVerdict> guests;
   std::vector<Breach> breaches;  // In time order.
   // How many readings, recoveries and so on each promise was checked on.
   std::array<std::uint64_t, kPromiseNames.size()> checked{};
   std::vector<Skew> skews;
+  std::array<FiringPairs, kMaxFireThreads> firing_pairs{};  // With one thread, and with two.
   std::vector<std::string> failures;
 
   [[nodiscard]] bool held() const { return breaches.empty() && failures.empty(); }

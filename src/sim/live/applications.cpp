@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "sim/live/actuator.h"
 #include "sim/live/loads.h"
 #include "sim/live/mapped_file.h"
 #include "sim/live/readers.h"
@@ -91,7 +92,7 @@ void run_applications(const Setting& setting, std::size_t guest) {
   if (!setting.options.app.empty()) {
     app = start_app(setting, guest);
   } else if (setting.scenario.guests[guest].fires_per_s > 0) {
-    threads.emplace_back([&] { fire_actuator(setting, guest, open_clock(setting, guest).get()); });
+    threads.emplace_back([&] { fire_actuator(setting, guest); });
   }
 
   int status = 0;

@@ -45,7 +45,7 @@ void act_out(const Setting& setting, std::size_t index) {
   for (auto span = event.occurrence_from(board.now()); span;
        span = event.occurrence_from(std::max(span->until, board.now()))) {
     std::this_thread::sleep_for(span->at - board.now());
-    ++board.load_hits.at(index);
+    ++board.shared_hits.at(index);
     if (load.busy < 1) {
       work_in_periods(board, load, span->until);
     } else {

@@ -45,6 +45,8 @@ bool has_busy_senders(const Scenario& scenario) {
   });
 }
 
+std::size_t firing_threads(const GuestSetup& guest) { return guest.fires_per_s > 0 ? guest.fire_threads : 0; }
+
 // The kernel makes a scheduling group of each session, unless that is off, or a cgroup already shares out the
 // CPU.
 bool sessions_are_groups() {
@@ -95,7 +97,17 @@ Placement::Placement(const Scenario& scenario)
     senders_core_ = spare_.back();
     spare_.pop_back();
   }
+  share_out_actuators();
   confine_to(watchers_cores());
+}
+
+void Placement::share_out_actuators() {
+  std::size_t next = 0;
+  for (std::size_t guest = 0; guest < scenario_.guests.size(); ++guest) {
+    const std::vector<int> cores = guest_cores(guest);
+    while (actuator_cores_[guest].size() < firing_threads(scenario_.guests[guest]))
+      actuator_cores_[guest].push_back(cores[next++ % cores.size()]);
+  }
 }
 
 void Placement::reserve_for_applications() {
@@ -105,12 +117,15 @@ void Placement::reserve_for_applications() {
     senders_core_ = reserve();
 
   constexpr std::ptrdiff_t kGuestsForSharedCore = 16;
-  const auto fires = [](const GuestSetup& guest) { return guest.fires_per_s > 0; };
+  std::ptrdiff_t threads = 0;
+  for (const GuestSetup& guest : scenario_.guests)
+    threads += static_cast<std::ptrdiff_t>(firing_threads(guest));
   const auto spare =
       std::ssize(unreserved(shared_)) - 1 - for_daemon - std::ssize(scenario_.guests) / kGuestsForSharedCore;
-  if (std::ranges::count_if(scenario_.guests, fires) <= spare) {
+  if (threads <= spare) {
     for (std::size_t guest = 0; guest < scenario_.guests.size(); ++guest) {
-      if (fires(scenario_.guests[guest])) actuator_cores_[guest] = reserve();
+      while (actuator_cores_[guest].size() < firing_threads(scenario_.guests[guest]))
+        actuator_cores_[guest].push_back(reserve());
     }
   }
 

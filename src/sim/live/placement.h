@@ -23,8 +23,10 @@ class Placement {
   // For neighbours and rogues, which never sleep. Empty if that would leave the agents under two cores.
   [[nodiscard]] std::optional<int> senders_core() const { return senders_core_; }
 
-  // For this guest's actuator, as a plant would give it. Empty unless there is one to spare for each.
-  [[nodiscard]] std::optional<int> actuator_core(std::size_t guest) const { return actuator_cores_[guest]; }
+  // One for each of this guest's actuator threads. Nothing else runs there if there are enough to spare.
+  [[nodiscard]] const std::vector<int>& actuator_cores(std::size_t guest) const {
+    return actuator_cores_[guest];
+  }
 
   // Those of the simulated host, less any that are reserved above.
   [[nodiscard]] const std::vector<int>& shared_cores() const { return shared_; }
@@ -40,6 +42,7 @@ class Placement {
  private:
   int reserve();
   void reserve_for_applications();
+  void share_out_actuators();
 
   const Scenario& scenario_;
   bool loaded_;
@@ -49,7 +52,7 @@ class Placement {
   std::vector<platform::Descriptor> reservations_;
   std::optional<int> daemon_core_;
   std::optional<int> senders_core_;
-  std::vector<std::optional<int>> actuator_cores_;
+  std::vector<std::vector<int>> actuator_cores_;
 };
 
 [[nodiscard]] cpu_set_t core_set(const std::vector<int>& cores);

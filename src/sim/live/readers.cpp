@@ -1,7 +1,6 @@
 #include "sim/live/readers.h"
 
 #include <algorithm>
-#include <cmath>
 #include <thread>
 #include <utility>
 
@@ -40,21 +39,6 @@ clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& 
                    asks_promise && status == clock::Status::kSynced ? cotime_synced_until(clock) : 0)});
   probe.translate(before, reading, after);
   return status;
-}
-
-// Against the middle of the narrowest of a few brackets, since any one may be preempted.
-void measure_clock_error(cotime_clock* clock, const cotime_reading& woke, Firing& firing) {
-  firing.doubt = kUnbounded;
-  for (int i = 0; i < 4; ++i) {
-    const HostTime before = true_now();
-    const cotime_reading reading = cotime_now(clock);
-    const Nanos doubt = (true_now() - before) / 2;
-    if (doubt >= firing.doubt || reading.disruptions != woke.disruptions ||
-        reading.error_ns > Firing::kMaxError.count())
-      continue;
-    firing.doubt = doubt;
-    firing.clock_error = host_time(reading.time_ns) - (before + doubt);
-  }
 }
 
 }  // namespace
@@ -101,40 +85,6 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
     owed = std::max(0.0, owed - static_cast<double>(count));
     // At random, so that batches meet every phase of the agent's period, and each other.
     board.bell.wait(heard, std::chrono::round<Nanos>(mean_gap * random.within({0.5, 1.5})));
-  }
-}
-
-void fire_actuator(const Setting& setting, std::size_t guest, cotime_clock* clock) {
-  if (const auto core = setting.placement.actuator_core(guest)) confine_to({*core});
-  const double period_ns = 1e9 / setting.scenario.guests[guest].fires_per_s;
-  const HostTime start = setting.board.start;
-  std::int64_t tick = 0;
-  while (setting.board.now() < setting.scenario.length) {
-    // Re-arms from a fresh reading, so deadlines that passed during a pause are never fired.
-    const cotime_reading fresh = cotime_now(clock);
-    if (fresh.error_ns > Firing::kMaxError.count()) {
-      std::this_thread::sleep_for(gap_between_batches(setting));
-      continue;
-    }
-    const Nanos now = host_time(fresh.time_ns) - start;
-    tick = std::max(tick, static_cast<std::int64_t>(static_cast<double>(now.count()) / period_ns)) + 1;
-    const Nanos deadline{std::llround(static_cast<double>(tick) * period_ns)};
-    if (deadline >= setting.scenario.length) return;
-
-    cotime_reading woke{};
-    const int outcome = cotime_wait_until(clock, ns(start + deadline), Firing::kTolerance.count(),
-                                          Firing::kMaxError.count(), &woke);
-    if (outcome < 0) {
-      --tick;
-      continue;
-    }
-    Firing firing{.deadline = deadline,
-                  .woke = host_time(woke.time_ns) - start,
-                  .outcome = static_cast<Firing::Outcome>(outcome),
-                  .bound = std::min(Nanos{woke.error_ns}, Firing::kMaxError),
-                  .returned = setting.board.now()};
-    measure_clock_error(clock, woke, firing);
-    setting.board.guest(guest).firings.push(firing);
   }
 }
 

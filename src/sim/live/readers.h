@@ -1,4 +1,4 @@
-// The built-in applications. They use only libcotime's public API, and judge it against the true time.
+// The built-in readers. They use only libcotime's public API, and judge it against the true time.
 #pragma once
 
 #include <cotime.h>
@@ -18,8 +18,5 @@ using OpenClock = std::unique_ptr<cotime_clock, decltype(&cotime_close)>;
 // One of the guest's `readers`, which share `reads_per_s`. Returns at the scenario's end.
 void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, ReaderLog& log,
                 std::size_t readers, double reads_per_s);
-
-// Waits for each of the deadlines that all guests share. Returns at the scenario's end.
-void fire_actuator(const Setting& setting, std::size_t guest, cotime_clock* clock);
 
 }  // namespace cotime::sim

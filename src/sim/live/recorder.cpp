@@ -64,7 +64,7 @@ void Recorder::collect(std::size_t guest) {
   GuestEvidence& evidence = evidence_.guests[guest];
   setting_.board.guest(guest).round_starts.drain_into(evidence.round_starts);
   setting_.board.guest(guest).bursts.drain_into(evidence.exchanges.bursts);
-  setting_.board.guest(guest).firings.drain_into(evidence.firings);
+  for (auto& tape : setting_.board.guest(guest).firings) tape.drain_into(evidence.firings);
   cast_.guests[guest].calibration.collect(evidence.calibration);
 }
 
@@ -89,7 +89,7 @@ void Recorder::shut_down() {
   };
   evidence_.daemon = cast_.host.shut_down();
   add_hits(setting_.board.daemon_hits);
-  add_hits(setting_.board.load_hits);
+  add_hits(setting_.board.shared_hits);
   for (std::size_t guest = 0; guest < cast_.guests.size(); ++guest) {
     GuestEvidence& evidence = evidence_.guests[guest];
     cast_.guests[guest].machine.shut_down(evidence);
@@ -99,7 +99,10 @@ void Recorder::shut_down() {
     for (const TranslationLog& log : board.translations) evidence.translations.add(log);
     add_hits(board.agent_hits);
     add_hits(board.sender_hits);
-    if (const auto lost = board.round_starts.lost() + board.bursts.lost() + board.firings.lost(); lost > 0) {
+    std::ranges::sort(evidence.firings, {}, &Firing::turn);
+    std::uint64_t lost = board.round_starts.lost() + board.bursts.lost();
+    for (const auto& tape : board.firings) lost += tape.lost();
+    if (lost > 0) {
       evidence_.failures.push_back(
           fmt::format("{} rounds or firings of guest {} came too fast to be recorded", lost, guest));
     }

@@ -19,7 +19,8 @@ Throttles::Throttles(const Setting& setting, Cast& cast, Evidence& evidence)
     : setting_(setting), cast_(cast), evidence_(evidence) {
   for (std::size_t index = 0; index < setting.scenario.events.size(); ++index) {
     const Event& event = setting.scenario.events[index];
-    if (const auto* const gaps = event.as<Gaps>()) add(index, gaps->process, *gaps);
+    if (const auto* const gaps = event.as<Gaps>(); gaps != nullptr && event.takes_cpu())
+      add(index, gaps->process, *gaps);
     if (const auto* const quota = event.as<Quota>()) add(index, quota->process, std::nullopt);
     const auto* const load = event.as<Load>();
     if (load == nullptr || !load->real_time || setting.placement.facts().real_time) continue;

@@ -134,7 +134,8 @@ function drawError(guest) {
 
 function drawStatuses() {
   const parent = byId('status-chart');
-  legend(parent, [['SYNCED', 'synced'], ['HOLDOVER', 'holdover'], ['UNSYNCED', 'unsynced'], ['dropout or breach', 'bad']]);
+  legend(parent, [['SYNCED', 'synced'], ['HOLDOVER', 'holdover'], ['UNSYNCED', 'unsynced'], ['dropout', 'dropout'],
+                  ['breach (×)', 'bad']]);
   const count = plots.guests.length;
   const row = Math.max(2, Math.min(14, Math.floor(520 / count)));
   const thickness = row > 4 ? row - 2 : row;
@@ -144,8 +145,9 @@ function drawStatuses() {
     const runs = runsOf((slice) => ['unsynced', 'holdover', 'synced'].find((_, bit) => statuses[slice] >> bit & 1) ?? null);
     for (const {key, from, until} of runs) bar(svg, xOfSlice(from), xOfSlice(until), y, thickness, key);
     const breaches = report.breaches.filter((each) => each.guest === guest && each.seed === report.worst_host_seed);
-    for (const [at, until] of [...report.guests[guest].dropout_spans, ...breaches.map((each) => [each.at, each.at])]) {
-      bar(svg, xAt(at), xAt(until), y, thickness, 'bad', 3);
+    for (const [at] of report.guests[guest].dropout_spans) bar(svg, xAt(at), xAt(at), y, thickness, 'dropout', 3);
+    for (const {at} of breaches) {
+      add(svg, 'path', {class: 'breach', d: `M${xAt(at) - 5},${y + thickness / 2 - 5}l10,10m0,-10l-10,10`});
     }
     if (guest % (row > 12 ? 1 : 2 ** Math.ceil(Math.log2(24 / row))) === 0) rowLabel(svg, y + thickness / 2, `guest ${guest}`);
     const target = add(svg, 'rect', {class: 'row', x: LEFT, y, width: RIGHT - LEFT, height: row});
@@ -185,6 +187,11 @@ function drawSkew() {
   byId('skew-note').textContent = 'The spread from the first guest to the last for one deadline; the median in each slice. ' +
       `p99: ${spoken(skew.total_ns.p99)} in all, ${spoken(skew.clock_ns.p99)} from the clocks, ` +
       `${spoken(skew.scheduler_ns.p99)} from the scheduler.`;
+  for (const [key, pairs] of Object.entries(report.firings_apart)) {
+    if (!pairs) continue;
+    byId('skew-note').append(` With ${key.replace('_', ' ')} each, two guests fired over 100 µs apart on ` +
+                             `${(100 * pairs.share).toFixed(3)}% of ticks.`);
+  }
 }
 
 function who({seed, guest}) {
@@ -195,6 +202,11 @@ function writeVerdict() {
   const read = report.promises.never_backwards.checked > 0;
   byId('verdict').textContent = !report.held ? 'A promise or a check was broken' : read ? 'Every promise held' : 'No reading was checked';
   byId('verdict').className = report.held ? '' : 'broken';
+  const dropouts = Object.values(report.dropouts_by_cause).reduce((sum, count) => sum + count, 0);
+  if (dropouts > 0) {
+    byId('dropouts').textContent = `Guests left SYNCED ${dropouts === 1 ? 'once' : `${dropouts} times`} in all. ` +
+        'Such a dropout can stop an axis, but it is not a broken promise.';
+  }
   const fleet = report.hosts > 1;
   byId('about').textContent = `${report.scenario} · ${fleet ? `${report.hosts} hosts of ` : ''}${report.guests.length} guests · ` +
       `${report.seconds} s of ${report.time === 'live' ? 'real' : 'VIRTUAL'} time · transport ${report.transport} · ` +
@@ -215,15 +227,15 @@ function writeVerdict() {
 function writeFigures() {
   const titles = {
     dropouts: 'dropouts', avoidable_dropouts: 'avoidable dropouts', outside_synced_ns: 'outside SYNCED',
-    error_p99_ns: 'true error, p99', error_worst_ns: 'true error, worst',
+    error_p99_ns: 'true error, p99', error_worst_ns: 'largest true error',
     bound_p50_ns: 'bound, median', recovery_ns: 'SYNCED again in', lateness_p99_ns: 'firing lateness, p99',
   };
   for (const [key, title] of Object.entries(titles)) {
     const figure = report.worst[key];
     if (!figure) continue;
-    const card = add(byId('figures'), 'div', {}, title);
+    const card = add(byId('figures'), 'div', {}, `${title}, worst guest`);
     add(card, 'b', {}, key.endsWith('_ns') ? spoken(figure.value) : figure.value);
-    card.append(figure.value === 0 ? 'for every guest' : `worst: ${who(figure)}`);
+    card.append(figure.value === 0 ? 'for every guest' : who(figure));
   }
 }
 

@@ -277,6 +277,13 @@ Json skew_of(const std::vector<Skew>& skews) {
           {"scheduler_ns", spread(&Skew::scheduler)}};
 }
 
+Json json_of(const FiringPairs& pairs) {
+  if (pairs.ticks == 0) return {};
+  return {{"ticks", pairs.ticks},
+          {"apart", pairs.apart},
+          {"share", static_cast<double>(pairs.apart) / static_cast<double>(pairs.ticks)}};
+}
+
 std::optional<Usage> all_agents(const Evidence& evidence) {
   std::optional<Usage> total;
   for (const GuestEvidence& guest : evidence.guests) {
@@ -299,26 +306,29 @@ std::vector<std::vector<Span>> landed_spans(const Scenario& scenario, const Evid
 Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict& verdict) {
   const PerPath<bool> paths = scenario.paths_in_use();
   Json guests = guests_of(scenario, evidence, verdict);
-  return {{"held", verdict.held()},
-          {"time", evidence.is_virtual ? "virtual" : "live"},
-          {"scenario", scenario.origin},
-          {"seed", scenario.seed},
-          {"seconds", in_seconds(scenario.length)},
-          {"hosts", 1},
-          {"transport", paths.ring && paths.lane ? "both" : name(paths.ring ? Path::kRing : Path::kLane)},
-          {"host", json_of(evidence.host)},
-          {"promises", promises_of(verdict)},
-          {"breaches", listed(verdict.breaches)},
-          {"failures", verdict.failures},
-          {"broken_assumptions", assumptions_of(verdict)},
-          {"worst", worst_of(guests)},
-          {"dropouts_by_cause", sums_of(guests, "dropouts_by_cause")},
-          {"avoidable_by_reason", sums_of(guests, "avoidable_by_reason")},
-          {"firing_skew", skew_of(verdict.skews)},
-          {"faults", faults_of(scenario, evidence)},
-          {"daemon", json_of(evidence.daemon, scenario.length)},
-          {"agents", json_of(all_agents(evidence), scenario.length)},
-          {"guests", std::move(guests)}};
+  return {
+      {"held", verdict.held()},
+      {"time", evidence.is_virtual ? "virtual" : "live"},
+      {"scenario", scenario.origin},
+      {"seed", scenario.seed},
+      {"seconds", in_seconds(scenario.length)},
+      {"hosts", 1},
+      {"transport", paths.ring && paths.lane ? "both" : name(paths.ring ? Path::kRing : Path::kLane)},
+      {"host", json_of(evidence.host)},
+      {"promises", promises_of(verdict)},
+      {"breaches", listed(verdict.breaches)},
+      {"failures", verdict.failures},
+      {"broken_assumptions", assumptions_of(verdict)},
+      {"worst", worst_of(guests)},
+      {"dropouts_by_cause", sums_of(guests, "dropouts_by_cause")},
+      {"avoidable_by_reason", sums_of(guests, "avoidable_by_reason")},
+      {"firing_skew", skew_of(verdict.skews)},
+      {"firings_apart",
+       {{"one_thread", json_of(verdict.firing_pairs[0])}, {"two_threads", json_of(verdict.firing_pairs[1])}}},
+      {"faults", faults_of(scenario, evidence)},
+      {"daemon", json_of(evidence.daemon, scenario.length)},
+      {"agents", json_of(all_agents(evidence), scenario.length)},
+      {"guests", std::move(guests)}};
 }
 
 }  // namespace cotime::sim

@@ -81,6 +81,18 @@ std::string worst(const Json& report) {
   return text;
 }
 
+std::string firings_apart(const Json& report) {
+  std::string text;
+  for (const auto& [key, title] :
+       {std::pair{"one_thread", "with one thread each"}, {"two_threads", "with two threads each"}}) {
+    const Json& pairs = report["firings_apart"][key];
+    if (pairs.is_null()) continue;
+    text += row(title, fmt::format("{:.3f}%", 100 * pairs["share"].get<double>()),
+                fmt::format("{} of {} ticks", pairs["apart"].dump(), pairs["ticks"].dump()));
+  }
+  return text.empty() ? text : "\nHow often two guests fired over 100 us apart, or missed a tick\n" + text;
+}
+
 std::string dropouts(const Json& report) {
   std::string text;
   for (const auto& [key, lead] :
@@ -205,8 +217,9 @@ std::string table_of(const Json& report) {
                      text_of(report["scenario"]), hosts, report["guests"].size(),
                      report["seconds"].get<double>(), report["time"] == "live" ? "real" : "VIRTUAL",
                      text_of(report["transport"]), report["seed"].dump()) +
-         machine(report) + promises(report) + worst(report) + dropouts(report) + faults(report) +
-         cost(report) + assumptions(report) + breaches(report) + fmt::format("\n{}\n", last_word(report));
+         machine(report) + promises(report) + worst(report) + firings_apart(report) + dropouts(report) +
+         faults(report) + cost(report) + assumptions(report) + breaches(report) +
+         fmt::format("\n{}\n", last_word(report));
 }
 
 }  // namespace cotime::sim

@@ -19,6 +19,7 @@ constexpr config::Limits kDelayLimits{0, 1e10};
 constexpr std::array<std::string_view, 2> kDirections{"to_host", "to_guest"};
 constexpr std::array<std::string_view, 2> kWheres{"queue", "hidden"};
 constexpr std::array<std::string_view, 3> kProcesses{"host", "agent", "guest"};
+constexpr std::array<std::string_view, 4> kGapVictims{"host", "agent", "guest", "vcpu"};
 constexpr std::array<std::string_view, 2> kCounters{"running", "frozen"};
 constexpr std::array<std::string_view, 3> kRogueries{"flood", "scribble", "jam"};
 constexpr std::array<std::string_view, 2> kSides{"guest", "host"};
@@ -147,7 +148,7 @@ Action read_quota(const Table& table) {
 }
 
 Action read_gaps(const Table& table) {
-  return Gaps{.process = choice<Process>(table, "process", kProcesses),
+  return Gaps{.process = choice<Process>(table, "process", kGapVictims),
               .ms = range_key(table, "ms", {1, 60'000}).value_or(Gaps{}.ms),
               .share = table.number("share", {0.001, 0.99}).value_or(Gaps{}.share)};
 }
@@ -251,7 +252,7 @@ struct Detail {
     return word(load.on_host, kSides) + (load.real_time ? " real_time" : "");
   }
   std::string operator()(const Quota& quota) const { return word(quota.process, kProcesses); }
-  std::string operator()(const Gaps& gaps) const { return word(gaps.process, kProcesses); }
+  std::string operator()(const Gaps& gaps) const { return word(gaps.process, kGapVictims); }
   std::string operator()(const auto& /*other*/) const { return {}; }
 };
 
@@ -267,7 +268,8 @@ bool Event::stops(Process process) const {
 }
 
 bool Event::takes_cpu() const {
-  return as<Load>() != nullptr || as<Quota>() != nullptr || as<Gaps>() != nullptr;
+  return as<Load>() != nullptr || as<Quota>() != nullptr ||
+         (as<Gaps>() != nullptr && as<Gaps>()->process != Process::kVcpu);
 }
 
 Event read_event(const Table& table, const Scenario& scenario) {

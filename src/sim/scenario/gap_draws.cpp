@@ -9,6 +9,7 @@ namespace {
 constexpr double kLoadShare = 0.3;
 
 std::optional<Gaps> as_gaps(const Event& event, bool for_daemon) {
+  if (!event.takes_cpu()) return std::nullopt;
   if (event.as<Load>() != nullptr) return Gaps{.share = kLoadShare};
   std::optional<Gaps> gaps;
   if (const auto* const given = event.as<Gaps>()) gaps = *given;
@@ -23,11 +24,11 @@ std::optional<Gaps> as_gaps(const Event& event, bool for_daemon) {
 }  // namespace
 
 GapDraws::GapDraws(const Scenario& scenario, const Event& event, const Gaps& gaps,
-                   std::optional<std::size_t> guest)
+                   std::optional<std::size_t> guest, std::size_t vcpu)
     : event_(&event),
       gaps_(gaps),
       random_(scenario.seed,
-              {kGapStream, guest.value_or(kMaxGuests), static_cast<std::uint64_t>(event.line)}) {}
+              {kGapStream, guest.value_or(kMaxGuests), static_cast<std::uint64_t>(event.line), vcpu}) {}
 
 // Each decade is as likely as the next.
 Nanos GapDraws::draw_length() {

@@ -11,7 +11,8 @@ namespace cotime::sim {
 class GapDraws {
  public:
   // `event` gives the occurrences, and must outlive this. `guest` is empty for the daemon.
-  GapDraws(const Scenario& scenario, const Event& event, const Gaps& gaps, std::optional<std::size_t> guest);
+  GapDraws(const Scenario& scenario, const Event& event, const Gaps& gaps, std::optional<std::size_t> guest,
+           std::size_t vcpu = 0);
 
   // In time order. Empty after the last.
   [[nodiscard]] std::optional<Span> next();

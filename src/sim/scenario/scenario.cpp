@@ -51,6 +51,7 @@ GuestSetup overridden(GuestSetup setup, const Table& group, Nanos length) {
   override_assumptions(setup, group);
   set("reads_per_s", setup.reads_per_s, {0, 1e8});
   set("fires_per_s", setup.fires_per_s, {0, 10'000});
+  setup.fire_threads = group.integer("fire_threads", 1, kMaxFireThreads).value_or(setup.fire_threads);
   set("sine_ppm", setup.sine_ppm, {0, 1000});
   set("sine_period_s", setup.sine_period_s, {0.1, 1e7});
   set("walk_ppb", setup.walk_ppb, {0, 1e5});
@@ -62,10 +63,26 @@ GuestSetup overridden(GuestSetup setup, const Table& group, Nanos length) {
 }
 
 void apply_group(const Table& group, Scenario& scenario) {
-  group.allow_only({"guests", "start", "sync_hz", "reads_per_s", "fires_per_s", "frequency_ppm",
-                    "counter_start_s", "sine_ppm", "sine_period_s", "walk_ppb", "floor_to_host_ns",
-                    "floor_to_guest_ns", "oscillator", "pauses_are_marked", "max_unchecked_s",
-                    "envelope_max_ppm", "envelope_step_ppm", "envelope_ramp_ppm_per_s", "pinned"});
+  group.allow_only({"guests",
+                    "start",
+                    "sync_hz",
+                    "reads_per_s",
+                    "fires_per_s",
+                    "frequency_ppm",
+                    "counter_start_s",
+                    "sine_ppm",
+                    "sine_period_s",
+                    "walk_ppb",
+                    "floor_to_host_ns",
+                    "floor_to_guest_ns",
+                    "oscillator",
+                    "pauses_are_marked",
+                    "max_unchecked_s",
+                    "envelope_max_ppm",
+                    "envelope_step_ppm",
+                    "envelope_ramp_ppm_per_s",
+                    "pinned",
+                    "fire_threads"});
   const GuestSet selected = guests_key(group, scenario.guests.size());
   for (std::size_t guest = 0; guest < scenario.guests.size(); ++guest) {
     if (selected[guest]) scenario.guests[guest] = overridden(scenario.guests[guest], group, scenario.length);
@@ -97,6 +114,10 @@ sync::Settings GuestSetup::agent_settings() const {
           .auto_rate = auto_rate,
           .oscillator = envelope ? sync::OscillatorSetting::kOwn : sync::OscillatorSetting::kAuto,
           .max_unchecked = max_unchecked.value_or(sync::Settings{}.max_unchecked)};
+}
+
+Nanos GuestSetup::firing_period() const {
+  return Nanos{std::llround(1e9 * std::min(1 / fires_per_s, kMaxSeconds))};
 }
 
 sync::Envelope GuestSetup::trusted_envelope() const {

@@ -22,6 +22,7 @@ namespace cotime::sim {
 constexpr std::size_t kMaxGuests = 1024;
 constexpr std::size_t kMaxEvents = 4096;
 constexpr std::size_t kMaxOccurrences = 100'000;  // Of all events together.
+constexpr std::size_t kMaxFireThreads = 2;
 constexpr double kMaxSeconds = 86'400;
 
 using GuestSet = std::bitset<kMaxGuests>;
@@ -63,7 +64,8 @@ struct GuestSetup {
   std::optional<Nanos> max_unchecked;      // Empty for the agent's default.
   std::optional<sync::Envelope> envelope;  // Likewise.
   double reads_per_s = 50'000;
-  double fires_per_s = 0;  // Actuator deadlines fall on second 0 + k / fires_per_s, for every guest alike.
+  double fires_per_s = 0;        // Actuator deadlines fall on the multiples of firing_period().
+  std::size_t fire_threads = 1;  // Each on a vCPU of its own.
   Range frequency_ppm{-80, 80};
   Range counter_start_s{0, 100'000};
   double sine_ppm = 0.2;
@@ -71,6 +73,8 @@ struct GuestSetup {
   double walk_ppb = 2;
   Nanos floor_to_host{};
   Nanos floor_to_guest{};
+
+  [[nodiscard]] Nanos firing_period() const;
 
   // What the agent is told by its operator, and by the host.
   [[nodiscard]] sync::Settings agent_settings() const;
@@ -84,7 +88,7 @@ struct GuestSetup {
 // Each enumeration lists its values in the order of the words in the file's reader.
 enum class Direction : std::uint8_t { kToHost, kToGuest };
 enum class Where : std::uint8_t { kQueue, kHidden };
-enum class Process : std::uint8_t { kHost, kAgent, kGuest };
+enum class Process : std::uint8_t { kHost, kAgent, kGuest, kVcpu };  // Only gaps strike a vCPU.
 
 struct Stall {
   double share = 0;

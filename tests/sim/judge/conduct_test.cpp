@@ -89,12 +89,30 @@ TEST(Firings, MustNotBeEarlyRepeatedOrMisreported) {
   EXPECT_THAT(after_one({2s, 1500ms, 0ns, Outcome::kUntrusted}), IsEmpty());
   EXPECT_THAT(after_one({2s, 2s - 1ns, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
   EXPECT_THAT(after_one({1s, 1s + 1us, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
+  EXPECT_THAT(after_one({999ms, 1s, 0ns, Outcome::kLate}), ElementsAre(Promise::kFiring));
+  EXPECT_THAT(after_one({.deadline = 2s, .woke = 2s, .overlapped = true}), ElementsAre(Promise::kFiring));
   EXPECT_THAT(after_one({2s, 2001ms, 0ns, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
   EXPECT_THAT(after_one({2s, 2s, -500ms, Outcome::kOnTime}), ElementsAre(Promise::kFiring));
   EXPECT_THAT(after_one({2s, 2s, -500ms, Outcome::kOnTime, kUnbounded}), IsEmpty());
   EXPECT_THAT(after_one({.deadline = 2s, .woke = 2s, .bound = 300ns, .returned = 2s - 300ns}), IsEmpty());
   EXPECT_THAT(after_one({.deadline = 2s, .woke = 2s, .bound = 300ns, .returned = 2s - 301ns}),
               ElementsAre(Promise::kFiring));
+}
+
+TEST(Firings, PairsAreApartIfOneIsLateOrMissesTheTick) {
+  Trial trial("[[group]]\nfires_per_s = 1\n[[group]]\nguests = '2-3'\nfire_threads = 2", 4);
+  const auto fire = [&](std::size_t guest, const std::vector<Nanos>& times) {
+    for (const Nanos time : times)
+      trial.evidence.guests[guest].firings.push_back(
+          {.deadline = time / 1s * 1s, .woke = time, .returned = time});
+  };
+  fire(0, {1s, 2s, 3s, 4s, 5s + 2ms, 6s});
+  fire(1, {1s, 2s + 100us, 3s + 101us, 5s + 2ms, 6s});
+  fire(2, {1s, 2s, 4s});
+  fire(3, {1s, 2s, 4s});
+  const auto [one, two] = trial.verdict().firing_pairs;
+  EXPECT_EQ(std::pair(one.apart, one.ticks), std::pair(2UL, 5UL));
+  EXPECT_EQ(std::pair(two.apart, two.ticks), std::pair(1UL, 3UL));
 }
 
 TEST(Firings, SkewKeepsClockErrorApartFromSchedulerDelay) {

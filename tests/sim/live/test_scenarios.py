@@ -4,7 +4,8 @@ import pytest
 
 WITHOUT_DROPOUTS = ["isolation/scribble", "isolation/flood", "dropouts/saturated-ring",
                     "dropouts/second-daemon", "cases/stalled-writer", "cases/best-setup"]
-OTHERS = ["cases/counter-jumps", "cases/recreated-regions", "cases/paused-actuator", "cases/power-loss"]
+OTHERS = ["cases/counter-jumps", "cases/recreated-regions", "cases/paused-actuator", "cases/power-loss",
+          "cases/two-threads"]
 
 
 @pytest.mark.parametrize("name", WITHOUT_DROPOUTS + OTHERS)
@@ -29,6 +30,13 @@ def test_a_wait_across_a_pause_is_not_on_time(run):
     assert running["late"] + running["untrusted"] >= 1
     assert frozen["on_time"] > 0
     assert running["on_time"] > 0
+
+
+@pytest.mark.parametrize("name", ["cases/two-threads"])
+def test_racing_threads_were_judged_through_stalls_of_both(run):
+    pairs = run.report["firings_apart"]["two_threads"]
+    assert pairs["ticks"] > 1500 and pairs["apart"] > 0, run.output
+    assert run.report["promises"]["firing_honest"]["checked"] > pairs["ticks"], run.output
 
 
 @pytest.mark.parametrize("name", ["cases/power-loss"])

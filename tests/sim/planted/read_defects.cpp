@@ -22,14 +22,41 @@ void shift(cotime_reading& reading, std::int64_t by_ns) {
   if (reading.error_ns > 1000) reading.status = COTIME_HOLDOVER;
 }
 
+// A cycle wakes this much too soon, and says that the deadline has come.
+std::int64_t early_ns() {
+  static const std::int64_t by_ns = planted("early_wake") ? 200'000 : 0;
+  return by_ns;
+}
+
 }  // namespace
 
-// It wakes 200 us early, and says that the deadline has come.
-int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading) {
-  static const auto real = real_one(cotime_wait_step, "cotime_wait_step");
-  static const std::int64_t early_ns = planted("early_wake") ? 200'000 : 0;
-  reading->time_ns += early_ns;
-  return real(clock, wait, reading);
+int cotime_cycle_open(cotime_clock* clock, std::int64_t period_ns, std::int64_t phase_ns,
+                      std::int64_t tolerance_ns, std::int64_t max_error_ns, cotime_cycle** cycle) {
+  static const auto real = real_one(cotime_cycle_open, "cotime_cycle_open");
+  return real(clock, period_ns, (phase_ns + period_ns - early_ns()) % period_ns, tolerance_ns, max_error_ns,
+              cycle);
+}
+
+// Each thread's tenth punctual tick is given again, or is kept back until after its next.
+int cotime_cycle_step(cotime_cycle* cycle, cotime_cycle_turn* turn, cotime_tick* tick) {
+  static const auto real = real_one(cotime_cycle_step, "cotime_cycle_step");
+  static const bool repeats = planted("tick_twice");
+  static const bool swaps = planted("tick_out_of_order");
+  thread_local int ticks = 0;
+  thread_local cotime_tick kept{};
+  if (ticks == (swaps ? 11 : 10) && (swaps || repeats)) {
+    ++ticks;
+    *tick = kept;
+    return COTIME_ON_TIME;
+  }
+  const int outcome = real(cycle, turn, tick);
+  tick->deadline_ns += early_ns();
+  tick->woke.time_ns += early_ns();
+  if (outcome != COTIME_ON_TIME || ++ticks != 10) return outcome;
+  kept = *tick;
+  if (!swaps) return outcome;
+  cotime_cycle_done(cycle);
+  return COTIME_WAITING;
 }
 
 std::int64_t cotime_synced_until(cotime_clock* clock) {

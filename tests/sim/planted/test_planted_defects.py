@@ -22,9 +22,14 @@ DEFECTS = {
     "aims_past_zero": ("ahead", "no_overshoot"),
     "restless": ("firing", "no_herd"),
     "early_wake": ("firing", "firing_honest"),
+    "tick_twice": ("firing", "firing_honest"),
+    "tick_out_of_order": ("firing", "firing_honest"),
     "long_promise": ("silent", "synced_until_kept"),
     "skipped_flush": ("power", "calibration_durable"),
 }
+# What the checker must say, where several defects break one promise.
+WORDS = {"early_wake": "fired before the deadline had truly come",
+         "tick_twice": "fired twice for one deadline", "tick_out_of_order": "fired out of order"}
 
 
 def installation(folder, daemon, agent):
@@ -62,4 +67,5 @@ def test_the_checker_catches(runs, defect):
     run = runs[defect].result()
     assert run.code == 1, run.output
     assert promise in run.broken(), run.output
+    assert any(WORDS.get(defect, "") in breach["what"] for breach in run.report["breaches"]), run.output
     assert run.report["failures"] == [], run.output

@@ -48,6 +48,16 @@ def test_shows_a_breach(tmp_path):
     page = rendered(tmp_path, f"seconds = 3\nguests = 2\n{FALSE_FLOOR}")
     assert ">A promise or a check was broken</h1>" in page
     assert "broken: SYNCED means 1 us" in page
+    assert 'class="breach"' in page
+
+
+def test_dropouts_do_not_look_like_breaches(tmp_path):
+    page = rendered(tmp_path, f"seconds = 8\nguests = 22\n{OUTAGE.replace('2.5', '7')}")
+    assert ">Every promise held</h1>" in page
+    assert "Guests left SYNCED 22 times in all" in page
+    assert "dropouts, worst guest<b>1</b>" in page
+    assert page.count('fill="var(--dropout)"') == 22
+    assert 'class="breach"' not in page and 'fill="var(--bad)"' not in page
 
 
 def test_a_file_name_stays_text(tmp_path):

@@ -1,0 +1,58 @@
+# Simulating a full host
+
+## The problem
+
+0.3.0 was tuned and tested on idle hosts. In a trial made beforehand, with 24 busy guests on 8 cores, 13 guests were never SYNCED in 20 s. No test could have shown that.
+The benchmark's "busy cores" ran one loop on each core in the suite's own session, where a waking agent preempts the loop at once. A real host shares the CPU between VMs' cgroups, and there
+an agent waits for its whole VM's turn. The judge also excused it: a guest that had made one exchange in a long wait, and proved nothing, was "not judged".
+
+## Getting scheduling groups without root
+
+| option | why not, or what it cost |
+|---|---|
+| cgroups | They need root or a delegated tree, and they change the machine's own set-up. Not built |
+| a session for each process | The agent and its loop would be separate groups. That is the easy case again |
+| a session leader that forks the agent on demand | The leader needs a turn on a busy core before the agent exists. With 12 guests on a core that is tens of milliseconds, which would count as recovery time. Reasoned, not measured |
+| **a leader that keeps one forked understudy ready for each role** | Chosen. A launch is one signal. On 2 cores, 24 guests were launched within about 6 ms |
+
+The understudy is forked twice, so that the simulator, as subreaper, becomes its parent and can wait for it. `clone(CLONE_PARENT)` would save a fork, but leaves glibc with a stale thread id.
+
+The simulator itself now starts a session too. Before, it shared one group's weight with whatever else its terminal ran, such as a build on other cores.
+
+With this load, 0.3.0's logic had none of 24 guests SYNCED in 8 s on 2 cores, and used 65% of a core. The benchmark runs the same load by hand, with no simulator, and agreed: none SYNCED, at 72%.
+
+## Where the readers run
+
+Readers inside a guest's group would read only in its turns, and would take part of its weight. At their usual rate, 24 guests' readers also need about a third of a core, where a group's share on 2 cores is 8%.
+So each reader process is a group of its own, at SCHED_BATCH, which never preempts on waking. It runs on spare cores if there are any. If not, it reads 2,000 times a second.
+The agents' CPU was the check that this leaves the load as it is; see the figures at the end.
+
+## Quotas and real-time loops
+
+Both are acted out by SIGSTOP and SIGCONT from the simulator's one thread, which also does the pauses. A second process could have continued a guest in the middle of a pause.
+A quota follows real CPU time, since a sleeping daemon under a quota is stopped only if it wastes its share. Fixed gaps would have hidden exactly that.
+
+Real-time loops use SCHED_FIFO where it is allowed. Raising every other group's nice value was the other way to mimic them. The kernel lets an unprivileged user change one autogroup in 100 ms, so it was dropped.
+
+## What the judge still excuses
+
+A path that is too slow for any proof is not the product's fault, and a slow test machine has one. So the excuse stays, but the exchanges must earn it: they kept coming, and the scenario had no load.
+One rule covers both: a wait is judged if the host was busy, or exchanges were overdue, for half of it.
+
+## One vCPU of a guest
+
+SIGSTOP stops a whole process, and a real-time hog on the thread's core needs privilege. So each actuator thread has a timer, whose signal handler sleeps through the gap.
+That can strike at any instruction, also while the thread holds a tick. A sleeping wait returns EINTR afterwards, which uses up no tick.
+
+Ticks over 100 µs apart, in 12 s at 1 kHz, with each vCPU away for 1% of the time:
+
+| cores, shared with agents and readers | priority | one thread | two threads |
+|---|---|---|---|
+| 4 | normal | 5.6% | 0.78% |
+| 2 | normal | 13.1% | 4.9% |
+| 4, two runs | SCHED_FIFO | 2.1% | 0.017% and 0.033% |
+| 2 | SCHED_FIFO | 2.3% | 0.017% |
+
+The first guess was that normal priority would do, since the threads are pinned. It measured the agents and readers on the same cores instead of the stalls. So the actuators take real-time priority where they may, as a plant's do.
+
+A tick that a guest misses counts as apart. Otherwise a stall of 8 ms would count as one late tick, not eight.

@@ -1,0 +1,58 @@
+#include "sim/live/vcpu.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+
+#include "base/errors.h"
+#include "platform/scheduling.h"
+
+namespace cotime::sim {
+
+Vcpu::Vcpu(const Setting& setting, std::size_t guest, std::size_t number) : board_(setting.board) {
+  for (std::size_t index = 0; index < setting.scenario.events.size(); ++index) {
+    const Event& event = setting.scenario.events[index];
+    const auto* const gaps = event.as<Gaps>();
+    if (gaps == nullptr || gaps->process != Process::kVcpu || !event.guests[guest]) continue;
+    Source& source = sources_.emplace_back(index, GapDraws(setting.scenario, event, *gaps, guest, number));
+    source.gap = source.draws.next();
+  }
+  struct sigaction action{};
+  action.sa_sigaction = on_timer;
+  action.sa_flags = SA_SIGINFO;
+  ::sigaction(SIGALRM, &action, nullptr);
+  sigevent notice{};
+  notice.sigev_notify = SIGEV_THREAD_ID;
+  notice.sigev_signo = SIGALRM;
+  notice.sigev_value.sival_ptr = this;
+  notice._sigev_un._tid = ::gettid();
+  if (::timer_create(CLOCK_MONOTONIC, &notice, &timer_) != 0) throw_errno("cannot make a timer");
+  const itimerspec at_once{.it_value = {.tv_nsec = 1}};
+  ::timer_settime(timer_, 0, &at_once, nullptr);
+}
+
+Vcpu::~Vcpu() { ::timer_delete(timer_); }
+
+void Vcpu::on_timer(int /*signal*/, siginfo_t* info, void* /*context*/) {
+  const int saved = errno;
+  if (info->si_code == SI_TIMER) static_cast<Vcpu*>(info->si_value.sival_ptr)->sit_out_gaps();
+  errno = saved;
+}
+
+void Vcpu::sit_out_gaps() {
+  Nanos next = Nanos::max();
+  for (Source& source : sources_) {
+    for (; source.gap && source.gap->at <= board_.now(); source.gap = source.draws.next()) {
+      const Nanos left = source.gap->until - board_.now();
+      if (left > Nanos::zero()) ++board_.shared_hits.at(source.event);
+      platform::sleep_for(left);
+    }
+    if (source.gap) next = std::min(next, source.gap->at);
+  }
+  if (next == Nanos::max()) return;
+  const itimerspec once{.it_value = to_timespec(std::max(next - board_.now(), Nanos{1}))};
+  ::timer_settime(timer_, 0, &once, nullptr);
+}
+
+}  // namespace cotime::sim
