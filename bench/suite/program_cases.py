@@ -20,20 +20,56 @@ def application(rig: Rig, program: str, *options: str) -> Any:
 def reads(rig: Rig) -> Outcome:
     """It only measures. The `calls` row checks the answers of the same calls."""
     report = application(rig, "bench_reads")
-    figures, broken = [], []
+    figures = []
+    for run in report["runs"]:
+        threads = f"{run['threads']} thread{'s' * (run['threads'] > 1)}"
+        now, peer, floor = run["cotime_now"], run["clock_gettime"], run["ordered_counter"]
+        figures += [
+            Figure(f"cotime_now, {threads}", now["ns"], "ns", 1.1 * peer["ns"],
+                   f"clock_gettime {spoken(peer['ns'])}, ordered rdtsc {spoken(floor['ns'])}"),
+            Figure(f"cotime_now, {threads}, p99.99", now["p99_99_ns"], "ns",
+                   beside=f"clock_gettime {spoken(peer['p99_99_ns'])}"),
+            Figure(f"cotime_stamp_now, {threads}", run["cotime_stamp_now"]["ns"], "ns",
+                   beside=f"bare rdtsc {spoken(run['unordered_counter']['ns'])}")]
+    return Outcome(figures, raw={"reads": report})
+
+
+def calls(state: str, rig: Rig) -> Outcome:
+    """The program fails if an answer is wrong."""
+    with running_host(rig, 1, ["--oscillator", "own"] * (state == "holdover")) as host:
+        time.sleep(6 * (state == "outage"))  # It then stays SYNCED for as long as the program runs.
+        if state != "synced":
+            host.kill(host.agents)
+        time.sleep({"outage": 1, "holdover": 3}.get(state, 0))
+        if state == "unbounded":
+            host.mark_all()
+        costs = json_from("env", f"COTIME_CLOCK={host.clocks[0]}", rig.prefix / "bench/bench_calls")
+    return Outcome([Figure(name, cost, "ns") for name, cost in costs.items()], True)
+
+
+def python(rig: Rig) -> Outcome:
+    costs = json_from(SOURCE / "bench/with-clock", rig.prefix, "env",
+                      f"PYTHONPATH={rig.prefix}/lib/python3/dist-packages", sys.executable, "-B",
+                      SOURCE / "bench/python/calls.py")
+    targets = {name: 300 if name == "now" else 100 if "array" in name else None for name in costs}
+    return Outcome([Figure(f"Python {name}", cost, "ns", targets[name]) for name, cost in costs.items()],
+                   True, raw={"python": costs})
+
+
+def actuator(rig: Rig) -> Outcome:
+    report = application(rig, "bench_actuator", "--json")  # It fails if a tick comes twice or early.
+    figures = []
     for trial, rows in report["trials"].items():
         for name in ("cotime_wait_until", "cycle, backup", "cycle, race"):
-            if not rows or name not in rows:
-                continue
             for key, what in (("share_apart", "over 100 us apart"), ("cpu_share", "CPU")):
-                beside = ", ".join(f"{peer} {spoken(100 * rows[peer][key])}" for peer in ("spin", "clock_nanosleep"))
-                figures.append(Figure(f"{trial}, {name}, {what}", 100 * rows[name][key], "%", beside=beside))
-            if rows[name]["faults"]:
-                broken.append(f"{trial}, {name}: a tick came twice, early or out of order")
+                if rows and name in rows:
+                    spin, sleep = (spoken(100 * rows[peer][key]) for peer in ("spin", "clock_nanosleep"))
+                    figures.append(Figure(f"{trial}, {name}, {what}", 100 * rows[name][key], "%",
+                                          beside=f"spin {spin}, sleep {sleep}"))
     notice = report["untrusted_after"]
     figures.append(Figure("UNTRUSTED after a marker, worst", notice["worst_ns"] / 1000, "us", 1000,
                           f"its own p99 {spoken(notice['p99_ns'] / 1000)}"))
-    return Outcome(figures, True, broken, {"actuator": report})
+    return Outcome(figures, True, [], {"actuator": report})
 
 
 def peers(rig: Rig) -> Outcome:
