@@ -69,7 +69,10 @@ Search search_ivshmem(const fs::path& root, std::size_t size, std::uint64_t magi
   return search;
 }
 
-std::vector<fs::path> our_dax_devices(const fs::path& root) {
+// A kernel without /dev/dax has a file instead, which is empty until mount-region has done its work.
+std::vector<fs::path> our_pmem_devices(const fs::path& root) {
+  std::error_code absent;
+  if (const fs::path file = root / "dev/cotime-region"; !fs::is_empty(file, absent) && !absent) return {file};
   std::vector<fs::path> nodes;
   for (const fs::path& device : devices_on(root, "dax")) {
     if (platform::first_word_of(device / "../uuid") == transport::kNamespaceUuid) {
@@ -81,8 +84,8 @@ std::vector<fs::path> our_dax_devices(const fs::path& root) {
 
 fs::path find_region(const fs::path& root) {
   Search search = search_ivshmem(root, transport::kPrivateDeviceSize, transport::GuestRegion::kMagic);
-  const auto dax = our_dax_devices(root);
-  for (const fs::path& node : dax) {
+  const auto pmem = our_pmem_devices(root);
+  for (const fs::path& node : pmem) {
     search.examine(node, transport::GuestRegion::kMagic, "The agent must be root, and device_dax loaded");
   }
   if (search.found.size() == 1) return search.found.front();
@@ -93,10 +96,11 @@ fs::path find_region(const fs::path& root) {
                     search.found.size()));
   }
   if (!search.obstacle.empty()) throw std::runtime_error(search.obstacle);
-  if (dax.empty() && !qemu_devices(root, kVirtioPmem).empty()) {
+  if (pmem.empty() && !qemu_devices(root, kVirtioPmem).empty()) {
     throw std::runtime_error(
-        "this VM has a virtio-pmem device, but no /dev/dax of cotime's. Either the kernel lacks virtio_pmem, "
-        "nd_pmem, dax_pmem or device_dax, or the host could not make the region: see `cotime vms` there");
+        "this VM has a virtio-pmem device, but neither a /dev/dax of cotime's nor /dev/cotime-region. Either "
+        "the host could not make the region: see `cotime vms` there. Or the kernel lacks a module: it needs "
+        "virtio_pmem and nd_pmem, and dax_pmem with device_dax or else ext4. See `journalctl -u cotime-region`");
   }
   throw std::runtime_error(
       "no device of this VM holds a cotime region. On the host, `cotime vms` says why if the VM is attached; "

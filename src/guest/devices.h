@@ -7,7 +7,7 @@ namespace cotime::guest {
 
 struct Devices {
   std::filesystem::path ring;     // Empty if there is none. Both can be given to transport::map_region.
-  std::filesystem::path region;   // A /dev/dax device, or the memory of an ivshmem one.
+  std::filesystem::path region;   // A /dev/dax device, /dev/cotime-region, or an ivshmem device's memory.
   std::filesystem::path vmclock;  // Empty if there is none.
 };
 

@@ -98,6 +98,16 @@ TEST_F(Devices, ADaxDeviceIsKnownByItsNamespace) {
   EXPECT_EQ(mode(foreign), fs::perms{0600});
 }
 
+TEST_F(Devices, AKernelWithoutDaxHasAFileOnceItIsMounted) {
+  plug("01", 0, 4096, "0x105b\n");
+  scratch.write("dev/cotime-region", "");
+  expect_refusal(HasSubstr("journalctl -u cotime-region"));
+  const std::uint64_t magic = GuestRegion::kMagic;
+  const auto file = scratch.write("dev/cotime-region", {reinterpret_cast<const char*>(&magic), sizeof magic});
+  fs::resize_file(file, sizeof(GuestRegion));
+  EXPECT_EQ(guest::claim_devices(scratch.path()).region, file);
+}
+
 TEST_F(Devices, AMissingOrDoubledRegionIsNamed) {
   expect_refusal(HasSubstr("cotime attach"));
   plug("01", RingRegion::kMagic, kRingDeviceSize);

@@ -9,7 +9,10 @@ from pathlib import Path
 from rig import LIBRARIES, WITNESS, extract_packages, run, unpack
 
 PACKAGE_NAMES = ("cotime-host", "cotime-guest", "cotime-tools", "libcotime0")
-MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/virtio_blk.ko")
+STOCK_KERNEL = "linux-image-cloud-amd64"
+REAL_TIME_KERNEL = "linux-image-rt-amd64"
+MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/virtio_blk.ko", "arch/x86/kernel/msr.ko",
+           "fs/ext4", "fs/jbd2", "fs/mbcache.ko", "lib/crc16.ko", "crypto/crc32c_generic.ko")
 FILES = {
     "etc/passwd": "root:x:0:0::/:/bin/sh\nnobody:x:65534:65534::/:/bin/sh\n"
                   "libvirt-qemu:x:64055:64055::/:/bin/false\n",
@@ -23,13 +26,12 @@ FILES = {
 }
 
 
-def kernel():
-    [file] = unpack("linux-image-cloud-amd64").glob("boot/vmlinuz-*")
-    return file
+def kernel_of(image):
+    return image.with_name("kernel")
 
 
 class Image:
-    def __init__(self, folder, packages=PACKAGE_NAMES):
+    def __init__(self, folder, packages=PACKAGE_NAMES, kernel=STOCK_KERNEL):
         self.folder = folder
         self.root = folder / "root"
         for name in ("bin", "sbin", "lib", "lib64"):
@@ -38,7 +40,7 @@ class Image:
         for name in ("dev", "proc", "run", "sys", "tmp", "var/tmp", LIBRARIES):
             (self.root / name).mkdir(parents=True)
         self.merge(unpack("systemd"), unpack("udev", "kmod"), unpack("busybox-static"))
-        self.add_modules()
+        self.add_kernel(kernel)
         if packages:
             self.merge(extract_packages(folder / "packages", *packages))
         shutil.copy(WITNESS, self.root / "usr/bin")
@@ -75,10 +77,11 @@ class Image:
         """Nobody vouches for an emulated TSC, so the test promises to mark each `stop`."""
         self.write("etc/cotime/guest.toml", "pauses_are_marked = true\n")
 
-    def add_modules(self):
-        tree = unpack("linux-image-cloud-amd64")
+    def add_kernel(self, package):
+        tree = unpack(package)
+        shutil.copy(*tree.glob("boot/vmlinuz-*"), kernel_of(self.folder / "image"))
         [modules] = (folder.relative_to(tree) for folder in tree.glob("lib/modules/*"))
-        self.copy(*(modules / "kernel" / name for name in MODULES),
+        self.copy(*(modules / "kernel" / name for name in MODULES if (tree / modules / "kernel" / name).exists()),
                   *(file.relative_to(tree) for file in (tree / modules).glob("modules.*")), source=tree)
         tools = unpack("udev", "kmod")
         run("depmod", "-b", self.root, modules.name, executable=tools / "bin/kmod",

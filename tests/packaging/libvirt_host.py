@@ -4,12 +4,11 @@ none of this machine's services, and its clocks are this machine's plus an offse
 import json
 import os
 import re
-import shutil
 import socket
 import uuid
 from pathlib import Path
 
-from image import FILES, PACKAGE_NAMES, kernel
+from image import FILES, PACKAGE_NAMES, kernel_of
 from rig import PACKAGES, PREFIX, extract_packages, run, unpack, wait_for
 from vm import KERNEL_ARGUMENTS, Shell, post_device
 
@@ -164,13 +163,12 @@ class LibvirtHost:
         self.run("virsh", "define", "/dev/stdin", input=xml)
 
     def define_linux(self, name, image, post, kernel_arguments="", mebibytes=512, devices=""):
-        shutil.copy(kernel(), self.shared / "kernel")
         arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in post_device(post))
         self.run("qemu-img", "create", "-f", "qcow2", self.shared / "snapshots.qcow2", "1M")
         (self.shared / "snapshots.qcow2").chmod(0o666)
         self.define(
             name, mebibytes,
-            boot=f"<kernel>{self.shared}/kernel</kernel><initrd>{image}</initrd>"
+            boot=f"<kernel>{kernel_of(image)}</kernel><initrd>{image}</initrd>"
                  f"<cmdline>{KERNEL_ARGUMENTS} {kernel_arguments}</cmdline>",
             extra=f"<maxMemory slots='1' unit='MiB'>{mebibytes + 32}</maxMemory>"
                   f"<cpu><numa><cell cpus='0' memory='{mebibytes}' unit='MiB'/></numa></cpu>"

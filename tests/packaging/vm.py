@@ -10,7 +10,7 @@ import socket
 import struct
 import time
 
-from image import kernel
+from image import kernel_of
 from rig import Witness, cotime, wait_for
 
 # An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays.
@@ -75,7 +75,7 @@ class Vm(Shell):
         self.monitor, qemus_monitor = socket.socketpair()
         self.process = start([
             "qemu-system-x86_64", "-accel", "tcg", "-m", f"{memory},maxmem=8G", "-nodefaults",
-            "-display", "none", "-no-reboot", "-kernel", kernel(), "-initrd", image,
+            "-display", "none", "-no-reboot", "-kernel", kernel_of(image), "-initrd", image,
             "-append", f"{KERNEL_ARGUMENTS} {kernel_arguments}", "-serial", f"file:{self.console}",
             "-chardev", f"socket,id=shell,fd={qemus_line.fileno()}", "-serial", "chardev:shell",
             "-chardev", f"socket,id=qmp,fd={qemus_monitor.fileno()}", "-mon", "chardev=qmp,mode=control",
