@@ -1,4 +1,5 @@
-// The meeting of guests and responders on a full host, with no time service around it. See journal/responders.md.
+// The meeting of guests and responders on a full host, with no time service around it. See
+// journal/responders.md.
 //
 //   rendezvous [KEY=VALUE]...     on the cores that it inherits; the keys are those of `settings` below
 #include <sched.h>
@@ -22,16 +23,21 @@ namespace {
 using Micros = double;
 
 std::map<std::string, double> settings{
-    {"seconds", 4},      {"guests", 24},
-    {"hz", 8},           {"loops", 1},  // In each guest.
-    {"responders", 2},   {"pin", 1},
-    {"glance", 250},   // From one look of a responder to its next, while a guest is overdue.
-    {"stagger", 1},    // The responders look in turn, not together.
-    {"linger", 0},     // How long each look lasts.
-    {"spin", 300},     // How long a guest waits for an answer.
-    {"align", 0},      // A late guest first sleeps until this long before the next look.
-    {"retry", 7812},   // From an unanswered round to the next.
-    {"host_slice", 0}, {"guest_slice", 0}};
+    {"seconds", 4},
+    {"guests", 24},
+    {"hz", 8},
+    {"loops", 1},  // In each guest.
+    {"responders", 2},
+    {"pin", 1},
+    {"glance", 250},  // From one look of a responder to its next, while
+                      // a guest is overdue.
+    {"stagger", 1},   // The responders look in turn, not together.
+    {"linger", 0},    // How long each look lasts.
+    {"spin", 300},    // How long a guest waits for an answer.
+    {"align", 0},     // A late guest first sleeps until this long before the next look.
+    {"retry", 7812},  // From an unanswered round to the next.
+    {"host_slice", 0},
+    {"guest_slice", 0}};
 
 struct alignas(128) Guest {
   std::atomic<Micros> booked;
@@ -150,10 +156,12 @@ void report(const Shared& shared) {
     all.gap = std::max(all.gap, guest.gap);
     least = std::min(least, guest.served);
   }
-  std::printf("host %5.1f%% agents %5.1f%% looks/s %5.0f served %3.0f%% rounds/s %5.0f worst %5.1f gap %4.0f ms late %4.1f ms\n",
-              shared.host_cpu / seconds / 1e4, all.cpu / seconds / 1e4, shared.looks / seconds,
-              100 * all.served / all.tried, all.served / seconds, least / seconds, all.gap / 1e3,
-              all.late / all.tried / 1e3);
+  std::printf(
+      "host %5.1f%% agents %5.1f%% looks/s %5.0f served %3.0f%% rounds/s %5.0f worst %5.1f gap %4.0f ms late "
+      "%4.1f ms\n",
+      shared.host_cpu / seconds / 1e4, all.cpu / seconds / 1e4, shared.looks / seconds,
+      100 * all.served / all.tried, all.served / seconds, least / seconds, all.gap / 1e3,
+      all.late / all.tried / 1e3);
 }
 
 }  // namespace

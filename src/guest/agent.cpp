@@ -120,7 +120,6 @@ class Agent {
       loop_.doorbell().silence();
       mend_files();
       watch_counter();
-      loop_.supervise();
       loop_.drain_rounds([this](const RoundRecord& round) {
         for (const auto& service : services_) service->on_round(round);
       });

@@ -50,21 +50,12 @@ void TimingLoop::run(const std::stop_token& stop) {
     action = std::visit([this](const auto& asked) { return perform(asked); }, action);
 }
 
-void TimingLoop::supervise() {
-  constexpr Nanos kMargin = std::chrono::milliseconds{70};
-  const records::GuestReport latest = report();
-  cores_.supervise(latest.rounds, latest.period + kMargin);
-}
-
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
   const RawTime began = writer_.counter().now();
-  if (sleep.booking) {
-    end_round(*sleep.booking);
-    pulse_.beat(sleep.time, slack_within(statistics_.report().sync.holdover_margin));
-  }
-  if (sleep.leave_core) cores_.leave_core();
+  end_round(sleep.booking);
+  pulse_.beat(sleep.time, slack_within(statistics_.report().sync.holdover_margin));
   faults_.sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
-  if (sleep.booking) begin_round();
+  begin_round();
   return wake();
 }
 
@@ -101,8 +92,8 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   const bool withheld = writer_.current().bound.initial == kUnbounded;
   statistics_.count_round(before, withheld ? unbounded(*publish.model) : *publish.model,
                           machine_.synchronizer().diagnostics(), circumstances_);
-  const rounds::Heartbeat daemon = heartbeat();
-  return machine_.on(rounds::Published{daemon, writer_.counter().now()});
+  const HostTime published = published_time();
+  return machine_.on(rounds::Published{published, writer_.counter().now()});
 }
 
 void TimingLoop::begin_round() {
@@ -162,13 +153,13 @@ rounds::Action TimingLoop::wake() {
 
   // A guest that has no ring uses its lane, whatever it was told.
   const bool ring = paths_.ring && link_->has_ring();
-  const rounds::Heartbeat daemon = heartbeat();
+  const HostTime published = published_time();
   return machine_.on(
       rounds::Woke{.disrupted = found,
                    .host = round_.host,
                    .assurances = vouched.assurances,
                    .paths = {.ring = plugged_in && ring, .lane = plugged_in && (paths_.lane || !ring)},
-                   .daemon = daemon,
+                   .published = published,
                    .now = writer_.counter().now()});
 }
 
@@ -181,10 +172,8 @@ bool TimingLoop::disrupted() {
   return true;
 }
 
-rounds::Heartbeat TimingLoop::heartbeat() const {
-  // Pairs with the daemon's store, which follows that of its time.
-  const HostTime asleep_until = host_time(region_->asleep_until_ns.load(std::memory_order_acquire));
-  return {host_time(region_->host_status.host_time_ns.load(std::memory_order_acquire)), asleep_until};
+HostTime TimingLoop::published_time() const {
+  return host_time(region_->host_status.host_time_ns.load(std::memory_order_acquire));
 }
 
 }  // namespace cotime::guest

@@ -16,7 +16,6 @@
 #include "guest/service.h"
 #include "guest/statistics.h"
 #include "guest/vouching.h"
-#include "platform/core_changer.h"
 #include "platform/stop_signal.h"
 #include "rounds/agent_machine.h"
 #include "transport/follower.h"
@@ -45,7 +44,6 @@ class TimingLoop {
   void drain_rounds(Visit visit) {
     rounds_.consume_all(visit);
   }
-  void supervise();
 
  private:
   struct Offer {
@@ -63,7 +61,7 @@ class TimingLoop {
   void write_report(const records::GuestReport& report);
   [[nodiscard]] rounds::Action wake();
   [[nodiscard]] bool disrupted();
-  [[nodiscard]] rounds::Heartbeat heartbeat() const;
+  [[nodiscard]] HostTime published_time() const;
 
   Handoff<Link>& links_;
   const Link* link_;
@@ -77,7 +75,6 @@ class TimingLoop {
   Statistics::Circumstances circumstances_;
   rounds::AgentMachine machine_;
   Exchanger exchanger_;
-  platform::CoreChanger cores_;
   std::array<std::uint64_t, rounds::Burst::kExchanges> nonces_{};
   std::size_t nonces_left_ = 0;
   RoundRecord round_;

@@ -2,17 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
-#include "base/handoff.h"
 #include "host/calibration_replica.h"
 #include "host/event_log.h"
 #include "host/lookout.h"
 #include "host/metrics.h"
 #include "host/region_folder.h"
+#include "host/responders.h"
 #include "host/service.h"
 #include "host/sleep_hook.h"
-#include "host/timing_loop.h"
 #include "monitor/shortfalls.h"
 #include "monitor/trouble.h"
 #include "platform/lost_pages.h"
@@ -50,6 +47,7 @@ void announce(const PortTable& port_table, records::HostInfo info) {
     info.port = member.port;
     info.phase = rounds::phase_of(member.port);
     transport::restore_header<transport::GuestRegion>(member.region().header);
+    member.region().reserved.store(0, std::memory_order_relaxed);
     member.region().host.write(info);
   }
 }
@@ -74,12 +72,12 @@ void log_reference(ReferenceState state) {
 }
 
 // True if the guests may have changed. Those already admitted are served on, whatever happens to the folder.
-bool follow_folder(RegionFolder& folder, Handoff<PortTable>& port_tables, monitor::Trouble& trouble) {
+bool follow_folder(RegionFolder& folder, Responders& responders, monitor::Trouble& trouble) {
   // A refresh that failed may have done a part of its work.
   bool changed = trouble.stands();
   const auto refresh = [&] {
     changed |= folder.refresh();
-    if (changed) port_tables.publish(std::make_shared<const PortTable>(folder.port_table()));
+    if (changed) responders.adopt(folder.port_table());
   };
   return trouble.attempt(refresh) && changed;
 }
@@ -103,7 +101,6 @@ void run_daemon(const Options& options) {
   Reference reference(options.reference);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
   RegionFolder folder(options.regions, faults);
-  Handoff<PortTable> port_tables(std::make_shared<const PortTable>(folder.port_table()));
 
   records::HostInfo info{
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
@@ -113,14 +110,13 @@ void run_daemon(const Options& options) {
   lookout.look(info, folder.port_table());
 
   // Time is served first: after a crash, the guests' bounds are growing.
-  TimingLoop loop(options, reference, port_tables, faults);
   announce(folder.port_table(), info);
-  const std::jthread timing([&loop](const std::stop_token& token) { loop.run(token); });
+  Responders responders(options, reference, folder.port_table(), faults);
 
   const ServiceContext context{.options = options,
-                               .guests = [&port_tables] { return views_of(*port_tables.latest()); },
-                               .report = [&loop] { return loop.report(); },
-                               .translation = [&loop] { return loop.system_clock().translation(); }};
+                               .guests = [&] { return views_of(*responders.port_table()); },
+                               .report = [&] { return responders.report(); },
+                               .translation = [&] { return responders.system_clock().translation(); }};
   const auto services = start_services(context);
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");
@@ -129,21 +125,21 @@ void run_daemon(const Options& options) {
   std::uint64_t heartbeats = 0;
   while (!stop.wait(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod,
                     folder.changes())) {
-    loop.supervise();
-    if (follow_folder(folder, port_tables, folder_trouble)) {
+    responders.supervise();
+    if (follow_folder(folder, responders, folder_trouble)) {
       for (const auto& service : services) service->guests_changed();
     }
-    const ReferenceState state = loop.report().reference;
+    const ReferenceState state = responders.report().reference;
     if (info.reference != state) log_reference(state);
     info.reference = state;
-    lookout.look(info, *port_tables.latest());
+    lookout.look(info, *responders.port_table());
     note_shortfall(Shortfall::kRegions, folder_trouble.stands() ? kAlreadyLogged : 0);
     monitor::log_shortfalls();
     info.shortfalls = shortfall_bits();
     ++info.serial;
-    announce(*port_tables.latest(), info);
+    announce(*responders.port_table(), info);
     ++reference.findings().looks;
-    const std::uint64_t beats = loop.heartbeats();
+    const std::uint64_t beats = responders.heartbeats();
     if (beats != heartbeats) platform::notify_supervisor("WATCHDOG=1");
     heartbeats = beats;
   }

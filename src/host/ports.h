@@ -1,4 +1,4 @@
-// The timing thread's own state for each guest, and its watch on their lanes.
+// One responder's own state for each guest, and its watch on their lanes.
 //
 // Looking at a thousand lanes takes microseconds, and a request that waits unseen is hidden delay. But
 // guests send in bursts. So all lanes are swept a few at a time, which finds the first request of a burst
@@ -12,7 +12,10 @@
 
 #include "base/path.h"
 #include "base/time.h"
+#include "host/cadence.h"
 #include "host/port_table.h"
+#include "host/taken.h"
+#include "rounds/glances.h"
 
 namespace cotime::host {
 
@@ -42,22 +45,23 @@ class RateLimit {
 
 struct Port {
   transport::GuestRegion* region = nullptr;  // Null while the port is free.
-  std::uint64_t lane_seen = 0;
+  Taken::Guest* taken = nullptr;
   std::uint64_t guest_id = 0;
   std::uint64_t serial = 0;
   std::uint16_t number = 0;
   std::uint16_t sync_id = 0;
   HostTime last_request{};
   PerPath<RateLimit> rate_limit;
+  rounds::Appointment appointment;
 
-  [[nodiscard]] bool lane_changed() const { return region->lane.checksum() != lane_seen; }
+  [[nodiscard]] bool lane_changed() const {
+    return region->lane.checksum() != taken->lane.load(std::memory_order_relaxed);
+  }
 };
 
 class Ports {
  public:
-  static constexpr Nanos kBurstGap{12'000};
-
-  Ports() { members_.reserve(kMaxGuests); }
+  explicit Ports(Taken& taken) : taken_(taken) { members_.reserve(kMaxGuests); }
 
   void adopt(const PortTable& port_table) {
     for (Port* port : members_) port->region = nullptr;
@@ -66,7 +70,7 @@ class Ports {
     for (const Member& member : port_table.members) {
       Port& port = ports_[member.port];
       if (port.serial != member.serial) {
-        port = {.lane_seen = member.region().lane.checksum(),
+        port = {.taken = &taken_.guests[member.port],
                 .guest_id = member.guest_id,
                 .serial = member.serial,
                 .number = member.port};
@@ -111,6 +115,7 @@ class Ports {
  private:
   static constexpr std::size_t kMostWatched = 32;
 
+  Taken& taken_;
   std::vector<Port> ports_{kMaxGuests + 1};  // By number.
   std::vector<Port*> members_;
   boost::container::static_vector<Port*, kMostWatched> watched_;

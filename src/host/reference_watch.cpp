@@ -24,9 +24,10 @@ std::optional<platform::Mapping> counter_file_of(const Options& options) {
 }  // namespace
 
 ReferenceWatch::ReferenceWatch(const Options& options, const Reference& reference,
-                               platform::FaultPoints& faults)
+                               platform::FaultPoints& faults, ReferenceStanding& standing)
     : reference_(reference),
       faults_(faults),
+      standing_(standing),
       steering_limit_ppm_(reference.steered() ? options.steering_limit_ppm : 0),
       counter_file_(counter_file_of(options)),
       counter_(counter_file_ ? platform::Counter(counter_file_->as<platform::CounterHeader>())
@@ -34,28 +35,43 @@ ReferenceWatch::ReferenceWatch(const Options& options, const Reference& referenc
   proof_.restart(kEnvelope, steering_limit_ppm_);
 }
 
-bool ReferenceWatch::check() {
+ReferenceStanding::Word ReferenceWatch::check() {
+  ReferenceStanding::Word word = standing_.load();
   const RawTime before = counter_.now();
   const HostTime reference = reference_.now();
   const RawTime after = counter_.now();
   const Reference::Findings& findings = reference_.findings();
   const std::uint64_t looks = findings.looks;
   const std::uint64_t troubles = findings.troubles;
+  const auto begin_again = [&] {
+    troubles_seen_ = word.troubles;
+    proof_.restart(kEnvelope, steering_limit_ppm_);
+    last_check_ = RawTime::min();
+    last_trouble_ = after;
+    looks_needed_ = looks + 2;  // One may have begun before the trouble.
+  };
+  if (word.troubles != troubles_seen_) begin_again();
   const ReferenceState found =
-      troubles != troubles_seen_ ? findings.last_trouble.load() : judge(before, reference, after);
-  troubles_seen_ = troubles;
+      troubles > standing_.findings_seen_ ? findings.last_trouble.load() : judge(before, reference, after);
   last_check_ = after;
   if (found == ReferenceState::kFine) {
-    if (after - last_trouble_ > kHoldDown && looks >= looks_needed_) state_ = found;
-    return false;
+    const bool over =
+        !word.fine() && word.alarm_owed == 0 && after - last_trouble_ > kHoldDown && looks >= looks_needed_;
+    if (over) standing_.word_.compare_exchange_strong(word, {.troubles = word.troubles});
+    return word;  // After a hold-down, the next check is the first to serve.
   }
-  proof_.restart(kEnvelope, steering_limit_ppm_);
-  last_trouble_ = after;
-  looks_needed_ = looks + 2;  // One may have begun before the trouble.
+
   // Nothing is served during the hold-down, so no bound can have been rebuilt since the first alarm.
-  if (std::exchange(state_, found) != ReferenceState::kFine) return false;
-  ++alarms_;
-  return true;
+  ReferenceStanding::Word next;
+  do {
+    next = {word.troubles + 1, static_cast<std::uint16_t>(found),
+            word.fine() ? std::uint16_t{1} : word.alarm_owed};
+  } while (!standing_.word_.compare_exchange_weak(word, next));
+  if (word.fine()) ++standing_.alarms_;
+  standing_.findings_seen_ = troubles;
+  word = next;
+  begin_again();
+  return word;
 }
 
 ReferenceState ReferenceWatch::judge(RawTime before, HostTime reference, RawTime after) {

@@ -8,6 +8,7 @@
 // timescale and the clock source are still the same.
 #pragma once
 
+#include <atomic>
 #include <cstdint>
 #include <optional>
 
@@ -22,32 +23,57 @@
 
 namespace cotime::host {
 
+// What the responders' watches have found between them. Each has its own proof, so none waits for another.
+class ReferenceStanding {
+ public:
+  // Changes with every trouble, and when the reference is fine again.
+  struct Word {
+    std::uint32_t troubles = 0;
+    std::uint16_t state = 0;       // A records::ReferenceState.
+    std::uint16_t alarm_owed = 0;  // Readers must be told, now, that their bounds are void.
+
+    [[nodiscard]] bool fine() const { return state == 0; }
+    friend bool operator==(const Word&, const Word&) = default;
+  };
+
+  [[nodiscard]] Word load() const { return word_.load(); }
+  [[nodiscard]] records::ReferenceState state() const { return records::ReferenceState{load().state}; }
+  [[nodiscard]] std::uint64_t alarms() const { return alarms_; }
+
+  // Until then every responder raises it, in case the first was stopped on the way.
+  void alarm_raised(Word seen) { word_.compare_exchange_strong(seen, {seen.troubles, seen.state, 0}); }
+
+ private:
+  friend class ReferenceWatch;
+
+  std::atomic<Word> word_;
+  std::atomic<std::uint64_t> alarms_ = 0;
+  std::atomic<std::uint64_t> findings_seen_ = 0;  // Of the main thread's troubles.
+};
+
 class ReferenceWatch {
  public:
-  ReferenceWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults);
+  ReferenceWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults,
+                 ReferenceStanding& standing);
 
-  // True if readers must be told, now, that their bounds are void.
-  [[nodiscard]] bool check();
-
-  [[nodiscard]] records::ReferenceState state() const { return state_; }
-  [[nodiscard]] std::uint64_t alarms() const { return alarms_; }
+  // Gives the standing that this check leaves.
+  [[nodiscard]] ReferenceStanding::Word check();
 
  private:
   [[nodiscard]] records::ReferenceState judge(RawTime before, HostTime reference, RawTime after);
 
   const Reference& reference_;
   platform::FaultPoints& faults_;
+  ReferenceStanding& standing_;
   double steering_limit_ppm_;
   std::optional<platform::Mapping> counter_file_;
   platform::Counter counter_;
   sync::Proof proof_;
   RawTime last_check_ = RawTime::min();
-  std::uint64_t troubles_seen_ = 0;
+  std::uint32_t troubles_seen_ = 0;
   std::uint64_t looks_needed_ = 0;
   std::int64_t origin_ = 0;
-  records::ReferenceState state_ = records::ReferenceState::kFine;
   RawTime last_trouble_{};
-  std::uint64_t alarms_ = 0;
 };
 
 }  // namespace cotime::host

@@ -1,10 +1,10 @@
-// The daemon's end of the shared ring: it looks ahead at every slot, and keeps what it accepts in order.
+// A responder's end of the shared ring: it looks ahead at every slot, and keeps what it accepts in order.
 #pragma once
 
-#include <array>
 #include <boost/circular_buffer.hpp>
 #include <cstdint>
 
+#include "host/taken.h"
 #include "platform/fault_points.h"
 #include "transport/layout.h"
 
@@ -17,12 +17,13 @@ class RingWatcher {
   // The port of a message that is not a time request. No guest has it.
   static constexpr std::uint16_t kTrafficPort = 0;
 
-  // What was sent before this moment has no known arrival, and its sender has given up.
+  explicit RingWatcher(Taken& taken) : taken_(taken) {}
+
+  // What was sent before the daemon came has no known arrival, and its sender has given up.
   void attach(transport::RingRegion& ring) {
-    if (ring_ == &ring) return;
     ring_ = &ring;
-    for (std::size_t slot = 0; slot < seen_.size(); ++slot) seen_[slot] = ring.slots[slot].checksum();
-    ring.backlog.store(0, std::memory_order_relaxed);
+    if (taken_.ring.exchange(&ring) == &ring) return;
+    for (std::size_t slot = 0; slot < kSlots; ++slot) taken_.slots[slot] = ring.slots[slot].checksum();
   }
 
   // Gives `take` a copy of each slot that has a new checksum, and returns how many. A stamp taken there is
@@ -31,12 +32,13 @@ class RingWatcher {
   std::size_t look(Take take) {
     std::size_t found = 0;
     const auto& slots = ring_->slots;
+    auto& seen = taken_.slots;
 #pragma GCC unroll 8
     for (std::size_t slot = 0; slot < kSlots; ++slot) {
-      if (slots[slot].checksum() != seen_[slot]) [[unlikely]] {
+      if (slots[slot].checksum() != seen[slot].load(std::memory_order_relaxed)) [[unlikely]] {
         const EventSnapshot snapshot = slots[slot].load();
         take(snapshot);
-        seen_[slot] = snapshot.checksum;
+        seen[slot].store(snapshot.checksum, std::memory_order_relaxed);
         ++found;
       }
     }
@@ -46,17 +48,20 @@ class RingWatcher {
   void push(const platform::Parcel& parcel) {
     if (queue_.size() < (parcel.port == kTrafficPort ? kTrafficLimit : kCapacity)) {
       queue_.push_back(parcel);
+      requests_ += parcel.port != kTrafficPort ? 1 : 0;
     } else {
       ++overflows_;
     }
   }
 
   [[nodiscard]] bool empty() const { return queue_.empty(); }
+  [[nodiscard]] bool holds_request() const { return requests_ > 0; }
 
   // Requires !empty().
   platform::Parcel pop() {
     const platform::Parcel parcel = queue_.front();
     queue_.pop_front();
+    requests_ -= parcel.port != kTrafficPort ? 1 : 0;
     return parcel;
   }
 
@@ -71,8 +76,9 @@ class RingWatcher {
   static constexpr std::size_t kCapacity = 1024;
   static constexpr std::size_t kTrafficLimit = 768;
 
+  Taken& taken_;
   transport::RingRegion* ring_ = nullptr;
-  std::array<std::uint64_t, kSlots> seen_{};
+  std::size_t requests_ = 0;  // In the queue.
   boost::circular_buffer<platform::Parcel> queue_{kCapacity};
   std::uint64_t overflows_ = 0;
 };

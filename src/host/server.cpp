@@ -44,10 +44,23 @@ DaemonReport Server::report() const {
   return report;
 }
 
+// Other traffic paces itself by the backlog, which may be that of another responder.
+void Server::wake() {
+  swept_ = 0;
+  ring_.publish_backlog();
+}
+
+bool Server::idle(HostTime now) const {
+  return swept_ >= ports_.members().size() && std::chrono::abs(now - last_reply_) > kBurstGap &&
+         !holds_request();
+}
+
 void Server::work(HostTime now) {
   now_ = now;
   ports_.release_idle(now);
-  ports_.sweep(ports_.watched().empty() ? kSweptWhenIdle : kSweptInBurst, now);
+  const std::size_t lanes = ports_.watched().empty() ? kSweptWhenIdle : kSweptInBurst;
+  ports_.sweep(lanes, now);
+  swept_ += lanes;
 
   // Each look at a crowded ring waits for cache misses. A burst on a lane goes first, so that no neighbour
   // can delay it.
@@ -108,7 +121,7 @@ void Server::serve_ring() {
 void Server::serve_lane(Port& port) {
   const EventSnapshot snapshot = port.region->lane.load();
   port.last_request = stamp_arrival(Path::kLane);
-  port.lane_seen = snapshot.checksum;
+  port.taken->lane.store(snapshot.checksum, std::memory_order_relaxed);
   if (const auto request = admit(snapshot, port.last_request, &port)) serve(*request);
 }
 
@@ -127,7 +140,7 @@ std::optional<Parcel> Server::admit(const EventSnapshot& snapshot, HostTime ente
     ++counts_.rejected;
     return std::nullopt;
   }
-  last_request_ = now_;
+  sender->taken->heard.store(now_, std::memory_order_relaxed);
   return Parcel{event->widened(), entered, sender->number, path};
 }
 
@@ -174,8 +187,9 @@ void Server::deliver(const Parcel& reply) {
 }
 
 void Server::deliver_sync(const Parcel& parcel, Port& port) {
-  const ptp::Message sync =
-      ptp::sync_for({reference_.timescale(), port.number}, ++port.sync_id, parcel.entered);
+  // Two responders may answer one request. Their ids differ, so neither's Follow_Up fits the other's Sync.
+  const auto id = static_cast<std::uint16_t>(++port.sync_id * kMostResponders + responder_);
+  const ptp::Message sync = ptp::sync_for({reference_.timescale(), port.number}, id, parcel.entered);
   const auto snapshot = transport::Snapshot<transport::EventPacket>::of(
       transport::EventPacket::of(ptp::encode(sync, parcel.packet.nonce)));
   transport::EventFrame& frame = port.region->sync[parcel.path];
@@ -189,6 +203,7 @@ void Server::deliver_sync(const Parcel& parcel, Port& port) {
   frame.store(snapshot);
   faults_.at(Point::kAfterSyncCommit, parcel.path, port.number);
 
+  last_reply_ = left;
   if (left < sync.timestamp) return;
   send({ptp::encode(ptp::follow_up_for(sync, left), parcel.packet.nonce), left, port.number, parcel.path});
 }

@@ -1,5 +1,5 @@
 // Serves the four-message exchange on the ring and the lanes, and is the transparent clock of both.
-// It runs on the timing thread: no allocation, lock, log or disk, and nothing waits for a guest.
+// Each responder has its own: no allocation, lock, log or disk, and nothing waits for a guest.
 #pragma once
 
 #include <cstdint>
@@ -17,16 +17,21 @@ namespace cotime::host {
 
 class Server {
  public:
-  Server(const Reference& reference, platform::FaultPoints& faults)
-      : reference_(reference), faults_(faults) {}
+  Server(const Reference& reference, platform::FaultPoints& faults, Taken& taken, std::size_t responder)
+      : reference_(reference), faults_(faults), responder_(responder), ring_(taken), ports_(taken) {}
 
   void adopt(const PortTable& port_table);
+
+  // Before the first work() after a sleep.
+  void wake();
 
   // Looks and serves for a microsecond or so. `now` is the reference, freshly read.
   void work(HostTime now);
 
   [[nodiscard]] const Ports& ports() const { return ports_; }
-  [[nodiscard]] HostTime last_request() const { return last_request_; }
+  // Whether it has looked at every lane since it woke, and no guest is in the middle of a burst.
+  [[nodiscard]] bool idle(HostTime now) const;
+  [[nodiscard]] bool holds_request() const { return ring_.holds_request() || faults_.holds_parcel(); }
 
   // Its share of the fields.
   [[nodiscard]] DaemonReport report() const;
@@ -47,12 +52,14 @@ class Server {
 
   const Reference& reference_;
   platform::FaultPoints& faults_;
+  std::size_t responder_;
   RingWatcher ring_;
   Ports ports_;
   DaemonReport counts_;
   platform::Parcel released_;
   HostTime now_{};
-  HostTime last_request_{};
+  HostTime last_reply_{};
+  std::size_t swept_ = 0;
   HostTime last_crowded_{};
 };
 

@@ -43,6 +43,12 @@ std::optional<Look> SystemClockWatch::look() const {
 }
 
 void SystemClockWatch::keep(HostTime now, const PortTable& port_table) {
+  if (keeping_.test_and_set(std::memory_order_acquire)) return;
+  update(now, port_table);
+  keeping_.clear(std::memory_order_release);
+}
+
+void SystemClockWatch::update(HostTime now, const PortTable& port_table) {
   if (std::chrono::abs(now - looked_) < kLookPeriod / 2) return;
   looked_ = now;
   const auto seen = look();

@@ -1,6 +1,7 @@
 // Looks at the system clock, and gives each guest's applications the translation to UTC and TAI.
 #pragma once
 
+#include <atomic>
 #include <optional>
 
 #include "host/options.h"
@@ -16,7 +17,8 @@ class SystemClockWatch {
  public:
   SystemClockWatch(const Options& options, const Reference& reference, platform::FaultPoints& faults);
 
-  // For the timing thread, at least every kLookPeriod. It makes no system call of its own.
+  // For the responders, one of which should call it every kLookPeriod. It neither waits nor makes a system
+  // call.
   void keep(HostTime now, const PortTable& port_table);
 
   // For one other thread, now and then: passes on the kernel's report, and logs the alarms.
@@ -26,10 +28,12 @@ class SystemClockWatch {
   [[nodiscard]] std::optional<records::Translation> translation() const { return translation_.read(); }
 
  private:
+  void update(HostTime now, const PortTable& port_table);
   [[nodiscard]] std::optional<Look> look() const;
 
   const Reference& reference_;
   const platform::SystemClock& clock_;
+  std::atomic_flag keeping_;  // While a responder is in keep(), the others leave it to that one.
   SystemClockModel model_;
   HostTime looked_{};
   KernelReport kernel_;

@@ -32,7 +32,7 @@ enum class Point : std::uint8_t {
   kPublishFlipped,
   kPublishSettling,
   kPublishEnd,
-  // The daemon's timing thread, in order.
+  // Each of the daemon's responders, in order.
   kBeforeArrivalStamp,  // A request is copied out.
   kAfterArrivalStamp,
   kBeforeServeStamp,  // t4, which is also t1.
@@ -79,6 +79,11 @@ class FaultPoints {
   // it may then hand it back later, twice, or never.
   virtual bool divert(Queue /*queue*/, const Parcel& /*parcel*/) { return false; }
   virtual bool release(Queue /*queue*/, Parcel& /*parcel*/) { return false; }
+  virtual bool holds_parcel() { return false; }
+
+  // The points for one more of the daemon's responders. They live as long as these. Only the main thread
+  // calls it.
+  virtual FaultPoints& for_another_thread() { return *this; }
 
   // True while the device behind the ring still works on the last message. The daemon keeps looking ahead.
   virtual bool ring_occupied() { return false; }

@@ -29,10 +29,10 @@ class AgentMachine {
 
  private:
   void disrupt();
-  void look_at(const Heartbeat& daemon, RawTime now);
-  [[nodiscard]] Action wait_for(HostTime waking);
+  void look_at(HostTime published, RawTime now);
   [[nodiscard]] Action next_exchange();
   [[nodiscard]] Nanos choose_period() const;
+  [[nodiscard]] std::int64_t guests() const { return std::max<std::int64_t>(least_period_ / kPlace, 1); }
 
   sync::Synchronizer synchronizer_;
   ptp::DiscardCounts& discards_;
@@ -44,16 +44,13 @@ class AgentMachine {
   Nanos phase_{};
   HostTime published_{};
   bool daemon_lives_ = false;  // It has answered, or published, since the last round that it left unanswered.
-  // Whether the last round that sent anything had a quick exchange. None can be while the two share a core.
-  bool served_ = false;
   HostTime unserved_since_{};
+  Nanos rest_owed_{};  // For its spinning: see on(Published).
+  RawTime rest_counted_{};
   std::uint16_t missed_ = 0;  // Rounds in a row that sent and had no answer.
 
   // Of the present round.
-  bool in_round_ = false;
   bool sent_ = false;
-  int naps_ = 0;
-  HostTime woke_at_{};
   Attempt attempt_{};
   boost::container::static_vector<ptp::Sample, Burst::kExchanges> samples_;
   clock::ClockModel model_;

@@ -6,6 +6,7 @@
 
 #include "base/path.h"
 #include "base/time.h"
+#include "ptp/sample.h"
 
 namespace cotime::rounds {
 
@@ -15,74 +16,94 @@ struct Attempt {
   bool hurried = false;  // See ptp::Sample.
 };
 
-// The first exchange of a burst meets cold caches, and the best of the rest comes close to the path's
-// minimum delay. Spinning for replies that do not come is bounded, per path, so a jammed ring cannot
-// use up the lane's share.
+// A burst first knocks until a responder is there, which a quick exchange shows. Each unanswered knock waits
+// twice as long as the last, so a lost message costs little and a long wait sends few. The best of the
+// exchanges after that comes close to the path's minimum delay. Spinning is bounded for each path, so a
+// jammed ring cannot use up the lane's share.
 class Burst {
  public:
   static constexpr int kExchanges = 8;
 
-  void begin_round(PerPath<bool> paths) {
-    const bool answered = states_.ring.completed + states_.lane.completed > 0;
-    for (const Path path : kPaths) {
-      State& state = states_[path];
-      // Replies that keep coming too late show a long queue, whose residence the host can still measure.
-      // It is worth the spinning only if no other path answers.
-      if (!answered && state.late) {
-        state.usual = std::min(state.usual * 2, kMostPatience);
-      } else if (state.completed == 0 || state.slowest * 4 < state.usual) {
-        state.usual = std::max(state.usual / 2, kLeastPatience);
-      }
-      state = {.usual = state.usual};
-    }
+  // It knocks for `longest_wait` at most, unless the replies show a longer queue.
+  void begin_round(PerPath<bool> paths, Nanos longest_wait) {
+    // The lane goes first, so that a wait for the ring cannot hold it up. Each is tried in turn while neither
+    // answers.
+    first_ = states_.lane.served || spun_ == Nanos::zero() ? Path::kLane
+             : served()                                    ? Path::kRing
+                                                           : other_than(first_);
+    if (!paths[first_]) first_ = other_than(first_);
     // Beside a lane, the ring is only watched: its delays are reported, and it is there if the lane fails.
     constexpr int kRingBesideLane = 2;
-    states_.ring.share = paths.ring ? (paths.lane ? kRingBesideLane : kExchanges) : 0;
-    states_.lane.share = paths.lane ? kExchanges - states_.ring.share : 0;
+    const int on_ring = paths.ring ? (paths.lane ? kRingBesideLane : kExchanges) : 0;
+    states_ = {.ring = {on_ring, states_.ring.queue / 2},
+               .lane = {paths.lane ? kExchanges - on_ring : 0, states_.lane.queue / 2}};
+    longest_wait_ = longest_wait;
+    spun_ = {};
   }
 
   [[nodiscard]] std::optional<Attempt> next() const {
-    // The lane goes first, so that a wait for the ring cannot hold it up.
-    for (const Path path : {Path::kLane, Path::kRing}) {
+    for (const Path path : {first_, other_than(first_)}) {
       const State& state = states_[path];
-      if (state.tried == state.share || state.spent >= state.usual * 2) continue;
-      // Only once the round has a sample for the estimate.
-      const bool hurried =
-          state.completed > 0 && state.share > kHurried && state.share - state.tried <= kHurried;
-      return Attempt{path, state.usual, hurried};
+      // A long queue is worth the spinning only if no other path answers.
+      const Nanos queue = path == first_ || state.served ? 2 * state.queue : Nanos::zero();
+      const Nanos usual = kLeastPatience + queue;
+      const Nanos left = (served() ? 2 * usual : std::max(longest_wait_, 2 * queue)) - state.spent;
+      if (state.tried < state.share && left > Nanos::zero()) {
+        // Only once the round has a sample for the estimate.
+        const bool hurried = state.served && state.share > kHurried && state.share - state.tried <= kHurried;
+        return Attempt{path, std::min(std::max(usual, state.knocked), left), hurried};
+      }
+      if (!served()) break;
     }
     return std::nullopt;
   }
 
-  // `late` says that a reply to an earlier exchange was seen meanwhile.
-  void finished(const Attempt& attempt, bool completed, Nanos took, bool late = false) {
+  // `sample` is null if the replies did not come in time. `late_residence` is that of any to an earlier
+  // exchange.
+  void finished(const Attempt& attempt, const ptp::Sample* sample, Nanos took, Nanos late_residence) {
     State& state = states_[attempt.path];
-    took = std::clamp(took, Nanos::zero(), attempt.patience);  // The rest was the guest's own stall.
-    ++state.tried;
+    // What is over the patience was the guest's own stall.
+    took = sample != nullptr ? std::clamp(took, Nanos::zero(), attempt.patience) : attempt.patience;
+    spun_ += took;
     state.spent += took;
-    state.late = state.late || late;
-    if (completed) {
-      ++state.completed;
-      state.slowest = std::max(state.slowest, took);
+    const Nanos residence =
+        sample != nullptr ? sample->residence_to_host + sample->residence_to_guest : late_residence;
+    state.queue = std::max(state.queue, std::min(residence, kLongestQueue));
+    if (sample == nullptr && !state.served) {
+      state.knocked = 2 * attempt.patience;
+      return;
     }
+    ++state.tried;
+    if (!state.served && sample->t2 - sample->t3 - residence < kQuick)
+      state = {.share = state.share, .queue = state.queue, .tried = state.tried, .served = true};
   }
+
+  // Whether the round has had a quick exchange. None can be while the guest and its responder share a core.
+  [[nodiscard]] bool served() const { return states_.ring.served || states_.lane.served; }
+  [[nodiscard]] Nanos spun() const { return spun_; }
 
  private:
   static constexpr int kHurried = 2;  // The last of the main path's share.
   static constexpr Nanos kLeastPatience{80'000};
-  static constexpr Nanos kMostPatience{1'280'000};
+  static constexpr Nanos kLongestQueue{600'000};
+  // Far beyond any crossing, and less than a thread takes to come back after it has lost its core.
+  static constexpr Nanos kQuick{20'000};
 
   struct State {
     int share = 0;
-    Nanos usual = kLeastPatience;
+    Nanos queue{};  // The longest residence of late.
     int tried = 0;
-    int completed = 0;
+    bool served = false;
+    Nanos knocked{};
     Nanos spent{};
-    Nanos slowest{};
-    bool late = false;
   };
 
+  [[nodiscard]] static Path other_than(Path path) { return path == Path::kLane ? Path::kRing : Path::kLane; }
+
   PerPath<State> states_;
+  Path first_ = Path::kLane;
+  Nanos longest_wait_{};
+  Nanos spun_{};
 };
 
 }  // namespace cotime::rounds

@@ -3,7 +3,6 @@
 //   Sleep -> Woke      Exchange -> Exchanged      Check -> Checked      Publish -> Published
 #pragma once
 
-#include <optional>
 #include <variant>
 
 #include "clock/clock_model.h"
@@ -17,18 +16,16 @@ namespace cotime::rounds {
 
 struct Sleep {
   Nanos time{};
-  bool leave_core = false;  // First move to another core, and stay off this one.
-  // Set if the round is over: write it into the region before sleeping. The next Woke begins a round.
-  std::optional<Booking> booking;
+  Booking booking;  // The round is over. Write this into the region before sleeping.
 };
 
 struct Woke {
   bool disrupted = false;         // As the page's writer has just found.
   const records::HostInfo& host;  // All zero until a daemon has been seen.
   sync::Assurances assurances;
-  PerPath<bool> paths;  // Those that the guest has now, and may use.
-  Heartbeat daemon;
-  RawTime now{};  // Read after `daemon`.
+  PerPath<bool> paths;   // Those that the guest has now, and may use.
+  HostTime published{};  // The daemon's latest time, or zero.
+  RawTime now{};         // Read after `published`.
 };
 
 using Exchange = Attempt;
@@ -53,8 +50,8 @@ struct Publish {
 };
 
 struct Published {
-  Heartbeat daemon;
-  RawTime now{};  // Read after `daemon`.
+  HostTime published{};
+  RawTime now{};  // Read after `published`.
 };
 
 using Action = std::variant<Sleep, Exchange, Check, Publish>;

@@ -1,5 +1,5 @@
 // The host's time, well enough to keep a booking. It does not come from the steered clock, which may be unset
-// or far off. It errs early, so that the guest comes late: the daemon waits for that.
+// or far off. It errs early, so that the guest comes late: the daemon keeps looking for it.
 #pragma once
 
 #include <algorithm>

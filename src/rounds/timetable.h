@@ -1,9 +1,9 @@
 // What the agent and the daemon agree on, so that both can sleep and still meet.
 //
 // An exchange needs both to run at once, and neither can wake the other across a VM's boundary. So a guest
-// books each round ahead, in the host's time. The daemon wakes at every tick, and for every booking. It
-// listens until that guest has booked its next round. Guests with the same period have adjacent places,
-// so that one wake-up of the daemon serves them all.
+// books each round ahead, in the host's time, and spins briefly when it gets there. The daemon looks for it
+// from the booked time on, as rounds/glances.h says. Guests with the same period have adjacent places, so
+// that one wake-up of the daemon serves them all.
 #pragma once
 
 #include <algorithm>
@@ -16,12 +16,15 @@
 
 namespace cotime::rounds {
 
-// The daemon never sleeps for longer. It is the default period, so default rounds cost it no extra wake-up.
+// The daemon publishes its time this often. It is the default period, so default rounds cost it no extra
+// wake-up.
 constexpr Nanos kTick = sync::kDefaultPeriod;
 
-// The daemon gives up on a booking this long after its time. A guest that knows the host's time only from
-// the last tick comes up to a tick late, and a busy host adds to that.
-constexpr Nanos kLongestWait = 2 * kTick;
+// However crowded the host, a guest may run a round this often.
+constexpr Nanos kLongestRest = 4 * kTick;
+
+// The most that a guest spins for a responder in one round: a few of the glances for a guest that is late.
+constexpr Nanos kLongestSpin{1'200'000};
 
 // Each guest's share of the daemon's time: about one burst.
 constexpr Nanos kPlace{16'000};
@@ -29,15 +32,9 @@ constexpr Nanos kPlace{16'000};
 // What a guest tells the daemon. Zero stands for none.
 struct Booking {
   HostTime next_round{};
-  HostTime unserved_since{};  // The first of a run of rounds that found the daemon listening, in vain.
+  HostTime unserved_since{};  // The first of a run of rounds that found the daemon alive, and no responder.
 
   friend bool operator==(const Booking&, const Booking&) = default;
-};
-
-// What the daemon tells a guest. Zero stands for none.
-struct Heartbeat {
-  HostTime published{};     // Its time, at each wake-up and each tick.
-  HostTime asleep_until{};  // Zero while it listens.
 };
 
 // The `n`th of a sequence of points that is spread evenly over `span`, however many are taken. It goes by the
@@ -55,9 +52,9 @@ struct Heartbeat {
 }
 
 // The rate limit: a period must have a place for every guest. Past that, bursts overlap, requests wait unseen
-// and agents spin, so fewer rounds give a better clock. An agent would take over four ticks for an outage.
+// and agents spin, so fewer rounds give a better clock.
 [[nodiscard]] constexpr Nanos least_period(std::size_t guests) {
-  return std::min(kPlace * static_cast<std::int64_t>(guests), 4 * kTick);
+  return std::min(kPlace * static_cast<std::int64_t>(guests), kLongestRest);
 }
 
 // The first time after `time` that lies `phase` after a multiple of `period`.

@@ -64,8 +64,8 @@ struct GuestRegion {
   records::HostStatus host_status;
   Checksummed<records::Launch> launch;
   Checksummed<records::HostInfo> host;
-  // When the daemon will next wake, or 0 while it listens. A guest sends nothing to a daemon that sleeps.
-  alignas(128) std::atomic<std::int64_t> asleep_until_ns;
+  // The daemon keeps it zero. An agent may take any other value to mean that nobody will answer.
+  alignas(128) std::atomic<std::int64_t> reserved;
   PerPath<Replies> replies;
   Checksummed<records::GuestReport> report;
   // The guest's rounds::Booking.

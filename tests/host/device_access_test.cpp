@@ -67,7 +67,8 @@ class DeviceAccess : public testing::Test, public platform::FaultPoints {
   const guest::Link& link_ = links_.acquire();
   host::Reference reference_{"raw"};
   host::RegionFolder folder_{regions_, *this};
-  host::Server server_{reference_, *this};
+  host::Taken taken_;
+  host::Server server_{reference_, *this, taken_, 0};
   std::stop_source stop_;
   int rounds_ = 0;
 };

@@ -28,11 +28,14 @@ struct Hooks : platform::FaultPoints {
   void at(Point point, Path /*path*/, std::uint16_t /*port*/) override {
     if (point == Point::kAfterCommit) after_commit();
     if (point == Point::kTrafficServed) traffic_served();
+    if (point == stall_at && stalled) std::exchange(stalled, {})();
   }
   bool ring_occupied() override { return occupied; }
 
   std::function<void()> after_commit;
   std::function<void()> traffic_served = [] {};
+  Point stall_at = Point::kRoundBegin;
+  std::function<void()> stalled;  // Runs once, there.
   bool occupied = false;
 };
 
@@ -46,7 +49,8 @@ class Served : public testing::Test {
   void restart_daemon() {
     folder_.reset();
     folder_ = std::make_unique<host::RegionFolder>(regions_, hooks_);
-    server_ = std::make_unique<host::Server>(reference_, hooks_);
+    taken_ = std::make_unique<host::Taken>();
+    server_ = std::make_unique<host::Server>(reference_, hooks_, *taken_, 0);
     server_->adopt(folder_->port_table());
   }
 
@@ -71,6 +75,7 @@ class Served : public testing::Test {
   host::Reference reference_{"raw"};
   guest::Link link_ = guest::Link::in_folder(regions_, "press");
   std::unique_ptr<host::RegionFolder> folder_;
+  std::unique_ptr<host::Taken> taken_;
   std::unique_ptr<host::Server> server_;
   platform::Counter counter_{std::uint64_t{1} << platform::kTickShift};
   ptp::DiscardCounts discards_{};
@@ -89,6 +94,33 @@ TEST_F(Served, StampsLieBetweenSendingAndReceivingOnBothPaths) {
     EXPECT_LT(sample.t3, sample.t2);
   }
   EXPECT_EQ(discards_, ptp::DiscardCounts{});
+}
+
+TEST_F(Served, AResponderLeavesAloneWhatAnotherHasAnswered) {
+  host::Server second(reference_, hooks_, *taken_, 1);
+  second.adopt(folder_->port_table());
+  for (const Path path : kPaths) ASSERT_TRUE(exchange(path));
+  second.work(reference_.now());
+  EXPECT_EQ(second.report().requests.ring + second.report().requests.lane, 0U);
+}
+
+// Its replies then land among those of the responder that took over.
+TEST_F(Served, AResponderThatStallsAnywhereInAnExchangeGivesNoFalseSample) {
+  host::Server second(reference_, hooks_, *taken_, 1);
+  second.adopt(folder_->port_table());
+  for (const Path path : kPaths) {
+    for (auto point = static_cast<int>(Point::kBeforeArrivalStamp);
+         point <= static_cast<int>(Point::kAfterSyncCommit); ++point) {
+      hooks_.stall_at = static_cast<Point>(point);
+      hooks_.stalled = [&] { second.work(reference_.now()); };
+      const HostTime before = reference_.now();
+      ASSERT_TRUE(exchange(path));
+      EXPECT_FALSE(hooks_.stalled);
+      EXPECT_GE(record_.sample.t4 - record_.sample.residence_to_host, before);
+      EXPECT_EQ(ptp::decode(record_.sync.bytes).value_or(ptp::Message{}).sequence_id % host::kMostResponders,
+                0U);
+    }
+  }
 }
 
 TEST_F(Served, TimeBehindOtherTrafficIsResidence) {

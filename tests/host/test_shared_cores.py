@@ -1,11 +1,15 @@
 """With no core to spare, the daemon and its guests must get out of each other's way unaided."""
 
+import ctypes
+import mmap
 import os
+import struct
 import time
 from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
+from rig import cotime, wait_for
 
 
 @contextmanager
@@ -38,13 +42,60 @@ def test_an_unpinned_daemon_serves_a_guest_that_is_tied_to_each_of_its_cores(pla
     assert [(guest["status"], guest["dropouts"]) for guest in guests] == [("SYNCED", n) for n in before]
 
 
-def test_a_daemon_that_sleeps_stays_on_one_core_so_that_guests_can_avoid_it(plant):
-    plant.start_daemon("off")
-    plant.start_agent("press")
-    plant.wait_until("press", "SYNCED")
-    threads = Path(f"/proc/{plant.daemon.pid}/task").iterdir()
-    [timing] = [int(thread.name) for thread in threads if "timing" in (thread / "comm").read_text()]
-    deadline = time.monotonic() + 10  # It gets all its cores back for a while if it has been starved.
-    while len(os.sched_getaffinity(timing)) > 1:
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
+def responders_of(daemon):
+    threads = Path(f"/proc/{daemon.pid}/task").iterdir()
+    return sorted(int(thread.name) for thread in threads if "timing" in (thread / "comm").read_text())
+
+
+@contextmanager
+def stopped(thread):
+    """That one thread, wherever it happens to be."""
+    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
+    libc = ctypes.CDLL(None)
+    assert libc.ptrace(seize, thread, None, None) == 0 and libc.ptrace(interrupt, thread, None, None) == 0
+    os.waitpid(thread, any_thread)
+    try:
+        yield
+    finally:
+        libc.ptrace(detach, thread, None, None)
+
+
+@pytest.mark.parametrize("mode", ["poll", "windows"])
+def test_either_responder_may_hang_and_a_marked_guest_still_comes_back(plant, mode):
+    plant.start_daemon("off", "--mode", mode)
+    plant.boot("press")
+    responders = responders_of(plant.daemon)
+    assert len(responders) > 1
+    for responder in responders:
+        with stopped(responder):
+            cotime("mark", "press", "--regions", plant.regions)
+            wait_for(lambda: plant.in_guest("press", "now")["status"] == "SYNCED", 3, "SYNCED")
+
+
+@pytest.mark.parametrize("pinned", [False, True])
+def test_responders_go_back_to_their_cores_after_a_cpuset_has_reset_them(plant, pinned):
+    cores = os.sched_getaffinity(0)
+    plant.start_daemon("off", *(["--cpu", min(cores)] if pinned else []))
+    plant.boot("press")
+    responders = responders_of(plant.daemon)
+    before = [os.sched_getaffinity(responder) for responder in responders]
+    assert sorted(core for share in before for core in share) == ([min(cores)] if pinned else sorted(cores))
+    for responder in responders:
+        os.sched_setaffinity(responder, cores)
+    wait_for(lambda: [os.sched_getaffinity(responder) for responder in responders] == before, 2, "its cores")
+
+
+def test_a_guest_that_keeps_booking_now_and_never_comes_does_not_keep_the_daemon_awake(plant):
+    def cpu_seconds():
+        return sum(int(Path(f"/proc/{thread}/schedstat").read_text().split()[0]) for thread in responders) / 1e9
+
+    cotime("provision", "idle", "--regions", plant.regions)
+    plant.start_daemon()
+    plant.boot("press")
+    responders = responders_of(plant.daemon)
+    with open(plant.regions / "guest-idle", "r+b") as file, mmap.mmap(file.fileno(), 0) as region:
+        before, until = cpu_seconds(), time.monotonic() + 2
+        while time.monotonic() < until:
+            struct.pack_into("<q", region, 2048, time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW))
+            time.sleep(0.001)
+    assert cpu_seconds() - before < 0.5

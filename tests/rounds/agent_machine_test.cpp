@@ -1,4 +1,4 @@
-// The agent's machine against the daemon's, in a world that each test scripts.
+// The agent's machine against a responder's glances, in a world that each test scripts.
 #include "rounds/agent_machine.h"
 
 #include <gtest/gtest.h>
@@ -6,7 +6,7 @@
 
 #include <functional>
 
-#include "rounds/daemon_machine.h"
+#include "rounds/glances.h"
 
 namespace cotime::rounds {
 namespace {
@@ -17,11 +17,10 @@ constexpr Nanos kSlowPeriod = 16 * kTick;
 
 struct Tally {
   int rounds = 0;
-  int wakes = 0;
   int sent = 0;
   int served = 0;  // Rounds.
-  int moves = 0;
-  Nanos daemon_listened{};
+  int glances = 0;
+  Nanos spun{};
 };
 
 class World {
@@ -34,9 +33,9 @@ class World {
   records::HostInfo host{.timescale = 1, .phase = phase_of(5)};
   bool daemon_runs = true;
   Nanos daemon_latency = 20us;
-  std::size_t core = 0;
+  Nanos guest_latency = 20us;
   std::function<bool()> answers = [] { return true; };
-  Heartbeat heartbeat;
+  HostTime published{};
   Booking booking;
 
   // Runs whole rounds, each with the sleep before it, until `done`.
@@ -44,8 +43,7 @@ class World {
     tally_ = {};
     while (!done(tally_)) {
       for (Action action = perform(pending_);;) {
-        const auto* sleep = std::get_if<Sleep>(&action);
-        if (sleep != nullptr && sleep->booking) {
+        if (const auto* sleep = std::get_if<Sleep>(&action)) {
           end_round(*sleep);
           break;
         }
@@ -68,65 +66,66 @@ class World {
 
  private:
   [[nodiscard]] RawTime counter() const { return raw_time(ns(now + counter_ahead)); }
-  [[nodiscard]] bool listening() const { return daemon_runs && heartbeat.asleep_until == HostTime{}; }
 
   void pass(Nanos time) {
     const HostTime end = now + time;
-    for (daemon_step_ = std::max(daemon_step_, now); daemon_runs && daemon_step_ <= end;) {
-      if (listening()) tally_.daemon_listened += daemon_step_ - now;
-      now = daemon_step_;
-      const auto actions = daemon_.next(now, {&booking, 1});
-      heartbeat = {actions.publish ? now : heartbeat.published, actions.listen ? HostTime{} : actions.until};
-      daemon_step_ = actions.until + (actions.listen ? 0ns : daemon_latency);
-    }
-    if (listening()) tally_.daemon_listened += end - now;
+    for (glance_ = std::max(glance_, now); daemon_runs && glance_ <= end;) glance();
     now = end;
+  }
+
+  void glance() {
+    now = glance_;
+    ++tally_.glances;
+    if (next_multiple(now, kTick) != next_multiple(last_glance_, kTick)) published = now;
+    last_glance_ = now;
+    if (std::exchange(knocked_, false)) heard_ = now;
+    const HostTime due = appointment_.follow(booking.next_round, heard_, now);
+    const HostTime next = next_glance(now, {&due, 1});
+    glance_ = next <= now + kShortestSleep ? now + 10us : next + daemon_latency;
   }
 
   void end_round(const Sleep& sleep) {
     pending_ = sleep;
-    booking = sleep.booking.value_or(Booking{});
-    if (listening()) daemon_step_ = now;
+    booking = sleep.booking;
     ++tally_.rounds;
     tally_.served += agent_.samples().empty() ? 0 : 1;
   }
 
   Action perform(const Sleep& sleep) {
-    if (sleep.leave_core) {
-      ++core;
-      ++tally_.moves;
-    }
-    pass(sleep.time + 20us);
-    ++tally_.wakes;
-    return agent_.on(Woke{std::exchange(marked, false), host, {}, {true, true}, heartbeat, counter()});
+    pass(sleep.time + guest_latency);
+    return agent_.on(Woke{std::exchange(marked, false), host, {}, {true, true}, published, counter()});
   }
 
   Action perform(const Exchange& exchange) {
     ++tally_.sent;
-    if (!listening() || !answers()) {
-      pass(exchange.patience);
-      return agent_.on(Exchanged{.took = exchange.patience});
-    }
-    const ptp::Sample sample{.path = exchange.path,
-                             .t1 = now + 300ns,
-                             .t2 = counter() + 600ns,
-                             .t3 = counter(),
-                             .t4 = now + 300ns};
+    knocked_ = true;
+    const Nanos wait = agent_.samples().empty() ? std::max(glance_ - now, 0ns) : 0ns;
+    const bool answered = daemon_runs && wait < exchange.patience && answers();
+    const RawTime sent = counter();
+    const Nanos took = answered ? wait + 1us : exchange.patience;
+    tally_.spun += took;
+    pass(answered ? wait : took);
+    if (!answered) return agent_.on(Exchanged{.took = took});
+    const ptp::Sample sample{
+        .path = exchange.path, .t1 = now + 300ns, .t2 = counter() + 600ns, .t3 = sent, .t4 = now + 300ns};
     pass(1us);
-    return agent_.on(Exchanged{&sample, 1us});
+    return agent_.on(Exchanged{&sample, took});
   }
 
   Action perform(const Check& /*check*/) { return agent_.on(Checked{false, model_, counter()}); }
 
   Action perform(const Publish& publish) {
     model_ = *publish.model;
-    return agent_.on(Published{heartbeat, counter()});
+    return agent_.on(Published{published, counter()});
   }
 
   ptp::DiscardCounts discards_{};
   AgentMachine agent_;
-  DaemonMachine daemon_{false};
-  HostTime daemon_step_{};
+  Appointment appointment_;
+  HostTime glance_{};
+  HostTime last_glance_{};
+  HostTime heard_{};
+  bool knocked_ = false;
   Sleep pending_;
   clock::ClockModel model_;
   Tally tally_;
@@ -139,9 +138,9 @@ TEST(AgentMachine, AtEveryRateARoundCostsOneWakeUpAndLittleOfTheDaemonsTime) {
     const HostTime start = world.now;
     const Tally tally = world.run_rounds(100);
     EXPECT_EQ(tally.served, 100);
-    EXPECT_EQ(tally.wakes, 100);
     EXPECT_EQ(tally.sent, 100 * Burst::kExchanges);
-    EXPECT_LT(tally.daemon_listened / 100, 200us);
+    EXPECT_LT(tally.spun / 100, 20us);
+    EXPECT_LE(tally.glances / 100, 10 + period / kTick);
     EXPECT_LT(abs(world.now - start - 100 * period), 10us);
     EXPECT_EQ(world.booking.next_round.time_since_epoch() % period, world.host.phase);
   }
@@ -169,28 +168,45 @@ TEST(AgentMachine, FindsTheDaemonAgainAfterAJumpThatNobodyMarked) {
   }
 }
 
-TEST(AgentMachine, SleepsForADaemonThatWakesLate) {
-  World world;
-  world.run_for(1s);
-  world.daemon_latency = 3ms;
-  const Tally tally = world.run_rounds(20);
-  EXPECT_EQ(tally.served, 20);
-  EXPECT_EQ(tally.sent, 20 * Burst::kExchanges);
-}
-
-TEST(AgentMachine, NeitherSpinsNorHurriesNorMovesForADeadDaemon) {
-  for (const bool died_awake : {false, true}) {
+TEST(AgentMachine, IsServedHoweverLateItsCoreComesBack) {
+  for (const Nanos late : {Nanos{200us}, Nanos{3ms}, Nanos{17ms}, Nanos{100ms}, Nanos{300ms}}) {
     World world;
     world.run_for(1s);
-    world.daemon_runs = false;
-    if (died_awake) world.heartbeat.asleep_until = {};
-    world.run_rounds(2);
+    world.guest_latency = late;
+    EXPECT_GE(world.run_rounds(100).served, late < 20ms ? 100 : 25) << late.count();
+  }
+}
+
+TEST(AgentMachine, IsServedByADaemonThatWakesLate) {
+  for (const Nanos late : {Nanos{500us}, Nanos{3ms}}) {
+    World world;
+    world.run_for(1s);
+    world.daemon_latency = late;
+    for (int round = 0; round < 100; ++round) EXPECT_LT(world.time_until_served(), 8 * kTick) << late.count();
+  }
+}
+
+TEST(AgentMachine, NeitherSpinsNorHurriesForADeadDaemon) {
+  World world;
+  world.run_for(1s);
+  world.daemon_runs = false;
+  world.run_rounds(2);
+  const Tally tally = world.run_for(10s);
+  EXPECT_EQ(tally.sent, 0);
+  EXPECT_LE(tally.rounds, 10s / kTick + 1);
+  world.daemon_runs = true;
+  EXPECT_LT(world.time_until_served(), 3 * kTick);
+}
+
+TEST(AgentMachine, GuestsThatGoUnansweredAskLessOftenAndSpinOnAboutOneCoreInAll) {
+  for (const std::size_t guests : {24, 64, 256}) {
+    World world;
+    world.host.least_period = least_period(guests);
+    world.run_for(1s);
+    world.answers = [] { return false; };
     const Tally tally = world.run_for(10s);
-    EXPECT_EQ(tally.sent, 0);
-    EXPECT_EQ(tally.moves, 0);
-    EXPECT_LE(tally.wakes, 10s / kTick + 1);
-    world.daemon_runs = true;
-    EXPECT_LT(world.time_until_served(), 3 * kTick);
+    EXPECT_LT(tally.rounds, 10s / kTick / 3) << guests;
+    EXPECT_LT(tally.spun * guests, 30s) << guests;
   }
 }
 
@@ -211,7 +227,7 @@ TEST(AgentMachine, DoesNotKeepMissingADaemonThatTakesTurnsOnItsCore) {
     world.answers = [&] { return world.now.time_since_epoch() / slice % 2 == 0; };
     Nanos longest{};
     for (int round = 0; round < 200; ++round) longest = std::max(longest, world.time_until_served());
-    EXPECT_LT(longest, sync::kPreemption) << slice.count();
+    EXPECT_LT(longest, 50ms) << slice.count();
     EXPECT_LE(world.run_for(1s).rounds, 1s / kTick + 2) << slice.count();
   }
 }
@@ -220,21 +236,6 @@ TEST(AgentMachine, ObeysTheRateLimit) {
   World world(kTick / 4);
   world.host.least_period = kTick * 3 / 2;
   EXPECT_LE(world.run_for(1s).rounds, 1s / (2 * kTick) + 2);
-}
-
-TEST(AgentMachine, LeavesACoreThatNeverServedWithinTheRound) {
-  World world;
-  world.answers = [&] { return world.core != 0; };
-  EXPECT_EQ(world.run_rounds(2).served, 1);
-  EXPECT_EQ(world.core, 1U);
-}
-
-TEST(AgentMachine, ForgivesACoreOneMissedRound) {
-  World world;
-  world.run_for(1s);
-  world.answers = [&] { return world.core != 0; };
-  EXPECT_EQ(world.run_rounds(1).moves, 0);
-  EXPECT_EQ(world.run_rounds(1).moves, 1);
 }
 
 TEST(AgentMachine, TellsTheDaemonSinceWhenItHasGoneUnserved) {
@@ -259,7 +260,7 @@ TEST(AgentMachine, ARoundEndsSoonWhateverTheRegionHolds) {
         rc::gen::oneOf(rc::gen::arbitrary<std::int64_t>(), rc::gen::element(INT64_MIN, INT64_MAX),
                        rc::gen::inRange(ns(world.now - kTick), ns(world.now + 4 * kTick)));
     for (int round = 0; round < 10; ++round) {
-      world.heartbeat = {host_time(*any), host_time(*any)};
+      world.published = host_time(*any);
       const HostTime start = world.now;
       world.run_rounds(1);
       RC_ASSERT(world.now - start < 6 * kTick);

@@ -7,20 +7,28 @@
 namespace cotime::rounds {
 namespace {
 
-// Runs a round in which each path answers after its delay. Gives the completed exchanges, and the time spun.
+using namespace std::chrono_literals;
+
+ptp::Sample queued_for(Nanos residence) {
+  return {.t2 = RawTime{residence + 600ns}, .residence_to_host = residence};
+}
+
+// Runs a round in which each path answers after its queue. Gives the completed exchanges, and the time spun.
 std::pair<PerPath<int>, Nanos> run_round(Burst& burst, PerPath<Nanos> delay,
                                          PerPath<bool> paths = {true, true}) {
   PerPath<int> completed;
-  Nanos spun{};
-  burst.begin_round(paths);
+  burst.begin_round(paths, kLongestSpin);
   while (const auto attempt = burst.next()) {
     const Nanos needed = delay[attempt->path];
-    const bool in_time = needed <= attempt->patience;
-    completed[attempt->path] += in_time ? 1 : 0;
-    spun += std::min(needed, attempt->patience);
-    burst.finished(*attempt, in_time, needed, !in_time && needed != kUnbounded);
+    if (needed <= attempt->patience) {
+      ++completed[attempt->path];
+      const ptp::Sample sample = queued_for(needed);
+      burst.finished(*attempt, &sample, needed, {});
+    } else {
+      burst.finished(*attempt, nullptr, attempt->patience, needed != kUnbounded ? needed : 0ns);
+    }
   }
-  return {completed, spun};
+  return {completed, burst.spun()};
 }
 
 TEST(Burst, AJammedRingTakesNothingFromTheLane) {
@@ -30,10 +38,26 @@ TEST(Burst, AJammedRingTakesNothingFromTheLane) {
   EXPECT_EQ(run_round(burst, {kUnbounded, Nanos{2000}}).first.lane, usual);
 }
 
-TEST(Burst, SpinsOnlyBrieflyForADeadDaemon) {
+TEST(Burst, KnocksAFewTimesAndNoLongerThanItMay) {
   Burst burst;
-  for (int round = 0; round < 100; ++round)
-    EXPECT_LT(run_round(burst, {kUnbounded, kUnbounded}).second, kTick / 20);
+  for (int round = 0; round < 100; ++round) {
+    burst.begin_round({.lane = true}, kLongestSpin);
+    int knocks = 0;
+    for (; const auto attempt = burst.next(); ++knocks)
+      burst.finished(*attempt, nullptr, attempt->patience, {});
+    EXPECT_LE(knocks, 5);
+    EXPECT_EQ(burst.spun(), kLongestSpin);
+  }
+}
+
+TEST(Burst, KnocksOnAfterAnAnswerFromItsOwnCore) {
+  Burst burst;
+  burst.begin_round({.lane = true}, kLongestSpin);
+  const ptp::Sample preempted{.t2 = RawTime{70us}};
+  burst.finished(burst.next().value_or(Attempt{}), &preempted, 70us, {});
+  while (const auto attempt = burst.next()) burst.finished(*attempt, nullptr, attempt->patience, {});
+  EXPECT_FALSE(burst.served());
+  EXPECT_EQ(burst.spun(), kLongestSpin);
 }
 
 TEST(Burst, LearnsToWaitOutALongQueue) {
@@ -46,11 +70,12 @@ TEST(Burst, LearnsToWaitOutALongQueue) {
 // They give the proof its tightest limits. The estimate needs the others.
 TEST(Burst, EndsWithHurriedExchanges) {
   Burst burst;
-  burst.begin_round({.lane = true});
+  burst.begin_round({.lane = true}, kLongestSpin);
+  const ptp::Sample sample = queued_for(0ns);
   std::string kinds;
   while (const auto attempt = burst.next()) {
     kinds += attempt->hurried ? 'h' : '.';
-    burst.finished(*attempt, true, Nanos{1000});
+    burst.finished(*attempt, &sample, 1us, {});
   }
   EXPECT_EQ(kinds, "......hh");
 }

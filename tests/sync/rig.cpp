@@ -59,12 +59,10 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
   rounds::AgentMachine& machine = agent_->machine;
   const records::HostInfo host{.timescale = timescale.id, .steering_limit_ppm = timescale.steering_limit_ppm};
   const auto disrupted = [&] { return page_.check(snapshot()) != clock::Disruption::kNone; };
-  const auto wake = [&] {
-    if (daemon) heartbeat_.published = world.reference();
-    return machine.on(rounds::Woke{disrupted(), host, assurances, paths, heartbeat_, world.raw()});
-  };
+  if (daemon) published_ = world.reference();
   ++tally.rounds;
-  for (rounds::Action action = wake();;) {
+  for (auto action = machine.on(rounds::Woke{disrupted(), host, assurances, paths, published_, world.raw()});
+       ;) {
     if (const auto* exchange = std::get_if<rounds::Exchange>(&action)) {
       if (!daemon || machine.samples().size() == exchanges) {
         action = machine.on(rounds::Exchanged{.took = exchange->patience});
@@ -83,12 +81,9 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
       page_.publish(*publish->model, snapshot());
       held_ = held_ && synchronizer().evidence().empty();
       judge(tally, start);
-      action = machine.on(rounds::Published{heartbeat_, world.raw()});
+      action = machine.on(rounds::Published{published_, world.raw()});
     } else {
-      const auto& sleep = std::get<rounds::Sleep>(action);
-      if (sleep.booking) return sleep.time;
-      world.advance(sleep.time);
-      action = wake();
+      return std::get<rounds::Sleep>(action).time;
     }
   }
 }

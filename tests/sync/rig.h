@@ -96,7 +96,7 @@ class Rig {
   clock::PageModel page_;
   clock::Markers markers_;
   records::Dated marked_;
-  rounds::Heartbeat heartbeat_;
+  HostTime published_{};
   bool held_ = false;
   std::optional<Seen> last_;
 };

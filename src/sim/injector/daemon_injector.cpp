@@ -34,6 +34,8 @@ class Siding {
     std::ranges::push_heap(held_, std::greater{}, &Held::until_ticks);
   }
 
+  [[nodiscard]] bool empty() const { return held_.empty(); }
+
   bool release(Parcel& parcel) {
     if (held_.empty() || __rdtsc() < held_.front().until_ticks) return false;
     std::ranges::pop_heap(held_, std::greater{}, &Held::until_ticks);
@@ -53,10 +55,20 @@ class Siding {
   std::vector<Held> held_;
 };
 
+// What the responders' injectors have in common.
+struct WholeDaemon {
+  std::array<std::atomic<std::size_t>, UINT16_MAX + 1> guest_at_port{};  // Its number plus one.
+  std::atomic<Nanos> frozen_until;  // A stall stops the other responders too, at their next message.
+  std::atomic<Nanos> trim;
+};
+
+// For one responder. Two seldom serve at once, and then a hit may go uncounted.
 class DaemonInjector final : public platform::FaultPoints {
  public:
-  explicit DaemonInjector(Stage& stage)
-      : board_(stage.board),
+  DaemonInjector(Stage& stage, std::shared_ptr<WholeDaemon> daemon)
+      : stage_(stage),
+        daemon_(std::move(daemon)),
+        board_(stage.board),
         service_ticks_(board_.ticks_in(kServiceTime)),
         random_(board_.seed, {kMachineStream, board_.next_stream()}) {
     if (has_system_clock(stage.scenario)) system_clock_.emplace(stage.scenario, board_);
@@ -73,8 +85,13 @@ class DaemonInjector final : public platform::FaultPoints {
           std::max<std::uint64_t>(occupied_until_, __rdtsc() - 2 * service_ticks_) + service_ticks_;
     } else if (point == stall_point_) [[unlikely]] {
       stall_point_ = kNoPoint;
+      daemon_->frozen_until = board_.now() + stall_length_;
       std::this_thread::sleep_for(std::exchange(stall_length_, {}));
     }
+  }
+
+  FaultPoints& for_another_thread() override {
+    return *others_.emplace_back(std::make_unique<DaemonInjector>(stage_, daemon_));
   }
 
   bool ring_occupied() override { return __rdtsc() < occupied_until_; }
@@ -86,14 +103,17 @@ class DaemonInjector final : public platform::FaultPoints {
   void assigned(std::uint16_t port, const std::string& name) override {
     std::size_t guest = draws_.size();
     std::from_chars(name.data(), name.data() + name.size(), guest);
-    by_port_[port].store(guest < draws_.size() ? &draws_[guest] : nullptr);
+    daemon_->guest_at_port[port] = guest < draws_.size() ? guest + 1 : 0;
   }
 
   bool divert(Queue queue, const Parcel& parcel) override {
-    FaultDraws* const draws = by_port_[parcel.port].load();
-    if (draws == nullptr) return false;
-    const std::uint64_t offered = __rdtsc();
+    const std::size_t guest = daemon_->guest_at_port[parcel.port];
+    if (guest == 0) return false;
+    FaultDraws* const draws = &draws_[guest - 1];
     const Nanos now = parcel.entered - board_.start;
+    if (const Nanos thaw = daemon_->frozen_until; now < thaw)
+      std::this_thread::sleep_for(thaw - board_.now());
+    const std::uint64_t offered = __rdtsc();
     if (queue == Queue::kToHost) draw_stall(*draws, now);
     if (queue == Queue::kToHost && parcel.path == Path::kRing) trim_traffic(draws->ring_backlog(now), parcel);
 
@@ -109,6 +129,7 @@ class DaemonInjector final : public platform::FaultPoints {
   }
 
   bool release(Queue queue, Parcel& parcel) override { return siding(queue).release(parcel); }
+  bool holds_parcel() override { return !std::ranges::all_of(sidings_, &Siding::empty); }
 
  private:
   static constexpr Point kNoPoint = Point::kRoundBegin;  // The daemon never passes it.
@@ -119,11 +140,12 @@ class DaemonInjector final : public platform::FaultPoints {
 
   void trim_traffic(Nanos wanted, const Parcel& request) {
     if (wanted == Nanos::zero()) return;
-    trim_ = trimmed(trim_, wanted, true_now() - request.entered);
+    const Nanos trim = trimmed(daemon_->trim, wanted, true_now() - request.entered);
+    daemon_->trim.store(trim, std::memory_order_relaxed);
     // Each store costs the senders a cache miss.
-    if (std::chrono::abs(trim_ - told_trim_) < kServiceTime / 4) return;
-    told_trim_ = trim_;
-    board_.traffic_trim.store(trim_, std::memory_order_relaxed);
+    if (std::chrono::abs(trim - told_trim_) < kServiceTime / 4) return;
+    told_trim_ = trim;
+    board_.traffic_trim.store(trim, std::memory_order_relaxed);
   }
 
   // The two points of arrival are already past, so a stall there strikes the next request.
@@ -137,21 +159,22 @@ class DaemonInjector final : public platform::FaultPoints {
   Point stall_point_ = kNoPoint;
   Nanos stall_length_{};
   std::uint64_t occupied_until_ = 0;
-  Nanos trim_{};
   Nanos told_trim_{};
+  Stage& stage_;
+  std::shared_ptr<WholeDaemon> daemon_;
   Board& board_;
   std::uint64_t service_ticks_;
   Random random_;
   std::optional<SimulatedSystemClock> system_clock_;
   std::array<Siding, 2> sidings_;
   std::vector<FaultDraws> draws_;
-  std::array<std::atomic<FaultDraws*>, UINT16_MAX + 1> by_port_{};
+  std::vector<std::unique_ptr<DaemonInjector>> others_;
 };
 
 }  // namespace
 
 std::unique_ptr<platform::FaultPoints> make_daemon_injector(Stage& stage) {
-  return std::make_unique<DaemonInjector>(stage);
+  return std::make_unique<DaemonInjector>(stage, std::make_shared<WholeDaemon>());
 }
 
 }  // namespace cotime::sim

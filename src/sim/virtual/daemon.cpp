@@ -5,32 +5,46 @@ namespace cotime::sim {
 Daemon::Daemon(const Scenario& scenario, std::size_t guest, Outages& outages)
     : outages_(outages),
       random_(scenario.seed, {kMachineStream, guest, 3}),
-      polls_(scenario.host_mode.value_or(host::Options{}.mode) == host::Mode::kPoll),
-      machine_(polls_) {}
+      polls_(scenario.host_mode.value_or(host::Options{}.mode) == host::Mode::kPoll) {}
 
 void Daemon::book(Nanos now, const rounds::Booking& booking) {
-  if (heartbeat(now).asleep_until == HostTime{}) next_step_ = now;
-  booking_ = booking;
+  run_until(now);
+  booked_ = booking.next_round;
+  if (listens_) next_step_ = now;
 }
 
 std::optional<Nanos> Daemon::sees(Nanos now, Nanos arrives) {
-  if (heartbeat(now).asleep_until != HostTime{} || outages_.silence(arrives) != nullptr) return std::nullopt;
-  const Span* stop = outages_.stop(arrives);
-  return stop != nullptr ? stop->until : arrives;
+  run_until(now);
+  Nanos seen = listens_ || burst_.contains(arrives) ? arrives : std::max(arrives, next_step_);
+  if (outages_.silence(seen) != nullptr) return std::nullopt;
+  if (const Span* stop = outages_.stop(seen)) seen = stop->until;
+  if (!burst_.contains(seen)) burst_ = {seen, seen + host::kBurstGap};
+  heard_ = kVirtualStart + seen;
+  return seen;
 }
 
 void Daemon::step() {
-  const Nanos now = next_step_;
-  if (const Span* silence = outages_.silence(now)) {
-    machine_ = rounds::DaemonMachine(polls_);
+  listens_ = false;
+  if (const Span* silence = outages_.silence(next_step_)) {
+    appointment_ = {};
     next_step_ = silence->until;
-  } else if (const Span* stop = outages_.stop(now)) {
+    return;
+  }
+  if (const Span* stop = outages_.stop(next_step_)) {
     next_step_ = stop->until;
+    return;
+  }
+  const HostTime now = kVirtualStart + next_step_;
+  const Nanos period = host::publishing_period(polls_);
+  const HostTime tick = rounds::next_multiple(now, period);
+  if (published_ < tick - period) published_ = now;
+  const HostTime due = appointment_.follow(booked_, heard_, now);
+  const HostTime glance = rounds::next_glance(now, {&due, 1});
+  listens_ = polls_ || glance <= now + rounds::kShortestSleep;
+  if (listens_) {
+    next_step_ += polls_ ? tick - now : rounds::kShortestSleep;
   } else {
-    const auto actions = machine_.next(kVirtualStart + now, {&booking_, 1});
-    if (actions.publish) heartbeat_.published = kVirtualStart + now;
-    heartbeat_.asleep_until = actions.listen ? HostTime{} : actions.until;
-    next_step_ = actions.until - kVirtualStart + (actions.listen ? Nanos::zero() : wake_up_latency(random_));
+    next_step_ += glance - now + wake_up_latency(random_);
   }
 }
 

@@ -1,8 +1,10 @@
-// The daemon as one guest meets it in virtual time: the shipped rounds::DaemonMachine, driven by that guest's
-// bookings. It runs only when somebody looks. Other guests' bookings could only make it listen for longer.
+// The daemon as one guest meets it in virtual time: a responder that keeps to rounds/glances.h, driven by
+// that guest's bookings. It runs only when somebody looks. Other guests' bookings could only make it look
+// more often.
 #pragma once
 
-#include "rounds/daemon_machine.h"
+#include "host/cadence.h"
+#include "rounds/glances.h"
 #include "sim/scenario/random.h"
 #include "sim/virtual/outages.h"
 
@@ -20,27 +22,34 @@ class Daemon {
  public:
   Daemon(const Scenario& scenario, std::size_t guest, Outages& outages);
 
-  [[nodiscard]] const rounds::Heartbeat& heartbeat(Nanos now) {
-    while (next_step_ <= now) step();
-    return heartbeat_;
+  [[nodiscard]] HostTime published(Nanos now) {
+    run_until(now);
+    return published_;
   }
 
   void book(Nanos now, const rounds::Booking& booking);
 
-  // When it sees a request that is sent now and `arrives` then. Empty if it will not answer in time.
+  // When it sees a request that is sent now and `arrives` then. Empty if it never will.
   [[nodiscard]] std::optional<Nanos> sees(Nanos now, Nanos arrives);
+  void replies(Nanos left) { burst_.until = std::max(burst_.until, left + host::kBurstGap); }
 
   [[nodiscard]] Outages& outages() { return outages_; }
 
  private:
+  void run_until(Nanos now) {
+    while (next_step_ <= now) step();
+  }
   void step();
 
   Outages& outages_;
   Random random_;
   bool polls_;
-  rounds::DaemonMachine machine_;
-  rounds::Booking booking_;
-  rounds::Heartbeat heartbeat_;
+  rounds::Appointment appointment_;
+  HostTime booked_{};
+  HostTime heard_{};
+  HostTime published_{};
+  bool listens_ = false;
+  Span burst_;  // For which it stays awake.
   Nanos next_step_{};
 };
 

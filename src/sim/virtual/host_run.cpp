@@ -51,13 +51,11 @@ class GuestRun {
   [[nodiscard]] bool lives() const { return machine_.deaths() == deaths_before_ && !machine_.over(); }
 
   rounds::Action perform(const rounds::Sleep& sleep) {
-    if (sleep.booking) {
-      daemon_.book(machine_.now(), *sleep.booking);
-      look_on();
-    }
+    daemon_.book(machine_.now(), sleep.booking);
+    look_on();
     machine_.sleep_for(sleep.time + wake_up_latency(random_));
     if (!lives()) return {};
-    if (sleep.booking) evidence_.round_starts.push_back(machine_.now());
+    evidence_.round_starts.push_back(machine_.now());
     return wake();
   }
 
@@ -68,7 +66,7 @@ class GuestRun {
                                    .host = host_,
                                    .assurances = assurances_,
                                    .paths = paths_,
-                                   .daemon = daemon_.heartbeat(machine_.now()),
+                                   .published = daemon_.published(machine_.now()),
                                    .now = snapshot.counter});
   }
 
@@ -99,7 +97,7 @@ class GuestRun {
     machine_.read();
     machine_.page().publish(*publish.model, machine_.snapshot());
     machine_.read();
-    return agent_->on(rounds::Published{daemon_.heartbeat(machine_.now()), machine_.counter()});
+    return agent_->on(rounds::Published{daemon_.published(machine_.now()), machine_.counter()});
   }
 
   // What happens off the timing thread: the report is sampled, and the calibration saved.

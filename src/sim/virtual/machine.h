@@ -30,7 +30,7 @@ class Machine {
 
   [[nodiscard]] RawTime counter() const { return counter_base_ + oscillator_.count_at(now_); }
   [[nodiscard]] clock::Snapshot snapshot() const {
-    return {counter(), markers_, {kVirtualTimescale, daemon_.heartbeat(now_).published}, marked_};
+    return {counter(), markers_, {kVirtualTimescale, daemon_.published(now_)}, marked_};
   }
   [[nodiscard]] clock::PageModel& page() { return page_; }
 

@@ -134,6 +134,7 @@ void Wire::answer(const Packet& request, Nanos entered, Nanos served, const Free
 void Wire::post(Nanos left, const ptp::Message& message, std::uint64_t nonce) {
   std::vector<Reply>& replies = in_flight_[path_];
   if (replies.size() == kMostInFlight) replies.erase(replies.begin());
+  daemon_.replies(left);
   const bool is_sync = message.type == ptp::MessageType::kSync;
   replies.emplace_back(left + (is_sync ? crossing() : kLeastCrossing), message, nonce);
 }

@@ -1,0 +1,148 @@
+#include "host/responder.h"
+
+#include "host/cadence.h"
+#include "platform/scheduling.h"
+#include "rounds/glances.h"
+
+namespace cotime::host {
+namespace {
+
+using rounds::kTick;
+
+// A responder that has not looked for this long has lost its core.
+constexpr Nanos kLapse{30'000};
+
+// How soon a responder looks again whether one that was listening still is.
+constexpr Nanos kStandBy{250'000};
+
+// The reference may have stepped back, so time passes in either direction.
+bool due(HostTime now, HostTime last, Nanos period) { return std::chrono::abs(now - last) >= period; }
+
+}  // namespace
+
+Responder::Responder(Crew& crew, std::size_t number, std::shared_ptr<const PortTable> port_table,
+                     platform::FaultPoints& faults)
+    : crew_(crew),
+      number_(number),
+      port_tables_(std::move(port_table)),
+      server_(crew.reference, faults, crew.taken, number),
+      watch_(crew.options, crew.reference, faults, crew.standing) {}
+
+void Responder::run(const std::stop_token& stop) {
+  Crew::Post& post = crew_.posts[number_];
+  while (!stop.stop_requested()) {
+    const HostTime wakes = attend(stop);
+    post.listened.store({}, std::memory_order_relaxed);
+    post.wakes.store(wakes, std::memory_order_relaxed);
+    platform::sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kMostResponders * kTick));
+  }
+}
+
+// From a wake-up to the next sleep. Gives the time to wake again.
+HostTime Responder::attend(const std::stop_token& stop) {
+  bool fine = keep_house();
+  // Only one listens at a time: a second would slow every crossing, and spend CPU time for nothing.
+  bool relieved = one_listens(kMostResponders, house_kept_);
+  if (!relieved) server_.wake();
+  const bool polls = crew_.options.mode == Mode::kPoll && number_ == 0;
+  for (Nanos at_least{}; fine && !stop.stop_requested();) {
+    relieved = (relieved && !polls) || !listen(at_least);
+    const HostTime now = crew_.reference.now();
+    if (!relieved && due(now, house_kept_, kHousePeriod)) {
+      platform::give_way();
+      fine = keep_house();
+    }
+    if (!relieved && !server_.idle(now)) continue;
+
+    const auto appointments = read_appointments(now);
+    if (relieved) return next_turn(now + kStandBy, appointments);
+    if ((!polls || appointments.empty()) &&
+        rounds::next_glance(now, appointments) > now + rounds::kShortestSleep)
+      return next_turn(now, appointments);
+    // A look at the bookings delays whatever arrives meanwhile, so it takes a small share of the time.
+    at_least = polls ? kHousePeriod : Nanos{5000 + 100 * std::ssize(appointments)};
+  }
+  return rounds::next_multiple(std::max(house_kept_, HostTime{}), kTick);
+}
+
+// False if nothing may be served.
+bool Responder::keep_house() {
+  // The time that is published has been read before the check that vouches for it.
+  const HostTime now = house_kept_ = crew_.reference.now();
+  if (const PortTable& port_table = port_tables_.acquire(); &port_table != port_table_) {
+    port_table_ = &port_table;
+    server_.adopt(port_table);
+  }
+
+  const ReferenceStanding::Word standing = watch_.check();
+  if (standing.alarm_owed != 0) {
+    for (const Port* port : server_.ports().members()) port->region->host_status.raise_alarm();
+    crew_.standing.alarm_raised(standing);
+  }
+  if (standing.fine()) {
+    last_fine_ = now;
+    const Nanos period = publishing_period(crew_.options.mode == Mode::kPoll);
+    if (const HostTime tick = rounds::next_multiple(now, period); crew_.published.exchange(tick) != tick)
+      publish(now, standing);
+  }
+
+  DaemonReport report = server_.report();
+  report.time = last_fine_;
+  report_.write(report);
+  heartbeats_.store(heartbeats() + 1, std::memory_order_relaxed);
+  return standing.fine();
+}
+
+// Readers follow the host's time in stairs, so it must not go back, though this thread may stall anywhere in
+// here while another publishes a later time or raises an alarm. Either makes the swap fail.
+void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
+  for (const Port* port : server_.ports().members()) {
+    std::atomic<std::int64_t>& shown = port->region->host_status.host_time_ns;
+    std::int64_t before = shown.load();
+    if (crew_.standing.load() != vouched) return;
+    // A time that has not yet come was written by the guest.
+    if (before < ns(now) || before > ns(crew_.reference.now()))
+      shown.compare_exchange_strong(before, ns(now));
+  }
+  crew_.system_clock.keep(now, *port_table_);
+}
+
+// Serves until there is a lull, or it is time to keep house. False if a responder before this one listens
+// too.
+bool Responder::listen(Nanos at_least) {
+  const HostTime began = crew_.reference.now();
+  for (HostTime now = began; !due(now, house_kept_, kHousePeriod); now = crew_.reference.now()) {
+    if (due(now, began, at_least) && server_.idle(now)) break;
+    if (one_listens(number_, now) && !server_.holds_request()) return false;
+    crew_.posts[number_].listened.store(now, std::memory_order_relaxed);
+    server_.work(now);
+  }
+  return true;
+}
+
+bool Responder::one_listens(std::size_t among_first, HostTime now) const {
+  return std::ranges::any_of(std::span(crew_.posts).first(among_first), [now](const Crew::Post& post) {
+    return !due(now, post.listened.load(std::memory_order_relaxed), kLapse);
+  });
+}
+
+std::span<const HostTime> Responder::read_appointments(HostTime now) {
+  std::size_t count = 0;
+  for (Port* port : server_.ports().members()) {
+    const HostTime booked = host_time(port->region->next_round_ns.load(std::memory_order_relaxed));
+    appointments_[count++] =
+        port->appointment.follow(booked, port->taken->heard.load(std::memory_order_relaxed), now);
+  }
+  return std::span(appointments_).first(count);
+}
+
+HostTime Responder::next_turn(HostTime now, std::span<const HostTime> appointments) const {
+  std::array<HostTime, kMostResponders> promised{};
+  for (std::size_t other = 0; other < kMostResponders; ++other) {
+    if (other != number_) promised[other] = crew_.posts[other].wakes.load(std::memory_order_relaxed);
+  }
+  std::ranges::sort(promised);
+  return rounds::next_turn(now, appointments, promised);
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,71 @@
+// One of the daemon's timing threads. Any of them may answer any guest, publish the time and check the
+// reference. None waits for another, so one that is preempted, hung or on a guest's own core is made up for
+// by the rest. It does not allocate, lock, log or touch a disk.
+#pragma once
+
+#include <atomic>
+#include <span>
+#include <stop_token>
+#include <vector>
+
+#include "base/handoff.h"
+#include "host/options.h"
+#include "host/reference_watch.h"
+#include "host/server.h"
+#include "host/system_clock_watch.h"
+#include "transport/latest.h"
+
+namespace cotime::host {
+
+// What the responders share.
+struct Crew {
+  struct alignas(128) Post {
+    std::atomic<HostTime>
+        listened;                 // Renewed every few microseconds while it listens, so it lapses by itself.
+    std::atomic<HostTime> wakes;  // While it sleeps.
+  };
+
+  const Options& options;
+  const Reference& reference;
+  SystemClockWatch system_clock;
+  ReferenceStanding standing;
+  Taken taken;
+  std::array<Post, kMostResponders> posts;
+  std::atomic<HostTime> published;
+};
+
+class Responder {
+ public:
+  Responder(Crew& crew, std::size_t number, std::shared_ptr<const PortTable> port_table,
+            platform::FaultPoints& faults);
+
+  void run(const std::stop_token& stop);
+
+  // For other threads.
+  [[nodiscard]] Handoff<PortTable>& port_tables() { return port_tables_; }
+  [[nodiscard]] DaemonReport report() { return report_.read(); }
+  [[nodiscard]] std::uint64_t heartbeats() const { return heartbeats_.load(std::memory_order_relaxed); }
+
+ private:
+  [[nodiscard]] HostTime attend(const std::stop_token& stop);
+  [[nodiscard]] bool keep_house();
+  void publish(HostTime now, ReferenceStanding::Word vouched);
+  [[nodiscard]] bool listen(Nanos at_least);
+  [[nodiscard]] bool one_listens(std::size_t among_first, HostTime now) const;
+  [[nodiscard]] std::span<const HostTime> read_appointments(HostTime now);
+  [[nodiscard]] HostTime next_turn(HostTime now, std::span<const HostTime> appointments) const;
+
+  Crew& crew_;
+  std::size_t number_;
+  Handoff<PortTable> port_tables_;
+  const PortTable* port_table_ = nullptr;
+  Server server_;
+  ReferenceWatch watch_;
+  std::vector<HostTime> appointments_{kMaxGuests};
+  HostTime house_kept_{};
+  HostTime last_fine_{};
+  transport::Latest<DaemonReport> report_;
+  std::atomic<std::uint64_t> heartbeats_ = 0;
+};
+
+}  // namespace cotime::host

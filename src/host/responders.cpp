@@ -1,0 +1,80 @@
+#include "host/responders.h"
+
+#include "base/shortfalls.h"
+#include "platform/placement.h"
+#include "platform/scheduling.h"
+
+namespace cotime::host {
+namespace {
+
+// A guest can share a core with only one of them.
+constexpr std::size_t kResponders = 2;
+
+}  // namespace
+
+Responders::Responders(const Options& options, const Reference& reference, const PortTable& port_table,
+                       platform::FaultPoints& faults)
+    : crew_{options, reference, {options, reference, faults}} {
+  const auto first = std::make_shared<const PortTable>(port_table);
+  const std::size_t count = options.cpu >= 0 ? 1 : kResponders;
+  for (std::size_t number = 0; number < count; ++number) {
+    responders_.push_back(std::make_unique<Responder>(crew_, number, first,
+                                                      number == 0 ? faults : faults.for_another_thread()));
+  }
+  for (const auto& responder : responders_) {
+    threads_.emplace_back([&running = *responder](const std::stop_token& stop) {
+      platform::prepare_timing_thread(-1);
+      platform::ask_for_short_slice();
+      running.run(stop);
+    });
+  }
+  place();
+}
+
+void Responders::adopt(const PortTable& port_table) {
+  const auto next = std::make_shared<const PortTable>(port_table);
+  for (const auto& responder : responders_) responder->port_tables().publish(next);
+}
+
+void Responders::supervise() {
+  place();
+  crew_.system_clock.tend();
+  // This unmaps the regions that they have all let go of.
+  for (const auto& responder : responders_) static_cast<void>(responder->port_tables().latest());
+}
+
+// The daemon's cores are dealt out, so no two responders share one, and the kernel finds each the least busy
+// of its own. An operator may change those cores at any time, and a rewritten cpuset resets every thread's.
+void Responders::place() {
+  std::vector<int> cores = platform::inherited_cores();
+  if (crew_.options.cpu >= 0) cores = {crew_.options.cpu};
+  int error = 0;
+  for (std::size_t number = 0; number < threads_.size(); ++number) {
+    std::vector<int> share;
+    for (std::size_t index = number % cores.size(); index < cores.size(); index += threads_.size())
+      share.push_back(cores[index]);
+    error = std::max(error, platform::keep_on(threads_[number].native_handle(), share));
+  }
+  note_shortfall(Shortfall::kPin, error);
+}
+
+DaemonReport Responders::report() {
+  DaemonReport all{.reference = crew_.standing.state(), .reference_alarms = crew_.standing.alarms()};
+  for (const auto& responder : responders_) {
+    const DaemonReport one = responder->report();
+    for (const Path path : kPaths) all.requests[path] += one.requests[path];
+    all.traffic += one.traffic;
+    all.rejected += one.rejected;
+    all.overflows += one.overflows;
+    all.time = std::max(all.time, one.time);
+  }
+  return all;
+}
+
+std::uint64_t Responders::heartbeats() const {
+  std::uint64_t sum = 0;
+  for (const auto& responder : responders_) sum += responder->heartbeats();
+  return sum;
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,30 @@
+// The requests that some responder has taken, so that one that wakes does not answer them again.
+//
+// These are hints, and nobody waits for them. Two responders that both take a request each give it a sound
+// answer.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+#include <vector>
+
+#include "base/time.h"
+#include "transport/layout.h"
+
+namespace cotime::host {
+
+constexpr std::size_t kMostResponders = 4;
+
+struct Taken {
+  struct Guest {
+    std::atomic<std::uint64_t> lane;  // The checksum of its last frame.
+    std::atomic<HostTime> heard;      // When its last request came, by either path.
+  };
+
+  std::vector<Guest> guests{transport::kMaxGuests + 1};  // By port.
+  std::atomic<const transport::RingRegion*> ring;
+  alignas(64) std::array<std::atomic<std::uint64_t>, transport::RingRegion::kSlots> slots;  // Checksums.
+};
+
+}  // namespace cotime::host

@@ -1,0 +1,114 @@
+#include "rounds/glances.h"
+
+#include <gtest/gtest.h>
+#include <rapidcheck.h>
+
+#include <set>
+#include <vector>
+
+namespace cotime::rounds {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr HostTime kStart = host_time(1'600'000 * kTick.count());
+
+// How often a responder looks in that span, while one guest books as it pleases and sends nothing.
+template <class Booked>
+int glances_in(Nanos span, Booked booked) {
+  Appointment appointment;
+  int count = 0;
+  for (HostTime now = kStart; now < kStart + span; ++count) {
+    const HostTime due = appointment.follow(booked(now), {}, now);
+    now = std::max(next_glance(now, {&due, 1}), now + 25us);
+  }
+  return count;
+}
+
+TEST(Glances, WithNothingBookedTheyComeAtEachTick) {
+  const std::vector<HostTime> none(3);
+  for (HostTime now = kStart + 60us; now < kStart + 1s; now += kTick)
+    EXPECT_EQ(next_glance(now, none), now - 60us + kTick);
+}
+
+TEST(Glances, AResponderListensForAPunctualGuestAndSleepsBetweenLooksForALateOne) {
+  const std::vector<HostTime> due{kStart + 3ms};
+  EXPECT_EQ(next_glance(kStart, due), due[0]);
+  EXPECT_LE(next_glance(due[0] + 50us, due), due[0] + 50us + kShortestSleep);
+  for (const Nanos late : {1ms, 4ms, 20ms}) {
+    const Nanos gap = next_glance(due[0] + late, due) - (due[0] + late);
+    EXPECT_GT(gap, kShortestSleep);
+    EXPECT_LT(gap, kLongestSpin);
+  }
+}
+
+TEST(Glances, APausedGuestIsForgotten) {
+  const auto paused = [](HostTime) { return kStart; };
+  EXPECT_LT(glances_in(60s, paused), 60s / kTick + 500);
+}
+
+TEST(Glances, AGuestThatKeepsBookingAndNeverComesCostsNoMoreThanAPausedOne) {
+  for (const Nanos ahead : {-1ms, 0ms, 1ms}) {
+    const auto always = [ahead](HostTime now) { return now + ahead; };
+    EXPECT_LT(glances_in(60s, always), 60s / kTick + 500);
+  }
+}
+
+TEST(Glances, ARequestEarnsAGuestItsNextBooking) {
+  Appointment appointment;
+  EXPECT_EQ(appointment.follow(kStart + 1ms, {}, kStart), kStart + 1ms);
+  EXPECT_EQ(appointment.follow(kStart + 9ms, {}, kStart + 2ms), kStart + 1ms);
+  EXPECT_EQ(appointment.follow(kStart + 9ms, kStart + 3ms, kStart + 4ms), kStart + 9ms);
+  // A guest that is wrong about the time may book far ahead, and come early.
+  EXPECT_EQ(appointment.follow(kStart + 1h, kStart + 9ms, kStart + 10ms), kStart + 1h);
+  EXPECT_EQ(appointment.follow(kStart + 20ms, kStart + 12ms, kStart + 13ms), kStart + 20ms);
+}
+
+TEST(Glances, NoBookingKeepsAResponderFromItsNextTick) {
+  EXPECT_TRUE(rc::check([] {
+    const auto any =
+        rc::gen::oneOf(rc::gen::arbitrary<std::int64_t>(), rc::gen::element(INT64_MIN, INT64_MAX),
+                       rc::gen::inRange(ns(kStart - 3 * kTick), ns(kStart + 3 * kTick)));
+    const std::vector<HostTime> due{host_time(*any), host_time(*any)};
+    RC_ASSERT(next_glance(kStart, due) >= kStart);
+    RC_ASSERT(next_glance(kStart, due) <= kStart + kTick);
+  }));
+}
+
+TEST(Glances, RespondersTakeTurnsButNoneCountsOnOneThatIsOverdue) {
+  const auto turn = [](HostTime other) { return next_turn(kStart + 1ms, {}, {&other, 1}); };
+  EXPECT_EQ(turn(kStart + kTick), kStart + 2 * kTick);
+  EXPECT_EQ(turn(kStart + 2 * kTick), kStart + kTick);
+  EXPECT_EQ(turn(kStart), kStart + kTick);
+}
+
+TEST(Glances, ASecondResponderComesWhileAGuestThatTheFirstCouldNotServeStillSpins) {
+  const HostTime due = kStart + 3ms;
+  const HostTime second = next_turn(kStart, {&due, 1}, {&due, 1});
+  EXPECT_GT(second, due);
+  EXPECT_LT(second, due + kLongestSpin / 2);
+}
+
+TEST(Timetable, GuestsHavePlacesOfTheirOwnAtTheDefaultRateAndBelow) {
+  for (const Nanos period : {kTick, 16 * kTick}) {
+    std::set<Nanos> places;
+    for (std::uint16_t port = 1; port <= 256; ++port) places.insert(phase_of(port) % period);
+    ASSERT_EQ(places.size(), 256U);
+    for (auto place = std::next(places.begin()); place != places.end(); ++place)
+      EXPECT_GE(*place - *std::prev(place), kPlace);
+  }
+}
+
+TEST(Timetable, AHostOfTheUsualSizeIsServedInOneWakeUpThatIsDueAnyway) {
+  for (std::uint16_t port = 1; port <= 24; ++port) EXPECT_LT(phase_of(port), 500us);
+}
+
+TEST(Timetable, OnlyACrowdIsSlowed) {
+  EXPECT_LT(least_period(24), kTick / 8);
+  EXPECT_LT(least_period(256), kTick);
+  EXPECT_GT(least_period(1024), kTick);
+  EXPECT_LE(least_period(4096), 4 * kTick);
+}
+
+}  // namespace
+}  // namespace cotime::rounds
