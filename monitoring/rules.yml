@@ -1,5 +1,6 @@
 # Each alert names the host as `instance` and, where it is about a guest, the guest as `guest`.
 # Only `critical` should page. What was planned, or has not yet cost a guest its SYNCED, is never critical.
+# `runbook_url` is where the package cotime-host puts the runbook. Point it at your own copy if you serve one.
 groups:
   # On a shared oscillator, guests stay SYNCED for 30 s without help. These must come before that.
   - name: cotime-early
@@ -10,6 +11,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The daemon of {{ $labels.instance }} does not answer; its guests live on their holdover margin"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimedaemondown
       - alert: CotimeGuestCoasting
         expr: >-
           cotime_guest_holdover_margin_seconds > 0
@@ -17,6 +19,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has no exchanges, and stays SYNCED for {{ $value | humanizeDuration }}"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting
 
   - name: cotime-hosts
     rules:
@@ -26,17 +29,20 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No metrics from {{ $labels.instance }}, so nothing is known of its guests"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostunreachable
       - alert: CotimeReferenceBroken
         expr: cotime_host_reference_state != 0 or increase(cotime_host_reference_alarms_total[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "The reference clock of {{ $labels.instance }} failed, stepped or was steered too hard"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimereferencebroken
       - alert: CotimeHostClockUnsynchronized
         expr: cotime_host_clock_synchronized == 0
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "The system clock of {{ $labels.instance }} follows nothing, so its guests' UTC may be far off"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostclockunsynchronized
       - alert: CotimeHostClockBroke
         expr: >-
           cotime_host_clock_limit_state == 2
@@ -44,12 +50,21 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The system clock of {{ $labels.instance }} stepped or broke steering_limit_ppm"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostclockbroke
+      - alert: CotimeHostShortfall
+        expr: cotime_host_shortfalls > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The daemon of {{ $labels.instance }} lacks something that it needs; `cotime doctor` names it"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostshortfall
       - alert: CotimeRingAbused
         expr: rate(cotime_host_rejected_total[2m]) + rate(cotime_host_overflows_total[2m]) > 10
         for: 5m
         labels: {severity: warning}
         annotations:
           summary: "A guest of {{ $labels.instance }} floods or damages the shared ring"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeringabused
 
   - name: cotime-guests
     rules:
@@ -59,28 +74,33 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left SYNCED: {{ $labels.cause }}"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout
       - alert: CotimeGuestPlannedDropout
         expr: increase(cotime_guest_dropouts_by_cause_total{cause="marker"}[5m]) > 0
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was paused or restored, and marked"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestplanneddropout
       - alert: CotimeGuestFoundWrong
         expr: increase(cotime_guest_wrong_stretches_total[5m]) > 0
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} gave readings that it later took back; `cotime events` says when"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong
       - alert: CotimeGuestNotSynced
         expr: cotime_guest_status >= 0 < 2
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} is not SYNCED"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestnotsynced
       - alert: CotimeGuestSilent
         expr: cotime_guest_status > -3 < 0 unless cotime_guest_marked == 1
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has no working agent, or is paused or off"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestsilent
       # A VM has its region from its launch, and its agent only once it has booted.
       - alert: CotimeGuestHasNoAgent
         expr: cotime_guest_status == -3
@@ -88,50 +108,81 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No agent has run in {{ $labels.guest }} on {{ $labels.instance }}"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnoagent
       - alert: CotimeGuestStillPaused
         expr: cotime_guest_marked == 1
         for: 15m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was marked, and has not run since"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegueststillpaused
       - alert: CotimeGuestGone
         expr: (cotime_guest_status offset 5m unless cotime_guest_status) and on (instance) up{job="cotime"} == 1
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was shut down, saved or moved"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestgone
       - alert: CotimeGuestNeedsNewEpoch
         expr: cotime_guest_needs_new_epoch == 1
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} waits for `cotime new-epoch`"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestneedsnewepoch
       # A guest's counts outlast its agent, and start again only when it boots.
       - alert: CotimeGuestRebooted
         expr: resets(cotime_guest_rounds_total[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} booted again"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted
       - alert: CotimeGuestAssumptionFalse
         expr: increase(cotime_guest_contradictions_total[5m]) > 0
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left its envelope or its declared floors"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestassumptionfalse
       - alert: CotimeGuestSettingFailed
         expr: cotime_guest_failed_settings > 0 or cotime_guest_oscillator == 2
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has dropped an assumption; `cotime doctor` names it"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestsettingfailed
+      - alert: CotimeGuestShortfall
+        expr: cotime_guest_shortfalls > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent of {{ $labels.guest }} on {{ $labels.instance }} lacks something that it needs; `cotime doctor` names it"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestshortfall
+      # Every guest rides out 0.4 s. One pause shows in one scrape, so these ask for a quarter of them.
+      - alert: CotimeGuestStarved
+        expr: quantile_over_time(0.75, cotime_guest_overdue_seconds[2m]) > 0.4
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The agent of {{ $labels.guest }} on {{ $labels.instance }} does not get a CPU when its rounds are due"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegueststarved
+      - alert: CotimeGuestUnserved
+        expr: quantile_over_time(0.75, cotime_guest_unserved_seconds[2m]) > 0.4
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} runs, but the daemon has no CPU on which to answer it"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestunserved
       - alert: CotimeGuestNearLimit
         expr: cotime_guest_widest_recent_error_bound_seconds > 0.9e-6 <= 1e-6
         for: 10m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} is SYNCED with under 100 ns to spare"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestnearlimit
       - alert: CotimeGuestHasNoMarker
         expr: cotime_guest_has_marker == 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} cannot be SYNCED, since nobody vouches for its counter"
+          runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnomarker
 
   # The dashboard's fleet graphs read these, and so a series for each host rather than for each guest.
   - name: cotime-by-host

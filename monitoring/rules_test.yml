@@ -15,7 +15,7 @@ tests:
         alertname: CotimeHostUnreachable
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: critical}
-            exp_annotations: {summary: "No metrics from north, so nothing is known of its guests"}
+            exp_annotations: {summary: "No metrics from north, so nothing is known of its guests", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostunreachable"}
 
   - name: a reference steps between scrapes, and another stays unreadable
     interval: 15s
@@ -31,14 +31,14 @@ tests:
         alertname: CotimeReferenceBroken
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: critical}
-            exp_annotations: {summary: "The reference clock of north failed, stepped or was steered too hard"}
+            exp_annotations: {summary: "The reference clock of north failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimereferencebroken"}
           - exp_labels: {job: cotime, instance: south, severity: critical}
-            exp_annotations: {summary: "The reference clock of south failed, stepped or was steered too hard"}
+            exp_annotations: {summary: "The reference clock of south failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimereferencebroken"}
       - eval_time: 8m
         alertname: CotimeReferenceBroken
         exp_alerts:
           - exp_labels: {job: cotime, instance: south, severity: critical}
-            exp_annotations: {summary: "The reference clock of south failed, stepped or was steered too hard"}
+            exp_annotations: {summary: "The reference clock of south failed, stepped or was steered too hard", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimereferencebroken"}
 
   - name: a guest floods the ring
     interval: 15s
@@ -52,7 +52,7 @@ tests:
         alertname: CotimeRingAbused
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "A guest of north floods or damages the shared ring"}
+            exp_annotations: {summary: "A guest of north floods or damages the shared ring", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeringabused"}
 
   - name: a dropout falls between two scrapes
     interval: 15s
@@ -67,7 +67,7 @@ tests:
         alertname: CotimeGuestDroppedOut
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: daemon_silent, severity: critical}
-            exp_annotations: {summary: "press on north left SYNCED: daemon_silent"}
+            exp_annotations: {summary: "press on north left SYNCED: daemon_silent", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
       - {eval_time: 1m, alertname: CotimeGuestPlannedDropout, exp_alerts: []}
       - {eval_time: 2m, alertname: CotimeGuestNotSynced, exp_alerts: []}
       - {eval_time: 7m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
@@ -86,13 +86,13 @@ tests:
         alertname: CotimeGuestStillPaused
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north was marked, and has not run since"}
+            exp_annotations: {summary: "press on north was marked, and has not run since", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegueststillpaused"}
       - {eval_time: 22m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
       - eval_time: 22m
         alertname: CotimeGuestPlannedDropout
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, cause: marker, severity: info}
-            exp_annotations: {summary: "press on north was paused or restored, and marked"}
+            exp_annotations: {summary: "press on north was paused or restored, and marked", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestplanneddropout"}
 
   - name: a daemon dies just after the scrape at 10 s, and the warning leaves over half of 30 s
     interval: 10s
@@ -105,7 +105,7 @@ tests:
         alertname: CotimeDaemonDown
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The daemon of north does not answer; its guests live on their holdover margin"}
+            exp_annotations: {summary: "The daemon of north does not answer; its guests live on their holdover margin", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimedaemondown"}
       - {eval_time: 40s, alertname: CotimeHostUnreachable, exp_alerts: []}
 
   - name: guests that are still SYNCED have a daemon that hangs, or a dead agent
@@ -121,12 +121,12 @@ tests:
         alertname: CotimeGuestCoasting
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north has no exchanges, and stays SYNCED for 20s"}
+            exp_annotations: {summary: "press on north has no exchanges, and stays SYNCED for 20s", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting"}
       - eval_time: 40s
         alertname: CotimeGuestCoasting
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: lathe, severity: warning}
-            exp_annotations: {summary: "lathe on north has no exchanges, and stays SYNCED for 20s"}
+            exp_annotations: {summary: "lathe on north has no exchanges, and stays SYNCED for 20s", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting"}
 
   - name: one VM boots in two minutes, one never starts its agent, and one is shut down
     interval: 15s
@@ -144,13 +144,13 @@ tests:
         alertname: CotimeGuestHasNoAgent
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "No agent has run in press on north"}
+            exp_annotations: {summary: "No agent has run in press on north", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnoagent"}
       - {eval_time: 5m, alertname: CotimeGuestGone, exp_alerts: []}
       - eval_time: 7m
         alertname: CotimeGuestGone
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: drill, severity: warning}
-            exp_annotations: {summary: "drill on north was shut down, saved or moved"}
+            exp_annotations: {summary: "drill on north was shut down, saved or moved", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestgone"}
 
   - name: a guest takes readings back, and widens its envelope
     interval: 15s
@@ -164,12 +164,12 @@ tests:
         alertname: CotimeGuestFoundWrong
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when"}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
       - eval_time: 1m
         alertname: CotimeGuestSettingFailed
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north has dropped an assumption; `cotime doctor` names it"}
+            exp_annotations: {summary: "press on north has dropped an assumption; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestsettingfailed"}
 
   - name: a host's system clock steps, and then follows nothing
     interval: 15s
@@ -184,13 +184,13 @@ tests:
         alertname: CotimeHostClockBroke
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The system clock of north stepped or broke steering_limit_ppm"}
+            exp_annotations: {summary: "The system clock of north stepped or broke steering_limit_ppm", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostclockbroke"}
       - {eval_time: 10m, alertname: CotimeHostClockUnsynchronized, exp_alerts: []}
       - eval_time: 17m
         alertname: CotimeHostClockUnsynchronized
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
-            exp_annotations: {summary: "The system clock of north follows nothing, so its guests' UTC may be far off"}
+            exp_annotations: {summary: "The system clock of north follows nothing, so its guests' UTC may be far off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostclockunsynchronized"}
 
   - name: a reboot clears the counts, and is no dropout
     interval: 15s
@@ -204,7 +204,7 @@ tests:
         alertname: CotimeGuestRebooted
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north booted again"}
+            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted"}
       - {eval_time: 2m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
 
   - name: one guest holds over, and its neighbour's agent dies
@@ -219,12 +219,12 @@ tests:
         alertname: CotimeGuestNotSynced
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north is not SYNCED"}
+            exp_annotations: {summary: "press on north is not SYNCED", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestnotsynced"}
       - eval_time: 2m
         alertname: CotimeGuestSilent
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: lathe, severity: critical}
-            exp_annotations: {summary: "lathe on north has no working agent, or is paused or off"}
+            exp_annotations: {summary: "lathe on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestsilent"}
 
   - name: a guest meets a new host boot
     interval: 15s
@@ -237,7 +237,7 @@ tests:
         alertname: CotimeGuestNeedsNewEpoch
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
-            exp_annotations: {summary: "press on north waits for `cotime new-epoch`"}
+            exp_annotations: {summary: "press on north waits for `cotime new-epoch`", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestneedsnewepoch"}
 
   - name: an oscillator leaves its envelope
     interval: 15s
@@ -250,7 +250,7 @@ tests:
         alertname: CotimeGuestAssumptionFalse
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north left its envelope or its declared floors"}
+            exp_annotations: {summary: "press on north left its envelope or its declared floors", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestassumptionfalse"}
 
   - name: a bound stays near the limit
     interval: 15s
@@ -264,7 +264,7 @@ tests:
         alertname: CotimeGuestNearLimit
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north is SYNCED with under 100 ns to spare"}
+            exp_annotations: {summary: "press on north is SYNCED with under 100 ns to spare", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestnearlimit"}
 
   - name: a guest has no marker
     interval: 15s
@@ -277,7 +277,7 @@ tests:
         alertname: CotimeGuestHasNoMarker
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north cannot be SYNCED, since nobody vouches for its counter"}
+            exp_annotations: {summary: "press on north cannot be SYNCED, since nobody vouches for its counter", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnomarker"}
 
   - name: each host is summed up by itself
     interval: 15s
@@ -307,3 +307,51 @@ tests:
         exp_samples:
           - {labels: '{instance="north"}', value: 4}
           - {labels: '{instance="south"}', value: 0}
+
+  - name: an agent is late at every other scrape, while another was paused once
+    interval: 10s
+    input_series:
+      - {series: 'cotime_guest_overdue_seconds{job="cotime",instance="north",guest="press"}', values: 0x23 0.7 0 0.7 0 0.7 0 0.7 0 0.7 0 0.7 0 0.7 0}
+      - {series: 'cotime_guest_overdue_seconds{job="cotime",instance="south",guest="press"}', values: 0x28 30 0x8}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: CotimeGuestStarved
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "The agent of press on north does not get a CPU when its rounds are due", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegueststarved"}
+
+  - name: a guest finds no responder, while another waits no longer than on any full host
+    interval: 10s
+    input_series:
+      - {series: 'cotime_guest_unserved_seconds{job="cotime",instance="north",guest="press"}', values: 0+10x40}
+      - {series: 'cotime_guest_unserved_seconds{job="cotime",instance="south",guest="press"}', values: 0.2x40}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: CotimeGuestUnserved
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "press on north runs, but the daemon has no CPU on which to answer it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestunserved"}
+
+  - name: an agent lacks something for good, and another for a moment
+    interval: 10s
+    input_series:
+      - {series: 'cotime_guest_shortfalls{job="cotime",instance="north",guest="press"}', values: 1x40}
+      - {series: 'cotime_guest_shortfalls{job="cotime",instance="south",guest="press"}', values: 0x34 1x5}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: CotimeGuestShortfall
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "The agent of press on north lacks something that it needs; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestshortfall"}
+
+  - name: a daemon lacks something for good, and another for a moment
+    interval: 10s
+    input_series:
+      - {series: 'cotime_host_shortfalls{job="cotime",instance="north"}', values: 1x40}
+      - {series: 'cotime_host_shortfalls{job="cotime",instance="south"}', values: 0x34 1x5}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: CotimeHostShortfall
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, severity: warning}
+            exp_annotations: {summary: "The daemon of north lacks something that it needs; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostshortfall"}

@@ -20,6 +20,13 @@ def test_the_rules_pass_their_own_tests_and_each_has_one():
         assert name in tests
 
 
+def test_each_alert_links_to_its_own_section_of_the_runbook():
+    rules = (SOURCE / "monitoring/rules.yml").read_text()
+    alerts = re.findall(r"- alert: (\w+)", rules)
+    assert re.findall(r"runbook.md#(\w+)", rules) == [alert.lower() for alert in alerts]
+    assert sorted(re.findall(r"### (Cotime\w+)", (SOURCE / "docs/runbook.md").read_text())) == sorted(alerts)
+
+
 def test_the_metrics_are_well_formed_and_are_those_that_rules_dashboard_and_manual_name(plant):
     address = plant.free_address()
     plant.start_daemon(address)
