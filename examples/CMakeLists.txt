@@ -1,6 +1,6 @@
 foreach(source IN ITEMS now.c sampler.c actuator.cpp tai_millisecond.c)
   cmake_path(GET source STEM name)
   add_executable(example_${name} ${source})
-  target_link_libraries(example_${name} PRIVATE cotime::cotime)
+  target_link_libraries(example_${name} PRIVATE cotime::cotime Threads::Threads)
   set_target_properties(example_${name} PROPERTIES OUTPUT_NAME ${name} RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/examples)
 endforeach()

@@ -1,14 +1,20 @@
-// Fires on each whole millisecond of the host's time, so all guests of a host fire together.
+// Fires once a millisecond, at the same instant in every guest of a host. It follows docs/real-time.md.
 //
 // An axis needs time to stop, so it goes safe while the clock is still SYNCED: as soon as SYNCED may end
-// within that time, or at once on a disruption. Every deadline comes from a fresh reading, so a pause is
-// followed by the next tick and never by a burst of the missed ones. It prints a line for each event, and
-// stops on SIGINT or SIGTERM.
-#include <poll.h>
+// within that time, or at once on a disruption. It prints a line for each event, and stops on SIGINT or
+// SIGTERM.
+#include <sched.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
 
+#include <atomic>
 #include <cotime.hpp>
 #include <csignal>
+#include <cstdio>
 #include <iostream>
+#include <thread>
+#include <utility>
+#include <vector>
 
 namespace {
 
@@ -16,52 +22,77 @@ using namespace std::chrono_literals;
 using cotime::Clock;
 
 constexpr auto kPeriod = 1ms;
+constexpr auto kPhase = 0ms;
 constexpr auto kTolerance = 50us;
 constexpr auto kMaxError = 1us;
 constexpr auto kTimeToStop = 100ms;
-constexpr auto kLookEvery = 10ms;
+constexpr sched_param kPriority{.sched_priority = 50};
 
-volatile std::sig_atomic_t stopping = 0;
+std::atomic<bool> stopping{false};
 
-// Stands in for the hardware.
-void act(const char* event, Clock::time_point time) {
-  std::cout << event << ' ' << time.time_since_epoch().count() << '\n';
-}
+// Only the thread that holds a tick touches it, so it needs no lock.
+class Axis {
+ public:
+  explicit Axis(const Clock& clock) : clock_(clock) {}
 
-bool has_news(const Clock::Watch& watch, int timeout_ms) {
-  pollfd descriptor{.fd = watch.fd(), .events = POLLIN, .revents = 0};
-  return ::poll(&descriptor, 1, timeout_ms) > 0;
-}
-
-void fire_while_steady(const Clock& clock, Clock::Watch& watch, const Clock::Reading& armed) {
-  // A disruption between two waits is invisible to both.
-  const auto undisturbed = [&](const Clock::Reading& reading) {
-    return reading.disruptions == armed.disruptions && reading.epoch == armed.epoch;
-  };
-  act("armed", armed.time);
-  while (stopping == 0 && (!has_news(watch, 0) || watch.check().reason == Clock::Reason::steady)) {
-    const Clock::time_point deadline{(clock.now().time.time_since_epoch() / kPeriod + 1) * kPeriod};
-    const auto [outcome, woke] = clock.wait_until(deadline, kTolerance, kMaxError);
-    if (outcome == Clock::Outcome::untrusted || !undisturbed(woke)) break;
-    if (outcome == Clock::Outcome::on_time) act("fired", woke.time);
-    if (outcome == Clock::Outcome::late) act("missed", deadline);
+  // It fires first, and then decides whether it may fire the next tick too.
+  void serve(const Clock::Tick& tick) {
+    if (armed_ && tick.outcome == Clock::Outcome::on_time) act("fired", tick.reading.time);
+    if (armed_ && tick.outcome == Clock::Outcome::late) act("missed", tick.deadline);
+    arm(tick.outcome != Clock::Outcome::untrusted && clock_.synced_until() > tick.reading.time + kTimeToStop);
   }
-  act("safe", clock.now().time);
-  std::cout.flush();
+
+  void arm(bool armed) {
+    if (std::exchange(armed_, armed) == armed) return;
+    act(armed ? "armed" : "safe", clock_.now().time);
+    std::cout.flush();
+  }
+
+ private:
+  // Stands in for the hardware. A real controller would not print from this thread.
+  static void act(const char* event, Clock::time_point time) {
+    std::cout << event << ' ' << time.time_since_epoch().count() << '\n';
+  }
+
+  const Clock& clock_;
+  bool armed_ = false;
+};
+
+// It works without the privilege for these, but fires late more often.
+void become_real_time(int cpu) {
+  cpu_set_t only{};
+  CPU_SET(cpu, &only);
+  if (::sched_setaffinity(0, sizeof only, &only) != 0) std::perror("actuator: not pinned");
+  if (::sched_setscheduler(0, SCHED_FIFO, &kPriority) != 0) std::perror("actuator: no real-time priority");
+  ::prctl(PR_SET_TIMERSLACK, 1UL);
 }
 
 }  // namespace
 
 int main() try {
   for (const int signal : {SIGINT, SIGTERM})
-    static_cast<void>(std::signal(signal, [](int) { stopping = 1; }));
+    static_cast<void>(std::signal(signal, [](int) { stopping = true; }));
   const Clock clock;
-  Clock::Watch watch(clock, kTimeToStop, kLookEvery);
-  while (stopping == 0) {
-    if (!has_news(watch, -1)) continue;
-    const Clock::Notice notice = watch.check();
-    if (notice.reason == Clock::Reason::steady) fire_while_steady(clock, watch, notice.reading);
+  Clock::Cycle cycle(clock, kPeriod, kPhase, kTolerance, kMaxError);
+  Axis axis(clock);
+  const auto run = [&](int cpu, bool backup) {
+    become_real_time(cpu);
+    while (!stopping) {
+      const Clock::Tick tick = backup ? cycle.back_up() : cycle.wait();
+      if (tick.outcome != Clock::Outcome::interrupted) axis.serve(tick);
+    }
+  };
+
+  // The last CPU that it may use fires, and the one before, if there is one, backs it up.
+  cpu_set_t allowed{};
+  ::sched_getaffinity(0, sizeof allowed, &allowed);
+  std::vector<std::jthread> threads;
+  for (int cpu = CPU_SETSIZE - 1; cpu >= 0 && threads.size() < 2; --cpu) {
+    if (CPU_ISSET(cpu, &allowed)) threads.emplace_back(run, cpu, !threads.empty());
   }
+  if (::mlockall(MCL_CURRENT | MCL_FUTURE) != 0) std::perror("actuator: memory is not locked");
+  threads.clear();
+  axis.arm(false);
 } catch (const std::exception& error) {
   std::cerr << "actuator: " << error.what() << '\n';
   return 3;

@@ -82,8 +82,8 @@ static __inline__ __attribute__((always_inline)) int cotime_wait_here(cotime_clo
  * no thread waits on it, and before its clock. */
 typedef struct cotime_cycle cotime_cycle;
 typedef struct {
-  int64_t deadline_ns;
-  uint64_t missed; /* Ticks since the last one given out that nobody got; 0 for the first of an epoch. */
+  int64_t deadline_ns; /* Rises within an epoch. 0 if UNTRUSTED and the clock has no next tick to use up. */
+  uint64_t missed;     /* Ticks since the last one given out that nobody got; 0 for the first of an epoch. */
   cotime_reading woke;
 } cotime_tick;
 int cotime_cycle_open(cotime_clock* clock, int64_t period_ns, int64_t phase_ns, int64_t tolerance_ns,
@@ -101,8 +101,8 @@ void cotime_cycle_close(cotime_cycle* cycle);
 int cotime_cycle_wait(cotime_cycle* cycle, cotime_tick* tick);
 void cotime_cycle_done(cotime_cycle* cycle); /* Does nothing if this thread holds no tick. */
 
-/* The same wait for a second thread, at a fraction of the CPU. It hardly spins, so the ticks that it saves
- * are some tens of microseconds late. */
+/* The same wait for a second thread, at less CPU. It hardly spins, and takes only a tick that is 10 us
+ * overdue. */
 int cotime_cycle_back_up(cotime_cycle* cycle, cotime_tick* tick);
 
 /* cotime_cycle_wait too is compiled as a loop in the caller's function. Nothing else should use these. */

@@ -90,6 +90,45 @@ class Clock {
     return {static_cast<Outcome>(result), typed(woke)};
   }
 
+  struct Tick {
+    Outcome outcome;
+    time_point deadline;
+    std::uint64_t missed;
+    Reading reading;
+  };
+
+  // Threads may share it. It must not outlive its clock.
+  class Cycle {
+   public:
+    Cycle(const Clock& clock, duration period, duration phase, duration tolerance, duration max_error) {
+      cotime_cycle* opened = nullptr;
+      check(cotime_cycle_open(clock.handle(), period.count(), phase.count(), tolerance.count(),
+                              max_error.count(), &opened));
+      cycle_.reset(opened);
+    }
+
+    [[nodiscard, gnu::always_inline]] Tick wait() {
+      cotime_tick tick{};
+      return given(cotime_cycle_wait(cycle_.get(), &tick), tick);
+    }
+
+    [[nodiscard]] Tick back_up() {
+      cotime_tick tick{};
+      return given(cotime_cycle_back_up(cycle_.get(), &tick), tick);
+    }
+
+    void done() noexcept { cotime_cycle_done(cycle_.get()); }
+
+   private:
+    [[gnu::always_inline]] static Tick given(int result, const cotime_tick& tick) {
+      if (result < 0 && result != -EINTR) check(result);
+      return {static_cast<Outcome>(result), time_point{duration{tick.deadline_ns}}, tick.missed,
+              typed(tick.woke)};
+    }
+
+    std::unique_ptr<cotime_cycle, void (*)(cotime_cycle*)> cycle_{nullptr, cotime_cycle_close};
+  };
+
   // Zero if the clock is not SYNCED.
   [[nodiscard]] time_point synced_until() const noexcept {
     return time_point{duration{cotime_synced_until(handle())}};

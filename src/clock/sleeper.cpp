@@ -35,22 +35,26 @@ Nanos follow_quantile(Nanos estimate, Nanos sample, int odds) {
 
 }  // namespace
 
+bool WakeUps::stale(RawTime now) const { return !learned_ || std::chrono::abs(now - *learned_) > kStale; }
+
 void WakeUps::learn(Nanos lateness, RawTime now) {
+  if (lateness <= kMostLateness) {
+    lateness = std::max(lateness, kLeastLateness);
+    median_ = stale(now) ? lateness : follow_quantile(median_, lateness, 2);
+    margin_ = follow_quantile(margin_, lateness, 400);
+    soonest_ = std::min(soonest_, lateness);
+  }
   learned_ = now;
-  if (lateness > kMostLateness) return;
-  median_ = follow_quantile(median_, lateness, 2);
-  best_median_ = std::min(best_median_, median_);
-  margin_ = follow_quantile(margin_, lateness, 100);
 }
 
-Nanos WakeUps::lead(Nanos span, Punctuality punctuality, RawTime now) {
+Nanos WakeUps::lead(Nanos span, Punctuality punctuality, RawTime now) const {
+  // With no recent sleep to go by, hope for the best. That leads to one, if any wake-up could be in time.
+  const Nanos best = learned_ ? soonest_ : Nanos::zero();
+  const Nanos usual = stale(now) ? best : median_;
+  if (punctuality == Punctuality::kBackup) return usual;
   // A short wait gives up part of its margin to sleep for a third of its length, but never so much that a
   // usual wake-up would be late.
-  const Nanos lead = punctuality == Punctuality::kBackup
-                         ? median_
-                         : std::max(std::min(margin_, span - span / 3), median_ * 3 / 2) + kWarmUp;
-  if (span - lead < kShortestSleep && std::chrono::abs(now - learned_) > kStale) median_ = best_median_;
-  return lead;
+  return std::max(std::min(margin_, span - span / 3), usual * 3 / 2) + kWarmUp;
 }
 
 Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctuality) {

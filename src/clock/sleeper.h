@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/blocked_signals.h"
 #include "base/time.h"
@@ -23,13 +24,15 @@ class WakeUps {
   void learn(Nanos lateness, RawTime now);
 
   // How long before the deadline a wait of length `span` should ask to be woken.
-  [[nodiscard]] Nanos lead(Nanos span, Punctuality punctuality, RawTime now);
+  [[nodiscard]] Nanos lead(Nanos span, Punctuality punctuality, RawTime now) const;
 
  private:
+  [[nodiscard]] bool stale(RawTime now) const;
+
   Nanos median_ = std::chrono::microseconds{50};
-  Nanos best_median_ = median_;
-  Nanos margin_ = 4 * median_;  // A high quantile.
-  RawTime learned_{};
+  Nanos margin_ = 4 * median_;  // One wake-up in 400 is later.
+  Nanos soonest_ = median_;     // Of all. It starts low, in case the first are all disturbed.
+  std::optional<RawTime> learned_;
 };
 
 // One approach to one deadline. It starts as zeros.

@@ -27,6 +27,23 @@ TEST(CppHeader, ReadsAndWaits) {
   EXPECT_THROW(static_cast<void>(clock.wait_until(reading.time, -1ns, 1us)), std::system_error);
 }
 
+TEST(CppHeader, FollowsACycle) {
+  Rig rig(Ticking::kRunning);
+  rig.set();
+  const Clock clock(rig.page.c_str());
+  EXPECT_THROW(Clock::Cycle(clock, 1ms, 1ms, 0ns, 1us), std::system_error);
+  Clock::Cycle cycle(clock, 1ms, 250us, 1ms, 1ms);
+  const Clock::Tick first = cycle.wait();
+  EXPECT_EQ(first.outcome, Clock::Outcome::on_time);
+  EXPECT_EQ(first.deadline.time_since_epoch() % 1ms, 250us);
+  EXPECT_GE(first.reading.time, first.deadline);
+  cycle.done();
+  const Clock::Tick second = cycle.back_up();
+  EXPECT_EQ(second.deadline - first.deadline, (second.missed + 1) * 1ms);
+  rig.mark();
+  EXPECT_EQ(cycle.wait().outcome, Clock::Outcome::untrusted);
+}
+
 TEST(CppHeader, TheChronoClockOpensTheDefaultPageOnceItCan) {
   Rig rig;
   rig.set(HostTime{10s});

@@ -183,7 +183,7 @@ TEST(WakeUps, TheLeadSettlesNearTheLatestAndIgnoresStalls) {
   for (const Nanos latest : {40us, 400us}) {
     for (const int stalled : {0, 5}) {
       WakeUps wake_ups;
-      EXPECT_LE(late_per_thousand(wake_ups, latest, stalled), 15);
+      EXPECT_LE(late_per_thousand(wake_ups, latest, stalled), 5);
       EXPECT_LT(wake_ups.lead(10ms, Punctuality::kExact, {}), latest * 3 / 2);
     }
   }
@@ -192,14 +192,16 @@ TEST(WakeUps, TheLeadSettlesNearTheLatestAndIgnoresStalls) {
 TEST(WakeUps, AWaitThatWakeUpsNoLongerAllowIsTriedAgainAfter50Ms) {
   WakeUps wake_ups;
   const auto sleeps = [&](Nanos span, Nanos now) {
-    static_cast<void>(wake_ups.lead(span, Punctuality::kExact, RawTime{now}));
     return span - wake_ups.lead(span, Punctuality::kExact, RawTime{now}) >= kShortestSleep;
   };
+  EXPECT_TRUE(sleeps(50us, 0ms));
   for (int wake = 0; wake < 100; ++wake) wake_ups.learn(600us, {});
   EXPECT_FALSE(sleeps(125us, 50ms));
   EXPECT_TRUE(sleeps(125us, 51ms));
+  wake_ups.learn(30us, RawTime{52ms});
+  EXPECT_TRUE(sleeps(125us, 53ms));
   // No wake-up has ever been prompt enough for this one, so a try would only make it late.
-  EXPECT_FALSE(sleeps(20us, 1h));
+  EXPECT_FALSE(sleeps(50us, 1h));
 }
 
 }  // namespace

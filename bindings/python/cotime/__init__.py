@@ -1,8 +1,8 @@
 """A guest's clock, with a proved bound on its error. cotime.h says what each call promises."""
 
-from cotime._native import Clock, Stamp, Watch
+from cotime._native import Clock, Cycle, Stamp, Watch
 from cotime._values import (READING_DTYPE, READING_FORMAT, STAMP_SIZE, UNBOUNDED, Limit, Notice, Outcome,
-                            Reading, Reason, Standing, Status, Wake)
+                            Reading, Reason, Standing, Status, Tick, Wake)
 
-__all__ = ["READING_DTYPE", "READING_FORMAT", "STAMP_SIZE", "UNBOUNDED", "Clock", "Limit", "Notice",
-           "Outcome", "Reading", "Reason", "Stamp", "Standing", "Status", "Wake", "Watch"]
+__all__ = ["READING_DTYPE", "READING_FORMAT", "STAMP_SIZE", "UNBOUNDED", "Clock", "Cycle", "Limit", "Notice",
+           "Outcome", "Reading", "Reason", "Stamp", "Standing", "Status", "Tick", "Wake", "Watch"]

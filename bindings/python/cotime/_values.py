@@ -52,6 +52,13 @@ class Wake(NamedTuple):
     reading: Reading
 
 
+class Tick(NamedTuple):
+    outcome: Outcome
+    deadline_ns: int
+    missed: int
+    reading: Reading
+
+
 class Notice(NamedTuple):
     reason: Reason
     reading: Reading

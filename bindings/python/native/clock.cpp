@@ -94,13 +94,14 @@ PyObject* host_standing(PyObject* self, PyObject* /*unused*/) {
 PyObject* define_clock() {
   constexpr int kNamed = METH_VARARGS | METH_KEYWORDS;
   static auto methods = std::to_array<PyMethodDef>({
-      {"close", Clock::close, METH_NOARGS, "Calls that are under way, and open watches, go on."},
+      {"close", Clock::close, METH_NOARGS, "Calls that are under way, and open cycles and watches, go on."},
       {"__enter__", Clock::enter, METH_NOARGS},
       {"__exit__", Clock::close, METH_VARARGS},
       {"now", now, METH_NOARGS, "now() -> Reading"},
       {"synced_until", synced_until, METH_NOARGS, "synced_until() -> int; 0 if the clock is not SYNCED"},
       {"wait_until", method(wait_until), kNamed,
        "wait_until(deadline_ns, tolerance_ns, max_error_ns) -> Wake; other threads run meanwhile"},
+      {"cycle", method(cycle), kNamed, "cycle(period_ns, phase_ns, tolerance_ns, max_error_ns) -> Cycle"},
       {"watch", method(watch), kNamed, "watch(notice_ns, interval_ns) -> Watch"},
       {"stamp", stamp, METH_NOARGS, "stamp() -> Stamp"},
       {"convert", method(convert), kNamed, "convert(stamps) -> list[Reading]"},

@@ -1,4 +1,4 @@
-// The extension's three classes.
+// The extension's classes.
 #pragma once
 
 #include "values.h"
@@ -56,12 +56,25 @@ auto unlocked(const Handle& clock, Call call) {
   return result;
 }
 
+// A class whose objects only a method of Clock makes, through `kept`.
+template <class Object>
+[[nodiscard]] PyObject* define_made_by_clock(const char* name, PyMethodDef* methods, PyTypeObject*& kept) {
+  std::array slots{slot(Py_tp_dealloc, Object::destroy), slot(Py_tp_methods, methods), PyType_Slot{}};
+  PyType_Spec spec{name, sizeof(Object), 0, Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION,
+                   slots.data()};
+  PyObject* const type = PyType_FromSpec(&spec);
+  kept = reinterpret_cast<PyTypeObject*>(Py_XNewRef(type));
+  return type;
+}
+
 // Each returns the class, as a new reference.
+[[nodiscard]] PyObject* define_cycle();
 [[nodiscard]] PyObject* define_clock();
 [[nodiscard]] PyObject* define_stamp();
 [[nodiscard]] PyObject* define_watch();
 
 // Methods of Clock.
+PyObject* cycle(PyObject* clock, PyObject* arguments, PyObject* keywords);
 PyObject* watch(PyObject* clock, PyObject* arguments, PyObject* keywords);
 PyObject* stamp(PyObject* clock, PyObject* unused);
 PyObject* convert(PyObject* clock, PyObject* arguments, PyObject* keywords);

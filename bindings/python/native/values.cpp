@@ -10,6 +10,7 @@ namespace {
 struct Classes {
   PyObject* reading;
   PyObject* wake;
+  PyObject* tick;
   PyObject* notice;
   PyObject* standing;
   PyObject* status;
@@ -22,6 +23,11 @@ struct Classes {
 Classes classes;
 
 PyObject* member(PyObject* enumeration, int value) { return PyObject_CallFunction(enumeration, "i", value); }
+
+// A member that is at hand, since a call into Python could give the interpreter to another thread.
+PyObject* outcome_of(int outcome) {
+  return outcome >= 0 ? Py_NewRef(classes.outcomes.at(outcome)) : member(classes.outcome, outcome);
+}
 
 bool list_members(PyObject* enumeration, std::span<PyObject*> members) {
   int value = 0;
@@ -57,7 +63,7 @@ bool import_values() {
     return target != nullptr;
   };
   if (!module || !find(classes.reading, "Reading") || !find(classes.wake, "Wake") ||
-      !find(classes.notice, "Notice") || !find(classes.standing, "Standing") ||
+      !find(classes.tick, "Tick") || !find(classes.notice, "Notice") || !find(classes.standing, "Standing") ||
       !find(classes.status, "Status") || !find(classes.outcome, "Outcome") ||
       !find(classes.reason, "Reason") || !find(classes.limit, "Limit"))
     return false;
@@ -82,10 +88,12 @@ PyObject* to_python(const cotime_standing& standing) {
 }
 
 PyObject* wake_of(int outcome, const cotime_reading& reading) {
-  // A member that is at hand, since a call into Python could give the interpreter to another thread.
-  PyObject* const known =
-      outcome >= 0 ? Py_NewRef(classes.outcomes.at(outcome)) : member(classes.outcome, outcome);
-  return named_tuple(classes.wake, known, to_python(reading));
+  return named_tuple(classes.wake, outcome_of(outcome), to_python(reading));
+}
+
+PyObject* tick_of(int outcome, const cotime_tick& tick) {
+  return named_tuple(classes.tick, outcome_of(outcome), PyLong_FromLong(tick.deadline_ns),
+                     PyLong_FromUnsignedLong(tick.missed), to_python(tick.woke));
 }
 
 PyObject* notice_of(int reason, const cotime_reading& reading, std::int64_t synced_until_ns) {

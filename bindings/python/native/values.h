@@ -21,6 +21,7 @@ using Owned = std::unique_ptr<PyObject, void (*)(PyObject*)>;
 [[nodiscard]] PyObject* to_python(const cotime_reading& reading);
 [[nodiscard]] PyObject* to_python(const cotime_standing& standing);
 [[nodiscard]] PyObject* wake_of(int outcome, const cotime_reading& reading);
+[[nodiscard]] PyObject* tick_of(int outcome, const cotime_tick& tick);
 [[nodiscard]] PyObject* notice_of(int reason, const cotime_reading& reading, std::int64_t synced_until_ns);
 
 // Sets the OSError for a negative result of libcotime, and returns null.

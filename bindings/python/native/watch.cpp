@@ -40,12 +40,7 @@ PyObject* define_watch() {
       {"__exit__", Watch::close, METH_VARARGS},
       {},
   });
-  std::array slots{slot(Py_tp_dealloc, Watch::destroy), slot(Py_tp_methods, methods.data()), PyType_Slot{}};
-  PyType_Spec spec{"cotime._native.Watch", sizeof(Watch), 0,
-                   Py_TPFLAGS_DEFAULT | Py_TPFLAGS_DISALLOW_INSTANTIATION, slots.data()};
-  PyObject* const type = PyType_FromSpec(&spec);
-  watch_type = reinterpret_cast<PyTypeObject*>(Py_XNewRef(type));
-  return type;
+  return define_made_by_clock<Watch>("cotime._native.Watch", methods.data(), watch_type);
 }
 
 PyObject* watch(PyObject* clock, PyObject* arguments, PyObject* keywords) {

@@ -23,6 +23,8 @@ namespace {
 
 constexpr Nanos kLongestPeriod = std::chrono::days{366};
 constexpr std::int64_t kNone = INT64_MIN;
+// In ns, for the thread that spins. A backup that has just woken is cold, and would fire later if it won.
+constexpr std::int64_t kHeadStart = 10'000;
 // About 10 us, in which the winner of a race has moved the schedule on.
 constexpr std::uint32_t kSpinsForHolder = 256;
 
@@ -63,20 +65,20 @@ class Cycle {
       done();
       if (const int failure = Hold::enrol()) return -failure;
     }
-    Prospect ahead = look(tick);
+    Prospect ahead = look(punctuality, tick);
     const auto next_sleep = [&] {
       if (turn.aim != ahead.aim) turn = {.aim = ahead.aim, .begun = 1};
       if (ahead.left > 0) return turn.approach.next_sleep(reader_, Nanos{ahead.left}, punctuality);
       return hold_.taken() ? back_off(turn.refusals) : Nanos::zero();
     };
     if (const Nanos span = next_sleep(); span != Nanos::zero()) {
-      if (sleep_in_slices(reader_, span, [&] { return ahead = look(tick), next_sleep(); }))
+      if (sleep_in_slices(reader_, span, [&] { return ahead = look(punctuality, tick), next_sleep(); }))
         return COTIME_WAITING;
       tick = {.woke = reader_.now()};
       return -EINTR;
     }
     if (ahead.left > 0 || !hold_.try_take()) return COTIME_WAITING;
-    ahead = look(tick);
+    ahead = look(punctuality, tick);
     if (ahead.left <= 0) move_on(ahead, tick);
     if (ahead.result == COTIME_WAITING) done();
     return ahead.result;
@@ -100,7 +102,7 @@ class Cycle {
 
   // Fills in the tick that would be given now. The spin and the claim share it, so it is warm when it
   // matters.
-  [[nodiscard, gnu::noinline]] Prospect look(cotime_tick& tick) const {
+  [[nodiscard, gnu::noinline]] Prospect look(Punctuality punctuality, cotime_tick& tick) const {
     const cotime_reading& now = tick.woke = reader_.now();
     const std::int64_t period = schedule_.period;
     const bool same_epoch = now.epoch == epoch_.get();
@@ -110,9 +112,11 @@ class Cycle {
     const std::int64_t past = (now.time_ns - schedule_.phase) % period;
     const std::int64_t newest = now.time_ns - past - (past < 0 ? period : 0);
     tick.deadline_ns = trusted ? newest : std::max(newest, (last == kNone ? newest : last) + period);
-    tick.missed = last == kNone ? 0 : std::max<std::int64_t>((tick.deadline_ns - last) / period - 1, 0);
+    tick.missed = last == kNone ? 0 : (tick.deadline_ns - last) / period - 1;
 
     if (!trusted) {
+      // Ticks that were used up further ahead of a slow clock would be lacking once it is trusted again.
+      if (tick.deadline_ns > newest + period || now.status == COTIME_UNSYNCED) tick.deadline_ns = 0;
       const std::int64_t paced = paced_.get();
       const std::int64_t left = paced - ns(reader_.counter().now());
       if (left > period) return {COTIME_UNTRUSTED, paced, -period};  // The counter has jumped back.
@@ -120,27 +124,24 @@ class Cycle {
     }
     const std::int64_t next = next_.get();
     if (next == kNone) return {COTIME_WAITING, next, 0};
+    const std::int64_t left = next - now.time_ns + (punctuality == Punctuality::kBackup ? kHeadStart : 0);
     const int result = now.time_ns - newest <= schedule_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
-    return {now.time_ns < next ? COTIME_WAITING : result, next, next - now.time_ns};
+    return {left > 0 ? COTIME_WAITING : result, next, left};
   }
 
   // Under the hold: notes that the tick is given out, or starts the schedule.
   void move_on(const Prospect& ahead, const cotime_tick& tick) {
     const std::int64_t period = schedule_.period;
-    const std::int64_t last = last_.get();
-    if (ahead.result == COTIME_WAITING) {
-      // UNTRUSTED ticks run up to a period ahead of the clock, and are not given again. If they have drifted
-      // further, the clock is right.
-      const bool given = last > tick.deadline_ns && last <= tick.deadline_ns + 2 * period;
-      next_.set((given ? last : tick.deadline_ns) + period);
-    } else if (ahead.result == COTIME_UNTRUSTED) {
+    if (tick.woke.epoch != epoch_.get()) last_.set(kNone);
+    if (ahead.result == COTIME_UNTRUSTED) {
       const bool keeps_pace = begun_.get() && next_.get() == kNone && ahead.left > -period;
       paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
       next_.set(kNone);
+      if (tick.deadline_ns != 0) last_.set(tick.deadline_ns);
     } else {
-      next_.set(tick.deadline_ns + period);
+      next_.set(std::max(last_.get(), tick.deadline_ns) + period);
+      if (ahead.result != COTIME_WAITING) last_.set(tick.deadline_ns);
     }
-    if (ahead.result != COTIME_WAITING) last_.set(tick.deadline_ns);
     epoch_.set(tick.woke.epoch);
     disruptions_.set(tick.woke.disruptions);
     begun_.set(true);

@@ -1,0 +1,75 @@
+"""cotime.Cycle, on a real agent's clock."""
+
+import signal
+import sys
+import threading
+import time
+from itertools import pairwise
+
+import pytest
+from cotime import UNBOUNDED, Outcome
+
+MS = 1_000_000
+
+
+def test_two_threads_share_the_ticks_and_may_end_with_one_in_hand(clock):
+    ticks = []
+
+    def follow(wait):
+        while len(ticks) < 200:
+            ticks.append(wait())
+
+    with clock.cycle(period_ns=MS, phase_ns=300, tolerance_ns=50_000, max_error_ns=MS) as cycle:
+        threads = [threading.Thread(target=follow, args=[wait]) for wait in (cycle.wait, cycle.back_up)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+    assert ticks[0].deadline_ns % MS == 300
+    assert all(later.deadline_ns - tick.deadline_ns == (later.missed + 1) * MS for tick, later in pairwise(ticks))
+    for outcome, deadline_ns, _, reading in ticks:
+        assert reading.time_ns >= deadline_ns
+        assert outcome is (Outcome.ON_TIME if reading.time_ns - deadline_ns <= 50_000 else Outcome.LATE)
+
+
+def test_a_disruption_between_two_waits_is_reported(clock, mark):
+    cycle = clock.cycle(MS, 0, MS, MS)
+    assert cycle.wait().outcome is not Outcome.UNTRUSTED
+    mark()
+    deadline = time.monotonic() + 10
+    while clock.now().error_ns > 1000:
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    assert cycle.wait().outcome is Outcome.UNTRUSTED
+    assert cycle.wait().outcome is not Outcome.UNTRUSTED
+
+
+def test_a_tick_is_late_if_the_interpreter_was_busy(clock):
+    stop = threading.Event()
+    busy = threading.Thread(target=lambda: all(not stop.is_set() for _ in iter(int, 1)))
+    cycle = clock.cycle(10 * MS, 0, int(sys.getswitchinterval() * 1e9 / 2), UNBOUNDED)
+    busy.start()
+    outcomes = [cycle.wait().outcome for _ in range(10)]
+    stop.set()
+    busy.join()
+    assert Outcome.LATE in outcomes
+
+
+def test_a_signal_ends_the_wait(clock):
+    usual = signal.signal(signal.SIGALRM, lambda *_: None)
+    signal.setitimer(signal.ITIMER_REAL, 0.1)
+    tick = clock.cycle(10**16, clock.now().time_ns % 10**16 - 1, 0, UNBOUNDED).wait()
+    signal.signal(signal.SIGALRM, usual)
+    assert tick[:3] == (Outcome.INTERRUPTED, 0, 0)
+
+
+def test_bad_input_and_a_closed_cycle_are_named(clock):
+    with pytest.raises(OSError, match="invalid argument"):
+        clock.cycle(MS, MS, 0, 0)
+    cycle = clock.cycle(MS, 0, 0, UNBOUNDED)
+    clock.close()
+    assert cycle.wait().outcome is not Outcome.UNTRUSTED
+    cycle.close()
+    cycle.done()
+    with pytest.raises(ValueError, match="closed"):
+        cycle.wait()
