@@ -14,6 +14,8 @@ using namespace std::chrono_literals;
 
 // A wait that ends within this needs no slices to notice a marker in time.
 constexpr Nanos kNotice = 1ms;
+// A backup leaves it to the other thread to notice a marker soon.
+constexpr Nanos kBackupSlice = 10ms;
 // For the way from the wake-up back to the caller, while it is cold.
 constexpr Nanos kWarmUp = 5us;
 // Beyond this a thread is being kept off the CPU, which spinning does not cure.
@@ -62,7 +64,8 @@ Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctua
   const Nanos spare = left - wake_ups.lead(Nanos{span_ns}, punctuality, reader.counter().now_unordered());
   if (spare < kShortestSleep) return ++spins < kMostSpins ? Nanos::zero() : kSlice;
   // Equal slices, so that the last is not a sliver that costs a whole wake-up.
-  return left <= kNotice ? spare : spare / (spare / kSlice + 1);
+  const Nanos slice = punctuality == Punctuality::kBackup ? kBackupSlice : kSlice;
+  return left <= kNotice ? spare : spare / (spare / slice + 1);
 }
 
 bool sleep_slice(const Reader& reader, Nanos span, const BlockedSignals& blocked) {
