@@ -17,6 +17,8 @@ import time
 from pathlib import Path
 
 WAYS = ("elsewhere", "never", "always", "rescued")
+RATES = ("any_over_100us", "preempted", "over_20us", "over_100us", "lost_us")
+EXTREMES = ("worst_us", "outside", "least_margin_ms")
 
 
 def make_timing_thread_real_time(agent: int) -> None:
@@ -53,18 +55,16 @@ def trial(build: Path, controller: str, oscillator: str, way: str, seconds: int)
 
 
 def main(build: str, seconds: str = "10", repeats: str = "3") -> None:
-    print("| controller | oscillator | real-time | ticks in a million over 20 us late | over 100 us | worst, us "
-          "| not SYNCED | least margin, ms |")
+    print("| controller | oscillator | real-time |", " | ".join([*(f"{key} a second" for key in RATES), *EXTREMES]), "|")
     for controller, oscillator in itertools.product(("spin", "sleep"), ("auto", "own")):
         runs: dict[str, list[dict[str, int]]] = {way: [] for way in WAYS}
         for _, way in itertools.product(range(int(repeats)), WAYS):
             runs[way].append(trial(Path(build), controller, oscillator, way, int(seconds)))
         for way, results in runs.items():
             cells = [controller, oscillator, way]
-            for key in ("over_20us", "over_100us", "worst_us", "outside", "least_margin_ms"):
-                values = [run[key] * (1 if key.endswith("ms") or key == "worst_us" else 1e6 / run["ticks"])
-                          for run in results]
-                cells.append(f"{statistics.median(values):,.0f} ({min(values):,.0f} to {max(values):,.0f})")
+            for key in (*RATES, *EXTREMES):
+                values = [run[key] / (int(seconds) if key in RATES else 1) for run in results]
+                cells.append(f"{statistics.median(values):.4g} ({min(values):.4g} to {max(values):.4g})")
             print("|", " | ".join(cells), "|", flush=True)
 
 

@@ -3,12 +3,16 @@
 //   controller_experiment spin|sleep SECONDS
 //
 // `spin` ticks at 50 kHz and never yields. `sleep` ticks at 1 kHz: it sleeps until 100 us before each tick,
-// spins, and then works for 300 us. Its lateness is that of the work's end.
+// spins, and then works for 300 us. Its lateness is that of the work's end. A cloud VM makes many ticks
+// late by itself, so those in which another thread took the core are counted apart.
 #include <cotime.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
+#include <numeric>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "base/kernel_clocks.h"
@@ -19,6 +23,12 @@ namespace {
 using namespace std::chrono_literals;
 
 Nanos now() { return read_clock(CLOCK_MONOTONIC); }
+
+long preemptions() {
+  rusage usage{};
+  ::getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
+}
 
 void spin_until(Nanos time) {
   while (now() < time) {
@@ -38,6 +48,9 @@ void control(cotime_clock* clock, bool sleeps, std::chrono::seconds length) {
   const Nanos period = sleeps ? 1ms : 20us;
   const Nanos job = sleeps ? 300us : 0us;
   std::vector<Nanos> lateness(static_cast<std::size_t>(length / period));
+  std::vector<Nanos> preempted;
+  preempted.reserve(lateness.size());
+  long seen = preemptions();
   std::int64_t outside = 0;
   std::int64_t least_margin_ns = INT64_MAX;
   Nanos tick = now() + 1ms;
@@ -47,18 +60,21 @@ void control(cotime_clock* clock, bool sleeps, std::chrono::seconds length) {
       ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr);
     spin_until(tick);
     work(job);
+    const long count = preemptions();
     late = now() - tick - job;
+    if (std::exchange(seen, count) != count) preempted.push_back(late);
     const cotime_reading reading = cotime_now(clock);
     outside += reading.status != COTIME_SYNCED;
     least_margin_ns = std::min(least_margin_ns, std::max(cotime_synced_until(clock) - reading.time_ns, 0L));
   }
-  const auto over = [&](Nanos limit) {
-    return std::ranges::count_if(lateness, [limit](Nanos late) { return late > limit; });
+  const auto over = [](const std::vector<Nanos>& delays, Nanos limit) {
+    return std::ranges::count_if(delays, [limit](Nanos late) { return late > limit; });
   };
-  fmt::print(R"({{"ticks": {}, "over_20us": {}, "over_100us": {}, "worst_us": {}, "outside": {}, )"
-             R"("least_margin_ms": {}}})",
-             lateness.size(), over(20us), over(100us), std::ranges::max(lateness) / 1us, outside,
-             least_margin_ns / 1'000'000);
+  fmt::print(R"({{"any_over_100us": {}, "preempted": {}, "over_20us": {}, "over_100us": {}, "lost_us": {}, )"
+             R"("worst_us": {}, "outside": {}, "least_margin_ms": {}}})",
+             over(lateness, 100us), preempted.size(), over(preempted, 20us), over(preempted, 100us),
+             std::reduce(preempted.begin(), preempted.end()) / 1us,
+             preempted.empty() ? 0 : std::ranges::max(preempted) / 1us, outside, least_margin_ns / 1'000'000);
 }
 
 }  // namespace
