@@ -3,10 +3,12 @@
 #include <sched.h>
 #include <sys/prctl.h>
 
+#include <cerrno>
 #include <string>
 
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
+#include "base/shortfalls.h"
 
 namespace cotime::platform {
 
@@ -22,12 +24,12 @@ std::vector<int> inherited_cores() {
 
 void prepare_timing_thread(int cpu) {
   ::prctl(PR_SET_NAME, "cotime-timing");
-  ::prctl(PR_SET_TIMERSLACK, 1UL);
+  if (::prctl(PR_SET_TIMERSLACK, 1UL) != 0) note_shortfall(Shortfall::kScheduling, errno);
   if (cpu < 0) return;
   cpu_set_t only;
   CPU_ZERO(&only);
   CPU_SET(cpu, &only);
-  ::sched_setaffinity(0, sizeof only, &only);
+  if (::sched_setaffinity(0, sizeof only, &only) != 0) note_shortfall(Shortfall::kPin, errno);
 }
 
 // An isolated CPU is outside the inherited mask but may still be asked for, so the test is to ask.

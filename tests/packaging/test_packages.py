@@ -66,6 +66,12 @@ def test_lintian_finds_nothing():
     run("lintian", "--fail-on", "error,warning", *PACKAGES.glob("*.changes"))
 
 
+def test_no_package_owns_a_file_of_settings(root):
+    """dpkg would stop and ask about one that both the user and a release have changed."""
+    assert {entry.name: [*entry.iterdir()] for entry in (root / "etc/cotime").iterdir()} \
+        == {"guest.conf.d": [], "host.conf.d": []}
+
+
 def test_the_demo_runs(root, installed, tmp_path):
     run("cotime", "sim", root / "usr/share/cotime/scenarios/demo.toml", "--out", tmp_path / "out",
         env=installed, cwd=tmp_path)
@@ -103,7 +109,7 @@ def test_the_python_package_reads_the_clock(root, installed, check_application, 
 
 @pytest.mark.parametrize("role", ["host", "guest"])
 def test_every_key_in_the_default_configuration_is_known(role, root, installed, regions, start, tmp_path):
-    shipped = (root / f"etc/cotime/{role}.toml").read_text()
+    shipped = (root / f"usr/share/cotime/{role}.toml").read_text()
     configuration = tmp_path / "all.toml"
     configuration.write_text(re.sub(r"^#(?=\w+ = )", "", shipped, flags=re.MULTILINE))
     assert configuration.read_text() != shipped

@@ -1,0 +1,79 @@
+"""The packaged units get their turn on Debian 12's kernels, in emulated machines with real cgroups."""
+
+import json
+import shutil
+
+import pytest
+
+from image import REAL_TIME_KERNEL, STOCK_KERNEL, Image
+from rig import PREFIX, daemon_command, wait_for
+from vm import CAN_SYNC, WORKING_BOUND_NS, Vm, provision
+
+SAMPLED_S = 120
+BUSY_VMS = 6
+AS_IN_0_3_0 = "[Service]\\nSlice=system.slice\\nNice=-15\\n"
+
+
+def mean_wait_for_a_cpu_ms(host):
+    """From each wake-up of the daemon's threads until they ran, as the kernel counts it."""
+    def totals():
+        lines = host.sh(f"cat /proc/{host.show('cotime-host', 'MainPID')}/task/*/schedstat").splitlines()
+        return [sum(int(line.split()[column]) for line in lines) for column in (1, 2)]
+
+    host.sh("sleep 2")
+    waited, turns = totals()
+    host.sh("sleep 10")
+    waited_later, turns_later = totals()
+    return (waited_later - waited) / (turns_later - turns) / 1e6
+
+
+def test_the_daemon_comes_before_busy_vms(start, tmp_path):
+    """Each stand-in for a VM is a scope as libvirt's are, and holds an agent and an endless loop."""
+    host = Vm(start, Image(tmp_path / "image").pack(), tmp_path, "-smp", 2)
+    host.sh("systemctl start cotime-host")
+    for vm in range(BUSY_VMS):
+        agent = f"cotime-guest --regions /dev/shm/cotime --name vm{vm} --clock /tmp/clock{vm} " \
+                f"--state /tmp/state{vm} --rescue-priority 0"
+        host.sh(f"cotime provision vm{vm}; systemd-run -q --scope --slice=machine.slice -p Delegate=yes "
+                f"taskset -c {vm % 2} sh -c '{agent} & while :; do :; done' >/dev/null 2>&1 &")
+
+    def all_are_served():
+        rows = json.loads(host.sh("cotime status --regions /dev/shm/cotime --json"))["guests"]
+        return sum(row.get("error_ns", WORKING_BOUND_NS) < WORKING_BOUND_NS for row in rows) == BUSY_VMS
+
+    wait_for(all_are_served, 120, "exchanges")
+    assert host.sh("cat /sys/fs/cgroup/cotime.slice/cpu.weight /sys/fs/cgroup/machine.slice/cpu.weight").split() \
+        == ["10000", "100"]
+    packaged = mean_wait_for_a_cpu_ms(host)
+    drop_ins = "/etc/systemd/system/cotime-host.service.d"
+    host.sh(f"mkdir {drop_ins}; printf '{AS_IN_0_3_0}' >{drop_ins}/old.conf; systemctl daemon-reload;"
+            "systemctl restart cotime-host")
+    niced = mean_wait_for_a_cpu_ms(host)
+    print(f"mean wait: {packaged:.3f} ms in cotime.slice, {niced:.3f} ms at nice -15 in system.slice")
+    assert packaged < niced / 2
+
+
+@pytest.mark.parametrize("kernel", [STOCK_KERNEL, REAL_TIME_KERNEL])
+def test_a_sampler_that_never_yields_stays_synced_on_one_vcpu(kernel, regions, start, tmp_path):
+    image = Image(tmp_path / "image", kernel=kernel)
+    image.declare_pauses_marked()
+    image.copy("usr/bin/chrt")
+    shutil.copy(PREFIX / "examples/sampler", image.root / "usr/bin")
+    start(daemon_command(regions, tmp_path))
+    vm = Vm(start, image.pack(), tmp_path, *provision(regions, "pmem"), memory="768M")
+    vm.sh("systemctl start cotime-guest; echo -1 >/proc/sys/kernel/sched_rt_runtime_us")
+    enough = 1000 if CAN_SYNC else WORKING_BOUND_NS
+    wait_for(lambda: json.loads(vm.sh("sleep 1; cotime now --json"))["error_ns"] <= enough, 120, "bound")
+    agent = vm.show("cotime-guest", "MainPID")
+
+    # The loop shows that nothing of normal priority has run meanwhile.
+    loops_ns = vm.sh("sleep 3; (while :; do :; done) & loop=$!;"
+                     f"chrt -f 70 sampler {SAMPLED_S} >/tmp/samples; read ran rest </proc/$loop/schedstat;"
+                     "kill $loop; echo $ran")
+    assert int(loops_ns) < 0.01 * SAMPLED_S * 1e9
+    blocks, synced, widest = map(float, vm.sh(
+        "awk '{ synced += $4; if ($3 > widest) widest = $3 } END { print NR, synced, widest }' /tmp/samples").split())
+    print(f"{synced:.0f} of {blocks * 250:.0f} samples were SYNCED; the widest bound was {widest:.0f} ns")
+    assert blocks == SAMPLED_S * 200 and widest <= enough
+    assert synced == blocks * 250 or not CAN_SYNC
+    assert vm.show("cotime-guest", "MainPID") == agent
