@@ -45,8 +45,9 @@ def test_a_sampler_that_never_yields_stays_synced(plant, oscillator):
         sampler = plant.start(PREFIX / "examples/sampler", 4, env={"COTIME_CLOCK": plant.clock("press")},
                               stdout=samples, **on(CORES[-1:], 70))
     assert sampler.wait(20) == 0
-    require_quiet_machine(stolen_seconds(CORES) - stolen)
     synced = [int(line.split()[-1]) for line in (plant.folder / "samples").read_text().splitlines()]
+    if min(synced) < SAMPLES_PER_LINE:
+        require_quiet_machine(stolen_seconds(CORES) - stolen)
     assert sum(synced) == len(synced) * SAMPLES_PER_LINE == 4 * 50_000
     wait_for(lambda: {name for name, priority in priorities(plant.agents["press"]).items() if priority}
              == {"cotime-rescuer"}, 5, "return to normal priority")

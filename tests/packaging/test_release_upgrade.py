@@ -1,36 +1,21 @@
-"""From 0.2.0 to this release, by the changelog's steps, on a host with libvirt."""
+"""From 0.3.0 to this release and back, with the packages, on a host with libvirt, under a running application."""
 
-import base64
 import json
 import shutil
 
 import pytest
 
 from image import PACKAGE_NAMES, Image
-from libvirt_host import LibvirtHost
-from rig import LIBRARIES, PACKAGES, PREFIX, extract_packages, run, wait_for
-from vm import CAN_SYNC, WORKING_BOUND_NS, make_post
+from libvirt_host import LIBVIRT, LibvirtHost
+from releases import RELEASES, assert_undisturbed, needs_old_packages
+from rig import LIBRARIES, extract_packages, unpack, wait_for
+from vm import CAN_SYNC, Judge, make_post, start_relay
 
-OLD_PACKAGES = PREFIX / "packages-0.2.0"
-APPLICATION = """
-#include <cotime.h>
-#include <stdio.h>
-#include <unistd.h>
+pytestmark = needs_old_packages
 
-int main(void) {
-  cotime_clock *clock;
-  if (cotime_open(NULL, &clock) != 0) return 1;
-  for (;; usleep(100000)) {
-    printf("%lld\\n", (long long)cotime_now(clock).error_ns);
-    fflush(stdout);
-  }
-}
-"""
 APPARMOR_RULES = "/etc/apparmor.d/local/abstractions/libvirt-qemu"
-UNBOUNDED = 2**63 - 1
-
-pytestmark = pytest.mark.skipif(not (OLD_PACKAGES / "complete").exists(),
-                                reason="0.2.0's packages can be built only in a git clone with its history")
+EDITS = {"guest": 'chrony_socket = "/run/chrony.cotime.sock"', "host": 'metrics = "127.0.0.1:9789"'}
+SLICES = {"old": "system.slice", "new": "cotime.slice"}
 
 
 def image_with_dpkg(folder):
@@ -39,7 +24,7 @@ def image_with_dpkg(folder):
                                                 "perl", "deb-systemd-helper", "deb-systemd-invoke")),
                "sbin/ldconfig", "usr/share/dpkg", f"{LIBRARIES}/perl-base")
     image.write("var/lib/dpkg/status", "")
-    for release, packages in (("old", OLD_PACKAGES), ("new", PACKAGES)):
+    for release, packages in RELEASES.items():
         # The libraries that apt would bring are those that the unpacked programs link to.
         unpacked = extract_packages(image.root / "usr/unpacked", *PACKAGE_NAMES, packages=packages)
         image.add_libraries()
@@ -48,100 +33,104 @@ def image_with_dpkg(folder):
         for name in PACKAGE_NAMES:
             shutil.copy(*packages.glob(f"{name}_*.deb"), image.root / release)
     (image.root / LIBRARIES / "libcotime.so.0").unlink(missing_ok=True)
-    return image
+    return image.pack()
 
 
 def install(vm, release):
-    vm.sh(f"/usr/bin/dpkg --force-depends --force-confold --install /{release}/*.deb")
+    """The shell gives dpkg no terminal and no input, so a question would fail it."""
+    vm.sh(f"/usr/bin/dpkg --force-depends --install /{release}/*.deb")
 
 
-def bound_ns(vm):
-    return int(vm.sh("sleep 0.3; tail -n 1 /tmp/bounds") or UNBOUNDED)
+class Plant:
+    """Set up as 0.3.0's guide says. The VM has the host's package too, so that dpkg itself upgrades both."""
+
+    def __init__(self, start, shared):
+        self.host = LibvirtHost(start, shared, "one", packages=RELEASES["old"])
+        self.host.take_vms_for_kvm()
+        self.host.record_pass()
+        self.host.start_daemon()
+        post = make_post(shared / "post")
+        self.host.define_linux("press", image_with_dpkg(shared / "image"), post, mebibytes=1024)
+        self.host.cotime("attach", "press")
+        self.judge = Judge(self.host.start_on_its_clock, post)
+        self.vm = self.host.boot("press")
+        install(self.vm, "old")
+        for role, line in EDITS.items():
+            self.vm.sh(f"echo '{line}' >>/etc/cotime/{role}.toml; systemctl restart cotime-{role}")
+        start_relay(self.vm)
+        # It spins, and would take half of the one vCPU from dpkg.
+        wait_for(lambda: self.vm.attempt("renice -n 10 -p $(pidof witness)")[1] == 0, 60, "application")
+        self.judge.recovers(self.vm, "after boot", 60)
+
+    def in_guest(self, command):
+        return json.loads(self.vm.sh(f"cotime {command} --json"))
+
+    def install_in_guest(self, release):
+        settings = self.vm.sh("md5sum /etc/cotime/*.toml")
+        saved = self.in_guest("calibration save")
+        logged = self.in_guest("events --last 0")
+        install(self.vm, release)
+        assert (self.vm.sh("cotime --version") == "cotime 0.3.0") == (release == "old")
+        for role in EDITS:
+            program = self.vm.show(f"cotime-{role}", "MainPID")
+            assert self.vm.sh(f"readlink /proc/{program}/exe") == f"/usr/bin/cotime-{role}"
+            assert self.vm.sh(f"cat /proc/{program}/cgroup") == f"0::/{SLICES[release]}/cotime-{role}.service"
+        assert self.vm.sh("md5sum /etc/cotime/*.toml") == settings
+        self.vm.sh("wget -q -O /dev/null http://127.0.0.1:9789/metrics")
+        assert "chrony" in self.in_guest("status")
+        assert self.in_guest("calibration show")["started_from"] >= saved["version"]
+        found = self.in_guest("events --last 0")
+        assert [event["cause"] for event in found[:len(logged)]] == [event["cause"] for event in logged] != []
+
+    def install_on_host(self, release):
+        """Does what dpkg does. The old release's files lie beneath the new one's."""
+        files = extract_packages(self.host.folder / release, *PACKAGE_NAMES, packages=RELEASES[release])
+        layers = f"lowerdir={files}/usr:{unpack(*LIBVIRT)}/usr:/usr"
+        self.host.run(*(["umount", "--lazy"] if release == "old" else
+                        ["mount", "-t", "overlay", "-o", layers, "overlay"]), "/usr")
+        self.host.run("cp", "-R", f"{files}/etc/.", "/etc")
+        self.host.take_vms_for_kvm()
+        self.host.stop_daemon()
+        self.host.start_daemon()
+        assert (self.host.run("cotime", "--version").stdout == "cotime 0.3.0\n") == (release == "old")
+
+    def await_margin(self):
+        """An emulated restart takes seconds."""
+        def has_margin():
+            status = self.in_guest("status")
+            return status["oscillator"] == "shared" and status["since_last_sample_ns"] < 1e9 and (
+                status["holdover_margin_ns"] > 20e9 or not CAN_SYNC)
+
+        wait_for(has_margin, 120, "exchanges on a shared oscillator")
 
 
-def await_narrow_bound(vm):
-    wait_for(lambda: vm.attempt("test -e /run/cotime/clock")[1] == 0, 120, "clock page")
-    vm.sh("application >/tmp/bounds &")
-    wait_for(lambda: bound_ns(vm) <= (1000 if CAN_SYNC else WORKING_BOUND_NS), 120, "narrow bound")
+@pytest.mark.parametrize("order", [("host", "guest"), ("guest", "host")], ids="_then_".join)
+def test_an_application_notices_neither_the_upgrade_nor_the_way_back(order, start, shared):
+    plant = Plant(start, shared)
+    steps = {"host": plant.install_on_host, "guest": plant.install_in_guest}
+    plant.await_margin()
+    before = plant.judge.watch(1)
+    for release in ("new", "old"):
+        for machine in order:
+            steps[machine](release)
+            plant.await_margin()
+            tally = plant.judge.tally()
+            print(f"{machine} is {release}: {tally}")
+            if not CAN_SYNC:
+                tally["synced"] = tally["bounded"]
+            assert_undisturbed(tally, before, f"{machine} is {release}")
+            assert [(row["guest"], row["vouched"]) for row in plant.host.cotime("vms")["vms"]] == [("press", True)]
 
+    # The new hook takes a VM that the old release saved, and reads the pass that it stored.
+    with plant.judge.between_readings():
+        plant.host.virsh("save", "press", shared / "saved")
+    plant.install_on_host("new")
+    plant.host.virsh("restore", "--paused", shared / "saved")
+    plant.vm = plant.host.shell()
+    plant.host.virsh("resume", "press")
+    assert plant.judge.recovers(plant.vm, "after a restore")["epoch"] == before["epoch"]
+    assert plant.in_guest("status")["oscillator"] == "shared"
 
-@pytest.fixture(scope="module")
-def application(tmp_path_factory):
-    """Built against 0.2.0."""
-    old = tmp_path_factory.mktemp("old")
-    extract_packages(old, "libcotime0", "libcotime-dev", packages=OLD_PACKAGES)
-    run("cc", "-x", "c", "-", f"-I{old}/usr/include", f"-L{old}/{LIBRARIES}", "-lcotime",
-        "-o", old / "application", input=APPLICATION)
-    return old / "application"
-
-
-@pytest.fixture
-def host(start, shared):
-    host = LibvirtHost(start, shared, "one", packages=OLD_PACKAGES)
-    host.start_daemon()
-    return host
-
-
-@pytest.fixture
-def vm(host, application, shared):
-    """Set up as 0.2.0's guide says, with the application running."""
-    image = image_with_dpkg(shared / "image")
-    image.write("etc/cotime/host.toml", 'mode = "windows"\n')  # The VM has one CPU.
-    shutil.copy(application, image.root / "usr/bin")
-    devices = host.cotime("provision", "press", "--group", "libvirt-qemu")["libvirt"]
-    host.define_linux("press", image.pack(), make_post(shared / "post"), mebibytes=1024, devices=devices)
-    vm = host.boot("press")
-    install(vm, "old")
-    await_narrow_bound(vm)
-    return vm
-
-
-def test_calibration_and_an_old_program_outlast_the_upgrade(host, vm, application, shared):
-    vm.sh("cotime provision lathe")
-    acknowledged = json.loads(vm.sh("cotime calibration save --json"))
-
-    # 1. The host.
-    host.upgrade()
-    host.take_vms_for_kvm()
-    wait_for(lambda: bound_ns(vm) == UNBOUNDED, 10, "end of the old region")
-    saved = json.loads(vm.sh("cotime calibration show --json"))
-    assert "ut the VM down" in host.cotime("vms")["vms"][0]["trouble"]
-
-    # 2. The guest, which has the host's package too, so that dpkg itself upgrades both.
-    install(vm, "new")
-    assert vm.sh("cotime --version") != "cotime 0.2.0"
-    vm.sh("systemctl -q is-active cotime-host && cotime provision lathe")
-    vm.sh(f"grep -q cotime {APPARMOR_RULES}")
-    assert "region version 1" in vm.sh("journalctl -u cotime-guest")
-    assert bound_ns(vm) == UNBOUNDED, "the application that still runs has no bound"
-    vm.sh(f"/usr/bin/dpkg --force-depends --purge cotime-host && ! grep cotime {APPARMOR_RULES}")
-
-    # 3. The VM is attached, shut down and started. Its next image has the new packages and its state.
-    assert host.cotime("attach", "press")["restart_needed"]
-    disk = base64.b64decode(vm.sh("tar -C / -c var/lib/cotime | base64"))
-    host.virsh("destroy", "press")
-    shutil.rmtree(shared / "image")
-    image = Image(shared / "image")
-    (shared / "disk").write_bytes(disk)
-    run("tar", "-C", image.root, "-xf", shared / "disk")
-    shutil.copy(application, image.root / "usr/bin")
-    image.pack()
-    vm = host.boot("press")
-    # At once, since the agent saves a newer record after 2 s of SYNCED.
-    shown = json.loads(vm.sh("systemctl start cotime-guest && cotime calibration show --json"))
-    assert all(shown[key] == saved[key] for key in ("version", "frequency_ppb", "asymmetry_ns", "host"))
-    await_narrow_bound(vm)
-    newer = json.loads(vm.sh("cotime calibration save --json"))
-    assert newer["version"] > newer["started_from"] == saved["version"]
-    assert saved["version"] >= acknowledged["version"]
-    # A record that the agent saved by itself, just as the old daemon stopped, may be in its copy alone.
-    assert newer["notes"] == [] or saved["version"] > acknowledged["version"], "a copy needed the other"
-    assert [(row["guest"], row["vouched"]) for row in host.cotime("vms")["vms"]] == [("press", True)]
-
-
-def test_a_guest_that_is_upgraded_before_its_host_refuses_and_leaves_no_bound(vm):
-    install(vm, "new")
-    assert "region version 1" in vm.sh("journalctl -u cotime-guest")
-    assert bound_ns(vm) == UNBOUNDED
-    output, status = vm.attempt("cotime now 2>&1")
-    assert status != 0 and "version" in output
+    install(plant.vm, "new")
+    plant.vm.sh(f"grep -q cotime {APPARMOR_RULES}")
+    plant.vm.sh(f"/usr/bin/dpkg --force-depends --purge cotime-host && ! grep cotime {APPARMOR_RULES}")

@@ -1,0 +1,16 @@
+"""The packages of this release and of the last, between which a running plant must be able to move."""
+
+import pytest
+
+from rig import PACKAGES, PREFIX
+
+RELEASES = {"old": PREFIX / "packages-0.3.0", "new": PACKAGES}
+
+needs_old_packages = pytest.mark.skipif(not (RELEASES["old"] / "complete").exists(),
+                                        reason="0.3.0's packages can be built only in a git clone with its history")
+
+
+def assert_undisturbed(tally, before, step):
+    """Every reading was SYNCED, and on the timescale that it had before."""
+    assert tally["synced"] == tally["readings"] > 0, f"{step}: {tally}"
+    assert (tally["epoch"], tally["disruptions"]) == (before["epoch"], before["disruptions"]), f"{step}: {tally}"
