@@ -60,8 +60,11 @@ struct ClockModel {
   RawTime checked_at = RawTime::min();
   // Rises when evidence is found false. The page then takes back the bounds since the last `checked_at`.
   std::uint32_t contradictions = 0;
-  // It rests on no evidence, and only runs on from the model before. It does not end a marker's hold.
+  // It rests on no evidence, and only runs on from the model before. It does not end the stairs after a
+  // marker.
   bool free_running = false;
+  // An assumption of the model before was withdrawn. If SYNCED now ends sooner, that counts as a disruption.
+  std::uint8_t withdraws = 0;
 };
 
 struct Reading {

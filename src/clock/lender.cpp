@@ -1,15 +1,19 @@
 #include "clock/lender.h"
 
+#include <linux/sockios.h>
 #include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <csignal>
 #include <cstring>
-#include <optional>
 #include <utility>
+#include <vector>
 
 #include "base/blocked_signals.h"
 #include "base/errors.h"
@@ -30,6 +34,20 @@ struct Message {
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Numbers))> control{};
   msghdr header{
       .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
+};
+
+// Nothing can take back descriptors that a client never receives, so each process may leave only a few.
+constexpr std::ptrdiff_t kMostLoansInFlight = 8;
+constexpr std::size_t kMostBorrowers = 256;
+
+struct Borrower {
+  pid_t process = 0;
+  Descriptor connection;
+
+  [[nodiscard]] bool has_received() const {
+    int unread = 0;
+    return ::ioctl(connection.get(), SIOCOUTQ, &unread) != 0 || unread == 0;
+  }
 };
 
 void lend(const MarkerDescriptors& files, const Descriptor& client) {
@@ -53,30 +71,41 @@ void lend(const MarkerDescriptors& files, const Descriptor& client) {
 Lender::Lender(const MarkerDescriptors& files, std::filesystem::path socket)
     : files_(files), path_(std::move(socket)) {
   const auto address = platform::SocketAddress::of(path_.native());
-  if (!address) return;
+  if (!address) throw std::system_error(ENAMETOOLONG, std::generic_category());
   socket_ = Descriptor{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)};
   ::unlink(path_.c_str());
   if (socket_.get() < 0 || ::bind(socket_.get(), address->get(), address->size()) != 0 ||
       ::chmod(path_.c_str(), 0666) != 0 || ::listen(socket_.get(), SOMAXCONN) != 0) {
     throw_errno("cannot listen on " + path_.string());
   }
+  // A descriptor counts against this limit until it is received, along with those of the user's other agents.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
   thread_ = std::thread([this] { serve(); });
 }
 
 Lender::~Lender() {
-  if (!thread_.joinable()) return;
   ::shutdown(socket_.get(), SHUT_RDWR);
   thread_.join();
 }
 
-bool Lender::lost() const { return thread_.joinable() && !std::filesystem::is_socket(path_); }
+bool Lender::lost() const { return !std::filesystem::is_socket(path_); }
 
 void Lender::serve() const {
   const BlockedSignals left_to_the_program;
-  for (;;) {
-    const Descriptor client{::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
+  for (std::vector<Borrower> waiting;;) {
+    Descriptor client{::accept4(socket_.get(), nullptr, nullptr, SOCK_CLOEXEC)};
     if (client.get() >= 0) {
+      ucred peer{};
+      socklen_t size = sizeof peer;
+      ::getsockopt(client.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+      std::erase_if(waiting, [](const Borrower& borrower) { return borrower.has_received(); });
+      if (std::ranges::count(waiting, peer.pid, &Borrower::process) >= kMostLoansInFlight) continue;
       lend(files_, client);
+      if (waiting.size() == kMostBorrowers) waiting.erase(waiting.begin());
+      waiting.push_back({peer.pid, std::move(client)});
     } else if (errno == EINVAL) {
       return;  // It was shut down.
     } else {
@@ -88,22 +117,22 @@ void Lender::serve() const {
 Loan borrow(const char* socket, Nanos patience) noexcept {
   const auto address = platform::SocketAddress::of(socket);
   const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
-  if (agent.get() < 0) return {.no_room = errno == EMFILE};
-  if (!address || ::connect(agent.get(), address->get(), address->size()) != 0) return {};
+  if (agent.get() < 0) return {errno};
+  if (!address || ::connect(agent.get(), address->get(), address->size()) != 0) return {ECONNREFUSED};
   pollfd answer{.fd = agent.get(), .events = POLLIN};
   const timespec timeout = to_timespec(patience);
   // A signal is put off, so that a runtime's own cannot cut the wait short.
   sigset_t all;
   ::sigfillset(&all);
   Message message;
-  if (::ppoll(&answer, 1, &timeout, &all) != 1 ||
-      ::recvmsg(agent.get(), &message.header, MSG_CMSG_CLOEXEC) != 1)
-    return {};
+  if (::ppoll(&answer, 1, &timeout, &all) != 1) return {ETIMEDOUT};
+  if (::recvmsg(agent.get(), &message.header, MSG_CMSG_CLOEXEC) != 1) return {};
   Message::Numbers numbers{-1, -1};
   if (const cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
       rights != nullptr && rights->cmsg_type == SCM_RIGHTS)
     std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
-  return {(message.header.msg_flags & MSG_CTRUNC) != 0, {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
+  return {(message.header.msg_flags & MSG_CTRUNC) != 0 ? EMFILE : 0,
+          {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
 }
 
 }  // namespace cotime::clock

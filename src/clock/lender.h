@@ -18,10 +18,10 @@ constexpr const char* kLenderSuffix = ".markers";
 using MarkerDescriptors = std::array<platform::Descriptor, 2>;
 
 // Gives `files` to whoever connects. So whoever may reach the page can read the clock. It reads nothing from
-// them, so an idle client costs nothing.
+// them.
 class Lender {
  public:
-  // It lends nothing if `socket` is too long for a socket's address.
+  // Throws if it cannot listen there.
   Lender(const MarkerDescriptors& files, std::filesystem::path socket);
   Lender(const Lender&) = delete;
   Lender& operator=(const Lender&) = delete;
@@ -40,8 +40,8 @@ class Lender {
 };
 
 struct Loan {
-  bool no_room = false;  // This process is out of descriptors.
-  MarkerDescriptors files;
+  int failure = 0;  // EMFILE if this process is out of descriptors, or another errno if no agent answered.
+  MarkerDescriptors files;  // None if the agent has refused for now.
 };
 
 // Waits for the agent's answer for at most `patience`. It does not allocate.

@@ -25,6 +25,30 @@ PathText PathField::get() const {
   return text;
 }
 
+std::filesystem::path beside(const std::filesystem::path& page, const char* suffix) {
+  return std::filesystem::weakly_canonical(std::filesystem::absolute(page)) += suffix;
+}
+
+void EntryCopy::store(const Entry& entry) {
+  const std::uint64_t next = turn.load() + 1;
+  slots[next % 2].store(entry);
+  turn.store(next, std::memory_order_release);
+}
+
+Entry EntryCopy::load() const {
+  for (;;) {
+    const std::uint64_t seen = turn.load();
+    if (const Entry entry = slots[seen % 2].load(); turn.load() == seen) return entry;
+  }
+}
+
+Entry Page::entry() const {
+  for (;;) {
+    const std::uint64_t generation = head().generation();
+    if (const Entry found = load(generation); holds(generation)) return found;
+  }
+}
+
 void Page::store(std::uint64_t generation, const Entry& entry) {
   const ClockModel& model = entry.terms.model;
   const auto summary_of = [&](const ClockModel& part) {

@@ -20,7 +20,7 @@
 
 namespace cotime::clock {
 
-// The files that hold the markers, as file_identity() names them; 0 for none.
+// The files that hold the markers, as file_number() names them; 0 for none.
 struct MarkerFiles {
   std::uint64_t vmclock = 0;
   std::uint64_t region = 0;
@@ -41,12 +41,14 @@ struct Entry {
   Terms terms;
   MarkerFiles files;
   std::uint64_t retracted = 0;  // Set to 1, in place, if its bound is later found to be false.
-  // 1 if the files changed while the clock follows the host. Some readers may not have the new ones yet, so
-  // none looks at the host's time, and the agent publishes the stairs.
-  std::uint64_t agent_leads = 0;
-  std::array<std::uint64_t, 2> spare{};
+  std::uint64_t reserved = 0;   // Release 0.3.0 gives it a meaning.
+  // The page's random identity, which its region holds too. 0 from an agent of release 0.3.0.
+  std::uint64_t claim = 0;
+  std::uint64_t spare = 0;
 
   [[nodiscard]] std::uint64_t digest() const { return digest_of(terms.markers, files.digest()); }
+  // Every entry names a region, unless its part of the file has been lost.
+  [[nodiscard]] bool is_blank() const { return files.region == 0; }
 };
 
 // All that an ordinary read needs of an entry.
@@ -70,7 +72,7 @@ constexpr Nanos kSilence = std::chrono::milliseconds{500};
 
 struct Head {
   static constexpr std::uint64_t kUnsettled = 1;
-  static constexpr std::uint64_t kMoved = 2;  // The page has been deleted, and its path names a copy.
+  static constexpr std::uint64_t kMoved = 2;  // The page has ended, and its path names another.
 
   std::uint64_t word = 0;
 
@@ -112,7 +114,8 @@ struct PageHeader {
   std::uint64_t tick_scale = 0;   // 0 if there is a counter file.
   std::uint64_t plain_scale = 0;  // As platform::PlainCounter has it.
   std::uint64_t counter_file = 0;
-  std::array<std::uint64_t, 5> spare{};
+  std::uint64_t epoch_offset = 0;  // Added to the first epoch, if this boot has had another page.
+  std::array<std::uint64_t, 4> spare{};
   PathText counter{};
 };
 
@@ -157,6 +160,8 @@ struct Page {
   PathField vmclock;
   PathField region;
   std::atomic<std::uint64_t> is_set;  // 1 once the clock has been. Readers move only to such a page.
+  std::atomic<std::uint64_t>
+      ending;  // 1 from just before the head says "moved" until the clock has been stopped.
   alignas(128) std::atomic<std::uint64_t> head_word;
   alignas(128) std::array<Slot<Summary>, 2 + kToLapsed> summaries;
   alignas(4096) std::array<std::byte, 8192> agent_area;  // Readers never look at it.
@@ -178,12 +183,32 @@ struct Page {
     return head().generation() - generation < kEntries - 1;
   }
 
+  // The one in force.
+  [[nodiscard]] Entry entry() const;
+
+  // False if the file has been cut short.
+  [[nodiscard]] bool intact() const { return std::atomic_ref(const_cast<std::uint64_t&>(header.magic)) != 0; }
+
   void store(std::uint64_t generation, const Entry& entry);
 
   void retract(std::uint64_t generation) {
     entries[generation % kEntries].words[offsetof(Entry, retracted) / 8].store(1);
   }
 };
+
+// The last entry once more, in a file of its own, for readers whose page has been cut short.
+struct EntryCopy {
+  std::atomic<std::uint64_t> turn;
+  std::array<Slot<Entry>, 2> slots;
+
+  void store(const Entry& entry);
+  [[nodiscard]] Entry load() const;
+};
+
+constexpr const char* kCopySuffix = ".last";
+
+// The file beside the page whose name ends in `suffix`.
+[[nodiscard]] std::filesystem::path beside(const std::filesystem::path& page, const char* suffix);
 
 static_assert(sizeof(Entry) == 256 && sizeof(Summary) == 128 && sizeof(PageHeader) == 1152);
 static_assert(offsetof(Page, head_word) == 3328 && offsetof(Page, summaries) == 3456 &&

@@ -4,9 +4,11 @@
 #include <sys/rseq.h>
 #include <unistd.h>
 
+#include <cerrno>
 #include <csignal>
 
 #include "base/kernel_clocks.h"
+#include "base/shortfalls.h"
 
 // The kernel clears a thread's pointer to this description whenever it holds the thread up, and if the thread
 // is inside the sequence, resumes it at the label behind the signature. The arguments are the word, the
@@ -75,8 +77,10 @@ PromptStore::PromptStore(std::optional<Nanos> watchdog) {
   if (timer_t timer{}; ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) {
     timer_ = timer;
     const itimerspec once{.it_value = to_timespec(*watchdog)};
-    static_cast<void>(::timer_settime(timer, 0, &once, nullptr));
+    if (::timer_settime(timer, 0, &once, nullptr) == 0) errno = 0;
   }
+  note_shortfall(Shortfall::kTimer, errno);
+  note_shortfall(Shortfall::kRestartableSequences, __rseq_size == 0 ? ENOSYS : 0);
 }
 
 PromptStore::~PromptStore() {

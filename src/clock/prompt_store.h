@@ -17,7 +17,8 @@ namespace cotime::clock {
 // The scope of one attempt, on one thread. The two calls belong inside it.
 class PromptStore {
  public:
-  // A watchdog costs six system calls, and takes SIGRTMAX - 1 for its own.
+  // A watchdog costs six system calls, and takes SIGRTMAX - 1 for its own. Setting one also notes as a
+  // shortfall whichever of the two guards this process lacks.
   explicit PromptStore(std::optional<Nanos> watchdog);
   PromptStore(const PromptStore&) = delete;
   PromptStore& operator=(const PromptStore&) = delete;

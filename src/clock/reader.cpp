@@ -1,23 +1,12 @@
 #include "clock/reader.h"
 
-#include <pthread.h>
-
 #include <algorithm>
-#include <bit>
-#include <cerrno>
-#include <system_error>
 
-#include "clock/lender.h"
 #include "clock/margin.h"
-#include "clock/page_file.h"
 #include "clock/settling.h"
-#include "clock/spare_descriptors.h"
 
 namespace cotime::clock {
 namespace {
-
-constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
-constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
 
 void distrust(Reading& reading) {
   reading.error = kUnbounded;
@@ -46,63 +35,26 @@ cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept
   return to_c(reading, terms, terms.disruptions + extra + (disrupted ? 1 : 0));
 }
 
-// Hides a read's rare system calls from the caller: errno stays, and the thread is not cancelled in them.
-class Unobtrusive {
- public:
-  Unobtrusive() { ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_); }
-  Unobtrusive(const Unobtrusive&) = delete;
-  Unobtrusive& operator=(const Unobtrusive&) = delete;
-  ~Unobtrusive() {
-    ::pthread_setcancelstate(cancel_state_, nullptr);
-    errno = errno_;
-  }
-
- private:
-  int errno_ = errno;
-  int cancel_state_ = PTHREAD_CANCEL_ENABLE;
-};
-
 }  // namespace
-
-Reader::Reader(const std::filesystem::path& page)
-    : mapping_(map_page(page, platform::Access::kRead)),
-      page_(mapping_.as<const Page>()),
-      plain_(page_.header.plain_scale != 0),
-      inputs_(page_),
-      path_(std::filesystem::absolute(page)),
-      lender_(beside(page, kLenderSuffix)) {
-  int failure = follow_files(entry().files, {});
-  // Twice, since the agent may be moving to another region.
-  for (int tries = 0; tries < 2 && failure != 0; ++tries) {
-    const Loan loan = borrow(lender_.c_str(), kPatienceAtOpening / 2);
-    failure = follow_files(entry().files, loan.files);
-  }
-  // A handle without the region would miss its markers, unless that is an absent device, which has none.
-  const bool absent = !entry().terms.markers.signal.present() && entry().terms.is_set();
-  if (failure == 0 || absent) return;
-  const bool hidden = failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE;
-  throw std::system_error(hidden ? ENODEV : failure, std::generic_category(),
-                          "cannot map the markers of " + page.string());
-}
 
 Entry Reader::entry() const noexcept {
   for (;;) {
-    const std::uint64_t generation = page_.head().generation();
-    const Entry entry = page_.load(generation);
-    if (page_.holds(generation)) return entry;
+    const Pair& pair = tracker_.pair();
+    Entry entry = pair.page.entry();
+    if (entry.is_blank()) entry = pair.salvage();
+    if (&tracker_.pair() == &pair) return entry;
   }
 }
 
 void Reader::read_otherwise(cotime_reading& result) noexcept {
-  if (read_quickly([this](const Page&) { return counter().now(); }, result)) return;
-  std::optional<cotime_reading> reading;
-  while (!reading) reading = reading_of(read_carefully());
-  result = *reading;
+  if (const Pair& pair = tracker_.pair(); read_quickly(pair, pair.notes.counter, result)) return;
+  const CarefulRead found = read_carefully();
+  result = to_c(found.verdict.reading, found.entry.terms, found.disruptions);
 }
 
 void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
-  if (stamp_quickly([this](const Page&) { return counter().now_unordered(); }, result)) return;
-  const Finding found = read_carefully();
+  if (const Pair& pair = tracker_.pair(); stamp_quickly(pair, pair.notes.counter, result)) return;
+  const CarefulRead found = read_carefully();
   const Reading& reading = found.verdict.reading;
   Stamp stamp{found.head, found.snapshot.host.time, found.snapshot.counter, Stamp::Kind::kBounded};
   if (reading.error == kUnbounded) {
@@ -114,113 +66,93 @@ void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
 }
 
 Outlook Reader::outlook() noexcept {
-  for (;;) {
-    const Finding found = read_carefully();
-    const bool synced = found.verdict.reading.status == Status::kSynced;
-    if (const auto reading = reading_of(found))
-      return {*reading, synced ? synced_until(found.entry.terms.model) : HostTime{}, found.verdict.stands};
-  }
+  const CarefulRead found = read_carefully();
+  const bool synced = found.verdict.reading.status == Status::kSynced;
+  return {to_c(found.verdict.reading, found.entry.terms, found.disruptions),
+          synced ? synced_until(found.entry.terms.model) : HostTime{}, found.verdict.stands};
 }
 
-Reader::Finding Reader::read_carefully() noexcept {
-  Finding found;
-  // A try fails only if the writer or the clock itself has made progress.
-  while (!try_read(found) || follow_page(found) || !keep_order(found)) {
+Reader::CarefulRead Reader::read_carefully() noexcept {
+  CarefulRead found;
+  // A try fails only if the writer, another thread or the clock itself has made progress.
+  while (!try_read(found) || !stays_on_page(found) || !keep_order(found) || !count_disruptions(found)) {
   }
+  // SYNCED also says that the read was quick.
+  if (found.called_kernel && found.verdict.reading.status == Status::kSynced) distrust(found.verdict.reading);
   return found;
 }
 
-bool Reader::try_read(Finding& found) {
-  auto& [head, entry, snapshot, verdict] = found;
-  head = page_.head();
-  page_.load_into(head.generation(), entry);
-  if (page_.head() != head) return false;
-  if (inputs_.view().files != entry.files) find_files(entry.files);
-  const View& view = inputs_.view();
-  const bool blind = view.files != entry.files;
+bool Reader::try_read(CarefulRead& found) {
+  found.pair = &tracker_.pair();
+  const Pair& pair = *found.pair;
+  const Page& page = pair.page;
+  const Head head = found.head = page.head();
+  Entry& entry = found.entry;
+  page.load_into(head.generation(), entry);
+  if (page.head() != head) return false;
+  found.salvaged = entry.is_blank();
+  if (found.salvaged) entry = pair.salvage();
   // Before the counter: what another thread found speaks only for later values of it.
   const bool outwaited = outwaited_.load() == head.generation();
-  snapshot =
-      blind ? Snapshot{counter().now(), entry.terms.markers} : inputs_.look(view, entry.terms.markers.signal);
-  if (entry.agent_leads != 0 && snapshot.markers == entry.terms.markers) snapshot.host = {};
-  const Page& page_afterwards = platform::after(static_cast<std::uint64_t>(ns(snapshot.counter)), page_);
-  if (page_afterwards.head() != head) return false;
+  // Another region's markers would say nothing of this entry.
+  found.snapshot = entry.files == pair.notes.files ? pair.look(entry.terms.markers.signal)
+                                                   : Snapshot{pair.notes.counter.now(), entry.terms.markers};
+  const Snapshot& snapshot = found.snapshot;
+  if (platform::after(static_cast<std::uint64_t>(ns(snapshot.counter)), page).head() != head) return false;
 
-  if (head.settled()) {
-    verdict = judge(entry.terms, snapshot);
-  } else {
-    const Terms before = page_.load(head.generation() - 1).terms;
-    if (page_.head() != head) return false;
-    verdict = judge_unsettled(before, entry.terms, snapshot);
-    if (!outwaited && !verdict.stands) {
-      outwait(before, entry.terms, snapshot, counter());
-      outwaited_.store(head.generation());
-      return false;
+  if (head.settled() || found.salvaged) {
+    found.verdict = judge(entry.terms, snapshot);
+    // An agent of release 0.3.0 will go on from the model itself, with no stair.
+    if (entry.claim == 0 && found.verdict.disruption == Disruption::kHostAhead)
+      found.verdict.reading.time = time_at(entry.terms.model, snapshot.counter);
+    return true;
+  }
+  const Terms before = page.load(head.generation() - 1).terms;
+  const auto unchanged = [&] { return page.head() == head; };
+  if (!unchanged()) return false;
+  found.verdict = judge_unsettled(before, entry.terms, snapshot);
+  if (outwaited || found.verdict.stands) return true;
+  outwait(before, entry.terms, snapshot, pair.notes.counter, unchanged);
+  if (unchanged()) outwaited_.store(head.generation());
+  return false;
+}
+
+// False if the read must start again, most often on a new page.
+bool Reader::stays_on_page(CarefulRead& found) {
+  const Pair& pair = *found.pair;
+  Verdict& verdict = found.verdict;
+  const Tracker::Standing standing =
+      found.salvaged ? Tracker::Standing::kLost
+                     : tracker_.standing_of(pair, found.head, found.entry, found.snapshot);
+  if (standing == Tracker::Standing::kSound) return true;
+  if (standing == Tracker::Standing::kDoubtful && verdict.reading.status == Status::kSynced) return true;
+  found.called_kernel = true;
+  const auto leave = [&] {
+    // An agent of release 0.3.0 may keep the epoch on a page that knows nothing of these readings.
+    if (!found.head.moved() && verdict.reading.status != Status::kUnsynced) {
+      wary_.store(true);
+      high_water_.raise(found.entry.terms.model.epoch, verdict.reading.time);
     }
-  }
-  if (blind) {
-    // It ends SYNCED before its time, which only a disruption may do.
-    if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
-    distrust(verdict.reading);
-  }
-  return true;
-}
+    for (Count seen = count_.load(); !count_.compare_exchange_weak(seen, {seen.extra, seen.reported + 1});) {
+    }
+  };
+  if (tracker_.follow(pair, standing, leave)) return false;
+  if (standing == Tracker::Standing::kDoubtful) return true;
 
-int Reader::follow_files(const MarkerFiles& files, std::span<const platform::Descriptor> lent) noexcept {
-  return inputs_.follow(files, page_.vmclock.get(), page_.region.get(), lent);
-}
-
-// A reader without the files would run on where the others stand at a marker, so it tries every way.
-void Reader::find_files(const MarkerFiles& files) noexcept {
-  const Unobtrusive unobtrusive;
-  if (follow_files(files, {}) != 0) {
-    if (std::chrono::abs(counter().now() - borrowed_.load()) < back_off_.load()) return;
-    const auto lacks_room = [&] {
-      const Loan loan = borrow(lender_.c_str(), kPatienceInARead);
-      return follow_files(files, loan.files) != 0 && loan.no_room;
-    };
-    if (lacks_room()) with_spare_descriptors([&] { return follow_files(files, {}) == 0 || lacks_room(); });
-  }
-  borrowed_.store(counter().now());
-  back_off_.store(inputs_.view().files == files
-                      ? Nanos::zero()
-                      : std::clamp(2 * back_off_.load(), kPatienceInARead, kSilence));
-}
-
-// An agent that finds its page deleted says where it has gone. One that starts afterwards cannot.
-bool Reader::follow_page(const Finding& found) noexcept {
-  const RawTime now = found.snapshot.counter;
-  const Terms& terms = found.entry.terms;
-  const bool silent =
-      std::chrono::abs(now - std::min(terms.published_at, terms.model.slew.anchor)) >= kSilence;
-  // Two heads cannot move together, so order is certain only among the readers of one page.
-  const bool urgent = found.head.moved() && !stranded_.load();
-  if (!urgent && !((found.head.moved() || silent) && look_is_due(now))) return false;
-  looked_.store(now);
-  const Unobtrusive unobtrusive;
-  errno = 0;
-  bool mapped = map_successor(page_, path_.c_str());
-  if (!mapped && errno == EMFILE)
-    with_spare_descriptors([&] { mapped = map_successor(page_, path_.c_str()); });
-  if (!mapped) {
-    if (found.head.moved() && !page_.head().moved()) return true;  // Another thread was quicker.
-    stranded_.store(found.head.moved());
-    return false;
-  }
-  stranded_.store(false);
-  if (found.head.moved()) return true;
-  // The other agent knew nothing of this page's readings, or of its count.
-  wary_.store(true);
-  high_water_.raise(terms.model.epoch, found.verdict.reading.time);
-  for (Count seen = count_.load();
-       !count_.compare_exchange_weak(seen, {seen.extra + terms.disruptions + 1, seen.reported});) {
-  }
+  // Whatever this read gave now, the agent might stop the clock below it.
+  const auto ending = [&] { return pair.page.ending != 0 && !ending_abandoned_; };
+  if (!wait_out(pair.notes.counter, ending)) ending_abandoned_ = true;
+  if (pair.page.head() != found.head) return false;
+  // It ends SYNCED before its time, which only a disruption may do.
+  if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
+  distrust(verdict.reading);
   return true;
 }
 
 // Makes doubt last until the agent has published again, and lifts the reading to this handle's highest.
 // False if another thread has merely read a little later, so that a fresh try will pass it.
-bool Reader::keep_order(Finding& found) {
+bool Reader::keep_order(CarefulRead& found) {
+  const Page& page = found.pair->page;
   Verdict& verdict = found.verdict;
   Reading& reading = verdict.reading;
   const ClockModel& model = found.entry.terms.model;
@@ -239,17 +171,17 @@ bool Reader::keep_order(Finding& found) {
   const HostTime mark = high_water_.raise(model.epoch, reading.time);
   if (bounded && mark == reading.time) {
     wary_.store(false);
-    if (doubted_.load() == page_.head().generation()) wary_.store(true);
+    if (doubted_.load() == page.head().generation()) wary_.store(true);
     return true;
   }
-  if (bounded && (held_time(model, counter().now()) >= mark || page_.head() != found.head)) return false;
+  if (bounded && (held_time(model, counter().now()) >= mark || page.head() != found.head)) return false;
   reading.time = mark;
   distrust(reading);
   return true;
 }
 
-// Empty if another thread has counted a disruption that came after this reading, which must not carry it.
-std::optional<cotime_reading> Reader::reading_of(const Finding& found) {
+// False if another thread has counted a disruption that came after this reading, which must not carry it.
+bool Reader::count_disruptions(CarefulRead& found) {
   const Terms& terms = found.entry.terms;
   const bool disrupted = terms.is_set() && found.verdict.disruption != Disruption::kNone;
   const std::uint64_t digest = digest_of(found.snapshot.markers, 0);
@@ -260,15 +192,17 @@ std::optional<cotime_reading> Reader::reading_of(const Finding& found) {
     const std::uint32_t known = terms.disruptions + seen.extra;
     if (disrupted) {
       next.reported = std::max(known + 1, seen.reported + (news ? 1 : 0));
-    } else if (known < seen.reported && page_.head() == found.head &&
+    } else if (known >= seen.reported) {
+      next.reported = known;
+    } else if (found.pair == &tracker_.pair() && found.pair->page.head() == found.head &&
                doubted_.load() != found.head.generation()) {
       next.extra += seen.reported - known;
-    } else if (known < seen.reported && found.verdict.reading.error != kUnbounded) {
-      return std::nullopt;
+    } else if (found.verdict.reading.error != kUnbounded) {
+      return false;
     }
     const bool same = next.extra == seen.extra && next.reported == seen.reported;
-    if (same || count_.compare_exchange_weak(seen, next))
-      return to_c(found.verdict.reading, terms, std::max(known, next.reported));
+    found.disruptions = next.reported;
+    if (same || count_.compare_exchange_weak(seen, next)) return true;
   }
 }
 
@@ -280,8 +214,9 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
       return std::bit_cast<Stamp>(stamp).head.generation();
     };
     const std::uint64_t generation = generation_of(*next);
-    Entry then = page_.load(generation);
-    const bool kept = page_.holds(generation);
+    const Page& page = tracker_.pair().page;
+    Entry then = page.load(generation);
+    const bool kept = page.holds(generation) && !then.is_blank();
     if (!kept) then = entry();
     for (; next != stamps.end() && generation_of(*next) == generation; ++next)
       *readings++ = reading_of_stamp(std::bit_cast<Stamp>(*next), then, kept, extra);

@@ -1,4 +1,4 @@
-// An application's side of the clock page: what a cotime_clock is. It writes nothing outside itself, and
+// An application's side of the clock page: it makes readings, in order. It writes nothing outside itself, and
 // holds no descriptor.
 #pragma once
 
@@ -10,12 +10,9 @@
 #include <filesystem>
 #include <optional>
 #include <span>
-#include <string>
 
 #include "clock/high_water.h"
-#include "clock/mapped_inputs.h"
-#include "clock/page.h"
-#include "platform/mapping.h"
+#include "clock/tracker.h"
 
 namespace cotime::clock {
 
@@ -38,22 +35,24 @@ struct Outlook {
 
 class Reader {
  public:
-  // Throws as map_page() does, and with ENODEV if a file that holds a marker is hidden from this process.
-  explicit Reader(const std::filesystem::path& page);
+  // Throws std::system_error, with the errors of cotime_open().
+  explicit Reader(const std::filesystem::path& page) : tracker_(page) {}
 
   // Other counters are read out of line, so that their arithmetic costs the plain one no registers.
   [[nodiscard, gnu::always_inline]] cotime_reading now() noexcept {
     cotime_reading reading;
-    if (!plain_ || !read_quickly([](const Page& page) { return plain_counter(page).now(); }, reading))
-        [[unlikely]]
+    const Pair& pair = tracker_.pair();
+    const platform::PlainCounter counter{pair.notes.plain_scale};
+    if (counter.scale == 0 || !read_quickly(pair, counter, reading)) [[unlikely]]
       read_otherwise(reading);
     return reading;
   }
 
   [[nodiscard, gnu::always_inline]] cotime_stamp stamp() noexcept {
     cotime_stamp stamp;
-    if (!plain_ || !stamp_quickly([](const Page& page) { return plain_counter(page).now_unordered(); },
-                                  stamp)) [[unlikely]]
+    const Pair& pair = tracker_.pair();
+    const platform::PlainCounter counter{pair.notes.plain_scale};
+    if (counter.scale == 0 || !stamp_quickly(pair, counter, stamp)) [[unlikely]]
       stamp_otherwise(stamp);
     return stamp;
   }
@@ -65,32 +64,33 @@ class Reader {
   // The entry in force.
   [[nodiscard]] Entry entry() const noexcept;
 
-  [[nodiscard]] platform::Counter counter() const { return inputs_.counter(); }
+  [[nodiscard]] platform::Counter counter() const { return tracker_.pair().notes.counter; }
 
   // Of the region that the last read followed.
-  [[nodiscard]] const transport::TranslationPage& translations() const { return inputs_.translations(); }
+  [[nodiscard]] const transport::TranslationPage& translations() const {
+    return tracker_.pair().translations();
+  }
 
  private:
   // The handle's count of disruptions is the entry's plus `extra`, for those that the agent never saw.
   struct alignas(8) Count {
     std::uint32_t extra;
-    std::uint32_t reported;  // The highest that was given out ahead of the agent.
+    std::uint32_t reported;  // The last that was given out, which may be ahead of the agent's.
   };
 
-  // What a careful read found.
-  struct Finding {
+  struct CarefulRead {
+    const Pair* pair = nullptr;
     Head head;
     Entry entry;
     Snapshot snapshot;
     Verdict verdict;
+    std::uint32_t disruptions = 0;
+    bool salvaged = false;  // The entry is not from the page.
+    bool called_kernel = false;
   };
 
   [[nodiscard, gnu::always_inline]] static bool rarely(bool condition) {
     return __builtin_expect_with_probability(static_cast<long>(condition), 0, 0.999) != 0;
-  }
-
-  [[nodiscard]] static platform::PlainCounter plain_counter(const Page& page) {
-    return {page.header.plain_scale};
   }
 
   // Moves on to the summary that covers `elapsed`. False if none does, or it is time to look whether a silent
@@ -100,22 +100,18 @@ class Reader {
     constexpr std::size_t kSpan = offsetof(Summary, shortcut.span);
     if (!rarely(elapsed >= summary->load<std::uint64_t>(offsetof(Summary, fresh)))) return true;
     if (elapsed >= summary->load<std::uint64_t>(kSpan)) summary += Page::kToLapsed;
-    return elapsed < summary->load<std::uint64_t>(kSpan) && !look_is_due(counter);
-  }
-
-  [[nodiscard]] bool look_is_due(RawTime counter) const {
-    return static_cast<std::uint64_t>((counter - looked_.load(std::memory_order_relaxed)).count()) >=
-           kSilence.count() / 2;
+    return elapsed < summary->load<std::uint64_t>(kSpan) && !tracker_.look_is_due(counter);
   }
 
   // The usual case of read_carefully(): a settled, bounded entry, and nothing amiss. Threads that share a
   // physical core pay for each instruction, so each word is loaded where it is used, and none is spilled.
-  template <class ReadCounter>
-  [[nodiscard, gnu::always_inline]] bool read_quickly(ReadCounter read_counter, cotime_reading& result) {
+  template <class Counter>
+  [[nodiscard, gnu::always_inline]] bool read_quickly(const Pair& pair, const Counter& source,
+                                                      cotime_reading& result) {
     // The fence in the counter's read waits for all before it, so all that can comes after.
-    const Page& page = page_;
+    const Page& page = pair.page;
     const Head head = page.head();
-    const RawTime counter = read_counter(page);
+    const RawTime counter = source.now();
     const Slot<Summary>* summary = &page.summary(head.generation());
     const auto word = [&](std::size_t offset) { return summary->load<std::uint64_t>(offset); };
 
@@ -123,7 +119,7 @@ class Reader {
     if (rarely(!head.ordinary()) || !find_cover(summary, counter, elapsed)) return false;
     const auto [time, error] = Shortcut::at(counter, elapsed, word);
     // A host's time that is ahead only because it was read after the counter is cleared by the careful read.
-    const auto [digest, host] = inputs_.view().glance(elapsed);
+    const auto [digest, host] = pair.glance(elapsed);
     if (rarely(digest != word(offsetof(Summary, digest))) || rarely(host > time + error)) return false;
     result.time_ns = ns(time);
     result.error_ns = error.count();
@@ -133,23 +129,23 @@ class Reader {
     const Count count = count_.load(std::memory_order_relaxed);
     result.disruptions = disruptions + count.extra;
     result.epoch = word(offsetof(Summary, epoch));
-    return !rarely(result.disruptions < count.reported) && !rarely(wary_.load(std::memory_order_relaxed)) &&
+    return !rarely(result.disruptions != count.reported) && !rarely(wary_.load(std::memory_order_relaxed)) &&
            !rarely(platform::after(elapsed, page).head() != head);
   }
 
   // Word by word: a copy in wider pieces would wait for these stores to reach the cache.
-  template <class ReadCounter>
-  [[nodiscard, gnu::always_inline]] bool stamp_quickly(ReadCounter read_counter, cotime_stamp& result) {
+  template <class Counter>
+  [[nodiscard, gnu::always_inline]] bool stamp_quickly(const Pair& pair, const Counter& source,
+                                                       cotime_stamp& result) {
     const auto note = [&](std::size_t offset, auto value) {
       result.opaque[offset / 8] = std::bit_cast<std::uint64_t>(value);
     };
-    const Page& page = page_;
+    const Page& page = pair.page;
     const Head head = page.head();
-    const View& view = inputs_.view();
-    const HostTime host = host_time(view.host_status().host_time_ns.load(std::memory_order_acquire));
-    const RawTime counter = read_counter(page);
+    const HostTime host = host_time(pair.host_status().host_time_ns.load(std::memory_order_acquire));
+    const RawTime counter = source.now_unordered();
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    const std::uint64_t digest = digest_of(view.markers(), view.files_digest);
+    const std::uint64_t digest = digest_of(pair.markers(), pair.notes.files_digest);
     note(offsetof(Stamp, kind), Stamp::Kind::kBounded);
     note(offsetof(Stamp, head), head);
     note(offsetof(Stamp, host), host);
@@ -164,33 +160,22 @@ class Reader {
 
   void read_otherwise(cotime_reading& result) noexcept;
   void stamp_otherwise(cotime_stamp& result) noexcept;
-  [[nodiscard]] Finding read_carefully() noexcept;
-  [[nodiscard]] bool try_read(Finding& found);
-  [[nodiscard]] int follow_files(const MarkerFiles& files,
-                                 std::span<const platform::Descriptor> lent) noexcept;
-  void find_files(const MarkerFiles& files) noexcept;
-  [[nodiscard]] bool follow_page(const Finding& found) noexcept;
-  [[nodiscard]] bool keep_order(Finding& found);
-  [[nodiscard]] std::optional<cotime_reading> reading_of(const Finding& found);
+  [[nodiscard]] CarefulRead read_carefully() noexcept;
+  [[nodiscard]] bool try_read(CarefulRead& found);
+  [[nodiscard]] bool stays_on_page(CarefulRead& found);
+  [[nodiscard]] bool keep_order(CarefulRead& found);
+  [[nodiscard]] bool count_disruptions(CarefulRead& found);
 
-  platform::Mapping mapping_;
-  const Page& page_;
-  bool plain_;  // The counter is a platform::PlainCounter.
   // Set while reads must be careful: from a reading without a bound until the model has passed it.
   std::atomic<bool> wary_{false};
   std::atomic<Count> count_{};
-  std::atomic<RawTime> looked_{};  // For another page.
-  MappedInputs inputs_;
-  std::string path_;
-  std::string lender_;
-  std::atomic<RawTime> borrowed_{};    // When that last failed,
-  std::atomic<Nanos> back_off_{};      // and how long it is not tried again.
-  std::atomic<bool> stranded_{false};  // On a deleted page, whose copy it has failed to reach.
+  Tracker tracker_;
   std::atomic<std::uint64_t> counted_digest_{0};
   // The generation in which a thread saw a disruption. The evidence may fade, but the doubt must not.
   std::atomic<std::uint64_t> doubted_{UINT64_MAX};
   // The unsettled generation whose model was seen to have passed every earlier reading.
   std::atomic<std::uint64_t> outwaited_{UINT64_MAX};
+  std::atomic<bool> ending_abandoned_{false};  // An agent stalled or died while it ended a page.
   HighWater high_water_;
 };
 

@@ -8,9 +8,9 @@
 
 namespace cotime::clock {
 
-// The old model runs on in arithmetic long after the flip, and behind a dead agent the gap would grow
-// without end. No flip is so late that it leaves a wider one: see Writer::publish().
-constexpr Nanos kWidestGap = std::chrono::milliseconds{2};
+// A stair is a time that the host has passed, and the model that follows it is an estimate of the same. They
+// differ by that model's error, however late the flip was.
+constexpr Nanos kHighestStair = std::chrono::milliseconds{10};
 
 // As judge(), for an unsettled entry. A clock that stands cannot be waited for, so it stands at the higher.
 [[nodiscard]] inline Verdict judge_unsettled(const Terms& before, const Terms& next,
@@ -21,14 +21,19 @@ constexpr Nanos kWidestGap = std::chrono::milliseconds{2};
   return verdict;
 }
 
-// Waits until `next` has passed every reading that `before` can have given by `snapshot`.
-inline void outwait(const Terms& before, const Terms& next, const Snapshot& snapshot,
-                    const platform::Counter& counter) {
+// Waits until `next` has passed every reading that `before` can have given by `snapshot`, or is no longer
+// `unsettled`. Nobody knows how late the flip was, so no gap is too wide to wait for.
+template <class Unsettled>
+void outwait(const Terms& before, const Terms& next, const Snapshot& snapshot,
+             const platform::Counter& counter, Unsettled unsettled) {
   constexpr int kStillReads = 400;  // A counter that stands, or has gone back, is not waited for.
-  const HostTime highest =
-      std::min(judge(before, snapshot).reading.time, held_time(next.model, snapshot.counter) + kWidestGap);
+  HostTime highest = held_time(before.model, snapshot.counter);
+  if (!next.follows_host) {
+    highest = std::max(highest, std::min(judge(before, snapshot).reading.time,
+                                         held_time(next.model, snapshot.counter) + kHighestStair));
+  }
   RawTime latest = snapshot.counter;
-  for (int still = 0; held_time(next.model, latest) < highest && still < kStillReads;) {
+  for (int still = 0; held_time(next.model, latest) < highest && still < kStillReads && unsettled();) {
     const RawTime now = counter.now();
     still = now > latest && next.model.slew.rate.scaled > 0 ? 0 : still + 1;
     latest = std::max(latest, now);

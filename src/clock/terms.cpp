@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "clock/epoch.h"
 #include "clock/margin.h"
 
 namespace cotime::clock {
@@ -15,9 +16,6 @@ constexpr int kWorstFrequency = 100;
 // The most that a marker allows for the clock having drifted ahead unknown to the agent. The bound alone
 // would put a guest that was saved for a day minutes ahead.
 constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
-
-// An older `host_seen` was left by an agent that died, and does not show that the daemon is alive.
-constexpr Nanos kRecent = std::chrono::seconds{1};
 
 Nanos bound_at(const ClockModel& model, RawTime now) {
   ClockModel target = model;
@@ -67,23 +65,35 @@ Rate rate_at(const ClockModel& model, RawTime now) {
   return ns(time_at(model, now)) == model.target.at(now) ? model.target.rate : model.slew.rate;
 }
 
-// A bounded model ties itself to the host. Any other is tied by a host's time that has just been published.
-void tie(Terms& terms, const Terms& before, const Snapshot& snapshot) {
+// Any time that the host has passed is a true tie, however stale. Only one that narrows the reach is taken.
+void tighten_tie(Terms& terms, RawTime now, const records::Dated& passed) {
+  if (passed.timescale == 0 || ns(passed.time) == 0) return;
+  if (passed.timescale == terms.tie.timescale && now >= reach(terms, passed.time) && now != terms.tied_at)
+    return;
+  if (passed.timescale == terms.tie.timescale && passed.time < terms.tie.time) return;
+  terms.tied_at = now;
+  terms.tie = passed;
+}
+
+// A bounded model ties itself to the host. Any other keeps its tie, unless its evidence shows that the
+// counter has outrun it.
+void tie(Terms& terms, const Snapshot& snapshot, bool steered) {
   terms.host_seen = snapshot.host.time;
   terms.published_at = snapshot.counter;
-  if (terms.is_bounded()) {
-    terms.tied_at = std::max(snapshot.counter, terms.model.slew.anchor);
-    const auto aim = host_time(static_cast<std::int64_t>(terms.model.target.at(terms.tied_at)));
-    terms.tie = {terms.timescale, aim - bound_at(terms.model, terms.tied_at)};
-    return;
+  const RawTime now = std::max(snapshot.counter, terms.model.slew.anchor);
+  const auto aim = host_time(static_cast<std::int64_t>(terms.model.target.at(now)));
+  if (terms.is_bounded() || (steered && terms.tie.timescale == terms.timescale && now > reach(terms, aim))) {
+    terms.tied_at = now;
+    terms.tie = {terms.timescale, terms.is_bounded() ? aim - bound_at(terms.model, now) : aim};
   }
-  const bool moved =
-      snapshot.host.time != before.host_seen && snapshot.counter - before.published_at < kRecent;
-  const bool first_evidence = terms.tie.timescale == 0 && !terms.follows_host && !terms.model.free_running;
-  if (ns(snapshot.host.time) != 0 && (moved || first_evidence)) {
-    terms.tied_at = snapshot.counter;
-    terms.tie = snapshot.host;
-  }
+  if (!terms.is_bounded()) tighten_tie(terms, snapshot.counter, snapshot.host);
+}
+
+// A time just below the host's, which a model that the host has left behind is lifted to. It depends on the
+// model and that time alone, and a model that comes within its bound of the host again has passed it.
+HostTime just_below(const ClockModel& model, HostTime host) {
+  const Nanos age = std::clamp(host - model.target.time, Nanos::zero(), Nanos{std::int64_t{1} << 60});
+  return host - 2 * std::min(bound_at(model, model.target.anchor + age), kMostDrift);
 }
 
 }  // namespace
@@ -119,6 +129,7 @@ Verdict judge(const Terms& terms, const Snapshot& snapshot) {
       verdict.disruption = Disruption::kAlarm;
     } else if (host_is_ahead(snapshot.host.time, reading)) {
       verdict.disruption = Disruption::kHostAhead;
+      reading.time = std::max(reading.time, just_below(model, snapshot.host.time));
     }
   }
   if (verdict.disruption != Disruption::kNone) reading = {reading.time, kUnbounded, Status::kHoldover};
@@ -135,14 +146,46 @@ Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& ve
   next.markers = snapshot.markers;
   next.host_seen = snapshot.host.time;
   next.published_at = snapshot.counter;
-  next.tie = {};
   ++next.disruptions;
   if (!before.is_set()) return next;
-  next.follows_host = before.follows_host || verdict.disruption == Disruption::kMarker ||
-                      verdict.disruption == Disruption::kWentBack;
+  next.follows_host = before.follows_host || verdict.disruption != Disruption::kAlarm;
   next.model = unbounded(lifted(before.model, snapshot.counter, verdict.reading.time));
   if (verdict.stands) next.model.target = next.model.slew = {snapshot.counter, verdict.reading.time, {}};
+
+  // The counter's earlier values say nothing after a jump, and the host's earlier times nothing after a step.
+  const records::Signal signal = snapshot.markers.signal;
+  if (verdict.disruption == Disruption::kMarker || verdict.disruption == Disruption::kWentBack)
+    next.tied_at = snapshot.counter;
+  if (signal.present() && !signal.voided() && before.markers.signal.present() &&
+      signal.alarms() != before.markers.signal.alarms()) {
+    next.tie = {};
+  } else if (snapshot.marked.timescale == next.tie.timescale) {
+    tighten_tie(next, snapshot.counter, snapshot.marked);
+  }
+  tighten_tie(next, snapshot.counter, snapshot.host);
   return next;
+}
+
+Handover handed_over(const Terms& before, const Snapshot& last, const Verdict& verdict,
+                     const std::optional<Snapshot>& new_region) {
+  Handover next{before, verdict.disruption};
+  next.terms.model = model_in_force(before, last);
+  if (verdict.disruption != Disruption::kNone) next.terms = disrupted(before, last, verdict);
+  next.terms.model.epoch += kNextSetting;
+  if (verdict.disruption == Disruption::kNone) ++next.terms.disruptions;
+  if (!new_region) return next;
+
+  // The old region's readers may have missed the new one's marker, so its date may lift the clock, but not
+  // lower it.
+  const records::Signal signal = new_region->markers.signal;
+  next.terms.markers.signal = signal;
+  if (signal == records::Signal{}) return next;
+  Verdict lift = judge(next.terms, *new_region);
+  lift.disruption = signal.marker() != 0 ? Disruption::kMarker : Disruption::kAlarm;
+  if (next.terms.is_set())
+    lift.reading.time = std::max(lift.reading.time, vouched(next.terms, *new_region, true));
+  return {disrupted(next.terms, *new_region, lift),
+          next.found == Disruption::kMarker ? next.found : lift.disruption};
 }
 
 std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, const ClockModel& model) {
@@ -159,7 +202,9 @@ std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, co
   const bool steered = sound && !model.free_running;
   Terms next = before;
   next.model = sound ? model : unbounded(model);
-  next.follows_host = false;
+  // On another timescale the host's time is of no use to follow.
+  next.follows_host = before.follows_host && !steered && sound &&
+                      (snapshot.host.timescale == 0 || snapshot.host.timescale == before.timescale);
   if (steered && snapshot.host.timescale != 0) next.timescale = snapshot.host.timescale;
 
   if (!sets_clock(before, next)) {
@@ -176,18 +221,17 @@ std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, co
         synced_until(next.model) >= synced_until(before.model))
       next.model = before.model;
 
-    // On another timescale the host's time is of no use to stand on.
-    const bool waits = before.follows_host && !steered && sound &&
-                       (snapshot.host.timescale == 0 || snapshot.host.timescale == before.timescale);
-    // Readers would have to wait a thousand times as long as the flip was late.
-    const bool cuts_short = rate_at(before.model, now).scaled > rate_at(next.model, now).scaled + Rate::kOne;
-    if (waits || cuts_short) {
+    // Never slow a fast catch-up midway. If that update came late, readers would already be far ahead of it.
+    if (rate_at(before.model, now).scaled > rate_at(next.model, now).scaled + Rate::kOne) {
       next = before;
       next.model = unbounded(lifted(before.model, now, verdict.reading.time));
       next.model.contradictions = model.contradictions;
     }
   }
-  tie(next, before, snapshot);
+  if (model.withdraws != 0 && verdict.reading.status == Status::kSynced &&
+      synced_until(next.model) < synced_until(before.model))
+    ++next.disruptions;
+  tie(next, snapshot, steered);
   return next;
 }
 

@@ -3,7 +3,7 @@
 //
 // Readers leave no record, so nobody knows the last reading before the counter jumped. A dated marker gives
 // a time after that reading, and the clock stands at the most that it can have shown by then. From there it
-// follows the host's published time, until the agent has fresh evidence.
+// follows the host's published time, and a running agent lets it run on, until there is fresh evidence.
 #pragma once
 
 #include <cstdint>
@@ -50,7 +50,7 @@ struct Terms {
   RawTime published_at{};
   HostTime host_seen{};  // The host's published time then.
   std::uint32_t disruptions = 0;
-  bool follows_host = false;  // From a marker until fresh evidence.
+  bool follows_host = false;  // From a pause or jump until fresh evidence, it is never below the host's time.
 
   [[nodiscard]] bool is_set() const { return model.ceiling != Status::kUnsynced; }
   [[nodiscard]] bool is_bounded() const { return is_set() && model.bound.initial != kUnbounded; }
@@ -81,6 +81,16 @@ struct Stretch {
 
 // Terms that account for what `verdict` found. They are unbounded, and nowhere lower than it.
 [[nodiscard]] Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& verdict);
+
+struct Handover {
+  Terms terms;
+  Disruption found = Disruption::kNone;
+};
+
+// The first terms of a new page, in the next epoch. They are nowhere lower than `verdict`, which is of the
+// old page at `last`. `new_region` is a look at the new page's region, if that is another.
+[[nodiscard]] Handover handed_over(const Terms& before, const Snapshot& last, const Verdict& verdict,
+                                   const std::optional<Snapshot>& new_region);
 
 // The terms that publish `model` at this moment. Empty if a disruption has come, which voids the model.
 [[nodiscard]] std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot,

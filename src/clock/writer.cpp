@@ -1,17 +1,10 @@
 #include "clock/writer.h"
 
-#include <fcntl.h>
-#include <sys/stat.h>
-#include <unistd.h>
-
 #include <algorithm>
-#include <system_error>
 
-#include "base/errors.h"
-#include "clock/page_file.h"
+#include "base/random.h"
 #include "clock/prompt_store.h"
 #include "clock/settling.h"
-#include "platform/owner_lock.h"
 
 namespace cotime::clock {
 namespace {
@@ -29,22 +22,10 @@ constexpr Nanos kSlightStep{50};
 // Nor is one that falls behind the last by no more than this, which readers wait out.
 constexpr Nanos kSlightGap{2000};
 
-constexpr std::size_t kMostDeletedPages = 64;
-
-// Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
-platform::Descriptor lock_page(const std::filesystem::path& page) {
-  const auto lock = beside(page, ".lock");
-  std::filesystem::create_directories(lock.parent_path());
-  platform::create_whole(lock, {}, 0, 0600);
-  return platform::lock_as_owner(lock, "agent");
-}
-
-bool still_locks(const platform::Descriptor& lock, const std::filesystem::path& page) {
-  struct stat held{};
-  struct stat named{};
-  return ::fstat(lock.get(), &held) == 0 && ::stat(beside(page, ".lock").c_str(), &named) == 0 &&
-         held.st_ino == named.st_ino;
-}
+// Only a handle that cannot follow stays on one, and it stands still once its page is dropped.
+constexpr std::size_t kMostEndedPages = 8;
+// So that nothing that a handle notes of an ended page's generations fits the new page's.
+constexpr std::uint64_t kToEnded = std::uint64_t{1} << 58;
 
 // Whether `next`, shown up to a second late, could be more than slightly ahead of `shown`, or behind it.
 bool lateness_matters(const ClockModel& shown, const ClockModel& next) {
@@ -58,107 +39,97 @@ bool lateness_matters(const ClockModel& shown, const ClockModel& next) {
 
 }  // namespace
 
-void retire_earlier_page(const std::filesystem::path& page) {
-  if (!std::filesystem::is_regular_file(page)) return;
-  const platform::Descriptor lock = lock_page(page);
-  void_earlier_page(page);
-}
-
-RegionName RegionName::of(const platform::Mapping& region) {
-  const bool device = std::filesystem::is_character_file(region.path());
-  return {device ? file_identity(region.path()) : region.inode(), text_of(region.path())};
-}
-
 Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
     : faults_(faults),
-      path_(std::filesystem::absolute(page)),
-      lock_(lock_page(page)),
-      mapping_(take_page(page, sources)),
-      page_(mapping_.as<Page>()),
-      twin_(map_page(page, platform::Access::kWrite)),
-      inputs_(page_),
-      counter_(inputs_.counter()),
-      entry_(page_.load(page_.head().generation())),
-      wanted_{{file_identity(sources.vmclock), file_identity(sources.region)},
-              text_of(sources.vmclock),
-              text_of(sources.region)} {
-  if (!sources.vmclock.empty()) {
-    const platform::Mapping vmclock(sources.vmclock, platform::Access::kRead, sizeof(records::VmclockPage));
-    if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
-      throw BadInput(sources.vmclock.string() + " is not a vmclock page");
-  }
-  if (const int failure = follow_wanted())
-    throw std::system_error(failure, std::generic_category(),
-                            "cannot map the markers of " + sources.region.string());
-  page_.vmclock.set(wanted_.vmclock);
-  page_.region.set(wanted_.region);
-  if (!entry_.terms.is_set()) {
-    // What happened before the clock's first setting disrupts nothing.
-    flip(true, false, [&](const Snapshot& snapshot) {
-      return Entry{
-          {.markers = snapshot.markers, .published_at = snapshot.counter, .disruptions = disruptions()},
-          wanted_.identities};
-    });
-  } else if (entry_.files != wanted_.identities) {
-    // Nobody can tell any more what the old files said.
-    unreported_ = change_files(false);
-  } else {
+      owner_(page, sources),
+      pair_(owner_.take()),
+      head_(pair_->page.head()),
+      entry_(pair_->page.entry()),
+      before_(pair_->page.load(head_.generation() - 1).terms),
+      counter_(pair_->notes.counter) {
+  static_cast<void>(PromptStore(kMostAllowed));  // So that a missing guard is known before it is needed.
+  if (entry_.claim == 0) entry_.claim = random_word() | 1U;
+  owner_.claim(*pair_, entry_);
+  if (entry_.terms.is_set()) {
     look();
     settle();
-  }
-  current_ = entry_.terms.model;
-  lender_ = std::make_unique<Lender>(lent_, beside(path_, kLenderSuffix));
-}
-
-void Writer::region_replaced(const RegionName& region) {
-  wanted_.identities.region = region.identity;
-  wanted_.region = region.path;
-}
-
-bool Writer::mend() {
-  const bool unlocked = !still_locks(lock_, path_);
-  if (unlocked) lock_ = lock_page(path_);
-  const bool unreachable = lender_->lost();
-  if (unreachable) lender_ = std::make_unique<Lender>(lent_, beside(path_, kLenderSuffix));
-  if (!is_orphan(page_, path_.c_str())) return unlocked || unreachable;
-  const std::lock_guard moving(moving_);
-  deleted_.push_back(std::exchange(twin_, move_page(page_, path_)));
-  if (deleted_.size() > kMostDeletedPages) deleted_.erase(deleted_.begin());
-  repeat_in_deleted_pages();
-  return true;
-}
-
-// This comes before the snapshot by which an entry is settled, so that the wait covers these readers too.
-void Writer::repeat_in_deleted_pages() {
-  const Head head = page_.head();
-  for (const platform::Mapping& mapping : deleted_) {
-    Page& page = mapping.as<Page>();
-    if (page.head().generation() != head.generation()) {
-      page.region.set(wanted_.region);
-      page.store(head.generation(), entry_);
-    }
-    page.head_word.store(head.word | Head::kMoved);
-  }
-}
-
-int Writer::follow_wanted() {
-  const auto open = [](const PathText& path) {
-    return platform::Descriptor{::open(path.data(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
-  };
-  MarkerDescriptors opened{open(wanted_.vmclock), open(wanted_.region)};
-  // Without the paths, so that what is lent has been seen to be the wanted file.
-  if (const int failure = inputs_.follow(wanted_.identities, {}, {}, opened)) return failure;
-  if (lent_[1].get() < 0) {
-    lent_ = std::move(opened);
+    pair_->copy.store(entry_);
   } else {
-    ::dup3(opened[1].get(), lent_[1].get(),
-           O_CLOEXEC);  // The number stays, since the lender's thread uses it.
+    // What happened before the clock's first setting disrupts nothing.
+    flip(true, false, [&](const Snapshot& snapshot) {
+      return Terms{.markers = snapshot.markers,
+                   .published_at = snapshot.counter,
+                   .disruptions = entry_.terms.disruptions};
+    });
   }
-  return 0;
+  catch_up();
+}
+
+bool Writer::mend(const std::filesystem::path& region) {
+  const bool moves = owner_.moves_to(region);
+  if (moves) {
+    const std::lock_guard mending(mending_);
+    region_lost_ = true;
+  }
+  const bool mended = owner_.mend();
+  if (region.empty()) return mended;
+  const bool lost = moves || pair_->notes.cut_short || !owner_.has_page(*pair_);
+  if (lost) hand_over(moves);
+  const Entry entry = pair_->page.entry();
+  if (entry.terms.is_set() && !owner_.installed()) owner_.install();
+  if (entry.claim != 0) owner_.claim(*pair_, entry);
+  return mended || lost;
+}
+
+// The new page shows what the old one does, so they keep order while readers are on both. The old one is then
+// flagged first and stopped afterwards, so that it stops no lower than any reading of it.
+void Writer::hand_over(bool to_another_region) {
+  MappedPair next = owner_.draft();
+  const std::lock_guard mending(mending_);
+  const Snapshot last = look();
+  const Verdict verdict = verdict_on(last);
+  Entry first = next->page.entry();
+  const auto [terms, found] = handed_over(entry_.terms, last, verdict,
+                                          to_another_region ? std::optional{next->look({})} : std::nullopt);
+  first.terms = terms;
+  // The history comes along, for stamps.
+  for (std::size_t i = 0; i < Page::kEntries; ++i) next->page.entries[i].store(pair_->page.load(i));
+  next->page.store(head_.generation() + 1, first);
+  next->page.head_word = Head::of(head_.generation() + 1, true).word;
+  next->page.is_set = terms.is_set() ? 1 : 0;
+  next->copy.store(first);
+  owner_.commit(*next);
+
+  Page& old = pair_->page;
+  old.ending = 1;
+  old.head_word = head_.word | Head::kMoved;
+  const HostTime reached = verdict_on(look()).reading.time;
+  // The first stays, since `counter_` points into it.
+  if (ended_.size() == kMostEndedPages) ended_.erase(ended_.begin() + 1);
+  ended_.push_back({std::exchange(pair_, std::move(next)), head_.generation() + kToEnded, entry_});
+  ended_.back().entry.terms = {
+      .model = unbounded({.ceiling = entry_.terms.model.ceiling, .epoch = entry_.terms.model.epoch}),
+      .markers = snapshot_.markers,
+      .disruptions = entry_.terms.disruptions};
+  ended_.back().stand_at(reached);
+  old.ending = 0;
+
+  head_ = pair_->page.head();
+  entry_ = first;
+  if (unreported_ == Disruption::kNone) unreported_ = found;
+  may_publish_ = region_lost_ = wanted_mending_ = false;
+}
+
+void Writer::EndedPage::stand_at(HostTime time) {
+  ClockModel& model = entry.terms.model;
+  model.slew = model.target = {RawTime{}, std::max(time, model.target.time), {}};
+  pair->page.store(++generation, entry);
+  pair->copy.store(entry);
+  pair->page.head_word = Head::of(generation, true).word | Head::kMoved;
 }
 
 const Snapshot& Writer::look() {
-  snapshot_ = inputs_.look(inputs_.view(), entry_.terms.markers.signal);
+  snapshot_ = pair_->look(entry_.terms.markers.signal);
   return snapshot_;
 }
 
@@ -169,59 +140,43 @@ Snapshot Writer::recall() const {
 }
 
 Verdict Writer::verdict_on(const Snapshot& snapshot) const {
-  const Head head = page_.head();
-  return head.settled() ? judge(entry_.terms, snapshot)
-                        : judge_unsettled(page_.load(head.generation() - 1).terms, entry_.terms, snapshot);
+  return head_.settled() ? judge(entry_.terms, snapshot) : judge_unsettled(before_, entry_.terms, snapshot);
+}
+
+// Brings the timing thread's own members up to date.
+void Writer::catch_up() {
+  current_ = entry_.terms.model;
+  disruptions_ = entry_.terms.disruptions;
+  agent_area_ = pair_->page.agent_area;
+  const bool newly_set = entry_.terms.is_set() && pair_->page.is_set == 0;
+  if (newly_set) pair_->page.is_set = 1;
+  const bool wanted = newly_set || pair_->notes.cut_short || !pair_->page.intact();
+  calls_for_mending_ |= !std::exchange(wanted_mending_, wanted) && wanted;
 }
 
 Disruption Writer::check() {
-  const std::unique_lock staying(moving_, std::try_to_lock);
+  const std::unique_lock staying(mending_, std::try_to_lock);
   if (!staying) return Disruption::kNone;
-  const auto note = [&](Disruption found) {
-    if (unreported_ == Disruption::kNone) unreported_ = found;
-  };
-  note(account_for_disruption());
-  if (entry_.files != wanted_.identities && follow_wanted() == 0) {
-    page_.region.set(wanted_.region);
-    note(change_files(true));
-  }
-  return std::exchange(unreported_, Disruption::kNone);
+  const Disruption found = account_for_disruption();
+  catch_up();
+  if (found == Disruption::kNone) current_ = model_in_force(entry_.terms, snapshot_);
+  may_publish_ = !region_lost_ && pair_->page.intact();
+  const Disruption earlier = std::exchange(unreported_, Disruption::kNone);
+  return earlier == Disruption::kNone ? found : earlier;
 }
 
 Disruption Writer::account_for_disruption() {
-  const Snapshot first = look();
+  look();
   settle();
-  Disruption found = verdict_on(first).disruption;
-  current_ = model_in_force(entry_.terms, first);
+  Disruption found = verdict_on(snapshot_).disruption;
   if (found == Disruption::kNone) return found;
-  const Terms before = entry_.terms;
   flip(true, true, [&](const Snapshot& snapshot) {
     Verdict verdict = verdict_on(snapshot);
     if (verdict.disruption != Disruption::kNone) found = verdict.disruption;
     verdict.disruption = found;
-    return Entry{disrupted(before, snapshot, verdict), entry_.files};
+    return disrupted(entry_.terms, snapshot, verdict);
   });
-  retract(before, found);
-  return found;
-}
-
-// The inputs already show the new files. A region that nobody has marked yet disrupts nothing.
-Disruption Writer::change_files(bool old_files_accounted_for) {
-  Terms before = entry_.terms;
-  before.model = old_files_accounted_for ? current_ : before.model;
-  const Head head = page_.head();
-  if (!head.settled())
-    outwait(page_.load(head.generation() - 1).terms, before, {counter_.now(), before.markers}, counter_);
-  Disruption found = Disruption::kNone;
-  flip(true, true, [&](const Snapshot& snapshot) {
-    Terms next = before;
-    next.markers.signal = snapshot.markers.signal;
-    Verdict verdict = judge(next, snapshot);
-    if (!old_files_accounted_for || snapshot.markers.signal != records::Signal{})
-      verdict.disruption = snapshot.markers.signal.marker() != 0 ? Disruption::kMarker : Disruption::kAlarm;
-    found = verdict.disruption;
-    return Entry{found == Disruption::kNone ? next : disrupted(next, snapshot, verdict), wanted_.identities};
-  });
+  retract(before_, found);
   return found;
 }
 
@@ -229,19 +184,17 @@ Disruption Writer::change_files(bool old_files_accounted_for) {
 // reaches them as a step. A spare that has waited is therefore written afresh.
 template <class Next>
 bool Writer::flip(bool settled, bool timed, Next next) {
-  const std::uint64_t generation = page_.head().generation() + 1;
+  const std::uint64_t generation = head_.generation() + 1;
   for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
     const PromptStore attempt(timed ? std::optional{kTimerOverFreshness * allowed} : std::nullopt);
     const Snapshot snapshot = look();
-    std::optional<Entry> entry = next(snapshot);
-    if (!entry) return false;
-    const bool same_hold = entry_.agent_leads != 0 && entry->terms.markers == entry_.terms.markers;
-    entry->agent_leads = entry->terms.follows_host && (entry->files != entry_.files || same_hold) ? 1 : 0;
-    page_.store(generation, *entry);
+    const std::optional<Terms> terms = next(snapshot);
+    if (!terms) return false;
+    const Entry entry{.terms = *terms, .files = entry_.files, .claim = entry_.claim};
+    pair_->page.store(generation, entry);
     if (!commit(Head::of(generation, settled), snapshot, allowed)) continue;
-    entry_ = *entry;
-    current_ = entry_.terms.model;
-    repeat_in_deleted_pages();
+    before_ = std::exchange(entry_, entry).terms;
+    pair_->copy.store(entry_);
     return true;
   }
 }
@@ -250,53 +203,49 @@ bool Writer::flip(bool settled, bool timed, Next next) {
 bool Writer::commit(Head head, const Snapshot& snapshot, Nanos allowed) {
   PromptStore::watch();
   const Nanos late = counter_.now() - snapshot.counter;
-  return inputs_.view().markers() == snapshot.markers && late >= Nanos::zero() && late <= allowed &&
-         PromptStore::commit(page_.head_word, head.word);
+  const bool done = pair_->markers() == snapshot.markers && late >= Nanos::zero() && late <= allowed &&
+                    PromptStore::commit(pair_->page.head_word, head.word);
+  if (done) head_ = head;
+  return done;
 }
 
 RawTime Writer::next_switch() const {
   const RawTime now = counter_.now();
-  return entry_.terms.is_set() ? std::max(now, current_.slew.anchor) : now;
+  return current_.ceiling != Status::kUnsynced ? std::max(now, current_.slew.anchor) : now;
 }
 
-// A flip whose lateness could leave a gap wider than readers wait out has a timer, and so is never late by
-// much.
 void Writer::publish(const ClockModel& model) {
   faults_.at(Point::kPublishBegin);
-  const std::unique_lock staying(moving_, std::try_to_lock);
-  if (!staying || entry_.files != wanted_.identities || !page_.head().settled()) return;
-  const Terms before = entry_.terms;
-  const auto next = [&](const Snapshot& snapshot) -> std::optional<Entry> {
-    const auto terms = continued(before, snapshot, model);
-    return terms ? std::optional{Entry{*terms, entry_.files}} : std::nullopt;
-  };
+  const std::unique_lock staying(mending_, std::try_to_lock);
+  if (!staying || !may_publish_ || !head_.settled()) return;
+  ClockModel offered = model;
+  if (!entry_.terms.is_set()) offered.epoch += pair_->page.header.epoch_offset;
+  const auto next = [&](const Snapshot& snapshot) { return continued(entry_.terms, snapshot, offered); };
   const auto draft = next(recall());
   if (!draft) return;
-  page_.store(page_.head().generation() + 1,
-              *draft);  // Fetches the spare's cache lines, so that the write that counts is quick.
+  // Fetches the spare's cache lines, so that the write that counts is quick.
+  pair_->page.store(head_.generation() + 1, {.terms = *draft, .files = entry_.files});
   faults_.at(Point::kPublishWritten);
-  const bool sets = sets_clock(before, draft->terms);
-  if (!flip(sets, !sets && lateness_matters(before.model, draft->terms.model), next)) return;
+  const bool sets = sets_clock(entry_.terms, *draft);
+  if (!flip(sets, !sets && lateness_matters(entry_.terms.model, draft->model), next)) return;
   faults_.at(Point::kPublishFlipped);
   settle();
-  if (entry_.terms.is_set() && page_.is_set.load() == 0) page_.is_set.store(1);
-  retract(before, Disruption::kNone);
+  retract(before_, Disruption::kNone);
+  for (EndedPage& ended : ended_) ended.stand_at(verdict_on(snapshot_).reading.time);
+  catch_up();
   faults_.at(Point::kPublishEnd);
 }
 
 // It leaves the entry unsettled if the clock stands. The entry that accounts for that replaces it.
 void Writer::settle() {
-  for (Head head = page_.head(); !head.settled(); look()) {
+  for (; !head_.settled(); look()) {
     const Snapshot snapshot = recall();
     faults_.at(Point::kPublishSettling);
     const Verdict verdict = judge(entry_.terms, snapshot);
     if (verdict.stands && verdict.disruption != Disruption::kNone) return;
-    outwait(page_.load(head.generation() - 1).terms, entry_.terms, snapshot, counter_);
+    outwait(before_, entry_.terms, snapshot, counter_, [] { return true; });
     const PromptStore attempt(std::nullopt);
-    if (commit(Head::of(head.generation(), true), {counter_.now(), snapshot.markers}, kMostAllowed)) {
-      repeat_in_deleted_pages();
-      return;
-    }
+    if (commit(Head::of(head_.generation(), true), {counter_.now(), snapshot.markers}, kMostAllowed)) return;
   }
 }
 
@@ -305,13 +254,13 @@ void Writer::retract(const Terms& before, Disruption cause) {
   const auto stretch = found_wrong(before, entry_.terms, cause);
   if (!stretch) return;
   retracted_ = stretch;
+  Page& page = pair_->page;
   const RawTime checked = before.model.checked_at;
-  std::uint64_t generation = page_.head().generation() - 1;
+  std::uint64_t generation = head_.generation() - 1;
   do {
-    for (const platform::Mapping& mapping : deleted_) mapping.as<Page>().retract(generation);
-    page_.retract(generation--);
-  } while (checked != RawTime::min() && page_.holds(generation) &&
-           page_.load(generation).terms.model.checked_at == checked);
+    page.retract(generation--);
+  } while (checked != RawTime::min() && page.holds(generation) &&
+           page.load(generation).terms.model.checked_at == checked);
 }
 
 }  // namespace cotime::clock

@@ -1,41 +1,22 @@
-// The agent's side of the clock page. Each round:
+// The agent's side of the clock page: it publishes models in order. Each round:
 //
 //   check()  ...exchanges...  check()  next_switch()  publish(model)
 //
-// One thread makes those calls. Another may call mend().
+// One thread makes those calls. Another calls mend().
 #pragma once
 
 #include <cstdint>
 #include <filesystem>
-#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
 #include <utility>
 #include <vector>
 
-#include "base/time.h"
-#include "clock/lender.h"
-#include "clock/mapped_inputs.h"
-#include "clock/page.h"
-#include "clock/terms.h"
-#include "platform/counter.h"
+#include "clock/page_owner.h"
 #include "platform/fault_points.h"
-#include "platform/mapping.h"
 
 namespace cotime::clock {
-
-// Comes before anything that may keep an agent from starting, such as a region of that same earlier release.
-// Throws if another agent owns the page.
-void retire_earlier_page(const std::filesystem::path& page);
-
-// What readers find a region by. Naming one allocates and may ask the kernel, which a timing thread must not.
-struct RegionName {
-  [[nodiscard]] static RegionName of(const platform::Mapping& region);
-
-  std::uint64_t identity = 0;
-  PathText path{};
-};
 
 class Writer {
  public:
@@ -62,63 +43,67 @@ class Writer {
   // The last stretch whose stamps were made unbounded, once.
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
 
-  // The private region is now this one. Readers follow by themselves. Nothing is published until it has been
-  // mapped, which each check() tries.
-  void region_replaced(const RegionName& region);
-
-  // Makes the page, its folder and the files beside it again if they were deleted, and takes running readers
-  // along. True if it had to. Throws if it cannot, and may be called again.
-  bool mend();
-
   // Memory for the agent's own use, which outlasts it as the page does. It is zeros in a new page.
-  [[nodiscard]] std::span<std::byte> agent_area() const { return page_.agent_area; }
+  [[nodiscard]] std::span<std::byte> agent_area() const { return agent_area_; }
 
-  [[nodiscard]] std::uint32_t disruptions() const { return entry_.terms.disruptions; }
+  [[nodiscard]] std::uint32_t disruptions() const { return disruptions_; }
+
+  // True once, when mend() has work that should not wait.
+  [[nodiscard]] bool take_call_for_mending() { return std::exchange(calls_for_mending_, false); }
+
+  // If the page is lost, or `region` is another file than the page's, hands over to a new page in a new
+  // epoch. Also makes the files beside the page again. `region` is empty while the guest has none. True if it
+  // had to do any of that. Throws if it cannot, and may be called again.
+  bool mend(const std::filesystem::path& region);
 
  private:
-  struct Files {
-    MarkerFiles identities;
-    PathText vmclock{};
-    PathText region{};
+  // A page that has been handed over. Its readers may not see the markers, so its clock moves only in stairs.
+  struct EndedPage {
+    MappedPair pair;
+    std::uint64_t generation = 0;
+    Entry entry;
+
+    void stand_at(HostTime time);
   };
 
-  // Maps the wanted files, and keeps them for lending. Returns 0 or an errno.
-  [[nodiscard]] int follow_wanted();
   const Snapshot& look();
   // The last snapshot with a fresh counter, which costs no access to the region.
   [[nodiscard]] Snapshot recall() const;
   [[nodiscard]] Verdict verdict_on(const Snapshot& snapshot) const;
   [[nodiscard]] Disruption account_for_disruption();
-  [[nodiscard]] Disruption change_files(bool old_files_accounted_for);
   // Publishes what `next` makes of a fresh snapshot, unless that is empty, and keeps at it until the flip
   // follows the snapshot at once.
   template <class Next>
   bool flip(bool settled, bool timed, Next next);
   [[nodiscard]] bool commit(Head head, const Snapshot& snapshot, Nanos allowed);
   void settle();
-  void repeat_in_deleted_pages();
   void retract(const Terms& before, Disruption cause);
+  void hand_over(bool to_another_region);
+  void catch_up();
 
   platform::FaultPoints& faults_;
-  std::filesystem::path path_;
-  platform::Descriptor lock_;
-  platform::Mapping mapping_;
-  Page& page_;
-  platform::Mapping twin_;  // The same page, at an address that stays with it when it is deleted.
-  // Deleted pages, which are kept current for readers that cannot reach the new one.
-  std::vector<platform::Mapping> deleted_;
-  MappedInputs inputs_;
-  platform::Counter counter_;
-  Entry entry_;  // The one in force.
-  ClockModel current_;
+  PageOwner owner_;
+
+  // The timing thread never waits for this, but leaves out a publication. It guards the members below it.
+  std::mutex mending_;
+  MappedPair pair_;
+  std::vector<EndedPage> ended_;
+  Head head_;     // The page's may be lost with its file.
+  Entry entry_;   // The one in force,
+  Terms before_;  // and the one before it.
   Snapshot snapshot_;
-  Files wanted_;
-  std::optional<Stretch> retracted_;
   Disruption unreported_ = Disruption::kNone;
-  // Held while the page is copied. The timing thread never waits for it, but leaves out a publication.
-  std::mutex moving_;
-  MarkerDescriptors lent_;
-  std::unique_ptr<Lender> lender_;
+  bool may_publish_ = true;  // False from the loss of the region, or a handover, until the next check().
+  bool region_lost_ = false;
+  bool wanted_mending_ = false;
+
+  // The timing thread's own.
+  platform::Counter counter_;
+  ClockModel current_;
+  std::span<std::byte> agent_area_;
+  std::uint32_t disruptions_ = 0;
+  std::optional<Stretch> retracted_;
+  bool calls_for_mending_ = false;
 };
 
 }  // namespace cotime::clock

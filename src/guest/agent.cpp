@@ -24,6 +24,7 @@
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
 #include "sync/epochs.h"
+#include "transport/replacement.h"
 
 namespace cotime::guest {
 namespace {
@@ -50,7 +51,8 @@ clock::Sources sources_of(const Options& options, const Link& link) {
   const auto absolute = [](const std::filesystem::path& path) {
     return path.empty() ? path : std::filesystem::absolute(path);
   };
-  return {absolute(options.counter), absolute(options.vmclock), absolute(link.region_mapping()->path())};
+  return {absolute(options.counter), absolute(options.vmclock), absolute(link.region_mapping()->path()),
+          options.state};
 }
 
 // The first report that is `wanted`, if one comes within a second and a half.
@@ -167,11 +169,18 @@ class Agent {
 
   // Each is tried whatever became of the other, and again at the next tick.
   void mend_files() {
+    const auto before = links_.latest();
     link_trouble_.attempt([this] { follow_regions(); });
-    page_trouble_.attempt([this] {
-      if (writer_.mend()) spdlog::warn("the clock page or a file beside it was deleted; it is back");
+    const auto link = links_.latest();
+    page_trouble_.attempt([&] {
+      const platform::Mapping& region = *link->region_mapping();
+      if (writer_.mend(link->plugged_in() && !region.replaced() ? region.path() : ""))
+        spdlog::warn("the clock page, its region or a file beside it was lost; it is back");
       if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
     });
+    // Whoever still reads by the old region, as a library of release 0.3.0 may, must have no bound.
+    if (!options_.regions.empty() && link->region_mapping() != before->region_mapping())
+      transport::void_region(before->region());
     loop_.set_page_lost(page_trouble_.stands());
   }
 
@@ -220,7 +229,6 @@ class Agent {
 void run_agent(Options options, Pulses& pulses) {
   const platform::StopSignal stop;
   platform::survive_lost_pages();
-  clock::retire_earlier_page(options.clock);
   platform::require_stable_counter();
   if (options.identity.empty()) options.identity = platform::machine_id();
   const Rescuer rescuer(pulses, options.rescue_priority);

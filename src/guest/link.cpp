@@ -27,8 +27,7 @@ platform::Descriptor lock_against_agents(const std::filesystem::path& region) tr
 Link::Link(const std::filesystem::path& ring, const std::filesystem::path& region)
     : ring_(ring.empty() ? nullptr
                          : std::make_shared<const Mapping>(ring, Access::kWrite, sizeof(RingRegion))),
-      region_(std::make_shared<const Mapping>(region, Access::kWrite, sizeof(GuestRegion))),
-      region_name_(clock::RegionName::of(*region_)) {}
+      region_(std::make_shared<const Mapping>(region, Access::kWrite, sizeof(GuestRegion))) {}
 
 // Any neighbour can write over the ring's header. The daemon that serves the private region has judged it.
 Link Link::of_devices(const Devices& devices) {
@@ -51,7 +50,6 @@ Link Link::in_folder(const std::filesystem::path& folder, const std::string& nam
 
   if (before != nullptr && !before->region_->replaced()) {
     link.region_ = before->region_;
-    link.region_name_ = before->region_name_;
     link.lock_ = before->lock_;
   } else {
     link.lock_ = std::make_shared<const platform::Descriptor>(lock_against_agents(region));

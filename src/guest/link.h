@@ -4,7 +4,6 @@
 #include <filesystem>
 #include <memory>
 
-#include "clock/writer.h"
 #include "guest/devices.h"
 #include "platform/mapping.h"
 #include "transport/layout.h"
@@ -34,8 +33,6 @@ class Link {
   [[nodiscard]] transport::GuestRegion& region() const { return region_->as<transport::GuestRegion>(); }
   [[nodiscard]] const std::shared_ptr<const platform::Mapping>& region_mapping() const { return region_; }
 
-  [[nodiscard]] const clock::RegionName& region_name() const { return region_name_; }
-
   [[nodiscard]] bool replaced() const {
     return (ring_ != nullptr && ring_->replaced()) || region_->replaced();
   }
@@ -51,7 +48,6 @@ class Link {
 
   std::shared_ptr<const platform::Mapping> ring_;
   std::shared_ptr<const platform::Mapping> region_;
-  clock::RegionName region_name_;
   std::shared_ptr<const platform::Descriptor> lock_;
   bool of_devices_ = false;
 };

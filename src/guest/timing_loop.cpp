@@ -103,10 +103,7 @@ void TimingLoop::begin_round() {
   nonces_left_ = 0;  // A guest that is restored from a saved state must not use them a second time.
 
   link_ = &links_.acquire();
-  if (region_ != &link_->region()) {
-    region_ = &link_->region();
-    writer_.region_replaced(link_->region_name());
-  }
+  region_ = &link_->region();
   offer_is_new_ = offered_.follow(offer_);
   if (new_epoch_.load() && new_epoch_.exchange(false)) machine_.synchronizer().start_new_epoch();
   own_.follow(own_counter_);
@@ -127,7 +124,7 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   report_.write(report);
   round_.report = report;
   rounds_.push(round_);  // If the services have fallen behind, they miss a round.
-  if (round_.disruption != Disruption::kNone) doorbell_.ring();
+  if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone) doorbell_.ring();
 }
 
 void TimingLoop::write_report(const records::GuestReport& report) {

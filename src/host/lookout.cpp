@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "host/sleep_hook.h"
+#include "records/marking.h"
 
 namespace cotime::host {
 namespace {
@@ -44,6 +45,8 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
 void Lookout::tell(const Member& member, ReferenceState trouble) const {
   records::HostStatus& host_status = member.region().host_status;
   const records::Signal signal = host_status.signal();
+  if (const std::int64_t own = records::own_namespace_word(); host_status.namespace_word != own)
+    host_status.namespace_word = own;
   if (!signal.present() || host_status.timescale != timescale_.id() ||
       host_status.reference != reference_.code())
     host_status.serve(timescale_.id(), reference_.code());

@@ -2,8 +2,8 @@
 
 #include <cmath>
 
-#include "clock/mapped_inputs.h"
 #include "host/cadence.h"
+#include "platform/counter_file.h"
 
 namespace cotime::host {
 namespace {
@@ -18,7 +18,7 @@ constexpr sync::Envelope kEnvelope{.max_ppm = 10'000};
 
 std::optional<platform::Mapping> counter_file_of(const Options& options) {
   if (options.counter.empty()) return std::nullopt;
-  return clock::map_counter_file(options.counter);
+  return platform::map_counter_file(options.counter);
 }
 
 }  // namespace

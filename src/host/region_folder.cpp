@@ -47,7 +47,6 @@ void RegionFolder::own() {
 
 void RegionFolder::open_ring() {
   const auto path = transport::ring_path(folder_);
-  allow_list_->retire_if_outdated<RingRegion>(path);
   allow_list_->create<RingRegion>(path);
   auto ring = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(RingRegion));
   allow_list_->accept<RingRegion>(*ring);
@@ -120,10 +119,6 @@ bool RegionFolder::try_to_admit(const std::string& name) {
 
 void RegionFolder::admit(const std::string& name) {
   const auto path = transport::guest_path(folder_, name);
-  if (allow_list_->retire_if_outdated<GuestRegion>(path)) {
-    spdlog::warn("guest {} had a region of an earlier release; upgrade the guest, and restart it", name);
-    allow_list_->create<GuestRegion>(path);
-  }
   Member member{.name = name,
                 .guest_id = transport::identity_of(name),
                 .port = free_port(),

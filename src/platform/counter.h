@@ -57,6 +57,12 @@ struct alignas(64) CounterHeader {
   std::atomic<std::int64_t> offset_ns;
   std::uint64_t boots =
       0;  // Of the guest, which the kernel's boot id does not count if the guest is a process.
+
+  // Whether it begins a whole counter file of `size` bytes.
+  [[nodiscard]] bool fills(std::size_t size) const {
+    return size >= sizeof *this && magic == kMagic && segment_shift < 64 && segment_count != 0 &&
+           segment_count <= (size - sizeof *this) / sizeof(CounterSegment);
+  }
 };
 
 // A Counter's usual case, with the same values in the fewest instructions: no file, and a TSC above 1 GHz.

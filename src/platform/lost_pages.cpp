@@ -1,41 +1,127 @@
 #include "platform/lost_pages.h"
 
-#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
-#include <atomic>
+#include <array>
 #include <cerrno>
 #include <csignal>
-#include <cstddef>
 
 namespace cotime::platform {
 namespace {
 
 constexpr std::size_t kPageSize = 4096;
 
-std::atomic<std::uint64_t> losses;
+struct Range {
+  std::atomic<std::uintptr_t> start;  // 0 while the slot is free.
+  std::atomic<std::size_t> size;
+  std::atomic<std::atomic<bool>*> lost;
+};
 
-void replace_page(int signal, siginfo_t* fault, void* /*context*/) {
+// Never freed, since a handler may be looking through them.
+struct Ranges {
+  std::array<Range, 170> slots;
+  std::atomic<Ranges*> more;
+};
+
+Ranges guarded;
+std::atomic<bool> guards_everything;
+std::atomic<bool> installed;
+std::atomic<std::uint64_t> losses;
+struct sigaction earlier_action;
+
+template <class Wanted>
+Range* find_range(Wanted wanted) {
+  for (Ranges* ranges = &guarded; ranges != nullptr; ranges = ranges->more) {
+    for (Range& range : ranges->slots) {
+      if (wanted(range)) return &range;
+    }
+  }
+  return nullptr;
+}
+
+bool replace_page(std::byte* address) {
+  const auto number = reinterpret_cast<std::uintptr_t>(address);
+  const Range* const range = find_range([&](const Range& each) { return number - each.start < each.size; });
+  if (range == nullptr && !guards_everything) return false;
+  if (range != nullptr) range->lost.load()->store(true);
+  ++losses;
+  return map_zeros_over(address - number % kPageSize, kPageSize);
+}
+
+void on_bus_error(int signal, siginfo_t* fault, void* context) {
   const int interrupted_errno = errno;
-  auto* const address = static_cast<std::byte*>(fault->si_addr);
-  if (fault->si_code != BUS_ADRERR ||
-      ::mmap(address - reinterpret_cast<std::uintptr_t>(address) % kPageSize, kPageSize,
-             PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0) == MAP_FAILED) {
+  const bool mended = fault->si_code == BUS_ADRERR && replace_page(static_cast<std::byte*>(fault->si_addr));
+  errno = interrupted_errno;
+  if (mended || (earlier_action.sa_handler == SIG_IGN && fault->si_code <= 0)) return;
+  if (earlier_action.sa_handler == SIG_DFL || earlier_action.sa_handler == SIG_IGN) {
     static_cast<void>(std::signal(signal, SIG_DFL));
     static_cast<void>(std::raise(signal));
+    return;
   }
-  ++losses;
-  errno = interrupted_errno;
+  const struct sigaction earlier = earlier_action;
+  if ((static_cast<unsigned>(earlier.sa_flags) & SA_RESETHAND) != 0) earlier_action.sa_handler = SIG_DFL;
+  if ((earlier.sa_flags & SA_SIGINFO) != 0) {
+    earlier.sa_sigaction(signal, fault, context);
+  } else {
+    earlier.sa_handler(signal);
+  }
+}
+
+void install_handler() {
+  if (installed.exchange(true)) return;
+  struct sigaction action{};
+  action.sa_sigaction = on_bus_error;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;  // Go's threads have small stacks.
+  ::sigaction(SIGBUS, &action, &earlier_action);
 }
 
 }  // namespace
 
 void survive_lost_pages() {
-  struct sigaction action{};
-  action.sa_sigaction = replace_page;
-  action.sa_flags = SA_SIGINFO;
-  ::sigaction(SIGBUS, &action, nullptr);
+  guards_everything = true;
+  install_handler();
 }
 
 std::uint64_t lost_pages() { return losses.load(); }
+
+bool guard_against_loss(const void* start, std::size_t size, std::atomic<bool>& lost) noexcept {
+  install_handler();
+  const auto take = [&](Range& each) {
+    std::uintptr_t free = 0;
+    return each.start == 0 &&
+           each.start.compare_exchange_strong(free, reinterpret_cast<std::uintptr_t>(start));
+  };
+  for (;;) {
+    if (Range* const range = find_range(take)) {
+      range->lost = &lost;
+      range->size = size;
+      return true;
+    }
+    void* const room =
+        ::mmap(nullptr, sizeof(Ranges), PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (room == MAP_FAILED) return false;
+    auto* const added = static_cast<Ranges*>(room);
+    for (Ranges* next = guarded.more; added->more = next, !guarded.more.compare_exchange_weak(next, added);) {
+    }
+  }
+}
+
+void stop_guarding(const void* start) noexcept {
+  Range* const range =
+      find_range([&](const Range& each) { return each.start == reinterpret_cast<std::uintptr_t>(start); });
+  range->size = 0;
+  range->start = 0;
+}
+
+// By number, since ThreadSanitizer takes libc's mmap for a write that races with other threads' reads.
+bool map_over(void* start, std::size_t size, int protection, int descriptor) noexcept {
+  const long flags = MAP_FIXED | (descriptor < 0 ? MAP_PRIVATE | MAP_ANONYMOUS : MAP_SHARED);
+  const auto attempt = [&] {
+    return ::syscall(SYS_mmap, start, size, long{protection}, flags, long{descriptor}, 0L) != -1;
+  };
+  // The kernel counts both the old and the new against the limit.
+  return attempt() || (errno == EAGAIN && ::munlock(start, size) == 0 && attempt());
+}
 
 }  // namespace cotime::platform

@@ -20,13 +20,6 @@ struct PathReport {
   Nanos round_trip{};  // The least of the last round that used the path, less the residence.
 };
 
-// What the clock's machinery has to do without.
-enum ClockDefect : std::uint8_t {
-  kNoLender = 1,  // PATH.markers cannot be bound, so sandboxed applications cannot open the clock.
-  kNoRestartableSequence = 2,  // A publication that comes late shows as a step forward.
-  kNoPublicationTimer = 4,     // The same, for a stall that the guest's kernel cannot see.
-};
-
 // Written by the agent after each round. Counts outlast the agent, and start when the guest boots.
 struct GuestReport {
   std::uint64_t agent_id = 0;  // Drawn at the agent's start.
@@ -59,8 +52,7 @@ struct GuestReport {
   HostTime paired_host{};
   std::uint64_t contested = 0;  // 1 while another agent's reports keep taking the place of this one's.
   std::uint64_t page_lost = 0;  // 1 while the clock page or a file beside it is gone, and cannot be remade.
-  std::uint64_t clock_defects = 0;  // ClockDefect bits.
-  std::array<std::uint64_t, 3> spare{};
+  std::array<std::uint64_t, 4> spare{};
   std::uint64_t shortfalls = 0;  // The agent's shortfall_bits().
 };
 static_assert(sizeof(GuestReport) == 760);

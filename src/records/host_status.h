@@ -94,7 +94,10 @@ struct alignas(64) HostStatus {
   std::atomic<std::uint64_t> alarm;
   // A timescale that the host's operator has told the guest to take, however far behind it is.
   std::atomic<std::uint64_t> consented_timescale;
-  std::array<std::uint64_t, 4> spare;
+  // Twice what the daemon's time namespace adds to the monotonic clocks, plus 1. 0 from a daemon of release
+  // 0.3.0.
+  std::atomic<std::int64_t> namespace_word;
+  std::array<std::uint64_t, 3> spare;
 
   static constexpr std::int64_t kPtpDevice = 1000;
   static constexpr std::int64_t kUnknownReference = -1;

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fstream>
 #include <string>
 
 #include "base/kernel_clocks.h"
@@ -16,13 +17,28 @@ namespace cotime::records {
   return static_cast<clockid_t>((~static_cast<unsigned>(descriptor) << 3U) | 3U);
 }
 
-// The reference that a region was last served from, as any process on the host can read it.
+// HostStatus::namespace_word for this process.
+[[nodiscard]] inline std::int64_t own_namespace_word() {
+  static const std::int64_t word = [] {
+    std::string clock;
+    std::int64_t seconds = 0;
+    std::int64_t nanoseconds = 0;
+    std::ifstream{"/proc/self/timens_offsets"} >> clock >> seconds >>
+        nanoseconds;  // The first is "monotonic".
+    return 2 * (std::chrono::seconds{seconds} + Nanos{nanoseconds}).count() + 1;
+  }();
+  return word;
+}
+
+// The reference that a region was last served from, as any process on the host can read it, in any time
+// namespace.
 class ServedReference {
  public:
   explicit ServedReference(const HostStatus& host_status)
       : host_status_(host_status),
         timescale_(host_status.timescale.load()),
         reference_(host_status.reference.load()),
+        shift_(shift_to(host_status.namespace_word.load())),
         device_(reference_ < HostStatus::kPtpDevice
                     ? -1
                     : ::open(("/dev/ptp" + std::to_string(reference_ - HostStatus::kPtpDevice)).c_str(),
@@ -38,13 +54,19 @@ class ServedReference {
     const auto clock = device_ >= 0 ? clock_of_descriptor(device_) : static_cast<clockid_t>(reference_);
     const auto now = reference_ < 0 ? std::nullopt : try_read_clock(clock);
     if (!now || host_status_.timescale.load() != timescale_) return {};
-    return {timescale_, HostTime{*now}};
+    return {timescale_, HostTime{*now + shift_}};
   }
 
  private:
+  [[nodiscard]] Nanos shift_to(std::int64_t daemons_word) const {
+    const bool shifted = reference_ == CLOCK_MONOTONIC || reference_ == CLOCK_MONOTONIC_RAW;
+    return Nanos{shifted && daemons_word != 0 ? (daemons_word >> 1) - (own_namespace_word() >> 1) : 0};
+  }
+
   const HostStatus& host_status_;
   std::uint64_t timescale_;
   std::int64_t reference_;
+  Nanos shift_;
   int device_;
 };
 

@@ -6,6 +6,7 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
+#include <fstream>
 #include <type_traits>
 
 #include "transport/regions.h"
@@ -28,6 +29,16 @@ Access create_record(const std::filesystem::path& folder) {
   return ::access(path.c_str(), W_OK) == 0 ? Access::kWrite : Access::kRead;
 }
 
+// True if the file is too short for a region, and begins as one does for as far as it goes.
+template <class Region>
+bool is_cut_short(const std::filesystem::path& path) {
+  std::error_code no_file;
+  if (std::filesystem::file_size(path, no_file) >= sizeof(Region)) return false;
+  std::uint64_t start = Region::kMagic;
+  std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(&start), sizeof start);
+  return start == Region::kMagic;
+}
+
 }  // namespace
 
 AllowList::AllowList(const std::filesystem::path& folder)
@@ -35,6 +46,7 @@ AllowList::AllowList(const std::filesystem::path& folder)
 
 template <class Region>
 void AllowList::create(const std::filesystem::path& path) {
+  if (is_cut_short<Region>(path)) std::filesystem::remove(path);
   ino_t draft = 0;
   const bool created = create_region<Region>(path, [&](ino_t inode) {
     draft = inode;
@@ -50,18 +62,6 @@ void AllowList::accept(const platform::Mapping& file) {
   const bool foreign = std::is_same_v<Region, GuestRegion> && from_another_release<Region>(header);
   if (foreign || !cover(file.inode())) check_header<Region>(header, file.path());
   add(file.inode());
-}
-
-template <class Region>
-bool AllowList::retire_if_outdated(const std::filesystem::path& path) {
-  // What readers of version 1 watch: the alarm.
-  constexpr std::size_t kFirstAlarmOffset = 136;
-  if (!std::filesystem::exists(path)) return false;
-  const platform::Mapping file = map_unchecked<Region>(path, Access::kWrite);
-  const RegionHeader& header = file.as<Region>().header;
-  if (header.magic != Region::kMagic || header.version != 1 || cover(file.inode())) return false;
-  if constexpr (std::is_same_v<Region, GuestRegion>) ++file.as<std::atomic<std::uint64_t>>(kFirstAlarmOffset);
-  return std::filesystem::remove(path);
 }
 
 bool AllowList::cover(ino_t inode) const {
@@ -89,8 +89,6 @@ bool AllowList::replace(ino_t before, ino_t after) {
 
 template void AllowList::create<RingRegion>(const std::filesystem::path&);
 template void AllowList::create<GuestRegion>(const std::filesystem::path&);
-template bool AllowList::retire_if_outdated<RingRegion>(const std::filesystem::path&);
-template bool AllowList::retire_if_outdated<GuestRegion>(const std::filesystem::path&);
 template void AllowList::accept<RingRegion>(const platform::Mapping&);
 template void AllowList::accept<GuestRegion>(const platform::Mapping&);
 

@@ -16,18 +16,14 @@ class AllowList {
   // Creates the folder and the record if they are missing. Another user's record is only read.
   explicit AllowList(const std::filesystem::path& folder);
 
-  // Creates a RingRegion or GuestRegion, unless it exists. It is listed before anybody can see it.
+  // Creates a RingRegion or GuestRegion, unless it exists and has not been cut short. It is listed before
+  // anybody can see it.
   template <class Region>
   void create(const std::filesystem::path& path);
 
   // Throws BadInput unless the header is this release's, or the file is listed and merely written over.
   template <class Region>
   void accept(const platform::Mapping& file);
-
-  // Voids and deletes the file if an earlier release made it, which then cannot be mistaken for a forgery by
-  // a guest. Only the owner of the folder may, since that release's daemon is then gone.
-  template <class Region>
-  bool retire_if_outdated(const std::filesystem::path& path);
 
   void forget(const platform::Mapping& file) { replace(file.inode(), 0); }
 

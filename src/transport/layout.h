@@ -22,6 +22,7 @@ constexpr std::size_t kRegionSize = std::size_t{1} << 20;
 constexpr std::uint64_t kRegionVersion = 2;
 constexpr std::size_t kMaxGuests = 4096;
 
+// In a guest's region, the second half holds a records::Claim.
 struct alignas(128) RegionHeader {
   std::atomic<std::uint64_t> magic;
   std::atomic<std::uint64_t> version;

@@ -77,10 +77,8 @@ void check_header(const RegionHeader& header, const std::filesystem::path& path)
                                std::is_same_v<Region, RingRegion> ? "ring" : "guest region"));
   }
   if (const std::uint64_t version = header.version.load(); version != kRegionVersion) {
-    throw BadInput(
-        fmt::format("{} has region version {}, but this program speaks region version {}{}", path.string(),
-                    version, kRegionVersion,
-                    version < kRegionVersion ? "; start this release's cotime-host, which replaces it" : ""));
+    throw BadInput(fmt::format("{} has region version {}, but this program speaks region version {}",
+                               path.string(), version, kRegionVersion));
   }
 }
 

@@ -1,6 +1,7 @@
 #include "transport/replacement.h"
 
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <algorithm>
 #include <fstream>
@@ -11,6 +12,7 @@
 
 #include "platform/owner_lock.h"
 #include "platform/procfs.h"
+#include "records/claim.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -18,9 +20,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
-ino_t inode_of(const fs::path& path) {
+// Another file system may have the same inode.
+using FileId = std::pair<dev_t, ino_t>;
+
+FileId id_of(const fs::path& path) {
   struct stat facts{};
-  return ::stat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
+  return ::stat(path.c_str(), &facts) == 0 ? FileId{facts.st_dev, facts.st_ino} : FileId{};
+}
+
+// True if an agent has this region, or ended the page of the one before it.
+bool is_followed(const fs::path& file) try {
+  return platform::owner_of(file) || map_unchecked<GuestRegion>(file, platform::Access::kRead)
+                                             .as<records::Claim>(records::kClaimOffset)
+                                             .took_over != 0;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 pid_t owner(const fs::path& file) try {
@@ -38,19 +52,34 @@ bool void_file(const fs::path& file, const BeforeVoiding& before_voiding = {}) t
   return false;
 }
 
-// The inodes that a process maps under any of these names.
-std::set<ino_t> mapped_by(pid_t process, const std::set<std::string>& names) {
-  std::set<ino_t> inodes;
+// The files that a process maps under any of these names.
+std::set<FileId> mapped_by(pid_t process, const std::set<std::string>& names) {
+  std::set<FileId> files;
   std::ifstream maps{platform::proc_folder(process) / "maps"};
   for (std::string line; std::getline(maps, line);) {
     const std::size_t name = line.find('/');
     if (name == std::string::npos || !names.contains(line.substr(name))) continue;
     std::string skipped;
+    unsigned device_major = 0;
+    unsigned device_minor = 0;
+    char colon = 0;
     ino_t inode = 0;
-    std::istringstream{line} >> skipped >> skipped >> skipped >> skipped >> inode;
-    inodes.insert(inode);
+    std::istringstream{line} >> skipped >> skipped >> skipped >> std::hex >> device_major >> colon >>
+        device_minor >> std::dec >> inode;
+    files.emplace(makedev(device_major, device_minor), inode);
   }
-  return inodes;
+  return files;
+}
+
+// What /proc may call a file that had this name. If its file system has been detached to make way for the
+// present one, that is its path from the mount point.
+void add_names(std::set<std::string>& names, const fs::path& name) {
+  const fs::path canonical = fs::weakly_canonical(fs::absolute(name));
+  fs::path mount = canonical.parent_path();
+  while (mount.has_relative_path() && id_of(mount.parent_path()).first == id_of(mount).first)
+    mount = mount.parent_path();
+  for (const std::string each : {canonical, "/" / canonical.lexically_relative(mount)})
+    names.insert({each, each + " (deleted)"});
 }
 
 }  // namespace
@@ -69,43 +98,42 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
                                const BeforeVoiding& before_voiding) {
   // A clone opens its own region by its original's alias, so no region that is still in the folder is
   // earlier.
-  std::set<ino_t> present{0};
+  std::set<FileId> present{FileId{}};
   for (const fs::path& file : platform::entries_of(path.parent_path())) {
-    if (file.filename().string().starts_with(kGuestPrefix)) present.insert(inode_of(file));
+    if (file.filename().string().starts_with(kGuestPrefix)) present.insert(id_of(file));
   }
-  std::set<ino_t> voided;
+  std::set<FileId> voided;
   std::set<std::string> names;
   std::vector<fs::path> all = aliases;
   all.push_back(path);
   for (const fs::path& name : all) {
-    const std::string canonical = fs::weakly_canonical(fs::absolute(name));
-    names.insert({canonical, canonical + " (deleted)"});
-    if (const ino_t inode = inode_of(name);
-        !present.contains(inode) && !fs::is_symlink(name) && void_file(name, before_voiding))
-      voided.insert(inode);
+    add_names(names, name);
+    if (const FileId id = id_of(name);
+        !present.contains(id) && !fs::is_symlink(name) && void_file(name, before_voiding))
+      voided.insert(id);
   }
 
-  std::map<pid_t, std::set<ino_t>> holders;
+  std::map<pid_t, std::set<FileId>> holders;
   for (const pid_t pid : platform::all_processes()) {
-    std::set<ino_t> inodes = mapped_by(pid, names);
-    std::erase_if(inodes, [&present](ino_t inode) { return present.contains(inode); });
-    if (inodes.empty()) continue;
+    std::set<FileId> files = mapped_by(pid, names);
+    std::erase_if(files, [&present](FileId id) { return present.contains(id); });
+    if (files.empty()) continue;
     // An agent and QEMU each keep a descriptor, which opens the file although it has no name.
     for (const auto& [descriptor, name] : platform::files_open_in(pid)) {
       if (!names.contains(name)) continue;
-      const ino_t inode = inode_of(descriptor);
-      if (inodes.contains(inode) && !voided.contains(inode) && void_file(descriptor, before_voiding))
-        voided.insert(inode);
+      const FileId id = id_of(descriptor);
+      if (files.contains(id) && !voided.contains(id) && void_file(descriptor, before_voiding))
+        voided.insert(id);
     }
-    holders.emplace(pid, std::move(inodes));
+    holders.emplace(pid, std::move(files));
   }
 
   Predecessors found;
   // The daemon lets go of an old file by itself. So do the readers of an agent that has taken the new one.
   holders.erase(owner(daemon_lock_path(path.parent_path())));
-  const bool followed = owner(path) != 0;
-  for (const auto& [pid, inodes] : holders) {
-    if (std::ranges::includes(voided, inodes)) {
+  const bool followed = is_followed(path);
+  for (const auto& [pid, files] : holders) {
+    if (std::ranges::includes(voided, files)) {
       found.voided.push_back(pid);
     } else if (!followed) {
       found.unvoided.push_back(pid);

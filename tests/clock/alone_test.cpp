@@ -1,54 +1,18 @@
-// A reader stands alone: whatever its process lacks, and whatever becomes of the files.
+// A reader stands alone: whatever its process lacks, the library does it no harm.
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
-#include <sched.h>
-#include <sys/mount.h>
-#include <sys/resource.h>
-#include <sys/wait.h>
-#include <unistd.h>
+#include <sys/mman.h>
 
-#include <fstream>
+#include <thread>
 
 #include "base/errors.h"
-#include "clock/page_file.h"
+#include "clock/confinement.h"
 #include "clock/rig.h"
+#include "platform/socket_address.h"
 
 namespace cotime::clock {
 namespace {
-
-namespace fs = std::filesystem;
-
-constexpr int kCannotIsolate = 77;
-
-// The exit code of a child that runs `body`, or the negated signal that killed it.
-int in_child(const std::function<int()>& body) {
-  const pid_t child = ::fork();
-  if (child == 0) ::_exit(body());
-  int status = 0;
-  ::waitpid(child, &status, 0);
-  return WIFEXITED(status) ? WEXITSTATUS(status) : -WTERMSIG(status);
-}
-
-// Gives this process mounts of its own, and covers `folder` with an empty file system.
-bool cover(const fs::path& folder, const char* options) {
-  const std::string user = "0 " + std::to_string(::geteuid()) + " 1";
-  const std::string group = "0 " + std::to_string(::getegid()) + " 1";
-  if (::unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) return false;
-  std::ofstream("/proc/self/setgroups") << "deny";
-  std::ofstream("/proc/self/uid_map") << user;
-  std::ofstream("/proc/self/gid_map") << group;
-  return ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
-         ::mount("none", folder.c_str(), "tmpfs", 0, options) == 0;
-}
-
-void use_up_descriptors(int spare = 0) {
-  const rlimit few{64, 64};
-  ::setrlimit(RLIMIT_NOFILE, &few);
-  while (::dup(STDERR_FILENO) >= 0) {
-  }
-  for (int i = 1; i <= spare; ++i) ::close(64 - i);
-}
 
 std::ptrdiff_t count_in(const fs::path& folder) { return std::distance(fs::directory_iterator(folder), {}); }
 
@@ -89,124 +53,116 @@ TEST_F(Alone, WithNoDescriptorToSpareItReadsAsOthersDo) {
   EXPECT_NEAR(now(clock).time_ns, 5001'000'000'000, 2000);
 }
 
-struct ShortOfDescriptors : Alone {
-  ShortOfDescriptors() { move_markers_to_dev(); }
-
-  // 0 if a handle that has only `spare` descriptors left stands at the marker of a replaced region.
-  int follows_a_new_region(int spare, bool sandboxed) {
-    const Handle clock = rig.open();
-    rig.replace_region();
-    EXPECT_EQ(rig.follow_region(), Disruption::kNone);
-    const auto body = [&] {
-      use_up_descriptors(spare);
-      // On a busy machine, the agent's answer may miss a read's patience.
-      for (int i = 0; sandboxed && i < 20 && distrusted(now(clock)); ++i) rig.advance(kSilence);
-      const cotime_reading before = now(clock);
-      if (!sandboxed && before.status != COTIME_SYNCED) return 1;
-      rig.jump(5s);
-      rig.mark();
-      if (now(clock).time_ns - before.time_ns > 1'000'000) return 2;
-      return ::waitpid(-1, nullptr, __WALL | WNOHANG) == -1 && ::fcntl(STDERR_FILENO, F_GETFD) >= 0 ? 0 : 3;
-    };
-    return sandboxed ? with_hidden_markers(body) : in_child(body);
-  }
-};
-
-TEST_F(ShortOfDescriptors, WithNoneItStillFollowsANewRegion) { EXPECT_EQ(follows_a_new_region(0, false), 0); }
-
-TEST_F(ShortOfDescriptors, SoItDoesInASandboxWithRoomForTheAgentsSocketAlone) {
-  const int result = follows_a_new_region(1, true);
-  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
-  EXPECT_EQ(result, 0);
-}
-
-TEST_F(Alone, OneThatCannotReachANewRegionIsDisruptedUntilItCan) {
-  const Handle clock = rig.open();
-  const cotime_reading before = now(clock);
-  rig.replace_region();
-  ASSERT_EQ(rig.follow_region(), Disruption::kNone);
-  fs::rename(rig.sources.region, rig.folder / "hidden");
-  fs::remove(rig.page.string() + kLenderSuffix);
-  const cotime_reading blind = now(clock);
-  EXPECT_TRUE(distrusted(blind));
-  EXPECT_EQ(blind.time_ns, ns(rig.truth()));
-  EXPECT_GT(blind.disruptions, before.disruptions);
-
-  fs::rename(rig.folder / "hidden", rig.sources.region);
-  rig.steer();
-  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-  EXPECT_EQ(now(clock).disruptions, blind.disruptions);
-}
-
-TEST_F(Alone, ASandboxedOneThatMissesTheAgentAsksAgainWithinMilliseconds) {
-  move_markers_to_dev();
-  const Handle clock = rig.open();
-  rig.replace_region();
-  ASSERT_EQ(rig.follow_region(), Disruption::kNone);
-  const fs::path lender = rig.page.string() + kLenderSuffix;
-  const int result = with_hidden_markers([&] {
-    fs::rename(lender, rig.folder / "away");
-    if (!distrusted(now(clock))) return 1;
-    fs::rename(rig.folder / "away", lender);
-    rig.mark();
-    const std::int64_t marked = now(clock).time_ns;
-    // Only a reader that has the new region stands at its marker.
-    for (int i = 0; i < 200; ++i) {
-      rig.advance(1ms);
-      now(clock);
-    }
-    return now(clock).time_ns < marked + 100'000'000 ? 0 : 2;
-  });
-  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
-  EXPECT_EQ(result, 0);
-}
-
-TEST_F(Alone, OneThatLacksANewRegionReadsAsTheOthersDoAfterAPause) {
-  const Handle sighted = rig.open();
-  const Handle blind = rig.open();
-  rig.freeze(4s);
-  rig.replace_region();
-  rig.mark();
-  rig.publish_host_time();
-  ASSERT_EQ(rig.follow_region(), Disruption::kMarker);
-  const std::int64_t first = now(sighted).time_ns;
-  fs::remove(rig.sources.region);
-  fs::remove(rig.page.string() + kLenderSuffix);
-  EXPECT_EQ(now(blind).time_ns, first);
-  for (int round = 0; round < 3; ++round) {
-    ASSERT_EQ(rig.writer->check(), Disruption::kNone);
-    rig.run_free();
-    EXPECT_EQ(now(sighted).time_ns, ns(rig.truth()));
-    rig.freeze(10ms);
-    rig.publish_host_time();
-    EXPECT_EQ(now(sighted).time_ns, now(blind).time_ns);
-  }
-}
-
-TEST_F(Alone, WithNoDescriptorToSpareItFindsTheNextAgentsPage) {
-  const Handle clock = rig.open();
-  rig.writer.reset();
-  fs::remove(rig.page);
-  rig.start_agent();
-  rig.advance(10s);
-  rig.set(rig.truth());
-  const int result = in_child([&] {
-    use_up_descriptors();
-    return now(clock).status == COTIME_SYNCED ? 0 : 1;
-  });
-  EXPECT_EQ(result, 0);
-}
-
-TEST_F(Alone, AHandleThatOpensBeforeTheAgentsFirstEntryHasTheFiles) {
-  rig.writer.reset();
-  fs::remove(rig.page);
-  static_cast<void>(take_page(rig.page, rig.sources));
-  const Handle clock = rig.open();
+TEST_F(Alone, AHandleThatOpensBeforeTheClockIsSetHasTheFiles) {
+  Rig unset;
+  const Handle clock = unset.open();
   EXPECT_EQ(now(clock).status, COTIME_UNSYNCED);
-  rig.start_agent();
-  rig.set();
-  fs::remove(rig.sources.region);
+  unset.set();
+  fs::remove(unset.sources.region);
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+}
+
+// The bound lasts for 25 s, and the last 5 s are in HOLDOVER.
+TEST_F(Alone, ReadsAndStampsMakeNoSystemCallAndNoPageFaultThroughAnOutageOfTheAgent) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizer makes both";
+#endif
+  const Line line = rig.writer->current().target;
+  rig.writer->publish({line, line, {100ns, {Rate::kOne / 28'000'000}, 0}, Status::kSynced, Rig::kEpoch});
+  rig.writer.reset();
+  const int result = in_child([&]() -> int {
+    const Handle clock = rig.open();
+    const bool locked = ::mlockall(MCL_CURRENT | MCL_FUTURE) == 0;  // Most users may not lock this much.
+    // Locking does not make the test's own shared pages writable.
+    rig.advance(0ns);
+    rig.publish_host_time();
+    filter_calls({SYS_exit_group, SYS_getrusage}, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS);
+    const auto faults = [] {
+      rusage usage{};
+      ::getrusage(RUSAGE_THREAD, &usage);
+      return usage.ru_minflt + usage.ru_majflt;
+    };
+    const long before = faults();
+    for (Nanos outage{}; outage < 30s; outage += 1ms, rig.advance(1ms)) {
+      if (outage > 20s) rig.publish_host_time();  // Until then the daemon is away too.
+      const bool synced = now(clock).status == COTIME_SYNCED && cotime_synced_until(clock.get()) != 0 &&
+                          converted(clock, cotime_stamp_now(clock.get())).status == COTIME_SYNCED;
+      if (synced != (outage < 25s) && std::chrono::abs(outage - 25s) > 500ms) ::_exit(1);
+    }
+    ::_exit(faults() == before || !locked ? 0 : 2);
+  });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no filter";
+  EXPECT_EQ(result, 0);
+}
+
+TEST_F(Alone, AThreadThatIsCancelledInOpeningDiesAfterwards) {
+  const int result = in_child([&] {
+    pthread_t thread{};
+    const auto open = [](void* path) -> void* {
+      ::pthread_cancel(::pthread_self());
+      if (open_result(static_cast<const char*>(path)) == 0) ::pthread_testcancel();
+      return nullptr;
+    };
+    void* end = nullptr;
+    ::pthread_create(&thread, nullptr, open, const_cast<char*>(rig.page.c_str()));
+    return ::pthread_join(thread, &end) == 0 && end == PTHREAD_CANCELED ? 0 : 1;
+  });
+  EXPECT_EQ(result, 0);
+}
+
+TEST_F(Alone, OpeningNamesTheLimitOnLockedMemory) {
+  const int result = in_child([&] {
+    Handle first{nullptr, cotime_close};
+    if (!reach_the_limit_on_locked_memory([&] { first = rig.open(); })) return kCannotIsolate;
+    return std::string_view(cotime_strerror(open_result(rig.page))).find("locked memory") ==
+                   std::string_view::npos
+               ? 1
+               : 0;
+  });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system cannot be brought to that limit";
+  EXPECT_EQ(result, 0);
+}
+
+TEST_F(Alone, TheApplicationsOwnBusErrorsAreStillItsOwn) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizer has a handler of its own";
+#endif
+  const Handle clock = rig.open();
+  const int result = in_child([&] {
+    std::ofstream(rig.folder / "own") << "a file of the application's";
+    const platform::Mapping own(rig.folder / "own", platform::Access::kRead);
+    fs::resize_file(rig.folder / "own", 0);
+    return int{own.as<volatile char>()};
+  });
+  EXPECT_EQ(result, -SIGBUS);
+}
+
+// The kernel counts descriptors that wait in a socket against the sender's limit on open files.
+TEST_F(Alone, IdleConnectionsKeepNobodyFromBorrowing) {
+  move_markers_to_dev();
+  rig.writer.reset();
+  const Helper<int> agent(
+      [&] {
+        const rlimit usual{1024, 1024};
+        // In a namespace of its own, even root has that limit.
+        if (!cover("/proc/sys/fs", "") || ::setrlimit(RLIMIT_NOFILE, &usual) != 0) return false;
+        rig.start_agent();
+        return true;
+      },
+      [](char) { return 0; });
+  const Helper<int> idler(
+      [&] {
+        const rlimit many{2048, 2048};
+        const auto address = platform::SocketAddress::of(rig.page.string() + kLenderSuffix);
+        bool done = ::setrlimit(RLIMIT_NOFILE, &many) == 0;
+        for (int i = 0; done && i < 1100; ++i)
+          done = ::connect(::socket(AF_UNIX, SOCK_STREAM, 0), address->get(), address->size()) == 0;
+        return done;
+      },
+      [](char) { return 0; });
+  if (!agent.ready() || !idler.ready())
+    GTEST_SKIP() << "this system allows no user namespace, or too few files";
+  EXPECT_EQ(with_hidden_markers([&] { return -open_result(rig.page); }), 0);
 }
 
 TEST_F(Alone, HandlesLeaveNothingBehind) {
@@ -287,9 +243,9 @@ TEST_F(Alone, OneThatOpensAfterTheRegionIsDeletedStillSeesItsMarker) {
 TEST_F(Alone, ADeviceIsKnownByItsNumber) {
   struct stat facts{};
   ASSERT_EQ(::stat("/dev/zero", &facts), 0);
-  EXPECT_EQ(file_identity("/dev/zero"), facts.st_rdev | kDeviceIdentity);
-  rig.writer->region_replaced(RegionName::of({"/dev/zero", platform::Access::kRead, 4096}));
-  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  EXPECT_EQ(file_number(facts), facts.st_rdev | std::uint64_t{1} << 63);
+  rig.sources.region = "/dev/zero";
+  EXPECT_EQ(rig.follow_region(), Disruption::kAlarm);
   rig.resync();
   EXPECT_TRUE(distrusted(now(rig.open())));
 }
@@ -314,73 +270,6 @@ TEST_F(Alone, AFullFileSystemRefusesTheAgentAndKillsNobody) {
   });
   if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
   EXPECT_EQ(result, 0);
-}
-
-struct Deleted : Alone {
-  Deleted() {
-    rig.page = rig.folder / "run/clock";
-    rig.start_agent();
-    rig.set();
-    rig.mark();
-    static_cast<void>(rig.writer->check());
-    rig.set();
-    clock = rig.open();
-    stamp = cotime_stamp_now(clock.get());
-    before = now(clock);
-    rig.writer->agent_area()[100] = std::byte{42};
-    fs::remove_all(rig.folder / "run");
-  }
-
-  Handle clock{nullptr, cotime_close};
-  cotime_stamp stamp{};
-  cotime_reading before{};
-};
-
-TEST_F(Deleted, TheAgentMendsItsFolderAndTakesItsReadersAlong) {
-  EXPECT_TRUE(rig.writer->mend());
-  EXPECT_FALSE(rig.writer->mend());
-  EXPECT_THROW(Writer(rig.page, rig.sources, rig.hook), std::runtime_error);
-  for (int life = 0; life < 2; ++life, rig.start_agent()) {
-    rig.advance(5s);
-    rig.resync();
-    EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-    EXPECT_EQ(now(clock).disruptions, before.disruptions);
-    EXPECT_EQ(now(rig.open()).time_ns, now(clock).time_ns);
-    EXPECT_EQ(converted(clock, stamp).status, COTIME_SYNCED);
-    EXPECT_EQ(rig.writer->agent_area()[100], std::byte{42});
-  }
-}
-
-TEST_F(Deleted, AReaderThatCannotReachTheNewPageIsServedInTheOld) {
-  EXPECT_TRUE(rig.writer->mend());
-  fs::remove(rig.page);
-  rig.advance(5s);
-  rig.resync();
-  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-}
-
-TEST_F(Deleted, ReadersFindTheNextAgentsPageOnceItsClockIsSet) {
-  const Handle stamping = std::exchange(clock, nullptr);
-  rig.start_agent();
-  rig.advance(5s);
-  EXPECT_EQ(now(stamping).status, COTIME_HOLDOVER) << "never UNSYNCED again";
-  rig.advance(250ms);
-  rig.set(rig.truth());
-  const cotime_stamp fresh = cotime_stamp_now(stamping.get());
-  EXPECT_EQ(converted(stamping, fresh).status, COTIME_SYNCED);
-  EXPECT_EQ(now(stamping).status, COTIME_SYNCED);
-  EXPECT_GT(now(stamping).disruptions, before.disruptions);
-  EXPECT_TRUE(distrusted(converted(stamping, stamp)));
-}
-
-TEST_F(Deleted, AnotherProgramsFileInItsPlaceIsLeftAlone) {
-  fs::create_directory(rig.folder / "run");
-  std::ofstream(rig.page) << "something that a person wrote";
-  EXPECT_THROW(rig.writer->mend(), BadInput);
-  EXPECT_EQ(fs::file_size(rig.page), 29);
-  rig.advance(5s);
-  rig.resync();
-  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
 }
 
 }  // namespace

@@ -42,7 +42,7 @@ TEST_F(DeviceAccess, SoItStaysForAnHourWithoutTheAgent) {
   rig.writer.reset();
   for (const Nanos silence : {Nanos{1s}, Nanos{30s}, Nanos{1h}}) {
     rig.advance(silence);
-    EXPECT_EQ(loads_in([&] { return reader.now(); }), 3) << "it looks for a newer page";
+    EXPECT_EQ(loads_in([&] { return reader.now(); }), 4) << "it looks at the region's claim too";
     rig.advance(100ms);
     EXPECT_EQ(loads_in([&] { return reader.now(); }), 1);
     EXPECT_EQ(loads_in([&] { return reader.stamp(); }), 2);

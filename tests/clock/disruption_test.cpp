@@ -36,7 +36,8 @@ struct Disrupted : testing::Test {
     EXPECT_EQ(rig.writer->check(), Disruption::kNone);
     EXPECT_EQ(rig.writer->current().bound.initial, kUnbounded);
     EXPECT_TRUE(distrusted(now(clock)));
-    EXPECT_EQ(elsewhere().time_ns, first.time_ns);
+    // A clock that the host has left behind takes a last small stair to the host's time.
+    EXPECT_EQ(elsewhere().time_ns, cause == Disruption::kHostAhead ? ns(rig.truth()) : first.time_ns);
     expect_recovery();
     EXPECT_EQ(now(clock).disruptions, first.disruptions);
   }
@@ -75,8 +76,76 @@ TEST_F(Disrupted, ByAPauseThatOnlyTheHostsTimeShows) {
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
   rig.freeze(5ms);
   rig.publish_host_time();
-  EXPECT_EQ(now(clock).time_ns, before.time_ns) << "only a marker lets the clock take stairs";
+  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth()) - kLead, kLead);
   expect_noticed(Disruption::kHostAhead);
+}
+
+// The counter is still above the model's start, which on a shared oscillator is up to 125 ms ago.
+TEST_F(Disrupted, ByAnUnmarkedJumpBackThatOnlyTheHostsTimeShows) {
+  rig.advance(100ms);
+  before = now(clock);
+  rig.freeze(50ms);
+  rig.jump(-50ms);
+  rig.publish_host_time();
+  expect_noticed(Disruption::kHostAhead);
+}
+
+TEST_F(Disrupted, AMarkerIsDatedAfterAnEarlierDisruptionWithoutTheDaemon) {
+  rig.freeze(50ms);
+  rig.publish_host_time();
+  ASSERT_EQ(rig.writer->check(), Disruption::kHostAhead);
+  for (int round = 0; round < 10; ++round, rig.advance(8ms)) rig.run_free();
+  before = now(clock);
+  rig.jump(5s);
+  rig.mark();
+  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth()), 1'000'000);
+  expect_noticed(Disruption::kMarker);
+}
+
+// It may lead by the worst frequency, 1%, over the time since the host's time was last fresh.
+TEST_F(Disrupted, AStaleHostsTimeGivesAnUnboundedClockNoLeap) {
+  rig.publish_host_time();
+  rig.run_free();
+  rig.advance(10ms);
+  rig.publish_host_time();
+  rig.advance(850ms);
+  rig.run_free();
+  before = now(clock);
+  rig.mark();
+  EXPECT_GE(elsewhere().time_ns, before.time_ns);
+  EXPECT_LE(elsewhere().time_ns, ns(rig.truth() + 9ms));
+}
+
+TEST_F(Disrupted, AnUnboundedClockIsTiedAfreshOnceEvidenceShowsAnUnmarkedLeap) {
+  rig.run_free();
+  rig.jump(5s);
+  const RawTime from = rig.writer->next_switch();
+  const Line slew{from, time_at(rig.writer->current(), from), times(0.5)};
+  rig.writer->publish({{from, rig.truth(), ppm(0)}, slew, {}, Status::kHoldover, Rig::kEpoch});
+  rig.advance(100ms);
+  before = now(clock);
+  rig.mark();
+  EXPECT_GE(elsewhere().time_ns, before.time_ns);
+}
+
+TEST_F(Disrupted, ARunningAgentLetsTheClockRunOnAfterAMarkerWithoutTheDaemon) {
+  rig.publish_host_time();
+  rig.freeze(30s);
+  rig.mark();
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  for (int round = 0; round < 100; ++round) {
+    rig.run_free();
+    const std::int64_t last = elsewhere().time_ns;
+    rig.advance(8ms);
+    ASSERT_EQ(elsewhere().time_ns, last + 8'000'000);
+    ASSERT_TRUE(distrusted(now(clock)));
+    ASSERT_EQ(rig.writer->check(), Disruption::kNone);
+  }
+  before = now(clock);
+  rig.jump(-1h);
+  rig.mark();
+  EXPECT_LE(now(clock).time_ns, before.time_ns + 9'000'000);
+  EXPECT_GE(elsewhere().time_ns, before.time_ns);
 }
 
 TEST_F(Disrupted, ByAnUnmarkedJumpBelowTheAnchor) {
@@ -141,8 +210,8 @@ TEST_F(Disrupted, TheClockFollowsTheHostInStairsUntilThereIsEvidence) {
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   const std::int64_t stood = now(clock).time_ns;
   rig.advance(1s);
-  rig.run_free();
   EXPECT_EQ(now(clock).time_ns, stood);
+  rig.run_free();
   rig.publish_host_time();
   EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
   rig.host_status().raise_alarm();
@@ -291,20 +360,9 @@ TEST_F(Disrupted, AnAbsentDeviceIsNeverNoNews) {
     rig.replace_region();
     rig.mark();
     EXPECT_EQ(rig.follow_region(), Disruption::kMarker);
+    EXPECT_TRUE(distrusted(now(clock)));
     expect_recovery();
   }
-}
-
-TEST_F(Disrupted, AReplacedRegionCostsNothingAndItsMarkerIsWatched) {
-  rig.mark();
-  expect_noticed(Disruption::kMarker);
-  before = now(clock);
-  rig.replace_region();
-  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-  EXPECT_EQ(rig.follow_region(), Disruption::kNone);
-  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-  rig.mark();
-  expect_noticed(Disruption::kMarker);
 }
 
 TEST_F(Disrupted, AMarkerInTheOldRegionIsNotLost) {
@@ -314,21 +372,13 @@ TEST_F(Disrupted, AMarkerInTheOldRegionIsNotLost) {
   EXPECT_TRUE(distrusted(now(clock)));
 }
 
-TEST_F(Disrupted, NorIsOneThatANewAgentCannotLookAt) {
-  rig.mark();
-  rig.replace_region();
-  rig.start_agent();
-  EXPECT_TRUE(distrusted(now(clock)));
-  EXPECT_NE(rig.writer->check(), Disruption::kNone);
-  expect_recovery();
-}
-
 TEST_F(Disrupted, ARegionThatIsGoneAgainIsWaitedFor) {
   rig.replace_region();
   std::filesystem::remove(rig.sources.region);
   EXPECT_EQ(rig.follow_region(), Disruption::kNone);
   rig.replace_region();
   EXPECT_EQ(rig.follow_region(), Disruption::kNone);
+  now(clock);
   expect_recovery();
 }
 

@@ -159,20 +159,6 @@ TEST(Page, AnotherVersionIsRefusedByName) {
   EXPECT_THAT(cotime_strerror(-EPROTO), HasSubstr("version"));
 }
 
-TEST(Page, OneOfVersionOneIsSpoiledForItsReadersAndReplaced) {
-  Rig rig;
-  rig.page = rig.folder / "old";
-  const std::array<std::uint64_t, 2> start{PageHeader::kMagic, 1};
-  platform::create_whole(rig.page, {reinterpret_cast<const char*>(start.data()), sizeof start},
-                         8192 + 1024 * 320, 0644);
-  const platform::Mapping old(rig.page, platform::Access::kWrite);
-  old.as<std::uint64_t>(4096) = 2 * (1024 + 700);
-  EXPECT_EQ(open_result(rig.page), -EPROTO);
-  rig.start_agent();
-  EXPECT_NE(old.as<std::uint64_t>(8192 + 700 * 320 + 8), 0) << "the digest of markers, in the entry in force";
-  EXPECT_EQ(now(rig.open()).status, COTIME_UNSYNCED);
-}
-
 TEST(Page, OtherFilesAreRefusedAndLeftAlone) {
   Rig rig;
   const auto notes = rig.folder / "notes";

@@ -65,10 +65,16 @@ class Rig {
     host_status().serve(kTimescale, records::HostStatus::kUnknownReference);
   }
 
-  // As the agent does when its link has moved.
+  // As the agent's main thread does, and then its timing thread.
+  bool mend() {
+    const bool mended = writer->mend(sources.region);
+    found = writer->check();
+    return mended;
+  }
+
   [[nodiscard]] Disruption follow_region() {
-    writer->region_replaced(RegionName::of(*region_));
-    return writer->check();
+    mend();
+    return found;
   }
 
   [[nodiscard]] Handle open() const {
@@ -115,6 +121,7 @@ class Rig {
     const Line line{writer->next_switch(), time, ppm(0)};
     truth_less_counter_ = time.time_since_epoch() - line.anchor.time_since_epoch();
     writer->publish({line, line, kBound, Status::kSynced, epoch});
+    if (writer->take_call_for_mending()) mend();
   }
 
   // As after an exchange: it aims at the reference.
@@ -144,7 +151,8 @@ class Rig {
 
   ScratchFolder folder;
   std::filesystem::path page = folder / "clock";
-  Sources sources{folder / "counter", folder / "vmclock", folder / "region"};
+  Sources sources{folder / "counter", folder / "vmclock", folder / "region", folder / "state"};
+  Disruption found = Disruption::kNone;  // By the last mend().
   Hook hook;
   std::unique_ptr<Writer> writer;
 

@@ -44,6 +44,7 @@ TEST_F(Stamps, BecomeTheReadingsOfTheirMomentsAcrossPauses) {
     if (round == 400) rig.replace_region();
     take();
     static_cast<void>(round == 400 ? rig.follow_region() : rig.writer->check());
+    if (round == 400) now(clock);
     rig.steer(round % 2 == 0 ? 300ns : -300ns, ppm(round % 2 == 0 ? 20 : -20));
   }
   std::vector<cotime_reading> readings(stamps.size());

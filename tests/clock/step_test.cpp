@@ -3,6 +3,7 @@
 #include <sys/time.h>
 
 #include <csignal>
+#include <thread>
 
 #include "clock/prompt_store.h"
 #include "clock/rig.h"
@@ -75,6 +76,30 @@ TEST(Step, NoneFromAStallAtAnyInstructionOfAPublication) {
     last = now(clock).time_ns;
   }
   EXPECT_EQ(steps, 0) << "in " << stalls << " stalls";
+}
+
+// Without restartable sequences or a timer, nothing drops a late publication. This one is made by hand.
+TEST(Step, NoneBackWhenTheHeadMovesLateAtTheStartOfAHalfSpeedSlew) {
+  for (const Nanos late : {8ms, 100ms}) {
+    Rig rig(Ticking::kRunning);
+    rig.set();
+    rig.steer();
+    rig.writer.reset();
+    const Handle clock = rig.open();
+    const platform::Mapping file(rig.page, platform::Access::kWrite);
+    Page& page = file.as<Page>();
+    const std::uint64_t next = page.head().generation() + 1;
+    Entry entry = page.load(next - 1);
+    ClockModel& model = entry.terms.model;
+    const RawTime from = rig.counter();
+    model.slew = {from, time_at(model, from), times(0.5)};
+    model.target = {from, model.slew.time - 1s, ppm(0)};
+    page.store(next, entry);
+    std::this_thread::sleep_for(late);
+    const std::int64_t before = now(clock).time_ns;
+    page.head_word = Head::of(next, false).word;
+    EXPECT_GE(now(clock).time_ns, before);
+  }
 }
 
 // Spinning stands in for the hypervisor: the kernel sees a thread that runs.

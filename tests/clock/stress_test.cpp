@@ -214,7 +214,7 @@ TEST_F(Stress, ReadersFollowAPageThatIsDeletedAgainAndAgain) {
   });
   for (int round = 0; round < 50 && !HasFailure(); ++round) {
     std::filesystem::remove(rig.page);
-    EXPECT_TRUE(rig.writer->mend());
+    EXPECT_TRUE(rig.writer->mend(rig.sources.region));
     for (const auto& reads : tally.reads_by) wait_for(reads, 300);
   }
   expect_order();

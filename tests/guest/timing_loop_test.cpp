@@ -89,6 +89,7 @@ TEST_F(TimingThread, FollowsAReplacedRegionWithoutAllocating) {
   const auto replacement = std::make_shared<const Link>(Link::in_folder(folder / "regions", "one"));
   replacement->region().host_status.raise_alarm();
   links.publish(replacement);
+  ASSERT_TRUE(writer.mend(replacement->region_mapping()->path()));
   ASSERT_TRUE(comes_to_report([](const records::GuestReport& report) { return report.disruptions > 0; }));
   EXPECT_EQ(allocations_on_timing_thread, 0);
 }

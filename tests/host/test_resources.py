@@ -209,23 +209,6 @@ def test_idle_clients_keep_nobody_from_the_metrics(plant):
             assert b'guest="press"' in page.read()
 
 
-def test_the_regions_of_the_first_release_are_voided_and_replaced(plant):
-    def first_release(name, head, size):
-        file = (plant.regions / name).open("w+b", buffering=0)
-        file.write(head + struct.pack("<Q", 1))
-        file.truncate(size)
-        return file
-
-    with first_release("ring", b"COTMRING", MIB), first_release("daemon.lock", b"", 65544), \
-            first_release("guest-press", b"COTMGEST", MIB) as old:
-        plant.start_agent("press", stderr=subprocess.PIPE)
-        assert b"has region version 1" in plant.agents["press"].communicate(timeout=10)[1]
-        plant.start_daemon()
-        wait_for(lambda: os.fstat(old.fileno()).st_nlink == 0, 10, "replacement")
-        assert struct.unpack("<Q", os.pread(old.fileno(), 8, 136)) == (1,), "the alarm of version 1"
-    plant.boot("press")
-
-
 def wake_ups(process):
     """Of all its threads but the timing thread."""
     total = 0

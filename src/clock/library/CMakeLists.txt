@@ -7,7 +7,9 @@ target_include_directories(cotime PUBLIC $<BUILD_INTERFACE:${PROJECT_SOURCE_DIR}
                                          $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)
 target_link_options(cotime PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                                    LINKER:--as-needed
-                                   LINKER:-z,nodelete)  # A thread that has waited on a cycle calls in as it exits.
+                                   LINKER:-z,now  # No symbol is looked up during a read.
+                                   # The SIGBUS handler stays, and a thread that has waited calls in as it exits.
+                                   LINKER:-z,nodelete)
 set_target_properties(cotime PROPERTIES VERSION ${PROJECT_VERSION} SOVERSION ${PROJECT_VERSION_MAJOR}
                                         LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 

@@ -17,6 +17,7 @@ static_assert(sizeof(cotime_reading) == 32 && sizeof(cotime_wait) == 56 && sizeo
 int cotime_open(const char* path, cotime_clock** clock) {
   if (clock == nullptr) return -EINVAL;
   *clock = nullptr;
+  const cotime::clock::Unobtrusive unobtrusive;
   try {
     *clock = new cotime_clock(path != nullptr ? path : cotime::chosen_clock_page());
     return 0;
@@ -42,6 +43,10 @@ const char* cotime_strerror(int result) {
     case -ENODEV:
       return "the guest's region or vmclock device is gone or hidden from this process, and no agent is "
              "there to lend it";
+    case -EAGAIN:
+      return "the limit on locked memory is reached: a handle needs 560 KiB more (ulimit -l, LimitMEMLOCK)";
+    case -ENOMEM:
+      return "out of memory, or the limit on locked memory is reached (ulimit -l, LimitMEMLOCK)";
     case -ESTALE:
       return "from an earlier boot or another epoch";
     case -ENODATA:

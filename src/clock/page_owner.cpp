@@ -1,0 +1,233 @@
+#include "clock/page_owner.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/errors.h"
+#include "base/random.h"
+#include "base/shortfalls.h"
+#include "clock/epoch.h"
+#include "platform/counter_file.h"
+#include "platform/owner_lock.h"
+#include "transport/identity.h"
+
+namespace cotime::clock {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::Access;
+using platform::Descriptor;
+
+// In the state folder: a link whose text names the last boot that had a page.
+constexpr const char* kLastPage = "last-page";
+
+// Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
+Descriptor lock_page(const fs::path& page) {
+  const auto lock = beside(page, ".lock");
+  fs::create_directories(lock.parent_path());
+  platform::create_whole(lock, {}, 0, 0600);
+  return platform::lock_as_owner(lock, "agent");
+}
+
+struct stat facts_of(const Descriptor& file) {
+  struct stat facts{};
+  ::fstat(file.get(), &facts);
+  return facts;
+}
+
+// Zeros if there is no such file.
+struct stat facts_of(const fs::path& path) {
+  struct stat facts{};
+  ::stat(path.c_str(), &facts);
+  return facts;
+}
+
+// Throws unless the path is free, or holds a page of ours or what is left of one.
+void check_place(const fs::path& path) {
+  if (!fs::exists(path)) return;
+  std::array<std::uint64_t, 2> start{};  // The magic and the version.
+  if (!fs::is_regular_file(path) ||
+      ::read(Descriptor::open(path, O_RDONLY).get(), &start, sizeof start) < 0 ||
+      (start[0] != 0 && start[0] != PageHeader::kMagic))
+    throw BadInput(path.string() + " exists and is not a clock page");
+  // Its applications could not be told.
+  if (start[1] != 0 && start[1] != PageHeader::kVersion) {
+    throw BadInput(path.string() + " has layout version " + std::to_string(start[1]) +
+                   "; go back to the release that made it, or stop the applications and delete it");
+  }
+}
+
+void check(int failure, const fs::path& path) {
+  if (failure != 0) throw std::system_error(failure, std::generic_category(), "cannot map " + path.string());
+}
+
+}  // namespace
+
+PageOwner::PageOwner(const fs::path& page, Sources sources)
+    : path_(fs::absolute(page)),
+      draft_(fs::path{path_} += ".next"),
+      sources_(std::move(sources)),
+      lock_(lock_page(page)),
+      header_{.boot = this_boot(),
+              .counter_file = file_number(facts_of(sources_.counter)),
+              .counter = text_of(sources_.counter)} {
+  if (header_.boot == BootId{}) throw_errno("cannot read the boot id");
+  std::string boot = std::string(header_.boot.data()) + path_.string();
+  if (!sources_.counter.empty())
+    boot += std::to_string(platform::map_counter_file(sources_.counter).as<platform::CounterHeader>().boots);
+  boot_ = transport::identity_of(boot);
+  if (!sources_.vmclock.empty()) {
+    const platform::Mapping vmclock(sources_.vmclock, Access::kRead, sizeof(records::VmclockPage));
+    if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
+      throw BadInput(sources_.vmclock.string() + " is not a vmclock page");
+  }
+}
+
+MappedPair PageOwner::take() {
+  check_place(path_);
+  const MarkerFiles files = open_sources().files;
+  MappedPair earlier;
+  const int failure = Pair::map(path_.c_str(), Access::kWrite, nullptr, earlier);
+  if (failure != ENOENT && failure != ESTALE && failure != EINVAL) check(failure, path_);
+  if (failure == ESTALE && !earlier) fs::remove(path_);  // It is from another boot.
+  if (failure != 0) earlier.reset();
+  if (earlier && earlier->page.header.counter_file == header_.counter_file && !earlier->page.head().moved() &&
+      earlier->notes.at_opening.files == files && attach(*earlier, earlier->notes.at_opening) == 0) {
+    header_ = earlier->page.header;
+    files_ = std::move(opened_);
+    installed_ = true;
+    note_page();
+    lend();
+    return earlier;
+  }
+
+  if (sources_.counter.empty()) {
+    header_.tick_scale = platform::nominal_tick_scale();
+    header_.plain_scale = platform::Counter(header_.tick_scale).plain().scale;
+  }
+  MappedPair pair = draft();
+  std::error_code no_record;
+  const bool had_time =
+      earlier ? earlier->was_set()
+              : pair->claim().boot == boot_ ||
+                    fs::read_symlink(sources_.state / kLastPage, no_record) == std::to_string(boot_);
+  // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
+  if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
+  if (earlier && !had_time) header_.epoch_offset = earlier->page.header.epoch_offset;
+  pair->page.header.epoch_offset = header_.epoch_offset;
+  took_over_ = earlier != nullptr;
+  commit(*pair);
+  if (!had_time || !fs::exists(path_)) install();
+  if (earlier) earlier->page.head_word |= Head::kMoved;
+  return pair;
+}
+
+Entry PageOwner::open_sources() {
+  const auto open = [](const fs::path& path) { return Descriptor::open(path, O_RDONLY | O_NONBLOCK); };
+  opened_ = {sources_.vmclock.empty() ? Descriptor{} : open(sources_.vmclock), open(sources_.region)};
+  return {.files = {file_number(facts_of(opened_[0])), file_number(facts_of(opened_[1]))}};
+}
+
+int PageOwner::attach(Pair& pair, const Entry& entry) const {
+  const PathText vmclock = text_of(sources_.vmclock);
+  const PathText region = text_of(sources_.region);
+  if (const int failure = pair.attach(entry, vmclock.data(), region.data())) return failure;
+  pair.page.vmclock.set(vmclock);
+  pair.page.region.set(region);
+  const fs::path copy = beside(path_, kCopySuffix);
+  platform::create_whole(copy, {}, sizeof(EntryCopy), 0644);
+  pair.attach_copy(copy.c_str());
+  return 0;
+}
+
+MappedPair PageOwner::draft() {
+  check_place(path_);
+  Entry first = open_sources();
+  fs::remove(draft_);
+  platform::create_whole(draft_, {reinterpret_cast<const char*>(&header_), sizeof header_}, sizeof(Page),
+                         0644, [&](ino_t inode) { header_.inode = inode; });
+  MappedPair pair;
+  check(Pair::map(draft_.c_str(), Access::kWrite, nullptr, pair), draft_);
+  fs::remove(beside(path_, kCopySuffix));
+  check(attach(*pair, first), sources_.region);
+  first.claim = random_word() | 1U;
+  // Generations start anywhere, so that no stamp or note of a handle's fits two pages.
+  const std::uint64_t generation = (random_word() >> 32U | 1U) << 24U;
+  pair->page.store(generation, first);
+  pair->page.head_word = Head::of(generation, true).word;
+  return pair;
+}
+
+void PageOwner::commit(const Pair& pair) {
+  claim(pair, pair.page.entry());
+  if (installed_) fs::rename(draft_, path_);
+  if (files_[1].get() < 0) {
+    files_ = std::move(opened_);
+    return;
+  }
+  // The numbers stay, since the lender's thread uses them.
+  for (std::size_t i = 0; i < files_.size(); ++i) ::dup3(opened_[i].get(), files_[i].get(), O_CLOEXEC);
+  opened_ = {};
+}
+
+void PageOwner::install() {
+  check_place(path_);
+  lend();
+  fs::rename(draft_, path_);
+  installed_ = true;
+  note_page();
+}
+
+// The calibration store says what is wrong with the disk, if this fails.
+void PageOwner::note_page() const {
+  if (sources_.state.empty()) return;
+  std::error_code ignored;
+  fs::create_directories(sources_.state, ignored);
+  fs::remove(sources_.state / kLastPage, ignored);
+  fs::create_symlink(std::to_string(boot_), sources_.state / kLastPage, ignored);
+}
+
+bool PageOwner::moves_to(const fs::path& region) {
+  const struct stat named = facts_of(region);
+  if (named.st_nlink == 0) return false;
+  sources_.region = fs::absolute(region);
+  if (is_same_file(named, facts_of(files_[1]))) return false;
+  took_over_ = true;
+  return true;
+}
+
+bool PageOwner::has_page(const Pair& pair) const {
+  const struct stat named = facts_of(installed_ ? path_ : draft_);
+  return is_same_file(named, pair.notes.page_file) && named.st_size == sizeof(Page) && pair.page.intact();
+}
+
+void PageOwner::claim(const Pair& pair, const Entry& entry) const {
+  // Plain stores, since the region may be uncached.
+  const auto keep = [](std::atomic<std::uint64_t>& word, std::uint64_t value) {
+    if (word.load() != value) word.store(value, std::memory_order_release);
+  };
+  records::Claim& claim = pair.claim();
+  keep(claim.page, entry.claim);
+  keep(claim.boot, boot_);
+  if (entry.terms.is_set()) keep(claim.serving, entry.claim);
+  if (took_over_) keep(claim.took_over, 1);
+}
+
+bool PageOwner::mend() {
+  const bool unlocked = !is_same_file(facts_of(lock_), facts_of(beside(path_, ".lock")));
+  if (unlocked) lock_ = lock_page(path_);
+  const bool unreachable = lender_ && lender_->lost();
+  if (installed_ && (unreachable || !lender_)) lend();
+  return unlocked || unreachable;
+}
+
+// The clock is worth keeping for the applications that can open the files themselves.
+void PageOwner::lend() try {
+  lender_.reset();
+  lender_ = std::make_unique<Lender>(files_, beside(path_, kLenderSuffix));
+  note_shortfall(Shortfall::kReadersSocket, 0);
+} catch (const std::system_error& error) {
+  note_shortfall(Shortfall::kReadersSocket, error.code().value());
+}
+
+}  // namespace cotime::clock

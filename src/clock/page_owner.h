@@ -1,0 +1,66 @@
+// The agent's ownership of the clock page as files: the lock, the page, the copy and the socket.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+
+#include "clock/lender.h"
+#include "clock/pair.h"
+
+namespace cotime::clock {
+
+struct Sources {
+  std::filesystem::path counter;  // A counter file; empty for the TSC at its nominal rate.
+  std::filesystem::path vmclock;  // Empty if there is none.
+  std::filesystem::path region;   // The guest's private region, which holds the HostStatus.
+  std::filesystem::path state;    // A folder that outlasts the page's and the region's; empty for none.
+};
+
+// A call that throws may be made again.
+class PageOwner {
+ public:
+  // Throws if another agent owns the page.
+  PageOwner(const std::filesystem::path& page, Sources sources);
+
+  // The page that an earlier agent left, if its files are all there. Otherwise a new one, whose clock is
+  // unset.
+  [[nodiscard]] MappedPair take();
+
+  // A new page for the same counter, with an unset entry. It takes the place of the last one at commit().
+  [[nodiscard]] MappedPair draft();
+  void commit(const Pair& pair);
+
+  // Where a guest has had a time, a new page gets its name only once its clock is set. This gives it that.
+  void install();
+  [[nodiscard]] bool installed() const { return installed_; }
+
+  // True if `region` is another file than the pair's. The next draft is then for it.
+  [[nodiscard]] bool moves_to(const std::filesystem::path& region);
+  [[nodiscard]] bool has_page(const Pair& pair) const;
+
+  // Writes a page's claim into its region, unless it is there. A VM's region is new after each restore.
+  void claim(const Pair& pair, const Entry& entry) const;
+
+  // Makes the folder, the lock and the socket again if they are gone. True if it had to.
+  bool mend();
+
+ private:
+  [[nodiscard]] Entry open_sources();
+  [[nodiscard]] int attach(Pair& pair, const Entry& entry) const;
+  void note_page() const;
+  void lend();
+
+  std::filesystem::path path_;
+  std::filesystem::path draft_;
+  Sources sources_;
+  platform::Descriptor lock_;
+  PageHeader header_;
+  std::uint64_t boot_ = 0;  // Names this boot of this guest.
+  bool installed_ = false;
+  bool took_over_ = false;
+  MarkerDescriptors files_;   // Of the pair in use.
+  MarkerDescriptors opened_;  // Of the last draft.
+  std::unique_ptr<Lender> lender_;
+};
+
+}  // namespace cotime::clock

@@ -1,0 +1,201 @@
+#include "clock/pair.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/mman.h>
+#include <sys/statfs.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <new>
+#include <utility>
+
+#include "clock/epoch.h"
+#include "platform/lost_pages.h"
+
+namespace cotime::clock {
+namespace {
+
+using platform::Access;
+using platform::Descriptor;
+
+int protection_for(Access access) { return PROT_READ | (access == Access::kWrite ? PROT_WRITE : 0); }
+
+Descriptor open_file(const char* path, Access access) {
+  return Descriptor{::open(path, (access == Access::kWrite ? O_RDWR : O_RDONLY) | O_NONBLOCK | O_CLOEXEC)};
+}
+
+// Maps the start of a file over `part`. Returns 0 or an errno.
+template <class Part>
+int map_file(Part& part, Access access, const Descriptor& file, const struct stat& facts) {
+  const bool device = S_ISCHR(facts.st_mode);
+  if (!device && std::cmp_less(facts.st_size, sizeof part)) return EINVAL;
+  if (!platform::map_over(&part, sizeof part, protection_for(access), file.get())) return errno;
+  // A hole that a full file system cannot fill would raise SIGBUS.
+  const int populate = access == Access::kWrite ? MADV_POPULATE_WRITE : MADV_POPULATE_READ;
+  return !device && ::madvise(&part, sizeof part, populate) != 0 && errno == EFAULT ? ENOSPC : 0;
+}
+
+int check_boot(const BootId& boot, const Descriptor& file, Access access, const Pair* earlier) {
+  if (earlier != nullptr) return boot == earlier->notes.boot ? 0 : ESTALE;
+  // A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
+  struct statfs facts{};
+  if (access == Access::kRead && ::fstatfs(file.get(), &facts) == 0 && facts.f_type == TMPFS_MAGIC) return 0;
+  return boot == this_boot() ? 0 : ESTALE;
+}
+
+int map_counter(Pair::Notes& notes, const PageHeader& header) {
+  notes.plain_scale = header.plain_scale;
+  notes.counter = platform::Counter(header.tick_scale);
+  if (header.tick_scale != 0) return 0;
+  const Descriptor file = open_file(header.counter.data(), Access::kRead);
+  struct stat facts{};
+  if (file.get() < 0 || ::fstat(file.get(), &facts) != 0) return errno;
+  const auto size = static_cast<std::size_t>(facts.st_size);
+  const void* const start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.get(), 0);
+  if (start == MAP_FAILED) return errno;
+  notes.counter_file = {static_cast<const std::byte*>(start), size};
+  const auto& counter = *static_cast<const platform::CounterHeader*>(start);
+  notes.counter = platform::Counter(counter);
+  return counter.fills(size) ? 0 : EINVAL;
+}
+
+// Under mlockall(), a process at its limit has room for a new pair only in place of the old.
+Pair* reserve(const Pair* earlier) {
+  const auto attempt = [] {
+    return ::mmap(nullptr, sizeof(Pair), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  };
+  void* room = attempt();
+  if (room == MAP_FAILED && errno == EAGAIN && earlier != nullptr) {
+    ::munlock(earlier, sizeof *earlier);
+    ::munlock(earlier->notes.counter_file.data(), earlier->notes.counter_file.size());
+    room = attempt();
+  }
+  if (room == MAP_FAILED) return nullptr;
+  auto* const pair = static_cast<Pair*>(room);
+  if (platform::map_zeros_over(&pair->region, sizeof(Pair) - sizeof(Page)) &&
+      platform::guard_against_loss(pair, offsetof(Pair, notes),
+                                   (new (&pair->notes) Pair::Notes{})->cut_short))
+    return pair;
+  ::munmap(room, sizeof(Pair));
+  return nullptr;
+}
+
+}  // namespace
+
+BootId this_boot() noexcept {
+  BootId boot{};
+  const Descriptor file = open_file("/proc/sys/kernel/random/boot_id", Access::kRead);
+  return ::read(file.get(), boot.data(), boot.size()) > 0 ? boot : BootId{};
+}
+
+void Unmap::operator()(Pair* pair) const noexcept {
+  platform::stop_guarding(pair);
+  if (const auto file = pair->notes.counter_file; !file.empty())
+    ::munmap(const_cast<std::byte*>(file.data()), file.size());
+  ::munmap(pair, sizeof *pair);
+}
+
+int Pair::map(const char* path, Access access, const Pair* earlier, MappedPair& result) noexcept {
+  PageHeader header;
+  {
+    const Descriptor file = open_file(path, access);
+    struct stat facts{};
+    if (file.get() < 0 || ::fstat(file.get(), &facts) != 0) return errno;
+    if (::pread(file.get(), &header, sizeof header, 0) != sizeof header || header.magic != PageHeader::kMagic)
+      return EINVAL;
+    if (header.version != PageHeader::kVersion) return EPROTO;
+    if (const int failure = check_boot(header.boot, file, access, earlier)) return failure;
+    result.reset(reserve(earlier));
+    if (!result) return errno;
+    if (const int failure = map_file(result->page, access, file, facts)) return failure;
+    if (header.inode != facts.st_ino) return ESTALE;  // A copy, which is older than what readers have seen.
+    result->notes.page_file = facts;
+  }
+  result->notes.access = access;
+  result->notes.boot = header.boot;
+  result->notes.at_opening = result->page.entry();
+  header.counter.back() = '\0';
+  return map_counter(result->notes, header);
+}
+
+int Pair::attach(const Entry& entry, const char* vmclock_path, const char* region_path,
+                 std::span<const Descriptor> lent) noexcept {
+  const auto find = [&](auto& part, std::uint64_t number, const char* path, Access access) {
+    const auto take = [&](const Descriptor& file) {
+      struct stat facts{};
+      if (::fstat(file.get(), &facts) != 0 || file_number(facts) != number) return ESTALE;
+      return map_file(part, access, file, facts);
+    };
+    if (number == 0) return 0;
+    for (const Descriptor& file : lent) {
+      if (const int failure = take(file); failure != ESTALE) return failure;
+    }
+    const Descriptor file = open_file(path, access);
+    return file.get() < 0 ? errno : take(file);
+  };
+  int failure = find(vmclock, entry.files.vmclock, vmclock_path, Access::kRead);
+  if (failure == 0) failure = find(region, entry.files.region, region_path, notes.access);
+  // Another file system may give a new region the old one's inode. An absent device can say nothing.
+  if (failure == 0 && entry.claim != 0 && host_status().signal().present() && claim().page != entry.claim)
+    failure = ESTALE;
+  if (failure != 0) {
+    platform::map_zeros_over(&region, offsetof(Pair, copy) - offsetof(Pair, region));
+    return failure;
+  }
+  notes.files = entry.files;
+  notes.files_digest = entry.files.digest();
+  // Locking memory does not map a device's pages.
+  static_cast<void>(markers());
+  static_cast<void>(translations().closed());
+  return 0;
+}
+
+void Pair::attach_copy(const char* path) noexcept {
+  const Descriptor file = open_file(path, notes.access);
+  if (struct stat facts{}; ::fstat(file.get(), &facts) == 0 && map_file(copy, notes.access, file, facts) != 0)
+    platform::map_zeros_over(&copy, sizeof copy);
+}
+
+Entry Pair::salvage() const {
+  Entry entry = copy.load();
+  if (entry.claim != 0 && (entry.claim == notes.at_opening.claim || notes.at_opening.claim == 0))
+    return entry;
+  // No other handle need agree with so old a model.
+  entry = notes.at_opening;
+  entry.terms.model.epoch +=
+      (static_cast<std::uint64_t>(ns(entry.terms.published_at)) % 0x3000 + 0xC000) * kNextSetting;
+  return entry;
+}
+
+void Pair::release() const noexcept {
+  platform::map_zeros_over(const_cast<Pair*>(this), offsetof(Pair, notes), PROT_READ);
+  ::munlock(this, sizeof *this);
+}
+
+Snapshot Pair::look(records::Signal known) const {
+  const records::HostStatus& status = host_status();
+  for (Markers seen{known, 0};;) {
+    Snapshot snapshot;
+    // Before the counter, or it may be later than the reading for no fault of the clock's.
+    snapshot.host = {status.timescale.load(), host_time(status.host_time_ns.load())};
+    if (seen.signal != known) {
+      if (!seen.signal.marking() && status.dated_marker.load() == seen.signal.marker())
+        snapshot.marked = status.marked.load();
+      snapshot.before_alarm = status.before_alarm.load();
+    }
+    snapshot.counter = notes.counter.now();
+    _mm_lfence();
+    snapshot.markers = markers();
+    const records::Signal signal = snapshot.markers.signal;
+    if (!signal.present()) return {snapshot.counter, snapshot.markers};
+    if (std::exchange(seen, snapshot.markers).signal != signal) continue;
+    if (!signal.marking() || signal == known || signal.word == notes.abandoned.load()) return snapshot;
+    // Whatever this read gave now, the date might prove it to be ahead.
+    if (!wait_out(notes.counter, [&] { return status.signal() == signal; }))
+      notes.abandoned.store(signal.word);
+  }
+}
+
+}  // namespace cotime::clock

@@ -1,0 +1,134 @@
+// A clock page and the files that hold its markers, mapped side by side. They belong together for life: if
+// one is lost, the agent makes a new page in a new epoch, and each handle maps a new Pair.
+//
+// Nothing here throws, allocates or takes a lock, so a read in a signal handler may map one.
+#pragma once
+
+#include <emmintrin.h>
+#include <sys/stat.h>
+
+#include <memory>
+#include <span>
+
+#include "clock/page.h"
+#include "platform/counter.h"
+#include "platform/mapping.h"
+#include "records/claim.h"
+#include "transport/translation_page.h"
+
+namespace cotime::clock {
+
+// The longest that a read waits for another process to get from one store to the next.
+constexpr Nanos kPatience = std::chrono::milliseconds{50};
+
+// Spins while `pending`, for kPatience at most. False if that ran out.
+template <class Pending>
+bool wait_out(const platform::Counter& counter, Pending pending) {
+  constexpr int kMostLooks = 2'000'000;  // The same, on a counter that stands.
+  const RawTime end = counter.now() + kPatience;
+  for (int looks = 0; pending(); ++looks) {
+    if (counter.now() > end || looks > kMostLooks) return false;
+  }
+  return true;
+}
+
+// A file's inode, or a device's number, since each sandbox has its own node for a device.
+[[nodiscard]] inline std::uint64_t file_number(const struct stat& facts) {
+  return S_ISCHR(facts.st_mode) ? facts.st_rdev | std::uint64_t{1} << 63 : facts.st_ino;
+}
+
+// A file that is open or mapped keeps its inode and its file system, so no other can have both numbers.
+[[nodiscard]] inline bool is_same_file(const struct stat& one, const struct stat& other) {
+  return file_number(one) == file_number(other) && (S_ISCHR(one.st_mode) || one.st_dev == other.st_dev);
+}
+
+// Zeros if it cannot be read.
+[[nodiscard]] BootId this_boot() noexcept;
+
+struct Pair;
+struct Unmap {
+  void operator()(Pair* pair) const noexcept;
+};
+using MappedPair = std::unique_ptr<Pair, Unmap>;
+
+struct Pair {
+  // This process's own, and fixed once the files are attached.
+  struct Notes {
+    std::uint64_t plain_scale = 0;
+    std::uint64_t files_digest = 0;
+    MarkerFiles files;
+    platform::Counter counter{0};
+    platform::Access access = platform::Access::kRead;
+    std::span<const std::byte> counter_file;
+    struct stat page_file{};
+    BootId boot{};
+    Entry at_opening;
+    const Pair* earlier = nullptr;        // Of the same handle.
+    mutable std::atomic<bool> cut_short;  // A file was, and zeros have taken its place.
+    // A signal whose marker was given up on, because the process that was raising it has stalled or died.
+    mutable std::atomic<std::uint64_t> abandoned;
+  };
+
+  struct Glance {
+    std::uint64_t digest;
+    HostTime host;
+  };
+
+  // Maps the page at `path`, and its counter. Returns 0 or an errno, as cotime_open() does. With an `earlier`
+  // pair the page must be of the same boot, and that pair's locked memory is given up if it is needed.
+  [[nodiscard]] static int map(const char* path, platform::Access access, const Pair* earlier,
+                               MappedPair& result) noexcept;
+
+  // Maps the files that `entry` names, from descriptors that were `lent` or else from their paths. Returns 0
+  // or an errno: ESTALE if there is only another file.
+  [[nodiscard]] int attach(const Entry& entry, const char* vmclock_path, const char* region_path,
+                           std::span<const platform::Descriptor> lent = {}) noexcept;
+
+  // Maps the copy of the last entry, if there is one.
+  void attach_copy(const char* path) noexcept;
+
+  // The last entry that is known, for when the page has been cut short.
+  [[nodiscard]] Entry salvage() const;
+
+  [[nodiscard]] bool was_set() const { return page.is_set != 0 || salvage().terms.is_set(); }
+
+  // Lets go of the files. Other threads may still be reading here, and find zeros.
+  void release() const noexcept;
+
+  [[nodiscard]] const records::HostStatus& host_status() const {
+    return *reinterpret_cast<const records::HostStatus*>(&region[records::kHostStatusOffset]);
+  }
+  [[nodiscard]] const transport::TranslationPage& translations() const {
+    return *reinterpret_cast<const transport::TranslationPage*>(&region[transport::kTranslationPageOffset]);
+  }
+  [[nodiscard]] records::Claim& claim() const {
+    return *reinterpret_cast<records::Claim*>(const_cast<std::byte*>(&region[records::kClaimOffset]));
+  }
+
+  // Take these after the counter: they are raised before a guest runs again.
+  [[nodiscard]] Markers markers() const {
+    return {host_status().signal(), vmclock.disruption_marker.load(std::memory_order_acquire)};
+  }
+
+  // The markers and the host's time, in one access to the region, made after `counter` was read.
+  [[nodiscard, gnu::always_inline]] Glance glance(std::uint64_t counter) const {
+    __m128i words;
+    asm volatile("movdqa %1, %0" : "=x"(words) : "m"(platform::after(counter, host_status())) : "memory");
+    const auto signal = static_cast<std::uint64_t>(_mm_cvtsi128_si64(words));
+    return {
+        digest_of({{signal}, vmclock.disruption_marker.load(std::memory_order_acquire)}, notes.files_digest),
+        host_time(_mm_cvtsi128_si64(_mm_unpackhi_epi64(words, words)))};
+  }
+
+  // The dates of the marker and the alarm are fetched only if the signal is not the `known` one.
+  [[nodiscard]] Snapshot look(records::Signal known) const;
+
+  Page page;
+  alignas(4096)
+      std::array<std::byte, transport::kTranslationPageOffset + sizeof(transport::TranslationPage)> region;
+  alignas(4096) records::VmclockPage vmclock;
+  alignas(4096) EntryCopy copy;
+  alignas(4096) Notes notes;
+};
+
+}  // namespace cotime::clock

@@ -1,0 +1,146 @@
+#include "clock/tracker.h"
+
+#include <fcntl.h>
+#include <pthread.h>
+#include <unistd.h>
+
+#include <cerrno>
+#include <charconv>
+#include <system_error>
+
+#include "base/kernel_clocks.h"
+#include "clock/lender.h"
+
+namespace cotime::clock {
+namespace {
+
+constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
+constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
+constexpr Nanos kRetry = std::chrono::milliseconds{20};
+
+// Of this thread. 0 if /proc does not say.
+int seccomp_filters() {
+  constexpr std::string_view kLabel = "Seccomp_filters:\t";
+  const platform::Descriptor file{::open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC)};
+  std::array<char, 4096> bytes{};
+  const std::string_view text(bytes.data(), std::max(::read(file.get(), bytes.data(), bytes.size()), 0L));
+  int count = 0;
+  if (const std::size_t place = text.find(kLabel); place != std::string_view::npos)
+    std::from_chars(text.data() + place + kLabel.size(), text.data() + text.size(), count);
+  return count;
+}
+
+}  // namespace
+
+Unobtrusive::Unobtrusive() : errno_(errno) {
+  ::pthread_setcancelstate(PTHREAD_CANCEL_DISABLE, &cancel_state_);
+}
+
+Unobtrusive::~Unobtrusive() {
+  ::pthread_setcancelstate(cancel_state_, nullptr);
+  errno = errno_;
+}
+
+Tracker::Tracker(const std::filesystem::path& page)
+    : path_(std::filesystem::absolute(page)),
+      copy_(beside(page, kCopySuffix)),
+      lender_(beside(page, kLenderSuffix)) {
+  MappedPair first;
+  int failure = open(nullptr, kPatienceAtOpening, first);
+  // The agent answered, but is busy or between two pages.
+  const Nanos end = read_clock(CLOCK_MONOTONIC) + kPatienceAtOpening;
+  for (Nanos left; failure == EBUSY && (left = end - read_clock(CLOCK_MONOTONIC)) > kRetry;) {
+    ::usleep(kRetry / std::chrono::microseconds{1});
+    failure = open(nullptr, left - kRetry, first);
+  }
+  // A handle without the region would miss its markers, unless that is an absent device, which has none.
+  if (failure == EBUSY || failure == ENODEV) {
+    const Terms& terms = first->notes.at_opening.terms;
+    failure = terms.is_set() && !terms.markers.signal.present() ? 0 : ENODEV;
+  }
+  if (failure != 0) throw std::system_error(failure, std::generic_category());
+  pair_ = first.release();
+}
+
+Tracker::~Tracker() {
+  for (const Pair* pair = pair_; pair != nullptr;)
+    Unmap{}(const_cast<Pair*>(std::exchange(pair, pair->notes.earlier)));
+}
+
+int Tracker::open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept {
+  if (const int failure = Pair::map(path_.c_str(), platform::Access::kRead, earlier, result))
+    return failure == ENODEV ? EINVAL : failure;
+  result->attach_copy(copy_.c_str());
+  const auto attach = [&, vmclock = result->page.vmclock.get(),
+                       region = result->page.region.get()](std::span<const platform::Descriptor> lent) {
+    return result->attach(result->notes.at_opening, vmclock.data(), region.data(), lent);
+  };
+  int failure = attach({});
+  if (failure == 0) return 0;
+  // A filter that came after the opening may kill for a socket. Only the opening may find that out.
+  if (earlier == nullptr) filters_ = seccomp_filters();
+  if (earlier == nullptr || seccomp_filters() <= filters_) {
+    const Loan loan = borrow(lender_.c_str(), patience);
+    if (loan.failure == EMFILE) return EMFILE;
+    if (loan.failure == 0) failure = attach(loan.files);
+    if (loan.failure == 0 && failure != 0 && failure != EAGAIN) return EBUSY;
+  }
+  return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ? ENODEV : failure;
+}
+
+Tracker::Standing Tracker::standing_of(const Pair& pair, Head head, const Entry& entry,
+                                       const Snapshot& snapshot) {
+  if (head.moved() || entry.files != pair.notes.files || pair.notes.cut_short || !pair.page.intact())
+    return Standing::kLost;
+  const RawTime now = snapshot.counter;
+  const bool due = look_is_due(now);
+  if (due) looked_.store(now);
+  // A marker may come with a jump of the counter, which hides the silence.
+  const bool silent = std::chrono::abs(now - entry.terms.published_at) >= kSilence;
+  if (!silent && snapshot.markers == entry.terms.markers) return Standing::kSound;
+
+  // An agent that starts after the page was lost cannot reach it, but says so in the region.
+  if (const records::Claim& claim = pair.claim(); entry.claim != 0 && claim.page != entry.claim &&
+                                                  claim.page != 0 && claim.page == claim.serving &&
+                                                  snapshot.markers.signal.present())
+    return Standing::kLost;
+  if (!due || !silent) return Standing::kSound;
+  if (host_seen_.exchange(snapshot.host.time) != snapshot.host.time) host_since_.store(now);
+  const RawTime since =
+      snapshot.host.time == entry.terms.host_seen ? entry.terms.published_at : host_since_.load();
+  // An agent of release 0.3.0 leaves no claim.
+  return std::chrono::abs(now - since) >= kSilence || entry.claim == 0 ? Standing::kDoubtful
+                                                                       : Standing::kSound;
+}
+
+MappedPair Tracker::find_successor(const Pair& from, Standing standing) noexcept {
+  const RawTime now = from.notes.counter.now();
+  const RawTime retry_at = retry_at_.load();
+  if (&pair() != &from || (now < retry_at && now + kRetry >= retry_at)) return nullptr;
+  const Unobtrusive unobtrusive;
+  // The old file is still mapped, so no other can have its number.
+  struct stat named{};
+  if (::stat(path_.c_str(), &named) == 0 && (!is_same_file(named, from.notes.page_file) ||
+                                             (standing == Standing::kLost && !from.page.head().moved()))) {
+    MappedPair next;
+    // A handle that has had a time does not go back to having none.
+    if (open(&from, kPatienceInARead, next) == 0 &&
+        (next->notes.at_opening.terms.is_set() || !from.was_set()))
+      return next;
+  }
+  if (standing == Standing::kLost) retry_at_.store(from.notes.counter.now() + kRetry);
+  return nullptr;
+}
+
+void Tracker::adopt(const Pair& from, MappedPair next) noexcept {
+  const Unobtrusive unobtrusive;
+  next->notes.earlier = &from;
+  if (const Pair* expected = &from; pair_.compare_exchange_strong(expected, next.get())) {
+    static_cast<void>(next.release());  // NOLINT(bugprone-unused-return-value): `pair_` owns it.
+    retry_at_.store(RawTime::min());
+    from.release();
+  }
+  next.reset();
+}
+
+}  // namespace cotime::clock

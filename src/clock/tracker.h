@@ -1,0 +1,80 @@
+// Keeps a handle on the pair that is in force. One way of opening serves the first time and every later one.
+#pragma once
+
+#include <atomic>
+#include <filesystem>
+#include <string>
+
+#include "clock/pair.h"
+
+namespace cotime::clock {
+
+class Tracker {
+ public:
+  // Throws std::system_error, with the errors of cotime_open().
+  explicit Tracker(const std::filesystem::path& page);
+  Tracker(const Tracker&) = delete;
+  Tracker& operator=(const Tracker&) = delete;
+  ~Tracker();
+
+  // Pairs with follow(). An earlier pair stays readable for as long as the handle is open.
+  [[nodiscard]] const Pair& pair() const { return *pair_.load(std::memory_order_acquire); }
+
+  // A silent agent may have come back on another page, so a read then takes a closer look now and then.
+  [[nodiscard]] bool look_is_due(RawTime now) const {
+    return static_cast<std::uint64_t>((now - looked_.load(std::memory_order_relaxed)).count()) >=
+           kSilence.count() / 2;
+  }
+
+  enum class Standing : std::uint8_t {
+    kSound,
+    kDoubtful,  // Nobody writes to the page or the region, so nobody could say that they are lost.
+    kLost,
+  };
+
+  // Makes no system call. `entry` and `snapshot` are of one moment of `pair`, whose head was `head`.
+  [[nodiscard]] Standing standing_of(const Pair& pair, Head head, const Entry& entry,
+                                     const Snapshot& snapshot);
+
+  // Opens the page's path again, unless that has only just failed. True if `from` is no longer the pair.
+  // `before_moving` is called before any thread can see the new one.
+  template <class BeforeMoving>
+  bool follow(const Pair& from, Standing standing, BeforeMoving before_moving) noexcept {
+    MappedPair next = find_successor(from, standing);
+    if (next) {
+      before_moving();
+      adopt(from, std::move(next));
+    }
+    return &pair() != &from;
+  }
+
+ private:
+  [[nodiscard]] int open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept;
+  [[nodiscard]] MappedPair find_successor(const Pair& from, Standing standing) noexcept;
+  void adopt(const Pair& from, MappedPair next) noexcept;
+
+  std::atomic<const Pair*> pair_{nullptr};
+  std::atomic<RawTime> looked_{};
+  std::atomic<RawTime> retry_at_{RawTime::min()};
+  std::atomic<HostTime> host_seen_{};  // The host's published time,
+  std::atomic<RawTime> host_since_{};  // and when this handle first saw it.
+  std::string path_;
+  std::string copy_;
+  std::string lender_;
+  int filters_ = 0;  // This many seccomp filters have been seen to let the agent be asked.
+};
+
+// Hides the library's system calls from its caller: errno stays, and the thread is not cancelled in them.
+class Unobtrusive {
+ public:
+  Unobtrusive();
+  Unobtrusive(const Unobtrusive&) = delete;
+  Unobtrusive& operator=(const Unobtrusive&) = delete;
+  ~Unobtrusive();
+
+ private:
+  int errno_;
+  int cancel_state_ = 0;
+};
+
+}  // namespace cotime::clock

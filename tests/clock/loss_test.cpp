@@ -1,0 +1,342 @@
+// The page or its region is deleted, replaced or cut short, under readers that can follow and that cannot.
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <map>
+#include <ranges>
+
+#include "base/errors.h"
+#include "clock/confinement.h"
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+using Application = Helper<cotime_reading>;
+
+// Fails if a reading is below an earlier one of its epoch, or leaves its bound.
+class Witness {
+ public:
+  explicit Witness(const Rig& rig) : rig_(rig) {}
+
+  cotime_reading operator()(const cotime_reading& reading) {
+    EXPECT_NE(reading.status, COTIME_UNSYNCED);
+    EXPECT_LE(std::abs(reading.time_ns - ns(rig_.truth())), reading.error_ns);
+    std::int64_t& highest = highest_[reading.epoch];
+    EXPECT_GE(reading.time_ns, highest) << "in epoch " << reading.epoch;
+    highest = std::max(highest, reading.time_ns);
+    return reading;
+  }
+
+  // Of every epoch.
+  [[nodiscard]] std::int64_t highest() const { return std::ranges::max(highest_ | std::views::values); }
+
+ private:
+  const Rig& rig_;
+  std::map<std::uint64_t, std::int64_t> highest_;
+};
+
+struct Loss : testing::Test {
+  Loss() {
+    rig.page = rig.folder / "run/clock";
+    rig.start_agent();
+    rig.set();
+    rig.advance(4ms);
+    clock = rig.open();
+    before = seen(now(clock));
+  }
+
+  // A round with an exchange, and time for its slew.
+  void recover() {
+    for (int round = 0; round < 2; ++round, rig.advance(30ms)) {
+      static_cast<void>(rig.writer->check());
+      if (rig.writer->current().ceiling == Status::kUnsynced) rig.set(rig.truth());
+      rig.resync();
+    }
+  }
+
+  // The handle is on the page in force, and sees the markers of its region.
+  void expect_followed() {
+    recover();
+    seen(now(clock));
+    const cotime_reading after = seen(now(clock));
+    EXPECT_EQ(after.status, COTIME_SYNCED);
+    EXPECT_GT(after.disruptions, before.disruptions);
+    EXPECT_NE(after.epoch, before.epoch);
+    EXPECT_EQ(after.epoch % (std::uint64_t{1} << 48), before.epoch) << "it still names the timescale";
+    EXPECT_EQ(seen(now(rig.open())).epoch, after.epoch);
+    rig.freeze(2s);
+    rig.mark();
+    EXPECT_TRUE(distrusted(seen(now(clock))));
+  }
+
+  [[nodiscard]] Application application(const std::function<bool()>& confine) const {
+    return {confine, [this](char) { return now(clock); }};
+  }
+
+  Rig rig;
+  Witness seen{rig};
+  Handle clock{nullptr, cotime_close};
+  cotime_reading before{};
+};
+
+struct Harm {
+  const char* name;
+  void (*deal)(Rig&);
+};
+
+void replace_by_a_copy(const fs::path& file) {
+  fs::copy_file(file, file.string() + ".copy");
+  fs::rename(file.string() + ".copy", file);
+}
+
+const std::array kHarms{Harm{"PageDeleted", [](Rig& rig) { fs::remove(rig.page); }},
+                        Harm{"FolderDeleted", [](Rig& rig) { fs::remove_all(rig.page.parent_path()); }},
+                        Harm{"PageCopied", [](Rig& rig) { replace_by_a_copy(rig.page); }},
+                        Harm{"PageEmptied", [](Rig& rig) { fs::resize_file(rig.page, 0); }},
+                        Harm{"PageCutBeforeItsEntries", [](Rig& rig) { fs::resize_file(rig.page, 5000); }},
+                        Harm{"RegionReplaced", [](Rig& rig) { rig.replace_region(); }},
+                        Harm{"RegionEmptied",
+                             [](Rig& rig) {
+                               fs::resize_file(rig.sources.region, 0);
+                               rig.replace_region();
+                             }},
+                        Harm{"RegionReplacedAndPageDeleted", [](Rig& rig) {
+                               rig.replace_region();
+                               fs::remove_all(rig.page.parent_path());
+                             }}};
+
+struct AnyLoss : Loss, testing::WithParamInterface<Harm> {};
+
+TEST_P(AnyLoss, UnderALivingAgentStartsAnEpochAndTimeGoesOn) {
+  const Handle idle = rig.open();
+  rig.steer(1ms, times(1.5));  // A model that no handle has read yet.
+  rig.advance(1ms);
+  seen(now(rig.open()));
+  GetParam().deal(rig);
+  for (const Handle* each : {&std::as_const(clock), &idle}) seen(now(*each));
+  const std::int64_t highest = seen.highest();
+  EXPECT_TRUE(rig.mend());
+  EXPECT_FALSE(rig.mend());
+  EXPECT_THROW(Writer(rig.page, rig.sources, rig.hook), std::runtime_error);
+  const cotime_reading first = seen(now(rig.open()));
+  EXPECT_GE(first.time_ns, highest);
+  rig.advance(20ms);
+  EXPECT_NE(seen(now(clock)).status, COTIME_SYNCED) << "it made system calls";
+  expect_followed();
+}
+
+TEST_P(AnyLoss, WhileNoAgentRunsEndsInAnotherEpoch) {
+  rig.writer.reset();
+  GetParam().deal(rig);
+  seen(now(clock));
+  rig.start_agent();
+  if (!fs::exists(rig.page) || open_result(rig.page) != 0) seen(now(clock));
+  rig.advance(1s);
+  expect_followed();
+}
+
+INSTANTIATE_TEST_SUITE_P(Of, AnyLoss, testing::ValuesIn(kHarms),
+                         [](const auto& test) { return test.param.name; });
+
+TEST_F(Loss, ARestartOfTheAgentAloneIsNone) {
+  fs::remove(rig.page.string() + ".lock");
+  fs::remove(rig.page.string() + ".markers");
+  EXPECT_TRUE(rig.mend());
+  rig.start_agent();
+  EXPECT_FALSE(rig.mend());
+  const cotime_reading after = now(clock);
+  EXPECT_EQ(std::tuple(after.status, after.disruptions, after.epoch),
+            std::tuple(before.status, before.disruptions, before.epoch));
+}
+
+// As a VM finds it after a restore: the same device, with a new launch's region in it.
+TEST_F(Loss, NorIsARegionThatIsNewUnderTheSameMapping) {
+  std::memset(static_cast<void*>(reinterpret_cast<std::byte*>(&rig.host_status()) - 128), 0, 128);
+  rig.mark();
+  EXPECT_FALSE(rig.mend());
+  rig.start_agent();
+  recover();
+  EXPECT_EQ(seen(now(clock)).epoch, before.epoch);
+  EXPECT_EQ(seen(now(rig.open())).status, COTIME_SYNCED);
+}
+
+TEST_F(Loss, ARegionOnAFreshFileSystemIsNotTakenForTheOldOneWithItsInode) {
+  for (const bool agent_lives : {true, false}) {
+    const int result = in_child([&] {
+      fs::create_directory(rig.folder / "memory");
+      if (!cover(rig.folder / "memory", "")) return kCannotIsolate;
+      rig.writer.release();  // NOLINT(bugprone-unused-return-value): its thread is in the parent.
+      rig.page = rig.folder / (agent_lives ? "one" : "other");
+      rig.sources.region = rig.folder / "memory/region";
+      rig.replace_region();
+      rig.start_agent();
+      rig.set(rig.truth());
+      clock = rig.open();
+      before = now(clock);
+      ::mount("none", (rig.folder / "memory").c_str(), "tmpfs", 0, "");
+      rig.replace_region();
+      if (!agent_lives) rig.start_agent();
+      rig.mend();
+      expect_followed();
+      return HasFailure() ? 1 : 0;
+    });
+    if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+    EXPECT_EQ(result, 0);
+  }
+}
+
+TEST_F(Loss, AMarkerThatTheNextAgentCannotSeeLeavesNoHandleBehindAnother) {
+  rig.freeze(30s);
+  rig.mark();
+  seen(now(clock));
+  rig.replace_region();
+  rig.start_agent();
+  static_cast<void>(rig.writer->check());
+  if (open_result(rig.page) == 0) seen(now(rig.open()));
+  const std::int64_t highest = seen.highest();
+  rig.advance(1ms);
+  recover();
+  EXPECT_GE(seen(now(rig.open())).time_ns, highest);
+  expect_followed();
+}
+
+TEST_F(Loss, OldAndNewApplicationsShareNoEpochOnTwoPages) {
+  rig.steer(10ms, times(2));
+  rig.advance(10ms);
+  rig.writer.reset();
+  fs::remove(rig.page);
+  rig.start_agent();
+  rig.set(rig.truth());
+  rig.mark();
+  const cotime_reading older = now(clock);
+  const cotime_reading newer = now(rig.open());
+  EXPECT_TRUE(newer.epoch != older.epoch || newer.time_ns >= older.time_ns);
+  EXPECT_NE(newer.epoch, before.epoch);
+}
+
+TEST_F(Loss, AJumpThatOnlyTheNewRegionMarksIsNotTakenBack) {
+  rig.replace_region();
+  rig.jump(5s);
+  rig.mark();
+  const std::int64_t leapt = now(clock).time_ns;
+  EXPECT_EQ(rig.follow_region(), Disruption::kMarker);
+  EXPECT_GE(now(clock).time_ns, leapt);
+  EXPECT_TRUE(distrusted(now(clock)));
+}
+
+TEST_F(Loss, AHandleAtTheLimitOnLockedMemoryFollows) {
+  rig.writer.reset();  // Or the child would hold its lock.
+  const Application locked =
+      application([&] { return reach_the_limit_on_locked_memory([&] { clock = rig.open(); }); });
+  if (!locked.ready()) GTEST_SKIP() << "this system cannot be brought to that limit";
+  for (int loss = 0; loss < 3; ++loss) {
+    rig.writer.reset();
+    fs::remove(rig.page);
+    rig.start_agent();
+    rig.advance(1s);
+    recover();
+    seen(locked.ask());
+    EXPECT_EQ(seen(locked.ask()).status, COTIME_SYNCED);
+  }
+}
+
+TEST_F(Loss, AnotherProgramsFileInThePagesPlaceIsLeftAlone) {
+  fs::remove(rig.page);
+  std::ofstream(rig.page) << "something that a person wrote";
+  EXPECT_THROW(rig.mend(), BadInput);
+  EXPECT_EQ(fs::file_size(rig.page), 29);
+  rig.advance(5s);
+  rig.resync();
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+}
+
+TEST_F(Loss, AStampOfTheOldPageKeepsItsBoundAndItsEpoch) {
+  const cotime_stamp stamp = cotime_stamp_now(clock.get());
+  fs::remove(rig.page);
+  rig.mend();
+  EXPECT_TRUE(distrusted(converted(clock, cotime_stamp_now(clock.get())))) << "it made system calls";
+  EXPECT_EQ(converted(clock, cotime_stamp_now(clock.get())).status, COTIME_SYNCED);
+  EXPECT_EQ(converted(clock, stamp).status, COTIME_SYNCED);
+  EXPECT_EQ(converted(clock, stamp).epoch, before.epoch);
+}
+
+struct Confined : Loss {
+  Confined() {
+    fs::create_directory(rig.folder / "dev");
+    rig.sources.region = rig.folder / "dev/region";
+    rig.replace_region();
+    rig.page = rig.folder / "run/confined";
+    rig.start_agent();
+    rig.set(rig.truth());
+    clock = rig.open();
+  }
+
+  // The region is replaced, and the counter then makes marked jumps, which `confined` cannot see.
+  void expect_order_beside(const Application& confined) {
+    seen(confined.ask());
+    rig.replace_region();
+    rig.mend();
+    std::int64_t last = 0;
+    for (const Nanos jump : {1s, -1s, 3600s}) {
+      rig.jump(jump);
+      rig.mark();
+      const cotime_reading stranded = seen(confined.ask());
+      EXPECT_TRUE(distrusted(stranded));
+      EXPECT_GT(stranded.disruptions, before.disruptions);
+      EXPECT_GT(stranded.time_ns, std::exchange(last, stranded.time_ns)) << "the agent keeps it moving";
+      EXPECT_GE(seen(now(clock)).time_ns, stranded.time_ns);
+      rig.advance(1ms);
+      recover();
+    }
+  }
+};
+
+TEST_F(Confined, AChrootedReaderKeepsOrder) {
+  const Application confined = application(
+      [&] { return cover(rig.folder / "dev", "") && ::chroot((rig.folder / "dev").c_str()) == 0; });
+  if (!confined.ready()) GTEST_SKIP() << "this system allows no user namespace";
+  expect_order_beside(confined);
+}
+
+TEST_F(Confined, OneThatMayNotConnectOrCloneLives) {
+  const Application confined = application([&] {
+    if (!cover(rig.folder / "dev", "")) return false;
+    filter_calls({SYS_socket, SYS_connect, SYS_clone, SYS_clone3}, SECCOMP_RET_KILL_PROCESS,
+                 SECCOMP_RET_ALLOW);
+    return true;
+  });
+  if (!confined.ready()) GTEST_SKIP() << "this system allows no user namespace";
+  expect_order_beside(confined);
+}
+
+TEST_F(Confined, OneWithNoDescriptorKeepsOrderAndFollowsOnceItHasOne) {
+  const Application confined(
+      [] {
+        use_up_descriptors();
+        return true;
+      },
+      [&](char frees_one) {
+        if (frees_one != 0) ::close(63);
+        return now(clock);
+      });
+  expect_order_beside(confined);
+  const std::int64_t highest = seen.highest();
+  EXPECT_GE(seen(confined.ask(1)).time_ns, highest);
+  EXPECT_EQ(seen(confined.ask()).status, COTIME_SYNCED);
+}
+
+TEST_F(Confined, ASandboxedOneBorrowsTheNewRegion) {
+  const Application confined = application([&] { return cover(rig.folder / "dev", ""); });
+  if (!confined.ready()) GTEST_SKIP() << "this system allows no user namespace";
+  rig.replace_region();
+  rig.mend();
+  // On a busy machine, the agent's answer may miss a read's patience.
+  for (int round = 0; round < 100 && seen(confined.ask()).status != COTIME_SYNCED; ++round) recover();
+  EXPECT_EQ(confined.ask().status, COTIME_SYNCED);
+  rig.mark();
+  EXPECT_TRUE(distrusted(seen(confined.ask())));
+}
+
+}  // namespace
+}  // namespace cotime::clock
