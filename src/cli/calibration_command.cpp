@@ -50,11 +50,7 @@ void add(Command& calibration, const std::string& name, const std::string& help)
       fmt::print(stderr, "cotime: no calibration has been saved\n");
       return kExitCheckFailed;
     }
-    if (arguments.json) {
-      print_json(record);
-    } else {
-      print(record);
-    }
+    arguments.json ? print_json(record) : print(record);
     return kExitFine;
   });
 }

@@ -21,9 +21,6 @@ struct Arguments {
 };
 
 int capture(const Arguments& arguments) {
-  constexpr double kLongest = 86400;
-  if (!(arguments.seconds > 0 && arguments.seconds <= kLongest))
-    throw BadInput("--seconds must be above 0 and at most 86400");
   const bool piped = arguments.file == "-";
   if (piped && arguments.json) throw BadInput("--json and the capture cannot both go to stdout");
 
@@ -57,7 +54,7 @@ void add_capture_command(Command& tool) {
   Command command = tool.subcommand("capture", "Record the guest's exchanges in a pcap file");
   auto& arguments = command.arguments<Arguments>();
   command.required("file", arguments.file, "Where to write, or - for stdout")
-      .option("--seconds", arguments.seconds, "For how long")
+      .seconds("--seconds", arguments.seconds, 0.001, 86400, "For how long")
       .clock(arguments.clock)
       .json(arguments.json)
       .runs([&arguments] { return capture(arguments); });

@@ -27,8 +27,7 @@ constexpr auto kAdvice = std::to_array<Advice>({
      "the host."},
     {"contradiction", "new exchanges contradicted old ones, so an assumption was false",
      "Check that the declared floors are below the real delays, and raise the envelope_* settings to what "
-     "the "
-     "counter really does."},
+     "the counter really does."},
     {"unvouched", "nobody vouched for the counter any more",
      "See the doctor's marker link, and look for \"TSC\" in the guest's dmesg."},
     {"agent_down", "no agent ran until the bound had passed 1 us",
@@ -36,17 +35,13 @@ constexpr auto kAdvice = std::to_array<Advice>({
     {"agent_silent", "the agent wrote nothing until the bound had passed 1 us: dead, hung, paused or off",
      "Resume the guest, or run `systemctl restart cotime-guest` in it."},
     {"agent_held_up", "the agent, or its whole guest, did not run until the bound had passed 1 us",
-     "If the guest was paused on purpose, run `cotime mark NAME` during the pause. Otherwise give it CPU "
-     "time: look "
-     "for steal time, a CPU quota, or a real-time task that starves the agent."},
+     "Unless the guest was paused, look for steal time, a CPU quota, or a real-time task that starves the "
+     "agent."},
     {"daemon_silent", "the daemon did not answer until the bound had passed 1 us",
      "On the host, read `journalctl -u cotime-host`. Guests on a shared oscillator ride out far longer "
-     "outages; "
-     "`cotime qualify` tells whether these can have one."},
+     "outages; `cotime qualify` tells whether these can have one."},
     {"no_clean_sample", "the exchanges were too slow to prove 1 us",
-     "Put the guest's CPUs on the daemon's socket, and keep busy neighbours off them. `cotime qualify` in "
-     "the guest "
-     "measures each path."},
+     "Put the guest's CPUs on the daemon's socket, and keep busy neighbours off them."},
     {"found_wrong", "readings of this stretch were later found not to deserve their bound",
      "Distrust what was stamped then. The dropout beside it says which assumption failed."},
     {"unseen", "its cause was not recorded", ""},
@@ -54,9 +49,11 @@ constexpr auto kAdvice = std::to_array<Advice>({
 
 }  // namespace
 
-Advice advice_for(std::string_view cause) {
-  const auto* known = std::ranges::find(kAdvice, cause, &Advice::cause);
-  return known == kAdvice.end() ? Advice{} : *known;
+Advice advice_in(std::span<const Advice> table, std::string_view cause) {
+  const auto known = std::ranges::find(table, cause, &Advice::cause);
+  return known == table.end() ? Advice{} : *known;
 }
+
+Advice advice_for(std::string_view cause) { return advice_in(kAdvice, cause); }
 
 }  // namespace cotime::cli

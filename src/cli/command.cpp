@@ -44,9 +44,8 @@ Command& Command::option(const std::string& name, T& value, const std::string& h
 
 template <class T>
 Command& Command::required(const std::string& name, T& value, const std::string& help) {
-  CLI::Option* option = app_->add_option(name, value, help);
-  if constexpr (std::is_integral_v<T>) option->transform(config::decimal());
-  option->required();
+  option(name, value, help);
+  app_->get_option(name)->required();
   return *this;
 }
 
@@ -57,7 +56,12 @@ template Command& Command::option(const std::string&, double&, const std::string
 template Command& Command::required(const std::string&, std::string&, const std::string&);
 template Command& Command::required(const std::string&, std::filesystem::path&, const std::string&);
 template Command& Command::required(const std::string&, std::int64_t&, const std::string&);
-template Command& Command::required(const std::string&, double&, const std::string&);
+
+Command& Command::seconds(const std::string& name, double& value, double least, double most,
+                          const std::string& help) {
+  app_->add_option(name, value, help)->check(config::between(least, most))->capture_default_str();
+  return *this;
+}
 
 Command& Command::flag(const std::string& name, bool& value, const std::string& help) {
   app_->add_flag(name, value, help);

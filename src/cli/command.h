@@ -38,6 +38,8 @@ class Command {
   Command& option(const std::string& name, T& value, const std::string& help);
   template <class T>
   Command& required(const std::string& name, T& value, const std::string& help);
+  Command& seconds(const std::string& name, double& value, double least, double most,
+                   const std::string& help);
   Command& flag(const std::string& name, bool& value, const std::string& help);
 
   // The options that many commands share.

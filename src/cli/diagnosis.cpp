@@ -39,9 +39,9 @@ Finding check_reference(const json& daemon) {
   });
   const std::string state = daemon.at("reference");
   if (state == "fine") return {"reference", kOk, "the daemon reads it"};
-  const auto* known = std::ranges::find(kStates, state, &Advice::cause);
-  if (known == kStates.end()) return {"reference", kUnknown, "no daemon reports on it"};
-  return {"reference", kBroken, std::string(known->meaning), std::string(known->fix)};
+  const Advice advice = advice_in(kStates, state);
+  if (advice.fix.empty()) return {"reference", kUnknown, "no daemon reports on it"};
+  return {"reference", kBroken, std::string(advice.meaning), std::string(advice.fix)};
 }
 
 // A guest sees only that the daemon is silent. The host can tell why.
@@ -72,16 +72,16 @@ std::vector<Finding> check_daemon(const json& daemon, bool excused) {
 
 Finding check_region(const json& region) {
   if (region.contains("problem")) {
-    return {"region", kBroken, region.at("problem"),
-            "Shut down the guests that map it (a reboot from inside is not enough), remove it, and start "
-            "them again. "
-            "cotime-host makes the ring; the hook or `cotime provision NAME` makes a guest's region."};
+    return {
+        "region", kBroken, region.at("problem"),
+        "Shut down the guests that map it (a reboot from inside is not enough), remove it, and start them "
+        "again. cotime-host makes the ring; the hook or `cotime provision NAME` makes a guest's region."};
   }
   if (region.value("open_to_all", false)) {
     return {"region", kWarning, "any user of the host can write it",
             "Run chmod o-w on it, since a writer can forge a guest's time."};
   }
-  return {"region", kOk, "whole, and of this release"};
+  return {"region", kOk, "whole"};
 }
 
 std::vector<Finding> diagnose_guest(const json& guest) {

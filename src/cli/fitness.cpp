@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/time.h"
+#include "cli/causes.h"
 #include "cli/diagnosis.h"
 #include "cli/text.h"
 #include "monitor/condition.h"
@@ -15,10 +16,6 @@ namespace {
 
 using nlohmann::json;
 using enum Grade;
-
-std::string span(const json& facts, const char* key) {
-  return span_text(std::llround(facts.at(key).get<double>()));
-}
 
 Finding check_tsc(const json& sources, bool host) {
   const std::string current = sources.at("current");
@@ -61,7 +58,7 @@ Finding check_cpus(const json& cpus) {
 
 // Each stamp may be anywhere within its read, so a read's cost goes into the bound.
 Finding check_reference(const json& cost) {
-  const std::string detail = "a read takes " + span_text(std::llround(cost.get<double>()));
+  const std::string detail = "a read takes " + span_text(cost);
   if (cost < kSyncedLimit.count() / 2) return {"reference", kOk, detail};
   return {"reference", kBroken, detail + ", which is over half of the 1 us",
           "Use reference = \"raw\" on the clock source tsc. Guests still get UTC and TAI, as translations."};
@@ -85,7 +82,7 @@ Finding check_path(const std::string& path, const json& trips) {
                                          span(trips, "least_ns"), span(trips, "most_ns"));
   if (trips.at("median_ns") <= 2 * kSyncedLimit.count()) return {path, kOk, detail};
   return {path, kWarning, detail + ", too long to prove 1 us",
-          "Put the guest's CPUs on the daemon's socket, and keep busy neighbours off them."};
+          std::string(advice_for("no_clean_sample").fix)};
 }
 
 // The doctor knows why a guest is not SYNCED. It is shown the longest waits of the whole watch.
@@ -167,7 +164,7 @@ Finding check_kvm_clock(const json& kvm) {
     return {"ptp_kvm", kUnknown, "not compared: " + kvm.at("problem").get<std::string>()};
   const std::string detail =
       fmt::format("it is {} from cotime's UTC, measured within {}; that UTC's bound is {}",
-                  span(kvm, "offset_ns"), span(kvm, "resolution_ns"), span_text(kvm.at("bound_ns")));
+                  span(kvm, "offset_ns"), span(kvm, "resolution_ns"), span(kvm, "bound_ns"));
   const double beyond = std::abs(kvm.at("offset_ns").get<double>()) - kvm.at("resolution_ns").get<double>();
   if (beyond <= kvm.at("bound_ns").get<double>()) return {"ptp_kvm", kOk, detail};
   return {"ptp_kvm", kBroken, detail,

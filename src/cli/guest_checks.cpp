@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <chrono>
 #include <optional>
 
@@ -25,7 +26,7 @@ constexpr const char* kGiveDaemonCpus =
     "comes before the VMs.";
 
 // An older agent gives fewer of these.
-Nanos span(const json& facts, const char* key) { return Nanos{facts.value(key, std::int64_t{0})}; }
+Nanos time_of(const json& facts, const char* key) { return Nanos{facts.value(key, std::int64_t{0})}; }
 
 std::string fix_for(std::string_view cause) { return std::string(advice_for(cause).fix); }
 
@@ -40,7 +41,7 @@ std::string why_own_oscillator(const std::string& cause) {
 // Replies that do come, and are thrown away.
 std::optional<Problem> check_replies(const json& guest) {
   const std::string discard = guest.value("main_discard", "");
-  if (span(guest, "since_last_sample_ns") <= monitor::kRiddenOut) return std::nullopt;
+  if (time_of(guest, "since_last_sample_ns") <= monitor::kRiddenOut) return std::nullopt;
   if (discard == "wrong_host") {
     return Problem{"the replies are stamped on another timescale",
                    "Two daemons serve this region. On the host, stop all but one cotime-host."};
@@ -64,18 +65,18 @@ Problem why_not_synced(const json& guest) {
     return {"a disruption has just come",
             "Wait three seconds. If it stays so, `cotime events` shows what keeps coming."};
   }
-  if (span(guest, "since_last_sample_ns") > span(guest, "period_ns") + monitor::kRiddenOut)
+  if (time_of(guest, "since_last_sample_ns") > time_of(guest, "period_ns") + monitor::kRiddenOut)
     return {"the daemon runs, but no reply comes while the agent waits", kGiveDaemonCpus};
   // The bound is half of the round trip, and whatever the oscillator may have done besides.
-  if (span(guest, "round_trip_ns") > 2 * kSyncedLimit) {
+  if (time_of(guest, "round_trip_ns") > 2 * kSyncedLimit) {
     if (guest.at("paths").at("lane").at("exchanges") == 0)
       return {"the ring's round trip is too long to prove 1 us",
               "Set transport = \"both\", so that it has its lane."};
     return {"the round trip is too long to prove 1 us",
             fix_for("no_clean_sample") + " Declare any fixed delay as a floor."};
   }
-  if (span(guest, "slew_left_ns") > 100ms) {
-    return {"slewing for another " + span_text(guest.at("slew_left_ns")),
+  if (time_of(guest, "slew_left_ns") > 100ms) {
+    return {"slewing for another " + span(guest, "slew_left_ns"),
             "Wait. Within an epoch the clock never steps."};
   }
   if (!guest.at("widened").empty()) {
@@ -99,10 +100,10 @@ Finding check_scheduling(const json& guest, bool excused) {
   if (excused) return {"scheduling", kUnknown, "cannot be seen without the daemon's time"};
   const Grade grade = guest.at("synced") == true ? kWarning : kBroken;
   const json dropout = guest.value("last_unplanned_dropout", json::object());
-  if (span(guest, "overdue_ns") > monitor::kRiddenOut ||
+  if (time_of(guest, "overdue_ns") > monitor::kRiddenOut ||
       (dropout.value("goes_on", false) && dropout.at("cause") == "agent_held_up"))
     return {"scheduling", grade, starved.detail, starved.fix};
-  if (span(guest, "unserved_ns") > monitor::kRiddenOut && !check_replies(guest)) {
+  if (time_of(guest, "unserved_ns") > monitor::kRiddenOut && !check_replies(guest)) {
     return {"scheduling", grade,
             "the agent runs, but never at the same moment as the daemon: they share one CPU, or the daemon's "
             "CPUs are taken",
@@ -145,37 +146,32 @@ Finding check_agent(const json& guest, bool excused) {
 }
 
 Finding check_marker(const json& guest) {
+  constexpr auto kVouching = std::to_array<Advice>({
+      {"process", "none is needed by a process on the host's own TSC"},
+      {"launch", "the host vouches that a frozen or jumped counter is marked first"},
+      {"operator", "pauses_are_marked declares that every pause is marked first"},
+      {"no_launch", "libvirt's hook did not start this guest under KVM",
+       "On the host, run `cotime attach NAME`, then shut the VM down and start it; the hook logs any "
+       "failure. Or run `cotime mark NAME` before each resume, and set pauses_are_marked."},
+      {"other_kernel", "it maps the regions as files, under another kernel than the daemon's",
+       "Run `cotime mark NAME` before each resume, and set pauses_are_marked."},
+      {"counter_unsound", "the guest's kernel has withdrawn the TSC",
+       "Look for \"TSC\" in the guest's dmesg, give the VM invtsc, and reboot it. pauses_are_marked does not "
+       "cover this."},
+      {"suspending", "the guest is about to suspend itself, or has not finished waking",
+       "Wait for it to wake. To keep it awake, run `systemctl mask sleep.target` in it."},
+      {"vcpu_hot_plugged", "a vCPU was added since the guest booted, and its TSC may differ from the others'",
+       "Reboot the guest, or unplug that vCPU."},
+      {"registers_written", "a program in the guest has written a CPU's registers, and may have set its TSC",
+       "Find that program by \"MSR\" in the guest's dmesg, remove it, and reboot the guest."},
+  });
   if (!reporting(guest)) return unseen_without_agent("marker");
-  const std::string cause = guest.at("pauses_vouched_by");
-  if (cause == "process") return {"marker", kOk, "none is needed by a process on the host's own TSC"};
-  if (cause == "launch")
-    return {"marker", kOk, "the host vouches that a frozen or jumped counter is marked first"};
-  if (cause == "operator")
-    return {"marker", kOk, "pauses_are_marked declares that every pause is marked first"};
-  const std::string unvouched = "nobody vouches for the counter, so the clock is unbounded: ";
-  const std::string declare =
-      "whatever pauses the guest runs `cotime mark NAME` before each resume, set pauses_are_marked.";
-  if (cause == "no_launch") {
-    return {"marker", kBroken, unvouched + "libvirt's hook did not start this guest under KVM",
-            "On the host, run `cotime attach NAME`, then shut the VM down and start it; the hook logs any "
-            "failure. Or, if " +
-                declare};
-  }
-  if (cause == "other_kernel") {
-    return {"marker", kBroken,
-            unvouched + "it maps the regions as files, under another kernel than the daemon's",
-            "If " + declare};
-  }
-  if (cause == "counter_unsound") {
-    return {"marker", kBroken, unvouched + "the guest's kernel has withdrawn the TSC",
-            "Look for \"TSC\" in the guest's dmesg, give the VM invtsc, and reboot it. pauses_are_marked "
-            "does not cover this."};
-  }
-  if (cause == "suspending") {
-    return {"marker", kBroken, unvouched + "the guest is about to suspend itself, or has not finished waking",
-            "Wait for it to wake. To keep it awake, run `systemctl mask sleep.target` in it."};
-  }
-  return {"marker", kUnknown, "not known until a daemon has served the region"};
+  const Advice advice = advice_in(kVouching, guest.at("pauses_vouched_by").get<std::string>());
+  if (advice.meaning.empty()) return {"marker", kUnknown, "not known until a daemon has served the region"};
+  if (advice.fix.empty()) return {"marker", kOk, std::string(advice.meaning)};
+  return {"marker", kBroken,
+          fmt::format("nobody vouches for the counter, so the clock is unbounded: {}", advice.meaning),
+          std::string(advice.fix)};
 }
 
 Finding check_oscillator(const json& guest) {
@@ -188,10 +184,10 @@ Finding check_oscillator(const json& guest) {
          "Run `cotime qualify --vm NAME` on the host again, or set oscillator = \"own\"."});
   }
   for (const auto& setting : guest.at("widened").items()) {
-    failed.push_back({fmt::format("{} was seen to fail, and is widened to {:g}", setting.key(),
-                                  setting.value().get<double>()),
-                      fmt::format("Set {} to at least that, since readings can be wrong until it is widened.",
-                                  setting.key())});
+    failed.push_back(
+        {fmt::format("{} was seen to fail, and is widened to {:g}", setting.key(),
+                     setting.value().get<double>()),
+         fmt::format("Set {} to at least that, so that it holds after a reboot too.", setting.key())});
   }
   if (guest.at("floors_dropped") == true) {
     failed.push_back({"the declared floors were seen to be too high, and are no longer used",
@@ -211,9 +207,7 @@ Finding check_application(const json& guest, bool excused) {
   }
   if (guest.contains("page_problem")) {
     return {"application", excused ? kAffected : kBroken, guest.at("page_problem"),
-            excused ? ""
-                    : "Use the libcotime of the agent's release, and read the agent's log for why it cannot "
-                      "renew the page."};
+            excused ? "" : "Read the agent's log for why it cannot renew the page."};
   }
   if (guest.at("synced") == true) {
     return {"application", kOk,
@@ -231,7 +225,7 @@ Finding check_dropouts(const json& guest) {
   constexpr Nanos kLately = 1h;
   if (!reporting(guest)) return unseen_without_agent("dropouts");
   if (!guest.contains("last_unplanned_dropout") ||
-      span(guest.at("last_unplanned_dropout"), "age_ns") > kLately)
+      time_of(guest.at("last_unplanned_dropout"), "age_ns") > kLately)
     return {"dropouts", kOk, "none unplanned lately"};
   const std::string cause = guest.at("last_unplanned_dropout").at("cause");
   return {"dropouts", kWarning, fmt::format("in the last hour, {}: {}", cause, advice_for(cause).meaning),

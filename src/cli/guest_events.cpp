@@ -18,8 +18,8 @@ std::string exchanges_text(const json& exchanges) {
     const Int128 round_trip = Int128{field("t2")} - field("t3") - field("t1") + field("t4") -
                               field("residence_to_host_ns") - field("residence_to_guest_ns");
     rows.push_back({"", exchange.at("path"), seconds_text(field("t4")),
-                    span_text(static_cast<std::int64_t>(round_trip)),
-                    span_text(field("residence_to_host_ns")), span_text(field("residence_to_guest_ns"))});
+                    span_text(static_cast<std::int64_t>(round_trip)), span(exchange, "residence_to_host_ns"),
+                    span(exchange, "residence_to_guest_ns")});
   }
   return table(rows);
 }
@@ -34,7 +34,7 @@ std::string guest_event_text(const json& event, bool with_exchanges) {
                   seconds_text(event.at("time_ns")), from.is_null() ? "" : from.get<std::string>(),
                   event.at("to").get<std::string>(), cause, advice_for(cause).meaning);
   if (event.contains("began_ns")) text += ", from " + seconds_text(event.at("began_ns"));
-  if (event.contains("length_ns")) text += " (it lasted " + span_text(event.at("length_ns")) + ")";
+  if (event.contains("length_ns")) text += " (it lasted " + span(event, "length_ns") + ")";
   if (event.contains("lost"))
     text += " (this agent has lost " + event.at("lost").dump() + " events to its disk)";
   text += '\n';

@@ -69,7 +69,7 @@ bool overlaps(const Listed& entry, const Period& period) {
 
 std::string length_text(const json& event) {
   if (event.at("goes_on") == true) return "goes on";
-  return event.at("length_ns").is_null() ? "unknown" : span_text(event.at("length_ns"));
+  return event.at("length_ns").is_null() ? "unknown" : span(event, "length_ns");
 }
 
 }  // namespace

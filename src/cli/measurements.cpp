@@ -15,8 +15,8 @@
 #include "platform/stable_counter.h"
 #include "qualify/cost.h"
 #include "qualify/cpu_agreement.h"
+#include "qualify/guest_watch.h"
 #include "qualify/kvm_clock.h"
-#include "qualify/observation.h"
 #include "qualify/trial.h"
 #include "records/marking.h"
 #include "transport/regions.h"
@@ -155,12 +155,12 @@ json measure_named_guest(const fs::path& region, const Pauser& pauser, const Sto
   const auto mapping = transport::map_region<GuestRegion>(
       region, pauser.pause ? platform::Access::kWrite : platform::Access::kRead);
   auto& shared = mapping.as<GuestRegion>();
-  qualify::Observation observation;
+  qualify::GuestWatch watched;
   keep_looking(watch.stop, watch.span, [&] {
-    observation.add(glance_at(shared));
+    watched.add(glance_at(shared));
     return true;
   });
-  json measured{{"guest", observation.results()}, {"survey", survey_of_one(region)}};
+  json measured{{"guest", watched.results()}, {"survey", survey_of_one(region)}};
   add_reference_cost(measured, shared);
   // A guest that shows nothing of its counter is not paused for nothing.
   if (!pauser.pause) return measured;
@@ -169,24 +169,24 @@ json measure_named_guest(const fs::path& region, const Pauser& pauser, const Sto
     paused = pause_and_mark(shared, pauser, watch.stop);
     rest(watch.stop, 10 * kBetweenLooks);  // The first pairings may be from before the pause.
     keep_looking(watch.stop, kRecovery, [&] {
-      observation.add_after_pause(glance_at(shared));
+      watched.add_pairing(glance_at(shared));
       return true;
     });
   }
-  measured["pause"] = observation.pause_results(paused);
+  measured["pause"] = watched.pause_results(paused);
   measured["pause"]["declared_marked"] = glance_at(shared).value("pauses_vouched_by", "") == "operator";
   return measured;
 }
 
 json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
-  qualify::Observation observation;
+  qualify::GuestWatch watched;
   json survey;
   keep_looking(watch.stop, watch.span, [&] {
     survey = survey_guest(clock);
-    observation.add(survey);
+    watched.add(survey);
     return !survey.contains("agent_problem");
   });
-  json measured{{"guest", observation.results()}, {"survey", survey}};
+  json measured{{"guest", watched.results()}, {"survey", survey}};
   // The region of a guest that is a process is the agent's user's alone, and is ordinary memory anyway.
   if (const fs::path path = survey.value("/region/path"_json_pointer, "");
       ::access(path.c_str(), R_OK) == 0 && !survey.at("region").contains("problem")) {

@@ -18,10 +18,10 @@ int show_now(const Arguments& arguments) {
   if (arguments.json) {
     print_json(reading);
   } else {
-    fmt::print("{} s +/- {}  {}", seconds_text(reading.at("time_ns")), span_text(reading.at("error_ns")),
+    fmt::print("{} s +/- {}  {}", seconds_text(reading.at("time_ns")), span(reading, "error_ns"),
                reading.at("status").get<std::string>());
     if (reading.contains("utc_ns")) {
-      fmt::print("  {} +/- {}  {}", utc_text(reading.at("utc_ns")), span_text(reading.at("utc_error_ns")),
+      fmt::print("  {} +/- {}  {}", utc_text(reading.at("utc_ns")), span(reading, "utc_error_ns"),
                  reading.at("utc_status").get<std::string>());
     }
     if (reading.contains("host_clock"))

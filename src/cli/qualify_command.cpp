@@ -45,11 +45,7 @@ bool any_given(const Command& command, std::initializer_list<const char*> option
   return std::ranges::any_of(options, [&](const char* option) { return command.given(option); });
 }
 
-void check_usage(const Command& command, const Arguments& arguments) {
-  constexpr double kShortest = 3;
-  constexpr double kLongest = 600;
-  if (!(arguments.seconds >= kShortest && arguments.seconds <= kLongest))
-    throw BadInput("--seconds must be from 3 to 600");
+void check_usage(const Command& command) {
   if (command.given("--pause") != command.given("--resume") ||
       (command.given("--pause") && !command.given("--guest")))
     throw BadInput("--pause and --resume go together, and with --guest");
@@ -126,7 +122,7 @@ Finding record(const json& measured, const Arguments& arguments) {
 }
 
 int qualify_subject(const Command& command, const Arguments& arguments) {
-  check_usage(command, arguments);
+  check_usage(command);
   const platform::StopSignal stop;
   json measured =
       measure_subject(command, arguments, {stop, Nanos{std::llround(arguments.seconds * std::nano::den)}});
@@ -164,7 +160,7 @@ void add_qualify_command(Command& tool) {
       .option("--reference", arguments.reference, "For the trial on a host: the daemon's setting")
       .option("--steering-limit-ppm", arguments.steering_limit_ppm, "Likewise")
       .option("--cpu", arguments.cpu, "Likewise")
-      .option("--seconds", arguments.seconds, "How long to watch")
+      .seconds("--seconds", arguments.seconds, 3, 600, "How long to watch")
       .json(arguments.json)
       .runs([command, &arguments] { return qualify_subject(command, arguments); });
 }

@@ -29,10 +29,6 @@ void show(const nlohmann::json& survey, const Arguments& arguments) {
 }
 
 int show_status(const Command& command, Arguments& arguments) {
-  constexpr double kShortest = 0.1;
-  constexpr double kLongest = 3600;
-  if (!(arguments.interval_s >= kShortest && arguments.interval_s <= kLongest))
-    throw BadInput("--interval must be from 0.1 to 3600 seconds");
   for (;;) {
     const nlohmann::json survey = arguments.subject.survey(command);
     // With neither an agent nor a page there is nothing to describe, so fail as `cotime now` does.
@@ -53,7 +49,7 @@ void add_status_command(Command& tool) {
   arguments.subject.declare(command);
   command.json(arguments.json)
       .flag("--watch", arguments.watch, "Keep it up to date until interrupted")
-      .option("--interval", arguments.interval_s, "Seconds between updates")
+      .seconds("--interval", arguments.interval_s, 0.1, 3600, "Seconds between updates")
       .runs([command, &arguments] { return show_status(command, arguments); });
 }
 

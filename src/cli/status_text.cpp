@@ -12,10 +12,6 @@ namespace {
 
 using nlohmann::json;
 
-std::string span(const json& facts, const char* key) {
-  return facts.contains(key) ? span_text(facts.at(key)) : "-";
-}
-
 std::string count(const json& facts, const char* key) {
   return facts.contains(key) ? facts.at(key).dump() : "-";
 }

@@ -8,9 +8,9 @@
 #include "base/errors.h"
 #include "cli/reading.h"
 #include "cli/vm_listing.h"
+#include "clock/translator.h"
 #include "control/control.h"
 #include "monitor/describe.h"
-#include "monitor/host_clock.h"
 #include "platform/owner_lock.h"
 #include "platform/procfs.h"
 #include "transport/regions.h"
@@ -46,6 +46,19 @@ json elect_daemon(bool serving, const std::vector<monitor::NamedRegion>& regions
     if (const auto host = guest.region->host.read()) ++votes[monitor::describe_daemon(serving, host)];
   }
   return std::ranges::max_element(votes, {}, [](const auto& vote) { return vote.second; })->first;
+}
+
+// Likewise, the copy with the median offset stands for all.
+void add_host_clock(json& host, const std::vector<monitor::NamedRegion>& regions) {
+  std::multimap<Nanos, cotime_standing> copies;
+  for (const auto& guest : regions) {
+    const auto translation = guest.region->translations.latest();
+    const auto now = monitor::reference_now(*guest.region);
+    if (translation && now)
+      copies.emplace(translation->segment.offset, clock::standing_at(*translation, *now));
+  }
+  if (!copies.empty())
+    host["host_clock"] = monitor::describe(std::next(copies.begin(), std::ssize(copies) / 2)->second);
 }
 
 // An agent under this kernel holds a lock on its files, and the kernel knows why it is silent.
@@ -93,15 +106,13 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   const auto pid = fs::exists(lock) ? platform::owner_of(lock) : std::nullopt;
   const std::vector<bool> served = pid ? monitor::are_served(mapped) : std::vector<bool>(mapped.size());
   const std::vector<monitor::Condition> conditions = heartbeats.conditions(mapped);
-  monitor::SystemClockCopies host_clock;
   for (std::size_t i = 0; i < mapped.size(); ++i) {
     json& guest = guests[rows[i]];
     guest.update(monitor::describe(conditions[i]));
     guest["served"] = served[i];
     add_activity(guest, mappings[i].path());
-    host_clock.add(*mapped[i].region);
   }
-  if (const auto standing = host_clock.standing()) host["host_clock"] = monitor::describe(*standing);
+  add_host_clock(host, mapped);
   vms.add_to(guests);
   // With nobody to serve, a daemon that runs is all that can be asked.
   const bool serving = pid && (served.empty() || std::ranges::count(served, true) > 0);

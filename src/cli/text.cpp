@@ -27,6 +27,10 @@ std::string span_text(std::int64_t nanoseconds) {
   return fmt::format("{} ns", nanoseconds);
 }
 
+std::string span(const nlohmann::json& facts, const char* key) {
+  return facts.contains(key) ? span_text(facts.at(key)) : "-";
+}
+
 std::string seconds_text(std::int64_t nanoseconds) {
   const auto [whole, part] = std::lldiv(nanoseconds, std::nano::den);
   return fmt::format("{}{}.{:09}", nanoseconds < 0 ? "-" : "", std::abs(whole), std::abs(part));

@@ -11,6 +11,9 @@ namespace cotime::cli {
 // Three digits and a unit, such as "1.25 ms", or "unbounded".
 [[nodiscard]] std::string span_text(std::int64_t nanoseconds);
 
+// The same for a key of `facts`, or "-" without it.
+[[nodiscard]] std::string span(const nlohmann::json& facts, const char* key);
+
 // Every digit, such as "86400.000000125".
 [[nodiscard]] std::string seconds_text(std::int64_t nanoseconds);
 

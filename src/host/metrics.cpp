@@ -15,8 +15,6 @@
 namespace cotime::host {
 namespace {
 
-using transport::GuestRegion;
-
 // Everything is worked out at the scrape, so the daemon pays nothing in between. What happens between
 // scrapes is not lost, because the agents count it.
 class Collector {
@@ -30,8 +28,12 @@ class Collector {
     const DaemonReport daemon = context_->report();
     const auto translation = context_->translation();
     context_lock.unlock();
+    std::vector<monitor::NamedRegion> regions;
+    regions.reserve(views.size());
+    for (const GuestView& view : views)
+      regions.push_back({view.name, &view.region->as<transport::GuestRegion>()});
     return metric_families(
-        options_, daemon, look_at(views),
+        options_, daemon, heartbeats_.conditions(regions),
         translation ? std::optional{clock::standing_at(*translation, daemon.time)} : std::nullopt);
   }
 
@@ -42,16 +44,6 @@ class Collector {
   }
 
  private:
-  std::vector<NamedCondition> look_at(const std::vector<GuestView>& views) {
-    std::vector<monitor::NamedRegion> regions;
-    regions.reserve(views.size());
-    for (const GuestView& view : views) regions.push_back({view.name, &view.region->as<GuestRegion>()});
-    std::vector<NamedCondition> guests;
-    for (const monitor::Condition& condition : heartbeats_.conditions(regions))
-      guests.push_back({views[guests.size()].name, condition});
-    return guests;
-  }
-
   Options options_;
   std::mutex context_mutex_;
   const ServiceContext* context_;

@@ -150,13 +150,13 @@ void add_measurements(Families& out, const records::GuestReport& report) {
 }  // namespace
 
 std::vector<prometheus::MetricFamily> metric_families(const Options& options, const DaemonReport& daemon,
-                                                      const std::vector<NamedCondition>& guests,
+                                                      const std::vector<monitor::Condition>& guests,
                                                       const std::optional<cotime_standing>& system_clock) {
   Families out;
   add_daemon(out, options, daemon);
   if (system_clock) add_system_clock(out, *system_clock);
-  for (const auto& [name, condition] : guests) {
-    out.label_all({{"guest", name}});
+  for (const monitor::Condition& condition : guests) {
+    out.label_all({{"guest", condition.guest}});
     out.add("cotime_guest_status", "2 SYNCED, 1 HOLDOVER, 0 UNSYNCED, -1 stale, -2 garbled, -3 absent.",
             static_cast<int>(condition.state));
     out.add("cotime_guest_holdover_margin_seconds",

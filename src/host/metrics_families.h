@@ -5,7 +5,6 @@
 #include <prometheus/metric_family.h>
 
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "host/service.h"
@@ -13,13 +12,8 @@
 
 namespace cotime::host {
 
-struct NamedCondition {
-  std::string name;
-  monitor::Condition condition;
-};
-
 [[nodiscard]] std::vector<prometheus::MetricFamily> metric_families(
-    const Options& options, const DaemonReport& daemon, const std::vector<NamedCondition>& guests,
+    const Options& options, const DaemonReport& daemon, const std::vector<monitor::Condition>& guests,
     const std::optional<cotime_standing>& system_clock = {});
 
 }  // namespace cotime::host

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <cstdint>
 #include <optional>
+#include <string>
 #include <string_view>
 
 #include "transport/layout.h"
@@ -42,6 +43,7 @@ struct Condition {
   bool alarmed = false;
   // How much longer readers stay SYNCED with no more help, whether or not the agent lives. 0 if they are not.
   Nanos holdover_margin{};
+  std::string guest;
   Nanos overdue{};   // How far past its booking the agent's round is, or came.
   Nanos unserved{};  // For how long its rounds have found no responder.
 

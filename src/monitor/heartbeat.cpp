@@ -91,6 +91,7 @@ std::vector<Condition> Heartbeats::conditions(const std::vector<NamedRegion>& re
   for (std::size_t i = 0; i < regions.size(); ++i) {
     const GuestRegion& region = *regions[i].region;
     found.push_back(condition_of(region, probes[i].waited.has_value(), now(region)));
+    found[i].guest = regions[i].name;
     if (late[i] && probes[i].waited)
       found[i].overdue = std::max(found[i].overdue, *late[i] + *probes[i].waited);
   }

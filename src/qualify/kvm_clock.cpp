@@ -35,10 +35,10 @@ std::function<Nanos()> open_ptp_clock(const std::filesystem::path& device) {
   return read;
 }
 
-std::optional<ClockComparison> compare_clocks(const std::function<std::optional<cotime_reading>()>& utc,
-                                              const std::function<Nanos()>& other) {
+std::optional<SecondOpinion> compare_clocks(const std::function<std::optional<cotime_reading>()>& utc,
+                                            const std::function<Nanos()>& other) {
   constexpr int kTries = 2000;
-  std::optional<ClockComparison> best;
+  std::optional<SecondOpinion> best;
   for (int attempt = 0; attempt < kTries; ++attempt) {
     const auto before = utc();
     const Nanos between = other();

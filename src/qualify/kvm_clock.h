@@ -16,14 +16,14 @@ namespace cotime::qualify {
 // Throws std::system_error unless the device can be read as a clock.
 [[nodiscard]] std::function<Nanos()> open_ptp_clock(const std::filesystem::path& device);
 
-struct ClockComparison {
+struct SecondOpinion {
   Nanos offset{};      // The other clock less cotime's UTC.
   Nanos resolution{};  // Half of the bracket around the other clock's read.
   Nanos bound{};       // cotime's own, for its UTC.
 };
 
 // Reads `other` between two of `utc`, many times, and gives the narrowest. Empty if `utc` never has a time.
-[[nodiscard]] std::optional<ClockComparison> compare_clocks(
+[[nodiscard]] std::optional<SecondOpinion> compare_clocks(
     const std::function<std::optional<cotime_reading>()>& utc, const std::function<Nanos()>& other);
 
 }  // namespace cotime::qualify

@@ -78,12 +78,14 @@ def test_an_agent_that_is_starved(plant):
     plant.start_daemon()
     plant.boot("press", "--rescue-priority", 0)
     core = min(os.sched_getaffinity(0))
-    for _ in range(24):
-        plant.start("sh", "-c", "while kill -0 $PPID; do :; done", preexec_fn=on_one_core)
+    loops = [plant.start("sh", "-c", "while kill -0 $PPID; do :; done", preexec_fn=on_one_core)
+             for _ in range(24)]
     for thread in map(int, os.listdir(f"/proc/{plant.agents['press'].pid}/task")):
         os.sched_setaffinity(thread, {core})
         os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
     wait_for(lambda: all("does not get a CPU" in verdict for verdict in verdicts(plant)), 20, "verdict")
+    for loop in loops:  # The agent needs a CPU to die on.
+        loop.kill()
 
 
 def shortfalls(report):

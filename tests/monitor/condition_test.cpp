@@ -36,8 +36,9 @@ class ConditionTest : public testing::Test {
     region->next_round_ns = ns(*now + from_now);
   }
 
-  static std::string exposition(const Condition& condition) {
-    return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {{"press", condition}}));
+  static std::string exposition(Condition condition) {
+    condition.guest = "press";
+    return prometheus::TextSerializer{}.Serialize(host::metric_families({}, {}, {condition}));
   }
 
   std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();

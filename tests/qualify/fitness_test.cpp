@@ -6,7 +6,7 @@
 #include <random>
 
 #include "monitor/describe.h"
-#include "qualify/observation.h"
+#include "qualify/guest_watch.h"
 #include "support/fake_agent.h"
 
 namespace cotime::cli {
@@ -34,18 +34,18 @@ class FitnessTest : public testing::Test {
   }
 
   json measure() {
-    qualify::Observation observation;
-    for (Nanos time = 1s; time <= 21s; time += 125ms) observation.add(look_at(time));
-    for (Nanos time = 23s; time < 26s; time += 125ms) observation.add_after_pause(look_at(time));
+    qualify::GuestWatch watched;
+    for (Nanos time = 1s; time <= 21s; time += 125ms) watched.add(look_at(time));
+    for (Nanos time = 23s; time < 26s; time += 125ms) watched.add_pairing(look_at(time));
     json survey = look_at(21s);
     survey["side"] = "guest";
     return {{"side", "host"},
             {"clock_sources", {{"current", "tsc"}, {"tsc_withdrawn", false}}},
             {"cpus", {{"compared", 0}, {"disagreeing", json::array()}, {"busy", json::array()}}},
             {"reference_read_ns", 28},
-            {"guest", observation.results()},
+            {"guest", watched.results()},
             {"survey", survey},
-            {"pause", observation.pause_results(2s)},
+            {"pause", watched.pause_results(2s)},
             {"vm", {{"kvm", true}}}};
   }
 

@@ -9,14 +9,11 @@
 
 namespace cotime::qualify {
 
-class Observation {
+class GuestWatch {
  public:
-  // Each takes the guest as `cotime status --json` describes it. After a pause only its counter is followed.
+  // Each takes the guest as `cotime status --json` describes it. After a pause, add only pairings.
   void add(const nlohmann::json& guest);
-  void add_after_pause(const nlohmann::json& guest);
-
-  [[nodiscard]] bool ever_synced() const { return synced_ > 0; }
-  [[nodiscard]] std::size_t pairings_after_pause() const { return pairings_.size() - before_pause_; }
+  void add_pairing(const nlohmann::json& guest);
 
   // The measurements. Whatever could not be seen is left out.
   [[nodiscard]] nlohmann::json results() const;
@@ -25,8 +22,6 @@ class Observation {
   [[nodiscard]] nlohmann::json pause_results(Nanos paused) const;
 
  private:
-  void add_pairing(const nlohmann::json& guest);
-
   nlohmann::json last_ = nlohmann::json::object();
   nlohmann::json longest_ = nlohmann::json::object();  // Of the waits for a CPU, on either side.
   std::size_t synced_ = 0;

@@ -1,4 +1,4 @@
-#include "qualify/observation.h"
+#include "qualify/guest_watch.h"
 
 #include <algorithm>
 #include <string>
@@ -18,7 +18,7 @@ json spread_of(std::vector<std::int64_t> values) {
 
 }  // namespace
 
-void Observation::add(const json& guest) {
+void GuestWatch::add(const json& guest) {
   const bool reporting = guest.contains("paths");
   const bool synced = reporting && guest.at("synced") == true;
   if (synced_ > 0 && (!synced || guest.at("dropouts") != last_.at("dropouts"))) ++lapses_;
@@ -40,9 +40,7 @@ void Observation::add(const json& guest) {
   last_ = guest;
 }
 
-void Observation::add_after_pause(const json& guest) { add_pairing(guest); }
-
-void Observation::add_pairing(const json& guest) {
+void GuestWatch::add_pairing(const json& guest) {
   if (!guest.contains("pairing")) return;
   const json& given = guest.at("pairing");
   const Pairing pairing{raw_time(given.at("counter_ns")), host_time(given.at("host_ns")),
@@ -50,7 +48,7 @@ void Observation::add_pairing(const json& guest) {
   if (pairings_.empty() || pairing.host > pairings_.back().host) pairings_.push_back(pairing);
 }
 
-json Observation::results() const {
+json GuestWatch::results() const {
   json results{{"ever_synced", synced_ > 0},
                {"lapses", lapses_},
                {"longest", longest_},
@@ -76,8 +74,8 @@ json Observation::results() const {
   return results;
 }
 
-json Observation::pause_results(Nanos paused) const {
-  if (before_pause_ < kLeastPairings || pairings_after_pause() < kLeastPairings)
+json GuestWatch::pause_results(Nanos paused) const {
+  if (before_pause_ < kLeastPairings || pairings_.size() - before_pause_ < kLeastPairings)
     return {{"counter", "unseen"}, {"paused_ns", paused.count()}};
   const auto before = std::span(pairings_).first(before_pause_);
   const Nanos shift = counter_shift(before, pairings_.back());
