@@ -48,7 +48,7 @@ TEST(KvmClock, IsComparedInTheNarrowestBracket) {
     now += 2 * half;
     return Nanos{now - half + 4000};
   };
-  const ClockComparison comparison = compare_clocks(utc, other).value_or(ClockComparison{});
+  const SecondOpinion comparison = compare_clocks(utc, other).value_or(SecondOpinion{});
   EXPECT_EQ(comparison.offset, 4000ns);
   EXPECT_EQ(comparison.resolution, 300ns);
   EXPECT_EQ(comparison.bound, 700ns);
