@@ -161,9 +161,9 @@ Finding check_marker(const json& guest) {
       {"suspending", "the guest is about to suspend itself, or has not finished waking",
        "Wait for it to wake. To keep it awake, run `systemctl mask sleep.target` in it."},
       {"vcpu_hot_plugged", "a vCPU was added since the guest booted, and its TSC may differ from the others'",
-       "Reboot the guest, or unplug that vCPU."},
+       "Reboot the guest."},
       {"registers_written", "a program in the guest has written a CPU's registers, and may have set its TSC",
-       "Find that program by \"MSR\" in the guest's dmesg, remove it, and reboot the guest."},
+       "Remove that program, or boot with msr.allow_writes=off, and reboot the guest."},
   });
   if (!reporting(guest)) return unseen_without_agent("marker");
   const Advice advice = advice_in(kVouching, guest.at("pauses_vouched_by").get<std::string>());

@@ -176,6 +176,8 @@ class Agent {
       const platform::Mapping& region = *link->region_mapping();
       if (writer_.mend(link->plugged_in() && !region.replaced() ? region.path() : ""))
         spdlog::warn("the clock page, its region or a file beside it was lost; it is back");
+    });
+    control_trouble_.attempt([this] {
       if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
     });
     // Whoever still reads by the old region, as a library of release 0.3.0 may, must have no bound.
@@ -219,7 +221,8 @@ class Agent {
   control::Server control_;
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;
-  monitor::Trouble link_trouble_;
+  monitor::Trouble link_trouble_{Shortfall::kRegions};
+  monitor::Trouble control_trouble_{Shortfall::kControlSocket};
   monitor::Trouble page_trouble_;
   std::uint64_t lost_pages_ = 0;
 };

@@ -3,31 +3,38 @@
 
 #include <spdlog/spdlog.h>
 
+#include <optional>
 #include <string>
 #include <string_view>
+
+#include "base/shortfalls.h"
 
 namespace cotime::monitor {
 
 class Trouble {
  public:
+  Trouble() = default;
+  explicit Trouble(Shortfall shortfall) : shortfall_(shortfall) {}
+
   // False if `work` threw. The log's line begins with `preface`.
   template <class Work>
   bool attempt(Work work, std::string_view preface = "") {
     try {
       work();
       last_.clear();
-      return true;
     } catch (const std::exception& error) {
       if (last_ != error.what()) spdlog::error("{}{}", preface, error.what());
       last_ = error.what();
-      return false;
     }
+    if (shortfall_) note_shortfall(*shortfall_, stands() ? kAlreadyLogged : 0);
+    return !stands();
   }
 
   // Whether the last attempt failed.
   [[nodiscard]] bool stands() const { return !last_.empty(); }
 
  private:
+  std::optional<Shortfall> shortfall_;
   std::string last_;
 };
 

@@ -109,6 +109,23 @@ def test_what_a_feature_needs_and_cannot_have_is_in_the_log_and_the_doctors_repo
     assert "Address already in use" in log.read_text()
 
 
+def test_a_control_socket_that_cannot_be_made_again_is_named_and_costs_no_synced(healthy):
+    path = healthy.folder / "press.clock.sock"
+    healthy.agents["press"].send_signal(signal.SIGSTOP)
+    path.unlink()
+    (path / "in the way").mkdir(parents=True)
+    healthy.agents["press"].send_signal(signal.SIGCONT)
+    wait_for(lambda: "control socket" in shortfalls(healthy.on_host("doctor")), 10, "shortfall")
+    assert healthy.on_host("status")["guests"][1]["status"] == "SYNCED"
+    assert "its process exists" in healthy.in_guest("press", "doctor", expect=1)["verdict"]
+
+
+def test_an_agent_without_restartable_sequences_says_so(plant):
+    plant.start_daemon()
+    plant.boot("press", env=os.environ | {"GLIBC_TUNABLES": "glibc.pthread.rseq=0"})
+    wait_for(lambda: "restartable sequences" in shortfalls(plant.on_host("doctor")), 10, "shortfall")
+
+
 def test_a_folder_where_no_daemon_has_run(plant):
     assert broken_on_host(plant) == [("daemon",)]
     cotime("provision", "press", "--regions", plant.regions)
