@@ -43,7 +43,7 @@ void WakeUps::learn(Nanos lateness, RawTime now) {
   if (lateness <= kMostLateness) {
     lateness = std::max(lateness, kLeastLateness);
     median_ = stale(now) ? lateness : follow_quantile(median_, lateness, 2);
-    margin_ = follow_quantile(margin_, lateness, 400);
+    margin_ = follow_quantile(margin_, lateness, 200);
     soonest_ = std::min(soonest_, lateness);
   }
   learned_ = now;

@@ -30,7 +30,7 @@ class WakeUps {
   [[nodiscard]] bool stale(RawTime now) const;
 
   Nanos median_ = std::chrono::microseconds{50};
-  Nanos margin_ = 4 * median_;  // One wake-up in 400 is later.
+  Nanos margin_ = 4 * median_;  // One wake-up in 200 is later.
   Nanos soonest_ = median_;     // Of all. It starts low, in case the first are all disturbed.
   std::optional<RawTime> learned_;
 };
