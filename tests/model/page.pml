@@ -15,6 +15,10 @@
  *   BLIND_FLIP     the head may move after a marker that the writer has not seen
  *   NEW_ONLY       a reader of an unsettled entry stands by that entry alone
  *   NO_LAST_STAIR  the first model after a marker starts from the host's time as the writer saw it
+ *   NARROW_WAIT    a reader of an unsettled entry waits out only a narrow gap
+ *   NO_TIE         a clock that runs on after a marker cannot place the next marker's date
+ * RUN_ON adds rounds without an exchange, after which the clock runs on the counter, and still follows the host.
+ * handover.pml has the change from one page to another.
  * Not modelled: weak memory ordering, the ring of entries wrapping round, error bounds, and the dropping of a
  * late flip. That only takes schedules away, and order must hold without it. */
 
@@ -51,6 +55,7 @@ bit marking;
 byte head;
 /* A rate of 0 is a clock that follows the host. `tie` is the reference's time at `anchor`. */
 byte anchor[ENTRIES], base[ENTRIES], rate[ENTRIES], accounted[ENTRIES], tie[ENTRIES];
+bit free[ENTRIES]; /* It runs, and follows the host. */
 byte outwaited; /* All that a handle remembers. */
 byte life;      /* Which writer is alive. */
 byte rounds;
@@ -63,10 +68,14 @@ byte highest_returned; /* For the check only. */
 #ifdef NO_REACH
 #define MARKED(g) MAX(MAX(base[g], d), v)
 #else
+#ifdef NO_TIE
+#define MARKED(g) MAX(MAX(HELD(g, (free[g] -> c : anchor[g] + d - tie[g])), d), v)
+#else
 #define MARKED(g) MAX(MAX(HELD(g, anchor[g] + d - tie[g]), d), v)
 #endif
 #endif
-#define JUDGE(g) (m != accounted[g] -> MARKED(g) : (rate[g] == 0 -> MAX(base[g], v) : HELD(g, c)))
+#endif
+#define JUDGE(g) (m != accounted[g] -> MARKED(g) : MAX(HELD(g, c), (rate[g] == 0 || free[g] -> v : 0)))
 #ifdef NEW_ONLY
 #define VERDICT(h) JUDGE(GENERATION(h))
 #else
@@ -93,7 +102,7 @@ inline look() {
 #define COMMIT(word) d_step { head = (STILL -> (word) : head); FORGET_SNAPSHOT; g = 0; then = 0 }
 #define WRITE_SPARE(value, new_rate) \
   g = GENERATION(head) + 1; \
-  base[g] = value; anchor[g] = c; rate[g] = new_rate; accounted[g] = m; tie[g] = then
+  base[g] = value; anchor[g] = c; rate[g] = new_rate; accounted[g] = m; tie[g] = then; free[g] = 0
 
 inline write() {
   byte g, c, m, d, v, then, most;
@@ -111,6 +120,16 @@ inline write() {
     look();
     d_step { WRITE_SPARE(VERDICT(head), 0) };
     COMMIT(2 * g)
+#ifdef RUN_ON
+  :: atomic { rounds < ROUNDS && SETTLED(head) && rate[GENERATION(head)] == 0 -> rounds++ };
+    look();
+    if
+    :: m == accounted[GENERATION(head)] ->
+      d_step { then = MAX(d, v); WRITE_SPARE(VERDICT(head), 1); free[g] = 1 };
+      COMMIT(2 * g + 1)
+    :: else -> d_step { FORGET_SNAPSHOT }
+    fi
+#endif
   :: atomic { rounds < ROUNDS && SETTLED(head) -> rounds++; v = host };
     /* The exchanges, which tell the reference's time at a value of the counter. */
     d_step { c = counter; then = truth };
@@ -169,6 +188,9 @@ try:
 #ifdef NO_LAST_STAIR
         /* Without that stair, the gap is wider than a reader waits for. */
         most = (rate[GENERATION(h) - 1] == 0 -> 0 : most);
+#endif
+#ifdef NARROW_WAIT
+        most = (most > HELD(GENERATION(h), c) + 1 -> HELD(GENERATION(h), c) + 1 : most);
 #endif
         FORGET_SNAPSHOT
       };

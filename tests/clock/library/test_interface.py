@@ -40,6 +40,16 @@ def test_the_library_exports_the_header_and_needs_only_the_runtime(prefix):
     assert set(needed) <= {"libc", "libm", "libstdc++", "libgcc_s", "ld-linux-x86-64"}
 
 
+def test_the_library_loads_on_glibc_2_34_and_the_cxx_runtime_of_gcc_11(prefix):
+    """As on Ubuntu 22.04 and RHEL 9."""
+    newest = {"GLIBC": (2, 34), "GLIBCXX": (3, 4, 29), "CXXABI": (1, 3, 13)}
+    symbols = output("nm", "-D", "--undefined-only", prefix / "lib/libcotime.so")
+    needed = re.findall(r"(\S+)@(GLIBC|GLIBCXX|CXXABI)_([\d.]+)", symbols)
+    assert needed
+    assert [symbol for symbol, library, version in needed
+            if tuple(map(int, version.split("."))) > newest[library]] == []
+
+
 @pytest.mark.parametrize("compiler", ["gcc", "clang-19"])
 @pytest.mark.parametrize("language, standard, more", [
     ("c", "c99", ""), ("c", "c17", ""), ("c++", "c++11", ""), ("c++", "c++17", "#include <cotime.hpp>\n")])

@@ -1,0 +1,123 @@
+"""Real programs lose a page or a region, and `cotime mark` runs in another time namespace."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+
+import pytest
+from rig import PREFIX, cotime, run, wait_for
+
+SYNCED = 2
+UNBOUNDED = 2**63 - 1
+READER = """
+import cotime, json, sys, time
+clock = cotime.Clock(sys.argv[1])
+for _ in sys.stdin:
+    before = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    now = clock.now()
+    after = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    print(json.dumps({"time": now.time_ns, "error": now.error_ns, "status": int(now.status), "epoch": now.epoch,
+                      "off": max(before - now.time_ns, now.time_ns - after, 0)}), flush=True)
+"""
+
+
+class Application:
+    """Each reading is checked against its bound, and against the last."""
+
+    def __init__(self, plant):
+        self.process = plant.start(sys.executable, "-c", READER, plant.clock("press"), stdin=subprocess.PIPE,
+                                   stdout=subprocess.PIPE, text=True,
+                                   env={"PYTHONPATH": PREFIX / "lib/python3/dist-packages"})
+        self.last = {"time": 0}
+        self.first = self.read()
+
+    def read(self):
+        print(file=self.process.stdin, flush=True)
+        line = self.process.stdout.readline()
+        assert line, "the application has died"
+        now = json.loads(line)
+        assert now["off"] <= now["error"] and now["time"] >= self.last["time"]
+        self.last = now
+        return now
+
+    def wait_for_a_new_epoch(self):
+        wait_for(lambda: self.read()["status"] == SYNCED and self.last["epoch"] != self.first["epoch"], 10, "a new epoch")
+
+
+@pytest.fixture
+def served(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    return plant
+
+
+def need(*command):
+    if subprocess.call([*map(str, command), "true"], stderr=subprocess.DEVNULL) != 0:
+        pytest.skip("this machine allows no such namespace")
+    return command
+
+
+@pytest.mark.parametrize("file", ["page", "region"])
+def test_a_file_that_is_emptied_kills_no_reader_and_is_made_again(served, file):
+    application = Application(served)
+    os.truncate(served.clock("press") if file == "page" else served.regions / "guest-press", 0)
+    application.wait_for_a_new_epoch()
+    assert "utc_ns" in served.in_guest("press", "now")
+
+
+def test_a_marker_reaches_every_reader_after_a_replacement_with_the_agent_down(served):
+    busy, idle = Application(served), Application(served)
+    served.kill(served.daemon)
+    (served.regions / "guest-press").unlink()
+    served.start_daemon()
+    wait_for(lambda: (served.regions / "guest-press").exists() and busy.read()["status"] == SYNCED and
+             served.on_host("status")["guests"][0]["status"] == "SYNCED", 10, "the new region")
+    served.kill(served.agents["press"])
+    cotime("mark", "press", "--regions", served.regions)
+    assert busy.read()["error"] == idle.read()["error"] == UNBOUNDED
+
+
+REMOUNT = """
+cd "$1"; B="$2/bin"
+serve() { mount -t tmpfs tmpfs regions; $B/cotime provision press --regions regions > /dev/null; }
+serve
+$B/cotime-guest --regions "$1/regions" --name press --clock clock --state guest & agent=$!
+$B/cotime-host --regions regions --state host --metrics off & daemon=$!
+for try in $(seq 200); do $B/cotime now --clock clock 2> /dev/null | grep -qw SYNCED && break; sleep 0.05; done
+kill -STOP $agent; kill -KILL $daemon; wait $daemon
+exec 3< regions/guest-press
+$3 regions; serve 2> /dev/null
+$B/cotime mark press --regions regions > /dev/null 2>&1
+od -An -tx8 -j128 -N8 /proc/self/fd/3; kill -KILL $agent
+"""
+
+
+@pytest.mark.parametrize("old", ["true", "umount -l"])
+def test_a_marker_reaches_the_old_region_from_a_fresh_file_system(plant, old):
+    (plant.folder / "regions").mkdir()
+    private = need("unshare", "--user", "--map-root-user", "--mount")
+    script = f"mount -t tmpfs tmpfs /dev/shm\n{REMOUNT}"
+    signal_word = int(run(*private, "sh", "-c", script, "sh", plant.folder, PREFIX, old).stdout, 16)
+    assert signal_word % 2**40 != 0
+
+
+@pytest.mark.parametrize("daemons_shift, tools_shift", [(0, -5), (0, 3600), (3600, 0), (3600, 3600)])
+def test_a_time_namespace_changes_neither_a_markers_date_nor_the_status(plant, daemons_shift, tools_shift):
+    def shifted(seconds):
+        return need("unshare", "--user", "--map-root-user", "--time", f"--monotonic={seconds}", "--fork", "--kill-child")
+
+    plant.start(*shifted(daemons_shift), PREFIX / "bin/cotime-host", "--regions", plant.regions,
+                "--state", plant.folder / "host", "--metrics", "off")
+    plant.boot("press", "--pauses-are-marked")
+    tool = [*shifted(tools_shift), PREFIX / "bin/cotime"]
+    wait_for(lambda: json.loads(run(*tool, "status", "--json", "--regions", plant.regions).stdout)
+             ["guests"][0]["status"] == "SYNCED", 5, "SYNCED")
+    for process in plant.processes[1:]:
+        process.send_signal(signal.SIGSTOP)
+    before = plant.in_guest("press", "now")["time_ns"]
+    run(*tool, "mark", "press", "--regions", plant.regions)
+    with open(plant.regions / "guest-press", "rb") as region:
+        date = int.from_bytes(os.pread(region.fileno(), 8, 168), "little")
+    assert before <= date <= plant.in_guest("press", "now")["time_ns"] < before + 4_000_000_000
