@@ -95,17 +95,23 @@ TEST_F(Alone, ReadsAndStampsMakeNoSystemCallAndNoPageFaultThroughAnOutageOfTheAg
   EXPECT_EQ(result, 0);
 }
 
-TEST_F(Alone, AThreadThatIsCancelledInOpeningDiesAfterwards) {
+TEST_F(Alone, AThreadMayBeCancelledAtAnyMomentOfOpening) {
   const int result = in_child([&] {
-    pthread_t thread{};
-    const auto open = [](void* path) -> void* {
-      ::pthread_cancel(::pthread_self());
-      if (open_result(static_cast<const char*>(path)) == 0) ::pthread_testcancel();
+    const auto open_for_ever = [](void* path) -> void* {
+      for (cotime_clock* clock = nullptr; cotime_open(static_cast<const char*>(path), &clock) == 0;) {
+        cotime_close(clock);
+        ::pthread_testcancel();
+      }
       return nullptr;
     };
-    void* end = nullptr;
-    ::pthread_create(&thread, nullptr, open, const_cast<char*>(rig.page.c_str()));
-    return ::pthread_join(thread, &end) == 0 && end == PTHREAD_CANCELED ? 0 : 1;
+    for (int trial = 0; trial < 300; ++trial) {
+      pthread_t thread{};
+      void* end = nullptr;
+      ::pthread_create(&thread, nullptr, open_for_ever, const_cast<char*>(rig.page.c_str()));
+      std::this_thread::sleep_for(trial * 3us);
+      if (::pthread_cancel(thread) != 0 || ::pthread_join(thread, &end) != 0 || end != PTHREAD_CANCELED) return 1;
+    }
+    return 0;
   });
   EXPECT_EQ(result, 0);
 }
