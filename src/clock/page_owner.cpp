@@ -18,7 +18,7 @@ namespace fs = std::filesystem;
 using platform::Access;
 using platform::Descriptor;
 
-// In the state folder: a link whose text names the last boot that had a page.
+// In the state folder: a link whose text names the last boot in which the clock was set.
 constexpr const char* kLastPage = "last-page";
 
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
@@ -89,14 +89,13 @@ MappedPair PageOwner::take() {
   MappedPair earlier;
   const int failure = Pair::map(path_.c_str(), Access::kWrite, nullptr, earlier);
   if (failure != ENOENT && failure != ESTALE && failure != EINVAL) check(failure, path_);
-  if (failure == ESTALE && !earlier) fs::remove(path_);  // It is from another boot.
+  const bool rebooted = failure == ESTALE && !earlier;
   if (failure != 0) earlier.reset();
   if (earlier && earlier->page.header.counter_file == header_.counter_file && !earlier->page.head().moved() &&
       earlier->notes.at_opening.files == files && attach(*earlier, earlier->notes.at_opening) == 0) {
     header_ = earlier->page.header;
     files_ = std::move(opened_);
     installed_ = true;
-    note_page();
     lend();
     return earlier;
   }
@@ -106,18 +105,14 @@ MappedPair PageOwner::take() {
     header_.plain_scale = platform::Counter(header_.tick_scale).plain().scale;
   }
   MappedPair pair = draft();
-  std::error_code no_record;
-  const bool had_time =
-      earlier ? earlier->was_set()
-              : pair->claim().boot == boot_ ||
-                    fs::read_symlink(sources_.state / kLastPage, no_record) == std::to_string(boot_);
+  const bool had_time = earlier ? earlier->was_set() : !rebooted && has_had_a_time(*pair);
   // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
   if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
   if (earlier && !had_time) header_.epoch_offset = earlier->page.header.epoch_offset;
   pair->page.header.epoch_offset = header_.epoch_offset;
   took_over_ = earlier != nullptr;
   commit(*pair);
-  if (!had_time || !fs::exists(path_)) install();
+  if (!had_time) install();
   if (earlier) earlier->page.head_word |= Head::kMoved;
   return pair;
 }
@@ -175,11 +170,17 @@ void PageOwner::install() {
   lend();
   fs::rename(draft_, path_);
   installed_ = true;
-  note_page();
+}
+
+bool PageOwner::has_had_a_time(const Pair& pair) const {
+  std::error_code no_note;
+  return pair.claim().boot == boot_ ||
+         fs::read_symlink(sources_.state / kLastPage, no_note) == std::to_string(boot_);
 }
 
 // The calibration store says what is wrong with the disk, if this fails.
-void PageOwner::note_page() const {
+void PageOwner::note_time() {
+  noted_ = true;
   if (sources_.state.empty()) return;
   std::error_code ignored;
   fs::create_directories(sources_.state, ignored);
@@ -201,16 +202,18 @@ bool PageOwner::has_page(const Pair& pair) const {
   return is_same_file(named, pair.notes.page_file) && named.st_size == sizeof(Page) && pair.page.intact();
 }
 
-void PageOwner::claim(const Pair& pair, const Entry& entry) const {
+void PageOwner::claim(const Pair& pair, const Entry& entry) {
   // Plain stores, since the region may be uncached.
   const auto keep = [](std::atomic<std::uint64_t>& word, std::uint64_t value) {
     if (word.load() != value) word.store(value, std::memory_order_release);
   };
   records::Claim& claim = pair.claim();
   keep(claim.page, entry.claim);
-  keep(claim.boot, boot_);
-  if (entry.terms.is_set()) keep(claim.serving, entry.claim);
   if (took_over_) keep(claim.took_over, 1);
+  if (!entry.terms.is_set()) return;
+  keep(claim.boot, boot_);
+  keep(claim.serving, entry.claim);
+  if (!noted_) note_time();
 }
 
 bool PageOwner::mend() {

@@ -39,7 +39,7 @@ class PageOwner {
   [[nodiscard]] bool has_page(const Pair& pair) const;
 
   // Writes a page's claim into its region, unless it is there. A VM's region is new after each restore.
-  void claim(const Pair& pair, const Entry& entry) const;
+  void claim(const Pair& pair, const Entry& entry);
 
   // Makes the folder, the lock and the socket again if they are gone. True if it had to.
   bool mend();
@@ -47,7 +47,8 @@ class PageOwner {
  private:
   [[nodiscard]] Entry open_sources();
   [[nodiscard]] int attach(Pair& pair, const Entry& entry) const;
-  void note_page() const;
+  [[nodiscard]] bool has_had_a_time(const Pair& pair) const;
+  void note_time();
   void lend();
 
   std::filesystem::path path_;
@@ -57,6 +58,7 @@ class PageOwner {
   PageHeader header_;
   std::uint64_t boot_ = 0;  // Names this boot of this guest.
   bool installed_ = false;
+  bool noted_ = false;
   bool took_over_ = false;
   MarkerDescriptors files_;   // Of the pair in use.
   MarkerDescriptors opened_;  // Of the last draft.

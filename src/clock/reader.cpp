@@ -91,7 +91,10 @@ bool Reader::try_read(CarefulRead& found) {
   page.load_into(head.generation(), entry);
   if (page.head() != head) return false;
   found.salvaged = entry.is_blank();
-  if (found.salvaged) entry = pair.salvage();
+  if (found.salvaged) {
+    found.copy_turn = pair.copy.turn;
+    entry = pair.salvage();
+  }
   // Before the counter: what another thread found speaks only for later values of it.
   const bool outwaited = outwaited_.load() == head.generation();
   // Another region's markers would say nothing of this entry.
@@ -140,9 +143,9 @@ bool Reader::stays_on_page(CarefulRead& found) {
   if (standing == Tracker::Standing::kDoubtful) return true;
 
   // Whatever this read gave now, the agent might stop the clock below it.
-  const auto ending = [&] { return pair.page.ending != 0 && !ending_abandoned_; };
+  const auto ending = [&] { return (pair.page.ending | pair.copy.ending) != 0 && !ending_abandoned_; };
   if (!wait_out(pair.notes.counter, ending)) ending_abandoned_ = true;
-  if (pair.page.head() != found.head) return false;
+  if (pair.page.head() != found.head || (found.salvaged && pair.copy.turn != found.copy_turn)) return false;
   // It ends SYNCED before its time, which only a disruption may do.
   if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
   distrust(verdict.reading);

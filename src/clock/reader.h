@@ -85,7 +85,8 @@ class Reader {
     Snapshot snapshot;
     Verdict verdict;
     std::uint32_t disruptions = 0;
-    bool salvaged = false;  // The entry is not from the page.
+    bool salvaged = false;        // The entry is not from the page,
+    std::uint64_t copy_turn = 0;  // but from the copy as it was then.
     bool called_kernel = false;
   };
 

@@ -17,6 +17,10 @@ constexpr int kWorstFrequency = 100;
 // would put a guest that was saved for a day minutes ahead.
 constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
 
+// One part in this many spans the default envelope of frequency. A running agent ages a tie by no more, for
+// as long as that comes to less than kMostDrift.
+constexpr int kUsualFrequency = 1000;
+
 Nanos bound_at(const ClockModel& model, RawTime now) {
   ClockModel target = model;
   target.slew = model.target;
@@ -75,8 +79,8 @@ void tighten_tie(Terms& terms, RawTime now, const records::Dated& passed) {
   terms.tie = passed;
 }
 
-// A bounded model ties itself to the host. Any other keeps its tie, unless its evidence shows that the
-// counter has outrun it.
+// A bounded model ties itself to the host. Any other carries its tie along, unless its evidence shows that
+// the counter has outrun it.
 void tie(Terms& terms, const Snapshot& snapshot, bool steered) {
   terms.host_seen = snapshot.host.time;
   terms.published_at = snapshot.counter;
@@ -85,6 +89,10 @@ void tie(Terms& terms, const Snapshot& snapshot, bool steered) {
   if (terms.is_bounded() || (steered && terms.tie.timescale == terms.timescale && now > reach(terms, aim))) {
     terms.tied_at = now;
     terms.tie = {terms.timescale, terms.is_bounded() ? aim - bound_at(terms.model, now) : aim};
+  } else if (now > terms.tied_at && terms.model.checked_at > now - kUsualFrequency * kMostDrift) {
+    const Nanos elapsed{static_cast<std::int64_t>(ns(aim) - terms.model.target.at(terms.tied_at))};
+    terms.tie.time += elapsed - elapsed / kUsualFrequency;
+    terms.tied_at = now;
   }
   if (!terms.is_bounded()) tighten_tie(terms, snapshot.counter, snapshot.host);
 }

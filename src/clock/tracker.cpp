@@ -116,7 +116,8 @@ Tracker::Standing Tracker::standing_of(const Pair& pair, Head head, const Entry&
 MappedPair Tracker::find_successor(const Pair& from, Standing standing) noexcept {
   const RawTime now = from.notes.counter.now();
   const RawTime retry_at = retry_at_.load();
-  if (&pair() != &from || (now < retry_at && now + kRetry >= retry_at)) return nullptr;
+  const std::uint64_t news = from.page.head().word + from.copy.turn;  // Changes when the agent ends the page.
+  if (&pair() != &from || (now < retry_at && now + kRetry >= retry_at && news == failed_on_)) return nullptr;
   const Unobtrusive unobtrusive;
   // The old file is still mapped, so no other can have its number.
   struct stat named{};
@@ -128,7 +129,8 @@ MappedPair Tracker::find_successor(const Pair& from, Standing standing) noexcept
         (next->notes.at_opening.terms.is_set() || !from.was_set()))
       return next;
   }
-  if (standing == Standing::kLost) retry_at_.store(from.notes.counter.now() + kRetry);
+  failed_on_.store(news);
+  retry_at_.store(standing == Standing::kLost ? from.notes.counter.now() + kRetry : RawTime::min());
   return nullptr;
 }
 

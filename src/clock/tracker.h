@@ -56,6 +56,7 @@ class Tracker {
   std::atomic<const Pair*> pair_{nullptr};
   std::atomic<RawTime> looked_{};
   std::atomic<RawTime> retry_at_{RawTime::min()};
+  std::atomic<std::uint64_t> failed_on_{0};
   std::atomic<HostTime> host_seen_{};  // The host's published time,
   std::atomic<RawTime> host_since_{};  // and when this handle first saw it.
   std::string path_;

@@ -100,9 +100,9 @@ void Writer::hand_over(bool to_another_region) {
   next->copy.store(first);
   owner_.commit(*next);
 
-  Page& old = pair_->page;
-  old.ending = 1;
-  old.head_word = head_.word | Head::kMoved;
+  Pair& old = *pair_;
+  old.page.ending = old.copy.ending = 1;
+  old.page.head_word = head_.word | Head::kMoved;
   const HostTime reached = verdict_on(look()).reading.time;
   // The first stays, since `counter_` points into it.
   if (ended_.size() == kMostEndedPages) ended_.erase(ended_.begin() + 1);
@@ -112,7 +112,7 @@ void Writer::hand_over(bool to_another_region) {
       .markers = snapshot_.markers,
       .disruptions = entry_.terms.disruptions};
   ended_.back().stand_at(reached);
-  old.ending = 0;
+  old.page.ending = old.copy.ending = 0;
 
   head_ = pair_->page.head();
   entry_ = first;

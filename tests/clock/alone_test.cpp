@@ -109,7 +109,8 @@ TEST_F(Alone, AThreadMayBeCancelledAtAnyMomentOfOpening) {
       void* end = nullptr;
       ::pthread_create(&thread, nullptr, open_for_ever, const_cast<char*>(rig.page.c_str()));
       std::this_thread::sleep_for(trial * 3us);
-      if (::pthread_cancel(thread) != 0 || ::pthread_join(thread, &end) != 0 || end != PTHREAD_CANCELED) return 1;
+      if (::pthread_cancel(thread) != 0 || ::pthread_join(thread, &end) != 0 || end != PTHREAD_CANCELED)
+        return 1;
     }
     return 0;
   });

@@ -102,7 +102,7 @@ TEST_F(Disrupted, AMarkerIsDatedAfterAnEarlierDisruptionWithoutTheDaemon) {
   expect_noticed(Disruption::kMarker);
 }
 
-// It may lead by the worst frequency, 1%, over the time since the host's time was last fresh.
+// It may lead by 0.1% of the time since the host's time was last fresh, for the counter's frequency.
 TEST_F(Disrupted, AStaleHostsTimeGivesAnUnboundedClockNoLeap) {
   rig.publish_host_time();
   rig.run_free();
@@ -113,7 +113,7 @@ TEST_F(Disrupted, AStaleHostsTimeGivesAnUnboundedClockNoLeap) {
   before = now(clock);
   rig.mark();
   EXPECT_GE(elsewhere().time_ns, before.time_ns);
-  EXPECT_LE(elsewhere().time_ns, ns(rig.truth() + 9ms));
+  EXPECT_LE(elsewhere().time_ns, ns(rig.truth() + 900us));
 }
 
 TEST_F(Disrupted, AnUnboundedClockIsTiedAfreshOnceEvidenceShowsAnUnmarkedLeap) {
@@ -144,7 +144,7 @@ TEST_F(Disrupted, ARunningAgentLetsTheClockRunOnAfterAMarkerWithoutTheDaemon) {
   before = now(clock);
   rig.jump(-1h);
   rig.mark();
-  EXPECT_LE(now(clock).time_ns, before.time_ns + 9'000'000);
+  EXPECT_LE(now(clock).time_ns, before.time_ns + 900'000);
   EXPECT_GE(elsewhere().time_ns, before.time_ns);
 }
 

@@ -131,7 +131,8 @@ TEST_P(AnyLoss, WhileNoAgentRunsEndsInAnotherEpoch) {
   GetParam().deal(rig);
   seen(now(clock));
   rig.start_agent();
-  if (!fs::exists(rig.page) || open_result(rig.page) != 0) seen(now(clock));
+  EXPECT_NE(open_result(rig.page), 0) << "a page whose clock is unset would make a handle UNSYNCED";
+  seen(now(clock));
   rig.advance(1s);
   expect_followed();
 }

@@ -138,6 +138,7 @@ class Rig {
                      .slew = line,
                      .ceiling = Status::kHoldover,
                      .epoch = writer->current().epoch,
+                     .checked_at = raw_time(kStart.count()),
                      .free_running = true});
   }
 

@@ -202,7 +202,7 @@ TEST_F(Stress, OrderHoldsWhenARunningGuestIsMarked) {
   expect_order();
 }
 
-TEST_F(Stress, ReadersFollowAPageThatIsDeletedAgainAndAgain) {
+TEST_F(Stress, ReadersFollowAPageThatIsDeletedOrEmptiedAgainAndAgain) {
   rig.start_agent();
   start_readers();
   wait_for(tally.reads, 10'000);
@@ -213,7 +213,12 @@ TEST_F(Stress, ReadersFollowAPageThatIsDeletedAgainAndAgain) {
     }
   });
   for (int round = 0; round < 50 && !HasFailure(); ++round) {
-    std::filesystem::remove(rig.page);
+    if (round % 2 == 0) {
+      std::filesystem::remove(rig.page);
+    } else {
+      std::filesystem::resize_file(rig.page, 0);
+      wait_for(tally.reads, 100);
+    }
     EXPECT_TRUE(rig.writer->mend(rig.sources.region));
     for (const auto& reads : tally.reads_by) wait_for(reads, 300);
   }

@@ -72,6 +72,7 @@ class History {
     const ClockModel& current = page_.current();
     const bool is_set = current.ceiling != Status::kUnsynced;
     const RawTime from = page_.next_switch(snapshot_.counter);
+    if (daemon_) checked_at_ = from;
     const Line target{from, truth_ + Nanos{any(-100, 100)},
                       ppm(static_cast<double>(any(-10, 10) - frequency_))};
     const HostTime time = is_set ? time_at(current, from) : target.time;
@@ -83,6 +84,7 @@ class History {
                                        .slew = free,
                                        .ceiling = Status::kHoldover,
                                        .epoch = Rig::kEpoch,
+                                       .checked_at = checked_at_,
                                        .free_running = true},
                   snapshot_);
   }
@@ -103,6 +105,7 @@ class History {
   bool agent_ = true;
   HostTime truth_{5000s};
   HostTime last_{};
+  RawTime checked_at_{};
   Snapshot snapshot_;
   PageModel page_;
 };
