@@ -13,7 +13,7 @@ from itertools import count
 from pathlib import Path
 from typing import Any
 
-from by_hand import Host, running_host
+from by_hand import TIED, Host, running_host
 from figures import Figure, Outcome, spoken
 from harness import Rig, scratch_address
 
@@ -23,7 +23,8 @@ LOG_FILES = ("events.3.jsonl", "events.2.jsonl", "events.1.jsonl", "events.jsonl
 DROPOUTS_IN_A_FILE = 230  # As many as fit, at two lines each.
 
 
-def timed(name: str, call: Callable[[], Any], right: Check, prepare: Callable[[], None] = lambda: None) -> Outcome:
+def timed(name: str, call: Callable[[], Any], right: Check,
+          prepare: Callable[[], None] = lambda: None) -> Outcome:
     times, answers = [], []
     for _ in range(REPEATS):
         prepare()
@@ -58,13 +59,14 @@ def healthy(answer: Any) -> bool:
 
 
 def new_epoch(host: Host, name: str, right: Check, call: Callable[[], Any]) -> Outcome:
-    """TAI is decades ahead of the raw clock, so a host that goes from one to the other leaves its guests waiting."""
+    """TAI is decades ahead of the raw clock, so a change from the one to the other leaves guests waiting."""
     def serve(waiting: bool, *options: str) -> None:
         host.kill([host.daemon])
-        host.daemon = host.launch("cotime-host", {}, "--state", host.disk / "host", "--metrics", "off", *options)
+        command = host.command("cotime-host", "--state", host.disk / "host", "--metrics", "off", *options)
+        host.daemon = host.launch([*TIED, *command], {})
         for _ in range(100):
             time.sleep(0.1)
-            if all(guest.get("needs_new_epoch") if waiting else guest.get("time_ns", 0) > 10**18
+            if all(guest.get("needs_new_epoch") == waiting and guest["time_ns"] > 10**18
                    for guest in host.reports()):
                 return
         raise TimeoutError("the guests did not follow their host to another timescale")
@@ -116,8 +118,12 @@ def commands(guests: int, rig: Rig) -> Outcome:
             command("calibration show", lambda a: a["version"] >= REPEATS, "calibration", "show", *clock),
             command("mark NAME", lambda a: a["markers"] == {"g0": next(marks)}, "mark", "g0", *regions),
             command("mark --all", lambda a: len(a["markers"]) == guests, "mark", "--all", *regions),
-            new_epoch(host, "new-epoch, in a guest", lambda a: a["started"], partial(run, "new-epoch", *clock)),
-            new_epoch(host, "new-epoch --all", lambda a: sum(g["started"] for g in a["guests"].values()) == guests,
+            new_epoch(host, "new-epoch, in a guest", lambda a: a["started"],
+                      partial(run, "new-epoch", *clock)),
+            new_epoch(host, "new-epoch NAME", lambda a: a["started"],
+                      partial(run, "new-epoch", "g0", *regions)),
+            new_epoch(host, "new-epoch --all",
+                      lambda a: sum(guest["started"] for guest in a["guests"].values()) == guests,
                       partial(run, "new-epoch", "--all", *regions)),
             command("provision", lambda a: Path(a["region"]).exists(), "provision", "new", *regions),
         ], Outcome())
