@@ -14,6 +14,7 @@
 #include "sim/injector/machine_time.h"
 #include "sim/injector/tape.h"
 #include "sim/judge/evidence.h"
+#include "sim/judge/shared_maxima.h"
 
 namespace cotime::sim {
 
@@ -57,7 +58,7 @@ class alignas(64) Bell {
 
 struct GuestBoard {
   Bell bell;
-  SharedMaximum maximum;
+  SharedMaxima maxima;
   std::atomic<clock::Status> last_status;
   std::atomic<pid_t> applications;                 // The root of their tree, or 0.
   std::atomic<int> app_wait_status;                // Of --app, if it ended by itself.

@@ -12,12 +12,12 @@ constexpr std::uint64_t kMostAtOnce = transport::RingRegion::kSlots / 2;
 
 }  // namespace
 
-bool FollowedRegion::refresh() {
+bool FollowedRegion::refresh(std::size_t size) {
   if (mapping_ && !mapping_->replaced()) return true;
   mapping_.reset();
   try {
-    mapping_.emplace(path_, platform::Access::kWrite);
-  } catch (const std::system_error&) {
+    mapping_.emplace(path_, platform::Access::kWrite, size);
+  } catch (const std::runtime_error&) {
     return false;
   }
   return true;

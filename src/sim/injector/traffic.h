@@ -20,14 +20,14 @@ class FollowedRegion {
  public:
   explicit FollowedRegion(std::filesystem::path path) : path_(std::move(path)) {}
 
-  // Costs a system call. Null while there is no such file.
+  // Costs a system call. Null while there is no such file, or it has been cut short.
   template <class Region>
   [[nodiscard]] Region* current() {
-    return refresh() ? &mapping_->as<Region>() : nullptr;
+    return refresh(sizeof(Region)) ? &mapping_->as<Region>() : nullptr;
   }
 
  private:
-  bool refresh();
+  bool refresh(std::size_t size);
 
   std::filesystem::path path_;
   std::optional<platform::Mapping> mapping_;

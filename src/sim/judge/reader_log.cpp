@@ -45,7 +45,7 @@ void ReaderLog::observe(const Observation& observation) {
             .time = host_time(std::clamp(ns(reading.time), -kWildTime, kWildTime)) - start_,
             .bound = reading.error,
             .status = std::clamp(reading.status, Status::kUnsynced, Status::kSynced),
-            .disruptions = observation.disruptions};
+            .disruptions = observation.disruptions, .epoch = observation.epoch};
   const bool was_set = memory_.previous.status != Status::kUnsynced;
 
   if (seen.status == Status::kUnsynced) {
@@ -55,13 +55,14 @@ void ReaderLog::observe(const Observation& observation) {
     seen.least_error = seen.time - seen.after;
     seen.most_error = seen.time - seen.before;
     seen.near_error = std::max(seen.least_error, std::min(seen.most_error, 0ns));
-    const Nanos floor = std::max(observation.floor - start_, was_set ? memory_.previous.time : Nanos::min());
-    if (seen.time < floor) breach(Check::kOrder, seen, floor - seen.time);
+    check_order(seen, observation);
     check_bound(seen);
     if (seen.disruptions != memory_.previous.disruptions) memory_.peak_error = 0ns;
     if (seen.status == Status::kSynced) check_rate(seen);
     if (was_set) check_slew(seen);
     if (was_set) check_hold(seen);
+    // It began to read in the middle of a hold, so it knows no bound from before.
+    if (!was_set && seen.bound == kUnbounded && seen.disruptions != 0) memory_.hold_limit = kUnbounded;
     check_promise(seen, observation.synced_until);
     check_overshoot(seen);
   }
@@ -69,6 +70,18 @@ void ReaderLog::observe(const Observation& observation) {
   measure(seen);
   memory_.previous = seen;
   memory_.started = true;
+}
+
+void ReaderLog::check_order(const Seen& seen, const Observation& observation) {
+  const Seen& previous = memory_.previous;
+  Nanos floor = observation.floor - start_;
+  Nanos earlier = observation.earlier_epochs_floor - start_;
+  if (previous.status != Status::kUnsynced) {
+    Nanos& own = previous.epoch == seen.epoch ? floor : earlier;
+    own = std::max(own, previous.time);
+  }
+  if (seen.time < floor) breach(Check::kOrder, seen, floor - seen.time);
+  if (seen.time < earlier) breach(Check::kEpochOrder, seen, earlier - seen.time);
 }
 
 void ReaderLog::check_bound(const Seen& seen) {

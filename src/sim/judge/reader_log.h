@@ -1,7 +1,7 @@
 // Judges each reading of one reader as it is taken, and keeps what the final pass needs.
 //
-//   floor = maximum.load();  before = reference();  reading = cotime_now();  after = reference();
-//   maximum.raise(reading.time);  log.observe(...);
+//   maxima.look();  before = reference();  reading = cotime_now();  after = reference();
+//   floors = maxima.raise(reading);  log.observe(...);
 //
 // The truth lies somewhere in [before, after]. A breach must hold at the near end of that bracket; the
 // error that is reported is taken at its far end.
@@ -20,31 +20,20 @@
 
 namespace cotime::sim {
 
-// The latest time that any reader in one guest has seen. Zero it when the guest boots.
-struct alignas(64) SharedMaximum {
-  std::atomic<std::int64_t> time_ns{0};
-
-  // Pairs with raise(): a reading that is seen here was finished before the caller's next one began.
-  [[nodiscard]] HostTime load() const { return host_time(time_ns.load(std::memory_order_acquire)); }
-  void raise(HostTime time) {
-    std::int64_t seen = time_ns.load(std::memory_order_relaxed);
-    while (seen < ns(time) && !time_ns.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
-    }
-  }
-};
-
 struct Observation {
-  HostTime floor{};
+  HostTime floor{};  // The latest time that had been read in its epoch; zero if none.
+  HostTime earlier_epochs_floor{};
   HostTime before{};
   HostTime after{};
   clock::Reading reading;
   std::uint32_t disruptions = 0;
+  std::uint64_t epoch = 0;
   HostTime synced_until{};  // From cotime_synced_until, just after the reading. Zero if it was not asked, or
                             // a disruption came between.
 };
 
-enum class Check : std::uint8_t { kOrder, kSlewing, kSynced, kHoldover, kOvershoot, kHolding, kSyncedUntil };
-constexpr std::size_t kChecks = 7;
+enum class Check : std::uint8_t { kOrder, kSlewing, kSynced, kHoldover, kOvershoot, kHolding, kSyncedUntil, kEpochOrder };
+constexpr std::size_t kChecks = 8;
 
 // Breaches of one check that came close together.
 struct Episode {
@@ -103,6 +92,7 @@ class ReaderLog {
   void begin();
   void observe(const Observation& observation);
 
+  bool confined = false;  // It may be unable to follow the clock to a new page, so its gaps are not the guest's.
   std::array<std::uint64_t, 3> readings{};  // By status.
   std::uint64_t promises = 0;               // Readings that came with an answer of cotime_synced_until.
   Span observed{.at = Nanos::max()};        // From the first reading to the last.
@@ -127,6 +117,7 @@ class ReaderLog {
     Nanos bound = kUnbounded;
     clock::Status status = clock::Status::kUnsynced;
     std::uint32_t disruptions = 0;
+    std::uint64_t epoch = 0;
   };
 
   // What the checks remember from one reading to the next.
@@ -144,6 +135,7 @@ class ReaderLog {
     Nanos promised = Nanos::min();  // The latest answer of cotime_synced_until since the last disruption.
   };
 
+  void check_order(const Seen& seen, const Observation& observation);
   void check_bound(const Seen& seen);
   void check_rate(const Seen& seen);
   void check_slew(const Seen& seen);

@@ -24,6 +24,7 @@ constexpr std::array<Charge, kChecks> kCharges{{
     {Promise::kOvershoot, "a correction overshot the limit of 250 ns by up to {}"},
     {Promise::kSlewing, "after a marker, the clock ran ahead of the host's time by up to {}"},
     {Promise::kSyncedUntil, "SYNCED ended, or its end was brought forward, up to {} before it was promised"},
+    {Promise::kOrder, "the clock went back by up to {} from one epoch to the next"},
 }};
 
 void sum_up(const Hearing& hearing) {
@@ -115,6 +116,8 @@ bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode
              episode.worst <= drift_between_markers(hearing, episode);
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
+    case Check::kEpochOrder:
+      return timeline.orphaned().covers(episode.span);
     default:
       return false;
   }

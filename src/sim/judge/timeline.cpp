@@ -37,6 +37,7 @@ std::string_view name(Cause cause) {
                                                          "pause",
                                                          "daemon outage",
                                                          "agent outage",
+ "lost file",
                                                          "spell with no clean sample",
                                                          "counter that nobody vouches for",
                                                          "counter jump ahead",
@@ -67,6 +68,7 @@ Timeline::Timeline(const Scenario& scenario, const Evidence& evidence, std::size
   fresh_starts_ = fresh_starts_ | disruptions_ | of({Cause::kBoot, Cause::kRogue});
   find_free_stretches(scenario.length);
   find_doubts();
+  if (!evidence.is_virtual) follow_losses(scenario, evidence, guest);
 }
 
 void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
@@ -76,8 +78,8 @@ void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, st
     if (!strikes(fault, scenario, guest)) continue;
     const Event& event = scenario.events.at(fault.event);
     if (event.stops(Process::kHost)) daemon_outages.push_back(fault.span);
-    if (const auto* kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions)
-      lost_regions.push_back(fault.span);
+    if (event.ends_epoch()) lost_regions.push_back(fault.span);
+    if (event.ends_epoch() && event.as<FileLoss>() != nullptr) add({fault.span}, Cause::kLostFile);
     if (const auto cause = own_cause(event)) add({fault.span}, *cause);
   }
   add(joined(daemon_outages, 0ns), Cause::kDaemonOutage);
@@ -158,14 +160,40 @@ void Timeline::find_free_stretches(Nanos length) {
   }
 }
 
+Nanos Timeline::next_boot_after(Nanos time) const {
+  Nanos first = Nanos::max();
+  for (const Cause cause : {Cause::kBoot, Cause::kRogue}) {
+    const std::vector<Span>& boots = of(cause).spans();
+    const auto next = std::ranges::upper_bound(boots, time, {}, &Span::at);
+    if (next != boots.end()) first = std::min(first, next->at);
+  }
+  return first;
+}
+
+void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
+  std::vector<Span> deaths;
+  for (const LandedFault& fault : evidence.faults) {
+    const Event& event = scenario.events.at(fault.event);
+    if (event.as<Kill>() != nullptr && event.stops(Process::kAgent) && strikes(fault, scenario, guest))
+      deaths.push_back(fault.span);
+  }
+  const SpanSet agent_dead(std::move(deaths));
+  for (const LandedFault& fault : evidence.faults) {
+    const Event& event = scenario.events.at(fault.event);
+    if (!event.ends_epoch() || !strikes(fault, scenario, guest)) continue;
+    const Span aftermath{fault.span.at, settled_after(fault.span.until)};
+    const SpanSet until_boot({{fault.span.at, next_boot_after(fault.span.until)}});
+    after_losses_ = after_losses_ | SpanSet({aftermath});
+    // An agent that is launched at the instant of the loss takes a moment to find its page.
+    if (agent_dead.touches({aftermath.at - kRideThrough, aftermath.until})) orphaned_ = orphaned_ | until_boot;
+  }
+}
+
 void Timeline::find_doubts() {
-  const SpanSet boots = of({Cause::kBoot, Cause::kRogue});
   std::vector<Span> doubts;
   for (const auto& [span, cause] : hindrances_) {
     if (cause < Cause::kEnvelope) continue;
-    const auto later = boots.touching({span.until + 1ns, Nanos::max()});
-    const auto next = std::ranges::find_if(later, [&](const Span& boot) { return boot.at > span.until; });
-    const Nanos next_boot = next == later.end() ? Nanos::max() : next->at;
+    const Nanos next_boot = next_boot_after(span.until);
     doubts.push_back(
         {span.at, cause == Cause::kNoMarker ? std::min(settled_after(span.until), next_boot) : next_boot});
   }

@@ -21,6 +21,7 @@ enum class Cause : std::uint8_t {
   kPause,
   kDaemonOutage,
   kAgentOutage,
+  kLostFile,  // The instant at which its page or region was lost.
   kNoCleanSample,
   kUnvouched,
   kClockAhead,  // By A, after a jump with no dated marker. At half speed it needs 2A.
@@ -67,6 +68,11 @@ class Timeline {
   // the next boot after a change of frequency, since the agent then keeps to a wider envelope.
   [[nodiscard]] const SpanSet& in_doubt() const { return in_doubt_; }
 
+  // From each loss of its page or region until it has had kRecoveryLimit of freedom.
+  [[nodiscard]] const SpanSet& after_losses() const { return after_losses_; }
+  // From each such loss that no agent lived through, until the next boot. Nobody then knows what was read.
+  [[nodiscard]] const SpanSet& orphaned() const { return orphaned_; }
+
   // When, after `time`, the guest has first had kRecoveryLimit of freedom. Nanos::max() if never.
   [[nodiscard]] Nanos settled_after(Nanos time) const;
 
@@ -79,6 +85,8 @@ class Timeline {
   [[nodiscard]] std::vector<Span> spans_of(Cause cause) const;
   void find_free_stretches(Nanos length);
   void find_doubts();
+  void follow_losses(const Scenario& scenario, const Evidence& evidence, std::size_t guest);
+  [[nodiscard]] Nanos next_boot_after(Nanos time) const;
 
   std::vector<Hindrance> hindrances_;
   std::array<SpanSet, kCauses> by_cause_;
@@ -88,6 +96,8 @@ class Timeline {
   SpanSet disruptions_;
   SpanSet fresh_starts_;
   SpanSet in_doubt_;
+  SpanSet after_losses_;
+  SpanSet orphaned_;
 };
 
 [[nodiscard]] bool strikes(const LandedFault& fault, const Scenario& scenario, std::size_t guest);

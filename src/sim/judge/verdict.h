@@ -64,10 +64,11 @@ enum class DropoutCause : std::uint8_t {
   kNoCleanSample,
   kBrokenAssumption,
   kBusyHost,
+  kLostFile,
   kOther
 };
-constexpr std::array<std::string_view, 6> kDropoutCauseNames{
-    "daemon_outage", "agent_outage", "no_clean_sample", "broken_assumption", "busy_host", "other"};
+constexpr std::array<std::string_view, 7> kDropoutCauseNames{
+    "daemon_outage", "agent_outage", "no_clean_sample", "broken_assumption", "busy_host", "lost_file", "other"};
 
 // The first reason that applies.
 enum class Avoidable : std::uint8_t {

@@ -2,6 +2,7 @@
 
 #include <grp.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -35,6 +36,16 @@ void become_nobody() {
   if (::getppid() != parent) ::_exit(kExitCannotRun);
 }
 
+bool loses_files(const Scenario& scenario, std::size_t guest) {
+  return std::ranges::any_of(scenario.events, [&](const Event& event) { return event.as<FileLoss>() != nullptr && event.guests[guest]; });
+}
+
+// It then cannot reach a page or a region that has been made anew.
+void give_up_files() {
+  const rlimit none{};
+  if (::setrlimit(RLIMIT_NOFILE, &none) != 0) throw_errno("cannot confine a reader");
+}
+
 // Readers that share one handle.
 void read_in_threads(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs) {
   const GuestSetup& setup = setting.scenario.guests[guest];
@@ -45,6 +56,7 @@ void read_in_threads(const Setting& setting, std::size_t guest, std::span<Reader
   if (setting.scenario.has_scheduling_groups()) become_group(setting.placement.watchers_cores());
   become_nobody();
   const OpenClock clock = open_clock(setting, guest);
+  if (logs.front().confined) give_up_files();
   std::vector<std::jthread> threads;
   for (ReaderLog& log : logs) {
     threads.emplace_back([&] {
@@ -74,6 +86,7 @@ void run_applications(const Setting& setting, std::size_t guest) {
   GuestBoard& board = setting.board.guest(guest);
   if (!board.logs_begun) {
     for (ReaderLog& log : logs) std::construct_at(&log, setting.board.start, setting.scenario.length);
+    if (logs.size() > 1) logs.front().confined = loses_files(setting.scenario, guest);
     board.logs_begun = true;
   }
 

@@ -9,6 +9,7 @@
 
 #include "sim/disk/disk.h"
 #include "sim/live/janitor.h"
+#include "sim/live/mapped_file.h"
 
 namespace cotime::sim {
 namespace {
@@ -39,11 +40,11 @@ Conductor::Conductor(const Setting& setting, Cast& cast, Evidence& evidence)
   cues_.push_back({.edge = Edge::kEnd});  // Launches the daemon, even if no guest boots yet.
   for (std::size_t index = 0; index < scenario.events.size(); ++index) {
     const Event& event = scenario.events[index];
-    if (!is_one_of<Pause, Kill, Hang, SecondHost, Rogue, Save, Disk, PowerLoss>(event)) continue;
+    if (!is_one_of<Pause, Kill, Hang, SecondHost, Rogue, Save, Disk, PowerLoss, FileLoss>(event)) continue;
     for (const Span& span : event.occurrences()) {
       if (span.at >= scenario.length) continue;
       cues_.push_back({span.at, Edge::kBegin, faults_.size()});
-      cues_.push_back({span.until, Edge::kEnd, faults_.size()});
+      cues_.push_back({is_one_of<FileLoss>(event) ? span.at : span.until, Edge::kEnd, faults_.size()});
       faults_.push_back({index, span});
       earliest_ends_.emplace_back();
     }
@@ -189,6 +190,7 @@ void Conductor::after_strike(std::size_t index) {
   const Event& event = setting_.scenario.events[index];
   const Workspace& workspace = setting_.workspace;
   if (const auto* const fault = event.as<Disk>(); fault != nullptr && fault->damages()) damage(index, *fault);
+  if (const auto* const loss = event.as<FileLoss>()) lose_files(event, *loss);
   if (is_one_of<Save>(event)) {
     for_each_guest(event, [&](std::size_t guest) {
       if (cast_.guests[guest].machine.agent_running()) cast_.guests[guest].calibration.save();
@@ -207,10 +209,19 @@ void Conductor::before_restore(const Event& event) {
     for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.end_pause(*pause); });
   if (const auto* const kill = event.as<Kill>(); kill != nullptr && kill->recreate_regions) {
     cast_.host.remove_regions();
-    for (const auto& guest : cast_.guests) guest.machine.vouch();
+    for (auto& guest : cast_.guests) guest.machine.vouch();
   }
   if (is_one_of<Rogue>(event))
     for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.power_off(); });
+}
+
+void Conductor::lose_files(const Event& event, const FileLoss& loss) {
+  if (loss.file == FileLoss::File::kRing ||
+      (loss.file == FileLoss::File::kRegion && loss.fault == FileLoss::Fault::kRemounted)) {
+    lose_file(transport::ring_path(setting_.workspace.regions()), loss.fault);
+  } else {
+    for_each_guest(event, [&](std::size_t guest) { cast_.guests[guest].machine.lose(loss); });
+  }
 }
 
 void Conductor::damage(std::size_t index, const Disk& fault) {

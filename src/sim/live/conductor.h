@@ -1,5 +1,5 @@
 // Boots the machines, and acts out the events that strike from outside a process: pauses, kills, hangs,
-// reboots, saves, damage to a disk and loss of power.
+// reboots, saves, damage to a disk or to shared memory, and loss of power.
 #pragma once
 
 #include <functional>
@@ -45,6 +45,7 @@ class Conductor {
   void restore_machines();
   void after_strike(std::size_t index);
   void before_restore(const Event& event);
+  void lose_files(const Event& event, const FileLoss& loss);
   void damage(std::size_t index, const Disk& fault);
   void for_each_guest(const Event& event, const std::function<void(std::size_t)>& visit) const;
 

@@ -13,9 +13,12 @@
 #include "sim/live/mapped_file.h"
 #include "transport/allow_list.h"
 #include "transport/regions.h"
+#include "transport/replacement.h"
 
 namespace cotime::sim {
 namespace {
+
+using transport::GuestRegion;
 
 enum Role : std::uint8_t { kAgent, kApplications };
 
@@ -148,24 +151,52 @@ void GuestMachine::restore_agent() {
   agent_.set_stopped(holds.agent_hung > 0);
 }
 
-platform::Mapping GuestMachine::map_region() const {
-  const auto folder = setting_.workspace.regions();
-  const auto path = transport::guest_path(folder, std::to_string(number_));
-  transport::AllowList(folder).create<transport::GuestRegion>(path);
-  return {path, platform::Access::kWrite, sizeof(transport::GuestRegion)};
+std::filesystem::path GuestMachine::region_path() const {
+  return transport::guest_path(setting_.workspace.regions(), std::to_string(number_));
 }
 
-void GuestMachine::vouch() const {
-  if (!on_) return;
-  const auto region = map_region();
-  region.as<transport::GuestRegion>().launch.write(setting_.scenario.guests[number_].launch());
-  let_all_read(transport::guest_path(setting_.workspace.regions(), std::to_string(number_)));
+void GuestMachine::vouch() {
+  if (!on_ || (!regions_.empty() && !regions_.back().replaced())) return;
+  const auto path = region_path();
+  std::error_code gone;
+  if (std::filesystem::file_size(path, gone) < sizeof(GuestRegion)) std::filesystem::remove(path, gone);
+  transport::AllowList(path.parent_path()).create<GuestRegion>(path);
+  follow_region();
 }
 
+// Whoever made the file that is there now, the host vouches in it.
+void GuestMachine::follow_region() {
+  if (!on_ || (!regions_.empty() && !regions_.back().replaced())) return;
+  try {
+    keep_from_children(regions_.emplace_back(region_path(), platform::Access::kWrite, sizeof(GuestRegion)));
+  } catch (const std::runtime_error&) {  // It has not been made again yet.
+    return;
+  }
+  regions_.back().as<GuestRegion>().launch.write(setting_.scenario.guests[number_].launch());
+  let_all_read(region_path());
+}
+
+// As `cotime mark` does, it marks and voids the earlier regions too, since readers may still watch them.
 void GuestMachine::mark() {
   if (setting_.scenario.has_vmclock()) counter_.bump_marker();
-  if (setting_.scenario.marks_region() && on_)
-    records::raise_marker(map_region().as<transport::GuestRegion>().host_status);
+  if (!setting_.scenario.marks_region() || !on_) return;
+  vouch();
+  for (const platform::Mapping& region : regions_) {
+    records::raise_marker(region.as<GuestRegion>().host_status);
+    if (&region != &regions_.back()) transport::void_region(region.as<GuestRegion>());
+  }
+}
+
+void GuestMachine::lose(const FileLoss& loss) {
+  if (loss.file == FileLoss::File::kPage) {
+    lose_file(Workspace::clock(setting_.workspace.guest(number_)), loss.fault);
+    return;
+  }
+  follow_region();
+  // Touching it would raise SIGBUS.
+  if (loss.fault == FileLoss::Fault::kTruncated)
+    std::erase_if(regions_, [](const platform::Mapping& region) { return !region.replaced(); });
+  lose_file(region_path(), loss.fault);
 }
 
 void GuestMachine::boot() {
@@ -174,7 +205,7 @@ void GuestMachine::boot() {
   std::filesystem::create_directories(memory);
   counter_.set(counter_at_boot(setting_.scenario, number_, boots_++));
   counter_.count_boot();
-  board_.maximum.time_ns = 0;
+  board_.maxima.clear();
   if (!first_boot_) first_boot_ = setting_.board.now();
   on_ = true;
   vouch();
@@ -189,9 +220,11 @@ void GuestMachine::kill_applications() {
   board_.last_status = clock::Status::kUnsynced;
   on_ = paused_ = false;
   frozen_at_.reset();
+  regions_.clear();
 }
 
 void GuestMachine::look_for_failures(Nanos now, std::vector<std::string>& failures) {
+  follow_region();
   if (auto crash = agent_.crash(now)) {
     failures.push_back(std::move(*crash));
     if (!paused_) applications_.resume();

@@ -37,7 +37,10 @@ class GuestMachine {
   void restore_agent();
 
   // Tells its region, which it makes if need be, what the host vouches for. Does nothing while it is off.
-  void vouch() const;
+  void vouch();
+
+  // Its page, or its own region.
+  void lose(const FileLoss& loss);
 
   // Unless it is held off, the next restore_agent() boots it again.
   void power_off();
@@ -65,7 +68,8 @@ class GuestMachine {
   Holds holds;
 
  private:
-  [[nodiscard]] platform::Mapping map_region() const;
+  [[nodiscard]] std::filesystem::path region_path() const;
+  void follow_region();
   [[nodiscard]] Child start_agent();
   void mark();
   void boot();
@@ -78,6 +82,8 @@ class GuestMachine {
   std::optional<SchedulingGroup> group_;
   Supervised agent_;
   Child applications_;
+  // As a hypervisor does, it keeps each region of this boot mapped. The last is the one in use.
+  std::vector<platform::Mapping> regions_;
   int agent_withheld_ = 0;
   int applications_withheld_ = 0;
   bool on_ = false;

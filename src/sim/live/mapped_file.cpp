@@ -1,6 +1,9 @@
 #include "sim/live/mapped_file.h"
 
+#include <fcntl.h>
 #include <sys/mman.h>
+
+#include <cstdio>
 
 namespace cotime::sim {
 
@@ -13,8 +16,31 @@ platform::Mapping make_mapped_file(const std::filesystem::path& path, std::strin
 
 void let_all_read(const std::filesystem::path& path) {
   using std::filesystem::perms;
+  std::error_code gone;
   std::filesystem::permissions(path, perms::group_read | perms::others_read,
-                               std::filesystem::perm_options::add);
+                               std::filesystem::perm_options::add, gone);
+}
+
+void lose_file(const std::filesystem::path& path, FileLoss::Fault fault) {
+  namespace fs = std::filesystem;
+  std::error_code gone;  // The programs replace these files too.
+  const fs::path folder = path.parent_path();
+  const fs::path aside = folder.string() + ".aside";
+  switch (fault) {
+    case FileLoss::Fault::kDeleted:
+      fs::remove(path, gone);
+      return;
+    case FileLoss::Fault::kReplaced:
+      if (fs::copy_file(path, aside, gone)) fs::rename(aside, path, gone);
+      break;
+    case FileLoss::Fault::kTruncated:
+      fs::resize_file(path, 0, gone);
+      return;
+    case FileLoss::Fault::kRemounted:
+      fs::create_directory(aside, folder, gone);
+      ::renameat2(AT_FDCWD, aside.c_str(), AT_FDCWD, folder.c_str(), RENAME_EXCHANGE);
+  }
+  while (fs::exists(aside)) fs::remove_all(aside, gone);
 }
 
 void keep_from_children(const platform::Mapping& mapping) {

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "platform/mapping.h"
+#include "sim/scenario/scenario.h"
 
 namespace cotime::sim {
 
@@ -15,6 +16,10 @@ namespace cotime::sim {
 
 // For a file that stands for one of a guest's devices, which its udev rule lets every user read.
 void let_all_read(const std::filesystem::path& path);
+
+// Does nothing if there is no such file. A real mount needs privilege, so the file's folder is put aside for
+// an empty one, which looks the same to a process: its mappings stay, and its paths lead nowhere.
+void lose_file(const std::filesystem::path& path, FileLoss::Fault fault);
 
 // Forked children do not get this mapping. A fork pays for each one, and a full host has thousands.
 void keep_from_children(const platform::Mapping& mapping);

@@ -22,19 +22,21 @@ Nanos gap_between_batches(const Setting& setting) {
                   gap_per_guest_on_one_core * guests / std::ssize(setting.placement.watchers_cores()));
 }
 
-clock::Status read_once(cotime_clock* clock, SharedMaximum& maximum, ReaderLog& log, TranslationProbe& probe,
+clock::Status read_once(cotime_clock* clock, SharedMaxima::View& maxima, ReaderLog& log, TranslationProbe& probe,
                         bool asks_promise) {
-  const HostTime floor = maximum.load();
+  maxima.look();
   const HostTime before = true_now();
   const cotime_reading reading = cotime_now(clock);
   const HostTime after = true_now();
-  maximum.raise(host_time(reading.time_ns));
+  const auto [floor, earlier_epochs_floor] = maxima.raise(reading.epoch, host_time(reading.time_ns));
   const auto status = static_cast<clock::Status>(reading.status);
   log.observe({.floor = floor,
+               .earlier_epochs_floor = earlier_epochs_floor,
                .before = before,
                .after = after,
                .reading = {host_time(reading.time_ns), Nanos{reading.error_ns}, status},
                .disruptions = reading.disruptions,
+               .epoch = reading.epoch,
                .synced_until = host_time(
                    asks_promise && status == clock::Status::kSynced ? cotime_synced_until(clock) : 0)});
   probe.translate(before, reading, after);
@@ -65,6 +67,7 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
   TranslationProbe probe(setting.scenario,
                          {setting.board.start, [&] { return setting.board.now(); }, translate},
                          board.translations[board.readers_started++ % board.translations.size()]);
+  SharedMaxima::View maxima(board.maxima);
   log.begin();
   std::uint32_t heard = board.bell.rings();
   double owed = 1;
@@ -77,7 +80,7 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
     // However few reads were asked for, the judge needs one in each batch to date a recovery.
     const auto count = std::max(static_cast<std::int64_t>(owed), rung ? kReadsAtBell : 1);
     for (std::int64_t i = 0; i < count; ++i) {
-      const clock::Status status = read_once(clock, board.maximum, log, probe, i % kReadsForPromise == 0);
+      const clock::Status status = read_once(clock, maxima, log, probe, i % kReadsForPromise == 0);
       if (i > 0) continue;
       board.bell.answer(heard);
       board.last_status.store(status, std::memory_order_relaxed);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <thread>
 
+#include "platform/lost_pages.h"
 #include "ptp/exchange.h"
 #include "sim/injector/traffic.h"
 #include "sim/live/scheduling_group.h"
@@ -106,6 +107,7 @@ bool is_sender(const Scenario& scenario, std::size_t guest) {
 void send_as_scheduled(const Setting& setting, std::size_t guest) {
   const auto core = setting.placement.senders_core();
   if (core) become_group({*core});
+  platform::survive_lost_pages();
   Sender sender(setting, guest);
   for (;;) {
     const Nanos now = setting.board.now();

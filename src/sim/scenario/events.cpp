@@ -22,6 +22,8 @@ constexpr std::array<std::string_view, 3> kProcesses{"host", "agent", "guest"};
 constexpr std::array<std::string_view, 4> kGapVictims{"host", "agent", "guest", "vcpu"};
 constexpr std::array<std::string_view, 2> kCounters{"running", "frozen"};
 constexpr std::array<std::string_view, 3> kRogueries{"flood", "scribble", "jam"};
+constexpr std::array<std::string_view, 3> kFiles{"page", "region", "ring"};
+constexpr std::array<std::string_view, 4> kFileFaults{"deleted", "replaced", "truncated", "remounted"};
 constexpr std::array<std::string_view, 2> kSides{"guest", "host"};
 constexpr std::array<std::string_view, 8> kDiskFaults{"slow",      "full",     "error",  "wiped",
                                                       "truncated", "bit_flip", "cloned", "rolled_back"};
@@ -153,6 +155,17 @@ Action read_gaps(const Table& table) {
               .share = table.number("share", {0.001, 0.99}).value_or(Gaps{}.share)};
 }
 
+Action read_file_loss(const Table& table) {
+  using File = FileLoss::File;
+  const FileLoss loss{choice<File>(table, "file", kFiles), choice<FileLoss::Fault>(table, "fault", kFileFaults)};
+  const bool remounts = loss.fault == FileLoss::Fault::kRemounted;
+  if (remounts && loss.file == File::kRing)
+    table.refuse("fault", "takes the regions with the ring; write file = \"region\"");
+  if (table.has("guests") && (loss.file == File::kRing || (remounts && loss.file == File::kRegion)))
+    table.refuse("guests", "does not go with what all guests share");
+  return loss;
+}
+
 bool strikes_daemon(const Event& event) {
   return event.stops(Process::kHost) ||
          (event.as<Gaps>() != nullptr && event.as<Gaps>()->process == Process::kHost) ||
@@ -195,6 +208,7 @@ const std::array<Kind, std::variant_size_v<Action>>& kinds() {
       {"load", {"guests", "side", "threads", "busy", "period_ms", "real_time"}, read_load},
       {"quota", {"guests", "process", "share", "period_ms"}, read_quota},
       {"gaps", {"guests", "process", "ms", "share"}, read_gaps},
+      {"file", {"guests", "file", "fault"}, read_file_loss},
   }};
   return all;
 }
@@ -219,7 +233,7 @@ bool is_instant(const Event& event) {
   if (const auto* disk = event.as<Disk>()) return disk->damages();
   if (const auto* frequency = event.as<Frequency>()) return frequency->ramp_ppm_per_s == 0;
   if (const auto* clock = event.as<SystemClock>()) return clock->rate_ppm == 0 && clock->synchronized;
-  return event.as<Save>() != nullptr || event.as<Reference>() != nullptr || event.as<SecondHost>() != nullptr;
+  return event.as<FileLoss>() != nullptr || event.as<Save>() != nullptr || event.as<Reference>() != nullptr || event.as<SecondHost>() != nullptr;
 }
 
 void read_times(const Table& table, Nanos length, Event& event) {
@@ -253,6 +267,7 @@ struct Detail {
   }
   std::string operator()(const Quota& quota) const { return word(quota.process, kProcesses); }
   std::string operator()(const Gaps& gaps) const { return word(gaps.process, kGapVictims); }
+  std::string operator()(const FileLoss& loss) const { return word(loss.file, kFiles) + word(loss.fault, kFileFaults); }
   std::string operator()(const auto& /*other*/) const { return {}; }
 };
 
@@ -265,6 +280,11 @@ std::string Event::label() const { return std::string(kind()) + std::visit(Detai
 bool Event::stops(Process process) const {
   return (as<Kill>() != nullptr && as<Kill>()->process == process) ||
          (as<Hang>() != nullptr && as<Hang>()->process == process);
+}
+
+bool Event::ends_epoch() const {
+  return (as<FileLoss>() != nullptr && as<FileLoss>()->file != FileLoss::File::kRing) ||
+         (as<Kill>() != nullptr && as<Kill>()->recreate_regions);
 }
 
 bool Event::takes_cpu() const {

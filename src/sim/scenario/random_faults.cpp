@@ -18,7 +18,7 @@ class Drawer {
   explicit Drawer(const Scenario& base) : base_(base), random_(base.seed, {kScheduleStream}) {}
 
   // Each schedule is drawn by itself, so they overlap freely.
-  std::string events() { return lines({schedule(&Drawer::draw, 1), schedule(&Drawer::gaps, 8)}); }
+  std::string events() { return lines({schedule(&Drawer::draw, 1), schedule(&Drawer::gaps, 8), schedule(&Drawer::file_loss, 4)}); }
 
  private:
   struct Fault {
@@ -27,14 +27,17 @@ class Drawer {
     std::string keys;
   };
 
+  [[nodiscard]] std::string as_event(const Fault& fault, double at) const {
+    return fmt::format("\n[[event]]\nkind = \"{}\"\nat = {:.4f}\nuntil = {:.4f}\n{}", fault.kind, at,
+                       std::min(at + fault.seconds, in_seconds(base_.length) - 0.001), fault.keys);
+  }
+
   std::string schedule(Fault (Drawer::*draw_one)(), double rarity) {
     const double length = in_seconds(base_.length);
-    const double mean_gap = rarity * std::max(std::min(kMeanGapSeconds, length / 8), 2 * length / kMaxEvents);
+    const double mean_gap = rarity * std::max(std::min(kMeanGapSeconds, length / 8), 3 * length / kMaxEvents);
     std::string text;
     for (at_ = 0; (at_ += random_.exponential(mean_gap)) < length - 0.01;) {
-      const Fault fault = (this->*draw_one)();
-      text += fmt::format("\n[[event]]\nkind = \"{}\"\nat = {:.4f}\nuntil = {:.4f}\n{}", fault.kind, at_,
-                          std::min(at_ + fault.seconds, length - 0.001), fault.keys);
+      text += as_event((this->*draw_one)(), at_);
     }
     return text;
   }
@@ -114,6 +117,28 @@ class Drawer {
     return {"gaps", spread(1, 20),
             lines({random_.chance(0.5) ? "process = \"host\"\n" : guests() + "process = \"guest\"\n",
                    "ms = [10, 300]\n", number("share", 0.1, 0.6)})};
+  }
+
+  // Most are drawn with a pause or an outage around them, since chance would seldom give one.
+  Fault file_loss() {
+    std::string keys;
+    const std::string victims = guests();
+    if (random_.chance(0.1)) {
+      keys = "file = \"region\"\nfault = \"remounted\"\n";
+    } else if (random_.chance(0.15)) {
+      keys = lines({word("file", {"ring"}), word("fault", {"deleted", "replaced", "truncated"})});
+    } else if (random_.chance(0.5)) {
+      keys = lines({victims, word("file", {"region"}), word("fault", {"deleted", "replaced", "truncated"})});
+    } else {
+      keys = lines({victims, word("file", {"page"}), word("fault", {"deleted", "replaced", "truncated", "remounted"})});
+    }
+    const std::array<Fault, 3> around{{{"pause", spread(0.1, 2), victims + "counter = \"frozen\"\n"},
+                                       {"kill", spread(0.1, 2), "process = \"host\"\n"},
+                                       {"kill", spread(0.1, 2), victims + "process = \"agent\"\n"}}};
+    for (const Fault& fault : around) {
+      if (random_.chance(0.3)) keys += as_event(fault, std::max(0.0, at_ - fault.seconds * random_.fraction()));
+    }
+    return {"file", 0.01, keys};
   }
 
   Fault draw() {

@@ -168,6 +168,13 @@ struct SystemClock {
   std::optional<std::chrono::seconds> tai_offset;
 };
 
+// A file of shared memory is lost, once, at `at`.
+struct FileLoss {
+  enum class File : std::uint8_t { kPage, kRegion, kRing };
+  enum class Fault : std::uint8_t { kDeleted, kReplaced, kTruncated, kRemounted };
+  File file = File::kPage;
+  Fault fault = Fault::kDeleted;
+};
 // Threads that use the CPU.
 struct Load {
   // A thread that is not always busy gives up what it has not done by this part of its period.
@@ -193,7 +200,7 @@ struct Gaps {
 };
 
 using Action = std::variant<Stall, Delay, Neighbours, Messages, Pause, Frequency, Reference, Kill, Hang,
-                            SecondHost, Rogue, Save, Disk, PowerLoss, SystemClock, Load, Quota, Gaps>;
+                            SecondHost, Rogue, Save, Disk, PowerLoss, SystemClock, Load, Quota, Gaps, FileLoss>;
 
 struct Event {
   Action action;
@@ -212,6 +219,8 @@ struct Event {
   [[nodiscard]] std::string label() const;
   // Whether it kills or hangs that process.
   [[nodiscard]] bool stops(Process process) const;
+  // Whether the selected guests lose their clock page or their private region, and so begin a new epoch.
+  [[nodiscard]] bool ends_epoch() const;
   // Whether it keeps the daemon or guests waiting for a core.
   [[nodiscard]] bool takes_cpu() const;
   [[nodiscard]] std::vector<Span> occurrences() const;

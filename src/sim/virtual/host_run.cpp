@@ -73,7 +73,7 @@ class GuestRun {
   rounds::Action perform(const rounds::Exchange& exchange) {
     const bool cold = warm_ != exchange.path;
     warm_ = exchange.path;
-    const Wire::Outcome outcome = wire_.exchange(exchange, cold);
+    const Wire::Carried outcome = wire_.exchange(exchange, cold);
     if (!lives()) return {};
     publishing_stall_ += outcome.publishing_stall;
     if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample);

@@ -56,7 +56,7 @@ Wire::Wire(const Scenario& scenario, std::size_t guest, Machine& machine, Daemon
       random_(scenario.seed, {kMachineStream, guest, 1}),
       association_{{guest + 1, static_cast<std::uint16_t>(guest)}, kVirtualTimescale} {}
 
-Wire::Outcome Wire::exchange(const rounds::Attempt& attempt, bool cold) {
+Wire::Carried Wire::exchange(const rounds::Attempt& attempt, bool cold) {
   path_ = attempt.path;
   cold_ = cold;
   hurried_ = attempt.hurried;
@@ -73,7 +73,7 @@ Wire::Outcome Wire::exchange(const rounds::Attempt& attempt, bool cold) {
 
   const Nanos sent = machine_.now();
   const Nanos late_residence = collect(exchange, request.nonce, sent + attempt.patience, freeze);
-  Outcome outcome{{}, late_residence, machine_.now() - sent, freeze.at(kPublishing)};
+  Carried outcome{{}, late_residence, machine_.now() - sent, freeze.at(kPublishing)};
   if (exchange.complete()) outcome.sample.emplace(exchange.sample()).hurried = hurried_;
   return outcome;
 }

@@ -13,7 +13,7 @@ namespace cotime::sim {
 
 class Wire {
  public:
-  struct Outcome {
+  struct Carried {
     std::optional<ptp::Sample> sample;
     Nanos late_residence{};  // Of the replies to earlier exchanges that were seen meanwhile.
     Nanos took{};
@@ -24,7 +24,7 @@ class Wire {
        std::span<std::uint64_t> hits);
 
   // The first exchange of a round meets cold caches.
-  [[nodiscard]] Outcome exchange(const rounds::Attempt& attempt, bool cold);
+  [[nodiscard]] Carried exchange(const rounds::Attempt& attempt, bool cold);
 
  private:
   struct Reply {

@@ -1,6 +1,7 @@
 // Each check on readings is seen to fail just past its limit, and to pass just within it.
 #include <gmock/gmock.h>
 
+#include "sim/judge/shared_maxima.h"
 #include "sim/judge/trial.h"
 
 namespace cotime::sim {
@@ -292,6 +293,38 @@ TEST(Histogram, QuantilesErrHighByAtMostThreePercent) {
     EXPECT_THAT(quantiles.p50.count(), testing::AllOf(testing::Ge(500 * unit), testing::Le(516 * unit)));
     EXPECT_GE(quantiles.p99.count(), 990 * unit);
   }
+}
+
+TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
+  const std::string loss = event("file", 5, 5.001, "file = 'page'\nfault = 'deleted'");
+  const std::string no_agent = event("kill", 4, 6, "process = 'agent'");
+  const auto broken = [](const std::string& events, HostTime Observation::* floor) {
+    return Trial(events)
+        .read([floor](Nanos time, Observation& seen) {
+          if (time == 7s) seen.*floor = seen.reading.time + 1ns;
+        })
+        .broken();
+  };
+  EXPECT_THAT(broken(loss, &Observation::earlier_epochs_floor), ElementsAre(Promise::kOrder));
+  EXPECT_THAT(broken(no_agent, &Observation::earlier_epochs_floor), ElementsAre(Promise::kOrder));
+  EXPECT_THAT(broken(loss + no_agent, &Observation::earlier_epochs_floor), IsEmpty());
+  EXPECT_THAT(broken(loss + no_agent, &Observation::floor), ElementsAre(Promise::kOrder));
+}
+
+TEST(Epochs, AReaderThatStaysInTheOldOneIsNotHeldToTheNew) {
+  SharedMaxima maxima{};
+  SharedMaxima::View stays(maxima);
+  SharedMaxima::View follows(maxima);
+  const auto read = [](SharedMaxima::View& view, std::uint64_t epoch, std::int64_t time) {
+    view.look();
+    const auto floors = view.raise(epoch, host_time(time));
+    return std::pair{ns(floors.in_epoch), ns(floors.in_earlier_epochs)};
+  };
+  EXPECT_EQ(read(stays, 7, 10), std::pair(0L, 0L));
+  EXPECT_EQ(read(follows, 7, 20), std::pair(10L, 0L));
+  EXPECT_EQ(read(follows, 8, 50), std::pair(0L, 20L));
+  EXPECT_EQ(read(stays, 7, 30), std::pair(20L, 0L));
+  EXPECT_EQ(read(follows, 8, 60), std::pair(50L, 30L));
 }
 
 }  // namespace

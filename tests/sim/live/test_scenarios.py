@@ -5,7 +5,7 @@ import pytest
 WITHOUT_DROPOUTS = ["isolation/scribble", "isolation/flood", "dropouts/saturated-ring",
                     "dropouts/second-daemon", "cases/stalled-writer", "cases/best-setup"]
 OTHERS = ["cases/counter-jumps", "cases/recreated-regions", "cases/paused-actuator", "cases/power-loss",
-          "cases/two-threads"]
+          "cases/two-threads", "cases/lost-files"]
 
 
 @pytest.mark.parametrize("name", WITHOUT_DROPOUTS + OTHERS)

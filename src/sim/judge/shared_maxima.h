@@ -1,0 +1,84 @@
+// The latest time that any reader in one guest has seen, for each epoch since the guest booted.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/time.h"
+
+namespace cotime::sim {
+
+// It lives in shared memory, and starts as zeros. Epochs take slots in the order in which they are first read.
+class SharedMaxima {
+  struct alignas(64) Slot {
+    std::atomic<std::uint64_t> epoch;
+    std::atomic<std::int64_t> time_ns;
+  };
+  static constexpr std::size_t kSlots = 64;
+  using Slots = std::array<Slot, kSlots>;
+
+ public:
+  // What had been read before one reading began. Zero if nothing is known.
+  struct Floors {
+    HostTime in_epoch{};
+    HostTime in_earlier_epochs{};
+  };
+
+  // One reader's. Call look() before each reading, and raise() after it.
+  class View {
+   public:
+    explicit View(SharedMaxima& maxima) : slots_(maxima.slots_) {}
+
+    // Pairs with raise(): a reading that is seen here was finished before the caller's next one began.
+    void look() {
+      const auto load = [&](std::size_t slot) { return host_time(slots_.at(slot).time_ns.load(std::memory_order_acquire)); };
+      floors_ = {.in_epoch = load(slot_)};
+      for (std::size_t slot = 0; slot < slot_; ++slot)
+        floors_.in_earlier_epochs = std::max(floors_.in_earlier_epochs, load(slot));
+    }
+
+    Floors raise(std::uint64_t epoch, HostTime time) {
+      if (ns(time) == 0) return floors_;
+      if (const std::size_t slot = slot_of(epoch); slot != slot_) {
+        floors_ = {.in_earlier_epochs = slot > slot_ ? std::max(floors_.in_epoch, floors_.in_earlier_epochs) : HostTime{}};
+        slot_ = slot;
+      }
+      std::atomic<std::int64_t>& latest = slots_.at(slot_).time_ns;
+      std::int64_t seen = latest.load(std::memory_order_relaxed);
+      while (seen < ns(time) && !latest.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
+      }
+      return floors_;
+    }
+
+   private:
+    // The last slot takes every epoch for which there is no other.
+    std::size_t slot_of(std::uint64_t epoch) {
+      if (slots_.at(slot_).epoch.load(std::memory_order_relaxed) == epoch) return slot_;
+      std::size_t slot = 0;
+      for (; slot + 1 < kSlots; ++slot) {
+        std::uint64_t found = 0;
+        if (slots_.at(slot).epoch.compare_exchange_strong(found, epoch) || found == epoch) break;
+      }
+      return slot;
+    }
+
+    Slots& slots_;
+    std::size_t slot_ = 0;
+    Floors floors_;
+  };
+
+  // At a boot.
+  void clear() {
+    for (Slot& slot : slots_) {
+      slot.epoch = 0;
+      slot.time_ns = 0;
+    }
+  }
+
+ private:
+  Slots slots_;
+};
+
+}  // namespace cotime::sim

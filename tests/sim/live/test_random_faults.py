@@ -1,0 +1,45 @@
+"""Faults drawn from fresh seeds, lost files and confined readers among them, break no promise in a live run."""
+
+import secrets
+import subprocess
+
+import pytest
+from lab import PREFIX, Lab
+
+HOST = """
+seconds = 30
+guests = 6
+
+[[group]]
+reads_per_s = 20000
+
+[[group]]
+guests = "3-5"
+oscillator = "shared"
+sync_hz = "auto"
+"""
+DRAWS = range(8)
+
+
+@pytest.fixture(scope="module")
+def drawn_runs(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("random")
+    runs = []
+    with Lab(folder, cores_for_a_run=2) as lab:
+        for draw in DRAWS:
+            scenario = folder / f"{draw}.toml"
+            scenario.write_text(f"seed = {secrets.randbits(32)}{HOST}")
+            command = [PREFIX / "bin/cotime", "sim", scenario, "--random-faults", "--print-scenario"]
+            scenario.write_bytes(subprocess.check_output(command))
+            runs.append(lab.start(str(draw), scenario))
+        yield runs
+
+
+@pytest.mark.parametrize("draw", DRAWS)
+def test_every_promise_holds(drawn_runs, draw):
+    run = drawn_runs[draw].result()
+    assert run.code == 0, run.output
+
+
+def test_files_were_among_the_faults(drawn_runs):
+    assert any(fault["landed"] for run in drawn_runs for fault in run.result().faults("file"))
