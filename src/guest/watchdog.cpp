@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <new>
 #include <string_view>
@@ -34,8 +35,9 @@ bool has_stopped(const Pulse& pulse, Nanos patience) {
 [[noreturn]] void watch(pid_t agent, const Pulses& pulses, Nanos patience) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::prctl(PR_SET_NAME, "cotime-watchdog");
+  // It looks seldom while the holdover margin would outlast a hang anyway.
   while (::getppid() == agent && !has_stopped(pulses.timing, patience) && !has_stopped(pulses.main, patience))
-    platform::sleep_for(patience / 2);
+    platform::sleep_for(std::clamp(pulses.timing.slack(), patience / 4, patience));
   if (::getppid() == agent) {
     // The message could block, and the agent's death ends this process, so the kill has to come first.
     ::prctl(PR_SET_PDEATHSIG, 0);

@@ -209,21 +209,23 @@ def test_idle_clients_keep_nobody_from_the_metrics(plant):
             assert b'guest="press"' in page.read()
 
 
-def wake_ups(process):
-    """Of all its threads but the timing thread."""
+def wake_ups(process, counts):
+    """Of those of its threads whose names it counts."""
     total = 0
     for task in os.scandir(f"/proc/{process.pid}/task"):
         with contextlib.suppress(FileNotFoundError), open(f"{task.path}/status") as status:
             fields = dict(line.rstrip("\n").split(":\t", 1) for line in status)
-            total += 0 if fields["Name"] == "cotime-timing" else int(fields["voluntary_ctxt_switches"])
+            total += int(fields["voluntary_ctxt_switches"]) if counts(fields["Name"]) else 0
     return total
 
 
 def test_background_threads_idle(served):
     served.in_guest("press", "calibration", "save")
     time.sleep(2.5)
-    processes = served.agents["press"], served.daemon
-    before = [wake_ups(process) for process in processes]
+    groups = [(served.agents["press"], lambda name: name not in ("cotime-timing", "cotime-rescuer")),
+              (served.agents["press"], lambda name: name == "cotime-rescuer"),
+              (served.daemon, lambda name: name != "cotime-timing")]
+    before = [wake_ups(*group) for group in groups]
     time.sleep(3)
-    agent, daemon = [(wake_ups(process) - count) / 3 for process, count in zip(processes, before)]
-    assert agent < 2 and daemon < 12, (agent, daemon)
+    agent, rescuer, daemon = [(wake_ups(*group) - count) / 3 for group, count in zip(groups, before)]
+    assert agent < 2 and rescuer < 2 and daemon < 12, (agent, rescuer, daemon)
