@@ -31,4 +31,6 @@ install(PROGRAMS realtime/mount-region realtime/pmem-was-restored DESTINATION li
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime
   PATTERN "*test*" EXCLUDE)
+# The alerts link to the runbook there.
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
 install(FILES chrony/chrony.conf DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)

@@ -5,8 +5,8 @@ set_target_properties(witness PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINA
 cotime_check(build_packages long PROCESSORS 8
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/package ${PROJECT_BINARY_DIR}/packages
   PROPERTIES FIXTURES_SETUP packages)
-cotime_check(build_packages_0.2.0 long PROCESSORS 6
-  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release 9309f1c ${PROJECT_BINARY_DIR}/packages-0.2.0
+cotime_check(build_packages_0.3.0 long PROCESSORS 6
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release f714dd7 ${PROJECT_BINARY_DIR}/packages-0.3.0
   PROPERTIES FIXTURES_SETUP old_packages SKIP_RETURN_CODE 77)
 
 cotime_pytest(provision system PROCESSORS 1)
@@ -21,3 +21,6 @@ foreach(name IN ITEMS carriers moves release_upgrade operator)
   cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages)
 endforeach()
 set_property(TEST packaging_release_upgrade APPEND PROPERTY FIXTURES_REQUIRED old_packages)
+cotime_pytest(mixed_releases long PROCESSORS 4 FIXTURES_REQUIRED packages)
+set_property(TEST packaging_mixed_releases APPEND PROPERTY FIXTURES_REQUIRED old_packages)
+cotime_pytest(priorities long PROCESSORS 4 FIXTURES_REQUIRED packages)
