@@ -9,6 +9,7 @@ import virtual_cases
 from commands import commands
 from figures import Outcome
 from full_host import full_host, idle_host
+from libvirt_commands import libvirt_commands
 from outage import outage
 from harness import Rig
 from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, POLLING, RING, SHARED, Setup
@@ -62,6 +63,7 @@ def on_the_real_counter() -> dict[str, Case]:
         "peers": program_cases.peers, "soak": soak}
     cases |= {f"calls/{state}": partial(program_cases.calls, state)
               for state in ("synced", "outage", "holdover", "unbounded")}
+    cases |= {f"commands/libvirt-{vms}": partial(libvirt_commands, vms) for vms in (1, 256)}
     return cases | {f"commands/{guests}": partial(commands, guests) for guests in (1, 256)}
 
 

@@ -1,6 +1,8 @@
-// cotime attach and cotime detach: edit a VM's definition through libvirt.
+// cotime attach and cotime detach: edit a VM's definition, through libvirt or in a file.
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
@@ -8,14 +10,19 @@
 #include "cli/region_paths.h"
 #include "cli/text.h"
 #include "vm/attachment.h"
+#include "vm/definition_file.h"
 #include "vm/hypervisor.h"
 
 namespace cotime::cli {
 namespace {
 
+using nlohmann::json;
+
 struct Arguments {
   std::string name;
-  std::string carrier = "pmem";
+  std::filesystem::path xml;
+  bool all = false;
+  std::string carrier;
   bool may_change_epoch = false;
   std::int64_t tsc_hz = 0;
   std::string uri;
@@ -23,49 +30,127 @@ struct Arguments {
   bool json = false;
 };
 
-vm::Domain persistent_domain(vm::Hypervisor& hypervisor, const std::string& name) {
-  vm::Domain domain = hypervisor.domain(name);
-  if (!domain.persistent) {
-    throw BadInput(fmt::format("{} is transient, so it has no definition to change", domain.name));
+// Connects when first asked to. A file often needs no libvirt at all.
+class Libvirt {
+ public:
+  explicit Libvirt(std::string uri) : uri_(std::move(uri)) {}
+
+  vm::Hypervisor* operator->() {
+    if (!hypervisor_) hypervisor_ = vm::connect(uri_);
+    return hypervisor_.get();
   }
-  return domain;
+
+ private:
+  std::string uri_;
+  std::unique_ptr<vm::Hypervisor> hypervisor_;
+};
+
+struct Edit {
+  std::string_view state;                     // What a VM is afterwards.
+  std::function<bool(vm::Definition&)> make;  // False if there was nothing to change.
+};
+
+void say(const Arguments& arguments, const json& result) {
+  if (arguments.json) return;
+  fmt::print("{} is {}.{}\n", result["name"].get<std::string>(), result["state"].get<std::string>(),
+             result["restart_needed"]
+                 ? " That takes effect once it is shut down and started; a reboot is not enough."
+                 : "");
 }
 
-int report(const Arguments& arguments, const vm::Domain& domain, std::string_view state, bool restart) {
-  if (arguments.json) {
-    print_json({{"name", domain.name}, {"uuid", domain.uuid}, {"state", state}, {"restart_needed", restart}});
-  } else {
-    fmt::print("{} is {}.{}\n", domain.name, state,
-               restart ? " That takes effect once it is shut down and started; a reboot is not enough." : "");
+json edit_domain(Libvirt& libvirt, const vm::Domain& domain, const Edit& edit) {
+  if (!domain.persistent) {
+    throw BadInput(
+        fmt::format("{} is transient, so libvirt has no definition to change. Give the file that "
+                    "it is created from, with --xml FILE",
+                    domain.name));
   }
+  vm::Definition definition(domain.next_xml);
+  if (edit.make(definition)) libvirt->define(definition.xml());
+  const bool restart = domain.running && !vm::attached_alike(vm::Definition(domain.xml), definition);
+  return {{"name", domain.name}, {"uuid", domain.uuid}, {"state", edit.state}, {"restart_needed", restart}};
+}
+
+json edit_file(const std::filesystem::path& file, const Edit& edit) try {
+  vm::Definition definition = vm::read_definition(file);
+  if (edit.make(definition) || file == "-") vm::write_definition(file, definition);
+  return {{"name", definition.name()}, {"file", file}, {"state", edit.state}, {"restart_needed", false}};
+} catch (const BadInput& error) {
+  throw BadInput(fmt::format("{}: {}", file == "-" ? "standard input" : file.string(), error.what()));
+}
+
+int edit_all(const Arguments& arguments, Libvirt& libvirt, const Edit& edit) {
+  json results = json::array();
+  int worst = kExitFine;
+  for (const vm::Domain& domain : libvirt->domains()) {
+    if (!domain.persistent && vm::Definition(domain.xml).devices()) continue;  // Its file has been attached.
+    // One VM that cannot be attached must not keep the others from it.
+    worst = std::max(worst, exit_code_of(("cotime: " + domain.name).c_str(), [&] {
+                       say(arguments, results.emplace_back(edit_domain(libvirt, domain, edit)));
+                       return kExitFine;
+                     }));
+  }
+  if (arguments.json) print_json({{"vms", results}});
+  if (!arguments.json && results.empty() && worst == kExitFine) fmt::print("libvirt has no VM to attach.\n");
+  return worst;
+}
+
+int run(const Arguments& arguments, Libvirt& libvirt, const Edit& edit) {
+  if (arguments.all) return edit_all(arguments, libvirt, edit);
+  if (arguments.xml == "-" && arguments.json) throw BadInput("--xml - prints the definition, and so no JSON");
+  const json result = arguments.xml.empty() ? edit_domain(libvirt, libvirt->domain(arguments.name), edit)
+                                            : edit_file(arguments.xml, edit);
+  if (arguments.json) print_json(result);
+  if (arguments.xml != "-") say(arguments, result);
   return kExitFine;
 }
 
+void require_one_choice(const Arguments& arguments, std::string_view choices) {
+  if (std::ranges::count(std::array{!arguments.name.empty(), !arguments.xml.empty(), arguments.all}, true) !=
+      1)
+    throw BadInput(fmt::format("give one of {}", choices));
+}
+
 int attach(const Arguments& arguments) {
+  require_one_choice(arguments, "a VM's name, --xml FILE and --all");
   constexpr std::int64_t kLeastHz = 100'000'000;
   constexpr std::int64_t kMostHz = 100'000'000'000;
   if (arguments.tsc_hz != 0 && (arguments.tsc_hz < kLeastHz || arguments.tsc_hz > kMostHz)) {
     throw BadInput(fmt::format("--tsc-hz must be from {} to {}", kLeastHz, kMostHz));
   }
-  vm::Attachment attachment{.carrier = vm::carrier_named(arguments.carrier),
-                            .regions = canonical_folder(arguments.regions),
-                            .may_change_epoch = arguments.may_change_epoch,
-                            .tsc_hz = arguments.tsc_hz};
-  const auto hypervisor = vm::connect(arguments.uri);
-  if (attachment.tsc_hz == 0) attachment.tsc_hz = vm::host_tsc_hz(hypervisor->capabilities());
-  const vm::Domain domain = persistent_domain(*hypervisor, arguments.name);
-  vm::Definition definition(domain.next_xml);
-  vm::attach(definition, attachment);
-  hypervisor->define(definition.xml());
-  return report(arguments, domain, "attached", domain.running);
+  vm::Attachment asked{.regions = canonical_folder(arguments.regions),
+                       .may_change_epoch = arguments.may_change_epoch,
+                       .tsc_hz = arguments.tsc_hz};
+  if (!arguments.carrier.empty()) asked.carrier = vm::carrier_named(arguments.carrier);
+  Libvirt libvirt(arguments.uri);
+  const auto make = [&](vm::Definition& definition) {
+    if (asked.tsc_hz == 0 && vm::lacks_tsc_hz(definition))
+      asked.tsc_hz = vm::host_tsc_hz(libvirt->capabilities());
+    vm::Attachment attachment = asked;
+    // Nobody who attaches the rest of a host means to take away what was chosen for single VMs.
+    if (const auto devices = definition.devices(); devices && arguments.all) {
+      if (arguments.carrier.empty()) attachment.carrier = devices->carrier;
+      attachment.may_change_epoch |= definition.may_change_epoch();
+    }
+    vm::attach(definition, attachment);
+    return true;
+  };
+  return run(arguments, libvirt, {"attached", make});
 }
 
 int detach(const Arguments& arguments) {
-  const auto hypervisor = vm::connect(arguments.uri);
-  const vm::Domain domain = persistent_domain(*hypervisor, arguments.name);
-  vm::Definition definition(domain.next_xml);
-  if (vm::detach(definition)) hypervisor->define(definition.xml());
-  return report(arguments, domain, "detached", domain.running && vm::Definition(domain.xml).devices());
+  require_one_choice(arguments, "a VM's name and --xml FILE");
+  Libvirt libvirt(arguments.uri);
+  return run(arguments, libvirt, {"detached", vm::detach});
+}
+
+Command& choose_vm(Command& command, Arguments& arguments) {
+  return command.option("name", arguments.name, "The VM's name or UUID")
+      .option(
+          "--xml", arguments.xml,
+          "Instead, rewrite this file, from which a transient VM is created; - for standard input and output")
+      .option("--connect", arguments.uri, "libvirt's URI; $LIBVIRT_DEFAULT_URI, else qemu:///system")
+      .json(arguments.json);
 }
 
 }  // namespace
@@ -73,21 +158,18 @@ int detach(const Arguments& arguments) {
 void add_attach_commands(Command& tool) {
   auto attaching = tool.subcommand("attach", "On a host: give a libvirt VM what it needs for cotime");
   auto& arguments = attaching.arguments<Arguments>();
-  attaching.required("name", arguments.name, "The VM's name or UUID")
-      .option("--carrier", arguments.carrier, "pmem, or ivshmem for the shared ring as well")
+  choose_vm(attaching, arguments)
+      .flag("--all", arguments.all, "Instead, every VM that libvirt has a definition of")
+      .option("--carrier", arguments.carrier, "pmem, the default, or ivshmem for the shared ring as well")
       .flag("--may-change-epoch", arguments.may_change_epoch,
             "Let its clock be set back when it is resumed on another host, or after this one's reboot")
       .option("--tsc-hz", arguments.tsc_hz, "Its TSC frequency, unless it has one; by default this host's")
-      .option("--connect", arguments.uri, "libvirt's URI; $LIBVIRT_DEFAULT_URI, else qemu:///system")
       .regions(arguments.regions)
-      .json(arguments.json)
       .runs([&arguments] { return attach(arguments); });
 
-  tool.subcommand("detach", "On a host: take cotime's devices and settings out of a libvirt VM")
-      .required("name", arguments.name, "The VM's name or UUID")
-      .option("--connect", arguments.uri, "libvirt's URI; $LIBVIRT_DEFAULT_URI, else qemu:///system")
-      .json(arguments.json)
-      .runs([&arguments] { return detach(arguments); });
+  auto detaching =
+      tool.subcommand("detach", "On a host: take cotime's devices and settings out of a libvirt VM");
+  choose_vm(detaching, arguments).runs([&arguments] { return detach(arguments); });
 }
 
 }  // namespace cotime::cli

@@ -11,6 +11,7 @@ namespace {
 
 struct Arguments {
   std::string uri;
+  vm::Places places;
   bool json = false;
 };
 
@@ -20,7 +21,7 @@ std::string launch_text(const nlohmann::json& row) {
 }
 
 int list_vms(const Arguments& arguments) {
-  const nlohmann::json vms = vm::attached_vms(*vm::connect(arguments.uri));
+  const nlohmann::json vms = vm::attached_vms(*vm::connect(arguments.uri), arguments.places);
   if (arguments.json) {
     print_json({{"vms", vms}});
     return kExitFine;
@@ -41,6 +42,7 @@ void add_vms_command(Command& tool) {
       tool.subcommand("vms", "On a host: list the attached VMs, and say why any is not vouched for");
   auto& arguments = command.arguments<Arguments>();
   command.option("--connect", arguments.uri, "libvirt's URI; $LIBVIRT_DEFAULT_URI, else qemu:///system")
+      .option("--root", arguments.places.root, "Where the hook's folder run/ is")
       .json(arguments.json)
       .runs([&arguments] { return list_vms(arguments); });
 }

@@ -1,12 +1,7 @@
 #include "vm/attached_vms.h"
 
-#include <unistd.h>
-
-#include <algorithm>
-
 #include "vm/definition.h"
 #include "vm/launch_record.h"
-#include "vm/region_files.h"
 
 namespace cotime::vm {
 namespace {
@@ -19,8 +14,7 @@ LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const P
     return {.trouble =
                 "cotime's hook did not see it start. Restart libvirtd, then shut the VM down and start it"};
   }
-  // Only root can see which files a QEMU has open.
-  if (!record->guest.empty() && ::geteuid() == 0 && users_of(record->region).empty()) {
+  if (!record->guest.empty() && record->has_lost_region()) {
     return {.trouble = "its region has been deleted or replaced. Shut it down and start it"};
   }
   return *record;
@@ -33,10 +27,8 @@ nlohmann::json or_null(const std::string& text) {
 }  // namespace
 
 nlohmann::json attached_vms(Hypervisor& hypervisor, const Places& places) {
-  auto domains = hypervisor.domains();
-  std::ranges::sort(domains, {}, &Domain::name);
   auto rows = nlohmann::json::array();
-  for (const Domain& domain : domains) {
+  for (const Domain& domain : hypervisor.domains()) {
     const bool attached_now = Definition(domain.xml).devices().has_value();
     const Definition definition(attached_now ? domain.xml : domain.next_xml);
     const auto devices = definition.devices();

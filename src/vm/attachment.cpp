@@ -3,11 +3,14 @@
 #include <fmt/format.h>
 
 #include "base/errors.h"
+#include "vm/amounts.h"
 
 namespace cotime::vm {
 namespace {
 
 using transport::Carrier;
+
+constexpr const char* kTimer = "clock/timer[@name='tsc']";
 
 pugi::xml_node find(const Definition& definition, const char* path) {
   return definition.root().select_node(path).node();
@@ -18,10 +21,28 @@ void note_addition(const Definition& definition, const char* path) {
   definition.metadata().append_child("cotime:added").text() = path;
 }
 
-// libvirt prints every amount in KiB.
+std::int64_t own_tsc_hz(const Definition& definition) {
+  const auto timer = find(definition, kTimer);
+  const auto frequency = timer.attribute("frequency");
+  return frequency.empty() ? 0 : whole_number(timer, frequency.value());
+}
+
+// libvirt goes by the NUMA cells, if they have sizes.
+std::int64_t kibibytes_of_memory(const Definition& definition) {
+  std::int64_t total = 0;
+  for (const auto& cell : definition.root().select_nodes("cpu/numa/cell[@memory]"))
+    total += kibibytes(cell.node(), cell.node().attribute("memory").value());
+  if (total != 0) return total;
+  const auto memory = definition.root().child("memory");
+  if (memory.empty()) throw BadInput("the VM has no <memory>");
+  return kibibytes(memory, memory.text().get());
+}
+
 void count_pmem(const Definition& definition, int devices) {
-  auto most = definition.root().child("maxMemory").text();
-  most = most.as_llong() + devices * static_cast<long long>(transport::kPmemFileSize >> 10U);
+  const auto most = definition.root().child("maxMemory");
+  if (most.empty()) return;
+  most.text() = kibibytes(most, most.text().get()) + devices * std::int64_t{transport::kPmemFileSize >> 10U};
+  most.attribute("unit") = "KiB";
 }
 
 // QEMU needs room for more memory, which libvirt gives only to a VM that has a NUMA cell.
@@ -31,12 +52,14 @@ void make_room_for_pmem(Definition& definition) {
         "libvirt 9.0 cannot start a VM that has both a memory device and virtio-pmem. Use --carrier ivshmem");
   }
   auto root = definition.root();
-  const long long memory = root.child("memory").text().as_llong();
+  const std::int64_t memory = kibibytes_of_memory(definition);
+  const auto vcpus = root.child("vcpu");
   if (find(definition, "cpu/numa").empty()) {
     note_addition(definition, "cpu/numa");
     auto cell = definition.container("cpu").append_child("numa").append_child("cell");
     cell.append_attribute("id") = 0;
-    cell.append_attribute("cpus") = fmt::format("0-{}", root.child("vcpu").text().as_int(1) - 1).c_str();
+    cell.append_attribute("cpus") =
+        fmt::format("0-{}", vcpus.empty() ? 0 : whole_number(vcpus, vcpus.text().get()) - 1).c_str();
     cell.append_attribute("memory") = memory;
   }
   if (root.child("maxMemory").empty()) {
@@ -51,12 +74,16 @@ void make_room_for_pmem(Definition& definition) {
 // Without invtsc the guest's kernel may give up the TSC. With it, QEMU saves a VM only at a fixed frequency.
 void fix_tsc(Definition& definition, std::int64_t tsc_hz) {
   constexpr const char* kFeature = "cpu/feature[@name='invtsc']";
-  constexpr const char* kTimer = "clock/timer[@name='tsc']";
   auto feature = find(definition, kFeature);
   const std::string_view policy = feature.attribute("policy").value();
   if (policy == "disable" || policy == "forbid") {
     throw BadInput(
         "this VM turns off the CPU feature invtsc, which cotime needs. Remove that with `virsh edit`");
+  }
+  if (!definition.root().select_node("cpu[model or @mode != 'custom']")) {
+    throw BadInput(
+        "the VM names no CPU model, so libvirt would refuse the feature invtsc. Give it one, such as <cpu "
+        "mode='host-passthrough'/>");
   }
   if (feature.empty()) {
     note_addition(definition, kFeature);
@@ -83,14 +110,13 @@ void fix_tsc(Definition& definition, std::int64_t tsc_hz) {
 }  // namespace
 
 void attach(Definition& definition, const Attachment& attachment) {
-  const auto region = libvirt_alias(transport::guest_path(attachment.regions, definition.uuid()));
+  const auto region = libvirt_alias(transport::guest_path(attachment.regions, definition.uuid_or_stand_in()));
   const auto ring = libvirt_alias(transport::ring_path(attachment.regions));
   if (!region || !ring) {
     throw BadInput("libvirt can use regions only from a plainly named folder directly in /dev/shm");
   }
   // A VM that came from another host keeps its frequency.
-  const std::int64_t earlier_hz =
-      find(definition, "clock/timer[@name='tsc']").attribute("frequency").as_llong();
+  const std::int64_t earlier_hz = own_tsc_hz(definition);
   detach(definition);
 
   auto metadata = definition.container("metadata").append_child(kMetadataElement);
@@ -122,6 +148,13 @@ bool detach(Definition& definition) {
   all_metadata.remove_child(metadata);
   if (!all_metadata.select_node("*")) definition.root().remove_child(all_metadata);
   return definition.xml() != before;
+}
+
+bool lacks_tsc_hz(const Definition& definition) { return definition.is_kvm() && own_tsc_hz(definition) == 0; }
+
+bool attached_alike(const Definition& one, const Definition& other) {
+  return one.devices() == other.devices() && one.may_change_epoch() == other.may_change_epoch() &&
+         (!one.devices() || own_tsc_hz(one) == own_tsc_hz(other));
 }
 
 std::int64_t host_tsc_hz(const std::string& capabilities) {

@@ -22,6 +22,12 @@ void attach(Definition& definition, const Attachment& attachment);
 // Removes the devices, and whatever else `attach` added. False if there was nothing to remove.
 bool detach(Definition& definition);
 
+// True if `attach` would need Attachment::tsc_hz.
+[[nodiscard]] bool lacks_tsc_hz(const Definition& definition);
+
+// True if the hook does the same for both.
+[[nodiscard]] bool attached_alike(const Definition& one, const Definition& other);
+
 // The host's TSC frequency, from libvirt's capabilities, or 0 if they do not give it.
 [[nodiscard]] std::int64_t host_tsc_hz(const std::string& capabilities);
 

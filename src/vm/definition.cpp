@@ -2,7 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <boost/algorithm/string/trim.hpp>
+#include <boost/uuid/name_generator_sha1.hpp>
+#include <boost/uuid/string_generator.hpp>
+#include <boost/uuid/uuid_io.hpp>
 #include <sstream>
+#include <utility>
 
 #include "base/errors.h"
 #include "transport/device.h"
@@ -42,21 +48,42 @@ std::string text_of(const pugi::xml_document& document, unsigned format) {
   return text.str();
 }
 
+constexpr unsigned kKeepAll = pugi::parse_default | pugi::parse_comments | pugi::parse_pi |
+                              pugi::parse_declaration | pugi::parse_doctype;
+
 }  // namespace
 
 Definition::Definition(const std::string& xml) {
   // White space is kept, since it may be part of a description or of another program's metadata.
-  const auto result = document_.load_string(xml.c_str(), pugi::parse_default | pugi::parse_ws_pcdata);
-  if (!result) throw BadInput(fmt::format("the VM's definition is not XML: {}", result.description()));
-  if (std::string_view{root().name()} != "domain") throw BadInput("the XML does not define a VM");
+  const auto result = document_.load_buffer(xml.data(), xml.size(), kKeepAll | pugi::parse_ws_pcdata);
+  const bool utf8 = result.encoding == pugi::encoding_utf8;
+  if (!result) {
+    const auto line = std::ranges::count(xml.substr(0, static_cast<std::size_t>(result.offset)), '\n') + 1;
+    throw BadInput(fmt::format("the VM's definition is not XML: {}{}", result.description(),
+                               utf8 ? fmt::format(", in line {}", line) : ""));
+  }
+  if (std::string_view{root().name()} != "domain" || document_.select_nodes("*").size() != 1)
+    throw BadInput("the XML must define one VM, as <domain>");
+  for (auto node = document_.first_child(); node != root();) {
+    if (node.type() == pugi::node_doctype)
+      throw BadInput("the XML has a DOCTYPE, which cotime does not expand");
+    const auto seen = std::exchange(node, node.next_sibling());
+    if (seen.type() == pugi::node_declaration && !utf8) document_.remove_child(seen);  // It is UTF-8 now.
+  }
 }
 
 std::string Definition::uuid() const {
-  const std::string uuid = root().child_value("uuid");
-  if (uuid.size() != 36 || uuid.find_first_not_of("0123456789abcdef-") != std::string::npos) {
-    throw BadInput(fmt::format("{:?} is not a UUID", uuid));
+  const std::string text = boost::trim_copy(std::string{root().child_value("uuid")});
+  try {
+    return to_string(boost::uuids::string_generator{}(text));
+  } catch (const std::runtime_error&) {
+    throw BadInput(fmt::format("{:?} is not a UUID", text));
   }
-  return uuid;
+}
+
+std::string Definition::uuid_or_stand_in() const {
+  if (!root().child("uuid").empty()) return uuid();
+  return to_string(boost::uuids::name_generator_sha1{boost::uuids::ns::url()}(name()));
 }
 
 bool Definition::is_kvm() const { return std::string_view{root().attribute("type").value()} == "kvm"; }
@@ -102,6 +129,7 @@ void Definition::remove_devices() {
     root().child(kCommandLine).remove_child(value.previous_sibling("qemu:arg"));
     root().child(kCommandLine).remove_child(value);
   }
+  if (!root().child(kCommandLine).select_node("*")) root().remove_child(kCommandLine);
 }
 
 pugi::xml_node Definition::metadata() const { return root().child("metadata").child(kMetadataElement); }
@@ -112,6 +140,16 @@ pugi::xml_node Definition::container(const char* name) {
 }
 
 std::string Definition::xml() const { return text_of(document_, pugi::format_raw); }
+
+std::string Definition::indented_xml() const {
+  pugi::xml_document without_indents;
+  without_indents.load_string(xml().c_str(), kKeepAll | pugi::parse_ws_pcdata_single);
+  // What `detach` has emptied still holds its indents.
+  for (const auto& text :
+       without_indents.select_nodes("/*/*[self::cpu or self::clock or self::devices]/text()"))
+    text.parent().remove_child(text.node());
+  return text_of(without_indents, pugi::format_indent);
+}
 
 pugi::xml_node Definition::find_shmem(std::string_view file_start) const {
   const std::string start = fmt::format("{}-{}", regions().string(), file_start);
@@ -132,9 +170,15 @@ pugi::xml_node Definition::find_argument(std::string_view key) const {
 // chipset.
 int Definition::free_slot() const {
   constexpr int kHighest = 0x19;
+  const auto addresses = root().select_nodes("devices//address[@type='pci']");
+  const auto number = [](const pugi::xpath_node& address, const char* part) {
+    return std::strtol(address.node().attribute(part).value(), nullptr, 0);
+  };
   for (int slot = kHighest; slot > 0; --slot) {
-    const auto taken = fmt::format("devices//address[@type='pci' and @bus='0x00' and @slot='{:#04x}']", slot);
-    if (!root().select_node(taken.c_str())) return slot;
+    const auto takes = [&](const auto& address) {
+      return number(address, "bus") == 0 && number(address, "slot") == slot;
+    };
+    if (std::ranges::none_of(addresses, takes)) return slot;
   }
   throw BadInput("this VM's root PCI bus has no free slot. Use --carrier ivshmem");
 }

@@ -12,11 +12,13 @@ namespace cotime::vm {
 
 class Definition {
  public:
-  // Takes XML as libvirt prints it. Throws BadInput unless that is a domain.
+  // Takes XML as libvirt prints it, or as a person wrote it. Throws BadInput unless that is one domain.
   explicit Definition(const std::string& xml);
 
   [[nodiscard]] std::string name() const { return root().child_value("name"); }
   [[nodiscard]] std::string uuid() const;  // Throws BadInput unless it is one, since it names files.
+  // libvirt draws a UUID for a file that has none. The stand-in is made from the VM's name.
+  [[nodiscard]] std::string uuid_or_stand_in() const;
   [[nodiscard]] bool is_kvm() const;
 
   // Whom QEMU runs as: a name, or "+" and a number. It is known once the VM is starting, and else empty.
@@ -34,6 +36,7 @@ class Definition {
   [[nodiscard]] pugi::xml_node metadata() const;  // cotime's own element, if `attach` has made one.
   pugi::xml_node container(const char* name);     // A child of the root, which is created if need be.
   [[nodiscard]] std::string xml() const;
+  [[nodiscard]] std::string indented_xml() const;  // For a file that people read.
 
  private:
   [[nodiscard]] pugi::xml_node find_shmem(std::string_view file_start) const;

@@ -16,6 +16,8 @@ struct Devices {
   transport::Carrier carrier = transport::Carrier::kPmem;
   std::filesystem::path region;
   std::filesystem::path ring;  // Empty if it has none.
+
+  friend bool operator==(const Devices&, const Devices&) = default;
 };
 
 [[nodiscard]] std::string_view name(transport::Carrier carrier);

@@ -12,6 +12,7 @@
 #include "base/errors.h"
 #include "platform/owner_lock.h"
 #include "platform/scheduling.h"
+#include "platform/stable_counter.h"
 #include "records/marking.h"
 #include "transport/device.h"
 #include "transport/replacement.h"
@@ -29,6 +30,9 @@ using namespace std::chrono_literals;
 constexpr std::string_view kEmulated =
     "it is emulated, so a pause freezes its TSC. Its agent needs pauses_are_marked, and each pause `cotime "
     "mark`";
+
+constexpr std::string_view kUnstable =
+    "this host's kernel has withdrawn its TSC, so KVM moves the VM's all the time. See the host's dmesg";
 
 uid_t user_id(const std::string& user) {
   if (user.starts_with('+')) return static_cast<uid_t>(std::stoul(user));
@@ -63,7 +67,7 @@ class Launch {
     LaunchRecord record{.alias = devices_.region};
     record.trouble = attempt([&] { provide_region(record); });
     if (record.trouble.empty() && !record.vouched) {
-      record.trouble = kEmulated;
+      record.trouble = definition_.is_kvm() ? kUnstable : kEmulated;
       log(record.trouble);
     }
     if (!fs::exists(devices_.region)) attempt([&] { provide_blank(); });
@@ -112,10 +116,13 @@ class Launch {
 
   [[nodiscard]] fs::path blank() const { return places_.lasting() / ("blank-" + uuid_); }
 
+  [[nodiscard]] bool is_launched(const fs::path& region) const {
+    return std::ranges::count(launches(places_), region, &LaunchRecord::region) != 0;
+  }
+
   // No process has it open, and no other VM is about to.
   [[nodiscard]] bool is_free(const fs::path& region) const {
-    return std::ranges::count(launches(places_), region, &LaunchRecord::region) == 0 &&
-           users_of(region).empty();
+    return !is_launched(region) && users_of(region).empty();
   }
 
   // The VM's name, if a region may have it and it is free.
@@ -132,14 +139,17 @@ class Launch {
     return name.substr(0, kLongest - kUuidDigits - 1) + "-" + uuid_.substr(0, kUuidDigits);
   }
 
-  void mark_and_vouch(transport::GuestRegion& region) const {
+  // Returns whether it vouched.
+  bool mark_and_vouch(transport::GuestRegion& region) const {
     await_daemon(region);
     records::raise_marker(region.host_status);
     // Under KVM only a new launch changes the TSC. An emulator stops it at each pause, and tells no hook.
-    const bool kvm = definition_.is_kvm();
-    region.launch.write({.pauses_are_marked = kvm ? 1U : 0U,
-                         .shared_oscillator = kvm && has_pass(places_) ? 1U : 0U,
+    const bool sound =
+        definition_.is_kvm() && !platform::ClockSourceFiles(places_.root / "sys").read().tsc_withdrawn();
+    region.launch.write({.pauses_are_marked = sound ? 1U : 0U,
+                         .shared_oscillator = sound && has_pass(places_) ? 1U : 0U,
                          .may_change_epoch = definition_.may_change_epoch() ? 1U : 0U});
+    return sound;
   }
 
   // A marker carries the host's time only in a region that a daemon has served. One without it is safe too.
@@ -155,7 +165,7 @@ class Launch {
     if (devices_.region.empty()) return;
     const fs::path folder = definition_.regions();
     const fs::path unused = folder / devices_.region.string().substr(folder.string().size() + 1);
-    if (is_free(unused)) transport::remove_region(unused);
+    if (fs::exists(unused) && is_free(unused)) transport::remove_region(unused);
   }
 
   void provide_region(LaunchRecord& record) const {
@@ -165,11 +175,13 @@ class Launch {
     record.region = transport::guest_path(folder, guest);
     transport::remove_region(record.region);
     make_region(record.region, devices_.carrier);
-    mark_and_vouch(transport::map_region<transport::GuestRegion>(record.region, platform::Access::kWrite)
-                       .as<transport::GuestRegion>());
+    const auto mapping =
+        transport::map_region<transport::GuestRegion>(record.region, platform::Access::kWrite);
+    record.inode = mapping.inode();
+    const bool vouched = mark_and_vouch(mapping.as<transport::GuestRegion>());
     link_alias(record.region, devices_.region);
     record.guest = guest;
-    record.vouched = definition_.is_kvm();
+    record.vouched = vouched;
     if (devices_.ring.empty()) return;
     attempt([&] {  // A guest can do without the ring.
       make_ring(transport::ring_path(folder));
@@ -190,7 +202,7 @@ class Launch {
     const auto record = launch_of(uuid_, places_);
     if (!record) return;
     forget_launch(places_, uuid_);
-    if (!record->region.empty() && is_free(record->region)) transport::remove_region(record->region);
+    if (!record->has_lost_region() && !is_launched(record->region)) transport::remove_region(record->region);
   }
 
   const Definition& definition_;

@@ -23,7 +23,7 @@ class Hypervisor {
   virtual ~Hypervisor() = default;
 
   [[nodiscard]] virtual Domain domain(const std::string& name) = 0;
-  [[nodiscard]] virtual std::vector<Domain> domains() = 0;
+  [[nodiscard]] virtual std::vector<Domain> domains() = 0;  // By name.
   [[nodiscard]] virtual std::string capabilities() = 0;
   virtual void define(const std::string& xml) = 0;
   virtual void suspend(const std::string& name) = 0;

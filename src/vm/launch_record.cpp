@@ -1,5 +1,7 @@
 #include "vm/launch_record.h"
 
+#include <sys/stat.h>
+
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -7,7 +9,7 @@
 
 namespace cotime::vm {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(LaunchRecord, region, alias, guest, vouched, trouble)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LaunchRecord, region, alias, guest, vouched, trouble, inode)
 
 namespace {
 
@@ -18,6 +20,12 @@ fs::path record_path(const Places& places, const std::string& uuid) {
 }
 
 }  // namespace
+
+bool LaunchRecord::has_lost_region() const {
+  struct stat facts{};
+  if (::stat(region.c_str(), &facts) != 0) return errno != EACCES;
+  return inode != 0 && facts.st_ino != inode;
+}
 
 void replace_text(const fs::path& file, const std::string& text) {
   fs::create_directories(file.parent_path());

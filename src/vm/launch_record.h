@@ -1,6 +1,7 @@
 // Which region each running VM has, by its UUID. The hook writes a VM's record at its start.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <optional>
 #include <string>
@@ -16,6 +17,11 @@ struct LaunchRecord {
   std::string guest;  // The region's name in `cotime status`; empty if the VM could not be given one.
   bool vouched = false;
   std::string trouble;  // Why it is not vouched for.
+  // Of the region's file, or 0 if it is not known. No other file gets it while QEMU has this one open.
+  std::uint64_t inode = 0;
+
+  // True if the file has been deleted or replaced. False too for a user who may not look.
+  [[nodiscard]] bool has_lost_region() const;
 };
 
 void write_launch(const Places& places, const std::string& uuid, const LaunchRecord& record);

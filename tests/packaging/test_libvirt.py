@@ -1,11 +1,12 @@
 """A day in the life of a libvirt host, with VMs that have no operating system."""
 
+import os
 import re
 import threading
 
 import pytest
 
-from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost
+from libvirt_host import DAEMON_UID, DOMAIN, IS_ROOT, LibvirtHost
 
 CARRIERS = pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
 
@@ -82,6 +83,22 @@ def test_clones_that_start_at_once_each_get_their_own_region(host, carrier):
     assert [open_regions(host, name) for name in names] == [[name] for name in names]
     host.virsh("destroy", "press-1")
     assert guests(host) == ["press", "press-2", "press-3"]
+
+
+def test_a_transient_vm_is_attached_in_its_file_and_all_attaches_the_others(host):
+    file = host.shared / "mill.xml"
+    file.write_text(DOMAIN.format(name="mill", mebibytes=64, cores=min(os.sched_getaffinity(0)), boot="",
+                                  extra="", devices=""))
+    host.virsh("create", file)
+    assert "--xml" in host.run("cotime", "attach", "mill", expect=2).stderr
+    host.virsh("destroy", "mill")
+    host.cotime("attach", "--xml", file)
+    host.virsh("create", file)
+    assert open_regions(host, "mill") == ["mill"]
+    assert [row["name"] for row in host.cotime("attach", "--all")["vms"]] == ["press"]
+    assert list(vms(host)) == ["mill", "press"]
+    host.virsh("destroy", "mill")
+    assert guests(host) == []
 
 
 def test_a_start_that_fails_leaves_nothing_in_a_clones_way(host):

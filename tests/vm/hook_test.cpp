@@ -82,6 +82,16 @@ TEST_F(Hook, GivesAnEmulatedGuestOnlyItsConsent) {
   EXPECT_EQ(told(region).may_change_epoch, 1U);
 }
 
+TEST_F(Hook, VouchesForNoGuestOfAHostThatHasWithdrawnItsTsc) {
+  record_pass(places);
+  root.write("sys/devices/system/clocksource/clocksource0/available_clocksource", "hpet acpi_pm \n");
+  const auto region = launch(attached());
+  EXPECT_EQ(told(region).pauses_are_marked, 0U);
+  EXPECT_EQ(told(region).shared_oscillator, 0U);
+  EXPECT_THAT(launch_of(attached().uuid(), places).value_or(LaunchRecord{}).trouble,
+              testing::HasSubstr("withdrawn"));
+}
+
 TEST_F(Hook, MarksEachLaunchAfreshAndVoidsOneWhoseEndItMissed) {
   const auto first = launch(attached());
   const auto second = launch(attached({.name = "renamed"}));
@@ -115,6 +125,24 @@ TEST_F(Hook, ARegionEndsWithAVmWhoseStartItDidNotSee) {
   const Definition press = attached();
   make_region(transport::guest_path(regions.path(), press.uuid()), transport::Carrier::kPmem);
   run("release", press);
+  EXPECT_TRUE(fs::is_empty(regions.path()));
+}
+
+TEST_F(Hook, AnotherRegionThatHasTakenTheNameOutlastsTheVm) {
+  const auto region = launch(attached());
+  fs::remove(regions / "guest-press");
+  make_region(regions / "guest-press", transport::Carrier::kIvshmem);
+  EXPECT_TRUE(launch_of(attached().uuid(), places).value_or(LaunchRecord{}).has_lost_region());
+  run("release", attached());
+  EXPECT_TRUE(fs::exists(regions / "guest-press"));
+}
+
+TEST_F(Hook, ARecordWithoutAnInodeStillEndsItsRegion) {
+  const auto region = launch(attached());
+  root.write("run/cotime-vms/" + attached().uuid() + ".json",
+             fmt::format(R"({{"region":"{}","alias":"","guest":"press","vouched":true,"trouble":""}})",
+                         (regions / "guest-press").string()));
+  run("release", attached());
   EXPECT_TRUE(fs::is_empty(regions.path()));
 }
 

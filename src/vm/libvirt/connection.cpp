@@ -3,6 +3,7 @@
 #include <libvirt/libvirt.h>
 #include <libvirt/virterror.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <span>
@@ -40,13 +41,15 @@ Domain describe(virDomain* handle) {
   const auto xml = [handle](unsigned flags) {
     return take_text(virDomainGetXMLDesc(handle, flags), "read a VM's definition");
   };
+  const bool running = state != VIR_DOMAIN_SHUTOFF;
+  const std::string next_xml = xml(VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE);
   return {.name = virDomainGetName(handle),
           .uuid = uuid.data(),
-          .running = state != VIR_DOMAIN_SHUTOFF,
+          .running = running,
           .paused = state == VIR_DOMAIN_PAUSED,
           .persistent = virDomainIsPersistent(handle) == 1,
-          .xml = xml(0),
-          .next_xml = xml(VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE)};
+          .xml = running ? xml(0) : next_xml,
+          .next_xml = next_xml};
 }
 
 class Connection final : public Hypervisor {
@@ -68,7 +71,14 @@ class Connection final : public Hypervisor {
     const std::vector<DomainHandle> handles(listed.begin(), listed.end());
     std::vector<Domain> result;
     result.reserve(handles.size());
-    for (const DomainHandle& handle : handles) result.push_back(describe(handle.get()));
+    for (const DomainHandle& handle : handles) {
+      try {
+        result.push_back(describe(handle.get()));
+      } catch (const std::runtime_error&) {
+        if (virGetLastErrorCode() != VIR_ERR_NO_DOMAIN) throw;  // A transient VM may have ended meanwhile.
+      }
+    }
+    std::ranges::sort(result, {}, &Domain::name);
     return result;
   }
 

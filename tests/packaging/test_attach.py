@@ -1,0 +1,130 @@
+"""`cotime attach` on files as people write them, and on every VM of libvirt's test driver."""
+
+import json
+import stat
+import xml.etree.ElementTree as ElementTree
+
+import pytest
+
+from rig import PREFIX, cotime, run
+
+TSC = ("--tsc-hz", 2_000_000_000)
+QEMU = "{http://libvirt.org/schemas/domain/qemu/1.0}"
+PRESS = """<?xml version="1.0" encoding="UTF-8"?>
+<!-- The press, in Köln -->
+<domain type="kvm">
+  <name>press</name>
+  <description>two  spaces &amp; a
+line</description>
+  <memory unit="GiB">2</memory>
+  <vcpu>2</vcpu>
+  <os>
+    <type>hvm</type>
+  </os>
+  <cpu mode="host-passthrough"/>
+  <clock offset="utc"/>
+  <devices>
+    <rng model="virtio">
+      <backend model="random"/>
+      <address type="pci" bus="0" slot="25"/>
+    </rng>
+  </devices>
+</domain>
+"""
+
+
+@pytest.fixture
+def file(tmp_path):
+    (tmp_path / "press.xml").write_text(PRESS)
+    return tmp_path / "press.xml"
+
+
+def attached(text):
+    return run(PREFIX / "bin/cotime", "attach", "--xml", "-", *TSC, input=text).stdout
+
+
+def node(folder, *domains):
+    """A URI of libvirt's test driver, whose VMs last for one command."""
+    text = "".join(domain[domain.index("<domain"):] for domain in domains).replace("kvm", "test")
+    (folder / "node.xml").write_text(f"<node>{text}</node>")
+    return "--connect", f"test://{folder}/node.xml"
+
+
+def test_a_file_is_rewritten_in_place_and_libvirt_takes_it(file, tmp_path):
+    file.chmod(0o640)
+    link = tmp_path / "link.xml"
+    link.symlink_to(file)
+    assert cotime("attach", "--xml", link, *TSC).stdout == "press is attached.\n"
+    once = file.read_text()
+    assert link.is_symlink() and stat.S_IMODE(file.stat().st_mode) == 0o640
+    assert "<!-- The press, in Köln -->" in once
+    domain = ElementTree.fromstring(once)
+    assert domain.findtext("description") == "two  spaces & a\nline"
+    assert domain.find("cpu/numa/cell").attrib == {"id": "0", "cpus": "0-1", "memory": str(2 << 20)}
+    assert domain.findtext("maxMemory") == str((2048 + 32) << 10)
+    assert domain.findall(f"{QEMU}commandline/*")[-1].get("value").endswith(",addr=0x18")
+    cotime("detach", "press", *node(tmp_path, once))
+
+    cotime("attach", "--xml", file)  # It has a frequency now, so this needs no libvirt.
+    assert file.read_text() == once == attached(PRESS)
+    cotime("detach", "--xml", file)
+    assert ElementTree.canonicalize(file.read_text()) == ElementTree.canonicalize(PRESS)
+
+
+@pytest.mark.parametrize("encoding, newline", [
+    ("utf-8-sig", "\r\n"), ("utf-16", "\r\n"), ("ISO-8859-1", "\n")])
+def test_the_way_that_a_file_was_saved_makes_no_difference(file, encoding, newline):
+    file.write_text(PRESS.replace("UTF-8", encoding.removesuffix("-sig")), encoding, newline=newline)
+    cotime("attach", "--xml", file, *TSC)
+    assert file.read_text().partition("<!--")[2] == attached(PRESS).partition("<!--")[2]
+
+
+@pytest.mark.parametrize("memory, kibibytes", [
+    ("<memory>2097152</memory>", 2 << 20), ("<memory unit='m'>2048</memory>", 2 << 20),
+    ("<memory unit='GB'>2</memory>", 1_953_125), ("<memory unit='bytes'>1025</memory>", 2),
+    ("<memory unit='G'>2</memory><maxMemory slots='4' unit='GiB'>8</maxMemory>", 8 << 20)])
+def test_memory_is_counted_in_its_own_unit(memory, kibibytes):
+    text = attached(PRESS.replace('<memory unit="GiB">2</memory>', memory))
+    most = ElementTree.fromstring(text).find("maxMemory")
+    assert (int(most.text), most.get("unit", "KiB")) == (kibibytes + (32 << 10), "KiB")
+
+
+def test_a_uuid_may_be_spelled_as_libvirt_allows():
+    uuid = "0f0e0d0c-0b0a-4908-8706-050403020100"
+    for spelling in (uuid.upper(), f"\n {uuid.replace('-', '')}\n"):
+        text = attached(PRESS.replace("<os>", f"<uuid>{spelling}</uuid><os>"))
+        assert f"/dev/shm/cotime-guest-{uuid}" in text
+
+
+@pytest.mark.parametrize("old, new, cause", [
+    ("</os>", "", "in line 20"), (">2</memory>", ">{{ size }}</memory>", '"{{ size }}"'),
+    (">2</memory>", ">2.5</memory>", '"2.5"'), ("GiB", "gigs", '"gigs"'), ("<vcpu>2", "<vcpu>two", "<vcpu>"),
+    ('<cpu mode="host-passthrough"/>', "", "no CPU model"), ("</domain>", "</domain><domain/>", "one VM"),
+    ("<!--", "<!DOCTYPE domain><!--", "DOCTYPE"), ("<os>", " " * (10 << 20) + "<os>", "10 MiB")
+], ids=range(9))
+def test_a_file_that_cannot_be_attached_is_named_with_the_cause_and_left_alone(file, old, new, cause):
+    file.write_text(text := PRESS.replace(old, new))
+    message = cotime("attach", "--xml", file, *TSC, expect=2).stderr
+    assert str(file) in message and cause in message
+    assert file.read_text() == text
+
+
+def test_exactly_one_choice_of_vm_is_needed(file):
+    for choice in ((), ("press", "--all"), ("--xml", file, "--all"), ("--xml", file.parent / "absent")):
+        cotime("attach", *choice, expect=2)
+
+
+def test_all_goes_on_past_a_vm_that_cannot_be_attached_and_leaves_attached_ones_as_they_are(tmp_path):
+    def named(name):
+        return PRESS.replace(">press</name>", f">{name}</name><uuid>{name.encode().hex():0<32}</uuid>")
+
+    dimm = named("drill").replace("<devices>", "<devices><memory model='dimm'><target><size>1024</size>"
+                                               "<node>0</node></target></memory>")
+    dimm = dimm.replace('<cpu mode="host-passthrough"/>', "<maxMemory slots='2' unit='GiB'>4</maxMemory>"
+                        "<cpu><numa><cell cpus='0-1' memory='1048576'/></numa></cpu>")
+    chosen = run(PREFIX / "bin/cotime", "attach", "--xml", "-", "--carrier", "ivshmem", "--may-change-epoch",
+                 input=named("mill").replace("kvm", "test")).stdout
+    result = cotime("attach", "--all", "--json", *node(tmp_path, named("lathe"), dimm, chosen), expect=2)
+    assert "drill" in result.stderr and "--carrier ivshmem" in result.stderr
+    assert [(vm["name"], vm["restart_needed"]) for vm in json.loads(result.stdout)["vms"]] == [
+        ("lathe", True), ("mill", False)]
