@@ -24,7 +24,7 @@ Keys keys_of(CLI::App& app) {
   Keys keys;
   for (CLI::Option* option : app.get_options()) {
     std::string key = option->get_single_name();
-    if (key == "help" || key == "version" || key == "config" || key == "sleep-hook" ||
+    if (key == "help" || key == "version" || key == "config" || key == "sleep-hook" || key == "check-vcpus" ||
         key.starts_with("fault-"))
       continue;
     std::ranges::replace(key, '-', '_');

@@ -1,5 +1,5 @@
-// The agent's watch on its own TSC: whether its kernel still trusts it, and whether the guest suspends
-// itself.
+// The agent's watch on its own TSC: whether its kernel still trusts it, whether the guest suspends itself,
+// and whether one vCPU's TSC may have parted from the others'.
 #pragma once
 
 #include <filesystem>
@@ -16,6 +16,10 @@ namespace cotime::guest {
 // For the sleep hook. Returns once readers are unbounded, and will stay so until the suspend is over.
 void before_suspend(const Options& options);
 
+// For udev, before a new vCPU is brought online, and after a register was written. If a TSC may have moved,
+// it returns once readers are unbounded.
+void check_vcpus(const Options& options);
+
 class CounterWatch {
  public:
   explicit CounterWatch(const Options& options);
@@ -25,6 +29,7 @@ class CounterWatch {
 
  private:
   platform::MachineWatch machine_;
+  bool in_vm_;
   OwnCounter counter_;
 };
 

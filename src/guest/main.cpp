@@ -129,6 +129,9 @@ int run(int argc, const char* const* argv) {
   declare(app, options);
   std::string sleep_hook;
   config::add_sleep_hook(app, sleep_hook);
+  bool checks_vcpus = false;
+  app.add_flag("--check-vcpus", checks_vcpus,
+               "For udev: tell readers if a vCPU's TSC may have moved, and exit");
   const auto origins = config::parse_settings(app, argc, argv);
   if (!origins) return kExitFine;
   if (options.regions.empty() != options.name.empty()) {
@@ -139,7 +142,8 @@ int run(int argc, const char* const* argv) {
     options.sync.oscillator = sync::OscillatorSetting::kOwn;
   if (sleep_hook == "pre") before_suspend(options);
   if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options));
-  if (!sleep_hook.empty()) return kExitFine;
+  if (checks_vcpus) check_vcpus(options);
+  if (!sleep_hook.empty() || checks_vcpus) return kExitFine;
   check(*origins, options);
   // It forks, so it comes before any thread.
   std::optional<Watchdog> watchdog;

@@ -14,6 +14,8 @@ bool on_hosts_tsc(const OwnCounter& own, const HostInfo& host) {
 
 PauseVouching for_pauses(const OwnCounter& own, const Launch& launch, const HostInfo& host) {
   if (own.unsound != 0) return PauseVouching::kCounterUnsound;
+  if (own.vcpu_hot_plugged != 0) return PauseVouching::kVcpuHotPlugged;
+  if (own.registers_written != 0) return PauseVouching::kRegistersWritten;
   if (own.suspending != 0) return PauseVouching::kSuspending;
   if (on_hosts_tsc(own, host)) return PauseVouching::kProcess;
   if (launch.pauses_are_marked == 1) return PauseVouching::kLaunch;

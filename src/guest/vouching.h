@@ -22,6 +22,8 @@ struct OwnCounter {
   std::uint64_t boot_id = 0;     // As in HostInfo, if the agent is a process that reads the bare TSC; else 0.
   std::uint64_t unsound = 0;     // 1 once its kernel has withdrawn the TSC.
   std::uint64_t suspending = 0;  // 1 from the sleep hook's word until the resume has been marked.
+  std::uint64_t vcpu_hot_plugged = 0;  // These two are 1 only in a VM. See platform/cpu_history.h.
+  std::uint64_t registers_written = 0;
 };
 
 struct Vouched {

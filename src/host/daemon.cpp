@@ -123,8 +123,8 @@ void run_daemon(const Options& options) {
 
   monitor::Trouble folder_trouble;
   std::uint64_t heartbeats = 0;
-  while (!stop.wait(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod,
-                    folder.changes())) {
+  while (!lookout.wait(stop, info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod,
+                       folder.changes())) {
     responders.supervise();
     if (follow_folder(folder, responders, folder_trouble)) {
       for (const auto& service : services) service->guests_changed();

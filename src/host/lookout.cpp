@@ -1,5 +1,6 @@
 #include "host/lookout.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include "host/sleep_hook.h"
@@ -9,6 +10,15 @@ namespace cotime::host {
 namespace {
 
 using records::ReferenceState;
+
+// The kernel announces a withdrawn TSC to no unprivileged program. Each glance costs a wake-up.
+constexpr Nanos kGlancePeriod = std::chrono::milliseconds{10};
+
+// Only a VM's TSC is in KVM's hands. A guest that lies about this harms none but itself.
+bool is_process(const Member& member) {
+  const auto report = member.region().report.read();
+  return report && report->vouching.pauses == records::PauseVouching::kProcess;
+}
 
 ReferenceState trouble_in(const platform::MachineNews& news, bool new_timescale) {
   if (news.sources.tsc_withdrawn()) return ReferenceState::kTscWithdrawn;
@@ -25,6 +35,15 @@ Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t hos
       machine_(suspend_notice_),
       timescale_(options, reference, host_id) {}
 
+bool Lookout::wait(const platform::StopSignal& stop, Nanos time, int also) const {
+  const Nanos glance = serves_vms_ ? kGlancePeriod : time;
+  for (const Nanos end = read_clock(CLOCK_MONOTONIC) + time; !stop.wait(glance, also);) {
+    pollfd other{.fd = also, .events = POLLIN};
+    if (read_clock(CLOCK_MONOTONIC) >= end || machine_.stirred() || ::poll(&other, 1, 0) != 0) return false;
+  }
+  return true;
+}
+
 void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   const platform::MachineNews news = machine_.look();
   const bool new_timescale = timescale_.update();
@@ -38,7 +57,14 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   }
   findings.timescale = info.timescale = timescale_.id();
   info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
-  for (const Member& member : port_table.members) tell(member, trouble);
+  serves_vms_ = false;
+  for (const Member& member : port_table.members) {
+    tell(member, trouble);
+    if (is_process(member)) continue;
+    serves_vms_ = true;
+    if (news.cpu_started) records::raise_marker(member.region().host_status);
+  }
+  if (news.cpu_started) spdlog::warn("a CPU came online, which can move the TSCs of VMs; they are marked");
 }
 
 // It also mends what a guest has written over, which would otherwise outlast that guest's reboot.

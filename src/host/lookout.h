@@ -1,5 +1,5 @@
 // The main thread's watch on the reference, for what the timing thread cannot see or cannot name: the
-// kernel's clock source, a suspend, and whether the timescale is still the same.
+// kernel's clock source, a suspend, a CPU that comes online, and whether the timescale is still the same.
 #pragma once
 
 #include <filesystem>
@@ -8,6 +8,7 @@
 #include "host/reference.h"
 #include "host/timescale.h"
 #include "platform/machine_watch.h"
+#include "platform/stop_signal.h"
 #include "records/host_info.h"
 
 namespace cotime::host {
@@ -15,6 +16,9 @@ namespace cotime::host {
 class Lookout {
  public:
   Lookout(const Options& options, Reference& reference, std::uint64_t host_id);
+
+  // As StopSignal::wait(). While there are VMs, it also ends as soon as the kernel may have moved their TSCs.
+  [[nodiscard]] bool wait(const platform::StopSignal& stop, Nanos time, int also) const;
 
   // Tells the timing thread, `info` and each guest's HostStatus.
   void look(records::HostInfo& info, const PortTable& port_table);
@@ -26,6 +30,7 @@ class Lookout {
   Reference& reference_;
   platform::MachineWatch machine_;
   Timescale timescale_;
+  bool serves_vms_ = false;
 };
 
 }  // namespace cotime::host

@@ -89,9 +89,9 @@ json measurements(const records::GuestReport& report) {
 }  // namespace
 
 std::string_view name(records::PauseVouching cause) {
-  constexpr std::array<std::string_view, 8> kNames{"no_daemon",       "process",   "launch",
-                                                   "operator",        "no_launch", "other_kernel",
-                                                   "counter_unsound", "suspending"};
+  constexpr std::array<std::string_view, 10> kNames{
+      "no_daemon",    "process",         "launch",     "operator",         "no_launch",
+      "other_kernel", "counter_unsound", "suspending", "vcpu_hot_plugged", "registers_written"};
   return name_in(kNames, cause);
 }
 

@@ -1,6 +1,9 @@
 #include "platform/machine_watch.h"
 
+#include <fcntl.h>
+
 #include "base/kernel_clocks.h"
+#include "platform/cpu_history.h"
 #include "platform/mapping.h"
 
 namespace cotime::platform {
@@ -24,8 +27,17 @@ void announce_suspend(const std::filesystem::path& notice) { create_whole(notice
 
 MachineWatch::MachineWatch(std::filesystem::path suspend_notice)
     : suspend_notice_(std::move(suspend_notice)),
+      device_events_(::open("/sys/kernel/uevent_seqnum", O_RDONLY | O_CLOEXEC)),
+      device_events_seen_(words_of(device_events_)),
+      last_cpu_start_(last_cpu_start()),
       last_{.sources = source_files_.read()},
       most_slept_(most_slept()) {}
+
+bool MachineWatch::stirred() const {
+  const std::string available = source_files_.available();
+  return (!available.empty() && available != last_.sources.available) ||
+         words_of(device_events_) != device_events_seen_;
+}
 
 MachineNews MachineWatch::look() {
   const Nanos most = most_slept();
@@ -40,6 +52,12 @@ MachineNews MachineWatch::look() {
   if (news.sources.current.empty() || news.sources.available.empty()) news.sources = last_.sources;
   news.source_changed = news.sources.current != last_.sources.current;
   news.resumed = slept || (last_.suspending && !news.suspending);
+  if (std::string events = words_of(device_events_); events != device_events_seen_) {
+    device_events_seen_ = std::move(events);
+    const std::uint64_t latest = last_cpu_start();
+    news.cpu_started = latest > last_cpu_start_;
+    last_cpu_start_ = std::max(latest, last_cpu_start_);
+  }
   return last_ = news;
 }
 

@@ -1,5 +1,5 @@
 // Watches for what the kernel does to its clocks and to the TSC without telling anybody: it changes its clock
-// source, withdraws the TSC, or suspends the machine.
+// source, withdraws the TSC, brings a CPU online, or suspends the machine.
 #pragma once
 
 #include <filesystem>
@@ -17,18 +17,25 @@ struct MachineNews {
   bool source_changed = false;  // Since the last look.
   bool suspending = false;      // A suspend has been announced, and is not over.
   bool resumed = false;         // One has ended since the last look, announced or not.
+  bool cpu_started = false;     // One has been brought online since the last look.
 };
 
 class MachineWatch {
  public:
   explicit MachineWatch(std::filesystem::path suspend_notice);
 
-  // Reads two small files. Takes the notice away once the suspend has happened.
+  // False unless a look could find that the TSC has been withdrawn or a CPU started. It is much cheaper.
+  [[nodiscard]] bool stirred() const;
+
+  // Reads a few small files. Takes the notice away once the suspend has happened.
   [[nodiscard]] MachineNews look();
 
  private:
   std::filesystem::path suspend_notice_;
   ClockSourceFiles source_files_;
+  Descriptor device_events_;  // The kernel's count of them.
+  std::string device_events_seen_;
+  std::uint64_t last_cpu_start_;
   MachineNews last_;
   Nanos most_slept_;  // Since the boot, as of the last look.
 };

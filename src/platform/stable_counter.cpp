@@ -35,14 +35,14 @@ Descriptor open_list(const std::filesystem::path& sysfs, const char* name) {
       ::open((sysfs / "devices/system/clocksource/clocksource0" / name).c_str(), O_RDONLY | O_CLOEXEC)};
 }
 
+}  // namespace
+
 std::string words_of(const Descriptor& list) {
   std::array<char, 256> line{};
   const ssize_t length = ::pread(list.get(), line.data(), line.size(), 0);
   const std::string_view text{line.data(), length > 0 ? static_cast<std::size_t>(length) : 0};
   return std::string{text.substr(0, text.find_last_not_of(" \n") + 1)};
 }
-
-}  // namespace
 
 // It is called tsc-early for the first second or two of a boot, while its frequency is refined.
 bool ClockSources::tsc_withdrawn() const {

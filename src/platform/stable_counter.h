@@ -15,12 +15,16 @@ struct ClockSources {
   [[nodiscard]] bool tsc_withdrawn() const;
 };
 
+// The line that an open file of sysfs holds now, or "" if it cannot be read.
+[[nodiscard]] std::string words_of(const Descriptor& list);
+
 // Kept open, since finding them costs more than reading them.
 class ClockSourceFiles {
  public:
   explicit ClockSourceFiles(const std::filesystem::path& sysfs = "/sys");
 
   [[nodiscard]] ClockSources read() const;
+  [[nodiscard]] std::string available() const { return words_of(available_); }
 
  private:
   Descriptor current_;

@@ -67,5 +67,12 @@ TEST(Vouching, NobodyCanVouchForATscThatTheKernelHasWithdrawn) {
   EXPECT_EQ(vouched.causes.pauses, PauseVouching::kCounterUnsound);
 }
 
+TEST(Vouching, NobodyCanVouchForVcpusWhoseTscsMayDiffer) {
+  EXPECT_EQ(vouch({.pauses_are_marked = true, .vcpu_hot_plugged = 1}, kQualified, kHost).causes.pauses,
+            PauseVouching::kVcpuHotPlugged);
+  EXPECT_EQ(vouch({.pauses_are_marked = true, .registers_written = 1}, kQualified, kHost).causes.pauses,
+            PauseVouching::kRegistersWritten);
+}
+
 }  // namespace
 }  // namespace cotime::guest

@@ -1,11 +1,13 @@
 // Preloaded into the daemon or an agent, in place of a kernel that misbehaves. The machine itself is
 // untouched.
 //
-// The folder $STAND_IN_KERNEL holds current_clocksource and available_clocksource, which take the place of
-// those in /sys, and `shifts`: two 64-bit counts of nanoseconds, added to CLOCK_BOOTTIME and
+// The folder $STAND_IN_KERNEL holds current_clocksource, available_clocksource and uevent_seqnum, which take
+// the place of those in /sys; `cpu_starts`, whose size is the number of each CPU's `cache` folder; and
+// `shifts`: two 64-bit counts of nanoseconds, added to CLOCK_BOOTTIME and
 // CLOCK_MONOTONIC_RAW.
 #include <dlfcn.h>
 #include <fcntl.h>
+#include <sys/stat.h>
 
 #include <atomic>
 #include <cstdarg>
@@ -55,8 +57,16 @@ extern "C" int open(const char* path, int flags, ...) {
     mode = va_arg(rest, mode_t);
     va_end(rest);
   }
-  const bool stood_in = std::string_view{path}.ends_with("_clocksource");
+  const bool stood_in =
+      std::string_view{path}.ends_with("_clocksource") || std::string_view{path}.ends_with("/uevent_seqnum");
   return ::openat(AT_FDCWD, stood_in ? stand_in(std::filesystem::path{path}.filename()).c_str() : path, flags,
                   mode);
+}
+
+extern "C" int stat(const char* path, struct stat* facts) noexcept {
+  if (!std::string_view{path}.ends_with("/cache")) return ::fstatat(AT_FDCWD, path, facts, 0);
+  const int result = ::fstatat(AT_FDCWD, stand_in("cpu_starts").c_str(), facts, 0);
+  facts->st_ino = static_cast<ino_t>(facts->st_size);
+  return result;
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)

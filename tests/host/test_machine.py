@@ -11,6 +11,7 @@ from rig import PREFIX, run, wait_for
 
 SECOND = 1_000_000_000
 UNBOUNDED = 2**63 - 1
+MARKER, HELD = 2**40 - 1, 2**57
 TAI = ("--reference", "tai", "--steering-limit-ppm", 1)
 
 
@@ -25,12 +26,22 @@ class Kernel:
         self.folder = folder
         self.shifts = shared_words(folder / "shifts", 2)
         self.offer("tsc", "tsc hpet")
+        self.start_cpu()
         self.env = os.environ | {"LD_PRELOAD": str(PREFIX / "tests/stand-in-kernel.so"),
                                  "STAND_IN_KERNEL": str(folder)}
 
     def offer(self, current, available):
         (self.folder / "available_clocksource").write_text(available + " \n")
         (self.folder / "current_clocksource").write_text(current + "\n")
+
+    def announce_device(self):
+        with (self.folder / "uevent_seqnum").open("a") as count:
+            count.write("1")
+
+    def start_cpu(self):
+        with (self.folder / "cpu_starts").open("a") as starts:
+            starts.write("x")
+        self.announce_device()
 
 
 @pytest.fixture
@@ -80,6 +91,44 @@ def test_nothing_is_served_once_the_kernel_has_withdrawn_the_tsc(plant, kernel):
     wait_for(lambda: is_unbounded(plant), 2, "unbounded readings")
     assert stays_unbounded(plant)
     assert plant.in_guest("press", "status")["daemon"]["reference"] == "tsc_withdrawn"
+
+
+def region_of_vm(plant):
+    """The words of a VM's host_status, once the daemon serves it."""
+    plant.on_host("provision", "vm")
+    with (plant.regions / "guest-vm").open("r+b") as file:
+        words = (ctypes.c_uint64 * 16).from_buffer(mmap.mmap(file.fileno(), 4096), 128)
+    wait_for(lambda: words[2] != 0, 10, "timescale in the VM's region")
+    return words
+
+
+def test_a_cpu_that_comes_online_marks_vms_and_no_process(plant, kernel):
+    plant.start_daemon(env=kernel.env)
+    plant.boot("press")
+    status, before = region_of_vm(plant), reading(plant)
+    signal = status[0]
+    kernel.announce_device()
+    time.sleep(0.3)
+    assert status[0] == signal
+    kernel.start_cpu()
+    wait_for(lambda: status[0] & MARKER != signal & MARKER, 2, "marker")
+    assert reading(plant)["disruptions"] == before["disruptions"]
+
+
+def test_a_vm_is_told_at_once_that_the_host_has_withdrawn_the_tsc(plant, kernel):
+    """Each withdrawal comes just after the daemon's regular look, which takes place four times a second."""
+    plant.start_daemon(env=kernel.env)
+    status = region_of_vm(plant)
+    delays = []
+    for _ in range(5):
+        kernel.offer("hpet", "hpet")
+        began = time.monotonic()
+        wait_for(lambda: status[0] & HELD, 2, "alarm")
+        delays.append(time.monotonic() - began)
+        kernel.offer("tsc", "tsc hpet")
+        wait_for(lambda: not status[0] & HELD, 2, "end of the alarm")
+        wait_for(lambda: plant.on_host("status")["daemon"]["reference"] == "fine", 5, "recovery")
+    assert sorted(delays)[2] < 0.1, delays
 
 
 def test_a_daemon_that_finds_the_tsc_withdrawn_tells_readers_before_it_gives_up(plant, kernel):

@@ -1,0 +1,46 @@
+#include "platform/cpu_history.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "platform/machine.h"
+#include "platform/procfs.h"
+
+namespace cotime::platform {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::uint64_t number_of(const fs::path& folder) {
+  struct stat facts{};
+  return ::stat(folder.c_str(), &facts) == 0 ? facts.st_ino : 0;
+}
+
+std::uint64_t newest_among_cpus(const fs::path& root, const char* folder) {
+  std::uint64_t newest = 0;
+  for (const fs::path& cpu : entries_of(root / "sys/bus/cpu/devices"))
+    newest = std::max(newest, number_of(cpu / folder));
+  return newest;
+}
+
+}  // namespace
+
+// This folder is made late in a CPU's start, after KVM has done its part.
+std::uint64_t last_cpu_start(const fs::path& root) { return newest_among_cpus(root, "cache"); }
+
+// The kernel registers the CPUs that it boots with before its drivers, of which the clock sources are one.
+bool has_hot_plugged_cpu(const fs::path& root) {
+  const std::uint64_t end_of_boot = number_of(root / "sys/devices/system/clocksource");
+  return end_of_boot != 0 && newest_among_cpus(root, "") > end_of_boot;
+}
+
+bool registers_were_written(const fs::path& root) {
+  constexpr unsigned long kOutOfSpecification = 1U << 2;  // The taint "S", which has other causes too.
+  return number_of(root / "sys/module/msr") != 0 &&
+         (std::strtoul(first_word_of(root / "proc/sys/kernel/tainted").c_str(), nullptr, 10) &
+          kOutOfSpecification) != 0;
+}
+
+}  // namespace cotime::platform
