@@ -1,6 +1,11 @@
 add_executable(witness witness.cpp)
 target_link_libraries(witness PRIVATE cotime::cotime cotime_transport fmt::fmt nlohmann_json::nlohmann_json)
+target_include_directories(witness PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 set_target_properties(witness PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+
+cotime_test_module(posting posting.cpp)
+target_link_libraries(posting PRIVATE cotime::cotime)
+target_include_directories(posting PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
 cotime_check(build_packages long PROCESSORS 8
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/package ${PROJECT_BINARY_DIR}/packages
@@ -10,6 +15,7 @@ cotime_check(build_packages_0.3.0 long PROCESSORS 6
   PROPERTIES FIXTURES_SETUP old_packages SKIP_RETURN_CODE 77)
 
 cotime_pytest(provision system PROCESSORS 1)
+cotime_pytest(attach system PROCESSORS 1)
 cotime_pytest(upgrade live)
 
 cotime_pytest(host_boot long PROCESSORS 1 FIXTURES_REQUIRED packages)
@@ -17,7 +23,7 @@ foreach(name IN ITEMS packages units libvirt)
   cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages)
 endforeach()
 # These judge SYNCED in a VM.
-foreach(name IN ITEMS carriers moves release_upgrade operator)
+foreach(name IN ITEMS carriers moves real_time vcpus release_upgrade operator)
   cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages)
 endforeach()
 set_property(TEST packaging_release_upgrade APPEND PROPERTY FIXTURES_REQUIRED old_packages)

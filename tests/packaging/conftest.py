@@ -5,6 +5,8 @@ from pathlib import Path
 
 import pytest
 
+from libvirt_host import LibvirtHost
+
 
 @pytest.fixture
 def regions():
@@ -37,3 +39,14 @@ def shared():
     with tempfile.TemporaryDirectory(prefix="cotime-") as name:
         Path(name).chmod(0o777)
         yield Path(name)
+
+
+@pytest.fixture
+def power_on(start, shared):
+    def host(name, days):
+        host = LibvirtHost(start, shared, name, days)
+        host.take_vms_for_kvm()
+        host.start_daemon()
+        return host
+
+    return host

@@ -11,8 +11,9 @@ from rig import LIBRARIES, WITNESS, extract_packages, run, unpack
 PACKAGE_NAMES = ("cotime-host", "cotime-guest", "cotime-tools", "libcotime0")
 STOCK_KERNEL = "linux-image-cloud-amd64"
 REAL_TIME_KERNEL = "linux-image-rt-amd64"
-MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/virtio_blk.ko", "arch/x86/kernel/msr.ko",
-           "fs/ext4", "fs/jbd2", "fs/mbcache.ko", "lib/crc16.ko", "crypto/crc32c_generic.ko")
+MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/virtio_blk.ko",
+           "arch/x86/kernel/msr.ko", "fs/ext4", "fs/jbd2", "fs/mbcache.ko", "lib/crc16.ko",
+           "crypto/crc32c_generic.ko")
 FILES = {
     "etc/passwd": "root:x:0:0::/:/bin/sh\nnobody:x:65534:65534::/:/bin/sh\n"
                   "libvirt-qemu:x:64055:64055::/:/bin/false\n",
@@ -81,7 +82,8 @@ class Image:
         tree = unpack(package)
         shutil.copy(*tree.glob("boot/vmlinuz-*"), kernel_of(self.folder / "image"))
         [modules] = (folder.relative_to(tree) for folder in tree.glob("lib/modules/*"))
-        self.copy(*(modules / "kernel" / name for name in MODULES if (tree / modules / "kernel" / name).exists()),
+        wanted = (modules / "kernel" / name for name in MODULES)
+        self.copy(*(module for module in wanted if (tree / module).exists()),  # The others are built in.
                   *(file.relative_to(tree) for file in (tree / modules).glob("modules.*")), source=tree)
         tools = unpack("udev", "kmod")
         run("depmod", "-b", self.root, modules.name, executable=tools / "bin/kmod",

@@ -50,6 +50,7 @@ remember_owner = {int(IS_ROOT)}
 DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
   <name>{name}</name>
   <memory unit='MiB'>{mebibytes}</memory>
+  <vcpu cpuset='{cores}'>1</vcpu>
   <os><type machine='q35'>hvm</type>{boot}</os>
   <features><acpi/></features>
   {extra}
@@ -159,7 +160,9 @@ class LibvirtHost:
 
     def define(self, name, mebibytes=64, boot="", extra="", devices=""):
         """By default the VM has no operating system."""
-        xml = DOMAIN.format(name=name, mebibytes=mebibytes, boot=boot, extra=extra, devices=devices)
+        cores = ",".join(map(str, os.sched_getaffinity(0)))  # libvirt would give QEMU all of the machine's.
+        xml = DOMAIN.format(name=name, mebibytes=mebibytes, cores=cores, boot=boot, extra=extra,
+                            devices=devices)
         self.run("virsh", "define", "/dev/stdin", input=xml)
 
     def define_linux(self, name, image, post, kernel_arguments="", mebibytes=512, devices=""):

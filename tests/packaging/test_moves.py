@@ -1,85 +1,13 @@
 """Save, restore, snapshot revert and migration under libvirt. Only the hook marks. Each reading is judged."""
 
-import json
 import time
 from pathlib import Path
 
-import pytest
-
-from image import Image
-from libvirt_host import LibvirtHost
+from moving_guest import Guest
 from rig import wait_for
-from vm import Judge, make_post, start_relay
 
 CLOCK_SOURCE = Path("/sys/devices/system/clocksource/clocksource0/current_clocksource").read_text().strip()
 OSCILLATOR_WITH_PASS = "shared" if CLOCK_SOURCE == "tsc" else "own"
-
-
-class Guest:
-    """It has the packages' default settings."""
-
-    def __init__(self, host, shared, *attach_options):
-        image = Image(shared / "image")
-        image.enable("cotime-guest")
-        self.post = make_post(shared / "post")
-        host.define_linux("press", image.pack(), self.post, "lockdown=confidentiality")
-        host.cotime("attach", "press", *attach_options)
-        self.host = host
-        self.judge = Judge(host.start_on_its_clock, self.post)
-        self.shell = host.boot("press")
-        start_relay(self.shell)
-        self.tally = self.judge.recovers(self.shell, "after boot", 20)
-
-    def resume_on(self, host, forget=False):
-        """The guest has been loaded there, and is paused."""
-        if forget or host is not self.host:
-            self.judge.process.kill()
-            self.judge.process.wait()
-            self.judge = Judge(host.start_on_its_clock, self.post)
-        self.host = host
-        self.shell = host.shell()
-        host.virsh("resume", "press")
-
-    def recovers(self, after):
-        """Returns whether the epoch has changed."""
-        before, self.tally = self.tally, self.judge.recovers(self.shell, after)
-        assert self.tally["disruptions"] > before["disruptions"]
-        return self.tally["epoch"] != before["epoch"]
-
-    def save(self, file):
-        with self.judge.between_readings():
-            self.host.virsh("save", "press", file)
-
-    def restore(self, file, host=None):
-        (host or self.host).virsh("restore", "--paused", file)
-        self.resume_on(host or self.host)
-
-    def has_no_bound(self):
-        tally = self.judge.watch(2)
-        return tally["readings"] > 0 and tally["bounded"] == 0
-
-    def oscillator(self):
-        return json.loads(self.shell.attempt("cotime status --json")[0])["oscillator"]
-
-    def migrate_to(self, host):
-        with self.judge.between_readings():
-            self.host.virsh("migrate", "--live", "--suspend", "--unsafe", "--persistent", "--undefinesource",
-                            "press", host.uri, f"unix://{host.shared}/migration-{time.monotonic_ns()}")
-        self.resume_on(host)
-
-    def calibration(self):
-        return json.loads(self.shell.sh("cotime calibration save --json"))
-
-
-@pytest.fixture
-def power_on(start, shared):
-    def host(name, days):
-        host = LibvirtHost(start, shared, name, days)
-        host.take_vms_for_kvm()
-        host.start_daemon()
-        return host
-
-    return host
 
 
 def test_a_restore_or_a_revert_needs_no_step_and_a_host_that_is_behind_needs_consent(power_on, shared):
@@ -166,8 +94,5 @@ def test_with_consent_a_drain_a_reboot_and_the_return_need_no_person(power_on, s
     assert back_home["host"] == at_home["host"] and guest.oscillator() == OSCILLATOR_WITH_PASS
 
     # The same QEMU and region, with a new TSC and an empty disk.
-    guest.shell.send("reboot -f")
-    guest.shell.output_and_status()
-    start_relay(guest.shell)
-    guest.judge.recovers(guest.shell, "after a reboot from inside", 20)
+    guest.reboot()
     assert guest.calibration()["version"] > back_home["version"]

@@ -112,10 +112,14 @@ def post_device(file):
             "-device", "virtio-pmem-pci,memdev=post,addr=0x10"]
 
 
-def start_relay(vm):
-    """An application without privileges, which posts every reading that it takes."""
+def dax_post(vm):
     name = f"$(grep -ls ^{b'post'.hex()} /sys/bus/dax/devices/*/../uuid | cut -d / -f 6)"
-    post = wait_for(lambda: vm.attempt(f"ls /dev/{name} 2>&1 | grep ^/dev/dax")[0], 60, "post")
+    return wait_for(lambda: vm.attempt(f"ls /dev/{name} 2>&1 | grep ^/dev/dax")[0], 60, "post")
+
+
+def start_relay(vm, post=None):
+    """An application without privileges, which posts every reading that it takes."""
+    post = post or dax_post(vm)
     wait_for(lambda: vm.attempt("test -e /run/cotime/clock")[1] == 0, 120, "clock page")
     vm.sh(f"chmod 666 {post}; {as_nobody(f'witness relay {post}')} >/dev/null 2>&1 &")
 

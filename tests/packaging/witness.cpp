@@ -14,17 +14,11 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "packaging/post.h"
 #include "transport/regions.h"
 
 namespace cotime {
 namespace {
-
-// The relay reads only after its last reading was judged, so the judge's own clock brackets each one.
-struct Post {
-  std::atomic<std::uint64_t> posted;
-  std::atomic<std::uint64_t> judged;
-  cotime_reading reading;
-};
 
 struct Tally {
   std::int64_t readings = 0;
@@ -112,16 +106,14 @@ cotime_clock* open_clock(const char* page) {
 [[noreturn]] void relay(Post& post) {
   cotime_clock* const clock = open_clock(nullptr);
   for (;;) {
-    if (post.judged != post.posted) continue;
-    post.reading = cotime_now(clock);
-    ++post.posted;
+    if (post.is_free()) post.send(cotime_now(clock));
   }
 }
 
 [[noreturn]] void judge_posts(Post& post) {
-  std::int64_t before = post.judged == post.posted ? truth_ns() : 0;
+  std::int64_t before = post.is_free() ? truth_ns() : 0;
   for (Judge judge;; judge.answer_signal()) {
-    if (post.judged == post.posted) {
+    if (post.is_free()) {
       std::this_thread::yield();
       continue;
     }

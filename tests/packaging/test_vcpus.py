@@ -1,0 +1,60 @@
+"""What can part one vCPU's TSC from the others', in an emulated VM."""
+
+import json
+
+import pytest
+
+from image import Image
+from rig import daemon_command, wait_for
+from vm import Judge, Vm, make_post, post_device, provision, start_relay
+
+# As some distributions have it. It also notes what an application reads just before.
+ONLINE_RULE = ('ACTION=="add", SUBSYSTEM=="cpu", ATTR{online}=="0", '
+               'PROGRAM="/bin/sh -c \'cotime now --json >/run/before-online; true\'", ATTR{online}="1"\n')
+WRITE_TSC = "head -c 8 /dev/zero | dd of=/dev/cpu/0/msr bs=8 seek=2 conv=notrunc"
+
+
+@pytest.fixture(scope="module")
+def image(tmp_path_factory):
+    image = Image(tmp_path_factory.mktemp("image"))
+    image.declare_pauses_marked()
+    image.write("etc/udev/rules.d/40-online.rules", ONLINE_RULE)
+    image.enable("cotime-guest")
+    return image.pack()
+
+
+def has_no_bound(judge):
+    tally = judge.watch(1.5)
+    return tally["readings"] > 0 and tally["bounded"] == 0
+
+
+def cause(vm):
+    return json.loads(vm.attempt("cotime status --json")[0])["pauses_vouched_by"]
+
+
+def test_a_new_vcpu_or_a_written_register_takes_the_bound_away(image, regions, start, tmp_path):
+    post = make_post(regions / "post")
+    judge = Judge(start, post)
+    start(daemon_command(regions, tmp_path))
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *post_device(post), "-smp", "1,maxcpus=2")
+    start_relay(vm)
+    judge.recovers(vm, "after boot", 20)
+
+    [spare] = (cpu for cpu in vm.qmp("query-hotpluggable-cpus") if "qom-path" not in cpu)
+    vm.qmp("device_add", driver=spare["type"], id="spare", **spare["props"])
+    wait_for(lambda: vm.sh("nproc") == "2", 60, "second vCPU")
+    assert json.loads(vm.sh("cat /run/before-online"))["error_ns"] == 2**63 - 1
+    vm.sh("systemctl restart cotime-guest")
+    assert has_no_bound(judge) and cause(vm) == "vcpu_hot_plugged"
+    vm.qmp("device_del", id="spare")
+    wait_for(lambda: vm.attempt("test -e /sys/devices/system/cpu/cpu1")[1], 60, "removal of the vCPU")
+    # With two vCPUs the emulator's TSC is unsteady. The agent has seen that, and may not be SYNCED again.
+    wait_for(lambda: judge.watch(0.1)["bounded"], 10, "bound after the vCPU's removal")
+
+    vm.sh("modprobe msr; udevadm settle")
+    vm.sh("dd if=/dev/cpu/0/msr of=/dev/null bs=8 skip=2 count=1; udevadm settle")
+    assert cause(vm) == "operator" and not has_no_bound(judge)
+    vm.sh(f"systemctl stop cotime-guest; {WRITE_TSC}; sleep 0.5; udevadm settle")
+    assert has_no_bound(judge)
+    vm.sh("systemctl start cotime-guest")
+    assert has_no_bound(judge) and cause(vm) == "registers_written"
