@@ -27,6 +27,34 @@ That broke the case of a lost reference twice, and the test that breaks each lin
 zeroes the published time, and zero meant "never written, do not wait". Second, without a reference nothing in the
 daemon's record changed, so a living daemon was blamed in place of its clock. The record gained a serial number.
 
+## Not waiting for an agent that is on time
+
+When agents slowed to eight rounds a second, that wait made `status`, the doctor and a scrape take 125 ms, where they had taken 10 to 16.
+
+| cure | verdict |
+|---|---|
+| Ask the agent to answer at once | Nothing can wake it across a VM's boundary |
+| Let the daemon watch all the time, and the tool ask the daemon | The tool must work without the daemon, and the answer would be as old as with the next row |
+| Believe a report whose date is recent | A guest that is not SYNCED has no true date |
+| Believe an agent whose booked round is near, and not yet due | Built. A living agent would have done nothing more by now. Every agent books by the host's time, SYNCED or not |
+
+The three objections above no longer hold. The region names its reference. An agent with no booking is watched as before, and so is one whose booking is more than two periods ahead, so a forged date buys nothing.
+
+The price is that an agent which dies in its sleep is stale only from its next round on, up to 125 ms later. Three tests killed an agent and asked at once; they now wait for that round.
+What is said of the applications is not delayed, since the margin and the marker are checked against the reference at the moment of asking.
+
+Medians of seven calls, in ms, for 24 guests on 2 cores. The last column has three runs.
+
+| command | 0.3.0 | now |
+|---|---|---|
+| a scrape | 125 | 2.1 to 3.3 |
+| `status`, `doctor` | 125 | 14.8 to 15.9; the worst single call took 57 |
+| `new-epoch NAME` | 837 | 42 to 77 |
+
+The tool still watches the daemon publish, which takes up to one tick, so a hung daemon is seen at once.
+A first version read the booking before the report's checksum, and one call took 131 ms. A round that ended between the two reads would leave it waiting for the next, so the order was changed.
+`new-epoch` on the host was slow for another reason: the agent looked for consent only every 0.9 s. It now looks every 50 ms while it needs one.
+
 ## Judging as a reader does
 
 A living agent is not enough. Its report said SYNCED for a guest whose page had been deleted, whose region a clone was also writing, or whose
@@ -58,7 +86,7 @@ that is born at 1, and that is the first dropout of each cause. A guest has 45 s
 A dead daemon takes the metrics with it, so the early warning can only be the failed scrape. Scraping every 10 s and evaluating that rule every 5 s gives it within
 15 s, of 30. At the old 15 s for both, it could have come at the moment of the dropout.
 
-What remains: libvirt tells nobody of a plain suspend, so a long one pages unless somebody marks it; and a VM that crashes loses its region just as one that is shut
+What remains: libvirt tells nobody of a plain suspend, so a long one pages unless somebody silences it; and a VM that crashes loses its region just as one that is shut
 down does, so it warns and does not page.
 
 ## Who keeps the counts?

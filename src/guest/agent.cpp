@@ -203,6 +203,7 @@ class Agent {
     Nanos period =
         std::min(platform::supervisor_period().value_or(kIdlePeriod), report.period * kRoundsPerTick);
     for (const auto& service : services_) period = std::min(period, service->period());
+    if (report.sync.needs_new_epoch != 0) period = std::min(period, 5 * kGlance);  // For the consent.
     // A daemon that has fallen silent may come back with new regions, and the bound grows until they are
     // found. Looking at this pace lengthens the outage by an eighth at most.
     if (!options_.regions.empty() && report.since_last_sample > 2 * report.period)

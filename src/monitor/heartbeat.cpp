@@ -16,21 +16,21 @@ constexpr Nanos kGlance = 1ms;
 
 struct Probe {
   const NamedRegion* guest;
+  std::uint64_t checksum = 0;   // At the start. 0 if the record was never written.
   Nanos period{};               // Its writer is silent once it has stood still for kRiddenOut beyond this.
   std::optional<Nanos> waited;  // Until it was known to live.
 };
 
-// A checksum of 0 means that the record was never written.
 template <class Checksum>
 void watch(std::vector<Probe>& probes, Checksum checksum, Heartbeats::Stillness& still) {
   const auto start = std::chrono::steady_clock::now();
   Heartbeats::Stillness before;
   for (const Probe& probe : probes) {
     if (probe.waited) continue;
-    const std::uint64_t sum = checksum(*probe.guest->region);
     const auto known = still.find(probe.guest->name);
-    before[probe.guest->name] =
-        known != still.end() && known->second.first == sum ? known->second : std::pair{sum, start};
+    before[probe.guest->name] = known != still.end() && known->second.first == probe.checksum
+                                    ? known->second
+                                    : std::pair{probe.checksum, start};
   }
   for (bool waiting = !before.empty(); std::exchange(waiting, false);) {
     std::this_thread::sleep_for(kGlance);
@@ -65,7 +65,8 @@ std::uint64_t daemons_checksum(const GuestRegion& region) {
 std::vector<bool> are_served(const std::vector<NamedRegion>& regions) {
   std::vector<Probe> probes;
   probes.reserve(regions.size());
-  for (const NamedRegion& guest : regions) probes.push_back({&guest, kDaemonPeriod});
+  for (const NamedRegion& guest : regions)
+    probes.push_back({&guest, daemons_checksum(*guest.region), kDaemonPeriod});
   Heartbeats::Stillness none;
   watch(probes, daemons_checksum, none);
   std::vector<bool> served(probes.size());
@@ -78,12 +79,14 @@ std::vector<Condition> Heartbeats::conditions(const std::vector<NamedRegion>& re
   std::vector<Probe> probes;
   std::vector<std::optional<Nanos>> late;
   for (const NamedRegion& guest : regions) {
+    // First, or a round that ended in between would leave us waiting for the next.
+    const std::uint64_t checksum = guest.region->report.checksum();
     const auto report = guest.region->report.read();
     const Nanos period = report ? std::clamp(report->period, Nanos{}, kLongestPeriod) : Nanos{};
     late.push_back(past_booking(*guest.region, now(*guest.region)));
     // A round is booked for the guest's next place but one at the latest.
     const bool not_due = late.back() && *late.back() < Nanos{} && *late.back() > -2 * period;
-    probes.push_back({&guest, period, not_due ? std::optional{Nanos{}} : std::nullopt});
+    probes.push_back({&guest, checksum, period, not_due ? std::optional{Nanos{}} : std::nullopt});
   }
   watch(probes, [](const GuestRegion& region) { return region.report.checksum(); }, still_);
 
