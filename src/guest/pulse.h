@@ -2,7 +2,6 @@
 #pragma once
 
 #include <sys/types.h>
-#include <unistd.h>
 
 #include <array>
 #include <atomic>
@@ -19,11 +18,7 @@ class Pulse {
   using Time = std::chrono::steady_clock::time_point;
 
   // The thread has done its work, and will sleep for `rest`. No harm is done if it then comes `slack` late.
-  void beat(Nanos rest, Nanos slack = {}) {
-    if (thread_ == 0) thread_ = ::gettid();
-    slack_ = slack;
-    due_ = std::chrono::steady_clock::now() + rest;
-  }
+  void beat(Nanos rest, Nanos slack = {});
 
   // Time::max() until the first beat.
   [[nodiscard]] Time due() const { return due_; }

@@ -14,7 +14,7 @@ MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adj
 # The agent's services date logs, pace saves and feed chrony. Nothing that they read reaches the estimate.
 SERVICES = ("calibration_keeper", "capture", "chrony_feed", "clock_comparison", "event_log",
             "status_service")
-HOST_SIDE = ("replacement",)  # It dates a marker.
+SUPERVISORS = ("pulse", "rescuer", "watchdog")  # They time the agent's threads, and tell them nothing.
 
 
 def output_of(*command):
@@ -33,14 +33,7 @@ def users_of_machine_clocks(part):
 
 @pytest.mark.parametrize("part", ["ptp", "sync", "rounds", "transport", "clock", "guest"])
 def test_guest_logic_reads_no_clock_of_the_machine(part):
-    assert users_of_machine_clocks(part) <= {*SERVICES, *HOST_SIDE}
-
-
-def test_what_is_excused_as_the_hosts_is_in_no_guests_program():
-    def holds_it(program):
-        return "transport::void_region" in output_of("nm", "-C", PREFIX / program)
-
-    assert [program for program in SHIPPED if holds_it(program)] == ["bin/cotime-host", "bin/cotime"]
+    assert users_of_machine_clocks(part) <= {*SERVICES, *SUPERVISORS}
 
 
 def test_the_search_finds_a_clock_where_there_is_one():
