@@ -1,7 +1,9 @@
 /* libcotime: a guest's clock, with a proved bound on its error.
  *
- * No call waits for the agent or the host daemon, and an open handle keeps working when either restarts.
- * Every call but cotime_close may be made by many threads at once on one handle. */
+ * An open handle keeps working when the agent or the host daemon restarts. A read that returns SYNCED makes
+ * no system call, and needs neither of them to run. Only cotime_open waits for the agent: in a sandbox, for 1
+ * s at most. A read that finds its files lost opens them again, and may then wait 50 ms at most. It is not
+ * SYNCED. Every call but cotime_close may be made by many threads at once on one handle. */
 #ifndef COTIME_H
 #define COTIME_H
 
@@ -29,7 +31,8 @@ typedef struct {
 /* Returns 0 or a negative errno. A null path means $COTIME_CLOCK, else /run/cotime/clock.
  * -ENOENT: no agent has run. -EINVAL: not a clock page. -EPROTO: a page of another layout version.
  * -ESTALE: a page from an earlier boot. -ENODEV: a sandbox hides the guest's region or vmclock device, and no
- * agent is running to lend it. */
+ * agent is running to lend it. -EAGAIN: the limit on locked memory is reached.
+ * The first call installs a SIGBUS handler for the library's own files, which passes on any other fault. */
 int cotime_open(const char* path, cotime_clock** clock);
 void cotime_close(cotime_clock* clock);
 

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <fstream>
+
 #include "base/errors.h"
 #include "base/random.h"
 #include "base/shortfalls.h"
@@ -18,7 +20,7 @@ namespace fs = std::filesystem;
 using platform::Access;
 using platform::Descriptor;
 
-// In the state folder: a link whose text names the last boot in which the clock was set.
+// In the state folder: it names the last boot in which the clock was set.
 constexpr const char* kLastPage = "last-page";
 
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
@@ -105,10 +107,15 @@ MappedPair PageOwner::take() {
     header_.plain_scale = platform::Counter(header_.tick_scale).plain().scale;
   }
   MappedPair pair = draft();
-  const bool had_time = earlier ? earlier->was_set() : !rebooted && has_had_a_time(*pair);
+  // What is left of a page, or a copy of one, may have been set for all that can be told.
+  const bool had_time =
+      !rebooted && (pair->claim().boot == boot_ || (earlier ? earlier->was_set() : failure != ENOENT));
+  // A process that has lost all of its memory has booted, but its applications may have lived on.
+  std::uint64_t noted_boot = 0;
+  if (!sources_.state.empty()) std::ifstream{sources_.state / kLastPage} >> noted_boot;
   // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
-  if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
-  if (earlier && !had_time) header_.epoch_offset = earlier->page.header.epoch_offset;
+  if (had_time || (!rebooted && noted_boot == boot_))
+    header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
   pair->page.header.epoch_offset = header_.epoch_offset;
   took_over_ = earlier != nullptr;
   commit(*pair);
@@ -172,20 +179,13 @@ void PageOwner::install() {
   installed_ = true;
 }
 
-bool PageOwner::has_had_a_time(const Pair& pair) const {
-  std::error_code no_note;
-  return pair.claim().boot == boot_ ||
-         fs::read_symlink(sources_.state / kLastPage, no_note) == std::to_string(boot_);
-}
-
 // The calibration store says what is wrong with the disk, if this fails.
 void PageOwner::note_time() {
   noted_ = true;
   if (sources_.state.empty()) return;
   std::error_code ignored;
   fs::create_directories(sources_.state, ignored);
-  fs::remove(sources_.state / kLastPage, ignored);
-  fs::create_symlink(std::to_string(boot_), sources_.state / kLastPage, ignored);
+  std::ofstream{sources_.state / kLastPage} << boot_ << '\n';
 }
 
 bool PageOwner::moves_to(const fs::path& region) {

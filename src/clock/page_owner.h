@@ -47,7 +47,6 @@ class PageOwner {
  private:
   [[nodiscard]] Entry open_sources();
   [[nodiscard]] int attach(Pair& pair, const Entry& entry) const;
-  [[nodiscard]] bool has_had_a_time(const Pair& pair) const;
   void note_time();
   void lend();
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "clock/epoch.h"
 #include "clock/prompt_store.h"
 #include "clock/settling.h"
 
@@ -231,7 +232,12 @@ void Writer::publish(const ClockModel& model) {
   faults_.at(Point::kPublishFlipped);
   settle();
   retract(before_, Disruption::kNone);
-  for (EndedPage& ended : ended_) ended.stand_at(verdict_on(snapshot_).reading.time);
+  for (EndedPage& ended : ended_) {
+    if (!ended.entry.terms.is_set() && entry_.terms.is_set())
+      ended.entry.terms.model = {.ceiling = Status::kHoldover,
+                                 .epoch = entry_.terms.model.epoch - kNextSetting};
+    ended.stand_at(verdict_on(snapshot_).reading.time);
+  }
   catch_up();
   faults_.at(Point::kPublishEnd);
 }

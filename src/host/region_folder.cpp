@@ -79,9 +79,10 @@ bool RegionFolder::drain_changes() const {
 
 bool RegionFolder::refresh() {
   const bool lost_pages = lost_pages_ != platform::lost_pages();
-  if (!drain_changes() && !incomplete_ && !lost_pages) return false;
+  const bool disowned = allow_list_->replaced();  // A mount over the folder gives no event.
+  if (!drain_changes() && !incomplete_ && !lost_pages && !disowned) return false;
   incomplete_ = true;
-  if (allow_list_->replaced()) own();
+  if (disowned) own();
 
   bool changed = follow_ring();
   changed |=

@@ -131,7 +131,8 @@ TEST_P(AnyLoss, WhileNoAgentRunsEndsInAnotherEpoch) {
   GetParam().deal(rig);
   seen(now(clock));
   rig.start_agent();
-  EXPECT_NE(open_result(rig.page), 0) << "a page whose clock is unset would make a handle UNSYNCED";
+  // A page whose clock is unset would make a handle UNSYNCED, which only a boot may.
+  EXPECT_EQ(open_result(rig.page) == 0, GetParam().name == std::string_view{"RegionReplacedAndPageDeleted"});
   seen(now(clock));
   rig.advance(1s);
   expect_followed();
@@ -214,6 +215,30 @@ TEST_F(Loss, OldAndNewApplicationsShareNoEpochOnTwoPages) {
   const cotime_reading newer = now(rig.open());
   EXPECT_TRUE(newer.epoch != older.epoch || newer.time_ns >= older.time_ns);
   EXPECT_NE(newer.epoch, before.epoch);
+}
+
+TEST_F(Loss, ACopyOfThePageShowsThatThereWasOneThoughEveryOtherRecordIsLost) {
+  rig.writer.reset();
+  replace_by_a_copy(rig.page);
+  rig.replace_region();
+  fs::remove_all(rig.sources.state);
+  rig.start_agent();
+  rig.advance(1s);
+  expect_followed();
+}
+
+TEST_F(Loss, AHandleThatCannotLeaveAnUnsetPageGetsATimeWithTheOthers) {
+  Rig early;
+  clock = early.open();
+  const Application stranded = application([] {
+    use_up_descriptors();
+    return true;
+  });
+  fs::remove(early.page);
+  early.mend();
+  early.set();
+  EXPECT_TRUE(distrusted(stranded.ask()));
+  EXPECT_NE(stranded.ask().epoch, now(early.open()).epoch);
 }
 
 TEST_F(Loss, AJumpThatOnlyTheNewRegionMarksIsNotTakenBack) {

@@ -103,6 +103,24 @@ def test_a_marker_reaches_the_old_region_from_a_fresh_file_system(plant, old):
     assert signal_word % 2**40 != 0
 
 
+MOUNT_OVER = """
+cd "$1"; B="$2/bin"
+mount -t tmpfs tmpfs regions
+$B/cotime-host --regions regions --state host --metrics off & daemon=$!
+until [ -e regions/timescale ]; do sleep 0.01; done
+sleep 0.3; mount -t tmpfs tmpfs regions
+$B/cotime-guest --regions regions --name press --clock clock --state guest & agent=$!
+for try in $(seq 100); do $B/cotime now --clock clock 2> /dev/null | grep -w SYNCED && break; sleep 0.05; done
+kill $agent $daemon; wait
+"""
+
+
+def test_a_running_daemon_serves_a_file_system_that_is_mounted_over_its_folder(plant):
+    (plant.folder / "regions").mkdir()
+    private = need("unshare", "--user", "--map-root-user", "--mount")
+    assert "SYNCED" in run(*private, "sh", "-c", MOUNT_OVER, "sh", plant.folder, PREFIX).stdout
+
+
 @pytest.mark.parametrize("daemons_shift, tools_shift", [(0, -5), (0, 3600), (3600, 0), (3600, 3600)])
 def test_a_time_namespace_changes_neither_a_markers_date_nor_the_status(plant, daemons_shift, tools_shift):
     def shifted(seconds):
