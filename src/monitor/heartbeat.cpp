@@ -69,9 +69,9 @@ std::vector<bool> are_served(const std::vector<NamedRegion>& regions) {
     probes.push_back({&guest, daemons_checksum(*guest.region), kDaemonPeriod});
   Heartbeats::Stillness none;
   watch(probes, daemons_checksum, none);
-  std::vector<bool> served(probes.size());
-  std::transform(probes.begin(), probes.end(), served.begin(),
-                 [](const Probe& probe) { return probe.waited.has_value(); });
+  std::vector<bool> served;
+  served.reserve(probes.size());
+  for (const Probe& probe : probes) served.push_back(probe.waited.has_value());
   return served;
 }
 

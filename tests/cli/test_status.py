@@ -163,7 +163,8 @@ def test_new_epoch_for_all_ends_an_outage_that_a_marker_began_and_that_is_not_lo
     assert guests["press"]["epoch"] == guests["mill"]["epoch"]
     wait_for(lambda: last_dropout() == ("host_behind", False, False), 10, "end of the outage")
     plant.wait_until("lathe", "SYNCED")
-    assert not any(guest["started"] for guest in plant.on_host("new-epoch", "--all", expect=1)["guests"].values())
+    guests = plant.on_host("new-epoch", "--all", expect=1)["guests"]
+    assert not any(guest["started"] for guest in guests.values())
 
 
 def test_exit_codes(tmp_path):

@@ -74,8 +74,8 @@ def test_a_value_that_cannot_work_is_refused_with_its_line_and_nothing_is_made(t
 
 def test_a_name_without_regions_is_refused_with_its_line(tmp_path):
     (tmp_path / "my.toml").write_text('name = "press"\n')
-    assert "my.toml:1: name is not enough" in refusal(tmp_path, "guest", "--config", "my.toml", "--name", None,
-                                                      "--regions", None)
+    message = refusal(tmp_path, "guest", "--config", "my.toml", "--name", None, "--regions", None)
+    assert "my.toml:1: name is not enough" in message
 
 
 def write_files(folder, files):
