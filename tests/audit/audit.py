@@ -10,6 +10,7 @@ import os
 import random
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -21,6 +22,7 @@ from queue import Queue
 
 import by_hand
 import draws
+import files
 import verdict
 from timeline import occurrences
 
@@ -28,18 +30,35 @@ HERE = Path(__file__).resolve().parent
 CORES_FOR_RUN = 6
 
 
-def build_tools(prefix, folder):
+def has_cycles(prefix):
+    return b"cotime_cycle_open" in (prefix / "lib/libcotime.so").read_bytes()
+
+
+def build_tool(prefix, name, output):
     """Compiles against the installation alone, as a customer would."""
-    folder.mkdir(exist_ok=True)
     compiler = ["c++", "-std=c++20", "-O2", "-pthread", f"-I{prefix}/include"]
+    compiler += [] if has_cycles(prefix) else ["-DAUDIT_WITHOUT_CYCLES"]
     library = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lcotime"]
-    for name, more in (("recorder", library), ("inspector", [])):
-        subprocess.run([*compiler, HERE / f"{name}.cpp", "-o", folder / f"audit-{name}", *more], check=True)
+    subprocess.run([*compiler, HERE / f"{name}.cpp", "-o", output, *library], check=True)
 
 
-def recorder_command(options):
-    rates = [str(options.reads_per_s), str(options.calls_per_s)]
-    return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rates]
+def build_tools(options):
+    """Those that the folder lacks."""
+    options.tools.mkdir(exist_ok=True)
+    wanted = [(options.prefix, name, f"audit-{name}") for name in ("recorder", "inspector")]
+    wanted += [(options.older, "recorder", "audit-older-recorder")] if options.older else []
+    for prefix, name, output in wanted:
+        if not (options.tools / output).exists():
+            build_tool(prefix, name, options.tools / output)
+
+
+def recorder_command(options, mixed=False):
+    rest = [str(options.reads_per_s), str(options.calls_per_s)] + [options.tools / "audit-older-recorder"] * mixed
+    return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rest]
+
+
+def more_readers(options, mixed=False):
+    return {"more_readers": ["cycle"] * has_cycles(options.prefix) + verdict.OLDER_READERS * mixed}
 
 
 def with_capture(recorder):
@@ -78,23 +97,35 @@ def simulate(options, file, seed, random_faults, folder):
     # The simulator's verdict is not used. Only it can see one of its programs exit, though.
     failures = json.loads((folder / "sim/report.json").read_text())["failures"]
     faults = {**tomllib.loads(text), "start_ns": int((folder / "start").read_text().split()[0])}
-    (folder / "faults.json").write_text(json.dumps({**faults, "crashes": [(0, what) for what in failures]}))
+    faults |= {**more_readers(options), "crashes": [(0, what) for what in failures]}
+    (folder / "faults.json").write_text(json.dumps(faults))
 
 
 def run_by_hand(options, file, seed, random_faults, folder):
     scenario = tomllib.loads(file.read_text())
+    mixed, is_root = scenario.get("mixed", False), files.own_mounts()
+    scenario |= more_readers(options, mixed)
     events = [{"process": "guest", **event} for event in occurrences(scenario)]
+    size = scenario["seconds"], scenario["guests"], seed
+    events += draws.rollouts(*size) if mixed else []
     if random_faults:
-        events += draws.random_faults(scenario["seconds"], scenario["guests"], seed, options.may_fill)
-    if any(event["kind"] == "full" for event in events) and not options.may_fill:
-        raise SystemExit(f"{file} fills file systems, so it needs --may-fill")
+        shifts_s = draws.SHIFTS_S if is_root and not mixed else [0]
+        events += draws.random_faults(*size, draws.menu(options.may_fill, is_root, mixed), shifts_s)
+    needs = {
+        "--may-fill": not options.may_fill and any(event["kind"] == "full" for event in events),
+        "root": not is_root and any(event["kind"] == "remount" or event.get("shift_s") for event in events),
+        "--older": mixed and not options.older,
+    }
+    if any(needs.values()):
+        raise SystemExit(f"{file} needs {' and '.join(need for need in needs if needs[need])}")
     memory = options.memory or Path(tempfile.mkdtemp(prefix="cotime-audit-", dir="/dev/shm"))
-    places = by_hand.Places(folder, memory / "audit", options.state or folder / "state")
-    recorder = with_capture(recorder_command(options)) if options.capture else recorder_command(options)
+    places = files.Places(folder, memory / "audit", options.state or folder / "state")
+    recorder = recorder_command(options, mixed)
+    recorder = with_capture(recorder) if options.capture else recorder
+    releases = {"new": options.prefix} | ({"older": options.older} if mixed else {})
     memory.chmod(0o755)
     try:
-        machine = by_hand.Machine(options.prefix, recorder, places, scenario, ["--metrics", options.metrics])
-        machine.run(events)
+        by_hand.Machine(releases, recorder, places, scenario, ["--metrics", options.metrics]).run(events)
     finally:
         if not options.memory:
             memory.rmdir()
@@ -112,7 +143,6 @@ def run(options, file, folder, hand=False, random_faults=False):
     worst = ", ".join(f"{key} {value} (guest {guest})" for key, (value, guest) in result["worst"].items())
     lines = [f"{folder.name}, seed {seed}: {len(result['breaches'])} breaches; worst {worst}"]
     lines += ["  {promise}, guest {guest} at {at} s: {what:.300}".format(**b) for b in result["breaches"][:8]]
-    lines += ["  excused as {limit}, guest {guest} at {at} s: {what}".format(**e) for e in result["excused"]]
     print("\n".join(lines), flush=True)
     return result
 
@@ -123,7 +153,8 @@ def whole_check(options):
     shipped = HERE.parent.parent / "scenarios"
     runs = [(shipped / "ferrowind.toml", False, False), (shipped / "hidden-asymmetry.toml", False, False)]
     for file in sorted((HERE / "scenarios").glob("*.toml")):
-        runs.append((file, "hand" in file.stem, "random" in file.stem))
+        if options.older or "mixed" not in file.stem:
+            runs.append((file, "hand" in file.stem, "random" in file.stem))
     cores = sorted(os.sched_getaffinity(0))
     lanes, free = max(1, len(cores) // CORES_FOR_RUN), Queue()
     for lane in range(lanes):
@@ -156,7 +187,8 @@ def parse(arguments):
     parser.add_argument("prefix", type=path, help="where cotime is installed")
     parser.add_argument("scenario", type=path, nargs="?")
     parser.add_argument("--out", type=path, help="for the records; default: a new temporary folder")
-    parser.add_argument("--tools", type=path, help="holds the recorder and inspector; default: build them")
+    parser.add_argument("--tools", type=path, help="holds the recorder and inspector, which are built if absent")
+    parser.add_argument("--older", type=path, help="where an older release is installed, for mixed scenarios")
     parser.add_argument("--by-hand", action="store_true", help="no simulator, on the real counter")
     parser.add_argument("--random-faults", action="store_true")
     parser.add_argument("--seed", type=int)
@@ -178,9 +210,9 @@ def main():
     options = parse(sys.argv[1:])
     options.out = options.out or Path(tempfile.mkdtemp(prefix="cotime-audit-"))
     options.out.mkdir(parents=True, exist_ok=True)
-    if not options.tools:
-        options.tools = options.out
-        build_tools(options.prefix, options.tools)
+    options.tools = options.tools or options.out
+    build_tools(options)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(3))
     if options.scenario:
         folder = options.out / options.scenario.stem
         results = [run(options, options.scenario, folder, options.by_hand, options.random_faults)]

@@ -1,33 +1,61 @@
-"""A random schedule for a run by hand. A third of the faults come during a pause of the same guests."""
+"""A random schedule for a run by hand. Half of the faults come during a pause or an outage."""
 
 import random
 
-FILES = ["region", "regions", "ring", "page", "page_folder"]
 WHOLE_HOST = {"host", "regions", "ring", "memory", "disks"}
+OUTAGES = [{"kind": kind, "process": who} for kind in ("kill", "hang") for who in ("host", "agent")]
+SIGNALS = [*OUTAGES, {"kind": "kill", "process": "guest"}, {"kind": "pause"}, {"kind": "pause", "mark": True}]
+SIGNALS += [{"kind": "mark"}]
+FILES = ["region", "ring", "page"]
+FOLDERS = ["regions", "page_folder"]
+LOSSES = [{"kind": "delete", "what": what} for what in FILES + FOLDERS]
+LOSSES += [{"kind": "replace", "what": what} for what in FILES]
+LOSSES += [{"kind": "truncate", "what": what} for what in FILES]
+WIPES = [{"kind": "disk", "side": side, "fault": "wiped"} for side in ("guest", "host")]
+FILLS = [{"kind": "full", "what": what} for what in ("memory", "disks")]
+REMOUNTS = [{"kind": "remount", "what": what} for what in FOLDERS]
+# A namespace cannot put a clock below zero, so the machine must have been up for a minute.
+SHIFTS_S = [0, 0, -60, 3600]
 
 
-def kinds(may_fill):
-    signals = [{"kind": kind, "process": who} for kind in ("kill", "hang") for who in ("host", "agent")]
-    signals += [{"kind": "kill", "process": "guest"}, {"kind": "pause"}, {"kind": "pause", "mark": True}]
-    losses = [{"kind": "delete", "what": what} for what in FILES]
-    losses += [{"kind": "disk", "side": side, "fault": "wiped"} for side in ("guest", "host")]
-    fills = [{"kind": "full", "what": what} for what in ("memory", "disks") if may_fill]
-    return 2 * signals + [{"kind": "mark"}] + losses + fills
+def menu(may_fill, is_root, mixed):
+    """An older release has known faults where files are lost, and those would hide what a mix does."""
+    if mixed:
+        return 2 * SIGNALS + WIPES
+    return 2 * SIGNALS + WIPES + LOSSES + FILLS * may_fill + REMOUNTS * is_root
 
 
-def random_faults(seconds, guests, seed, may_fill):
+def random_faults(seconds, guests, seed, kinds, shifts_s=(0,)):
     draw, at = random.Random(seed), 2
-    while (at := at + draw.expovariate(1 / 3)) < seconds - 12:
+
+    def fault(kind, start, lasts, some):
+        event = {"process": "guest", **kind, "at": start}
+        event["until"] = start + lasts * (event["kind"] in ("kill", "hang", "pause", "full"))
+        event |= {"shift_s": draw.choice(shifts_s)} if event.get("mark") or event["kind"] == "mark" else {}
+        event |= {"share": draw.choice([0, 0, 0.5, draw.random()])} if event["kind"] == "truncate" else {}
+        return event | ({} if WHOLE_HOST & {*event.values()} else some)
+
+    while (at := at + draw.expovariate(1 / 4)) < seconds - 12:
         first = draw.randrange(guests)
         some = {"guests": f"{first}-{draw.choice([first, draw.randrange(first, guests)])}"}
-        paused = draw.random() < 1 / 3
-        if paused:
-            pause = {"at": at, "until": at + draw.uniform(0.5, 3), "mark": draw.random() < 0.7}
-            yield {"kind": "pause", "process": "guest", **pause, **some}
-        for _ in range(draw.randint(1, 3) if paused else 1):
-            event = {"process": "guest", **draw.choice(kinds(may_fill))}
-            start = at + paused * draw.uniform(0, 0.5)
-            lasts = draw.uniform(2, 8) if event["kind"] == "full" else 0.02 * 300 ** draw.random()
-            lasts *= event["kind"] not in ("mark", "delete", "disk")
-            event |= {} if WHOLE_HOST & {*event.values()} else some
-            yield {**event, "at": start, "until": start + lasts}
+        around = draw.choice([None, None, {"kind": "pause", "mark": draw.random() < 0.7}, draw.choice(OUTAGES)])
+        if around:
+            yield fault(around, at, draw.uniform(0.5, 3), some)
+        for _ in range(draw.randint(1, 3) if around else 1):
+            kind = draw.choice(kinds)
+            lasts = draw.uniform(2, 8) if kind["kind"] == "full" else 0.02 * 300 ** draw.random()
+            yield fault(kind, at + bool(around) * draw.uniform(0, 0.5), lasts, some)
+
+
+def rollouts(seconds, guests, seed):
+    """To the new release and back, again and again: the host first, last or between, a guest at a time."""
+    draw, at, release = random.Random(seed), 5, "new"
+    while at < seconds - 20:
+        steps = [{"process": "agent", "guests": str(guest)} for guest in draw.sample(range(guests), guests)]
+        steps.insert(draw.choice([0, guests, draw.randrange(guests)]), {"process": "host"})
+        for step in steps:
+            # Two restarts in a row would make one long outage.
+            at += 2 if step["process"] == "host" else 8 / guests
+            yield {"kind": "swap", "release": release, "at": at, "until": at, **step}
+            at += 2 * (step["process"] == "host")
+        at, release = at + 3, {"new": "older", "older": "new"}[release]

@@ -8,7 +8,7 @@ from pathlib import Path
 
 from timeline import Timeline
 
-READINGS = {0, 1, 6, 7}  # The kinds in records.h that are readings of the present.
+READINGS = {0, 1, 6, 7, 10}  # The kinds in records.h that are readings of the present.
 STATUS = ["UNSYNCED", "HOLDOVER", "SYNCED"]
 UNBOUNDED = 2**63 - 1
 
@@ -18,13 +18,13 @@ def changes(inspector, file, from_ns, until_ns):
     command = [inspector, file, str(from_ns), str(until_ns)]
     last, highest = None, 0
     for line in subprocess.run(command, capture_output=True, text=True, check=True).stdout.splitlines():
-        before, _, offset, error, floor, kind, status, disruptions, *_ = map(int, line.split())
+        before, _, offset, error, floor, kind, status, disruptions, epoch, *_ = map(int, line.split())
         if kind not in READINGS:
             continue
         back = max(floor, highest) - (before + offset)
         bound = "unbounded" if error == UNBOUNDED else f"+-{error}"
-        if (view := (status, error == UNBOUNDED, disruptions, back > 0)) != last:
-            said = f"{STATUS[status]} {bound}, off by {offset}, {disruptions} disruptions"
+        if (view := (status, error == UNBOUNDED, disruptions, epoch, back > 0)) != last:
+            said = f"{STATUS[status]} {bound}, off by {offset}, {disruptions} disruptions, epoch {epoch % 2**64:x}"
             yield before, f"{file.stem.partition('-')[2]}: {said}" + f", BACK by {back}" * (back > 0)
         last, highest = view, before + offset
 

@@ -6,7 +6,8 @@
 //   gap LAST_SYNCED FIRST LAST NEXT_SYNCED    readings that were not SYNCED; 0 for "none"
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
-//   unbounded FIRST LAST                      readings that had a time but no bound
+//   epoch LAST_BEFORE FIRST_AFTER
+//   stood FIRST LAST                          readings that all had one time, for over 100 ms
 //   error NS COUNT                            true error while SYNCED, at the far end of narrow brackets
 //   certain NS                                the most by which a SYNCED reading lay outside its bracket
 //   leap NS                                   the largest advance that no slew explains
@@ -19,6 +20,7 @@
 #include <cstdlib>
 #include <fstream>
 #include <iostream>
+#include <set>
 #include <sstream>
 #include <utility>
 #include <vector>
@@ -120,7 +122,7 @@ class Inspector {
 
   void finish() const {
     if (gap_first_ != 0) print_gap(0);
-    if (unbounded_from_ != 0) print_unbounded();
+    print_stand();
     if (seen_from_ != 0) std::cout << "seen " << seen_from_ << ' ' << last_.after << '\n';
     for (std::size_t ns = 0; ns < errors_.size(); ++ns) {
       if (errors_[ns] > 0) std::cout << "error " << ns << ' ' << errors_[ns] << '\n';
@@ -132,13 +134,16 @@ class Inspector {
  private:
   void take_reading(const Record& record, const Reading& reading, Ns wrong) {
     const bool opened = std::exchange(opened_, false);
-    const std::int64_t disruptions = std::max<std::int64_t>(0, reading.disruptions - last_.disruptions);
+    const std::int64_t disruptions =
+        std::max<std::int64_t>(new_epoch(reading) ? 1 : 0, reading.disruptions - last_.disruptions);
     if (opened) last_.disruptions = reading.disruptions;  // A new handle has its own count.
-    const bool continues = !opened && last_.set() && reading.disruptions == last_.disruptions;
+    const bool continues = !opened && last_.set() && !disrupted(reading);
     if (reading.synced()) synced_.check(reading.after, wrong);
     if (reading.status == COTIME_HOLDOVER) holdover_.check(reading.after, wrong);
-    check_order(reading, std::max(record[kFloor], last_.time), opened);
-    check_fields(reading, opened);
+    if (reading.synced()) quiet_.check(reading.after, record[kSystemCalls]);
+    check_order(record, reading);
+    check_fields(reading);
+    if (record[kKind] == kTick) check_tick(record, reading);
     if (record[kKind] == kWait) waits_.check(reading.after, wait_is_right(record, reading) ? 0 : 1);
     if (record[kKind] == kWatch) check_watch(record, reading);
     check_promise(record, reading, continues);
@@ -153,21 +158,52 @@ class Inspector {
     last_ = reading;
   }
 
-  // Three tallies, because the manual's limits on order excuse each differently.
-  void check_order(const Reading& reading, Ns floor, bool opened) {
-    if (reading.set()) order_.check(reading.after, floor - reading.time);
-    stays_set_.check(reading.after, !reading.set() && floor > 0 ? 1 : 0);
-    if (opened) own_unbounded_ = 0;
-    if (own_unbounded_ != 0) own_order_.check(reading.after, own_unbounded_ - reading.time);
-    if (!reading.bounded()) own_unbounded_ = std::max(own_unbounded_, reading.time);
+  [[nodiscard]] bool new_epoch(const Reading& reading) const {
+    return last_.set() && reading.set() && reading.epoch != last_.epoch;
   }
 
-  void check_fields(const Reading& reading, bool opened) {
-    const bool same_epoch = reading.set() ? reading.epoch == last_.epoch : opened;
+  [[nodiscard]] bool disrupted(const Reading& reading) const {
+    return reading.disruptions != last_.disruptions || new_epoch(reading);
+  }
+
+  void check_order(const Record& record, const Reading& reading) {
+    const Ns in_epoch = std::max(record[kFloor], new_epoch(reading) ? 0 : last_.time);
+    const Ns in_any = std::max({in_epoch, record[kGuestFloor], last_.time});
+    stays_set_.check(reading.after, !reading.set() && in_any > 0 ? 1 : 0);
+    if (!reading.set()) return;
+    order_.check(reading.after, in_epoch - reading.time);
+    if (in_any > in_epoch || !left_epochs_.empty())
+      order_across_.check(reading.after, in_any > in_epoch ? in_any - reading.time : 0);
+  }
+
+  void check_fields(const Reading& reading) {
+    if (new_epoch(reading)) left_epochs_.insert(last_.epoch);
     const bool right = reading.status >= COTIME_UNSYNCED && reading.status <= COTIME_SYNCED &&
                        reading.error >= 0 && (reading.set() || reading.time == 0) &&
-                       reading.disruptions >= last_.disruptions && (!last_.set() || same_epoch);
+                       reading.disruptions >= last_.disruptions && !left_epochs_.contains(reading.epoch);
     fields_.check(reading.after, right ? 0 : 1);
+  }
+
+  void check_tick(const Record& tick, const Reading& woke) {
+    const Ns deadline = tick[kDeadline];
+    const Ns period = tick[kPeriod];
+    const bool first = tick[kPrevious] == 0;
+    const bool was_disrupted = woke.disruptions != tick[kPreviousDisruptions];
+    tick_held_.check(woke.after, tick[kHolders]);
+    if (tick[kResult] == COTIME_UNTRUSTED) {
+      const bool has_cause =
+          first || was_disrupted || new_epoch(woke) || !woke.bounded() || woke.error > tick[kMaxError];
+      return tick_result_.check(woke.after, has_cause ? 0 : 1);
+    }
+    const Ns late = woke.time - deadline;
+    const bool trusted = woke.set() && woke.error <= tick[kMaxError] && (first || !was_disrupted);
+    const int expected = late <= tick[kTolerance] ? COTIME_ON_TIME : COTIME_LATE;
+    tick_result_.check(woke.after,
+                       trusted && tick[kResult] == expected && deadline % period == tick[kPhase] ? 0 : 1);
+    tick_early_.check(woke.after, -late);
+    tick_order_.check(woke.after, tick[kPrevious] + 1 - deadline);
+    const Ns skipped = first ? 0 : (deadline - tick[kPrevious] - 1) / period;
+    tick_missed_.check(woke.after, std::abs(tick[kMissed] - skipped));
   }
 
   [[nodiscard]] bool wait_is_right(const Record& wait, const Reading& woke) const {
@@ -175,7 +211,7 @@ class Inspector {
     if (!woke.set() || woke.error > wait[kMaxError]) return wait[kResult] == COTIME_UNTRUSTED;
     // A disruption may fall between the reading before the call and the call itself. The wait then starts
     // unbounded, so it is UNTRUSTED all the same unless the agent has recovered in that instant.
-    if (woke.disruptions != last_.disruptions) return wait[kResult] == COTIME_UNTRUSTED;
+    if (disrupted(woke)) return wait[kResult] == COTIME_UNTRUSTED;
     if (!woke.bounded() && wait[kResult] == COTIME_UNTRUSTED) return true;  // It may stand at a marker.
     return late >= 0 && wait[kResult] == (late <= wait[kTolerance] ? COTIME_ON_TIME : COTIME_LATE);
   }
@@ -205,7 +241,7 @@ class Inspector {
       expected = COTIME_WATCH_NOT_SYNCED;
       ring_within_ = record[kMaxError];
     }
-    if (last_.set() && reading.disruptions != last_.disruptions) {
+    if (last_.set() && disrupted(reading)) {
       expected = COTIME_WATCH_DISRUPTED;
       ring_within_ = 1;
     }
@@ -288,13 +324,12 @@ class Inspector {
       seen_from_ = reading.after;
     }
     if (seen_from_ == 0) seen_from_ = reading.after;
-    if (last_.after != 0 && reading.disruptions != last_.disruptions)
+    if (last_.after != 0 && disrupted(reading))
       std::cout << "disrupted " << last_.before << ' ' << reading.after << '\n';
-    if (reading.set() && !reading.bounded()) {
-      if (unbounded_from_ == 0) unbounded_from_ = reading.before;
-    } else if (unbounded_from_ != 0) {
-      print_unbounded();
-      unbounded_from_ = 0;
+    if (new_epoch(reading)) std::cout << "epoch " << last_.before << ' ' << reading.after << '\n';
+    if (!reading.set() || reading.time != last_.time) {
+      print_stand();
+      standing_from_ = reading.after;
     }
     if (!reading.synced()) {
       if (gap_first_ == 0) gap_first_ = reading.after;
@@ -308,7 +343,10 @@ class Inspector {
     if (reading.after - reading.before <= 150) ++errors_[std::min<std::size_t>(far, errors_.size() - 1)];
   }
 
-  void print_unbounded() const { std::cout << "unbounded " << unbounded_from_ << ' ' << last_.after << '\n'; }
+  void print_stand() const {
+    if (last_.before - standing_from_ > 100'000'000)
+      std::cout << "stood " << standing_from_ << ' ' << last_.before << '\n';
+  }
 
   void print_gap(Ns next_synced) const {
     std::cout << "gap " << last_synced_ << ' ' << gap_first_ << ' ' << std::max(gap_first_, last_.before)
@@ -319,10 +357,13 @@ class Inspector {
   Tally rate_{"rate_500ppm"}, half_speed_{"half_speed"}, steps_{"no_step"}, overshoot_{"no_overshoot"};
   Tally fields_{"fields"}, waits_{"waits"}, stamps_{"stamps"}, utc_{"utc"};
   Tally late_utc_{"late_utc"}, from_utc_{"from_utc"}, promise_{"synced_until"}, watch_{"watch"};
-  Tally lead_{"no_leap_ahead"}, stays_set_{"stays_set"}, own_order_{"handle_order"};
+  Tally lead_{"no_leap_ahead"}, stays_set_{"stays_set"}, order_across_{"order_across_epochs"};
+  Tally quiet_{"no_system_call"}, tick_held_{"tick_held"}, tick_result_{"tick_result"};
+  Tally tick_early_{"tick_early"}, tick_order_{"tick_order"}, tick_missed_{"tick_missed"};
+  std::set<std::int64_t> left_epochs_;
   Reading last_, lowest_, highest_, last_bounded_;
   bool opened_ = false, stairs_ = false;
-  Ns promised_ = 0, ring_within_ = 0, own_unbounded_ = 0, unbounded_from_ = 0;
+  Ns promised_ = 0, ring_within_ = 0, standing_from_ = 0;
   std::int64_t bounded_ = 0, since_bounded_ = 0, synced_translations_ = 0;
   std::pair<Stride, Stride> strides_;
   Ns largest_leap_ = 0, side_ = 0, arrived_ = 0;

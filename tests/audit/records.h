@@ -17,7 +17,8 @@ enum Field : std::uint8_t {
   kWidth,   // From there to the truth just after it.
   kOffset,  // The reading's time, less kBefore.
   kError,
-  kFloor,  // The highest time that another thread had been given before the call, if above this one's last.
+  kFloor,  // The highest time in this epoch that another thread had been given before the call, if it is
+           // news.
   kKind,
   kStatus,
   kDisruptions,
@@ -26,6 +27,14 @@ enum Field : std::uint8_t {
   kTolerance,
   kMaxError,
   kResult,
+  kGuestFloor,   // Like kFloor, but in any epoch.
+  kSystemCalls,  // Those made within the call. Only the sealed reader counts them.
+  kPeriod,       // The rest describe a tick.
+  kPhase,
+  kMissed,
+  kHolders,              // How many other threads held a tick when this one came.
+  kPrevious,             // The deadline of the cycle's tick before, whoever got it; 0 for the first.
+  kPreviousDisruptions,  // Likewise.
   kFieldCount
 };
 
@@ -41,6 +50,7 @@ enum Kind : std::uint8_t {
   kWatch,    // A check: kDeadline is the answer, kTolerance the notice, and kMaxError the interval.
   kTimer,    // After a kWatch: kDeadline is how far ahead the timer was set, and kResult what poll gave.
   kOpened,   // From here on, another handle.
+  kTick,     // From cotime_cycle_wait, and described as a wait too.
 };
 
 using Record = std::array<std::int64_t, kFieldCount>;

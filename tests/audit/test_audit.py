@@ -12,22 +12,23 @@ from pathlib import Path
 import pytest
 
 import audit
-import by_hand
+import programs
 import verdict
 from stolen_time import require_quiet_machine, stolen_seconds
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 FIELDS = "before width offset error floor kind status disruptions epoch".split()
-FIELDS += "deadline tolerance max_error result".split()
-NOW, WAIT, STAMP, UTC, LATE_UTC, FROM_UTC, PROMISE, WATCH, TIMER, OPENED = range(10)
+FIELDS += "deadline tolerance max_error result guest_floor system_calls".split()
+FIELDS += "period phase missed holders previous previous_disruptions".split()
+NOW, WAIT, STAMP, UTC, LATE_UTC, FROM_UTC, PROMISE, WATCH, TIMER, OPENED, TICK = range(11)
 HOLDOVER, SYNCED = 1, 2
 UNBOUNDED = 2**63 - 1
 # A frozen core is an outage that the scenario does not know of. Only these promises feel one.
-ABOUT_TIME = {"recovery_3s", "ride_through", "shared_ride_through"}
+ABOUT_TIME = {"recovery_3s", "ride_through", "shared_ride_through", "stays_synced"}
 
 
 def run(scenario, out, *more):
-    arguments = [PREFIX, scenario, "--tools", PREFIX / "tests", "--reads-per-s", 20000, "--calls-per-s", 4]
+    arguments = [PREFIX, scenario, "--tools", PREFIX / "tests", "--reads-per-s", 33000, "--calls-per-s", 4]
     options = audit.parse([*map(str, arguments), "--keep", "--capture"])
     cores = os.sched_getaffinity(0)
     before = stolen_seconds(cores)
@@ -56,7 +57,7 @@ def test_every_promise_is_tried_and_holds(recorded):
 @pytest.mark.skipif(os.getuid() != 0, reason="only root can become another user")
 def test_some_readers_are_confined(recorded):
     checked = recorded[1]["checked"]
-    assert checked["unprivileged"] > 0
+    assert checked["unprivileged"] and checked["chrooted"] and checked["sealed"]
     if subprocess.run(["unshare", "--mount", "true"], check=False).returncode == 0:
         assert checked["sandboxed"] > 0
 
@@ -84,13 +85,14 @@ def test_a_thread_that_leaves_its_cores_is_caught(tmp_path):
     cores = sorted(os.sched_getaffinity(0))
     stray = f"lambda: (os.sched_setaffinity(0, {cores}), time.sleep(60))"
     command = [sys.executable, "-c", f"import os, threading, time; threading.Thread(target={stray}).start()"]
-    program = by_hand.Program(command, cores[:1], tmp_path / "log")
-    program.follow()
+    program = programs.Program(programs.Session(), command, cores[:1], tmp_path / "log")
+    programs.follow([program])
     try:
         assert any(time.sleep(0.05) or program.strays() for _ in range(200))
     finally:
         program.off = 1
-        program.follow()
+        programs.follow([program])
+        program.session.close()
 
 
 def read_records(file):

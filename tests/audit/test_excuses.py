@@ -5,7 +5,7 @@ import json
 import pytest
 
 import verdict
-from test_audit import FIELDS, HOLDOVER, NOW, OPENED, PREFIX, SYNCED, UNBOUNDED, write_records
+from test_audit import FIELDS, HOLDOVER, NOW, OPENED, PREFIX, SYNCED, TICK, UNBOUNDED, write_records
 
 START_NS = 10**12
 MS = 10**6
@@ -45,7 +45,7 @@ def judge(tmp_path):
         faults = {"seconds": 60, "guests": 1, "start_ns": START_NS, "event": list(events), **scenario}
         (tmp_path / "faults.json").write_text(json.dumps(faults))
         result = verdict.judge(PREFIX / "tests/audit-inspector", tmp_path)
-        return {breach["promise"] for breach in result["breaches"]}, result["excused"]
+        return {breach["promise"] for breach in result["breaches"]}
 
     return judge
 
@@ -54,54 +54,99 @@ def below_another_thread(second):
     return reading(second, floor=reading(second)["before"] + 2 * MS)
 
 
-def new_region(at=5.1, marked=(0,)):
-    return [event("delete", 5, what="region"), event("pause", at, 5.5, marked=marked)]
-
-
+NEW_REGION = [event("delete", 5, what="region"), event("pause", 5.1, 5.5, marked=[0])]
 LOST_PAGE = [event("kill", 4, 5.5, process="agent"), event("delete", 5, what="page")]
-DOUBT = [unbounded(5.55)]
 
 
-@pytest.mark.parametrize("events, limit", [
-    (new_region(), "limit_new_region"), (LOST_PAGE, "limit_lost_page"),
+@pytest.mark.parametrize("events", [NEW_REGION, LOST_PAGE])
+@pytest.mark.parametrize("thread", ["first", "sealed"])
+@pytest.mark.parametrize("records, promise", [
+    ([below_another_thread(5.6)], "never_backwards"),
+    ([unbounded(5.6, 2 * MS), opening(5.6005), unbounded(5.601)], "never_backwards"),
+    ([reading(5.59), opening(5.6), unset(5.61)], "stays_set"),
+    ([reading(5.6, disruptions=1), reading(5.601)], "fields"),
+    ([reading(5.6), reading(5.601, epoch=8), reading(5.602)], "fields"),
+    ([reading(5.6, 501)], "synced_within_1us"),
+    ([reading(5.6, system_calls=1)], "no_system_call"),
 ])
-def test_a_stated_limit_is_listed_with_its_size(judge, events, limit):
-    broken, excused = judge(events, {"first": [below_another_thread(5.6)], "sandboxed-a": DOUBT})
-    assert "never_backwards" not in broken
-    assert [(episode["limit"], episode["back_ns"]) for episode in excused] == [(limit, 2 * MS)]
+def test_no_lost_file_excuses_a_wrong_reading(judge, events, thread, records, promise):
+    assert promise in judge(events, {thread: records})
 
 
-@pytest.mark.parametrize("events, others, files", [
-    (new_region(marked=[]), {"sandboxed-a": DOUBT}, {}),
-    (new_region(marked=[1]), {"sandboxed-a": DOUBT}, {}),
-    (new_region(at=5.26), {"sandboxed-a": DOUBT}, {}),
-    (new_region(), {"watcher": DOUBT, "sandboxed-a": [reading(5.55)]}, {}),
-    (new_region(), {"sandboxed-a": [unbounded(5.05), reading(5.55), unbounded(5.7)]}, {}),
-    (new_region(), {"sandboxed-a": DOUBT}, {"confined": ""}),
+@pytest.mark.parametrize("events, at, caught", [
+    ([], 5.6, True), (NEW_REGION[1:], 5.6, True), (LOST_PAGE[:1], 5.6, True), (LOST_PAGE, 20, True),
+    (LOST_PAGE, 5.6, False), (NEW_REGION, 5.6, False),
 ])
-def test_a_new_region_excuses_nothing_without_a_marker_and_a_reader_in_doubt(judge, events, others, files):
-    assert "never_backwards" in judge(events, {"first": [below_another_thread(5.6)], **others}, files)[0]
+def test_only_a_lost_file_begins_an_epoch(judge, events, at, caught):
+    assert ("epoch_stays" in judge(events, {"first": [reading(at), reading(at + 0.1, epoch=8)]})) == caught
 
 
-@pytest.mark.parametrize("events", [new_region(), LOST_PAGE])
-@pytest.mark.parametrize("records, promises", [
-    ([unbounded(5.6, 2 * MS), unbounded(5.601)], {"handle_order"}),
-    ([unbounded(5.6, 2 * MS), opening(5.6005), unbounded(5.601)], set()),
-    ([reading(5.6), reading(5.601, epoch=8)], {"fields"}),
-    ([reading(5.6, disruptions=1), reading(5.601)], {"fields"}),
+@pytest.mark.parametrize("events, caught", [(NEW_REGION, True), (LOST_PAGE, False)])
+@pytest.mark.parametrize("records", [
+    [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8)],
+    [reading(5.6, epoch=8, guest_floor=reading(5.601)["before"])],
 ])
-def test_no_limit_excuses_a_handle_that_contradicts_itself(judge, events, records, promises):
-    assert judge(events, {"first": records, "sandboxed-a": DOUBT})[0] - {"recovery_3s"} == promises
+def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caught):
+    broken = judge(events, {"first": records})
+    assert "never_backwards" not in broken and ("order_across_epochs" in broken) == caught
 
 
-@pytest.mark.parametrize("events, between, promises", [
-    (LOST_PAGE, [opening(5.6)], set()),
-    (LOST_PAGE, [], {"fields"}),
-    (new_region(), [opening(5.6)], {"stays_set"}),
+def steady(since=0, until=0):
+    """A whole run's readings, which are SYNCED but between the two."""
+    return [reading(step / 10, status=HOLDOVER if since <= step / 10 < until else SYNCED) for step in range(600)]
+
+
+@pytest.mark.parametrize("events, thread, caught", [
+    (NEW_REGION, "sealed", False), (NEW_REGION, "chrooted", True), (NEW_REGION[1:], "sealed", True),
+    ([*NEW_REGION, event("kill", 20, 21, process="guest")], "sealed", True),
 ])
-def test_only_a_new_handle_on_a_new_page_may_be_unset(judge, events, between, promises):
-    threads = {"first": [reading(5.59), *between, unset(5.61)], "sandboxed-a": DOUBT}
-    assert judge(events, threads)[0] - {"recovery_3s"} == promises
+def test_only_the_sealed_reader_need_not_follow_a_new_file(judge, events, thread, caught):
+    threads = {**dict.fromkeys(verdict.READERS, steady()), thread: steady(30, 60)}
+    assert ("recovery_3s" in judge(events, threads)) == caught
+
+
+@pytest.mark.parametrize("events, caught", [
+    ([], True), ([event("hang", 10, 28.8, process="host")], True), ([event("hang", 10, 29, process="host")], False),
+    ([event("delete", 29.9, what="ring")], True), ([event("pause", 29.9, 30)], False),
+])
+def test_a_dropout_by_hand_needs_a_cause(judge, events, caught):
+    assert ("stays_synced" in judge(events, {"first": steady(30.1, 30.2)}, alive=60)) == caught
+
+
+@pytest.mark.parametrize("since, caught", [(30.1, True), (31.5, True), (29, False)])
+def test_a_slow_change_of_release_excuses_no_dropout(judge, since, caught):
+    events = [event("swap", 30, 30.6, process="agent")]
+    assert ("live_upgrade" in judge(events, {"first": steady(since, since + 0.1)})) == caught
+
+
+@pytest.mark.parametrize("agent_away_until, caught", [(5.4, True), (5.6, False)])
+def test_the_clock_may_stand_only_while_its_agent_is_away(judge, agent_away_until, caught):
+    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
+    events = [event("kill", 4, 8, process="host"), event("hang", 4, agent_away_until, process="agent")]
+    assert ("runs_on" in judge(events, {"first": records})) == caught
+
+
+DEADLINE = reading(5)["before"]
+
+
+@pytest.mark.parametrize("change, promises", [
+    ({}, set()),
+    ({"offset": 101, "result": 1}, set()),
+    ({"previous": DEADLINE - 3 * MS, "missed": 2}, set()),
+    ({"disruptions": 1, "result": 2}, set()),
+    ({"offset": -1}, {"tick_early"}),
+    ({"previous": DEADLINE}, {"tick_order"}),
+    ({"holders": 1}, {"tick_held"}),
+    ({"previous": DEADLINE - 3 * MS, "missed": 1}, {"tick_missed"}),
+    ({"offset": 101}, {"tick_result"}),
+    ({"phase": 1}, {"tick_result"}),
+    ({"error": 1000, "max_error": 999}, {"tick_result"}),
+    ({"disruptions": 1}, {"tick_result"}),
+    ({"result": 2}, {"tick_result"}),
+])
+def test_a_wrong_tick_is_caught(judge, change, promises):
+    tick = {"deadline": DEADLINE, "previous": DEADLINE - MS, "period": MS, "tolerance": 100, "max_error": 1000}
+    assert judge(threads={"cycle-a": [reading(5, kind=TICK, **tick | change)]}) - {"recovery_3s"} == promises
 
 
 @pytest.mark.parametrize("what, launched, ended, caught", [
@@ -115,24 +160,24 @@ def test_only_a_new_handle_on_a_new_page_may_be_unset(judge, events, between, pr
 ])
 def test_an_agent_may_refuse_only_if_it_lost_its_region_as_it_started(judge, what, launched, ended, caught):
     events = [event("pause", 4.8, 5.2), event("delete", 5, what=what)]
-    assert ("no_crash" in judge(events, refusals=[(launched, ended, 2, 0)])[0]) == caught
+    assert ("no_crash" in judge(events, refusals=[(launched, ended, 2, 0)])) == caught
 
 
 @pytest.mark.parametrize("launched, caught", [(5.4, False), (0, True)])
 def test_full_memory_does_not_excuse_the_end_of_a_running_agent(judge, launched, caught):
     events = [event("full", 4, 8, what="memory"), event("delete", 5, what="page")]
-    assert ("no_crash" in judge(events, refusals=[(launched, 5.5, 2, 0)])[0]) == caught
+    assert ("no_crash" in judge(events, refusals=[(launched, 5.5, 2, 0)])) == caught
 
 
 @pytest.mark.parametrize("planted", [
     {},
     {"crashes": [(5, "the agent ended with -11")]},
     {"refusals": [(0, 5, 2, None)]},
-    {"files": {"crashes": f"{START_NS + 10**9}\n"}},
+    {"files": {"crashes": f"{START_NS + 10**9} 7\n"}},
     {"files": {"calibration": f"save {START_NS + 10**9} {START_NS + 10**9} -6 aborted\n"}},
 ])
 def test_a_crash_is_caught(judge, planted):
-    assert ("no_crash" in judge(**planted)[0]) == bool(planted)
+    assert ("no_crash" in judge(**planted)) == bool(planted)
 
 
 @pytest.mark.parametrize("pageless, caught", [([0], False), ([1], True)])
@@ -140,7 +185,7 @@ def test_a_reboot_in_a_pause_needs_memory_only_until_it_has_its_page(judge, page
     events = [event("pause", 4, 6), event("kill", 4.5, 4.6, process="guest")]
     events += [event("full", 6.1, 12, what="memory", pageless=pageless)]
     synced = [reading(step / 10) for step in range(600) if not 45 <= step < 120]
-    broken, _ = judge(events, dict.fromkeys(verdict.READERS, synced), refusals=[(6.5, 6.6, 2, 0)])
+    broken = judge(events, dict.fromkeys(verdict.READERS, synced), refusals=[(6.5, 6.6, 2, 0)])
     assert broken == ({"no_crash", "recovery_3s"} if caught else set())
 
 
@@ -149,21 +194,21 @@ def test_a_reboot_in_a_pause_needs_memory_only_until_it_has_its_page(judge, page
 ])
 def test_a_second_marker_may_add_only_drift(judge, after_s, lead_ms, caught):
     records = [reading(5), unbounded(5.1, disruptions=1), unbounded(5 + after_s, lead_ms * MS, disruptions=2)]
-    assert ("no_leap_ahead" in judge(threads={"first": records})[0]) == caught
+    assert ("no_leap_ahead" in judge(threads={"first": records})) == caught
 
 
 @pytest.mark.parametrize("earlier", [[], [reading(4), opening(4.5)]])
 @pytest.mark.parametrize("disruptions", [0, 1])
 def test_a_new_handle_may_step_only_after_a_disruption(judge, earlier, disruptions):
     records = [unbounded(5 + n / 1e6, -MS * (n < 3), disruptions=disruptions) for n in range(6)]
-    assert ("no_step" in judge(threads={"first": earlier + records})[0]) == (not disruptions)
+    assert ("no_step" in judge(threads={"first": earlier + records})) == (not disruptions)
 
 
 @pytest.mark.parametrize("disruptions", [0, 1])
 def test_a_new_handle_may_overshoot_from_ahead_only_after_a_disruption(judge, disruptions):
     ahead = unbounded(5, 20000, disruptions=disruptions)
     records = [reading(4), opening(4.5), ahead, reading(5.01, -400, disruptions=disruptions)]
-    assert ("no_overshoot" in judge(threads={"first": records})[0]) == (not disruptions)
+    assert ("no_overshoot" in judge(threads={"first": records})) == (not disruptions)
 
 
 @pytest.mark.parametrize("promise, outage_s", [("ride_through", 0.1), ("shared_ride_through", 3)])
@@ -177,7 +222,7 @@ def test_a_new_handle_may_overshoot_from_ahead_only_after_a_disruption(judge, di
 def test_only_a_disruption_ends_a_ride_through(judge, promise, outage_s, fault, caught):
     events = [event("kill", 10, 10 + outage_s, process="host"), *fault]
     records = [reading(9), reading(10.35, status=HOLDOVER)]
-    broken, _ = judge(events, {"first": records}, transport="ring", group=[{"oscillator": "shared"}])
+    broken = judge(events, {"first": records}, transport="ring", group=[{"oscillator": "shared"}])
     assert (promise in broken) == caught
 
 
@@ -188,5 +233,5 @@ def test_an_old_agent_may_answer_only_while_its_kill_lands(judge, back_at, asked
     record = json.dumps({"version": 1, "started_from": 0})
     calls = [("save", reading(4)["before"]), ("show", reading(asked_at)["before"])]
     text = "".join(f"{verb} {ns} {ns} 0 {record}\n" for verb, ns in calls)
-    broken, _ = judge([event("kill", 5, back_at, process="agent")], files={"calibration": text})
+    broken = judge([event("kill", 5, back_at, process="agent")], files={"calibration": text})
     assert ("calibration_used" in broken) == caught

@@ -1,20 +1,19 @@
 """What stood in a guest's way and when, from the faults as planned or as dealt. Times are in seconds."""
 
+from math import inf
 from typing import NamedTuple
 
 # A fault lands a little after its planned time, and a new daemon or agent needs a moment to start.
 SLACK = 0.15
 # The documented limit: with more hidden delay than this in each exchange, no clean sample exists.
 CLEAN_NS = 1300
-# The agent makes a deleted file again within this.
+# The agent makes a lost file again within this.
 MENDED = 1
-# A reader moves to a new agent's page within this, once that page's clock is set.
-FOLLOWED = 1
-# The agent has made a region again and lent it to every reader within this, on a busy machine.
-LENT = 0.25
 # A program that refuses to start does so within this.
 STARTED = 1
 DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
+# The ways to lose a file of shared memory.
+LOSSES = ("delete", "replace", "truncate", "remount")
 
 
 class Span(NamedTuple):
@@ -50,7 +49,7 @@ def selects(table, guest):
 def occurrences(scenario):
     for event in scenario.get("event", []):
         at = event.get("at", 0)
-        instant = event["kind"] in ("mark", "delete") or event.get("fault") in DAMAGE
+        instant = event["kind"] in ("mark", "swap", *LOSSES) or event.get("fault") in DAMAGE
         until = event.get("until", at if instant and "every" not in event else scenario["seconds"])
         while "every" in event and at < until:
             yield {**event, "at": at, "until": min(at + event.get("lasts", 0), until)}
@@ -74,7 +73,7 @@ class Timeline:
 
         self.has_delays = any(event["kind"] in ("delay", "rogue", "neighbours") for event in self.events)
 
-        stops = self.spans("kill") + self.spans("hang")
+        stops = self.spans("kill") + self.spans("hang") + self.spans("swap")
         self.boots = [Span(0, self.setup.get("start", 0), "boot")] + [
             span._replace(what="boot")
             for span in self.spans("kill", process="guest") + self.spans("power_loss") + self.spans("rogue")
@@ -85,11 +84,13 @@ class Timeline:
         self.refusals = self._refusals()
         self.lost_regions = self._until_mended("region", "regions") + self._recreated()
         # An agent that is killed while its guest is stopped is launched again only when that ends.
-        dead = self.spans("kill", process="agent") + self.boots + self.refusals
+        self.agent_ends = self.spans("kill", process="agent") + self.spans("swap", process="agent")
+        dead = self.agent_ends + self.boots + self.refusals
         unwatched = [stop for stop in merged(self._agent_stops() + dead)
                      if any(span.touches(*stop[:2]) for span in dead)]
         self.lost_pages = self._until_mended("page", "page_folder")
         self.orphaned_pages = [p for p in self.lost_pages if any(span.touches(*p[:2]) for span in unwatched)]
+        self.orphaned_regions = [r for r in self.lost_regions if any(s.touches(*r[:2]) for s in unwatched)]
         # Only these may end SYNCED before its time.
         self.disruptions = self.boots + self.pauses + self.lost_regions
         self.hindrances = self.disruptions + self.outages + self.unclean + self.refusals + self.orphaned_pages
@@ -151,24 +152,19 @@ class Timeline:
     def may_refuse(self, launched, ended):
         """Whether an agent may have refused to start: for want of memory, or as it lost its region."""
         starting = ended <= self._after_running(launched, STARTED, self._agent_stops())
-        deletions = self._deletions("region", "regions")
-        lost = any(span.touches(launched, min(ended, launched + STARTED)) for span in deletions)
+        losses = self._losses("region", "regions")
+        lost = any(span.touches(launched, min(ended, launched + STARTED)) for span in losses)
         return starting and (lost or any(span.touches(ended - 1, ended) for span in self.refusals))
 
-    def on_two_pages(self):
-        """From each deletion of a page that no agent could mend, until every reader can be on the new one."""
-        stops = self._agent_stops() + self.outages + self.refusals + self.lost_regions
-        losses = self.orphaned_pages
-        return merged(Span(at, self._after_running(until, FOLLOWED, stops)) for at, until, _ in losses)
+    def since_boot(self, spans):
+        """From each of them until the guest next boots."""
+        boots = [boot.until for boot in self.boots]
+        return [Span(at, min((b for b in boots if b > until), default=inf)) for at, until, _ in spans]
 
-    def marked_early(self):
-        """The moments after each marker that came before every reader can have had a new region."""
-        losses = self._deletions("region", "regions") + self._recreated()
-        return [
-            Span(marker["at"], marker["until"] + LENT)
-            for marker in self.markers()
-            if any(0 < marker["at"] - loss.until < LENT for loss in losses)
-        ]
+    def agent_ran(self, at, until):
+        """The longest that the agent ran without a break, between the two."""
+        frees = outside(self._agent_stops() + self.refusals, self.end)
+        return max((min(until, free.until) - max(at, free.at) for free in frees), default=0)
 
     def _after_running(self, at, seconds, stops):
         """When a program has had that long to itself, from `at` on."""
@@ -180,12 +176,12 @@ class Timeline:
     def _agent_stops(self):
         return self.boots + self.pauses + [span for span in self.outages if span.what == "agent"]
 
-    def _deletions(self, *files):
-        return [span for file in files for span in self.spans("delete", what=file)]
+    def _losses(self, *files):
+        return [span for kind in LOSSES for file in files for span in self.spans(kind, what=file)]
 
     def _until_mended(self, *files):
-        stops, losses = self._agent_stops() + self.refusals, self._deletions(*files)
-        return [Span(at, self._after_running(until, MENDED, stops), "deleted") for at, until, _ in losses]
+        stops, losses = self._agent_stops() + self.refusals, self._losses(*files)
+        return [Span(at, self._after_running(until, MENDED, stops), "lost") for at, until, _ in losses]
 
     def _recreated(self):
         return [span._replace(what="recreated") for span in self.spans("kill", region="recreated")]
@@ -196,7 +192,8 @@ class Timeline:
         pageless = [event["at"] for event in self.events if self.guest in event.get("pageless", [])]
         mendings = [
             Span(at, self._after_running(until, MENDED, stops + self.outages) + MENDED)
-            for at, until, _ in self.spans("delete")
+            for kind in LOSSES
+            for at, until, _ in self.spans(kind)
         ]
         # A guest that reboots during a pause makes its page only when that ends.
         starts = [Span(at, self._after_running(until, SLACK, stops) + MENDED) for at, until, _ in self.boots]

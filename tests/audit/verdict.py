@@ -14,8 +14,13 @@ RIDE_THROUGH = 0.4
 SHARED_RIDE = 0.6
 MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
-CONFINED = ["nobody-a", "nobody-b", "sandboxed-a", "sandboxed-b"]
-READERS = ["first", "starved", *CONFINED]
+# A running agent has this long to set a clock going that stands at a marker.
+STANDS = 0.5
+# A program that has been away has this long to renew a SYNCED that is about to end.
+RENEWED = 1
+READERS = ["first", "starved", "nobody-a", "nobody-b", "sandboxed-a", "sandboxed-b", "chrooted", "sealed"]
+READERS += ["shifted", "real-time"]
+OLDER_READERS = ["older", "older-sandboxed-a", "older-sandboxed-b"]
 
 
 class Hearing:
@@ -28,31 +33,35 @@ class Hearing:
         self.checked, self.errors = Counter(), Counter()
         self.breaches, self.dropouts, self.recoveries = [], [], []
         self.gaps, self.disrupted = [], []
-        self.disorders, self.excused = [], []
-        self.seen_by, self.unbounded = defaultdict(list), defaultdict(list)
+        self.seen_by = defaultdict(list)
+        self.readers = READERS + scenario.get("more_readers", [])
+        self.by_hand = "alive" in scenario
         self.leavings = defaultdict(list)  # By thread: the last SYNCED reading, and the gap after it.
         self.largest = Counter()
         self.steering_limit = scenario.get("steering_limit_ppm")
         self.checked.update(self.lines("confined"))
         for file in self.folder.glob("*.rec"):
             self.thread = file.stem.partition("-")[2]
+            # Either of a cycle's threads may get every tick.
+            self.reader = "cycle" if self.thread.startswith("cycle") else self.thread
             facts = subprocess.run([inspector, file], capture_output=True, text=True, check=True).stdout
             for line in facts.splitlines():
                 self.take(*line.split())
         self.gaps, self.seen = merged(self.gaps), merged(sum(self.seen_by.values(), []))
         for line in self.lines("crashes"):
-            self.check("no_crash", False, self.time(line), "an application crashed")
+            ns, status = line.split()
+            self.check("no_crash", False, self.time(ns), f"an application ended with wait status {status}")
         for launched, at, code, who in scenario.get("refusals", []):
             if who == guest:
                 said = f"the agent ended with {code}, {at - launched:.2f} s after its launch"
                 self.check("no_crash", self.timeline.may_refuse(launched, at), at, said)
-        self.judge_order()
         if self.timeline.setup.get("pauses_are_marked", True):
             self.judge_recovery()
         else:
             self.check("unvouched_is_unbounded", not self.largest["bounded"], 0, "a reading had a bound")
         self.judge_dropouts()
         self.judge_ride_through()
+        self.judge_swaps()
         self.judge_long_outages()
         self.judge_disruptions()
         self.judge_calibration()
@@ -80,20 +89,40 @@ class Hearing:
         elif fact == "breach":
             self.take_breach(words[0], self.time(words[1]), self.time(words[2]), *map(int, words[3:]))
         elif fact == "gap":
-            last_synced, first, last, _ = map(self.time, words)
-            self.gaps.append(Span(first, last))
-            if words[0] != "0":
-                self.leavings[self.thread].append((last_synced, Span(first, last)))
+            self.take_gap(*map(self.time, words[:3]), words[0] != "0")
         elif fact == "seen":
-            self.seen_by[self.thread].append(Span(*map(self.time, words)))
+            self.seen_by[self.reader].append(Span(*map(self.time, words)))
         elif fact == "disrupted":
             self.disrupted.append(Span(*map(self.time, words)))
-        elif fact == "unbounded":
-            self.unbounded[self.thread].append(Span(*map(self.time, words)))
+        elif fact == "epoch":
+            self.take_epoch(*map(self.time, words))
+        elif fact == "stood":
+            at, until = map(self.time, words)
+            ran = 0 if self.cut_off(at) else self.timeline.agent_ran(at + SLACK, until)
+            self.check("runs_on", ran <= STANDS, at, f"{self.thread}: one time for {until - at:.2f} s")
         elif fact == "error":
             self.errors[int(words[0])] += int(words[1])
         elif fact in ("certain", "leap", "bounded"):
             self.largest[fact] = max(self.largest[fact], int(words[0]))
+
+    def cut_off(self, at):
+        """Whether this is the sealed reader, which can open nothing, and its files have been lost."""
+        timeline = self.timeline
+        losses = timeline.since_boot(timeline.lost_regions + timeline.orphaned_pages)
+        return self.thread == "sealed" and any(span.touches(at, at) for span in losses)
+
+    def take_gap(self, last_synced, first, last, was_synced):
+        if not self.cut_off(last):
+            self.gaps.append(Span(first, last))
+            self.leavings[self.thread] += [(last_synced, Span(first, last))] * was_synced
+
+    def take_epoch(self, at, until):
+        """Only a lost page or region begins an epoch, since the host's timescale outlasts every fault here."""
+        timeline = self.timeline
+        losses = timeline.lost_regions + timeline.orphaned_pages
+        cause = any(span.touches(loss.at, loss.until) and Span(span.at, span.until + 3).touches(at, until)
+                    for loss in losses for span in merged(timeline.hindrances))
+        self.check("epoch_stays", cause, until, f"{self.thread}: a new epoch, though nothing was lost")
 
     def take_breach(self, promise, at, until, count, worst_ns):
         timeline = self.timeline
@@ -109,32 +138,13 @@ class Hearing:
             unclean = any(span.touches(at - SLACK, until) for span in timeline.unclean)
             if unclean or worst_ns <= timeline.least_hidden_ns(at) / 2:
                 return
+        if promise == "order_across_epochs":
+            # Times of different epochs do not compare, unless an agent lived through the loss.
+            orphans = timeline.since_boot(timeline.orphaned_pages + timeline.orphaned_regions)
+            if any(span.touches(at, at) for span in orphans):
+                return
         what = f"{self.thread}: {count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
-        if promise in ("never_backwards", "stays_set"):
-            self.disorders.append((promise, Span(at, until, what), worst_ns))
-        else:
-            self.check(promise, False, at, what)
-
-    def stated_limit(self, promise, at, until):
-        """Which of the manual's limits on order covers an episode, if any."""
-        if any(span.at <= at and until <= span.until for span in self.timeline.on_two_pages()):
-            return "limit_lost_page" if promise == "never_backwards" else "limit_lost_page_unset"
-        # A reader that lacks the region gives no bound, and only a confined one can lack it.
-        doubts = [span for reader in CONFINED for span in self.unbounded[reader] if self.lines("confined")]
-        for span in self.timeline.marked_early() if promise == "never_backwards" else []:
-            if span.at <= at and until <= span.until and any(each.touches(span.at, at) for each in doubts):
-                return "limit_new_region"
-        return None
-
-    def judge_order(self):
-        """What a stated limit excuses is listed with its size, so that it is not silent."""
-        for promise, (at, until, what), worst_ns in self.disorders:
-            if limit := self.stated_limit(promise, at, until):
-                self.checked[limit] += 1
-                episode = {"limit": limit, "guest": self.guest, "at": round(at, 4), "what": what}
-                self.excused.append({**episode, "back_ns": worst_ns if promise == "never_backwards" else 0})
-            else:
-                self.check(promise, False, at, what)
+        self.check(promise, False, at, what)
 
     def unseen_steps(self):
         """With a declared limit, only a running daemon can tell of a step of the system clock."""
@@ -145,7 +155,7 @@ class Hearing:
 
     def judge_recovery(self):
         """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
-        silences = [span for reader in READERS for span in outside(self.seen_by[reader], self.timeline.end)]
+        silences = [span for name in self.readers for span in outside(self.seen_by[name], self.timeline.end)]
         gaps = merged(self.gaps + silences)
         for free in self.timeline.free:
             recovered = free.at
@@ -172,6 +182,13 @@ class Hearing:
                 if not any(span.touches(last_synced - SLACK, gap.at) for span in causes)
             ]
             self.dropouts = max(self.dropouts, unexplained, key=len)
+        # By hand no delay is injected, so there is no other cause. A busy host is none.
+        causes = [Span(at, until + RENEWED * (what in ("host", "agent"))) for at, until, what in causes]
+        for thread, leavings in self.leavings.items() if self.by_hand else []:
+            for last_synced, gap in leavings:
+                said = f"{thread}: not SYNCED for {gap.until - gap.at:.3f} s, with nothing in the way"
+                cause = any(span.touches(last_synced - SLACK, gap.at) for span in causes)
+                self.check("stays_synced", cause, gap.at, said)
 
     def owed_outages(self):
         """Those of at most 400 ms that come alone, after a whole second of SYNCED with nothing in the way."""
@@ -193,6 +210,15 @@ class Hearing:
             left = [gap.at - at for gap in self.gaps if gap.touches(at, end)]
             said = f"left SYNCED {min(left, default=0):.3f} s into {until - at:.3f} s without the {what}"
             self.check("ride_through", not left, at, said)
+
+    def judge_swaps(self):
+        """A change of release that comes alone costs no dropout, however long it takes."""
+        swaps = self.timeline.spans("swap")
+        others = [span for span in self.timeline.hindrances if span not in swaps]
+        for at, until, what in swaps:
+            if not any(span.touches(at - 4, until + RENEWED) for span in others):
+                left = any(gap.touches(at, until + RENEWED) for gap in self.gaps)
+                self.check("live_upgrade", not left, at, f"left SYNCED as the {what} changed its release")
 
     def judge_long_outages(self):
         """A shared oscillator lasts in step with its evidence, and never past `max_unchecked_s`."""
@@ -231,7 +257,7 @@ class Hearing:
 
     def judge_calibration(self):
         timeline = self.timeline
-        kills = merged(timeline.boots + timeline.spans("kill", process="agent"))
+        kills = merged(timeline.boots + timeline.agent_ends)
         lives = outside(kills, timeline.end + 1)
         acknowledged, values = [], {}
         for line in self.lines("calibration"):
@@ -295,7 +321,8 @@ def judge_spread(guests):
 
 
 def fault_name(event):
-    keys = ("what", "side", "fault", "does", "counter") + ("process",) * (event["kind"] in ("kill", "hang"))
+    keys = ("what", "side", "fault", "does", "counter")
+    keys += ("process",) * (event["kind"] in ("kill", "hang", "swap"))
     return " ".join([event["kind"], *(event[key] for key in keys if key in event)])
 
 
@@ -326,7 +353,6 @@ def judge(inspector, folder):
         "checked": dict(sum((guest.checked for guest in guests), looks)),
         "faults": dict(Counter(fault_name(event) for event in occurrences(scenario))),
         "breaches": sorted(breaches, key=lambda breach: breach["at"]),
-        "excused": [episode for guest in guests for episode in guest.excused],
         "worst": {key: max((each[key], n) for n, each in enumerate(figures)) for key in figures[0]},
         "guests": [
             {
