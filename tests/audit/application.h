@@ -78,7 +78,8 @@ inline std::int64_t draw_max_error() {
   return spread(1, 100) < 10 ? 1000 : spread(1, 100) < 3 ? COTIME_UNBOUNDED : std::llround(spread(200, 1e6));
 }
 
-// The highest times that a guest's applications have been given. Its processes share it, all zero at first.
+// The highest time that a guest's applications have been given in each epoch, in the order in which the
+// epochs were first seen. Its processes share it, all zero at first.
 class HighWater {
  public:
   struct Level {
@@ -86,16 +87,25 @@ class HighWater {
     std::int64_t time;
   };
 
-  [[nodiscard]] std::int64_t in_any_epoch() const { return overall_.load(); }
-  [[nodiscard]] Level in(std::uint64_t epoch) { return {epoch, mark_of(epoch).time.load()}; }
-  [[nodiscard]] Level in_newest_epoch() { return in(newest_.load()); }
+  void copy_to(std::vector<Level>& levels) const {
+    levels.clear();
+    for (const Mark& mark : marks_) {
+      if (mark.epoch == 0) return;
+      levels.push_back({mark.epoch, mark.time});
+    }
+  }
 
   void raise(const cotime_reading& reading) {
     if (reading.status == COTIME_UNSYNCED) return;
-    for (auto* highest : {&mark_of(reading.epoch).time, &overall_}) {
-      for (auto seen = highest->load(); seen < reading.time_ns;)
-        highest->compare_exchange_weak(seen, reading.time_ns);
+    for (Mark& mark : marks_) {
+      std::uint64_t found = mark.epoch;
+      if (found == 0 && mark.epoch.compare_exchange_strong(found, reading.epoch)) found = reading.epoch;
+      if (found != reading.epoch) continue;
+      for (std::int64_t seen = mark.time; seen < reading.time_ns;)
+        mark.time.compare_exchange_weak(seen, reading.time_ns);
+      return;
     }
+    fail("too many epochs");
   }
 
  private:
@@ -104,19 +114,6 @@ class HighWater {
     std::atomic<std::int64_t> time;
   };
 
-  Mark& mark_of(std::uint64_t epoch) {
-    if (epoch == 0) return none_;
-    for (Mark& mark : marks_) {
-      std::uint64_t found = mark.epoch.load();
-      if (found == 0 && mark.epoch.compare_exchange_strong(found, epoch)) newest_ = found = epoch;
-      if (found == epoch) return mark;
-    }
-    fail("too many epochs");
-  }
-
-  std::atomic<std::int64_t> overall_;
-  std::atomic<std::uint64_t> newest_;
-  Mark none_;
   std::array<Mark, 1000> marks_;
 };
 
@@ -187,18 +184,19 @@ class Application {
 
   template <class Call>
   Record observe(Kind kind, const Call& call) {
-    const std::int64_t overall = highest_->in_any_epoch();
-    const HighWater::Level own = highest_->in(last_.epoch);
-    const HighWater::Level newest = highest_->in_newest_epoch();
+    highest_->copy_to(levels_);
     const std::int64_t calls = refused_calls;
     const std::int64_t before = truth();
     const cotime_reading reading = call();
     Record record = record_of(kind, before, truth(), reading);
     record[kSystemCalls] = refused_calls - calls;
     // What the thread's own last reading shows anyway is left out, to keep the files small.
-    if (reading.epoch == own.epoch && own.time > last_.time_ns) record[kFloor] = own.time;
-    if (reading.epoch != own.epoch && reading.epoch == newest.epoch) record[kFloor] = newest.time;
-    if (overall > std::max(record[kFloor], last_.time_ns)) record[kGuestFloor] = overall;
+    for (const auto [epoch, time] : levels_) {
+      const bool same = reading.status != COTIME_UNSYNCED && epoch == reading.epoch;
+      std::int64_t& floor = record[same ? kFloor : kEarlierFloor];
+      if (time > last_.time_ns || epoch != last_.epoch) floor = std::max(floor, time);
+      if (same) break;
+    }
     last_ = reading;
     highest_->raise(reading);
     return record;
@@ -315,6 +313,7 @@ class Application {
 
   cotime_clock* clock_;
   HighWater* highest_;
+  std::vector<HighWater::Level> levels_;
   int file_;
   Encoder encoder_;
   cotime_reading last_{};

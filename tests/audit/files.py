@@ -47,8 +47,9 @@ def own_mounts():
 
 def delete(path):
     """A folder goes even if a program is making files in it, or something is mounted there."""
-    for folder in [*path.glob("*/regions"), *path.glob("*"), path] if path.is_dir() else []:
-        while folder.is_mount():
+    mounts = [Path(line.split()[1]) for line in Path("/proc/thread-self/mounts").read_text().splitlines()]
+    for folder in reversed(mounts):
+        if folder.is_relative_to(path):
             subprocess.run(["umount", "--lazy", folder], check=True)
     old = path.stat().st_ino if path.is_dir() else None
     with suppress(FileNotFoundError):

@@ -168,12 +168,12 @@ class Inspector {
 
   void check_order(const Record& record, const Reading& reading) {
     const Ns in_epoch = std::max(record[kFloor], new_epoch(reading) ? 0 : last_.time);
-    const Ns in_any = std::max({in_epoch, record[kGuestFloor], last_.time});
+    const Ns in_any = std::max({in_epoch, record[kEarlierFloor], last_.time});
     stays_set_.check(reading.after, !reading.set() && in_any > 0 ? 1 : 0);
     if (!reading.set()) return;
     order_.check(reading.after, in_epoch - reading.time);
-    if (in_any > in_epoch || !left_epochs_.empty())
-      order_across_.check(reading.after, in_any > in_epoch ? in_any - reading.time : 0);
+    const Ns before_epoch = std::max(record[kEarlierFloor], new_epoch(reading) ? last_.time : 0);
+    if (before_epoch > 0) order_across_.check(reading.after, before_epoch - reading.time);
   }
 
   void check_fields(const Reading& reading) {

@@ -27,9 +27,9 @@ enum Field : std::uint8_t {
   kTolerance,
   kMaxError,
   kResult,
-  kGuestFloor,   // Like kFloor, but in any epoch.
-  kSystemCalls,  // Those made within the call. Only the sealed reader counts them.
-  kPeriod,       // The rest describe a tick.
+  kEarlierFloor,  // Like kFloor, but in the epochs before this one.
+  kSystemCalls,   // Those made within the call. Only the sealed reader counts them.
+  kPeriod,        // The rest describe a tick.
   kPhase,
   kMissed,
   kHolders,              // How many other threads held a tick when this one came.

@@ -84,7 +84,7 @@ def test_only_a_lost_file_begins_an_epoch(judge, events, at, caught):
 @pytest.mark.parametrize("events, caught", [(NEW_REGION, True), (LOST_PAGE, False)])
 @pytest.mark.parametrize("records", [
     [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8)],
-    [reading(5.6, epoch=8, guest_floor=reading(5.601)["before"])],
+    [reading(5.6, epoch=8, earlier_floor=reading(5.601)["before"])],
 ])
 def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caught):
     broken = judge(events, {"first": records})
@@ -217,7 +217,8 @@ def test_a_new_handle_may_overshoot_from_ahead_only_after_a_disruption(judge, di
     ([event("kill", 10.3, 10.31, process="guest")], False),
     ([event("delete", 10.3, what="region")], False),
     ([event("delete", 10.3, what="ring")], True),
-    ([event("delete", 10.3, what="page"), event("full", 10.3, 12, what="memory")], True),
+    ([event("delete", 10.3, what="page")], False),
+    ([event("full", 10.3, 12, what="memory")], True),
 ])
 def test_only_a_disruption_ends_a_ride_through(judge, promise, outage_s, fault, caught):
     events = [event("kill", 10, 10 + outage_s, process="host"), *fault]

@@ -88,12 +88,11 @@ class Timeline:
         dead = self.agent_ends + self.boots + self.refusals
         unwatched = [stop for stop in merged(self._agent_stops() + dead)
                      if any(span.touches(*stop[:2]) for span in dead)]
-        self.lost_pages = self._until_mended("page", "page_folder")
-        self.orphaned_pages = [p for p in self.lost_pages if any(span.touches(*p[:2]) for span in unwatched)]
-        self.orphaned_regions = [r for r in self.lost_regions if any(s.touches(*r[:2]) for s in unwatched)]
+        self.lost_files = self.lost_regions + self._until_mended("page", "page_folder")
+        self.orphaned = [loss for loss in self.lost_files if any(s.touches(*loss[:2]) for s in unwatched)]
         # Only these may end SYNCED before its time.
-        self.disruptions = self.boots + self.pauses + self.lost_regions
-        self.hindrances = self.disruptions + self.outages + self.unclean + self.refusals + self.orphaned_pages
+        self.disruptions = self.boots + self.pauses + self.lost_files
+        self.hindrances = self.disruptions + self.outages + self.unclean + self.refusals
         self.hindrances += self._until_mended("ring") if transport == "ring" else []
         self.hindrances += self._waits_after_jumps()
         self.free = outside(self.hindrances, self.end)

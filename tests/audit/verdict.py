@@ -108,7 +108,7 @@ class Hearing:
     def cut_off(self, at):
         """Whether this is the sealed reader, which can open nothing, and its files have been lost."""
         timeline = self.timeline
-        losses = timeline.since_boot(timeline.lost_regions + timeline.orphaned_pages)
+        losses = timeline.since_boot(timeline.lost_files)
         return self.thread == "sealed" and any(span.touches(at, at) for span in losses)
 
     def take_gap(self, last_synced, first, last, was_synced):
@@ -119,9 +119,8 @@ class Hearing:
     def take_epoch(self, at, until):
         """Only a lost page or region begins an epoch, since the host's timescale outlasts every fault here."""
         timeline = self.timeline
-        losses = timeline.lost_regions + timeline.orphaned_pages
         cause = any(span.touches(loss.at, loss.until) and Span(span.at, span.until + 3).touches(at, until)
-                    for loss in losses for span in merged(timeline.hindrances))
+                    for loss in timeline.lost_files for span in merged(timeline.hindrances))
         self.check("epoch_stays", cause, until, f"{self.thread}: a new epoch, though nothing was lost")
 
     def take_breach(self, promise, at, until, count, worst_ns):
@@ -140,7 +139,7 @@ class Hearing:
                 return
         if promise == "order_across_epochs":
             # Times of different epochs do not compare, unless an agent lived through the loss.
-            orphans = timeline.since_boot(timeline.orphaned_pages + timeline.orphaned_regions)
+            orphans = timeline.since_boot(timeline.orphaned)
             if any(span.touches(at, at) for span in orphans):
                 return
         what = f"{self.thread}: {count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
@@ -204,7 +203,7 @@ class Hearing:
         ]
 
     def judge_ride_through(self):
-        """For 400 ms from the outage's start, or until a pause, a boot or the region's loss."""
+        """For 400 ms from the outage's start, or until a pause, a boot or a lost file."""
         for at, until, what in self.owed_outages():
             end = min([at + RIDE_THROUGH, *(span.at for span in self.timeline.disruptions if span.at > at)])
             left = [gap.at - at for gap in self.gaps if gap.touches(at, end)]
