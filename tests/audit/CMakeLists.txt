@@ -1,6 +1,5 @@
 add_executable(audit-recorder recorder.cpp)
 target_link_libraries(audit-recorder PRIVATE cotime::cotime Threads::Threads)
-target_compile_definitions(audit-recorder PRIVATE AUDIT_WITHOUT_CYCLES)
 add_executable(audit-inspector inspector.cpp)
 target_link_libraries(audit-inspector PRIVATE cotime::cotime)
 set_target_properties(audit-recorder audit-inspector PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)

@@ -17,7 +17,7 @@ class Race {
     for (;;) {
       if (runner == 0) open();
       turn_.arrive_and_wait();
-      while (left_.fetch_sub(1) > 0) take_tick(application);
+      while (left_.fetch_sub(1) > 0) take_tick(application, runner == 1 && backs_up_);
       cotime_cycle_done(cycle_);
       turn_.arrive_and_wait();
       if (runner == 0) cotime_cycle_close(cycle_);
@@ -40,6 +40,7 @@ class Race {
     phase_ = truth() % period_;
     tolerance_ = std::llround(spread(100, 1e5));
     max_error_ = draw_max_error();
+    backs_up_ = !backs_up_;
     left_ = 30;
     previous_ = 0;
     if (cotime_cycle_open(clock_, period_, phase_, tolerance_, max_error_, &cycle_) != 0)
@@ -47,16 +48,17 @@ class Race {
   }
 
   // A tick is held until the record is written, and sometimes for longer than the period.
-  void take_tick(Application& application) {
+  void take_tick(Application& application, bool backs_up) {
     cotime_tick tick{};
     int result = 0;
     Record record = application.observe(kTick, [&] {
-      result = cotime_cycle_wait(cycle_, &tick);
+      result = backs_up ? cotime_cycle_back_up(cycle_, &tick) : cotime_cycle_wait(cycle_, &tick);
       return tick.woke;
     });
     record[kHolders] = holders_++;
     record[kPrevious] = previous_.exchange(tick.deadline_ns);
     record[kPreviousDisruptions] = previous_disruptions_.exchange(tick.woke.disruptions);
+    record[kPreviousEpoch] = previous_epoch_.exchange(record[kEpoch]);
     record[kDeadline] = tick.deadline_ns;
     record[kMissed] = static_cast<std::int64_t>(tick.missed);
     record[kResult] = result;
@@ -74,6 +76,8 @@ class Race {
   cotime_cycle* cycle_ = nullptr;
   std::int64_t period_ = 0, phase_ = 0, tolerance_ = 0, max_error_ = 0;
   std::atomic<std::int64_t> left_ = 0, holders_ = 0, previous_ = 0, previous_disruptions_ = 0;
+  std::atomic<std::int64_t> previous_epoch_ = 0;
+  bool backs_up_ = false;
   std::barrier<> turn_{2};
 };
 

@@ -188,11 +188,13 @@ class Inspector {
     const Ns deadline = tick[kDeadline];
     const Ns period = tick[kPeriod];
     const bool first = tick[kPrevious] == 0;
-    const bool was_disrupted = woke.disruptions != tick[kPreviousDisruptions];
+    const bool was_disrupted =
+        woke.disruptions != tick[kPreviousDisruptions] || woke.epoch != tick[kPreviousEpoch];
     tick_held_.check(woke.after, tick[kHolders]);
+    if (woke.set() && woke.epoch == tick[kPreviousEpoch])
+      tick_order_.check(woke.after, tick[kPrevious] + 1 - deadline);
     if (tick[kResult] == COTIME_UNTRUSTED) {
-      const bool has_cause =
-          first || was_disrupted || new_epoch(woke) || !woke.bounded() || woke.error > tick[kMaxError];
+      const bool has_cause = first || was_disrupted || !woke.bounded() || woke.error > tick[kMaxError];
       return tick_result_.check(woke.after, has_cause ? 0 : 1);
     }
     const Ns late = woke.time - deadline;
@@ -201,7 +203,6 @@ class Inspector {
     tick_result_.check(woke.after,
                        trusted && tick[kResult] == expected && deadline % period == tick[kPhase] ? 0 : 1);
     tick_early_.check(woke.after, -late);
-    tick_order_.check(woke.after, tick[kPrevious] + 1 - deadline);
     const Ns skipped = first ? 0 : (deadline - tick[kPrevious] - 1) / period;
     tick_missed_.check(woke.after, std::abs(tick[kMissed] - skipped));
   }

@@ -35,6 +35,7 @@ enum Field : std::uint8_t {
   kHolders,              // How many other threads held a tick when this one came.
   kPrevious,             // The deadline of the cycle's tick before, whoever got it; 0 for the first.
   kPreviousDisruptions,  // Likewise.
+  kPreviousEpoch,
   kFieldCount
 };
 

@@ -143,9 +143,12 @@ DEADLINE = reading(5)["before"]
     ({"error": 1000, "max_error": 999}, {"tick_result"}),
     ({"disruptions": 1}, {"tick_result"}),
     ({"result": 2}, {"tick_result"}),
+    ({"epoch": 8}, {"tick_result"}),
+    ({"previous": DEADLINE, "disruptions": 1, "result": 2}, {"tick_order"}),
 ])
 def test_a_wrong_tick_is_caught(judge, change, promises):
     tick = {"deadline": DEADLINE, "previous": DEADLINE - MS, "period": MS, "tolerance": 100, "max_error": 1000}
+    tick |= {"previous_epoch": 7}
     assert judge(threads={"cycle-a": [reading(5, kind=TICK, **tick | change)]}) - {"recovery_3s"} == promises
 
 

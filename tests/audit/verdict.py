@@ -198,7 +198,7 @@ class Hearing:
             and not any(gap.touches(outage.at - 1, outage.at) for gap in self.gaps)
             and not any(
                 other is not outage and other.touches(outage.at - 1 - SLACK, outage.until + SLACK)
-                for other in self.timeline.hindrances
+                for other in self.timeline.hindrances + self.timeline.spans("gaps")
             )
         ]
 
