@@ -52,6 +52,7 @@ def test_every_promise_is_tried_and_holds(recorded):
     _, result = recorded
     assert_held(result)
     assert set(result["checked"]) >= {promise for promise, *_ in READINGS + CALLS}
+    assert set(result["checked"]) >= {"no_system_call", "tick_early", "tick_held", "tick_order"}
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="only root can become another user")
@@ -79,6 +80,12 @@ event = [
     assert result["checked"]["holdover_honest"] and result["checked"]["calibration_used"]
     assert result["checked"]["no_herd"] == 3
     assert result["checked"]["keeps_to_cores"]
+
+
+def test_a_marker_does_not_put_an_unbounded_clock_ahead(tmp_path):
+    result = run(audit.HERE / "stale-host-time.toml", tmp_path / "run", True)
+    assert_held(result)
+    assert result["checked"]["no_leap_ahead"] and result["checked"]["disruptions_rise"]
 
 
 def test_a_thread_that_leaves_its_cores_is_caught(tmp_path):
