@@ -53,7 +53,8 @@ def build_tools(options):
 
 
 def recorder_command(options, mixed=False):
-    rest = [str(options.reads_per_s), str(options.calls_per_s)] + [options.tools / "audit-older-recorder"] * mixed
+    rest = [str(options.reads_per_s), str(options.calls_per_s)]
+    rest += [options.tools / "audit-older-recorder"] * mixed
     return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rest]
 
 
@@ -187,7 +188,7 @@ def parse(arguments):
     parser.add_argument("prefix", type=path, help="where cotime is installed")
     parser.add_argument("scenario", type=path, nargs="?")
     parser.add_argument("--out", type=path, help="for the records; default: a new temporary folder")
-    parser.add_argument("--tools", type=path, help="holds the recorder and inspector, which are built if absent")
+    parser.add_argument("--tools", type=path, help="holds the recorder and inspector; built if absent")
     parser.add_argument("--older", type=path, help="where an older release is installed, for mixed scenarios")
     parser.add_argument("--by-hand", action="store_true", help="no simulator, on the real counter")
     parser.add_argument("--random-faults", action="store_true")

@@ -81,13 +81,16 @@ class Machine:
         self.places.file("page_folder", guest).mkdir(parents=True, exist_ok=True)
 
     def mark(self, guests, shift_s):
-        """The guests whose marks were acknowledged. The host's own tool makes them, perhaps in a time namespace."""
+        """The guests whose marks were acknowledged. The tool is of the daemon's release."""
         tool = ["unshare", "--time", f"--monotonic={shift_s}", f"--boottime={shift_s}"] if shift_s else []
         tool.append(self.host.command[len(UNPRIVILEGED)].with_name("cotime"))
         marks = [[*tool, "mark", str(guest), "--regions", self.places.regions] for guest in guests]
         with open(self.places.records / "marks.log", "a") as log:
             marking = [subprocess.Popen(mark, stdout=log, stderr=log) for mark in marks]
         return [guest for guest, process in zip(guests, marking) if process.wait() == 0]
+
+    def guests_of(self, event):
+        return [guest for guest in range(len(self.agents)) if selects(event, guest)]
 
     def targets(self, event, guests):
         if event["process"] == "host":
@@ -118,7 +121,7 @@ class Machine:
                 {"replace": files.replace, "remount": files.remount}.get(event["kind"], files.delete)(path)
 
     def deal(self, event, change):
-        kind, guests = event["kind"], [guest for guest in range(len(self.agents)) if selects(event, guest)]
+        kind, guests = event["kind"], self.guests_of(event)
         if change > 0:
             event["landed"] = {**event, "at": self.now(), "until": self.log["seconds"]}
             self.log["event"].append(event["landed"])
@@ -174,11 +177,14 @@ class Machine:
             if looked - before > 2:
                 self.freezes.append({"kind": "pause", "what": "machine", "at": before, "until": looked})
 
-    def boot(self):
+    def boot(self, events):
         if (self.places.records / "faults.json").exists():
             self.log = json.loads((self.places.records / "faults.json").read_text())
             for event in self.log["event"]:
                 event["until"] = min(event["until"], self.now())
+        for event in events:
+            if event["kind"] == "swap" and event["at"] <= self.now():
+                self.install(self.targets(event, self.guests_of(event)), event["release"])
         outage = {"kind": "power_loss", "at": self.log["alive"]}
         files.delete(self.places.memory)
         files.delete(self.places.filler("disks"))
@@ -193,11 +199,8 @@ class Machine:
     def run(self, events):
         ended = threading.Event()
         try:
-            self.boot()
+            self.boot(events)
             threading.Thread(target=self.note_freezes, args=[ended]).start()
-            for event in events:
-                if event["kind"] == "swap" and event["at"] <= self.now():  # It was due while the power was off.
-                    event["at"] = event["until"] = self.now() + 1
             events = [dict(event) for event in events if event["at"] > self.now()]
             edges = [(event["at"], 1, event) for event in events]
             edges += [(event["until"], -1, event) for event in events]

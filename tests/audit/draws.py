@@ -38,7 +38,8 @@ def random_faults(seconds, guests, seed, kinds, shifts_s=(0,)):
     while (at := at + draw.expovariate(1 / 4)) < seconds - 12:
         first = draw.randrange(guests)
         some = {"guests": f"{first}-{draw.choice([first, draw.randrange(first, guests)])}"}
-        around = draw.choice([None, None, {"kind": "pause", "mark": draw.random() < 0.7}, draw.choice(OUTAGES)])
+        pause = {"kind": "pause", "mark": draw.random() < 0.7}
+        around = draw.choice([None, None, pause, draw.choice(OUTAGES)])
         if around:
             yield fault(around, at, draw.uniform(0.5, 3), some)
         for _ in range(draw.randint(1, 3) if around else 1):

@@ -24,7 +24,8 @@ def changes(inspector, file, from_ns, until_ns):
         back = max(floor, highest) - (before + offset)
         bound = "unbounded" if error == UNBOUNDED else f"+-{error}"
         if (view := (status, error == UNBOUNDED, disruptions, epoch, back > 0)) != last:
-            said = f"{STATUS[status]} {bound}, off by {offset}, {disruptions} disruptions, epoch {epoch % 2**64:x}"
+            said = f"{STATUS[status]} {bound}, off by {offset}, {disruptions} disruptions"
+            said += f", epoch {epoch % 2**64:x}"
             yield before, f"{file.stem.partition('-')[2]}: {said}" + f", BACK by {back}" * (back > 0)
         last, highest = view, before + offset
 

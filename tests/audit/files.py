@@ -80,17 +80,6 @@ def remount(folder):
     subprocess.run(["mount", "-t", "tmpfs", "-o", "mode=755", "none", folder], check=True)
 
 
-def filler(self, what):
-        return {"memory": self.memory, "disks": self.state}[what] / "filler"
-
-
-def remove(path):
-    if path.is_dir():
-        shutil.rmtree(path, ignore_errors=True)
-    else:
-        path.unlink(missing_ok=True)
-
-
 def fill(file):
     """Takes all that is left of its file system."""
     with suppress(OSError), open(file, "ab") as filler:

@@ -93,7 +93,8 @@ def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caug
 
 def steady(since=0, until=0):
     """A whole run's readings, which are SYNCED but between the two."""
-    return [reading(step / 10, status=HOLDOVER if since <= step / 10 < until else SYNCED) for step in range(600)]
+    seconds = (step / 10 for step in range(600))
+    return [reading(second, status=HOLDOVER if since <= second < until else SYNCED) for second in seconds]
 
 
 @pytest.mark.parametrize("events, thread, caught", [
@@ -106,7 +107,8 @@ def test_only_the_sealed_reader_need_not_follow_a_new_file(judge, events, thread
 
 
 @pytest.mark.parametrize("events, caught", [
-    ([], True), ([event("hang", 10, 28.8, process="host")], True), ([event("hang", 10, 29, process="host")], False),
+    ([], True), ([event("hang", 10, 28.8, process="host")], True),
+    ([event("hang", 10, 29, process="host")], False),
     ([event("delete", 29.9, what="ring")], True), ([event("pause", 29.9, 30)], False),
 ])
 def test_a_dropout_by_hand_needs_a_cause(judge, events, caught):
@@ -147,8 +149,8 @@ DEADLINE = reading(5)["before"]
     ({"previous": DEADLINE, "disruptions": 1, "result": 2}, {"tick_order"}),
 ])
 def test_a_wrong_tick_is_caught(judge, change, promises):
-    tick = {"deadline": DEADLINE, "previous": DEADLINE - MS, "period": MS, "tolerance": 100, "max_error": 1000}
-    tick |= {"previous_epoch": 7}
+    tick = {"deadline": DEADLINE, "previous": DEADLINE - MS, "period": MS}
+    tick |= {"tolerance": 100, "max_error": 1000, "previous_epoch": 7}
     assert judge(threads={"cycle-a": [reading(5, kind=TICK, **tick | change)]}) - {"recovery_3s"} == promises
 
 

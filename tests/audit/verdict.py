@@ -117,7 +117,7 @@ class Hearing:
             self.leavings[self.thread] += [(last_synced, Span(first, last))] * was_synced
 
     def take_epoch(self, at, until):
-        """Only a lost page or region begins an epoch, since the host's timescale outlasts every fault here."""
+        """Only a lost page or region begins an epoch, since the host's timescale outlasts these faults."""
         timeline = self.timeline
         cause = any(span.touches(loss.at, loss.until) and Span(span.at, span.until + 3).touches(at, until)
                     for loss in timeline.lost_files for span in merged(timeline.hindrances))
