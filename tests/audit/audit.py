@@ -30,14 +30,10 @@ HERE = Path(__file__).resolve().parent
 CORES_FOR_RUN = 6
 
 
-def has_cycles(prefix):
-    return b"cotime_cycle_open" in (prefix / "lib/libcotime.so").read_bytes()
-
-
 def build_tool(prefix, name, output):
     """Compiles against the installation alone, as a customer would."""
     compiler = ["c++", "-std=c++20", "-O2", "-pthread", f"-I{prefix}/include"]
-    compiler += [] if has_cycles(prefix) else ["-DAUDIT_WITHOUT_CYCLES"]
+    compiler += [] if "cotime_cycle" in (prefix / "include/cotime.h").read_text() else ["-DAUDIT_WITHOUT_CYCLES"]
     library = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lcotime"]
     subprocess.run([*compiler, HERE / f"{name}.cpp", "-o", output, *library], check=True)
 
@@ -56,10 +52,6 @@ def recorder_command(options, mixed=False):
     rest = [str(options.reads_per_s), str(options.calls_per_s)]
     rest += [options.tools / "audit-older-recorder"] * mixed
     return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rest]
-
-
-def more_readers(options, mixed=False):
-    return {"more_readers": ["cycle"] * has_cycles(options.prefix) + verdict.OLDER_READERS * mixed}
 
 
 def with_capture(recorder):
@@ -98,14 +90,13 @@ def simulate(options, file, seed, random_faults, folder):
     # The simulator's verdict is not used. Only it can see one of its programs exit, though.
     failures = json.loads((folder / "sim/report.json").read_text())["failures"]
     faults = {**tomllib.loads(text), "start_ns": int((folder / "start").read_text().split()[0])}
-    faults |= {**more_readers(options), "crashes": [(0, what) for what in failures]}
+    faults |= {"crashes": [(0, what) for what in failures]}
     (folder / "faults.json").write_text(json.dumps(faults))
 
 
 def run_by_hand(options, file, seed, random_faults, folder):
     scenario = tomllib.loads(file.read_text())
     mixed, is_root = scenario.get("mixed", False), files.own_mounts()
-    scenario |= more_readers(options, mixed)
     events = [{"process": "guest", **event} for event in occurrences(scenario)]
     size = scenario["seconds"], scenario["guests"], seed
     events += draws.rollouts(*size) if mixed else []

@@ -108,10 +108,13 @@ class Machine:
             self.wipe_memory(guest)
 
     def swap(self, event, guests):
-        """As a package's script restarts a unit. One that is stopped cannot answer SIGTERM."""
+        """As a package's script restarts a unit. One that is not running must wait for its next launch."""
         targets = self.targets(event, guests)
         self.install(targets, event["release"])
-        restart([program for program in targets if not program.stopped], signal.SIGTERM)
+        if any(program.stopped or program.off for program in targets):
+            event["landed"]["kind"] = "install"
+        else:
+            restart(targets, signal.SIGTERM)
 
     def harm(self, event, guests):
         for path in {self.places.file(event.get("what") or event["side"], guest) for guest in guests}:

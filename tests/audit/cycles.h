@@ -59,6 +59,7 @@ class Race {
     record[kPrevious] = previous_.exchange(tick.deadline_ns);
     record[kPreviousDisruptions] = previous_disruptions_.exchange(tick.woke.disruptions);
     record[kPreviousEpoch] = previous_epoch_.exchange(record[kEpoch]);
+    record[kPreviousAt] = previous_at_.exchange(record[kBefore] + record[kWidth]);
     record[kDeadline] = tick.deadline_ns;
     record[kMissed] = static_cast<std::int64_t>(tick.missed);
     record[kResult] = result;
@@ -76,7 +77,7 @@ class Race {
   cotime_cycle* cycle_ = nullptr;
   std::int64_t period_ = 0, phase_ = 0, tolerance_ = 0, max_error_ = 0;
   std::atomic<std::int64_t> left_ = 0, holders_ = 0, previous_ = 0, previous_disruptions_ = 0;
-  std::atomic<std::int64_t> previous_epoch_ = 0;
+  std::atomic<std::int64_t> previous_epoch_ = 0, previous_at_ = 0;
   bool backs_up_ = false;
   std::barrier<> turn_{2};
 };

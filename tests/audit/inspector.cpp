@@ -32,6 +32,8 @@ namespace {
 
 using Ns = std::int64_t;
 
+constexpr Ns kSilence = 500'000'000;
+
 struct Reading {
   Reading() = default;
   explicit Reading(const Record& record)
@@ -190,6 +192,9 @@ class Inspector {
     const bool first = tick[kPrevious] == 0;
     const bool was_disrupted =
         woke.disruptions != tick[kPreviousDisruptions] || woke.epoch != tick[kPreviousEpoch];
+    // Either thread may get every tick, so it is the two together that must not fall silent.
+    if (woke.after - tick[kPreviousAt] <= kSilence)
+      std::cout << "seen " << tick[kPreviousAt] << ' ' << woke.after << '\n';
     tick_held_.check(woke.after, tick[kHolders]);
     if (woke.set() && woke.epoch == tick[kPreviousEpoch])
       tick_order_.check(woke.after, tick[kPrevious] + 1 - deadline);
@@ -320,7 +325,7 @@ class Inspector {
   }
 
   void note(const Reading& reading) {
-    if (seen_from_ != 0 && reading.after - last_.after > 500'000'000) {
+    if (seen_from_ != 0 && reading.after - last_.after > kSilence) {
       std::cout << "seen " << seen_from_ << ' ' << last_.after << '\n';
       seen_from_ = reading.after;
     }

@@ -2,7 +2,8 @@
 //
 //   audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S [OLDER_RECORDER]
 //
-// OLDER_RECORDER is this program, built against an older release. It adds readers that use that library.
+// FOLDER's name ends in a dash and the guest's number. OLDER_RECORDER is this program, built against an older
+// release. It adds readers that use that library.
 #include <sys/mman.h>
 #include <sys/wait.h>
 
@@ -140,9 +141,13 @@ class Guest {
     note(become_real_time(), "real_time");
     cotime_clock* clock = open_clock();
 #ifndef AUDIT_WITHOUT_CYCLES
+    // A waiting thread wakes every millisecond, so cycles in every guest would take a small host's cores.
     Race race(clock);
-    const std::jthread first([&] { race.run(application(clock, "cycle-a"), 0); });
-    const std::jthread second([&] { race.run(application(clock, "cycle-b"), 1); });
+    if (std::stoi(folder_.substr(folder_.rfind('-') + 1)) % 3 == 0) {
+      note(true, "racing");
+      std::thread([&] { race.run(application(clock, "cycle-a"), 0); }).detach();
+      std::thread([&] { race.run(application(clock, "cycle-b"), 1); }).detach();
+    }
 #endif
     application(clock, "real-time").read(each_);
   }

@@ -36,6 +36,7 @@ enum Field : std::uint8_t {
   kPrevious,             // The deadline of the cycle's tick before, whoever got it; 0 for the first.
   kPreviousDisruptions,  // Likewise.
   kPreviousEpoch,
+  kPreviousAt,  // The truth at the last tick, of this cycle or the one before.
   kFieldCount
 };
 

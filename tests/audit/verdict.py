@@ -34,7 +34,8 @@ class Hearing:
         self.breaches, self.dropouts, self.recoveries = [], [], []
         self.gaps, self.disrupted = [], []
         self.seen_by = defaultdict(list)
-        self.readers = READERS + scenario.get("more_readers", [])
+        self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
+        self.readers += ["cycle"] * ("racing" in self.lines("confined"))
         self.by_hand = "alive" in scenario
         self.leavings = defaultdict(list)  # By thread: the last SYNCED reading, and the gap after it.
         self.largest = Counter()
@@ -42,7 +43,6 @@ class Hearing:
         self.checked.update(self.lines("confined"))
         for file in self.folder.glob("*.rec"):
             self.thread = file.stem.partition("-")[2]
-            # Either of a cycle's threads may get every tick.
             self.reader = "cycle" if self.thread.startswith("cycle") else self.thread
             facts = subprocess.run([inspector, file], capture_output=True, text=True, check=True).stdout
             for line in facts.splitlines():
