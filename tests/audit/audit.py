@@ -33,7 +33,8 @@ CORES_FOR_RUN = 6
 def build_tool(prefix, name, output):
     """Compiles against the installation alone, as a customer would."""
     compiler = ["c++", "-std=c++20", "-O2", "-pthread", f"-I{prefix}/include"]
-    compiler += [] if "cotime_cycle" in (prefix / "include/cotime.h").read_text() else ["-DAUDIT_WITHOUT_CYCLES"]
+    if "cotime_cycle" not in (prefix / "include/cotime.h").read_text():
+        compiler.append("-DAUDIT_WITHOUT_CYCLES")
     library = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lcotime"]
     subprocess.run([*compiler, HERE / f"{name}.cpp", "-o", output, *library], check=True)
 

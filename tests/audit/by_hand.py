@@ -59,7 +59,7 @@ class Machine:
         self.full, self.freezes = [], []
         self.log = {**scenario, "group": [{"oscillator": "shared"}, *groups], "start_ns": now_ns()}
         self.log |= {"event": [], "crashes": [], "refusals": [], "strays": {}}
-        self.log |= {"alive": 0, "looks_at_cores": 0}
+        self.log |= {"alive": 0, "looks_at_cores": 0, "older_agents": {}}
 
     def install(self, programs, release):
         for program in programs:
@@ -73,6 +73,10 @@ class Machine:
         while self.freezes:
             self.log["event"].append(self.freezes.pop())
         self.log["alive"] = self.now()
+        for agent in self.agents if "older" in self.releases else []:
+            if agent.pid and self.releases["older"] / "bin/cotime-guest" in agent.launched_as:
+                life = [(agent.launched_ns - self.log["start_ns"]) / 1e9, self.now(), agent.guest]
+                self.log["older_agents"][f"{agent.launched_ns}"] = life
         (self.places.records / "faults.new").write_text(json.dumps(self.log))
         (self.places.records / "faults.new").replace(self.places.records / "faults.json")
 

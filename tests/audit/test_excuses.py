@@ -128,6 +128,12 @@ def test_the_clock_may_stand_only_while_its_agent_is_away(judge, agent_away_unti
     assert ("runs_on" in judge(events, {"first": records})) == caught
 
 
+@pytest.mark.parametrize("guest, caught", [(0, False), (1, True)])
+def test_an_older_agent_may_leave_its_own_clock_standing(judge, guest, caught):
+    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
+    assert ("runs_on" in judge([], {"first": records}, older_agents={"0": [0, 7, guest]})) == caught
+
+
 DEADLINE = reading(5)["before"]
 
 

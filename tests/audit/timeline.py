@@ -71,6 +71,8 @@ class Timeline:
         self.events = [event for event in self.all_events if selects(event, guest)]
         self._hidden = [e for e in self.events if e["kind"] == "delay" and e["where"] == "hidden"]
 
+        lives = scenario.get("older_agents", {}).values()
+        self.older_agents = [Span(at, until + SLACK) for at, until, who in lives if who == guest]
         self.has_delays = any(event["kind"] in ("delay", "rogue", "neighbours") for event in self.events)
 
         stops = self.spans("kill") + self.spans("hang") + self.spans("swap")
@@ -161,8 +163,8 @@ class Timeline:
         return [Span(at, min((b for b in boots if b > until), default=inf)) for at, until, _ in spans]
 
     def agent_ran(self, at, until):
-        """The longest that the agent ran without a break, between the two."""
-        frees = outside(self._agent_stops() + self.refusals, self.end)
+        """The longest that an agent of this release ran without a break, between the two."""
+        frees = outside(self._agent_stops() + self.refusals + self.older_agents, self.end)
         return max((min(until, free.until) - max(at, free.at) for free in frees), default=0)
 
     def _after_running(self, at, seconds, stops):
