@@ -56,7 +56,10 @@ class Race {
       return tick.woke;
     });
     record[kHolders] = holders_++;
-    record[kPrevious] = previous_.exchange(tick.deadline_ns);
+    // A tick with no deadline uses up none, and deadlines compare only within an epoch.
+    if (tick.woke.status != COTIME_UNSYNCED && schedule_epoch_.exchange(tick.woke.epoch) != tick.woke.epoch)
+      previous_ = 0;
+    record[kPrevious] = tick.deadline_ns == 0 ? previous_.load() : previous_.exchange(tick.deadline_ns);
     record[kPreviousDisruptions] = previous_disruptions_.exchange(tick.woke.disruptions);
     record[kPreviousEpoch] = previous_epoch_.exchange(record[kEpoch]);
     record[kPreviousAt] = previous_at_.exchange(record[kBefore] + record[kWidth]);
@@ -78,6 +81,7 @@ class Race {
   std::int64_t period_ = 0, phase_ = 0, tolerance_ = 0, max_error_ = 0;
   std::atomic<std::int64_t> left_ = 0, holders_ = 0, previous_ = 0, previous_disruptions_ = 0;
   std::atomic<std::int64_t> previous_epoch_ = 0, previous_at_ = 0;
+  std::atomic<std::uint64_t> schedule_epoch_ = 0;
   bool backs_up_ = false;
   std::barrier<> turn_{2};
 };

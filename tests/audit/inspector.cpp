@@ -196,20 +196,20 @@ class Inspector {
     if (woke.after - tick[kPreviousAt] <= kSilence)
       std::cout << "seen " << tick[kPreviousAt] << ' ' << woke.after << '\n';
     tick_held_.check(woke.after, tick[kHolders]);
-    if (woke.set() && woke.epoch == tick[kPreviousEpoch])
-      tick_order_.check(woke.after, tick[kPrevious] + 1 - deadline);
+    if (deadline != 0) tick_order_.check(woke.after, tick[kPrevious] + 1 - deadline);
+    const Ns skipped = first || deadline == 0 ? 0 : (deadline - tick[kPrevious] - 1) / period;
+    tick_missed_.check(woke.after, std::abs(tick[kMissed] - skipped));
     if (tick[kResult] == COTIME_UNTRUSTED) {
       const bool has_cause = first || was_disrupted || !woke.bounded() || woke.error > tick[kMaxError];
       return tick_result_.check(woke.after, has_cause ? 0 : 1);
     }
     const Ns late = woke.time - deadline;
-    const bool trusted = woke.set() && woke.error <= tick[kMaxError] && (first || !was_disrupted);
+    const bool trusted =
+        deadline != 0 && woke.set() && woke.error <= tick[kMaxError] && (first || !was_disrupted);
     const int expected = late <= tick[kTolerance] ? COTIME_ON_TIME : COTIME_LATE;
     tick_result_.check(woke.after,
                        trusted && tick[kResult] == expected && deadline % period == tick[kPhase] ? 0 : 1);
     tick_early_.check(woke.after, -late);
-    const Ns skipped = first ? 0 : (deadline - tick[kPrevious] - 1) / period;
-    tick_missed_.check(woke.after, std::abs(tick[kMissed] - skipped));
   }
 
   [[nodiscard]] bool wait_is_right(const Record& wait, const Reading& woke) const {

@@ -33,8 +33,8 @@ enum Field : std::uint8_t {
   kPhase,
   kMissed,
   kHolders,              // How many other threads held a tick when this one came.
-  kPrevious,             // The deadline of the cycle's tick before, whoever got it; 0 for the first.
-  kPreviousDisruptions,  // Likewise.
+  kPrevious,             // The cycle's last deadline in this epoch, whoever got it; 0 if there is none.
+  kPreviousDisruptions,  // At the tick before.
   kPreviousEpoch,
   kPreviousAt,  // The truth at the last tick, of this cycle or the one before.
   kFieldCount

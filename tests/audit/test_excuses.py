@@ -142,6 +142,8 @@ DEADLINE = reading(5)["before"]
     ({"offset": 101, "result": 1}, set()),
     ({"previous": DEADLINE - 3 * MS, "missed": 2}, set()),
     ({"disruptions": 1, "result": 2}, set()),
+    ({"deadline": 0, "disruptions": 1, "result": 2}, set()),
+    ({"deadline": 0, "tolerance": 2**62}, {"tick_result"}),
     ({"offset": -1}, {"tick_early"}),
     ({"previous": DEADLINE}, {"tick_order"}),
     ({"holders": 1}, {"tick_held"}),
