@@ -110,6 +110,7 @@ def test_only_the_sealed_reader_need_not_follow_a_new_file(judge, events, thread
     ([], True), ([event("hang", 10, 28.8, process="host")], True),
     ([event("hang", 10, 29, process="host")], False),
     ([event("delete", 29.9, what="ring")], True), ([event("pause", 29.9, 30)], False),
+    ([event("pause", 29.2, 29.5)], True), ([event("pause", 29, 29.5)], False),
 ])
 def test_a_dropout_by_hand_needs_a_cause(judge, events, caught):
     assert ("stays_synced" in judge(events, {"first": steady(30.1, 30.2)}, alive=60)) == caught

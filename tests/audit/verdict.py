@@ -182,7 +182,8 @@ class Hearing:
             ]
             self.dropouts = max(self.dropouts, unexplained, key=len)
         # By hand no delay is injected, so there is no other cause. A busy host is none.
-        causes = [Span(at, until + RENEWED * (what in ("host", "agent"))) for at, until, what in causes]
+        away = timeline.outages + [span for span in timeline.pauses if span.until - span.at > RIDE_THROUGH]
+        causes = [span._replace(until=span.until + RENEWED * (span in away)) for span in causes]
         for thread, leavings in self.leavings.items() if self.by_hand else []:
             for last_synced, gap in leavings:
                 said = f"{thread}: not SYNCED for {gap.until - gap.at:.3f} s, with nothing in the way"
