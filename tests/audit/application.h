@@ -195,6 +195,8 @@ class Application {
       const bool same = reading.status != COTIME_UNSYNCED && epoch == reading.epoch;
       std::int64_t& floor = record[same ? kFloor : kEarlierFloor];
       if (time > last_.time_ns || epoch != last_.epoch) floor = std::max(floor, time);
+      // Handles that were left behind in different epochs do not compare.
+      if (same && epoch != levels_.back().epoch) record[kEarlierFloor] = 0;
       if (same) break;
     }
     last_ = reading;

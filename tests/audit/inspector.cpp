@@ -6,7 +6,7 @@
 //   gap LAST_SYNCED FIRST LAST NEXT_SYNCED    readings that were not SYNCED; 0 for "none"
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
-//   epoch LAST_BEFORE FIRST_AFTER
+//   epoch ID LAST_BEFORE FIRST_AFTER
 //   stood FIRST LAST                          readings that all had one time, for over 100 ms
 //   error NS COUNT                            true error while SYNCED, at the far end of narrow brackets
 //   certain NS                                the most by which a SYNCED reading lay outside its bracket
@@ -332,7 +332,8 @@ class Inspector {
     if (seen_from_ == 0) seen_from_ = reading.after;
     if (last_.after != 0 && disrupted(reading))
       std::cout << "disrupted " << last_.before << ' ' << reading.after << '\n';
-    if (new_epoch(reading)) std::cout << "epoch " << last_.before << ' ' << reading.after << '\n';
+    if (new_epoch(reading))
+      std::cout << "epoch " << reading.epoch << ' ' << last_.before << ' ' << reading.after << '\n';
     if (!reading.set() || reading.time != last_.time) {
       print_stand();
       standing_from_ = reading.after;

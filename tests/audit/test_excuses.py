@@ -129,6 +129,14 @@ def test_the_clock_may_stand_only_while_its_agent_is_away(judge, agent_away_unti
     assert ("runs_on" in judge(events, {"first": records})) == caught
 
 
+@pytest.mark.parametrize("events, thread, caught", [
+    ([], "starved", True), (LOST_PAGE, "starved", False), (LOST_PAGE, "chrooted", True),
+])
+def test_only_a_reader_that_cannot_open_a_new_page_may_stand(judge, events, thread, caught):
+    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(20)]
+    assert ("runs_on" in judge(events, {thread: records})) == caught
+
+
 @pytest.mark.parametrize("guest, caught", [(0, False), (1, True)])
 def test_an_older_agent_may_leave_its_own_clock_standing(judge, guest, caught):
     records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]

@@ -33,7 +33,7 @@ class Hearing:
         self.checked, self.errors = Counter(), Counter()
         self.breaches, self.dropouts, self.recoveries = [], [], []
         self.gaps, self.disrupted = [], []
-        self.seen_by = defaultdict(list)
+        self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
         self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
         self.by_hand = "alive" in scenario
@@ -59,6 +59,7 @@ class Hearing:
             self.judge_recovery()
         else:
             self.check("unvouched_is_unbounded", not self.largest["bounded"], 0, "a reading had a bound")
+        self.judge_epochs()
         self.judge_dropouts()
         self.judge_ride_through()
         self.judge_swaps()
@@ -95,33 +96,27 @@ class Hearing:
         elif fact == "disrupted":
             self.disrupted.append(Span(*map(self.time, words)))
         elif fact == "epoch":
-            self.take_epoch(*map(self.time, words))
+            self.epochs[words[0]].append(Span(*map(self.time, words[1:])))
         elif fact == "stood":
-            at, until = map(self.time, words)
-            ran = 0 if self.cut_off(at) else self.timeline.agent_ran(at + SLACK, until)
-            self.check("runs_on", ran <= STANDS, at, f"{self.thread}: one time for {until - at:.2f} s")
+            self.take_stand(*map(self.time, words))
         elif fact == "error":
             self.errors[int(words[0])] += int(words[1])
         elif fact in ("certain", "leap", "bounded"):
             self.largest[fact] = max(self.largest[fact], int(words[0]))
 
-    def cut_off(self, at):
-        """Whether this is the sealed reader, which can open nothing, and its files have been lost."""
-        timeline = self.timeline
-        losses = timeline.since_boot(timeline.lost_files)
-        return self.thread == "sealed" and any(span.touches(at, at) for span in losses)
+    def cut_off(self, at, *threads):
+        """Whether this is one of those threads, which cannot open a new page, and a file has been lost."""
+        losses = self.timeline.since_boot(self.timeline.lost_files)
+        return self.thread in threads and any(span.touches(at - SLACK, at) for span in losses)
 
     def take_gap(self, last_synced, first, last, was_synced):
-        if not self.cut_off(last):
+        if not self.cut_off(last, "sealed"):
             self.gaps.append(Span(first, last))
             self.leavings[self.thread] += [(last_synced, Span(first, last))] * was_synced
 
-    def take_epoch(self, at, until):
-        """Only a lost page or region begins an epoch, since the host's timescale outlasts these faults."""
-        timeline = self.timeline
-        cause = any(span.touches(loss.at, loss.until) and Span(span.at, span.until + 3).touches(at, until)
-                    for loss in timeline.lost_files for span in merged(timeline.hindrances))
-        self.check("epoch_stays", cause, until, f"{self.thread}: a new epoch, though nothing was lost")
+    def take_stand(self, at, until):
+        ran = 0 if self.cut_off(at, "sealed", "starved") else self.timeline.agent_ran(at + SLACK, until)
+        self.check("runs_on", ran <= STANDS, at, f"{self.thread}: one time for {until - at:.2f} s")
 
     def take_breach(self, promise, at, until, count, worst_ns):
         timeline = self.timeline
@@ -151,6 +146,16 @@ class Hearing:
         for step in self.timeline.spans("wall_step"):
             spans = merged([step, *(Span(at, until + SLACK) for at, until, _ in away if self.steering_limit)])
             yield Span(step.at, next(span.until for span in spans if span.touches(step.at, step.at)))
+
+    def judge_epochs(self):
+        """Only a lost page or region begins one, since the host's timescale outlasts these faults."""
+        timeline = self.timeline
+        troubles = [span for span in merged(timeline.hindrances)
+                    if any(span.touches(*loss[:2]) for loss in timeline.lost_files)]
+        for changes in self.epochs.values():
+            at, until, _ = min(changes, key=lambda change: change.until)
+            cause = any(span.touches(at - 3, until) for span in troubles)
+            self.check("epoch_stays", cause, until, "a new epoch, though nothing was lost")
 
     def judge_recovery(self):
         """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
