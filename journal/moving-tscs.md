@@ -2,7 +2,7 @@
 
 ## The problem
 
-The hook vouches that a KVM guest's TSC changes only at a launch. The sources of Linux and QEMU show four more ways. None could be run here, since the emulator moves no TSC for them.
+The hook vouches that a KVM guest's TSC changes only at a launch. The sources of Linux and QEMU show four more ways. What KVM does in each could not be run here.
 So the aim was to see each *cause*, as early as it can be seen.
 
 ## A vCPU is hot-plugged
@@ -20,7 +20,7 @@ If the VM's frequency is pinned and differs from the host's, the new vCPU's TSC 
 sysfs numbers its folders in the order in which it makes them, and the boot's CPUs come before the clock sources. So one comparison of inode numbers answers the question, with no state.
 A udev rule that sorts before those that bring a vCPU online tells the agent and waits for it. In the test, a read made just before the vCPU came online already had no bound.
 
-We first expected the guest to be SYNCED again once the vCPU was removed. It has a bound again, but with two vCPUs the emulator's TSC is unsteady. The agent met five contradictions, widened its envelope, and stayed in HOLDOVER.
+We first expected the guest to be SYNCED again once the vCPU was removed. It has a bound again, but while there were two vCPUs the agent met five contradictions, widened its envelope, and stayed in HOLDOVER. So the emulator's TSC did misbehave. We did not find out how.
 
 ## The guest writes TSC or TSC_ADJUST
 
@@ -35,6 +35,9 @@ after KVM's step. It scans them only when the kernel's count of device events ha
 ## The host's TSC is declared unstable
 
 The daemon looked four times a second, and a guest was told 262 ms late in the worst phase. The kernel has no event for this but a line in its log, which the daemon may not read. So it glances at the list of
-clock sources every 10 ms, but only while it has a guest that is not a process. COST
+clock sources more often, but only while it has a guest that is not a process.
+
+We first took 10 ms, and guessed that it would cost 0.1% of a core. It cost 1.1%: on this cloud VM a wake-up from a sleep takes 68 µs of CPU, and the two reads 28 µs more. That is nearly half of what a whole
+idle host may use, and no period closes the gap. At 50 ms the daemon's main thread takes 0.27%, against 0.07% before.
 
 KVM's debugfs has each vCPU's exact offset, and would show all four rows. It needs root, and could not be tested without KVM.

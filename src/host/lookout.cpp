@@ -11,8 +11,9 @@ namespace {
 
 using records::ReferenceState;
 
-// The kernel announces a withdrawn TSC to no unprivileged program. Each glance costs a wake-up.
-constexpr Nanos kGlancePeriod = std::chrono::milliseconds{10};
+// The kernel announces a withdrawn TSC to no unprivileged program. Each glance costs a wake-up, which
+// is 0.2% of a core at this pace (journal/moving-tscs.md).
+constexpr Nanos kGlancePeriod = std::chrono::milliseconds{50};
 
 // Only a VM's TSC is in KVM's hands. A guest that lies about this harms none but itself.
 bool is_process(const Member& member) {

@@ -128,7 +128,7 @@ def test_a_vm_is_told_at_once_that_the_host_has_withdrawn_the_tsc(plant, kernel)
         kernel.offer("tsc", "tsc hpet")
         wait_for(lambda: not status[0] & HELD, 2, "end of the alarm")
         wait_for(lambda: plant.on_host("status")["daemon"]["reference"] == "fine", 5, "recovery")
-    assert sorted(delays)[2] < 0.1, delays
+    assert sorted(delays)[2] < 0.15, delays
 
 
 def test_a_daemon_that_finds_the_tsc_withdrawn_tells_readers_before_it_gives_up(plant, kernel):

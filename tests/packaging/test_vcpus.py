@@ -48,7 +48,7 @@ def test_a_new_vcpu_or_a_written_register_takes_the_bound_away(image, regions, s
     assert has_no_bound(judge) and cause(vm) == "vcpu_hot_plugged"
     vm.qmp("device_del", id="spare")
     wait_for(lambda: vm.attempt("test -e /sys/devices/system/cpu/cpu1")[1], 60, "removal of the vCPU")
-    # With two vCPUs the emulator's TSC is unsteady. The agent has seen that, and may not be SYNCED again.
+    # With two emulated vCPUs the agent meets contradictions, after which it may not be SYNCED again.
     wait_for(lambda: judge.watch(0.1)["bounded"], 10, "bound after the vCPU's removal")
 
     vm.sh("modprobe msr; udevadm settle")
