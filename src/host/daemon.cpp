@@ -14,7 +14,6 @@
 #include "monitor/trouble.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
-#include "platform/scheduling.h"
 #include "platform/stable_counter.h"
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
@@ -97,7 +96,6 @@ void run_daemon(const Options& options) {
   platform::survive_lost_pages();
   if (platform::clock_sources().tsc_withdrawn()) hold_alarms(options.regions);
   platform::require_stable_counter();
-  if (options.cpu >= 0) platform::require_cpu(options.cpu);
   Reference reference(options.reference);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
   RegionFolder folder(options.regions, faults);
@@ -121,7 +119,7 @@ void run_daemon(const Options& options) {
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");
 
-  monitor::Trouble folder_trouble;
+  monitor::Trouble folder_trouble{Shortfall::kRegions};
   std::uint64_t heartbeats = 0;
   while (!lookout.wait(stop, info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod,
                        folder.changes())) {
@@ -133,7 +131,6 @@ void run_daemon(const Options& options) {
     if (info.reference != state) log_reference(state);
     info.reference = state;
     lookout.look(info, *responders.port_table());
-    note_shortfall(Shortfall::kRegions, folder_trouble.stands() ? kAlreadyLogged : 0);
     monitor::log_shortfalls();
     info.shortfalls = shortfall_bits();
     ++info.serial;

@@ -8,8 +8,11 @@
 #include <unistd.h>
 
 #include <array>
+#include <cerrno>
 #include <stdexcept>
 #include <string>
+
+#include "base/shortfalls.h"
 
 namespace cotime::platform {
 namespace {
@@ -59,6 +62,7 @@ ClockSources ClockSourceFiles::read() const { return {words_of(current_), words_
 
 void require_stable_counter(const std::filesystem::path& sysfs) {
   const ClockSources sources = ClockSourceFiles(sysfs).read();
+  if (sources.available.empty()) note_shortfall(Shortfall::kClockSource, ENODATA);
   if (sources.available.empty() && !processor_declares_invariant_tsc())
     refuse("the processor does not declare it invariant");
   if (sources.tsc_withdrawn())

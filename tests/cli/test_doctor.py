@@ -105,7 +105,7 @@ def test_what_a_feature_needs_and_cannot_have_is_in_the_log_and_the_doctors_repo
         for doctor in lambda: plant.on_host("doctor"), lambda: plant.in_guest("press", "doctor"):
             wait_for(lambda: all(map(shortfalls(doctor()).__contains__, expected)), 10, "shortfalls")
     wait_for(lambda: "metrics" not in shortfalls(plant.on_host("doctor")), 10, "recovery")
-    assert log.read_text().count("cannot report to systemd, which may therefore restart it (No such file") == 2
+    assert log.read_text().count("systemd, which may therefore restart it (No such file") == 2
     assert "Address already in use" in log.read_text()
 
 
