@@ -133,7 +133,9 @@ class RecoveryJudge {
 
 std::vector<Gap> gaps_of(const GuestEvidence& evidence) {
   std::vector<Gap> all;
-  for (const ReaderLog& log : evidence.readers) { if (!log.confined) std::ranges::copy(log.gaps.view(), std::back_inserter(all)); }
+  for (const ReaderLog& log : evidence.readers) {
+    if (!log.confined) std::ranges::copy(log.gaps.view(), std::back_inserter(all));
+  }
   std::ranges::sort(all, {}, [](const Gap& gap) { return gap.span.at; });
   std::vector<Gap> gaps;
   for (const Gap& gap : all) {

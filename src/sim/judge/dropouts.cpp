@@ -97,7 +97,8 @@ class Inquest {
   // After a broken assumption the agent must leave SYNCED, and the envelope in force is no longer known.
   // So must a handle that has to map a new page.
   [[nodiscard]] std::optional<Avoidable> avoidable(const Span& leaving, std::optional<Nanos> entered) const {
-    if (timeline_.in_doubt().touches(leaving) || timeline_.after_losses().touches(leaving)) return std::nullopt;
+    if (timeline_.in_doubt().touches(leaving) || timeline_.after_losses().touches(leaving))
+      return std::nullopt;
     if (provable_.holds(leaving.at, leaving.until)) return Avoidable::kStillProved;
     if (entered && entered_too_soon(*entered, leaving)) return Avoidable::kEnteredTooSoon;
     if (in_short_outage(leaving)) return Avoidable::kShortOutage;

@@ -45,7 +45,8 @@ void ReaderLog::observe(const Observation& observation) {
             .time = host_time(std::clamp(ns(reading.time), -kWildTime, kWildTime)) - start_,
             .bound = reading.error,
             .status = std::clamp(reading.status, Status::kUnsynced, Status::kSynced),
-            .disruptions = observation.disruptions, .epoch = observation.epoch};
+            .disruptions = observation.disruptions,
+            .epoch = observation.epoch};
   const bool was_set = memory_.previous.status != Status::kUnsynced;
 
   if (seen.status == Status::kUnsynced) {

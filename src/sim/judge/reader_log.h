@@ -32,7 +32,16 @@ struct Observation {
                             // a disruption came between.
 };
 
-enum class Check : std::uint8_t { kOrder, kSlewing, kSynced, kHoldover, kOvershoot, kHolding, kSyncedUntil, kEpochOrder };
+enum class Check : std::uint8_t {
+  kOrder,
+  kSlewing,
+  kSynced,
+  kHoldover,
+  kOvershoot,
+  kHolding,
+  kSyncedUntil,
+  kEpochOrder
+};
 constexpr std::size_t kChecks = 8;
 
 // Breaches of one check that came close together.
@@ -92,7 +101,8 @@ class ReaderLog {
   void begin();
   void observe(const Observation& observation);
 
-  bool confined = false;  // It may be unable to follow the clock to a new page, so its gaps are not the guest's.
+  bool confined =
+      false;  // It may be unable to follow the clock to a new page, so its gaps are not the guest's.
   std::array<std::uint64_t, 3> readings{};  // By status.
   std::uint64_t promises = 0;               // Readings that came with an answer of cotime_synced_until.
   Span observed{.at = Nanos::max()};        // From the first reading to the last.

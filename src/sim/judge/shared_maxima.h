@@ -10,7 +10,8 @@
 
 namespace cotime::sim {
 
-// It lives in shared memory, and starts as zeros. Epochs take slots in the order in which they are first read.
+// It lives in shared memory, and starts as zeros. Epochs take slots in the order in which they are first
+// read.
 class SharedMaxima {
   struct alignas(64) Slot {
     std::atomic<std::uint64_t> epoch;
@@ -33,7 +34,9 @@ class SharedMaxima {
 
     // Pairs with raise(): a reading that is seen here was finished before the caller's next one began.
     void look() {
-      const auto load = [&](std::size_t slot) { return host_time(slots_.at(slot).time_ns.load(std::memory_order_acquire)); };
+      const auto load = [&](std::size_t slot) {
+        return host_time(slots_.at(slot).time_ns.load(std::memory_order_acquire));
+      };
       floors_ = {.in_epoch = load(slot_)};
       for (std::size_t slot = 0; slot < slot_; ++slot)
         floors_.in_earlier_epochs = std::max(floors_.in_earlier_epochs, load(slot));
@@ -42,7 +45,8 @@ class SharedMaxima {
     Floors raise(std::uint64_t epoch, HostTime time) {
       if (ns(time) == 0) return floors_;
       if (const std::size_t slot = slot_of(epoch); slot != slot_) {
-        floors_ = {.in_earlier_epochs = slot > slot_ ? std::max(floors_.in_epoch, floors_.in_earlier_epochs) : HostTime{}};
+        floors_ = {.in_earlier_epochs =
+                       slot > slot_ ? std::max(floors_.in_epoch, floors_.in_earlier_epochs) : HostTime{}};
         slot_ = slot;
       }
       std::atomic<std::int64_t>& latest = slots_.at(slot_).time_ns;

@@ -37,7 +37,7 @@ std::string_view name(Cause cause) {
                                                          "pause",
                                                          "daemon outage",
                                                          "agent outage",
- "lost file",
+                                                         "lost file",
                                                          "spell with no clean sample",
                                                          "counter that nobody vouches for",
                                                          "counter jump ahead",
@@ -185,7 +185,8 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
     const SpanSet until_boot({{fault.span.at, next_boot_after(fault.span.until)}});
     after_losses_ = after_losses_ | SpanSet({aftermath});
     // An agent that is launched at the instant of the loss takes a moment to find its page.
-    if (agent_dead.touches({aftermath.at - kRideThrough, aftermath.until})) orphaned_ = orphaned_ | until_boot;
+    if (agent_dead.touches({aftermath.at - kRideThrough, aftermath.until}))
+      orphaned_ = orphaned_ | until_boot;
   }
 }
 

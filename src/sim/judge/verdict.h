@@ -68,7 +68,8 @@ enum class DropoutCause : std::uint8_t {
   kOther
 };
 constexpr std::array<std::string_view, 7> kDropoutCauseNames{
-    "daemon_outage", "agent_outage", "no_clean_sample", "broken_assumption", "busy_host", "lost_file", "other"};
+    "daemon_outage", "agent_outage", "no_clean_sample", "broken_assumption", "busy_host",
+    "lost_file",     "other"};
 
 // The first reason that applies.
 enum class Avoidable : std::uint8_t {

@@ -37,7 +37,9 @@ void become_nobody() {
 }
 
 bool loses_files(const Scenario& scenario, std::size_t guest) {
-  return std::ranges::any_of(scenario.events, [&](const Event& event) { return event.as<FileLoss>() != nullptr && event.guests[guest]; });
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    return event.as<FileLoss>() != nullptr && event.guests[guest];
+  });
 }
 
 // It then cannot reach a page or a region that has been made anew.

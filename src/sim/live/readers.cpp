@@ -22,8 +22,8 @@ Nanos gap_between_batches(const Setting& setting) {
                   gap_per_guest_on_one_core * guests / std::ssize(setting.placement.watchers_cores()));
 }
 
-clock::Status read_once(cotime_clock* clock, SharedMaxima::View& maxima, ReaderLog& log, TranslationProbe& probe,
-                        bool asks_promise) {
+clock::Status read_once(cotime_clock* clock, SharedMaxima::View& maxima, ReaderLog& log,
+                        TranslationProbe& probe, bool asks_promise) {
   maxima.look();
   const HostTime before = true_now();
   const cotime_reading reading = cotime_now(clock);

@@ -157,7 +157,8 @@ Action read_gaps(const Table& table) {
 
 Action read_file_loss(const Table& table) {
   using File = FileLoss::File;
-  const FileLoss loss{choice<File>(table, "file", kFiles), choice<FileLoss::Fault>(table, "fault", kFileFaults)};
+  const FileLoss loss{choice<File>(table, "file", kFiles),
+                      choice<FileLoss::Fault>(table, "fault", kFileFaults)};
   const bool remounts = loss.fault == FileLoss::Fault::kRemounted;
   if (remounts && loss.file == File::kRing)
     table.refuse("fault", "takes the regions with the ring; write file = \"region\"");
@@ -233,7 +234,8 @@ bool is_instant(const Event& event) {
   if (const auto* disk = event.as<Disk>()) return disk->damages();
   if (const auto* frequency = event.as<Frequency>()) return frequency->ramp_ppm_per_s == 0;
   if (const auto* clock = event.as<SystemClock>()) return clock->rate_ppm == 0 && clock->synchronized;
-  return event.as<FileLoss>() != nullptr || event.as<Save>() != nullptr || event.as<Reference>() != nullptr || event.as<SecondHost>() != nullptr;
+  return event.as<FileLoss>() != nullptr || event.as<Save>() != nullptr || event.as<Reference>() != nullptr ||
+         event.as<SecondHost>() != nullptr;
 }
 
 void read_times(const Table& table, Nanos length, Event& event) {
@@ -267,7 +269,9 @@ struct Detail {
   }
   std::string operator()(const Quota& quota) const { return word(quota.process, kProcesses); }
   std::string operator()(const Gaps& gaps) const { return word(gaps.process, kGapVictims); }
-  std::string operator()(const FileLoss& loss) const { return word(loss.file, kFiles) + word(loss.fault, kFileFaults); }
+  std::string operator()(const FileLoss& loss) const {
+    return word(loss.file, kFiles) + word(loss.fault, kFileFaults);
+  }
   std::string operator()(const auto& /*other*/) const { return {}; }
 };
 

@@ -18,7 +18,9 @@ class Drawer {
   explicit Drawer(const Scenario& base) : base_(base), random_(base.seed, {kScheduleStream}) {}
 
   // Each schedule is drawn by itself, so they overlap freely.
-  std::string events() { return lines({schedule(&Drawer::draw, 1), schedule(&Drawer::gaps, 8), schedule(&Drawer::file_loss, 4)}); }
+  std::string events() {
+    return lines({schedule(&Drawer::draw, 1), schedule(&Drawer::gaps, 8), schedule(&Drawer::file_loss, 4)});
+  }
 
  private:
   struct Fault {
@@ -130,13 +132,15 @@ class Drawer {
     } else if (random_.chance(0.5)) {
       keys = lines({victims, word("file", {"region"}), word("fault", {"deleted", "replaced", "truncated"})});
     } else {
-      keys = lines({victims, word("file", {"page"}), word("fault", {"deleted", "replaced", "truncated", "remounted"})});
+      keys = lines({victims, word("file", {"page"}),
+                    word("fault", {"deleted", "replaced", "truncated", "remounted"})});
     }
     const std::array<Fault, 3> around{{{"pause", spread(0.1, 2), victims + "counter = \"frozen\"\n"},
                                        {"kill", spread(0.1, 2), "process = \"host\"\n"},
                                        {"kill", spread(0.1, 2), victims + "process = \"agent\"\n"}}};
     for (const Fault& fault : around) {
-      if (random_.chance(0.3)) keys += as_event(fault, std::max(0.0, at_ - fault.seconds * random_.fraction()));
+      if (random_.chance(0.3))
+        keys += as_event(fault, std::max(0.0, at_ - fault.seconds * random_.fraction()));
     }
     return {"file", 0.01, keys};
   }

@@ -199,8 +199,9 @@ struct Gaps {
   double share = 0.5;  // Of the time.
 };
 
-using Action = std::variant<Stall, Delay, Neighbours, Messages, Pause, Frequency, Reference, Kill, Hang,
-                            SecondHost, Rogue, Save, Disk, PowerLoss, SystemClock, Load, Quota, Gaps, FileLoss>;
+using Action =
+    std::variant<Stall, Delay, Neighbours, Messages, Pause, Frequency, Reference, Kill, Hang, SecondHost,
+                 Rogue, Save, Disk, PowerLoss, SystemClock, Load, Quota, Gaps, FileLoss>;
 
 struct Event {
   Action action;
