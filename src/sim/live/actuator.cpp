@@ -84,9 +84,9 @@ class Actuator {
 
 void fire_actuator(const Setting& setting, std::size_t guest) {
   Actuator actuator(setting, guest);
-  std::vector<std::jthread> threads;
-  for (std::size_t thread = 0; thread < setting.scenario.guests[guest].fire_threads; ++thread)
-    threads.emplace_back([&actuator, thread] { actuator.run(thread); });
+  std::vector<std::jthread> threads(setting.scenario.guests[guest].fire_threads);
+  for (std::size_t thread = 0; thread < threads.size(); ++thread)
+    threads[thread] = std::jthread([&actuator, thread] { actuator.run(thread); });
 }
 
 }  // namespace cotime::sim

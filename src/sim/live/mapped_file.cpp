@@ -5,6 +5,8 @@
 
 #include <cstdio>
 
+#include "base/errors.h"
+
 namespace cotime::sim {
 
 platform::Mapping make_mapped_file(const std::filesystem::path& path, std::string_view head,
@@ -38,7 +40,9 @@ void lose_file(const std::filesystem::path& path, FileLoss::Fault fault) {
       return;
     case FileLoss::Fault::kRemounted:
       fs::create_directory(aside, folder, gone);
-      ::renameat2(AT_FDCWD, aside.c_str(), AT_FDCWD, folder.c_str(), RENAME_EXCHANGE);
+      if (::renameat2(AT_FDCWD, aside.c_str(), AT_FDCWD, folder.c_str(), RENAME_EXCHANGE) != 0 &&
+          errno != ENOENT)
+        throw_errno("cannot replace " + folder.string());
   }
   while (fs::exists(aside)) fs::remove_all(aside, gone);
 }

@@ -33,7 +33,7 @@ class Throttles {
     bool withholding = false;
   };
 
-  void add(std::size_t event, Process process, const std::optional<Gaps>& gaps);
+  void add(std::size_t index, Process process, const std::optional<Gaps>& gaps);
   void follow_gaps(Throttle& throttle, Nanos now);
   void follow_quota(Throttle& throttle, Nanos now);
   void withhold(Throttle& throttle, bool withholding);

@@ -29,10 +29,10 @@ Vcpu::Vcpu(const Setting& setting, std::size_t guest, std::size_t number) : boar
   notice._sigev_un._tid = ::gettid();
   if (::timer_create(CLOCK_MONOTONIC, &notice, &timer_) != 0) throw_errno("cannot make a timer");
   const itimerspec at_once{.it_value = {.tv_nsec = 1}};
-  ::timer_settime(timer_, 0, &at_once, nullptr);
+  if (::timer_settime(timer_, 0, &at_once, nullptr) != 0) throw_errno("cannot set a timer");
 }
 
-Vcpu::~Vcpu() { ::timer_delete(timer_); }
+Vcpu::~Vcpu() { static_cast<void>(::timer_delete(timer_)); }
 
 void Vcpu::on_timer(int /*signal*/, siginfo_t* info, void* /*context*/) {
   const int saved = errno;
@@ -52,7 +52,7 @@ void Vcpu::sit_out_gaps() {
   }
   if (next == Nanos::max()) return;
   const itimerspec once{.it_value = to_timespec(std::max(next - board_.now(), Nanos{1}))};
-  ::timer_settime(timer_, 0, &once, nullptr);
+  static_cast<void>(::timer_settime(timer_, 0, &once, nullptr));
 }
 
 }  // namespace cotime::sim

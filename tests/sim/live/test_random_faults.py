@@ -1,4 +1,4 @@
-"""Faults drawn from fresh seeds, lost files and confined readers among them, break no promise in a live run."""
+"""Faults drawn from fresh seeds, lost files among them, break no promise in a live run."""
 
 import secrets
 import subprocess
