@@ -1,13 +1,14 @@
 // One responder's own state for each guest, and its watch on their lanes.
 //
 // Looking at a thousand lanes takes microseconds, and a request that waits unseen is hidden delay. But
-// guests send in bursts. So all lanes are swept a few at a time, which finds the first request of a burst
-// late, and that guest's lane is then watched on every pass until the burst is over.
+// guests book their bursts. So the lanes of those that are due are swept a few at a time, which finds the
+// first request of a burst late, and that guest's lane is then watched on every pass until the burst is over.
 #pragma once
 
 #include <algorithm>
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/path.h"
@@ -61,7 +62,11 @@ struct Port {
 
 class Ports {
  public:
-  explicit Ports(Taken& taken) : taken_(taken) { members_.reserve(kMaxGuests); }
+  explicit Ports(Taken& taken) : taken_(taken) {
+    members_.reserve(kMaxGuests);
+    expected_.reserve(kMaxGuests);
+    appointments_.reserve(kMaxGuests);
+  }
 
   void adopt(const PortTable& port_table) {
     for (Port* port : members_) port->region = nullptr;
@@ -78,6 +83,7 @@ class Ports {
       port.region = &member.region();
       members_.push_back(&port);
     }
+    expected_ = members_;
   }
 
   [[nodiscard]] Port* find(std::uint16_t number) {
@@ -87,11 +93,27 @@ class Ports {
   [[nodiscard]] const std::vector<Port*>& members() const { return members_; }
   [[nodiscard]] const auto& watched() const { return watched_; }
 
+  // Gives every guest's appointment. From now on it sweeps the lanes of those that are due by `horizon`.
+  std::span<const HostTime> expect(HostTime now, HostTime horizon) {
+    expected_.clear();
+    appointments_.clear();
+    for (Port* port : members_) {
+      const auto booked = [port] {
+        return host_time(port->region->next_round_ns.load(std::memory_order_relaxed));
+      };
+      appointments_.push_back(
+          port->appointment.follow(booked, port->taken->heard.load(std::memory_order_relaxed), now));
+      if (appointments_.back() <= horizon) expected_.push_back(port);
+    }
+    return appointments_;
+  }
+  [[nodiscard]] std::size_t expected() const { return expected_.size(); }
+
   // Starts to watch the lanes, among the next `count`, that hold a new request.
   void sweep(std::size_t count, HostTime now) {
-    for (count = std::min(count, members_.size()); count > 0; --count) {
-      cursor_ = cursor_ + 1 < members_.size() ? cursor_ + 1 : 0;
-      Port& port = *members_[cursor_];
+    for (count = std::min(count, expected_.size()); count > 0; --count) {
+      cursor_ = cursor_ + 1 < expected_.size() ? cursor_ + 1 : 0;
+      Port& port = *expected_[cursor_];
       // The rate limit comes first: even a look at a flooded lane costs a cache miss.
       if (!port.rate_limit.lane.spent(now) && port.lane_changed()) watch(port, now);
     }
@@ -118,6 +140,8 @@ class Ports {
   Taken& taken_;
   std::vector<Port> ports_{kMaxGuests + 1};  // By number.
   std::vector<Port*> members_;
+  std::vector<Port*> expected_;
+  std::vector<HostTime> appointments_;
   boost::container::static_vector<Port*, kMostWatched> watched_;
   std::size_t cursor_ = 0;
 };

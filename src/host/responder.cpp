@@ -34,33 +34,34 @@ void Responder::run(const std::stop_token& stop) {
     const HostTime wakes = attend(stop);
     post.listened.store({}, std::memory_order_relaxed);
     post.wakes.store(wakes, std::memory_order_relaxed);
-    platform::sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kMostResponders * kTick));
+    platform::sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kResponders * kTick));
   }
 }
 
 // From a wake-up to the next sleep. Gives the time to wake again.
 HostTime Responder::attend(const std::stop_token& stop) {
+  const bool polls = crew_.options.mode == Mode::kPoll && number_ == 0;
   bool fine = keep_house();
   // Only one listens at a time: a second would slow every crossing, and spend CPU time for nothing.
-  bool relieved = one_listens(kMostResponders, house_kept_);
-  if (!relieved) server_.wake();
-  const bool polls = crew_.options.mode == Mode::kPoll && number_ == 0;
+  bool relieved = !polls && one_listens(kResponders, house_kept_);
+  if (!relieved) {
+    server_.wake();
+    expect(house_kept_);
+  }
   for (Nanos at_least{}; fine && !stop.stop_requested();) {
-    relieved = (relieved && !polls) || !listen(at_least);
+    relieved = relieved || !listen(at_least);
     const HostTime now = crew_.reference.now();
     if (!relieved && due(now, house_kept_, kHousePeriod)) {
       platform::give_way();
       fine = keep_house();
     }
-    if (!relieved && !server_.idle(now)) continue;
-
-    const auto appointments = read_appointments(now);
-    if (relieved) return next_turn(now + kStandBy, appointments);
-    if ((!polls || appointments.empty()) &&
-        rounds::next_glance(now, appointments) > now + rounds::kShortestSleep)
-      return next_turn(now, appointments);
+    const rounds::Schedule schedule = expect(now);
+    if (relieved) return next_turn(now + kStandBy, schedule, kStandBy);
+    if (!server_.idle(now)) continue;
+    if (polls ? schedule.guests == 0 : !schedule.listens(now))
+      return next_turn(now, schedule, rounds::kShortestSleep);
     // A look at the bookings delays whatever arrives meanwhile, so it takes a small share of the time.
-    at_least = polls ? kHousePeriod : Nanos{5000 + 100 * std::ssize(appointments)};
+    at_least = polls ? kHousePeriod : Nanos{5000 + 20 * schedule.guests};
   }
   return rounds::next_multiple(std::max(house_kept_, HostTime{}), kTick);
 }
@@ -104,6 +105,7 @@ void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
     if (before < ns(now) || before > ns(crew_.reference.now()))
       shown.compare_exchange_strong(before, ns(now));
   }
+  ticked_ = true;
   crew_.system_clock.keep(now, *port_table_);
 }
 
@@ -126,23 +128,19 @@ bool Responder::one_listens(std::size_t among_first, HostTime now) const {
   });
 }
 
-std::span<const HostTime> Responder::read_appointments(HostTime now) {
-  std::size_t count = 0;
-  for (Port* port : server_.ports().members()) {
-    const HostTime booked = host_time(port->region->next_round_ns.load(std::memory_order_relaxed));
-    appointments_[count++] =
-        port->appointment.follow(booked, port->taken->heard.load(std::memory_order_relaxed), now);
-  }
-  return std::span(appointments_).first(count);
+// At each tick it looks at every lane, for a guest that has started again or is wrong about the time.
+rounds::Schedule Responder::expect(HostTime now) {
+  const bool all = std::exchange(ticked_, false) || crew_.options.mode == Mode::kPoll;
+  return {server_.ports().expect(now, all ? HostTime::max() : now + kHousePeriod)};
 }
 
-HostTime Responder::next_turn(HostTime now, std::span<const HostTime> appointments) const {
-  std::array<HostTime, kMostResponders> promised{};
-  for (std::size_t other = 0; other < kMostResponders; ++other) {
+HostTime Responder::next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const {
+  std::array<HostTime, kResponders> promised{};
+  for (std::size_t other = 0; other < kResponders; ++other) {
     if (other != number_) promised[other] = crew_.posts[other].wakes.load(std::memory_order_relaxed);
   }
   std::ranges::sort(promised);
-  return rounds::next_turn(now, appointments, promised);
+  return schedule.next_turn(now, promised, apart);
 }
 
 }  // namespace cotime::host

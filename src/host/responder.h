@@ -4,9 +4,7 @@
 #pragma once
 
 #include <atomic>
-#include <span>
 #include <stop_token>
-#include <vector>
 
 #include "base/handoff.h"
 #include "host/options.h"
@@ -30,7 +28,7 @@ struct Crew {
   SystemClockWatch system_clock;
   ReferenceStanding standing;
   Taken taken;
-  std::array<Post, kMostResponders> posts;
+  std::array<Post, kResponders> posts;
   std::atomic<HostTime> published;
 };
 
@@ -52,8 +50,8 @@ class Responder {
   void publish(HostTime now, ReferenceStanding::Word vouched);
   [[nodiscard]] bool listen(Nanos at_least);
   [[nodiscard]] bool one_listens(std::size_t among_first, HostTime now) const;
-  [[nodiscard]] std::span<const HostTime> read_appointments(HostTime now);
-  [[nodiscard]] HostTime next_turn(HostTime now, std::span<const HostTime> appointments) const;
+  rounds::Schedule expect(HostTime now);
+  [[nodiscard]] HostTime next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const;
 
   Crew& crew_;
   std::size_t number_;
@@ -61,7 +59,7 @@ class Responder {
   const PortTable* port_table_ = nullptr;
   Server server_;
   ReferenceWatch watch_;
-  std::vector<HostTime> appointments_{kMaxGuests};
+  bool ticked_ = false;  // It has published the time since it last chose which lanes to sweep.
   HostTime house_kept_{};
   HostTime last_fine_{};
   transport::Latest<DaemonReport> report_;

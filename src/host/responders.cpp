@@ -5,12 +5,6 @@
 #include "platform/scheduling.h"
 
 namespace cotime::host {
-namespace {
-
-// A guest can share a core with only one of them.
-constexpr std::size_t kResponders = 2;
-
-}  // namespace
 
 Responders::Responders(const Options& options, const Reference& reference, const PortTable& port_table,
                        platform::FaultPoints& faults)
@@ -43,8 +37,9 @@ void Responders::supervise() {
   for (const auto& responder : responders_) static_cast<void>(responder->port_tables().latest());
 }
 
-// The daemon's cores are dealt out, so no two responders share one, and the kernel finds each the least busy
-// of its own. An operator may change those cores at any time, and a rewritten cpuset resets every thread's.
+// The daemon's cores are dealt out, so responders share one only if there are too few, and the kernel finds
+// each the least busy of its own. An operator may change those cores at any time, and a rewritten cpuset
+// resets every thread's.
 void Responders::place() {
   std::vector<int> cores = platform::inherited_cores();
   if (crew_.options.cpu >= 0) cores = {crew_.options.cpu};

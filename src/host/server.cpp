@@ -51,8 +51,7 @@ void Server::wake() {
 }
 
 bool Server::idle(HostTime now) const {
-  return swept_ >= ports_.members().size() && std::chrono::abs(now - last_reply_) > kBurstGap &&
-         !holds_request();
+  return swept_ >= ports_.expected() && std::chrono::abs(now - last_reply_) > kBurstGap && !holds_request();
 }
 
 void Server::work(HostTime now) {
@@ -188,7 +187,7 @@ void Server::deliver(const Parcel& reply) {
 
 void Server::deliver_sync(const Parcel& parcel, Port& port) {
   // Two responders may answer one request. Their ids differ, so neither's Follow_Up fits the other's Sync.
-  const auto id = static_cast<std::uint16_t>(++port.sync_id * kMostResponders + responder_);
+  const auto id = static_cast<std::uint16_t>(++port.sync_id * kResponders + responder_);
   const ptp::Message sync = ptp::sync_for({reference_.timescale(), port.number}, id, parcel.entered);
   const auto snapshot = transport::Snapshot<transport::EventPacket>::of(
       transport::EventPacket::of(ptp::encode(sync, parcel.packet.nonce)));

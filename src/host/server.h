@@ -28,8 +28,9 @@ class Server {
   // Looks and serves for a microsecond or so. `now` is the reference, freshly read.
   void work(HostTime now);
 
-  [[nodiscard]] const Ports& ports() const { return ports_; }
-  // Whether it has looked at every lane since it woke, and no guest is in the middle of a burst.
+  [[nodiscard]] Ports& ports() { return ports_; }
+  // Whether it has looked at each expected guest's lane since it woke, and no guest is in the middle of a
+  // burst.
   [[nodiscard]] bool idle(HostTime now) const;
   [[nodiscard]] bool holds_request() const { return ring_.holds_request() || faults_.holds_parcel(); }
 

@@ -14,7 +14,8 @@
 
 namespace cotime::host {
 
-constexpr std::size_t kMostResponders = 4;
+// With two, a guest on the core of one has a single chance left. More cost an idle host wake-ups.
+constexpr std::size_t kResponders = 4;
 
 struct Taken {
   struct Guest {

@@ -32,7 +32,7 @@ Action AgentMachine::on(const Woke& event) {
   // Spinning for a dead daemon would, summed over the guests, starve the one that is starting.
   sent_ = std::exchange(daemon_lives_, false);
   if (!sent_) return Check{};
-  burst_.begin_round(event.paths, std::min(kLongestSpin, kLongestRest / guests()));
+  burst_.begin_round(event.paths, longest_spin(guests()));
   return next_exchange();
 }
 
@@ -69,8 +69,9 @@ Action AgentMachine::on(const Published& event) {
   // A guest rests for as long as all the guests would take to spin as it did. So together they spin on one
   // core at most, and a host that answers slowly is asked less often. One long wait alone costs no rest.
   const Nanos rested = std::chrono::abs(event.now - std::exchange(rest_counted_, event.now));
-  rest_owed_ = std::max(rest_owed_ - rested, -kLongestRest) + (sent_ ? burst_.spun() * guests() : Nanos{});
-  rest_owed_ = std::min(rest_owed_, kLongestRest);
+  const Nanos spun =
+      sent_ ? burst_.spun() : Burst::kLeastPatience;  // Even a round that sends nothing costs that.
+  rest_owed_ = std::min(std::max(rest_owed_ - rested, -kLongestRest) + spun * guests(), kLongestRest);
 
   // A daemon that takes turns on its core can be away at the same place for dozens of periods on end. So each
   // unanswered round moves the next to another place, but never so as to add a round.

@@ -23,6 +23,7 @@ struct Attempt {
 class Burst {
  public:
   static constexpr int kExchanges = 8;
+  static constexpr Nanos kLeastPatience{80'000};
 
   // It knocks for `longest_wait` at most, unless the replies show a longer queue.
   void begin_round(PerPath<bool> paths, Nanos longest_wait) {
@@ -84,7 +85,6 @@ class Burst {
 
  private:
   static constexpr int kHurried = 2;  // The last of the main path's share.
-  static constexpr Nanos kLeastPatience{80'000};
   static constexpr Nanos kLongestQueue{600'000};
   // Far beyond any crossing, and less than a thread takes to come back after it has lost its core.
   static constexpr Nanos kQuick{20'000};

@@ -3,30 +3,37 @@
 namespace cotime::rounds {
 namespace {
 
-// The CPU time of a wake-up on a busy core, with a look at every lane.
+// The CPU time of a wake-up on a busy core, with a look at the lanes.
 constexpr double kGlanceCostNs = 25'000;
 
 }  // namespace
 
-HostTime next_glance(HostTime after, std::span<const HostTime> appointments) {
+// A guest's times are compared before they are subtracted.
+HostTime Schedule::next_glance(HostTime after) const {
   HostTime glance = next_multiple(after, kTick);
+  Nanos least_late = kUnbounded;
   double arrivals_per_ns = 0;
   for (const HostTime due : appointments) {
     if (due >= after) {
       glance = std::min(glance, due);
     } else if (due > HostTime{}) {
+      least_late = std::min(least_late, after - due);
       arrivals_per_ns += 1 / static_cast<double>((after - due).count());
     }
   }
-  if (arrivals_per_ns == 0) return glance;
-  return std::min(glance, after + Nanos{std::llround(std::sqrt(2 * kGlanceCostNs / arrivals_per_ns))});
+  if (least_late < kShortestSleep) return after;
+  if (least_late == kUnbounded) return glance;
+  Nanos gap{std::llround(std::sqrt(2 * kGlanceCostNs / arrivals_per_ns))};
+  // A guest that is only busy must not have given up before the next.
+  if (least_late < kLongestRest) gap = std::min(gap, longest_spin(guests) / 2);
+  return std::min(glance, after + std::max(gap, kShortestSleep));
 }
 
-HostTime next_turn(HostTime now, std::span<const HostTime> appointments, std::span<const HostTime> promised) {
-  HostTime turn = next_glance(now, appointments);
+HostTime Schedule::next_turn(HostTime now, std::span<const HostTime> promised, Nanos apart) const {
+  HostTime turn = next_glance(now);
   for (const HostTime other : promised) {
-    if (other > now && other <= turn + kShortestSleep)
-      turn = std::max(turn, next_glance(other + kShortestSleep, appointments));
+    if (other > now && other <= turn + apart)
+      turn = std::max({turn, next_glance(other + Nanos{1}), other + apart});
   }
   return turn;
 }

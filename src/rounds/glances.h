@@ -8,8 +8,9 @@
 //
 //   w / P + r P / 2,  which is least at  P = sqrt(2 w / r).
 //
-// A guest that is t late will come in about t more, so r is the sum of 1 / t over the late guests. That one
-// rule listens for a punctual guest, glances for a busy one, and in the end forgets one that is paused.
+// A guest that is t late will come in about t more, so r is the sum of 1 / t over the late guests. So a
+// responder glances often for a busy crowd, and in the end forgets a guest that is paused.
+// journal/responders.md has the trials.
 #pragma once
 
 #include <span>
@@ -18,17 +19,21 @@
 
 namespace cotime::rounds {
 
-// A sleep costs about as much as spinning for this long. A responder listens through any shorter gap.
-constexpr Nanos kShortestSleep{60'000};
+// A shorter sleep would cost as much as listening. A responder listens for this long on either side of a
+// booking.
+constexpr Nanos kShortestSleep{100'000};
 
 // When one guest is expected. Each booking is paid for with a request, so a guest that only books costs
 // nothing.
 class Appointment {
  public:
-  // `booked` may hold anything. `heard` is when a responder last took a request from that guest.
-  [[nodiscard]] HostTime follow(HostTime booked, HostTime heard, HostTime now) {
-    if (booked != due_ && (heard >= std::min(due_, made_) || made_ > now)) {
-      due_ = booked;
+  // `heard` is when a responder last took a request from that guest. `booked()` reads its region, and may
+  // give anything. It is called only for a guest that has paid, so the others cost no cache miss.
+  template <class Booked>
+  [[nodiscard]] HostTime follow(Booked booked, HostTime heard, HostTime now) {
+    if (heard < std::min(due_, made_) && made_ <= now) return due_;
+    if (const HostTime next = booked(); next != due_) {
+      due_ = next;
       made_ = now;
     }
     return due_;
@@ -39,13 +44,18 @@ class Appointment {
   HostTime made_{};
 };
 
-// When somebody must look next, if somebody looks at `after`. It is the next tick at the latest.
-[[nodiscard]] HostTime next_glance(HostTime after, std::span<const HostTime> appointments);
+struct Schedule {
+  std::span<const HostTime> appointments;
+  std::int64_t guests = std::ssize(appointments);
 
-// When a responder that goes to sleep should wake. `promised` has the others' times, in order. It leaves them
-// the glances that they will take anyway, and takes the one after. So they take turns, and one that is kept
-// from running only doubles the gap.
-[[nodiscard]] HostTime next_turn(HostTime now, std::span<const HostTime> appointments,
-                                 std::span<const HostTime> promised);
+  // When somebody must look next, if somebody looks at `after`. It is the next tick at the latest.
+  [[nodiscard]] HostTime next_glance(HostTime after) const;
+  [[nodiscard]] bool listens(HostTime now) const { return next_glance(now) < now + kShortestSleep; }
+
+  // When a responder that goes to sleep should wake. `promised` has the others' times, in order. It leaves
+  // them the glances that they will take anyway, and takes the next that is `apart` from theirs. So they take
+  // turns, and one that is kept from running only doubles a gap.
+  [[nodiscard]] HostTime next_turn(HostTime now, std::span<const HostTime> promised, Nanos apart) const;
+};
 
 }  // namespace cotime::rounds

@@ -16,9 +16,13 @@ constexpr Nanos kLongestSharedPeriod = 16 * kDefaultPeriod;
 // pays a third more error for it.
 constexpr Nanos kLongestOwnPeriod = 4 * kDefaultPeriod;
 
-// A stall or one lost round delays samples by less. A host that delays them more counts as busy for a while.
+// A stall or one lost round delays samples by less.
 constexpr Nanos kLate = 2 * kDefaultPeriod;
-constexpr Nanos kBusyFor = 2s;
+
+// A host is busy while the rounds' interarrival jitter, smoothed as in RFC 3550, is above this. One outage or
+// stall cannot take it there.
+constexpr Nanos kBusyJitter = kLate / 8;
+constexpr int kJitterSmoothing = 16;
 
 // A guest that is not SYNCED and gets no answer slows down to this, so that a full host can catch up.
 constexpr Nanos kUnansweredPeriod = 2 * kDefaultPeriod;
@@ -45,7 +49,6 @@ void Policy::restart() {
   period_ = period_for_margin(usual_period_, {});
   synced_since_.reset();
   last_sampled_.reset();
-  busy_until_ = {};
   acquisition_ = {};
   lock_ = {};
   useful_ = {};
@@ -65,7 +68,7 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
     lock_.lost(now - *synced_since_, sampled_margin_);
     synced_since_.reset();
   }
-  heed_gap(now, gap, round.sampled());
+  heed_gap(gap, round.sampled());
   if (round.sampled()) last_sampled_ = now;
 
   const Margin margin(round.evidence, round.proved, round.epoch);
@@ -82,15 +85,15 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
 }
 
 // Gaps are ordinary on a full host. One that the margin outlasted takes nothing away.
-void Policy::heed_gap(RawTime now, Nanos gap, bool sampled) {
+void Policy::heed_gap(Nanos gap, bool sampled) {
   const bool outlasted = synced_since_ || (last_sampled_ && gap <= sampled_margin_);
   if (!outlasted) lock_.interrupt();
+  if (sampled) jitter_ += (std::min(std::chrono::abs(gap - period_), kLate) - jitter_) / kJitterSmoothing;
   // A young proof has hardly any margin, but a gap only lengthens the span that it rests on.
   if (!outlasted && (!last_sampled_ || gap > kRideThrough + period_)) {
     acquisition_.restart();
     useful_ = {};  // The path may have changed meanwhile.
   } else if (sampled && gap > period_ + kLate) {
-    busy_until_ = now + kBusyFor;
     lock_.waited(gap);
   }
 }
@@ -137,7 +140,7 @@ Nanos Policy::next_period(const Round& round, Nanos margin, Nanos gap) const {
     const bool unanswered = !round.sampled() && gap > kPreemption;
     return doubled_up_to(period_for_margin(usual_period_, 0ns), unanswered ? kUnansweredPeriod : 0ns);
   }
-  Nanos longest = round.proved.at < busy_until_ ? kLongestOwnPeriod : 0ns;
+  Nanos longest = jitter_ > kBusyJitter ? kLongestOwnPeriod : 0ns;
   if (round.evidence.shared()) longest = kLongestSharedPeriod;
   return period_for_margin(doubled_up_to(usual_period_, auto_rate_ ? longest : 0ns), margin);
 }

@@ -49,7 +49,7 @@ class Policy {
   [[nodiscard]] Nanos period() const { return period_; }
 
  private:
-  void heed_gap(RawTime now, Nanos gap, bool sampled);
+  void heed_gap(Nanos gap, bool sampled);
   [[nodiscard]] clock::ClockModel keep_lock(const clock::ClockModel& current, const Round& round,
                                             const Margin& margin, double aim);
   [[nodiscard]] clock::ClockModel seek_lock(const clock::ClockModel& current, const Round& round,
@@ -63,7 +63,7 @@ class Policy {
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.
-  RawTime busy_until_{};
+  Nanos jitter_{};                      // Of the spans between sampled rounds.
   Acquisition acquisition_;
   LockDetector lock_;
   UsefulRounds useful_;

@@ -117,8 +117,7 @@ TEST_F(Served, AResponderThatStallsAnywhereInAnExchangeGivesNoFalseSample) {
       ASSERT_TRUE(exchange(path));
       EXPECT_FALSE(hooks_.stalled);
       EXPECT_GE(record_.sample.t4 - record_.sample.residence_to_host, before);
-      EXPECT_EQ(ptp::decode(record_.sync.bytes).value_or(ptp::Message{}).sequence_id % host::kMostResponders,
-                0U);
+      EXPECT_EQ(ptp::decode(record_.sync.bytes).value_or(ptp::Message{}).sequence_id % host::kResponders, 0U);
     }
   }
 }

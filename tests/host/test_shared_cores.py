@@ -79,7 +79,7 @@ def test_responders_go_back_to_their_cores_after_a_cpuset_has_reset_them(plant, 
     plant.boot("press")
     responders = responders_of(plant.daemon)
     before = [os.sched_getaffinity(responder) for responder in responders]
-    assert sorted(core for share in before for core in share) == ([min(cores)] if pinned else sorted(cores))
+    assert set().union(*before) == ({min(cores)} if pinned else cores) and cores not in before
     for responder in responders:
         os.sched_setaffinity(responder, cores)
     wait_for(lambda: [os.sched_getaffinity(responder) for responder in responders] == before, 2, "its cores")

@@ -79,9 +79,9 @@ class World {
     if (next_multiple(now, kTick) != next_multiple(last_glance_, kTick)) published = now;
     last_glance_ = now;
     if (std::exchange(knocked_, false)) heard_ = now;
-    const HostTime due = appointment_.follow(booking.next_round, heard_, now);
-    const HostTime next = next_glance(now, {&due, 1});
-    glance_ = next <= now + kShortestSleep ? now + 10us : next + daemon_latency;
+    const HostTime due = appointment_.follow([this] { return booking.next_round; }, heard_, now);
+    const Schedule schedule{{&due, 1}, host.least_period / kPlace};
+    glance_ = schedule.listens(now) ? now + 10us : schedule.next_glance(now) + daemon_latency;
   }
 
   void end_round(const Sleep& sleep) {
@@ -140,7 +140,7 @@ TEST(AgentMachine, AtEveryRateARoundCostsOneWakeUpAndLittleOfTheDaemonsTime) {
     EXPECT_EQ(tally.served, 100);
     EXPECT_EQ(tally.sent, 100 * Burst::kExchanges);
     EXPECT_LT(tally.spun / 100, 20us);
-    EXPECT_LE(tally.glances / 100, 10 + period / kTick);
+    EXPECT_LE(tally.glances / 100, 15 + period / kTick);
     EXPECT_LT(abs(world.now - start - 100 * period), 10us);
     EXPECT_EQ(world.booking.next_round.time_since_epoch() % period, world.host.phase);
   }
@@ -152,6 +152,20 @@ TEST(AgentMachine, AGuestThatDoesNotKnowTheTimeIsServedInItsSecondRound) {
     world.now += Nanos{*rc::gen::inRange<std::int64_t>(0, kTick.count())};
     RC_ASSERT(world.run_rounds(2).served > 0);
     world.counter_ahead += Nanos{*rc::gen::inRange<std::int64_t>(-30'000'000'000, 30'000'000'000)};
+    world.marked = true;
+    world.run_for(1ns);
+    RC_ASSERT(world.run_rounds(2).served > 0);
+  }));
+}
+
+TEST(AgentMachine, ALoneGuestThatResumesInAQuietCrowdIsServedInItsSecondRound) {
+  EXPECT_TRUE(rc::check([] {
+    World world;
+    world.host.least_period = least_period(*rc::gen::inRange(1, 2000));
+    world.daemon_latency = 100us;
+    world.run_for(1s);
+    world.counter_ahead += Nanos{*rc::gen::inRange<std::int64_t>(-30'000'000'000, 30'000'000'000)};
+    world.guest_latency = Nanos{*rc::gen::inRange<std::int64_t>(0, kTick.count())};
     world.marked = true;
     world.run_for(1ns);
     RC_ASSERT(world.run_rounds(2).served > 0);

@@ -17,7 +17,7 @@ ptp::Sample queued_for(Nanos residence) {
 std::pair<PerPath<int>, Nanos> run_round(Burst& burst, PerPath<Nanos> delay,
                                          PerPath<bool> paths = {true, true}) {
   PerPath<int> completed;
-  burst.begin_round(paths, kLongestSpin);
+  burst.begin_round(paths, longest_spin(24));
   while (const auto attempt = burst.next()) {
     const Nanos needed = delay[attempt->path];
     if (needed <= attempt->patience) {
@@ -41,23 +41,23 @@ TEST(Burst, AJammedRingTakesNothingFromTheLane) {
 TEST(Burst, KnocksAFewTimesAndNoLongerThanItMay) {
   Burst burst;
   for (int round = 0; round < 100; ++round) {
-    burst.begin_round({.lane = true}, kLongestSpin);
+    burst.begin_round({.lane = true}, longest_spin(24));
     int knocks = 0;
     for (; const auto attempt = burst.next(); ++knocks)
       burst.finished(*attempt, nullptr, attempt->patience, {});
     EXPECT_LE(knocks, 5);
-    EXPECT_EQ(burst.spun(), kLongestSpin);
+    EXPECT_EQ(burst.spun(), longest_spin(24));
   }
 }
 
 TEST(Burst, KnocksOnAfterAnAnswerFromItsOwnCore) {
   Burst burst;
-  burst.begin_round({.lane = true}, kLongestSpin);
+  burst.begin_round({.lane = true}, longest_spin(24));
   const ptp::Sample preempted{.t2 = RawTime{70us}};
   burst.finished(burst.next().value_or(Attempt{}), &preempted, 70us, {});
   while (const auto attempt = burst.next()) burst.finished(*attempt, nullptr, attempt->patience, {});
   EXPECT_FALSE(burst.served());
-  EXPECT_EQ(burst.spun(), kLongestSpin);
+  EXPECT_EQ(burst.spun(), longest_spin(24));
 }
 
 TEST(Burst, LearnsToWaitOutALongQueue) {
@@ -70,7 +70,7 @@ TEST(Burst, LearnsToWaitOutALongQueue) {
 // They give the proof its tightest limits. The estimate needs the others.
 TEST(Burst, EndsWithHurriedExchanges) {
   Burst burst;
-  burst.begin_round({.lane = true}, kLongestSpin);
+  burst.begin_round({.lane = true}, longest_spin(24));
   const ptp::Sample sample = queued_for(0ns);
   std::string kinds;
   while (const auto attempt = burst.next()) {

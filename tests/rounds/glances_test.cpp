@@ -13,13 +13,17 @@ using namespace std::chrono_literals;
 
 constexpr HostTime kStart = host_time(1'600'000 * kTick.count());
 
+HostTime next_glance(HostTime after, std::span<const HostTime> due) {
+  return Schedule{due}.next_glance(after);
+}
+
 // How often a responder looks in that span, while one guest books as it pleases and sends nothing.
 template <class Booked>
 int glances_in(Nanos span, Booked booked) {
   Appointment appointment;
   int count = 0;
   for (HostTime now = kStart; now < kStart + span; ++count) {
-    const HostTime due = appointment.follow(booked(now), {}, now);
+    const HostTime due = appointment.follow([&] { return booked(now); }, {}, now);
     now = std::max(next_glance(now, {&due, 1}), now + 25us);
   }
   return count;
@@ -38,7 +42,7 @@ TEST(Glances, AResponderListensForAPunctualGuestAndSleepsBetweenLooksForALateOne
   for (const Nanos late : {1ms, 4ms, 20ms}) {
     const Nanos gap = next_glance(due[0] + late, due) - (due[0] + late);
     EXPECT_GT(gap, kShortestSleep);
-    EXPECT_LT(gap, kLongestSpin);
+    EXPECT_LT(gap, longest_spin(1));
   }
 }
 
@@ -56,12 +60,15 @@ TEST(Glances, AGuestThatKeepsBookingAndNeverComesCostsNoMoreThanAPausedOne) {
 
 TEST(Glances, ARequestEarnsAGuestItsNextBooking) {
   Appointment appointment;
-  EXPECT_EQ(appointment.follow(kStart + 1ms, {}, kStart), kStart + 1ms);
-  EXPECT_EQ(appointment.follow(kStart + 9ms, {}, kStart + 2ms), kStart + 1ms);
-  EXPECT_EQ(appointment.follow(kStart + 9ms, kStart + 3ms, kStart + 4ms), kStart + 9ms);
+  const auto follow = [&](HostTime booked, HostTime heard, HostTime now) {
+    return appointment.follow([booked] { return booked; }, heard, now);
+  };
+  EXPECT_EQ(follow(kStart + 1ms, {}, kStart), kStart + 1ms);
+  EXPECT_EQ(follow(kStart + 9ms, {}, kStart + 2ms), kStart + 1ms);
+  EXPECT_EQ(follow(kStart + 9ms, kStart + 3ms, kStart + 4ms), kStart + 9ms);
   // A guest that is wrong about the time may book far ahead, and come early.
-  EXPECT_EQ(appointment.follow(kStart + 1h, kStart + 9ms, kStart + 10ms), kStart + 1h);
-  EXPECT_EQ(appointment.follow(kStart + 20ms, kStart + 12ms, kStart + 13ms), kStart + 20ms);
+  EXPECT_EQ(follow(kStart + 1h, kStart + 9ms, kStart + 10ms), kStart + 1h);
+  EXPECT_EQ(follow(kStart + 20ms, kStart + 12ms, kStart + 13ms), kStart + 20ms);
 }
 
 TEST(Glances, NoBookingKeepsAResponderFromItsNextTick) {
@@ -76,7 +83,9 @@ TEST(Glances, NoBookingKeepsAResponderFromItsNextTick) {
 }
 
 TEST(Glances, RespondersTakeTurnsButNoneCountsOnOneThatIsOverdue) {
-  const auto turn = [](HostTime other) { return next_turn(kStart + 1ms, {}, {&other, 1}); };
+  const auto turn = [](HostTime other) {
+    return Schedule{}.next_turn(kStart + 1ms, {&other, 1}, kShortestSleep);
+  };
   EXPECT_EQ(turn(kStart + kTick), kStart + 2 * kTick);
   EXPECT_EQ(turn(kStart + 2 * kTick), kStart + kTick);
   EXPECT_EQ(turn(kStart), kStart + kTick);
@@ -84,9 +93,9 @@ TEST(Glances, RespondersTakeTurnsButNoneCountsOnOneThatIsOverdue) {
 
 TEST(Glances, ASecondResponderComesWhileAGuestThatTheFirstCouldNotServeStillSpins) {
   const HostTime due = kStart + 3ms;
-  const HostTime second = next_turn(kStart, {&due, 1}, {&due, 1});
+  const HostTime second = Schedule{{&due, 1}}.next_turn(kStart, {&due, 1}, kShortestSleep);
   EXPECT_GT(second, due);
-  EXPECT_LT(second, due + kLongestSpin / 2);
+  EXPECT_LT(second, due + longest_spin(1) / 2);
 }
 
 TEST(Timetable, GuestsHavePlacesOfTheirOwnAtTheDefaultRateAndBelow) {

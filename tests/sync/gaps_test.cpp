@@ -105,7 +105,8 @@ TEST(Overload, AnOwnOscillatorAsksForAQuarterOfItsRoundsUntilTheHostIsPunctualAg
   for (int round = 0; round < 50; ++round) {
     rig.run_without_agent(0.02);
     rig.run(1e-6);
-    ASSERT_EQ(rig.synchronizer().period(), 4 * kDefaultPeriod);
+    // One or two late rounds are a stall, not a busy host.
+    ASSERT_EQ(rig.synchronizer().period(), (round < 2 ? 1 : 4) * kDefaultPeriod) << round;
   }
   rig.run(3);
   EXPECT_EQ(rig.synchronizer().period(), kDefaultPeriod);

@@ -5,6 +5,7 @@ namespace cotime::sim {
 Daemon::Daemon(const Scenario& scenario, std::size_t guest, Outages& outages)
     : outages_(outages),
       random_(scenario.seed, {kMachineStream, guest, 3}),
+      guests_(std::ssize(scenario.guests)),
       polls_(scenario.host_mode.value_or(host::Options{}.mode) == host::Mode::kPoll) {}
 
 void Daemon::book(Nanos now, const rounds::Booking& booking) {
@@ -38,13 +39,13 @@ void Daemon::step() {
   const Nanos period = host::publishing_period(polls_);
   const HostTime tick = rounds::next_multiple(now, period);
   if (published_ < tick - period) published_ = now;
-  const HostTime due = appointment_.follow(booked_, heard_, now);
-  const HostTime glance = rounds::next_glance(now, {&due, 1});
-  listens_ = polls_ || glance <= now + rounds::kShortestSleep;
+  const HostTime due = appointment_.follow([this] { return booked_; }, heard_, now);
+  const rounds::Schedule schedule{{&due, 1}, guests_};
+  listens_ = polls_ || schedule.listens(now);
   if (listens_) {
     next_step_ += polls_ ? tick - now : rounds::kShortestSleep;
   } else {
-    next_step_ += glance - now + wake_up_latency(random_);
+    next_step_ += schedule.next_glance(now) - now + wake_up_latency(random_);
   }
 }
 

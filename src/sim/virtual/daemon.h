@@ -43,6 +43,7 @@ class Daemon {
 
   Outages& outages_;
   Random random_;
+  std::int64_t guests_;
   bool polls_;
   rounds::Appointment appointment_;
   HostTime booked_{};
