@@ -19,10 +19,11 @@ constexpr Nanos kLongestOwnPeriod = 4 * kDefaultPeriod;
 // A stall or one lost round delays samples by less.
 constexpr Nanos kLate = 2 * kDefaultPeriod;
 
-// A host is busy while the rounds' interarrival jitter, smoothed as in RFC 3550, is above this. One outage or
-// stall cannot take it there.
+// A host counts as busy for a while once the rounds' interarrival jitter, smoothed as in RFC 3550, is above
+// this. One outage or stall cannot take it there.
 constexpr Nanos kBusyJitter = kLate / 8;
 constexpr int kJitterSmoothing = 16;
+constexpr Nanos kBusyFor = 2s;
 
 // A guest that is not SYNCED and gets no answer slows down to this, so that a full host can catch up.
 constexpr Nanos kUnansweredPeriod = 2 * kDefaultPeriod;
@@ -49,6 +50,7 @@ void Policy::restart() {
   period_ = period_for_margin(usual_period_, {});
   synced_since_.reset();
   last_sampled_.reset();
+  busy_until_ = {};
   acquisition_ = {};
   lock_ = {};
   useful_ = {};
@@ -70,6 +72,7 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
   }
   heed_gap(gap, round.sampled());
   if (round.sampled()) last_sampled_ = now;
+  if (jitter_ > kBusyJitter) busy_until_ = now + kBusyFor;
 
   const Margin margin(round.evidence, round.proved, round.epoch);
   if (round.excess) {
@@ -140,7 +143,7 @@ Nanos Policy::next_period(const Round& round, Nanos margin, Nanos gap) const {
     const bool unanswered = !round.sampled() && gap > kPreemption;
     return doubled_up_to(period_for_margin(usual_period_, 0ns), unanswered ? kUnansweredPeriod : 0ns);
   }
-  Nanos longest = jitter_ > kBusyJitter ? kLongestOwnPeriod : 0ns;
+  Nanos longest = round.proved.at < busy_until_ ? kLongestOwnPeriod : 0ns;
   if (round.evidence.shared()) longest = kLongestSharedPeriod;
   return period_for_margin(doubled_up_to(usual_period_, auto_rate_ ? longest : 0ns), margin);
 }

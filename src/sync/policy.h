@@ -63,7 +63,8 @@ class Policy {
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.
-  Nanos jitter_{};                      // Of the spans between sampled rounds.
+  RawTime busy_until_{};
+  Nanos jitter_{};  // Of the spans between sampled rounds.
   Acquisition acquisition_;
   LockDetector lock_;
   UsefulRounds useful_;
