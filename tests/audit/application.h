@@ -8,6 +8,7 @@
 #include <unistd.h>
 #include <x86intrin.h>
 
+#include <algorithm>
 #include <atomic>
 #include <cmath>
 #include <cstdio>
@@ -191,14 +192,13 @@ class Application {
     Record record = record_of(kind, before, truth(), reading);
     record[kSystemCalls] = refused_calls - calls;
     // What the thread's own last reading shows anyway is left out, to keep the files small.
-    for (const auto [epoch, time] : levels_) {
-      const bool same = reading.status != COTIME_UNSYNCED && epoch == reading.epoch;
-      std::int64_t& floor = record[same ? kFloor : kEarlierFloor];
-      if (time > last_.time_ns || epoch != last_.epoch) floor = std::max(floor, time);
-      // Handles that were left behind in different epochs do not compare.
-      if (same && epoch != levels_.back().epoch) record[kEarlierFloor] = 0;
-      if (same) break;
-    }
+    const auto news = [&](const HighWater::Level& level) {
+      return level.time > last_.time_ns || level.epoch != last_.epoch ? level.time : 0;
+    };
+    const auto own = std::ranges::find(levels_, reading.epoch, &HighWater::Level::epoch);
+    if (own != levels_.end()) record[kFloor] = news(*own);
+    // Handles that were left behind in different epochs do not compare.
+    if (own != levels_.begin() && levels_.end() - own <= 1) record[kEarlierFloor] = news(*(own - 1));
     last_ = reading;
     highest_->raise(reading);
     return record;

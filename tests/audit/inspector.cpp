@@ -216,8 +216,10 @@ class Inspector {
     const Ns late = woke.time - wait[kDeadline];
     if (!woke.set() || woke.error > wait[kMaxError]) return wait[kResult] == COTIME_UNTRUSTED;
     // A disruption may fall between the reading before the call and the call itself. The wait then starts
-    // unbounded, so it is UNTRUSTED all the same unless the agent has recovered in that instant.
-    if (disrupted(woke)) return wait[kResult] == COTIME_UNTRUSTED;
+    // unbounded, so it is UNTRUSTED all the same, unless the thread was held up there until the recovery.
+    const bool held_up = woke.before - last_.after > 1'000'000;
+    if (disrupted(woke) && (!held_up || wait[kResult] == COTIME_UNTRUSTED))
+      return wait[kResult] == COTIME_UNTRUSTED;
     if (!woke.bounded() && wait[kResult] == COTIME_UNTRUSTED) return true;  // It may stand at a marker.
     return late >= 0 && wait[kResult] == (late <= wait[kTolerance] ? COTIME_ON_TIME : COTIME_LATE);
   }

@@ -5,7 +5,7 @@ import json
 import pytest
 
 import verdict
-from test_audit import FIELDS, HOLDOVER, NOW, OPENED, PREFIX, SYNCED, TICK, UNBOUNDED, write_records
+from test_audit import FIELDS, HOLDOVER, NOW, OPENED, PREFIX, SYNCED, TICK, UNBOUNDED, WAIT, write_records
 
 START_NS = 10**12
 MS = 10**6
@@ -91,6 +91,12 @@ def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caug
     assert "never_backwards" not in broken and ("order_across_epochs" in broken) == caught
 
 
+def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):
+    records = [reading(5.6), reading(5.7, epoch=8)]
+    records += [unbounded(30.1, 2 * MS, epoch=8), unbounded(30.101, epoch=9)]
+    assert "order_across_epochs" in judge([*LOST_PAGE, event("delete", 30, what="page")], {"first": records})
+
+
 def steady(since=0, until=0):
     """A whole run's readings, which are SYNCED but between the two."""
     seconds = (step / 10 for step in range(600))
@@ -141,6 +147,19 @@ def test_only_a_reader_that_cannot_open_a_new_page_may_stand(judge, events, thre
 def test_an_older_agent_may_leave_its_own_clock_standing(judge, guest, caught):
     records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
     assert ("runs_on" in judge([], {"first": records}, older_agents={"0": [0, 7, guest]})) == caught
+
+
+@pytest.mark.parametrize("called_at, caught", [(5.0009, True), (5.0011, False)])
+def test_a_wait_may_miss_only_a_disruption_that_was_over_before_the_call(judge, called_at, caught):
+    wait = reading(called_at, kind=WAIT, disruptions=1, max_error=1000, result=1)
+    assert ("waits" in judge(threads={"actuator": [reading(5), wait]})) == caught
+
+
+@pytest.mark.parametrize("back_at, caught", [(3.9, True), (4.1, False)])
+def test_an_agent_that_is_still_starting_has_not_lived_through_a_loss(judge, back_at, caught):
+    events = [event("kill", 3, back_at, process="agent"), event("delete", 5, what="region")]
+    records = [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8)]
+    assert ("order_across_epochs" in judge(events, {"first": records})) == caught
 
 
 DEADLINE = reading(5)["before"]

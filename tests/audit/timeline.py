@@ -9,7 +9,7 @@ SLACK = 0.15
 CLEAN_NS = 1300
 # The agent makes a lost file again within this.
 MENDED = 1
-# A program that refuses to start does so within this.
+# A program starts, or refuses to, within this.
 STARTED = 1
 DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
 # The ways to lose a file of shared memory.
@@ -85,11 +85,11 @@ class Timeline:
         self.unclean = self._unclean()
         self.refusals = self._refusals()
         self.lost_regions = self._until_mended("region", "regions") + self._recreated()
-        # An agent that is killed while its guest is stopped is launched again only when that ends.
         self.agent_ends = self.spans("kill", process="agent") + self.spans("swap", process="agent")
         dead = self.agent_ends + self.boots + self.refusals
-        unwatched = [stop for stop in merged(self._agent_stops() + dead)
-                     if any(span.touches(*stop[:2]) for span in dead)]
+        # An agent has its page only once it has started, which a stopped guest cannot do.
+        stops = self._agent_stops()
+        unwatched = [Span(at, self._after_running(until, STARTED, stops)) for at, until, _ in dead]
         self.lost_files = self.lost_regions + self._until_mended("page", "page_folder")
         self.orphaned = [loss for loss in self.lost_files if any(s.touches(*loss[:2]) for s in unwatched)]
         # Only these may end SYNCED before its time.
@@ -166,6 +166,9 @@ class Timeline:
         """The longest that an agent of this release ran without a break, between the two."""
         frees = outside(self._agent_stops() + self.refusals + self.older_agents, self.end)
         return max((min(until, free.until) - max(at, free.at) for free in frees), default=0)
+
+    def after_free(self, at, seconds):
+        return self._after_running(at, seconds, self.hindrances)
 
     def _after_running(self, at, seconds, stops):
         """When a program has had that long to itself, from `at` on."""

@@ -32,7 +32,7 @@ class Hearing:
         self.start_ns = scenario["start_ns"]
         self.checked, self.errors = Counter(), Counter()
         self.breaches, self.dropouts, self.recoveries = [], [], []
-        self.gaps, self.disrupted = [], []
+        self.gaps, self.disrupted, self.crossings = [], [], []
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
         self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
@@ -132,13 +132,11 @@ class Hearing:
             unclean = any(span.touches(at - SLACK, until) for span in timeline.unclean)
             if unclean or worst_ns <= timeline.least_hidden_ns(at) / 2:
                 return
-        if promise == "order_across_epochs":
-            # Times of different epochs do not compare, unless an agent lived through the loss.
-            orphans = timeline.since_boot(timeline.orphaned)
-            if any(span.touches(at, at) for span in orphans):
-                return
         what = f"{self.thread}: {count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
-        self.check(promise, False, at, what)
+        if promise == "order_across_epochs":
+            self.crossings.append((at, what))
+        else:
+            self.check(promise, False, at, what)
 
     def unseen_steps(self):
         """With a declared limit, only a running daemon can tell of a step of the system clock."""
@@ -150,12 +148,18 @@ class Hearing:
     def judge_epochs(self):
         """Only a lost page or region begins one, since the host's timescale outlasts these faults."""
         timeline = self.timeline
-        troubles = [span for span in merged(timeline.hindrances)
-                    if any(span.touches(*loss[:2]) for loss in timeline.lost_files)]
-        for changes in self.epochs.values():
-            at, until, _ = min(changes, key=lambda change: change.until)
-            cause = any(span.touches(at - 3, until) for span in troubles)
-            self.check("epoch_stays", cause, until, "a new epoch, though nothing was lost")
+
+        def follows(change, losses):
+            return any(change.touches(at, timeline.after_free(until, 3)) for at, until, _ in losses)
+
+        births = [min(changes, key=lambda change: change.until) for changes in self.epochs.values()]
+        for birth in births:
+            said = "a new epoch, though nothing was lost"
+            self.check("epoch_stays", follows(birth, timeline.lost_files), birth.until, said)
+        # Times of different epochs do not compare, unless an agent lived through the loss.
+        for at, what in self.crossings:
+            birth = max((birth for birth in births if birth.at <= at), default=Span(at, at))
+            self.check("order_across_epochs", follows(birth, timeline.orphaned), at, what)
 
     def judge_recovery(self):
         """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
