@@ -54,3 +54,10 @@ unbound, and waits for the answer with no timeout.
 
 That cures a reboot. Linux has no such way to power off, so a moved `-rt` guest unmounts its disks, says so on its console, and waits for `virsh destroy`. The right place for the fix is
 QEMU, which should save the device's virtio state as it does for others.
+
+## A frozen file system stops the agent
+
+A write to a mapped file faults once after each writeback, and a frozen file system holds that fault. With `fsfreeze` for 3 s, readers on an own oscillator were SYNCED for half of that time and then in an honest HOLDOVER.
+They were SYNCED 2 s after the thaw. A read-only mount cannot be frozen, but the agent must write. Hiding the mount from QEMU's guest agent would hide it from applications too.
+
+Run once by hand, and SYNCED through a restore each: the `-rt` kernel of Linux 6.12, a new `-rt` guest on a 0.3.0 host, and a 0.3.0 agent in a VM that the new tool attached.
