@@ -50,7 +50,6 @@ remember_owner = {int(IS_ROOT)}
 DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
   <name>{name}</name>
   <memory unit='MiB'>{mebibytes}</memory>
-  <vcpu cpuset='{cores}'>1</vcpu>
   <os><type machine='q35'>hvm</type>{boot}</os>
   <features><acpi/></features>
   {extra}
@@ -62,6 +61,15 @@ HOOK = "/etc/libvirt/hooks/qemu.d/cotime"
 AS_KVM = """#!/bin/bash
 exec /etc/libvirt/cotime "$@" <<<"$(sed "s/<domain type='qemu'/<domain type='kvm'/")"
 """
+
+
+def domain(name, mebibytes=64, boot="", extra="", devices=""):
+    """By default the VM has no operating system."""
+    if "<vcpu" not in extra:
+        extra += "<vcpu>1</vcpu>"
+    cores = ",".join(map(str, os.sched_getaffinity(0)))  # libvirt would give QEMU all of the machine's.
+    extra = extra.replace("<vcpu", f"<vcpu cpuset='{cores}'", 1)
+    return DOMAIN.format(name=name, mebibytes=mebibytes, boot=boot, extra=extra, devices=devices)
 
 
 class LibvirtHost:
@@ -122,15 +130,6 @@ class LibvirtHost:
         self.run("sh", "-c", "kill $(cat /run/daemon.pid)")
         self.daemon.wait()
 
-    def upgrade(self):
-        """Does what dpkg does with this release's packages."""
-        new = extract_packages(self.folder / "upgrade", *PACKAGE_NAMES)
-        self.run("mount", "-t", "overlay", "-o", f"lowerdir={new}/usr:{unpack(*LIBVIRT)}/usr:/usr", "overlay",
-                 "/usr")
-        self.run("cp", "-R", f"{new}/etc/.", "/etc")
-        self.stop_daemon()
-        self.start_daemon()
-
     def take_vms_for_kvm(self):
         """Tells the hook that each VM runs under KVM, so that it vouches. That is sound as long as a stopped
         VM goes on only in a new QEMU."""
@@ -158,12 +157,8 @@ class LibvirtHost:
         self.outer.kill()
         self.outer.wait()
 
-    def define(self, name, mebibytes=64, boot="", extra="", devices=""):
-        """By default the VM has no operating system."""
-        cores = ",".join(map(str, os.sched_getaffinity(0)))  # libvirt would give QEMU all of the machine's.
-        xml = DOMAIN.format(name=name, mebibytes=mebibytes, cores=cores, boot=boot, extra=extra,
-                            devices=devices)
-        self.run("virsh", "define", "/dev/stdin", input=xml)
+    def define(self, name, *shape, **parts):
+        self.run("virsh", "define", "/dev/stdin", input=domain(name, *shape, **parts))
 
     def define_linux(self, name, image, post, kernel_arguments="", mebibytes=512, devices=""):
         arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in post_device(post))

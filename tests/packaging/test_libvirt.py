@@ -1,12 +1,11 @@
 """A day in the life of a libvirt host, with VMs that have no operating system."""
 
-import os
 import re
 import threading
 
 import pytest
 
-from libvirt_host import DAEMON_UID, DOMAIN, IS_ROOT, LibvirtHost
+from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost, domain
 
 CARRIERS = pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
 
@@ -87,8 +86,7 @@ def test_clones_that_start_at_once_each_get_their_own_region(host, carrier):
 
 def test_a_transient_vm_is_attached_in_its_file_and_all_attaches_the_others(host):
     file = host.shared / "mill.xml"
-    file.write_text(DOMAIN.format(name="mill", mebibytes=64, cores=min(os.sched_getaffinity(0)), boot="",
-                                  extra="", devices=""))
+    file.write_text(domain("mill"))
     host.virsh("create", file)
     assert "--xml" in host.run("cotime", "attach", "mill", expect=2).stderr
     host.virsh("destroy", "mill")
