@@ -188,7 +188,7 @@ groups:
   - name: cotime-by-host
     rules:
       - record: instance:cotime_guests_not_synced:count
-        expr: sum by (instance) (cotime_guest_status != bool 2)
+        expr: sum by (instance) (cotime_guest_holdover_margin_seconds == bool 0)
       - record: instance:cotime_guest_widest_recent_error_bound_seconds:max
         expr: max by (instance) (cotime_guest_widest_recent_error_bound_seconds < +Inf)
       - record: instance:cotime_guest_dropouts:increase1m

@@ -282,9 +282,10 @@ tests:
   - name: each host is summed up by itself
     interval: 15s
     input_series:
-      - {series: 'cotime_guest_status{instance="north",guest="press"}', values: -1x8}
-      - {series: 'cotime_guest_status{instance="north",guest="lathe"}', values: 2x8}
-      - {series: 'cotime_guest_status{instance="south",guest="press"}', values: 2x8}
+      - {series: 'cotime_guest_holdover_margin_seconds{instance="north",guest="press"}', values: 0x8}
+      - {series: 'cotime_guest_holdover_margin_seconds{instance="north",guest="lathe"}', values: 2x8}
+      - {series: 'cotime_guest_status{instance="south",guest="press"}', values: -1x8}
+      - {series: 'cotime_guest_holdover_margin_seconds{instance="south",guest="press"}', values: 26x8}
       - {series: 'cotime_guest_widest_recent_error_bound_seconds{instance="north",guest="press"}', values: 0.5x8}
       - {series: 'cotime_guest_widest_recent_error_bound_seconds{instance="north",guest="lathe"}', values: 0.25x8}
       - {series: 'cotime_guest_widest_recent_error_bound_seconds{instance="south",guest="press"}', values: 0.25x8}
