@@ -63,8 +63,13 @@ Problem why_not_serving(const json& daemon) {
 }
 
 std::vector<Finding> check_daemon(const json& daemon, bool excused) {
-  if (daemon.at("serving") == true)
-    return {check_reference(daemon), {"daemon", kOk, "serving"}, check_shortfalls("the daemon", daemon)};
+  if (daemon.at("serving") == true) {
+    const Finding unseen{"features", kUnknown,
+                         "until the daemon has a guest, only its log shows what it lacks"};
+    return {check_reference(daemon),
+            {"daemon", kOk, "serving"},
+            daemon.at("reference") == "unknown" ? unseen : check_shortfalls("the daemon", daemon)};
+  }
   if (excused) return {check_reference(daemon), {"daemon", kAffected, "not serving"}};
   const auto [detail, fix] = why_not_serving(daemon);
   return {check_reference(daemon), {"daemon", kBroken, detail, fix}};

@@ -71,6 +71,15 @@ TEST(Diagnosis, NamesEachShortfallWithItsFix) {
   }
 }
 
+TEST(Diagnosis, DoesNotCallADaemonWithoutGuestsFreeOfShortfalls) {
+  const std::vector<Finding> findings =
+      diagnose({{"side", "host"},
+                {"daemon", {{"pid", 1}, {"serving", true}, {"reference", "unknown"}}},
+                {"ring", json::object()},
+                {"guests", json::array()}});
+  EXPECT_EQ(std::ranges::find(findings, "features", &Finding::link)->grade, Grade::kUnknown);
+}
+
 TEST(Diagnosis, NamesTheCommandThatStartsANewEpoch) {
   records::GuestReport report = synced_report();
   report.sync.needs_new_epoch = 1;
