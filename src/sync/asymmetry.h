@@ -1,72 +1,68 @@
 // Learns how the round trip divides between the two directions.
 //
-// One exchange cannot tell asymmetry from offset, but a change can be told apart: the round trip does not
-// depend on the clocks, so when it moves, the path has changed, and the oscillator's recent behaviour shows
-// which direction moved. The estimate then follows the other direction alone, whatever the first goes on to
-// do. Real paths are nearly even most of the time, so an asymmetry estimate needs a large, clear change, and
-// ends as soon as the path looks even again.
+// One exchange cannot tell asymmetry from offset. But the offset does not jump. So if the rounds' midpoints
+// leave a settled estimate, and the round trip is long enough to explain that, the path has changed. The
+// asymmetry is then the distance between the two. A shared oscillator's line stays where it is, and so shows
+// a ramp as well as a step. An own oscillator's filter follows a ramp as it follows wander, and shows only a
+// step.
 #pragma once
 
-#include <cstdint>
-#include <optional>
+#include <array>
+#include <cstddef>
 
 #include "sync/offset.h"
-#include "sync/path_history.h"
 
 namespace cotime::sync {
 
 class Asymmetry {
  public:
+  // One block of rounds.
   struct Measurement {
-    Delays delays;           // By `state`.
-    StateEstimate state;     // At the time of the measurement.
-    double state_deviation;  // How wrong its offset may well be.
-    double noisiness;        // The variance of `delays`, relative to that of a whole block.
-    double frequency_deviation;
-  };
-
-  struct Finding {
-    double offset = 0;    // What the delays imply.
-    double variance = 0;  // Of that, from the path's jitter and from changes that could not be placed.
-    std::optional<StateEstimate>
-        undisturbed;  // If a ramp has been pulling the estimate: where it would be otherwise.
+    RawTime at{};
+    Delays delays;         // By the estimate.
+    bool by_line = false;  // The estimate is a shared oscillator's line.
+    double deviation = 0;  // How wrong the estimate may well be.
+    double noisiness = 1;  // The variance of `delays`, relative to that of a whole block.
   };
 
   // `stored` has the sign of base/time.h.
-  explicit Asymmetry(double stored = 0) : stored_(stored), value_(stored) {}
+  explicit Asymmetry(double stored = 0) : value_(stored) {}
 
-  // The estimate has started afresh, so its past says nothing about the next change.
-  void forget_state() { history_.forget_states(); }
+  // The estimate has started afresh, so it cannot judge the path until it has settled.
+  void forget_estimate() { blocks_on_estimate_ = 0; }
 
-  [[nodiscard]] Finding weigh(const Measurement& measurement);
+  // Returns the variance of the block's midpoint, from jitter and from changes that are not yet learned.
+  [[nodiscard]] double add(const Measurement& measurement);
 
   [[nodiscard]] double value() const { return value_; }
 
  private:
-  enum class Follow : std::uint8_t { kBoth, kToHost, kToGuest };
+  // From second differences, which a ramp does not raise; and clipped, so that a step hardly does.
+  struct Jitter {
+    double deviation = 10;
+    double last = 0;
+    double last_rise = 0;
 
-  void begin(double asymmetry, double round_trip);
-  [[nodiscard]] bool place_step(const Measurement& measurement, const Delays& before, double threshold);
-  [[nodiscard]] std::optional<StateEstimate> place_ramp(const Measurement& measurement, double threshold);
-  void settle(const Measurement& measurement, double threshold);
-  void follow(Follow direction, const Delays& delays);
+    void add(double delay, double scale);
+  };
 
-  // How the present asymmetry estimate divides this round trip.
-  [[nodiscard]] Delays divide(double round_trip) const;
+  // The path is judged by the quickest of so many blocks, so that a passing delay teaches nothing.
+  static constexpr std::size_t kRecentBlocks = 3;
 
-  // The direction that made little of the change, or kBoth.
-  [[nodiscard]] static Follow stood_still(const Delays& before, const Delays& now);
+  // `least` is the smallest asymmetry that is believed.
+  void learn(const Measurement& measurement, const Delays& best, double least);
+  void fade(RawTime now);
 
-  Follow following_ = Follow::kBoth;
-  double followed_delay_ = 0;
-  double stored_;  // Until the first whole block.
   double value_;
-  double unwitnessed_ = 0;  // The part of the asymmetry estimate that is hearsay or noise, and so fades.
-  std::optional<RawTime> measured_at_;
-  double least_round_trip_ = 0;
-  double even_round_trip_ = 0;  // The usual level while there is no asymmetry estimate.
-  double even_blocks_ = 0;
-  PathHistory history_;
+  double fading_ = 0;    // The part of the value that was handed down to this agent, and so fades.
+  double level_ = 0;     // The least round trip of the recent blocks.
+  double cleanest_ = 0;  // The least round trip that the path is known to have without asymmetry.
+  RawTime last_at_{};
+  std::size_t blocks_ = 0;
+  std::size_t blocks_on_estimate_ = 0;
+  std::array<Delays, kRecentBlocks> recent_{};
+  Jitter to_host_;
+  Jitter to_guest_;
 };
 
 }  // namespace cotime::sync

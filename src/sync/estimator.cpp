@@ -52,7 +52,7 @@ void Estimator::restart() {
   rounds_ = 0;
   prediction_ = {};
   block_.clear();
-  asymmetry_.forget_state();
+  asymmetry_.forget_estimate();
 }
 
 Delays Estimator::delays_of(const Bracket& bracket) {
@@ -71,14 +71,14 @@ void Estimator::add(const Delays& delays) {
   delay_variation_.add(delays);
 }
 
-void Estimator::end_round(const Proved& proved, Nanos period) {
+void Estimator::end_round(const Proved& proved, Nanos period, const std::optional<StateEstimate>& line) {
   if (!round_) return;
   delay_variation_.end_round();
   const auto whole_block = std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds);
   // The estimate has wandered through a long gap, so delays from either side of it do not compare.
   if (block_.rounds() > 0 && proved.at - block_.first() > 4 * kBlockSpan) {
     const double before = state().offset_at(proved.at);
-    end_block(proved, whole_block);
+    end_block(proved, whole_block, line);
     round_ = round_->if_offset_rose(state().offset_at(proved.at) - before);
   }
   block_.add(proved.at, *round_, exchanges_);
@@ -87,7 +87,7 @@ void Estimator::end_round(const Proved& proved, Nanos period) {
 
   const std::size_t wanted = std::min(rounds_ / kRoundsPerBlockRound, whole_block);
   if (block_.rounds() >= wanted || proved.at - block_.first() >= 2 * kBlockSpan)
-    end_block(proved, whole_block);
+    end_block(proved, whole_block, line);
 }
 
 StateEstimate Estimator::guess(RawTime time) const {
@@ -101,22 +101,23 @@ Calibration Estimator::calibration() const {
   return {reciprocal_error(state().frequency) / kPpb, std::llround(asymmetry_.value())};
 }
 
-void Estimator::end_block(const Proved& proved, std::size_t whole_block) {
+void Estimator::end_block(const Proved& proved, std::size_t whole_block,
+                          const std::optional<StateEstimate>& line) {
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(whole_block) / static_cast<double>(block_.rounds());
-  const Asymmetry::Finding finding =
-      asymmetry_.weigh({block_.least(), state(), std::sqrt(kalman_.offset_variance()), noisiness,
-                        std::sqrt(kalman_.frequency_variance())});
+  const Delays least = block_.least();
+  const double to_line = line ? line->offset_at(state().at) - state().offset : 0;
   const double thinness = static_cast<double>(whole_block) / block_.weight();
-  // An asymmetry estimate rests on one direction alone, so the other's variation does not matter.
-  const double offset =
-      finding.offset + (asymmetry_.value() == 0 ? delay_variation_.asymmetry(block_.rounds()) : 0);
+  const double variance = asymmetry_.add({state().at, least.if_offset_rose(to_line), line.has_value(),
+                                          std::sqrt(kalman_.offset_variance()), noisiness}) +
+                          thinness * square(kBlockDeviation);
+  // A learned asymmetry already includes what delay variation adds.
+  const double asymmetry =
+      asymmetry_.value() != 0 ? asymmetry_.value() : delay_variation_.asymmetry(block_.rounds());
+  const double innovation = asymmetry - least.asymmetry();
   block_.clear();
-  if (finding.undisturbed) inherit(*finding.undisturbed);
 
   // An innovation far beyond the variances means that the estimate is wrong.
-  const double variance = finding.variance + thinness * square(kBlockDeviation);
-  const double innovation = offset - state().offset;
   if (square(innovation) > square(kOutlierDeviations) * (variance + kalman_.offset_variance()))
     kalman_.doubt(square(innovation));
   kalman_.update(innovation, variance);

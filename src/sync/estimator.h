@@ -32,8 +32,8 @@ class Estimator {
   [[nodiscard]] Delays delays_of(const Bracket& bracket);
 
   void add(const Delays& delays);
-  // `period` is the time since the round before, if none was missed.
-  void end_round(const Proved& proved, Nanos period);
+  // `period` is the time since the round before, if none was missed. `line` is a shared oscillator's.
+  void end_round(const Proved& proved, Nanos period, const std::optional<StateEstimate>& line = {});
 
   // The offset at that time, however long ago the last round was.
   [[nodiscard]] StateEstimate guess(RawTime time) const;
@@ -42,7 +42,7 @@ class Estimator {
   [[nodiscard]] Calibration calibration() const;
 
  private:
-  void end_block(const Proved& proved, std::size_t whole_block);
+  void end_block(const Proved& proved, std::size_t whole_block, const std::optional<StateEstimate>& line);
 
   bool started_ = false;
   std::optional<Delays> round_;

@@ -70,7 +70,7 @@ void Evidence::check_order(RawTime time) {
   if (!empty() && time < own_.latest().at - kStraggler) contradict();
 }
 
-Evidence::Finding Evidence::add(const ptp::Sample& sample) {
+Evidence::Reception Evidence::add(const ptp::Sample& sample) {
   if (sample.t2 < sample.t3) return {ptp::Discard::kImpossible};
   check_order(sample.t2);
   if (!empty() && sample.t2 < own_.latest().at) return {ptp::Discard::kStale};

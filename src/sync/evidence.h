@@ -23,7 +23,7 @@ namespace cotime::sync {
 
 class Evidence {
  public:
-  struct Finding {
+  struct Reception {
     std::optional<ptp::Discard> discard;
     Bracket bracket;  // Unless it was discarded.
   };
@@ -42,7 +42,7 @@ class Evidence {
   void restart();
 
   // After a contradiction, these two count it and start afresh. `asymmetry` is the estimate of the path's.
-  Finding add(const ptp::Sample& sample);
+  Reception add(const ptp::Sample& sample);
   void end_round(double asymmetry);
 
   // A model is about to start at this time.

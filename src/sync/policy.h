@@ -48,6 +48,9 @@ class Policy {
 
   [[nodiscard]] Nanos period() const { return period_; }
 
+  // Whether the present model counts on a shared oscillator.
+  [[nodiscard]] bool rests_on_shared() const { return shared_; }
+
  private:
   void heed_gap(Nanos gap, bool sampled);
   [[nodiscard]] clock::ClockModel keep_lock(const clock::ClockModel& current, const Round& round,

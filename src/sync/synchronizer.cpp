@@ -63,7 +63,10 @@ void Synchronizer::follow(const Timescale& timescale) {
   timescale_ = timescale;
   if (other_limit || !following_) evidence_.assume_steering(timescale.steering_limit_ppm);
   // A resumed proof has allowed for the limit that it first hears of.
-  if (other_id || (other_limit && following_)) disrupt();
+  if (other_id || (other_limit && following_)) {
+    disrupt();
+    withdrawn_ = true;
+  }
   following_ = true;
 }
 
@@ -93,22 +96,24 @@ void Synchronizer::start_afresh() {
 
 std::optional<ptp::Discard> Synchronizer::observe(const ptp::Sample& sample) {
   if (!in_range(sample)) return ptp::Discard::kMalformed;
-  const Evidence::Finding finding = evidence_.add(sample);
+  const Evidence::Reception reception = evidence_.add(sample);
   heed_contradictions();
-  if (!finding.discard) estimate_from(sample, finding.bracket);
-  return finding.discard;
+  if (!reception.discard) estimate_from(sample, reception.bracket);
+  return reception.discard;
 }
 
 ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   evidence_.check_order(from);
   if (excess_) evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns));
   heed_contradictions();
-  if (excess_) estimator_.end_round(evidence_.latest(), policy_.period());
+  if (excess_) estimator_.end_round(evidence_.latest(), policy_.period(), evidence_.line_at(from));
   for (const Path path : kPaths) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
   }
   round_by_path_ = {};
+  const bool unshared = policy_.rests_on_shared() && !evidence_.shared() && !contradicted_;
   ClockModel next = choose_model(current, from);
+  next.withdraws = std::exchange(withdrawn_, false) || unshared || !assurances_.pauses_are_marked ? 1 : 0;
   excess_.reset();
   if (!assurances_.pauses_are_marked) next = unbounded(next);
   next.checked_at = evidence_.empty() ? current.checked_at : evidence_.latest().at;

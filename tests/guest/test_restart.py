@@ -1,5 +1,6 @@
 """What a real agent leaves for its successor."""
 
+import pytest
 from rig import wait_for
 
 
@@ -18,3 +19,24 @@ def test_a_shared_oscillators_evidence_outlives_the_agent(plant):
     assert after["pid"] != before["pid"]
     assert after["evidence_span_ns"] > before["evidence_span_ns"]
     assert after["oscillator"] == "shared"
+
+
+@pytest.mark.parametrize("flags", [("--oscillator", "own"), ("--envelope-step-ppm", 1), ("--max-unchecked-s", 1),
+                                   ("--lane-floor-to-host-ns", 1), ()], ids=str)
+def test_a_restart_with_other_settings_keeps_the_end_of_synced_or_counts_a_disruption(plant, flags):
+    def promise():
+        now = plant.in_guest("press", "now")
+        return now["time_ns"] + now["holdover_margin_ns"], now["disruptions"]
+
+    plant.start_daemon()
+    plant.boot("press")
+    wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 3e9, 20, "a long margin")
+    rounds = plant.in_guest("press", "status")["rounds"]
+    plant.kill(plant.agents["press"])
+    until, disruptions = promise()
+    plant.boot("press", *flags)
+    wait_for(lambda: plant.in_guest("press", "status").get("rounds", 0) > rounds + 4, 20, "rounds")
+    new_until, new_disruptions = promise()
+    shares_no_more = flags[:1] in (("--oscillator",), ("--envelope-step-ppm",))
+    assert new_disruptions - disruptions == shares_no_more
+    assert shares_no_more or new_until >= until - 1e6

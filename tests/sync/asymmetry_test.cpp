@@ -24,6 +24,12 @@ class Hidden : public SettledGuest, public testing::WithParamInterface<bool> {
   }
   World::Delay extra(double delay) { return ramp(delay, delay, 1); }
 
+  void boot_shared(int seed) {
+    rig = Rig(seed);
+    rig.assurances.shared_oscillator = true;
+    rig.world.walk_ppb = 0;
+  }
+
   Tally expect_accurate(double duration_s) {
     Tally tally = rig.run(duration_s);
     EXPECT_EQ(tally.broken(), 0);
@@ -74,23 +80,45 @@ TEST_P(Hidden, SlowRoundsAfterAPauseLeaveNoBelief) {
   }
 }
 
-TEST_P(Hidden, RampsAreFollowedUpAndDown) {
+TEST_P(Hidden, OnASharedOscillatorRampsAreLearnedUpAndDown) {
+  for (const double duration_s : {0.5, 5.0, 20.0}) {
+    boot_shared(1);
+    rig.run(60);
+    for (int cycle = 0; cycle < 2; ++cycle) {
+      direction() = ramp(0, 4000, duration_s);
+      EXPECT_EQ(expect_accurate(duration_s + 1).dropouts, 0);
+      EXPECT_NEAR(learned(), GetParam() ? -2000 : 2000, 100) << duration_s;
+      direction() = ramp(4000, 0, duration_s);
+      EXPECT_EQ(expect_accurate(duration_s + 1).dropouts, 0);
+      EXPECT_EQ(learned(), 0) << duration_s;
+    }
+  }
+}
+
+// A ramp cannot be told from the oscillator's wander.
+TEST_P(Hidden, OnAnOwnOscillatorARampCostsHalfItsSizeWithinTheBoundAndLeavesNothingBehind) {
   for (const double duration_s : {0.5, 5.0, 20.0}) {
     direction() = ramp(0, 4000, duration_s);
-    // Up to 600 ns: no worse than a clock that learns nothing, which is off by half the delay and its noise.
     const Tally early = rig.run(duration_s * 0.15);
     EXPECT_LE(early.worst(), 350);
-    EXPECT_EQ(early.broken() + early.dropouts, 0);
-    const Tally rising = rig.run(duration_s * 0.25 + 3);
-    EXPECT_LE(rising.worst(), kWhileKeepingSynced);
-    EXPECT_EQ(rising.dropouts + expect_accurate(duration_s * 0.6 + 1).dropouts, 1);
-
+    const Tally rising = rig.run(duration_s * 0.85 + 4);
     direction() = ramp(4000, 0, duration_s);
-    expect_accurate(duration_s * 0.6);
-    const Tally falling = rig.run(duration_s * 0.4 + 0.5);
-    EXPECT_LE(falling.worst(), kWhileKeepingSynced);
-    EXPECT_EQ(rising.broken() + falling.broken() + falling.dropouts + expect_accurate(5).dropouts, 0);
+    const Tally falling = rig.run(duration_s + 2);
+    EXPECT_LE(std::max(rising.worst(), falling.worst()), 2150);
+    EXPECT_EQ(early.dropouts + rising.dropouts + falling.dropouts + expect_accurate(5).dropouts, 1);
+    EXPECT_EQ(early.broken() + rising.broken() + falling.broken(), 0);
+    EXPECT_EQ(learned(), 0);
   }
+}
+
+TEST_P(Hidden, AStepThatEbbsSlowlyIsUnlearned) {
+  direction() = extra(4000);
+  rig.run(5);
+  direction() = ramp(4000, 0, 20);
+  expect_accurate(10);
+  EXPECT_LE(rig.run(11).worst(), kWhileKeepingSynced);
+  expect_accurate(2);
+  EXPECT_EQ(learned(), 0);
 }
 
 TEST_P(Hidden, ASlowRampWithOutagesIsNeverWorseThanLearningNothing) {
@@ -106,34 +134,43 @@ TEST_P(Hidden, ASlowRampWithOutagesIsNeverWorseThanLearningNothing) {
   }
 }
 
-TEST_P(Hidden, ASlowRampIsLearnedOnAWarmingOscillator) {
-  for (int seed = 0; seed < 16; ++seed) {
-    rig = Rig(seed);
-    rig.world.wander = thermal_sine(seed);
-    rig.run(5);
-    direction() = ramp(0, 600, 5);
-    rig.run(6);
-    EXPECT_LE(rig.run(1).worst(), 50) << "seed " << seed;
+// Real round trips jump by 400 ns several times a second, in both directions alike.
+TEST_P(Hidden, OnASharedOscillatorARampIsLearnedSavedAndUsedAfterARebootAmidMovesBetweenCores) {
+  for (int seed = 0; seed < 20; ++seed) {
+    const auto run_moving = [&](double duration_s, const World::Delay& dirty) {
+      std::int64_t worst = 0;
+      for (const double end = rig.world.elapsed() + duration_s; rig.world.elapsed() < end;) {
+        const double nearer = rig.world.chance(0.5) ? 200 : 0;
+        direction() = [=](World& world, Path path) { return dirty(world, path) - nearer; };
+        other_direction() = extra(-nearer);
+        worst = std::max(worst, quantile(rig.run(rig.world.exponential(0.3)).synced_errors, 1));
+      }
+      return worst;
+    };
+    boot_shared(seed);
+    run_moving(5, extra(0));
+    run_moving(5, ramp(0, 700, 3));
+    const Calibration saved = rig.synchronizer().diagnostics().calibration;
+    boot_shared(seed);
+    rig.synchronizer().adopt(saved);
+    EXPECT_LE(run_moving(3, extra(700)), 200) << "seed " << seed;  // Else 350.
+    EXPECT_EQ(rig.reading().status, Status::kSynced);
   }
 }
 
-TEST_P(Hidden, ARampIsLearnedSavedAndUsedAfterARebootOnEitherOscillator) {
-  for (int seed = 0; seed < 20; ++seed) {
-    const auto boot = [&] {
-      rig = Rig(seed);
-      rig.assurances.shared_oscillator = seed % 2 == 0;  // And then 8 rounds a second.
-      rig.world.walk_ppb = rig.assurances.shared_oscillator ? 0 : 1;
-    };
-    boot();
-    rig.run(5);
-    direction() = ramp(0, 700, 3);
-    rig.run(5);
-    const Calibration saved = rig.synchronizer().diagnostics().calibration;
-    boot();
-    direction() = extra(700);
-    rig.synchronizer().adopt(saved);
-    EXPECT_LE(quantile(rig.run(3).synced_errors, 1), 200) << "seed " << seed;  // Else 350.
-    EXPECT_EQ(rig.reading().status, Status::kSynced);
+TEST_P(Hidden, AStepIsLearnedFromRoundsThatComeFarApart) {
+  const auto run_seldom = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      rig.run(1e-6);
+      rig.run_without_agent(rig.world.uniform(0.01, 0.3));
+    }
+  };
+  for (const bool shared : {false, true}) {
+    if (shared) boot_shared(1);
+    run_seldom(60);
+    direction() = extra(4000);
+    run_seldom(20);
+    EXPECT_NEAR(learned(), GetParam() ? -2000 : 2000, 150) << shared;
   }
 }
 
@@ -145,16 +182,6 @@ TEST_P(Hidden, ARampSoonAfterABootIsNeverWorseThanLearningNothing) {
     direction() = ramp(0, 500, 3);
     rig.run(5);
     EXPECT_LE(rig.run(1).worst(), 270) << "seed " << seed;
-  }
-}
-
-TEST_P(Hidden, ARampThatFollowsAFallAtOnceIsLearnedToo) {
-  for (int cycle = 0; cycle < 4; ++cycle) {
-    direction() = ramp(0, 4000, 10);
-    rig.run(10);
-    EXPECT_LE(std::abs(rig.error()), 100) << "cycle " << cycle;
-    direction() = ramp(4000, 0, 10);
-    rig.run(10);
   }
 }
 

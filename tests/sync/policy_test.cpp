@@ -151,8 +151,23 @@ TEST(Promise, OneMadeOnASharedOscillatorLapsesWhenThatIsNoLongerVouchedFor) {
     ASSERT_GT(margin_of(rig), 20s);
     if (restarts) rig.restart_agent();
     rig.assurances.shared_oscillator = false;
-    EXPECT_EQ(rig.run(0.001).dropouts, 0);
+    const Tally tally = rig.run(0.001);
+    EXPECT_EQ(tally.dropouts + tally.shortened, 0);  // A disruption was counted.
     EXPECT_LT(margin_of(rig), 2s);
+  }
+}
+
+TEST(Promise, WithdrawingAnyOtherAssuranceCountsAsADisruptionToo) {
+  const std::vector<std::function<void(Rig&)>> withdrawals{
+      [](Rig& rig) { rig.assurances.pauses_are_marked = false; },
+      [](Rig& rig) { rig.timescale.steering_limit_ppm = 1; }};
+  for (const auto& withdraw : withdrawals) {
+    Rig rig(1);
+    rig.run(3);
+    withdraw(rig);
+    const Tally tally = rig.run(0.001);
+    EXPECT_EQ(tally.dropouts, 1);
+    EXPECT_EQ(tally.shortened, 0);
   }
 }
 

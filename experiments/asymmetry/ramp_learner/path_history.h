@@ -7,7 +7,7 @@
 
 #include "sync/offset.h"
 
-namespace cotime::sync {
+namespace cotime::sync::ramp_learner {
 
 class PathHistory {
  public:
@@ -65,4 +65,4 @@ class PathHistory {
   std::array<Baseline, kBaselines> baselines_{};
 };
 
-}  // namespace cotime::sync
+}  // namespace cotime::sync::ramp_learner

@@ -1,10 +1,10 @@
-#include "sync/path_history.h"
+#include "ramp_learner/path_history.h"
 
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
-namespace cotime::sync {
+namespace cotime::sync::ramp_learner {
 namespace {
 
 using namespace std::chrono_literals;
@@ -101,4 +101,4 @@ std::optional<PathHistory::Change> PathHistory::change(RawTime now, double thres
   return chosen;
 }
 
-}  // namespace cotime::sync
+}  // namespace cotime::sync::ramp_learner
