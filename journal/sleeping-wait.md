@@ -61,7 +61,20 @@ We then replayed a minute of wake-ups from the busy machine through other rules:
 
 Every rule that adapts lies on one curve, and a fixed margin is worse. So the plain quantile stays, at 1 in 200.
 
-## What is left
+## The result
 
-A thread that sleeps can be woken late by the host, and one that spins cannot. At 4 kHz one sleeping thread leaves two guests apart two to six times as often as a
-spin loop does: 0.09 to 0.13% against 0.02 to 0.07%. No margin that fits in the period closes that gap. [A backup](cycle.md) does: 0.003 to 0.03%, for 63 to 72% of a core.
+`bench_actuator`, seven pairs of guests. This machine was quieter than that of the runs with 1 in 400, though 0.3.0 took about the same CPU on both. Cells are as above.
+
+| | 1 kHz, 39,900 ticks | 1 kHz, 26,600 ticks | 1 kHz at normal priority, 10,500 ticks | 4 kHz, 72,800 ticks |
+|---|---|---|---|---|
+| a spin loop | 0.035; 100 | 0.030; 100 | 0.076; 100 | 0.047; 100 |
+| 0.3.0 | 0.045; 16 | 0.045; 17 | 0.143; 17 | 0.060; 72 |
+| `cotime_wait_until` | 0.038; 10 | 0.071; 11 | 0.114; 13 | 0.066; 35 |
+| a cycle | 0.028; 9.7 | 0.038; 11 | 0.086; 12 | 0.076; 33 |
+| a cycle with a backup | 0.008; 14 | 0.000; 15 | 0.000; 16 | 0.003; 50 |
+
+One thread is now about as punctual as before, for two thirds of the CPU at 1 kHz and half at 4 kHz. It cannot be much more punctual, since a spin loop is not.
+Fewer late pairs take [a second thread](cycle.md).
+
+A thread that sleeps can be woken late by the host, and one that spins cannot. At 4 kHz one sleeping thread left two guests apart 1.5 times as often as a spin loop here.
+In the noisier runs it was two to six times: 0.09 to 0.13% against 0.02 to 0.07%. With a backup it was 0.003 to 0.03%.

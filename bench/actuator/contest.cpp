@@ -145,7 +145,8 @@ nlohmann::ordered_json compete(const Trial& trial, std::vector<Contender> conten
 
   std::minstd_rand random(std::random_device{}());
   const std::int64_t spacing = kTurnNs + lead_in(trial.period_ns) + 2 * trial.period_ns;
-  const std::size_t rounds = std::max(1.0, seconds * 1e9 / static_cast<double>(spacing * contenders.size()));
+  const std::size_t rounds =
+      std::max(1UL, static_cast<std::size_t>(seconds * 1e9) / spacing / contenders.size());
   std::int64_t first = cotime_now(guests[0].clock.get()).time_ns + 300'000'000;
   for (std::size_t turn = 0; turn < rounds * contenders.size(); ++turn) {
     for (Guest& guest : guests) guest.add_turn(trial.period_ns, first);

@@ -33,7 +33,7 @@ void sleep(Turn& turn) {
     // The kernel's clock may run faster than the reference.
     for (std::int64_t left = 0; (left = deadline - turn.now()) > 0;) {
       const timespec span = to_timespec(Nanos{left});
-      ::clock_nanosleep(CLOCK_MONOTONIC, 0, &span, nullptr);
+      static_cast<void>(::clock_nanosleep(CLOCK_MONOTONIC, 0, &span, nullptr));
     }
   });
 }

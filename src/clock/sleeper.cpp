@@ -68,7 +68,9 @@ Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctua
   return left <= kNotice ? spare : spare / (spare / slice + 1);
 }
 
-bool sleep_slice(const Reader& reader, Nanos span, const BlockedSignals& blocked) {
+// AddressSanitizer does not see a cancellation unwind this frame, and would leave it poisoned.
+[[gnu::no_sanitize("address")]] bool sleep_slice(const Reader& reader, Nanos span,
+                                                 const BlockedSignals& blocked) {
   const RawTime due = reader.counter().now() + span;
   const timespec timeout = to_timespec(span);
   if (::ppoll(nullptr, 0, &timeout, &blocked.usual()) != 0 && errno == EINTR) return false;

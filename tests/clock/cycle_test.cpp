@@ -1,13 +1,13 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
 #include <sys/resource.h>
-#include <sys/wait.h>
 
 #include <csignal>
 #include <future>
 #include <thread>
 
 #include "base/kernel_clocks.h"
+#include "clock/confinement.h"
 #include "clock/rig.h"
 
 namespace cotime::clock {
@@ -242,14 +242,11 @@ TEST_F(Cycle, GoesOnInAForkedChildWhoeverHeldATick) {
   hold_second_tick();
   rig.advance(10ms);
   const auto child_gets_the_next = [&] {
-    const pid_t child = ::fork();
-    if (child == 0) {
+    const auto next = [&] {
       ::alarm(10);
-      ::_exit(wait() == Given(COTIME_ON_TIME, 10'023, 0) ? 0 : 1);
-    }
-    int status = -1;
-    ::waitpid(child, &status, 0);
-    EXPECT_EQ(status, 0);
+      return wait() == Given(COTIME_ON_TIME, 10'023, 0) ? 0 : 1;
+    };
+    EXPECT_EQ(in_child(next), 0);
   };
   child_gets_the_next();
   std::jthread(child_gets_the_next).join();
@@ -318,32 +315,32 @@ TEST(RunningCycle, GivesRacingThreadsEachTickOnceInOrderAndNeverEarly) {
 
 // The kernel kills a real-time thread that runs for RLIMIT_RTTIME without a sleep. Where the test may not
 // have that priority, it keeps the same account itself.
-[[noreturn]] void run_at_4_khz_and_exit(const Handle& clock, Nanos duration) {
+int run_at_4_khz(const Handle& clock, Nanos duration) {
   constexpr Nanos kLimit = 200ms;
   constexpr rlimit kLimitUs{kLimit / 1us, kLimit / 1us};
   constexpr sched_param kPriority{.sched_priority = 1};
-  if (::setrlimit(RLIMIT_RTTIME, &kLimitUs) != 0) ::_exit(2);
+  if (::setrlimit(RLIMIT_RTTIME, &kLimitUs) != 0) return 2;
   ::sched_setscheduler(0, SCHED_FIFO, &kPriority);
   const OpenCycle cycle = open_cycle(clock, 250us, 0us, 50us);
   const std::int64_t end = now(clock).time_ns + duration.count();
   long sleeps = -1;
   Nanos cpu_at_sleep{};
   for (cotime_tick tick{}; tick.deadline_ns < end;) {
-    if (cotime_cycle_wait(cycle.get(), &tick) < 0) ::_exit(3);
+    if (cotime_cycle_wait(cycle.get(), &tick) < 0) return 3;
     rusage usage{};
     ::getrusage(RUSAGE_THREAD, &usage);
     const Nanos cpu = read_clock(CLOCK_THREAD_CPUTIME_ID);
     if (std::exchange(sleeps, usage.ru_nvcsw) != usage.ru_nvcsw) cpu_at_sleep = cpu;
-    if (cpu - cpu_at_sleep > kLimit) ::_exit(1);
+    if (cpu - cpu_at_sleep > kLimit) return 1;
     while (now(clock).time_ns < tick.woke.time_ns + 50'000) continue;  // The controller's work.
   }
-  ::_exit(0);
+  return 0;
 }
 
 void expect_to_live_under_rttime(Nanos duration) {
   Rig rig(Ticking::kRunning);
   rig.set();
-  EXPECT_EXIT(run_at_4_khz_and_exit(rig.open(), duration), testing::ExitedWithCode(0), "");
+  EXPECT_EQ(in_child([&] { return run_at_4_khz(rig.open(), duration); }), 0);
 }
 
 TEST(RunningCycle, LivesAt4KhzUnderRttime) { expect_to_live_under_rttime(2s); }

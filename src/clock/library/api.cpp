@@ -4,8 +4,6 @@
 #include <cerrno>
 #include <cstdlib>
 #include <cstring>
-#include <new>
-#include <system_error>
 
 #include "base/default_paths.h"
 #include "clock/library/handle.h"
@@ -18,16 +16,8 @@ int cotime_open(const char* path, cotime_clock** clock) {
   if (clock == nullptr) return -EINVAL;
   *clock = nullptr;
   const cotime::clock::Unobtrusive unobtrusive;
-  try {
-    *clock = new cotime_clock(path != nullptr ? path : cotime::chosen_clock_page());
-    return 0;
-  } catch (const std::system_error& error) {
-    return -error.code().value();
-  } catch (const std::bad_alloc&) {
-    return -ENOMEM;
-  } catch (const std::exception&) {
-    return -EINVAL;
-  }
+  return cotime::clock::result_of(
+      [&] { *clock = new cotime_clock(path != nullptr ? path : cotime::chosen_clock_page()); });
 }
 
 void cotime_close(cotime_clock* clock) { delete clock; }

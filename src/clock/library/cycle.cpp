@@ -9,8 +9,6 @@
 #include <bit>
 #include <cerrno>
 #include <cstring>
-#include <new>
-#include <system_error>
 #include <utility>
 
 #include "clock/library/handle.h"
@@ -100,8 +98,7 @@ class Cycle {
     return kShortestSleep * (std::max(refusals, kSpinsForHolder) - kSpinsForHolder);
   }
 
-  // Fills in the tick that would be given now. The spin and the claim share it, so it is warm when it
-  // matters.
+  // Fills in the tick that would be given now. The spin runs it too, which keeps it warm for the claim.
   [[nodiscard, gnu::noinline]] Prospect look(Punctuality punctuality, cotime_tick& tick) const {
     const cotime_reading& now = tick.woke = reader_.now();
     const std::int64_t period = schedule_.period;
@@ -176,14 +173,8 @@ int cotime_cycle_open(cotime_clock* clock, int64_t period_ns, int64_t phase_ns, 
   if (clock == nullptr || phase_ns < 0 || phase_ns >= period_ns ||
       period_ns > cotime::clock::kLongestPeriod.count() || tolerance_ns < 0 || max_error_ns < 0)
     return -EINVAL;
-  try {
-    *cycle = new cotime_cycle(clock->reader, {period_ns, phase_ns, tolerance_ns, max_error_ns});
-    return 0;
-  } catch (const std::system_error& error) {
-    return -error.code().value();
-  } catch (const std::bad_alloc&) {
-    return -ENOMEM;
-  }
+  return cotime::clock::result_of(
+      [&] { *cycle = new cotime_cycle(clock->reader, {period_ns, phase_ns, tolerance_ns, max_error_ns}); });
 }
 
 void cotime_cycle_close(cotime_cycle* cycle) { delete cycle; }

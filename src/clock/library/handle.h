@@ -1,5 +1,9 @@
-// What the C API's handle holds.
+// What the C API's handle holds, and how its objects are made.
 #pragma once
+
+#include <cerrno>
+#include <new>
+#include <system_error>
 
 #include "clock/reader.h"
 
@@ -8,3 +12,22 @@ struct cotime_clock {
 
   cotime::clock::Reader reader;
 };
+
+namespace cotime::clock {
+
+// Runs `open`, and returns 0 or the negative errno of what it throws.
+template <class Open>
+[[nodiscard]] int result_of(Open open) {
+  try {
+    open();
+    return 0;
+  } catch (const std::system_error& error) {
+    return -error.code().value();
+  } catch (const std::bad_alloc&) {
+    return -ENOMEM;
+  } catch (const std::exception&) {
+    return -EINVAL;
+  }
+}
+
+}  // namespace cotime::clock

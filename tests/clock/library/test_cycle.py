@@ -26,7 +26,8 @@ def test_two_threads_share_the_ticks_and_may_end_with_one_in_hand(clock):
         for thread in threads:
             thread.join()
     assert ticks[0].deadline_ns % MS == 300
-    assert all(later.deadline_ns - tick.deadline_ns == (later.missed + 1) * MS for tick, later in pairwise(ticks))
+    for tick, later in pairwise(ticks):
+        assert later.deadline_ns - tick.deadline_ns == (later.missed + 1) * MS
     for outcome, deadline_ns, _, reading in ticks:
         assert reading.time_ns >= deadline_ns
         assert outcome is (Outcome.ON_TIME if reading.time_ns - deadline_ns <= 50_000 else Outcome.LATE)
