@@ -63,6 +63,8 @@ def alerts_for_guest(faults, guest, gaps):
         "CotimeGuestSilent": len(away) > 2 or any(span.until - span.at > 15 for span in away),
         "CotimeGuestRebooted": boots,
         "CotimeGuestFoundWrong": timeline.lost_regions,
+        "CotimeGuestStarved": any(span.until - span.at > 25 for span in away),
+        "CotimeGuestUnserved": any(span.until - span.at > 25 for span in timeline.outages + timeline.unclean),
         "CotimeGuestHasNoMarker": unvouched,
         "CotimeGuestAssumptionFalse": unvouched and timeline.pauses,
     }

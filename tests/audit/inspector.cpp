@@ -7,6 +7,7 @@
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
 //   epoch ID LAST_BEFORE FIRST_AFTER
+//   undisturbed FIRST LAST                    bounded readings of one handle, with no disruption between
 //   stood FIRST LAST                          readings that all had one time, for over 100 ms
 //   error NS COUNT                            true error while SYNCED, at the far end of narrow brackets
 //   certain NS                                the most by which a SYNCED reading lay outside its bracket
@@ -125,6 +126,7 @@ class Inspector {
   void finish() const {
     if (gap_first_ != 0) print_gap(0);
     print_stand();
+    print_undisturbed();
     if (seen_from_ != 0) std::cout << "seen " << seen_from_ << ' ' << last_.after << '\n';
     for (std::size_t ns = 0; ns < errors_.size(); ++ns) {
       if (errors_[ns] > 0) std::cout << "error " << ns << ' ' << errors_[ns] << '\n';
@@ -156,6 +158,10 @@ class Inspector {
     check_step(reading, continues && !in_stairs);
     check_lead(reading, disruptions);
     check_overshoot(reading, continues);
+    if (!continues || !reading.bounded() || !last_.bounded()) {
+      print_undisturbed();
+      undisturbed_from_ = reading.after;
+    }
     note(reading);
     last_ = reading;
   }
@@ -352,6 +358,11 @@ class Inspector {
     if (reading.after - reading.before <= 150) ++errors_[std::min<std::size_t>(far, errors_.size() - 1)];
   }
 
+  void print_undisturbed() const {
+    if (last_.before > undisturbed_from_)
+      std::cout << "undisturbed " << undisturbed_from_ << ' ' << last_.before << '\n';
+  }
+
   void print_stand() const {
     if (last_.before - standing_from_ > 100'000'000)
       std::cout << "stood " << standing_from_ << ' ' << last_.before << '\n';
@@ -372,7 +383,7 @@ class Inspector {
   std::set<std::int64_t> left_epochs_;
   Reading last_, lowest_, highest_, last_bounded_;
   bool opened_ = false, stairs_ = false;
-  Ns promised_ = 0, ring_within_ = 0, standing_from_ = 0;
+  Ns promised_ = 0, ring_within_ = 0, standing_from_ = 0, undisturbed_from_ = 0;
   std::int64_t bounded_ = 0, since_bounded_ = 0, synced_translations_ = 0;
   std::pair<Stride, Stride> strides_;
   Ns largest_leap_ = 0, side_ = 0, arrived_ = 0;

@@ -162,6 +162,14 @@ def test_an_agent_that_is_still_starting_has_not_lived_through_a_loss(judge, bac
     assert ("order_across_epochs" in judge(events, {"first": records})) == caught
 
 
+@pytest.mark.parametrize("after, caught", [
+    ([reading(5.6)], True), ([reading(5.6, status=HOLDOVER)], True),
+    ([reading(5.6, disruptions=1)], False), ([unbounded(5.55), reading(5.6)], False),
+])
+def test_a_reader_on_a_lost_region_may_not_miss_a_marker(judge, after, caught):
+    assert ("marker_seen" in judge(NEW_REGION, {"sealed": [reading(4.9), *after]}, alive=60)) == caught
+
+
 DEADLINE = reading(5)["before"]
 
 

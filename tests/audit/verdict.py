@@ -36,6 +36,7 @@ class Hearing:
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
         self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
+        self.markers = [event for event in self.timeline.markers() if event.get("marker", True)]
         self.by_hand = "alive" in scenario
         self.leavings = defaultdict(list)  # By thread: the last SYNCED reading, and the gap after it.
         self.largest = Counter()
@@ -97,6 +98,8 @@ class Hearing:
             self.disrupted.append(Span(*map(self.time, words)))
         elif fact == "epoch":
             self.epochs[words[0]].append(Span(*map(self.time, words[1:])))
+        elif fact == "undisturbed":
+            self.take_undisturbed(*map(self.time, words))
         elif fact == "stood":
             self.take_stand(*map(self.time, words))
         elif fact == "error":
@@ -113,6 +116,13 @@ class Hearing:
         if not self.cut_off(last, "sealed"):
             self.gaps.append(Span(first, last))
             self.leavings[self.thread] += [(last_synced, Span(first, last))] * was_synced
+
+    def take_undisturbed(self, first, last):
+        """The real counter runs on, so a handle that is blind to markers would give no wrong reading here."""
+        for event in self.markers:
+            if first < event["at"] < last + 1:
+                missed = event["until"] + SLACK * (not self.by_hand) < last
+                self.check("marker_seen", not missed, event["until"], f"{self.thread}: it kept its bound")
 
     def take_stand(self, at, until):
         ran = 0 if self.cut_off(at, "sealed", "starved") else self.timeline.agent_ran(at + SLACK, until)
