@@ -12,7 +12,7 @@ add_subdirectory(src/transport)
 add_subdirectory(src/clock)
 
 if(COTIME_PROGRAMS)
-  foreach(part IN ITEMS ptp sync rounds store config control monitor host guest vm qualify cli sim)
+  foreach(part IN ITEMS publish ptp sync rounds store config control monitor host guest vm qualify cli sim)
     add_subdirectory(src/${part})
   endforeach()
   cotime_enforce_layers()

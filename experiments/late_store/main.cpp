@@ -10,9 +10,9 @@
 #include <thread>
 #include <utility>
 
-#include "clock/prompt_store.h"
 #include "platform/counter.h"
 #include "platform/scheduling.h"
+#include "publish/prompt_store.h"
 
 namespace {
 

@@ -72,9 +72,9 @@ Rate rate_at(const ClockModel& model, RawTime now) {
 // Any time that the host has passed is a true tie, however stale. Only one that narrows the reach is taken.
 void tighten_tie(Terms& terms, RawTime now, const records::Dated& passed) {
   if (passed.timescale == 0 || ns(passed.time) == 0) return;
-  if (passed.timescale == terms.tie.timescale && now >= reach(terms, passed.time) && now != terms.tied_at)
+  if (passed.timescale == terms.tie.timescale &&
+      (passed.time <= terms.tie.time || (now != terms.tied_at && now >= reach(terms, passed.time))))
     return;
-  if (passed.timescale == terms.tie.timescale && passed.time < terms.tie.time) return;
   terms.tied_at = now;
   terms.tie = passed;
 }
@@ -94,7 +94,7 @@ void tie(Terms& terms, const Snapshot& snapshot, bool steered) {
     terms.tie.time += elapsed - elapsed / kUsualFrequency;
     terms.tied_at = now;
   }
-  if (!terms.is_bounded()) tighten_tie(terms, snapshot.counter, snapshot.host);
+  tighten_tie(terms, now, snapshot.host);
 }
 
 // A time just below the host's, which a model that the host has left behind is lifted to. It depends on the
@@ -167,8 +167,9 @@ Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& ve
   if (signal.present() && !signal.voided() && before.markers.signal.present() &&
       signal.alarms() != before.markers.signal.alarms()) {
     next.tie = {};
-  } else if (snapshot.marked.timescale == next.tie.timescale) {
-    tighten_tie(next, snapshot.counter, snapshot.marked);
+  } else if (next.tie.timescale == before.timescale) {
+    tighten_tie(next, snapshot.counter,
+                {before.timescale, vouched(before, snapshot, verdict.disruption == Disruption::kMarker)});
   }
   tighten_tie(next, snapshot.counter, snapshot.host);
   return next;
@@ -178,6 +179,7 @@ Handover handed_over(const Terms& before, const Snapshot& last, const Verdict& v
                      const std::optional<Snapshot>& new_region) {
   Handover next{before, verdict.disruption};
   next.terms.model = model_in_force(before, last);
+  tighten_tie(next.terms, last.counter, last.host);
   if (verdict.disruption != Disruption::kNone) next.terms = disrupted(before, last, verdict);
   next.terms.model.epoch += kNextSetting;
   if (verdict.disruption == Disruption::kNone) ++next.terms.disruptions;

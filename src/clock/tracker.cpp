@@ -8,8 +8,7 @@
 #include <charconv>
 #include <system_error>
 
-#include "base/kernel_clocks.h"
-#include "clock/lender.h"
+#include "clock/loan.h"
 
 namespace cotime::clock {
 namespace {
@@ -46,12 +45,11 @@ Tracker::Tracker(const std::filesystem::path& page)
       copy_(beside(page, kCopySuffix)),
       lender_(beside(page, kLenderSuffix)) {
   MappedPair first;
-  int failure = open(nullptr, kPatienceAtOpening, first);
+  int failure = open(nullptr, kPatienceAtOpening / 2, first);
   // The agent answered, but is busy or between two pages.
-  const Nanos end = read_clock(CLOCK_MONOTONIC) + kPatienceAtOpening;
-  for (Nanos left; failure == EBUSY && (left = end - read_clock(CLOCK_MONOTONIC)) > kRetry;) {
+  for (Nanos waited{}; failure == EBUSY && waited < kPatienceAtOpening / 2 - kRetry; waited += 2 * kRetry) {
     ::usleep(kRetry / std::chrono::microseconds{1});
-    failure = open(nullptr, left - kRetry, first);
+    failure = open(nullptr, kRetry, first);
   }
   // A handle without the region would miss its markers, unless that is an absent device, which has none.
   if (failure == EBUSY || failure == ENODEV) {
@@ -82,6 +80,7 @@ int Tracker::open(const Pair* earlier, Nanos patience, MappedPair& result) noexc
   if (earlier == nullptr || seccomp_filters() <= filters_) {
     const Loan loan = borrow(lender_.c_str(), patience);
     if (loan.failure == EMFILE) return EMFILE;
+    if (loan.failure == ETIMEDOUT) return EBUSY;
     if (loan.failure == 0) failure = attach(loan.files);
     if (loan.failure == 0 && failure != 0 && failure != EAGAIN) return EBUSY;
   }

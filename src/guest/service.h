@@ -9,10 +9,10 @@
 
 #include "base/calibration.h"
 #include "base/packet.h"
-#include "clock/writer.h"
 #include "guest/options.h"
 #include "platform/mapping.h"
 #include "ptp/sample.h"
+#include "publish/writer.h"
 #include "records/guest_report.h"
 #include "records/host_info.h"
 #include "rounds/burst.h"

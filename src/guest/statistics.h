@@ -7,8 +7,8 @@
 #include <optional>
 
 #include "clock/clock_model.h"
-#include "clock/writer.h"
 #include "ptp/sample.h"
+#include "publish/writer.h"
 #include "records/guest_report.h"
 
 namespace cotime::guest {

@@ -7,7 +7,6 @@
 #include <stop_token>
 
 #include "base/handoff.h"
-#include "clock/writer.h"
 #include "guest/evidence_keeper.h"
 #include "guest/exchanger.h"
 #include "guest/link.h"
@@ -17,6 +16,7 @@
 #include "guest/statistics.h"
 #include "guest/vouching.h"
 #include "platform/stop_signal.h"
+#include "publish/writer.h"
 #include "rounds/agent_machine.h"
 #include "transport/follower.h"
 #include "transport/latest.h"

@@ -6,9 +6,9 @@
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
-#include <cstdlib>
 #include <ctime>
 
+#include "base/random.h"
 #include "base/time.h"
 
 namespace cotime::records {
@@ -110,10 +110,7 @@ struct alignas(64) HostStatus {
   template <class Date>
   std::uint64_t raise_marker(Date date) {
     std::uint64_t drawn = 0;
-    while (drawn == 0 || drawn == signal().marker()) {
-      ::arc4random_buf(&drawn, sizeof drawn);
-      drawn &= Signal::kMarker;
-    }
+    while (drawn == 0 || drawn == signal().marker()) drawn = random_word() & Signal::kMarker;
     change([&](std::uint64_t word) { return (word & ~Signal::kMarker) | drawn | Signal::kMarking; });
     // A held alarm says that the reference may have stood still.
     marked.store(signal().held() ? Dated{} : date());
@@ -129,7 +126,7 @@ struct alignas(64) HostStatus {
     const auto low_half = [](std::uint64_t word) { return static_cast<std::uint32_t>(word); };
     std::uint32_t drawn = 0;
     while (drawn == 0 || drawn == low_half(signal_word.load()) || drawn == low_half(dated_marker.load()))
-      drawn = ::arc4random();
+      drawn = low_half(random_word());
     asm volatile("movl %1, %0\n\tmfence" : "+m"(signal_word) : "r"(drawn) : "memory");
     marker.store(marker.load() + 1, std::memory_order_relaxed);
   }

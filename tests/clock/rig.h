@@ -8,7 +8,7 @@
 #include <optional>
 #include <system_error>
 
-#include "clock/writer.h"
+#include "publish/writer.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::clock {
@@ -50,6 +50,7 @@ class Rig {
            {0, ticking == Ticking::kRunning ? platform::nominal_tick_scale() : 0}};
     counter_ = make(sources.counter, {reinterpret_cast<const char*>(&file), sizeof file});
     vmclock_ = make(sources.vmclock, "VCLK");
+    std::filesystem::create_directory(sources.state);
     replace_region();
     start_agent();
   }

@@ -5,8 +5,8 @@
 #include <csignal>
 #include <thread>
 
-#include "clock/prompt_store.h"
 #include "clock/rig.h"
+#include "publish/prompt_store.h"
 
 namespace cotime::clock {
 namespace {

@@ -1,8 +1,8 @@
 // Defects in the agent. The linker puts these functions between the timing loop and the real ones.
 #include <cmath>
 
-#include "clock/writer.h"
 #include "planted.h"
+#include "publish/writer.h"
 #include "rounds/events.h"
 #include "sync/synchronizer.h"
 

@@ -31,7 +31,7 @@ def users_of_machine_clocks(part):
     return {name for name, symbol in found if MACHINE_CLOCKS.search(symbol)}
 
 
-@pytest.mark.parametrize("part", ["ptp", "sync", "rounds", "transport", "clock", "guest"])
+@pytest.mark.parametrize("part", ["ptp", "sync", "rounds", "transport", "clock", "publish", "guest"])
 def test_guest_logic_reads_no_clock_of_the_machine(part):
     assert users_of_machine_clocks(part) <= {*SERVICES, *SUPERVISORS}
 
@@ -45,7 +45,7 @@ def test_the_protocol_and_the_estimator_never_read_the_tsc(part):
     assert not re.search(r"\srdtscp?\b", output_of("objdump", "-d", archive(part)))
 
 
-@pytest.mark.parametrize("part", ["guest", "clock"])
+@pytest.mark.parametrize("part", ["guest", "clock", "publish"])
 def test_the_agent_and_the_library_read_the_tsc_only_through_the_counter(part):
     """The counter is inlined, so this has to look at the sources."""
     files = [file for file in (SOURCES / part).rglob("*") if file.suffix in (".h", ".cpp")]

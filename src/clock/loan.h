@@ -2,12 +2,12 @@
 // checked when a device is opened, so a descriptor that the agent opened gets through where no node would.
 #pragma once
 
+#include <sys/socket.h>
+
 #include <array>
-#include <filesystem>
-#include <thread>
 
 #include "base/time.h"
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 
 namespace cotime::clock {
 
@@ -17,26 +17,15 @@ constexpr const char* kLenderSuffix = ".markers";
 // Read-only, of the vmclock page and the region. They reach a file that has been deleted, as no path does.
 using MarkerDescriptors = std::array<platform::Descriptor, 2>;
 
-// Gives `files` to whoever connects. So whoever may reach the page can read the clock. It reads nothing from
-// them.
-class Lender {
- public:
-  // Throws if it cannot listen there.
-  Lender(const MarkerDescriptors& files, std::filesystem::path socket);
-  Lender(const Lender&) = delete;
-  Lender& operator=(const Lender&) = delete;
-  ~Lender();
+// One byte, with room for the descriptors.
+struct LoanMessage {
+  using Numbers = std::array<int, 2>;
 
-  // True if the socket has been deleted.
-  [[nodiscard]] bool lost() const;
-
- private:
-  void serve() const;
-
-  const MarkerDescriptors& files_;
-  std::filesystem::path path_;
-  platform::Descriptor socket_;
-  std::thread thread_;
+  char byte = 0;
+  iovec part{&byte, 1};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Numbers))> control{};
+  msghdr header{
+      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
 };
 
 struct Loan {

@@ -13,8 +13,8 @@
 #include <utility>
 #include <vector>
 
-#include "clock/page_owner.h"
 #include "platform/fault_points.h"
+#include "publish/page_owner.h"
 
 namespace cotime::clock {
 

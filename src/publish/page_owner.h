@@ -4,8 +4,8 @@
 #include <filesystem>
 #include <memory>
 
-#include "clock/lender.h"
 #include "clock/pair.h"
+#include "publish/lender.h"
 
 namespace cotime::clock {
 

@@ -1,4 +1,4 @@
-#include "clock/page_owner.h"
+#include "publish/page_owner.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -179,13 +179,11 @@ void PageOwner::install() {
   installed_ = true;
 }
 
-// The calibration store says what is wrong with the disk, if this fails.
+// The calibration store makes the folder, and says what is wrong with the disk if this fails.
 void PageOwner::note_time() {
-  noted_ = true;
-  if (sources_.state.empty()) return;
   std::error_code ignored;
-  fs::create_directories(sources_.state, ignored);
-  std::ofstream{sources_.state / kLastPage} << boot_ << '\n';
+  if (sources_.state.empty() || (noted_ && fs::exists(sources_.state / kLastPage, ignored))) return;
+  noted_ = (std::ofstream{sources_.state / kLastPage} << boot_ << '\n').flush().good();
 }
 
 bool PageOwner::moves_to(const fs::path& region) {
@@ -213,7 +211,7 @@ void PageOwner::claim(const Pair& pair, const Entry& entry) {
   if (!entry.terms.is_set()) return;
   keep(claim.boot, boot_);
   keep(claim.serving, entry.claim);
-  if (!noted_) note_time();
+  note_time();
 }
 
 bool PageOwner::mend() {

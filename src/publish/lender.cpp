@@ -1,7 +1,6 @@
-#include "clock/lender.h"
+#include "publish/lender.h"
 
 #include <linux/sockios.h>
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/socket.h>
@@ -10,31 +9,18 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <csignal>
 #include <cstring>
 #include <utility>
 #include <vector>
 
 #include "base/blocked_signals.h"
 #include "base/errors.h"
-#include "base/kernel_clocks.h"
 #include "platform/socket_address.h"
 
 namespace cotime::clock {
 namespace {
 
 using platform::Descriptor;
-
-// One byte, with room for the descriptors.
-struct Message {
-  using Numbers = std::array<int, 2>;
-
-  char byte = 0;
-  iovec part{&byte, 1};
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(Numbers))> control{};
-  msghdr header{
-      .msg_iov = &part, .msg_iovlen = 1, .msg_control = control.data(), .msg_controllen = control.size()};
-};
 
 // Nothing can take back descriptors that a client never receives, so each process may leave only a few.
 constexpr std::ptrdiff_t kMostLoansInFlight = 8;
@@ -51,12 +37,12 @@ struct Borrower {
 };
 
 void lend(const MarkerDescriptors& files, const Descriptor& client) {
-  Message::Numbers numbers{};
+  LoanMessage::Numbers numbers{};
   std::size_t count = 0;
   for (const Descriptor& file : files) {
     if (file.get() >= 0) numbers[count++] = file.get();
   }
-  Message message;
+  LoanMessage message;
   cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
   rights->cmsg_level = SOL_SOCKET;
   rights->cmsg_type = SCM_RIGHTS;
@@ -112,27 +98,6 @@ void Lender::serve() const {
       std::this_thread::sleep_for(std::chrono::milliseconds{10});  // Out of descriptors, for now.
     }
   }
-}
-
-Loan borrow(const char* socket, Nanos patience) noexcept {
-  const auto address = platform::SocketAddress::of(socket);
-  const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
-  if (agent.get() < 0) return {errno};
-  if (!address || ::connect(agent.get(), address->get(), address->size()) != 0) return {ECONNREFUSED};
-  pollfd answer{.fd = agent.get(), .events = POLLIN};
-  const timespec timeout = to_timespec(patience);
-  // A signal is put off, so that a runtime's own cannot cut the wait short.
-  sigset_t all;
-  ::sigfillset(&all);
-  Message message;
-  if (::ppoll(&answer, 1, &timeout, &all) != 1) return {ETIMEDOUT};
-  if (::recvmsg(agent.get(), &message.header, MSG_CMSG_CLOEXEC) != 1) return {};
-  Message::Numbers numbers{-1, -1};
-  if (const cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
-      rights != nullptr && rights->cmsg_type == SCM_RIGHTS)
-    std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
-  return {(message.header.msg_flags & MSG_CTRUNC) != 0 ? EMFILE : 0,
-          {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
 }
 
 }  // namespace cotime::clock

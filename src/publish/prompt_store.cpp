@@ -1,4 +1,4 @@
-#include "clock/prompt_store.h"
+#include "publish/prompt_store.h"
 
 #include <pthread.h>
 #include <sys/rseq.h>

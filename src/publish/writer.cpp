@@ -1,11 +1,11 @@
-#include "clock/writer.h"
+#include "publish/writer.h"
 
 #include <algorithm>
 
 #include "base/random.h"
 #include "clock/epoch.h"
-#include "clock/prompt_store.h"
 #include "clock/settling.h"
+#include "publish/prompt_store.h"
 
 namespace cotime::clock {
 namespace {

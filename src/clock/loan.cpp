@@ -1,0 +1,37 @@
+#include "clock/loan.h"
+
+#include <poll.h>
+
+#include <cerrno>
+#include <csignal>
+#include <cstring>
+
+#include "base/kernel_clocks.h"
+#include "platform/socket_address.h"
+
+namespace cotime::clock {
+
+using platform::Descriptor;
+
+Loan borrow(const char* socket, Nanos patience) noexcept {
+  const auto address = platform::SocketAddress::of(socket);
+  const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
+  if (agent.get() < 0) return {errno};
+  if (!address || ::connect(agent.get(), address->get(), address->size()) != 0) return {ECONNREFUSED};
+  pollfd answer{.fd = agent.get(), .events = POLLIN};
+  const timespec timeout = to_timespec(patience);
+  // A signal is put off, so that a runtime's own cannot cut the wait short.
+  sigset_t all;
+  ::sigfillset(&all);
+  LoanMessage message;
+  if (::ppoll(&answer, 1, &timeout, &all) != 1) return {ETIMEDOUT};
+  if (::recvmsg(agent.get(), &message.header, MSG_CMSG_CLOEXEC) != 1) return {};
+  LoanMessage::Numbers numbers{-1, -1};
+  if (const cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
+      rights != nullptr && rights->cmsg_type == SCM_RIGHTS)
+    std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
+  return {(message.header.msg_flags & MSG_CTRUNC) != 0 ? EMFILE : 0,
+          {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
+}
+
+}  // namespace cotime::clock
