@@ -45,7 +45,7 @@ def libvirt_commands(vms: int, rig: Rig) -> Outcome:
         stack.callback(process.kill)
 
     def start_qemu(region: Path) -> None:
-        files = [os.open(region, os.O_RDONLY), *(os.eventfd(0) for _ in range(OTHER_FILES))]
+        files = [os.open(region, os.O_RDONLY), *(os.open(os.devnull, os.O_RDONLY) for _ in range(OTHER_FILES))]
         start(["sleep", "600"], files)
         for file in files:
             os.close(file)
@@ -72,7 +72,7 @@ def libvirt_commands(vms: int, rig: Rig) -> Outcome:
                  for text in running)
         (root / "node.xml").write_text(f"<node>{''.join(known)}</node>".replace("'kvm'", "'test'"))
         libvirt = ("--connect", f"test://{root}/node.xml")
-        return sum([
+        outcome = sum([
             command("attach NAME", lambda a: a["state"] == "attached", "attach", "vm0", *regions, *libvirt),
             command("attach --all", lambda a: len(a["vms"]) == vms, "attach", "--all", *regions, *libvirt),
             command("attach --xml", lambda a: a["state"] == "attached",
@@ -84,3 +84,4 @@ def libvirt_commands(vms: int, rig: Rig) -> Outcome:
             timed("the hook, for a VM that is not attached",
                   lambda: hook(plain[-1], "prepare", "start", "started", "release"), bool),
         ], Outcome())
+    return outcome

@@ -100,7 +100,8 @@ fs::path find_region(const fs::path& root) {
     throw std::runtime_error(
         "this VM has a virtio-pmem device, but neither a /dev/dax of cotime's nor /dev/cotime-region. Either "
         "the host could not make the region: see `cotime vms` there. Or the kernel lacks a module: it needs "
-        "virtio_pmem and nd_pmem, and dax_pmem with device_dax or else ext4. See `journalctl -u cotime-region`");
+        "virtio_pmem and nd_pmem, and dax_pmem with device_dax or else ext4. See `journalctl -u "
+        "cotime-region`");
   }
   throw std::runtime_error(
       "no device of this VM holds a cotime region. On the host, `cotime vms` says why if the VM is attached; "
