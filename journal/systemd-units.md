@@ -25,11 +25,34 @@ still keep a job queued, and hold up the units that are ordered after it.
 
 Under KVM the guest's clock runs on through a pause, so at the resume systemd's deadline has passed, and it is a race whether the agent
 speaks first. It lost 3 of 20. A longer `WatchdogSec` only moves the length of pause that loses, and a hang must be over in 3 s. A thread
-in the agent would be stopped with it. So the agent forks a process that counts its own wake-ups: three in a row without a sign of life
-kill the agent, and a pause of any length is one. It costs two wake-ups a second. The daemon keeps systemd's watchdog, since a host's
+in the agent would be stopped with it. So the agent forks a process, which is paused with it. The daemon keeps systemd's watchdog, since a host's
 monotonic clock stops while it is suspended.
 
-## Measuring it
+In 0.3.0 that process killed the agent after three of its own wake-ups, 500 ms apart, with no sign of life. That took a pause of any length for one wake-up, but it also took three
+pauses for 1.5 s. Frozen for 450 ms in every 500, a healthy agent died: the watchdog's `nanosleep` counts frozen time, and the `ppoll` in which the agent waited 900 ms for its next sign of life does not.
+
+Making that one wait absolute would have cured that one pattern, but not shorter thaws. Now each thread says when it is next due. Once one is overdue, the watchdog counts a hundred sleeps of 10 ms.
+That is a second in which it has really run, however the second was cut up.
+
+## A slice, not a nice value
+
+The units had `Nice=-15`. But a VM's scope delegates the CPU controller, and from then on `system.slice` and `machine.slice` share each CPU as equals, whatever is inside. Only a top-level slice's weight counts, hence `cotime.slice`.
+
+`tests/packaging/test_priorities.py` checks it on Debian 12's kernel, in an emulated host with two CPUs and six busy scopes. From a wake-up until it ran, the daemon waited 0.027 ms on average in the slice, and 0.089 ms with 0.3.0's settings.
+The cost is that the units no longer inherit an `AllowedCPUs` from `system.slice`.
+
+## Settings that no upgrade asks about
+
+dpkg stops at a conffile that both the user and the new release have changed, and with no terminal it fails. 0.3.0's manual told users to edit `guest.toml`. Drop-in folders alone would not have helped those who already had.
+
+| option | why not |
+|---|---|
+| Never change the two conffiles again | No question in either direction, but their comments would describe 0.3.0 for ever |
+| `rm_conffile`, or moving the file into the drop-in folder | The first sets the user's settings aside. After the second, 0.3.0 would not find them |
+| A stub, written by `postinst` | Going back to 0.3.0 would then always ask, on a machine that began with this release |
+| **Ship no such file** | Chosen. dpkg leaves the old one where it is, the programs read it if it exists, and 0.3.0 takes it up again without a question |
+
+## Measuring restarts
 
 The test needs a real systemd, no root, and the same answer on 2 busy cores. In an emulated VM on the wall clock a restart took
 0.7 to 1.3 s, which says more about the emulator than the unit. With `-icount shift=0` the VM's time is its instruction count, one a

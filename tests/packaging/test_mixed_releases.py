@@ -125,13 +125,14 @@ def test_no_step_there_or_back_is_noticed(first, then, there, back, roots, start
             assert all(row["since_last_sample_ns"] < 0.5e9 for row in rows), plant.releases
 
 
+@pytest.mark.parametrize("first, then", [("old", "new"), ("new", "old")])
 @pytest.mark.parametrize("order", [HOST_FIRST, GUESTS_FIRST], ids=["host", "guests"])
-def test_every_mix_sees_a_pause_and_keeps_what_was_stored(order, roots, start, regions, shared):
+def test_every_mix_sees_a_pause_and_keeps_what_was_stored(first, then, order, roots, start, regions, shared):
     def fields(record):
         return [record[key] for key in ("version", "frequency_ppb", "asymmetry_ns")]
 
-    plant = MixedPlant(roots, start, regions, shared, "old")
-    for release in ("new", "old"):
+    plant = MixedPlant(roots, start, regions, shared, first)
+    for release in (then, first):
         for machine in order:
             for guest in GUESTS:
                 plant.pause(guest)
