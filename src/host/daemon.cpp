@@ -135,7 +135,7 @@ void run_daemon(const Options& options) {
     info.shortfalls = shortfall_bits();
     ++info.serial;
     announce(*responders.port_table(), info);
-    ++reference.findings().looks;
+    ++reference.news().looks;
     const std::uint64_t beats = responders.heartbeats();
     if (beats != heartbeats) platform::notify_supervisor("WATCHDOG=1");
     heartbeats = beats;

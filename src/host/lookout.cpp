@@ -51,12 +51,12 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");
   const ReferenceState trouble = trouble_in(news, new_timescale);
 
-  Reference::Findings& findings = reference_.findings();
+  Reference::News& told = reference_.news();
   if (trouble != ReferenceState::kFine) {
-    findings.last_trouble = trouble;
-    ++findings.troubles;
+    told.last_trouble = trouble;
+    ++told.troubles;
   }
-  findings.timescale = info.timescale = timescale_.id();
+  told.timescale = info.timescale = timescale_.id();
   info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
   serves_vms_ = false;
   for (const Member& member : port_table.members) {

@@ -1,4 +1,4 @@
-// The main thread's watch on the reference, for what the timing thread cannot see or cannot name: the
+// The main thread's watch on the reference, for what the responders cannot see or cannot name: the
 // kernel's clock source, a suspend, a CPU that comes online, and whether the timescale is still the same.
 #pragma once
 
@@ -20,7 +20,7 @@ class Lookout {
   // As StopSignal::wait(). While there are VMs, it also ends as soon as the kernel may have moved their TSCs.
   [[nodiscard]] bool wait(const platform::StopSignal& stop, Nanos time, int also) const;
 
-  // Tells the timing thread, `info` and each guest's HostStatus.
+  // Tells the responders, `info` and each guest's HostStatus.
   void look(records::HostInfo& info, const PortTable& port_table);
 
  private:

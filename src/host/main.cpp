@@ -23,7 +23,7 @@ void declare(CLI::App& app, Options& options) {
          "Wake for the rounds that guests have booked, or poll on a core of its own")
       ->check(config::one_of({"poll", "windows"}))
       ->default_str("windows");
-  app.add_option("--cpu", options.cpu, "The CPU for the timing thread; -1 lets it move")
+  app.add_option("--cpu", options.cpu, "One CPU to answer guests on; -1 uses all that the daemon may")
       ->transform(config::decimal())
       ->check(config::between(-1, CPU_SETSIZE - 1));
   app.add_option("--reference", options.reference, "raw, monotonic, tai, or a PTP device such as /dev/ptp0");

@@ -28,24 +28,22 @@ class Reference {
   // As records::HostStatus::reference.
   [[nodiscard]] std::int64_t code() const { return code_; }
 
-  // What the main thread finds out, for the timing thread, which may not make the system calls for it.
-  struct Findings {
+  // What the main thread finds out, for the responders, which may not make the system calls for it.
+  struct News {
     std::atomic<std::uint64_t> timescale = 0;
     std::atomic<records::ReferenceState> last_trouble = records::ReferenceState::kFine;
     std::atomic<std::uint64_t> troubles = 0;  // Raised after last_trouble is set.
     std::atomic<std::uint64_t> looks = 0;     // Raised once guests have been told what a look found.
   };
-  [[nodiscard]] Findings& findings() { return findings_; }
-  [[nodiscard]] const Findings& findings() const { return findings_; }
-  [[nodiscard]] std::uint64_t timescale() const {
-    return findings_.timescale.load(std::memory_order_relaxed);
-  }
+  [[nodiscard]] News& news() { return news_; }
+  [[nodiscard]] const News& news() const { return news_; }
+  [[nodiscard]] std::uint64_t timescale() const { return news_.timescale.load(std::memory_order_relaxed); }
 
  private:
   platform::Descriptor device_;
   clockid_t clock_ = CLOCK_MONOTONIC_RAW;
   std::int64_t code_ = CLOCK_MONOTONIC_RAW;
-  Findings findings_;
+  News news_;
 };
 
 }  // namespace cotime::host

@@ -40,9 +40,9 @@ ReferenceStanding::Word ReferenceWatch::check() {
   const RawTime before = counter_.now();
   const HostTime reference = reference_.now();
   const RawTime after = counter_.now();
-  const Reference::Findings& findings = reference_.findings();
-  const std::uint64_t looks = findings.looks;
-  const std::uint64_t troubles = findings.troubles;
+  const Reference::News& news = reference_.news();
+  const std::uint64_t looks = news.looks;
+  const std::uint64_t troubles = news.troubles;
   const auto begin_again = [&] {
     troubles_seen_ = word.troubles;
     proof_.restart(kEnvelope, steering_limit_ppm_);
@@ -52,7 +52,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
   };
   if (word.troubles != troubles_seen_) begin_again();
   const ReferenceState found =
-      troubles > standing_.findings_seen_ ? findings.last_trouble.load() : judge(before, reference, after);
+      troubles > standing_.news_seen_ ? news.last_trouble.load() : judge(before, reference, after);
   last_check_ = after;
   if (found == ReferenceState::kFine) {
     const bool over =
@@ -68,7 +68,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
             word.fine() ? std::uint16_t{1} : word.alarm_owed};
   } while (!standing_.word_.compare_exchange_weak(word, next));
   if (word.fine()) ++standing_.alarms_;
-  standing_.findings_seen_ = troubles;
+  standing_.news_seen_ = troubles;
   word = next;
   begin_again();
   return word;

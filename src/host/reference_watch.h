@@ -48,7 +48,7 @@ class ReferenceStanding {
 
   std::atomic<Word> word_;
   std::atomic<std::uint64_t> alarms_ = 0;
-  std::atomic<std::uint64_t> findings_seen_ = 0;  // Of the main thread's troubles.
+  std::atomic<std::uint64_t> news_seen_ = 0;  // Of the main thread's troubles.
 };
 
 class ReferenceWatch {

@@ -1,5 +1,5 @@
 // The daemon's work besides timing: the second copy of each calibration, and metrics.
-// Each service has its own thread, and cannot delay the timing thread.
+// Each service has its own thread, and cannot delay a responder.
 #pragma once
 
 #include <cstdint>
@@ -32,7 +32,7 @@ struct DaemonReport {
   std::uint64_t traffic = 0;        // Ring messages that were not time requests.
   std::uint64_t rejected = 0;       // Damaged, or from no known guest.
   std::uint64_t overflows = 0;      // Dropped because the queue was full.
-  HostTime time{};                  // The reference when the timing thread last wrote this.
+  HostTime time{};                  // The reference when a responder last found it fine.
 };
 
 // It outlives the services. Its functions may be called from any thread.

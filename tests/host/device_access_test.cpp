@@ -44,7 +44,7 @@ class DeviceAccess : public testing::Test, public platform::FaultPoints {
 #ifdef __SANITIZE_THREAD__
     GTEST_SKIP() << "the sanitizer makes the accesses itself";
 #endif
-    reference_.findings().timescale = 1;
+    reference_.news().timescale = 1;
     server_.adopt(folder_.port_table());
   }
 
