@@ -162,6 +162,8 @@ class Inspector {
       print_undisturbed();
       undisturbed_from_ = reading.after;
     }
+    // A cycle's thread may go long without a tick. The real-time reader shows when their handle is SYNCED.
+    if (record[kKind] != kTick) note_gap(reading);
     note(reading);
     last_ = reading;
   }
@@ -332,6 +334,16 @@ class Inspector {
     if (arrived_ == 0 && side_ * reading.off() < 1000) arrived_ = reading.after;
   }
 
+  void note_gap(const Reading& reading) {
+    if (!reading.synced()) {
+      if (gap_first_ == 0) gap_first_ = reading.after;
+      return;
+    }
+    if (gap_first_ != 0) print_gap(reading.after);
+    gap_first_ = 0;
+    last_synced_ = reading.before;
+  }
+
   void note(const Reading& reading) {
     if (seen_from_ != 0 && reading.after - last_.after > kSilence) {
       std::cout << "seen " << seen_from_ << ' ' << last_.after << '\n';
@@ -346,13 +358,7 @@ class Inspector {
       print_stand();
       standing_from_ = reading.after;
     }
-    if (!reading.synced()) {
-      if (gap_first_ == 0) gap_first_ = reading.after;
-      return;
-    }
-    if (gap_first_ != 0) print_gap(reading.after);
-    gap_first_ = 0;
-    last_synced_ = reading.before;
+    if (!reading.synced()) return;
     certain_ = std::max(certain_, std::abs(reading.off()));
     const Ns far = std::max(std::abs(reading.time - reading.before), std::abs(reading.time - reading.after));
     if (reading.after - reading.before <= 150) ++errors_[std::min<std::size_t>(far, errors_.size() - 1)];

@@ -170,6 +170,14 @@ def test_a_reader_on_a_lost_region_may_not_miss_a_marker(judge, after, caught):
     assert ("marker_seen" in judge(NEW_REGION, {"sealed": [reading(4.9), *after]}, alive=60)) == caught
 
 
+@pytest.mark.parametrize("file, fault, caught", [
+    ("region", "remounted", False), ("region", "deleted", True), ("page", "remounted", True),
+])
+def test_another_guests_lost_file_begins_no_epoch(judge, file, fault, caught):
+    events = [event("file", 5, file=file, fault=fault, guests="1")]
+    assert ("epoch_stays" in judge(events, {"first": [reading(5), reading(5.1, epoch=8)]})) == caught
+
+
 DEADLINE = reading(5)["before"]
 
 

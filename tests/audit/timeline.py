@@ -14,6 +14,7 @@ STARTED = 1
 DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
 # The ways to lose a file of shared memory.
 LOSSES = ("delete", "replace", "truncate", "remount")
+SIMULATED_LOSSES = ("deleted", "replaced", "truncated", "remounted")
 
 
 class Span(NamedTuple):
@@ -46,8 +47,18 @@ def selects(table, guest):
     return any(int(part[0]) <= guest <= int(part[-1]) for part in parts)
 
 
+def as_loss(event):
+    """The simulator's `file` event, in the words of a run by hand."""
+    kind, what = dict(zip(SIMULATED_LOSSES, LOSSES))[event["fault"]], event["file"]
+    if kind == "remount":
+        what = "page_folder" if what == "page" else "regions"
+    dropped = {"file", "fault", *["guests"] * (what in ("regions", "ring"))}
+    return {key: event[key] for key in event.keys() - dropped} | {"kind": kind, "what": what}
+
+
 def occurrences(scenario):
     for event in scenario.get("event", []):
+        event = as_loss(event) if event["kind"] == "file" else event
         at = event.get("at", 0)
         instant = event["kind"] in ("mark", "swap", *LOSSES) or event.get("fault") in DAMAGE
         until = event.get("until", at if instant and "every" not in event else scenario["seconds"])
