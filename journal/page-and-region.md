@@ -43,6 +43,9 @@ Setting the new page from the marker's date was considered. Handles that had run
 `stat` remains only when nobody writes to either file, and then never in a SYNCED read.
 
 A read cannot know whether a filter will kill it, short of a system call. Filters that forbid sockets are common, and `/proc` counts a thread's filters, so a read connects only under those that `cotime_open` has survived.
+If both files are lost with no agent and no daemon, old handles stay SYNCED on a region that no name reaches. `cotime mark` took a running agent for proof that they had followed, and exited 0; the check caught it missing a marker.
+It now goes by the claim, and as root reaches the old region through `/proc/PID/map_files`.
+
 A filter that kills for `openat` still kills a reader whose files are lost. The only cure would be never to follow.
 
 ## A file that is cut short

@@ -46,8 +46,15 @@ int mark(const Arguments& arguments) {
                      }));
   }
   // Voiding takes the bound away, but only a marker keeps order across a jump of the counter.
-  const auto mark_too = [](transport::GuestRegion& earlier) { records::raise_marker(earlier.host_status); };
-  worst = std::max(worst, void_earlier_regions(regions, mark_too));
+  bool marked_earlier = false;
+  worst = std::max(worst, void_earlier_regions(regions, [&](transport::GuestRegion& earlier) {
+                     records::raise_marker(earlier.host_status);
+                     marked_earlier = true;
+                   }));
+  // A reader may go from an earlier region's marker to the present one's, whose date must then be no earlier.
+  for (const auto& [name, marker] : markers.items()) {
+    if (marked_earlier) marker = raise_marker(folder, name);
+  }
   if (arguments.json) print_json({{"markers", markers}});
   return worst;
 }

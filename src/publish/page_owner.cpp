@@ -107,15 +107,13 @@ MappedPair PageOwner::take() {
     header_.plain_scale = platform::Counter(header_.tick_scale).plain().scale;
   }
   MappedPair pair = draft();
-  // What is left of a page, or a copy of one, may have been set for all that can be told.
-  const bool had_time =
-      !rebooted && (pair->claim().boot == boot_ || (earlier ? earlier->was_set() : failure != ENOENT));
-  // A process that has lost all of its memory has booted, but its applications may have lived on.
   std::uint64_t noted_boot = 0;
   if (!sources_.state.empty()) std::ifstream{sources_.state / kLastPage} >> noted_boot;
+  // What is left of a page, or a copy of one, may have been set for all that can be told.
+  const bool had_time = !rebooted && (noted_boot == boot_ || pair->claim().boot == boot_ ||
+                                      (earlier ? earlier->was_set() : failure != ENOENT));
   // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
-  if (had_time || (!rebooted && noted_boot == boot_))
-    header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
+  if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
   pair->page.header.epoch_offset = header_.epoch_offset;
   took_over_ = earlier != nullptr;
   commit(*pair);

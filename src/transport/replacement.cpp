@@ -28,11 +28,12 @@ FileId id_of(const fs::path& path) {
   return ::stat(path.c_str(), &facts) == 0 ? FileId{facts.st_dev, facts.st_ino} : FileId{};
 }
 
-// True if an agent has this region, or ended the page of the one before it.
+// True if an agent has ended the page of the region before this one, so that its readers need no marker.
 bool is_followed(const fs::path& file) try {
-  return platform::owner_of(file) || map_unchecked<GuestRegion>(file, platform::Access::kRead)
-                                             .as<records::Claim>(records::kClaimOffset)
-                                             .took_over != 0;
+  const platform::Mapping region = map_unchecked<GuestRegion>(file, platform::Access::kRead);
+  const auto& claim = region.as<records::Claim>(records::kClaimOffset);
+  // An agent of release 0.3.0 leaves no claim, and takes its readers along.
+  return claim.took_over != 0 || (claim.page == 0 && platform::owner_of(file));
 } catch (const std::runtime_error&) {
   return false;
 }
@@ -52,21 +53,29 @@ bool void_file(const fs::path& file, const BeforeVoiding& before_voiding = {}) t
   return false;
 }
 
+struct MappedFile {
+  fs::path link;  // It opens the file, but only for root.
+  std::string name;
+};
+
 // The files that a process maps under any of these names.
-std::set<FileId> mapped_by(pid_t process, const std::set<std::string>& names) {
-  std::set<FileId> files;
+std::map<FileId, MappedFile> mapped_by(pid_t process, const std::set<std::string>& names) {
+  std::map<FileId, MappedFile> files;
   std::ifstream maps{platform::proc_folder(process) / "maps"};
   for (std::string line; std::getline(maps, line);) {
     const std::size_t name = line.find('/');
     if (name == std::string::npos || !names.contains(line.substr(name))) continue;
+    std::string range;
     std::string skipped;
     unsigned device_major = 0;
     unsigned device_minor = 0;
     char colon = 0;
     ino_t inode = 0;
-    std::istringstream{line} >> skipped >> skipped >> skipped >> std::hex >> device_major >> colon >>
+    std::istringstream{line} >> range >> skipped >> skipped >> std::hex >> device_major >> colon >>
         device_minor >> std::dec >> inode;
-    files.emplace(makedev(device_major, device_minor), inode);
+    files[{makedev(device_major, device_minor), inode}] = {
+        platform::proc_folder(process) / "map_files" / range,
+        line.substr(name, line.rfind(" (deleted)") - name)};
   }
   return files;
 }
@@ -113,10 +122,10 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
       voided.insert(id);
   }
 
-  std::map<pid_t, std::set<FileId>> holders;
+  std::map<pid_t, std::map<FileId, MappedFile>> holders;
   for (const pid_t pid : platform::all_processes()) {
-    std::set<FileId> files = mapped_by(pid, names);
-    std::erase_if(files, [&present](FileId id) { return present.contains(id); });
+    auto files = mapped_by(pid, names);
+    std::erase_if(files, [&present](const auto& file) { return present.contains(file.first); });
     if (files.empty()) continue;
     // An agent and QEMU each keep a descriptor, which opens the file although it has no name.
     for (const auto& [descriptor, name] : platform::files_open_in(pid)) {
@@ -129,15 +138,18 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   }
 
   Predecessors found;
-  // The daemon lets go of an old file by itself. So do the readers of an agent that has taken the new one.
-  holders.erase(owner(daemon_lock_path(path.parent_path())));
-  const bool followed = is_followed(path);
-  for (const auto& [pid, files] : holders) {
-    if (std::ranges::includes(voided, files)) {
-      found.voided.push_back(pid);
-    } else if (!followed) {
-      found.unvoided.push_back(pid);
+  holders.erase(owner(daemon_lock_path(path.parent_path())));  // It lets go of an old file by itself.
+  for (auto& [pid, files] : holders) {
+    std::erase_if(files, [&](const auto& file) {
+      return !voided.contains(file.first) &&
+             is_followed(path.parent_path() / fs::path{file.second.name}.filename());
+    });
+    bool reached = true;
+    for (const auto& [id, file] : files) {
+      if (!voided.contains(id) && void_file(file.link, before_voiding)) voided.insert(id);
+      reached = reached && voided.contains(id);
     }
+    if (!files.empty()) (reached ? found.voided : found.unvoided).push_back(pid);
   }
   return found;
 }

@@ -24,7 +24,7 @@ bool remove_region(const std::filesystem::path& path);
 // SYNCED again, whereas an agent that is a process moves to the new file by itself.
 struct Predecessors {
   std::vector<pid_t> voided;
-  std::vector<pid_t> unvoided;  // No descriptor reaches their file, so they may go on reading SYNCED.
+  std::vector<pid_t> unvoided;  // Nothing reaches their file, so they may go on reading SYNCED.
 };
 
 using BeforeVoiding = std::function<void(GuestRegion&)>;

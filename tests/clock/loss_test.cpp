@@ -131,8 +131,7 @@ TEST_P(AnyLoss, WhileNoAgentRunsEndsInAnotherEpoch) {
   GetParam().deal(rig);
   seen(now(clock));
   rig.start_agent();
-  // A page whose clock is unset would make a handle UNSYNCED, which only a boot may.
-  EXPECT_EQ(open_result(rig.page) == 0, GetParam().name == std::string_view{"RegionReplacedAndPageDeleted"});
+  EXPECT_NE(open_result(rig.page), 0) << "a page whose clock is unset would make a handle UNSYNCED";
   seen(now(clock));
   rig.advance(1s);
   expect_followed();

@@ -79,6 +79,18 @@ def test_a_marker_reaches_every_reader_after_a_replacement_with_the_agent_down(s
     assert busy.read()["error"] == idle.read()["error"] == UNBOUNDED
 
 
+def test_a_marker_that_misses_the_readers_of_a_lost_page_and_region_is_not_acknowledged(served):
+    application = Application(served)
+    for process in served.daemon, served.agents["press"]:
+        served.kill(process)
+    for file in served.clock("press"), served.regions / "guest-press":
+        file.unlink()
+    served.start_daemon()
+    served.boot("press")
+    marking = subprocess.run([PREFIX / "bin/cotime", "mark", "press", "--regions", served.regions], check=False)
+    assert marking.returncode == 1 or application.read()["status"] != SYNCED
+
+
 REMOUNT = """
 cd "$1"; B="$2/bin"
 serve() { mount -t tmpfs tmpfs regions; $B/cotime provision press --regions regions > /dev/null; }

@@ -80,8 +80,14 @@ def test_a_lost_control_socket_is_made_again(served):
     assert served.in_guest("press", "status")["status"] == "SYNCED"
 
 
-@pytest.mark.parametrize("agent, exit_code", [("paused", 0), ("dead", 1)])
-def test_a_guest_whose_regions_were_replaced_unseen_is_unbounded_or_reported(served, agent, exit_code):
+def reaches_mapped_files():
+    """Only root can open a file that is merely mapped."""
+    return os.access(next(os.scandir("/proc/self/map_files")), os.R_OK)
+
+
+@pytest.mark.parametrize("agent", ["paused", "dead"])
+def test_a_guest_whose_regions_were_replaced_unseen_is_unbounded_or_reported(served, agent):
+    exit_code = int(agent == "dead" and not reaches_mapped_files())
     reader = served.start(sys.executable, "-c", READER, served.clock("press"), stdin=subprocess.PIPE,
                           stdout=subprocess.PIPE, text=True,
                           env={"PYTHONPATH": PREFIX / "lib/python3/dist-packages"})
@@ -96,7 +102,7 @@ def test_a_guest_whose_regions_were_replaced_unseen_is_unbounded_or_reported(ser
     served.start_daemon()
     told = [cotime(command, "press", "--regions", served.regions, expect=exit_code)
             for command in ("provision", "mark")]
-    if agent == "dead":
+    if exit_code:
         assert all("must be restarted" in result.stderr for result in told)
     else:
         assert int(reader.communicate("\n")[0]) == 2**63 - 1

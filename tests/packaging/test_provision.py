@@ -11,7 +11,7 @@ import subprocess
 
 import pytest
 
-from rig import agent_command, cotime, unpack, wait_for
+from rig import PREFIX, agent_command, cotime, run, unpack, wait_for
 
 
 def provision(regions, *arguments):
@@ -160,6 +160,9 @@ def test_a_guest_that_no_marker_can_reach_fails_provision_and_mark(regions):
     (regions / "guest-press").unlink()
     alias(regions / "guest-press").unlink()
     for command in ("provision", "mark"):
-        assert "must be restarted" in cotime(command, "press", "--regions", regions, expect=1).stderr
+        # Root could open the mapped file itself.
+        plain = ["setpriv", "--bounding-set=-sys_admin,-checkpoint_restore"] if os.geteuid() == 0 else []
+        told = run(*plain, PREFIX / "bin/cotime", command, "press", "--regions", regions, expect=1)
+        assert "must be restarted" in told.stderr
     libc.munmap(ctypes.c_void_p(address), 4096)
     assert cotime("mark", "press", "--regions", regions).stderr == ""

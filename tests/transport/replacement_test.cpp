@@ -79,10 +79,12 @@ TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsAlias) {
   EXPECT_TRUE(is_void(old_));
 }
 
-TEST_P(Replacement, ARegionThatCannotBeReachedIsReported) {
+// Only root can open a file that is merely mapped.
+TEST_P(Replacement, ARegionWithNoNameAndNoDescriptorIsVoidedOrReported) {
   fs::remove(path_);
-  EXPECT_THAT(void_predecessors(path_).unvoided, ElementsAre(::getpid()));
-  EXPECT_FALSE(is_void(old_));
+  const Predecessors found = void_predecessors(path_);
+  EXPECT_THAT(is_void(old_) ? found.voided : found.unvoided, ElementsAre(::getpid()));
+  EXPECT_THAT(is_void(old_) ? found.unvoided : found.voided, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Carriers, Replacement, ::testing::Values(Carrier::kIvshmem, Carrier::kPmem));
