@@ -86,21 +86,25 @@ class HighWater {
   struct Level {
     std::uint64_t epoch;
     std::int64_t time;
+    std::int64_t earlier;  // What the epoch before had reached when this one was first seen.
   };
 
   void copy_to(std::vector<Level>& levels) const {
     levels.clear();
     for (const Mark& mark : marks_) {
       if (mark.epoch == 0) return;
-      levels.push_back({mark.epoch, mark.time});
+      levels.push_back({mark.epoch, mark.time, mark.earlier});
     }
   }
 
-  void raise(const cotime_reading& reading) {
+  void raise(const cotime_reading& reading, std::int64_t earlier) {
     if (reading.status == COTIME_UNSYNCED) return;
     for (Mark& mark : marks_) {
       std::uint64_t found = mark.epoch;
-      if (found == 0 && mark.epoch.compare_exchange_strong(found, reading.epoch)) found = reading.epoch;
+      if (found == 0 && mark.epoch.compare_exchange_strong(found, reading.epoch)) {
+        found = reading.epoch;
+        mark.earlier = earlier;
+      }
       if (found != reading.epoch) continue;
       for (std::int64_t seen = mark.time; seen < reading.time_ns;)
         mark.time.compare_exchange_weak(seen, reading.time_ns);
@@ -112,7 +116,7 @@ class HighWater {
  private:
   struct Mark {
     std::atomic<std::uint64_t> epoch;
-    std::atomic<std::int64_t> time;
+    std::atomic<std::int64_t> time, earlier;
   };
 
   std::array<Mark, 1000> marks_;
@@ -191,16 +195,15 @@ class Application {
     const cotime_reading reading = call();
     Record record = record_of(kind, before, truth(), reading);
     record[kSystemCalls] = refused_calls - calls;
-    // What the thread's own last reading shows anyway is left out, to keep the files small.
-    const auto news = [&](const HighWater::Level& level) {
-      return level.time > last_.time_ns || level.epoch != last_.epoch ? level.time : 0;
-    };
     const auto own = std::ranges::find(levels_, reading.epoch, &HighWater::Level::epoch);
-    if (own != levels_.end()) record[kFloor] = news(*own);
-    // Handles that were left behind in different epochs do not compare.
-    if (own != levels_.begin() && levels_.end() - own <= 1) record[kEarlierFloor] = news(*(own - 1));
+    const HighWater::Level level =
+        own != levels_.end() ? *own : HighWater::Level{0, 0, levels_.empty() ? 0 : levels_.back().time};
+    // What the thread's own last reading shows anyway is left out, to keep the files small.
+    const std::int64_t known = reading.epoch == last_.epoch ? last_.time_ns : 0;
+    if (level.time > known) record[kFloor] = level.time;
+    if (level.earlier > known) record[kEarlierFloor] = level.earlier;
     last_ = reading;
-    highest_->raise(reading);
+    highest_->raise(reading, level.earlier);
     return record;
   }
 

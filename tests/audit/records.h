@@ -27,7 +27,7 @@ enum Field : std::uint8_t {
   kTolerance,
   kMaxError,
   kResult,
-  kEarlierFloor,  // Like kFloor, but in the epoch before, if this is the newest.
+  kEarlierFloor,  // Like kFloor, but in the epoch before, up to when this one was first seen.
   kSystemCalls,   // Those made within the call. Only the sealed reader counts them.
   kPeriod,        // The rest describe a tick.
   kPhase,

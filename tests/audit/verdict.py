@@ -163,12 +163,13 @@ class Hearing:
             return any(change.touches(at, timeline.after_free(until, 3)) for at, until, _ in losses)
 
         births = [min(changes, key=lambda change: change.until) for changes in self.epochs.values()]
-        for birth in births:
+        for birth in (birth for birth in births if birth.until < timeline.end):  # Then all is deleted.
             said = "a new epoch, though nothing was lost"
             self.check("epoch_stays", follows(birth, timeline.lost_files), birth.until, said)
         # Times of different epochs do not compare, unless an agent lived through the loss.
         for at, what in self.crossings:
-            birth = max((birth for birth in births if birth.at <= at), default=Span(at, at))
+            earlier = (birth for birth in births if birth.until <= at)
+            birth = max(earlier, key=lambda birth: birth.until, default=Span(at, at))
             self.check("order_across_epochs", follows(birth, timeline.orphaned), at, what)
 
     def judge_recovery(self):
