@@ -81,6 +81,8 @@ class Machine:
         (self.places.records / "faults.new").replace(self.places.records / "faults.json")
 
     def wipe_memory(self, guest):
+        """The machine's boot id stays, so the agent's note of the last boot that had a page must go too."""
+        (self.places.file("guest", guest) / "last-page").unlink(missing_ok=True)
         files.delete(self.places.file("page_folder", guest))
         self.places.file("page_folder", guest).mkdir(parents=True, exist_ok=True)
 
