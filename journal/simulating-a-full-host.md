@@ -13,7 +13,7 @@ an agent waits for its whole VM's turn. The judge also excused it: a guest that 
 | cgroups | They need root or a delegated tree, and they change the machine's own set-up. Not built |
 | a session for each process | The agent and its loop would be separate groups. That is the easy case again |
 | a session leader that forks the agent on demand | The leader needs a turn on a busy core before the agent exists. With 12 guests on a core that is tens of milliseconds, which would count as recovery time. Reasoned, not measured |
-| **a leader that keeps one forked understudy ready for each role** | Chosen. A launch is one signal. On 2 cores, 24 guests were launched within about 6 ms |
+| **a leader that keeps one forked understudy ready for each role** | Chosen. A launch is one signal. On 2 busy cores, a guest was launched about every 0.3 ms |
 
 The understudy is forked twice, so that the simulator, as subreaper, becomes its parent and can wait for it. `clone(CLONE_PARENT)` would save a fork, but leaves glibc with a stale thread id.
 
@@ -23,9 +23,8 @@ With this load, 0.3.0's logic had none of 24 guests SYNCED in 8 s on 2 cores, an
 
 ## Where the readers run
 
-Readers inside a guest's group would read only in its turns, and would take part of its weight. At their usual rate, 24 guests' readers also need about a third of a core, where a group's share on 2 cores is 8%.
+Readers inside a guest's group would read only in its turns, and would take part of its weight. At their usual rate, 24 guests' readers also need a third of a core by estimate, where a group's share on 2 cores is 8%.
 So each reader process is a group of its own, at SCHED_BATCH, which never preempts on waking. It runs on spare cores if there are any. If not, it reads 2,000 times a second.
-The agents' CPU was the check that this leaves the load as it is; see the figures at the end.
 
 ## Quotas and real-time loops
 
@@ -56,3 +55,24 @@ Ticks over 100 µs apart, in 12 s at 1 kHz, with each vCPU away for 1% of the ti
 The first guess was that normal priority would do, since the threads are pinned. It measured the agents and readers on the same cores instead of the stalls. So the actuators take real-time priority where they may, as a plant's do.
 
 A tick that a guest misses counts as apart. Otherwise a stall of 8 ms would count as one late tick, not eight.
+
+## What the simulator itself adds
+
+The check is the benchmark, which runs the same load by hand, with no injector and one small watcher. These are single runs on 4 cores of a busy machine.
+
+| 256 guests beside a loop on each of 4 cores, no spare core | last guest SYNCED after the boot |
+|---|---|
+| by hand: shared oscillators; own | 1.55 s; 2.18 s |
+| the simulator, at first | 4.5 to 5 s |
+| ... each agent maps only its own part of the board, and no needless understudy is made | 3.1 to 4.0 s |
+| ... and one reader in each guest, not three | 2.8 to 3.2 s |
+
+Every agent's injector had mapped the notes of all 256 guests, 70 MB, and touched each page. A profile of what is left shows no single cause: one more library to load, the readers' start, and an exec from a larger process.
+So with a crowd, trust the benchmark's time after a boot, not the simulator's.
+
+Readers that share the load's cores also cost the agents something. With 24 guests on 2 cores, the agents used 51% of a core, against 37% when the readers had others.
+
+## A mistake: SIGHUP
+
+Gaps stop a guest's applications as one process group, so their root took a group of its own. Its readers stayed behind in the simulator's. When they died, the kernel saw that group become orphaned,
+and sent SIGHUP to all of it if any member was stopped. The independent check met this as "the daemon died: Hangup". Now no child stays behind.

@@ -35,9 +35,9 @@ constexpr std::array<Plan, kPoints> kIdle = [] {
 
 class AgentInjector final : public platform::FaultPoints {
  public:
-  AgentInjector(Stage& stage, std::size_t guest)
+  AgentInjector(Stage& stage, std::size_t guest, GuestBoard& board)
       : stage_(stage),
-        board_(stage.board.guest(guest)),
+        board_(board),
         draws_(stage.scenario, guest, stage.board.next_stream(), board_.agent_hits),
         traffic_(stage.board),
         ring_(transport::ring_path(stage.workspace.regions())) {}
@@ -152,8 +152,9 @@ class AgentInjector final : public platform::FaultPoints {
 
 }  // namespace
 
-std::unique_ptr<platform::FaultPoints> make_agent_injector(Stage& stage, std::size_t guest) {
-  return std::make_unique<AgentInjector>(stage, guest);
+std::unique_ptr<platform::FaultPoints> make_agent_injector(Stage& stage, std::size_t guest,
+                                                           GuestBoard& board) {
+  return std::make_unique<AgentInjector>(stage, guest, board);
 }
 
 }  // namespace cotime::sim

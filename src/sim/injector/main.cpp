@@ -38,9 +38,17 @@ void install_disk(const Stage& stage, std::optional<std::size_t> guest, Hits& hi
 
 Stage::Stage(const std::filesystem::path& root)
     : workspace{root},
-      mapping(workspace.board(), platform::Access::kWrite),
+      mapping(workspace.board(), platform::Access::kWrite, sizeof(Board)),
       board(mapping.as<Board>()),
       scenario(parse_scenario(text_of(workspace.scenario()), workspace.scenario(), board.seed)) {}
+
+GuestBoard& Stage::map_guest(std::size_t guest) {
+  const std::size_t offset = Board::size_for(guest);
+  const std::size_t into_page = offset % static_cast<std::size_t>(::getpagesize());
+  guest_mapping.emplace(workspace.board(), platform::Access::kWrite, into_page + sizeof(GuestBoard),
+                        offset - into_page);
+  return guest_mapping->as<GuestBoard>(into_page);
+}
 
 }  // namespace cotime::sim
 
@@ -52,8 +60,9 @@ extern "C" [[gnu::visibility("default")]] cotime::platform::FaultPoints* cotime_
   static Stage& stage = *new Stage(machine.parent_path());
   for (std::size_t guest = 0; guest < stage.scenario.guests.size(); ++guest) {
     if (machine != stage.workspace.guest(guest)) continue;
-    install_disk(stage, guest, stage.board.guest(guest).agent_hits);
-    return make_agent_injector(stage, guest).release();
+    GuestBoard& board = stage.map_guest(guest);
+    install_disk(stage, guest, board.agent_hits);
+    return make_agent_injector(stage, guest, board).release();
   }
   install_disk(stage, std::nullopt, stage.board.daemon_hits);
   return make_daemon_injector(stage).release();

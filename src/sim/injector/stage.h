@@ -13,13 +13,18 @@ namespace cotime::sim {
 struct Stage {
   explicit Stage(const std::filesystem::path& root);
 
+  // Use it in place of board.guest(). Mapping every guest's part would slow each agent's start by as much.
+  GuestBoard& map_guest(std::size_t guest);
+
   Workspace workspace;
   platform::Mapping mapping;
   Board& board;
   Scenario scenario;
+  std::optional<platform::Mapping> guest_mapping;
 };
 
-[[nodiscard]] std::unique_ptr<platform::FaultPoints> make_agent_injector(Stage& stage, std::size_t guest);
+[[nodiscard]] std::unique_ptr<platform::FaultPoints> make_agent_injector(Stage& stage, std::size_t guest,
+                                                                         GuestBoard& board);
 [[nodiscard]] std::unique_ptr<platform::FaultPoints> make_daemon_injector(Stage& stage);
 
 // The point that a stall's draw picks, out of those from `first` to `last`.

@@ -51,7 +51,7 @@ void give_up_files() {
 // Readers that share one handle.
 void read_in_threads(const Setting& setting, std::size_t guest, std::span<ReaderLog> logs) {
   const GuestSetup& setup = setting.scenario.guests[guest];
-  const bool witnesses = !setting.options.app.empty() || setting.placement.watchers_crowded();
+  const bool witnesses = reader_count(setting, guest) == 1 || setting.placement.watchers_crowded();
   const double reads_per_s =
       witnesses ? std::min(setup.reads_per_s, kWitnessReadsPerSecond) : setup.reads_per_s;
   // Inside the guest's group they would take a part of its weight, and read only in its turns.
@@ -98,9 +98,14 @@ void run_applications(const Setting& setting, std::size_t guest) {
     if (!part.empty())
       readers.push_back(Child::fork("cotime-reader", [&] { read_in_threads(setting, guest, part); }).pid());
   }
+  // No child may stay in the process group that this one leaves. Its death would orphan that group, and the
+  // kernel would then send SIGHUP to all of it if the daemon or an agent was stopped.
+  if (!setting.scenario.has_scheduling_groups()) {
+    for (const pid_t reader : readers) ::setpgid(reader, reader);
+  }
+  ::setpgid(0, 0);
   if (is_sender(setting.scenario, guest))
     static_cast<void>(Child::fork("cotime-sender", [&] { send_as_scheduled(setting, guest); }));
-  ::setpgid(0, 0);
 
   std::vector<std::jthread> threads = start_guest_loads(setting, guest);
   pid_t app = 0;
@@ -120,7 +125,12 @@ void run_applications(const Setting& setting, std::size_t guest) {
 
 std::size_t reader_count(const Setting& setting, std::size_t guest) {
   if (setting.scenario.guests[guest].reads_per_s == 0) return 0;
-  return setting.options.app.empty() ? 3 : 1;
+  // Each process of readers is a scheduling group, so in a crowd they would outweigh the guests themselves.
+  constexpr std::size_t kMostGuestsForCore = 32;
+  const bool crowd =
+      setting.scenario.has_scheduling_groups() &&
+      setting.scenario.guests.size() > kMostGuestsForCore * setting.placement.watchers_cores().size();
+  return setting.options.app.empty() && !crowd ? 3 : 1;
 }
 
 void make_reader_logs(const Setting& setting, std::size_t guest) {

@@ -10,7 +10,7 @@
 
 namespace cotime::sim {
 
-// Three built-in readers in two processes; or, beside --app, one that reads little.
+// Three built-in readers in two processes; or, beside --app or in a crowd, one that reads little.
 [[nodiscard]] std::size_t reader_count(const Setting& setting, std::size_t guest);
 
 // Makes the file that the readers' logs outlive them in, and reads it back.

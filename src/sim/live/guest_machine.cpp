@@ -22,6 +22,13 @@ using transport::GuestRegion;
 
 enum Role : std::uint8_t { kAgent, kApplications };
 
+bool is_ever_killed(const Scenario& scenario, std::size_t guest) {
+  return std::ranges::any_of(scenario.events, [&](const Event& event) {
+    const bool kills = event.as<Kill>() != nullptr && !event.stops(Process::kHost);
+    return event.guests[guest] && (kills || event.as<Rogue>() != nullptr || event.as<PowerLoss>() != nullptr);
+  });
+}
+
 Launch agent_launch(const Setting& setting, std::size_t guest) {
   const GuestSetup& setup = setting.scenario.guests[guest];
   const auto machine = setting.workspace.guest(guest);
@@ -80,7 +87,8 @@ void GuestMachine::await_readiness() const {
 }
 
 Child GuestMachine::start_agent() {
-  return group_ ? group_->start(kAgent) : Child::launch(agent_launch(setting_, number_));
+  return group_ ? group_->start(kAgent, is_ever_killed(setting_.scenario, number_))
+                : Child::launch(agent_launch(setting_, number_));
 }
 
 void GuestMachine::withhold_cpu(Process process, int change) {
@@ -209,7 +217,7 @@ void GuestMachine::boot() {
   if (!first_boot_) first_boot_ = setting_.board.now();
   on_ = true;
   vouch();
-  applications_ = group_ ? group_->start(kApplications)
+  applications_ = group_ ? group_->start(kApplications, is_ever_killed(setting_.scenario, number_))
                          : Child::fork("cotime-apps", [&] { run_applications(setting_, number_); });
   board_.applications = applications_.pid();
 }

@@ -85,11 +85,11 @@ void SchedulingGroup::await_readiness() const {
   for (std::size_t role = 0; role < kRoles; ++role) await(role);
 }
 
-Child SchedulingGroup::start(std::size_t role) {
+Child SchedulingGroup::start(std::size_t role, bool may_return) {
   await(role);
   Child child{understudies_.at(role).exchange(0)};
   child.signal(cue());
-  ::sigqueue(leader_.pid(), cue(), {.sival_int = static_cast<int>(role)});
+  if (may_return) ::sigqueue(leader_.pid(), cue(), {.sival_int = static_cast<int>(role)});
   return child;
 }
 

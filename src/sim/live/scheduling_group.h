@@ -26,8 +26,9 @@ class SchedulingGroup {
 
   void await_readiness() const;
 
-  // Starts a process in the group, and does not wait for it to run.
-  [[nodiscard]] Child start(std::size_t role);
+  // Starts a process in the group, and does not wait for it to run. Unless it `may_return`, that is the
+  // role's last start, and the group is spared the making of another understudy.
+  [[nodiscard]] Child start(std::size_t role, bool may_return);
 
  private:
   void await(std::size_t role) const;

@@ -224,3 +224,12 @@ def test_an_unmarked_pause_keeps_its_length_when_the_simulator_is_held_up(sim):
     assert report["faults"][0]["lasted_ns"]["shortest"] >= 50e6
     require_quiet_machine(stolen_seconds(os.sched_getaffinity(0)) - stolen_s)
     assert report["held"] and report["broken_assumptions"][0]["wrong_readings"] == 0
+
+
+def test_a_guest_that_dies_does_not_hang_up_a_stopped_daemon(sim):
+    run = sim("""seconds = 1.5
+guests = 2
+event = [{kind = "hang", process = "host", at = 0.5, until = 1},
+         {kind = "kill", process = "guest", at = 0.7, until = 0.8}]""")
+    output, _ = run.communicate()
+    assert run.returncode == 0, output
