@@ -45,7 +45,7 @@ def libvirt_commands(vms: int, rig: Rig) -> Outcome:
         stack.callback(process.kill)
 
     def start_qemu(region: Path) -> None:
-        files = [os.open(region, os.O_RDONLY), *(os.open(os.devnull, os.O_RDONLY) for _ in range(OTHER_FILES))]
+        files = [os.open(file, os.O_RDONLY) for file in (region, *[Path(os.devnull)] * OTHER_FILES)]
         start(["sleep", "600"], files)
         for file in files:
             os.close(file)
