@@ -79,8 +79,8 @@ inline std::int64_t draw_max_error() {
   return spread(1, 100) < 10 ? 1000 : spread(1, 100) < 3 ? COTIME_UNBOUNDED : std::llround(spread(200, 1e6));
 }
 
-// The highest time that a guest's applications have been given in each epoch, in the order in which the
-// epochs were first seen. Its processes share it, all zero at first.
+// The highest time that a guest's applications have been given in each epoch. Its processes share it, all
+// zero at first.
 class HighWater {
  public:
   struct Level {
@@ -195,9 +195,8 @@ class Application {
     const cotime_reading reading = call();
     Record record = record_of(kind, before, truth(), reading);
     record[kSystemCalls] = refused_calls - calls;
-    const auto own = std::ranges::find(levels_, reading.epoch, &HighWater::Level::epoch);
-    const HighWater::Level level =
-        own != levels_.end() ? *own : HighWater::Level{0, 0, levels_.empty() ? 0 : levels_.back().time};
+    HighWater::Level level = level_of(reading.epoch);
+    if (level.epoch == 0) level.earlier = level_of(last_.epoch).time;
     // What the thread's own last reading shows anyway is left out, to keep the files small.
     const std::int64_t known = reading.epoch == last_.epoch ? last_.time_ns : 0;
     if (level.time > known) record[kFloor] = level.time;
@@ -217,6 +216,11 @@ class Application {
   }
 
  private:
+  [[nodiscard]] HighWater::Level level_of(std::uint64_t epoch) const {
+    const auto found = std::ranges::find(levels_, epoch, &HighWater::Level::epoch);
+    return found == levels_.end() ? HighWater::Level{} : *found;
+  }
+
   void reopen() {
     cotime_clock* fresh = nullptr;
     if (cotime_open(nullptr, &fresh) != 0) return;

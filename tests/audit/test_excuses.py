@@ -178,6 +178,16 @@ def test_another_guests_lost_file_begins_no_epoch(judge, file, fault, caught):
     assert ("epoch_stays" in judge(events, {"first": [reading(5), reading(5.1, epoch=8)]})) == caught
 
 
+@pytest.mark.parametrize("thread, until, caught", [
+    ("starved", 9.4, False), ("starved", 9.7, True), ("first", 9.4, True),
+])
+def test_a_starved_reader_must_follow_as_soon_as_it_can(judge, thread, until, caught):
+    """Its starving ends at second 9.4."""
+    events = [event("kill", 5, 6, process="host", region="recreated")]
+    threads = {**dict.fromkeys(verdict.READERS, steady()), thread: steady(6, until)}
+    assert ("recovery_3s" in judge(events, threads)) == caught
+
+
 DEADLINE = reading(5)["before"]
 
 

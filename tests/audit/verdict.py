@@ -16,6 +16,8 @@ MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
 # A running agent has this long to set a clock going that stands at a marker.
 STANDS = 0.5
+# The starved reader has no descriptor for the first part of each period.
+STARVES, STARVING_PERIOD = 3, 3.7
 # A program that has been away has this long to renew a SYNCED that is about to end.
 RENEWED = 1
 READERS = ["first", "starved", "nobody-a", "nobody-b", "sandboxed-a", "sandboxed-b", "chrooted", "sealed"]
@@ -113,6 +115,10 @@ class Hearing:
         return self.thread in threads and any(span.touches(at - SLACK, at) for span in losses)
 
     def take_gap(self, last_synced, first, last, was_synced):
+        lost = any(span.touches(first - SLACK, last) for span in self.timeline.lost_files)
+        if self.thread == "starved" and lost:  # It cannot open the new page until its starving ends.
+            into = (self.start_ns / 1e9 + last) % STARVING_PERIOD
+            last = max(first, last - into) if into < STARVES + SLACK else last
         if not self.cut_off(last, "sealed"):
             self.gaps.append(Span(first, last))
             self.leavings[self.thread] += [(last_synced, Span(first, last))] * was_synced
