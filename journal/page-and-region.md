@@ -34,8 +34,8 @@ So its page starts unset, in an epoch with random top bits. The guests of one ho
 We guessed that the region's claim would do. The independent check lost both files, and the first epoch came back; hence the note in the state folder. It then wiped that too and left a copy of the page,
 so any remnant now counts, and the note is written again whenever it is missing. The note was first a symbolic link, to need no data block. A dangling link broke copies of the state folder.
 
-An unset page made new handles UNSYNCED in mid-boot, so it gets its name only when it is set. The price is that handles on the lost page, if they stand at a marker, stand until the daemon is back.
-Setting the new page from the marker's date was considered. Handles that had run on would then go back by the length of the outage, which is worse.
+An unset page made new handles UNSYNCED in mid-boot, so it gets its name only when it is set. Handles that stood at a marker on the lost page then stood until the daemon was back: 12.8 s in one run.
+So the marker's date may set the new page. Handles that had run on would go back to it by the length of the outage, so a handle follows to such a guess only once it is no lower.
 
 ## No system call
 

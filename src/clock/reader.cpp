@@ -139,7 +139,7 @@ bool Reader::stays_on_page(CarefulRead& found) {
     for (Count seen = count_.load(); !count_.compare_exchange_weak(seen, {seen.extra, seen.reported + 1});) {
     }
   };
-  if (tracker_.follow(pair, standing, leave)) return false;
+  if (tracker_.follow(pair, standing, verdict.reading.time, leave)) return false;
   if (standing == Tracker::Standing::kDoubtful) return true;
 
   // Whatever this read gave now, the agent might stop the clock below it.

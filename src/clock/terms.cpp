@@ -198,6 +198,24 @@ Handover handed_over(const Terms& before, const Snapshot& last, const Verdict& v
           next.found == Disruption::kMarker ? next.found : lift.disruption};
 }
 
+std::optional<Terms> started_at_marker(const Snapshot& snapshot, std::uint64_t epoch_offset) {
+  const records::Dated& date = snapshot.marked;
+  if (date.timescale == 0 || date.timescale != snapshot.host.timescale || date.time < snapshot.host.time)
+    return std::nullopt;
+  const Line line{snapshot.counter, date.time, {Rate::kOne}};
+  return Terms{.model = {.target = line,
+                         .slew = line,
+                         .ceiling = Status::kHoldover,
+                         .epoch = date.timescale + epoch_offset,
+                         .free_running = true},
+               .markers = snapshot.markers,
+               .timescale = date.timescale,
+               .tie = date,
+               .tied_at = snapshot.counter,
+               .published_at = snapshot.counter,
+               .follows_host = true};
+}
+
 std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, const ClockModel& model) {
   const Verdict verdict = judge(before, snapshot);
   if (verdict.disruption != Disruption::kNone) return std::nullopt;

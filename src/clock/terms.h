@@ -92,6 +92,10 @@ struct Handover {
 [[nodiscard]] Handover handed_over(const Terms& before, const Snapshot& last, const Verdict& verdict,
                                    const std::optional<Snapshot>& new_region);
 
+// Unbounded terms that start at the marker's date, for a guest that has lost its page. Empty unless that date
+// is the last that is known of the host, so that the lost page's readers may be standing at it.
+[[nodiscard]] std::optional<Terms> started_at_marker(const Snapshot& snapshot, std::uint64_t epoch_offset);
+
 // The terms that publish `model` at this moment. Empty if a disruption has come, which voids the model.
 [[nodiscard]] std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot,
                                              const ClockModel& model);

@@ -29,6 +29,13 @@ int seccomp_filters() {
   return count;
 }
 
+// A handle that has had a time does not go back to having none, or to a guess that is lower.
+bool is_no_worse(const Pair& next, const Pair& from, HostTime reached) {
+  const Terms& terms = next.notes.at_opening.terms;
+  if (!terms.is_set()) return !from.was_set();
+  return !terms.model.free_running || judge(terms, next.look(terms.markers.signal)).reading.time >= reached;
+}
+
 }  // namespace
 
 Unobtrusive::Unobtrusive() : errno_(errno) {
@@ -112,7 +119,7 @@ Tracker::Standing Tracker::standing_of(const Pair& pair, Head head, const Entry&
                                                                        : Standing::kSound;
 }
 
-MappedPair Tracker::find_successor(const Pair& from, Standing standing) noexcept {
+MappedPair Tracker::find_successor(const Pair& from, Standing standing, HostTime reached) noexcept {
   const RawTime now = from.notes.counter.now();
   const RawTime retry_at = retry_at_.load();
   const std::uint64_t news = from.page.head().word + from.copy.turn;  // Changes when the agent ends the page.
@@ -123,10 +130,7 @@ MappedPair Tracker::find_successor(const Pair& from, Standing standing) noexcept
   if (::stat(path_.c_str(), &named) == 0 && (!is_same_file(named, from.notes.page_file) ||
                                              (standing == Standing::kLost && !from.page.head().moved()))) {
     MappedPair next;
-    // A handle that has had a time does not go back to having none.
-    if (open(&from, kPatienceInARead, next) == 0 &&
-        (next->notes.at_opening.terms.is_set() || !from.was_set()))
-      return next;
+    if (open(&from, kPatienceInARead, next) == 0 && is_no_worse(*next, from, reached)) return next;
   }
   failed_on_.store(news);
   retry_at_.store(standing == Standing::kLost ? from.notes.counter.now() + kRetry : RawTime::min());

@@ -37,10 +37,10 @@ class Tracker {
                                      const Snapshot& snapshot);
 
   // Opens the page's path again, unless that has only just failed. True if `from` is no longer the pair.
-  // `before_moving` is called before any thread can see the new one.
+  // `reached` is its clock's time. `before_moving` is called before any thread can see the new one.
   template <class BeforeMoving>
-  bool follow(const Pair& from, Standing standing, BeforeMoving before_moving) noexcept {
-    MappedPair next = find_successor(from, standing);
+  bool follow(const Pair& from, Standing standing, HostTime reached, BeforeMoving before_moving) noexcept {
+    MappedPair next = find_successor(from, standing, reached);
     if (next) {
       before_moving();
       adopt(from, std::move(next));
@@ -50,7 +50,7 @@ class Tracker {
 
  private:
   [[nodiscard]] int open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept;
-  [[nodiscard]] MappedPair find_successor(const Pair& from, Standing standing) noexcept;
+  [[nodiscard]] MappedPair find_successor(const Pair& from, Standing standing, HostTime reached) noexcept;
   void adopt(const Pair& from, MappedPair next) noexcept;
 
   std::atomic<const Pair*> pair_{nullptr};

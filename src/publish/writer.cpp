@@ -159,6 +159,9 @@ Disruption Writer::check() {
   const std::unique_lock staying(mending_, std::try_to_lock);
   if (!staying) return Disruption::kNone;
   const Disruption found = account_for_disruption();
+  if (const std::uint64_t offset = pair_->page.header.epoch_offset; !entry_.terms.is_set() && offset != 0)
+    flip(true, false,
+         [&](const Snapshot& /*without a date*/) { return started_at_marker(pair_->look({}), offset); });
   catch_up();
   if (found == Disruption::kNone) current_ = model_in_force(entry_.terms, snapshot_);
   may_publish_ = !region_lost_ && pair_->page.intact();

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <fstream>
 #include <map>
+#include <ranges>
 #include <set>
 #include <sstream>
 #include <string>
@@ -112,14 +113,15 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
     if (file.filename().string().starts_with(kGuestPrefix)) present.insert(id_of(file));
   }
   std::set<FileId> voided;
+  const auto void_once = [&](FileId id, const fs::path& file) {
+    if (!present.contains(id) && !voided.contains(id) && void_file(file, before_voiding)) voided.insert(id);
+  };
   std::set<std::string> names;
   std::vector<fs::path> all = aliases;
   all.push_back(path);
   for (const fs::path& name : all) {
     add_names(names, name);
-    if (const FileId id = id_of(name);
-        !present.contains(id) && !fs::is_symlink(name) && void_file(name, before_voiding))
-      voided.insert(id);
+    if (!fs::is_symlink(name)) void_once(id_of(name), name);
   }
 
   std::map<pid_t, std::map<FileId, MappedFile>> holders;
@@ -129,10 +131,7 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
     if (files.empty()) continue;
     // An agent and QEMU each keep a descriptor, which opens the file although it has no name.
     for (const auto& [descriptor, name] : platform::files_open_in(pid)) {
-      if (!names.contains(name)) continue;
-      const FileId id = id_of(descriptor);
-      if (files.contains(id) && !voided.contains(id) && void_file(descriptor, before_voiding))
-        voided.insert(id);
+      if (names.contains(name) && files.contains(id_of(descriptor))) void_once(id_of(descriptor), descriptor);
     }
     holders.emplace(pid, std::move(files));
   }
@@ -144,12 +143,10 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
       return !voided.contains(file.first) &&
              is_followed(path.parent_path() / fs::path{file.second.name}.filename());
     });
-    bool reached = true;
-    for (const auto& [id, file] : files) {
-      if (!voided.contains(id) && void_file(file.link, before_voiding)) voided.insert(id);
-      reached = reached && voided.contains(id);
-    }
-    if (!files.empty()) (reached ? found.voided : found.unvoided).push_back(pid);
+    if (files.empty()) continue;
+    for (const auto& [id, file] : files) void_once(id, file.link);
+    const bool reached = std::ranges::includes(voided, files | std::views::keys);
+    (reached ? found.voided : found.unvoided).push_back(pid);
   }
   return found;
 }

@@ -216,6 +216,34 @@ TEST_F(Loss, OldAndNewApplicationsShareNoEpochOnTwoPages) {
   EXPECT_NE(newer.epoch, before.epoch);
 }
 
+TEST_F(Loss, TheNextAgentLeavesNoHandleStandingAtAMarkerForWantOfADaemon) {
+  for (const bool ran_on : {false, true}) {
+    rig.publish_host_time();
+    rig.advance(1ms);
+    rig.mark();
+    if (ran_on) {
+      static_cast<void>(rig.writer->check());
+      rig.run_free();
+    }
+    rig.writer.reset();
+    fs::remove(rig.page);
+    rig.advance(10s);
+    std::int64_t last = seen(now(clock)).time_ns;
+    rig.start_agent();
+    static_cast<void>(rig.writer->check());
+    rig.mend();
+    for (int round = 0; round < 5; ++round) {
+      rig.advance(300ms);
+      const std::int64_t time = seen(now(clock)).time_ns;
+      EXPECT_GT(time, std::exchange(last, time));
+      EXPECT_TRUE(distrusted(seen(now(rig.open()))));
+    }
+    recover();
+    seen(now(clock));
+    EXPECT_EQ(seen(now(clock)).status, COTIME_SYNCED);
+  }
+}
+
 TEST_F(Loss, ACopyOfThePageShowsThatThereWasOneThoughEveryOtherRecordIsLost) {
   rig.writer.reset();
   replace_by_a_copy(rig.page);

@@ -18,8 +18,8 @@ for _ in sys.stdin:
     before = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     now = clock.now()
     after = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
-    print(json.dumps({"time": now.time_ns, "error": now.error_ns, "status": int(now.status), "epoch": now.epoch,
-                      "off": max(before - now.time_ns, now.time_ns - after, 0)}), flush=True)
+    print(json.dumps({"time": now.time_ns, "error": now.error_ns, "status": int(now.status),
+                      "epoch": now.epoch, "off": max(before - now.time_ns, now.time_ns - after, 0)}), flush=True)
 """
 
 
@@ -43,7 +43,8 @@ class Application:
         return now
 
     def wait_for_a_new_epoch(self):
-        wait_for(lambda: self.read()["status"] == SYNCED and self.last["epoch"] != self.first["epoch"], 10, "a new epoch")
+        wait_for(lambda: self.read()["status"] == SYNCED and self.last["epoch"] != self.first["epoch"], 10,
+                 "a new epoch")
 
 
 @pytest.fixture
@@ -87,8 +88,8 @@ def test_a_marker_that_misses_the_readers_of_a_lost_page_and_region_is_not_ackno
         file.unlink()
     served.start_daemon()
     served.boot("press")
-    marking = subprocess.run([PREFIX / "bin/cotime", "mark", "press", "--regions", served.regions], check=False)
-    assert marking.returncode == 1 or application.read()["status"] != SYNCED
+    exit_code = subprocess.call([PREFIX / "bin/cotime", "mark", "press", "--regions", served.regions])
+    assert exit_code == 1 or application.read()["status"] != SYNCED
 
 
 REMOUNT = """
@@ -97,7 +98,7 @@ serve() { mount -t tmpfs tmpfs regions; $B/cotime provision press --regions regi
 serve
 $B/cotime-guest --regions "$1/regions" --name press --clock clock --state guest & agent=$!
 $B/cotime-host --regions regions --state host --metrics off & daemon=$!
-for try in $(seq 200); do $B/cotime now --clock clock 2> /dev/null | grep -qw SYNCED && break; sleep 0.05; done
+for try in $(seq 200); do $B/cotime now --clock clock 2>&1 | grep -qw SYNCED && break; sleep 0.05; done
 kill -STOP $agent; kill -KILL $daemon; wait $daemon
 exec 3< regions/guest-press
 $3 regions; serve 2> /dev/null
@@ -122,7 +123,7 @@ $B/cotime-host --regions regions --state host --metrics off & daemon=$!
 until [ -e regions/timescale ]; do sleep 0.01; done
 sleep 0.3; mount -t tmpfs tmpfs regions
 $B/cotime-guest --regions regions --name press --clock clock --state guest & agent=$!
-for try in $(seq 100); do $B/cotime now --clock clock 2> /dev/null | grep -w SYNCED && break; sleep 0.05; done
+for try in $(seq 100); do $B/cotime now --clock clock 2>&1 | grep -w SYNCED && break; sleep 0.05; done
 kill $agent $daemon; wait
 """
 
@@ -136,7 +137,8 @@ def test_a_running_daemon_serves_a_file_system_that_is_mounted_over_its_folder(p
 @pytest.mark.parametrize("daemons_shift, tools_shift", [(0, -5), (0, 3600), (3600, 0), (3600, 3600)])
 def test_a_time_namespace_changes_neither_a_markers_date_nor_the_status(plant, daemons_shift, tools_shift):
     def shifted(seconds):
-        return need("unshare", "--user", "--map-root-user", "--time", f"--monotonic={seconds}", "--fork", "--kill-child")
+        return need("unshare", "--user", "--map-root-user", "--time", f"--monotonic={seconds}",
+                    "--kill-child")
 
     plant.start(*shifted(daemons_shift), PREFIX / "bin/cotime-host", "--regions", plant.regions,
                 "--state", plant.folder / "host", "--metrics", "off")
