@@ -3,6 +3,9 @@
 Hidden delay of 4 µs in one direction puts any midpoint estimate 2 µs off. No exchange can reveal that, but its arrival can
 be seen: the round trip rises, and against the oscillator's recent course one direction has stood still.
 
+The learner of 0.2.0 and 0.3.0 did that for steps and ramps alike. The first sections tell its story, and its code is in `experiments/asymmetry/ramp_learner`.
+[The last section](#the-midpoint-less-the-estimate) says what replaced it.
+
 ## The first version believed too much
 
 It looked into every change of the round trip above 50 ns, and followed the steadier direction. On the peers' model it was
@@ -49,3 +52,35 @@ In two of two later live runs on the ring, one guest kept a false belief of abou
 rounds after a silence, when 24 guests wake together and the track is young. They lasted because a belief was limited by the excess over the *least*
 round trip ever seen, and a guest that has once shared the daemon's die has seen one 400 ns shorter than usual. A belief now also ends when the round trip is back at its
 usual level. `SlowRoundsAfterAPauseLeaveNoBelief` fails at its first pause without that rule.
+
+## The midpoint less the estimate
+
+The ramp learner watched the round trip. On real machines that jumps by about 400 ns several times a second, in both directions alike, so live it learned one ramp in 18. Its tests had no such jumps.
+The distance from a round's midpoint to the estimate does not see them at all. So the new learner takes that distance as the asymmetry whenever it is large, and the round trip only limits it.
+One rule serves both kinds of oscillator. The line of a shared one does not follow a ramp, so there a ramp is learned. The filter of an own one does, so there only a step is.
+
+`build/experiments/compare_asymmetry 5000 experiments/line_fit/recorded/*.txt` replays the delays of 72 live guests through the whole synchronizer, in virtual time. It lays 300 to 700 ns of one-way delay
+over them, as a step or as a ramp of 100 to 1,000 ns/s. We tuned on seed 1, on the same recordings. Each cell is a guest's p90 error in ns: the median, 90th percentile and worst of 120 draws.
+
+TABLE
+
+So on live delays the ramp learner gains nothing on an own oscillator's ramp, and loses on steps. The price of the new one is in "only at first". About one line in a hundred that began on a dirty path takes the clean
+rounds for lopsided, and stays as wrong as it was.
+
+On smooth made-up paths the old learner was far better on an own oscillator: 14 ns against 2,060 on a ramp to 4 µs in 5 s, and 8 against 1,030 on stairs of 250 ns. It was far worse on a ramp in both directions,
+with 514 against 8. All of those errors lie within the bound.
+
+What we tried on the way:
+
+| | result |
+|---|---|
+| the median of five blocks, in place of the quickest of three | as good on the recordings, but it believed jitter: on 120 drawn paths with shared oscillators, 27 guests were over 100 ns worse than with 0.3.0 and 10 better. Now it is about even |
+| the least of each direction over five blocks | a block that straddles a move looks lopsided; the 90th percentile after a reboot doubled |
+| a threshold from the steadier direction's jitter, as before | the median p99 on drawn shared paths went from 231 to 287 ns. The midpoint has the noisier direction's jitter |
+| learning only if the round trip has risen since the estimate last fitted, moves aside | it cured "only at first", but took a ramp's own rise for moves, and missed about as many ramps. It needed three more rules, so it went |
+| no learning after the estimate has been shown wrong, until it fits again | no gain |
+| learning from a young estimate | false beliefs of 230 ns after a pause, and an overshoot of 264 ns. So it waits for 32 blocks |
+| a threshold of 75 ns, or 60 | ramps gain a little, and "only at first" loses more |
+| weighing a block by how unlike its neighbours it is, and nothing else | with 98% of exchanges delayed, the rare clean block counted least: p99 330 ns, against 64. A block is now never doubted by more than its round trip's excess |
+
+Live, in `cases/learned-ramp.toml`, LIVE

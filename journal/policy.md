@@ -148,6 +148,16 @@ The rate is still not zero. Drawn paths 1260880987 (own), 1410208608 and 3383768
 within about 20 ms of the daemon's return, though the new exchanges proved it. We did not find out why.
 
 Live, `hard/slow-path.toml` is on the edge itself, since the machine adds its own round trip. Three runs had 2, 1 and 0 avoidable dropouts, and the worst guest was outside SYNCED for most of the minute.
+Guests entered with as little as 45 ns of room, which is 50 ms of margin, and a real round trip wanders by more than twice that. Virtual time cannot show this, since its paths are steady.
+So entering now needs 75 ns of room throughout the trial. Live, 16 guests on three cores for a minute:
+
+| room to enter | avoidable dropouts, in each run | all dropouts |
+|---|---|---|
+| any | 4, 1 | 62, 59 |
+| **75 ns** | 0, 0, 0 | 49, 29, 20 |
+| 90 ns | 0 | 3, and hardly any time SYNCED. A steady round trip of 1.8 µs then takes 4 s to enter |
+
+It costs steady round trips between 1.84 and 1.91 µs their SYNCED, and still admits a path that only just passes.
 
 ## The price of staying SYNCED
 

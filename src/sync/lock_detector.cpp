@@ -10,6 +10,9 @@ using namespace std::chrono_literals;
 // A guest has seen only a few gaps when it enters SYNCED, so the next may be this many times the longest.
 constexpr int kGapGrowth = 8;
 
+// A real round trip wanders by 100 ns and more, and half of that comes out of the room below the limit.
+constexpr double kEntryRoomNs = 75;
+
 constexpr Nanos kTrial = 1s;
 constexpr Nanos kLongestHoldDown = 1600ms;
 constexpr Nanos kForgivenAfter = 30s;
@@ -19,7 +22,7 @@ constexpr Nanos kForgivenAfter = 30s;
 bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth) {
   // On a quick path only a wide envelope keeps the margin that short, and no waiting would lengthen it.
   const bool brittle = margin.length() < kPreemption && margin.room() < real(kSyncedLimit) / 2;
-  if (brittle || worth < kLeastShare * kLockMargin) {
+  if (brittle || margin.room() < kEntryRoomNs || worth < kLeastShare * kLockMargin) {
     steady_since_.reset();
     return false;
   }

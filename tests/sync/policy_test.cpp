@@ -44,6 +44,14 @@ TEST(Lock, AMarginThatAPreemptedDaemonWouldUseUpIsNotEnough) {
   EXPECT_EQ(dropouts, 0);
 }
 
+TEST(Lock, APathWithNoRoomForItsRoundTripToWanderIsNotEntered) {
+  Rig rig(1);
+  rig.world.to_host = rig.world.to_guest = [](World& world, Path) {
+    return (std::fmod(world.elapsed(), 6) < 4.5 ? 935 : 1000) + world.exponential(10);
+  };
+  EXPECT_EQ(rig.run(30).dropouts, 0);
+}
+
 TEST(Lock, ALuckySampleIsNotEnough) {
   for (int seed = 0; seed < 10; ++seed) {
     Rig rig(seed);

@@ -9,7 +9,6 @@ HEADLINE = ["ferrowind", "ferrowind-shared", "hidden-asymmetry", "demo", "actuat
 EVERY = [name for name in HEADLINE + names_in("isolation", "dropouts", "cases", "hard")
          if name not in WITHOUT_DROPOUTS + OTHERS]
 NEVER_OUT = ["ferrowind-shared", "actuators", *names_in("isolation", "dropouts")]
-ENTERS_TOO_SOON = pytest.mark.xfail(reason="a known miss: live, this path is at the edge of what can be kept")
 
 
 @pytest.mark.parametrize("name", [name for name in EVERY if name != "hard/slow-path"])
@@ -35,19 +34,9 @@ def test_no_guest_drops_out(run):
     run.assert_none("dropouts")
 
 
-@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry", "demo",
-                                  *(name for name in names_in("hard") if name != "hard/slow-path"),
-                                  pytest.param("hard/slow-path", marks=ENTERS_TOO_SOON)])
+@pytest.mark.parametrize("name", ["ferrowind", "hidden-asymmetry", "demo", *names_in("hard")])
 def test_no_dropout_was_avoidable(run):
     run.assert_none("avoidable_dropouts")
-
-
-# There, a few tens of nanoseconds of the machine's own decide whether a guest entered too soon. Virtual time
-# holds it to that too.
-@pytest.mark.parametrize("name", ["hard/slow-path"])
-def test_no_dropout_on_the_slowest_path_was_avoidable_by_its_exchanges(run):
-    reasons = run.report["avoidable_by_reason"]
-    assert reasons["still_proved"] == reasons["short_outage"] == 0, run.output
 
 
 @pytest.mark.parametrize("name", ["ferrowind"])
