@@ -62,9 +62,17 @@ One rule serves both kinds of oscillator. The line of a shared one does not foll
 `build/experiments/compare_asymmetry 5000 experiments/line_fit/recorded/*.txt` replays the delays of 72 live guests through the whole synchronizer, in virtual time. It lays 300 to 700 ns of one-way delay
 over them, as a step or as a ramp of 100 to 1,000 ns/s. We tuned on seed 1, on the same recordings. Each cell is a guest's p90 error in ns: the median, 90th percentile and worst of 120 draws.
 
-TABLE
+| oscillator | learner | as recorded | a step | a ramp | only at first | a ramp, then a reboot |
+|---|---|---|---|---|---|---|
+| own | ramp learner | 36, 53, 107 | 96, 277, 386 | 226, 350, 392 | 36, 51, 104 | 230, 346, 376 |
+| | now | 35, 51, 107 | 48, 192, 385 | 268, 352, 461 | 34, 51, 103 | 269, 347, 425 |
+| shared, 128 Hz | ramp learner | 23, 35, 103 | 42, 237, 465 | 127, 290, 485 | 45, 87, 114 | 228, 339, 371 |
+| | now | 23, 37, 103 | 26, 94, 408 | 37, 162, 401 | 45, 93, 251 | 62, 218, 304 |
+| shared, `auto` | ramp learner | 21, 38, 102 | 51, 203, 430 | 109, 249, 397 | 61, 108, 173 | 235, 324, 377 |
+| | now | 21, 38, 102 | 25, 95, 321 | 40, 163, 394 | 61, 110, 258 | 82, 220, 347 |
 
-So on live delays the ramp learner gains nothing on an own oscillator's ramp, and loses on steps. The price of the new one is in "only at first". About one line in a hundred that began on a dirty path takes the clean
+So on live delays the ramp learner gains 40 ns at the median on an own oscillator's ramp, and nothing at the 90th percentile. It loses more than that on steps, and most on a shared oscillator.
+So an own oscillator now learns no ramps. The price of the new one is in "only at first". Now and then a line that began on a dirty path takes the clean
 rounds for lopsided, and stays as wrong as it was.
 
 On smooth made-up paths the old learner was far better on an own oscillator: 14 ns against 2,060 on a ramp to 4 µs in 5 s, and 8 against 1,030 on stairs of 250 ns. It was far worse on a ramp in both directions,
@@ -83,4 +91,5 @@ What we tried on the way:
 | a threshold of 75 ns, or 60 | ramps gain a little, and "only at first" loses more |
 | weighing a block by how unlike its neighbours it is, and nothing else | with 98% of exchanges delayed, the rare clean block counted least: p99 330 ns, against 64. A block is now never doubted by more than its round trip's excess |
 
-Live, in `cases/learned-ramp.toml`, LIVE
+Live, in `cases/learned-ramp.toml`, all 12 guests of three runs on three cores were within 172 ns after their reboot, at the far end of the bracket. Unlearned, they would be 300 ns off.
+The table shows that a line only 5 s old can still be dragged along, so about one guest in ten keeps over 200 ns there.
