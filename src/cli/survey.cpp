@@ -103,7 +103,8 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   }
 
   const fs::path lock = transport::daemon_lock_path(regions);
-  const auto pid = fs::exists(lock) ? platform::owner_of(lock) : std::nullopt;
+  std::optional<pid_t> pid;
+  if (fs::exists(lock)) pid = platform::owner_of(lock);
   const std::vector<bool> served = pid ? monitor::are_served(mapped) : std::vector<bool>(mapped.size());
   const std::vector<monitor::Condition> conditions = heartbeats.conditions(mapped);
   for (std::size_t i = 0; i < mapped.size(); ++i) {

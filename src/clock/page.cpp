@@ -57,7 +57,7 @@ void Page::store(std::uint64_t generation, const Entry& entry) {
                    .fresh = std::min(shortcut.span, kSilence),
                    .digest = entry.digest(),
                    .epoch = part.epoch,
-                   .standing = {entry.terms.disruptions, part.ceiling}};
+                   .caveats = {entry.terms.disruptions, part.ceiling}};
   };
   const Summary first = summary_of(model.trusted_until > model.slew.anchor ? model : lapsed(model));
   const bool hands_over = first.shortcut.span > Nanos::zero() &&

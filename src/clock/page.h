@@ -53,7 +53,7 @@ struct Entry {
 
 // All that an ordinary read needs of an entry.
 struct Summary {
-  struct Standing {
+  struct Caveats {
     std::uint32_t disruptions = 0;
     Status ceiling = Status::kUnsynced;
   };
@@ -63,7 +63,7 @@ struct Summary {
   Nanos fresh{};
   std::uint64_t digest = 0;
   std::uint64_t epoch = 0;
-  Standing standing;
+  Caveats caveats;
   std::uint64_t spare = 0;
 };
 

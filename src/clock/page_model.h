@@ -14,8 +14,8 @@ namespace cotime::clock {
 class PageModel {
  public:
   // As cotime_now(). Doubt lasts until the next publication, even if its evidence fades.
-  [[nodiscard]] Reading read(const Snapshot& snapshot) {
-    const Verdict verdict = judge(terms_, snapshot);
+  [[nodiscard]] Reading read(const View& view) {
+    const Verdict verdict = judge(terms_, view);
     doubted_ = doubted_ || (terms_.is_set() && verdict.disruption != Disruption::kNone);
     return doubted_ ? Reading{verdict.reading.time, kUnbounded, Status::kHoldover} : verdict.reading;
   }
@@ -29,13 +29,13 @@ class PageModel {
   [[nodiscard]] std::uint32_t disruptions() const { return terms_.disruptions + faded_ + (doubted_ ? 1 : 0); }
 
   // The rest are as Writer's.
-  [[nodiscard]] Disruption check(const Snapshot& snapshot) {
-    const Verdict verdict = judge(terms_, snapshot);
+  [[nodiscard]] Disruption check(const View& view) {
+    const Verdict verdict = judge(terms_, view);
     if (verdict.disruption != Disruption::kNone) {
       doubted_ = false;
-      replace(disrupted(terms_, snapshot, verdict), verdict.disruption);
+      replace(disrupted(terms_, view, verdict), verdict.disruption);
     }
-    current_ = model_in_force(terms_, snapshot);
+    current_ = model_in_force(terms_, view);
     return verdict.disruption;
   }
 
@@ -45,9 +45,9 @@ class PageModel {
     return terms_.is_set() ? std::max(now, current_.slew.anchor) : now;
   }
 
-  // `snapshot` is of the moment of the flip, which may be later than the model's start.
-  void publish(const ClockModel& model, const Snapshot& snapshot) {
-    if (const auto next = continued(terms_, snapshot, model)) replace(*next, Disruption::kNone);
+  // `view` is of the moment of the flip, which may be later than the model's start.
+  void publish(const ClockModel& model, const View& view) {
+    if (const auto next = continued(terms_, view, model)) replace(*next, Disruption::kNone);
   }
 
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }

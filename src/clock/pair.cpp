@@ -174,24 +174,24 @@ void Pair::release() const noexcept {
   ::munlock(this, sizeof *this);
 }
 
-Snapshot Pair::look(records::Signal known) const {
+View Pair::look(records::Signal known) const {
   const records::HostStatus& status = host_status();
   for (Markers seen{known, 0};;) {
-    Snapshot snapshot;
+    View view;
     // Before the counter, or it may be later than the reading for no fault of the clock's.
-    snapshot.host = {status.timescale.load(), host_time(status.host_time_ns.load())};
+    view.host = {status.timescale.load(), host_time(status.host_time_ns.load())};
     if (seen.signal != known) {
       if (!seen.signal.marking() && status.dated_marker.load() == seen.signal.marker())
-        snapshot.marked = status.marked.load();
-      snapshot.before_alarm = status.before_alarm.load();
+        view.marked = status.marked.load();
+      view.before_alarm = status.before_alarm.load();
     }
-    snapshot.counter = notes.counter.now();
+    view.counter = notes.counter.now();
     _mm_lfence();
-    snapshot.markers = markers();
-    const records::Signal signal = snapshot.markers.signal;
-    if (!signal.present()) return {snapshot.counter, snapshot.markers};
-    if (std::exchange(seen, snapshot.markers).signal != signal) continue;
-    if (!signal.marking() || signal == known || signal.word == notes.abandoned.load()) return snapshot;
+    view.markers = markers();
+    const records::Signal signal = view.markers.signal;
+    if (!signal.present()) return {view.counter, view.markers};
+    if (std::exchange(seen, view.markers).signal != signal) continue;
+    if (!signal.marking() || signal == known || signal.word == notes.abandoned.load()) return view;
     // Whatever this read gave now, the date might prove it to be ahead.
     if (!wait_out(notes.counter, [&] { return status.signal() == signal; }))
       notes.abandoned.store(signal.word);

@@ -121,7 +121,7 @@ struct Pair {
   }
 
   // The dates of the marker and the alarm are fetched only if the signal is not the `known` one.
-  [[nodiscard]] Snapshot look(records::Signal known) const;
+  [[nodiscard]] View look(records::Signal known) const;
 
   Page page;
   alignas(4096)

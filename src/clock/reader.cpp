@@ -56,7 +56,7 @@ void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
   if (const Pair& pair = tracker_.pair(); stamp_quickly(pair, pair.notes.counter, result)) return;
   const CarefulRead found = read_carefully();
   const Reading& reading = found.verdict.reading;
-  Stamp stamp{found.head, found.snapshot.host.time, found.snapshot.counter, Stamp::Kind::kBounded};
+  Stamp stamp{found.head, found.view.host.time, found.view.counter, Stamp::Kind::kBounded};
   if (reading.error == kUnbounded) {
     stamp.host = reading.time;
     stamp.kind =
@@ -98,24 +98,24 @@ bool Reader::try_read(CarefulRead& found) {
   // Before the counter: what another thread found speaks only for later values of it.
   const bool outwaited = outwaited_.load() == head.generation();
   // Another region's markers would say nothing of this entry.
-  found.snapshot = entry.files == pair.notes.files ? pair.look(entry.terms.markers.signal)
-                                                   : Snapshot{pair.notes.counter.now(), entry.terms.markers};
-  const Snapshot& snapshot = found.snapshot;
-  if (platform::after(static_cast<std::uint64_t>(ns(snapshot.counter)), page).head() != head) return false;
+  found.view = entry.files == pair.notes.files ? pair.look(entry.terms.markers.signal)
+                                               : View{pair.notes.counter.now(), entry.terms.markers};
+  const View& view = found.view;
+  if (platform::after(static_cast<std::uint64_t>(ns(view.counter)), page).head() != head) return false;
 
   if (head.settled() || found.salvaged) {
-    found.verdict = judge(entry.terms, snapshot);
+    found.verdict = judge(entry.terms, view);
     // An agent of release 0.3.0 will go on from the model itself, with no stair.
     if (entry.claim == 0 && found.verdict.disruption == Disruption::kHostAhead)
-      found.verdict.reading.time = time_at(entry.terms.model, snapshot.counter);
+      found.verdict.reading.time = time_at(entry.terms.model, view.counter);
     return true;
   }
   const Terms before = page.load(head.generation() - 1).terms;
   const auto unchanged = [&] { return page.head() == head; };
   if (!unchanged()) return false;
-  found.verdict = judge_unsettled(before, entry.terms, snapshot);
+  found.verdict = judge_unsettled(before, entry.terms, view);
   if (outwaited || found.verdict.stands) return true;
-  outwait(before, entry.terms, snapshot, pair.notes.counter, unchanged);
+  outwait(before, entry.terms, view, pair.notes.counter, unchanged);
   if (unchanged()) outwaited_.store(head.generation());
   return false;
 }
@@ -124,11 +124,11 @@ bool Reader::try_read(CarefulRead& found) {
 bool Reader::stays_on_page(CarefulRead& found) {
   const Pair& pair = *found.pair;
   Verdict& verdict = found.verdict;
-  const Tracker::Standing standing =
-      found.salvaged ? Tracker::Standing::kLost
-                     : tracker_.standing_of(pair, found.head, found.entry, found.snapshot);
-  if (standing == Tracker::Standing::kSound) return true;
-  if (standing == Tracker::Standing::kDoubtful && verdict.reading.status == Status::kSynced) return true;
+  const Tracker::Liveness liveness = found.salvaged
+                                         ? Tracker::Liveness::kLost
+                                         : tracker_.liveness_of(pair, found.head, found.entry, found.view);
+  if (liveness == Tracker::Liveness::kSound) return true;
+  if (liveness == Tracker::Liveness::kDoubtful && verdict.reading.status == Status::kSynced) return true;
   found.called_kernel = true;
   const auto leave = [&] {
     // An agent of release 0.3.0 may keep the epoch on a page that knows nothing of these readings.
@@ -139,8 +139,8 @@ bool Reader::stays_on_page(CarefulRead& found) {
     for (Count seen = count_.load(); !count_.compare_exchange_weak(seen, {seen.extra, seen.reported + 1});) {
     }
   };
-  if (tracker_.follow(pair, standing, verdict.reading.time, leave)) return false;
-  if (standing == Tracker::Standing::kDoubtful) return true;
+  if (tracker_.follow(pair, liveness, verdict.reading.time, leave)) return false;
+  if (liveness == Tracker::Liveness::kDoubtful) return true;
 
   // Whatever this read gave now, the agent might stop the clock below it.
   const auto ending = [&] { return (pair.page.ending | pair.copy.ending) != 0 && !ending_abandoned_; };
@@ -187,7 +187,7 @@ bool Reader::keep_order(CarefulRead& found) {
 bool Reader::count_disruptions(CarefulRead& found) {
   const Terms& terms = found.entry.terms;
   const bool disrupted = terms.is_set() && found.verdict.disruption != Disruption::kNone;
-  const std::uint64_t digest = digest_of(found.snapshot.markers, 0);
+  const std::uint64_t digest = digest_of(found.view.markers, 0);
   const bool news =
       disrupted && counted_digest_.load() != digest && counted_digest_.exchange(digest) != digest;
   for (Count seen = count_.load();;) {

@@ -82,7 +82,7 @@ class Reader {
     const Pair* pair = nullptr;
     Head head;
     Entry entry;
-    Snapshot snapshot;
+    View view;
     Verdict verdict;
     std::uint32_t disruptions = 0;
     bool salvaged = false;        // The entry is not from the page,
@@ -125,7 +125,7 @@ class Reader {
     result.time_ns = ns(time);
     result.error_ns = error.count();
 
-    const auto [disruptions, ceiling] = summary->load<Summary::Standing>(offsetof(Summary, standing));
+    const auto [disruptions, ceiling] = summary->load<Summary::Caveats>(offsetof(Summary, caveats));
     result.status = static_cast<std::int32_t>(rarely(error > kSyncedLimit) ? Status::kHoldover : ceiling);
     const Count count = count_.load(std::memory_order_relaxed);
     result.disruptions = disruptions + count.extra;

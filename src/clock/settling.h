@@ -13,26 +13,24 @@ namespace cotime::clock {
 constexpr Nanos kHighestStair = std::chrono::milliseconds{10};
 
 // As judge(), for an unsettled entry. A clock that stands cannot be waited for, so it stands at the higher.
-[[nodiscard]] inline Verdict judge_unsettled(const Terms& before, const Terms& next,
-                                             const Snapshot& snapshot) {
-  Verdict verdict = judge(next, snapshot);
-  if (verdict.stands)
-    verdict.reading.time = std::max(verdict.reading.time, judge(before, snapshot).reading.time);
+[[nodiscard]] inline Verdict judge_unsettled(const Terms& before, const Terms& next, const View& view) {
+  Verdict verdict = judge(next, view);
+  if (verdict.stands) verdict.reading.time = std::max(verdict.reading.time, judge(before, view).reading.time);
   return verdict;
 }
 
-// Waits until `next` has passed every reading that `before` can have given by `snapshot`, or is no longer
+// Waits until `next` has passed every reading that `before` can have given by `view`, or is no longer
 // `unsettled`. Nobody knows how late the flip was, so no gap is too wide to wait for.
 template <class Unsettled>
-void outwait(const Terms& before, const Terms& next, const Snapshot& snapshot,
-             const platform::Counter& counter, Unsettled unsettled) {
+void outwait(const Terms& before, const Terms& next, const View& view, const platform::Counter& counter,
+             Unsettled unsettled) {
   constexpr int kStillReads = 400;  // A counter that stands, or has gone back, is not waited for.
-  HostTime highest = held_time(before.model, snapshot.counter);
+  HostTime highest = held_time(before.model, view.counter);
   if (!next.follows_host) {
-    highest = std::max(highest, std::min(judge(before, snapshot).reading.time,
-                                         held_time(next.model, snapshot.counter) + kHighestStair));
+    highest = std::max(highest, std::min(judge(before, view).reading.time,
+                                         held_time(next.model, view.counter) + kHighestStair));
   }
-  RawTime latest = snapshot.counter;
+  RawTime latest = view.counter;
   for (int still = 0; held_time(next.model, latest) < highest && still < kStillReads && unsettled();) {
     const RawTime now = counter.now();
     still = now > latest && next.model.slew.rate.scaled > 0 ? 0 : still + 1;

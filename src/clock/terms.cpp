@@ -43,14 +43,14 @@ RawTime reach(const Terms& terms, HostTime time) {
 }
 
 // The latest time that the host has vouched for on the clock's timescale.
-HostTime vouched(const Terms& terms, const Snapshot& snapshot, bool marked) {
+HostTime vouched(const Terms& terms, const View& view, bool marked) {
   const auto on_timescale = [&](const records::Dated& date) {
     return date.timescale != 0 && date.timescale == terms.timescale ? date.time : HostTime::min();
   };
   // After an alarm, the host's time may have stepped.
-  const bool alarmed = snapshot.markers.signal.alarms() != terms.markers.signal.alarms();
-  return std::max(on_timescale(alarmed ? snapshot.before_alarm : snapshot.host),
-                  marked ? on_timescale(snapshot.marked) : HostTime::min());
+  const bool alarmed = view.markers.signal.alarms() != terms.markers.signal.alarms();
+  return std::max(on_timescale(alarmed ? view.before_alarm : view.host),
+                  marked ? on_timescale(view.marked) : HostTime::min());
 }
 
 // The same lines, moved so that they have begun by `now` and show at least `value` there.
@@ -81,10 +81,10 @@ void tighten_tie(Terms& terms, RawTime now, const records::Dated& passed) {
 
 // A bounded model ties itself to the host. Any other carries its tie along, unless its evidence shows that
 // the counter has outrun it.
-void tie(Terms& terms, const Snapshot& snapshot, bool steered) {
-  terms.host_seen = snapshot.host.time;
-  terms.published_at = snapshot.counter;
-  const RawTime now = std::max(snapshot.counter, terms.model.slew.anchor);
+void tie(Terms& terms, const View& view, bool steered) {
+  terms.host_seen = view.host.time;
+  terms.published_at = view.counter;
+  const RawTime now = std::max(view.counter, terms.model.slew.anchor);
   const auto aim = host_time(static_cast<std::int64_t>(terms.model.target.at(now)));
   if (terms.is_bounded() || (steered && terms.tie.timescale == terms.timescale && now > reach(terms, aim))) {
     terms.tied_at = now;
@@ -94,7 +94,7 @@ void tie(Terms& terms, const Snapshot& snapshot, bool steered) {
     terms.tie.time += elapsed - elapsed / kUsualFrequency;
     terms.tied_at = now;
   }
-  tighten_tie(terms, now, snapshot.host);
+  tighten_tie(terms, now, view.host);
 }
 
 // A time just below the host's, which a model that the host has left behind is lifted to. It depends on the
@@ -106,77 +106,76 @@ HostTime just_below(const ClockModel& model, HostTime host) {
 
 }  // namespace
 
-Verdict judge(const Terms& terms, const Snapshot& snapshot) {
+Verdict judge(const Terms& terms, const View& view) {
   const ClockModel& model = terms.model;
-  const records::Signal signal = snapshot.markers.signal;
+  const records::Signal signal = view.markers.signal;
   const bool marked = signal.present() && signal.marker() != terms.markers.signal.marker();
   Verdict verdict;
-  if (marked || snapshot.markers.vmclock != terms.markers.vmclock) {
+  if (marked || view.markers.vmclock != terms.markers.vmclock) {
     verdict.disruption = Disruption::kMarker;
   } else if (signal != terms.markers.signal) {
     verdict.disruption = Disruption::kAlarm;
   }
   if (!terms.is_set()) return verdict;
 
-  const bool dated =
-      marked && snapshot.marked.timescale != 0 && snapshot.marked.timescale == terms.tie.timescale;
-  const bool went_back = snapshot.counter < model.slew.anchor;
+  const bool dated = marked && view.marked.timescale != 0 && view.marked.timescale == terms.tie.timescale;
+  const bool went_back = view.counter < model.slew.anchor;
   verdict.stands = dated || model.target.rate.scaled == 0;
   Reading& reading = verdict.reading;
-  reading = reading_at(
-      model, std::max(dated ? reach(terms, snapshot.marked.time) : snapshot.counter, model.slew.anchor));
+  reading =
+      reading_at(model, std::max(dated ? reach(terms, view.marked.time) : view.counter, model.slew.anchor));
   if (verdict.disruption == Disruption::kMarker || went_back || terms.follows_host)
-    reading.time = std::max(reading.time, vouched(terms, snapshot, marked));
+    reading.time = std::max(reading.time, vouched(terms, view, marked));
 
   if (verdict.disruption == Disruption::kNone) {
     const bool elsewhere =
-        snapshot.host.timescale != 0 && terms.timescale != 0 && snapshot.host.timescale != terms.timescale;
+        view.host.timescale != 0 && terms.timescale != 0 && view.host.timescale != terms.timescale;
     if (went_back) {
       verdict.disruption = Disruption::kWentBack;
     } else if (elsewhere && terms.is_bounded()) {
       verdict.disruption = Disruption::kAlarm;
-    } else if (host_is_ahead(snapshot.host.time, reading)) {
+    } else if (host_is_ahead(view.host.time, reading)) {
       verdict.disruption = Disruption::kHostAhead;
-      reading.time = std::max(reading.time, just_below(model, snapshot.host.time));
+      reading.time = std::max(reading.time, just_below(model, view.host.time));
     }
   }
   if (verdict.disruption != Disruption::kNone) reading = {reading.time, kUnbounded, Status::kHoldover};
   return verdict;
 }
 
-ClockModel model_in_force(const Terms& terms, const Snapshot& snapshot) {
+ClockModel model_in_force(const Terms& terms, const View& view) {
   if (!terms.follows_host) return terms.model;
-  return lifted(terms.model, snapshot.counter, judge(terms, snapshot).reading.time);
+  return lifted(terms.model, view.counter, judge(terms, view).reading.time);
 }
 
-Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& verdict) {
+Terms disrupted(const Terms& before, const View& view, const Verdict& verdict) {
   Terms next = before;
-  next.markers = snapshot.markers;
-  next.host_seen = snapshot.host.time;
-  next.published_at = snapshot.counter;
+  next.markers = view.markers;
+  next.host_seen = view.host.time;
+  next.published_at = view.counter;
   ++next.disruptions;
   if (!before.is_set()) return next;
   next.follows_host = before.follows_host || verdict.disruption != Disruption::kAlarm;
-  next.model = unbounded(lifted(before.model, snapshot.counter, verdict.reading.time));
-  if (verdict.stands) next.model.target = next.model.slew = {snapshot.counter, verdict.reading.time, {}};
+  next.model = unbounded(lifted(before.model, view.counter, verdict.reading.time));
+  if (verdict.stands) next.model.target = next.model.slew = {view.counter, verdict.reading.time, {}};
 
   // The counter's earlier values say nothing after a jump, and the host's earlier times nothing after a step.
-  const records::Signal signal = snapshot.markers.signal;
+  const records::Signal signal = view.markers.signal;
   if (verdict.disruption == Disruption::kMarker || verdict.disruption == Disruption::kWentBack)
-    next.tied_at = snapshot.counter;
+    next.tied_at = view.counter;
   if (signal.present() && !signal.voided() && before.markers.signal.present() &&
       signal.alarms() != before.markers.signal.alarms()) {
     next.tie = {};
   } else if (next.tie.timescale == before.timescale) {
-    tighten_tie(next, snapshot.counter,
-                {before.timescale, vouched(before, snapshot, verdict.disruption == Disruption::kMarker)});
+    tighten_tie(next, view.counter,
+                {before.timescale, vouched(before, view, verdict.disruption == Disruption::kMarker)});
   }
-  tighten_tie(next, snapshot.counter, snapshot.host);
+  tighten_tie(next, view.counter, view.host);
   return next;
 }
 
-Handover handed_over(const Terms& before, const Snapshot& last, const Verdict& verdict,
-                     const std::optional<Snapshot>& new_region) {
+Handover handed_over(const Terms& before, const View& last, const Verdict& verdict,
+                     const std::optional<View>& new_region) {
   Handover next{before, verdict.disruption};
   next.terms.model = model_in_force(before, last);
   tighten_tie(next.terms, last.counter, last.host);
@@ -198,42 +197,42 @@ Handover handed_over(const Terms& before, const Snapshot& last, const Verdict& v
           next.found == Disruption::kMarker ? next.found : lift.disruption};
 }
 
-std::optional<Terms> started_at_marker(const Snapshot& snapshot, std::uint64_t epoch_offset) {
-  const records::Dated& date = snapshot.marked;
-  if (date.timescale == 0 || date.timescale != snapshot.host.timescale || date.time < snapshot.host.time)
+std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_offset) {
+  const records::Dated& date = view.marked;
+  if (date.timescale == 0 || date.timescale != view.host.timescale || date.time < view.host.time)
     return std::nullopt;
-  const Line line{snapshot.counter, date.time, {Rate::kOne}};
+  const Line line{view.counter, date.time, {Rate::kOne}};
   return Terms{.model = {.target = line,
                          .slew = line,
                          .ceiling = Status::kHoldover,
                          .epoch = date.timescale + epoch_offset,
                          .free_running = true},
-               .markers = snapshot.markers,
+               .markers = view.markers,
                .timescale = date.timescale,
                .tie = date,
-               .tied_at = snapshot.counter,
-               .published_at = snapshot.counter,
+               .tied_at = view.counter,
+               .published_at = view.counter,
                .follows_host = true};
 }
 
-std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, const ClockModel& model) {
-  const Verdict verdict = judge(before, snapshot);
+std::optional<Terms> continued(const Terms& before, const View& view, const ClockModel& model) {
+  const Verdict verdict = judge(before, view);
   if (verdict.disruption != Disruption::kNone) return std::nullopt;
   if (model.ceiling == Status::kUnsynced) {
     Terms same = before;
-    same.published_at = snapshot.counter;
+    same.published_at = view.counter;
     return same;
   }
 
-  const RawTime now = std::max(snapshot.counter, model.slew.anchor);
-  const bool sound = snapshot.markers.signal.sound();
+  const RawTime now = std::max(view.counter, model.slew.anchor);
+  const bool sound = view.markers.signal.sound();
   const bool steered = sound && !model.free_running;
   Terms next = before;
   next.model = sound ? model : unbounded(model);
   // On another timescale the host's time is of no use to follow.
   next.follows_host = before.follows_host && !steered && sound &&
-                      (snapshot.host.timescale == 0 || snapshot.host.timescale == before.timescale);
-  if (steered && snapshot.host.timescale != 0) next.timescale = snapshot.host.timescale;
+                      (view.host.timescale == 0 || view.host.timescale == before.timescale);
+  if (steered && view.host.timescale != 0) next.timescale = view.host.timescale;
 
   if (!sets_clock(before, next)) {
     HostTime present = std::max(verdict.reading.time, held_time(before.model, now));
@@ -259,7 +258,7 @@ std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot, co
   if (model.withdraws != 0 && verdict.reading.status == Status::kSynced &&
       synced_until(next.model) < synced_until(before.model))
     ++next.disruptions;
-  tie(next, snapshot, steered);
+  tie(next, view, steered);
   return next;
 }
 

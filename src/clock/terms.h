@@ -31,7 +31,7 @@ struct Markers {
 };
 
 // All that a guest can see of the world at one moment.
-struct Snapshot {
+struct View {
   RawTime counter{};
   Markers markers;
   records::Dated host;          // As the daemon last published it. Its time is 0 if there is none.
@@ -74,13 +74,13 @@ struct Stretch {
          Int128{ns(host)} - ns(reading.time) > reading.error.count();
 }
 
-[[nodiscard]] Verdict judge(const Terms& terms, const Snapshot& snapshot);
+[[nodiscard]] Verdict judge(const Terms& terms, const View& view);
 
 // The model that the next one must continue.
-[[nodiscard]] ClockModel model_in_force(const Terms& terms, const Snapshot& snapshot);
+[[nodiscard]] ClockModel model_in_force(const Terms& terms, const View& view);
 
 // Terms that account for what `verdict` found. They are unbounded, and nowhere lower than it.
-[[nodiscard]] Terms disrupted(const Terms& before, const Snapshot& snapshot, const Verdict& verdict);
+[[nodiscard]] Terms disrupted(const Terms& before, const View& view, const Verdict& verdict);
 
 struct Handover {
   Terms terms;
@@ -89,16 +89,15 @@ struct Handover {
 
 // The first terms of a new page, in the next epoch. They are nowhere lower than `verdict`, which is of the
 // old page at `last`. `new_region` is a look at the new page's region, if that is another.
-[[nodiscard]] Handover handed_over(const Terms& before, const Snapshot& last, const Verdict& verdict,
-                                   const std::optional<Snapshot>& new_region);
+[[nodiscard]] Handover handed_over(const Terms& before, const View& last, const Verdict& verdict,
+                                   const std::optional<View>& new_region);
 
 // Unbounded terms that start at the marker's date, for a guest that has lost its page. Empty unless that date
 // is the last that is known of the host, so that the lost page's readers may be standing at it.
-[[nodiscard]] std::optional<Terms> started_at_marker(const Snapshot& snapshot, std::uint64_t epoch_offset);
+[[nodiscard]] std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_offset);
 
 // The terms that publish `model` at this moment. Empty if a disruption has come, which voids the model.
-[[nodiscard]] std::optional<Terms> continued(const Terms& before, const Snapshot& snapshot,
-                                             const ClockModel& model);
+[[nodiscard]] std::optional<Terms> continued(const Terms& before, const View& view, const ClockModel& model);
 
 // Whether `next` sets the clock, so that it owes no order to `before`.
 [[nodiscard]] bool sets_clock(const Terms& before, const Terms& next);

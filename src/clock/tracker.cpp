@@ -94,32 +94,31 @@ int Tracker::open(const Pair* earlier, Nanos patience, MappedPair& result) noexc
   return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ? ENODEV : failure;
 }
 
-Tracker::Standing Tracker::standing_of(const Pair& pair, Head head, const Entry& entry,
-                                       const Snapshot& snapshot) {
+Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view) {
   if (head.moved() || entry.files != pair.notes.files || pair.notes.cut_short || !pair.page.intact())
-    return Standing::kLost;
-  const RawTime now = snapshot.counter;
+    return Liveness::kLost;
+  const RawTime now = view.counter;
   const bool due = look_is_due(now);
   if (due) looked_.store(now);
   // A marker may come with a jump of the counter, which hides the silence.
   const bool silent = std::chrono::abs(now - entry.terms.published_at) >= kSilence;
-  if (!silent && snapshot.markers == entry.terms.markers) return Standing::kSound;
+  if (!silent && view.markers == entry.terms.markers) return Liveness::kSound;
 
   // An agent that starts after the page was lost cannot reach it, but says so in the region.
   if (const records::Claim& claim = pair.claim(); entry.claim != 0 && claim.page != entry.claim &&
                                                   claim.page != 0 && claim.page == claim.serving &&
-                                                  snapshot.markers.signal.present())
-    return Standing::kLost;
-  if (!due || !silent) return Standing::kSound;
-  if (host_seen_.exchange(snapshot.host.time) != snapshot.host.time) host_since_.store(now);
+                                                  view.markers.signal.present())
+    return Liveness::kLost;
+  if (!due || !silent) return Liveness::kSound;
+  if (host_seen_.exchange(view.host.time) != view.host.time) host_since_.store(now);
   const RawTime since =
-      snapshot.host.time == entry.terms.host_seen ? entry.terms.published_at : host_since_.load();
+      view.host.time == entry.terms.host_seen ? entry.terms.published_at : host_since_.load();
   // An agent of release 0.3.0 leaves no claim.
-  return std::chrono::abs(now - since) >= kSilence || entry.claim == 0 ? Standing::kDoubtful
-                                                                       : Standing::kSound;
+  return std::chrono::abs(now - since) >= kSilence || entry.claim == 0 ? Liveness::kDoubtful
+                                                                       : Liveness::kSound;
 }
 
-MappedPair Tracker::find_successor(const Pair& from, Standing standing, HostTime reached) noexcept {
+MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept {
   const RawTime now = from.notes.counter.now();
   const RawTime retry_at = retry_at_.load();
   const std::uint64_t news = from.page.head().word + from.copy.turn;  // Changes when the agent ends the page.
@@ -128,12 +127,12 @@ MappedPair Tracker::find_successor(const Pair& from, Standing standing, HostTime
   // The old file is still mapped, so no other can have its number.
   struct stat named{};
   if (::stat(path_.c_str(), &named) == 0 && (!is_same_file(named, from.notes.page_file) ||
-                                             (standing == Standing::kLost && !from.page.head().moved()))) {
+                                             (liveness == Liveness::kLost && !from.page.head().moved()))) {
     MappedPair next;
     if (open(&from, kPatienceInARead, next) == 0 && is_no_worse(*next, from, reached)) return next;
   }
   failed_on_.store(news);
-  retry_at_.store(standing == Standing::kLost ? from.notes.counter.now() + kRetry : RawTime::min());
+  retry_at_.store(liveness == Liveness::kLost ? from.notes.counter.now() + kRetry : RawTime::min());
   return nullptr;
 }
 

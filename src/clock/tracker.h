@@ -26,21 +26,20 @@ class Tracker {
            kSilence.count() / 2;
   }
 
-  enum class Standing : std::uint8_t {
+  enum class Liveness : std::uint8_t {
     kSound,
     kDoubtful,  // Nobody writes to the page or the region, so nobody could say that they are lost.
     kLost,
   };
 
-  // Makes no system call. `entry` and `snapshot` are of one moment of `pair`, whose head was `head`.
-  [[nodiscard]] Standing standing_of(const Pair& pair, Head head, const Entry& entry,
-                                     const Snapshot& snapshot);
+  // Makes no system call. `entry` and `view` are of one moment of `pair`, whose head was `head`.
+  [[nodiscard]] Liveness liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view);
 
   // Opens the page's path again, unless that has only just failed. True if `from` is no longer the pair.
   // `reached` is its clock's time. `before_moving` is called before any thread can see the new one.
   template <class BeforeMoving>
-  bool follow(const Pair& from, Standing standing, HostTime reached, BeforeMoving before_moving) noexcept {
-    MappedPair next = find_successor(from, standing, reached);
+  bool follow(const Pair& from, Liveness liveness, HostTime reached, BeforeMoving before_moving) noexcept {
+    MappedPair next = find_successor(from, liveness, reached);
     if (next) {
       before_moving();
       adopt(from, std::move(next));
@@ -50,7 +49,7 @@ class Tracker {
 
  private:
   [[nodiscard]] int open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept;
-  [[nodiscard]] MappedPair find_successor(const Pair& from, Standing standing, HostTime reached) noexcept;
+  [[nodiscard]] MappedPair find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept;
   void adopt(const Pair& from, MappedPair next) noexcept;
 
   std::atomic<const Pair*> pair_{nullptr};

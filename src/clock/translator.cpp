@@ -96,7 +96,7 @@ int Translator::check(const cotime_reading& reading) const {
 
 // False if there is none.
 bool Translator::read_older(History& history) const {
-  const Place& next = history.count == 0 ? open_ : history.places[history.count - 1];
+  const Position& next = history.count == 0 ? open_ : history.places[history.count - 1];
   while (history.unread > history.oldest) {
     const auto past = page_.past(--history.unread);
     if (!past || past->timescale != next.segment.timescale || past->from >= next.segment.from) continue;
@@ -111,10 +111,10 @@ bool Translator::read_older(History& history) const {
 
 // The newest segment that does not start later, or else the oldest that is left.
 template <class StartsLater>
-const Translator::Place& Translator::seek(const StartsLater& starts_later) {
+const Translator::Position& Translator::seek(const StartsLater& starts_later) {
   if (!starts_later(open_.segment)) return open_;
   History& history = history_ ? *history_ : history_.emplace(page_.closed());
-  const Place* place = &open_;
+  const Position* place = &open_;
   for (std::size_t i = 0; i < history.count || read_older(history); ++i) {
     place = &history.places[i];
     if (!starts_later(place->segment)) break;
@@ -123,7 +123,7 @@ const Translator::Place& Translator::seek(const StartsLater& starts_later) {
 }
 
 // Of the system clock against the segment's line, at a moment within `uncertainty` of `time`.
-double Translator::bound(const Place& place, HostTime time, double uncertainty) {
+double Translator::bound(const Position& place, HostTime time, double uncertainty) {
   const Segment& segment = place.segment;
   if (time < segment.from || real(time - segment.unbroken_since) < uncertainty) return kNoBound;
   if (place.unbroken_until != HostTime::max() && real(place.unbroken_until - time) < uncertainty)
@@ -138,7 +138,7 @@ int Translator::from_reference(const cotime_reading& reading, cotime_reading& re
   if (reading.error_ns < 0) return -EINVAL;
   if (!in_range(reading.time_ns)) return -ERANGE;
   const HostTime time = host_time(reading.time_ns);
-  const Place& place = seek([time](const Segment& segment) { return time < segment.from; });
+  const Position& place = seek([time](const Segment& segment) { return time < segment.from; });
   const Calendar& calendar = place.segment.calendar;
   if (scale_ == Scale::kTai && !knows_tai(calendar)) return -ENODATA;
   const Int128 even = even_time(place.segment, time);
@@ -158,7 +158,7 @@ int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, co
   const auto since_start = [&](const Segment& segment) {
     return off_scale(scale_, segment.calendar, time_ns) - even_time(segment, segment.from);
   };
-  const Place& place = seek([&](const Segment& segment) { return since_start(segment) < 0; });
+  const Position& place = seek([&](const Segment& segment) { return since_start(segment) < 0; });
   const Segment& segment = place.segment;
   if (scale_ == Scale::kTai && !knows_tai(segment.calendar)) return -ENODATA;
   const Int128 elapsed = since_start(segment);

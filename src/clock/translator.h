@@ -27,7 +27,7 @@ class Translator {
 
  private:
   // A segment, and how far the ones after it carry on from it.
-  struct Place {
+  struct Position {
     records::Segment segment;
     HostTime unbroken_until = HostTime::max();  // No bound reaches past this.
     bool reaches_on = true;                     // No segment starts where this one ends.
@@ -38,7 +38,7 @@ class Translator {
     explicit History(std::uint64_t closed)
         : unread(closed), oldest(closed - std::min<std::uint64_t>(closed, places.size())) {}
 
-    std::array<Place, transport::TranslationPage::kPastSegments> places;
+    std::array<Position, transport::TranslationPage::kPastSegments> places;
     std::size_t count = 0;
     std::uint64_t unread;  // The page's count of closed segments, less those that were tried.
     std::uint64_t oldest;
@@ -47,13 +47,13 @@ class Translator {
   [[nodiscard]] int check(const cotime_reading& reading) const;
   [[nodiscard]] bool read_older(History& history) const;
   template <class StartsLater>
-  [[nodiscard]] const Place& seek(const StartsLater& starts_later);
-  [[nodiscard]] static double bound(const Place& place, HostTime time, double uncertainty);
+  [[nodiscard]] const Position& seek(const StartsLater& starts_later);
+  [[nodiscard]] static double bound(const Position& place, HostTime time, double uncertainty);
 
   const transport::TranslationPage& page_;
   Scale scale_;
   std::optional<records::Translation> latest_;
-  Place open_;
+  Position open_;
   std::optional<History> history_;
 };
 

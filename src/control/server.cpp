@@ -95,7 +95,7 @@ class Server::State {
 
   void add(const std::string& name, Handler handler, Allow allow) {
     const std::scoped_lock lock{mutex_};
-    commands_[name] = std::make_shared<Command>(Command{std::move(handler), allow});
+    commands_[name] = std::make_shared<Registration>(Registration{std::move(handler), allow});
     changed_.notify_all();
   }
 
@@ -107,7 +107,7 @@ class Server::State {
   }
 
  private:
-  struct Command {
+  struct Registration {
     Handler handler;
     Allow allow;
     int running = 0;
@@ -188,7 +188,7 @@ class Server::State {
     changed_.wait_until(lock, started_ + kStartUp, [&] { return commands_.contains(name); });
     const auto found = commands_.find(name);
     if (found == commands_.end()) throw std::runtime_error("the agent has no command \"" + name + '"');
-    const std::shared_ptr<Command> command = found->second;
+    const std::shared_ptr<Registration> command = found->second;
     if (command->allow == Allow::kOwner && !owner) {
       throw std::runtime_error("permission denied: only root or the agent's user may do this");
     }
@@ -208,7 +208,7 @@ class Server::State {
   std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
   std::mutex mutex_;  // Guards the commands.
   std::condition_variable changed_;
-  std::map<std::string, std::shared_ptr<Command>> commands_;
+  std::map<std::string, std::shared_ptr<Registration>> commands_;
   boost::asio::io_context io_;
   Protocol::acceptor acceptor_{io_};
   std::list<Connection> connections_;  // The listener's alone, until it has stopped.

@@ -94,7 +94,7 @@ class Agent {
   Agent(Options options, Pulses& pulses)
       : options_(std::move(options)),
         faults_(platform::load_fault_points(options_.fault_module, options_.fault_argument)),
-        devices_(options_.regions.empty() ? await_devices() : Devices{}),
+        devices_(options_.regions.empty() ? await_devices() : DevicePaths{}),
         links_(connect()),
         writer_(options_.clock, sources_of(options_, *links_.latest()), faults_),
         loop_(options_, links_, writer_, faults_, pulses.timing),
@@ -137,7 +137,7 @@ class Agent {
   std::shared_ptr<const Link> connect(const Link* before = nullptr) {
     if (!options_.regions.empty())
       return std::make_shared<const Link>(Link::in_folder(options_.regions, options_.name, before));
-    Devices devices = before == nullptr ? devices_ : claim_devices();
+    DevicePaths devices = before == nullptr ? devices_ : claim_devices();
     if (before == nullptr && options_.vmclock.empty()) options_.vmclock = devices.vmclock;
     auto link = std::make_shared<const Link>(Link::of_devices(devices));
     devices_ = std::move(devices);
@@ -213,7 +213,7 @@ class Agent {
 
   Options options_;
   platform::FaultPoints& faults_;
-  Devices devices_;
+  DevicePaths devices_;
   Handoff<Link> links_;
   clock::Writer writer_;
   TimingLoop loop_;

@@ -122,8 +122,8 @@ void let_all_read(const fs::path& file) {
 
 }  // namespace
 
-Devices claim_devices(const fs::path& root) {
-  Devices devices{.region = find_region(root)};
+DevicePaths claim_devices(const fs::path& root) {
+  DevicePaths devices{.region = find_region(root)};
   devices.ring = find_ring(root);
   let_all_read(devices.region);
   if (const fs::path vmclock = root / "dev/vmclock0"; fs::exists(vmclock)) {
@@ -133,7 +133,7 @@ Devices claim_devices(const fs::path& root) {
   return devices;
 }
 
-Devices await_devices(const fs::path& root) {
+DevicePaths await_devices(const fs::path& root) {
   // udev loads four modules in turn, and nothing orders a service after that.
   constexpr auto kPatience = 5s;
   constexpr auto kStep = 50ms;
@@ -147,7 +147,7 @@ Devices await_devices(const fs::path& root) {
   }
 }
 
-bool devices_changed(const Devices& devices, const fs::path& root) {
+bool devices_changed(const DevicePaths& devices, const fs::path& root) {
   // The pmem carrier has no ring, and is spared the search.
   return devices.ring.empty() && devices.region.filename() == "resource2" && !find_ring(root).empty();
 }

@@ -5,7 +5,7 @@
 
 namespace cotime::guest {
 
-struct Devices {
+struct DevicePaths {
   std::filesystem::path ring;     // Empty if there is none. Both can be given to transport::map_region.
   std::filesystem::path region;   // A /dev/dax device, /dev/cotime-region, or an ivshmem device's memory.
   std::filesystem::path vmclock;  // Empty if there is none.
@@ -14,12 +14,12 @@ struct Devices {
 // Takes only devices that hold cotime's own header, and writes to none. Lets every user read the private
 // region and vmclock, since each read of the clock checks them, and only the agent write. Needs root. Throws
 // std::runtime_error, with the remedy, unless there is exactly one private region.
-[[nodiscard]] Devices claim_devices(const std::filesystem::path& root = "/");
+[[nodiscard]] DevicePaths claim_devices(const std::filesystem::path& root = "/");
 
 // The same, at the agent's start. While the guest boots, it first waits for a pmem device's drivers.
-[[nodiscard]] Devices await_devices(const std::filesystem::path& root = "/");
+[[nodiscard]] DevicePaths await_devices(const std::filesystem::path& root = "/");
 
 // True if these lack a ring, and claim_devices() would now find one.
-[[nodiscard]] bool devices_changed(const Devices& devices, const std::filesystem::path& root = "/");
+[[nodiscard]] bool devices_changed(const DevicePaths& devices, const std::filesystem::path& root = "/");
 
 }  // namespace cotime::guest

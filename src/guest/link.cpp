@@ -30,7 +30,7 @@ Link::Link(const std::filesystem::path& ring, const std::filesystem::path& regio
       region_(std::make_shared<const Mapping>(region, Access::kWrite, sizeof(GuestRegion))) {}
 
 // Any neighbour can write over the ring's header. The daemon that serves the private region has judged it.
-Link Link::of_devices(const Devices& devices) {
+Link Link::of_devices(const DevicePaths& devices) {
   Link link(devices.ring, devices.region);
   transport::check_header<GuestRegion>(link.region().header, devices.region);
   link.of_devices_ = true;

@@ -12,7 +12,7 @@ namespace cotime::guest {
 
 class Link {
  public:
-  [[nodiscard]] static Link of_devices(const Devices& devices);
+  [[nodiscard]] static Link of_devices(const DevicePaths& devices);
 
   // Files in the daemon's folder, which are created if missing. Throws if another agent has the region.
   // `before` is the link that this one replaces, if any.

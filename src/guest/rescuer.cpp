@@ -40,14 +40,14 @@ class Loans {
   Loans(const Loans&) = delete;
   Loans& operator=(const Loans&) = delete;
   ~Loans() {
-    for (const Loan& loan : loans_) set(loan.thread, loan.policy, loan.own);
+    for (const Borrower& borrower : borrowers_) set(borrower.thread, borrower.policy, borrower.own);
   }
 
   void lend(pid_t thread) {
-    Loan loan{.thread = thread, .policy = ::sched_getscheduler(thread)};
-    if (loans_.size() == loans_.capacity() || ::sched_getparam(thread, &loan.own) != 0) return;
-    if (loan.own.sched_priority < lent_.sched_priority && set(thread, SCHED_FIFO, lent_))
-      loans_.push_back(loan);
+    Borrower borrower{.thread = thread, .policy = ::sched_getscheduler(thread)};
+    if (borrowers_.size() == borrowers_.capacity() || ::sched_getparam(thread, &borrower.own) != 0) return;
+    if (borrower.own.sched_priority < lent_.sched_priority && set(thread, SCHED_FIFO, lent_))
+      borrowers_.push_back(borrower);
   }
 
   void lend_to_all(int folder) {
@@ -62,7 +62,7 @@ class Loans {
   }
 
  private:
-  struct Loan {
+  struct Borrower {
     pid_t thread;
     int policy;
     sched_param own{};
@@ -76,7 +76,7 @@ class Loans {
   }
 
   sched_param lent_;
-  boost::container::static_vector<Loan, 64> loans_;
+  boost::container::static_vector<Borrower, 64> borrowers_;
 };
 
 bool may_take(int priority) {

@@ -46,7 +46,7 @@ class TimingLoop {
   }
 
  private:
-  struct Offer {
+  struct NumberedCalibration {
     std::uint64_t number = 0;  // The same calibration comes again, for another timescale.
     Calibration calibration;
   };
@@ -82,11 +82,11 @@ class TimingLoop {
   transport::Follower<records::HostInfo> host_;
   transport::Follower<records::Launch> launch_;
   transport::Follower<OwnCounter> own_;
-  transport::Follower<Offer> offered_;
+  transport::Follower<NumberedCalibration> offered_;
   bool offer_is_new_ = false;
 
   transport::Latest<records::GuestReport> report_;
-  transport::Checksummed<Offer> offer_{};
+  transport::Checksummed<NumberedCalibration> offer_{};
   std::uint64_t offers_ = 0;
   transport::Checksummed<OwnCounter> own_counter_{};
   platform::Doorbell doorbell_;

@@ -58,7 +58,7 @@ std::string gzipped(std::string text) {
 
 class HttpServer::State {
  public:
-  State(std::string host, std::string port, Page page)
+  State(std::string host, std::string port, Resource page)
       : host_(std::move(host)), port_(std::move(port)), page_(std::move(page)) {}
 
   void run() {
@@ -134,14 +134,14 @@ class HttpServer::State {
 
   std::string host_;
   std::string port_;
-  Page page_;
+  Resource page_;
   asio::io_context io_{1};
   tcp::acceptor acceptor_{io_};
   asio::steady_timer retry_{io_};
   std::deque<std::weak_ptr<Connection>> connections_;  // Oldest first. Each lives while its I/O is pending.
 };
 
-HttpServer::HttpServer(std::string host, std::string port, Page page)
+HttpServer::HttpServer(std::string host, std::string port, Resource page)
     : state_(std::make_shared<State>(std::move(host), std::move(port), std::move(page))) {
   std::thread([state = state_] { state->run(); }).detach();
 }

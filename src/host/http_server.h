@@ -10,14 +10,14 @@ namespace cotime::host {
 
 class HttpServer {
  public:
-  struct Page {
+  struct Resource {
     std::string path;
     std::string content_type;
     std::function<std::string()> render;  // Called on the server's thread, for each request.
   };
 
   // Keeps trying to listen, since a predecessor may still hold the port.
-  HttpServer(std::string host, std::string port, Page page);
+  HttpServer(std::string host, std::string port, Resource page);
   HttpServer(const HttpServer&) = delete;
   HttpServer& operator=(const HttpServer&) = delete;
 

@@ -29,7 +29,7 @@ class Lookout {
   std::filesystem::path suspend_notice_;
   Reference& reference_;
   platform::MachineWatch machine_;
-  Timescale timescale_;
+  TimescaleKeeper timescale_;
   bool serves_vms_ = false;
 };
 

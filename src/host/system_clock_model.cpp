@@ -64,7 +64,7 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
 
   const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
   const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
-  const Point point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
+  const OffsetAt point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
   const bool first = !last_;
 
   bool joined = false;
@@ -114,13 +114,13 @@ bool SystemClockModel::follow_calendar(const Look& look, const records::Calendar
   return continuous;
 }
 
-sync::Bracket SystemClockModel::bracket_of(const Point& point) const {
+sync::Bracket SystemClockModel::bracket_of(const OffsetAt& point) const {
   const double offset = real(point.offset - proof_origin_);
   const RawTime at = raw_time(ns(point.at));  // Here the reference plays the counter's part.
   return {at, at, {offset - point.error, offset + point.error}};
 }
 
-void SystemClockModel::restart_proof(const Point& point) {
+void SystemClockModel::restart_proof(const OffsetAt& point) {
   const double limit = limit_ppm_.value_or(0);
   proof_.restart({kSteadiestPpm, limit, limit / std::chrono::duration<double>(kLimitSpan).count()}, 0);
   proof_origin_ = point.offset;
@@ -129,7 +129,7 @@ void SystemClockModel::restart_proof(const Point& point) {
   kept_since_ = point.at;
 }
 
-bool SystemClockModel::keeps_limit(const Point& point) {
+bool SystemClockModel::keeps_limit(const OffsetAt& point) {
   if (!limit_ppm_ || (proof_.add(bracket_of(point)) && proof_.end_round())) return true;
   restart_proof(point);
   return false;
@@ -146,7 +146,7 @@ void SystemClockModel::note_breach(HostTime now) {
 bool SystemClockModel::limit_in_force() const { return translation_.limit == SteeringLimit::kInForce; }
 
 // It keeps the rate of the segment before, until it has a second look.
-void SystemClockModel::open_segment(const Point& start) {
+void SystemClockModel::open_segment(const OffsetAt& start) {
   start_ = start;
   rates_ = {-1, 1};
   records::Segment& segment = translation_.segment;
@@ -159,7 +159,7 @@ void SystemClockModel::open_segment(const Point& start) {
 
 // The line may miss a look by one look's error. Allowing for the start's as well would double the true error
 // under gentle steering, and is not needed: the system clock is read near the middle of its bracket.
-bool SystemClockModel::extend_segment(const Point& point) {
+bool SystemClockModel::extend_segment(const OffsetAt& point) {
   records::Segment& segment = translation_.segment;
   const double span = real(point.at - start_.at);
   const double rise = real(point.offset - start_.offset);
@@ -184,7 +184,7 @@ bool SystemClockModel::extend_segment(const Point& point) {
   return true;
 }
 
-void SystemClockModel::bound_future(const Point& point) {
+void SystemClockModel::bound_future(const OffsetAt& point) {
   records::Segment& segment = translation_.segment;
   const double miss = real(point.offset - start_.offset) - segment.rate * real(point.at - start_.at);
   segment.edge_error = rounded_up(std::abs(miss) + point.error);

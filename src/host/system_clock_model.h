@@ -49,33 +49,33 @@ class SystemClockModel {
 
  private:
   // Even time, as records::Segment has it, less the reference.
-  struct Point {
+  struct OffsetAt {
     HostTime at{};
     Nanos offset{};
     double error = 0;
   };
 
   [[nodiscard]] bool follow_calendar(const Look& look, const records::Calendar& announced);
-  [[nodiscard]] bool keeps_limit(const Point& point);
-  void restart_proof(const Point& point);
-  [[nodiscard]] sync::Bracket bracket_of(const Point& point) const;
+  [[nodiscard]] bool keeps_limit(const OffsetAt& point);
+  void restart_proof(const OffsetAt& point);
+  [[nodiscard]] sync::Bracket bracket_of(const OffsetAt& point) const;
   void note_breach(HostTime now);
   [[nodiscard]] bool limit_in_force() const;
-  void open_segment(const Point& start);
-  [[nodiscard]] bool extend_segment(const Point& point);
-  void bound_future(const Point& point);
+  void open_segment(const OffsetAt& start);
+  [[nodiscard]] bool extend_segment(const OffsetAt& point);
+  void bound_future(const OffsetAt& point);
 
   std::optional<double> limit_ppm_;
   records::Translation translation_;
   records::Calendar calendar_;
-  std::optional<Point> last_;
+  std::optional<OffsetAt> last_;
 
   sync::Proof proof_;
   Nanos proof_origin_{};
   HostTime kept_since_{};
   Nanos hold_down_{};
 
-  Point start_;
+  OffsetAt start_;
   sync::Interval rates_;  // Of the lines from start_ that pass every look since.
 };
 

@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 using platform::Access;
-using Stored = transport::Checksummed<TimescaleRecord>;
+using TimescaleFile = transport::Checksummed<TimescaleRecord>;
 
 constexpr const char* kFile = "timescale";
 
@@ -35,21 +35,21 @@ std::uint64_t boot_of(std::uint64_t host_id) {
 }
 
 std::optional<TimescaleRecord> read_from(const fs::path& folder) try {
-  return platform::Mapping(folder / kFile, Access::kRead, sizeof(Stored)).as<Stored>().read();
+  return platform::Mapping(folder / kFile, Access::kRead, sizeof(TimescaleFile)).as<TimescaleFile>().read();
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }
 
 platform::Mapping create_in(const fs::path& folder) {
   fs::remove(folder / kFile);
-  platform::create_whole(folder / kFile, {}, sizeof(Stored), 0644);
-  return {folder / kFile, Access::kWrite, sizeof(Stored)};
+  platform::create_whole(folder / kFile, {}, sizeof(TimescaleFile), 0644);
+  return {folder / kFile, Access::kWrite, sizeof(TimescaleFile)};
 }
 
 // It needs no flush, since it is of no use after a reboot.
 bool write_to_disk(const fs::path& folder, const TimescaleRecord& record) try {
   store::create_durable_folder(folder);
-  create_in(folder).as<Stored>().write(record);
+  create_in(folder).as<TimescaleFile>().write(record);
   return true;
 } catch (const std::runtime_error&) {
   return false;  // The calibration store says what is wrong with the disk.
@@ -66,7 +66,7 @@ bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present, d
   return advance >= least - allowance && advance <= most + allowance;
 }
 
-Timescale::Timescale(const Options& options, const Reference& reference, std::uint64_t host_id)
+TimescaleKeeper::TimescaleKeeper(const Options& options, const Reference& reference, std::uint64_t host_id)
     : options_(options),
       reference_(reference),
       record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})) {
@@ -78,7 +78,7 @@ Timescale::Timescale(const Options& options, const Reference& reference, std::ui
   keep();
 }
 
-TimescaleRecord Timescale::sighted(TimescaleRecord record) const {
+TimescaleRecord TimescaleKeeper::sighted(TimescaleRecord record) const {
   if (!reference_.settable()) return record;
   const Nanos before = read_clock(CLOCK_BOOTTIME);
   const HostTime reference = reference_.now();
@@ -89,7 +89,7 @@ TimescaleRecord Timescale::sighted(TimescaleRecord record) const {
   return record;
 }
 
-bool Timescale::update() {
+bool TimescaleKeeper::update() {
   const TimescaleRecord earlier = std::exchange(record_, sighted(record_));
   const bool begins = !continues(earlier, record_, options_.steering_limit_ppm);
   if (begins) record_.id = drawn_id();
@@ -97,10 +97,10 @@ bool Timescale::update() {
   return begins;
 }
 
-void Timescale::keep() {
+void TimescaleKeeper::keep() {
   try {
     if (!in_folder_ || in_folder_->replaced()) in_folder_ = create_in(options_.regions);
-    in_folder_->as<Stored>().write(record_);
+    in_folder_->as<TimescaleFile>().write(record_);
   } catch (const std::runtime_error&) {
     in_folder_.reset();  // The folder is gone or full, which the admission of guests reports.
   }

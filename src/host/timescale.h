@@ -31,10 +31,10 @@ struct TimescaleRecord {
 [[nodiscard]] bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present,
                              double steering_limit_ppm);
 
-class Timescale {
+class TimescaleKeeper {
  public:
   // Construct it only while owning the folder of regions.
-  Timescale(const Options& options, const Reference& reference, std::uint64_t host_id);
+  TimescaleKeeper(const Options& options, const Reference& reference, std::uint64_t host_id);
 
   [[nodiscard]] std::uint64_t id() const { return record_.id; }
 

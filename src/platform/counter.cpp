@@ -8,29 +8,29 @@
 namespace cotime::platform {
 namespace {
 
-struct Pairing {
+struct KernelPairing {
   long double ticks = 0;
   long double nanoseconds = 0;
 };
 
 // The mean of the tighter half of many brackets, which is good to about a nanosecond.
-Pairing pair_with_kernel() {
-  struct Bracket {
+KernelPairing pair_with_kernel() {
+  struct TimedRead {
     std::uint64_t start;
     std::uint64_t width;
     timespec time;
   };
-  std::array<Bracket, 1024> brackets{};
-  for (Bracket& bracket : brackets) {
+  std::array<TimedRead, 1024> brackets{};
+  for (TimedRead& bracket : brackets) {
     bracket.start = ordered_ticks();
     static_cast<void>(::clock_gettime(CLOCK_MONOTONIC_RAW, &bracket.time));
     bracket.width = ordered_ticks() - bracket.start;
   }
-  std::ranges::sort(brackets, {}, &Bracket::width);
+  std::ranges::sort(brackets, {}, &TimedRead::width);
   constexpr std::size_t kUsed = brackets.size() / 2;
-  Pairing mean;
+  KernelPairing mean;
   for (std::size_t i = 0; i < kUsed; ++i) {
-    const Bracket& bracket = brackets[i];
+    const TimedRead& bracket = brackets[i];
     mean.ticks += (bracket.start + bracket.width / 2.0L) / kUsed;
     mean.nanoseconds += (bracket.time.tv_sec * 1e9L + bracket.time.tv_nsec) / kUsed;
   }
@@ -40,9 +40,9 @@ Pairing pair_with_kernel() {
 }  // namespace
 
 std::uint64_t nominal_tick_scale() {
-  const Pairing first = pair_with_kernel();
+  const KernelPairing first = pair_with_kernel();
   std::this_thread::sleep_for(std::chrono::milliseconds{8});
-  const Pairing last = pair_with_kernel();
+  const KernelPairing last = pair_with_kernel();
   const auto kilohertz =
       std::llround(1e6L * (last.ticks - first.ticks) / (last.nanoseconds - first.nanoseconds));
   return static_cast<std::uint64_t>((Uint128{1'000'000} << kTickShift) /

@@ -44,7 +44,7 @@ namespace {
 thread_local std::atomic<bool> expired{false};
 
 // The last one is Valgrind's.
-int watchdog_signal() { return SIGRTMAX - 1; }
+int timer_signal() { return SIGRTMAX - 1; }
 
 // The C library registers each thread's area. Where it could not, nothing clears the pointer.
 volatile auto& watched_sequence() {
@@ -52,31 +52,31 @@ volatile auto& watched_sequence() {
       ->rseq_cs;
 }
 
-void admit_watchdog_signal() {
+void admit_timer_signal() {
   struct sigaction action{};
   action.sa_flags = SA_RESTART;
   action.sa_handler = [](int /*signal*/) { expired = true; };
-  ::sigaction(watchdog_signal(), &action, nullptr);
+  ::sigaction(timer_signal(), &action, nullptr);
   sigset_t only;
   ::sigemptyset(&only);
-  ::sigaddset(&only, watchdog_signal());
+  ::sigaddset(&only, timer_signal());
   ::pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
 }
 
 }  // namespace
 
-PromptStore::PromptStore(std::optional<Nanos> watchdog) {
+PromptStore::PromptStore(std::optional<Nanos> deadline) {
   expired = false;
-  if (!watchdog) return;
-  admit_watchdog_signal();
+  if (!deadline) return;
+  admit_timer_signal();
   sigevent event{};
   event.sigev_notify = SIGEV_THREAD_ID;
-  event.sigev_signo = watchdog_signal();
+  event.sigev_signo = timer_signal();
   event._sigev_un._tid = ::gettid();
-  // A user who has run out of timers is better served by a store without a watchdog than by none.
+  // A user who has run out of timers is better served by a store without a deadline than by none.
   if (timer_t timer{}; ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) {
     timer_ = timer;
-    const itimerspec once{.it_value = to_timespec(*watchdog)};
+    const itimerspec once{.it_value = to_timespec(*deadline)};
     if (::timer_settime(timer, 0, &once, nullptr) == 0) errno = 0;
   }
   note_shortfall(Shortfall::kTimer, errno);

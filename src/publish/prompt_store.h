@@ -2,7 +2,7 @@
 //
 // It is the last instruction of a restartable sequence, which the kernel abandons when it preempts, stops or
 // signals the thread. The kernel knows nothing of a stall in the hypervisor. But a timer that ran out
-// meanwhile interrupts the processor as soon as it runs again, so a watchdog turns that stall into a signal.
+// meanwhile interrupts the processor as soon as it runs again, so a timer turns that stall into a signal.
 #pragma once
 
 #include <atomic>
@@ -17,9 +17,9 @@ namespace cotime::clock {
 // The scope of one attempt, on one thread. The two calls belong inside it.
 class PromptStore {
  public:
-  // A watchdog costs six system calls, and takes SIGRTMAX - 1 for its own. Setting one also notes as a
+  // A deadline costs six system calls, and takes SIGRTMAX - 1 for its own. Setting one also notes as a
   // shortfall whichever of the two guards this process lacks.
-  explicit PromptStore(std::optional<Nanos> watchdog);
+  explicit PromptStore(std::optional<Nanos> deadline);
   PromptStore(const PromptStore&) = delete;
   PromptStore& operator=(const PromptStore&) = delete;
   ~PromptStore();
@@ -27,7 +27,7 @@ class PromptStore {
   // Make no system call between this and commit(): some kernels overlook what happens in one.
   static void watch();
 
-  // False, with nothing stored, if the thread was held up since watch() or the watchdog has run out.
+  // False, with nothing stored, if the thread was held up since watch() or the deadline has passed.
   // Otherwise a sequentially consistent store.
   [[nodiscard]] static bool commit(std::atomic<std::uint64_t>& word, std::uint64_t value);
 

@@ -57,10 +57,9 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     pair_->copy.store(entry_);
   } else {
     // What happened before the clock's first setting disrupts nothing.
-    flip(true, false, [&](const Snapshot& snapshot) {
-      return Terms{.markers = snapshot.markers,
-                   .published_at = snapshot.counter,
-                   .disruptions = entry_.terms.disruptions};
+    flip(true, false, [&](const View& view) {
+      return Terms{
+          .markers = view.markers, .published_at = view.counter, .disruptions = entry_.terms.disruptions};
     });
   }
   catch_up();
@@ -87,7 +86,7 @@ bool Writer::mend(const std::filesystem::path& region) {
 void Writer::hand_over(bool to_another_region) {
   MappedPair next = owner_.draft();
   const std::lock_guard mending(mending_);
-  const Snapshot last = look();
+  const View last = look();
   const Verdict verdict = verdict_on(last);
   Entry first = next->page.entry();
   const auto [terms, found] = handed_over(entry_.terms, last, verdict,
@@ -110,7 +109,7 @@ void Writer::hand_over(bool to_another_region) {
   ended_.push_back({std::exchange(pair_, std::move(next)), head_.generation() + kToEnded, entry_});
   ended_.back().entry.terms = {
       .model = unbounded({.ceiling = entry_.terms.model.ceiling, .epoch = entry_.terms.model.epoch}),
-      .markers = snapshot_.markers,
+      .markers = view_.markers,
       .disruptions = entry_.terms.disruptions};
   ended_.back().stand_at(reached);
   old.page.ending = old.copy.ending = 0;
@@ -129,19 +128,19 @@ void Writer::EndedPage::stand_at(HostTime time) {
   pair->page.head_word = Head::of(generation, true).word | Head::kMoved;
 }
 
-const Snapshot& Writer::look() {
-  snapshot_ = pair_->look(entry_.terms.markers.signal);
-  return snapshot_;
+const View& Writer::look() {
+  view_ = pair_->look(entry_.terms.markers.signal);
+  return view_;
 }
 
-Snapshot Writer::recall() const {
-  Snapshot snapshot = snapshot_;
-  snapshot.counter = counter_.now();
-  return snapshot;
+View Writer::recall() const {
+  View view = view_;
+  view.counter = counter_.now();
+  return view;
 }
 
-Verdict Writer::verdict_on(const Snapshot& snapshot) const {
-  return head_.settled() ? judge(entry_.terms, snapshot) : judge_unsettled(before_, entry_.terms, snapshot);
+Verdict Writer::verdict_on(const View& view) const {
+  return head_.settled() ? judge(entry_.terms, view) : judge_unsettled(before_, entry_.terms, view);
 }
 
 // Brings the timing thread's own members up to date.
@@ -161,9 +160,9 @@ Disruption Writer::check() {
   const Disruption found = account_for_disruption();
   if (const std::uint64_t offset = pair_->page.header.epoch_offset; !entry_.terms.is_set() && offset != 0)
     flip(true, false,
-         [&](const Snapshot& /*without a date*/) { return started_at_marker(pair_->look({}), offset); });
+         [&](const View& /*without a date*/) { return started_at_marker(pair_->look({}), offset); });
   catch_up();
-  if (found == Disruption::kNone) current_ = model_in_force(entry_.terms, snapshot_);
+  if (found == Disruption::kNone) current_ = model_in_force(entry_.terms, view_);
   may_publish_ = !region_lost_ && pair_->page.intact();
   const Disruption earlier = std::exchange(unreported_, Disruption::kNone);
   return earlier == Disruption::kNone ? found : earlier;
@@ -172,13 +171,13 @@ Disruption Writer::check() {
 Disruption Writer::account_for_disruption() {
   look();
   settle();
-  Disruption found = verdict_on(snapshot_).disruption;
+  Disruption found = verdict_on(view_).disruption;
   if (found == Disruption::kNone) return found;
-  flip(true, true, [&](const Snapshot& snapshot) {
-    Verdict verdict = verdict_on(snapshot);
+  flip(true, true, [&](const View& view) {
+    Verdict verdict = verdict_on(view);
     if (verdict.disruption != Disruption::kNone) found = verdict.disruption;
     verdict.disruption = found;
-    return disrupted(entry_.terms, snapshot, verdict);
+    return disrupted(entry_.terms, view, verdict);
   });
   retract(before_, found);
   return found;
@@ -191,12 +190,12 @@ bool Writer::flip(bool settled, bool timed, Next next) {
   const std::uint64_t generation = head_.generation() + 1;
   for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
     const PromptStore attempt(timed ? std::optional{kTimerOverFreshness * allowed} : std::nullopt);
-    const Snapshot snapshot = look();
-    const std::optional<Terms> terms = next(snapshot);
+    const View view = look();
+    const std::optional<Terms> terms = next(view);
     if (!terms) return false;
     const Entry entry{.terms = *terms, .files = entry_.files, .claim = entry_.claim};
     pair_->page.store(generation, entry);
-    if (!commit(Head::of(generation, settled), snapshot, allowed)) continue;
+    if (!commit(Head::of(generation, settled), view, allowed)) continue;
     before_ = std::exchange(entry_, entry).terms;
     pair_->copy.store(entry_);
     return true;
@@ -204,10 +203,10 @@ bool Writer::flip(bool settled, bool timed, Next next) {
 }
 
 // Readers that have seen a marker stand where the entry in force puts them, so no other may slip in after it.
-bool Writer::commit(Head head, const Snapshot& snapshot, Nanos allowed) {
+bool Writer::commit(Head head, const View& view, Nanos allowed) {
   PromptStore::watch();
-  const Nanos late = counter_.now() - snapshot.counter;
-  const bool done = pair_->markers() == snapshot.markers && late >= Nanos::zero() && late <= allowed &&
+  const Nanos late = counter_.now() - view.counter;
+  const bool done = pair_->markers() == view.markers && late >= Nanos::zero() && late <= allowed &&
                     PromptStore::commit(pair_->page.head_word, head.word);
   if (done) head_ = head;
   return done;
@@ -224,7 +223,7 @@ void Writer::publish(const ClockModel& model) {
   if (!staying || !may_publish_ || !head_.settled()) return;
   ClockModel offered = model;
   if (!entry_.terms.is_set()) offered.epoch += pair_->page.header.epoch_offset;
-  const auto next = [&](const Snapshot& snapshot) { return continued(entry_.terms, snapshot, offered); };
+  const auto next = [&](const View& view) { return continued(entry_.terms, view, offered); };
   const auto draft = next(recall());
   if (!draft) return;
   // Fetches the spare's cache lines, so that the write that counts is quick.
@@ -239,7 +238,7 @@ void Writer::publish(const ClockModel& model) {
     if (!ended.entry.terms.is_set() && entry_.terms.is_set())
       ended.entry.terms.model = {.ceiling = Status::kHoldover,
                                  .epoch = entry_.terms.model.epoch - kNextSetting};
-    ended.stand_at(verdict_on(snapshot_).reading.time);
+    ended.stand_at(verdict_on(view_).reading.time);
   }
   catch_up();
   faults_.at(Point::kPublishEnd);
@@ -248,13 +247,13 @@ void Writer::publish(const ClockModel& model) {
 // It leaves the entry unsettled if the clock stands. The entry that accounts for that replaces it.
 void Writer::settle() {
   for (; !head_.settled(); look()) {
-    const Snapshot snapshot = recall();
+    const View view = recall();
     faults_.at(Point::kPublishSettling);
-    const Verdict verdict = judge(entry_.terms, snapshot);
+    const Verdict verdict = judge(entry_.terms, view);
     if (verdict.stands && verdict.disruption != Disruption::kNone) return;
-    outwait(before_, entry_.terms, snapshot, counter_, [] { return true; });
+    outwait(before_, entry_.terms, view, counter_, [] { return true; });
     const PromptStore attempt(std::nullopt);
-    if (commit(Head::of(head_.generation(), true), {counter_.now(), snapshot.markers}, kMostAllowed)) return;
+    if (commit(Head::of(head_.generation(), true), {counter_.now(), view.markers}, kMostAllowed)) return;
   }
 }
 

@@ -66,16 +66,16 @@ class Writer {
     void stand_at(HostTime time);
   };
 
-  const Snapshot& look();
-  // The last snapshot with a fresh counter, which costs no access to the region.
-  [[nodiscard]] Snapshot recall() const;
-  [[nodiscard]] Verdict verdict_on(const Snapshot& snapshot) const;
+  const View& look();
+  // The last view with a fresh counter, which costs no access to the region.
+  [[nodiscard]] View recall() const;
+  [[nodiscard]] Verdict verdict_on(const View& view) const;
   [[nodiscard]] Disruption account_for_disruption();
-  // Publishes what `next` makes of a fresh snapshot, unless that is empty, and keeps at it until the flip
-  // follows the snapshot at once.
+  // Publishes what `next` makes of a fresh view, unless that is empty, and keeps at it until the flip
+  // follows the view at once.
   template <class Next>
   bool flip(bool settled, bool timed, Next next);
-  [[nodiscard]] bool commit(Head head, const Snapshot& snapshot, Nanos allowed);
+  [[nodiscard]] bool commit(Head head, const View& view, Nanos allowed);
   void settle();
   void retract(const Terms& before, Disruption cause);
   void hand_over(bool to_another_region);
@@ -91,7 +91,7 @@ class Writer {
   Head head_;     // The page's may be lost with its file.
   Entry entry_;   // The one in force,
   Terms before_;  // and the one before it.
-  Snapshot snapshot_;
+  View view_;
   Disruption unreported_ = Disruption::kNone;
   bool may_publish_ = true;  // False from the loss of the region, or a handover, until the next check().
   bool region_lost_ = false;

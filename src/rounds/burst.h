@@ -44,7 +44,7 @@ class Burst {
 
   [[nodiscard]] std::optional<Attempt> next() const {
     for (const Path path : {first_, other_than(first_)}) {
-      const State& state = states_[path];
+      const PathState& state = states_[path];
       // A long queue is worth the spinning only if no other path answers.
       const Nanos queue = path == first_ || state.served ? 2 * state.queue : Nanos::zero();
       const Nanos usual = kLeastPatience + queue;
@@ -62,7 +62,7 @@ class Burst {
   // `sample` is null if the replies did not come in time. `late_residence` is that of any to an earlier
   // exchange.
   void finished(const Attempt& attempt, const ptp::Sample* sample, Nanos took, Nanos late_residence) {
-    State& state = states_[attempt.path];
+    PathState& state = states_[attempt.path];
     // What is over the patience was the guest's own stall.
     took = sample != nullptr ? std::clamp(took, Nanos::zero(), attempt.patience) : attempt.patience;
     spun_ += took;
@@ -89,7 +89,7 @@ class Burst {
   // Far beyond any crossing, and less than a thread takes to come back after it has lost its core.
   static constexpr Nanos kQuick{20'000};
 
-  struct State {
+  struct PathState {
     int share = 0;
     Nanos queue{};  // The longest residence of late.
     int tried = 0;
@@ -100,7 +100,7 @@ class Burst {
 
   [[nodiscard]] static Path other_than(Path path) { return path == Path::kLane ? Path::kRing : Path::kLane; }
 
-  PerPath<State> states_;
+  PerPath<PathState> states_;
   Path first_ = Path::kLane;
   Nanos longest_wait_{};
   Nanos spun_{};

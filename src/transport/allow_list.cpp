@@ -16,7 +16,7 @@ namespace {
 
 using platform::Access;
 
-struct Record {
+struct AllowedFiles {
   std::atomic<std::uint64_t> version;
   std::array<std::atomic<std::uint64_t>, 2 * kMaxGuests> inodes;  // 0 where free.
 };
@@ -25,7 +25,7 @@ Access create_record(const std::filesystem::path& folder) {
   create_folder(folder);
   const auto path = daemon_lock_path(folder);
   platform::create_whole(path, {reinterpret_cast<const char*>(&kRegionVersion), sizeof kRegionVersion},
-                         sizeof(Record), 0644);
+                         sizeof(AllowedFiles), 0644);
   return ::access(path.c_str(), W_OK) == 0 ? Access::kWrite : Access::kRead;
 }
 
@@ -42,7 +42,7 @@ bool is_cut_short(const std::filesystem::path& path) {
 }  // namespace
 
 AllowList::AllowList(const std::filesystem::path& folder)
-    : access_(create_record(folder)), file_(daemon_lock_path(folder), access_, sizeof(Record)) {}
+    : access_(create_record(folder)), file_(daemon_lock_path(folder), access_, sizeof(AllowedFiles)) {}
 
 template <class Region>
 void AllowList::create(const std::filesystem::path& path) {
@@ -65,14 +65,14 @@ void AllowList::accept(const platform::Mapping& file) {
 }
 
 bool AllowList::cover(ino_t inode) const {
-  const auto& record = file_.as<Record>();
+  const auto& record = file_.as<AllowedFiles>();
   return record.version.load() == kRegionVersion &&
          std::ranges::any_of(record.inodes, [inode](const auto& entry) { return entry == inode; });
 }
 
 void AllowList::add(ino_t inode) {
   if (access_ == Access::kRead || cover(inode)) return;
-  auto& record = file_.as<Record>();
+  auto& record = file_.as<AllowedFiles>();
   if (record.version.exchange(kRegionVersion) != kRegionVersion) {
     for (auto& entry : record.inodes) entry = 0;
   }
@@ -81,7 +81,7 @@ void AllowList::add(ino_t inode) {
 }
 
 bool AllowList::replace(ino_t before, ino_t after) {
-  return access_ == Access::kWrite && std::ranges::any_of(file_.as<Record>().inodes, [&](auto& entry) {
+  return access_ == Access::kWrite && std::ranges::any_of(file_.as<AllowedFiles>().inodes, [&](auto& entry) {
            std::uint64_t expected = before;
            return entry.load() == before && entry.compare_exchange_strong(expected, after);
          });

@@ -40,9 +40,9 @@ uid_t user_id(const std::string& user) {
   return entry != nullptr ? entry->pw_uid : static_cast<uid_t>(std::stoul(user));
 }
 
-class Launch {
+class Launcher {
  public:
-  Launch(const Definition& definition, Devices devices, const Places& places)
+  Launcher(const Definition& definition, Devices devices, const Places& places)
       : definition_(definition), devices_(std::move(devices)), places_(places), uuid_(definition.uuid()) {}
 
   // These come before libvirt checks that the VM is not running already, so they leave its region alone.
@@ -219,12 +219,12 @@ void run_hook(std::string_view operation, const Definition& definition, std::int
   // Devices may have been unplugged since the start.
   if (!devices && operation != "release") return;
   ::openlog("cotime", 0, LOG_DAEMON);
-  const Launch launch(definition, devices.value_or(Devices{}), places);
-  if (operation == "restore" || operation == "migrate") launch.rehearse();
-  if (operation == "prepare") launch.prepare(daemon);
-  if (operation == "start") launch.start();
-  if (operation == "started") launch.started();
-  if (operation == "release") launch.release();
+  const Launcher launcher(definition, devices.value_or(Devices{}), places);
+  if (operation == "restore" || operation == "migrate") launcher.rehearse();
+  if (operation == "prepare") launcher.prepare(daemon);
+  if (operation == "start") launcher.start();
+  if (operation == "started") launcher.started();
+  if (operation == "release") launcher.release();
 }
 
 }  // namespace cotime::vm

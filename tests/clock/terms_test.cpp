@@ -13,7 +13,7 @@ namespace {
 class History {
  public:
   explicit History(std::uint64_t seed) : random_(seed), frequency_(any(-80, 80)), vouched_(any(0, 3) != 0) {
-    snapshot_.host.timescale = Rig::kTimescale;
+    view_.host.timescale = Rig::kTimescale;
     pass(0ns);
     round();
   }
@@ -43,7 +43,7 @@ class History {
       pass(8ms);
       round();
     }
-    EXPECT_LT(std::chrono::abs(page_.read(snapshot_).time - truth_), 1us);
+    EXPECT_LT(std::chrono::abs(page_.read(view_).time - truth_), 1us);
   }
 
  private:
@@ -53,25 +53,25 @@ class History {
 
   void pass(Nanos span) {
     truth_ += span;
-    snapshot_.counter += span + span * frequency_ / 1'000'000;
-    if (daemon_) snapshot_.host.time = std::max(snapshot_.host.time, truth_ - Nanos{any(0, 8'000'000)});
+    view_.counter += span + span * frequency_ / 1'000'000;
+    if (daemon_) view_.host.time = std::max(view_.host.time, truth_ - Nanos{any(0, 8'000'000)});
     read();
   }
 
   void pause() {
-    ++snapshot_.markers.signal.word;
+    ++view_.markers.signal.word;
     truth_ += Nanos{any(0, std::int64_t{1} << any(0, 36))};
-    snapshot_.marked = {Rig::kTimescale, truth_};
-    snapshot_.counter += Nanos{any(-1, 1) * any(0, std::int64_t{1} << any(0, 50))};
+    view_.marked = {Rig::kTimescale, truth_};
+    view_.counter += Nanos{any(-1, 1) * any(0, std::int64_t{1} << any(0, 50))};
   }
 
   // The agent's idea of the frequency is out by up to 100 ppm, which its bound admits.
   void round() {
-    static_cast<void>(page_.check(snapshot_));
+    static_cast<void>(page_.check(view_));
     read();
     const ClockModel& current = page_.current();
     const bool is_set = current.ceiling != Status::kUnsynced;
-    const RawTime from = page_.next_switch(snapshot_.counter);
+    const RawTime from = page_.next_switch(view_.counter);
     if (daemon_) checked_at_ = from;
     const Line target{from, truth_ + Nanos{any(-100, 100)},
                       ppm(static_cast<double>(any(-10, 10) - frequency_))};
@@ -86,11 +86,11 @@ class History {
                                        .epoch = Rig::kEpoch,
                                        .checked_at = checked_at_,
                                        .free_running = true},
-                  snapshot_);
+                  view_);
   }
 
   void read() {
-    const Reading reading = page_.read(snapshot_);
+    const Reading reading = page_.read(view_);
     ASSERT_GE(ns(reading.time), ns(last_));
     if (reading.status != Status::kUnsynced) {
       ASSERT_LE(std::chrono::abs(reading.time - truth_), reading.error);
@@ -106,7 +106,7 @@ class History {
   HostTime truth_{5000s};
   HostTime last_{};
   RawTime checked_at_{};
-  Snapshot snapshot_;
+  View view_;
   PageModel page_;
 };
 

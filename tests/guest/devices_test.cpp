@@ -61,7 +61,7 @@ TEST_F(Devices, OnlyThePrivateRegionAndVmclockAreOpenedToReaders) {
   plug("04", GuestRegion::kMagic, kPrivateDeviceSize, "0x1000\n");
   const auto vmclock = scratch.write("dev/vmclock0", "");
 
-  const guest::Devices devices = guest::claim_devices(scratch.path());
+  const guest::DevicePaths devices = guest::claim_devices(scratch.path());
   EXPECT_EQ(devices.ring, ring);
   EXPECT_EQ(devices.region, region);
   EXPECT_EQ(devices.vmclock, vmclock);
@@ -74,7 +74,7 @@ TEST_F(Devices, OnlyThePrivateRegionAndVmclockAreOpenedToReaders) {
 
 TEST_F(Devices, ARingIsTakenOnlyOnceItHasItsHeader) {
   const auto region = plug("02", GuestRegion::kMagic, kPrivateDeviceSize);
-  guest::Devices devices;
+  guest::DevicePaths devices;
   for (const std::uint64_t magic : {std::uint64_t{0}, GuestRegion::kMagic}) {
     plug("01", magic, kRingDeviceSize);
     devices = guest::claim_devices(scratch.path());
@@ -91,7 +91,7 @@ TEST_F(Devices, ADaxDeviceIsKnownByItsNamespace) {
   const auto foreign = plug_dax("dax0.0", "00000000-0000-0000-0000-000000000001");
   expect_refusal(HasSubstr("device_dax"));
   const auto region = plug_dax("dax1.0", transport::kNamespaceUuid);
-  const guest::Devices devices = guest::await_devices(scratch.path());
+  const guest::DevicePaths devices = guest::await_devices(scratch.path());
   EXPECT_EQ(devices.region, region);
   EXPECT_EQ(devices.ring, "");
   EXPECT_EQ(mode(region), fs::perms{0644});

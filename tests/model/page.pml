@@ -92,14 +92,14 @@ inline look() {
   c = counter;
   atomic { !marking -> m = marker; d = date }
 }
-#define FORGET_SNAPSHOT c = 0; m = 0; d = 0; v = 0
+#define FORGET_VIEW c = 0; m = 0; d = 0; v = 0
 
 #ifdef BLIND_FLIP
 #define STILL true
 #else
 #define STILL (marker == m)
 #endif
-#define COMMIT(word) d_step { head = (STILL -> (word) : head); FORGET_SNAPSHOT; g = 0; then = 0 }
+#define COMMIT(word) d_step { head = (STILL -> (word) : head); FORGET_VIEW; g = 0; then = 0 }
 #define WRITE_SPARE(value, new_rate) \
   g = GENERATION(head) + 1; \
   base[g] = value; anchor[g] = c; rate[g] = new_rate; accounted[g] = m; tie[g] = then; free[g] = 0
@@ -114,7 +114,7 @@ inline write() {
       most = JUDGE(GENERATION(head) - 1);
       atomic { HELD(GENERATION(head), counter) >= most || marker != m -> most = 0 };
       COMMIT(2 * GENERATION(head))
-    :: else -> d_step { FORGET_SNAPSHOT }
+    :: else -> d_step { FORGET_VIEW }
     fi
   :: marker != accounted[GENERATION(head)] ->
     look();
@@ -127,7 +127,7 @@ inline write() {
     :: m == accounted[GENERATION(head)] ->
       d_step { then = MAX(d, v); WRITE_SPARE(VERDICT(head), 1); free[g] = 1 };
       COMMIT(2 * g + 1)
-    :: else -> d_step { FORGET_SNAPSHOT }
+    :: else -> d_step { FORGET_VIEW }
     fi
 #endif
   :: atomic { rounds < ROUNDS && SETTLED(head) -> rounds++; v = host };
@@ -153,7 +153,7 @@ inline write() {
 #else
       COMMIT(2 * g + 1)
 #endif
-    :: else -> d_step { FORGET_SNAPSHOT; then = 0 }
+    :: else -> d_step { FORGET_VIEW; then = 0 }
     fi
   od
 }
@@ -177,7 +177,7 @@ try:
 #endif
     atomic {
       if
-      :: head != h -> h = head; waited = 0; FORGET_SNAPSHOT; goto try
+      :: head != h -> h = head; waited = 0; FORGET_VIEW; goto try
       :: else
       fi
     };
@@ -192,7 +192,7 @@ try:
 #ifdef NARROW_WAIT
         most = (most > HELD(GENERATION(h), c) + 1 -> HELD(GENERATION(h), c) + 1 : most);
 #endif
-        FORGET_SNAPSHOT
+        FORGET_VIEW
       };
       /* A counter that has jumped ends the wait too. */
       atomic { HELD(GENERATION(h), counter) >= most || marker != accounted[GENERATION(h)] -> most = 0 };
@@ -206,7 +206,7 @@ try:
 #ifndef THREADS
         outwaited = 0;
 #endif
-        least = 0; h = 0; waited = 0; FORGET_SNAPSHOT
+        least = 0; h = 0; waited = 0; FORGET_VIEW
       }
     fi
   od

@@ -104,7 +104,7 @@ TEST_F(IncidentWatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {
   EXPECT_THAT(look(102s), ElementsAre("marker 1+100"));
 }
 
-TEST_F(IncidentWatchTest, AGuestThatGoesBackToAConditionErasesNoHistory) {
+TEST_F(IncidentWatchTest, AGuestThatGoesBackToASnapshotErasesNoHistory) {
   const records::GuestReport saved = report;
   recover(Cause::kContradiction, 5s, 2s);
   look(10s);

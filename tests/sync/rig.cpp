@@ -58,7 +58,7 @@ Tally Rig::run(double duration_s, bool agent, bool daemon) {
 Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
   rounds::AgentMachine& machine = agent_->machine;
   const records::HostInfo host{.timescale = timescale.id, .steering_limit_ppm = timescale.steering_limit_ppm};
-  const auto disrupted = [&] { return page_.check(snapshot()) != clock::Disruption::kNone; };
+  const auto disrupted = [&] { return page_.check(view()) != clock::Disruption::kNone; };
   if (daemon) published_ = world.reference();
   ++tally.rounds;
   for (auto action = machine.on(rounds::Woke{disrupted(), host, assurances, paths, published_, world.raw()});
@@ -78,7 +78,7 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
     } else if (const auto* publish = std::get_if<rounds::Publish>(&action)) {
       world.advance(publishing_stall);
       judge(tally, start);
-      page_.publish(*publish->model, snapshot());
+      page_.publish(*publish->model, view());
       held_ = held_ && synchronizer().evidence().empty();
       judge(tally, start);
       action = machine.on(rounds::Published{published_, world.raw()});
@@ -89,7 +89,7 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
 }
 
 void Rig::judge(Tally& tally, Nanos start) {
-  const clock::Reading now = page_.read(snapshot());
+  const clock::Reading now = page_.read(view());
   if (now.status == Status::kUnsynced) return;
   const std::int64_t off = (now.time - world.reference()).count();
   const std::int64_t size = std::abs(off);

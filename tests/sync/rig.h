@@ -64,7 +64,7 @@ class Rig {
 
   [[nodiscard]] Synchronizer& synchronizer() { return agent_->machine.synchronizer(); }
   [[nodiscard]] const clock::ClockModel& model() const { return page_.current(); }
-  [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(snapshot()); }
+  [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(view()); }
   [[nodiscard]] std::int64_t error() const { return (reading().time - world.reference()).count(); }
 
  private:
@@ -84,7 +84,7 @@ class Rig {
     rounds::AgentMachine machine;
   };
 
-  [[nodiscard]] clock::Snapshot snapshot() const { return {world.raw(), markers_, {timescale.id}, marked_}; }
+  [[nodiscard]] clock::View view() const { return {world.raw(), markers_, {timescale.id}, marked_}; }
   Tally run(double duration_s, bool agent, bool daemon);
   // Returns the time to the next one.
   Nanos round(bool daemon, Tally& tally, Nanos start);

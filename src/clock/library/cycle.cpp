@@ -48,15 +48,15 @@ struct Turn {
 
 class Cycle {
  public:
-  struct Schedule {
+  struct Parameters {
     std::int64_t period;
     std::int64_t phase;
     std::int64_t tolerance;
     std::int64_t max_error;
   };
 
-  Cycle(Reader& reader, const Schedule& schedule)
-      : reader_(reader), schedule_(schedule), paced_(ns(reader.counter().now())) {}
+  Cycle(Reader& reader, const Parameters& parameters)
+      : reader_(reader), parameters_(parameters), paced_(ns(reader.counter().now())) {}
 
   int step(Turn& turn, Punctuality punctuality, cotime_tick& tick) {
     if (std::exchange(turn.begun, 1) == 0) {
@@ -101,12 +101,12 @@ class Cycle {
   // Fills in the tick that would be given now. The spin runs it too, which keeps it warm for the claim.
   [[nodiscard, gnu::noinline]] Prospect look(Punctuality punctuality, cotime_tick& tick) const {
     const cotime_reading& now = tick.woke = reader_.now();
-    const std::int64_t period = schedule_.period;
+    const std::int64_t period = parameters_.period;
     const bool same_epoch = now.epoch == epoch_.get();
     const bool trusted = (!begun_.get() || (same_epoch && now.disruptions == disruptions_.get())) &&
-                         trusts(reader_, now, schedule_.max_error);
+                         trusts(reader_, now, parameters_.max_error);
     const std::int64_t last = same_epoch ? last_.get() : kNone;
-    const std::int64_t past = (now.time_ns - schedule_.phase) % period;
+    const std::int64_t past = (now.time_ns - parameters_.phase) % period;
     const std::int64_t newest = now.time_ns - past - (past < 0 ? period : 0);
     tick.deadline_ns = trusted ? newest : std::max(newest, (last == kNone ? newest : last) + period);
     tick.missed = last == kNone ? 0 : (tick.deadline_ns - last) / period - 1;
@@ -122,13 +122,13 @@ class Cycle {
     const std::int64_t next = next_.get();
     if (next == kNone) return {COTIME_WAITING, next, 0};
     const std::int64_t left = next - now.time_ns + (punctuality == Punctuality::kBackup ? kHeadStart : 0);
-    const int result = now.time_ns - newest <= schedule_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
+    const int result = now.time_ns - newest <= parameters_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
     return {left > 0 ? COTIME_WAITING : result, next, left};
   }
 
   // Under the hold: notes that the tick is given out, or starts the schedule.
   void move_on(const Prospect& ahead, const cotime_tick& tick) {
-    const std::int64_t period = schedule_.period;
+    const std::int64_t period = parameters_.period;
     if (tick.woke.epoch != epoch_.get()) last_.set(kNone);
     if (ahead.result == COTIME_UNTRUSTED) {
       const bool keeps_pace = begun_.get() && next_.get() == kNone && ahead.left > -period;
@@ -145,7 +145,7 @@ class Cycle {
   }
 
   Reader& reader_;
-  const Schedule schedule_;
+  const Parameters parameters_;
 
   // One cache line, so that a claim fetches no other.
   alignas(64) Hold hold_;

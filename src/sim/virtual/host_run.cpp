@@ -61,13 +61,13 @@ class GuestRun {
 
   rounds::Action wake() {
     warm_.reset();
-    const clock::Snapshot snapshot = machine_.snapshot();
-    return agent_->on(rounds::Woke{.disrupted = machine_.page().check(snapshot) != clock::Disruption::kNone,
+    const clock::View view = machine_.view();
+    return agent_->on(rounds::Woke{.disrupted = machine_.page().check(view) != clock::Disruption::kNone,
                                    .host = host_,
                                    .assurances = assurances_,
                                    .paths = paths_,
                                    .published = daemon_.published(machine_.now()),
-                                   .now = snapshot.counter});
+                                   .now = view.counter});
   }
 
   rounds::Action perform(const rounds::Exchange& exchange) {
@@ -83,7 +83,7 @@ class GuestRun {
 
   rounds::Action perform(const rounds::Check& /*check*/) {
     clock::PageModel& page = machine_.page();
-    const bool disrupted = page.check(machine_.snapshot()) != clock::Disruption::kNone;
+    const bool disrupted = page.check(machine_.view()) != clock::Disruption::kNone;
     machine_.run_for(kThinking);
     if (!lives()) return {};
     return agent_->on(rounds::Checked{disrupted, page.current(), page.next_switch(machine_.counter())});
@@ -95,7 +95,7 @@ class GuestRun {
     if (stall > 0ns) machine_.run_for(stall);
     if (!lives()) return {};
     machine_.read();
-    machine_.page().publish(*publish.model, machine_.snapshot());
+    machine_.page().publish(*publish.model, machine_.view());
     machine_.read();
     return agent_->on(rounds::Published{daemon_.published(machine_.now()), machine_.counter()});
   }

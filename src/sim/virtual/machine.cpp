@@ -121,7 +121,7 @@ void Machine::boot() {
 
 void Machine::read() {
   if (holds_[kOff] > 0 || holds_[kPaused] > 0 || over()) return;
-  const clock::Reading reading = page_.read(snapshot());
+  const clock::Reading reading = page_.read(view());
   const HostTime truth = kVirtualStart + now_;
   log_.observe({.before = truth,
                 .after = truth,

@@ -29,7 +29,7 @@ class Machine {
   [[nodiscard]] std::uint64_t deaths() const { return deaths_; }
 
   [[nodiscard]] RawTime counter() const { return counter_base_ + oscillator_.count_at(now_); }
-  [[nodiscard]] clock::Snapshot snapshot() const {
+  [[nodiscard]] clock::View view() const {
     return {counter(), markers_, {kVirtualTimescale, daemon_.published(now_)}, marked_};
   }
   [[nodiscard]] clock::PageModel& page() { return page_; }
