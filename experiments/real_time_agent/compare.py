@@ -3,8 +3,8 @@
 
     taskset -c TWO_CORES compare.py BUILD [SECONDS [REPEATS]]
 
-It needs the privilege to use real-time priorities. From Linux 6.12 the kernel itself makes a controller that never
-yields give way, so in_vm.py measures that one. journal/real-time-agent.md has the results.
+It needs the privilege to use real-time priorities. From Linux 6.12 the kernel itself makes a controller
+that never yields give way, so in_vm.py measures that one. journal/real-time-agent.md has the results.
 """
 
 import functools

@@ -15,10 +15,10 @@ import tempfile
 from pathlib import Path
 from typing import Any
 
-from compare import tabulate
-from image import Image
-from rig import PREFIX, daemon_command
-from vm import Vm, provision
+from compare import tabulate  # type: ignore[import]
+from image import Image  # type: ignore[import]
+from rig import PREFIX, daemon_command  # type: ignore[import]
+from vm import Vm, provision  # type: ignore[import]
 
 ALWAYS = "chrt -f -p 98 $(grep -l cotime-timing /proc/[0-9]*/task/*/comm | cut -d / -f 5)"
 
@@ -34,8 +34,8 @@ def main(seconds: str = "10", repeats: str = "3") -> None:
         def trial(controller: str, oscillator: str, way: str) -> dict[str, int]:
             settings = f'oscillator = "{oscillator}"\\nrescue_priority = {99 if way == "rescued" else 0}\\n'
             with contextlib.redirect_stdout(None):
-                vm.sh(f"printf '{settings}' >/etc/cotime/guest.conf.d/trial.toml; systemctl restart cotime-guest")
-                vm.sh(f"sleep 6; {ALWAYS if way == 'always' else ':'}")
+                vm.sh(f"printf '{settings}' >/etc/cotime/guest.conf.d/trial.toml")
+                vm.sh(f"systemctl restart cotime-guest; sleep 6; {ALWAYS if way == 'always' else ':'}")
                 result: dict[str, int] = json.loads(
                     vm.sh(f"chrt -f 70 controller_experiment {controller} {seconds}"))
             return result

@@ -15,7 +15,7 @@ CORES = sorted(os.sched_getaffinity(0))
 WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
 SAMPLES_PER_LINE = 250
 
-needs_real_time = pytest.mark.skipif(subprocess.run(["chrt", "-f", "99", "true"], check=False).returncode != 0,
+needs_real_time = pytest.mark.skipif(subprocess.call(["chrt", "-f", "99", "true"]) != 0,
                                      reason="this user may not use real-time priorities")
 
 
@@ -68,8 +68,8 @@ def test_programs_that_are_started_as_real_time_tasks_work(plant, mode, cores):
     os.sched_setaffinity(0, CORES[:1])  # A core that polls would leave nothing for the commands.
     try:
         wait_for((plant.folder / "press.clock.sock").exists, 10, "agent")
-        wait_for(lambda: b"press" in urllib.request.urlopen(f"http://{metrics}/metrics", timeout=5).read(), 10,
-                 "admission")
+        wait_for(lambda: b"press" in urllib.request.urlopen(f"http://{metrics}/metrics", timeout=5).read(),
+                 10, "admission")
         rounds = plant.in_guest("press", "status")["rounds"]
         wait_for(lambda: plant.in_guest("press", "status")["rounds"] > rounds, 10, "rounds")
         if cores > 1:

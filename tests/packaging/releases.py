@@ -7,10 +7,10 @@ from rig import PACKAGES, PREFIX
 RELEASES = {"old": PREFIX / "packages-0.3.0", "new": PACKAGES}
 
 needs_old_packages = pytest.mark.skipif(not (RELEASES["old"] / "complete").exists(),
-                                        reason="0.3.0's packages can be built only in a git clone with its history")
+                                        reason="0.3.0's packages need a git clone with its history")
 
 
 def assert_undisturbed(tally, before, step):
     """Every reading was SYNCED, and on the timescale that it had before."""
     assert tally["synced"] == tally["readings"] > 0, f"{step}: {tally}"
-    assert (tally["epoch"], tally["disruptions"]) == (before["epoch"], before["disruptions"]), f"{step}: {tally}"
+    assert all(tally[key] == before[key] for key in ("epoch", "disruptions")), f"{step}: {before}, {tally}"

@@ -1,4 +1,4 @@
-"""The last release's programs and this one's, as processes, replaced one at a time under running applications."""
+"""The last release's programs and this one's, as processes, replaced in turn under running applications."""
 
 import json
 import os

@@ -42,8 +42,8 @@ def test_the_daemon_comes_before_busy_vms(start, tmp_path):
         return sum(row.get("error_ns", WORKING_BOUND_NS) < WORKING_BOUND_NS for row in rows) == BUSY_VMS
 
     wait_for(all_are_served, 120, "exchanges")
-    assert host.sh("cat /sys/fs/cgroup/cotime.slice/cpu.weight /sys/fs/cgroup/machine.slice/cpu.weight").split() \
-        == ["10000", "100"]
+    weights = host.sh("cd /sys/fs/cgroup; cat cotime.slice/cpu.weight machine.slice/cpu.weight")
+    assert weights.split() == ["10000", "100"]
     packaged = mean_wait_for_a_cpu_ms(host)
     drop_ins = "/etc/systemd/system/cotime-host.service.d"
     host.sh(f"mkdir {drop_ins}; printf '{AS_IN_0_3_0}' >{drop_ins}/old.conf; systemctl daemon-reload;"
@@ -71,8 +71,8 @@ def test_a_sampler_that_never_yields_stays_synced_on_one_vcpu(kernel, regions, s
                      f"chrt -f 70 sampler {SAMPLED_S} >/tmp/samples; read ran rest </proc/$loop/schedstat;"
                      "kill $loop; echo $ran")
     assert int(loops_ns) < 0.01 * SAMPLED_S * 1e9
-    blocks, synced, widest = map(float, vm.sh(
-        "awk '{ synced += $4; if ($3 > widest) widest = $3 } END { print NR, synced, widest }' /tmp/samples").split())
+    totals = "{ synced += $4; if ($3 > widest) widest = $3 } END { print NR, synced, widest }"
+    blocks, synced, widest = map(float, vm.sh(f"awk '{totals}' /tmp/samples").split())
     print(f"{synced:.0f} of {blocks * 250:.0f} samples were SYNCED; the widest bound was {widest:.0f} ns")
     assert blocks == SAMPLED_S * 200 and widest <= enough
     assert synced == blocks * 250 or not CAN_SYNC

@@ -1,4 +1,4 @@
-"""From 0.3.0 to this release and back, with the packages, on a host with libvirt, under a running application."""
+"""From 0.3.0 to this release and back, with the packages and libvirt, under a running application."""
 
 import json
 import shutil
@@ -119,7 +119,8 @@ def test_an_application_notices_neither_the_upgrade_nor_the_way_back(order, star
             if not CAN_SYNC:
                 tally["synced"] = tally["bounded"]
             assert_undisturbed(tally, before, f"{machine} is {release}")
-            assert [(row["guest"], row["vouched"]) for row in plant.host.cotime("vms")["vms"]] == [("press", True)]
+            [row] = plant.host.cotime("vms")["vms"]
+            assert (row["guest"], row["vouched"]) == ("press", True)
 
     # The new hook takes a VM that the old release saved, and reads the pass that it stored.
     with plant.judge.between_readings():
