@@ -57,7 +57,7 @@ void control(cotime_clock* clock, bool sleeps, std::chrono::seconds length) {
   for (Nanos& late : lateness) {
     tick += period;
     if (const timespec wake = to_timespec(tick - 100us); sleeps)
-      ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr);
+      static_cast<void>(::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &wake, nullptr));
     spin_until(tick);
     work(job);
     const long count = preemptions();
