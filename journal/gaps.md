@@ -51,5 +51,7 @@ in the first seconds after a boot, and it took `assumptions/not-shared.toml` pas
 
 ## Wrong guesses
 
+- That 100 ms between the first round and the last were enough to trust the estimate. They used to mean 13 rounds, and now could mean two slow ones. The independent check saw a clock that was right dragged 128 µs off, within its bound.
+  So rounds that are too slow for SYNCED must be 12, however far apart, and the estimate is not followed while both intervals are wide. In `AFewSlowRoundsFarApartDoNotDragAClockThatWasRight`, 195 of 200 guests were dragged before, and none now.
 - That useful rounds could be forgotten whenever the margin had run out. A path with no margin then forgot them at every round, and one lucky sample was enough to enter.
 - That the policy should slow an unanswered guest to 32 rounds a second. It cannot tell a busy daemon from a dead one, and a restarted daemon was found 24 ms later. It goes to 64, and `src/rounds` does the rest.

@@ -154,7 +154,7 @@ So entering now needs 70 ns of room throughout the trial. Live, 16 guests on thr
 | room to enter | avoidable dropouts, in each run | all dropouts |
 |---|---|---|
 | any | 4, 1 | 62, 59 |
-| **70 ns** | SEVENTY |
+| **70 ns** | 0 | 0: the machine was slower, and no guest could be SYNCED |
 | 75 ns | 0, 0, 0 | 49, 29, 20 |
 | 90 ns | 0 | 3, and hardly any time SYNCED. A steady round trip of 1.8 µs then takes 4 s to enter |
 

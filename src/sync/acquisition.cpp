@@ -10,6 +10,9 @@ using namespace std::chrono_literals;
 // The estimate needs rounds that lie this far apart, however few come between them.
 constexpr Nanos kSettling = 100ms;
 
+// Rounds that are too slow for SYNCED may each be far off, so it needs this many of them.
+constexpr int kSettlingRounds = 12;
+
 // Even on a path that cannot be SYNCED, the estimate is a better place than an edge once recovery is overdue.
 constexpr Nanos kLongest = 3s;
 
@@ -35,18 +38,20 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
     side_ = round.clock < nearest ? Side::kBehind : Side::kAhead;
   }
   if (round.sampled) {
+    rounds_ = since_ ? std::min(rounds_ + 1, kSettlingRounds) : 1;
     since_ = since_.value_or(proved.at);
     was_wide_ = proved.offset.width() > 2 * real(kSyncedLimit);
     // In an interval that only stalled exchanges have proved, a clock may be far off and not know it.
-    const bool near = side_ == Side::kInside && proved.offset.width() <= kStalledNs;
+    const bool near =
+        side_ == Side::kInside && proved.offset.width() <= kStalledNs && rounds_ == kSettlingRounds;
     if (!far_off && proved.at - *since_ >= (round.fit || near ? kSettling : kLongest)) finish();
   }
-  if (done_) return std::nullopt;
+  // A frequency from a few exchanges may be anywhere in its interval, and soon carries the estimate far off.
+  const bool young = proved.frequency.width() > kMatureFrequencyWidth;
+  if (done_ && !(young && proved.offset.width() > kVagueNs)) return std::nullopt;
   // At the edge's own frequency, the clock stays short of the truth even if the agent now dies.
   if (side_ == Side::kBehind) return {{proved.at, proved.offset.low, proved.frequency.low}};
   if (side_ == Side::kAhead) return {{proved.at, proved.offset.high, proved.frequency.high}};
-  // A frequency from a few exchanges may be anywhere in its interval, so that too moves only as it is forced.
-  const bool young = proved.frequency.width() > kMatureFrequencyWidth;
   return {{proved.at, nearest, young ? proved.frequency.clamp(round.frequency) : frequency}};
 }
 

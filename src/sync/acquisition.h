@@ -38,6 +38,7 @@ class Acquisition {
   bool done_ = false;
   Side side_ = Side::kInside;
   bool was_wide_ = true;          // The last samples left the interval too wide for SYNCED.
+  int rounds_ = 0;                // From `since_` on.
   std::optional<RawTime> since_;  // The first of the samples that the estimate can rest on.
 };
 

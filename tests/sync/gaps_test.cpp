@@ -31,6 +31,7 @@ class Gaps : public testing::TestWithParam<std::tuple<bool, bool>> {
       all.dishonest += part.broken();
       all.dropouts += part.dropouts;
       all.most_ahead = std::max(all.most_ahead, part.most_ahead);
+      all.most_behind = std::max(all.most_behind, part.most_behind);
       all.synced_errors.push_back(quantile(part.synced_errors, 1));
       if (!part.synced_after) all.synced_after.reset();
       if (part.synced_after && !all.synced_after) all.synced_after = from - start + *part.synced_after;
@@ -76,6 +77,21 @@ TEST_P(Gaps, LoneRoundsUpTo300MillisecondsApartBringSyncedSoonAndKeepIt) {
   }
   EXPECT_LE(Nanos{quantile(recoveries, 0.5)}, 500ms);
   EXPECT_LE(Nanos{quantile(recoveries, 1)}, 1500ms);
+}
+
+// The evidence is void, but the clock is still right. A few slow rounds give no reason to move it.
+TEST_P(Gaps, AFewSlowRoundsFarApartDoNotDragAClockThatWasRight) {
+  int dragged = 0;
+  for (int seed = 0; seed < 200; ++seed) {
+    Rig rig = guest(seed);
+    rig.run(2);
+    rig.synchronizer().disrupt();
+    rig.exchanges = 1;
+    rig.world.to_host = [](World& world, Path) { return 5000 * std::pow(200, world.uniform(0, 1)); };
+    const Tally tally = run(rig, 0.6, kOneRound, [&] { return rig.world.uniform(0.06, 0.15); });
+    dragged += tally.worst() > 1000 ? 1 : 0;
+  }
+  EXPECT_EQ(dragged, 0);
 }
 
 TEST_P(Gaps, TheEstimateFollowsEvenIfEveryGapIsLong) {
