@@ -34,7 +34,7 @@ A restore brings a fresh device, with zeros where the file system was. Three cho
 again is checked. The inode names its twelve blocks itself. And the file is bind-mounted, which keeps it in the kernel's memory. The test stops the agent after a migration, drops
 the kernel's caches and starts it again. The mount is under /dev because `ProtectSystem=strict` leaves /dev writable, and so the agent's sandbox needed no change.
 
-It worked at the first boot, in lockdown. Under emulation the guest was SYNCED 0.25 to 0.43 s after a restore and 0.31 to 0.41 s after a migration, with bounds of 100 to 350 ns.
+It worked at the first boot, in lockdown. Under emulation the guest was SYNCED 0.21 to 0.46 s after a restore (0.41 to 0.71 s beside the actuator) and 0.31 to 0.41 s after a migration, with bounds of 100 to 350 ns.
 
 ## What we had not expected: the guest could not reboot
 

@@ -19,13 +19,12 @@ configure_file(man/cotime.3.in cotime.3 @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/cotime.3 DESTINATION ${CMAKE_INSTALL_MANDIR}/man3)
 
 # For guests whose kernel has no /dev/dax.
-set(region_image ${COTIME_LIBEXEC_DIRECTORY}/region.img)
+set(region_image ${CMAKE_CURRENT_BINARY_DIR}/region.img)
 add_custom_command(OUTPUT ${region_image}
-  COMMAND ${CMAKE_COMMAND} -E make_directory ${COTIME_LIBEXEC_DIRECTORY}
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/realtime/make-image ${region_image}
   DEPENDS realtime/make-image)
 add_custom_target(region_image ALL DEPENDS ${region_image})
-install(FILES ${region_image} DESTINATION libexec/cotime)
+install(FILES ${region_image} DESTINATION share/cotime)
 install(PROGRAMS realtime/mount-region realtime/pmem-was-restored DESTINATION libexec/cotime)
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)

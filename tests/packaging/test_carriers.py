@@ -196,7 +196,8 @@ def test_only_cotimes_own_devices_are_written_or_believed(guest):
     guest.await_clock()
     agent = vm.show("cotime-guest", "MainPID")
     plug(vm, "ring", guest.regions / "ring")
-    wait_for(lambda: vm.sh(f"grep -c resource2 /proc/{agent}/maps") == "2", 60, "use of the ring")
+    devices_mapped = f"grep -o '/sys/.*resource2' /proc/{agent}/maps | sort -u | wc -l"
+    wait_for(lambda: vm.sh(devices_mapped) == "2", 60, "use of the ring")
     judge.recovers(vm, "with the ring")
 
     # These take the addresses that the agent and the application still map.

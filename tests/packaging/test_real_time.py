@@ -21,12 +21,13 @@ class RealTimeGuest(Guest):
 
     def make_image(self, folder):
         image = Image(folder, kernel=REAL_TIME_KERNEL)
+        image.copy("usr/share/cotime/region.img", source=folder / "packages")
         for file in ("examples/actuator", "tests/posting.so"):
             shutil.copy(PREFIX / file, image.root / "usr/bin")
         return image
 
     def make_post(self, file):
-        file.write_bytes((PREFIX / "libexec/cotime/region.img").read_bytes().ljust(32 << 20, b"\0"))
+        file.write_bytes((PREFIX / "packaging/region.img").read_bytes().ljust(32 << 20, b"\0"))
         file.chmod(0o666)
         return file
 
