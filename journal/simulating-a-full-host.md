@@ -54,6 +54,9 @@ Ticks over 100 µs apart, in 12 s at 1 kHz, with each vCPU away for 1% of the ti
 
 The first guess was that normal priority would do, since the threads are pinned. It measured the agents and readers on the same cores instead of the stalls. So the actuators take real-time priority where they may, as a plant's do.
 
+Time that the machine's own hypervisor steals adds to both figures. Two later runs of 101,900 ticks, on 4 cores of an overloaded machine, gave 7.85% and 0.85%, which misses a tenth,
+and 3.68% and 0.19%, with 7 s stolen. The stolen time of the first was not recorded.
+
 A tick that a guest misses counts as apart. Otherwise a stall of 8 ms would count as one late tick, not eight.
 
 ## What the simulator itself adds
