@@ -23,6 +23,8 @@ The identity that ties the two is in each entry, not in the page's header. A 0.3
 It sees no marker. If it runs on the counter, a marked leap of an hour puts it an hour ahead, and it goes back when it follows (Spin: `RUNS_ON`). If it stands, every sample gets one time.
 So the agent stops the old page and raises it in each round. Stopping is a store that lowers the clock, and so has the trap of [order-without-marks.md](order-without-marks.md):
 it can be late. The cure is the marker's own. Flag first, read the clock afterwards, and let a reader between the two wait (`STOP_FIRST`, `NO_WAIT`). Only readers that have failed to follow wait.
+We guessed that 50 ms of waiting was enough. On a full host the agent was descheduled for longer, and a reader went back by 1.9 ms. The stop is now also a prompt store, which leaves 2 µs.
+Stopping 2 µs ahead would close that, but put the old page above the new one whenever a marker followed at once.
 
 The new page may not start at its region's marker, though that is the truth. The old page's readers may have read a leap that the marker never told them of (`FROM_DATE`).
 

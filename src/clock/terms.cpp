@@ -190,7 +190,8 @@ Handover handed_over(const Terms& before, const View& last, const Verdict& verdi
   next.terms.markers.signal = signal;
   if (signal == records::Signal{}) return next;
   Verdict lift = judge(next.terms, *new_region);
-  lift.disruption = signal.marker() != 0 ? Disruption::kMarker : Disruption::kAlarm;
+  const bool marked = signal.marker() != 0 && signal.marker() != last.markers.signal.marker();
+  lift.disruption = marked ? Disruption::kMarker : Disruption::kAlarm;
   if (next.terms.is_set())
     lift.reading.time = std::max(lift.reading.time, vouched(next.terms, *new_region, true));
   return {disrupted(next.terms, *new_region, lift),
@@ -198,9 +199,8 @@ Handover handed_over(const Terms& before, const View& last, const Verdict& verdi
 }
 
 std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_offset) {
-  const records::Dated& date = view.marked;
-  if (date.timescale == 0 || date.timescale != view.host.timescale || date.time < view.host.time)
-    return std::nullopt;
+  if (view.marked.timescale == 0 || view.marked.timescale != view.host.timescale) return std::nullopt;
+  const records::Dated date{view.marked.timescale, std::max(view.marked.time, view.host.time)};
   const Line line{view.counter, date.time, {Rate::kOne}};
   return Terms{.model = {.target = line,
                          .slew = line,

@@ -92,8 +92,8 @@ struct Handover {
 [[nodiscard]] Handover handed_over(const Terms& before, const View& last, const Verdict& verdict,
                                    const std::optional<View>& new_region);
 
-// Unbounded terms that start at the marker's date, for a guest that has lost its page. Empty unless that date
-// is the last that is known of the host, so that the lost page's readers may be standing at it.
+// Unbounded terms that start at the host's last time, for a guest that has lost its page. Empty unless the
+// region has a dated marker, at which the lost page's readers may be standing.
 [[nodiscard]] std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_offset);
 
 // The terms that publish `model` at this moment. Empty if a disruption has come, which voids the model.

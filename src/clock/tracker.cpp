@@ -105,10 +105,11 @@ Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry&
   if (!silent && view.markers == entry.terms.markers) return Liveness::kSound;
 
   // An agent that starts after the page was lost cannot reach it, but says so in the region.
-  if (const records::Claim& claim = pair.claim(); entry.claim != 0 && claim.page != entry.claim &&
-                                                  claim.page != 0 && claim.page == claim.serving &&
-                                                  view.markers.signal.present())
-    return Liveness::kLost;
+  if (const std::uint64_t claimed = pair.claim().page;
+      entry.claim != 0 && claimed != entry.claim && claimed != 0 && view.markers.signal.present()) {
+    if (claimed == pair.claim().serving) return Liveness::kLost;
+    if (due) return Liveness::kDoubtful;
+  }
   if (!due || !silent) return Liveness::kSound;
   if (host_seen_.exchange(view.host.time) != view.host.time) host_since_.store(now);
   const RawTime since =

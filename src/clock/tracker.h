@@ -28,7 +28,7 @@ class Tracker {
 
   enum class Liveness : std::uint8_t {
     kSound,
-    kDoubtful,  // Nobody writes to the page or the region, so nobody could say that they are lost.
+    kDoubtful,  // There may be a better page, but this one still holds.
     kLost,
   };
 

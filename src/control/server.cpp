@@ -77,6 +77,7 @@ class Server::State {
 
   void open() {
     // Bound under a short name and then moved, so the socket appears listening and with its mode set.
+    fs::create_directories(fs::absolute(path_).parent_path());
     const ShortName folder{fs::absolute(path_).parent_path()};
     const std::string draft = folder.str() + "/.sock-" + std::to_string(::gettid());
     fs::remove(draft);

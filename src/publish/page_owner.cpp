@@ -208,7 +208,7 @@ void PageOwner::claim(const Pair& pair, const Entry& entry) {
   if (took_over_) keep(claim.took_over, 1);
   if (!entry.terms.is_set()) return;
   keep(claim.boot, boot_);
-  keep(claim.serving, entry.claim);
+  if (!entry.terms.model.free_running) keep(claim.serving, entry.claim);
   note_time();
 }
 

@@ -103,15 +103,20 @@ void Writer::hand_over(bool to_another_region) {
   Pair& old = *pair_;
   old.page.ending = old.copy.ending = 1;
   old.page.head_word = head_.word | Head::kMoved;
-  const HostTime reached = verdict_on(look()).reading.time;
+  EndedPage ended{nullptr, head_.generation() + kToEnded, entry_};
+  ended.entry.terms = {
+      .model = unbounded({.ceiling = entry_.terms.model.ceiling, .epoch = entry_.terms.model.epoch}),
+      .markers = last.markers,
+      .disruptions = entry_.terms.disruptions};
+  stop(ended, old.page.head_word, Head::of(ended.generation, true).word | Head::kMoved,
+       [&] { old.page.store(ended.generation, ended.entry); });
+  const std::uint64_t turn = old.copy.turn + 1;
+  stop(ended, old.copy.turn, turn, [&] { old.copy.slots[turn % 2].store(ended.entry); });
+  ended.pair = std::exchange(pair_, std::move(next));
+  ended.stand_at({});  // Both at the later of the two times.
   // The first stays, since `counter_` points into it.
   if (ended_.size() == kMostEndedPages) ended_.erase(ended_.begin() + 1);
-  ended_.push_back({std::exchange(pair_, std::move(next)), head_.generation() + kToEnded, entry_});
-  ended_.back().entry.terms = {
-      .model = unbounded({.ceiling = entry_.terms.model.ceiling, .epoch = entry_.terms.model.epoch}),
-      .markers = view_.markers,
-      .disruptions = entry_.terms.disruptions};
-  ended_.back().stand_at(reached);
+  ended_.push_back(std::move(ended));
   old.page.ending = old.copy.ending = 0;
 
   head_ = pair_->page.head();
@@ -120,9 +125,26 @@ void Writer::hand_over(bool to_another_region) {
   may_publish_ = region_lost_ = wanted_mending_ = false;
 }
 
-void Writer::EndedPage::stand_at(HostTime time) {
+// Readers that have given up waiting run on until the store, so it is dropped if it comes late.
+template <class Write>
+void Writer::stop(EndedPage& ended, std::atomic<std::uint64_t>& word, std::uint64_t value, Write write) {
+  for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
+    const PromptStore attempt(kTimerOverFreshness * allowed);
+    const View latest = look();
+    ended.raise_to(verdict_on(latest).reading.time);
+    write();
+    PromptStore::watch();
+    if (counter_.now() - latest.counter <= allowed && PromptStore::commit(word, value)) return;
+  }
+}
+
+void Writer::EndedPage::raise_to(HostTime time) {
   ClockModel& model = entry.terms.model;
   model.slew = model.target = {RawTime{}, std::max(time, model.target.time), {}};
+}
+
+void Writer::EndedPage::stand_at(HostTime time) {
+  raise_to(time);
   pair->page.store(++generation, entry);
   pair->copy.store(entry);
   pair->page.head_word = Head::of(generation, true).word | Head::kMoved;

@@ -63,6 +63,7 @@ class Writer {
     std::uint64_t generation = 0;
     Entry entry;
 
+    void raise_to(HostTime time);  // In `entry` alone.
     void stand_at(HostTime time);
   };
 
@@ -79,6 +80,8 @@ class Writer {
   void settle();
   void retract(const Terms& before, Disruption cause);
   void hand_over(bool to_another_region);
+  template <class Write>
+  void stop(EndedPage& ended, std::atomic<std::uint64_t>& word, std::uint64_t value, Write write);
   void catch_up();
 
   platform::FaultPoints& faults_;

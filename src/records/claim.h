@@ -10,7 +10,7 @@ namespace cotime::records {
 // At kClaimOffset in the region. Zeros in a region that no agent has claimed.
 struct Claim {
   std::atomic<std::uint64_t> page;     // The page's random identity.
-  std::atomic<std::uint64_t> serving;  // The identity of the last page here whose clock was set.
+  std::atomic<std::uint64_t> serving;  // The identity of the last page here that had evidence.
   std::atomic<std::uint64_t> boot;     // Names the boot of the guest in which that was.
   std::atomic<std::uint64_t>
       took_over;  // 1 if the agent ended the page of the guest's region before this one.

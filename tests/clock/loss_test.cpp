@@ -227,6 +227,8 @@ TEST_F(Loss, TheNextAgentLeavesNoHandleStandingAtAMarkerForWantOfADaemon) {
     }
     rig.writer.reset();
     fs::remove(rig.page);
+    rig.advance(1s);
+    rig.publish_host_time();
     rig.advance(10s);
     std::int64_t last = seen(now(clock)).time_ns;
     rig.start_agent();
@@ -239,6 +241,7 @@ TEST_F(Loss, TheNextAgentLeavesNoHandleStandingAtAMarkerForWantOfADaemon) {
       EXPECT_TRUE(distrusted(seen(now(rig.open()))));
     }
     recover();
+    rig.mend();
     seen(now(clock));
     EXPECT_EQ(seen(now(clock)).status, COTIME_SYNCED);
   }
