@@ -52,6 +52,7 @@ def alerts_for_guest(faults, guest, gaps):
     boots = [span for span in timeline.boots if span.at > 0] + timeline.lost_regions
     dead = [span for span in timeline.outages if span.what == "agent"]
     away = merged(boots + timeline.pauses + dead)
+    unserved = [span for span in timeline.outages if span.what == "host"] + timeline.unclean
     left = [Span(at, until) for at, until in gaps if at > 3]
     unvouched = not timeline.setup.get("pauses_are_marked", True)
     may = {
@@ -63,8 +64,8 @@ def alerts_for_guest(faults, guest, gaps):
         "CotimeGuestSilent": len(away) > 2 or any(span.until - span.at > 15 for span in away),
         "CotimeGuestRebooted": boots,
         "CotimeGuestFoundWrong": timeline.lost_regions,
-        "CotimeGuestStarved": any(span.until - span.at > 25 for span in away),
-        "CotimeGuestUnserved": any(span.until - span.at > 25 for span in timeline.outages + timeline.unclean),
+        "CotimeGuestStarved": len(away) > 2 or any(span.until - span.at > 25 for span in away),
+        "CotimeGuestUnserved": len(unserved) > 2 or any(span.until - span.at > 25 for span in unserved),
         "CotimeGuestHasNoMarker": unvouched,
         "CotimeGuestAssumptionFalse": unvouched and timeline.pauses,
     }

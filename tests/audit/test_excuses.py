@@ -139,7 +139,7 @@ def test_the_clock_may_stand_only_while_its_agent_is_away(judge, agent_away_unti
     ([], "starved", True), (LOST_PAGE, "starved", False), (LOST_PAGE, "chrooted", True),
 ])
 def test_only_a_reader_that_cannot_open_a_new_page_may_stand(judge, events, thread, caught):
-    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(20)]
+    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(22)]
     assert ("runs_on" in judge(events, {thread: records})) == caught
 
 

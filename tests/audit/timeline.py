@@ -174,8 +174,8 @@ class Timeline:
         return [Span(at, min((b for b in boots if b > until), default=inf)) for at, until, _ in spans]
 
     def agent_ran(self, at, until):
-        """The longest that an agent of this release ran without a break, between the two."""
-        frees = outside(self._agent_stops() + self.refusals + self.older_agents, self.end)
+        """The longest that an agent of this release ran between the two, with no break or file to mend."""
+        frees = outside(self._agent_stops() + self.refusals + self.older_agents + self.lost_files, self.end)
         return max((min(until, free.until) - max(at, free.at) for free in frees), default=0)
 
     def after_free(self, at, seconds):
