@@ -83,6 +83,6 @@ One mapping holds the page, the region and vmclock at fixed offsets, so a read n
 | `cotime_now` over `clock_gettime`, median and range | 0.975 (0.935 to 0.989) | 0.981 (0.959 to 0.987) |
 | `cotime_stamp_now` | 12.2 ns | 12.3 ns |
 
-A review expected the redesign to delete 500 lines. It added about 300. The four mechanisms went, but three things came that the review had not counted:
+A review expected the redesign to delete 500 lines. It added about 430. The four mechanisms went, but three things came that the review had not counted:
 the ending of a page in order, surviving a cut file, and knowing that a boot has had a page. The agent's side then moved to `src/publish`, because it needs
 glibc 2.35 and had been built into every libcotime.

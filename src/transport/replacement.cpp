@@ -92,6 +92,15 @@ void add_names(std::set<std::string>& names, const fs::path& name) {
     names.insert({each, each + " (deleted)"});
 }
 
+// A clone opens its own region by its original's alias, so no region that is still in the folder is earlier.
+std::set<FileId> regions_in(const fs::path& folder) {
+  std::set<FileId> present{FileId{}};
+  for (const fs::path& file : platform::entries_of(folder)) {
+    if (file.filename().string().starts_with(kGuestPrefix)) present.insert(id_of(file));
+  }
+  return present;
+}
+
 }  // namespace
 
 void void_region(GuestRegion& region) {
@@ -106,12 +115,7 @@ bool remove_region(const fs::path& path) {
 
 Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>& aliases,
                                const BeforeVoiding& before_voiding) {
-  // A clone opens its own region by its original's alias, so no region that is still in the folder is
-  // earlier.
-  std::set<FileId> present{FileId{}};
-  for (const fs::path& file : platform::entries_of(path.parent_path())) {
-    if (file.filename().string().starts_with(kGuestPrefix)) present.insert(id_of(file));
-  }
+  const std::set<FileId> present = regions_in(path.parent_path());
   std::set<FileId> voided;
   const auto void_once = [&](FileId id, const fs::path& file) {
     if (!present.contains(id) && !voided.contains(id) && void_file(file, before_voiding)) voided.insert(id);

@@ -18,8 +18,9 @@ for _ in sys.stdin:
     before = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     now = clock.now()
     after = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
+    off = max(before - now.time_ns, now.time_ns - after, 0)
     print(json.dumps({"time": now.time_ns, "error": now.error_ns, "status": int(now.status),
-                      "epoch": now.epoch, "off": max(before - now.time_ns, now.time_ns - after, 0)}), flush=True)
+                      "epoch": now.epoch, "off": off}), flush=True)
 """
 
 
