@@ -183,7 +183,7 @@ TEST(WakeUps, TheLeadSettlesNearTheLatestAndIgnoresStalls) {
   for (const Nanos latest : {40us, 400us}) {
     for (const int stalled : {0, 5}) {
       WakeUps wake_ups;
-      EXPECT_LE(late_per_thousand(wake_ups, latest, stalled), 10);
+      EXPECT_LT(late_per_thousand(wake_ups, latest, stalled), 5);
       EXPECT_LT(wake_ups.lead(10ms, Punctuality::kExact, {}), latest * 3 / 2);
     }
   }

@@ -50,6 +50,12 @@ TEST(Burst, KnocksAFewTimesAndNoLongerThanItMay) {
   }
 }
 
+TEST(Burst, ASecondPathAddsNoSpinningForADaemonThatDoesNotAnswer) {
+  Burst burst;
+  for (int round = 0; round < 100; ++round)
+    EXPECT_LE(run_round(burst, {kUnbounded, kUnbounded}).second, longest_spin(24));
+}
+
 TEST(Burst, KnocksOnAfterAnAnswerFromItsOwnCore) {
   Burst burst;
   burst.begin_round({.lane = true}, longest_spin(24));
