@@ -12,7 +12,6 @@
 #include "cli/survey.h"
 #include "cli/text.h"
 #include "control/control.h"
-#include "monitor/condition.h"
 #include "monitor/event_files.h"
 #include "monitor/incident.h"
 

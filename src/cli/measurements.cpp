@@ -5,7 +5,6 @@
 
 #include <chrono>
 #include <ctime>
-#include <memory>
 
 #include "cli/reading.h"
 #include "cli/survey.h"

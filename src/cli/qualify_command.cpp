@@ -12,7 +12,6 @@
 #include "cli/survey.h"
 #include "cli/text.h"
 #include "qualify/trial.h"
-#include "transport/regions.h"
 #include "vm/definition.h"
 #include "vm/hypervisor.h"
 #include "vm/launch_record.h"

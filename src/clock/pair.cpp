@@ -125,7 +125,7 @@ int Pair::attach(const Entry& entry, const char* vmclock_path, const char* regio
   const auto find = [&](auto& part, std::uint64_t number, const char* path, Access access) {
     const auto take = [&](const Descriptor& file) {
       struct stat facts{};
-      if (::fstat(file.get(), &facts) != 0 || file_number(facts) != number) return ESTALE;
+      if (::fstat(file.get(), &facts) != 0 || platform::file_number(facts) != number) return ESTALE;
       return map_file(part, access, file, facts);
     };
     if (number == 0) return 0;

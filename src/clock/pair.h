@@ -5,13 +5,13 @@
 #pragma once
 
 #include <emmintrin.h>
-#include <sys/stat.h>
 
 #include <memory>
 #include <span>
 
 #include "clock/page.h"
 #include "platform/counter.h"
+#include "platform/file_facts.h"
 #include "platform/mapping.h"
 #include "records/claim.h"
 #include "transport/translation_page.h"
@@ -30,16 +30,6 @@ bool wait_out(const platform::Counter& counter, Pending pending) {
     if (counter.now() > end || looks > kMostLooks) return false;
   }
   return true;
-}
-
-// A file's inode, or a device's number, since each sandbox has its own node for a device.
-[[nodiscard]] inline std::uint64_t file_number(const struct stat& facts) {
-  return S_ISCHR(facts.st_mode) ? facts.st_rdev | std::uint64_t{1} << 63 : facts.st_ino;
-}
-
-// A file that is open or mapped keeps its inode and its file system, so no other can have both numbers.
-[[nodiscard]] inline bool is_same_file(const struct stat& one, const struct stat& other) {
-  return file_number(one) == file_number(other) && (S_ISCHR(one.st_mode) || one.st_dev == other.st_dev);
 }
 
 // Zeros if it cannot be read.

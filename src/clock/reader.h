@@ -8,7 +8,6 @@
 #include <bit>
 #include <cstdint>
 #include <filesystem>
-#include <optional>
 #include <span>
 
 #include "clock/high_water.h"

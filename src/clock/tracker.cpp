@@ -127,7 +127,7 @@ MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime
   const Unobtrusive unobtrusive;
   // The old file is still mapped, so no other can have its number.
   struct stat named{};
-  if (::stat(path_.c_str(), &named) == 0 && (!is_same_file(named, from.notes.page_file) ||
+  if (::stat(path_.c_str(), &named) == 0 && (!platform::is_same_file(named, from.notes.page_file) ||
                                              (liveness == Liveness::kLost && !from.page.head().moved()))) {
     MappedPair next;
     if (open(&from, kPatienceInARead, next) == 0 && is_no_worse(*next, from, reached)) return next;

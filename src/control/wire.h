@@ -12,7 +12,7 @@
 #include <boost/asio/local/stream_protocol.hpp>
 
 #include "base/errors.h"
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 
 namespace cotime::control {
 

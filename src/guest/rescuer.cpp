@@ -40,14 +40,14 @@ class Loans {
   Loans(const Loans&) = delete;
   Loans& operator=(const Loans&) = delete;
   ~Loans() {
-    for (const Borrower& borrower : borrowers_) set(borrower.thread, borrower.policy, borrower.own);
+    for (const Boosted& boosted : boosted_) set(boosted.thread, boosted.policy, boosted.own);
   }
 
   void lend(pid_t thread) {
-    Borrower borrower{.thread = thread, .policy = ::sched_getscheduler(thread)};
-    if (borrowers_.size() == borrowers_.capacity() || ::sched_getparam(thread, &borrower.own) != 0) return;
-    if (borrower.own.sched_priority < lent_.sched_priority && set(thread, SCHED_FIFO, lent_))
-      borrowers_.push_back(borrower);
+    Boosted boosted{.thread = thread, .policy = ::sched_getscheduler(thread)};
+    if (boosted_.size() == boosted_.capacity() || ::sched_getparam(thread, &boosted.own) != 0) return;
+    if (boosted.own.sched_priority < lent_.sched_priority && set(thread, SCHED_FIFO, lent_))
+      boosted_.push_back(boosted);
   }
 
   void lend_to_all(int folder) {
@@ -62,7 +62,7 @@ class Loans {
   }
 
  private:
-  struct Borrower {
+  struct Boosted {
     pid_t thread;
     int policy;
     sched_param own{};
@@ -76,7 +76,7 @@ class Loans {
   }
 
   sched_param lent_;
-  boost::container::static_vector<Borrower, 64> borrowers_;
+  boost::container::static_vector<Boosted, 64> boosted_;
 };
 
 bool may_take(int priority) {

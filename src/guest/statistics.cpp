@@ -1,7 +1,6 @@
 #include "guest/statistics.h"
 
 #include <algorithm>
-#include <functional>
 #include <utility>
 
 #include "base/shortfalls.h"

@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/kernel_clocks.h"
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 #include "records/host_info.h"
 
 namespace cotime::host {

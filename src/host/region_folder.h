@@ -10,8 +10,8 @@
 
 #include "host/port_table.h"
 #include "monitor/trouble.h"
+#include "platform/descriptor.h"
 #include "platform/fault_points.h"
-#include "platform/mapping.h"
 #include "transport/allow_list.h"
 
 namespace cotime::host {

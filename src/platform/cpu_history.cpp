@@ -1,10 +1,9 @@
 #include "platform/cpu_history.h"
 
-#include <sys/stat.h>
-
 #include <algorithm>
 #include <cstdlib>
 
+#include "platform/file_facts.h"
 #include "platform/machine.h"
 #include "platform/procfs.h"
 
@@ -13,10 +12,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::uint64_t number_of(const fs::path& folder) {
-  struct stat facts{};
-  return ::stat(folder.c_str(), &facts) == 0 ? facts.st_ino : 0;
-}
+std::uint64_t number_of(const fs::path& folder) { return facts_of(folder).st_ino; }
 
 std::uint64_t newest_among_cpus(const fs::path& root, const char* folder) {
   std::uint64_t newest = 0;

@@ -7,7 +7,7 @@
 #include <optional>
 #include <string_view>
 
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 
 namespace cotime::platform {
 

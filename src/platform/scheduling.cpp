@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
 #include "base/shortfalls.h"
+#include "platform/placement.h"
 
 namespace cotime::platform {
 
@@ -26,23 +27,15 @@ void prepare_timing_thread(int cpu) {
   ::prctl(PR_SET_NAME, "cotime-timing");
   if (::prctl(PR_SET_TIMERSLACK, 1UL) != 0) note_shortfall(Shortfall::kScheduling, errno);
   if (cpu < 0) return;
-  cpu_set_t only;
-  CPU_ZERO(&only);
-  CPU_SET(cpu, &only);
-  if (::sched_setaffinity(0, sizeof only, &only) != 0) note_shortfall(Shortfall::kPin, errno);
+  if (const int error = keep_on(::pthread_self(), {&cpu, 1})) note_shortfall(Shortfall::kPin, error);
 }
 
 // An isolated CPU is outside the inherited mask but may still be asked for, so the test is to ask.
 void require_cpu(int cpu) {
-  cpu_set_t before;
-  cpu_set_t only;
-  CPU_ZERO(&only);
-  CPU_SET(cpu, &only);
-  if (::sched_getaffinity(0, sizeof before, &before) != 0) throw_errno("cannot read the CPU affinity");
-  if (::sched_setaffinity(0, sizeof only, &only) != 0) {
+  const std::vector<int> before = inherited_cores();
+  if (keep_on(::pthread_self(), {&cpu, 1}) != 0)
     throw BadInput("CPU " + std::to_string(cpu) + " does not exist, or this process may not use it");
-  }
-  ::sched_setaffinity(0, sizeof before, &before);
+  static_cast<void>(keep_on(::pthread_self(), before));
 }
 
 void give_way() {

@@ -4,7 +4,7 @@
 #include <filesystem>
 #include <string>
 
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 
 namespace cotime::platform {
 

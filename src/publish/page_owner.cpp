@@ -19,6 +19,9 @@ namespace {
 namespace fs = std::filesystem;
 using platform::Access;
 using platform::Descriptor;
+using platform::facts_of;
+using platform::file_number;
+using platform::is_same_file;
 
 // In the state folder: it names the last boot in which the clock was set.
 constexpr const char* kLastPage = "last-page";
@@ -29,19 +32,6 @@ Descriptor lock_page(const fs::path& page) {
   fs::create_directories(lock.parent_path());
   platform::create_whole(lock, {}, 0, 0600);
   return platform::lock_as_owner(lock, "agent");
-}
-
-struct stat facts_of(const Descriptor& file) {
-  struct stat facts{};
-  ::fstat(file.get(), &facts);
-  return facts;
-}
-
-// Zeros if there is no such file.
-struct stat facts_of(const fs::path& path) {
-  struct stat facts{};
-  ::stat(path.c_str(), &facts);
-  return facts;
 }
 
 // Throws unless the path is free, or holds a page of ours or what is left of one.

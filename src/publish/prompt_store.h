@@ -14,6 +14,13 @@
 
 namespace cotime::clock {
 
+// At the pace of a SYNCED slew, this much lateness makes a step of under a nanosecond.
+constexpr Nanos kFreshFor{2000};
+// Leaves time to set the timer, which on a VM leaves the guest.
+constexpr int kTimerOverFreshness = 10;
+// Each attempt allows twice the lateness of the last, so that the slowest machine gets through.
+constexpr Nanos kMostAllowed = std::chrono::seconds{1};
+
 // The scope of one attempt, on one thread. The two calls belong inside it.
 class PromptStore {
  public:

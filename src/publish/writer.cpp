@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/random.h"
-#include "clock/epoch.h"
 #include "clock/settling.h"
 #include "publish/prompt_store.h"
 
@@ -12,21 +11,10 @@ namespace {
 
 using platform::Point;
 
-// At the pace of a SYNCED slew, this much lateness makes a step of under a nanosecond.
-constexpr Nanos kFreshFor{2000};
-// Leaves time to set the timer, which on a VM leaves the guest.
-constexpr int kTimerOverFreshness = 10;
-// Each attempt allows twice the lateness of the last, so that the slowest machine gets through.
-constexpr Nanos kMostAllowed = std::chrono::seconds{1};
 // A model that cannot add more than this is not worth a timer. Few do while the clock is SYNCED.
 constexpr Nanos kSlightStep{50};
 // Nor is one that falls behind the last by no more than this, which readers wait out.
 constexpr Nanos kSlightGap{2000};
-
-// Only a handle that cannot follow stays on one, and it stands still once its page is dropped.
-constexpr std::size_t kMostEndedPages = 8;
-// So that nothing that a handle notes of an ended page's generations fits the new page's.
-constexpr std::uint64_t kToEnded = std::uint64_t{1} << 58;
 
 // Whether `next`, shown up to a second late, could be more than slightly ahead of `shown`, or behind it.
 bool lateness_matters(const ClockModel& shown, const ClockModel& next) {
@@ -81,8 +69,7 @@ bool Writer::mend(const std::filesystem::path& region) {
   return mended || lost;
 }
 
-// The new page shows what the old one does, so they keep order while readers are on both. The old one is then
-// flagged first and stopped afterwards, so that it stops no lower than any reading of it.
+// The new page shows what the old one does, so they keep order while readers are on both.
 void Writer::hand_over(bool to_another_region) {
   MappedPair next = owner_.draft();
   const std::lock_guard mending(mending_);
@@ -100,54 +87,16 @@ void Writer::hand_over(bool to_another_region) {
   next->copy.store(first);
   owner_.commit(*next);
 
-  Pair& old = *pair_;
-  old.page.ending = old.copy.ending = 1;
-  old.page.head_word = head_.word | Head::kMoved;
-  EndedPage ended{nullptr, head_.generation() + kToEnded, entry_};
-  ended.entry.terms = {
-      .model = unbounded({.ceiling = entry_.terms.model.ceiling, .epoch = entry_.terms.model.epoch}),
-      .markers = last.markers,
-      .disruptions = entry_.terms.disruptions};
-  stop(ended, old.page.head_word, Head::of(ended.generation, true).word | Head::kMoved,
-       [&] { old.page.store(ended.generation, ended.entry); });
-  const std::uint64_t turn = old.copy.turn + 1;
-  stop(ended, old.copy.turn, turn, [&] { old.copy.slots[turn % 2].store(ended.entry); });
-  ended.pair = std::exchange(pair_, std::move(next));
-  ended.stand_at({});  // Both at the later of the two times.
-  // The first stays, since `counter_` points into it.
-  if (ended_.size() == kMostEndedPages) ended_.erase(ended_.begin() + 1);
-  ended_.push_back(std::move(ended));
-  old.page.ending = old.copy.ending = 0;
+  ended_.add(pair_, head_, entry_, last.markers, [this] {
+    const View& latest = look();
+    return std::pair{latest.counter, verdict_on(latest).reading.time};
+  });
+  pair_ = std::move(next);
 
   head_ = pair_->page.head();
   entry_ = first;
   if (unreported_ == Disruption::kNone) unreported_ = found;
   may_publish_ = region_lost_ = wanted_mending_ = false;
-}
-
-// Readers that have given up waiting run on until the store, so it is dropped if it comes late.
-template <class Write>
-void Writer::stop(EndedPage& ended, std::atomic<std::uint64_t>& word, std::uint64_t value, Write write) {
-  for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
-    const PromptStore attempt(kTimerOverFreshness * allowed);
-    const View latest = look();
-    ended.raise_to(verdict_on(latest).reading.time);
-    write();
-    PromptStore::watch();
-    if (counter_.now() - latest.counter <= allowed && PromptStore::commit(word, value)) return;
-  }
-}
-
-void Writer::EndedPage::raise_to(HostTime time) {
-  ClockModel& model = entry.terms.model;
-  model.slew = model.target = {RawTime{}, std::max(time, model.target.time), {}};
-}
-
-void Writer::EndedPage::stand_at(HostTime time) {
-  raise_to(time);
-  pair->page.store(++generation, entry);
-  pair->copy.store(entry);
-  pair->page.head_word = Head::of(generation, true).word | Head::kMoved;
 }
 
 const View& Writer::look() {
@@ -256,12 +205,7 @@ void Writer::publish(const ClockModel& model) {
   faults_.at(Point::kPublishFlipped);
   settle();
   retract(before_, Disruption::kNone);
-  for (EndedPage& ended : ended_) {
-    if (!ended.entry.terms.is_set() && entry_.terms.is_set())
-      ended.entry.terms.model = {.ceiling = Status::kHoldover,
-                                 .epoch = entry_.terms.model.epoch - kNextSetting};
-    ended.stand_at(verdict_on(view_).reading.time);
-  }
+  if (!ended_.empty()) ended_.follow(entry_.terms, verdict_on(view_).reading.time);
   catch_up();
   faults_.at(Point::kPublishEnd);
 }

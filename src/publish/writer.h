@@ -11,9 +11,9 @@
 #include <optional>
 #include <span>
 #include <utility>
-#include <vector>
 
 #include "platform/fault_points.h"
+#include "publish/ended_pages.h"
 #include "publish/page_owner.h"
 
 namespace cotime::clock {
@@ -57,16 +57,6 @@ class Writer {
   bool mend(const std::filesystem::path& region);
 
  private:
-  // A page that has been handed over. Its readers may not see the markers, so its clock moves only in stairs.
-  struct EndedPage {
-    MappedPair pair;
-    std::uint64_t generation = 0;
-    Entry entry;
-
-    void raise_to(HostTime time);  // In `entry` alone.
-    void stand_at(HostTime time);
-  };
-
   const View& look();
   // The last view with a fresh counter, which costs no access to the region.
   [[nodiscard]] View recall() const;
@@ -80,8 +70,6 @@ class Writer {
   void settle();
   void retract(const Terms& before, Disruption cause);
   void hand_over(bool to_another_region);
-  template <class Write>
-  void stop(EndedPage& ended, std::atomic<std::uint64_t>& word, std::uint64_t value, Write write);
   void catch_up();
 
   platform::FaultPoints& faults_;
@@ -90,7 +78,7 @@ class Writer {
   // The timing thread never waits for this, but leaves out a publication. It guards the members below it.
   std::mutex mending_;
   MappedPair pair_;
-  std::vector<EndedPage> ended_;
+  EndedPages ended_;
   Head head_;     // The page's may be lost with its file.
   Entry entry_;   // The one in force,
   Terms before_;  // and the one before it.

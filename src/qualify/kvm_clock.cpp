@@ -9,7 +9,7 @@
 
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 #include "records/marking.h"
 
 namespace cotime::qualify {

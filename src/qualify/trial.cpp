@@ -10,7 +10,7 @@
 #include <fstream>
 
 #include "base/errors.h"
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 #include "platform/procfs.h"
 #include "transport/regions.h"
 

@@ -8,7 +8,7 @@
 #include <mutex>
 
 #include "base/errors.h"
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 
 namespace cotime::store {
 namespace {

@@ -1,6 +1,5 @@
 #include "sync/evidence.h"
 
-#include <algorithm>
 #include <cmath>
 #include <utility>
 

@@ -1,6 +1,5 @@
 #include "transport/replacement.h"
 
-#include <sys/stat.h>
 #include <sys/sysmacros.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include <sstream>
 #include <string>
 
+#include "platform/file_facts.h"
 #include "platform/owner_lock.h"
 #include "platform/procfs.h"
 #include "records/claim.h"
@@ -25,8 +25,8 @@ namespace fs = std::filesystem;
 using FileId = std::pair<dev_t, ino_t>;
 
 FileId id_of(const fs::path& path) {
-  struct stat facts{};
-  return ::stat(path.c_str(), &facts) == 0 ? FileId{facts.st_dev, facts.st_ino} : FileId{};
+  const struct stat facts = platform::facts_of(path);
+  return {facts.st_dev, facts.st_ino};
 }
 
 // True if an agent has ended the page of the region before this one, so that its readers need no marker.

@@ -2,14 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdio>
 
 #include "base/errors.h"
-#include "platform/descriptor.h"
+#include "platform/file_facts.h"
 
 namespace cotime::vm {
 namespace {
@@ -41,8 +40,8 @@ void write_definition(const fs::path& file, const Definition& definition) {
     if (std::fflush(stdout) != 0) throw_errno("cannot write the definition");
     return;
   }
-  struct stat facts{};
-  if (::stat(file.c_str(), &facts) != 0 || !S_ISREG(facts.st_mode))
+  const struct stat facts = platform::facts_of(file);
+  if (!S_ISREG(facts.st_mode))
     throw BadInput("it is not a file that can be rewritten. Give - for standard input and output");
   const fs::path target = fs::canonical(file);
   std::string draft = target.string() + ".XXXXXX";

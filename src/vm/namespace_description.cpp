@@ -10,7 +10,7 @@
 #include <string>
 
 #include "base/errors.h"
-#include "platform/mapping.h"
+#include "platform/descriptor.h"
 #include "transport/device.h"
 #include "transport/regions.h"
 

@@ -250,7 +250,7 @@ TEST_F(Alone, OneThatOpensAfterTheRegionIsDeletedStillSeesItsMarker) {
 TEST_F(Alone, ADeviceIsKnownByItsNumber) {
   struct stat facts{};
   ASSERT_EQ(::stat("/dev/zero", &facts), 0);
-  EXPECT_EQ(file_number(facts), facts.st_rdev | std::uint64_t{1} << 63);
+  EXPECT_EQ(platform::file_number(facts), facts.st_rdev | std::uint64_t{1} << 63);
   rig.sources.region = "/dev/zero";
   EXPECT_EQ(rig.follow_region(), Disruption::kAlarm);
   rig.resync();
