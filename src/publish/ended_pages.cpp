@@ -22,7 +22,8 @@ void EndedPages::add(MappedPair& pair, Head head, const Entry& last, const Marke
   Pair& old = *pair;
   old.page.ending = old.copy.ending = 1;
   old.page.head_word = head.word | Head::kMoved;
-  Ended ended{nullptr, head.generation() + kToEnded, last};
+  // The next slot, since readers still use the one in force.
+  Ended ended{nullptr, head.generation() + 1 + kToEnded, last};
   ended.entry.terms = {
       .model = unbounded({.ceiling = last.terms.model.ceiling, .epoch = last.terms.model.epoch}),
       .markers = markers,

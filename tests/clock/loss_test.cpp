@@ -247,6 +247,25 @@ TEST_F(Loss, TheNextAgentLeavesNoHandleStandingAtAMarkerForWantOfADaemon) {
   }
 }
 
+// Readers that have given up waiting still run on that entry, and would go back if it stopped under them.
+TEST_F(Loss, AStopThatComesLateLeavesTheEntryInForceAlone) {
+  rig.writer.reset();
+  MappedPair pair;
+  ASSERT_EQ(Pair::map(rig.page.c_str(), platform::Access::kWrite, nullptr, pair), 0);
+  const Page& page = pair->page;
+  const Entry last = page.entry();
+  std::vector<std::int64_t> rates;
+  EndedPages ended;
+  ended.add(pair, page.head(), last, last.terms.markers, [&] {
+    rates.push_back(page.entry().terms.model.target.rate.scaled);
+    const std::pair reading{rig.counter(), rig.truth()};
+    if (rates.size() == 1) rig.advance(100ms);  // The agent loses its CPU.
+    return reading;
+  });
+  EXPECT_EQ(rates.at(1), last.terms.model.target.rate.scaled);
+  EXPECT_EQ(page.entry().terms.model.target.time, rig.truth());
+}
+
 TEST_F(Loss, ACopyOfThePageShowsThatThereWasOneThoughEveryOtherRecordIsLost) {
   rig.writer.reset();
   replace_by_a_copy(rig.page);

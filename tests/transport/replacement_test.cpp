@@ -82,7 +82,7 @@ TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsAlias) {
 // Only root can open a file that is merely mapped.
 TEST_P(Replacement, ARegionWithNoNameAndNoDescriptorIsVoidedOrReported) {
   fs::remove(path_);
-  const bool reaches = ::access(fs::directory_iterator{"/proc/self/map_files"}->path().c_str(), R_OK) == 0;
+  const bool reaches = ::access(fs::directory_iterator{"/proc/self/map_files"} -> path().c_str(), R_OK) == 0;
   const Predecessors found = void_predecessors(path_);
   EXPECT_EQ(is_void(old_), reaches);
   EXPECT_THAT(reaches ? found.voided : found.unvoided, ElementsAre(::getpid()));
