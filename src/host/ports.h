@@ -79,6 +79,8 @@ class Ports {
                 .guest_id = member.guest_id,
                 .serial = member.serial,
                 .number = member.port};
+        if (port.taken->serial.exchange(member.serial) != member.serial)
+          port.taken->lane = member.region().lane.checksum();
       }
       port.region = &member.region();
       members_.push_back(&port);

@@ -2,7 +2,6 @@
 
 #include <cmath>
 
-#include "host/cadence.h"
 #include "platform/counter_file.h"
 
 namespace cotime::host {
@@ -55,8 +54,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
       troubles > standing_.news_seen_ ? news.last_trouble.load() : judge(before, reference, after);
   last_check_ = after;
   if (found == ReferenceState::kFine) {
-    const bool over =
-        !word.fine() && word.alarm_owed == 0 && after - last_trouble_ > kHoldDown && looks >= looks_needed_;
+    const bool over = !word.fine() && word.alarm_owed == 0 && settled() && looks >= looks_needed_;
     if (over) standing_.word_.compare_exchange_strong(word, {.troubles = word.troubles});
     return word;  // After a hold-down, the next check is the first to serve.
   }
@@ -71,6 +69,7 @@ ReferenceStanding::Word ReferenceWatch::check() {
   standing_.news_seen_ = troubles;
   word = next;
   begin_again();
+  last_check_ = after;
   return word;
 }
 

@@ -12,6 +12,7 @@
 #include <cstdint>
 #include <optional>
 
+#include "host/cadence.h"
 #include "host/options.h"
 #include "host/reference.h"
 #include "platform/counter.h"
@@ -59,6 +60,10 @@ class ReferenceWatch {
   // Gives the standing that this check leaves.
   [[nodiscard]] ReferenceStanding::Word check();
 
+  // False for a hold-down after this watch learned of a trouble. Its proof began again then, and vouches for
+  // nothing before.
+  [[nodiscard]] bool settled() const { return last_check_ - last_trouble_ > kHoldDown; }
+
  private:
   [[nodiscard]] records::ReferenceState judge(RawTime before, HostTime reference, RawTime after);
 
@@ -73,7 +78,7 @@ class ReferenceWatch {
   std::uint32_t troubles_seen_ = 0;
   std::uint64_t looks_needed_ = 0;
   std::int64_t origin_ = 0;
-  RawTime last_trouble_{};
+  RawTime last_trouble_{-kHoldDown};
 };
 
 }  // namespace cotime::host

@@ -25,7 +25,7 @@ Responder::Responder(Crew& crew, std::size_t number, std::shared_ptr<const PortT
     : crew_(crew),
       number_(number),
       port_tables_(std::move(port_table)),
-      server_(crew.reference, faults, crew.taken, number),
+      server_(crew.reference, crew.standing, faults, crew.taken, number),
       watch_(crew.options, crew.reference, faults, crew.standing) {}
 
 void Responder::run(const std::stop_token& stop) {
@@ -45,8 +45,8 @@ HostTime Responder::attend(const std::stop_token& stop) {
   // Only one listens at a time: a second would slow every crossing, and spend CPU time for nothing.
   bool relieved = !polls && one_listens(kResponders, house_kept_);
   if (!relieved) {
-    server_.wake();
-    expect(house_kept_);
+    server_.begin_sweep();
+    expect(house_kept_, true);
   }
   for (Nanos at_least{}; fine && !stop.stop_requested();) {
     relieved = relieved || !listen(at_least);
@@ -55,7 +55,7 @@ HostTime Responder::attend(const std::stop_token& stop) {
       platform::give_way();
       fine = keep_house();
     }
-    const rounds::Schedule schedule = expect(now);
+    const rounds::Schedule schedule = expect(now, !relieved);
     if (relieved) return next_turn(now + kStandBy, schedule, kStandBy);
     if (!server_.idle(now)) continue;
     if (polls ? schedule.guests == 0 : !schedule.listens(now))
@@ -80,7 +80,8 @@ bool Responder::keep_house() {
     for (const Port* port : server_.ports().members()) port->region->host_status.raise_alarm();
     crew_.standing.alarm_raised(standing);
   }
-  if (standing.fine()) {
+  const bool fine = standing.fine() && watch_.settled();
+  if (fine) {
     last_fine_ = now;
     const Nanos period = publishing_period(crew_.options.mode == Mode::kPoll);
     if (const HostTime tick = rounds::next_multiple(now, period); crew_.published.exchange(tick) != tick)
@@ -91,7 +92,7 @@ bool Responder::keep_house() {
   report.time = last_fine_;
   report_.write(report);
   heartbeats_.store(heartbeats() + 1, std::memory_order_relaxed);
-  return standing.fine();
+  return fine;
 }
 
 // Readers follow the host's time in stairs, so it must not go back, though this thread may stall anywhere in
@@ -105,7 +106,7 @@ void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
     if (before < ns(now) || before > ns(crew_.reference.now()))
       shown.compare_exchange_strong(before, ns(now));
   }
-  ticked_ = true;
+  crew_.sweep_owed = true;
   crew_.system_clock.keep(now, *port_table_);
 }
 
@@ -129,8 +130,10 @@ bool Responder::one_listens(std::size_t among_first, HostTime now) const {
 }
 
 // At each tick it looks at every lane, for a guest that has started again or is wrong about the time.
-rounds::Schedule Responder::expect(HostTime now) {
-  const bool all = std::exchange(ticked_, false) || crew_.options.mode == Mode::kPoll;
+rounds::Schedule Responder::expect(HostTime now, bool listens) {
+  const bool ticked = listens && crew_.sweep_owed.load() && crew_.sweep_owed.exchange(false);
+  if (ticked) server_.begin_sweep();
+  const bool all = ticked || crew_.options.mode == Mode::kPoll;
   return {server_.ports().expect(now, all ? HostTime::max() : now + kHousePeriod)};
 }
 

@@ -29,7 +29,8 @@ struct Crew {
   ReferenceStanding standing;
   Taken taken;
   std::array<Post, kResponders> posts;
-  std::atomic<HostTime> published;
+  std::atomic<HostTime> published;  // The end of the last tick in which the time was.
+  std::atomic<bool> sweep_owed;     // Of every lane, once in each tick.
 };
 
 class Responder {
@@ -50,7 +51,7 @@ class Responder {
   void publish(HostTime now, ReferenceStanding::Word vouched);
   [[nodiscard]] bool listen(Nanos at_least);
   [[nodiscard]] bool one_listens(std::size_t among_first, HostTime now) const;
-  rounds::Schedule expect(HostTime now);
+  rounds::Schedule expect(HostTime now, bool listens);
   [[nodiscard]] HostTime next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const;
 
   Crew& crew_;
@@ -59,7 +60,6 @@ class Responder {
   const PortTable* port_table_ = nullptr;
   Server server_;
   ReferenceWatch watch_;
-  bool ticked_ = false;  // It has published the time since it last chose which lanes to sweep.
   HostTime house_kept_{};
   HostTime last_fine_{};
   transport::Latest<DaemonReport> report_;

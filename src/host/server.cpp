@@ -45,7 +45,7 @@ DaemonReport Server::report() const {
 }
 
 // Other traffic paces itself by the backlog, which may be that of another responder.
-void Server::wake() {
+void Server::begin_sweep() {
   swept_ = 0;
   ring_.publish_backlog();
 }
@@ -203,7 +203,8 @@ void Server::deliver_sync(const Parcel& parcel, Port& port) {
   faults_.at(Point::kAfterSyncCommit, parcel.path, port.number);
 
   last_reply_ = left;
-  if (left < sync.timestamp) return;
+  // Another responder may have raised an alarm, after which no guest may build a bound.
+  if (left < sync.timestamp || !standing_.load().fine()) return;
   send({ptp::encode(ptp::follow_up_for(sync, left), parcel.packet.nonce), left, port.number, parcel.path});
 }
 

@@ -8,6 +8,7 @@
 #include "host/port_table.h"
 #include "host/ports.h"
 #include "host/reference.h"
+#include "host/reference_watch.h"
 #include "host/ring_watcher.h"
 #include "host/service.h"
 #include "platform/fault_points.h"
@@ -17,19 +18,25 @@ namespace cotime::host {
 
 class Server {
  public:
-  Server(const Reference& reference, platform::FaultPoints& faults, Taken& taken, std::size_t responder)
-      : reference_(reference), faults_(faults), responder_(responder), ring_(taken), ports_(taken) {}
+  Server(const Reference& reference, const ReferenceStanding& standing, platform::FaultPoints& faults,
+         Taken& taken, std::size_t responder)
+      : reference_(reference),
+        standing_(standing),
+        faults_(faults),
+        responder_(responder),
+        ring_(taken),
+        ports_(taken) {}
 
   void adopt(const PortTable& port_table);
 
-  // Before the first work() after a sleep.
-  void wake();
+  // It is not idle again until it has looked at each expected guest's lane.
+  void begin_sweep();
 
   // Looks and serves for a microsecond or so. `now` is the reference, freshly read.
   void work(HostTime now);
 
   [[nodiscard]] Ports& ports() { return ports_; }
-  // Whether it has looked at each expected guest's lane since it woke, and no guest is in the middle of a
+  // Whether it has looked at each expected guest's lane, and no guest is in the middle of a
   // burst.
   [[nodiscard]] bool idle(HostTime now) const;
   [[nodiscard]] bool holds_request() const { return ring_.holds_request() || faults_.holds_parcel(); }
@@ -52,6 +59,7 @@ class Server {
   [[nodiscard]] HostTime stamp_arrival(Path path);
 
   const Reference& reference_;
+  const ReferenceStanding& standing_;
   platform::FaultPoints& faults_;
   std::size_t responder_;
   RingWatcher ring_;

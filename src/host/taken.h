@@ -19,8 +19,9 @@ constexpr std::size_t kResponders = 4;
 
 struct Taken {
   struct Guest {
-    std::atomic<std::uint64_t> lane;  // The checksum of its last frame.
-    std::atomic<HostTime> heard;      // When its last request came, by either path.
+    std::atomic<std::uint64_t> serial;  // Of the member that the rest is about.
+    std::atomic<std::uint64_t> lane;    // The checksum of its last frame.
+    std::atomic<HostTime> heard;        // When its last request came, by either path.
   };
 
   std::vector<Guest> guests{transport::kMaxGuests + 1};  // By port.

@@ -165,8 +165,9 @@ struct alignas(64) HostStatus {
   }
 
   void alarm_with(std::uint64_t flags) {
-    if (const std::int64_t last = host_time_ns.load(); last != 0)
-      before_alarm.store({timescale.load(), host_time(last)});
+    // Another thread may begin a new timescale meanwhile.
+    const Dated last{timescale.load(), host_time(host_time_ns.load())};
+    if (last.time != HostTime{} && last.timescale == timescale.load()) before_alarm.store(last);
     change([&](std::uint64_t word) { return Signal{word}.alarmed().word | flags; });
     host_time_ns.store(0);
     alarm.fetch_add(1);

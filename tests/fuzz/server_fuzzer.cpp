@@ -68,8 +68,10 @@ void serve(Input& input) {
     std::memset(static_cast<void*>(&member.region()), 0, sizeof(GuestRegion));
   }
 
+  const host::ReferenceStanding standing;
   host::Taken taken;
-  const auto server = std::make_unique<host::Server>(machine.reference, machine.no_faults, taken, 0);
+  const auto server =
+      std::make_unique<host::Server>(machine.reference, standing, machine.no_faults, taken, 0);
   server->adopt(machine.port_table);
   HostTime now = machine.reference.now();
   const auto work = [&](int steps) {

@@ -68,7 +68,8 @@ class DeviceAccess : public testing::Test, public platform::FaultPoints {
   host::Reference reference_{"raw"};
   host::RegionFolder folder_{regions_, *this};
   host::Taken taken_;
-  host::Server server_{reference_, *this, taken_, 0};
+  host::ReferenceStanding standing_;
+  host::Server server_{reference_, standing_, *this, taken_, 0};
   std::stop_source stop_;
   int rounds_ = 0;
 };

@@ -9,6 +9,7 @@
 #include <fstream>
 #include <functional>
 #include <random>
+#include <thread>
 
 #include "base/errors.h"
 #include "guest/exchanger.h"
@@ -30,6 +31,7 @@ struct Hooks : platform::FaultPoints {
     if (point == Point::kTrafficServed) traffic_served();
     if (point == stall_at && stalled) std::exchange(stalled, {})();
   }
+  bool reference_fails() override { return failing; }
   bool ring_occupied() override { return occupied; }
 
   std::function<void()> after_commit;
@@ -37,6 +39,7 @@ struct Hooks : platform::FaultPoints {
   Point stall_at = Point::kRoundBegin;
   std::function<void()> stalled;  // Runs once, there.
   bool occupied = false;
+  bool failing = false;
 };
 
 class Served : public testing::Test {
@@ -50,7 +53,7 @@ class Served : public testing::Test {
     folder_.reset();
     folder_ = std::make_unique<host::RegionFolder>(regions_, hooks_);
     taken_ = std::make_unique<host::Taken>();
-    server_ = std::make_unique<host::Server>(reference_, hooks_, *taken_, 0);
+    server_ = std::make_unique<host::Server>(reference_, standing_, hooks_, *taken_, 0);
     server_->adopt(folder_->port_table());
   }
 
@@ -73,6 +76,7 @@ class Served : public testing::Test {
   std::filesystem::path regions_ = scratch_.path() / "regions";
   Hooks hooks_;
   host::Reference reference_{"raw"};
+  host::ReferenceStanding standing_;
   guest::Link link_ = guest::Link::in_folder(regions_, "press");
   std::unique_ptr<host::RegionFolder> folder_;
   std::unique_ptr<host::Taken> taken_;
@@ -97,7 +101,7 @@ TEST_F(Served, StampsLieBetweenSendingAndReceivingOnBothPaths) {
 }
 
 TEST_F(Served, AResponderLeavesAloneWhatAnotherHasAnswered) {
-  host::Server second(reference_, hooks_, *taken_, 1);
+  host::Server second(reference_, standing_, hooks_, *taken_, 1);
   second.adopt(folder_->port_table());
   for (const Path path : kPaths) ASSERT_TRUE(exchange(path));
   second.work(reference_.now());
@@ -106,7 +110,7 @@ TEST_F(Served, AResponderLeavesAloneWhatAnotherHasAnswered) {
 
 // Its replies then land among those of the responder that took over.
 TEST_F(Served, AResponderThatStallsAnywhereInAnExchangeGivesNoFalseSample) {
-  host::Server second(reference_, hooks_, *taken_, 1);
+  host::Server second(reference_, standing_, hooks_, *taken_, 1);
   second.adopt(folder_->port_table());
   for (const Path path : kPaths) {
     for (auto point = static_cast<int>(Point::kBeforeArrivalStamp);
@@ -120,6 +124,31 @@ TEST_F(Served, AResponderThatStallsAnywhereInAnExchangeGivesNoFalseSample) {
       EXPECT_EQ(ptp::decode(record_.sync.bytes).value_or(ptp::Message{}).sequence_id % host::kResponders, 0U);
     }
   }
+}
+
+TEST_F(Served, NoExchangeCompletesOnceAnotherResponderHasFoundTheReferenceInTrouble) {
+  host::ReferenceWatch other({}, reference_, hooks_, standing_);
+  hooks_.stall_at = Point::kBeforeDepartureStamp;
+  hooks_.stalled = [&] {
+    hooks_.failing = true;
+    EXPECT_EQ(other.check().alarm_owed, 1);
+  };
+  EXPECT_FALSE(exchange(Path::kLane));
+}
+
+TEST_F(Served, AResponderThatSleptThroughATroubleRaisesNoAlarmAndVouchesForNothingAtFirst) {
+  host::ReferenceWatch awake({}, reference_, hooks_, standing_);
+  host::ReferenceWatch asleep({}, reference_, hooks_, standing_);
+  ASSERT_TRUE(asleep.check().fine() && asleep.settled());
+  hooks_.failing = true;
+  standing_.alarm_raised(awake.check());
+  hooks_.failing = false;
+  reference_.news().looks += 2;
+  std::this_thread::sleep_for(host::kHoldDown * 2);
+  static_cast<void>(awake.check());
+  EXPECT_TRUE(asleep.check().fine());
+  EXPECT_FALSE(asleep.settled());
+  EXPECT_EQ(standing_.alarms(), 1U);
 }
 
 TEST_F(Served, TimeBehindOtherTrafficIsResidence) {
