@@ -5,6 +5,15 @@
 #include "platform/scheduling.h"
 
 namespace cotime::host {
+namespace {
+
+// A real-time task may own all of a responder's cores. A thread that is trapped there cannot even end, and
+// would keep a crashed daemon from being started again. So one that has not run for this long may use any
+// core for a while.
+constexpr std::chrono::milliseconds kStarvedAfter{200};
+constexpr std::chrono::minutes kRoamsFor{1};
+
+}  // namespace
 
 Responders::Responders(const Options& options, const Reference& reference, const PortTable& port_table,
                        platform::FaultPoints& faults)
@@ -25,6 +34,12 @@ Responders::Responders(const Options& options, const Reference& reference, const
   place();
 }
 
+// Each must run to end.
+Responders::~Responders() {
+  for (Progress& progress : progress_) progress.roams_until = Steady::time_point::max();
+  place();
+}
+
 void Responders::adopt(const PortTable& port_table) {
   const auto next = std::make_shared<const PortTable>(port_table);
   for (const auto& responder : responders_) responder->port_tables().publish(next);
@@ -37,18 +52,23 @@ void Responders::supervise() {
   for (const auto& responder : responders_) static_cast<void>(responder->port_tables().latest());
 }
 
-// The daemon's cores are dealt out, so responders share one only if there are too few, and the kernel finds
-// each the least busy of its own. An operator may change those cores at any time, and a rewritten cpuset
-// resets every thread's.
+// The daemon's cores are dealt out, so responders share one only if there are too few. An operator may change
+// those cores at any time, and a rewritten cpuset resets every thread's.
 void Responders::place() {
   std::vector<int> cores = platform::inherited_cores();
   if (crew_.options.cpu >= 0) cores = {crew_.options.cpu};
+  const Steady::time_point now = Steady::now();
   int error = 0;
   for (std::size_t number = 0; number < threads_.size(); ++number) {
+    Progress& progress = progress_[number];
+    const std::uint64_t beats = responders_[number]->heartbeats();
+    if (std::exchange(progress.beats, beats) != beats) progress.moved = now;
+    if (now - progress.moved > kStarvedAfter) progress.roams_until = now + kRoamsFor;
     std::vector<int> share;
     for (std::size_t index = number % cores.size(); index < cores.size(); index += threads_.size())
       share.push_back(cores[index]);
-    error = std::max(error, platform::keep_on(threads_[number].native_handle(), share));
+    error = std::max(error, platform::keep_on(threads_[number].native_handle(),
+                                              now < progress.roams_until ? cores : share));
   }
   note_shortfall(Shortfall::kPin, error);
 }

@@ -1,6 +1,8 @@
 // The daemon's responders, as its other threads see them. They run from its construction to its destruction.
 #pragma once
 
+#include <array>
+#include <chrono>
 #include <memory>
 #include <thread>
 #include <vector>
@@ -13,6 +15,9 @@ class Responders {
  public:
   Responders(const Options& options, const Reference& reference, const PortTable& port_table,
              platform::FaultPoints& faults);
+  Responders(const Responders&) = delete;
+  Responders& operator=(const Responders&) = delete;
+  ~Responders();
 
   // For the main thread.
   void adopt(const PortTable& port_table);
@@ -27,10 +32,19 @@ class Responders {
   [[nodiscard]] const SystemClockWatch& system_clock() const { return crew_.system_clock; }
 
  private:
+  using Steady = std::chrono::steady_clock;
+
+  struct Progress {
+    std::uint64_t beats = 0;
+    Steady::time_point moved = Steady::now();
+    Steady::time_point roams_until;
+  };
+
   void place();
 
   Crew crew_;
   std::vector<std::unique_ptr<Responder>> responders_;
+  std::array<Progress, kResponders> progress_;
   std::vector<std::jthread> threads_;
 };
 

@@ -9,6 +9,9 @@ namespace {
 // The highest rate that can be set, and a quarter of what the daemon takes from one guest.
 constexpr Nanos kShortestPeriod = kTick / 8;
 
+// The CPU time of a round without its spinning.
+constexpr Nanos kRoundCost{100'000};
+
 }  // namespace
 
 AgentMachine::AgentMachine(const sync::Settings& settings, ptp::DiscardCounts& discards)
@@ -27,7 +30,7 @@ Action AgentMachine::on(const Woke& event) {
   synchronizer_.follow({.id = event.host.timescale, .steering_limit_ppm = event.host.steering_limit_ppm});
   synchronizer_.assure(event.assurances);
   phase_ = event.host.phase;
-  least_period_ = std::min(event.host.least_period, kLongestRest);
+  least_period_ = std::min(event.host.least_period, kRest);
 
   // Spinning for a dead daemon would, summed over the guests, starve the one that is starting.
   sent_ = std::exchange(daemon_lives_, false);
@@ -69,9 +72,10 @@ Action AgentMachine::on(const Published& event) {
   // A guest rests for as long as all the guests would take to spin as it did. So together they spin on one
   // core at most, and a host that answers slowly is asked less often. One long wait alone costs no rest.
   const Nanos rested = std::chrono::abs(event.now - std::exchange(rest_counted_, event.now));
-  const Nanos spun =
-      sent_ ? burst_.spun() : Burst::kLeastPatience;  // Even a round that sends nothing costs that.
-  rest_owed_ = std::min(std::max(rest_owed_ - rested, -kLongestRest) + spun * guests(), kLongestRest);
+  const Nanos spun = sent_ ? burst_.spun() : Nanos::zero();
+  // The wake-up and the work count too, unless the first knock was answered.
+  const Nanos spent = spun + (sent_ && spun < Burst::kLeastPatience ? Nanos::zero() : kRoundCost);
+  rest_owed_ = std::min(std::max(rest_owed_ - rested, -kRest) + spent * guests(), 2 * kRest);
 
   // A daemon that takes turns on its core can be away at the same place for dozens of periods on end. So each
   // unanswered round moves the next to another place, but never so as to add a round.

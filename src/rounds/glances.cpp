@@ -25,7 +25,7 @@ HostTime Schedule::next_glance(HostTime after) const {
   if (least_late == kUnbounded) return glance;
   Nanos gap{std::llround(std::sqrt(2 * kGlanceCostNs / arrivals_per_ns))};
   // A guest that is only busy must not have given up before the next.
-  if (least_late < kLongestRest) gap = std::min(gap, longest_spin(guests) / 2);
+  if (least_late < kRest) gap = std::min(gap, longest_spin(guests) / 2);
   return std::min(glance, after + std::max(gap, kShortestSleep));
 }
 

@@ -20,13 +20,13 @@ namespace cotime::rounds {
 // wake-up.
 constexpr Nanos kTick = sync::kDefaultPeriod;
 
-// However slowly the host answers, a guest may run a round this often.
-constexpr Nanos kLongestRest = 8 * kTick;
+// How long a guest rests after a round in which it spun in vain, on a crowded host. Twice this is the most.
+constexpr Nanos kRest = 8 * kTick;
 
-// The most that a guest spins for a responder in one round. It is its share of the longest rest, but always
+// The most that a guest spins for a responder in one round. It is its share of that rest, but always
 // enough for a few glances, and never so long that a controller beside it would lose more than a cycle.
 [[nodiscard]] constexpr Nanos longest_spin(std::int64_t guests) {
-  return std::clamp(kLongestRest / std::max<std::int64_t>(guests, 1), Nanos{250'000}, Nanos{1'200'000});
+  return std::clamp(kRest / std::max<std::int64_t>(guests, 1), Nanos{250'000}, Nanos{1'200'000});
 }
 
 // Each guest's share of the daemon's time: about one burst.
@@ -57,7 +57,7 @@ struct Booking {
 // The rate limit: a period must have a place for every guest. Past that, bursts overlap, requests wait unseen
 // and agents spin, so fewer rounds give a better clock.
 [[nodiscard]] constexpr Nanos least_period(std::size_t guests) {
-  return std::min(kPlace * static_cast<std::int64_t>(guests), kLongestRest / 2);
+  return std::min(kPlace * static_cast<std::int64_t>(guests), kRest / 2);
 }
 
 // The first time after `time` that lies `phase` after a multiple of `period`.

@@ -72,6 +72,15 @@ def test_either_responder_may_hang_and_a_marked_guest_still_comes_back(plant, mo
             wait_for(lambda: plant.in_guest("press", "now")["status"] == "SYNCED", 3, "SYNCED")
 
 
+def test_a_responder_that_gets_no_turn_on_its_cores_may_use_the_others(plant):
+    """Else a real-time task there would keep a crashed daemon from ending."""
+    plant.start_daemon()
+    plant.boot("press")
+    responder = responders_of(plant.daemon)[0]
+    with stopped(responder):
+        wait_for(lambda: os.sched_getaffinity(responder) == os.sched_getaffinity(0), 2, "every core")
+
+
 @pytest.mark.parametrize("pinned", [False, True])
 def test_responders_go_back_to_their_cores_after_a_cpuset_has_reset_them(plant, pinned):
     cores = os.sched_getaffinity(0)
