@@ -28,6 +28,14 @@ void Acquisition::finish() {
   side_ = Side::kInside;
 }
 
+// In the middle of a wide interval a clock would be far off, on a side that nobody knows, and could drift
+// through the truth before the next round.
+StateEstimate Acquisition::first_aim(const Proved& proved, const StateEstimate& estimate) {
+  if (proved.offset.width() <= kVagueNs) return estimate;
+  side_ = Side::kBehind;
+  return {proved.at, proved.offset.low, proved.frequency.low};
+}
+
 std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequency, const Round& round) {
   const double nearest = proved.offset.clamp(round.clock);
   const bool far_off = std::abs(round.clock - nearest) > real(kSyncedLimit);

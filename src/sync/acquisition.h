@@ -29,6 +29,9 @@ class Acquisition {
   void finish();
   [[nodiscard]] bool done() const { return done_; }
 
+  // Where a clock is set.
+  [[nodiscard]] StateEstimate first_aim(const Proved& proved, const StateEstimate& estimate);
+
   // Call in each round outside SYNCED. Gives nothing once the clock may go to the estimate.
   [[nodiscard]] std::optional<StateEstimate> aim(const Proved& proved, double frequency, const Round& round);
 

@@ -56,6 +56,11 @@ void Policy::restart() {
   useful_ = {};
 }
 
+StateEstimate Policy::set_clock(const Proved& proved, const StateEstimate& estimate) {
+  restart();
+  return acquisition_.first_aim(proved, estimate);
+}
+
 void Policy::inherit(const ClockModel& model, bool shared) {
   shared_ = shared;
   if (model.ceiling != Status::kSynced) return;

@@ -38,8 +38,11 @@ class Policy {
 
   explicit Policy(const Settings& settings);
 
-  // The evidence was voided, or the clock set.
+  // The evidence was voided.
   void restart();
+
+  // The clock is to be set. Says where.
+  [[nodiscard]] StateEstimate set_clock(const Proved& proved, const StateEstimate& estimate);
 
   // An earlier agent's model is taken over, with its status. It may rest on a shared oscillator.
   void inherit(const clock::ClockModel& model, bool shared);

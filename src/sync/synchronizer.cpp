@@ -181,8 +181,7 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   needs_new_epoch_ = choice.needs_consent;
   if (choice.move == EpochChoice::Move::kRunFree) return free_running(current, from, estimate.frequency);
   if (choice.move == EpochChoice::Move::kSet) {
-    policy_.restart();
-    return evidence_.model_along(estimate, proved, choice.epoch);
+    return evidence_.model_along(policy_.set_clock(proved, estimate), proved, choice.epoch);
   }
   return policy_.steer(
       current, {evidence_, proved, estimate, clock, choice.epoch, excess_, assurances_.pauses_are_marked});

@@ -62,17 +62,15 @@ TEST(Boot, AClockSetFromStalledSamplesDoesNotOvershoot) {
   }
 }
 
-TEST(Boot, StalledSamplesGiveTheClockNoFrequency) {
+TEST(Boot, OnStalledSamplesAloneTheClockIsNeverAhead) {
   for (int seed = 0; seed < 50; ++seed) {
     Rig rig(seed);
-    rig.world.ppm = 0;
+    rig.world.ppm = rig.world.uniform(-80, 80);
     rig.assurances.shared_oscillator = seed % 2 == 0;
     rig.exchanges = 1;
     rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return world.uniform(2e6, 3e6); };
-    rig.run(0.001);
-    const std::int64_t first = rig.error();
-    rig.run(0.5);
-    EXPECT_LE(std::abs(rig.error() - first), kOvershoot) << "seed " << seed;
+    const Tally tally = rig.run(0.5);
+    EXPECT_EQ(tally.most_ahead + tally.broken(), 0) << "seed " << seed;
   }
 }
 
