@@ -54,7 +54,8 @@ in the first seconds after a boot, and it took `assumptions/not-shared.toml` pas
 - That 100 ms between the first round and the last were enough to trust the estimate. They used to mean 13 rounds, and now could mean two slow ones. The independent check saw a clock that was right dragged 128 µs off, within its bound.
   So rounds that are too slow for SYNCED must be 12, however far apart, and the estimate is not followed while both intervals are wide. In `AFewSlowRoundsFarApartDoNotDragAClockThatWasRight`, 195 of 200 guests were dragged before, and none now.
 - That a clock set in the middle of a wide interval needs no care. It is then tens of microseconds off on an unknown side, and over a long gap its counter drifts through the truth. A live crowd overshot by 3.4 µs.
-  Such a clock is now set to the early edge. In virtual time, with gaps of 50 to 600 ms and nine in ten exchanges over 100 µs slow, 86 of 300 hosts overshot before, and none now. With 30 µs of jitter it was 73, and is 1, by 270 ns.
-  With 1.5 µs of jitter one way, 6 of 300 still overshoot, by up to 302 ns: an estimate from three rounds is that far off.
+  Such a clock is now set to the early edge. In virtual time, with gaps of 50 to 600 ms and nine in ten exchanges over 100 µs slow, 86 of 300 hosts overshot before, and none now. With 30 µs of jitter it was 73, and then 1.
+- That an estimate from three quick rounds is near enough. Live, clocks overshot by 256 and 343 ns; with 1.5 µs of jitter one way, 6 of 300 virtual hosts did. Until the twelfth round a clock now goes at most 200 ns in from
+  the edge that it came along, which the proof shows to be safe. Then none of 600 hosts overshot, and the furthest got 145 ns past. It need not wait for those rounds to be SYNCED.
 - That useful rounds could be forgotten whenever the margin had run out. A path with no margin then forgot them at every round, and one lucky sample was enough to enter.
 - That the policy should slow an unanswered guest to 32 rounds a second. It cannot tell a busy daemon from a dead one, and a restarted daemon was found 24 ms later. It goes to 64, and `src/rounds` does the rest.

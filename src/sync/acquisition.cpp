@@ -1,6 +1,8 @@
 #include "sync/acquisition.h"
 
+#include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace cotime::sync {
 namespace {
@@ -10,8 +12,12 @@ using namespace std::chrono_literals;
 // The estimate needs rounds that lie this far apart, however few come between them.
 constexpr Nanos kSettling = 100ms;
 
-// Rounds that are too slow for SYNCED may each be far off, so it needs this many of them.
+// Until it rests on this many rounds, it may be hundreds of nanoseconds off, or far more if they were slow.
 constexpr int kSettlingRounds = 12;
+
+// Meanwhile the clock goes only this far in from its edge. The rest of the 250 ns of overshoot that are
+// allowed is for the drift until the next round.
+constexpr double kFirstStepNs = 200;
 
 // Even on a path that cannot be SYNCED, the estimate is a better place than an edge once recovery is overdue.
 constexpr Nanos kLongest = 3s;
@@ -25,7 +31,16 @@ void Acquisition::restart() {
 
 void Acquisition::finish() {
   done_ = true;
-  side_ = Side::kInside;
+  came_from_ = std::exchange(side_, Side::kInside);
+}
+
+void Acquisition::count_round() { rounds_ = std::min(rounds_ + 1, kSettlingRounds); }
+
+double Acquisition::short_of(double estimate, const Interval& proved) const {
+  const Side side = done_ ? came_from_ : side_;
+  if (rounds_ == kSettlingRounds || side == Side::kInside) return estimate;
+  return side == Side::kBehind ? std::min(estimate, proved.low + kFirstStepNs)
+                               : std::max(estimate, proved.high - kFirstStepNs);
 }
 
 // In the middle of a wide interval a clock would be far off, on a side that nobody knows, and could drift
@@ -46,7 +61,7 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
     side_ = round.clock < nearest ? Side::kBehind : Side::kAhead;
   }
   if (round.sampled) {
-    rounds_ = since_ ? std::min(rounds_ + 1, kSettlingRounds) : 1;
+    if (!since_) rounds_ = 1;
     since_ = since_.value_or(proved.at);
     was_wide_ = proved.offset.width() > 2 * real(kSyncedLimit);
     // In an interval that only stalled exchanges have proved, a clock may be far off and not know it.

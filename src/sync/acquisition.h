@@ -29,6 +29,12 @@ class Acquisition {
   void finish();
   [[nodiscard]] bool done() const { return done_; }
 
+  // Call in each round that has samples, before the rest.
+  void count_round();
+
+  // How far towards the estimate a clock may go that has come in along an edge.
+  [[nodiscard]] double short_of(double estimate, const Interval& proved) const;
+
   // Where a clock is set.
   [[nodiscard]] StateEstimate first_aim(const Proved& proved, const StateEstimate& estimate);
 
@@ -40,6 +46,7 @@ class Acquisition {
 
   bool done_ = false;
   Side side_ = Side::kInside;
+  Side came_from_ = Side::kInside;
   bool was_wide_ = true;          // The last samples left the interval too wide for SYNCED.
   int rounds_ = 0;                // From `since_` on.
   std::optional<RawTime> since_;  // The first of the samples that the estimate can rest on.

@@ -1,6 +1,5 @@
 #include "sync/margin.h"
 
-
 #include "clock/margin.h"
 #include "sync/steering.h"
 

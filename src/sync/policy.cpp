@@ -81,10 +81,12 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
 
   const Margin margin(round.evidence, round.proved, round.epoch);
   if (round.excess) {
+    acquisition_.count_round();
     useful_.add(*round.excess, margin.room());
     sampled_margin_ = margin.length();
   }
-  const double aim = margin.within_reach(round.estimate.offset, round.clock);
+  const double aim =
+      margin.within_reach(acquisition_.short_of(round.estimate.offset, round.proved.offset), round.clock);
   const ClockModel next =
       synced_since_ ? keep_lock(current, round, margin, aim) : seek_lock(current, round, margin, aim);
   shared_ = round.evidence.shared();

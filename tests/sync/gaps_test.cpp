@@ -79,6 +79,16 @@ TEST_P(Gaps, LoneRoundsUpTo300MillisecondsApartBringSyncedSoonAndKeepIt) {
   EXPECT_LE(Nanos{quantile(recoveries, 1)}, 1500ms);
 }
 
+TEST_P(Gaps, AnEstimateFromAFewLopsidedRoundsCausesNoOvershoot) {
+  for (int seed = 0; seed < 100; ++seed) {
+    Rig rig = guest(seed);
+    rig.run(2);
+    rig.freeze(1);
+    rig.world.to_host = [](World& world, Path) { return 800 + world.exponential(100); };
+    EXPECT_LE(run(rig, 0.45, kOneRound, [] { return 0.06; }).most_ahead, 250) << "seed " << seed;
+  }
+}
+
 // The evidence is void, but the clock is still right. A few slow rounds give no reason to move it.
 TEST_P(Gaps, AFewSlowRoundsFarApartDoNotDragAClockThatWasRight) {
   int dragged = 0;
