@@ -12,6 +12,8 @@ constexpr Nanos kShortestPeriod = kTick / 8;
 // The CPU time of a round without its spinning.
 constexpr Nanos kRoundCost{100'000};
 
+constexpr int kTriesInMargin = 16;
+
 }  // namespace
 
 AgentMachine::AgentMachine(const sync::Settings& settings, ptp::DiscardCounts& discards)
@@ -76,6 +78,9 @@ Action AgentMachine::on(const Published& event) {
   // The wake-up and the work count too, unless the first knock was answered.
   const Nanos spent = spun + (sent_ && spun < Burst::kLeastPatience ? Nanos::zero() : kRoundCost);
   rest_owed_ = std::min(std::max(rest_owed_ - rested, -kRest) + spent * guests(), 2 * kRest);
+  // But CPU time is never saved at the price of a dropout: the holdover margin must have room for many more tries.
+  if (const Nanos margin = synchronizer_.holdover_margin(); sent_ && margin > Nanos::zero())
+    rest_owed_ = std::min(rest_owed_, margin / kTriesInMargin);
 
   // A daemon that takes turns on its core can be away at the same place for dozens of periods on end. So each
   // unanswered round moves the next to another place, but never so as to add a round.

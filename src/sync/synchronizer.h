@@ -69,6 +69,9 @@ class Synchronizer {
   // or shortest_period().
   [[nodiscard]] Nanos period() const { return policy_.period(); }
 
+  // How long the last model stays SYNCED with no more help. Zero if it is not.
+  [[nodiscard]] Nanos holdover_margin() const { return holdover_margin_; }
+
   [[nodiscard]] records::SyncReport diagnostics() const;
 
  private:

@@ -31,6 +31,7 @@ class World {
   Nanos counter_ahead = -5h;
   bool marked = false;
   records::HostInfo host{.timescale = 1, .phase = phase_of(5)};
+  sync::Assurances assurances;
   bool daemon_runs = true;
   Nanos daemon_latency = 20us;
   Nanos guest_latency = 20us;
@@ -58,6 +59,7 @@ class World {
   Tally run_for(Nanos time) {
     return run_until([this, end = now + time](const Tally&) { return now >= end; });
   }
+  Nanos margin() { return agent_.synchronizer().holdover_margin(); }
   Nanos time_until_served() {
     const HostTime start = now;
     run_until([&](const Tally& tally) { return tally.served > 0 || now - start > 10s; });
@@ -93,7 +95,7 @@ class World {
 
   Action perform(const Sleep& sleep) {
     pass(sleep.time + guest_latency);
-    return agent_.on(Woke{std::exchange(marked, false), host, {}, {true, true}, published, counter()});
+    return agent_.on(Woke{std::exchange(marked, false), host, assurances, {true, true}, published, counter()});
   }
 
   Action perform(const Exchange& exchange) {
@@ -231,6 +233,16 @@ TEST(AgentMachine, ASlowGuestMakesUpAMissedRoundAtOnce) {
   world.run_rounds(1);
   world.answers = [] { return true; };
   EXPECT_LT(world.time_until_served(), 2 * kTick);
+}
+
+TEST(AgentMachine, AGuestInACrowdTriesManyTimesBeforeItsMarginRunsOut) {
+  World world;
+  world.assurances.pauses_are_marked = true;
+  world.host.least_period = least_period(256);
+  world.run_until([&](const Tally& tally) { return world.margin() > 400ms || tally.rounds > 1000; });
+  ASSERT_GT(world.margin(), 400ms);
+  world.answers = [] { return false; };
+  EXPECT_GT(world.run_for(400ms).rounds, 15);
 }
 
 // Linux's usual tick gives slices of 4 ms, and a cycle of two is nearly the default period.
