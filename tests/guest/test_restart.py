@@ -21,8 +21,8 @@ def test_a_shared_oscillators_evidence_outlives_the_agent(plant):
     assert after["oscillator"] == "shared"
 
 
-@pytest.mark.parametrize("flags", [("--oscillator", "own"), ("--envelope-step-ppm", 1), ("--max-unchecked-s", 1),
-                                   ("--lane-floor-to-host-ns", 1), ()], ids=str)
+@pytest.mark.parametrize("flags", [("--oscillator", "own"), ("--envelope-step-ppm", 1), (),
+                                   ("--max-unchecked-s", 1), ("--lane-floor-to-host-ns", 1)], ids=str)
 def test_a_restart_with_other_settings_keeps_the_end_of_synced_or_counts_a_disruption(plant, flags):
     def promise():
         now = plant.in_guest("press", "now")
