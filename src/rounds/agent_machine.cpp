@@ -78,7 +78,8 @@ Action AgentMachine::on(const Published& event) {
   // The wake-up and the work count too, unless the first knock was answered.
   const Nanos spent = spun + (sent_ && spun < Burst::kLeastPatience ? Nanos::zero() : kRoundCost);
   rest_owed_ = std::min(std::max(rest_owed_ - rested, -kRest) + spent * guests(), 2 * kRest);
-  // But CPU time is never saved at the price of a dropout: the holdover margin must have room for many more tries.
+  // But CPU time is never saved at the price of a dropout: the holdover margin must have room for many more
+  // tries.
   if (const Nanos margin = synchronizer_.holdover_margin(); sent_ && margin > Nanos::zero())
     rest_owed_ = std::min(rest_owed_, margin / kTriesInMargin);
 

@@ -6,22 +6,29 @@ namespace {
 // The CPU time of a wake-up on a busy core, with a look at the lanes.
 constexpr double kGlanceCostNs = 25'000;
 
+// No guest on an idle host comes later.
+constexpr Nanos kBusy{1'000'000};
+
 }  // namespace
 
 // A guest's times are compared before they are subtracted.
 HostTime Schedule::next_glance(HostTime after) const {
   HostTime glance = next_multiple(after, kTick);
   Nanos least_late = kUnbounded;
+  bool busy = false;
   double arrivals_per_ns = 0;
   for (const HostTime due : appointments) {
     if (due >= after) {
       glance = std::min(glance, due);
     } else if (due > HostTime{}) {
       least_late = std::min(least_late, after - due);
+      busy = busy || (after - due > kBusy && after - due < kRest);
       arrivals_per_ns += 1 / static_cast<double>((after - due).count());
     }
   }
-  if (least_late < kShortestSleep) return after;
+  // Where one guest is kept waiting for its core, so are the next, and listening for them would be in vain.
+  if (busy) glance = std::max(glance, after + kShortestSleep);
+  if (!busy && least_late < kShortestSleep) return after;
   if (least_late == kUnbounded) return glance;
   Nanos gap{std::llround(std::sqrt(2 * kGlanceCostNs / arrivals_per_ns))};
   // A guest that is only busy must not have given up before the next.

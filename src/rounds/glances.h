@@ -48,7 +48,7 @@ struct Schedule {
   std::span<const HostTime> appointments;
   std::int64_t guests = std::ssize(appointments);
 
-  // When somebody must look next, if somebody looks at `after`. It is the next tick at the latest.
+  // When somebody must look next, if somebody looks at `after`. It is about the next tick at the latest.
   [[nodiscard]] HostTime next_glance(HostTime after) const;
   [[nodiscard]] bool listens(HostTime now) const { return next_glance(now) < now + kShortestSleep; }
 

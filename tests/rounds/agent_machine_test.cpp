@@ -95,7 +95,8 @@ class World {
 
   Action perform(const Sleep& sleep) {
     pass(sleep.time + guest_latency);
-    return agent_.on(Woke{std::exchange(marked, false), host, assurances, {true, true}, published, counter()});
+    return agent_.on(
+        Woke{std::exchange(marked, false), host, assurances, {true, true}, published, counter()});
   }
 
   Action perform(const Exchange& exchange) {

@@ -46,6 +46,16 @@ TEST(Glances, AResponderListensForAPunctualGuestAndSleepsBetweenLooksForALateOne
   }
 }
 
+TEST(Glances, AResponderDoesNotListenForTheNextGuestsWhileOneIsKeptWaiting) {
+  const auto listens = [](Nanos late) {
+    const std::vector<HostTime> due{kStart + 1ms - late, kStart + 990us, kStart + 1010us};
+    return Schedule{due}.listens(kStart + 1ms);
+  };
+  EXPECT_TRUE(listens(200us));
+  EXPECT_FALSE(listens(5ms));
+  EXPECT_TRUE(listens(30s));
+}
+
 TEST(Glances, APausedGuestIsForgotten) {
   const auto paused = [](HostTime) { return kStart; };
   EXPECT_LT(glances_in(60s, paused), 60s / kTick + 500);
