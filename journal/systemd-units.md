@@ -38,7 +38,12 @@ That is a second in which it has really run, however the second was cut up.
 
 The units had `Nice=-15`. But a VM's scope delegates the CPU controller, and from then on `system.slice` and `machine.slice` share each CPU as equals, whatever is inside. Only a top-level slice's weight counts, hence `cotime.slice`.
 
-`tests/packaging/test_priorities.py` checks it on Debian 12's kernel, in an emulated host with two CPUs and six busy scopes. From a wake-up until it ran, the daemon waited 0.027 ms on average in the slice, and 0.089 ms with 0.3.0's settings.
+`tests/packaging/test_priorities.py` checks it on Debian 12's kernel, in an emulated host with two CPUs and six busy scopes. A daemon that wanted its CPU all the time was denied it for 1.7% of the time in the slice,
+and for 36 to 37% with 0.3.0's settings, in three runs.
+
+The first version of that test measured a sleeping daemon's mean wait after a wake-up, and asked that the slice halve it. That was a wrong guess. One run gave 0.027 ms against 0.089, and the next 0.064 against 0.092.
+Probably Linux 6.1 lets a light sleeper preempt at once under either setting. So the slice is shown to matter when the daemon needs much of a CPU, and not shown to matter for six guests.
+
 The cost is that the units no longer inherit an `AllowedCPUs` from `system.slice`.
 
 ## Settings that no upgrade asks about

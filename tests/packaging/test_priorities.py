@@ -14,17 +14,17 @@ BUSY_VMS = 6
 AS_IN_0_3_0 = "[Service]\\nSlice=system.slice\\nNice=-15\\n"
 
 
-def mean_wait_for_a_cpu_ms(host):
-    """From each wake-up of the daemon's threads until they ran, as the kernel counts it."""
+def share_denied(host):
+    """Of the time for which the restarted daemon wants a CPU, the part that the kernel gives to others."""
     def totals():
         lines = host.sh(f"cat /proc/{host.show('cotime-host', 'MainPID')}/task/*/schedstat").splitlines()
-        return [sum(int(line.split()[column]) for line in lines) for column in (1, 2)]
+        return [sum(int(line.split()[column]) for line in lines) for column in (0, 1)]
 
-    host.sh("sleep 2")
-    waited, turns = totals()
-    host.sh("sleep 10")
-    waited_later, turns_later = totals()
-    return (waited_later - waited) / (turns_later - turns) / 1e6
+    host.sh("systemctl daemon-reload; systemctl restart cotime-host; sleep 2")
+    before = totals()
+    host.sh("sleep 5")
+    ran, waited = (later - earlier for later, earlier in zip(totals(), before))
+    return waited / (ran + waited)
 
 
 def test_the_daemon_comes_before_busy_vms(start, tmp_path):
@@ -44,13 +44,15 @@ def test_the_daemon_comes_before_busy_vms(start, tmp_path):
     wait_for(all_are_served, 120, "exchanges")
     weights = host.sh("cd /sys/fs/cgroup; cat cotime.slice/cpu.weight machine.slice/cpu.weight")
     assert weights.split() == ["10000", "100"]
-    packaged = mean_wait_for_a_cpu_ms(host)
+
+    # A polling daemon always wants its CPU, as any does when it has many guests to serve.
+    host.sh("printf 'mode = \"poll\"\\ncpu = 0\\n' >/etc/cotime/host.conf.d/poll.toml")
+    packaged = share_denied(host)
     drop_ins = "/etc/systemd/system/cotime-host.service.d"
-    host.sh(f"mkdir {drop_ins}; printf '{AS_IN_0_3_0}' >{drop_ins}/old.conf; systemctl daemon-reload;"
-            "systemctl restart cotime-host")
-    niced = mean_wait_for_a_cpu_ms(host)
-    print(f"mean wait: {packaged:.3f} ms in cotime.slice, {niced:.3f} ms at nice -15 in system.slice")
-    assert packaged < niced / 2
+    host.sh(f"mkdir {drop_ins}; printf '{AS_IN_0_3_0}' >{drop_ins}/old.conf")
+    niced = share_denied(host)
+    print(f"denied: {packaged:.1%} in cotime.slice, {niced:.1%} at nice -15 in system.slice")
+    assert packaged < 0.05 and packaged < niced / 4
 
 
 @pytest.mark.parametrize("kernel", [STOCK_KERNEL, REAL_TIME_KERNEL])
