@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "sim/judge/checks.h"
 
@@ -13,18 +14,21 @@ using namespace std::chrono_literals;
 constexpr Nanos kWindow = 100ms;
 constexpr double kDefaultRate = 128;
 constexpr Nanos kSpreadSpan = 1s;
+constexpr Nanos kHeels = 500us;
 constexpr std::size_t kLeastRounds = 256;
 constexpr std::size_t kLeastHerd = 8;
+
+std::span<const Nanos> starts_in(const GuestEvidence& guest, const Span& span) {
+  return {std::ranges::lower_bound(guest.round_starts, span.at),
+          std::ranges::lower_bound(guest.round_starts, span.until)};
+}
 
 // How many rounds start on the heels of each round, over how many would if they were spread at random.
 // Even phases give less than 1; 24 guests in step give 6.
 std::optional<double> crowding(const Evidence& evidence, const Span& span) {
-  constexpr Nanos kHeels = 500us;
   std::vector<Nanos> starts;
-  for (const GuestEvidence& guest : evidence.guests) {
-    starts.insert(starts.end(), std::ranges::lower_bound(guest.round_starts, span.at),
-                  std::ranges::lower_bound(guest.round_starts, span.until));
-  }
+  for (const GuestEvidence& guest : evidence.guests)
+    std::ranges::copy(starts_in(guest, span), std::back_inserter(starts));
   if (starts.size() < kLeastRounds) return std::nullopt;
   std::ranges::sort(starts);
   double followers = 0;
@@ -42,6 +46,28 @@ double resting_crowding(const Evidence& evidence, Nanos until) {
   }
   std::ranges::sort(each);
   return each.empty() ? 0 : each[each.size() / 2];
+}
+
+// Whether most rounds start at the phase that their guest had before. Such guests are spread as they were.
+// Their crowding still rises if they slow down, since fewer rounds would then meet at random.
+bool kept_their_places(const Scenario& scenario, const Evidence& evidence, const Span& before,
+                       const Span& after) {
+  double kept = 0;
+  double guests = 0;
+  for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest) {
+    Nanos period = scenario.guests.at(guest).agent_settings().period;
+    while (period > sync::kDefaultPeriod) period /= 2;
+    const auto earlier = starts_in(evidence.guests[guest], before);
+    const auto later = starts_in(evidence.guests[guest], after);
+    if (earlier.empty() || later.empty()) continue;
+    ++guests;
+    for (const Nanos start : later) {
+      const auto same = std::ranges::count_if(
+          earlier, [&](Nanos old) { return (start - old + kHeels / 2) % period < kHeels; });
+      kept += static_cast<double>(same) / static_cast<double>(earlier.size() * later.size());
+    }
+  }
+  return kept > guests / 2;
 }
 
 // The outages and pauses that enough guests come out of together.
@@ -85,6 +111,7 @@ void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verd
     if (!usual || !now || *now <= 2 * std::max(*usual, 1.0)) continue;
     // Guests that add rounds fill the gaps between the others', so the second before may be the odd one.
     if (*now <= 2 * resting_crowding(evidence, fault.at)) continue;
+    if (kept_their_places(scenario, evidence, before, after)) continue;
     verdict.breaches.push_back(
         {.promise = Promise::kHerd,
          .at = after.at,

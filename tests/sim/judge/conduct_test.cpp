@@ -39,6 +39,20 @@ TEST(Herd, GuestsMustSpreadOutAgain) {
   EXPECT_THAT(in_step({0s, 20s}, {1s, 5s}), ElementsAre(Promise::kHerd));
 }
 
+TEST(Herd, GuestsThatSlowDownInTheirPlacesAreNoneButThoseThatLeaveThemAre) {
+  const auto after_slowing_down = [](Nanos apart_before, Nanos apart_after) {
+    Trial trial(outage(5, 7), 24);
+    for (int guest = 0; guest < 24; ++guest) {
+      for (Nanos at = 0s; at < 20s; at += sync::kDefaultPeriod * (at < 7s ? 1 : 8))
+        trial.evidence.guests[guest].round_starts.push_back(at +
+                                                            guest * (at < 7s ? apart_before : apart_after));
+    }
+    return trial.broken();
+  };
+  EXPECT_THAT(after_slowing_down(16us, 16us), IsEmpty());
+  EXPECT_THAT(after_slowing_down(100us, 16us), ElementsAre(Promise::kHerd));
+}
+
 std::set<Promise> broken_by_look(CalibrationCall look, const std::string& events = "") {
   Trial trial("[[group]]\nfrequency_ppm = 0\n" + events);
   trial.evidence.guests[0].calibration = {{Kind::kSaved, {2s, 2010ms}, 7, {-41.5, 52}}, look};

@@ -36,6 +36,12 @@ def random_faults_break_no_promise(tmp_path, transport, mode, hosts):
     assert report["promises"]["recovery_3s"]["checked"] > 32 * hosts
 
 
+def test_guests_on_a_shared_oscillator_are_no_herd_when_they_settle(tmp_path):
+    scenario = Path(__file__).parents[3] / "scenarios/ferrowind-shared.toml"
+    report = run_virtual(scenario, tmp_path, "--random-faults", "--hosts", 40, "--seed", 1)
+    assert len(report["each_host"]) == 40
+
+
 @pytest.mark.parametrize(("transport", "mode"), [("ring", "windows"), ("lane", "poll"), ("both", "windows")])
 def test_random_faults_break_no_promise(tmp_path, transport, mode):
     random_faults_break_no_promise(tmp_path, transport, mode, hosts=6)
