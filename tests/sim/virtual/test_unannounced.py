@@ -1,6 +1,6 @@
 """How long and how far readings are wrong after a failure that nobody announces, in virtual time.
 
-Run as a program, it prints the table of docs/promises.md. With COTIME_PREFIX at 0.2.0, name `old`.
+Run as a program, it prints what it measures. With COTIME_PREFIX at 0.2.0, name `old`.
 """
 
 import json
