@@ -11,7 +11,7 @@ namespace cotime::clock {
 namespace {
 
 // What cotime_wait::opaque holds.
-struct Progress {
+struct WaitNotes {
   Approach approach;
   std::uint64_t epoch;
   std::uint32_t disruptions;
@@ -21,21 +21,19 @@ struct Progress {
 }  // namespace
 
 int wait_step(Reader& reader, cotime_wait& wait, cotime_reading& reading) {
-  auto progress = std::bit_cast<Progress>(wait.opaque);
-  if (progress.begun == 0)
-    progress = {.epoch = reading.epoch, .disruptions = reading.disruptions, .begun = 1};
+  auto notes = std::bit_cast<WaitNotes>(wait.opaque);
+  if (notes.begun == 0) notes = {.epoch = reading.epoch, .disruptions = reading.disruptions, .begun = 1};
 
   int result = COTIME_WAITING;
   const auto next_sleep = [&] {
     const Int128 left = Int128{wait.deadline_ns} - reading.time_ns;
-    if (reading.disruptions != progress.disruptions || reading.epoch != progress.epoch ||
+    if (reading.disruptions != notes.disruptions || reading.epoch != notes.epoch ||
         !trusts(reader, reading, wait.max_error_ns)) {
       result = COTIME_UNTRUSTED;
     } else if (left <= 0) {
       result = -left <= wait.tolerance_ns ? COTIME_ON_TIME : COTIME_LATE;
     } else {
-      return progress.approach.next_sleep(reader, Nanos{std::min<Int128>(left, INT64_MAX)},
-                                          Punctuality::kExact);
+      return notes.approach.next_sleep(reader, Nanos{std::min<Int128>(left, INT64_MAX)}, Punctuality::kExact);
     }
     return Nanos::zero();
   };
@@ -45,7 +43,7 @@ int wait_step(Reader& reader, cotime_wait& wait, cotime_reading& reading) {
     reading = reader.now();
     result = -EINTR;
   }
-  std::memcpy(wait.opaque, &progress, sizeof progress);
+  std::memcpy(wait.opaque, &notes, sizeof notes);
   return result;
 }
 
