@@ -1,5 +1,7 @@
 #include "host/responders.h"
 
+#include <sched.h>
+
 #include "base/shortfalls.h"
 #include "platform/placement.h"
 #include "platform/scheduling.h"
@@ -63,7 +65,12 @@ void Responders::place() {
     Progress& progress = progress_[number];
     const std::uint64_t beats = responders_[number]->heartbeats();
     if (std::exchange(progress.beats, beats) != beats) progress.moved = now;
-    if (now - progress.moved > kStarvedAfter) progress.roams_until = now + kRoamsFor;
+    if (now - progress.moved > kStarvedAfter) {
+      progress.roams_until = now + kRoamsFor;
+      // More cores alone would leave it waiting where it is. This thread's own is known to give turns.
+      if (const int here = ::sched_getcpu(); std::ranges::count(cores, here) > 0)
+        static_cast<void>(platform::keep_on(threads_[number].native_handle(), {&here, 1}));
+    }
     std::vector<int> share;
     for (std::size_t index = number % cores.size(); index < cores.size(); index += threads_.size())
       share.push_back(cores[index]);

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 import urllib.request
 from pathlib import Path
@@ -106,3 +107,29 @@ def test_the_watchdog_spares_an_agent_that_is_often_frozen_or_has_few_rounds(pla
     assert [agent.poll() for agent in plant.agents.values()] == [None, None]
     plant.agents["press"].send_signal(signal.SIGSTOP)
     assert plant.agents["press"].wait(3) == -signal.SIGKILL
+
+
+@needs_real_time
+def test_no_responder_stays_under_a_task_that_never_yields(plant):
+    """It could not even end there, and a crashed daemon would keep its lock."""
+    def responders_cores():
+        stats = [(thread / "stat").read_text().split() for thread in Path(f"/proc/{daemon}/task").iterdir()]
+        return {int(stat[38]) for stat in stats if "timing" in stat[1]}
+
+    free, taken = CORES[0], CORES[-1]
+    plant.start_daemon("off", **on([free, taken]))
+    daemon = plant.daemon.pid
+    wait_for(lambda: responders_cores() == {free, taken}, 10, "responders on both cores")
+    os.sched_setaffinity(0, [free])
+    try:
+        loop = "import time\nend = time.monotonic() + 3\nwhile time.monotonic() < end: pass"
+        plant.start(sys.executable, "-c", loop, **on([taken], 10))
+        for cores in [free], [free, taken]:  # Some kernels would leave the main thread under the loop too.
+            os.sched_setaffinity(daemon, cores)
+        stolen = stolen_seconds(CORES)
+        time.sleep(0.8)  # The kernel's own throttle gives it a turn after 0.95 s.
+        found = responders_cores()
+    finally:
+        os.sched_setaffinity(0, CORES)
+    require_quiet_machine(stolen_seconds(CORES) - stolen)
+    assert found == {free}
