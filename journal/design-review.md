@@ -69,3 +69,93 @@ These are from the review of 0.2.0, and still hold.
   | 1,400, by default and on the ring alone | 911 | broken in both |
 
   The limit is thus set by what this product proved on one machine, not by physics alone. A machine with a slower round trip may break the promise below it, and the checker will say so.
+
+## The review of 0.4.0
+
+A model that had written none of it read the responders, the rounds, the cycle and the waiter, the clock page's readers and writer, and the rescuer.
+For each it asked what happens if one thread stalls between two instructions while the others go on. It also read every test that this release changed or deleted.
+It did not read the simulator, the synchronizer's mathematics, the Python binding or the packaging scripts.
+
+### Faults
+
+| fault | cause | now |
+|---|---|---|
+| A reader could go back, or read a torn entry, when its page was ended by an agent that lost its CPU | The stop's generation was the last one plus 2^58, which is the same slot. So the stop showed as soon as it was written, even if its store was then dropped for coming late | It takes the next slot. `Loss.AStopThatComesLateLeavesTheEntryInForceAlone` failed before |
+| A guest could be SYNCED and wrong while the reference misbehaved | One responder raised the alarm while another went on answering, for up to 250 µs. A guest could rebuild its bound from that, and later troubles in the same hold-down raise no alarm | No Follow_Up is sent unless the reference's standing is fine after the last stamp |
+| A responder that had slept through a trouble published a time that nothing vouched for | Its proof began again, and a proof's first check cannot fail | It serves nothing for a hold-down of its own |
+| An alarm could date a new timescale with the old one's time | The time and the timescale were loaded one after the other | The timescale is loaded on both sides. This one has no test |
+| The sweep of every lane, once in each tick, could be lost. A newcomer on a used port counted as one rejected message | Both rested on what a single thread had known | The responders share them |
+| A crashed daemon took over 0.8 s to end if a real-time loop held one of its cores, and kept its lock meanwhile | A responder was confined to that core, and a thread must run to end | A starved responder is moved, and may then use any core |
+
+The first was found in a fix that was minutes old. The next four are of one kind: a rule that one thread had kept by its order of work alone.
+
+The last took two tries. We killed a daemon on three cores, with a `SCHED_FIFO` loop on one of them, and counted the runs in which it ended only when the kernel's throttle gave it a turn:
+
+| the daemon | loop began | runs that waited |
+|---|---|---|
+| 0.3.0 | 0.15 s before | 2 of 8 |
+| each responder on its own share of the cores | 0.15 s before | 4 of 4 |
+| a starved one is allowed all cores | 0.65 s before | 6 of 8 |
+| it is also moved | 0.65 s before | 3 of 16 |
+
+We had guessed that a wider mask would be enough. But the kernel does not move a runnable thread whose core is still allowed, and on this machine no balancer did.
+In the three runs that remain, no responder was on the loop's core. Another thread had last slept there, as with 0.3.0.
+
+No fault was found in the cycle, the waiter or the rescuer.
+
+### Tests that this release changed
+
+| test | verdict |
+|---|---|
+| The lead before a deadline may leave 1% of wake-ups late, where 0.5% was allowed | **Restored** to 0.5%, which it meets |
+| A burst's spinning for a dead daemon was bounded on two paths, and then only on one | **Restored.** The limit itself rose from 0.39 to 1.2 ms, since a guest now spins for a glance |
+| A region with no name and no descriptor could be either voided or reported | **Restored.** The test now works out which of the two its user can do |
+| Three tests wait 150 ms after they kill an agent, before they ask for its status | **Weaker,** by a choice: `status` no longer waits for a round that is not yet due. What it says meanwhile is still true of the applications. The changelog says so, and a unit test holds the rule |
+| A guest may be wrong for 2.25 s in `not-shared`, where 2 s was allowed | **Weaker, and the old limit was luck.** Of 1,000 fresh guests, 14 exceed 2 s, and 9 with 0.3.0. The worst are 2.13 and 2.25 s. Nine in ten are still held to 2 s |
+| The agent's background threads may wake twice a second, and the rescuer as often again | **Weaker,** by the rescuer, which a guest beside a real-time task needs. The other limits stand |
+| An own oscillator need not learn a ramp, and `hidden-asymmetry` need not hold over by second 23 | Both demands were withdrawn. Their replacements are strict, and so is `slow-path`. No test is an expected failure |
+| The tests of rounds, of changing cores and of a daemon that keeps to one core | They went with their mechanisms. The tests of glances and responders hold the same promises |
+| An own oscillator slows down after three late rounds, not one | The test is new in this release, and still asserts the exact period of each round |
+| `cotime_cycle_here` is not exported, and `cotime_cycle_step` has no manual page | As for their twins in `cotime_wait_until` |
+| The tests of readers that follow a new region, and of version 1 | Version 1 is withdrawn. The others became the tests of losses and confined readers, which allow a new epoch and check order across it |
+| A reader whose agent is silent makes four loads from the device, not three | Only in the closer look that it takes four times a second |
+| The doctor no longer warns of a host's unsynchronized clock if no steering limit is declared | Required: a healthy host gets no advice. With a limit, it still warns |
+| The independent checker | Stricter: its excuses for lost order are gone. A reader that cannot open a new page is excused from following it, and tests plant a breach beside each excuse |
+
+### Size
+
+| lines outside `src/sim` | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `clock`, and `publish`, which came out of it | 3,469 | 4,328 |
+| `host` | 2,837 | 3,244 |
+| `guest` | 2,732 | 3,081 |
+| `vm` | 1,437 | 1,691 |
+| `platform` | 1,306 | 1,560 |
+| `cli` | 3,481 | 3,730 |
+| `sync` | 2,710 | 2,531 |
+| the rest | 6,368 | 6,699 |
+| all | 24,340 | 26,864 |
+
+The release was meant to delete about as much as it added, and it did not: it added 6,330 lines and deleted 3,806. `src/clock` alone is smaller than it was, at 3,300 lines, but only because
+the writer has moved out. The growth is features: the cycle, the rescuer, the responders, transient VMs, and surviving a file that is cut short.
+
+The review found almost nothing to delete. Linked with `--gc-sections` at `-O0`, the three programs and the library leave no function of the product unused. A search for fields that are
+only written found none, and the search for repeated lines found only like shapes. What it did change:
+
+| found | now |
+|---|---|
+| `Writer` also kept and stopped the pages that it had handed over from | `EndedPages`. That made the first fault above testable |
+| Examining a file stood five times, and pinning a thread three times | `platform/file_facts.h`, and `keep_on` |
+| `Snapshot` and `Standing` each had several meanings, as had `Devices`, `Timescale`, `Launch`, `Loan`, `Record` and a dozen nested or local names. "Watchdog" was a process and a timer | What a guest sees is a `View`, a prompt store has a deadline, and the others have names of their own |
+| Includes that nothing used, and one compiler warning | Gone |
+
+### Left as it is
+
+| what | why |
+|---|---|
+| One responder at a time updates the translation to UTC, so one that is starved in there holds up the others' updates | Its model has a single history. Readers age the bound, so UTC goes to HOLDOVER and is not wrong. The watchdog does not notice one hung responder among four |
+| A daemon that crashes within half a second of a real-time loop's start still waits for the throttle | The starving has not been noticed by then. Keep the daemon off cores whose tasks never yield |
+| Each responder has its own rate limit for a guest, so four may take four times as much | Only one listens at a time, and a shared count would cost each request a cache miss |
+| `Reader` is not split further | Mapping went to `Pair`, following to `Tracker` and sleeping to the waiter. What remains makes readings and stamps, which share one fast path |
+| `Options`, `Service`, `Server`, `Arguments` and `Round` each name more than one type | Each has the same meaning in its own program, command or class |
+| The simulator has names that the product has too, such as `Verdict` | They are in another program's namespace. Its `Outcome` means what the library's does |
