@@ -319,3 +319,100 @@ The worst guest had 15 dropouts, each at a fault. The slowest recovery took 1.09
 
 The check could not explain one dropout in each of three guests with own oscillators, of at most 0.14 s in honest HOLDOVER. Their agents were down then, in an outage
 of 0.8 s: the logs show that the simulator restarted them about 0.25 s late, and the check allows 0.15 s.
+
+## Version 0.4.0
+
+**The problem.** The check of 0.3.0 passed, and chosen sequences then broke order, trust and recovery. It had idle hosts, only deleted files, and excused two
+stated limits. A model that wrote none of the product took the excuses out, and added full hosts, five more kinds of reader, cycles with two threads,
+mixed releases, and files that are replaced, cut short or remounted.
+
+**Can the new checks fail?** Each fails on made-up records in `test_excuses.py`. Most also failed on real programs:
+
+| run of 0.3.0 | what broke |
+|---|---|
+| `hand-harmed-files.toml` | 909 breaches: readers and agents died, a marker from a time namespace put clocks an hour ahead, and they then went back by as much. Also `stays_set`, `runs_on` and `no_system_call` |
+| `stale-host-time.toml` | a lead of 460 ms, and a sealed reader 16 ms back |
+| a full host of 2 cores | no guest was SYNCED in 25 s |
+
+`tick_order`, `marker_seen`, `order_across_epochs`, `epoch_stays` and `stays_synced` failed on this release's earlier commits. `tick_early`, `tick_held`, `tick_result` and
+`live_upgrade` have failed only on made-up records.
+
+**How a guest becomes a scheduling group.** A cgroup needs root, and takes the guest out of the group by which a machine's programs are frozen. A session needs neither,
+but no process can join another's. So a shell in each session launches its programs, and the check adopts them.
+
+**Cycles in every guest were too much.** A waiting thread woke every millisecond, which cost 4 to 6% of a core for each guest on cloud VMs. On 4 cores the simulator then dealt
+its faults 2 s late. So every third guest races. Those wake-ups also make a full host less quiet than bare loops do, so its figures are not those of docs/performance.md.
+
+### The rounds
+
+Each round was ten cloud VMs of 4 or 8 cores (AMD EPYC; speeds differ between them), with 24 guest processes of both kinds of oscillator, for 240 s on fresh seeds.
+A *standard* round has five full hosts, an idle one, two that change between 0.3.0 and this release all the time, and two under the simulator. It has 6 real power cuts and 2 freezes.
+The other rounds put random faults on nearly every host, to find more. Guests were processes; no KVM guest was checked.
+
+| round | product | readings, billions | hosts with an alarm, false ones included |
+|---|---|---|---|
+| 1, 2 | before page and region were paired; no files lost by hand | 4.3; 4.4 | 9; 8, mostly for faults of 0.3.0 that were still there |
+| 3 | the pairing's first commit; one host's disk filled with records | 2.6 | 4 of 9 |
+| 4, 5, 6 | the first fixes; faults on every host | 4.7; 4.6; 4.6 | 6; 9; 5 |
+| 7, standard | `c5272fd` | 3.8 | 4 |
+| 8 | `f3d4ada` | 3.7 | 4 |
+| 9, standard | `548315b` | 3.9 | 2 |
+| 10 | `0992b13` | 3.7 | 3 |
+| 11, standard | `e070552` | 3.9 | 5 |
+| 12, standard | `1a8a76c` | 3.9 | 3 |
+| 13, standard | `18378ad` | 3.9 | **0** |
+
+Round 13 had 5,565 recoveries, 1,060 changes of release, 606,256 ticks and 15,545 acknowledged saves. The slowest recovery took 2.75 s, and the worst error while SYNCED
+was 581 ns. No alert lacked a cause, and none of the 187 required was missing. One clean round does not show that the open findings below are gone: each came once in 10 to 130 hosts.
+
+In all of them, no reading lay outside its bound, no acknowledged calibration was lost, and no change of release cost a dropout or an epoch. The full host
+with no faults never left SYNCED.
+
+### What it found
+
+Nearly all of it needed a lost file and at least one more fault.
+
+| finding | figure | state |
+|---|---|---|
+| A cycle's untrusted ticks ran ahead of a slow clock, so a deadline came twice | 144 ms out of order | fixed |
+| A running daemon never noticed a file system mounted over its regions | no guest served for 57 s | fixed |
+| An epoch's id came back, once the state folder had been wiped and the page was lost | a handle 70 s behind in that epoch | fixed |
+| Handles on a region that was deleted with no daemon and no agent missed a marker, and stayed SYNCED | 11 threads, each time | fixed: `cotime mark` reaches that region, or exits 1 |
+| Readers of a page that was cut short ran past the time at which the agent then stopped it | 0.7 to 8.6 ms back; after the first fix, 1.9 ms | fixed |
+| The second fix wrote the stop over the entry in force | a reading of twice the true time, unbounded | fixed |
+| A marker had two dates, in the old region and the new | 2.5 s back across an epoch | fixed |
+| New handles read UNSYNCED after a page was lost with no agent; so did handles that could not follow | up to 10 s; for good | fixed |
+| A marker put an unbounded clock ahead | 1.4 s, 60 ms, 34 ms and 61 ms | fixed for the first three. The last came before the third fix, and has not come since |
+| A few slow rounds dragged a clock that was right | overshoots of 128 µs and 256 ns | fixed |
+| Handles stood at a marker while a new agent waited for the daemon | 12.8 s | fixed, unless the region was lost too |
+| SYNCED ended early with no new disruption, after a remount in a daemon's restart | 1.4 s early | seen once, and not in the six rounds since |
+| A starting agent exited if its page's folder was deleted | | fixed |
+| The simulator's stopped daemon was hung up when a guest died | | fixed |
+| Handles on a page that was lost with its region, with no agent and no daemon, follow only when SYNCED lapses | a dropout 11 to 22 s after the fault | **open,** and stated in the manual |
+| A guest that nobody vouches for had a frozen pause with no marker and no agent, and its counter went back | 84 µs back between threads | **open** at round 13 |
+| After a process guest's reboot, the page began at the host's last time with no disruption counted | a step of 3.7 ms | **open** at round 13 |
+| A starting agent exited when its page was cut short just then | | **open** at round 13 |
+| A guest scribbled on its region, and a copy replaced that file. Its agent then refused the region for good | | **open** at round 13 |
+| Once, a daemon's restart of 390 ms on a full host cost a guest a dropout | 0.2 s | before the daemon had several responders; not since |
+
+A few `CotimeGuestRebooted` alerts were missing in rounds 3, 5 and 7, on hosts that also had breaches. That was not traced.
+
+
+### Checks that were changed
+
+The first was in the check of 0.3.0. The others were new, and wrong as first written.
+
+| check | the rule now | verdict |
+|---|---|---|
+| The epoch never changes, and a deleted page costs no dropout | A lost page or region begins an epoch and is a disruption. Order holds across it if the agent lived | **Weaker,** as the new design requires. `epoch_stays` and `order_across_epochs` bound it |
+| `waits`: UNTRUSTED after any disruption since the reading before | Not if the thread was held up for over 1 ms before the call. One was, for 24 ms | Slightly weaker, and right |
+| `handle_order` | Deleted | As strict: `never_backwards` implies it, now that nothing excuses that |
+| `order_across_epochs` compared with handles left behind in older epochs, and one orphaned page excused the whole boot | It compares with what the epoch before had reached, and each epoch is judged by the loss that began it. An agent in its first second has not lived through a loss | Weaker in what nobody promised; stricter in the rest |
+| `epoch_stays` was timed for each thread | For the first thread that sees the epoch | A starved reader follows late |
+| `runs_on` counted the second in which the agent mends a file, and older agents | It does not | **Weaker** by that second, which every other check allows |
+| `stays_synced` allowed 1 s for renewal after an outage, but not after a pause as long | After both | An own oscillator's margin runs out alike |
+| The starved reader had to follow a new page while it could open nothing | Its clock may stand, and its last starving does not count toward recovery | **Weaker** than 0.3.0, which followed through a cloned child. That child is gone on purpose |
+| A cycle's thread that got no tick for a while counted as not SYNCED | The two threads together must not fall silent | As strict: a reader on their handle shows the status |
+
+**Wrong guesses.** That a full host would be where promises broke: once gaps no longer restarted acquisition, it only widened races about lost files. And that a stopped
+agent could be upgraded: the check logged a restart that never happened, and raised 73 false alarms about calibration.
