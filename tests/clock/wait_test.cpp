@@ -148,14 +148,29 @@ int waits_that_slept(const Handle& clock, Nanos span, int waits) {
   return slept;
 }
 
+// A wait is promised to sleep only where wake-ups allow it. This is `span`, unless the machine's own are too
+// late.
+Nanos allowing_sleep(Nanos span) {
+  std::array<Nanos, 41> lateness{};
+  for (Nanos& late : lateness) {
+    const auto due = std::chrono::steady_clock::now() + 100us;
+    std::this_thread::sleep_until(due);
+    late = std::chrono::steady_clock::now() - due;
+  }
+  std::ranges::sort(lateness);
+  return std::max(span, 4 * lateness[lateness.size() / 2]);
+}
+
 // Timer slack makes the wake-ups late, as a busy machine would.
 TEST(RunningWait, SleepsAgainSoonAfterWakeUpsWereLate) {
   Rig rig(Ticking::kRunning);
   rig.set();
   for (const Nanos slack : {500us, 2000us}) {
-    for (const Nanos span : {700us, 250us}) {
+    for (const Nanos shortest : {700us, 250us}) {
       const Handle clock = rig.open();
       std::jthread([&] {
+        ::prctl(PR_SET_TIMERSLACK, 1);
+        const Nanos span = allowing_sleep(shortest);
         ::prctl(PR_SET_TIMERSLACK, slack.count());
         waits_that_slept(clock, 1ms, 50);
         ::prctl(PR_SET_TIMERSLACK, 1);
