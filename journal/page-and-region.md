@@ -60,6 +60,7 @@ A filter that kills for `openat` still kills a reader whose files are lost. The 
 | A copy in a second file | Chosen. It costs a read nothing. |
 
 The first version flagged the ending only in the page, which these readers no longer have. The check saw them go back by 0.68 ms, and by 6.9 ms on a full host.
+The copy was also written just after each flip, with no settling. Under ThreadSanitizer, which widens that window, 7 of 35 stress runs went backwards. Its readers now wait until the entry is settled.
 
 ## Ties
 

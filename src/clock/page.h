@@ -199,7 +199,7 @@ struct Page {
 // The last entry once more, in a file of its own, for readers whose page has been cut short.
 struct EntryCopy {
   std::atomic<std::uint64_t> turn;
-  std::atomic<std::uint64_t> ending;  // As the page's.
+  std::atomic<std::uint64_t> ending;  // As the page's, and also 1 while another entry is on its way.
   std::array<Slot<Entry>, 2> slots;
 
   void store(const Entry& entry);

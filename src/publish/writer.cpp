@@ -42,7 +42,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   if (entry_.terms.is_set()) {
     look();
     settle();
-    pair_->copy.store(entry_);
+    update_copy();
   } else {
     // What happened before the clock's first setting disrupts nothing.
     flip(true, false, [&](const View& view) {
@@ -159,18 +159,28 @@ Disruption Writer::account_for_disruption() {
 template <class Next>
 bool Writer::flip(bool settled, bool timed, Next next) {
   const std::uint64_t generation = head_.generation() + 1;
+  pair_->copy.ending = 1;
   for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
     const PromptStore attempt(timed ? std::optional{kTimerOverFreshness * allowed} : std::nullopt);
     const View view = look();
     const std::optional<Terms> terms = next(view);
-    if (!terms) return false;
+    if (!terms) break;
     const Entry entry{.terms = *terms, .files = entry_.files, .claim = entry_.claim};
     pair_->page.store(generation, entry);
     if (!commit(Head::of(generation, settled), view, allowed)) continue;
     before_ = std::exchange(entry_, entry).terms;
-    pair_->copy.store(entry_);
+    update_copy();
     return true;
   }
+  update_copy();
+  return false;
+}
+
+// Readers of the copy wait from before a flip until this, since they cannot settle an entry themselves.
+void Writer::update_copy() {
+  if (!head_.settled()) return;
+  pair_->copy.store(entry_);
+  pair_->copy.ending.store(0, std::memory_order_release);
 }
 
 // Readers that have seen a marker stand where the entry in force puts them, so no other may slip in after it.
@@ -219,7 +229,10 @@ void Writer::settle() {
     if (verdict.stands && verdict.disruption != Disruption::kNone) return;
     outwait(before_, entry_.terms, view, counter_, [] { return true; });
     const PromptStore attempt(std::nullopt);
-    if (commit(Head::of(head_.generation(), true), {counter_.now(), view.markers}, kMostAllowed)) return;
+    if (commit(Head::of(head_.generation(), true), {counter_.now(), view.markers}, kMostAllowed)) {
+      update_copy();
+      return;
+    }
   }
 }
 

@@ -68,6 +68,7 @@ class Writer {
   bool flip(bool settled, bool timed, Next next);
   [[nodiscard]] bool commit(Head head, const View& view, Nanos allowed);
   void settle();
+  void update_copy();
   void retract(const Terms& before, Disruption cause);
   void hand_over(bool to_another_region);
   void catch_up();

@@ -96,6 +96,9 @@ TEST_F(Alone, ReadsAndStampsMakeNoSystemCallAndNoPageFaultThroughAnOutageOfTheAg
 }
 
 TEST_F(Alone, AThreadMayBeCancelledAtAnyMomentOfOpening) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the sanitizer allows no new thread after a fork";
+#endif
   const int result = in_child([&] {
     const auto open_for_ever = [](void* path) -> void* {
       for (cotime_clock* clock = nullptr; cotime_open(static_cast<const char*>(path), &clock) == 0;) {

@@ -163,6 +163,9 @@ TEST_F(Loss, NorIsARegionThatIsNewUnderTheSameMapping) {
 }
 
 TEST_F(Loss, ARegionOnAFreshFileSystemIsNotTakenForTheOldOneWithItsInode) {
+#ifdef __SANITIZE_THREAD__
+  GTEST_SKIP() << "the sanitizer allows no new thread after a fork";
+#endif
   for (const bool agent_lives : {true, false}) {
     const int result = in_child([&] {
       fs::create_directory(rig.folder / "memory");
