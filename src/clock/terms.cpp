@@ -212,6 +212,7 @@ std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_off
                .tie = date,
                .tied_at = view.counter,
                .published_at = view.counter,
+               .disruptions = 1,
                .follows_host = true};
 }
 
