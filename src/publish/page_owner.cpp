@@ -80,7 +80,8 @@ MappedPair PageOwner::take() {
   const MarkerFiles files = open_sources().files;
   MappedPair earlier;
   const int failure = Pair::map(path_.c_str(), Access::kWrite, nullptr, earlier);
-  if (failure != ENOENT && failure != ESTALE && failure != EINVAL) check(failure, path_);
+  // A page that is cut short while it is being mapped gives ENOSPC. A full file system fails the draft too.
+  if (failure != ENOENT && failure != ESTALE && failure != EINVAL && failure != ENOSPC) check(failure, path_);
   const bool rebooted = failure == ESTALE && !earlier;
   if (failure != 0) earlier.reset();
   if (earlier && earlier->page.header.counter_file == header_.counter_file && !earlier->page.head().moved() &&
