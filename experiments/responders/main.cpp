@@ -2,6 +2,7 @@
 // journal/responders.md.
 //
 //   rendezvous [KEY=VALUE]...     on the cores that it inherits; the keys are those of `settings` below
+#include <fmt/core.h>
 #include <sched.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
@@ -12,7 +13,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <cstdio>
+#include <cmath>
 #include <map>
 #include <string>
 #include <thread>
@@ -57,7 +58,7 @@ Micros now(clockid_t clock = CLOCK_MONOTONIC) {
 }
 
 Micros next_multiple(Micros time, Micros period, Micros phase) {
-  return (__builtin_floor((time - phase) / period) + 1) * period + phase;
+  return (std::floor((time - phase) / period) + 1) * period + phase;
 }
 
 void sleep_until(Micros time) {
@@ -156,9 +157,9 @@ void report(const Shared& shared) {
     all.gap = std::max(all.gap, guest.gap);
     least = std::min(least, guest.served);
   }
-  std::printf(
-      "host %5.1f%% agents %5.1f%% looks/s %5.0f served %3.0f%% rounds/s %5.0f worst %5.1f gap %4.0f ms late "
-      "%4.1f ms\n",
+  fmt::print(
+      "host {:.1f}%, agents {:.1f}%, {:.0f} looks/s, {:.0f}% served, {:.0f} rounds/s, worst guest {:.1f}, "
+      "gap {:.0f} ms, late {:.1f} ms\n",
       shared.host_cpu / seconds / 1e4, all.cpu / seconds / 1e4, shared.looks / seconds,
       100 * all.served / all.tried, all.served / seconds, least / seconds, all.gap / 1e3,
       all.late / all.tried / 1e3);
