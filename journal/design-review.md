@@ -120,23 +120,28 @@ No fault was found in the cycle, the waiter or the rescuer.
 | The tests of readers that follow a new region, and of version 1 | Version 1 is withdrawn. The others became the tests of losses and confined readers, which allow a new epoch and check order across it |
 | A reader whose agent is silent makes four loads from the device, not three | Only in the closer look that it takes four times a second |
 | The doctor no longer warns of a host's unsynchronized clock if no steering limit is declared | Required: a healthy host gets no advice. With a limit, it still warns |
+| The check for herds passes guests that mostly keep their phases | Required: guests that slow down in their own places were taken for a herd. **Slightly weaker:** it misses a herd that under half of them join, and slow guests that move by whole ticks |
+| A wait must sleep only if it lasts four times the machine's median wake-up lateness | New in this release, and the promise holds only where wake-ups allow it. A prompt machine is tested as before |
+| A clock that is set from stalled samples must never be ahead, where it had to keep its first error | It now starts at the interval's early edge, by design. Stricter on overshoot; its drift is checked only against its bound |
+| The slice is judged by the share of a CPU that the daemon is denied, not by its mean wait | New in this release, and stricter: under 5%, and a quarter of 0.3.0's |
+| Two tests skip under ThreadSanitizer | It allows no thread after a fork. They run in every other build |
 | The independent checker | Stricter: its excuses for lost order are gone. A reader that cannot open a new page is excused from following it, and tests plant a breach beside each excuse |
 
 ### Size
 
 | lines outside `src/sim` | 0.3.0 | 0.4.0 |
 |---|---|---|
-| `clock`, and `publish`, which came out of it | 3,469 | 4,328 |
+| `clock`, and `publish`, which came out of it | 3,469 | 4,342 |
 | `host` | 2,837 | 3,244 |
 | `guest` | 2,732 | 3,081 |
 | `vm` | 1,437 | 1,691 |
 | `platform` | 1,306 | 1,560 |
 | `cli` | 3,481 | 3,730 |
-| `sync` | 2,710 | 2,531 |
-| the rest | 6,368 | 6,699 |
-| all | 24,340 | 26,864 |
+| `sync` | 2,710 | 2,575 |
+| the rest | 6,368 | 6,712 |
+| all | 24,340 | 26,935 |
 
-The release was meant to delete about as much as it added, and it did not: it added 6,330 lines and deleted 3,806. `src/clock` alone is smaller than it was, at 3,300 lines, but only because
+The release was meant to delete about as much as it added, and it did not: it added 6,407 lines and deleted 3,812. `src/clock` alone is smaller than it was, at 3,299 lines, but only because
 the writer has moved out. The growth is features: the cycle, the rescuer, the responders, transient VMs, and surviving a file that is cut short.
 
 The review found almost nothing to delete. Linked with `--gc-sections` at `-O0`, the three programs and the library leave no function of the product unused. A search for fields that are
