@@ -91,5 +91,8 @@ What we tried on the way:
 | a threshold of 75 ns, or 60 | ramps gain a little, and "only at first" loses more |
 | weighing a block by how unlike its neighbours it is, and nothing else | with 98% of exchanges delayed, the rare clean block counted least: p99 330 ns, against 64. A block is now never doubted by more than its round trip's excess |
 
-Live, in `cases/learned-ramp.toml`, all 12 guests of three runs on three cores were within 172 ns after their reboot, at the far end of the bracket. Unlearned, they would be 300 ns off.
-The table shows that a line only 5 s old can still be dragged along, so about one guest in ten keeps over 200 ns there.
+The table was taken before one last change: a stored value no longer follows the young line closely, which took it from -292 to -466 ns in one live guest. On seed 1, that brought the 90th percentile after a reboot from 149 to 112 ns
+at 128 Hz, and from 183 to 139 on `auto`.
+
+Live, in `cases/learned-ramp.toml`, guests learned 267 to 341 ns of the 300. In six runs, their worst error after the reboot, at the far end of the bracket, was 85 to 184 ns at 128 Hz. On `auto` it was
+under 200 ns for ten guests of twelve, and 206 and 424 ns for the others. We did not trace the 424.

@@ -75,12 +75,13 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   const double most = (level_ - cleanest_ + least) / 2;
 
   // What is left unlearned of a ramp bends the line, so there a learned value follows closely.
+  // A stored one does not, since the young line is no better a witness.
   const double followed = kFollowedShare * least + (measurement.by_line ? 0 : doubt);
-  const bool changed = std::abs(seen - value_) > (value_ == 0 ? least + doubt : followed);
+  const bool changed = std::abs(seen - value_) > (value_ == 0 || fading_ > 0 ? least + doubt : followed);
   if (changed && blocks_on_estimate_ >= kSettledBlocks && std::abs(seen) < most + doubt) value_ = seen;
   value_ = std::clamp(value_, -most, most);
   fade(measurement.at);
-  if (std::abs(value_) < 2 * kFollowedShare * least) value_ = fading_ = 0;
+  if (std::abs(value_) < 2 * kFollowedShare * (fading_ > 0 ? kLeastAsymmetry : least)) value_ = fading_ = 0;
 }
 
 void Asymmetry::fade(RawTime now) {
