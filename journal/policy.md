@@ -149,17 +149,18 @@ within about 20 ms of the daemon's return, though the new exchanges proved it. W
 
 Live, `hard/slow-path.toml` is on the edge itself, since the machine adds its own round trip. Three runs had 2, 1 and 0 avoidable dropouts, and the worst guest was outside SYNCED for most of the minute.
 Guests entered with as little as 45 ns of room, which is 50 ms of margin, and a real round trip wanders by more than twice that. Virtual time cannot show this, since its paths are steady.
-So entering now needs 70 ns of room throughout the trial. Live, 16 guests on three cores for a minute:
+So entering now needs 60 ns of room throughout the trial. Live, 16 guests on three cores for a minute:
 
 | room to enter | avoidable dropouts, in each run | all dropouts |
 |---|---|---|
 | any | 4, 1 | 62, 59 |
-| **70 ns** | 0 | 0: the machine was slower, and no guest could be SYNCED |
+| 70 ns | 0 | 0: the machine was slower, and no guest could be SYNCED |
 | 75 ns | 0, 0, 0 | 49, 29, 20 |
 | 90 ns | 0 | 3, and hardly any time SYNCED. A steady round trip of 1.8 µs then takes 4 s to enter |
 
-It costs steady round trips between 1.85 and 1.91 µs their SYNCED, and still admits a path that only just passes. In virtual time that same scenario has about 73 ns of room.
-Its worst guest of nine hosts is outside SYNCED for 4.7 s with no such rule, 9.3 s at 70 ns and 19 s at 75.
+It costs steady round trips between 1.87 and 1.91 µs their SYNCED, and still admits a path that only just passes. In virtual time that same scenario has about 73 ns of room.
+Its worst guest of nine hosts is outside SYNCED for 4.7 s with no such rule, 5.6 s at 60 ns, 9.3 s at 70 and 19 s at 75. At 70, a resume on a steady path of that width also took 3.3 s.
+So it is 60, for which there is little live evidence.
 
 ## The price of staying SYNCED
 

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 constexpr int kGapGrowth = 8;
 
 // A real round trip wanders by 100 ns and more, and half of that comes out of the room below the limit.
-constexpr double kEntryRoomNs = 70;
+constexpr double kEntryRoomNs = 60;
 
 constexpr Nanos kTrial = 1s;
 constexpr Nanos kLongestHoldDown = 1600ms;

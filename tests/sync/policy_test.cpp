@@ -47,7 +47,7 @@ TEST(Lock, AMarginThatAPreemptedDaemonWouldUseUpIsNotEnough) {
 TEST(Lock, APathWithNoRoomForItsRoundTripToWanderIsNotEntered) {
   Rig rig(1);
   rig.world.to_host = rig.world.to_guest = [](World& world, Path) {
-    return (std::fmod(world.elapsed(), 6) < 4.5 ? 935 : 1000) + world.exponential(10);
+    return (std::fmod(world.elapsed(), 6) < 4.5 ? 942 : 1000) + world.exponential(10);
   };
   EXPECT_EQ(rig.run(30).dropouts, 0);
 }
