@@ -111,6 +111,8 @@ On a quiet VM, one run each, unless it says otherwise.
 - **A lone guest in a quiet crowd could be missed for good.** It spins briefly, since it assumes that all the others do, while the daemon glanced seldom, since only one was late. The gap is now at most half of that spin.
 - **A second reader found three races** around a trouble of the reference. One responder could finish an exchange after another had raised the alarm, which could have left a guest SYNCED and wrong.
 - **A pinned thread under a real-time task cannot even die.** A killed daemon kept its lock for 0.8 s, until the kernel's throttle let that thread run. A responder that gets no turn is now moved and set free.
+- **That cure was worse than the fault,** at first. On 2 full cores a stall of 200 ms is ordinary, so all four were set free, and the kernel left them on one core. Its twelve guests waited a minute.
+  The independent check met it in 2 boots of 4. Responders now go back as soon as a guest goes unanswered.
 - **The herd check raised false alarms** when guests slowed from 128 to 8 Hz without moving, in 4% of random shared hosts. Its measure is relative to the rate. It now passes guests that kept their phases.
 
 ## What it cost

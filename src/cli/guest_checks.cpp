@@ -149,7 +149,7 @@ Finding check_marker(const json& guest) {
   constexpr auto kVouching = std::to_array<Advice>({
       {"process", "none is needed by a process on the host's own TSC"},
       {"launch", "the host vouches that a frozen or jumped counter is marked first"},
-      {"operator", "pauses_are_marked declares that every pause is marked first"},
+      {"operator", "pauses_are_marked declares that every freeze or jump is marked first"},
       {"no_launch", "libvirt's hook did not start this guest under KVM",
        "On the host, run `cotime attach NAME`, then shut the VM down and start it; the hook logs any "
        "failure. Or run `cotime mark NAME` before each resume, and set pauses_are_marked."},

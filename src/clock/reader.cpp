@@ -136,7 +136,9 @@ bool Reader::stays_on_page(CarefulRead& found) {
       wary_.store(true);
       high_water_.raise(found.entry.terms.model.epoch, verdict.reading.time);
     }
-    for (Count seen = count_.load(); !count_.compare_exchange_weak(seen, {seen.extra, seen.reported + 1});) {
+    // Not if another thread has led the handle on meanwhile, and has counted this already.
+    for (Count seen = count_.load();
+         &tracker_.pair() == &pair && !count_.compare_exchange_weak(seen, {seen.extra, seen.reported + 1});) {
     }
   };
   if (tracker_.follow(pair, liveness, verdict.reading.time, leave)) return false;

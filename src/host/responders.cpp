@@ -12,8 +12,17 @@ namespace {
 // A real-time task may own all of a responder's cores. A thread that is trapped there cannot even end, and
 // would keep a crashed daemon from being started again. So one that has not run for this long may use any
 // core for a while.
+// But the kernel may leave them all on one core, so they go back as soon as a guest goes unanswered.
 constexpr std::chrono::milliseconds kStarvedAfter{200};
 constexpr std::chrono::minutes kRoamsFor{1};
+
+bool goes_unanswered(const Member& member) {
+  const transport::GuestRegion& region = member.region();
+  // The last word of a guest that is paused or dead says nothing of the present.
+  const std::int64_t lately =
+      std::max<std::int64_t>(region.host_status.host_time_ns, 0) - Nanos{kStarvedAfter}.count();
+  return region.unserved_since_ns != 0 && region.next_round_ns > lately;
+}
 
 }  // namespace
 
@@ -48,6 +57,9 @@ void Responders::adopt(const PortTable& port_table) {
 }
 
 void Responders::supervise() {
+  if (std::ranges::any_of(port_table()->members, goes_unanswered)) {
+    for (Progress& progress : progress_) progress.roams_until = {};
+  }
   place();
   crew_.system_clock.tend();
   // This unmaps the regions that they have all let go of.

@@ -3,9 +3,10 @@
 import ctypes
 import mmap
 import os
+import signal
 import struct
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -79,6 +80,29 @@ def test_a_responder_that_gets_no_turn_on_its_cores_may_use_the_others(plant):
     responder = responders_of(plant.daemon)[0]
     with stopped(responder):
         wait_for(lambda: os.sched_getaffinity(responder) == os.sched_getaffinity(0), 2, "every core")
+
+
+def test_responders_that_were_set_free_go_back_when_a_guest_goes_unanswered(plant):
+    cores = sorted(os.sched_getaffinity(0))[:2]
+    with launching_on(*cores):
+        plant.start_daemon()
+    for core in cores:
+        with launching_on(core):
+            plant.boot(f"on{core}")
+    responders = responders_of(plant.daemon)
+    with ExitStack() as stack:
+        for responder in responders:
+            stack.enter_context(stopped(responder))
+        wait_for(lambda: all(len(os.sched_getaffinity(each)) == 2 for each in responders), 2, "both cores")
+    # As a guest does whose core holds them all.
+    with open(plant.regions / f"guest-on{cores[0]}", "r+b") as file, mmap.mmap(file.fileno(), 0) as region:
+        def went_back():
+            struct.pack_into("<q", region, 2056, 1)
+            return {tuple(os.sched_getaffinity(each)) for each in responders} == {(core,) for core in cores}
+
+        plant.agents[f"on{cores[0]}"].send_signal(signal.SIGSTOP)
+        struct.pack_into("<q", region, 2048, time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + 5 * 10**9)
+        wait_for(went_back, 2, "a responder on each core")
 
 
 @pytest.mark.parametrize("pinned", [False, True])
