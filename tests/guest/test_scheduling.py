@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 import subprocess
 import sys
 import time
@@ -54,6 +55,12 @@ def test_a_sampler_that_never_yields_stays_synced(plant, oscillator):
              == {"cotime-rescuer"}, 5, "return to normal priority")
 
 
+def listens(address):
+    host, port = address.split(":")
+    with socket.socket() as probe:
+        return probe.connect_ex((host, int(port))) == 0
+
+
 @needs_real_time
 @pytest.mark.parametrize("mode", ["windows", "poll"])
 @pytest.mark.parametrize("cores", [1, 2])
@@ -69,6 +76,7 @@ def test_programs_that_are_started_as_real_time_tasks_work(plant, mode, cores):
     os.sched_setaffinity(0, CORES[:1])  # A core that polls would leave nothing for the commands.
     try:
         wait_for((plant.folder / "press.clock.sock").exists, 10, "agent")
+        wait_for(lambda: listens(metrics), 10, "the metrics' port")
         wait_for(lambda: b"press" in urllib.request.urlopen(f"http://{metrics}/metrics", timeout=5).read(),
                  10, "admission")
         rounds = plant.in_guest("press", "status")["rounds"]
