@@ -203,12 +203,14 @@ def test_only_cotimes_own_devices_are_written_or_believed(guest):
     # These take the addresses that the agent and the application still map.
     successors = [Foreign(guest.regions, "second", MEBIBYTE), Foreign(guest.regions, "third", 2 * MEBIBYTE)]
     addresses = vm.sh(ADDRESSES).split()
-    vm.sh(f"kill -STOP {agent} $(pidof cotime-watchdog)")
+    # BusyBox's pidof misses a name of 15 characters.
+    watchdog = int(vm.sh("grep -sl cotime-watchdog /proc/[0-9]*/comm | cut -d / -f 3"))
+    vm.sh(f"kill -STOP {agent} {watchdog}")
     unplug(vm, "region", "ring")
     for foreign in successors:
         plug(vm, foreign.file.name, foreign.file)
     assert set(addresses) <= set(vm.sh(ADDRESSES).split())
-    vm.sh(f"kill -CONT {agent} $(pidof cotime-watchdog)")
+    vm.sh(f"kill -CONT {agent} {watchdog}")
     guest.stop_and_continue()
     tally = judge.watch(2)
     assert tally["readings"] > 0 and tally["bounded"] == 0

@@ -69,13 +69,14 @@ void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& t
 }
 
 // The clocks keep running meanwhile, for an application that reads as it ends.
-void end_applications(const Setting& setting, Cast& cast) {
+void end_applications(const Setting& setting, Cast& cast, Recorder& recorder) {
   for (auto& guest : cast.guests) guest.machine.terminate_applications();
   const Nanos give_up = setting.board.now() + kWaitAfterSigterm;
   for (const auto& guest : cast.guests) {
     while (!guest.machine.applications_ended() && setting.board.now() < give_up) {
       throw_if_interrupted();
       std::this_thread::sleep_for(5ms);
+      recorder.drain();
     }
   }
 }
@@ -108,7 +109,7 @@ Evidence run_live(const Scenario& scenario, const LiveOptions& options,
 
   play(setting, cast, conductor, throttles, recorder);
   conductor.finish();
-  end_applications(setting, cast);
+  end_applications(setting, cast, recorder);
   recorder.ask_last_questions();
   recorder.shut_down();
   ::umask(users_mask);

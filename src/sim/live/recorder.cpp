@@ -68,6 +68,10 @@ void Recorder::collect(std::size_t guest) {
   cast_.guests[guest].calibration.collect(evidence.calibration);
 }
 
+void Recorder::drain() {
+  for (std::size_t guest = 0; guest < cast_.guests.size(); ++guest) collect(guest);
+}
+
 void Recorder::ask_last_questions() {
   for (CastGuest& guest : cast_.guests) {
     if (saves_ && guest.machine.agent_running()) guest.calibration.show();
@@ -79,7 +83,7 @@ void Recorder::ask_last_questions() {
   while (setting_.board.now() < give_up && !std::ranges::all_of(cast_.guests, answered)) {
     throw_if_interrupted();
     std::this_thread::sleep_for(kPeriod);
-    for (std::size_t guest = 0; guest < cast_.guests.size(); ++guest) collect(guest);
+    drain();
   }
 }
 

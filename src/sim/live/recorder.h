@@ -17,6 +17,9 @@ class Recorder {
 
   void look();
 
+  // Only empties the tapes, which fill for as long as the agents run.
+  void drain();
+
   // Asks each running agent for its calibration once more, and waits a while for the answers.
   void ask_last_questions();
 
