@@ -24,7 +24,7 @@ typedef struct {
   int64_t time_ns;      /* On the host's reference timescale; 0 while UNSYNCED. */
   int64_t error_ns;     /* |time_ns - reference| is at most this; may be COTIME_UNBOUNDED. */
   int32_t status;       /* UNSYNCED only until the guest's first sync after it boots. */
-  uint32_t disruptions; /* Rises when the guest's counter froze or jumped. */
+  uint32_t disruptions; /* Rises when the guest's counter froze or jumped, or the clock's files were lost. */
   uint64_t epoch;       /* Names the timescale; times compare only within one. */
 } cotime_reading;
 
@@ -44,8 +44,8 @@ cotime_reading cotime_now(cotime_clock* clock);
 
 /* ON_TIME: the clock reads between the deadline and tolerance_ns after it. LATE: it reads later.
  * UNTRUSTED outranks both, and returns early: error_ns passed max_error_ns, a disruption came, or the clock
- * stands at a marker. -EINTR on a signal. After anything but ON_TIME, re-arm from a fresh reading. `woke` may
- * be null. */
+ * is held after a pause. -EINTR on a signal. After anything but ON_TIME, re-arm from a fresh reading. `woke`
+ * may be null. */
 enum { COTIME_ON_TIME = 0, COTIME_LATE = 1, COTIME_UNTRUSTED = 2 };
 int cotime_wait_until(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
                       cotime_reading* woke);
@@ -127,7 +127,7 @@ static __inline__ __attribute__((always_inline)) int cotime_cycle_here(cotime_cy
 #define cotime_cycle_wait(cycle, tick) cotime_cycle_here(cycle, 0, tick)
 
 /* The clock's time up to which it stays SYNCED with no more help from the agent or the daemon; 0 if it is not
- * SYNCED. Only a disruption or a broken assumption brings that moment forward. */
+ * SYNCED. Only a disruption or a broken assumption can make that time earlier. */
 int64_t cotime_synced_until(cotime_clock* clock);
 
 /* For event loops: a descriptor for poll or epoll. It is a timer, so it works with the agent dead. It is

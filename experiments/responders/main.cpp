@@ -53,7 +53,7 @@ struct Shared {
 
 Micros now(clockid_t clock = CLOCK_MONOTONIC) {
   timespec time{};
-  clock_gettime(clock, &time);
+  static_cast<void>(clock_gettime(clock, &time));
   return static_cast<double>(time.tv_sec) * 1e6 + static_cast<double>(time.tv_nsec) / 1e3;
 }
 
@@ -64,7 +64,7 @@ Micros next_multiple(Micros time, Micros period, Micros phase) {
 void sleep_until(Micros time) {
   const auto nanos = static_cast<long>(time * 1e3);
   const timespec until{nanos / 1'000'000'000, nanos % 1'000'000'000};
-  clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr);
+  static_cast<void>(clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &until, nullptr));
 }
 
 void prepare(int core, Micros slice) {
@@ -121,7 +121,9 @@ void be_responder(Shared& shared, int number, Micros end) {
   const Micros phase = settings["stagger"] * glance * number / settings["responders"];
   const auto count = static_cast<std::size_t>(settings["guests"]);
   double looks = 0;
-  for (Micros woke = now(); woke < end; woke = now(), ++looks) {
+  while (now() < end) {
+    const Micros woke = now();
+    ++looks;
     Micros due = next_multiple(woke, kTick, 0);
     do {
       for (std::size_t i = 0; i < count; ++i) {

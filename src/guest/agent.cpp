@@ -175,7 +175,9 @@ class Agent {
     page_trouble_.attempt([&] {
       const platform::Mapping& region = *link->region_mapping();
       if (writer_.mend(link->plugged_in() && !region.replaced() ? region.path() : ""))
-        spdlog::warn("the clock page, its region or a file beside it was lost; it is back");
+        spdlog::warn(
+            "the clock page, its region or a file beside it was lost and is back; a new page begins a new "
+            "epoch");
     });
     control_trouble_.attempt([this] {
       if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
