@@ -7,6 +7,7 @@
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
 //   epoch ID LAST_BEFORE FIRST_AFTER
+//   overlooked LAST_BEFORE CALLED             a wait trusted its clock, though a disruption had come since
 //   undisturbed FIRST LAST                    bounded readings of one handle, with no disruption between
 //   stood FIRST LAST                          readings that all had one time, for over 100 ms
 //   error NS COUNT                            true error while SYNCED, at the far end of narrow brackets
@@ -148,7 +149,7 @@ class Inspector {
     check_order(record, reading);
     check_fields(reading);
     if (record[kKind] == kTick) check_tick(record, reading);
-    if (record[kKind] == kWait) waits_.check(reading.after, wait_is_right(record, reading) ? 0 : 1);
+    if (record[kKind] == kWait) check_wait(record, reading);
     if (record[kKind] == kWatch) check_watch(record, reading);
     check_promise(record, reading, continues);
     check_rate(reading, continues);
@@ -162,8 +163,9 @@ class Inspector {
       print_undisturbed();
       undisturbed_from_ = reading.after;
     }
-    // A cycle's thread may go long without a tick. The real-time reader shows when their handle is SYNCED.
-    if (record[kKind] != kTick) note_gap(reading);
+    note_gap(reading);
+    // A cycle's thread may go long without a tick, so a tick speaks only for its own moment.
+    if (record[kKind] == kTick && gap_first_ != 0) end_gap(0);
     note(reading);
     last_ = reading;
   }
@@ -218,6 +220,12 @@ class Inspector {
     tick_result_.check(woke.after,
                        trusted && tick[kResult] == expected && deadline % period == tick[kPhase] ? 0 : 1);
     tick_early_.check(woke.after, -late);
+  }
+
+  void check_wait(const Record& wait, const Reading& woke) {
+    waits_.check(woke.after, wait_is_right(wait, woke) ? 0 : 1);
+    if (disrupted(woke) && wait[kResult] != COTIME_UNTRUSTED)
+      std::cout << "overlooked " << last_.before << ' ' << woke.before << '\n';
   }
 
   [[nodiscard]] bool wait_is_right(const Record& wait, const Reading& woke) const {
@@ -339,9 +347,13 @@ class Inspector {
       if (gap_first_ == 0) gap_first_ = reading.after;
       return;
     }
-    if (gap_first_ != 0) print_gap(reading.after);
-    gap_first_ = 0;
+    if (gap_first_ != 0) end_gap(reading.after);
     last_synced_ = reading.before;
+  }
+
+  void end_gap(Ns next_synced) {
+    print_gap(next_synced);
+    gap_first_ = last_synced_ = 0;
   }
 
   void note(const Reading& reading) {

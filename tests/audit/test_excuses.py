@@ -97,6 +97,11 @@ def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):
     assert "order_across_epochs" in judge([*LOST_PAGE, event("delete", 30, what="page")], {"first": records})
 
 
+def test_an_epoch_from_before_a_reboot_excuses_none_after_it(judge):
+    threads = {"first": [reading(5.6), reading(5.7, epoch=8)], "shifted": [reading(40), reading(40.1, epoch=8)]}
+    assert "epoch_stays" in judge([*LOST_PAGE, event("kill", 20, 21, process="guest")], threads)
+
+
 def steady(since=0, until=0):
     """A whole run's readings, which are SYNCED but between the two."""
     seconds = (step / 10 for step in range(600))
@@ -122,6 +127,17 @@ def test_a_dropout_by_hand_needs_a_cause(judge, events, caught):
     assert ("stays_synced" in judge(events, {"first": steady(30.1, 30.2)}, alive=60)) == caught
 
 
+def test_a_guest_that_is_back_after_a_pause_may_not_leave_again(judge):
+    records = steady(29.5, 29.8)[:300] + steady(30.1, 30.2)[300:]
+    assert "stays_synced" in judge([event("pause", 29, 29.5)], {"first": records}, alive=60)
+
+
+@pytest.mark.parametrize("events, caught", [([], True), ([event("pause", 30, 30.05)], False)])
+def test_a_tick_that_is_not_synced_is_a_dropout(judge, events, caught):
+    ticks = [reading(30, kind=TICK), reading(30.1, kind=TICK, status=HOLDOVER)]
+    assert ("stays_synced" in judge(events, {"cycle-a": ticks}, alive=60)) == caught
+
+
 @pytest.mark.parametrize("since, caught", [(30.1, True), (31.5, True), (29, False)])
 def test_a_slow_change_of_release_excuses_no_dropout(judge, since, caught):
     events = [event("swap", 30, 30.6, process="agent")]
@@ -143,16 +159,29 @@ def test_only_a_reader_that_cannot_open_a_new_page_may_stand(judge, events, thre
     assert ("runs_on" in judge(events, {thread: records})) == caught
 
 
+@pytest.mark.parametrize("since, caught", [(10, False), (11, True)])
+def test_a_starved_reader_may_stand_only_until_it_can_follow(judge, since, caught):
+    records = [unbounded(since + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
+    assert ("runs_on" in judge(LOST_PAGE, {"starved": records})) == caught
+
+
+def test_a_region_that_is_recreated_excuses_nothing_before_that(judge):
+    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
+    assert "runs_on" in judge([event("kill", 4, 8, process="host", region="recreated")], {"first": records})
+
+
 @pytest.mark.parametrize("guest, caught", [(0, False), (1, True)])
 def test_an_older_agent_may_leave_its_own_clock_standing(judge, guest, caught):
     records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
     assert ("runs_on" in judge([], {"first": records}, older_agents={"0": [0, 7, guest]})) == caught
 
 
-@pytest.mark.parametrize("called_at, caught", [(5.0009, True), (5.0011, False)])
-def test_a_wait_may_miss_only_a_disruption_that_was_over_before_the_call(judge, called_at, caught):
+@pytest.mark.parametrize("marked_at, called_at, caught", [
+    (5.0001, 5.0009, True), (5.0001, 5.0011, False), (5.0012, 5.0011, True),
+])
+def test_a_wait_may_miss_only_a_disruption_that_was_over_before_the_call(judge, marked_at, called_at, caught):
     wait = reading(called_at, kind=WAIT, disruptions=1, max_error=1000, result=1)
-    assert ("waits" in judge(threads={"actuator": [reading(5), wait]})) == caught
+    assert ("waits" in judge([event("mark", marked_at)], {"actuator": [reading(5), wait]})) == caught
 
 
 @pytest.mark.parametrize("back_at, caught", [(3.9, True), (4.1, False)])

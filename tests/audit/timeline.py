@@ -199,7 +199,8 @@ class Timeline:
         return [Span(at, self._after_running(until, MENDED, stops), "lost") for at, until, _ in losses]
 
     def _recreated(self):
-        return [span._replace(what="recreated") for span in self.spans("kill", region="recreated")]
+        """The regions go only as the daemon comes back."""
+        return [Span(until, until, "recreated") for _, until, _ in self.spans("kill", region="recreated")]
 
     def _refusals(self):
         """While memory is full, what is new or was deleted cannot be made."""

@@ -99,7 +99,11 @@ class Hearing:
         elif fact == "disrupted":
             self.disrupted.append(Span(*map(self.time, words)))
         elif fact == "epoch":
-            self.epochs[words[0]].append(Span(*map(self.time, words[1:])))
+            change = Span(*map(self.time, words[1:]))
+            boots = sum(boot.until <= change.until for boot in self.timeline.boots)
+            self.epochs[boots, words[0]].append(change)  # An id may come again after a reboot.
+        elif fact == "overlooked":
+            self.take_overlooked(*map(self.time, words))
         elif fact == "undisturbed":
             self.take_undisturbed(*map(self.time, words))
         elif fact == "stood":
@@ -109,17 +113,21 @@ class Hearing:
         elif fact in ("certain", "leap", "bounded"):
             self.largest[fact] = max(self.largest[fact], int(words[0]))
 
-    def cut_off(self, at, *threads):
-        """Whether this is one of those threads, which cannot open a new page, and a file has been lost."""
-        losses = self.timeline.since_boot(self.timeline.lost_files)
-        return self.thread in threads and any(span.touches(at - SLACK, at) for span in losses)
+    def cut_off(self, at):
+        """Whether a file has been lost, and this thread cannot have opened the new page yet."""
+        timeline, losses = self.timeline, []
+        if self.thread == "sealed":
+            losses = timeline.since_boot(timeline.lost_files)
+        elif self.thread == "starved":
+            losses = [Span(s.at, timeline.after_free(s.until, STARVING_PERIOD)) for s in timeline.lost_files]
+        return any(span.touches(at - SLACK, at) for span in losses)
 
     def take_gap(self, last_synced, first, last, was_synced):
         lost = any(span.touches(first - SLACK, last) for span in self.timeline.lost_files)
         if self.thread == "starved" and lost:  # It cannot open the new page until its starving ends.
             into = (self.start_ns / 1e9 + last) % STARVING_PERIOD
             last = max(first, last - into) if into < STARVES + SLACK else last
-        if not self.cut_off(last, "sealed"):
+        if not (self.thread == "sealed" and self.cut_off(last)):
             self.gaps.append(Span(first, last))
             self.leavings[self.thread] += [(last_synced, Span(first, last))] * was_synced
 
@@ -130,8 +138,12 @@ class Hearing:
                 missed = event["until"] + SLACK * (not self.by_hand) < last
                 self.check("marker_seen", not missed, event["until"], f"{self.thread}: it kept its bound")
 
+    def take_overlooked(self, last_before, called):
+        before_call = any(span.touches(last_before - SLACK, called) for span in self.timeline.disruptions)
+        self.check("waits", before_call, called, f"{self.thread}: a disruption during the wait was trusted")
+
     def take_stand(self, at, until):
-        ran = 0 if self.cut_off(at, "sealed", "starved") else self.timeline.agent_ran(at + SLACK, until)
+        ran = 0 if self.cut_off(at) else self.timeline.agent_ran(at + SLACK, until)
         self.check("runs_on", ran <= STANDS, at, f"{self.thread}: one time for {until - at:.2f} s")
 
     def take_breach(self, promise, at, until, count, worst_ns):
@@ -209,11 +221,14 @@ class Hearing:
             self.dropouts = max(self.dropouts, unexplained, key=len)
         # By hand no delay is injected, so there is no other cause. A busy host is none.
         away = timeline.outages + [span for span in timeline.pauses if span.until - span.at > RIDE_THROUGH]
-        causes = [span._replace(until=span.until + RENEWED * (span in away)) for span in causes]
+        away = [span for span in away if span in causes]
         for thread, leavings in self.leavings.items() if self.by_hand else []:
             for last_synced, gap in leavings:
+                # Only a SYNCED from before a program's return can be about to end.
+                entered = max((each.until for _, each in leavings if each.until < last_synced), default=0)
+                renewals = [Span(at, until + RENEWED) for at, until, _ in away if entered <= until + SLACK]
                 said = f"{thread}: not SYNCED for {gap.until - gap.at:.3f} s, with nothing in the way"
-                cause = any(span.touches(last_synced - SLACK, gap.at) for span in causes)
+                cause = any(span.touches(last_synced - SLACK, gap.at) for span in causes + renewals)
                 self.check("stays_synced", cause, gap.at, said)
 
     def owed_outages(self):
