@@ -98,7 +98,8 @@ def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):
 
 
 def test_an_epoch_from_before_a_reboot_excuses_none_after_it(judge):
-    threads = {"first": [reading(5.6), reading(5.7, epoch=8)], "shifted": [reading(40), reading(40.1, epoch=8)]}
+    threads = {"first": [reading(5.6), reading(5.7, epoch=8)]}
+    threads["shifted"] = [reading(40), reading(40.1, epoch=8)]
     assert "epoch_stays" in judge([*LOST_PAGE, event("kill", 20, 21, process="guest")], threads)
 
 
