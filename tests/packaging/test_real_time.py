@@ -21,7 +21,6 @@ class RealTimeGuest(Guest):
 
     def make_image(self, folder):
         image = Image(folder, kernel=REAL_TIME_KERNEL)
-        image.copy("usr/share/cotime/region.img", source=folder / "packages")
         for file in ("examples/actuator", "tests/posting.so"):
             shutil.copy(PREFIX / file, image.root / "usr/bin")
         return image
