@@ -98,7 +98,7 @@ def test_responders_that_were_set_free_go_back_when_a_guest_goes_unanswered(plan
     with open(plant.regions / f"guest-on{cores[0]}", "r+b") as file, mmap.mmap(file.fileno(), 0) as region:
         def went_back():
             struct.pack_into("<q", region, 2056, 1)
-            return {tuple(os.sched_getaffinity(each)) for each in responders} == {(core,) for core in cores}
+            return {tuple(os.sched_getaffinity(each)) for each in responders} == {(n,) for n in cores}
 
         plant.agents[f"on{cores[0]}"].send_signal(signal.SIGSTOP)
         struct.pack_into("<q", region, 2048, time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) + 5 * 10**9)
@@ -120,7 +120,8 @@ def test_responders_go_back_to_their_cores_after_a_cpuset_has_reset_them(plant, 
 
 def test_a_guest_that_keeps_booking_now_and_never_comes_does_not_keep_the_daemon_awake(plant):
     def cpu_seconds():
-        return sum(int(Path(f"/proc/{thread}/schedstat").read_text().split()[0]) for thread in responders) / 1e9
+        stats = (Path(f"/proc/{thread}/schedstat").read_text() for thread in responders)
+        return sum(int(stat.split()[0]) for stat in stats) / 1e9
 
     cotime("provision", "idle", "--regions", plant.regions)
     plant.start_daemon()
