@@ -390,7 +390,7 @@ Nearly all of it needed a lost file and at least one more fault.
 | The simulator's stopped daemon was hung up when a guest died | | fixed |
 | Handles on a page that was lost with its region, with no agent and no daemon, follow only when SYNCED lapses | a dropout 11 to 22 s after the fault | **open,** and stated in the manual |
 | A guest that nobody vouches for had a frozen pause with no marker and no agent, and its counter went back | 84 µs back between threads | **open** at round 13 |
-| After a process guest's reboot, the page began at the host's last time with no disruption counted | a step of 3.7 ms | **open** at round 13 |
+| After a process guest's reboot, the page began at the host's last time with no disruption counted | a step of 3.7 ms | fixed after round 13 |
 | A starting agent exited when its page was cut short just then | | **open** at round 13 |
 | A guest scribbled on its region, and a copy replaced that file. Its agent then refused the region for good | | **open** at round 13 |
 | Once, a daemon's restart of 390 ms on a full host cost a guest a dropout | 0.2 s | before the daemon had several responders; not since |
@@ -416,3 +416,62 @@ The first was in the check of 0.3.0. The others were new, and wrong as first wri
 
 **Wrong guesses.** That a full host would be where promises broke: once gaps no longer restarted acquisition, it only widened races about lost files. And that a stopped
 agent could be upgraded: the check logged a restart that never happened, and raised 73 false alarms about calibration.
+
+### A second opinion on the check
+
+**The problem.** The model that widened the check also changed it whenever it raised a false alarm. So another model, which wrote neither the product nor the check,
+judged each change against the design and the manual. No change was made to hide a fault, but six excuses covered more than their reasons did.
+
+| check | verdict | what was too wide, and the rule now |
+|---|---|---|
+| A lost file is a disruption | Right: the design gives it a new epoch | A daemon's restart with new regions counted as a loss for its whole outage, though the regions go only at its end. It now counts from there |
+| `runs_on` | Right: the manual gives the agent a second to hand over | The starved reader's clock could stand from any loss until the next reboot. It may now do so for one period of its starving |
+| `waits` | Right: a wait cannot know of a disruption that was over before it began | A thread that was held up could overlook one during the wait too. A fault must now have begun before the call |
+| `stays_synced` | Right: a margin runs out in a pause as in an outage | A guest that was SYNCED again could leave once more in that second. Only a SYNCED from before the return is now excused |
+| `epoch_stays` | Right | An epoch whose id had come in an earlier boot was not judged. Each boot is now judged apart |
+| A cycle's silence | Right, but not "as strict" | The status of a tick counted for nothing. A tick that is not SYNCED is now a dropout |
+| `order_across_epochs` | Right: nobody promised order with handles that are left behind | Unchanged. An agent's first second is generous, but from outside we cannot see when it has its page |
+| `handle_order` | Right to delete | Unchanged. `never_backwards` includes the thread's own last reading |
+
+Each narrower rule has a case in `test_excuses.py`. None raised an alarm in the four rounds below.
+Every promise of docs/promises.md is checked, or listed in tests/audit/README.md as tested elsewhere. Two things are checked only loosely: an untrusted cycle's pace,
+to half a second, and the number of epochs that one loss may begin, which has no limit.
+
+### The last rounds
+
+Four more standard rounds, on fresh seeds. The alerts were right in all of them.
+
+| round | product | readings, billions | recoveries, and the slowest | worst error while SYNCED | alarms |
+|---|---|---|---|---|---|
+| 14 | `1f338dc` | 3.80 | 5,329; 2.07 s | 651 ns | `waits`, once |
+| 15 | `2545b79` | 3.88 | 5,575; 1.15 s | 980 ns | `waits`, once; `runs_on`, in 5 guests of one host |
+| 16 | `4c608bf` | 3.88 | 5,525; 2.47 s | 548 ns | **none** |
+| 17 | `3450c9e` | 3.97 | 5,648; 1.87 s | 963 ns | **none** |
+
+No reading went back or lay outside its bound, and none of 63,177 acknowledged saves was lost.
+
+- **One lost page was counted up to three times.** Three threads of one handle followed at once, and those that lost the race counted the disruption again, up to 55 ms later.
+  One such count fell just before a wait's first reading, so the wait returned LATE with a higher count than its caller had seen. `4c608bf` counts only while the handle is still on the old page. A window of a few instructions remains.
+- **Five clocks stood for 4.9 to 6.6 s, unbounded.** The guests were marked in a pause, with their agents dead. The regions were deleted 20 ms after the agents were launched again.
+  The daemon was stopped, ran for half a second, and was then dead for 5.7 s. This is the limit that [the manual states](../docs/clock-page.md#a-lost-page-or-region). It is **open,** and the check still fails on it.
+
+Three findings that were open at round 13 did not come again, but nothing was changed for them: the guest that nobody vouches for, and the two agents that ended.
+
+### Ten minutes on a full host
+
+The benchmark's full hosts ran for 600 s each, with both kinds of oscillator: 24 guests on 8, 4 and 2 cores, and 256 on 4. We ran all eight on `1f338dc`, `2545b79` and `4c608bf`.
+No guest that had entered SYNCED left it, and no reading broke a promise.
+
+**But on 2 cores, half of the guests once took 60 s to enter,** with either oscillator. A responder that has not run for 200 ms may use any core for a minute. On 2 full cores such a wait is ordinary.
+All four responders then stayed on one core, and the guests of that core never met one. The check had missed this, since its full hosts have 4 or 8 cores.
+Since `4c608bf`, responders go back to their cores as soon as a guest goes unanswered. Short runs, each with a boot, a pause and a restart of the daemon, show the gain:
+
+| full host | product | runs | not SYNCED within 8 s | other recoveries over 3 s |
+|---|---|---|---|---|
+| 24 guests on 2 cores | `2545b79` | 220 | 8 | 3: 3.2, 3.2 and 3.9 s |
+| 24 guests on 2 cores | `4c608bf` | 176 | 0 | 3: 3.0, 3.7 and 3.9 s |
+| 24 guests on 4 cores | `4c608bf` | 168 | 0 | none; the slowest took 1.03 s |
+| 256 guests on 4 cores | `4c608bf` | 72 | 0 | none; the slowest took 2.21 s |
+
+**So on 2 cores, about one recovery in 180 still misses the 3 s.** Its cause was not traced.
+One boot of 256 guests on `2545b79` took 3.85 s, of which the last agent needed 2.2 s to start.
