@@ -96,3 +96,15 @@ at 128 Hz, and from 183 to 139 on `auto`.
 
 Live, in `cases/learned-ramp.toml`, guests learned 267 to 341 ns of the 300. In six runs, their worst error after the reboot, at the far end of the bracket, was 85 to 184 ns at 128 Hz. On `auto` it was
 under 200 ns for ten guests of twelve, and 206 and 424 ns for the others. We did not trace the 424.
+
+## With responders that take turns
+
+The live ramp test then failed in five runs of seven, and one guest of about 120 lost a learned step of 2 µs in `hidden-asymmetry.toml`. Traces of each block showed three causes.
+
+| cause | change | guests over 200 ns after the reboot |
+|---|---|---|
+| The scenario's reboot came at second 12, in a race with the second automatic save | it comes at 14 | 7 of 120 |
+| A young line strayed, and the stored value followed it though the round trip had not changed. And a value just over half the round trip was dropped whole | a stored value changes only with the round trip, and such a value is clamped | 4 of 120 |
+| The round trip now flips between 170 and 600 ns, as near and far responders take turns. Each direction's jitter counted that, which raised the least believable asymmetry to 245 ns | the jitter of the difference counts, if it is less | 1 of 240, at 234 ns |
+
+No guest of 192 has lost the step since. We did not trace that loss, so the clamp is only its likely cure.

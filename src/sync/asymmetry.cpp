@@ -35,13 +35,16 @@ double Asymmetry::add(const Measurement& measurement) {
   const double scale = std::sqrt(measurement.noisiness);
   const double steadier = std::min(to_host_.deviation, to_guest_.deviation) * scale;
   const double noisier = std::max(to_host_.deviation, to_guest_.deviation) * scale;
+  // Another pair of cores changes both directions alike, which cannot fake an asymmetry.
+  const double one_sided = std::min(noisier, difference_.deviation * scale);
+  difference_.add(delays.to_host - delays.to_guest, scale);
   to_host_.add(delays.to_host, scale);
   to_guest_.add(delays.to_guest, scale);
 
   recent_[blocks_on_estimate_++ % kRecentBlocks] = delays;
   const Delays best = std::ranges::min(std::span(recent_).first(std::min(blocks_on_estimate_, kRecentBlocks)),
                                        {}, &Delays::round_trip);
-  learn(measurement, best, std::max(kLeastAsymmetry, kDeviations * noisier));
+  learn(measurement, best, std::max(kLeastAsymmetry, kDeviations * one_sided));
 
   // A block that is unlike the best may be lopsided by as much. A change that lasts is soon in the best too.
   const double unlike =
@@ -62,13 +65,18 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
     cleanest_ = level_;
     last_at_ = measurement.at;
   }
-  if (2 * std::abs(value_) >= level_) value_ = 0;  // No delay is negative.
+  // No delay is negative. A value that says so by a little has only met a quicker pair of cores.
+  value_ =
+      2 * std::abs(value_) < level_ + 2 * kLeastAsymmetry ? std::clamp(value_, -level_ / 2, level_ / 2) : 0;
 
   // A fall of the round trip takes the asymmetry with it, unless the estimate shows that both directions
   // fell. The filter can show that only of an abrupt fall, such as a move to a nearer core.
   const bool shown = measurement.by_line || level_before - level_ > 2 * least + doubt;
   double remaining = shown ? std::min(std::abs(value_), std::abs(seen)) : 0;
-  if (blocks_ < kSettledBlocks) remaining = std::abs(value_);
+  if (blocks_ < kSettledBlocks) {
+    remaining = std::abs(value_);
+    first_level_ = level_;
+  }
   cleanest_ = std::min(cleanest_, level_ - 2 * remaining);
   // Even if all the excess over the cleanest round trip lies in one direction, the asymmetry is only half of
   // it.
@@ -78,7 +86,12 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   // A stored one does not, since the young line is no better a witness.
   const double followed = kFollowedShare * least + (measurement.by_line ? 0 : doubt);
   const bool changed = std::abs(seen - value_) > (value_ == 0 || fading_ > 0 ? least + doubt : followed);
-  if (changed && blocks_on_estimate_ >= kSettledBlocks && std::abs(seen) < most + doubt) value_ = seen;
+  // That line was drawn with the stored value. If it strays while the round trip stays, the path has not
+  // changed.
+  const bool explained = std::abs(seen) < most + doubt &&
+                         (fading_ == 0 || !measurement.by_line ||
+                          std::abs(level_ - first_level_) > 2 * std::abs(seen - value_) - least);
+  if (changed && explained && blocks_on_estimate_ >= kSettledBlocks) value_ = seen;
   value_ = std::clamp(value_, -most, most);
   fade(measurement.at);
   if (std::abs(value_) < 2 * kFollowedShare * (fading_ > 0 ? kLeastAsymmetry : least)) value_ = fading_ = 0;

@@ -54,15 +54,17 @@ class Asymmetry {
   void fade(RawTime now);
 
   double value_;
-  double fading_ = 0;    // The part of the value that was handed down to this agent, and so fades.
-  double level_ = 0;     // The least round trip of the recent blocks.
-  double cleanest_ = 0;  // The least round trip that the path is known to have without asymmetry.
+  double fading_ = 0;       // The part of the value that was handed down to this agent, and so fades.
+  double level_ = 0;        // The least round trip of the recent blocks.
+  double first_level_ = 0;  // That, when it had just settled.
+  double cleanest_ = 0;     // The least round trip that the path is known to have without asymmetry.
   RawTime last_at_{};
   std::size_t blocks_ = 0;
   std::size_t blocks_on_estimate_ = 0;
   std::array<Delays, kRecentBlocks> recent_{};
   Jitter to_host_;
   Jitter to_guest_;
+  Jitter difference_;
 };
 
 }  // namespace cotime::sync

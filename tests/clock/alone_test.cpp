@@ -100,7 +100,8 @@ TEST_F(Alone, AThreadMayBeCancelledAtAnyMomentOfOpening) {
   GTEST_SKIP() << "the sanitizer allows no new thread after a fork";
 #endif
   const int result = in_child([&] {
-    const auto open_for_ever = [](void* path) -> void* {
+    // AddressSanitizer does not see a cancellation unwind this frame, and would leave it poisoned.
+    const auto open_for_ever = [](void* path) __attribute__((no_sanitize("address"))) -> void* {
       for (cotime_clock* clock = nullptr; cotime_open(static_cast<const char*>(path), &clock) == 0;) {
         cotime_close(clock);
         ::pthread_testcancel();

@@ -62,12 +62,12 @@ def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(r
 def test_a_one_way_ramp_is_learned_saved_and_used_after_a_reboot(run):
     run.require_quiet_machine()
     for guest in (0, 1):
-        assert min(run.plotted(guest, "least", 14, 16)) > -200, run.output
-        assert max(run.plotted(guest, "most", 14, 16)) < 200, run.output
+        assert min(run.plotted(guest, "least", 16, 18)) > -200, run.output
+        assert max(run.plotted(guest, "most", 16, 18)) < 200, run.output
     # At 8 rounds a second, a line that is two seconds old strays past that now and then.
     for guest in (2, 3):
-        assert statistics.median(run.plotted(guest, "least", 14, 16)) > -200, run.output
-        assert statistics.median(run.plotted(guest, "most", 14, 16)) < 200, run.output
+        assert statistics.median(run.plotted(guest, "least", 16, 18)) > -200, run.output
+        assert statistics.median(run.plotted(guest, "most", 16, 18)) < 200, run.output
 
 
 @pytest.mark.parametrize("name", [name for name in EVERY if "disk" in name])
