@@ -66,3 +66,8 @@ clone on 30 cores the build and the tests took 639 s on their 20, and the others
 some other work shared. Now only the linters run beside the tests, and the sanitizers follow on every core.
 
 On 2 cores `.ci/run` would take some three hours. We ran its live and packaging tests there, but never the whole.
+
+## 0.4.0: one stage at a time
+
+With the linters beside the tests, and other work on the machine, five checks were skipped for stolen time, where three are allowed. The stages now run in turn.
+Tests that could not be judged get one more turn, alone. One that failed gets none. This costs the aim of 15 minutes: the emulated upgrade alone takes 11.
