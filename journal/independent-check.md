@@ -433,13 +433,13 @@ judged each change against the design and the manual. No change was made to hide
 | `order_across_epochs` | Right: nobody promised order with handles that are left behind | Unchanged. An agent's first second is generous, but from outside we cannot see when it has its page |
 | `handle_order` | Right to delete | Unchanged. `never_backwards` includes the thread's own last reading |
 
-Each narrower rule has a case in `test_excuses.py`. None raised an alarm in the four rounds below.
+Each narrower rule has a case in `test_excuses.py`. None raised a false alarm in the rounds below.
 Every promise of docs/promises.md is checked, or listed in tests/audit/README.md as tested elsewhere. Two things are checked only loosely: an untrusted cycle's pace,
 to half a second, and the number of epochs that one loss may begin, which has no limit.
 
 ### The last rounds
 
-Four more standard rounds, on fresh seeds. The alerts were right in all of them.
+More standard rounds, on fresh seeds.
 
 | round | product | readings, billions | recoveries, and the slowest | worst error while SYNCED | alarms |
 |---|---|---|---|---|---|
@@ -447,13 +447,19 @@ Four more standard rounds, on fresh seeds. The alerts were right in all of them.
 | 15 | `2545b79` | 3.88 | 5,575; 1.15 s | 980 ns | `waits`, once; `runs_on`, in 5 guests of one host |
 | 16 | `4c608bf` | 3.88 | 5,525; 2.47 s | 548 ns | **none** |
 | 17 | `3450c9e` | 3.97 | 5,648; 1.87 s | 963 ns | **none** |
+| 18 | `099cc8f` | 3.90 | 5,577; 3.92 s | 547 ns | `marker_seen` and `stays_synced` on one host; `recovery_3s` and `stays_synced` on a mixed one; 5 alerts missing |
 
-No reading went back or lay outside its bound, and none of 63,177 acknowledged saves was lost.
+No reading went back or lay outside its bound, and none of 79,086 acknowledged saves was lost.
 
 - **One lost page was counted up to three times.** Three threads of one handle followed at once, and those that lost the race counted the disruption again, up to 55 ms later.
   One such count fell just before a wait's first reading, so the wait returned LATE with a higher count than its caller had seen. `4c608bf` counts only while the handle is still on the old page. A window of a few instructions remains.
 - **Five clocks stood for 4.9 to 6.6 s, unbounded.** The guests were marked in a pause, with their agents dead. The regions were deleted 20 ms after the agents were launched again.
   The daemon was stopped, ran for half a second, and was then dead for 5.7 s. This is the limit that [the manual states](../docs/clock-page.md#a-lost-page-or-region). It is **open,** and the check still fails on it.
+- **`cotime mark` exited 0, and missed the readers of 11 guests.** Their pages were deleted, their agents killed and the daemon restarted, and a copy replaced each region.
+  The copy still said that an agent had led the readers over, as one had at an earlier loss. So the tool left the readers' own region alone. One guest stayed SYNCED through three markers,
+  and had its dropout 25 s after the first. Its counter ran on, so no reading was wrong, but a frozen counter would have made them so. `copied-region.toml` shows it in 20 s. It is **open.**
+- **A mixed host had six dropouts with no fault, and five recoveries of 3.4 to 6.4 s.** In each, both the agent and the daemon were those of 0.3.0. That VM had lost 6% of its time to its neighbours.
+- **Five `CotimeGuestRebooted` alerts were missing,** after a power cut at second 38. The rule needs a scrape at which the count of rounds has fallen. We did not trace why none had.
 
 Three findings that were open at round 13 did not come again, but nothing was changed for them: the guest that nobody vouches for, and the two agents that ended.
 
