@@ -465,8 +465,9 @@ Three findings that were open at round 13 did not come again, but nothing was ch
 
 ### Ten minutes on a full host
 
-The benchmark's full hosts ran for 600 s each, with both kinds of oscillator: 24 guests on 8, 4 and 2 cores, and 256 on 4. We ran all eight on `1f338dc`, `2545b79` and `4c608bf`.
-No guest that had entered SYNCED left it, and no reading broke a promise.
+The benchmark's full hosts ran for 600 s each, with both kinds of oscillator: 24 guests on 8, 4 and 2 cores, and 256 on 4. We ran all eight on `1f338dc`, `2545b79`, `4c608bf` and `099cc8f`.
+No reading broke a promise. In 31 of the 32 runs, no guest that had entered SYNCED left it.
+In the other, of own oscillators on 2 cores, the worst guest had one dropout, of 0.7 s. That VM lost 2.3% of its time to its neighbours, the most of any run.
 
 **But on 2 cores, half of the guests once took 60 s to enter,** with either oscillator. A responder that has not run for 200 ms may use any core for a minute. On 2 full cores such a wait is ordinary.
 All four responders then stayed on one core, and the guests of that core never met one. The check had missed this, since its full hosts have 4 or 8 cores.
@@ -480,4 +481,4 @@ Since `4c608bf`, responders go back to their cores as soon as a guest goes unans
 | 256 guests on 4 cores | `4c608bf` | 72 | 0 | none; the slowest took 2.21 s |
 
 **So on 2 cores, about one recovery in 180 still misses the 3 s.** Its cause was not traced.
-One boot of 256 guests on `2545b79` took 3.85 s, of which the last agent needed 2.2 s to start.
+Two boots of 256 own oscillators took 3.85 and 3.02 s, on a VM that lost 1.6 and 1.8% of its time. In the first, the last agent needed 2.2 s to start.
