@@ -482,3 +482,10 @@ Since `4c608bf`, responders go back to their cores as soon as a guest goes unans
 
 **So on 2 cores, about one recovery in 180 still misses the 3 s.** Its cause was not traced.
 Two boots of 256 own oscillators took 3.85 and 3.02 s, on a VM that lost 1.6 and 1.8% of its time. In the first, the last agent needed 2.2 s to start.
+
+## After the last round
+
+`cotime mark` now tries the readers' old region before it believes a claim, so as root it reaches them after a copy has replaced their region. Without root, it can still exit 0 there. No whole round was run on that change.
+
+One live run of random faults (`tests/sim/live/test_random_faults.py`, seed 2348785033) then went back by 14 ms, and is **open**. The agents were dead, the guests were paused, their regions were cut to nothing,
+and the counter jumped back by 20 ms. By reading, the marker went to a region that the readers do not map. We left the test as it is, so it can draw this again.

@@ -272,3 +272,8 @@ With the shipped [chrony configuration](../docs/chrony.md), an emulated guest's 
 
 `bench/fleet_metrics/run.py --minutes 3 --speed 1`, once, with Prometheus 2.42 on 4 cores at commit a8505fc. It held 441,578 series on 0.46 cores and 1,458 MiB.
 No scrape failed, the slowest panel took 0.2 s at the median, and the alerts named exactly the eight faulty guests.
+
+## The last runs
+
+At 567a7d1, one run each: `reads`, `peers`, `outage/daemon`, `paths`, `cpu/256` and the commands, which docs/performance.md gives. `peers` ran through, so its earlier failures were the time limit that we had set, most likely.
+Shared ferrowind had a p99 of 109, 107 and 223 ns in three runs, and 239 in one before. 0.3.0 had 101 to 117 in six. So the usual run is level with 0.3.0, and about one in three has a guest with twice the error. That is not traced.

@@ -66,8 +66,8 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
     last_at_ = measurement.at;
   }
   // No delay is negative. A value that says so by a little has only met a quicker pair of cores.
-  value_ =
-      2 * std::abs(value_) < level_ + 2 * kLeastAsymmetry ? std::clamp(value_, -level_ / 2, level_ / 2) : 0;
+  const double half = std::max(level_, 0.0) / 2;
+  value_ = std::abs(value_) < half + kLeastAsymmetry ? std::clamp(value_, -half, half) : 0;
 
   // A fall of the round trip takes the asymmetry with it, unless the estimate shows that both directions
   // fell. The filter can show that only of an abrupt fall, such as a move to a nearer core.

@@ -143,12 +143,13 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   Predecessors found;
   holders.erase(owner(daemon_lock_path(path.parent_path())));  // It lets go of an old file by itself.
   for (auto& [pid, files] : holders) {
+    // A claim only excuses what cannot be reached, since a copy of a region has its original's.
+    for (const auto& [id, file] : files) void_once(id, file.link);
     std::erase_if(files, [&](const auto& file) {
       return !voided.contains(file.first) &&
              is_followed(path.parent_path() / fs::path{file.second.name}.filename());
     });
     if (files.empty()) continue;
-    for (const auto& [id, file] : files) void_once(id, file.link);
     const bool reached = std::ranges::includes(voided, files | std::views::keys);
     (reached ? found.voided : found.unvoided).push_back(pid);
   }
