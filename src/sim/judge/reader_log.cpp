@@ -138,6 +138,8 @@ void ReaderLog::check_hold(const Seen& seen) {
   const Seen& previous = memory_.previous;
   std::optional<Nanos>& limit = memory_.hold_limit;
   if (seen.bound != kUnbounded) {
+    // The truth has passed the value at which the clock was held. That is no correction, seen or unseen.
+    if (limit && memory_.peak_error > 0ns && previous.time < seen.before) memory_.peak_error = 0ns;
     limit.reset();
     return;
   }

@@ -135,6 +135,21 @@ TEST(Readings, TheTruthMayPassAnUnboundedClockButACorrectionFromThereIsWatched) 
   EXPECT_THAT(then(-400us, 1ms), ElementsAre(Promise::kOvershoot));
 }
 
+TEST(Readings, TheTruthMayPassAHeldClockWhileNobodyReadsIt) {
+  const auto broken = [](Nanos held, Nanos bounded, Nanos later) {
+    const auto spoil = [=](Nanos time, Observation& seen) {
+      seen.disruptions = time == 0s ? 0 : 1;
+      if (time == 2ms) Trial::hold_over(seen, held, kUnbounded);
+      if (time > 2ms) Trial::hold_over(seen, time == 4ms ? bounded : later, 1ms);
+    };
+    return Trial(outage(0.1, 20)).read(spoil, 2ms, 10ms).broken();
+  };
+  EXPECT_THAT(broken(15us, -400us, -400us), IsEmpty());
+  EXPECT_THAT(broken(15us, -400us, 1us), ElementsAre(Promise::kOvershoot));
+  EXPECT_THAT(broken(15us, 12us, -1us), ElementsAre(Promise::kOvershoot));
+  EXPECT_THAT(broken(-15us, 1us, 1us), ElementsAre(Promise::kOvershoot));
+}
+
 TEST(Readings, AJumpAcrossZeroBetweenTwoReadingsIsNoOvershoot) {
   const auto paused_until = [](double until) {
     const auto spoil = [](Nanos time, Observation& seen) {
