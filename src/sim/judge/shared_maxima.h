@@ -7,6 +7,7 @@
 #include <cstdint>
 
 #include "base/time.h"
+#include "clock/epoch.h"
 
 namespace cotime::sim {
 
@@ -38,15 +39,18 @@ class SharedMaxima {
         return host_time(slots_.at(slot).time_ns.load(std::memory_order_acquire));
       };
       floors_ = {.in_epoch = load(slot_)};
-      for (std::size_t slot = 0; slot < slot_; ++slot)
-        floors_.in_earlier_epochs = std::max(floors_.in_earlier_epochs, load(slot));
+      for (std::size_t slot = 0; slot < kSlots && epoch_in(slot) != 0; ++slot) {
+        if (rank(slot) < rank(slot_))
+          floors_.in_earlier_epochs = std::max(floors_.in_earlier_epochs, load(slot));
+      }
     }
 
     Floors raise(std::uint64_t epoch, HostTime time) {
       if (ns(time) == 0) return floors_;
       if (const std::size_t slot = slot_of(epoch); slot != slot_) {
-        floors_ = {.in_earlier_epochs =
-                       slot > slot_ ? std::max(floors_.in_epoch, floors_.in_earlier_epochs) : HostTime{}};
+        floors_ = {.in_earlier_epochs = rank(slot) > rank(slot_)
+                                            ? std::max(floors_.in_epoch, floors_.in_earlier_epochs)
+                                            : HostTime{}};
         slot_ = slot;
       }
       std::atomic<std::int64_t>& latest = slots_.at(slot_).time_ns;
@@ -57,9 +61,19 @@ class SharedMaxima {
     }
 
    private:
+    [[nodiscard]] std::uint64_t epoch_in(std::size_t slot) const { return slots_.at(slot).epoch.load(); }
+
+    // Epochs follow each other as they were first read, with one exception. A page that ends before its clock
+    // is set gets its time from its successor, and so may be read second. Its id is one step lower.
+    [[nodiscard]] std::size_t rank(std::size_t slot) const {
+      for (std::size_t other = 0; other < slot; ++other)
+        if (epoch_in(other) == epoch_in(slot) + clock::kNextSetting) return 2 * other;
+      return 2 * slot + 1;
+    }
+
     // The last slot takes every epoch for which there is no other.
     std::size_t slot_of(std::uint64_t epoch) {
-      if (slots_.at(slot_).epoch.load(std::memory_order_relaxed) == epoch) return slot_;
+      if (epoch_in(slot_) == epoch) return slot_;
       std::size_t slot = 0;
       for (; slot + 1 < kSlots; ++slot) {
         std::uint64_t found = 0;

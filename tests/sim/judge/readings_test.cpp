@@ -326,20 +326,32 @@ TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
   EXPECT_THAT(broken(loss + no_agent, &Observation::floor), ElementsAre(Promise::kOrder));
 }
 
+// The floors in its epoch, and in earlier ones.
+std::pair<std::int64_t, std::int64_t> read(SharedMaxima::View& view, std::uint64_t epoch, std::int64_t time) {
+  view.look();
+  const auto floors = view.raise(epoch, host_time(time));
+  return {ns(floors.in_epoch), ns(floors.in_earlier_epochs)};
+}
+
 TEST(Epochs, AReaderThatStaysInTheOldOneIsNotHeldToTheNew) {
   SharedMaxima maxima{};
   SharedMaxima::View stays(maxima);
   SharedMaxima::View follows(maxima);
-  const auto read = [](SharedMaxima::View& view, std::uint64_t epoch, std::int64_t time) {
-    view.look();
-    const auto floors = view.raise(epoch, host_time(time));
-    return std::pair{ns(floors.in_epoch), ns(floors.in_earlier_epochs)};
-  };
   EXPECT_EQ(read(stays, 7, 10), std::pair(0L, 0L));
   EXPECT_EQ(read(follows, 7, 20), std::pair(10L, 0L));
   EXPECT_EQ(read(follows, 8, 50), std::pair(0L, 20L));
   EXPECT_EQ(read(stays, 7, 30), std::pair(20L, 0L));
   EXPECT_EQ(read(follows, 8, 60), std::pair(50L, 30L));
+}
+
+TEST(Epochs, TheOldOneComesFirstThoughItIsReadSecond) {
+  SharedMaxima maxima{};
+  SharedMaxima::View stays(maxima);
+  SharedMaxima::View follows(maxima);
+  EXPECT_EQ(read(follows, 7 + clock::kNextSetting, 50), std::pair(0L, 0L));
+  EXPECT_EQ(read(stays, 7, 30), std::pair(0L, 0L));
+  EXPECT_EQ(read(stays, 7, 40), std::pair(30L, 0L));
+  EXPECT_EQ(read(follows, 7 + clock::kNextSetting, 60), std::pair(50L, 40L));
 }
 
 }  // namespace
