@@ -395,7 +395,7 @@ Nearly all of it needed a lost file and at least one more fault.
 | A guest scribbled on its region, and a copy replaced that file. Its agent then refused the region for good | | **open** at round 13 |
 | Once, a daemon's restart of 390 ms on a full host cost a guest a dropout | 0.2 s | before the daemon had several responders; not since |
 
-A few `CotimeGuestRebooted` alerts were missing in rounds 3, 5 and 7, on hosts that also had breaches. That was not traced.
+A few `CotimeGuestRebooted` alerts were missing in rounds 3, 5 and 7, on hosts that also had breaches. They were [traced later](monitoring.md#reboots-that-no-scrape-saw).
 
 
 ### Checks that were changed
@@ -459,7 +459,7 @@ No reading went back or lay outside its bound, and none of 79,086 acknowledged s
   The copy still said that an agent had led the readers over, as one had at an earlier loss. So the tool left the readers' own region alone. One guest stayed SYNCED through three markers,
   and had its dropout 25 s after the first. Its counter ran on, so no reading was wrong, but a frozen counter would have made them so. `copied-region.toml` shows it in 20 s. It is **open.**
 - **A mixed host had six dropouts with no fault, and five recoveries of 3.4 to 6.4 s.** In each, both the agent and the daemon were those of 0.3.0. That VM had lost 6% of its time to its neighbours.
-- **Five `CotimeGuestRebooted` alerts were missing,** after a power cut at second 38. The rule needs a scrape at which the count of rounds has fallen. We did not trace why none had.
+- **Five `CotimeGuestRebooted` alerts were missing,** after a power cut at second 38. The rule needs a scrape at which the count of rounds has fallen. [There was none, since the guests had already run more rounds than before](monitoring.md#reboots-that-no-scrape-saw). It is fixed.
 
 Three findings that were open at round 13 did not come again, but nothing was changed for them: the guest that nobody vouches for, and the two agents that ended.
 

@@ -130,3 +130,22 @@ a series for each host took 17 to 22 ms. So the fleet's graphs read recording ru
 guests' series, since they must name guests or count them now, and they are the slowest that remain.
 
 Debian has no Grafana package, so the dashboard's queries have been run but it has never been drawn.
+
+## Reboots that no scrape saw
+
+**The problem.** After a host's power cut, the independent check missed `CotimeGuestRebooted` for 5 of its 24 guests. The rule was `resets(cotime_guest_rounds_total[5m]) > 0`.
+
+**The trace.** The kept alerts show two failed scrapes, so 30 s lay between the samples around the cut. All 12 guests on an own oscillator were named at the next evaluation.
+Of the 12 on a shared one, only one was, and six more at a later fault. The three misses that we could judge again from earlier rounds were on shared oscillators too.
+Such a guest settles at 8 rounds a second, but runs many times as many while it is not SYNCED. So a short, troubled life can count more rounds than the long, quiet one before it, and the count
+never seems to fall. The counts themselves were not kept, so we made that happen under a real Prometheus, and the alert stayed silent. The checker was right.
+
+The same reasoning gave two more misses. A host that is away for over 5 minutes leaves no earlier sample in the window. And one dropout before a reboot and one after it are no `increase`.
+
+| option | verdict |
+|---|---|
+| Export the age of the counts, and alert while it is under 5 minutes | It fires for every first boot too |
+| Export a count of boots | A power cut clears it, unless it is flushed to a disk |
+| Export the random id with which the counts began, and alert when it changes | Chosen. Agents already report it, those of 0.3.0 too |
+
+The rule looks back for an hour, which is 3.5 million samples an evaluation for 9,600 guests. A day would be 83 million.

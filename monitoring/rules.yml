@@ -68,21 +68,35 @@ groups:
 
   - name: cotime-guests
     rules:
+      # A guest's counts outlast its agent, and start again only when it boots. The second line bridges a host's
+      # outage, and the third is for a daemon of release 0.3.0, which has no boot id.
+      - record: guest:cotime_rebooted:5m
+        expr: >-
+          changes(cotime_guest_boot_id[5m]) > 0
+          or cotime_guest_boot_id != last_over_time(cotime_guest_boot_id[1h] offset 5m)
+          or resets(cotime_guest_rounds_total[5m]) > 0
       # A counter, so that it also fires for a dropout that began and ended between two scrapes.
+      # After a reboot the whole count is new, even if it is the same as before.
       - alert: CotimeGuestDroppedOut
-        expr: increase(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m]) > 0
+        expr: >-
+          increase(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m]) > 0
+          or cotime_guest_dropouts_by_cause_total{cause!="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left SYNCED: {{ $labels.cause }}"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout
       - alert: CotimeGuestPlannedDropout
-        expr: increase(cotime_guest_dropouts_by_cause_total{cause="marker"}[5m]) > 0
+        expr: >-
+          increase(cotime_guest_dropouts_by_cause_total{cause="marker"}[5m]) > 0
+          or cotime_guest_dropouts_by_cause_total{cause="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was paused or restored, and marked"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestplanneddropout
       - alert: CotimeGuestFoundWrong
-        expr: increase(cotime_guest_wrong_stretches_total[5m]) > 0
+        expr: >-
+          increase(cotime_guest_wrong_stretches_total[5m]) > 0
+          or cotime_guest_wrong_stretches_total > 0 and on (instance, guest) guest:cotime_rebooted:5m
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} gave readings that it later took back; `cotime events` says when"
@@ -128,15 +142,16 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} waits for `cotime new-epoch`"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestneedsnewepoch
-      # A guest's counts outlast its agent, and start again only when it boots.
       - alert: CotimeGuestRebooted
-        expr: resets(cotime_guest_rounds_total[5m]) > 0
+        expr: guest:cotime_rebooted:5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} booted again"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted
       - alert: CotimeGuestAssumptionFalse
-        expr: increase(cotime_guest_contradictions_total[5m]) > 0
+        expr: >-
+          increase(cotime_guest_contradictions_total[5m]) > 0
+          or cotime_guest_contradictions_total > 0 and on (instance, guest) guest:cotime_rebooted:5m
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left its envelope or its declared floors"

@@ -207,6 +207,60 @@ tests:
             exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted"}
       - {eval_time: 2m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
 
+  - name: a power cut after which no count is lower than before, and a neighbour that stayed up
+    interval: 15s
+    input_series:
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="press"}', values: 7x3 stale _ 5x40}
+      - {series: 'cotime_guest_rounds_total{job="cotime",instance="north",guest="press"}', values: 300+120x3 stale _ 2000+120x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="agent_down"}', values: 1x3 stale _ 1x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="marker"}', values: 1x3 stale _ 1x40}
+      - {series: 'cotime_guest_wrong_stretches_total{job="cotime",instance="north",guest="press"}', values: 1x3 stale _ 1x40}
+      - {series: 'cotime_guest_contradictions_total{job="cotime",instance="north",guest="press"}', values: 1x3 stale _ 1x40}
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="lathe"}', values: 9x3 stale _ 9x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="lathe",cause="agent_down"}', values: 1x3 stale _ 1x40}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: CotimeGuestRebooted
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted"}
+      - eval_time: 2m
+        alertname: CotimeGuestDroppedOut
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, cause: agent_down, severity: critical}
+            exp_annotations: {summary: "press on north left SYNCED: agent_down", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+      - eval_time: 2m
+        alertname: CotimeGuestPlannedDropout
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, cause: marker, severity: info}
+            exp_annotations: {summary: "press on north was paused or restored, and marked", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestplanneddropout"}
+      - eval_time: 2m
+        alertname: CotimeGuestFoundWrong
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
+      - eval_time: 2m
+        alertname: CotimeGuestAssumptionFalse
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "press on north left its envelope or its declared floors", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestassumptionfalse"}
+      - {eval_time: 8m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
+    promql_expr_test:
+      - {eval_time: 8m, expr: "guest:cotime_rebooted:5m", exp_samples: []}
+
+  - name: a power cut of 20 minutes, and a guest that boots for the first time
+    interval: 1m
+    input_series:
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="press"}', values: 7x3 stale _x19 5x10}
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="lathe"}', values: _x24 9x10}
+    alert_rule_test:
+      - eval_time: 25m
+        alertname: CotimeGuestRebooted
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+            exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted"}
+      - {eval_time: 31m, alertname: CotimeGuestRebooted, exp_alerts: []}
+
   - name: one guest holds over, and its neighbour's agent dies
     interval: 15s
     input_series:

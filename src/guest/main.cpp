@@ -37,7 +37,8 @@ void declare_timing(CLI::App& app, Options& options) {
            options.sync.auto_rate = rate == "auto";
            if (double hz = 0; CLI::detail::lexical_cast(rate, hz)) options.sync.period = sync::period_for(hz);
          },
-         "Rounds a second; auto is 128 on an own oscillator, and down to 8 on a shared one")
+         "Rounds a second; auto is 128 on an own oscillator (down to 32 on a busy host), and down to 8 on a "
+         "shared one")
       ->check(config::word_or("auto", config::between(1, 1024)))
       ->default_str("auto");
   for (const Path path : kPaths) {

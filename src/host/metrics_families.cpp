@@ -91,6 +91,9 @@ void add_system_clock(Families& out, const cotime_standing& clock) {
 
 // These stay true when the agent falls silent.
 void add_counts(Families& out, const records::GuestReport& report) {
+  // A count may pass its old value between two scrapes, so a fall is no sure sign. Cut to fit a double.
+  out.add("cotime_guest_boot_id", "A random number that changes when the guest's counts start again.",
+          static_cast<std::uint32_t>(report.first_agent_id));
   out.add("cotime_guest_rounds_total", "Sync rounds.", report.rounds);
   out.add("cotime_guest_dropouts_total", "Times that the guest left SYNCED, for any cause.", report.dropouts);
   for (std::size_t i = 0; i < records::kCauseNames.size(); ++i) {

@@ -6,7 +6,7 @@ import urllib.request
 import pytest
 from prometheus import Prometheus, dashboard_panels
 from rig import cotime, wait_for
-from test_metrics import scrape_synced
+from test_metrics import press, scrape, scrape_synced
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
 
@@ -41,6 +41,27 @@ def test_alerts_name_the_right_host_and_guest_and_every_panel_shows_something(pl
     plant.start_agent("press", "--lane-floor-to-host-ns", 100_000)  # So that there are discards to show.
     for panel in dashboard_panels():
         wait_for(lambda: prometheus.draw(panel, "north", 3600), 30, f"series in {panel['title']!r}")
+
+
+def test_a_power_cut_shows_as_a_reboot_though_no_scrape_saw_the_counts_fall(plant, address):
+    prometheus = Prometheus(plant.folder, plant.free_address(), {"north": address}, speed=15)
+    plant.processes.append(prometheus.process)
+    wait_for(lambda: prometheus.value("count_over_time(cotime_guest_dropouts_total[1m])") >= 4, 60, "scrapes")
+    before = press(scrape(address), "rounds_total")
+
+    for process in (plant.daemon, *plant.agents.values()):
+        plant.kill(process)
+    for file in (*plant.regions.iterdir(), *plant.folder.glob("*.clock*")):
+        file.unlink()
+    unscraped = plant.free_address()
+    plant.start_daemon(unscraped)
+    plant.boot("press", "--sync-hz", 1024)
+    wait_for(lambda: (press(scrape(unscraped), "rounds_total") or 0) > before + 128, 30, "more rounds")
+    plant.kill(plant.daemon)
+    plant.start_daemon(address)
+
+    wait_for(lambda: ("CotimeGuestRebooted", "north", "press") in prometheus.firing(), 15, "alert")
+    assert prometheus.value("resets(cotime_guest_rounds_total[5m])") == 0
 
 
 def test_the_page_is_compressed_for_a_scraper_that_asks(address):
