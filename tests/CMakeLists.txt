@@ -16,13 +16,19 @@ function(cotime_check name label)
     ${given_PROPERTIES})
 endfunction()
 
-# cotime_test(name [dependencies...]) makes one GoogleTest program from this folder's *_test.cpp files.
-# They carry the label "unit", and also run under the sanitizers.
+# cotime_test(name [OPTIMISED] [dependencies...]) makes one GoogleTest program from this folder's *_test.cpp files.
+# They carry the label "unit", and also run under the sanitizers. Their own code gets -O1, which compiles in half the
+# time. OPTIMISED keeps the product's flags, for tests that race or time the product's inline code.
 function(cotime_test name)
+  cmake_parse_arguments(PARSE_ARGV 1 given OPTIMISED "" "")
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main rapidcheck Threads::Threads)
+  target_link_libraries(${name}_test PRIVATE ${given_UNPARSED_ARGUMENTS} GTest::gmock_main rapidcheck Threads::Threads)
+  cotime_unity(${name}_test)
+  if(NOT given_OPTIMISED)
+    target_compile_options(${name}_test PRIVATE $<$<CONFIG:Release>:-O1>)
+  endif()
   set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
   add_dependencies(unit_tests ${name}_test)
   # Two cores, or threads would seldom race.

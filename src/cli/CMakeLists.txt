@@ -15,6 +15,7 @@ cotime_library(cli
   nlohmann_json::nlohmann_json
   PkgConfig::PCAP
 )
+cotime_unity(cotime_cli)
 
 add_executable(cotime_tool main.cpp)
 add_dependencies(cotime_tool cotime-libvirt)

@@ -18,7 +18,7 @@ namespace {
 
 using nlohmann::json;
 
-struct Arguments {
+struct AttachArguments {
   std::string name;
   std::filesystem::path xml;
   bool all = false;
@@ -50,7 +50,7 @@ struct Edit {
   std::function<bool(vm::Definition&)> make;  // False if there was nothing to change.
 };
 
-void say(const Arguments& arguments, const json& result) {
+void say(const AttachArguments& arguments, const json& result) {
   if (arguments.json) return;
   fmt::print("{} is {}.{}\n", result["name"].get<std::string>(), result["state"].get<std::string>(),
              result["restart_needed"]
@@ -79,7 +79,7 @@ json edit_file(const std::filesystem::path& file, const Edit& edit) try {
   throw BadInput(fmt::format("{}: {}", file == "-" ? "standard input" : file.string(), error.what()));
 }
 
-int edit_all(const Arguments& arguments, Libvirt& libvirt, const Edit& edit) {
+int edit_all(const AttachArguments& arguments, Libvirt& libvirt, const Edit& edit) {
   json results = json::array();
   int worst = kExitFine;
   for (const vm::Domain& domain : libvirt->domains()) {
@@ -95,7 +95,7 @@ int edit_all(const Arguments& arguments, Libvirt& libvirt, const Edit& edit) {
   return worst;
 }
 
-int run(const Arguments& arguments, Libvirt& libvirt, const Edit& edit) {
+int run(const AttachArguments& arguments, Libvirt& libvirt, const Edit& edit) {
   if (arguments.all) return edit_all(arguments, libvirt, edit);
   if (arguments.xml == "-" && arguments.json) throw BadInput("--xml - prints the definition, and so no JSON");
   const json result = arguments.xml.empty() ? edit_domain(libvirt, libvirt->domain(arguments.name), edit)
@@ -105,13 +105,13 @@ int run(const Arguments& arguments, Libvirt& libvirt, const Edit& edit) {
   return kExitFine;
 }
 
-void require_one_choice(const Arguments& arguments, std::string_view choices) {
+void require_one_choice(const AttachArguments& arguments, std::string_view choices) {
   if (std::ranges::count(std::array{!arguments.name.empty(), !arguments.xml.empty(), arguments.all}, true) !=
       1)
     throw BadInput(fmt::format("give one of {}", choices));
 }
 
-int attach(const Arguments& arguments) {
+int attach(const AttachArguments& arguments) {
   require_one_choice(arguments, "a VM's name, --xml FILE and --all");
   constexpr std::int64_t kLeastHz = 100'000'000;
   constexpr std::int64_t kMostHz = 100'000'000'000;
@@ -138,13 +138,13 @@ int attach(const Arguments& arguments) {
   return run(arguments, libvirt, {"attached", make});
 }
 
-int detach(const Arguments& arguments) {
+int detach(const AttachArguments& arguments) {
   require_one_choice(arguments, "a VM's name and --xml FILE");
   Libvirt libvirt(arguments.uri);
   return run(arguments, libvirt, {"detached", vm::detach});
 }
 
-Command& choose_vm(Command& command, Arguments& arguments) {
+Command& choose_vm(Command& command, AttachArguments& arguments) {
   return command.option("name", arguments.name, "The VM's name or UUID")
       .option(
           "--xml", arguments.xml,
@@ -157,7 +157,7 @@ Command& choose_vm(Command& command, Arguments& arguments) {
 
 void add_attach_commands(Command& tool) {
   auto attaching = tool.subcommand("attach", "On a host: give a libvirt VM what it needs for cotime");
-  auto& arguments = attaching.arguments<Arguments>();
+  auto& arguments = attaching.arguments<AttachArguments>();
   choose_vm(attaching, arguments)
       .flag("--all", arguments.all, "Instead, every VM that libvirt has a definition of")
       .option("--carrier", arguments.carrier, "pmem, the default, or ivshmem for the shared ring as well")

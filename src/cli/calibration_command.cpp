@@ -13,7 +13,7 @@ namespace {
 
 constexpr std::chrono::seconds kTimeout{45};  // The agent gives up first, and says why.
 
-struct Arguments {
+struct CalibrationArguments {
   std::filesystem::path clock;
   bool json = false;
 };
@@ -43,7 +43,7 @@ void print(const nlohmann::json& record) {
 
 void add(Command& calibration, const std::string& name, const std::string& help) {
   Command command = calibration.subcommand(name, help);
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<CalibrationArguments>();
   command.clock(arguments.clock).json(arguments.json).runs([&arguments, name] {
     const auto record = ask(arguments.clock, "calibration." + name);
     if (record.is_null()) {

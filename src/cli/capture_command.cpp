@@ -13,14 +13,14 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct Arguments {
+struct CaptureArguments {
   std::filesystem::path clock;
   std::filesystem::path file;
   double seconds = 1;
   bool json = false;
 };
 
-int capture(const Arguments& arguments) {
+int capture(const CaptureArguments& arguments) {
   const bool piped = arguments.file == "-";
   if (piped && arguments.json) throw BadInput("--json and the capture cannot both go to stdout");
 
@@ -52,7 +52,7 @@ int capture(const Arguments& arguments) {
 
 void add_capture_command(Command& tool) {
   Command command = tool.subcommand("capture", "Record the guest's exchanges in a pcap file");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<CaptureArguments>();
   command.required("file", arguments.file, "Where to write, or - for stdout")
       .seconds("--seconds", arguments.seconds, 0.001, 86400, "For how long")
       .clock(arguments.clock)

@@ -9,12 +9,12 @@
 namespace cotime::cli {
 namespace {
 
-struct Arguments {
+struct DoctorArguments {
   Subject subject;
   bool json = false;
 };
 
-int examine(const Command& command, Arguments& arguments) {
+int examine(const Command& command, DoctorArguments& arguments) {
   const nlohmann::json survey = arguments.subject.survey(command);
   std::vector<Finding> findings = diagnose(survey);
   const bool ok = !any_broken(findings);
@@ -34,7 +34,7 @@ int examine(const Command& command, Arguments& arguments) {
 
 void add_doctor_command(Command& tool) {
   Command command = tool.subcommand("doctor", "Check each link from the reference to the application");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<DoctorArguments>();
   arguments.subject.declare(command);
   command.json(arguments.json).runs([command, &arguments] { return examine(command, arguments); });
 }

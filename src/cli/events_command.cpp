@@ -21,7 +21,7 @@ namespace {
 namespace fs = std::filesystem;
 using nlohmann::json;
 
-struct Arguments {
+struct EventsArguments {
   Subject subject;
   fs::path state;
   std::string guest;
@@ -33,7 +33,7 @@ struct Arguments {
   bool json = false;
 };
 
-Period period_of(const Command& command, const Arguments& arguments) {
+Period period_of(const Command& command, const EventsArguments& arguments) {
   constexpr Nanos kAround = std::chrono::minutes{5};
   const Nanos now = utc_now();
   Period period;
@@ -50,7 +50,7 @@ Period period_of(const Command& command, const Arguments& arguments) {
 }
 
 // A question about a period gets the whole answer.
-std::size_t most_events(const Command& command, const Arguments& arguments) {
+std::size_t most_events(const Command& command, const EventsArguments& arguments) {
   if (arguments.last < 0) throw BadInput("--last must not be negative");
   const bool whole_period = !command.given("--last") && (command.given("--at") || command.given("--since"));
   return arguments.last == 0 || whole_period ? SIZE_MAX : static_cast<std::size_t>(arguments.last);
@@ -65,7 +65,7 @@ fs::path agents_state(const fs::path& clock) {
   }
 }
 
-void show_guests_log(const Arguments& arguments, const Period& period, std::size_t most) {
+void show_guests_log(const EventsArguments& arguments, const Period& period, std::size_t most) {
   if (!arguments.guest.empty())
     throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
   std::vector<json> events = monitor::read_events(
@@ -86,7 +86,7 @@ void show_guests_log(const Arguments& arguments, const Period& period, std::size
   }
 }
 
-void show_hosts_log(const Command& command, const Arguments& arguments, const Period& period,
+void show_hosts_log(const Command& command, const EventsArguments& arguments, const Period& period,
                     std::size_t most) {
   if (arguments.exchanges)
     throw BadInput("the exchanges are in the guest's own log; run `cotime events --exchanges` there");
@@ -101,7 +101,7 @@ void show_hosts_log(const Command& command, const Arguments& arguments, const Pe
   fmt::print("{}", host_events_text(events));
 }
 
-int show_events(const Command& command, const Arguments& arguments) {
+int show_events(const Command& command, const EventsArguments& arguments) {
   const Period period = period_of(command, arguments);
   const std::size_t most = most_events(command, arguments);
   if (!arguments.state.empty() && !fs::is_directory(arguments.state))
@@ -120,7 +120,7 @@ int show_events(const Command& command, const Arguments& arguments) {
 void add_events_command(Command& tool) {
   Command command =
       tool.subcommand("events", "On a host, list its guests' dropouts; in a guest, its changes of status");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<EventsArguments>();
   arguments.subject.declare(command);
   command.option("guest,--guest", arguments.guest, "On a host, only this guest")
       .option("--at", arguments.at,

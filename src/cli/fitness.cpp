@@ -57,7 +57,7 @@ Finding check_cpus(const json& cpus) {
 }
 
 // Each stamp may be anywhere within its read, so a read's cost goes into the bound.
-Finding check_reference(const json& cost) {
+Finding check_reference_cost(const json& cost) {
   const std::string detail = "a read takes " + span_text(cost);
   if (cost < kSyncedLimit.count() / 2) return {"reference", kOk, detail};
   return {"reference", kBroken, detail + ", which is over half of the 1 us",
@@ -186,7 +186,7 @@ std::vector<Finding> judge_fitness(const json& measured) {
     return findings;
   }
   if (measured.contains("reference_read_ns"))
-    findings.push_back(check_reference(measured.at("reference_read_ns")));
+    findings.push_back(check_reference_cost(measured.at("reference_read_ns")));
   if (measured.contains("clock_read_ns")) {
     findings.push_back({"read", kOk,
                         fmt::format("cotime_now takes {}, and clock_gettime {}",

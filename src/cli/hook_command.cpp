@@ -10,13 +10,13 @@
 namespace cotime::cli {
 namespace {
 
-struct Arguments {
+struct HookArguments {
   std::string operation;
   std::int64_t daemon = 0;
   vm::Places places;
 };
 
-int hook(const Arguments& arguments) {
+int hook(const HookArguments& arguments) {
   const vm::Definition definition({std::istreambuf_iterator<char>(std::cin), {}});
   vm::run_hook(arguments.operation, definition, arguments.daemon, arguments.places);
   return kExitFine;
@@ -26,7 +26,7 @@ int hook(const Arguments& arguments) {
 
 void add_hook_command(Command& tool) {
   auto command = tool.subcommand("hook", "For libvirt's QEMU hook, with a VM's XML on standard input");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<HookArguments>();
   command.required("operation", arguments.operation, "libvirt's word for the step, such as prepare")
       .required("--daemon", arguments.daemon, "The pid of libvirt's daemon")
       .option("--root", arguments.places.root, "Where the hook's folders run/ and var/ are")

@@ -14,7 +14,7 @@
 namespace cotime::cli {
 namespace {
 
-struct Arguments {
+struct MarkArguments {
   std::string name;
   bool all = false;
   std::filesystem::path regions;
@@ -28,7 +28,7 @@ std::uint64_t raise_marker(const std::filesystem::path& folder, const std::strin
   return records::raise_marker(region.as<transport::GuestRegion>().host_status);
 }
 
-int mark(const Arguments& arguments) {
+int mark(const MarkArguments& arguments) {
   if (arguments.all == !arguments.name.empty()) throw BadInput("give either a guest's name or --all");
   const auto folder = canonical_folder(arguments.regions);
   auto markers = nlohmann::json::object();
@@ -64,7 +64,7 @@ int mark(const Arguments& arguments) {
 void add_mark_command(Command& tool) {
   auto command =
       tool.subcommand("mark", "On a host, before a guest resumes: say that its counter froze or jumped");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<MarkArguments>();
   command.option("name", arguments.name, "The guest")
       .flag("--all", arguments.all, "Every guest")
       .regions(arguments.regions)

@@ -21,7 +21,7 @@ using transport::GuestRegion;
 
 constexpr auto kPatience = 5s;
 
-struct Arguments {
+struct NewEpochArguments {
   std::string name;
   std::filesystem::path clock;
   std::filesystem::path regions;
@@ -82,7 +82,7 @@ std::string result_text(const json& result) {
                      result.at("epoch").dump());
 }
 
-int start_in_all(const Arguments& arguments) {
+int start_in_all(const NewEpochArguments& arguments) {
   const json results = consent_from_host(arguments.regions, transport::guest_names(arguments.regions));
   std::vector<Row> rows;
   for (const auto& guest : results.items()) rows.push_back({guest.key(), result_text(guest.value())});
@@ -93,7 +93,7 @@ int start_in_all(const Arguments& arguments) {
              : kExitCheckFailed;
 }
 
-int start_new_epoch(const Command& command, const Arguments& arguments) {
+int start_new_epoch(const Command& command, const NewEpochArguments& arguments) {
   const bool named = !arguments.name.empty();
   if ((named && arguments.all) || command.given(named || arguments.all ? "--clock" : "--regions"))
     throw BadInput("on a host, give a guest's name or --all; in a guest, give at most --clock");
@@ -109,7 +109,7 @@ int start_new_epoch(const Command& command, const Arguments& arguments) {
 
 void add_new_epoch_command(Command& tool) {
   Command command = tool.subcommand("new-epoch", "Let a guest that is far ahead of its host start afresh");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<NewEpochArguments>();
   command.option("name", arguments.name, "On a host: the guest")
       .flag("--all", arguments.all, "On a host: every guest that waits for it")
       .clock(arguments.clock)

@@ -8,12 +8,12 @@
 namespace cotime::cli {
 namespace {
 
-struct Arguments {
+struct NowArguments {
   std::filesystem::path clock;
   bool json = false;
 };
 
-int show_now(const Arguments& arguments) {
+int show_now(const NowArguments& arguments) {
   const nlohmann::json reading = take_reading(arguments.clock);
   if (arguments.json) {
     print_json(reading);
@@ -35,7 +35,7 @@ int show_now(const Arguments& arguments) {
 
 void add_now_command(Command& tool) {
   Command command = tool.subcommand("now", "Read the guest's clock once, as an application does");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<NowArguments>();
   command.clock(arguments.clock).json(arguments.json).runs([&arguments] { return show_now(arguments); });
 }
 

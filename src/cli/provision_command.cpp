@@ -19,7 +19,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-struct Arguments {
+struct ProvisionArguments {
   std::string name;
   std::string carrier = "ivshmem";
   std::string group;
@@ -44,7 +44,7 @@ fs::path share(const fs::path& file, std::optional<gid_t> qemu_group) {
   return alias.value_or(file);
 }
 
-int remove_guest(const Arguments& arguments, const fs::path& region) {
+int remove_guest(const ProvisionArguments& arguments, const fs::path& region) {
   if (const auto users = vm::users_of(region); !users.empty()) {
     throw BadInput(fmt::format("{} is in use by process {}. Shut that guest down first", region.string(),
                                fmt::join(users, ", ")));
@@ -59,7 +59,7 @@ int remove_guest(const Arguments& arguments, const fs::path& region) {
   return kExitFine;
 }
 
-void print_devices(const Arguments& arguments, const fs::path& region, const vm::Devices& devices) {
+void print_devices(const ProvisionArguments& arguments, const fs::path& region, const vm::Devices& devices) {
   const bool for_libvirt = devices.carrier == transport::Carrier::kIvshmem && devices.region != region;
   if (arguments.json) {
     nlohmann::json result{{"name", arguments.name},
@@ -81,7 +81,7 @@ void print_devices(const Arguments& arguments, const fs::path& region, const vm:
   fmt::print("For QEMU:\n\n{}", vm::as_shell_lines(qemu_arguments(devices)));
 }
 
-int provision(const Arguments& arguments) {
+int provision(const ProvisionArguments& arguments) {
   const fs::path folder = canonical_folder(arguments.regions);
   if (arguments.remove) return remove_guest(arguments, existing_region(folder, arguments.name));
   const fs::path region = transport::guest_path(folder, arguments.name);
@@ -106,7 +106,7 @@ int provision(const Arguments& arguments) {
 void add_provision_command(Command& tool) {
   auto command = tool.subcommand("provision",
                                  "On a host without libvirt: make a VM's region, and print its QEMU devices");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<ProvisionArguments>();
   command.required("name", arguments.name, "The guest")
       .option("--carrier", arguments.carrier, "ivshmem, or pmem, which is cached and survives a restore")
       .option("--group", arguments.group, "A group of the user that QEMU runs as")

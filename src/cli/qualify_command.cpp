@@ -25,7 +25,7 @@ using nlohmann::json;
 
 constexpr double kDefaultSeconds = 20;
 
-struct Arguments {
+struct QualifyArguments {
   Subject subject;
   bool host = false;
   std::string vm;
@@ -56,7 +56,7 @@ void check_usage(const Command& command) {
 }
 
 // A host that is yet to be rolled out has nothing of cotime's, so any machine without a guest's files is one.
-bool in_guest(const Command& command, const Arguments& arguments) {
+bool in_guest(const Command& command, const QualifyArguments& arguments) {
   if (any_given(command,
                 {"--host", "--regions", "--vm", "--guest", "--reference", "--steering-limit-ppm", "--cpu"}))
     return false;
@@ -64,7 +64,7 @@ bool in_guest(const Command& command, const Arguments& arguments) {
   return command.given("--clock") || clock != kDefaultClockPage || fs::exists(clock.parent_path());
 }
 
-std::vector<std::string> daemon_flags(const Command& command, const Arguments& arguments) {
+std::vector<std::string> daemon_flags(const Command& command, const QualifyArguments& arguments) {
   std::vector<std::string> flags;
   if (command.given("--reference")) flags.push_back("--reference=" + arguments.reference);
   if (command.given("--steering-limit-ppm"))
@@ -73,7 +73,7 @@ std::vector<std::string> daemon_flags(const Command& command, const Arguments& a
   return flags;
 }
 
-json measure_vm(const Arguments& arguments, const Stopwatch& watch) {
+json measure_vm(const QualifyArguments& arguments, const Stopwatch& watch) {
   const auto hypervisor = vm::connect(arguments.uri);
   const vm::Domain domain = hypervisor->domain(arguments.vm);
   if (!domain.running || domain.paused)
@@ -89,7 +89,7 @@ json measure_vm(const Arguments& arguments, const Stopwatch& watch) {
   return measured;
 }
 
-json measure_subject(const Command& command, const Arguments& arguments, const Stopwatch& watch) {
+json measure_subject(const Command& command, const QualifyArguments& arguments, const Stopwatch& watch) {
   if (in_guest(command, arguments)) return measure_this_guest(arguments.subject.clock(), watch);
   if (command.given("--vm")) return measure_vm(arguments, watch);
   if (!command.given("--guest")) return measure_trial(daemon_flags(command, arguments), watch);
@@ -99,7 +99,7 @@ json measure_subject(const Command& command, const Arguments& arguments, const S
   return measure_named_guest(existing_region(arguments.subject.regions(), arguments.guest), pauser, watch);
 }
 
-Finding record(const json& measured, const Arguments& arguments) {
+Finding record(const json& measured, const QualifyArguments& arguments) {
   const Pass pass = judge_shared_oscillator(measured);
   try {
     if (pass == Pass::kRefuted) {
@@ -120,7 +120,7 @@ Finding record(const json& measured, const Arguments& arguments) {
           "For one, run `cotime qualify --vm NAME` on an attached KVM guest, without shortening --seconds."};
 }
 
-int qualify_subject(const Command& command, const Arguments& arguments) {
+int qualify_subject(const Command& command, const QualifyArguments& arguments) {
   check_usage(command);
   const platform::StopSignal stop;
   json measured =
@@ -147,7 +147,7 @@ int qualify_subject(const Command& command, const Arguments& arguments) {
 
 void add_qualify_command(Command& tool) {
   Command command = tool.subcommand("qualify", "Measure whether a host or a guest is fit, in under a minute");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<QualifyArguments>();
   arguments.subject.declare(command);
   command.flag("--host", arguments.host, "Judge this machine as a host, even if it has a clock page")
       .option("--vm", arguments.vm, "Watch this running VM, pause it for 2 s, and record the host's pass")

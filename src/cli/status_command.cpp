@@ -14,21 +14,21 @@
 namespace cotime::cli {
 namespace {
 
-struct Arguments {
+struct StatusArguments {
   Subject subject;
   bool json = false;
   bool watch = false;
   double interval_s = 1;
 };
 
-void show(const nlohmann::json& survey, const Arguments& arguments) {
+void show(const nlohmann::json& survey, const StatusArguments& arguments) {
   if (arguments.json) return print_json(survey);
   if (!arguments.watch) return fmt::print("{}", status_text(survey));
   const bool terminal = ::isatty(STDOUT_FILENO) != 0;
   fmt::print("{}{}\n", terminal ? "\x1b[H\x1b[J" : "", status_text(survey));
 }
 
-int show_status(const Command& command, Arguments& arguments) {
+int show_status(const Command& command, StatusArguments& arguments) {
   for (;;) {
     const nlohmann::json survey = arguments.subject.survey(command);
     // With neither an agent nor a page there is nothing to describe, so fail as `cotime now` does.
@@ -45,7 +45,7 @@ int show_status(const Command& command, Arguments& arguments) {
 
 void add_status_command(Command& tool) {
   Command command = tool.subcommand("status", "On a host, a row for each guest; in a guest, its own detail");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<StatusArguments>();
   arguments.subject.declare(command);
   command.json(arguments.json)
       .flag("--watch", arguments.watch, "Keep it up to date until interrupted")

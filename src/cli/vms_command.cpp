@@ -9,7 +9,7 @@
 namespace cotime::cli {
 namespace {
 
-struct Arguments {
+struct VmsArguments {
   std::string uri;
   vm::Places places;
   bool json = false;
@@ -20,7 +20,7 @@ std::string launch_text(const nlohmann::json& row) {
   return row["vouched"] ? "vouched for" : "not vouched for: " + row["trouble"].get<std::string>();
 }
 
-int list_vms(const Arguments& arguments) {
+int list_vms(const VmsArguments& arguments) {
   const nlohmann::json vms = vm::attached_vms(*vm::connect(arguments.uri), arguments.places);
   if (arguments.json) {
     print_json({{"vms", vms}});
@@ -40,7 +40,7 @@ int list_vms(const Arguments& arguments) {
 void add_vms_command(Command& tool) {
   auto command =
       tool.subcommand("vms", "On a host: list the attached VMs, and say why any is not vouched for");
-  auto& arguments = command.arguments<Arguments>();
+  auto& arguments = command.arguments<VmsArguments>();
   command.option("--connect", arguments.uri, "libvirt's URI; $LIBVIRT_DEFAULT_URI, else qemu:///system")
       .option("--root", arguments.places.root, "Where the hook's folder run/ is")
       .json(arguments.json)

@@ -15,6 +15,7 @@ add_executable(store_skipped_flush power_test.cpp)
 target_include_directories(store_skipped_flush PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(store_skipped_flush PRIVATE cotime_planted_skipped_flush cotime_sim_disk GTest::gmock_main)
 set_target_properties(store_skipped_flush PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+target_compile_options(store_skipped_flush PRIVATE $<$<CONFIG:Release>:-O1>)
 add_dependencies(unit_tests store_skipped_flush)
 cotime_check(store_skipped_flush unit COMMAND $<TARGET_FILE:store_skipped_flush> --gtest_filter=*EachStep*
   PROPERTIES PASS_REGULAR_EXPRESSION "an acknowledged record was lost")

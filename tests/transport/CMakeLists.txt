@@ -1,1 +1,1 @@
-cotime_test(transport cotime_transport)
+cotime_test(transport OPTIMISED cotime_transport)

@@ -7,3 +7,4 @@ cotime_library(sim_live
   fmt::fmt
   nlohmann_json::nlohmann_json
 )
+cotime_unity(cotime_sim_live EXCEPT actuator.cpp readers.cpp recorder.cpp senders.cpp)

@@ -16,7 +16,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr Nanos kRetryGap = 500us;
+constexpr Nanos kLookGap = 500us;
 
 // To an understudy, its cue. To the leader, the call for another; these queue, and carry the role.
 int cue() { return SIGRTMIN; }
@@ -46,7 +46,7 @@ void train_understudy(pid_t simulator, std::atomic<pid_t>& ready, const std::fun
   const pid_t parent = ::getpid();
   if (const pid_t understudy = ::fork(); understudy != 0)
     ::_exit(understudy < 0 ? kExitCannotRun : kExitFine);
-  while (::getppid() == parent) std::this_thread::sleep_for(kRetryGap);
+  while (::getppid() == parent) std::this_thread::sleep_for(kLookGap);
   become_child_of(simulator);
   ready = ::getpid();
   await_cue();
@@ -76,7 +76,7 @@ SchedulingGroup::SchedulingGroup(const std::vector<int>& cores, Understudies& un
 void SchedulingGroup::await(std::size_t role) const {
   while (understudies_.at(role) == 0) {
     throw_if_interrupted();
-    std::this_thread::sleep_for(kRetryGap);
+    std::this_thread::sleep_for(kLookGap);
   }
   if (understudies_.at(role) < 0) throw std::runtime_error("cannot start a process");
 }

@@ -1,4 +1,5 @@
 cotime_library(sim_report cotime_sim_judge nlohmann_json::nlohmann_json)
+cotime_unity(cotime_sim_report)
 
 # The page's parts are compiled in, so that the simulator needs no data files.
 foreach(part IN ITEMS html css js)

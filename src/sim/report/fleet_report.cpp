@@ -5,7 +5,7 @@
 namespace cotime::sim {
 namespace {
 
-constexpr std::size_t kListed = 1000;
+constexpr std::size_t kListedForFleet = 1000;
 
 auto badness(const Json& report) {
   return std::tuple{report["held"] != true, report["worst"]["avoidable_dropouts"]["value"],
@@ -42,7 +42,7 @@ void merge(const Json& host, Json& fleet) {
   }
   for (const char* list : {"breaches", "broken_assumptions"}) {
     for (const Json& entry : host[list]) {
-      if (fleet[list].size() < kListed) fleet[list].push_back(with_seed(entry, host));
+      if (fleet[list].size() < kListedForFleet) fleet[list].push_back(with_seed(entry, host));
     }
   }
   for (const Json& fault : host["faults"]) {

@@ -18,7 +18,7 @@ constexpr double kLongestBurstSeconds = 0.2;
 // Long enough that a recovery, and the SYNCED that follows it, can be judged.
 constexpr Range kCalmSeconds{1.5, 6};
 
-constexpr std::array<std::string_view, 2> kDirections{"to_host", "to_guest"};
+constexpr std::array<std::string_view, 2> kWays{"to_host", "to_guest"};
 
 // No statement draws twice, since the order of a call's arguments is not fixed and a seed must replay
 // anywhere.
@@ -37,8 +37,8 @@ class PathDrawer {
 
     const double delay = random_.within({0, kMostBaseDelayNs});
     const double split = random_.fraction();
-    steady_delay(kDirections[0], delay * split);
-    steady_delay(kDirections[1], delay * (1 - split));
+    steady_delay(kWays[0], delay * split);
+    steady_delay(kWays[1], delay * (1 - split));
     if (random_.chance(0.4)) few_clean_samples();
     if (random_.chance(0.3)) bursts();
     if (random_.chance(0.3)) ramp(kMostBaseDelayNs - delay);
@@ -55,7 +55,7 @@ class PathDrawer {
   }
 
   double spread(double least, double most) { return least * std::pow(most / least, random_.fraction()); }
-  std::string_view either_direction() { return kDirections.at(random_.below(kDirections.size())); }
+  std::string_view either_direction() { return kWays.at(random_.below(kWays.size())); }
 
   void begin_delay(std::string_view direction) {
     write("\n[[event]]\nkind = \"delay\"\nwhere = \"hidden\"\ndirection = \"{}\"\n", direction);
@@ -101,16 +101,18 @@ class PathDrawer {
 
   // Returns when it ends.
   double interruption(double at) {
-    struct Kind {
+    struct Break {
       std::string_view keys;
       double longest_s;
     };
-    constexpr std::array kKinds{
-        Kind{"kind = \"pause\"\ncounter = \"frozen\"", 2},  Kind{"kind = \"pause\"\ncounter = \"frozen\"", 2},
-        Kind{"kind = \"pause\"\ncounter = \"running\"", 3}, Kind{"kind = \"kill\"\nprocess = \"host\"", 0.39},
-        Kind{"kind = \"hang\"\nprocess = \"host\"", 0.39},  Kind{"kind = \"kill\"\nprocess = \"host\"", 4},
-        Kind{"kind = \"kill\"\nprocess = \"agent\"", 0.39}};
-    const Kind& kind = kKinds.at(random_.below(kKinds.size()));
+    constexpr std::array kBreaks{Break{"kind = \"pause\"\ncounter = \"frozen\"", 2},
+                                 Break{"kind = \"pause\"\ncounter = \"frozen\"", 2},
+                                 Break{"kind = \"pause\"\ncounter = \"running\"", 3},
+                                 Break{"kind = \"kill\"\nprocess = \"host\"", 0.39},
+                                 Break{"kind = \"hang\"\nprocess = \"host\"", 0.39},
+                                 Break{"kind = \"kill\"\nprocess = \"host\"", 4},
+                                 Break{"kind = \"kill\"\nprocess = \"agent\"", 0.39}};
+    const Break& kind = kBreaks.at(random_.below(kBreaks.size()));
     const double until = std::min(at + spread(kind.longest_s / 10, kind.longest_s), length_ - 0.001);
     write("\n[[event]]\n{}\nat = {:.4f}\nuntil = {:.4f}\n", kind.keys, at, until);
     return until;

@@ -1,1 +1,2 @@
 cotime_library(sim_virtual cotime_sim_report cotime_guest cotime_rounds Threads::Threads)
+cotime_unity(cotime_sim_virtual)

@@ -2,7 +2,7 @@
 set(planted ${PROJECT_BINARY_DIR}/tests/planted)
 
 function(planted_program name part)
-  add_executable(${name} ${PROJECT_SOURCE_DIR}/src/${part}/main.cpp)
+  add_executable(${name} $<TARGET_OBJECTS:cotime-${part}>)
   target_link_libraries(${name} PRIVATE cotime_${part} cotime_config ${ARGN})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${planted})
 endfunction()
