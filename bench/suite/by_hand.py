@@ -83,7 +83,11 @@ class Host:
         self.log = stack.enter_context((rig.out / "by-hand.log").open("w"))
         self.agent_options = agent_options
         self.metrics = metrics
-        self.clocks = [self.shared / f"clock{guest}" for guest in range(guests)]
+        # Each has its own folders, as a VM does. On a full host they would queue for a shared one's lock.
+        self.clocks = [self.shared / f"g{guest}" / "clock" for guest in range(guests)]
+        for clock in self.clocks:
+            clock.parent.mkdir()
+            (self.disk / clock.parent.name).mkdir()
         self.readings = self.disk / "readings"
         self.breaches = rig.out / "breaches.log"
 
