@@ -94,7 +94,7 @@ Evidence::Reception Evidence::add(const ptp::Sample& sample) {
     bracket = bracket_of(sample);
     begin(bracket);
   }
-  if (shared() && !sample.hurried) note_delays(bracket);
+  if (shared() && !sample.hurried) narrow_round(bracket);
   return {std::nullopt, bracket};
 }
 
@@ -113,10 +113,14 @@ bool Evidence::prove(const Bracket& bracket) {
   return !on_line() || line_.add(bracket);
 }
 
-void Evidence::note_delays(const Bracket& bracket) {
-  if (!round_) round_start_ = {bracket.received, 0, latest().frequency.middle()};
-  round_ = least_of(round_, {bracket.offset.high - round_start_.offset_at(bracket.sent),
-                             round_start_.offset_at(bracket.received) - bracket.offset.low});
+// A young proof's frequency may be thousands of ppm off, so even within a round an earlier exchange ages.
+void Evidence::narrow_round(const Bracket& bracket) {
+  const Interval& frequency = latest().frequency;
+  const Interval alone{bracket.offset.low,
+                       bracket.offset.high + frequency.high * real(bracket.received - bracket.sent)};
+  const double age = real(bracket.received - std::exchange(round_at_, bracket.received));
+  round_ = round_ ? alone.intersect({round_->low + frequency.low * age, round_->high + frequency.high * age})
+                  : alone;
 }
 
 void Evidence::end_round(double asymmetry) {
@@ -131,10 +135,7 @@ void Evidence::end_round(double asymmetry) {
   last_round_ = before.at;
   assumptions_.frequency_is_within(own_.latest().frequency);
   // The asymmetry may be wrong by all of itself, as much as if the round had been slower by twice that.
-  if (round_) {
-    fit_.add(round_start_.at, asymmetry - round_->asymmetry(),
-             round_->round_trip() + 2 * std::abs(asymmetry));
-  }
+  if (round_) fit_.add(round_at_, round_->middle() + asymmetry, round_->width() + 2 * std::abs(asymmetry));
   round_.reset();
 }
 

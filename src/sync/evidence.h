@@ -8,6 +8,7 @@
 // release, so the members, and theirs in turn, are a format: see guest/evidence_keeper.cpp.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <type_traits>
@@ -76,7 +77,7 @@ class Evidence {
   [[nodiscard]] Bracket bracket_of(const ptp::Sample& sample) const;
   void begin(const Bracket& bracket);
   [[nodiscard]] bool prove(const Bracket& bracket);
-  void note_delays(const Bracket& bracket);
+  void narrow_round(const Bracket& bracket);
   void contradict();
 
   Assumptions assumptions_;
@@ -92,8 +93,9 @@ class Evidence {
   Proof own_;
   Proof line_;
   LineFit fit_;
-  StateEstimate round_start_;
-  std::optional<Delays> round_;  // The least in this round, by `round_start_`.
+  RawTime round_at_{};
+  [[maybe_unused]] std::array<double, 2> spare_{};
+  std::optional<Interval> round_;  // The offset at `round_at_`, by this round's exchanges alone.
 };
 static_assert(std::is_trivially_copyable_v<Evidence>);
 

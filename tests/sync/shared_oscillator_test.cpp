@@ -122,6 +122,18 @@ TEST(SharedOscillator, AMomentsWrongAsymmetryDoesNotBendTheLine) {
 }
 
 // While exchanges come, the truth and the clock both lie in the latest one's interval.
+// Slow first exchanges leave the proved frequency thousands of ppm wide, and its middle is then no guide.
+TEST(SharedOscillator, AWaitForTheDaemonInAYoungRoundDoesNotBendTheLine) {
+  for (std::uint64_t seed = 0; seed < 200; ++seed) {
+    SharedRig rig(seed);
+    rig.world.to_host = [](World& now, Path) {
+      return 180 + now.exponential(40) +
+             (now.chance(now.elapsed() < 0.03 ? 0.8 : 0) ? now.uniform(0, 9e4) : 0);
+    };
+    EXPECT_LT(quantile(rig.run(1).synced_errors, 1), 100) << "seed " << seed;
+  }
+}
+
 TEST(SharedOscillator, ACounterThatWandersIsFoundOutBeforeItIsAMicrosecondOff) {
   const std::vector<std::function<double(double)>> wanders{
       thermal_sine(1), [](double time) { return 0.01 * std::sin(time / 50); },
