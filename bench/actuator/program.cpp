@@ -11,7 +11,7 @@
 #include "base/kernel_clocks.h"
 #include "platform/mapping.h"
 #include "platform/scheduling.h"
-#include "records/marking.h"
+#include "transport/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::bench {
@@ -81,7 +81,7 @@ Json notice_marker(const std::filesystem::path& region) {
     std::jthread marker([&] {
       std::this_thread::sleep_for(3ms + trial * 7us);
       marked = steady_clock::now();
-      records::raise_marker(mapping.as<records::HostStatus>(records::kHostStatusOffset));
+      transport::raise_marker(mapping.as<records::HostStatus>(records::kHostStatusOffset));
     });
     cotime_wait_until(clock.get(), INT64_MAX, 0, COTIME_UNBOUNDED - 1, nullptr);
     const auto returned = steady_clock::now();

@@ -12,13 +12,13 @@
 
 #include "platform/counter.h"
 #include "platform/scheduling.h"
-#include "publish/prompt_store.h"
+#include "transport/prompt_store.h"
 
 namespace {
 
 using namespace cotime;
 using namespace std::chrono_literals;
-using clock::PromptStore;
+using transport::PromptStore;
 
 enum Way : std::uint8_t { kPlain, kSequence, kFused, kWays };
 constexpr std::array kNames{"plain store", "restartable sequence", "sequence and 20 us timer"};

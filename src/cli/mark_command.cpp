@@ -8,7 +8,7 @@
 #include "cli/predecessors.h"
 #include "cli/region_paths.h"
 #include "cli/text.h"
-#include "records/marking.h"
+#include "transport/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
@@ -24,8 +24,9 @@ struct MarkArguments {
 // Returns the number of marks so far.
 std::uint64_t raise_marker(const std::filesystem::path& folder, const std::string& name) {
   const auto path = existing_region(folder, name);
+  transport::regrow_region(path, folder);
   const auto region = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
-  return records::raise_marker(region.as<transport::GuestRegion>().host_status);
+  return transport::raise_marker(region.as<transport::GuestRegion>().host_status);
 }
 
 int mark(const MarkArguments& arguments) {
@@ -48,7 +49,7 @@ int mark(const MarkArguments& arguments) {
   // Voiding takes the bound away, but only a marker keeps order across a jump of the counter.
   bool marked_earlier = false;
   worst = std::max(worst, void_earlier_regions(regions, [&](transport::GuestRegion& earlier) {
-                     records::raise_marker(earlier.host_status);
+                     transport::raise_marker(earlier.host_status);
                      marked_earlier = true;
                    }));
   // A reader may go from an earlier region's marker to the present one's, whose date must then be no earlier.

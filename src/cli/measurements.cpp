@@ -18,6 +18,7 @@
 #include "qualify/kvm_clock.h"
 #include "qualify/trial.h"
 #include "records/marking.h"
+#include "transport/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
@@ -96,7 +97,7 @@ json glance_at(const GuestRegion& region) {
 Nanos pause_and_mark(GuestRegion& region, const Pauser& pauser, const platform::StopSignal& stop) {
   pauser.pause();
   const auto paused = Steady::now();
-  records::raise_marker(region.host_status);
+  transport::raise_marker(region.host_status);
   const bool interrupted = stop.wait(kPause);
   const Nanos length = Steady::now() - paused;
   pauser.resume();

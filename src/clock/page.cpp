@@ -49,6 +49,17 @@ Entry Page::entry() const {
   }
 }
 
+void Page::bear_witness(std::uint64_t generation, const records::HostStatus& status) {
+  void* to = &entries[generation % kEntries].words[offsetof(Entry, witness) / 8];
+  const void* from = &status.signal_word;
+  asm volatile("movsq" : "+D"(to), "+S"(from) : : "memory");
+}
+
+bool Page::leans_on_earlier(Head at) const {
+  const Entry entry = load(at.generation());
+  return entry.witness == 0 ? !at.settled() : entry.witness != entry.terms.markers.signal.word;
+}
+
 void Page::store(std::uint64_t generation, const Entry& entry) {
   const ClockModel& model = entry.terms.model;
   const auto summary_of = [&](const ClockModel& part) {

@@ -44,11 +44,17 @@ struct Entry {
   std::uint64_t reserved = 0;   // Release 0.3.0 gives it a meaning.
   // The page's random identity, which its region holds too. 0 from an agent of release 0.3.0.
   std::uint64_t claim = 0;
-  std::uint64_t spare = 0;
+  // The signal at a moment when this entry had passed every earlier reading. kNoWitness until then, and 0
+  // where none is needed. See Page::bear_witness().
+  std::uint64_t witness = 0;
+
+  static constexpr std::uint64_t kNoWitness = 1;
 
   [[nodiscard]] std::uint64_t digest() const { return digest_of(terms.markers, files.digest()); }
   // Every entry names a region, unless its part of the file has been lost.
   [[nodiscard]] bool is_blank() const { return files.region == 0; }
+  // The agent has ended the page, and moves this clock by hand.
+  [[nodiscard]] bool is_stopped() const { return terms.published_at == RawTime{}; }
 };
 
 // All that an ordinary read needs of an entry.
@@ -190,6 +196,13 @@ struct Page {
   [[nodiscard]] bool intact() const { return std::atomic_ref(const_cast<std::uint64_t&>(header.magic)) != 0; }
 
   void store(std::uint64_t generation, const Entry& entry);
+
+  // Readers that meet a marker stand by the entry before as well, until this. It copies the signal in one
+  // instruction, which no pause can split. So if any reader has met a marker, the copy shows that marker.
+  void bear_witness(std::uint64_t generation, const records::HostStatus& status);
+
+  // True if the entry does not stand alone at a marker. Ask after the marker has been seen.
+  [[nodiscard]] bool leans_on_earlier(Head at) const;
 
   void retract(std::uint64_t generation) {
     entries[generation % kEntries].words[offsetof(Entry, retracted) / 8].store(1);

@@ -37,6 +37,14 @@ int map_file(Part& part, Access access, const Descriptor& file, const struct sta
   return !device && ::madvise(&part, sizeof part, populate) != 0 && errno == EFAULT ? ENOSPC : 0;
 }
 
+// False if touching this page would raise SIGBUS.
+bool has_memory(const void* page) {
+  const int callers_errno = errno;
+  const bool found = ::madvise(const_cast<void*>(page), 1, MADV_POPULATE_READ) == 0;
+  errno = callers_errno;
+  return found;
+}
+
 int check_boot(const BootId& boot, const Descriptor& file, Access access, const Pair* earlier) {
   if (earlier != nullptr) return boot == earlier->notes.boot ? 0 : ESTALE;
   // A sandbox may hide the boot id, and a container may have its own. A file in memory needs none.
@@ -90,6 +98,8 @@ BootId this_boot() noexcept {
   return ::read(file.get(), boot.data(), boot.size()) > 0 ? boot : BootId{};
 }
 
+std::uint64_t private_epoch(std::uint64_t seed) { return (seed % 0x2FFF + 0xC000) * kNextSetting; }
+
 void Unmap::operator()(Pair* pair) const noexcept {
   platform::stop_guarding(pair);
   if (const auto file = pair->notes.counter_file; !file.empty())
@@ -137,6 +147,7 @@ int Pair::attach(const Entry& entry, const char* vmclock_path, const char* regio
   };
   int failure = find(vmclock, entry.files.vmclock, vmclock_path, Access::kRead);
   if (failure == 0) failure = find(region, entry.files.region, region_path, notes.access);
+  if (failure == 0) failure = find(region_again, entry.files.region, region_path, Access::kRead);
   // Another file system may give a new region the old one's inode. An absent device can say nothing.
   if (failure == 0 && entry.claim != 0 && host_status().signal().present() && claim().page != entry.claim)
     failure = ESTALE;
@@ -147,7 +158,7 @@ int Pair::attach(const Entry& entry, const char* vmclock_path, const char* regio
   notes.files = entry.files;
   notes.files_digest = entry.files.digest();
   // Locking memory does not map a device's pages.
-  static_cast<void>(markers());
+  static_cast<void>(markers(host_status()));
   static_cast<void>(translations().closed());
   return 0;
 }
@@ -164,8 +175,7 @@ Entry Pair::salvage() const {
     return entry;
   // No other handle need agree with so old a model.
   entry = notes.at_opening;
-  entry.terms.model.epoch +=
-      (static_cast<std::uint64_t>(ns(entry.terms.published_at)) % 0x3000 + 0xC000) * kNextSetting;
+  entry.terms.model.epoch += private_epoch(static_cast<std::uint64_t>(ns(entry.terms.published_at)));
   return entry;
 }
 
@@ -175,8 +185,8 @@ void Pair::release() const noexcept {
 }
 
 View Pair::look(records::Signal known) const {
-  const records::HostStatus& status = host_status();
   for (Markers seen{known, 0};;) {
+    const records::HostStatus& status = watched_status();
     View view;
     // Before the counter, or it may be later than the reading for no fault of the clock's.
     view.host = {status.timescale.load(), host_time(status.host_time_ns.load())};
@@ -187,9 +197,14 @@ View Pair::look(records::Signal known) const {
     }
     view.counter = notes.counter.now();
     _mm_lfence();
-    view.markers = markers();
+    view.markers = markers(status);
     const records::Signal signal = view.markers.signal;
-    if (!signal.present()) return {view.counter, view.markers};
+    if (!signal.present()) {
+      if (&status != &host_status() || !notes.cut_short || !has_memory(&region_again))
+        return {view.counter, view.markers};
+      notes.regrown = true;  // Whoever raises a marker regrows the file first.
+      continue;
+    }
     if (std::exchange(seen, view.markers).signal != signal) continue;
     if (!signal.marking() || signal == known || signal.word == notes.abandoned.load()) return view;
     // Whatever this read gave now, the date might prove it to be ahead.

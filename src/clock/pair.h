@@ -35,6 +35,9 @@ bool wait_out(const platform::Counter& counter, Pending pending) {
 // Zeros if it cannot be read.
 [[nodiscard]] BootId this_boot() noexcept;
 
+// An offset for an epoch that no agent draws. It differs from handle to handle, as far as `seed` does.
+[[nodiscard]] std::uint64_t private_epoch(std::uint64_t seed);
+
 struct Pair;
 struct Unmap {
   void operator()(Pair* pair) const noexcept;
@@ -57,6 +60,9 @@ struct Pair {
     mutable std::atomic<bool> cut_short;  // A file was, and zeros have taken its place.
     // A signal whose marker was given up on, because the process that was raising it has stalled or died.
     mutable std::atomic<std::uint64_t> abandoned;
+    mutable std::atomic<bool> regrown;  // Zeros lie over `region`, but the file is whole again.
+    // Added to the epoch once this handle can no longer agree with the others.
+    mutable std::atomic<std::uint64_t> own_epoch;
   };
 
   struct Glance {
@@ -88,6 +94,12 @@ struct Pair {
   [[nodiscard]] const records::HostStatus& host_status() const {
     return *reinterpret_cast<const records::HostStatus*>(&region[records::kHostStatusOffset]);
   }
+  // The one that the last look() found.
+  [[nodiscard]] const records::HostStatus& watched_status() const {
+    return *reinterpret_cast<const records::HostStatus*>(
+        &(notes.regrown ? region_again.data() : region.data())[records::kHostStatusOffset]);
+  }
+  [[nodiscard]] bool region_was_cut() const { return notes.cut_short && !host_status().signal().present(); }
   [[nodiscard]] const transport::TranslationPage& translations() const {
     return *reinterpret_cast<const transport::TranslationPage*>(&region[transport::kTranslationPageOffset]);
   }
@@ -96,8 +108,8 @@ struct Pair {
   }
 
   // Take these after the counter: they are raised before a guest runs again.
-  [[nodiscard]] Markers markers() const {
-    return {host_status().signal(), vmclock.disruption_marker.load(std::memory_order_acquire)};
+  [[nodiscard]] Markers markers(const records::HostStatus& status) const {
+    return {status.signal(), vmclock.disruption_marker.load(std::memory_order_acquire)};
   }
 
   // The markers and the host's time, in one access to the region, made after `counter` was read.
@@ -116,6 +128,8 @@ struct Pair {
   Page page;
   alignas(4096)
       std::array<std::byte, transport::kTranslationPageOffset + sizeof(transport::TranslationPage)> region;
+  // Its start once more. Nothing touches this while the file is short, so it outlasts a cut.
+  alignas(4096) std::array<std::byte, 4096> region_again;
   alignas(4096) records::VmclockPage vmclock;
   alignas(4096) EntryCopy copy;
   alignas(4096) Notes notes;

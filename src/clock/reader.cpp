@@ -32,7 +32,9 @@ cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept
   } else if (stamp.kind == Stamp::Kind::kBounded) {
     reading.time = host_time(static_cast<std::int64_t>(model.target.at(stamp.counter)));
   }
-  return to_c(reading, terms, terms.disruptions + extra + (disrupted ? 1 : 0));
+  cotime_reading result = to_c(reading, terms, terms.disruptions + extra + (disrupted ? 1 : 0));
+  if (stamp.kind != Stamp::Kind::kBounded) result.epoch = std::bit_cast<std::uint64_t>(stamp.counter);
+  return result;
 }
 
 }  // namespace
@@ -59,6 +61,7 @@ void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
   Stamp stamp{found.head, found.view.host.time, found.view.counter, Stamp::Kind::kBounded};
   if (reading.error == kUnbounded) {
     stamp.host = reading.time;
+    stamp.counter = std::bit_cast<RawTime>(found.entry.terms.model.epoch);
     stamp.kind =
         found.verdict.disruption == Disruption::kNone ? Stamp::Kind::kUnbounded : Stamp::Kind::kDisrupted;
   }
@@ -79,6 +82,7 @@ Reader::CarefulRead Reader::read_carefully() noexcept {
   }
   // SYNCED also says that the read was quick.
   if (found.called_kernel && found.verdict.reading.status == Status::kSynced) distrust(found.verdict.reading);
+  found.entry.terms.model.epoch += found.pair->notes.own_epoch;
   return found;
 }
 
@@ -103,18 +107,14 @@ bool Reader::try_read(CarefulRead& found) {
   const View& view = found.view;
   if (platform::after(static_cast<std::uint64_t>(ns(view.counter)), page).head() != head) return false;
 
-  if (head.settled() || found.salvaged) {
-    found.verdict = judge(entry.terms, view);
-    // An agent of release 0.3.0 will go on from the model itself, with no stair.
-    if (entry.claim == 0 && found.verdict.disruption == Disruption::kHostAhead)
-      found.verdict.reading.time = time_at(entry.terms.model, view.counter);
-    return true;
-  }
-  const Terms before = page.load(head.generation() - 1).terms;
+  found.verdict = found.salvaged ? judge(entry.terms, view) : judge_at(page, head, entry.terms, view);
+  // An agent of release 0.3.0 will go on from the model itself, with no stair.
+  if (entry.claim == 0 && found.verdict.disruption == Disruption::kHostAhead)
+    found.verdict.reading.time = time_at(entry.terms.model, view.counter);
   const auto unchanged = [&] { return page.head() == head; };
+  if (head.settled() || found.salvaged || outwaited || found.verdict.stands) return unchanged();
+  const Terms before = page.load(head.generation() - 1).terms;
   if (!unchanged()) return false;
-  found.verdict = judge_unsettled(before, entry.terms, view);
-  if (outwaited || found.verdict.stands) return true;
   outwait(before, entry.terms, view, pair.notes.counter, unchanged);
   if (unchanged()) outwaited_.store(head.generation());
   return false;
@@ -130,6 +130,16 @@ bool Reader::stays_on_page(CarefulRead& found) {
   if (liveness == Tracker::Liveness::kSound) return true;
   if (liveness == Tracker::Liveness::kDoubtful && verdict.reading.status == Status::kSynced) return true;
   found.called_kernel = true;
+  const bool may_part = found.entry.claim != 0 && !found.entry.is_stopped();
+  // A later agent has ended the page, so none will ever let this clock run again.
+  const bool forsaken = may_part && verdict.stands && found.head.moved() && pair.page.ending == 0;
+  if (forsaken) {
+    if (pair.page.head() != found.head) return false;
+    const Nanos counted = found.view.counter.time_since_epoch();
+    const std::uint64_t marker = digest_of(found.view.markers, pair.notes.files_digest);
+    verdict.reading.time = running_on_.raise(marker, verdict.reading.time - counted) + counted;
+    verdict.stands = false;
+  }
   const auto leave = [&] {
     // An agent of release 0.3.0 may keep the epoch on a page that knows nothing of these readings.
     if (!found.head.moved() && verdict.reading.status != Status::kUnsynced) {
@@ -145,9 +155,12 @@ bool Reader::stays_on_page(CarefulRead& found) {
   if (liveness == Tracker::Liveness::kDoubtful) return true;
 
   // Whatever this read gave now, the agent might stop the clock below it.
-  const auto ending = [&] { return (pair.page.ending | pair.copy.ending) != 0 && !ending_abandoned_; };
-  if (!wait_out(pair.notes.counter, ending)) ending_abandoned_ = true;
+  const auto ending = [&] { return (pair.page.ending | pair.copy.ending) != 0 && pair.notes.own_epoch == 0; };
+  const bool gave_up = (found.salvaged || found.head.moved()) && !wait_out(pair.notes.counter, ending);
   if (pair.page.head() != found.head || (found.salvaged && pair.copy.turn != found.copy_turn)) return false;
+  // This handle's time now depends on what it happened to see, so it shares an epoch with no other.
+  if (std::uint64_t none = 0; gave_up || forsaken || (may_part && pair.region_was_cut()))
+    pair.notes.own_epoch.compare_exchange_strong(none, private_epoch(platform::ordered_ticks()));
   // It ends SYNCED before its time, which only a disruption may do.
   if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
   distrust(verdict.reading);

@@ -20,8 +20,8 @@ struct Stamp {
   enum class Kind : std::uint64_t { kUnbounded, kDisrupted, kBounded };
 
   Head head;
-  HostTime host;  // The host's published time; or, in a stamp without a bound, the clock's own.
-  RawTime counter;
+  HostTime host;    // The host's published time; or, in a stamp without a bound, the clock's own.
+  RawTime counter;  // Or, in a stamp without a bound, its epoch.
   Kind kind;
 };
 
@@ -145,7 +145,7 @@ class Reader {
     const HostTime host = host_time(pair.host_status().host_time_ns.load(std::memory_order_acquire));
     const RawTime counter = source.now_unordered();
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    const std::uint64_t digest = digest_of(pair.markers(), pair.notes.files_digest);
+    const std::uint64_t digest = digest_of(pair.markers(pair.host_status()), pair.notes.files_digest);
     note(offsetof(Stamp, kind), Stamp::Kind::kBounded);
     note(offsetof(Stamp, head), head);
     note(offsetof(Stamp, host), host);
@@ -175,8 +175,8 @@ class Reader {
   std::atomic<std::uint64_t> doubted_{UINT64_MAX};
   // The unsettled generation whose model was seen to have passed every earlier reading.
   std::atomic<std::uint64_t> outwaited_{UINT64_MAX};
-  std::atomic<bool> ending_abandoned_{false};  // An agent stalled or died while it ended a page.
   HighWater high_water_;
+  HighWater running_on_;  // The time less the counter, since a marker that no agent will take into account.
 };
 
 }  // namespace cotime::clock

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "clock/terms.h"
+#include "clock/page.h"
 #include "platform/counter.h"
 
 namespace cotime::clock {
@@ -12,10 +12,17 @@ namespace cotime::clock {
 // differ by that model's error, however late the flip was.
 constexpr Nanos kHighestStair = std::chrono::milliseconds{10};
 
-// As judge(), for an unsettled entry. A clock that stands cannot be waited for, so it stands at the higher.
-[[nodiscard]] inline Verdict judge_unsettled(const Terms& before, const Terms& next, const View& view) {
-  Verdict verdict = judge(next, view);
-  if (verdict.stands) verdict.reading.time = std::max(verdict.reading.time, judge(before, view).reading.time);
+// As judge(), for the entry under `head`. A clock that stands cannot be waited for, so it stands at the
+// highest of the entries that the new one has yet to pass.
+[[nodiscard]] inline Verdict judge_at(const Page& page, Head head, const Terms& terms, const View& view) {
+  Verdict verdict = judge(terms, view);
+  const bool marked = verdict.disruption == Disruption::kMarker;
+  while (verdict.stands && (marked ? page.leans_on_earlier(head) : !head.settled())) {
+    head = Head::of(head.generation() - 1, true);
+    if (!page.holds(head.generation())) break;
+    const Reading earlier = judge(page.load(head.generation()).terms, view).reading;
+    verdict.reading.time = std::max(verdict.reading.time, earlier.time);
+  }
   return verdict;
 }
 

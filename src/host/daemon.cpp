@@ -106,6 +106,7 @@ void run_daemon(const Options& options) {
       .boot_id = transport::identity_of(platform::boot_id())};
   Lookout lookout(options, reference, info.host_id);
   lookout.look(info, folder.port_table());
+  folder.note_reference(info.timescale, reference.code());
 
   // Time is served first: after a crash, the guests' bounds are growing.
   announce(folder.port_table(), info);
@@ -131,6 +132,7 @@ void run_daemon(const Options& options) {
     if (info.reference != state) log_reference(state);
     info.reference = state;
     lookout.look(info, *responders.port_table());
+    folder.note_reference(info.timescale, reference.code());
     monitor::log_shortfalls();
     info.shortfalls = shortfall_bits();
     ++info.serial;

@@ -5,6 +5,7 @@
 
 #include "host/sleep_hook.h"
 #include "records/marking.h"
+#include "transport/marking.h"
 
 namespace cotime::host {
 namespace {
@@ -63,7 +64,7 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
     tell(member, trouble);
     if (is_process(member)) continue;
     serves_vms_ = true;
-    if (news.cpu_started) records::raise_marker(member.region().host_status);
+    if (news.cpu_started) transport::raise_marker(member.region().host_status);
   }
   if (news.cpu_started) spdlog::warn("a CPU came online, which can move the TSCs of VMs; they are marked");
 }

@@ -13,6 +13,7 @@
 #include "platform/lost_pages.h"
 #include "platform/owner_lock.h"
 #include "transport/identity.h"
+#include "transport/marking.h"
 #include "transport/regions.h"
 #include "transport/replacement.h"
 
@@ -101,6 +102,10 @@ bool RegionFolder::refresh() {
   }
   incomplete_ = !refusals_.empty() || ring_refusal_.stands();
   return changed;
+}
+
+void RegionFolder::note_reference(std::uint64_t timescale, std::int64_t reference) const {
+  transport::note_reference(lock_, timescale, reference);
 }
 
 bool RegionFolder::has_left(const Member& member) {

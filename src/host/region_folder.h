@@ -27,6 +27,9 @@ class RegionFolder {
   // Brings the port table up to date with the folder, and says whether it changed.
   bool refresh();
 
+  // So that a marker can be dated without the daemon, even in a region that has been cut short.
+  void note_reference(std::uint64_t timescale, std::int64_t reference) const;
+
   [[nodiscard]] const PortTable& port_table() const { return port_table_; }
 
  private:

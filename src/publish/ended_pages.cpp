@@ -3,10 +3,15 @@
 #include <algorithm>
 
 #include "clock/epoch.h"
-#include "publish/prompt_store.h"
+#include "transport/prompt_store.h"
 
 namespace cotime::clock {
 namespace {
+
+using transport::kFreshFor;
+using transport::kMostAllowed;
+using transport::kTimerOverFreshness;
+using transport::PromptStore;
 
 // Only a handle that cannot follow stays on one, and it stands still once its page is dropped.
 constexpr std::size_t kMostPages = 8;
@@ -24,6 +29,7 @@ void EndedPages::add(MappedPair& pair, Head head, const Entry& last, const Marke
   old.page.head_word = head.word | Head::kMoved;
   // The next slot, since readers still use the one in force.
   Ended ended{nullptr, head.generation() + 1 + kToEnded, last};
+  ended.entry.witness = 0;
   ended.entry.terms = {
       .model = unbounded({.ceiling = last.terms.model.ceiling, .epoch = last.terms.model.epoch}),
       .markers = markers,

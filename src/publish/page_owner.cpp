@@ -76,6 +76,7 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
 }
 
 MappedPair PageOwner::take() {
+  installed_ = false;
   check_place(path_);
   const MarkerFiles files = open_sources().files;
   MappedPair earlier;
@@ -84,9 +85,12 @@ MappedPair PageOwner::take() {
   if (failure != ENOENT && failure != ESTALE && failure != EINVAL && failure != ENOSPC) check(failure, path_);
   const bool rebooted = failure == ESTALE && !earlier;
   if (failure != 0) earlier.reset();
-  if (earlier && earlier->page.header.counter_file == header_.counter_file && !earlier->page.head().moved() &&
-      earlier->notes.at_opening.files == files && attach(*earlier, earlier->notes.at_opening) == 0) {
-    header_ = earlier->page.header;
+  const PageHeader header = earlier ? earlier->page.header : PageHeader{};
+  // The header is whole if the page is still intact after it.
+  if (earlier && header.counter_file == header_.counter_file && !earlier->page.head().moved() &&
+      earlier->notes.at_opening.files == files && attach(*earlier, earlier->notes.at_opening) == 0 &&
+      earlier->page.intact()) {
+    header_ = header;
     files_ = std::move(opened_);
     installed_ = true;
     lend();
@@ -196,7 +200,7 @@ void PageOwner::claim(const Pair& pair, const Entry& entry) {
   };
   records::Claim& claim = pair.claim();
   keep(claim.page, entry.claim);
-  if (took_over_) keep(claim.took_over, 1);
+  if (took_over_) keep(claim.took_over, entry.files.region);
   if (!entry.terms.is_set()) return;
   keep(claim.boot, boot_);
   if (!entry.terms.model.free_running) keep(claim.serving, entry.claim);

@@ -23,7 +23,7 @@ class PageOwner {
   PageOwner(const std::filesystem::path& page, Sources sources);
 
   // The page that an earlier agent left, if its files are all there. Otherwise a new one, whose clock is
-  // unset.
+  // unset. Call it again if that page is cut short before it has been read.
   [[nodiscard]] MappedPair take();
 
   // A new page for the same counter, with an unset entry. It takes the place of the last one at commit().

@@ -4,12 +4,16 @@
 
 #include "base/random.h"
 #include "clock/settling.h"
-#include "publish/prompt_store.h"
+#include "transport/prompt_store.h"
 
 namespace cotime::clock {
 namespace {
 
 using platform::Point;
+using transport::kFreshFor;
+using transport::kMostAllowed;
+using transport::kTimerOverFreshness;
+using transport::PromptStore;
 
 // A model that cannot add more than this is not worth a timer. Few do while the clock is SYNCED.
 constexpr Nanos kSlightStep{50};
@@ -29,13 +33,14 @@ bool lateness_matters(const ClockModel& shown, const ClockModel& next) {
 }  // namespace
 
 Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
-    : faults_(faults),
-      owner_(page, sources),
-      pair_(owner_.take()),
-      head_(pair_->page.head()),
-      entry_(pair_->page.entry()),
-      before_(pair_->page.load(head_.generation() - 1).terms),
-      counter_(pair_->notes.counter) {
+    : faults_(faults), owner_(page, sources) {
+  do {
+    pair_ = owner_.take();
+    head_ = pair_->page.head();
+    before_ = pair_->page.load(head_.generation() - 1).terms;
+    entry_ = pair_->page.entry();
+  } while (entry_.is_blank() || pair_->notes.cut_short);
+  counter_ = pair_->notes.counter;
   static_cast<void>(PromptStore(kMostAllowed));  // So that a missing guard is known before it is needed.
   if (entry_.claim == 0) entry_.claim = random_word() | 1U;
   owner_.claim(*pair_, entry_);
@@ -61,7 +66,8 @@ bool Writer::mend(const std::filesystem::path& region) {
   }
   const bool mended = owner_.mend();
   if (region.empty()) return mended;
-  const bool lost = moves || pair_->notes.cut_short || !owner_.has_page(*pair_);
+  const bool lost = moves || pair_->notes.cut_short || !owner_.has_page(*pair_) ||
+                    pair_->claim().page == records::Claim::kCutShort;
   if (lost) hand_over(moves);
   const Entry entry = pair_->page.entry();
   if (entry.terms.is_set() && !owner_.installed()) owner_.install();
@@ -111,7 +117,11 @@ View Writer::recall() const {
 }
 
 Verdict Writer::verdict_on(const View& view) const {
-  return head_.settled() ? judge(entry_.terms, view) : judge_unsettled(before_, entry_.terms, view);
+  Verdict verdict = judge_at(pair_->page, head_, entry_.terms, view);
+  // The page may have been cut short, and readers of the copy are still on the entry before.
+  if (verdict.stands && !head_.settled())
+    verdict.reading.time = std::max(verdict.reading.time, judge(before_, view).reading.time);
+  return verdict;
 }
 
 // Brings the timing thread's own members up to date.
@@ -165,9 +175,13 @@ bool Writer::flip(bool settled, bool timed, Next next) {
     const View view = look();
     const std::optional<Terms> terms = next(view);
     if (!terms) break;
-    const Entry entry{.terms = *terms, .files = entry_.files, .claim = entry_.claim};
+    const Entry entry{.terms = *terms,
+                      .files = entry_.files,
+                      .claim = entry_.claim,
+                      .witness = sets_clock(entry_.terms, *terms) ? 0 : Entry::kNoWitness};
     pair_->page.store(generation, entry);
     if (!commit(Head::of(generation, settled), view, allowed)) continue;
+    if (settled && entry.witness != 0) pair_->page.bear_witness(generation, pair_->watched_status());
     before_ = std::exchange(entry_, entry).terms;
     update_copy();
     return true;
@@ -178,7 +192,7 @@ bool Writer::flip(bool settled, bool timed, Next next) {
 
 // Readers of the copy wait from before a flip until this, since they cannot settle an entry themselves.
 void Writer::update_copy() {
-  if (!head_.settled()) return;
+  if (!head_.settled() || pair_->page.leans_on_earlier(head_)) return;
   pair_->copy.store(entry_);
   pair_->copy.ending.store(0, std::memory_order_release);
 }
@@ -187,8 +201,8 @@ void Writer::update_copy() {
 bool Writer::commit(Head head, const View& view, Nanos allowed) {
   PromptStore::watch();
   const Nanos late = counter_.now() - view.counter;
-  const bool done = pair_->markers() == view.markers && late >= Nanos::zero() && late <= allowed &&
-                    PromptStore::commit(pair_->page.head_word, head.word);
+  const bool done = pair_->markers(pair_->watched_status()) == view.markers && late >= Nanos::zero() &&
+                    late <= allowed && PromptStore::commit(pair_->page.head_word, head.word);
   if (done) head_ = head;
   return done;
 }
@@ -228,6 +242,7 @@ void Writer::settle() {
     const Verdict verdict = judge(entry_.terms, view);
     if (verdict.stands && verdict.disruption != Disruption::kNone) return;
     outwait(before_, entry_.terms, view, counter_, [] { return true; });
+    pair_->page.bear_witness(head_.generation(), pair_->watched_status());
     const PromptStore attempt(std::nullopt);
     if (commit(Head::of(head_.generation(), true), {counter_.now(), view.markers}, kMostAllowed)) {
       update_copy();

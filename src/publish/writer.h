@@ -90,7 +90,7 @@ class Writer {
   bool wanted_mending_ = false;
 
   // The timing thread's own.
-  platform::Counter counter_;
+  platform::Counter counter_{0};
   ClockModel current_;
   std::span<std::byte> agent_area_;
   std::uint32_t disruptions_ = 0;

@@ -1,4 +1,4 @@
-// The words by which an agent ties a guest's region to one clock page. Only the agent writes them.
+// The words by which an agent ties a guest's region to one clock page. The agent writes them.
 #pragma once
 
 #include <atomic>
@@ -9,11 +9,14 @@ namespace cotime::records {
 
 // At kClaimOffset in the region. Zeros in a region that no agent has claimed.
 struct Claim {
+  // In `page`, from whoever regrew the file. No page has this identity, since theirs are odd.
+  static constexpr std::uint64_t kCutShort = 2;
+
   std::atomic<std::uint64_t> page;     // The page's random identity.
   std::atomic<std::uint64_t> serving;  // The identity of the last page here that had evidence.
   std::atomic<std::uint64_t> boot;     // Names the boot of the guest in which that was.
-  std::atomic<std::uint64_t>
-      took_over;  // 1 if the agent ended the page of the guest's region before this one.
+  // This file's own number, if the agent ended the page of the region before it. A copy has another.
+  std::atomic<std::uint64_t> took_over;
 };
 
 constexpr std::size_t kClaimOffset = 64;

@@ -104,20 +104,17 @@ struct alignas(64) HostStatus {
 
   [[nodiscard]] Signal signal() const { return {signal_word.load()}; }
 
-  // For a guest whose counter freezes or jumps, before it runs again. `date` gives the host's time, and is
-  // called once every reader can see the marker, so no earlier reading was taken after that time. Returns
-  // the number of marks so far. records/marking.h has the usual form.
+  // The first half of transport::raise_marker(): a new marker, which it returns, and then its date. Readers
+  // wait until kMarking is cleared.
   template <class Date>
-  std::uint64_t raise_marker(Date date) {
+  std::uint64_t begin_marker(Date date) {
     std::uint64_t drawn = 0;
     while (drawn == 0 || drawn == signal().marker()) drawn = random_word() & Signal::kMarker;
     change([&](std::uint64_t word) { return (word & ~Signal::kMarker) | drawn | Signal::kMarking; });
     // A held alarm says that the reference may have stood still.
     marked.store(signal().held() ? Dated{} : date());
     dated_marker.store(drawn);
-    change(
-        [&](std::uint64_t word) { return Signal{word}.marker() == drawn ? word & ~Signal::kMarking : word; });
-    return marker.fetch_add(1) + 1;
+    return drawn;
   }
 
   // For a guest that has suspended itself. It cannot read the host's clock, so the marker goes undated. A

@@ -1,4 +1,4 @@
-// Raising a guest's marker on the host, with or without a daemon.
+// Reading a region's reference on the host, with or without a daemon, as the date of a marker needs.
 #pragma once
 
 #include <fcntl.h>
@@ -69,12 +69,5 @@ class ServedReference {
   Nanos shift_;
   int device_;
 };
-
-// Dates the marker by that reference. Returns the number of marks so far.
-inline std::uint64_t raise_marker(HostStatus& host_status) {
-  // Opened beforehand, since a running guest's readers wait for the date.
-  const ServedReference reference(host_status);
-  return host_status.raise_marker([&] { return reference.now(); });
-}
 
 }  // namespace cotime::records

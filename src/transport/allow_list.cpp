@@ -6,9 +6,9 @@
 #include <array>
 #include <atomic>
 #include <cstdint>
-#include <fstream>
 #include <type_traits>
 
+#include "transport/identity.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -29,15 +29,8 @@ Access create_record(const std::filesystem::path& folder) {
   return ::access(path.c_str(), W_OK) == 0 ? Access::kWrite : Access::kRead;
 }
 
-// True if the file is too short for a region, and begins as one does for as far as it goes.
-template <class Region>
-bool is_cut_short(const std::filesystem::path& path) {
-  std::error_code no_file;
-  if (std::filesystem::file_size(path, no_file) >= sizeof(Region)) return false;
-  std::uint64_t start = Region::kMagic;
-  std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(&start), sizeof start);
-  return start == Region::kMagic;
-}
+// Names are listed among the inodes, so that a copy that takes a region's place is known too.
+ino_t name_of(const platform::Mapping& file) { return identity_of(file.path().filename().string()); }
 
 }  // namespace
 
@@ -60,8 +53,16 @@ void AllowList::accept(const platform::Mapping& file) {
   const RegionHeader& header = file.as<Region>().header;
   // Any guest could forge another release's header in the ring, but only its own in its region.
   const bool foreign = std::is_same_v<Region, GuestRegion> && from_another_release<Region>(header);
-  if (foreign || !cover(file.inode())) check_header<Region>(header, file.path());
+  std::error_code gone;
+  const bool copied = std::filesystem::file_size(file.path(), gone) == kRegionSize && cover(name_of(file));
+  if (foreign || !(cover(file.inode()) || copied)) check_header<Region>(header, file.path());
   add(file.inode());
+  add(name_of(file));
+}
+
+void AllowList::forget(const platform::Mapping& file) {
+  replace(file.inode(), 0);
+  if (std::error_code gone; !std::filesystem::exists(file.path(), gone)) replace(name_of(file), 0);
 }
 
 bool AllowList::cover(ino_t inode) const {

@@ -21,11 +21,12 @@ class AllowList {
   template <class Region>
   void create(const std::filesystem::path& path);
 
-  // Throws BadInput unless the header is this release's, or the file is listed and merely written over.
+  // Throws BadInput unless the header is this release's, or the file is listed and merely written over. So is
+  // a file of a region's size that has taken the name of a listed one.
   template <class Region>
   void accept(const platform::Mapping& file);
 
-  void forget(const platform::Mapping& file) { replace(file.inode(), 0); }
+  void forget(const platform::Mapping& file);
 
   [[nodiscard]] bool replaced() const { return file_.replaced(); }
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <fstream>
 #include <type_traits>
 
 #include "base/errors.h"
@@ -71,6 +72,15 @@ bool create_region(const std::filesystem::path& path, const platform::BeforeLink
 }
 
 template <class Region>
+bool is_cut_short(const std::filesystem::path& path) {
+  std::error_code no_file;
+  if (std::filesystem::file_size(path, no_file) >= sizeof(Region)) return false;
+  std::uint64_t start = Region::kMagic;
+  std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(&start), sizeof start);
+  return start == Region::kMagic;
+}
+
+template <class Region>
 void check_header(const RegionHeader& header, const std::filesystem::path& path) {
   if (header.magic.load() != Region::kMagic) {
     throw BadInput(fmt::format("{} is not a cotime {}", path.string(),
@@ -93,6 +103,8 @@ template bool create_region<RingRegion>(const std::filesystem::path&, const plat
                                         Carrier);
 template bool create_region<GuestRegion>(const std::filesystem::path&, const platform::BeforeLinking&,
                                          Carrier);
+template bool is_cut_short<RingRegion>(const std::filesystem::path&);
+template bool is_cut_short<GuestRegion>(const std::filesystem::path&);
 template void check_header<RingRegion>(const RegionHeader&, const std::filesystem::path&);
 template void check_header<GuestRegion>(const RegionHeader&, const std::filesystem::path&);
 template platform::Mapping map_region<RingRegion>(const std::filesystem::path&, platform::Access);

@@ -42,6 +42,10 @@ template <class Region>
 bool create_region(const std::filesystem::path& path, const platform::BeforeLinking& before_linking = {},
                    Carrier carrier = Carrier::kIvshmem);
 
+// True if the file is too short for a region, and begins as one does for as far as it goes.
+template <class Region>
+[[nodiscard]] bool is_cut_short(const std::filesystem::path& path);
+
 // Makes the header this build's again, after a guest wrote over it.
 template <class Region>
 void restore_header(RegionHeader& header) {

@@ -14,6 +14,7 @@
 #include "platform/owner_lock.h"
 #include "platform/procfs.h"
 #include "records/claim.h"
+#include "transport/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -34,7 +35,7 @@ bool is_followed(const fs::path& file) try {
   const platform::Mapping region = map_unchecked<GuestRegion>(file, platform::Access::kRead);
   const auto& claim = region.as<records::Claim>(records::kClaimOffset);
   // An agent of release 0.3.0 leaves no claim, and takes its readers along.
-  return claim.took_over != 0 || (claim.page == 0 && platform::owner_of(file));
+  return claim.took_over == region.inode() || (claim.page == 0 && platform::owner_of(file));
 } catch (const std::runtime_error&) {
   return false;
 }
@@ -45,7 +46,8 @@ pid_t owner(const fs::path& file) try {
   return 0;
 }
 
-bool void_file(const fs::path& file, const BeforeVoiding& before_voiding = {}) try {
+bool void_file(const fs::path& file, const fs::path& folder, const BeforeVoiding& before_voiding = {}) try {
+  regrow_region(file, folder);
   const platform::Mapping mapping = map_unchecked<GuestRegion>(file, platform::Access::kWrite);
   if (before_voiding) before_voiding(mapping.as<GuestRegion>());
   void_region(mapping.as<GuestRegion>());
@@ -109,7 +111,7 @@ void void_region(GuestRegion& region) {
 }
 
 bool remove_region(const fs::path& path) {
-  void_file(path);
+  void_file(path, path.parent_path());
   return fs::remove(path);
 }
 
@@ -118,7 +120,8 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   const std::set<FileId> present = regions_in(path.parent_path());
   std::set<FileId> voided;
   const auto void_once = [&](FileId id, const fs::path& file) {
-    if (!present.contains(id) && !voided.contains(id) && void_file(file, before_voiding)) voided.insert(id);
+    if (!present.contains(id) && !voided.contains(id) && void_file(file, path.parent_path(), before_voiding))
+      voided.insert(id);
   };
   std::set<std::string> names;
   std::vector<fs::path> all = aliases;
@@ -143,7 +146,6 @@ Predecessors void_predecessors(const fs::path& path, const std::vector<fs::path>
   Predecessors found;
   holders.erase(owner(daemon_lock_path(path.parent_path())));  // It lets go of an old file by itself.
   for (auto& [pid, files] : holders) {
-    // A claim only excuses what cannot be reached, since a copy of a region has its original's.
     for (const auto& [id, file] : files) void_once(id, file.link);
     std::erase_if(files, [&](const auto& file) {
       return !voided.contains(file.first) &&

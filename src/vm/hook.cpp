@@ -13,8 +13,8 @@
 #include "platform/owner_lock.h"
 #include "platform/scheduling.h"
 #include "platform/stable_counter.h"
-#include "records/marking.h"
 #include "transport/device.h"
+#include "transport/marking.h"
 #include "transport/replacement.h"
 #include "vm/alias_lock.h"
 #include "vm/launch_record.h"
@@ -142,7 +142,7 @@ class Launcher {
   // Returns whether it vouched.
   bool mark_and_vouch(transport::GuestRegion& region) const {
     await_daemon(region);
-    records::raise_marker(region.host_status);
+    transport::raise_marker(region.host_status);
     // Under KVM only a new launch changes the TSC. An emulator stops it at each pause, and tells no hook.
     const bool sound =
         definition_.is_kvm() && !platform::ClockSourceFiles(places_.root / "sys").read().tsc_withdrawn();

@@ -222,7 +222,7 @@ TEST_F(Disrupted, TheClockFollowsTheHostInStairsUntilThereIsEvidence) {
 
 TEST_F(Disrupted, AMarkerOfAnotherTimescaleLeavesTheClockToItsCounter) {
   rig.host_status().serve(99, records::HostStatus::kUnknownReference);
-  rig.host_status().raise_marker([&] { return records::Dated{99, rig.truth() + 1000h}; });
+  transport::raise_marker(rig.host_status(), [&] { return records::Dated{99, rig.truth() + 1000h}; });
   rig.host_status().host_time_ns = ns(rig.truth() + 1000h);
   EXPECT_EQ(now(clock).time_ns, before.time_ns);
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
@@ -247,6 +247,40 @@ TEST_F(Disrupted, WithVmclockAloneTheDaemonsTimeKeepsOrderAcrossAJumpBack) {
 
 TEST_F(Disrupted, AMarkerThatIsNeverDatedHoldsUpOneRead) {
   rig.host_status().signal_word += records::Signal::kMarking + 1;
+  expect_noticed(Disruption::kMarker);
+}
+
+TEST_F(Disrupted, ADateThatIsHeldUpUntilReadersRunOnIsReadAgain) {
+  bool held_up = false;
+  transport::raise_marker(rig.host_status(), [&] {
+    const records::Dated date{Rig::kTimescale, rig.truth()};
+    if (!std::exchange(held_up, true)) {
+      rig.advance(60ms);
+      before = elsewhere();
+    }
+    return date;
+  });
+  EXPECT_GE(elsewhere().time_ns, before.time_ns);
+}
+
+// The VM is paused just before the store that settles an entry, and an application reads before the agent.
+TEST_F(Disrupted, AStoreThatSlipsInAfterTheMarkerDoesNotLowerTheClock) {
+  MappedPair pair;
+  ASSERT_EQ(Pair::map(rig.page.c_str(), platform::Access::kWrite, nullptr, pair), 0);
+  rig.advance(10s);
+  rig.hook.action = [&](platform::Point point) {
+    if (point != platform::Point::kPublishFlipped) return;
+    rig.freeze(1s);
+    rig.mark();
+    before.time_ns = elsewhere().time_ns;
+    pair->page.bear_witness(pair->page.head().generation(), rig.host_status());
+    EXPECT_GE(elsewhere().time_ns, before.time_ns);
+    const std::uint64_t head = pair->page.head_word.fetch_and(~Head::kUnsettled);
+    EXPECT_GE(elsewhere().time_ns, before.time_ns);
+    pair->page.head_word = head;
+  };
+  rig.steer();
+  rig.hook.action = nullptr;
   expect_noticed(Disruption::kMarker);
 }
 

@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 
 #include <cstring>
+#include <latch>
 #include <map>
 #include <ranges>
+#include <thread>
 
 #include "base/errors.h"
 #include "clock/confinement.h"
@@ -301,6 +303,143 @@ TEST_F(Loss, AJumpThatOnlyTheNewRegionMarksIsNotTakenBack) {
   EXPECT_EQ(rig.follow_region(), Disruption::kMarker);
   EXPECT_GE(now(clock).time_ns, leapt);
   EXPECT_TRUE(distrusted(now(clock)));
+}
+
+TEST_F(Loss, AMarkerReachesARegionThatWasCutShortWhetherOrNotAReaderHasMetTheCut) {
+  for (const bool agent_lives : {true, false}) {
+    const Handle idle = rig.open();
+    if (!agent_lives) rig.writer.reset();
+    fs::resize_file(rig.sources.region, 0);
+    rig.advance(1ms);
+    const std::int64_t last = seen(now(clock)).time_ns;
+    rig.freeze(300ms);
+    rig.jump(-20ms);
+    rig.regrow_region();
+    rig.mark();
+    for (const Handle* each : {&idle, &std::as_const(clock)}) EXPECT_GE(seen(now(*each)).time_ns, last);
+    const std::int64_t highest = seen.highest();
+    if (!agent_lives) rig.start_agent();
+    static_cast<void>(rig.writer->check());
+    rig.mend();
+    EXPECT_GE(seen(now(rig.open())).time_ns, agent_lives ? highest : last);
+    rig.advance(1s);
+    before.epoch = agent_lives ? Rig::kEpoch : Rig::kTimescale;  // By which a page is set from a marker.
+    expect_followed();
+    recover();
+  }
+}
+
+// The cut takes the marker with it, so a handle that had not read since cannot know where the others stand.
+TEST_F(Loss, HandlesWhoseRegionIsCutShortShareNoEpoch) {
+  const Handle idle = rig.open();
+  rig.writer.reset();
+  rig.freeze(2s);
+  rig.mark();
+  const cotime_reading stood = seen(now(clock));
+  fs::resize_file(rig.sources.region, 0);
+  const cotime_reading parted = seen(now(clock));
+  EXPECT_GE(parted.time_ns, stood.time_ns);
+  EXPECT_NE(seen(now(idle)).epoch, stood.epoch);
+  EXPECT_EQ(converted(clock, cotime_stamp_now(clock.get())).epoch, parted.epoch);
+}
+
+TEST_F(Loss, NorDoesAHandleStandForWantOfADaemonIfItsMarkerWasLostWithTheRegion) {
+  rig.writer.reset();
+  rig.freeze(2s);
+  rig.mark();
+  std::int64_t last = seen(now(clock)).time_ns;
+  rig.replace_region();
+  rig.start_agent();
+  EXPECT_EQ(seen(now(clock)).time_ns, last);
+  for (int round = 0; round < 5; ++round) {
+    rig.advance(300ms);
+    const cotime_reading reading = seen(now(clock));
+    EXPECT_EQ(reading.time_ns - std::exchange(last, reading.time_ns), 300'000'000);
+    EXPECT_NE(reading.epoch, before.epoch);
+  }
+  expect_followed();
+}
+
+TEST_F(Loss, HandlesThatGiveUpWaitingForTheStopAreNotComparedWithThoseThatDoNot) {
+  const Handle patient = rig.open();
+  rig.writer.reset();
+  MappedPair pair;
+  ASSERT_EQ(Pair::map(rig.page.c_str(), platform::Access::kWrite, nullptr, pair), 0);
+  const Entry last = pair->page.entry();
+  EndedPages ended;
+  ended.add(pair, pair->page.head(), last, last.terms.markers, [&, first = true]() mutable {
+    const std::pair reading{rig.counter(), rig.truth()};
+    if (std::exchange(first, false)) {
+      rig.advance(1us);  // Too little for the stop to be dropped.
+      seen(now(clock));
+      return reading;
+    }
+    return std::pair{rig.counter(), rig.truth() - 1us};
+  });
+  EXPECT_EQ(seen(now(patient)).epoch, before.epoch);
+  seen(now(clock));
+}
+
+TEST_F(Loss, NorIsOneThatGivesUpWaitingForTheCopy) {
+  const Handle other = rig.open();
+  rig.hook.action = [&](platform::Point point) {
+    if (point != platform::Point::kPublishFlipped) return;
+    rig.advance(1ms);
+    seen(now(other));
+    fs::resize_file(rig.page, 0);
+    EXPECT_TRUE(distrusted(seen(now(clock))));
+  };
+  rig.freeze(1s);
+  rig.steer(1s, times(100), Status::kHoldover);
+}
+
+TEST_F(Loss, ThreadsThatFollowAtOnceCountOneDisruption) {
+  for (int loss = 0; loss < 200 && !HasFailure(); ++loss) {
+    const std::uint32_t counted = now(clock).disruptions;
+    fs::remove(rig.page);
+    rig.mend();
+    {
+      std::latch start{3};
+      std::array<std::jthread, 3> threads;
+      for (auto& thread : threads) {
+        thread = std::jthread([&] {
+          start.arrive_and_wait();
+          now(clock);
+        });
+      }
+    }
+    EXPECT_LE(now(clock).disruptions, counted + 1);
+  }
+}
+
+TEST_F(Loss, APageThatStartsAtAMarkerCountsIt) {
+  rig.mark();
+  rig.writer.reset();
+  fs::remove(rig.page);
+  rig.start_agent();
+  static_cast<void>(rig.writer->check());
+  rig.mend();
+  EXPECT_GT(now(rig.open()).disruptions, 0U);
+}
+
+TEST_F(Loss, AnAgentWhosePageIsCutShortAsItStartsMakesAnother) {
+  for (Nanos delay{}; delay < 1ms && !HasFailure(); delay += 2us) {
+    rig.writer.reset();
+    {
+      const platform::Descriptor page = platform::Descriptor::open(rig.page, O_RDWR);
+      const std::jthread cutter([&, then = std::chrono::steady_clock::now() + delay] {
+        while (std::chrono::steady_clock::now() < then) {
+        }
+        EXPECT_EQ(::ftruncate(page.get(), 0), 0);
+      });
+      rig.start_agent();
+    }
+    rig.mend();
+    recover();
+    rig.mend();
+    ASSERT_EQ(seen(now(rig.open())).status, COTIME_SYNCED) << delay.count();
+    EXPECT_NE(now(rig.open()).epoch, before.epoch);
+  }
 }
 
 TEST_F(Loss, AHandleAtTheLimitOnLockedMemoryFollows) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cotime.h>
+#include <fcntl.h>
 
 #include <functional>
 #include <memory>
@@ -10,6 +11,8 @@
 
 #include "publish/writer.h"
 #include "support/scratch_folder.h"
+#include "transport/marking.h"
+#include "transport/regions.h"
 
 namespace cotime::clock {
 
@@ -66,6 +69,14 @@ class Rig {
     host_status().serve(kTimescale, records::HostStatus::kUnknownReference);
   }
 
+  // As `cotime mark` does first, where a daemon has run.
+  void regrow_region() const {
+    const auto lock =
+        platform::Descriptor::open(make(transport::daemon_lock_path(folder.path()), "").path(), O_RDWR);
+    transport::note_reference(lock, kTimescale, records::HostStatus::kUnknownReference);
+    transport::regrow_region(sources.region, folder.path());
+  }
+
   // As the agent's main thread does, and then its timing thread.
   bool mend() {
     const bool mended = writer->mend(sources.region);
@@ -103,10 +114,10 @@ class Rig {
   void mark() const { mark(truth()); }
   // `date` is the host's time.
   void mark(HostTime date) const {
-    host_status().raise_marker([&] { return records::Dated{kTimescale, date}; });
+    transport::raise_marker(host_status(), [&] { return records::Dated{kTimescale, date}; });
   }
   void mark_undated() const {
-    host_status().raise_marker([] { return records::Dated{}; });
+    transport::raise_marker(host_status(), [] { return records::Dated{}; });
   }
   void mark_by_vmclock() { ++vmclock_->as<records::VmclockPage>().disruption_marker; }
   [[nodiscard]] records::HostStatus& host_status() const {

@@ -6,7 +6,7 @@
 #include <thread>
 
 #include "clock/rig.h"
-#include "publish/prompt_store.h"
+#include "transport/prompt_store.h"
 
 namespace cotime::clock {
 namespace {
@@ -104,6 +104,7 @@ TEST(Step, NoneBackWhenTheHeadMovesLateAtTheStartOfAHalfSpeedSlew) {
 
 // Spinning stands in for the hypervisor: the kernel sees a thread that runs.
 TEST(PromptStore, IsDroppedAfterAStallThatOnlyItsTimerSees) {
+  using transport::PromptStore;
   std::atomic<std::uint64_t> word = 0;
   for (int trial = 0; trial < 20; ++trial) {
     const PromptStore attempt(20us);

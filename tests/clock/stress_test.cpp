@@ -182,7 +182,7 @@ TEST_F(Stress, OrderHoldsWhenARunningGuestIsMarked) {
   rig.start_agent();
   start_readers();
   for (int round = 0; round < 300 && !HasFailure(); ++round) {
-    rig.host_status().raise_marker([&] {
+    transport::raise_marker(rig.host_status(), [&] {
       const records::Dated date{Rig::kTimescale, reference()};
       if (round % 10 == 0) std::this_thread::sleep_for(2ms);
       return date;

@@ -9,6 +9,7 @@
 #include "host/server.h"
 #include "support/access_trap.h"
 #include "support/scratch_folder.h"
+#include "transport/marking.h"
 
 namespace cotime {
 namespace {
@@ -107,7 +108,7 @@ TEST_F(DeviceAccess, TheRestOfARoundMakesFewAndNoneThatLocks) {
 TEST_F(DeviceAccess, AGuestThatMarksItsOwnResumeLocksNothingAndKeepsTheHostsAlarm) {
   const guest::Options options{.clock = scratch_.path() / "clock"};
   records::HostStatus& status = link_.region().host_status;
-  status.raise_marker([] { return records::Dated{1, host_time(1)}; });
+  transport::raise_marker(status, [] { return records::Dated{1, host_time(1)}; });
   status.hold_alarm();
   const records::Signal before = status.signal();
   platform::announce_suspend(guest::suspend_notice(options));

@@ -301,6 +301,14 @@ TEST_F(Served, ABadGuestRegionIsLeftOutAndTheRestAreServed) {
   EXPECT_TRUE(exchange(Path::kRing));
 }
 
+TEST_F(Served, ACopyOfARegionThatWasWrittenOverIsStillTheGuestsRegion) {
+  const auto path = transport::guest_path(regions_, "press");
+  link_.region().header.magic = 0x5C'12'BB'1E;
+  std::filesystem::copy_file(path, scratch_.path() / "copy");
+  std::filesystem::rename(scratch_.path() / "copy", path);
+  EXPECT_NO_THROW(static_cast<void>(guest::Link::in_folder(regions_, "press")));
+}
+
 TEST_F(Served, AForeignRingIsRefused) {
   const auto elsewhere = scratch_.path() / "elsewhere";
   std::filesystem::create_directory(elsewhere);

@@ -4,8 +4,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
-#include "records/marking.h"
 #include "support/scratch_folder.h"
+#include "transport/marking.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -65,7 +65,7 @@ TEST_P(Replacement, AMarkerReachesADeletedRegionWithItsDate) {
   fs::remove(path_);
   EXPECT_THAT(void_predecessors(path_).voided, ElementsAre(::getpid()));
   EXPECT_EQ(status.signal().marker(), 0U);
-  const auto mark = [](GuestRegion& earlier) { records::raise_marker(earlier.host_status); };
+  const auto mark = [](GuestRegion& earlier) { transport::raise_marker(earlier.host_status); };
   EXPECT_THAT(void_predecessors(path_, {}, mark).voided, ElementsAre(::getpid()));
   EXPECT_NE(status.signal().marker(), 0U);
   EXPECT_EQ(status.marked.load().timescale, 7U);

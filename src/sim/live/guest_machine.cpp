@@ -7,11 +7,11 @@
 #include <utility>
 
 #include "base/errors.h"
-#include "records/marking.h"
 #include "sim/injector/process_tree.h"
 #include "sim/live/applications.h"
 #include "sim/live/mapped_file.h"
 #include "transport/allow_list.h"
+#include "transport/marking.h"
 #include "transport/regions.h"
 #include "transport/replacement.h"
 
@@ -166,8 +166,11 @@ std::filesystem::path GuestMachine::region_path() const {
 void GuestMachine::vouch() {
   if (!on_ || (!regions_.empty() && !regions_.back().replaced())) return;
   const auto path = region_path();
-  std::error_code gone;
-  if (std::filesystem::file_size(path, gone) < sizeof(GuestRegion)) std::filesystem::remove(path, gone);
+  try {
+    transport::regrow_region(path, path.parent_path());  // As `cotime mark` does.
+  } catch (const std::system_error& error) {
+    if (error.code() != std::errc::no_such_file_or_directory) throw;  // The agent has removed it.
+  }
   transport::AllowList(path.parent_path()).create<GuestRegion>(path);
   follow_region();
 }
@@ -190,7 +193,7 @@ void GuestMachine::mark() {
   if (!setting_.scenario.marks_region() || !on_) return;
   vouch();
   for (const platform::Mapping& region : regions_) {
-    records::raise_marker(region.as<GuestRegion>().host_status);
+    transport::raise_marker(region.as<GuestRegion>().host_status);
     if (&region != &regions_.back()) transport::void_region(region.as<GuestRegion>());
   }
 }

@@ -1,4 +1,4 @@
-#include "publish/prompt_store.h"
+#include "transport/prompt_store.h"
 
 #include <pthread.h>
 #include <sys/rseq.h>
@@ -12,18 +12,20 @@
 
 // The kernel clears a thread's pointer to this description whenever it holds the thread up, and if the thread
 // is inside the sequence, resumes it at the label behind the signature. The arguments are the word, the
-// value, and the address of that pointer.
+// value, the address of that pointer, and what the word must hold before.
 extern "C" const rseq_cs cotime_store_sequence;
-extern "C" bool cotime_store_if_watched(std::atomic<std::uint64_t>*, std::uint64_t, const volatile void*);
+extern "C" bool cotime_store_if_watched(std::atomic<std::uint64_t>*, std::uint64_t, const volatile void*,
+                                        std::uint64_t);
 static_assert(RSEQ_SIG == 0x53053053);
 asm(R"(
   .pushsection .text
   .type cotime_store_if_watched, @function
 cotime_store_if_watched:
+    movq %rcx, %rax
 1:  cmpq $0, (%rdx)
     je 3f
-    xchgq %rsi, (%rdi)
-2:  movl $1, %eax
+    lock cmpxchgq %rsi, (%rdi)
+2:  sete %al
     ret
     .long 0x53053053
 3:  xorl %eax, %eax
@@ -38,7 +40,7 @@ cotime_store_sequence:
   .popsection
 )");
 
-namespace cotime::clock {
+namespace cotime::transport {
 namespace {
 
 thread_local std::atomic<bool> expired{false};
@@ -93,8 +95,8 @@ void PromptStore::watch() {
   std::atomic_signal_fence(std::memory_order_seq_cst);
 }
 
-bool PromptStore::commit(std::atomic<std::uint64_t>& word, std::uint64_t value) {
-  return !expired && cotime_store_if_watched(&word, value, &watched_sequence());
+bool PromptStore::commit(std::atomic<std::uint64_t>& word, std::uint64_t expected, std::uint64_t value) {
+  return !expired && cotime_store_if_watched(&word, value, &watched_sequence(), expected);
 }
 
-}  // namespace cotime::clock
+}  // namespace cotime::transport

@@ -12,7 +12,7 @@
 
 #include "base/time.h"
 
-namespace cotime::clock {
+namespace cotime::transport {
 
 // At the pace of a SYNCED slew, this much lateness makes a step of under a nanosecond.
 constexpr Nanos kFreshFor{2000};
@@ -34,12 +34,16 @@ class PromptStore {
   // Make no system call between this and commit(): some kernels overlook what happens in one.
   static void watch();
 
-  // False, with nothing stored, if the thread was held up since watch() or the deadline has passed.
-  // Otherwise a sequentially consistent store.
-  [[nodiscard]] static bool commit(std::atomic<std::uint64_t>& word, std::uint64_t value);
+  // False, with nothing stored, if the thread was held up since watch(), the deadline has passed, or the word
+  // is not as `expected`. Otherwise a sequentially consistent store.
+  [[nodiscard]] static bool commit(std::atomic<std::uint64_t>& word, std::uint64_t expected,
+                                   std::uint64_t value);
+  [[nodiscard]] static bool commit(std::atomic<std::uint64_t>& word, std::uint64_t value) {
+    return commit(word, word.load(), value);
+  }
 
  private:
   std::optional<timer_t> timer_;
 };
 
-}  // namespace cotime::clock
+}  // namespace cotime::transport

@@ -1,0 +1,90 @@
+#include "transport/marking.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/errors.h"
+#include "records/claim.h"
+#include "records/marking.h"
+#include "transport/prompt_store.h"
+#include "transport/regions.h"
+
+namespace cotime::transport {
+namespace {
+
+using platform::Descriptor;
+using records::Signal;
+
+// Readers of a running guest wait several times as long for a date, and then run on past it.
+constexpr Nanos kDateKeepsFor = std::chrono::milliseconds{10};
+
+struct ReferenceNote {
+  static constexpr off_t kOffset = 32768;  // Past the AllowList.
+
+  std::uint64_t timescale = 0;
+  std::int64_t reference = records::HostStatus::kUnknownReference;
+  std::int64_t namespace_word = 0;
+
+  // The default if there is none.
+  static ReferenceNote in(const Descriptor& daemon_lock) {
+    ReferenceNote note;
+    return ::pread(daemon_lock.get(), &note, sizeof note, kOffset) == sizeof note ? note : ReferenceNote{};
+  }
+  friend bool operator==(const ReferenceNote&, const ReferenceNote&) = default;
+};
+
+// False if it was held up. The marker then stays without a date, and another must take its place.
+bool try_to_mark(records::HostStatus& host_status, const std::function<records::Dated()>& date) {
+  const Nanos deadline = read_clock(CLOCK_MONOTONIC) + kDateKeepsFor;
+  const PromptStore attempt(kDateKeepsFor);
+  const std::uint64_t marker = host_status.begin_marker(date);
+  for (;;) {
+    PromptStore::watch();
+    const Signal signal = host_status.signal();
+    if (signal.marker() != marker) return true;  // Another process has raised a later one.
+    if (read_clock(CLOCK_MONOTONIC) >= deadline) return false;
+    if (PromptStore::commit(host_status.signal_word, signal.word, signal.word & ~Signal::kMarking))
+      return true;
+  }
+}
+
+}  // namespace
+
+std::uint64_t raise_marker(records::HostStatus& host_status, const std::function<records::Dated()>& date) {
+  while (!try_to_mark(host_status, date)) {
+  }
+  return host_status.marker.fetch_add(1) + 1;
+}
+
+std::uint64_t raise_marker(records::HostStatus& host_status) {
+  // Opened beforehand, since a running guest's readers wait for the date.
+  const records::ServedReference reference(host_status);
+  return raise_marker(host_status, [&] { return reference.now(); });
+}
+
+// On a full file system, such a region's markers go undated.
+void note_reference(const Descriptor& daemon_lock, std::uint64_t timescale, std::int64_t reference) {
+  const ReferenceNote note{timescale, reference, records::own_namespace_word()};
+  if (ReferenceNote::in(daemon_lock) == note) return;
+  [[maybe_unused]] const auto written =
+      ::pwrite(daemon_lock.get(), &note, sizeof note, ReferenceNote::kOffset);
+}
+
+void regrow_region(const std::filesystem::path& file, const std::filesystem::path& folder) {
+  if (!is_cut_short<GuestRegion>(file)) return;
+  const auto note =
+      ReferenceNote::in(Descriptor{::open(daemon_lock_path(folder).c_str(), O_RDONLY | O_CLOEXEC)});
+  // The name may go to a new file at any moment.
+  const Descriptor held = Descriptor::open(file, O_RDWR);
+  if (::ftruncate(held.get(), kRegionSize) != 0) throw_errno("cannot lengthen " + file.string());
+  const auto mapping =
+      map_unchecked<GuestRegion>("/proc/self/fd/" + std::to_string(held.get()), platform::Access::kWrite);
+  auto& region = mapping.as<GuestRegion>();
+  restore_header<GuestRegion>(region.header);
+  mapping.as<records::Claim>(records::kClaimOffset).page = records::Claim::kCutShort;
+  if (region.host_status.timescale != 0) return;
+  region.host_status.namespace_word = note.namespace_word;
+  region.host_status.serve(note.timescale, note.reference);
+}
+
+}  // namespace cotime::transport
