@@ -10,6 +10,7 @@
 #include "cli/text.h"
 #include "transport/marking.h"
 #include "transport/regions.h"
+#include "transport/regrowth.h"
 
 namespace cotime::cli {
 namespace {

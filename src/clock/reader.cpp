@@ -160,7 +160,9 @@ bool Reader::stays_on_page(CarefulRead& found) {
   if (pair.page.head() != found.head || (found.salvaged && pair.copy.turn != found.copy_turn)) return false;
   // This handle's time now depends on what it happened to see, so it shares an epoch with no other.
   if (std::uint64_t none = 0; gave_up || forsaken || (may_part && pair.region_was_cut()))
-    pair.notes.own_epoch.compare_exchange_strong(none, private_epoch(platform::ordered_ticks()));
+    pair.notes.own_epoch.compare_exchange_strong(
+        none, private_epoch(static_cast<std::uint64_t>(ns(found.view.counter)) +
+                            std::bit_cast<std::uintptr_t>(&pair)));
   // It ends SYNCED before its time, which only a disruption may do.
   if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
   distrust(verdict.reading);

@@ -91,9 +91,9 @@ json prepare_for_suspend(TimingLoop& loop) {
 // The agent's main thread. A member is declared after all that it uses.
 class Agent {
  public:
-  Agent(Options options, Pulses& pulses)
+  Agent(Options options, platform::FaultPoints& faults, Pulses& pulses)
       : options_(std::move(options)),
-        faults_(platform::load_fault_points(options_.fault_module, options_.fault_argument)),
+        faults_(faults),
         devices_(options_.regions.empty() ? await_devices() : DevicePaths{}),
         links_(connect()),
         writer_(options_.clock, sources_of(options_, *links_.latest()), faults_),
@@ -238,7 +238,19 @@ void run_agent(Options options, Pulses& pulses) {
   platform::require_stable_counter();
   if (options.identity.empty()) options.identity = platform::machine_id();
   const Rescuer rescuer(pulses, options.rescue_priority);
-  Agent(std::move(options), pulses).run(stop, pulses.main);
+  auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
+  // A file that is lost while it is being opened fails the start in many ways. A lasting fault fails it
+  // again.
+  constexpr int kStarts = 3;
+  std::unique_ptr<Agent> agent;
+  for (int start = 1; !agent; ++start) {
+    try {
+      agent = std::make_unique<Agent>(options, faults, pulses);
+    } catch (const std::runtime_error&) {
+      if (start == kStarts) throw;
+    }
+  }
+  agent->run(stop, pulses.main);
 }
 
 }  // namespace cotime::guest

@@ -13,8 +13,8 @@
 #include "platform/lost_pages.h"
 #include "platform/owner_lock.h"
 #include "transport/identity.h"
-#include "transport/marking.h"
 #include "transport/regions.h"
+#include "transport/regrowth.h"
 #include "transport/replacement.h"
 
 namespace cotime::host {

@@ -53,8 +53,8 @@ void EndedPages::add(MappedPair& pair, Head head, const Entry& last, const Marke
 
   ended.pair = std::move(pair);
   ended.stand_at({});  // Both at the later of the two times.
-  // The first stays, since the writer's counter points into it.
-  if (pages_.size() == kMostPages) pages_.erase(pages_.begin() + 1);
+  // The first two stay, since the writer's counter points into one of them.
+  if (pages_.size() == kMostPages) pages_.erase(pages_.begin() + 2);
   pages_.push_back(std::move(ended));
   old.page.ending = old.copy.ending = 0;
 }

@@ -42,6 +42,11 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   } while (entry_.is_blank() || pair_->notes.cut_short);
   counter_ = pair_->notes.counter;
   static_cast<void>(PromptStore(kMostAllowed));  // So that a missing guard is known before it is needed.
+  if (MappedPair unset = owner_.take_unset_predecessor()) {
+    const Entry last = unset->notes.at_opening;
+    ended_.add(unset, unset->page.head(), last, last.terms.markers,
+               [counter = unset->notes.counter] { return std::pair{counter.now(), HostTime{}}; });
+  }
   if (entry_.claim == 0) entry_.claim = random_word() | 1U;
   owner_.claim(*pair_, entry_);
   if (entry_.terms.is_set()) {

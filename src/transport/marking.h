@@ -2,27 +2,38 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
-#include <functional>
 
-#include "platform/descriptor.h"
-#include "records/host_status.h"
+#include "records/marking.h"
+#include "transport/prompt_store.h"
 
 namespace cotime::transport {
 
 // For a guest whose counter freezes or jumps, before it runs again. `date` gives the host's time. It is
 // called once every reader can see the marker, so no earlier reading was taken after that time. Returns the
 // number of marks so far.
-std::uint64_t raise_marker(records::HostStatus& host_status, const std::function<records::Dated()>& date);
+template <class Date>
+std::uint64_t raise_marker(records::HostStatus& host_status, Date date) {
+  // Readers of a running guest wait several times as long for a date, and then run on past it. So a date that
+  // is held up is dropped, and another marker takes the place of its own.
+  constexpr Nanos kDateKeepsFor = std::chrono::milliseconds{10};
+  for (;;) {
+    const Nanos deadline = read_clock(CLOCK_MONOTONIC) + kDateKeepsFor;
+    const PromptStore attempt(kDateKeepsFor);
+    const std::uint64_t marker = host_status.begin_marker(date);
+    for (PromptStore::watch(); read_clock(CLOCK_MONOTONIC) < deadline; PromptStore::watch()) {
+      const records::Signal signal = host_status.signal();
+      if (signal.marker() != marker ||  // Another process has raised a later one.
+          PromptStore::commit(host_status.signal_word, signal.word, signal.word & ~records::Signal::kMarking))
+        return host_status.marker.fetch_add(1) + 1;
+    }
+  }
+}
 
 // Dates the marker by the reference that the region was last served from.
-std::uint64_t raise_marker(records::HostStatus& host_status);
-
-// The daemon also notes its reference in its lock file, since a region that is cut short forgets it.
-void note_reference(const platform::Descriptor& daemon_lock, std::uint64_t timescale, std::int64_t reference);
-
-// If `file` is a guest's region that has been cut short, makes it whole in place, so that a marker reaches
-// those who map it. The reference comes from the daemon's note in `folder`.
-void regrow_region(const std::filesystem::path& file, const std::filesystem::path& folder);
+inline std::uint64_t raise_marker(records::HostStatus& host_status) {
+  // Opened beforehand, since a running guest's readers wait for the date.
+  const records::ServedReference reference(host_status);
+  return raise_marker(host_status, [&] { return reference.now(); });
+}
 
 }  // namespace cotime::transport

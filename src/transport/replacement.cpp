@@ -14,8 +14,8 @@
 #include "platform/owner_lock.h"
 #include "platform/procfs.h"
 #include "records/claim.h"
-#include "transport/marking.h"
 #include "transport/regions.h"
+#include "transport/regrowth.h"
 
 namespace cotime::transport {
 namespace {

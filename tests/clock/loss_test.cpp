@@ -295,6 +295,21 @@ TEST_F(Loss, AHandleThatCannotLeaveAnUnsetPageGetsATimeWithTheOthers) {
   EXPECT_NE(stranded.ask().epoch, now(early.open()).epoch);
 }
 
+TEST_F(Loss, SoDoesOneWhoseRegionWasLostBetweenTwoAgents) {
+  Rig early;
+  clock = early.open();
+  early.writer.reset();
+  const Application stranded = application([] {
+    use_up_descriptors();
+    return true;
+  });
+  early.replace_region();
+  early.start_agent();
+  early.set();
+  EXPECT_TRUE(distrusted(stranded.ask()));
+  EXPECT_NE(stranded.ask().epoch, now(early.open()).epoch);
+}
+
 TEST_F(Loss, AJumpThatOnlyTheNewRegionMarksIsNotTakenBack) {
   rig.replace_region();
   rig.jump(5s);

@@ -13,6 +13,7 @@
 #include "support/scratch_folder.h"
 #include "transport/marking.h"
 #include "transport/regions.h"
+#include "transport/regrowth.h"
 
 namespace cotime::clock {
 

@@ -2,9 +2,11 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from rig import PREFIX, cotime, run, wait_for
@@ -91,6 +93,47 @@ def test_a_marker_that_misses_the_readers_of_a_lost_page_and_region_is_not_ackno
     served.boot("press")
     exit_code = subprocess.call([PREFIX / "bin/cotime", "mark", "press", "--regions", served.regions])
     assert exit_code == 1 or application.read()["status"] != SYNCED
+
+
+def test_a_marker_reaches_a_region_that_was_cut_short_with_its_date_and_no_daemon(served):
+    application, idle = Application(served), Application(served)
+    for process in served.daemon, served.agents["press"]:
+        served.kill(process)
+    os.truncate(served.regions / "guest-press", 0)
+    application.read()
+    cotime("mark", "press", "--regions", served.regions)
+    stands_at = application.read()["time"]
+    assert application.read()["time"] == idle.read()["time"] == stands_at
+
+
+def test_a_copy_of_a_region_does_not_inherit_its_handover(served):
+    """Without the power to open another process's mappings, `mark` must own up to missing the readers."""
+    region = served.regions / "guest-press"
+    application = Application(served)
+    region.unlink()
+    application.wait_for_a_new_epoch()
+    for process in served.daemon, served.agents["press"]:
+        served.kill(process)
+    shutil.copy(region, served.regions / "copy")
+    os.rename(served.regions / "copy", region)
+    powerless = need("setpriv", "--bounding-set=-sys_admin,-checkpoint_restore") if os.geteuid() == 0 else ()
+    assert subprocess.call([*powerless, PREFIX / "bin/cotime", "mark", "press", "--regions", served.regions]) == 1
+
+
+def test_an_agent_whose_region_is_lost_as_it_starts_makes_another(plant):
+    plant.start_daemon()
+    for name in "abcde":
+        plant.start_agent(name)
+        locked, deadline = f"{plant.clock(name)}.lock", time.monotonic() + 10
+        while not os.path.exists(locked):  # It has mapped the region, and is about to open it for the page.
+            assert time.monotonic() < deadline
+        os.truncate(plant.regions / f"guest-{name}", 0)
+        plant.wait_until(name, "SYNCED")
+
+
+def test_a_lost_page_counts_as_a_dropout(served):
+    served.clock("press").unlink()
+    wait_for(lambda: served.on_host("status")["guests"][0]["dropouts_by_cause"]["lost_page"] == 1, 10, "the count")
 
 
 REMOUNT = """

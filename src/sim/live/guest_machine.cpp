@@ -13,6 +13,7 @@
 #include "transport/allow_list.h"
 #include "transport/marking.h"
 #include "transport/regions.h"
+#include "transport/regrowth.h"
 #include "transport/replacement.h"
 
 namespace cotime::sim {

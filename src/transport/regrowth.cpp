@@ -1,4 +1,4 @@
-#include "transport/marking.h"
+#include "transport/regrowth.h"
 
 #include <fcntl.h>
 #include <unistd.h>
@@ -6,17 +6,12 @@
 #include "base/errors.h"
 #include "records/claim.h"
 #include "records/marking.h"
-#include "transport/prompt_store.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
 namespace {
 
 using platform::Descriptor;
-using records::Signal;
-
-// Readers of a running guest wait several times as long for a date, and then run on past it.
-constexpr Nanos kDateKeepsFor = std::chrono::milliseconds{10};
 
 struct ReferenceNote {
   static constexpr off_t kOffset = 32768;  // Past the AllowList.
@@ -33,34 +28,7 @@ struct ReferenceNote {
   friend bool operator==(const ReferenceNote&, const ReferenceNote&) = default;
 };
 
-// False if it was held up. The marker then stays without a date, and another must take its place.
-bool try_to_mark(records::HostStatus& host_status, const std::function<records::Dated()>& date) {
-  const Nanos deadline = read_clock(CLOCK_MONOTONIC) + kDateKeepsFor;
-  const PromptStore attempt(kDateKeepsFor);
-  const std::uint64_t marker = host_status.begin_marker(date);
-  for (;;) {
-    PromptStore::watch();
-    const Signal signal = host_status.signal();
-    if (signal.marker() != marker) return true;  // Another process has raised a later one.
-    if (read_clock(CLOCK_MONOTONIC) >= deadline) return false;
-    if (PromptStore::commit(host_status.signal_word, signal.word, signal.word & ~Signal::kMarking))
-      return true;
-  }
-}
-
 }  // namespace
-
-std::uint64_t raise_marker(records::HostStatus& host_status, const std::function<records::Dated()>& date) {
-  while (!try_to_mark(host_status, date)) {
-  }
-  return host_status.marker.fetch_add(1) + 1;
-}
-
-std::uint64_t raise_marker(records::HostStatus& host_status) {
-  // Opened beforehand, since a running guest's readers wait for the date.
-  const records::ServedReference reference(host_status);
-  return raise_marker(host_status, [&] { return reference.now(); });
-}
 
 // On a full file system, such a region's markers go undated.
 void note_reference(const Descriptor& daemon_lock, std::uint64_t timescale, std::int64_t reference) {
