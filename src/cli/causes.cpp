@@ -42,6 +42,8 @@ constexpr auto kAdvice = std::to_array<Advice>({
      "outages; `cotime qualify` tells whether these can have one."},
     {"no_clean_sample", "the exchanges were too slow to prove 1 us",
      "Put the guest's CPUs on the daemon's socket, and keep busy neighbours off them."},
+    {"lost_page", "the clock page was deleted, replaced or cut short",
+     "In the guest, keep clean-up jobs and mounts away from the clock page's folder."},
     {"found_wrong", "readings of this stretch were later found not to deserve their bound",
      "Distrust what was stamped then. The dropout beside it says which assumption failed."},
     {"unseen", "its cause was not recorded", ""},

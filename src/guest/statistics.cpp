@@ -69,6 +69,8 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
         disrupted ? start : std::clamp(clock::synced_end(published_), start, start + elapsed);
     report_.outside_synced += start + elapsed - left;
     begin_dropout(cause_of_dropout(diagnostics, circumstances, elapsed), clock::time_at(published_, left));
+  } else if (was_synced && circumstances.handed_over) {
+    begin_dropout(Cause::kLostPage, aged.time);
   } else if (!was_synced && ever_synced_) {
     report_.outside_synced += elapsed;
   }
@@ -132,7 +134,7 @@ Cause Statistics::cause_of_dropout(const records::SyncReport& diagnostics, const
 }
 
 void Statistics::begin_dropout(Cause cause, HostTime began) {
-  ++report_.history.by_cause[static_cast<std::size_t>(cause)];
+  ++dropouts_of(cause, report_);
   report_.history.numbered(++report_.dropouts) = {cause, began};
 }
 
@@ -142,7 +144,7 @@ void Statistics::unplan_dropout(Cause cause) {
   records::Dropout& last = report_.history.numbered(report_.dropouts);
   if (report_.dropouts == 0 || last.length != kUnbounded || last.cause != Cause::kMarker) return;
   last.cause = cause;
-  ++report_.history.by_cause[static_cast<std::size_t>(cause)];
+  ++dropouts_of(cause, report_);
 }
 
 void Statistics::end_dropout(HostTime ended) {

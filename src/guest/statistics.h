@@ -19,6 +19,7 @@ class Statistics {
   struct Circumstances {
     clock::Disruption disruption = clock::Disruption::kNone;
     bool reference_is_fine = true;
+    bool handed_over = false;  // To a new page. Following it costs each handle a reading that is not SYNCED.
     // The HostStatus's words, loaded before the round's last check for a disruption.
     std::uint64_t marker = 0;
     std::uint64_t alarm = 0;

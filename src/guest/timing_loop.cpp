@@ -86,6 +86,7 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);
   circumstances_.disruption = round_.disruption;
+  circumstances_.handed_over = writer_.take_handover();
   circumstances_.reference_is_fine = round_.host.reference == records::ReferenceState::kFine;
   if (const auto wrong = writer_.take_retracted()) statistics_.count_wrong_stretch(wrong->from, wrong->until);
   // The page may know better than the synchronizer, as it does under an alarm that is held.

@@ -99,7 +99,8 @@ void add_counts(Families& out, const records::GuestReport& report) {
   for (std::size_t i = 0; i < records::kCauseNames.size(); ++i) {
     out.add("cotime_guest_dropouts_by_cause_total",
             "The same, by cause. Only marker is planned; one that outlasts it counts again.",
-            report.history.by_cause[i], {{"cause", std::string(records::kCauseNames[i])}});
+            dropouts_of(static_cast<records::Cause>(i), report),
+            {{"cause", std::string(records::kCauseNames[i])}});
   }
   out.add("cotime_guest_wrong_stretches_total", "Stretches of readings that were later found wrong.",
           report.wrong.count);

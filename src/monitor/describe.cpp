@@ -14,7 +14,7 @@ namespace {
 json counts(const records::GuestReport& report) {
   json by_cause;
   for (std::size_t i = 0; i < records::kCauseNames.size(); ++i)
-    by_cause[std::string(records::kCauseNames[i])] = report.history.by_cause[i];
+    by_cause[std::string(records::kCauseNames[i])] = dropouts_of(static_cast<records::Cause>(i), report);
   return {{"rounds", report.rounds},
           {"dropouts", report.dropouts},
           {"dropouts_by_cause", by_cause},

@@ -108,6 +108,7 @@ void Writer::hand_over(bool to_another_region) {
   entry_ = first;
   if (unreported_ == Disruption::kNone) unreported_ = found;
   may_publish_ = region_lost_ = wanted_mending_ = false;
+  handed_over_ = true;
 }
 
 const View& Writer::look() {

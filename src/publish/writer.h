@@ -48,6 +48,9 @@ class Writer {
 
   [[nodiscard]] std::uint32_t disruptions() const { return disruptions_; }
 
+  // True once after each new page.
+  [[nodiscard]] bool take_handover() { return handed_over_.exchange(false); }
+
   // True once, when mend() has work that should not wait.
   [[nodiscard]] bool take_call_for_mending() { return std::exchange(calls_for_mending_, false); }
 
@@ -75,6 +78,7 @@ class Writer {
 
   platform::FaultPoints& faults_;
   PageOwner owner_;
+  std::atomic<bool> handed_over_{false};
 
   // The timing thread never waits for this, but leaves out a publication. It guards the members below it.
   std::mutex mending_;

@@ -22,11 +22,12 @@ enum class Cause : std::uint64_t {
   kAgentHeldUp,      // It aged out between two rounds of one agent.
   kDaemonSilent,     // It aged out in rounds that had no answer.
   kNoCleanSample,    // It aged out in spite of answers.
+  kLostPage,         // Each handle had to open a new page.
 };
 
-constexpr std::array<std::string_view, 11> kCauseNames{
-    "marker",    "unmarked_pause", "counter_went_back", "reference_broke", "host_behind",    "contradiction",
-    "unvouched", "agent_down",     "agent_held_up",     "daemon_silent",   "no_clean_sample"};
+constexpr std::array<std::string_view, 12> kCauseNames{
+    "marker",    "unmarked_pause", "counter_went_back", "reference_broke", "host_behind",     "contradiction",
+    "unvouched", "agent_down",     "agent_held_up",     "daemon_silent",   "no_clean_sample", "lost_page"};
 
 // Any bit pattern may come from a hostile guest.
 [[nodiscard]] constexpr std::string_view name(Cause cause) {
@@ -41,7 +42,7 @@ struct Dropout {
 };
 
 struct DropoutHistory {
-  std::array<std::uint64_t, kCauseNames.size()> by_cause{};
+  std::array<std::uint64_t, static_cast<std::size_t>(Cause::kLostPage)> by_cause{};  // See dropouts_of().
   std::array<Dropout, 4> recent{};
 
   // The first dropout has the number 1. Only the last few are kept.

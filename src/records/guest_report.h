@@ -50,11 +50,18 @@ struct GuestReport {
   // The middle of the exchange that gave `round_trip`, on both clocks. They pair within half of that.
   RawTime paired_counter{};
   HostTime paired_host{};
-  std::uint64_t contested = 0;  // 1 while another agent's reports keep taking the place of this one's.
-  std::uint64_t page_lost = 0;  // 1 while the clock page or a file beside it is gone, and cannot be remade.
-  std::array<std::uint64_t, 4> spare{};
+  std::uint64_t contested = 0;   // 1 while another agent's reports keep taking the place of this one's.
+  std::uint64_t page_lost = 0;   // 1 while the clock page or a file beside it is gone, and cannot be remade.
+  std::uint64_t lost_pages = 0;  // The dropouts of that cause, for which `history` has no room.
+  std::array<std::uint64_t, 3> spare{};
   std::uint64_t shortfalls = 0;  // The agent's shortfall_bits().
 };
 static_assert(sizeof(GuestReport) == 760);
+
+// The count for one cause, in a GuestReport that may be const.
+[[nodiscard]] auto& dropouts_of(Cause cause, auto& report) {
+  return cause == Cause::kLostPage ? report.lost_pages
+                                   : report.history.by_cause[static_cast<std::size_t>(cause)];
+}
 
 }  // namespace cotime::records
