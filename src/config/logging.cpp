@@ -13,7 +13,6 @@
 namespace cotime::config {
 namespace {
 
-constexpr std::size_t kQueuedLines = 1024;
 constexpr std::chrono::milliseconds kLastWait{200};  // Half of the outage that readers ride out.
 
 // Not through stdio, whose lock a blocked write would keep from exit().
@@ -28,9 +27,9 @@ class StandardError final : public spdlog::sinks::base_sink<spdlog::details::nul
 
 }  // namespace
 
-Logging::Logging(const std::string& program) {
+Logging::Logging(const std::string& program, std::size_t queued_lines) {
   const BlockedSignals left_to_the_program;
-  writer_ = std::make_shared<spdlog::details::thread_pool>(kQueuedLines, 1);
+  writer_ = std::make_shared<spdlog::details::thread_pool>(queued_lines, 1);
   spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
       program, std::make_shared<StandardError>(), writer_, spdlog::async_overflow_policy::overrun_oldest));
 }

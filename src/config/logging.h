@@ -14,7 +14,8 @@ namespace cotime::config {
 class Logging {
  public:
   // Becomes spdlog's default logger.
-  explicit Logging(const std::string& program);
+  // Each line of the queue costs 400 bytes, which are all touched at the start.
+  Logging(const std::string& program, std::size_t queued_lines);
   Logging(const Logging&) = delete;
   Logging& operator=(const Logging&) = delete;
 

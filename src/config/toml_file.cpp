@@ -72,11 +72,10 @@ void require_shallow(std::string_view text, const std::string& origin) {
 
 std::string read_text(const std::filesystem::path& file) {
   std::ifstream stream(file, std::ios::binary);
-  std::string text(kMaxFileBytes + 1, '\0');
-  stream.read(text.data(), std::ssize(text));
+  std::string text;
+  for (char letter = 0; text.size() <= kMaxFileBytes && stream.get(letter);) text += letter;
   if (!stream.is_open() || stream.bad())
     throw BadInput(fmt::format("{}: {}", file.string(), std::generic_category().message(errno)));
-  text.resize(static_cast<std::size_t>(stream.gcount()));
   if (text.size() > kMaxFileBytes)
     throw BadInput(fmt::format("{}: larger than the limit of {} MiB", file.string(), kMaxFileBytes >> 20));
   return text;

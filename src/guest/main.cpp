@@ -149,7 +149,7 @@ int run(int argc, const char* const* argv) {
   // It forks, so it comes before any thread.
   std::optional<Watchdog> watchdog;
   if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::seconds{1});
-  const config::Logging logging("cotime-guest");
+  const config::Logging logging("cotime-guest", 64);
   Pulses unwatched;
   run_agent(options, watchdog ? watchdog->pulses() : unwatched);
   return kExitFine;

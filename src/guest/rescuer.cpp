@@ -94,7 +94,7 @@ int granted_priority(int wanted) {
   rlimit limit{};
   ::getrlimit(RLIMIT_RTPRIO, &limit);
   const auto allowed = static_cast<int>(std::min(limit.rlim_cur, static_cast<rlim_t>(wanted)));
-  return may_take(allowed) ? allowed : 0;
+  return allowed > 0 && may_take(allowed) ? allowed : 0;
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ int run(int argc, const char* const* argv) {
   if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options.regions));
   if (!sleep_hook.empty()) return kExitFine;
   check(*origins, options);
-  const config::Logging logging("cotime-host");
+  const config::Logging logging("cotime-host", 1024);  // A line for each guest.
   run_daemon(options);
   return kExitFine;
 }
