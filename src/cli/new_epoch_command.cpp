@@ -29,49 +29,60 @@ struct NewEpochArguments {
   bool json = false;
 };
 
-// By name: whether each has "started", and its "epoch"; null for one that does not answer. A consent stays in
-// the region until the agent has acted on it, or found that it does not need it.
-json consent_from_host(const std::filesystem::path& folder, const std::vector<std::string>& names) {
+std::uint64_t epoch_in(const GuestRegion& region) {
+  return region.report.read().value_or(records::GuestReport{}).epoch;
+}
+
+// A consent stays in the region until the agent has acted on it, or found that it does not need it.
+class Consents {
+ public:
+  void give(const std::filesystem::path& folder, const std::string& name);
+
+  // By name: whether each has "started", and its "epoch"; null for one that does not answer.
+  [[nodiscard]] json await();
+
+ private:
   struct Asked {
     std::string name;
     platform::Mapping mapping;
     std::uint64_t timescale;
     std::uint64_t epoch;
   };
-  const auto epoch_in = [](const GuestRegion& region) {
-    return region.report.read().value_or(records::GuestReport{}).epoch;
-  };
-  json results = json::object();
-  std::list<Asked> asked;
-  for (const std::string& name : names) {
-    auto mapping =
-        transport::map_region<GuestRegion>(existing_region(folder, name), platform::Access::kWrite);
-    auto& region = mapping.as<GuestRegion>();
-    const std::uint64_t epoch = epoch_in(region);
-    const monitor::Condition condition = monitor::condition_of(region, false, monitor::reference_now(region));
-    results[name] = nullptr;
-    if (condition.synced() || condition.state == monitor::State::kAbsent) {
-      results[name] = {{"started", false}, {"epoch", epoch}};
-    } else {
-      const std::uint64_t timescale = region.host_status.timescale;
-      if (timescale == 0) throw std::runtime_error("no daemon has served " + name + " yet");
-      region.host_status.consented_timescale = timescale;
-      asked.push_back({name, std::move(mapping), timescale, epoch});
-    }
+
+  json results_ = json::object();
+  std::list<Asked> asked_;
+};
+
+void Consents::give(const std::filesystem::path& folder, const std::string& name) {
+  auto mapping = transport::map_region<GuestRegion>(existing_region(folder, name), platform::Access::kWrite);
+  auto& region = mapping.as<GuestRegion>();
+  const std::uint64_t epoch = epoch_in(region);
+  const monitor::Condition condition = monitor::condition_of(region, false, monitor::reference_now(region));
+  if (condition.synced() || condition.state == monitor::State::kAbsent) {
+    results_[name] = {{"started", false}, {"epoch", epoch}};
+    return;
   }
+  const std::uint64_t timescale = region.host_status.timescale;
+  if (timescale == 0) throw std::runtime_error("no daemon has served " + name + " yet");
+  region.host_status.consented_timescale = timescale;
+  results_[name] = nullptr;
+  asked_.push_back({name, std::move(mapping), timescale, epoch});
+}
+
+json Consents::await() {
   for (const auto give_up = std::chrono::steady_clock::now() + kPatience;
-       !asked.empty() && std::chrono::steady_clock::now() < give_up;) {
+       !asked_.empty() && std::chrono::steady_clock::now() < give_up;) {
     std::this_thread::sleep_for(2ms);
-    asked.remove_if([&](const Asked& guest) {
+    asked_.remove_if([&](const Asked& guest) {
       const auto& region = guest.mapping.as<GuestRegion>();
       const bool answered = region.host_status.consented_timescale != guest.timescale;
       const std::uint64_t epoch = epoch_in(region);
       if (epoch == 0 || (!answered && epoch == guest.epoch)) return false;
-      results[guest.name] = {{"started", epoch != guest.epoch}, {"epoch", epoch}};
+      results_[guest.name] = {{"started", epoch != guest.epoch}, {"epoch", epoch}};
       return true;
     });
   }
-  return results;
+  return results_;
 }
 
 std::string result_text(const json& result) {
@@ -83,11 +94,21 @@ std::string result_text(const json& result) {
 }
 
 int start_in_all(const NewEpochArguments& arguments) {
-  const json results = consent_from_host(arguments.regions, transport::guest_names(arguments.regions));
+  Consents consents;
+  int worst = kExitFine;
+  for (const std::string& name : transport::guest_names(arguments.regions)) {
+    // One guest that has ruined its own region must not leave the others waiting.
+    worst = std::max(worst, exit_code_of("cotime", [&] {
+                       consents.give(arguments.regions, name);
+                       return kExitFine;
+                     }));
+  }
+  const json results = consents.await();
   std::vector<Row> rows;
   for (const auto& guest : results.items()) rows.push_back({guest.key(), result_text(guest.value())});
   arguments.json ? print_json({{"guests", results}}) : fmt::print("{}", table(rows));
   if (std::ranges::any_of(results, &json::is_null)) return kExitCannotRun;
+  if (worst != kExitFine) return worst;
   return std::ranges::any_of(results, [](const json& result) { return result.at("started") == true; })
              ? kExitFine
              : kExitCheckFailed;
@@ -98,7 +119,9 @@ int start_new_epoch(const Command& command, const NewEpochArguments& arguments) 
   if ((named && arguments.all) || command.given(named || arguments.all ? "--clock" : "--regions"))
     throw BadInput("on a host, give a guest's name or --all; in a guest, give at most --clock");
   if (arguments.all) return start_in_all(arguments);
-  const json result = named ? consent_from_host(arguments.regions, {arguments.name}).at(arguments.name)
+  Consents consents;
+  if (named) consents.give(arguments.regions, arguments.name);
+  const json result = named ? consents.await().at(arguments.name)
                             : control::call(arguments.clock, {{"command", "new-epoch"}}, kPatience);
   if (result.is_null()) throw std::runtime_error(result_text(result));
   arguments.json ? print_json(result) : fmt::print("{}\n", result_text(result));

@@ -167,6 +167,16 @@ def test_new_epoch_for_all_ends_an_outage_that_a_marker_began_and_that_is_not_lo
     assert not any(guest["started"] for guest in guests.values())
 
 
+def test_new_epoch_for_all_goes_on_past_a_ruined_region(plant):
+    plant.start_daemon("off", "--reference", "tai", "--steering-limit-ppm", 0.1)
+    plant.boot("press")
+    plant.kill(plant.daemon)
+    plant.start_daemon()
+    wait_for(lambda: plant.in_guest("press", "status").get("needs_new_epoch"), 20, "wait for a new epoch")
+    (plant.regions / "guest-lathe").write_text("rubbish")
+    assert plant.on_host("new-epoch", "--all", expect=2)["guests"]["press"]["started"]
+
+
 def test_exit_codes(tmp_path):
     (tmp_path / "text").write_text("not a clock page\n" * 100_000)
     for expect, arguments in [
