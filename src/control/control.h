@@ -2,10 +2,12 @@
 //   {"command": NAME, ...}   then   {"result": ANY}  or  {"error": TEXT, "bad_input": BOOL}
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <cstddef>
 #include <filesystem>
 #include <functional>
+#include <map>
 #include <memory>
 #include <nlohmann/json.hpp>
 #include <stdexcept>
@@ -24,22 +26,27 @@ enum class Allow : bool {
   kAnyone,  // For commands that change nothing.
 };
 
+struct Command {
+  Handler handler;
+  Allow allow = Allow::kOwner;
+};
+
+struct Commands {
+  std::map<std::string, Command> by_name;  // Unchanged while a server has them.
+  std::atomic<bool> ending = false;        // Tells a handler that waits to give up.
+};
+
+// Once it has been destroyed no handler is running, so declare it after all that they use.
 class Server {
  public:
   // Replaces any socket that is there, so construct it only while owning the clock page.
-  explicit Server(const std::filesystem::path& clock);
+  Server(const std::filesystem::path& clock, Commands& commands);
   Server(const Server&) = delete;
   Server& operator=(const Server&) = delete;
   ~Server();
 
   // Listens afresh if the socket has been deleted or replaced, and says so. Only while owning the clock page.
   bool mend();
-
-  // From any thread, at any time. A later handler replaces an earlier one.
-  void add(const std::string& command, Handler handler, Allow allow = Allow::kOwner);
-
-  // Returns once no call of the command is running, so that what its handler uses may be destroyed.
-  void remove(const std::string& command);
 
  private:
   class State;

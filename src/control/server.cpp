@@ -4,12 +4,9 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
-#include <condition_variable>
 #include <future>
 #include <limits>
 #include <list>
-#include <map>
-#include <mutex>
 #include <optional>
 #include <thread>
 
@@ -24,8 +21,7 @@ namespace fs = std::filesystem;
 
 // Counted apart for owners and for others, so that others cannot lock an owner out.
 constexpr std::ptrdiff_t kMaxConnections = 64;
-constexpr std::chrono::seconds kPatience{5};        // For a client to send its request, or to take its reply.
-constexpr std::chrono::milliseconds kStartUp{500};  // For the agent to add its commands.
+constexpr std::chrono::seconds kPatience{5};  // For a client to send its request, or to take its reply.
 
 bool is_owner(int socket) {
   ucred peer{};
@@ -61,12 +57,13 @@ json read_request(Protocol::iostream& stream) {
 
 class Server::State {
  public:
-  explicit State(fs::path path) : path_(std::move(path)) { open(); }
+  State(fs::path path, Commands& commands) : path_(std::move(path)), commands_(commands) { open(); }
 
   State(const State&) = delete;
   State& operator=(const State&) = delete;
 
   ~State() {
+    commands_.ending = true;
     if (in_place()) ::unlink(path_.c_str());
     stop_listening();
     for (const Connection& connection : connections_) ::shutdown(connection.socket, SHUT_RD);
@@ -94,26 +91,7 @@ class Server::State {
     listener_ = std::jthread([this](const std::stop_token& stop) { listen(stop); });
   }
 
-  void add(const std::string& name, Handler handler, Allow allow) {
-    const std::scoped_lock lock{mutex_};
-    commands_[name] = std::make_shared<Registration>(Registration{std::move(handler), allow});
-    changed_.notify_all();
-  }
-
-  void remove(const std::string& name) {
-    std::unique_lock lock{mutex_};
-    if (const auto removed = commands_.extract(name)) {
-      changed_.wait(lock, [&] { return removed.mapped()->running == 0; });
-    }
-  }
-
  private:
-  struct Registration {
-    Handler handler;
-    Allow allow;
-    int running = 0;
-  };
-
   struct Connection {
     Protocol::iostream stream;
     int socket = -1;
@@ -183,53 +161,35 @@ class Server::State {
     ::shutdown(connection.socket, SHUT_RDWR);
   }
 
-  json run(const json& request, bool owner) {
+  [[nodiscard]] json run(const json& request, bool owner) const {
     const auto name = request.at("command").get<std::string>();
-    std::unique_lock lock{mutex_};
-    changed_.wait_until(lock, started_ + kStartUp, [&] { return commands_.contains(name); });
-    const auto found = commands_.find(name);
-    if (found == commands_.end()) throw std::runtime_error("the agent has no command \"" + name + '"');
-    const std::shared_ptr<Registration> command = found->second;
-    if (command->allow == Allow::kOwner && !owner) {
+    const auto found = commands_.by_name.find(name);
+    if (found == commands_.by_name.end())
+      throw std::runtime_error("the agent has no command \"" + name + '"');
+    if (found->second.allow == Allow::kOwner && !owner) {
       throw std::runtime_error("permission denied: only root or the agent's user may do this");
     }
-
-    std::packaged_task<json(const json&)> task{std::ref(command->handler)};
-    ++command->running;
-    lock.unlock();
-    task(request);
-    lock.lock();
-    --command->running;
-    changed_.notify_all();
-    return task.get_future().get();
+    return found->second.handler(request);
   }
 
   fs::path path_;
+  Commands& commands_;
   std::optional<ino_t> inode_;
-  std::chrono::steady_clock::time_point started_ = std::chrono::steady_clock::now();
-  std::mutex mutex_;  // Guards the commands.
-  std::condition_variable changed_;
-  std::map<std::string, std::shared_ptr<Registration>> commands_;
   boost::asio::io_context io_;
   Protocol::acceptor acceptor_{io_};
   std::list<Connection> connections_;  // The listener's alone, until it has stopped.
   std::jthread listener_;
 };
 
-Server::Server(const fs::path& clock) : state_(std::make_unique<State>(socket_path(clock))) {}
+Server::Server(const fs::path& clock, Commands& commands)
+    : state_(std::make_unique<State>(socket_path(clock), commands)) {}
 
 Server::~Server() = default;
-
-void Server::add(const std::string& command, Handler handler, Allow allow) {
-  state_->add(command, std::move(handler), allow);
-}
 
 bool Server::mend() {
   if (state_->in_place()) return false;
   state_->open();
   return true;
 }
-
-void Server::remove(const std::string& command) { state_->remove(command); }
 
 }  // namespace cotime::control

@@ -100,17 +100,14 @@ class Agent {
         loop_(options_, links_, writer_, faults_, pulses.timing),
         counter_watch_(options_),
         timing_(start_timing()),  // The clock is kept first: after a restart, its bound is growing.
-        control_(options_.clock),
         context_{.options = options_,
-                 .control = control_,
+                 .commands = commands_,
                  .region = [this] { return links_.latest()->region_mapping(); },
                  .report = [this] { return loop_.report(); },
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
                  .wake = [this] { loop_.doorbell().ring(); }},
-        services_(start_services(context_)) {
-    control_.add("new-epoch", [this](const json&) { return start_new_epoch(loop_); });
-    control_.add("suspend", [this](const json&) { return prepare_for_suspend(loop_); });
-  }
+        services_(start_services(context_)),
+        control_(options_.clock, commands_) {}
 
   void run(const platform::StopSignal& stop, Pulse& pulse) {
     spdlog::info("publishing the clock at {}", options_.clock.string());
@@ -221,9 +218,11 @@ class Agent {
   TimingLoop loop_;
   CounterWatch counter_watch_;
   std::jthread timing_;
-  control::Server control_;
+  control::Commands commands_{{{"new-epoch", {[this](const json&) { return start_new_epoch(loop_); }}},
+                               {"suspend", {[this](const json&) { return prepare_for_suspend(loop_); }}}}};
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;
+  control::Server control_;
   monitor::Trouble link_trouble_{Shortfall::kRegions};
   monitor::Trouble control_trouble_{Shortfall::kControlSocket};
   monitor::Trouble page_trouble_;

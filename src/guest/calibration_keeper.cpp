@@ -37,18 +37,10 @@ class CalibrationKeeper final : public Service {
  public:
   explicit CalibrationKeeper(const ServiceContext& context)
       : context_(context), reconciler_(transport::identity_of(context.options.identity), random_word()) {
-    context.control.add("calibration.save", [this](const json&) { return save(); });
-    context.control.add("calibration.show", [this](const json&) { return show(); }, control::Allow::kAnyone);
+    context.commands.by_name["calibration.save"] = {[this](const json&) { return save(); }};
+    context.commands.by_name["calibration.show"] = {[this](const json&) { return show(); },
+                                                    control::Allow::kAnyone};
     disk_thread_ = std::jthread([this](const std::stop_token& stop) { keep_own_copy(stop); });
-  }
-
-  CalibrationKeeper(const CalibrationKeeper&) = delete;
-  CalibrationKeeper& operator=(const CalibrationKeeper&) = delete;
-
-  ~CalibrationKeeper() override {
-    disk_thread_.request_stop();
-    context_.control.remove("calibration.save");
-    context_.control.remove("calibration.show");
   }
 
   void tick() override {
@@ -170,7 +162,7 @@ class CalibrationKeeper final : public Service {
   template <class Done>
   void await(Lock& lock, Steady::time_point begun, const char* what, Done done) {
     for (exchange(); !done(); exchange()) {
-      if (disk_thread_.get_stop_token().stop_requested()) throw std::runtime_error("the agent is stopping");
+      if (context_.commands.ending) throw std::runtime_error("the agent is stopping");
       if (Steady::now() > begun + kPatience)
         throw std::runtime_error(fmt::format("timed out waiting for {}", what));
       changed_.wait_for(lock, kBusyPoll);

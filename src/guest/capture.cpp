@@ -30,10 +30,9 @@ json describe(const ExchangeRecord& exchange) {
 
 class Capture final : public Service {
  public:
-  explicit Capture(const ServiceContext& context) : control_(context.control), wake_(context.wake) {
-    control_.add("capture", [this](const json& request) { return fetch(request); });
+  explicit Capture(const ServiceContext& context) : wake_(context.wake) {
+    context.commands.by_name["capture"] = {[this](const json& request) { return fetch(request); }};
   }
-  ~Capture() override { control_.remove("capture"); }
 
   void on_round(const RoundRecord& round) override {
     const std::scoped_lock lock(mutex_);
@@ -73,7 +72,6 @@ class Capture final : public Service {
     return {{"next", next}, {"missed", from - wanted}, {"exchanges", std::move(exchanges)}};
   }
 
-  control::Server& control_;
   std::function<void()> wake_;
   std::mutex mutex_;
   std::optional<std::chrono::steady_clock::time_point> lease_;

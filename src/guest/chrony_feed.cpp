@@ -41,17 +41,15 @@ std::filesystem::path free_running_socket(std::filesystem::path socket) {
 
 class ChronyFeed final : public Service {
  public:
-  explicit ChronyFeed(const ServiceContext& context) : options_(context.options), control_(context.control) {
-    const std::string& path = options_.chrony_socket.native();
-    if (!address_) throw BadInput("chrony-socket: a socket's path holds at most 107 bytes: " + path);
-    if (!path.empty()) {
+  explicit ChronyFeed(const ServiceContext& context) : options_(context.options) {
+    if (!options_.chrony_socket.empty()) {
       socket_ = platform::Descriptor(::socket(AF_UNIX, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
       if (socket_.get() < 0) throw_errno("cannot make a socket for chrony");
       feeding_ = {"waiting", "the agent has only just started"};
     }
-    control_.add("chrony", [this](const json&) { return describe(); }, control::Allow::kAnyone);
+    context.commands.by_name["chrony"] = {[this](const json&) { return describe(); },
+                                          control::Allow::kAnyone};
   }
-  ~ChronyFeed() override { control_.remove("chrony"); }
 
   Nanos period() override { return options_.chrony_socket.empty() ? kIdlePeriod : kPeriod; }
 
@@ -123,7 +121,6 @@ class ChronyFeed final : public Service {
   }
 
   const Options& options_;
-  control::Server& control_;
   std::optional<SocketAddress> address_ = SocketAddress::of(options_.chrony_socket.native());
   std::optional<SocketAddress> free_running_ =
       SocketAddress::of(free_running_socket(options_.chrony_socket).native());

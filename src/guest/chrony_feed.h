@@ -12,7 +12,6 @@
 
 namespace cotime::guest {
 
-// Throws BadInput if the socket's path is too long for a socket.
 [[nodiscard]] std::unique_ptr<Service> start_chrony_feed(const ServiceContext& context);
 
 }  // namespace cotime::guest

@@ -18,7 +18,7 @@
 #include "rounds/burst.h"
 
 namespace cotime::control {
-class Server;
+struct Commands;
 }
 
 namespace cotime::guest {
@@ -45,7 +45,7 @@ struct RoundRecord {
 // It outlives the services. Its functions may be called from any thread.
 struct ServiceContext {
   const Options& options;
-  control::Server& control;
+  control::Commands& commands;  // A service adds its own as it starts.
   // The private region as it is now. Ask again for each use, since it may be replaced.
   std::function<std::shared_ptr<const platform::Mapping>()> region;
   // The newest round's report, at most one period old.

@@ -50,26 +50,17 @@ json status_of(const ServiceContext& context) {
 
 class StatusService final : public Service {
  public:
-  explicit StatusService(const ServiceContext& context) : control_(context.control) {
-    control_.add("status", [&context](const json&) { return status_of(context); }, control::Allow::kAnyone);
-    control_.add(
-        "state-folder", [&context](const json&) { return state_folder(context); }, control::Allow::kAnyone);
-  }
-  ~StatusService() override {
-    control_.remove("status");
-    control_.remove("state-folder");
-  }
-
   void tick() override { monitor::log_shortfalls(); }
-
- private:
-  control::Server& control_;
 };
 
 }  // namespace
 
 std::unique_ptr<Service> start_status_service(const ServiceContext& context) {
-  return std::make_unique<StatusService>(context);
+  auto& commands = context.commands.by_name;
+  commands["status"] = {[&context](const json&) { return status_of(context); }, control::Allow::kAnyone};
+  commands["state-folder"] = {[&context](const json&) { return state_folder(context); },
+                              control::Allow::kAnyone};
+  return std::make_unique<StatusService>();
 }
 
 }  // namespace cotime::guest

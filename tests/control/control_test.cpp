@@ -20,7 +20,13 @@ using namespace std::chrono_literals;
 
 struct Control : testing::Test {
   Control() {
-    server->add("echo", [](const json& request) { return request; }, Allow::kAnyone);
+    add("echo", [](const json& request) { return request; }, Allow::kAnyone);
+  }
+  void add(const std::string& command, Handler handler, Allow allow = Allow::kOwner) {
+    server.reset();
+    commands.by_name[command] = {std::move(handler), allow};
+    commands.ending = false;
+    server.emplace(clock, commands);
   }
   json ask(const std::string& command, std::chrono::milliseconds timeout = 20s) {
     return call(clock, {{"command", command}}, timeout);
@@ -29,20 +35,20 @@ struct Control : testing::Test {
 
   ScratchFolder folder;
   std::filesystem::path clock = folder / "clock";
-  std::optional<Server> server{std::in_place, clock};
+  Commands commands;
+  std::optional<Server> server;
 };
 
 TEST_F(Control, WorksAtPathsTooLongForASocketAddress) {
   clock = folder / std::string(200, 'f') / std::string(200, 'c');
   std::filesystem::create_directory(clock.parent_path());
-  server.emplace(clock);
-  server->add("seven", [](const json&) { return 7; });
+  add("seven", [](const json&) { return 7; });
   EXPECT_EQ(ask("seven"), 7);
 }
 
 TEST_F(Control, PassesFailuresOnWithTheirKind) {
-  server->add("bad", [](const json&) -> json { throw BadInput("no such key"); });
-  server->add("fail", [](const json&) -> json { throw std::runtime_error("disk \xff full"); });
+  add("bad", [](const json&) -> json { throw BadInput("no such key"); });
+  add("fail", [](const json&) -> json { throw std::runtime_error("disk \xff full"); });
   EXPECT_THAT([&] { ask("bad"); }, ThrowsMessage<BadInput>("no such key"));
   EXPECT_THAT([&] { ask("fail"); }, ThrowsMessage<Failed>(HasSubstr("full")));
   EXPECT_THAT([&] { ask("other"); }, ThrowsMessage<Failed>(HasSubstr("no command \"other\"")));
@@ -62,7 +68,7 @@ TEST_F(Control, RefusesMalformedAndOversizedRequests) {
 TEST_F(Control, SlowHandlersAndSilentClientsBlockNobody) {
   std::latch entered{1};
   std::latch release{1};
-  server->add("slow", [&](const json&) {
+  add("slow", [&](const json&) {
     entered.count_down();
     release.wait();
     return 1;
@@ -72,19 +78,18 @@ TEST_F(Control, SlowHandlersAndSilentClientsBlockNobody) {
   entered.wait();
   EXPECT_EQ(ask("echo").at("command"), "echo");
 
-  auto removed = std::async(std::launch::async, [&] { server->remove("slow"); });
-  EXPECT_EQ(removed.wait_for(50ms), std::future_status::timeout);
+  auto ended = std::async(std::launch::async, [&] { server.reset(); });
+  while (!commands.ending) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(ended.wait_for(50ms), std::future_status::timeout);
   release.count_down();
-  removed.get();
-  EXPECT_THROW(ask("slow"), Failed);
-  server.reset();
+  ended.get();
   EXPECT_THROW(ask("echo"), Unreachable);
 }
 
 TEST_F(Control, OtherUsersMayLookButNotChange) {
   if (::geteuid() != 0) GTEST_SKIP() << "only root can act as another user";
   std::filesystem::permissions(folder.path(), static_cast<std::filesystem::perms>(0755));
-  server->add("change", [](const json&) { return 1; });
+  add("change", [](const json&) { return 1; });
   std::jthread([&] {
     constexpr uid_t kNobody = 65534;
     ASSERT_EQ(::syscall(SYS_setresuid, -1, kNobody, -1), 0);  // The bare call changes only this thread.

@@ -66,10 +66,13 @@ class Services : public testing::Test {
   void start_agent() {
     stop_agent();
     keeper_ = guest::start_calibration_keeper(guest_context_);
+    commands_.ending = false;
+    control_.emplace(folder_ / "clock", commands_);
     ticker_ = repeat([this] { keeper_->tick(); });
   }
   void stop_agent() {
     ticker_ = {};
+    control_.reset();
     keeper_.reset();
   }
 
@@ -109,12 +112,12 @@ class Services : public testing::Test {
   std::uint64_t announcements_ = 0;
   host::Options host_options_{.state = folder_ / "host"};
   guest::Options guest_options_{.state = folder_ / "guest", .identity = "one"};
-  control::Server control_{folder_ / "clock"};
+  control::Commands commands_;
   host::ServiceContext host_context_{.options = host_options_, .guests = [this] {
                                        return std::vector<host::GuestView>{{"one", 1, region_}};
                                      }};
   guest::ServiceContext guest_context_{.options = guest_options_,
-                                       .control = control_,
+                                       .commands = commands_,
                                        .region = [this] { return region_; },
                                        .report =
                                            [this] {
@@ -128,6 +131,7 @@ class Services : public testing::Test {
                                            }};
   std::unique_ptr<host::Service> replica_;
   std::unique_ptr<guest::Service> keeper_;
+  std::optional<control::Server> control_;
   std::jthread announcer_;
   std::jthread ticker_;
 };
