@@ -149,7 +149,7 @@ Command& choose_vm(Command& command, AttachArguments& arguments) {
       .option(
           "--xml", arguments.xml,
           "Instead, rewrite this file, from which a transient VM is created; - for standard input and output")
-      .option("--connect", arguments.uri, "libvirt's URI; $LIBVIRT_DEFAULT_URI, else qemu:///system")
+      .connect(arguments.uri)
       .json(arguments.json);
 }
 

@@ -53,7 +53,8 @@ int capture(const CaptureArguments& arguments) {
 void add_capture_command(Command& tool) {
   Command command = tool.subcommand("capture", "Record the guest's exchanges in a pcap file");
   auto& arguments = command.arguments<CaptureArguments>();
-  command.required("file", arguments.file, "Where to write, or - for stdout")
+  command.option("file", arguments.file, "Where to write, or - for stdout")
+      .required()
       .seconds("--seconds", arguments.seconds, 0.001, 86400, "For how long")
       .clock(arguments.clock)
       .json(arguments.json)

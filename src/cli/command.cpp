@@ -42,20 +42,15 @@ Command& Command::option(const std::string& name, T& value, const std::string& h
   return *this;
 }
 
-template <class T>
-Command& Command::required(const std::string& name, T& value, const std::string& help) {
-  option(name, value, help);
-  app_->get_option(name)->required();
-  return *this;
-}
-
 template Command& Command::option(const std::string&, std::string&, const std::string&);
 template Command& Command::option(const std::string&, std::filesystem::path&, const std::string&);
 template Command& Command::option(const std::string&, std::int64_t&, const std::string&);
 template Command& Command::option(const std::string&, double&, const std::string&);
-template Command& Command::required(const std::string&, std::string&, const std::string&);
-template Command& Command::required(const std::string&, std::filesystem::path&, const std::string&);
-template Command& Command::required(const std::string&, std::int64_t&, const std::string&);
+
+Command& Command::required() {
+  app_->get_options().back()->required();
+  return *this;
+}
 
 Command& Command::seconds(const std::string& name, double& value, double least, double most,
                           const std::string& help) {
@@ -78,6 +73,10 @@ Command& Command::clock(std::filesystem::path& page) {
 Command& Command::regions(std::filesystem::path& folder) {
   folder = transport::kDefaultRegionFolder;
   return option("--regions", folder, "The host's folder of regions");
+}
+
+Command& Command::connect(std::string& uri) {
+  return option("--connect", uri, "libvirt's URI; by default $LIBVIRT_DEFAULT_URI, else qemu:///system");
 }
 
 bool Command::given(const std::string& name) const { return app_->count(name) > 0; }

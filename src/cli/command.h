@@ -36,8 +36,7 @@ class Command {
   // What `value` holds now is the default.
   template <class T>
   Command& option(const std::string& name, T& value, const std::string& help);
-  template <class T>
-  Command& required(const std::string& name, T& value, const std::string& help);
+  Command& required();  // The option that was declared last.
   Command& seconds(const std::string& name, double& value, double least, double most,
                    const std::string& help);
   Command& flag(const std::string& name, bool& value, const std::string& help);
@@ -46,6 +45,7 @@ class Command {
   Command& json(bool& value);
   Command& clock(std::filesystem::path& page);      // Defaults to $COTIME_CLOCK, else /run/cotime/clock.
   Command& regions(std::filesystem::path& folder);  // Defaults to the daemon's default.
+  Command& connect(std::string& uri);               // libvirt's.
 
   // Once the arguments are parsed: whether the user typed this option.
   [[nodiscard]] bool given(const std::string& name) const;

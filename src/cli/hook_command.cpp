@@ -27,8 +27,10 @@ int hook(const HookArguments& arguments) {
 void add_hook_command(Command& tool) {
   auto command = tool.subcommand("hook", "For libvirt's QEMU hook, with a VM's XML on standard input");
   auto& arguments = command.arguments<HookArguments>();
-  command.required("operation", arguments.operation, "libvirt's word for the step, such as prepare")
-      .required("--daemon", arguments.daemon, "The pid of libvirt's daemon")
+  command.option("operation", arguments.operation, "libvirt's word for the step, such as prepare")
+      .required()
+      .option("--daemon", arguments.daemon, "The pid of libvirt's daemon")
+      .required()
       .option("--root", arguments.places.root, "Where the hook's folders run/ and var/ are")
       .runs([&arguments] { return hook(arguments); });
 }

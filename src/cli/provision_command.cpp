@@ -107,7 +107,8 @@ void add_provision_command(Command& tool) {
   auto command = tool.subcommand("provision",
                                  "On a host without libvirt: make a VM's region, and print its QEMU devices");
   auto& arguments = command.arguments<ProvisionArguments>();
-  command.required("name", arguments.name, "The guest")
+  command.option("name", arguments.name, "The guest")
+      .required()
       .option("--carrier", arguments.carrier, "ivshmem, or pmem, which is cached and survives a restore")
       .option("--group", arguments.group, "A group of the user that QEMU runs as")
       .option("--ring-group", arguments.ring_group, "The group for the ring, if it is not --group")

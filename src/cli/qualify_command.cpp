@@ -151,8 +151,7 @@ void add_qualify_command(Command& tool) {
   arguments.subject.declare(command);
   command.flag("--host", arguments.host, "Judge this machine as a host, even if it has a clock page")
       .option("--vm", arguments.vm, "Watch this running VM, pause it for 2 s, and record the host's pass")
-      .option("--connect", arguments.uri,
-              "libvirt's URI; by default $LIBVIRT_DEFAULT_URI, else qemu:///system")
+      .connect(arguments.uri)
       .option("--guest", arguments.guest, "Watch this running guest, which is not libvirt's")
       .option("--pause", arguments.pause, "With --guest, a shell command that pauses it")
       .option("--resume", arguments.resume, "With --guest, a shell command that resumes it")

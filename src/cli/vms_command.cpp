@@ -41,7 +41,7 @@ void add_vms_command(Command& tool) {
   auto command =
       tool.subcommand("vms", "On a host: list the attached VMs, and say why any is not vouched for");
   auto& arguments = command.arguments<VmsArguments>();
-  command.option("--connect", arguments.uri, "libvirt's URI; $LIBVIRT_DEFAULT_URI, else qemu:///system")
+  command.connect(arguments.uri)
       .option("--root", arguments.places.root, "Where the hook's folder run/ is")
       .json(arguments.json)
       .runs([&arguments] { return list_vms(arguments); });

@@ -10,6 +10,7 @@
 
 #include "platform/machine.h"
 #include "platform/mapping.h"
+#include "platform/procfs.h"
 #include "platform/scheduling.h"
 #include "transport/device.h"
 
@@ -22,14 +23,8 @@ using namespace std::chrono_literals;
 constexpr std::string_view kIvshmem = "0x1110";
 constexpr std::string_view kVirtioPmem = "0x105b";
 
-std::vector<fs::path> devices_on(const fs::path& root, std::string_view bus) {
-  std::error_code no_such_bus;
-  const fs::directory_iterator listing{root / "sys/bus" / bus / "devices", no_such_bus};
-  return {fs::begin(listing), fs::end(listing)};
-}
-
 std::vector<fs::path> qemu_devices(const fs::path& root, std::string_view kind) {
-  auto devices = devices_on(root, "pci");
+  auto devices = platform::entries_of(root / "sys/bus/pci/devices");
   std::erase_if(devices, [kind](const fs::path& device) {
     return platform::first_word_of(device / "vendor") != "0x1af4" ||
            platform::first_word_of(device / "device") != kind;
@@ -74,7 +69,7 @@ std::vector<fs::path> our_pmem_devices(const fs::path& root) {
   std::error_code absent;
   if (const fs::path file = root / "dev/cotime-region"; !fs::is_empty(file, absent) && !absent) return {file};
   std::vector<fs::path> nodes;
-  for (const fs::path& device : devices_on(root, "dax")) {
+  for (const fs::path& device : platform::entries_of(root / "sys/bus/dax/devices")) {
     if (platform::first_word_of(device / "../uuid") == transport::kNamespaceUuid) {
       nodes.push_back(root / "dev" / device.filename());
     }

@@ -1,13 +1,13 @@
 // Files and devices mapped as shared memory.
 #pragma once
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <cstddef>
 #include <filesystem>
 #include <functional>
+#include <memory>
 #include <string_view>
-#include <utility>
 
 #include "platform/descriptor.h"
 
@@ -20,17 +20,14 @@ class Mapping {
   // Maps `size` bytes from `offset`, or the whole file if `size` is 0. Throws BadInput if a regular file is
   // shorter than that, and std::system_error otherwise: ENOSPC if there is no room for its unwritten pages.
   Mapping(const std::filesystem::path& path, Access access, std::size_t size = 0, std::size_t offset = 0);
-  Mapping(Mapping&& other) noexcept;
-  Mapping& operator=(Mapping&& other) noexcept;
-  ~Mapping();
 
   template <class T>
   [[nodiscard]] T& as(std::size_t offset = 0) const {
-    return *reinterpret_cast<T*>(static_cast<std::byte*>(address_) + offset);
+    return *reinterpret_cast<T*>(memory_.get() + offset);
   }
-  [[nodiscard]] std::size_t size() const { return size_; }
+  [[nodiscard]] std::size_t size() const { return memory_.get_deleter().size; }
   [[nodiscard]] const std::filesystem::path& path() const { return path_; }
-  [[nodiscard]] ino_t inode() const { return inode_; }
+  [[nodiscard]] ino_t inode() const { return file_.st_ino; }
 
   // True if the path now names another file, one that has been cut short, or none.
   [[nodiscard]] bool replaced() const;
@@ -39,13 +36,16 @@ class Mapping {
   void restore() const;
 
  private:
+  struct Unmap {
+    std::size_t size;
+    void operator()(std::byte* address) const;
+  };
+
   std::filesystem::path path_;
-  void* address_ = nullptr;
-  std::size_t size_ = 0;
-  std::size_t offset_ = 0;
-  int protection_ = 0;
-  dev_t device_ = 0;
-  ino_t inode_ = 0;
+  std::size_t offset_;
+  Access access_;
+  struct stat file_{};
+  std::unique_ptr<std::byte, Unmap> memory_;
 };
 
 // Told the inode of a new file that does not yet have its name.

@@ -10,16 +10,16 @@
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
 #include "platform/descriptor.h"
+#include "platform/procfs.h"
 #include "records/marking.h"
 
 namespace cotime::qualify {
 
 std::optional<std::filesystem::path> find_kvm_clock(const std::filesystem::path& root) {
-  std::error_code no_ptp_clocks;
-  for (const auto& entry : std::filesystem::directory_iterator(root / "sys/class/ptp", no_ptp_clocks)) {
+  for (const std::filesystem::path& entry : platform::entries_of(root / "sys/class/ptp")) {
     std::string name;
-    std::getline(std::ifstream(entry.path() / "clock_name"), name);
-    if (name == "KVM virtual PTP") return root / "dev" / entry.path().filename();
+    std::getline(std::ifstream(entry / "clock_name"), name);
+    if (name == "KVM virtual PTP") return root / "dev" / entry.filename();
   }
   return std::nullopt;
 }

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
+#include "platform/procfs.h"
 
 namespace cotime::vm {
 
@@ -48,10 +49,9 @@ std::optional<LaunchRecord> launch_of(const std::string& uuid, const Places& pla
 
 std::vector<LaunchRecord> launches(const Places& places) {
   std::vector<LaunchRecord> records;
-  std::error_code none_yet;
-  for (const auto& entry : fs::directory_iterator{places.running(), none_yet}) {
-    if (entry.path().extension() != ".json") continue;
-    if (auto record = launch_of(entry.path().stem(), places)) records.push_back(std::move(*record));
+  for (const fs::path& entry : platform::entries_of(places.running())) {
+    if (entry.extension() != ".json") continue;
+    if (auto record = launch_of(entry.stem(), places)) records.push_back(std::move(*record));
   }
   return records;
 }
