@@ -4,6 +4,15 @@ find_package(rapidcheck REQUIRED)
 add_custom_target(unit_tests)
 set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEs -p no:cacheprovider -p plant)
 
+# These are labelled `long` as well as by their kind, so that the default run is short on two cores. Each promise
+# keeps a test in that run: see docs/development.md.
+set(COTIME_SLOW_TESTS
+  audit_audit bench_suite cli_doctor cli_events
+  fuzz_build fuzz_exchange fuzz_mailboxes fuzz_regions fuzz_server
+  guest_chrony guest_restart guest_scheduling host_by_hand host_machine host_resources host_shared_cores
+  live_simulator model_page_death model_page_marker model_page_naive monitor_rules planted_planted_defects
+  qualify_qualify report_page utc_simulated)
+
 # cotime_check(name label [PROCESSORS count] COMMAND command... [PROPERTIES properties...]) adds a test. It gets
 # that many cores to itself, by default one, or all of a smaller machine.
 function(cotime_check name label)
@@ -11,9 +20,12 @@ function(cotime_check name label)
   if(NOT given_PROCESSORS)
     set(given_PROCESSORS 1)
   endif()
+  if(name IN_LIST COTIME_SLOW_TESTS)
+    list(APPEND label long)
+  endif()
   add_test(NAME ${name} COMMAND ${PROJECT_SOURCE_DIR}/tests/support/on-cores ${given_PROCESSORS} ${given_COMMAND})
-  set_tests_properties(${name} PROPERTIES LABELS ${label} PROCESSORS ${given_PROCESSORS} TIMEOUT 3600
-    ${given_PROPERTIES})
+  set_tests_properties(${name} PROPERTIES LABELS "${label}" PROCESSORS ${given_PROCESSORS} TIMEOUT 3600
+    ENVIRONMENT_MODIFICATION COTIME_TEST=set:${name} ${given_PROPERTIES})
 endfunction()
 
 # cotime_test(name [OPTIMISED] [dependencies...]) makes one GoogleTest program from this folder's *_test.cpp files.

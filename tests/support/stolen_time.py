@@ -18,5 +18,5 @@ def require_quiet_machine(stolen_s):
     if stolen_s > MOST_STOLEN_S:
         if tally := os.environ.get("COTIME_SKIPPED_CHECKS"):  # scripts/test fails a run with too many.
             with open(tally, "a") as lines:
-                print(os.environ["PYTEST_CURRENT_TEST"], file=lines)
+                print(os.environ["COTIME_TEST"], os.environ["PYTEST_CURRENT_TEST"], sep="\t", file=lines)
         pytest.skip(f"could not judge: the hypervisor took {stolen_s:.2f} s from these cores")

@@ -1,0 +1,1 @@
+cotime_pytest(few_skips model PROCESSORS 1)
