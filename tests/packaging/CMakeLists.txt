@@ -30,3 +30,10 @@ set_property(TEST packaging_release_upgrade APPEND PROPERTY FIXTURES_REQUIRED ol
 cotime_pytest(mixed_releases long PROCESSORS 4 FIXTURES_REQUIRED packages)
 set_property(TEST packaging_mixed_releases APPEND PROPERTY FIXTURES_REQUIRED old_packages)
 cotime_pytest(priorities long PROCESSORS 4 FIXTURES_REQUIRED packages)
+
+# CTest starts the test of highest cost first. These take minutes and must wait for the packages, so a run would
+# otherwise end with them alone.
+set_tests_properties(packaging_release_upgrade PROPERTIES COST 2000)
+set_tests_properties(packaging_priorities PROPERTIES COST 1500)
+set_tests_properties(packaging_carriers packaging_host_boot packaging_mixed_releases packaging_moves
+  packaging_real_time packaging_units PROPERTIES COST 500)
