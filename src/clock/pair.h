@@ -61,8 +61,9 @@ struct Pair {
     // A signal whose marker was given up on, because the process that was raising it has stalled or died.
     mutable std::atomic<std::uint64_t> abandoned;
     mutable std::atomic<bool> regrown;  // Zeros lie over `region`, but the file is whole again.
-    // Added to the epoch once this handle can no longer agree with the others.
+    // Takes the place of the epoch `parted_from`, once this handle can no longer agree with the others.
     mutable std::atomic<std::uint64_t> own_epoch;
+    mutable std::atomic<std::uint64_t> parted_from;
   };
 
   struct Glance {

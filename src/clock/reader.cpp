@@ -82,7 +82,10 @@ Reader::CarefulRead Reader::read_carefully() noexcept {
   }
   // SYNCED also says that the read was quick.
   if (found.called_kernel && found.verdict.reading.status == Status::kSynced) distrust(found.verdict.reading);
-  found.entry.terms.model.epoch += found.pair->notes.own_epoch;
+  std::uint64_t& epoch = found.entry.terms.model.epoch;
+  if (const std::uint64_t own = found.pair->notes.own_epoch;
+      own != 0 && epoch == found.pair->notes.parted_from)
+    epoch = own;
   return found;
 }
 
@@ -124,6 +127,10 @@ bool Reader::try_read(CarefulRead& found) {
 bool Reader::stays_on_page(CarefulRead& found) {
   const Pair& pair = *found.pair;
   Verdict& verdict = found.verdict;
+  if (verdict.stands && verdict.disruption == Disruption::kMarker) {
+    stood_ = verdict.reading.time - found.view.counter.time_since_epoch();
+    stood_in_ = found.head.generation();
+  }
   const Tracker::Liveness liveness = found.salvaged
                                          ? Tracker::Liveness::kLost
                                          : tracker_.liveness_of(pair, found.head, found.entry, found.view);
@@ -131,15 +138,7 @@ bool Reader::stays_on_page(CarefulRead& found) {
   if (liveness == Tracker::Liveness::kDoubtful && verdict.reading.status == Status::kSynced) return true;
   found.called_kernel = true;
   const bool may_part = found.entry.claim != 0 && !found.entry.is_stopped();
-  // A later agent has ended the page, so none will ever let this clock run again.
-  const bool forsaken = may_part && verdict.stands && found.head.moved() && pair.page.ending == 0;
-  if (forsaken) {
-    if (pair.page.head() != found.head) return false;
-    const Nanos counted = found.view.counter.time_since_epoch();
-    const std::uint64_t marker = digest_of(found.view.markers, pair.notes.files_digest);
-    verdict.reading.time = running_on_.raise(marker, verdict.reading.time - counted) + counted;
-    verdict.stands = false;
-  }
+  const bool runs_on = may_part && run_on(found);
   const auto leave = [&] {
     // An agent of release 0.3.0 may keep the epoch on a page that knows nothing of these readings.
     if (!found.head.moved() && verdict.reading.status != Status::kUnsynced) {
@@ -159,13 +158,35 @@ bool Reader::stays_on_page(CarefulRead& found) {
   const bool gave_up = (found.salvaged || found.head.moved()) && !wait_out(pair.notes.counter, ending);
   if (pair.page.head() != found.head || (found.salvaged && pair.copy.turn != found.copy_turn)) return false;
   // This handle's time now depends on what it happened to see, so it shares an epoch with no other.
-  if (std::uint64_t none = 0; gave_up || forsaken || (may_part && pair.region_was_cut()))
-    pair.notes.own_epoch.compare_exchange_strong(
-        none, private_epoch(static_cast<std::uint64_t>(ns(found.view.counter)) +
-                            std::bit_cast<std::uintptr_t>(&pair)));
+  if (std::uint64_t none = 0; pair.notes.own_epoch == 0 && found.entry.terms.is_set() &&
+                              (gave_up || runs_on || (may_part && pair.region_was_cut()))) {
+    const std::uint64_t epoch = pair.notes.parted_from = found.entry.terms.model.epoch;
+    const auto seed =
+        static_cast<std::uint64_t>(ns(found.view.counter)) + std::bit_cast<std::uintptr_t>(&pair);
+    pair.notes.own_epoch.compare_exchange_strong(none, epoch + private_epoch(seed));
+  }
   // It ends SYNCED before its time, which only a disruption may do.
   if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
   distrust(verdict.reading);
+  return true;
+}
+
+// Lets the clock run on from a marker that no agent will take into account. False if there is no such marker.
+bool Reader::run_on(CarefulRead& found) {
+  const Pair& pair = *found.pair;
+  Verdict& verdict = found.verdict;
+  const Nanos counted = found.view.counter.time_since_epoch();
+  if (verdict.stands && found.head.moved() && pair.page.ending == 0 && pair.page.head() == found.head) {
+    // A later agent has flagged the page, and cannot see its region.
+    const std::uint64_t marker = digest_of(found.view.markers, pair.notes.files_digest);
+    verdict.reading.time = running_on_.raise(marker, verdict.reading.time - counted) + counted;
+  } else if (pair.region_was_cut() && !found.view.markers.signal.present() &&
+             stood_in_ == found.head.generation()) {
+    verdict.reading.time = stood_.load() + counted;  // The cut has erased the marker, but not the jump.
+  } else {
+    return false;
+  }
+  verdict.stands = false;
   return true;
 }
 

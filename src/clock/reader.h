@@ -163,6 +163,7 @@ class Reader {
   [[nodiscard]] CarefulRead read_carefully() noexcept;
   [[nodiscard]] bool try_read(CarefulRead& found);
   [[nodiscard]] bool stays_on_page(CarefulRead& found);
+  [[nodiscard]] bool run_on(CarefulRead& found);
   [[nodiscard]] bool keep_order(CarefulRead& found);
   [[nodiscard]] bool count_disruptions(CarefulRead& found);
 
@@ -175,6 +176,9 @@ class Reader {
   std::atomic<std::uint64_t> doubted_{UINT64_MAX};
   // The unsettled generation whose model was seen to have passed every earlier reading.
   std::atomic<std::uint64_t> outwaited_{UINT64_MAX};
+  // The time less the counter when this handle last stood at a marker, and the generation then.
+  std::atomic<HostTime> stood_{};
+  std::atomic<std::uint64_t> stood_in_{UINT64_MAX};
   HighWater high_water_;
   HighWater running_on_;  // The time less the counter, since a marker that no agent will take into account.
 };

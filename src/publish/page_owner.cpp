@@ -114,7 +114,7 @@ MappedPair PageOwner::take() {
   commit(*pair);
   if (!had_time) install();
   if (earlier) earlier->page.head_word |= Head::kMoved;
-  if (earlier && !earlier->page.entry().terms.is_set()) unset_predecessor_ = std::move(earlier);
+  predecessor_ = std::move(earlier);
   return pair;
 }
 

@@ -26,8 +26,8 @@ class PageOwner {
   // unset. Call it again if that page is cut short before it has been read.
   [[nodiscard]] MappedPair take();
 
-  // The page that take() replaced, if its clock was never set. Handles that cannot follow need one there.
-  [[nodiscard]] MappedPair take_unset_predecessor() { return std::move(unset_predecessor_); }
+  // The page that take() replaced, if it could be mapped. Handles that cannot follow are still on it.
+  [[nodiscard]] MappedPair& predecessor() { return predecessor_; }
 
   // A new page for the same counter, with an unset entry. It takes the place of the last one at commit().
   [[nodiscard]] MappedPair draft();
@@ -64,7 +64,7 @@ class PageOwner {
   bool took_over_ = false;
   MarkerDescriptors files_;   // Of the pair in use.
   MarkerDescriptors opened_;  // Of the last draft.
-  MappedPair unset_predecessor_;
+  MappedPair predecessor_;
   std::unique_ptr<Lender> lender_;
 };
 

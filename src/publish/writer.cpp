@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "clock/epoch.h"
 #include "clock/settling.h"
 #include "transport/prompt_store.h"
 
@@ -42,11 +43,6 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   } while (entry_.is_blank() || pair_->notes.cut_short);
   counter_ = pair_->notes.counter;
   static_cast<void>(PromptStore(kMostAllowed));  // So that a missing guard is known before it is needed.
-  if (MappedPair unset = owner_.take_unset_predecessor()) {
-    const Entry last = unset->notes.at_opening;
-    ended_.add(unset, unset->page.head(), last, last.terms.markers,
-               [counter = unset->notes.counter] { return std::pair{counter.now(), HostTime{}}; });
-  }
   if (entry_.claim == 0) entry_.claim = random_word() | 1U;
   owner_.claim(*pair_, entry_);
   if (entry_.terms.is_set()) {
@@ -77,7 +73,20 @@ bool Writer::mend(const std::filesystem::path& region) {
   const Entry entry = pair_->page.entry();
   if (entry.terms.is_set() && !owner_.installed()) owner_.install();
   if (entry.claim != 0) owner_.claim(*pair_, entry);
+  if (owner_.predecessor() && entry.terms.is_set() && !entry.terms.model.free_running) end_predecessor();
   return mended || lost;
+}
+
+// An earlier agent's page may see no marker any more, so it too gets its time in stairs. Nobody knows what
+// its readers have seen, so that is in an epoch just before this page's.
+void Writer::end_predecessor() {
+  const std::lock_guard mending(mending_);
+  MappedPair& earlier = owner_.predecessor();
+  Entry last = earlier->notes.at_opening;
+  last.terms.model = {.ceiling = Status::kHoldover, .epoch = entry_.terms.model.epoch - kNextSetting};
+  ++last.terms.disruptions;
+  ended_.add(earlier, earlier->page.head(), last, last.terms.markers,
+             [&] { return std::pair{earlier->notes.counter.now(), verdict_on(look()).reading.time}; });
 }
 
 // The new page shows what the old one does, so they keep order while readers are on both.

@@ -74,6 +74,7 @@ class Writer {
   void update_copy();
   void retract(const Terms& before, Disruption cause);
   void hand_over(bool to_another_region);
+  void end_predecessor();
   void catch_up();
 
   platform::FaultPoints& faults_;

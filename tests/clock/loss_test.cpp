@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "clock/confinement.h"
+#include "clock/epoch.h"
 #include "clock/rig.h"
 
 namespace cotime::clock {
@@ -356,6 +357,35 @@ TEST_F(Loss, HandlesWhoseRegionIsCutShortShareNoEpoch) {
   EXPECT_GE(parted.time_ns, stood.time_ns);
   EXPECT_NE(seen(now(idle)).epoch, stood.epoch);
   EXPECT_EQ(converted(clock, cotime_stamp_now(clock.get())).epoch, parted.epoch);
+}
+
+TEST_F(Loss, ACutThatErasesAMarkerDoesNotBringItsJumpBack) {
+  rig.writer.reset();
+  rig.jump(1h);
+  rig.mark();
+  const std::int64_t stood = seen(now(clock)).time_ns;
+  fs::resize_file(rig.sources.region, 0);
+  rig.advance(1ms);
+  EXPECT_EQ(seen(now(clock)).time_ns, stood + 1'000'000);
+}
+
+TEST_F(Loss, AHandleThatCannotFollowTheNextAgentIsKeptMovingByItAndMissesNoJump) {
+  rig.writer.reset();
+  const Application stranded = application([] {
+    use_up_descriptors();
+    return true;
+  });
+  fs::resize_file(rig.sources.region, 0);
+  seen(stranded.ask());
+  rig.replace_region();
+  rig.start_agent();
+  for (const Nanos jump : {0s, 3600s, -1s}) {
+    rig.jump(jump);
+    rig.mark();
+    recover();
+    EXPECT_NEAR(seen(stranded.ask()).time_ns, ns(rig.truth()), 40'000'000);
+    EXPECT_EQ(stranded.ask().epoch + kNextSetting, now(rig.open()).epoch);
+  }
 }
 
 TEST_F(Loss, NorDoesAHandleStandForWantOfADaemonIfItsMarkerWasLostWithTheRegion) {
