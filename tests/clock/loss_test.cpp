@@ -383,6 +383,7 @@ TEST_F(Loss, AHandleThatCannotFollowTheNextAgentIsKeptMovingByItAndMissesNoJump)
     rig.jump(jump);
     rig.mark();
     recover();
+    rig.mend();
     EXPECT_NEAR(seen(stranded.ask()).time_ns, ns(rig.truth()), 40'000'000);
     EXPECT_EQ(stranded.ask().epoch + kNextSetting, now(rig.open()).epoch);
   }
