@@ -108,3 +108,40 @@ The live ramp test then failed in five runs of seven, and one guest of about 120
 | The round trip now flips between 170 and 600 ns, as near and far responders take turns. Each direction's jitter counted that, which raised the least believable asymmetry to 245 ns | the jitter of the difference counts, if it is less | 1 of 240, at 234 ns |
 
 No guest of 192 has lost the step since. We did not trace that loss, so the clamp is only its likely cure.
+
+## Judging by an earlier line
+
+The live ramp test still failed in about one run of ten. We recorded every exchange of 1,150 live guests, on five machines, and replayed them through the synchronizer. That showed two causes.
+
+- **A round trip of -350 ns.** In its third round, a young proof's frequency was so far off that a stalled round looked quicker than any real one. It took nearly all the weight, and tilted the line by 130 ns a second
+  for good. A round's exchanges are now aged by the proved frequency.
+- **The ramp bent the line before it was learned.** That cost the median guest 60 ns. It cost far more if the guest first ran near the daemon during the ramp, since those quick rounds outweigh seconds of slow ones.
+  The bent line then drifted towards the midpoints, and the learned value followed it down to nothing.
+
+So the path is now judged by an earlier line, and the fit goes back to that line when an asymmetry is found. The table gives the error after the reboot, in ns: the median, the 99th percentile, and the guests over 200.
+There were 575 guests of each kind. Both rows have the first cure. We chose on these same recordings.
+
+| | 128 Hz, worst reading | `auto`, median reading |
+|---|---|---|
+| the present line | 95, 193, 4 | 99, 241, 22 |
+| **the line when the path was last clean, or a fifth to a third of its age ago** | 61, 150, 1 | 76, 165, 4 |
+
+The five that remain ran while a compiler started on their cores. None of the 512 on other machines was over 143 ns.
+
+| also tried | result |
+|---|---|
+| judging by the present line, and only going back | most of the gain, but a line that bends fast hides the ramp altogether |
+| a line from a third to a half of its age ago | young lines are too uncertain: 6 of 167 over 200 ns, against 1 |
+| no fresh start at a clean block | "only at first" went from 50 to 142 ns at the median |
+| the earlier line only while the round trip is higher than it was then, or only if it is well determined, or over 3 s old | each takes back a part of the price below, for more state or another constant |
+| flatter weights in the fit; smoothing the learned value | no gain |
+| clamping a value that exceeds half the round trip, and never dropping it | an own oscillator with 2% of clean samples went from under 200 to 303 ns |
+
+It has a price, since going back also throws away rounds that would have corrected a wrong line. On 400 draws of `compare_asymmetry`, at 128 Hz, as median, 90th and 99th percentile:
+
+| | as recorded | a step | a ramp | only at first | a ramp, then a reboot |
+|---|---|---|---|---|---|
+| the present line | 24, 38, 59 | 27, 87, 191 | 38, 140, 367 | 55, 105, 258 | 61, 125, 232 |
+| the earlier line | 25, 38, 129 | 29, 103, 256 | 30, 97, 305 | 58, 199, 325 | 53, 106, 225 |
+
+We took it because a ramp under load is the plant's case, and a guest that boots on a lopsided path is not. All of these errors lie within the bound.

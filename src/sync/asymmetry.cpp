@@ -54,6 +54,8 @@ double Asymmetry::add(const Measurement& measurement) {
   return square(steadier) + std::min(square(noisier / 2) + square(unlike), square(most_lopsided));
 }
 
+bool Asymmetry::path_is_clean() const { return level_ - cleanest_ < kLeastAsymmetry / 2; }
+
 void Asymmetry::learn(const Measurement& measurement, const Delays& best, double least) {
   const double doubt = kDeviations * measurement.deviation;
   const double seen = best.asymmetry();
@@ -81,20 +83,25 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   // Even if all the excess over the cleanest round trip lies in one direction, the asymmetry is only half of
   // it.
   const double most = (level_ - cleanest_ + least) / 2;
-
-  // What is left unlearned of a ramp bends the line, so there a learned value follows closely.
-  // A stored one does not, since the young line is no better a witness.
-  const double followed = kFollowedShare * least + (measurement.by_line ? 0 : doubt);
-  const bool changed = std::abs(seen - value_) > (value_ == 0 || fading_ > 0 ? least + doubt : followed);
-  // That line was drawn with the stored value. If it strays while the round trip stays, the path has not
-  // changed.
-  const bool explained = std::abs(seen) < most + doubt &&
-                         (fading_ == 0 || !measurement.by_line ||
-                          std::abs(level_ - first_level_) > 2 * std::abs(seen - value_) - least);
-  if (changed && explained && blocks_on_estimate_ >= kSettledBlocks) value_ = seen;
+  if (std::abs(seen) < most + doubt && believes(seen, measurement, least)) value_ = seen;
   value_ = std::clamp(value_, -most, most);
   fade(measurement.at);
-  if (std::abs(value_) < 2 * kFollowedShare * (fading_ > 0 ? kLeastAsymmetry : least)) value_ = fading_ = 0;
+  if (std::abs(value_) < 2 * kFollowedShare * (stored() ? kLeastAsymmetry : least)) value_ = fading_ = 0;
+}
+
+bool Asymmetry::believes(double seen, const Measurement& measurement, double least) const {
+  if (blocks_on_estimate_ < kSettledBlocks) return false;
+  const double doubt = kDeviations * measurement.deviation;
+  const double change = std::abs(seen - value_);
+  if (stored()) {
+    // The young line was drawn with this value. If it strays while the round trip stays, the path is as it
+    // was.
+    return change > least + doubt &&
+           (!measurement.by_line || std::abs(level_ - first_level_) > 2 * change - least);
+  }
+  if (value_ == 0) return change > least + doubt;
+  // What is left unlearned of a ramp bends the line, so there a learned value follows closely.
+  return change > kFollowedShare * least + (measurement.by_line ? 0 : doubt);
 }
 
 void Asymmetry::fade(RawTime now) {

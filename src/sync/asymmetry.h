@@ -36,6 +36,9 @@ class Asymmetry {
 
   [[nodiscard]] double value() const { return value_; }
 
+  // The latest blocks were as quick as any, so they hold no asymmetry worth learning.
+  [[nodiscard]] bool path_is_clean() const;
+
  private:
   // From second differences, which a ramp does not raise; and clipped, so that a step hardly does.
   struct Jitter {
@@ -51,10 +54,14 @@ class Asymmetry {
 
   // `least` is the smallest asymmetry that is believed.
   void learn(const Measurement& measurement, const Delays& best, double least);
+  [[nodiscard]] bool believes(double seen, const Measurement& measurement, double least) const;
   void fade(RawTime now);
 
+  // The value was handed down to this agent, and its own estimate has not yet had time to bear that out.
+  [[nodiscard]] bool stored() const { return fading_ > 0; }
+
   double value_;
-  double fading_ = 0;       // The part of the value that was handed down to this agent, and so fades.
+  double fading_ = 0;       // The part of a stored value that has yet to fade.
   double level_ = 0;        // The least round trip of the recent blocks.
   double first_level_ = 0;  // That, when it had just settled.
   double cleanest_ = 0;     // The least round trip that the path is known to have without asymmetry.

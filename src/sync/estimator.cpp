@@ -52,6 +52,7 @@ void Estimator::restart() {
   rounds_ = 0;
   prediction_ = {};
   block_.clear();
+  earlier_line_ = {};
   asymmetry_.forget_estimate();
 }
 
@@ -71,7 +72,7 @@ void Estimator::add(const Delays& delays) {
   delay_variation_.add(delays);
 }
 
-void Estimator::end_round(const Proved& proved, Nanos period, const std::optional<StateEstimate>& line) {
+void Estimator::end_round(const Proved& proved, Nanos period, LineFit* line) {
   if (!round_) return;
   delay_variation_.end_round();
   const auto whole_block = std::clamp<std::size_t>(kBlockSpan / period, 1, Block::kMostRounds);
@@ -101,16 +102,14 @@ Calibration Estimator::calibration() const {
   return {reciprocal_error(state().frequency) / kPpb, std::llround(asymmetry_.value())};
 }
 
-void Estimator::end_block(const Proved& proved, std::size_t whole_block,
-                          const std::optional<StateEstimate>& line) {
+void Estimator::end_block(const Proved& proved, std::size_t whole_block, LineFit* line) {
   kalman_.advance(block_.middle());
   const double noisiness = static_cast<double>(whole_block) / static_cast<double>(block_.rounds());
   const Delays least = block_.least();
-  const double to_line = line ? line->offset_at(state().at) - state().offset : 0;
   const double thinness = static_cast<double>(whole_block) / block_.weight();
-  const double variance = asymmetry_.add({state().at, least.if_offset_rose(to_line), line.has_value(),
-                                          std::sqrt(kalman_.offset_variance()), noisiness}) +
-                          thinness * square(kBlockDeviation);
+  const double variance =
+      (line != nullptr ? judge_path_by(*line, least, noisiness) : judge_path(least, noisiness, false)) +
+      thinness * square(kBlockDeviation);
   // A learned asymmetry already includes what delay variation adds.
   const double asymmetry =
       asymmetry_.value() != 0 ? asymmetry_.value() : delay_variation_.asymmetry(block_.rounds());
@@ -125,6 +124,24 @@ void Estimator::end_block(const Proved& proved, std::size_t whole_block,
   // wind up.
   kalman_.set_frequency(proved.frequency.clamp(state().frequency));
   prediction_.add(state());
+}
+
+double Estimator::judge_path(const Delays& delays, double noisiness, bool by_line) {
+  return asymmetry_.add({state().at, delays, by_line, std::sqrt(kalman_.offset_variance()), noisiness});
+}
+
+double Estimator::judge_path_by(LineFit& line, const Delays& delays, double noisiness) {
+  const RawTime now = state().at;
+  const bool was_even = asymmetry_.value() == 0;
+  const LineFit witness = was_even ? earlier_line_.fit().value_or(line) : line;
+  const double to_line = witness.at(now).value_or(state()).offset - state().offset;
+  const double variance = judge_path(delays.if_offset_rose(to_line), noisiness, true);
+  if (was_even && asymmetry_.value() != 0) {
+    line = witness;
+    earlier_line_.start_from(line, now);
+  }
+  earlier_line_.follow(line, now, asymmetry_.path_is_clean());
+  return variance;
 }
 
 }  // namespace cotime::sync

@@ -11,6 +11,7 @@
 #include "sync/asymmetry.h"
 #include "sync/block.h"
 #include "sync/delay_variation.h"
+#include "sync/earlier_line.h"
 #include "sync/holdover_prediction.h"
 #include "sync/kalman.h"
 #include "sync/offset.h"
@@ -32,8 +33,9 @@ class Estimator {
   [[nodiscard]] Delays delays_of(const Bracket& bracket);
 
   void add(const Delays& delays);
-  // `period` is the time since the round before, if none was missed. `line` is a shared oscillator's.
-  void end_round(const Proved& proved, Nanos period, const std::optional<StateEstimate>& line = {});
+  // `period` is the time since the round before, if none was missed. `line` is a shared oscillator's. If an
+  // asymmetry is found, the line loses the rounds that it crept in with.
+  void end_round(const Proved& proved, Nanos period, LineFit* line = nullptr);
 
   // The offset at that time, however long ago the last round was.
   [[nodiscard]] StateEstimate guess(RawTime time) const;
@@ -42,7 +44,10 @@ class Estimator {
   [[nodiscard]] Calibration calibration() const;
 
  private:
-  void end_block(const Proved& proved, std::size_t whole_block, const std::optional<StateEstimate>& line);
+  void end_block(const Proved& proved, std::size_t whole_block, LineFit* line);
+  // These two teach the asymmetry a block, and return the variance of its midpoint.
+  [[nodiscard]] double judge_path(const Delays& delays, double noisiness, bool by_line);
+  [[nodiscard]] double judge_path_by(LineFit& line, const Delays& delays, double noisiness);
 
   bool started_ = false;
   std::optional<Delays> round_;
@@ -51,6 +56,7 @@ class Estimator {
   Block block_;
   DelayVariation delay_variation_;
   Asymmetry asymmetry_;
+  EarlierLine earlier_line_;
   Kalman kalman_;
   HoldoverPrediction prediction_;
 };

@@ -67,6 +67,9 @@ class Evidence {
   // On a shared oscillator, the line through all rounds.
   [[nodiscard]] std::optional<StateEstimate> line_at(RawTime time) const;
 
+  // The fit that gives that line, or null. It proves nothing, so the estimator may take rounds out of it.
+  [[nodiscard]] LineFit* fit() { return line_at(since_) ? &fit_ : nullptr; }
+
   // A model whose target follows `aim` from `proved.at`, with all that is proved about it.
   [[nodiscard]] clock::ClockModel model_along(const StateEstimate& aim, const Proved& proved,
                                               std::uint64_t epoch) const;

@@ -24,6 +24,9 @@ class LineFit {
   // Empty until two rounds at different times have come.
   [[nodiscard]] std::optional<StateEstimate> at(RawTime time) const;
 
+  // When the first round came.
+  [[nodiscard]] RawTime first() const { return first_; }
+
  private:
   // Sums about the weighted means, as Welford's method keeps them. Times count from `first_`.
   RawTime first_{};

@@ -106,7 +106,7 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   evidence_.check_order(from);
   if (excess_) evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns));
   heed_contradictions();
-  if (excess_) estimator_.end_round(evidence_.latest(), policy_.period(), evidence_.line_at(from));
+  if (excess_) estimator_.end_round(evidence_.latest(), policy_.period(), evidence_.fit());
   for (const Path path : kPaths) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
   }
@@ -137,7 +137,7 @@ records::SyncReport Synchronizer::diagnostics() const {
   if (!evidence_.empty()) {
     const Proved& proved = evidence_.latest();
     if (const auto line = evidence_.line_at(proved.at))
-      result.calibration.frequency_ppb = reciprocal_error(line->frequency) / kPpb;
+      result.calibration.frequency_ppb = reciprocal_error(proved.frequency.clamp(line->frequency)) / kPpb;
     const Interval frequency{reciprocal_error(proved.frequency.high) / kPpb,
                              reciprocal_error(proved.frequency.low) / kPpb};
     result.frequency_bound_ppb = frequency.farthest_from(result.calibration.frequency_ppb);

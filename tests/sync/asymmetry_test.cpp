@@ -158,6 +158,17 @@ TEST_P(Hidden, OnASharedOscillatorARampIsLearnedSavedAndUsedAfterARebootAmidMove
   }
 }
 
+TEST_P(Hidden, ARampLeavesNoBendInTheLine) {
+  for (int seed = 0; seed < 20; ++seed) {
+    boot_shared(seed);
+    rig.run(5);
+    direction() = ramp(0, 600, 3);
+    rig.run(6);
+    EXPECT_LE(rig.run(1).worst(), 60) << "seed " << seed;
+    EXPECT_NEAR(learned(), GetParam() ? -300 : 300, 70) << "seed " << seed;
+  }
+}
+
 TEST_P(Hidden, AStepIsLearnedFromRoundsThatComeFarApart) {
   const auto run_seldom = [&](int rounds) {
     for (int round = 0; round < rounds; ++round) {
