@@ -50,8 +50,12 @@ void ReaderLog::observe(const Observation& observation) {
   const bool was_set = memory_.previous.status != Status::kUnsynced;
 
   if (seen.status == Status::kUnsynced) {
-    if (was_set || ns(observation.floor) != 0 || ns(reading.time) != 0)
-      breach(Check::kOrder, seen, std::max(observation.floor.time_since_epoch(), 1ns));
+    const Nanos fall = std::max(observation.floor.time_since_epoch(), 1ns);
+    if (was_set || ns(reading.time) != 0) {
+      breach(Check::kOrder, seen, fall);
+    } else if (ns(observation.floor) != 0) {
+      breach(Check::kEpochOrder, seen, fall);  // A handle that was never set is in no epoch.
+    }
   } else {
     seen.least_error = seen.time - seen.after;
     seen.most_error = seen.time - seen.before;

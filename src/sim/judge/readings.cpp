@@ -102,6 +102,13 @@ Nanos drift_between_markers(const Hearing& hearing, const Episode& episode) {
                         : (pauses.back().until - pauses.front().until) / ReaderLog::kSlowestCounter;
 }
 
+// A lost file is no marker, so a clock that it leaves unbounded may run on its counter. A later marker then
+// puts it ahead by up to 1% of that time for want of an agent, and 0.1% for want of a daemon.
+Nanos drift_since_loss(const Hearing& hearing, const Episode& episode) {
+  if (!hearing.timeline.after_losses().touches({episode.read_before, episode.span.at})) return Nanos{0};
+  return (episode.span.until - episode.read_before) * 11 / 1000;
+}
+
 bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode) {
   const Timeline& timeline = hearing.timeline;
   if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
@@ -113,11 +120,14 @@ bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode
     case Check::kHolding:  // It needs a marker that carries the host's time.
       return timeline.hindered(Cause::kUnvouched, episode.span) ||
              timeline.hindered(Cause::kClockAhead, episode.span) ||
-             episode.worst <= drift_between_markers(hearing, episode);
+             episode.worst <=
+                 std::max(drift_between_markers(hearing, episode), drift_since_loss(hearing, episode));
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
     case Check::kEpochOrder:
-      return timeline.orphaned().covers(episode.span);
+      // Readers go on for a moment after a reboot has begun.
+      return timeline.orphaned().touches({episode.span.at, episode.span.at}) &&
+             (timeline.orphaned() | timeline.of({Cause::kBoot, Cause::kRogue})).covers(episode.span);
     default:
       return false;
   }

@@ -177,6 +177,11 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
     if (event.as<Kill>() != nullptr && event.stops(Process::kAgent) && strikes(fault, scenario, guest))
       deaths.push_back(fault.span);
   }
+  // An agent that is due back during a pause starts only after it.
+  for (Span& death : deaths) {
+    for (const Span& pause : of(Cause::kPause).touching({death.until, death.until + kRideThrough}))
+      death.until = std::max(death.until, pause.until);
+  }
   const SpanSet agent_dead(std::move(deaths));
   for (const LandedFault& fault : evidence.faults) {
     const Event& event = scenario.events.at(fault.event);

@@ -10,6 +10,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Not;
 
 std::set<Promise> broken_by(const Trial::Spoil& spoil) { return Trial().read(spoil).broken(); }
 
@@ -324,6 +325,37 @@ TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
   EXPECT_THAT(broken(no_agent, &Observation::earlier_epochs_floor), ElementsAre(Promise::kOrder));
   EXPECT_THAT(broken(loss + no_agent, &Observation::earlier_epochs_floor), IsEmpty());
   EXPECT_THAT(broken(loss + no_agent, &Observation::floor), ElementsAre(Promise::kOrder));
+
+  const std::string paused = loss + event("pause", 3.5, 5.5, "counter = 'running'");
+  EXPECT_THAT(broken(paused + event("kill", 3, 4, "process = 'agent'"), &Observation::earlier_epochs_floor),
+              IsEmpty());
+  EXPECT_THAT(broken(paused + event("kill", 2, 3, "process = 'agent'"), &Observation::earlier_epochs_floor),
+              ElementsAre(Promise::kOrder));
+}
+
+TEST(Epochs, AHandleMayStayUnsetBehindTheOthersOnlyIfNoAgentLivedThroughALoss) {
+  const std::string loss = event("file", 1, 1.001, "file = 'page'\nfault = 'deleted'");
+  const auto unset = [](Nanos time, Observation& seen) {
+    if (time >= 2500ms) return;
+    if (time >= 2s) seen.floor = seen.reading.time;
+    seen.reading = {HostTime{}, kUnbounded, clock::Status::kUnsynced};
+  };
+  EXPECT_THAT(Trial(loss).read(unset).broken(), ElementsAre(Promise::kOrder));
+  EXPECT_THAT(Trial(loss + event("kill", 0.5, 2, "process = 'agent'")).read(unset).broken(), IsEmpty());
+}
+
+TEST(Readings, AClockThatALostFileLeftUnboundedMayDriftButNotLeap) {
+  const auto broken = [](const std::string& events, Nanos lead) {
+    const auto spoil = [=](Nanos time, Observation& seen) {
+      seen.disruptions = time >= 5s ? 1 : 0;
+      if (time >= 5s) Trial::hold_over(seen, time >= 6s ? lead : 0ns, kUnbounded);
+    };
+    return Trial(events + outage(4, 20)).read(spoil, 1ms, 6010ms).broken();
+  };
+  const std::string loss = event("file", 4.99, 5, "file = 'page'\nfault = 'deleted'");
+  EXPECT_THAT(broken(loss, 10ms), Not(Contains(Promise::kSlewing)));
+  EXPECT_THAT(broken(loss, 12ms), Contains(Promise::kSlewing));
+  EXPECT_THAT(broken("", 10ms), Contains(Promise::kSlewing));
 }
 
 // The floors in its epoch, and in earlier ones.
