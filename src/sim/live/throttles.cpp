@@ -10,6 +10,9 @@ using namespace std::chrono_literals;
 
 // The kernel hands out a quota in slices of this length.
 constexpr Nanos kQuotaSlice = 5ms;
+// The kernel would stop a group within about a slice. More than this comes from the simulator's own lateness,
+// or is time that the machine's hypervisor stole, so the group does not pay for it.
+constexpr Nanos kMostOverdrawn = 4 * kQuotaSlice;
 // Signals cannot keep up with a shorter period.
 constexpr Nanos kLeastPeriod = 20ms;
 
@@ -83,7 +86,7 @@ void Throttles::follow_quota(Throttle& throttle, Nanos now) {
   const Nanos used = throttle.process == Process::kHost ? cast_.host.cpu_time()
                                                         : cast_.guests[throttle.guest].machine.cpu_time();
   if (!throttle.span || throttle.span->until <= now) {
-    throttle.paid = throttle.span ? std::min(used, throttle.paid + allowed) : used;
+    throttle.paid = throttle.span ? std::clamp(throttle.paid + allowed, used - kMostOverdrawn, used) : used;
     throttle.span = {now, std::min(now + quota.period, occurrence->until)};
   }
   withhold(throttle, used - throttle.paid >= allowed);
