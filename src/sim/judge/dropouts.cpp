@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 // An outage or a pause goes on until the process has started, and its first round has come.
 constexpr Nanos kFirstRound = 20ms;
 constexpr Nanos kPremature = 2s;
+constexpr Nanos kThinMargin = 100ms;  // On a path that only just passes, a slow spell this long ends SYNCED.
 constexpr Nanos kQuickRoundTrip{900};
 constexpr Nanos kQuickFor = 1s;
 
@@ -58,14 +59,14 @@ SpanSet quick_spells(const Hearing& hearing, Nanos period) {
   return SpanSet(std::move(spans));
 }
 
-// Zero if there was no exchange.
-Nanos median_round_trip(const ExchangeLog& exchanges, const Span& span) {
+// The lower quartile, since a proof rests on the quick ones. Zero if there was no exchange.
+Nanos quick_round_trip(const ExchangeLog& exchanges, const Span& span) {
   std::vector<Nanos> trips;
   for (auto burst = std::ranges::lower_bound(exchanges.bursts, span.at, {}, &Burst::at);
        burst != exchanges.bursts.end() && burst->at <= span.until; ++burst)
     trips.push_back(burst->round_trip);
   std::ranges::sort(trips);
-  return trips.empty() ? 0ns : trips[trips.size() / 2];
+  return trips.empty() ? 0ns : trips[trips.size() / 4];
 }
 
 class Inquest {
@@ -119,8 +120,8 @@ class Inquest {
   [[nodiscard]] bool machine_slowed(Nanos entered, Nanos left) const {
     const ExchangeLog& exchanges = hearing_.evidence().exchanges;
     return !hearing_.all.is_virtual &&
-           median_round_trip(exchanges, {left - 250ms, left}) >
-               median_round_trip(exchanges, {entered - 1s, entered}) + kSyncedLimit - kProvableLimit;
+           quick_round_trip(exchanges, {left - std::max<Nanos>(kThinMargin, 2 * period_), left}) >
+               quick_round_trip(exchanges, {entered - 1s, entered}) + kSyncedLimit - kProvableLimit;
   }
 
   [[nodiscard]] bool in_short_outage(const Span& leaving) const {
