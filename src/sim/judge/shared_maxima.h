@@ -31,7 +31,11 @@ class SharedMaxima {
   // One reader's. Call look() before each reading, and raise() after it.
   class View {
    public:
-    explicit View(SharedMaxima& maxima) : slots_(maxima.slots_) {}
+    // A confined reader cannot follow to a new page. It may take an epoch of its own after the others have,
+    // so it is held only to epochs that it has been in.
+    explicit View(SharedMaxima& maxima, bool confined = false) : slots_(maxima.slots_) {
+      if (!confined) reached_.set();
+    }
 
     // Pairs with raise(): a reading that is seen here was finished before the caller's next one began.
     void look() {
@@ -40,7 +44,7 @@ class SharedMaxima {
       };
       floors_ = {.in_epoch = load(slot_)};
       for (std::size_t slot = 0; slot < kSlots && epoch_in(slot) != 0; ++slot) {
-        if (rank(slot) < rank(slot_))
+        if (reached_[slot] && rank(slot) < rank(slot_))
           floors_.in_earlier_epochs = std::max(floors_.in_earlier_epochs, load(slot));
       }
     }
