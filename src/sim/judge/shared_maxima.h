@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <bitset>
 #include <cstdint>
 
 #include "base/time.h"
@@ -52,11 +53,12 @@ class SharedMaxima {
     Floors raise(std::uint64_t epoch, HostTime time) {
       if (ns(time) == 0) return floors_;
       if (const std::size_t slot = slot_of(epoch); slot != slot_) {
-        floors_ = {.in_earlier_epochs = rank(slot) > rank(slot_)
+        floors_ = {.in_earlier_epochs = reached_[slot_] && rank(slot) > rank(slot_)
                                             ? std::max(floors_.in_epoch, floors_.in_earlier_epochs)
                                             : HostTime{}};
         slot_ = slot;
       }
+      reached_.set(slot_);
       std::atomic<std::int64_t>& latest = slots_.at(slot_).time_ns;
       std::int64_t seen = latest.load(std::memory_order_relaxed);
       while (seen < ns(time) && !latest.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
@@ -88,6 +90,7 @@ class SharedMaxima {
 
     Slots& slots_;
     std::size_t slot_ = 0;
+    std::bitset<kSlots> reached_;
     Floors floors_;
   };
 

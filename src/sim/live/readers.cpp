@@ -67,7 +67,7 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
   TranslationProbe probe(setting.scenario,
                          {setting.board.start, [&] { return setting.board.now(); }, translate},
                          board.translations[board.readers_started++ % board.translations.size()]);
-  SharedMaxima::View maxima(board.maxima);
+  SharedMaxima::View maxima(board.maxima, log.confined);
   log.begin();
   std::uint32_t heard = board.bell.rings();
   double owed = 1;

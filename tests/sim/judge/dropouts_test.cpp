@@ -107,6 +107,19 @@ TEST(Avoidable, NotIfARealMachineItselfSlowedDown) {
   EXPECT_EQ(with(2010ns, true), Avoidable::kEnteredTooSoon);
 }
 
+TEST(Avoidable, NotIfARealMachinesQuickRoundsStoppedComing) {
+  const auto with = [](Nanos quick_until) {
+    Trial trial;
+    for (Nanos at = 0s; at < 8s; at += 6ms) {
+      trial.exchange({at, at + 2ms}, at < quick_until ? 1900ns : 2300ns, 2ms)
+          .exchange({at + 2ms, at + 6ms}, 2300ns, 2ms);
+    }
+    return reason(trial.lapse({{0s, 5s}, {6900ms, 20s}}));
+  };
+  EXPECT_EQ(with(8s), Avoidable::kEnteredTooSoon);
+  EXPECT_EQ(with(6800ms), std::nullopt);
+}
+
 // With this envelope no proof lasts for 300 ms, so only the promise of a ride-through makes it avoidable.
 TEST(Avoidable, InAShortOutageAfterASecondOfQuickExchanges) {
   const auto with = [](double until, Nanos from, Nanos round_trip) {

@@ -376,6 +376,17 @@ TEST(Epochs, AReaderThatStaysInTheOldOneIsNotHeldToTheNew) {
   EXPECT_EQ(read(follows, 8, 60), std::pair(50L, 30L));
 }
 
+TEST(Epochs, AConfinedReaderIsHeldOnlyToThoseThatItHasBeenIn) {
+  SharedMaxima maxima{};
+  SharedMaxima::View stays(maxima, true);
+  SharedMaxima::View follows(maxima);
+  EXPECT_EQ(read(stays, 7, 10), std::pair(0L, 0L));
+  EXPECT_EQ(read(follows, 7, 20), std::pair(10L, 0L));
+  EXPECT_EQ(read(follows, 8, 50), std::pair(0L, 20L));
+  EXPECT_EQ(read(stays, 9, 30), std::pair(0L, 20L));
+  EXPECT_EQ(read(stays, 9, 40), std::pair(30L, 20L));
+}
+
 TEST(Epochs, TheOldOneComesFirstThoughItIsReadSecond) {
   SharedMaxima maxima{};
   SharedMaxima::View stays(maxima);
