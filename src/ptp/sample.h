@@ -34,7 +34,7 @@ enum class Discard : std::uint8_t {
   kUnpaired,    // A Follow_Up that belongs to another Sync.
   kWrongHost,   // Stamped on another timescale.
   kImpossible,  // The corrected round trip is shorter than the declared floors.
-  kStalled,     // Its interval is too wide to say anything new.
+  kStalled,     // Its interval is too wide for the estimate.
   kDisrupted,   // The counter froze or jumped, or the reference broke, during its round.
 };
 

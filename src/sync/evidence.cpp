@@ -82,8 +82,15 @@ Evidence::Reception Evidence::add(const ptp::Sample& sample) {
     return {ptp::Discard::kImpossible};
   }
   if (!empty() && alone.width() > kStalledNs) {
-    const Interval known = at(sample.t2).offset;
-    if (alone.width() > 2 * known.width() && !known.intersect(alone).empty()) return {ptp::Discard::kStalled};
+    const Proved known = at(sample.t2);
+    const Interval both = known.offset.intersect(
+        {bracket.offset.low, bracket.offset.high + known.frequency.high * real(sample.t2 - sample.t3)});
+    if (alone.width() > 2 * known.offset.width() && !both.empty()) {
+      // The stall held up only one of its messages, and the other may have been the quickest for a long
+      // while.
+      if (both.width() < known.offset.width() && !prove(bracket)) contradict();
+      return {ptp::Discard::kStalled};
+    }
   }
 
   if (empty()) {

@@ -114,6 +114,14 @@ TEST(Discards, AStalledExchangeSaysNothingNew) {
   EXPECT_EQ(synchronizer.observe(exchange(2'000'000, 300, 6000)), Discard::kStalled);
 }
 
+TEST(Discards, ButItsQuickMessageStillCountsInTheProof) {
+  Synchronizer synchronizer({});
+  synchronizer.observe(exchange(300, 300));
+  EXPECT_EQ(synchronizer.observe(exchange(2'000'000, 80, 6000)), Discard::kStalled);
+  const Evidence& evidence = synchronizer.evidence();
+  EXPECT_NEAR(evidence.latest().offset.low + real(evidence.origin()), kOffset - 80, 3);
+}
+
 TEST(Discards, AnEarlierExchangeIsStale) {
   Synchronizer synchronizer({});
   synchronizer.observe(exchange(300, 300, 9000));
