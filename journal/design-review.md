@@ -164,3 +164,28 @@ only written found none, and the search for repeated lines found only like shape
 | `Reader` is not split further | Mapping went to `Pair`, following to `Tracker` and sleeping to the waiter. What remains makes readings and stamps, which share one fast path |
 | `Options`, `Service`, `Server`, `Arguments` and `Round` each name more than one type | Each has the same meaning in its own program, command or class |
 | The simulator has names that the product has too, such as `Verdict` | They are in another program's namespace. Its `Outcome` means what the library's does |
+
+## A second reading, for size
+
+Another model that had written none of it read `cli`, `config`, `control`, `monitor`, `platform`, `qualify`, `store`, `vm` and the agent's services, looking for what could go.
+It did not read `clock`, `publish`, `sync` or `rounds`, and read only parts of `host` and `transport`. It took out 76 lines, and a fix put 23 back. **The release is still about 3,000 lines larger than 0.3.0.**
+
+| found | now |
+|---|---|
+| `cotime new-epoch --all` stopped at a guest that had ruined its region, and left the later ones without consent | It goes on, as `mark --all` and `attach --all` do. This has a test |
+| The manual said that a guest's counts start again only when it boots. They also do if its page or region is lost while no agent runs | The manual and the runbook say so |
+| The control socket let commands come and go under a lock, counted the running calls of each, and waited half a second for one to appear. Each service removed its own | The commands are fixed before it listens, and it ends before the services do |
+| `Mapping` moved itself by swapping seven fields, and examined files by hand | A `unique_ptr`, and `facts_of` |
+| Listing a folder that may be missing stood three more times, the help of `--connect` three times, and the check of chrony's socket path twice | Once each |
+
+Linked with `--gc-sections` at `-O0`, the programs leave only eight methods of `config::Table` unused, which the simulator needs. A count of every name in the headers found no unused field.
+The search for repeated lines again found only like shapes, and boilerplate.
+
+### Left as it is
+
+| what | why |
+|---|---|
+| Those methods, and `clock::PageModel`, serve only the simulator and the tests | Each belongs beside the code whose rules it shares. Moving them would only change the count |
+| Four places write a draft and then give it its name | They differ in what matters: whether they replace a file, flush it, or keep its owner |
+| `platform/placement` and `platform/scheduling` have one job between them | Joining them would save only their headings |
+| `StatusChanges::observe` is a chain of special cases | Each is a documented cause in the guest's log. We found no one rule for them |
