@@ -49,7 +49,7 @@ bool Mapping::replaced() const {
 
 void Mapping::restore() const {
   const Descriptor file{::open(path_.c_str(), open_flags(access_) | O_CLOEXEC)};
-  if (facts_of(file).st_ino != inode()) return;
+  if (file.get() < 0 || facts_of(file).st_ino != inode()) return;
   if (::mmap(memory_.get(), size(), protection(access_), MAP_SHARED | MAP_FIXED, file.get(),
              static_cast<off_t>(offset_)) == MAP_FAILED)
     throw_errno("cannot map " + path_.string());
