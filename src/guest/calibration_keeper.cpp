@@ -26,6 +26,7 @@ using Lock = std::unique_lock<std::mutex>;
 
 constexpr auto kSilence = 2s;         // The daemon writes to the region four times a second.
 constexpr auto kEvidenceWait = 3s;    // As long as a guest may take to be SYNCED.
+constexpr auto kMoreRounds = 250ms;   // Dozens, for a guest that is not yet SYNCED.
 constexpr auto kPatience = 40s;       // For a whole command, with both disks slow.
 constexpr auto kBusyPoll = 10ms;      // Of the mailbox, while a command waits.
 constexpr auto kStartingPoll = 50ms;  // For a starting guess, which is of no use once the guest is SYNCED.
@@ -181,9 +182,15 @@ class CalibrationKeeper final : public Service {
   // Without fresh evidence, the stored values are still the best that are known.
   Calibration await_calibration(Lock& lock, Steady::time_point begun) {
     records::GuestReport report;
+    auto lacked = Steady::now();
     await(lock, begun, "samples", [&] {
       report = context_.report();
-      return (has_evidence(report) && measured_here(report)) || Steady::now() > begun + kEvidenceWait;
+      if (!has_evidence(report) || !measured_here(report)) {
+        lacked = Steady::now();
+        return lacked > begun + kEvidenceWait;
+      }
+      // Just after an outage, a second of evidence may be two rounds, of which one was stalled.
+      return frequency_is_proved(report) || Steady::now() > lacked + kMoreRounds;
     });
     if (has_evidence(report) && measured_here(report)) return report.sync.calibration;
     if (const auto stored = stored_calibration()) return *stored;

@@ -13,15 +13,18 @@
 
 namespace cotime::guest {
 
+[[nodiscard]] inline bool frequency_is_proved(const records::GuestReport& report) {
+  constexpr double kProvedPpb = 2000;
+  return report.sync.frequency_bound_ppb <= kProvedPpb;
+}
+
 // Whether the report's calibration rests on enough samples to replace a stored one when asked.
 [[nodiscard]] inline bool has_evidence(const records::GuestReport& report) {
-  constexpr double kProvedPpb = 2000;
   const auto status = static_cast<clock::Status>(report.status);
   if (status == clock::Status::kUnsynced) return false;
   // A steered reference keeps the proved bound wide, and a slow path keeps the guest out of SYNCED.
-  return report.sync.frequency_bound_ppb <= kProvedPpb ||
-         (report.sync.evidence_span >= std::chrono::seconds{1} &&
-          report.since_last_sample <= std::chrono::seconds{1});
+  return frequency_is_proved(report) || (report.sync.evidence_span >= std::chrono::seconds{1} &&
+                                         report.since_last_sample <= std::chrono::seconds{1});
 }
 
 // Saving unasked: early once, then ever more rarely, and only what has changed.
