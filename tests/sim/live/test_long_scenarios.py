@@ -78,6 +78,7 @@ def test_acknowledged_calibrations_were_looked_for_again(run):
 @pytest.mark.parametrize("name", ["assumptions/no-marker"])
 def test_the_hosts_time_reveals_a_pause_to_the_first_reading(run):
     assert len(run.report["broken_assumptions"]) == 12
+    assert "never_backwards" not in run.broken(), run.output
     run.require_quiet_machine()
     run.assert_held()
 
