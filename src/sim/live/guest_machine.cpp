@@ -1,5 +1,6 @@
 #include "sim/live/guest_machine.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/wait.h>
 
@@ -78,6 +79,8 @@ GuestMachine::GuestMachine(const Setting& setting, std::size_t number)
   std::filesystem::create_directories(Workspace::disk(setting.workspace.guest(number)));
   make_reader_logs(setting, number);
   if (!setting.scenario.has_scheduling_groups()) return;
+  // Booting guests would queue for the lock of the logs' folder, which VMs do not share.
+  static_cast<void>(platform::Descriptor::open(agent_launch(setting, number).log, O_CREAT, 0666));
   group_.emplace(setting.placement.guest_cores(number), board_.understudies,
                  SchedulingGroup::Roles{[&] { become(agent_launch(setting, number)); },
                                         [&] { run_applications(setting, number); }});
