@@ -15,6 +15,8 @@ constexpr Nanos kLapse{30'000};
 // How soon a responder looks again whether one that was listening still is.
 constexpr Nanos kStandBy{250'000};
 
+constexpr int kLatencySmoothing = 16;
+
 // The reference may have stepped back, so time passes in either direction.
 bool due(HostTime now, HostTime last, Nanos period) { return std::chrono::abs(now - last) >= period; }
 
@@ -35,6 +37,7 @@ void Responder::run(const std::stop_token& stop) {
     post.listened.store({}, std::memory_order_relaxed);
     post.wakes.store(wakes, std::memory_order_relaxed);
     platform::sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kResponders * kTick));
+    latency_ += (std::clamp<Nanos>(crew_.reference.now() - wakes, {}, kTick) - latency_) / kLatencySmoothing;
   }
 }
 
@@ -134,7 +137,8 @@ rounds::Schedule Responder::expect(HostTime now, bool listens) {
   const bool ticked = listens && crew_.sweep_owed.load() && crew_.sweep_owed.exchange(false);
   if (ticked) server_.begin_sweep();
   const bool all = ticked || crew_.options.mode == Mode::kPoll;
-  return {server_.ports().expect(now, all ? HostTime::max() : now + kHousePeriod)};
+  return {.appointments = server_.ports().expect(now, all ? HostTime::max() : now + kHousePeriod),
+          .latency = latency_};
 }
 
 HostTime Responder::next_turn(HostTime now, const rounds::Schedule& schedule, Nanos apart) const {

@@ -62,6 +62,7 @@ class Responder {
   ReferenceWatch watch_;
   HostTime house_kept_{};
   HostTime last_fine_{};
+  Nanos latency_{};  // See rounds::Schedule.
   transport::Latest<DaemonReport> report_;
   std::atomic<std::uint64_t> heartbeats_ = 0;
 };

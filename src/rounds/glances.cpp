@@ -30,7 +30,7 @@ HostTime Schedule::next_glance(HostTime after) const {
   if (busy) glance = std::max(glance, after + kShortestSleep);
   if (!busy && least_late < kShortestSleep) return after;
   if (least_late == kUnbounded) return glance;
-  Nanos gap{std::llround(std::sqrt(2 * kGlanceCostNs / arrivals_per_ns))};
+  Nanos gap{std::llround(std::sqrt(2 * (kGlanceCostNs + real(latency)) / arrivals_per_ns))};
   // A guest that is only busy must not have given up before the next.
   if (least_late < kRest) gap = std::min(gap, longest_spin(guests) / 2);
   return std::min(glance, after + std::max(gap, kShortestSleep));

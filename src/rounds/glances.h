@@ -47,6 +47,9 @@ class Appointment {
 struct Schedule {
   std::span<const HostTime> appointments;
   std::int64_t guests = std::ssize(appointments);
+  // How late this responder has been waking. It counts as part of w, so one that has used up its share of the
+  // CPU glances less often, and then gets its turns on time.
+  Nanos latency{};
 
   // When somebody must look next, if somebody looks at `after`. It is about the next tick at the latest.
   [[nodiscard]] HostTime next_glance(HostTime after) const;

@@ -56,6 +56,15 @@ TEST(Glances, AResponderDoesNotListenForTheNextGuestsWhileOneIsKeptWaiting) {
   EXPECT_TRUE(listens(30s));
 }
 
+TEST(Glances, AResponderThatWakesLateLooksLessOftenButWithinAGuestsSpin) {
+  const std::vector<HostTime> due(24, kStart - 20ms);
+  const auto gap = [&](Nanos latency) {
+    return Schedule{.appointments = due, .latency = latency}.next_glance(kStart) - kStart;
+  };
+  EXPECT_GT(gap(200us), 2 * gap(0us));
+  EXPECT_LT(gap(kTick), longest_spin(24));
+}
+
 TEST(Glances, APausedGuestIsForgotten) {
   const auto paused = [](HostTime) { return kStart; };
   EXPECT_LT(glances_in(60s, paused), 60s / kTick + 500);
