@@ -27,7 +27,8 @@ Action AgentMachine::on(const Woke& event) {
   samples_.clear();
   if (event.disrupted) disrupt();
   look_at(event.published, event.now);
-  if (event.host.timescale == 0) return Check{};
+  announced_ = event.host.timescale != 0;
+  if (!announced_) return Check{};
 
   synchronizer_.follow({.id = event.host.timescale, .steering_limit_ppm = event.host.steering_limit_ppm});
   synchronizer_.assure(event.assurances);
@@ -117,7 +118,10 @@ Action AgentMachine::next_exchange() {
 Nanos AgentMachine::choose_period() const {
   Nanos period = synchronizer_.period();
   Nanos least = std::max({least_period_, kShortestPeriod, sync::shortest_period(usual_period_)});
-  if (!daemon_lives_ && !sent_) {
+  if (!announced_) {
+    // No daemon has said how many guests there are. A crowd of them would starve the one that is starting.
+    least = std::max(least, std::min(2 * period_, kRest));
+  } else if (!daemon_lives_ && !sent_) {
     least = std::max(least, std::min(usual_period_, kTick));  // Haste does not bring it back.
   } else if (!sent_ || !burst_.served()) {
     while (period > kTick) period /= 2;  // A missed round is made up as soon as the rest allows.

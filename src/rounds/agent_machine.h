@@ -43,6 +43,7 @@ class AgentMachine {
   Nanos least_period_{};
   Nanos phase_{};
   HostTime published_{};
+  bool announced_ = false;
   bool daemon_lives_ = false;  // It has answered, or published, since the last round that it left unanswered.
   HostTime unserved_since_{};
   Nanos rest_owed_{};  // For its spinning: see on(Published).
