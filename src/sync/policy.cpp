@@ -12,6 +12,9 @@ using clock::Status;
 // Exchanges are the only check on a shared oscillator.
 constexpr Nanos kLongestSharedPeriod = 16 * kDefaultPeriod;
 
+// A young line has a noisy slope, so it is not followed for more than this fraction of its own length.
+constexpr int kRoundsInLine = 32;
+
 // The estimate must follow an own oscillator's wander. So such a guest saves rounds only on a busy host, and
 // pays a third more error for it.
 constexpr Nanos kLongestOwnPeriod = 4 * kDefaultPeriod;
@@ -143,7 +146,8 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
 Nanos Policy::next_period(const Round& round, Nanos margin, Nanos gap) const {
   // More samples narrow an interval that jitter keeps wide. A young proof needs only time, and a host that
   // misses rounds has none to spare.
-  const bool young = round.proved.at - round.evidence.since() < kLockMargin;
+  const Nanos age = round.proved.at - round.evidence.since();
+  const bool young = age < kLockMargin;
   const bool served = gap <= period_ + kLate;
   if (served && !young && 0ns < margin && margin < kLockMargin) return shortest_period(usual_period_);
   if (!synced_since_) {
@@ -151,7 +155,7 @@ Nanos Policy::next_period(const Round& round, Nanos margin, Nanos gap) const {
     return doubled_up_to(period_for_margin(usual_period_, 0ns), unanswered ? kUnansweredPeriod : 0ns);
   }
   Nanos longest = round.proved.at < busy_until_ ? kLongestOwnPeriod : 0ns;
-  if (round.evidence.shared()) longest = kLongestSharedPeriod;
+  if (round.evidence.shared()) longest = std::min(kLongestSharedPeriod, age / kRoundsInLine);
   return period_for_margin(doubled_up_to(usual_period_, auto_rate_ ? longest : 0ns), margin);
 }
 
