@@ -18,7 +18,7 @@ class StatusChanges {
   [[nodiscard]] std::vector<nlohmann::json> observe(const RoundRecord& round);
 
  private:
-  static constexpr std::size_t kExchangesKept = 24;  // Three rounds.
+  static constexpr std::size_t kExchangesKept = 24;  // Nearly three rounds.
 
   [[nodiscard]] nlohmann::json event(const RoundRecord& round, monitor::State to,
                                      std::string_view cause) const;

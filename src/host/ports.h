@@ -33,7 +33,7 @@ class RateLimit {
   RateLimit() = default;
 
  private:
-  // Four times what a guest sends at the highest sync rate.
+  // Over three times what a guest sends at the highest sync rate.
   static constexpr int kMessages = 32;
   static constexpr Nanos kSpan{1'000'000};
 
@@ -52,6 +52,7 @@ struct Port {
   std::uint16_t number = 0;
   std::uint16_t sync_id = 0;
   HostTime last_request{};
+  std::uint64_t requests_in_burst = 0;  // On its lane.
   PerPath<RateLimit> rate_limit;
   rounds::Appointment appointment;
 
@@ -124,6 +125,7 @@ class Ports {
   void watch(Port& port, HostTime now) {
     port.last_request = now;
     if (watched_.size() < watched_.capacity() && std::ranges::find(watched_, &port) == watched_.end()) {
+      port.requests_in_burst = 0;
       watched_.push_back(&port);
     }
   }

@@ -57,6 +57,8 @@ bool Server::idle(HostTime now) const {
 void Server::work(HostTime now) {
   now_ = now;
   ports_.release_idle(now);
+  if (awaited_ != nullptr && std::chrono::abs(now - awaited_->last_request) > kBurstGap / 2)
+    awaited_ = nullptr;
   const std::size_t lanes = ports_.watched().empty() ? kSweptWhenIdle : kSweptInBurst;
   ports_.sweep(lanes, now);
   swept_ += lanes;
@@ -73,7 +75,7 @@ void Server::work(HostTime now) {
       serve_ring();
     }
     for (Port* port : ports_.watched()) {
-      if (port->lane_changed()) serve_lane(*port);
+      if ((awaited_ == nullptr || awaited_ == port) && port->lane_changed()) serve_lane(*port);
     }
     serve_released();
   }
@@ -117,10 +119,15 @@ void Server::serve_ring() {
   if (shrank) ring_.publish_backlog();
 }
 
+// Two guests in a burst fall into step, so that each request comes while the other's is being served, and
+// that wait is hidden delay. So twice in each burst, once its caches are warm, a guest has the lanes to
+// itself.
 void Server::serve_lane(Port& port) {
   const EventSnapshot snapshot = port.region->lane.load();
   port.last_request = stamp_arrival(Path::kLane);
   port.taken->lane.store(snapshot.checksum, std::memory_order_relaxed);
+  ++port.requests_in_burst;
+  awaited_ = port.requests_in_burst == 2 || port.requests_in_burst == 3 ? &port : nullptr;
   if (const auto request = admit(snapshot, port.last_request, &port)) serve(*request);
 }
 

@@ -67,6 +67,7 @@ class Server {
   DaemonReport counts_;
   platform::Parcel released_;
   HostTime now_{};
+  const Port* awaited_ = nullptr;  // No other lane is served until its next request.
   HostTime last_reply_{};
   std::size_t swept_ = 0;
   HostTime last_crowded_{};

@@ -6,7 +6,7 @@
 namespace cotime::rounds {
 namespace {
 
-// The highest rate that can be set, and a quarter of what the daemon takes from one guest.
+// The highest rate that can be set, and under a third of what the daemon takes from one guest.
 constexpr Nanos kShortestPeriod = kTick / 8;
 
 // The CPU time of a round without its spinning.

@@ -22,7 +22,7 @@ struct Attempt {
 // jammed ring cannot use up the lane's share.
 class Burst {
  public:
-  static constexpr int kExchanges = 8;
+  static constexpr int kExchanges = 9;  // The first is mostly spent waiting for a responder.
   static constexpr Nanos kLeastPatience{80'000};
 
   // It knocks for `longest_wait` at most, unless the replies show a longer queue.
