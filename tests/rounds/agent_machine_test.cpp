@@ -149,6 +149,14 @@ TEST(AgentMachine, AtEveryRateARoundCostsOneWakeUpAndLittleOfTheDaemonsTime) {
   }
 }
 
+TEST(AgentMachine, AGuestBacksOffUntilADaemonHasAnnouncedItself) {
+  World world;
+  world.host = {};
+  EXPECT_LE(world.run_for(1s).rounds, 1s / kRest + 4);
+  world.host = {.timescale = 1, .phase = phase_of(5)};
+  EXPECT_LE(world.time_until_served(), kRest + 2 * kTick);
+}
+
 TEST(AgentMachine, AGuestThatDoesNotKnowTheTimeIsServedInItsSecondRound) {
   EXPECT_TRUE(rc::check([] {
     World world;

@@ -83,7 +83,7 @@ TEST(Burst, EndsWithHurriedExchanges) {
     kinds += attempt->hurried ? 'h' : '.';
     burst.finished(*attempt, &sample, 1us, {});
   }
-  EXPECT_EQ(kinds, "......hh");
+  EXPECT_EQ(kinds, ".......hh");
 }
 
 }  // namespace

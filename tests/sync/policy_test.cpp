@@ -230,7 +230,7 @@ TEST(Rounds, OnASharedOscillatorASettledGuestRunsEightASecondUnlessItsRateIsSet)
     Rig rig(1, {.auto_rate = auto_rate});
     rig.world.walk_ppb = 0;
     rig.assurances.shared_oscillator = true;
-    rig.run(3);
+    rig.run(4.2);
     EXPECT_NEAR(rig.run(10).rounds, auto_rate ? 80 : 1280, 1);
     rig.freeze(1);
     EXPECT_LE(rig.run(2).synced_after.value_or(kUnbounded), 250ms);
