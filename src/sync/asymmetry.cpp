@@ -47,9 +47,12 @@ double Asymmetry::add(const Measurement& measurement) {
   learn(measurement, best, std::max(kLeastAsymmetry, kDeviations * one_sided));
 
   // A block that is unlike the best may be lopsided by as much. A change that lasts is soon in the best too.
+  // There it may be too small beside the jitter to be learned, and is still no error of the estimate.
+  const double unlearned = std::abs(best.asymmetry() - value_) - kLeastAsymmetry;
   const double unlike =
-      std::max((delays.round_trip() - level_) / 2,
-               std::min(std::abs(delays.asymmetry() - best.asymmetry()), level_ - cleanest_));
+      std::max({(delays.round_trip() - level_) / 2,
+                std::min(std::abs(delays.asymmetry() - best.asymmetry()), level_ - cleanest_),
+                std::min(unlearned, (level_ - cleanest_) / 2)});
   const double most_lopsided = (delays.round_trip() - cleanest_) / 2 + std::abs(value_);
   return square(steadier) + std::min(square(noisier / 2) + square(unlike), square(most_lopsided));
 }

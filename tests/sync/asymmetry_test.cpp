@@ -270,6 +270,18 @@ TEST_P(Hidden, AFewCleanSamplesAreEnough) {
   }
 }
 
+// Clean and dirty blocks in turn raise the jitter until a run of dirty ones is not learned.
+TEST_P(Hidden, ADelayThatJitterHidesIsNotTakenForAnErrorOfTheEstimate) {
+  for (int seed = 0; seed < 60; ++seed) {
+    rig = Rig(seed);
+    rig.run(3);
+    direction() = [](World& world, Path) {
+      return 300 + world.exponential(100) + (world.chance(0.98) ? 4000 : 0);
+    };
+    expect_accurate(10);
+  }
+}
+
 TEST_P(Hidden, ABeliefFromADirtyStartEndsWhenThePathIsClean) {
   rig = Rig(2);
   direction() = extra(4000);
