@@ -191,8 +191,11 @@ View Pair::look(records::Signal known) const {
     // Before the counter, or it may be later than the reading for no fault of the clock's.
     view.host = {status.timescale.load(), host_time(status.host_time_ns.load())};
     if (seen.signal != known) {
-      if (!seen.signal.marking() && status.dated_marker.load() == seen.signal.marker())
+      if (seen.signal.marking()) {
+        view.marked = status.marked_before.load();
+      } else if (status.dated_marker.load() == seen.signal.marker()) {
         view.marked = status.marked.load();
+      }
       view.before_alarm = status.before_alarm.load();
     }
     view.counter = notes.counter.now();

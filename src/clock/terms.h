@@ -35,7 +35,7 @@ struct View {
   RawTime counter{};
   Markers markers;
   records::Dated host;          // As the daemon last published it. Its time is 0 if there is none.
-  records::Dated marked;        // When the signal's marker was raised.
+  records::Dated marked;        // When the signal's marker was raised, or the one before if that is to come.
   records::Dated before_alarm;  // The host's last time before its last alarm.
 };
 

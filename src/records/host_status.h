@@ -2,7 +2,6 @@
 // instructions, since its own mapping is cached. A guest's may not be, so it has raise_own_marker().
 #pragma once
 
-#include <array>
 #include <atomic>
 #include <cstddef>
 #include <cstdint>
@@ -97,7 +96,8 @@ struct alignas(64) HostStatus {
   // Twice what the daemon's time namespace adds to the monotonic clocks, plus 1. 0 from a daemon of release
   // 0.3.0.
   std::atomic<std::int64_t> namespace_word;
-  std::array<std::uint64_t, 3> spare;
+  SharedDate marked_before;  // The last whole date, for as long as the next is yet to come.
+  std::uint64_t spare;
 
   static constexpr std::int64_t kPtpDevice = 1000;
   static constexpr std::int64_t kUnknownReference = -1;
@@ -110,6 +110,7 @@ struct alignas(64) HostStatus {
   std::uint64_t begin_marker(Date date) {
     std::uint64_t drawn = 0;
     while (drawn == 0 || drawn == signal().marker()) drawn = random_word() & Signal::kMarker;
+    if (!signal().marking()) marked_before.store(marked.load());
     change([&](std::uint64_t word) { return (word & ~Signal::kMarker) | drawn | Signal::kMarking; });
     // A held alarm says that the reference may have stood still.
     marked.store(signal().held() ? Dated{} : date());

@@ -263,6 +263,15 @@ TEST_F(Disrupted, ADateThatIsHeldUpUntilReadersRunOnIsReadAgain) {
   EXPECT_GE(elsewhere().time_ns, before.time_ns);
 }
 
+TEST_F(Disrupted, WhileADateIsOverdueTheOneBeforeItHolds) {
+  rig.advance(5ms);
+  rig.jump(-1s);
+  rig.mark();
+  const std::int64_t stood = elsewhere().time_ns;
+  static_cast<void>(rig.host_status().begin_marker([] { return records::Dated{}; }));
+  EXPECT_EQ(elsewhere().time_ns, stood);
+}
+
 // The VM is paused just before the store that settles an entry, and an application reads before the agent.
 TEST_F(Disrupted, AStoreThatSlipsInAfterTheMarkerDoesNotLowerTheClock) {
   MappedPair pair;

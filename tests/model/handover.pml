@@ -4,13 +4,14 @@
  * publications within one page keep order, so there are none here. The host marks the guest and jumps its
  * counter at any moment: in the new region, and in the old one until the agent has let go of it. A reader that
  * finds its page moved follows, or fails to, at each read anew. A reader that opens finds the page at the path.
+ * One that gives up waiting for the stop reads in an epoch of its own, which lies between the two.
  * Checked: no reading is below an earlier one of its epoch, and none of the new epoch is below any earlier one.
  *
  * Options that plant a fault:
  *   SAME_EPOCH  the new page keeps the epoch
  *   RUNS_ON     the old page is never stopped, so a reader that cannot follow runs on its counter
  *   STOP_FIRST  the agent works out where to stop the old page before it flags it
- *   NO_WAIT     a reader that cannot follow does not wait while the page is being ended
+ *   NO_WAIT     a reader that cannot follow does not wait while the page is being ended, yet keeps its epoch
  *   FROM_DATE   the new page starts at its region's marker, though the old page's readers missed that
  * Not modelled: a marker between the agent's last look and the flag that reaches only one of the regions. */
 
@@ -33,7 +34,8 @@ bit path; /* Which page it names. */
 bit moved, ending;
 bit stands[2], accounted[2];
 byte base[2], anchor[2];
-byte highest[2]; /* By epoch. For the check only. */
+#define OWN 2
+byte highest[3]; /* By epoch. For the check only. */
 
 #define JUDGE(p) \
   (stands[p] -> base[p] : (marked[p] != accounted[p] -> MAX(base[p], date) : base[p] + counter - anchor[p]))
@@ -77,10 +79,10 @@ proctype Agent() {
 }
 
 proctype Reader(byte reads) {
-  bit page, was_moved, stood;
-  byte least[2], value;
+  bit page, was_moved, stood, parted;
+  byte least[3], value;
   do
-  :: atomic { reads > 0 -> reads--; least[0] = highest[0]; least[1] = highest[1];
+  :: atomic { reads > 0 -> reads--; least[0] = highest[0]; least[1] = highest[1]; least[OWN] = highest[OWN];
        if
        :: page = path
        :: page = 0
@@ -92,7 +94,10 @@ try:
     :: was_moved -> page = 1; goto try
     :: was_moved ->
 #ifndef NO_WAIT
-      !ending;
+      if
+      :: !ending
+      :: ending -> parted = 1
+      fi;
 #endif
       if
       :: stands[0] != stood -> goto try
@@ -102,8 +107,10 @@ try:
     fi;
     d_step {
       assert(value >= least[EPOCH(page)] && value >= least[0]);
-      highest[EPOCH(page)] = MAX(highest[EPOCH(page)], value);
-      value = 0; least[0] = 0; least[1] = 0; was_moved = 0; stood = 0; page = 0
+      assert(page == 0 || value >= least[OWN]);
+      least[0] = (parted && page == 0 -> OWN : EPOCH(page));
+      highest[least[0]] = MAX(highest[least[0]], value);
+      value = 0; least[0] = 0; least[1] = 0; least[OWN] = 0; parted = 0; was_moved = 0; stood = 0; page = 0
     }
   od
 }

@@ -12,12 +12,14 @@
  *   UNDATED        after a marker, readers go on with the counter
  *   NO_REACH       they stand at the marker's date itself
  *   DATE_FIRST     the host reads its time before it raises the marker
- *   BLIND_FLIP     the head may move after a marker that the writer has not seen
+ *   LATE_DATE      with GIVE_UP, the host gives out a date that readers have stopped waiting for
+ *   NO_WITNESS     an entry stands alone once it is settled, though that store may come after a marker
  *   NEW_ONLY       a reader of an unsettled entry stands by that entry alone
  *   NO_LAST_STAIR  the first model after a marker starts from the host's time as the writer saw it
  *   NARROW_WAIT    a reader of an unsettled entry waits out only a narrow gap
  *   NO_TIE         a clock that runs on after a marker cannot place the next marker's date
  * RUN_ON adds rounds without an exchange, after which the clock runs on the counter, and still follows the host.
+ * GIVE_UP lets the host be held up for so long that readers stop waiting for the date.
  * handover.pml has the change from one page to another.
  * Not modelled: weak memory ordering, the ring of entries wrapping round, error bounds, and the dropping of a
  * late flip. That only takes schedules away, and order must hold without it. */
@@ -51,11 +53,14 @@
 byte truth;
 byte counter = START;
 byte marker, date, host;
-bit marking;
+bit marking, late;
 byte head;
 /* A rate of 0 is a clock that follows the host. `tie` is the reference's time at `anchor`. */
 byte anchor[ENTRIES], base[ENTRIES], rate[ENTRIES], accounted[ENTRIES], tie[ENTRIES];
 bit free[ENTRIES]; /* It runs, and follows the host. */
+/* 0 if none is needed, NONE_YET, or 1 more than the marker then. */
+#define NONE_YET 255
+byte witness[ENTRIES];
 byte outwaited; /* All that a handle remembers. */
 byte life;      /* Which writer is alive. */
 byte rounds;
@@ -77,55 +82,78 @@ byte highest_returned; /* For the check only. */
 #endif
 #define JUDGE(g) (m != accounted[g] -> MARKED(g) : MAX(HELD(g, c), (rate[g] == 0 || free[g] -> v : 0)))
 #ifdef NEW_ONLY
-#define VERDICT(h) JUDGE(GENERATION(h))
+#define LEANS(g, h) false
 #else
-#define VERDICT(h) \
-  (!SETTLED(h) && m != accounted[GENERATION(h)] -> MAX(JUDGE(GENERATION(h)), JUDGE(GENERATION(h) - 1)) \
-                                                 : JUDGE(GENERATION(h)))
+#ifdef NO_WITNESS
+#define LEANS(g, h) (g == GENERATION(h) && !SETTLED(h))
+#else
+#define LEANS(g, h) (witness[g] != 0 && witness[g] != accounted[g] + 1)
+#endif
 #endif
 
-/* MappedInputs::look(), whose retries come to a wait for the date. */
-inline look() {
+/* judge_at(), into `most`. It belongs in a d_step. */
+inline verdict(h) {
+  g = GENERATION(h);
+  most = JUDGE(g);
+  do
+  :: m != accounted[GENERATION(h)] && LEANS(g, h) -> g--; most = MAX(most, JUDGE(g))
+  :: else -> break
+  od;
+  g = 0
+}
+
+/* Pair::look(), whose retries come to a wait for the date. */
+inline look(gives_up) {
 #if STAIRS
   v = host;
 #endif
   c = counter;
-  atomic { !marking -> m = marker; d = date }
+  atomic { !marking || (gives_up && late) -> m = marker - marking; d = date }
 }
 #define FORGET_VIEW c = 0; m = 0; d = 0; v = 0
 
-#ifdef BLIND_FLIP
-#define STILL true
-#else
-#define STILL (marker == m)
-#endif
-#define COMMIT(word) d_step { head = (STILL -> (word) : head); FORGET_VIEW; g = 0; then = 0 }
+/* The guest can be paused between the last look at the marker and the store. */
+#define COMMIT(word) \
+  d_step { then = (marker == m -> (word) : head); FORGET_VIEW; g = 0 }; \
+  d_step { head = then; then = 0 }
+#define BEAR_WITNESS witness[GENERATION(head)] = marker + 1
 #define WRITE_SPARE(value, new_rate) \
   g = GENERATION(head) + 1; \
-  base[g] = value; anchor[g] = c; rate[g] = new_rate; accounted[g] = m; tie[g] = then; free[g] = 0
+  base[g] = value; anchor[g] = c; rate[g] = new_rate; accounted[g] = m; tie[g] = then; free[g] = 0; \
+  witness[g] = NONE_YET; most = 0
 
 inline write() {
   byte g, c, m, d, v, then, most;
   do
   :: !SETTLED(head) && marker == accounted[GENERATION(head)] ->
-    look();
+    look(false);
     if
     :: m == accounted[GENERATION(head)] ->
       most = JUDGE(GENERATION(head) - 1);
       atomic { HELD(GENERATION(head), counter) >= most || marker != m -> most = 0 };
+      BEAR_WITNESS;
       COMMIT(2 * GENERATION(head))
     :: else -> d_step { FORGET_VIEW }
     fi
   :: marker != accounted[GENERATION(head)] ->
-    look();
-    d_step { WRITE_SPARE(VERDICT(head), 0) };
-    COMMIT(2 * g)
+    look(false);
+    d_step { verdict(head); WRITE_SPARE(most, 0) };
+    atomic {
+      if
+      :: marker == m -> FORGET_VIEW
+      :: else -> FORGET_VIEW; g = 0
+      fi
+    };
+    if
+    :: g != 0 -> d_step { head = 2 * g; g = 0 }; BEAR_WITNESS
+    :: else
+    fi
 #ifdef RUN_ON
   :: atomic { rounds < ROUNDS && SETTLED(head) && rate[GENERATION(head)] == 0 -> rounds++ };
-    look();
+    look(false);
     if
     :: m == accounted[GENERATION(head)] ->
-      d_step { then = MAX(d, v); WRITE_SPARE(VERDICT(head), 1); free[g] = 1 };
+      d_step { then = MAX(d, v); most = JUDGE(GENERATION(head)); WRITE_SPARE(most, 1); free[g] = 1 };
       COMMIT(2 * g + 1)
     :: else -> d_step { FORGET_VIEW }
     fi
@@ -138,15 +166,14 @@ inline write() {
     :: m == accounted[GENERATION(head)] ->
       atomic {
 #ifdef NO_LAST_STAIR
-        most = VERDICT(head);
+        most = JUDGE(GENERATION(head));
 #else
-        most = MAX(VERDICT(head), then);
+        most = MAX(JUDGE(GENERATION(head)), then);
 #endif
         if
         :: WRITE_SPARE(most, 1)
         :: WRITE_SPARE(most, 3)
-        fi;
-        most = 0
+        fi
       }
 #ifdef NAIVE
       COMMIT(2 * g)
@@ -163,7 +190,7 @@ proctype SecondWriter() provided (life == 1) { write() }
 
 /* Locals are zeroed once they are spent, which keeps the search small. */
 proctype Reader(byte reads) {
-  byte least, h, c, m, d, v, most;
+  byte least, h, g, c, m, d, v, most;
   bit waited;
   do
   :: atomic { reads > 0 -> reads--; least = highest_returned; h = head };
@@ -171,7 +198,7 @@ try:
 #ifndef LATE_OUTWAITED
     waited = outwaited == h;
 #endif
-    look();
+    look(true);
 #ifdef LATE_OUTWAITED
     waited = outwaited == h;
 #endif
@@ -201,12 +228,13 @@ try:
       goto try
     :: else ->
       d_step {
-        assert(VERDICT(h) >= least);
-        highest_returned = MAX(highest_returned, VERDICT(h));
+        verdict(h);
+        assert(most >= least);
+        highest_returned = MAX(highest_returned, most);
 #ifndef THREADS
         outwaited = 0;
 #endif
-        least = 0; h = 0; waited = 0; FORGET_VIEW
+        least = 0; most = 0; h = 0; waited = 0; FORGET_VIEW
       }
     fi
   od
@@ -226,8 +254,18 @@ proctype Host() {
     d_step { marker++; date = read; read = 0 }
 #else
   :: atomic { marker < MARKS -> marker++; marking = 1 };
+again:
     read = truth;
-    d_step { date = read; marking = 0; read = 0 }
+    atomic {
+#ifndef LATE_DATE
+      /* Readers wait anew for the marker that takes its place. */
+      if
+      :: late -> late = 0; read = 0; goto again
+      :: else
+      fi;
+#endif
+      date = read; marking = 0; late = 0; read = 0
+    }
 #endif
   od
 }
@@ -252,6 +290,9 @@ init {
   do
   :: d_step { truth < TICKS -> truth++; counter++ }
   :: d_step { STAIRS && host < truth -> host = truth }
+#ifdef GIVE_UP
+  :: d_step { marking -> late = 1 }
+#endif
   :: d_step { life < DEATHS -> life++ }
   od
 }
