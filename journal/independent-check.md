@@ -485,7 +485,7 @@ Two boots of 256 own oscillators took 3.85 and 3.02 s, on a VM that lost 1.6 and
 
 ## After the last round
 
-`cotime mark` now tries the readers' old region before it believes a claim, so as root it reaches them after a copy has replaced their region. Without root, it can still exit 0 there. No whole round was run on that change.
+`cotime mark` now tries the readers' old region before it believes a claim, so as root it reaches them after a copy has replaced their region. Without root it could still exit 0 there, until a handover was tied to its file's number. No whole round was run on those changes.
 
-One live run of random faults (`tests/sim/live/test_random_faults.py`, seed 2348785033) then went back by 14 ms, and is **open**. The agents were dead, the guests were paused, their regions were cut to nothing,
-and the counter jumped back by 20 ms. By reading, the marker went to a region that the readers do not map. We left the test as it is, so it can draw this again.
+One live run of random faults (`tests/sim/live/test_random_faults.py`, seed 2348785033) then went back by 14 ms. The agents were dead, the guests were paused, their regions were cut to nothing,
+and the counter jumped back by 20 ms. By reading, the marker went to a region that the readers do not map. [last-races.md](last-races.md) has the fix, and those of the other findings that are marked open above.

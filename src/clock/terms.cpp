@@ -120,7 +120,7 @@ Verdict judge(const Terms& terms, const View& view) {
 
   // While a date is overdue, the one before it holds, unless the terms have taken that into account.
   const bool dated = marked && view.marked.timescale != 0 && view.marked.timescale == terms.tie.timescale &&
- (!signal.marking() || view.marked.time > terms.tie.time);
+                     (!signal.marking() || view.marked.time > terms.tie.time);
   const bool went_back = view.counter < model.slew.anchor;
   verdict.stands = dated || model.target.rate.scaled == 0;
   Reading& reading = verdict.reading;

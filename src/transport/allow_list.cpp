@@ -20,6 +20,7 @@ struct AllowedFiles {
   std::atomic<std::uint64_t> version;
   std::array<std::atomic<std::uint64_t>, 2 * kMaxGuests> inodes;  // 0 where free.
 };
+static_assert(sizeof(AllowedFiles) == AllowList::kSize);
 
 Access create_record(const std::filesystem::path& folder) {
   create_folder(folder);

@@ -8,11 +8,14 @@
 #include <filesystem>
 
 #include "platform/mapping.h"
+#include "transport/layout.h"
 
 namespace cotime::transport {
 
 class AllowList {
  public:
+  static constexpr std::size_t kSize = (1 + 2 * std::size_t{kMaxGuests}) * sizeof(std::uint64_t);
+
   // Creates the folder and the record if they are missing. Another user's record is only read.
   explicit AllowList(const std::filesystem::path& folder);
 

@@ -6,6 +6,7 @@
 #include "base/errors.h"
 #include "records/claim.h"
 #include "records/marking.h"
+#include "transport/allow_list.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -14,7 +15,7 @@ namespace {
 using platform::Descriptor;
 
 struct ReferenceNote {
-  static constexpr off_t kOffset = 32768;  // Past the AllowList.
+  static constexpr off_t kOffset = AllowList::kSize;
 
   std::uint64_t timescale = 0;
   std::int64_t reference = records::HostStatus::kUnknownReference;
