@@ -162,7 +162,7 @@ bool Reader::stays_on_page(CarefulRead& found) {
                               (gave_up || runs_on || (may_part && pair.region_was_cut()))) {
     const std::uint64_t epoch = pair.notes.parted_from = found.entry.terms.model.epoch;
     const auto seed =
-        static_cast<std::uint64_t>(ns(found.view.counter)) + std::bit_cast<std::uintptr_t>(&pair);
+        static_cast<std::uint64_t>(ns(found.view.counter)) + reinterpret_cast<std::uintptr_t>(&pair);
     pair.notes.own_epoch.compare_exchange_strong(none, epoch + private_epoch(seed));
   }
   // It ends SYNCED before its time, which only a disruption may do.

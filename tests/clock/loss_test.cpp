@@ -333,6 +333,7 @@ TEST_F(Loss, AMarkerReachesARegionThatWasCutShortWhetherOrNotAReaderHasMetTheCut
     rig.regrow_region();
     rig.mark();
     for (const Handle* each : {&idle, &std::as_const(clock)}) EXPECT_GE(seen(now(*each)).time_ns, last);
+    EXPECT_EQ(now(clock).time_ns, now(idle).time_ns);
     const std::int64_t highest = seen.highest();
     if (!agent_lives) rig.start_agent();
     static_cast<void>(rig.writer->check());

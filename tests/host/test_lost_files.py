@@ -117,7 +117,8 @@ def test_a_copy_of_a_region_does_not_inherit_its_handover(served):
     shutil.copy(region, served.regions / "copy")
     os.rename(served.regions / "copy", region)
     powerless = need("setpriv", "--bounding-set=-sys_admin,-checkpoint_restore") if os.geteuid() == 0 else ()
-    assert subprocess.call([*powerless, PREFIX / "bin/cotime", "mark", "press", "--regions", served.regions]) == 1
+    mark = [PREFIX / "bin/cotime", "mark", "press", "--regions", served.regions]
+    assert subprocess.call([*powerless, *mark]) == 1
 
 
 def test_an_agent_whose_region_is_lost_as_it_starts_makes_another(plant):
@@ -133,7 +134,8 @@ def test_an_agent_whose_region_is_lost_as_it_starts_makes_another(plant):
 
 def test_a_lost_page_counts_as_a_dropout(served):
     served.clock("press").unlink()
-    wait_for(lambda: served.on_host("status")["guests"][0]["dropouts_by_cause"]["lost_page"] == 1, 10, "the count")
+    wait_for(lambda: served.on_host("status")["guests"][0]["dropouts_by_cause"]["lost_page"] == 1, 10,
+             "the count")
 
 
 REMOUNT = """
