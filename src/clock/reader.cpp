@@ -137,8 +137,9 @@ bool Reader::stays_on_page(CarefulRead& found) {
   if (liveness == Tracker::Liveness::kSound) return true;
   if (liveness == Tracker::Liveness::kDoubtful && verdict.reading.status == Status::kSynced) return true;
   found.called_kernel = true;
-  const bool may_part = found.entry.claim != 0 && !found.entry.is_stopped();
-  const bool runs_on = may_part && run_on(found);
+  // Under an agent of release 0.3.0, handles keep their epoch.
+  const bool parts =
+      found.entry.claim != 0 && !found.entry.is_stopped() && (run_on(found) || pair.region_was_cut());
   const auto leave = [&] {
     // An agent of release 0.3.0 may keep the epoch on a page that knows nothing of these readings.
     if (!found.head.moved() && verdict.reading.status != Status::kUnsynced) {
@@ -151,15 +152,20 @@ bool Reader::stays_on_page(CarefulRead& found) {
     }
   };
   if (tracker_.follow(pair, liveness, verdict.reading.time, leave)) return false;
-  if (liveness == Tracker::Liveness::kDoubtful) return true;
+  return liveness == Tracker::Liveness::kDoubtful || stay_behind(found, parts);
+}
 
+// The page is lost, and the handle cannot follow. It `parts` if it cannot know what the others read. False if
+// the read must start again.
+bool Reader::stay_behind(CarefulRead& found, bool parts) {
+  const Pair& pair = *found.pair;
+  Verdict& verdict = found.verdict;
   // Whatever this read gave now, the agent might stop the clock below it.
   const auto ending = [&] { return (pair.page.ending | pair.copy.ending) != 0 && pair.notes.own_epoch == 0; };
   const bool gave_up = (found.salvaged || found.head.moved()) && !wait_out(pair.notes.counter, ending);
   if (pair.page.head() != found.head || (found.salvaged && pair.copy.turn != found.copy_turn)) return false;
   // This handle's time now depends on what it happened to see, so it shares an epoch with no other.
-  if (std::uint64_t none = 0; pair.notes.own_epoch == 0 && found.entry.terms.is_set() &&
-                              (gave_up || runs_on || (may_part && pair.region_was_cut()))) {
+  if (std::uint64_t none = 0; pair.notes.own_epoch == 0 && found.entry.terms.is_set() && (gave_up || parts)) {
     const std::uint64_t epoch = pair.notes.parted_from = found.entry.terms.model.epoch;
     const auto seed =
         static_cast<std::uint64_t>(ns(found.view.counter)) + reinterpret_cast<std::uintptr_t>(&pair);

@@ -163,6 +163,7 @@ class Reader {
   [[nodiscard]] CarefulRead read_carefully() noexcept;
   [[nodiscard]] bool try_read(CarefulRead& found);
   [[nodiscard]] bool stays_on_page(CarefulRead& found);
+  [[nodiscard]] static bool stay_behind(CarefulRead& found, bool parts);
   [[nodiscard]] bool run_on(CarefulRead& found);
   [[nodiscard]] bool keep_order(CarefulRead& found);
   [[nodiscard]] bool count_disruptions(CarefulRead& found);
