@@ -49,6 +49,13 @@ So the next agent now ends the old page as a living one does, once it has a time
 In Spin, the look at the marker and the store are now two steps. The old rule then breaks (`NO_WITNESS`), as does a late date (`LATE_DATE`). `BLIND_FLIP` is gone: with a witness, order no longer rests on that look.
 The copy and the cut region have tests, but no model.
 
+## Two more that came to light
+
+**A lift in the middle of a catch-up.** One seed in 768 leapt 57 ms ahead as the agent handed over. The clock was catching up after a pause, and the new region's time lifted it.
+That moved both of the model's lines, so the target went past the truth. The target now rises only as far as the lifted value.
+
+**One lost page, counted twice.** The first test of threads that follow at once soon hit the window that the earlier fix had left. They now agree on the new count, rather than each add one.
+
 ## What stays
 
 If the page and the region are both lost while no agent and no daemon runs, a SYNCED handle learns nothing until its bound lapses. No file that it maps can be reached without root, and a SYNCED read may make no system call.

@@ -64,6 +64,7 @@ struct Pair {
     // Takes the place of the epoch `parted_from`, once this handle can no longer agree with the others.
     mutable std::atomic<std::uint64_t> own_epoch;
     mutable std::atomic<std::uint64_t> parted_from;
+    mutable std::atomic<std::uint32_t> count_on_leaving;  // The handle's disruptions once it has followed.
   };
 
   struct Glance {

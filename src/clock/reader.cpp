@@ -146,9 +146,12 @@ bool Reader::stays_on_page(CarefulRead& found) {
       wary_.store(true);
       high_water_.raise(found.entry.terms.model.epoch, verdict.reading.time);
     }
-    // Not if another thread has led the handle on meanwhile, and has counted this already.
+    // Threads that leave together agree on one count, so that it rises once.
+    std::uint32_t none = 0;
+    pair.notes.count_on_leaving.compare_exchange_strong(none, count_.load().reported + 1);
+    const std::uint32_t count = pair.notes.count_on_leaving;
     for (Count seen = count_.load();
-         &tracker_.pair() == &pair && !count_.compare_exchange_weak(seen, {seen.extra, seen.reported + 1});) {
+         seen.reported < count && !count_.compare_exchange_weak(seen, {seen.extra, count});) {
     }
   };
   if (tracker_.follow(pair, liveness, verdict.reading.time, leave)) return false;

@@ -56,11 +56,13 @@ HostTime vouched(const Terms& terms, const View& view, bool marked) {
 // The same lines, moved so that they have begun by `now` and show at least `value` there.
 ClockModel lifted(ClockModel model, RawTime now, HostTime value) {
   const Nanos early = std::max(model.slew.anchor - now, Nanos::zero());
-  const Nanos low = std::max(value - held_time(model, now), Nanos::zero());
-  for (Line* line : {&model.target, &model.slew}) {
-    line->anchor -= early;
-    line->time += low;
-  }
+  model.target.anchor -= early;
+  model.slew.anchor -= early;
+  const Nanos low = std::max(value - time_at(model, now), Nanos::zero());
+  model.slew.time += low;
+  // A clock that is catching up gets there sooner. Moving its target as far would carry it past the truth.
+  const auto aim = host_time(static_cast<std::int64_t>(model.target.at(now)));
+  model.target.time += std::clamp(value - aim, Nanos::zero(), low);
   return model;
 }
 

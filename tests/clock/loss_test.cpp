@@ -311,6 +311,17 @@ TEST_F(Loss, SoDoesOneWhoseRegionWasLostBetweenTwoAgents) {
   EXPECT_NE(stranded.ask().epoch, now(early.open()).epoch);
 }
 
+TEST_F(Loss, ALiftInTheMiddleOfACatchUpDoesNotCarryTheClockPastItsAim) {
+  rig.freeze(100ms);
+  rig.steer(100ms, times(5), Status::kHoldover);
+  rig.advance(10ms);
+  rig.replace_region();
+  rig.mark();
+  rig.mend();
+  rig.advance(50ms);
+  EXPECT_EQ(seen(now(clock)).time_ns, ns(rig.truth()));
+}
+
 TEST_F(Loss, AJumpThatOnlyTheNewRegionMarksIsNotTakenBack) {
   rig.replace_region();
   rig.jump(5s);
