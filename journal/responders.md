@@ -121,6 +121,6 @@ An idle host pays for it. Four threads wake cold where one woke warm, a backup w
 24 settled guests went from 3.8% to 4.6%, and own oscillators from 30% to 42%. 256 went from 52% to 44%. The aims of 2.5% and 15% are out of reach with either design:
 a profile shows no function that stands out but the spin, and the rest is cache and TLB misses after each sleep, about 100 µs a round. Only fewer wake-ups would help, and the promises fix their number.
 
-Responders take turns, so a guest's round trip now changes from round to round, between near and far cores.
+Responders take turns, so a guest's round trip now changes from round to round, between near and far cores. [tails.md](tails.md) traces the errors and slow recoveries that were left.
 
 The UTC model has one writer, so responders skip it while another is inside. One that hangs just there leaves UTC to age, honestly, until it runs again.
