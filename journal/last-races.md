@@ -49,10 +49,12 @@ So the next agent now ends the old page as a living one does, once it has a time
 In Spin, the look at the marker and the store are now two steps. The old rule then breaks (`NO_WITNESS`), as does a late date (`LATE_DATE`). `BLIND_FLIP` is gone: with a witness, order no longer rests on that look.
 The copy and the cut region have tests, but no model.
 
-## Two more that came to light
+## Three more that came to light
 
 **A lift in the middle of a catch-up.** One seed in 768 leapt 57 ms ahead as the agent handed over. The clock was catching up after a pause, and the new region's time lifted it.
 That moved both of the model's lines, so the target went past the truth. The target now rises only as far as the lifted value.
+
+**A new region with no reference.** With the daemon dead and the folder remounted, the agent's new region could not date a marker, and a jump back cost 42 ms. The agent now copies the reference across.
 
 **One lost page, counted twice.** The first test of threads that follow at once soon hit the window that the earlier fix had left. They now agree on the new count, rather than each add one.
 

@@ -4,6 +4,7 @@
 #include "platform/owner_lock.h"
 #include "transport/allow_list.h"
 #include "transport/regions.h"
+#include "transport/regrowth.h"
 
 namespace cotime::guest {
 
@@ -53,6 +54,8 @@ Link Link::in_folder(const std::filesystem::path& folder, const std::string& nam
     link.lock_ = before->lock_;
   } else {
     link.lock_ = std::make_shared<const platform::Descriptor>(lock_against_agents(region));
+    if (before != nullptr)
+      transport::inherit_reference(link.region().host_status, before->region().host_status, folder);
   }
   return link;
 }

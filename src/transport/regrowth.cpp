@@ -41,8 +41,6 @@ void note_reference(const Descriptor& daemon_lock, std::uint64_t timescale, std:
 
 void regrow_region(const std::filesystem::path& file, const std::filesystem::path& folder) {
   if (!is_cut_short<GuestRegion>(file)) return;
-  const auto note =
-      ReferenceNote::in(Descriptor{::open(daemon_lock_path(folder).c_str(), O_RDONLY | O_CLOEXEC)});
   // The name may go to a new file at any moment.
   const Descriptor held = Descriptor::open(file, O_RDWR);
   if (::ftruncate(held.get(), kRegionSize) != 0) throw_errno("cannot lengthen " + file.string());
@@ -51,9 +49,18 @@ void regrow_region(const std::filesystem::path& file, const std::filesystem::pat
   auto& region = mapping.as<GuestRegion>();
   restore_header<GuestRegion>(region.header);
   mapping.as<records::Claim>(records::kClaimOffset).page = records::Claim::kCutShort;
-  if (region.host_status.timescale != 0) return;
-  region.host_status.namespace_word = note.namespace_word;
-  region.host_status.serve(note.timescale, note.reference);
+  inherit_reference(region.host_status, region.host_status, folder);
+}
+
+void inherit_reference(records::HostStatus& heir, const records::HostStatus& earlier,
+                       const std::filesystem::path& folder) {
+  ReferenceNote note{earlier.timescale, earlier.reference, earlier.namespace_word};
+  if (note.timescale == 0)
+    note = ReferenceNote::in(Descriptor{::open(daemon_lock_path(folder).c_str(), O_RDONLY | O_CLOEXEC)});
+  // A held alarm says that the reference may have stood still.
+  if (heir.timescale != 0 || earlier.signal().held()) return;
+  heir.namespace_word = note.namespace_word;
+  heir.serve(note.timescale, note.reference);
 }
 
 }  // namespace cotime::transport

@@ -106,6 +106,16 @@ def test_a_marker_reaches_a_region_that_was_cut_short_with_its_date_and_no_daemo
     assert application.read()["time"] == idle.read()["time"] == stands_at
 
 
+def test_a_region_that_the_agent_makes_with_no_daemon_dates_its_markers(served):
+    application = Application(served)
+    served.kill(served.daemon)
+    shutil.rmtree(served.regions)
+    wait_for(lambda: application.read()["epoch"] != application.first["epoch"], 10, "a new epoch")
+    served.kill(served.agents["press"])
+    cotime("mark", "press", "--regions", served.regions)
+    assert application.read()["time"] == application.read()["time"], "it stands at the date"
+
+
 def test_a_copy_of_a_region_does_not_inherit_its_handover(served):
     """Without the power to open another process's mappings, `mark` must own up to missing the readers."""
     region = served.regions / "guest-press"
