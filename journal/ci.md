@@ -69,5 +69,5 @@ On 2 cores `.ci/run` would take some three hours. We ran its live and packaging 
 
 ## 0.4.0: one stage at a time
 
-With the linters beside the tests, and other work on the machine, five checks were skipped for stolen time, where three are allowed. The stages now run in turn.
+With the linters beside the tests, and other work on the machine, five checks were skipped for stolen time, where three are allowed. The stages now run in turn. [Later](build-time.md#ci) the linters moved beside the sanitizers' builds.
 Tests that could not be judged get one more turn, alone. One that failed gets none. This costs the aim of 15 minutes: the emulated upgrade alone takes 11.

@@ -29,8 +29,8 @@ function(cotime_check name label)
 endfunction()
 
 # cotime_test(name [OPTIMISED] [dependencies...]) makes one GoogleTest program from this folder's *_test.cpp files.
-# They carry the label "unit", and also run under the sanitizers. Their own code gets -O1, which compiles in half the
-# time. OPTIMISED keeps the product's flags, for tests that race or time the product's inline code.
+# They carry the label "unit", and also run under the sanitizers. Their own code gets -O1, which compiles a third
+# sooner. OPTIMISED keeps the product's flags, for tests that race or time the product's inline code.
 function(cotime_test name)
   cmake_parse_arguments(PARSE_ARGV 1 given OPTIMISED "" "")
   file(GLOB sources CONFIGURE_DEPENDS *_test.cpp)

@@ -25,7 +25,7 @@ PASS, FAIL, SKIP = 0, 0.1, 1  # The stolen time that gives a check this outcome.
 
 
 def run(folder, tests, misnamed=None):
-    """Each test is a list of turns, and each turn a list of outcomes. Gives the verdict, and the turns taken."""
+    """A test is a list of turns, and a turn a list of outcomes. Gives the verdict and the turns taken."""
     with (folder / "CTestTestfile.cmake").open("w") as listing:
         for name, turns in tests.items():
             (folder / f"test_{name}.py").write_text(CHECKS.format(turns))
