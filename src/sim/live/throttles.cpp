@@ -95,9 +95,12 @@ void Throttles::follow_quota(Throttle& throttle, Nanos now) {
 }
 
 void Throttles::withhold(Throttle& throttle, bool withholding) {
-  if (std::exchange(throttle.withholding, withholding) == withholding) return;
-  const int change = withholding ? 1 : -1;
-  if (withholding) ++evidence_.hits[throttle.event];
+  const bool before = std::exchange(throttle.withholding, withholding);
+  // A stop is repeated. A loop that was only just starting would miss it, and keep its group over quota for
+  // good.
+  if (!before && !withholding) return;
+  const int change = int{withholding} - int{before};
+  if (change > 0) ++evidence_.hits[throttle.event];
   if (throttle.process == Process::kHost) {
     cast_.host.withhold_cpu(change);
   } else {
