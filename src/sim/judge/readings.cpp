@@ -125,9 +125,7 @@ bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
     case Check::kEpochOrder:
-      // Readers go on for a moment after a reboot has begun.
-      return timeline.orphaned().touches({episode.span.at, episode.span.at}) &&
-             (timeline.orphaned() | timeline.of({Cause::kBoot, Cause::kRogue})).covers(episode.span);
+      return timeline.orphaned().covers(episode.span);
     default:
       return false;
   }

@@ -183,11 +183,15 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
       death.until = std::max(death.until, pause.until);
   }
   const SpanSet agent_dead(std::move(deaths));
+  const SpanSet boots = of({Cause::kBoot, Cause::kRogue});
   for (const LandedFault& fault : evidence.faults) {
     const Event& event = scenario.events.at(fault.event);
     if (!event.ends_epoch() || !strikes(fault, scenario, guest)) continue;
     const Span aftermath{fault.span.at, settled_after(fault.span.until)};
-    const SpanSet until_boot({{fault.span.at, next_boot_after(fault.span.until)}});
+    // The readers are killed some time after a reboot has begun, and are new only once it is over.
+    Nanos rebooted = next_boot_after(fault.span.until);
+    for (const Span& boot : boots.touching({rebooted, rebooted})) rebooted = boot.until;
+    const SpanSet until_boot({{fault.span.at, rebooted}});
     after_losses_ = after_losses_ | SpanSet({aftermath});
     // An agent that is launched at the instant of the loss takes a moment to find its page.
     if (agent_dead.touches({aftermath.at - kRideThrough, aftermath.until}))

@@ -326,6 +326,13 @@ TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
   EXPECT_THAT(broken(loss + no_agent, &Observation::earlier_epochs_floor), IsEmpty());
   EXPECT_THAT(broken(loss + no_agent, &Observation::floor), ElementsAre(Promise::kOrder));
 
+  const auto rebooted_by = [&](double second) {
+    return broken(loss + no_agent + event("kill", 6.5, second, "process = 'guest'"),
+                  &Observation::earlier_epochs_floor);
+  };
+  EXPECT_THAT(rebooted_by(7.1), IsEmpty());
+  EXPECT_THAT(rebooted_by(6.9), ElementsAre(Promise::kOrder));
+
   const std::string paused = loss + event("pause", 3.5, 5.5, "counter = 'running'");
   EXPECT_THAT(broken(paused + event("kill", 3, 4, "process = 'agent'"), &Observation::earlier_epochs_floor),
               IsEmpty());
