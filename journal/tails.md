@@ -77,7 +77,7 @@ Half of the rounds that were left were *cut*: the responder that woke first was 
 
 We expected the turns of 62 ms to serve each core's guests in every other turn, with a short tail. They did not. Nothing removed the cuts, since no responder can know beforehand who is knocking.
 The measured latency needs no tuning, and changes nothing where the daemon has CPU to spare. The guests pay for it: 55% of a core against 44% on own oscillators.
-In 168 runs, the slowest recovery was 2.6 s without it and 2.1 s with it.
+In 168 runs, the slowest recovery was 2.6 s without it and 2.1 s with it. With every change of this page, it was 2.14 s in 234 fresh runs, of which one had a dropout.
 
 ## Boots that were queues for a lock
 
