@@ -225,6 +225,14 @@ TEST(Rounds, APathThatCanNeverBeSyncedGetsNoHaste) {
   EXPECT_NEAR(rig.run(10).rounds, 1280, 2);
 }
 
+TEST(Rounds, AYoungLineIsNeverFollowedForLong) {
+  Rig rig(1);
+  rig.world.walk_ppb = 0;
+  rig.assurances.shared_oscillator = true;
+  rig.run(0.5);
+  EXPECT_GE(rig.run(0.5).rounds, 16);
+}
+
 TEST(Rounds, OnASharedOscillatorASettledGuestRunsEightASecondUnlessItsRateIsSet) {
   for (const bool auto_rate : {true, false}) {
     Rig rig(1, {.auto_rate = auto_rate});
