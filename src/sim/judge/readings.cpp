@@ -106,7 +106,11 @@ Nanos drift_between_markers(const Hearing& hearing, const Episode& episode) {
 // puts it ahead by up to 1% of that time for want of an agent, and 0.1% for want of a daemon.
 Nanos drift_since_loss(const Hearing& hearing, const Episode& episode) {
   if (!hearing.timeline.after_losses().touches({episode.read_before, episode.span.at})) return Nanos{0};
-  return (episode.span.until - episode.read_before) * 11 / 1000;
+  constexpr Nanos kMostForMarker = std::chrono::milliseconds{200};
+  const Span since{episode.read_before, episode.span.until};
+  const auto markers = std::ssize(hearing.timeline.of(Cause::kPause).touching(since));
+  const Nanos by_counter = since.length() / 2000;  // 500 ppm.
+  return by_counter + std::min(since.length() * 11 / 1000, markers * kMostForMarker);
 }
 
 bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode) {

@@ -360,9 +360,12 @@ TEST(Readings, AClockThatALostFileLeftUnboundedMayDriftButNotLeap) {
     return Trial(events + outage(4, 20)).read(spoil, 1ms, 6010ms).broken();
   };
   const std::string loss = event("file", 4.99, 5, "file = 'page'\nfault = 'deleted'");
-  EXPECT_THAT(broken(loss, 10ms), Not(Contains(Promise::kSlewing)));
-  EXPECT_THAT(broken(loss, 12ms), Contains(Promise::kSlewing));
-  EXPECT_THAT(broken("", 10ms), Contains(Promise::kSlewing));
+  const std::string marker = event("pause", 5.9, 6, "counter = 'frozen'");
+  EXPECT_THAT(broken(loss, 490us), Not(Contains(Promise::kSlewing)));
+  EXPECT_THAT(broken(loss, 520us), Contains(Promise::kSlewing));
+  EXPECT_THAT(broken(loss + marker, 11ms), Not(Contains(Promise::kSlewing)));
+  EXPECT_THAT(broken(loss + marker, 12ms), Contains(Promise::kSlewing));
+  EXPECT_THAT(broken(marker, 490us), Contains(Promise::kSlewing));
 }
 
 // The floors in its epoch, and in earlier ones.
