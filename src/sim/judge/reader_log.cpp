@@ -150,7 +150,10 @@ void ReaderLog::check_hold(const Seen& seen) {
   if (seen.disruptions != previous.disruptions) {
     if (!limit) memory_.read_before_hold = previous.before;
     const Nanos lead = limit.value_or(previous.bound);
-    const Nanos growth = kSyncedLimit + (seen.after - previous.before) / kSlowestCounter;
+    // A young proof allows any frequency, and the clock may run at one end of that range.
+    const Nanos widest = (seen.after - previous.before) / kSlowestCounter;
+    const bool maybe_young = previous.status == Status::kHoldover && previous.bound > kCorrection && !limit;
+    const Nanos growth = kSyncedLimit + (maybe_young ? widest * 21 / 10 : widest);
     limit = lead > Nanos{kWildTime} ? kUnbounded : std::max(lead, previous.most_error) + growth;
   }
   if (limit && seen.least_error > *limit) breach(Check::kHolding, seen, seen.least_error - *limit);
