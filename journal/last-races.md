@@ -44,6 +44,8 @@ So the next agent now ends the old page as a living one does, once it has a time
 | The stop comes after readers have stopped waiting | A private epoch | Stopping 2 µs ahead puts the old page above the new one, if a marker follows at once |
 | The copy comes after readers have stopped waiting | A private epoch, so **only within an epoch** | Giving the copy both entries needs a protocol of its own for dropped publications, each step of which can come late again. We did not build it |
 
+The witness first made the agent withhold the copy of an entry that a cut had wiped. Readers of the copy gave up waiting and went back, in 8 of 53 stress runs on two cores. After the fix, none of 59 did.
+
 `movsq` is atomic against a pause, but not against another core. If a guest is marked while it runs, its store must become visible before the host has raised and dated the marker and a reader has seen that. That takes several transfers of a cache line, against one. Spin does not model this.
 
 In Spin, the look at the marker and the store are now two steps. The old rule then breaks (`NO_WITNESS`), as does a late date (`LATE_DATE`). `BLIND_FLIP` is gone: with a witness, order no longer rests on that look.

@@ -207,7 +207,8 @@ bool Writer::flip(bool settled, bool timed, Next next) {
 
 // Readers of the copy wait from before a flip until this, since they cannot settle an entry themselves.
 void Writer::update_copy() {
-  if (!head_.settled() || pair_->page.leans_on_earlier(head_)) return;
+  // What is left of an entry after a cut says nothing of its witness.
+  if (!head_.settled() || (pair_->page.leans_on_earlier(head_) && !pair_->notes.cut_short)) return;
   pair_->copy.store(entry_);
   pair_->copy.ending.store(0, std::memory_order_release);
 }

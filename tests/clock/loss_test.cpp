@@ -451,6 +451,17 @@ TEST_F(Loss, NorIsOneThatGivesUpWaitingForTheCopy) {
   rig.steer(1s, times(100), Status::kHoldover);
 }
 
+TEST_F(Loss, APublicationThatACutInterruptsStillReachesTheCopy) {
+  rig.hook.action = [&](platform::Point point) {
+    if (point == platform::Point::kPublishFlipped) fs::resize_file(rig.page, 0);
+  };
+  rig.steer(1ms, times(2), Status::kHoldover);
+  rig.advance(1ms);
+  const cotime_reading reading = seen(now(clock));
+  EXPECT_EQ(reading.time_ns, ns(rig.truth() + 1ms));
+  EXPECT_EQ(reading.epoch, before.epoch);
+}
+
 TEST_F(Loss, ThreadsThatFollowAtOnceCountOneDisruption) {
   for (int loss = 0; loss < 200 && !HasFailure(); ++loss) {
     const std::uint32_t counted = now(clock).disruptions;
