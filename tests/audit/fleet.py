@@ -22,6 +22,7 @@ SCRAPE_S = 10
 SURELY_SILENT_S = 65
 SURELY_UNREACHABLE_S = 95
 FIRST_SCRAPE_S = 30
+RECOVERED_S = 3
 HOST_ALERTS = {"rogue": "CotimeRingAbused", "wall_step": "CotimeHostClockBroke"}
 
 
@@ -48,10 +49,10 @@ def save(url, file):
 def alerts_for_guest(faults, guest, gaps):
     """Those that may name it, and those that must."""
     timeline = Timeline(faults, guest)
-    # A guest's counts are in its region, so one that is made anew looks like a reboot.
-    boots = [span for span in timeline.boots if span.at > 0] + timeline.lost_regions
+    # The counts also start again if a file is lost while no agent runs.
+    boots = [span for span in timeline.boots if span.at > 0] + timeline.orphaned
     dead = [span for span in timeline.outages if span.what == "agent"]
-    away = merged(boots + timeline.pauses + dead)
+    away = merged(boots + timeline.lost_regions + timeline.pauses + dead)
     unserved = [span for span in timeline.outages if span.what == "host"] + timeline.unclean
     left = [Span(at, until) for at, until in gaps if at > 3]
     unvouched = not timeline.setup.get("pauses_are_marked", True)
@@ -76,10 +77,11 @@ def alerts_for_guest(faults, guest, gaps):
     def unplanned(span):
         return not any(pause.touches(span.at - 1, span.until) for pause in timeline.pauses)
 
+    counted = [span for span in left if all(boot.until + RECOVERED_S < span.at for boot in boots)]
     must = {
         "CotimeGuestSilent": any(span.until - span.at > SURELY_SILENT_S for span in dead),
-        "CotimeGuestRebooted": any(map(watched, timeline.boots)),
-        "CotimeGuestDroppedOut": not boots and any(watched(span) and unplanned(span) for span in left),
+        "CotimeGuestRebooted": any(map(watched, timeline.boots + timeline.surely_orphaned)),
+        "CotimeGuestDroppedOut": any(watched(span) and unplanned(span) for span in counted),
     }
     return [{name for name, cause in causes.items() if cause} for causes in (may, must)]
 

@@ -14,6 +14,7 @@
 //   certain NS                                the most by which a SYNCED reading lay outside its bracket
 //   leap NS                                   the largest advance that no slew explains
 //   bounded COUNT                             readings that had a bound
+//   rebounded FIRST                           the first reading that had a bound in a later epoch; 0 for none
 //
 // Given two times as well, it lists the records between them instead.
 #include <cotime.h>
@@ -133,7 +134,8 @@ class Inspector {
       if (errors_[ns] > 0) std::cout << "error " << ns << ' ' << errors_[ns] << '\n';
     }
     std::cout << "certain " << certain_ << "\nleap " << largest_leap_ << "\nbounded " << bounded_
-              << "\nchecked translations_synced " << synced_translations_ << '\n';
+              << "\nrebounded " << rebounded_ << "\nchecked translations_synced " << synced_translations_
+              << '\n';
   }
 
  private:
@@ -194,6 +196,7 @@ class Inspector {
                        reading.error >= 0 && (reading.set() || reading.time == 0) &&
                        reading.disruptions >= last_.disruptions && !left_epochs_.contains(reading.epoch);
     fields_.check(reading.after, right ? 0 : 1);
+    if (rebounded_ == 0 && reading.bounded() && !left_epochs_.empty()) rebounded_ = reading.after;
   }
 
   void check_tick(const Record& tick, const Reading& woke) {
@@ -401,7 +404,7 @@ class Inspector {
   std::set<std::int64_t> left_epochs_;
   Reading last_, lowest_, highest_, last_bounded_;
   bool opened_ = false, stairs_ = false;
-  Ns promised_ = 0, ring_within_ = 0, standing_from_ = 0, undisturbed_from_ = 0;
+  Ns promised_ = 0, ring_within_ = 0, standing_from_ = 0, undisturbed_from_ = 0, rebounded_ = 0;
   std::int64_t bounded_ = 0, since_bounded_ = 0, synced_translations_ = 0;
   std::pair<Stride, Stride> strides_;
   Ns largest_leap_ = 0, side_ = 0, arrived_ = 0;

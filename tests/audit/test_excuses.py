@@ -166,6 +166,25 @@ def test_a_starved_reader_may_stand_only_until_it_can_follow(judge, since, caugh
     assert ("runs_on" in judge(LOST_PAGE, {"starved": records})) == caught
 
 
+@pytest.mark.parametrize("events, caught", [
+    (NEW_REGION, True), (LOST_PAGE, False),
+    ([*NEW_REGION, event("kill", 19, 19.1, process="agent")], False),
+    ([*NEW_REGION, event("kill", 20.9, 21, process="agent")], True),
+    ([*LOST_PAGE, event("delete", 10, what="page")], False),
+    ([*LOST_PAGE, event("kill", 8, 8.1, process="guest"), event("delete", 10, what="page")], True),
+])
+def test_a_sealed_reader_may_stand_only_if_no_living_agent_ended_its_page(judge, events, caught):
+    records = [unbounded(20 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
+    assert ("runs_on" in judge(events, {"sealed": records})) == caught
+
+
+@pytest.mark.parametrize("thread, later, caught", [
+    ("sealed", reading, True), ("sealed", unbounded, False), ("chrooted", reading, False),
+])
+def test_a_reader_that_cannot_follow_has_no_bound_in_a_later_epoch(judge, thread, later, caught):
+    assert ("left_behind" in judge(NEW_REGION, {thread: [reading(4.9), later(5.6, epoch=8)]})) == caught
+
+
 def test_a_region_that_is_recreated_excuses_nothing_before_that(judge):
     records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
     assert "runs_on" in judge([event("kill", 4, 8, process="host", region="recreated")], {"first": records})
@@ -246,18 +265,9 @@ def test_a_wrong_tick_is_caught(judge, change, promises):
     assert judge(threads={"cycle-a": [reading(5, kind=TICK, **tick | change)]}) - {"recovery_3s"} == promises
 
 
-@pytest.mark.parametrize("what, launched, ended, caught", [
-    ("region", 4.5, 5.3, False),
-    ("page", 4.5, 5.3, True),
-    ("page", 0, 5.3, True),
-    ("region", 3.9, 5.3, True),
-    ("region", 5.01, 5.3, True),
-    ("region", 4.5, 4.99, True),
-    ("region", 4.5, 6.3, True),
-])
-def test_an_agent_may_refuse_only_if_it_lost_its_region_as_it_started(judge, what, launched, ended, caught):
-    events = [event("pause", 4.8, 5.2), event("delete", 5, what=what)]
-    assert ("no_crash" in judge(events, refusals=[(launched, ended, 2, 0)])) == caught
+@pytest.mark.parametrize("what", ["region", "page"])
+def test_an_agent_may_not_refuse_for_a_file_that_is_lost_as_it_starts(judge, what):
+    assert "no_crash" in judge([event("delete", 5, what=what)], refusals=[(4.5, 5.3, 2, 0)])
 
 
 @pytest.mark.parametrize("launched, caught", [(5.4, False), (0, True)])

@@ -102,6 +102,11 @@ class Timeline:
         stops = self._agent_stops()
         unwatched = [Span(at, self._after_running(until, STARTED, stops)) for at, until, _ in dead]
         self.lost_files = self.lost_regions + self._until_mended("page", "page_folder")
+        self.surely_orphaned = [
+            loss
+            for loss in self._losses("region", "regions", "page", "page_folder")
+            if any(span.at + SLACK < loss.at and loss.until + SLACK < span.until for span in self.agent_ends)
+        ]
         self.orphaned = [loss for loss in self.lost_files if any(s.touches(*loss[:2]) for s in unwatched)]
         # Only these may end SYNCED before its time.
         self.disruptions = self.boots + self.pauses + self.lost_files
@@ -162,11 +167,16 @@ class Timeline:
         ]
 
     def may_refuse(self, launched, ended):
-        """Whether an agent may have refused to start: for want of memory, or as it lost its region."""
+        """Whether an agent may have refused to start, for want of memory."""
         starting = ended <= self._after_running(launched, STARTED, self._agent_stops())
-        losses = self._losses("region", "regions")
-        lost = any(span.touches(launched, min(ended, launched + STARTED)) for span in losses)
-        return starting and (lost or any(span.touches(ended - 1, ended) for span in self.refusals))
+        return starting and any(span.touches(ended - 1, ended) for span in self.refusals)
+
+    def raises_old_page_until(self, at):
+        """The agent that lived through a boot's first loss keeps the old page rising, until it ends."""
+        lost = min((span.at for span in self.since_boot(self.lost_files) if span.until >= at), default=at)
+        if any(span.at == lost for span in self.orphaned):
+            return lost
+        return min((span.at for span in self.agent_ends + self.boots if span.until >= lost), default=inf)
 
     def since_boot(self, spans):
         """From each of them until the guest next boots."""

@@ -108,6 +108,9 @@ class Hearing:
             self.take_undisturbed(*map(self.time, words))
         elif fact == "stood":
             self.take_stand(*map(self.time, words))
+        elif fact == "rebounded" and self.thread == "sealed":
+            said = "sealed: a bound in a later epoch, though it cannot have opened a new page"
+            self.check("left_behind", words[0] == "0", self.time(words[0]), said)
         elif fact == "error":
             self.errors[int(words[0])] += int(words[1])
         elif fact in ("certain", "leap", "bounded"):
@@ -143,7 +146,8 @@ class Hearing:
         self.check("waits", before_call, called, f"{self.thread}: a disruption during the wait was trusted")
 
     def take_stand(self, at, until):
-        ran = 0 if self.cut_off(at) else self.timeline.agent_ran(at + SLACK, until)
+        raised_until = self.timeline.raises_old_page_until(at) if self.thread == "sealed" else at
+        ran = self.timeline.agent_ran(at + SLACK, min(until, raised_until) if self.cut_off(at) else until)
         self.check("runs_on", ran <= STANDS, at, f"{self.thread}: one time for {until - at:.2f} s")
 
     def take_breach(self, promise, at, until, count, worst_ns):
