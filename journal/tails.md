@@ -102,3 +102,30 @@ The simulator's queue did not form in those twelve runs on quiet machines. On a 
 
 A ninth exchange changed the random draws, and a test with few clean samples failed. With eight, 11 of 199 other seeds failed too, with a spike of 350 ns.
 A step of delay was not learned if it was under three deviations of the jitter, yet counted as an error of the estimate if it was over almost the same figure. What is seen and not learned now counts as variance: 0 of 199.
+
+## What did not yield
+
+**The ring alone** aims for a p99 of 80 ns. A responder does not look ahead while it serves a request, so we tried two ways to stamp arrivals sooner (`ring.patch`, for 9a1a789). Four machines ran each once.
+
+| p99 error, ns: median and range | worst guest | median guest |
+|---|---|---|
+| 0.3.0 | 151 (135 to 159) | 111 (108 to 123) |
+| as shipped | 147 (143 to 183) | 128 (120 to 147) |
+| look ahead after each reply too | 143 (135 to 155) | 128 (124 to 139) |
+| only look, for 2.5 µs, after every fourth request | 153 (139 to 171) | 133 (122 to 143) |
+
+Neither gained, so neither stayed. The limit is still the one in [precision.md](precision.md): each look at a saturated ring waits for the neighbours' cache lines.
+
+**An idle host's CPU,** with 24 settled guests on 8 vCPUs, over eight runs of each, or four of the last three:
+
+| | % of a core: median and range |
+|---|---|
+| 0.3.0 | 5.0 (4.1 to 5.8) |
+| as shipped, with the trace on | 8.3 (7.3 to 9.1) |
+| responders wake 90 µs early | 7.8 (6.2 to 9.8) |
+| places of 32 µs | 6.6 (6.1 to 8.9) |
+| two responders | 8.6 (6.8 to 13.4) |
+| no short slice | 13 (11 to 14) |
+| one responder serves for a second at a time | 13 (11 to 14) |
+
+So the short slice does help a lightly loaded daemon. We think that, with three guests to a core, one often wakes on the responder's own and spins there in vain. Wider places gain a little, but leave room for half as many guests in a period.
