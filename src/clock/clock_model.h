@@ -129,7 +129,9 @@ struct Reading {
   const std::int64_t speed = std::max(gain < 0 ? -gain : gain, kLeastSlew);
   const bool behind = ns(value) < model.target.at(from);
   if (behind && gain <= 0) model.slew.rate = {target + speed};
-  if (!behind && gain >= 0) model.slew.rate = {target - std::min(speed, target / 2)};
+  // Never below half the speed of the fastest reference that the bound allows, with room for ageing.
+  const std::int64_t most = std::max(target / 2 - model.bound.growth.scaled / 2 - target / 2000, kLeastSlew);
+  if (!behind && gain >= 0) model.slew.rate = {target - std::min({speed, most, target / 2})};
   model.slew.anchor = from;
   model.slew.time = value;
   return model;

@@ -110,6 +110,15 @@ class History {
   PageModel page_;
 };
 
+TEST(Terms, ASlewThatTurnsRoundRunsAtHalfTheReferencesSpeedThoughItsFrequencyIsVague) {
+  const Line target{RawTime{}, HostTime{1s}, times(0.99)};
+  const ClockModel catching_up{
+      target, {RawTime{}, HostTime{}, times(5)}, {2ms, times(0.02)}, Status::kHoldover, Rig::kEpoch};
+  const Rate rate = restarted(catching_up, RawTime{}, HostTime{1001ms}).slew.rate;
+  EXPECT_GE(rate, times(1.01 / 2));
+  EXPECT_LT(rate, times(0.51));
+}
+
 TEST(Terms, KeepOrderAndRecoverThroughMarkedJumpsWithOrWithoutAgentAndDaemon) {
   for (std::uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
