@@ -24,6 +24,20 @@ struct BadInput : std::runtime_error {
   throw std::system_error(errno, std::generic_category(), what);
 }
 
+// For a start: a file that is lost while it is being opened fails that in many ways. A lasting fault fails it
+// again.
+template <class Open>
+auto despite_lost_files(Open open) {
+  constexpr int kTries = 3;
+  for (int tried = 1;; ++tried) {
+    try {
+      return open();
+    } catch (const std::runtime_error&) {
+      if (tried == kTries) throw;
+    }
+  }
+}
+
 // Runs a program's body, and turns an exception into one line on stderr and its exit code.
 template <class Body>
 int exit_code_of(const char* program, Body body) noexcept {

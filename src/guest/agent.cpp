@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "base/errors.h"
 #include "control/control.h"
 #include "guest/calibration_keeper.h"
 #include "guest/capture.h"
@@ -238,17 +239,7 @@ void run_agent(Options options, Pulses& pulses) {
   if (options.identity.empty()) options.identity = platform::machine_id();
   const Rescuer rescuer(pulses, options.rescue_priority);
   auto& faults = platform::load_fault_points(options.fault_module, options.fault_argument);
-  // A file that is lost while it is being opened fails the start in many ways. A lasting fault fails it
-  // again.
-  constexpr int kStarts = 3;
-  std::unique_ptr<Agent> agent;
-  for (int start = 1; !agent; ++start) {
-    try {
-      agent = std::make_unique<Agent>(options, faults, pulses);
-    } catch (const std::runtime_error&) {
-      if (start == kStarts) throw;
-    }
-  }
+  const auto agent = despite_lost_files([&] { return std::make_unique<Agent>(options, faults, pulses); });
   agent->run(stop, pulses.main);
 }
 

@@ -31,7 +31,7 @@ using transport::RingRegion;
 RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults)
     : folder_(std::move(folder)), faults_(faults), watch_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
   own();
-  open_ring();
+  despite_lost_files([this] { open_ring(); });
   refresh();
 }
 
