@@ -50,6 +50,7 @@ That left moving tests to `long`, which CI runs. None was shortened.
 | the benchmark suite | 12 |
 
 The default tests then took 339 s, and the whole run 13 min 11 s, as a user who is not root. It left nothing in `/dev/shm`.
+A second run, on a later commit and a busier machine, took 14 min 31 s, of which 350 s were tests. So we also moved `status` and the upgrade by hand, which took 36 s.
 The price is that a fault in one of those commands shows only with `--long`.
 
 ## CI

@@ -7,11 +7,11 @@ set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEs -p no:cacheprovider -p pla
 # These are labelled `long` as well as by their kind, so that the default run is short on two cores. Each promise
 # keeps a test in that run: see docs/development.md.
 set(COTIME_SLOW_TESTS
-  audit_audit bench_suite cli_doctor cli_events
+  audit_audit bench_suite cli_doctor cli_events cli_status
   fuzz_build fuzz_exchange fuzz_mailboxes fuzz_regions fuzz_server
   guest_chrony guest_restart guest_scheduling host_by_hand host_machine host_resources host_shared_cores
-  live_simulator model_page_death model_page_marker model_page_naive monitor_rules planted_planted_defects
-  qualify_qualify report_page utc_simulated)
+  live_simulator model_page_death model_page_marker model_page_naive monitor_rules packaging_upgrade
+  planted_planted_defects qualify_qualify report_page utc_simulated)
 
 # cotime_check(name label [PROCESSORS count] COMMAND command... [PROPERTIES properties...]) adds a test. It gets
 # that many cores to itself, by default one, or all of a smaller machine.

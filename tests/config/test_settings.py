@@ -3,7 +3,7 @@
 import subprocess
 
 import pytest
-from rig import PREFIX
+from rig import PREFIX, wait_for
 
 
 def refusal(tmp_path, program, *flags):
@@ -98,7 +98,8 @@ def test_drop_ins_override_the_file_in_the_order_of_their_names(plant):
     press = plant.in_guest("press", "status")
     assert (press["period_ns"], press["pauses_vouched_by"]) == (4_000_000, "process")
     assert (press["oscillator_vouched_by"], press["paths"]["ring"]["exchanges"]) == ("declared_own", 0)
-    assert plant.in_guest("lathe", "status")["period_ns"] == 15_625_000
+    # An agent runs at 128 Hz or more until its margin would outlast an outage.
+    wait_for(lambda: plant.in_guest("lathe", "status")["period_ns"] == 15_625_000, 5, "period of 1/64 s")
 
 
 @pytest.mark.parametrize("program, line", [
