@@ -1,0 +1,63 @@
+# Soaking the live tests
+
+## The problem
+
+The live tests draw fresh seeds, and CI runs each once. Two of them failed on the first candidate for 0.4.0, and the output of one was lost. One green run says little about a fault that comes one time in ten.
+So we ran the real tests in loops, on fifteen cloud machines of 8 cores, and traced each kind of failure.
+
+Two things were harsher than CI. Random schedules ran 12 or 16 at a time on one machine. And a check that CI skips when time is stolen was judged anyway, and counted apart.
+
+## Random faults
+
+At first 8 schedules of 160 failed, which is one run of the test in three. The counts are of failed schedules, in about 2,000 before most of the fixes.
+
+| what was seen | count | at fault | cause |
+|---|---|---|---|
+| back from one epoch to the next, after a boot with no daemon | 5 in the first 160 | checker | It ranked epochs as they were first read. A page that ends before it is set is read second |
+| the same, after an agent's restart inside a pause | about 7 | checker | It counted the agent as alive from a restart that the pause put off |
+| the same, for the confined reader | 2 | checker | It took that reader's private epoch for a later one |
+| the same, next to a reboot | about 3 | checker | The excuse for a loss with no agent ended before the readers were killed |
+| ahead of the host by 0.2 µs to 22 ms | 8 | checker | It took a lost file for a marker, and so allowed no drift |
+| ahead by 10 µs more than was allowed | 1 | checker | A young proof's bound grows by 2% of the time, not 1% |
+| back by the machine's uptime | 4 | both | A confined handle on a page that was never set stayed UNSYNCED. The next agent now gives it a time. If that page is lost too, the handle is in no epoch |
+| an agent or the daemon exits as it starts | about 8 | product | A file was scribbled on, copied or lost under it |
+| a marked jump is missed | about 4 | product | The region had been cut short while no agent ran |
+| 57 ms ahead | 1 | product | A lift during a catch-up moved the target too |
+| a stored frequency that the counter never had | 2 | product | Probably a tilted young line, and two rounds around an outage of which one was stalled. Neither was reproduced |
+
+We matched most of these to their causes by their schedules and logs, and by their absence afterwards. Only the first was reproduced in a scenario of its own.
+
+These are still open. Each came once in the whole soak:
+
+| seed | what was seen |
+|---|---|
+| 394405850 | Back by 42 ms. The folder of regions was remounted while the daemon was dead, so a marker had no date, and the counter jumped back. `docs/clock-page.md` lists this limit |
+| 3513871168 | SYNCED ended before its promise with no disruption, as the agent moved to a new region. We suspect that the one model which said so was never published |
+| 3388441081, 3066573482 | Over 3 s outside SYNCED, while 5 and 12 s were stolen from the machine. Not traced |
+
+## The other tests
+
+| test | rate | at fault | cause |
+|---|---|---|---|
+| `cases/learned-ramp` | 26 of 1,150 replayed guests, even with the first of two cures | product | See [asymmetry](asymmetry.md#judging-by-an-earlier-line) |
+| `hard/slow-path`, entered too soon | 8 of 87 runs, nearly all with stolen time | checker | See below |
+| `ferrowind`, still proved | 2 of about 140 runs | product, probably | See below |
+| a full host with quotas: one guest never starts | 4 of 60 boots; 0 of 120 since | simulator | A loop that was only just starting missed the one SIGSTOP. It kept its group over quota, so the agent lay stopped |
+| 256 guests on 4 cores: SYNCED after 3.07 s | 1 of 4 runs | product | The boot took 2.7 s at the median, and now takes 1.8 |
+| `clock`, readers follow an emptied page | 12 of 111 runs | product | A new fault: an entry that a cut had wiped was not copied |
+
+**The slow path.** There SYNCED rests on the rounds that run near the daemon, with a margin of about 100 ms. The checker asked whether the median round trip of the last 250 ms had risen by 100 ns.
+In 109 dropouts that came within 2 s of an entry, that missed 6. The lower quartile of the last 100 ms had risen by at least 259 ns in every one. Chance moves it by tens of nanoseconds, so the machine really had slowed.
+Asking the guest for more room was the other choice, but [that](policy.md) keeps a steady path out of SYNCED.
+
+**Still proved.** A guest left SYNCED in an outage while the checker could prove 900 ns. As a rule the checker then has 971 to 982. The agent threw a stalled exchange away whole, while the checker used its quick message.
+With ten times the stalls, the checker's least figure in 576 dropouts was 955 ns, and 966 once the agent kept that message. We never caught the failure itself with a trace, so this is only its likely cure.
+
+## Wrong guesses
+
+- We blamed the guest that never started on stolen time that was charged to its quota, and capped the overdraft. It came again on a quiet machine. The cap stayed, since a kernel allows no more.
+- We took the `clock` failure for a test that forgot private epochs, and had a looser one ready. It was a fault of the product. The test is unchanged.
+
+## What was not soaked
+
+The machines had no QEMU, clang, Spin, chrony or Prometheus, so the tests that need those were not repeated.
