@@ -43,7 +43,10 @@ void regrow_region(const std::filesystem::path& file, const std::filesystem::pat
   if (!is_cut_short<GuestRegion>(file)) return;
   // The name may go to a new file at any moment.
   const Descriptor held = Descriptor::open(file, O_RDWR);
-  if (::ftruncate(held.get(), kRegionSize) != 0) throw_errno("cannot lengthen " + file.string());
+  // If there is no room, the file must stay short: zeros of a region's size would pass for one.
+  errno = ::posix_fallocate(held.get(), 0, sizeof(GuestRegion));
+  if (errno != 0 || ::ftruncate(held.get(), kRegionSize) != 0)
+    throw_errno("cannot lengthen " + file.string());
   const auto mapping =
       map_unchecked<GuestRegion>("/proc/self/fd/" + std::to_string(held.get()), platform::Access::kWrite);
   auto& region = mapping.as<GuestRegion>();
