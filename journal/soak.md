@@ -32,7 +32,7 @@ These are still open. Each came once in the whole soak:
 | seed | what was seen |
 |---|---|
 | 394405850 | Back by 42 ms. The folder of regions was remounted while the daemon was dead, so a marker had no date, and the counter jumped back. `docs/clock-page.md` lists this limit |
-| 3513871168 | SYNCED ended before its promise with no disruption, as the agent moved to a new region. We suspect that the one model which said so was never published |
+| 3513871168 | SYNCED ended before its promise with no disruption, as the agent moved to a new region. We suspect that the one model which said so was never published. A withdrawal is now repeated until it is, but we could not reproduce the failure |
 | 3388441081, 3066573482 | Over 3 s outside SYNCED, while 5 and 12 s were stolen from the machine. Not traced |
 
 ## The other tests

@@ -113,7 +113,11 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   round_by_path_ = {};
   const bool unshared = policy_.rests_on_shared() && !evidence_.shared() && !contradicted_;
   ClockModel next = choose_model(current, from);
-  next.withdraws = std::exchange(withdrawn_, false) || unshared || !assurances_.pauses_are_marked ? 1 : 0;
+  // The page may drop a model, and would then still hold the promise that it withdrew.
+  const bool dropped = offered_withdrawal_ && current.withdraws == 0 && current.ceiling == Status::kSynced;
+  offered_withdrawal_ =
+      std::exchange(withdrawn_, false) || unshared || dropped || !assurances_.pauses_are_marked;
+  next.withdraws = offered_withdrawal_ ? 1 : 0;
   excess_.reset();
   if (!assurances_.pauses_are_marked) next = unbounded(next);
   next.checked_at = evidence_.empty() ? current.checked_at : evidence_.latest().at;

@@ -98,6 +98,7 @@ class Synchronizer {
   std::uint64_t contradictions_ = 0;  // Those of the evidence that the rest has started afresh for.
   bool contradicted_ = false;         // Since the last model.
   bool withdrawn_ = false;            // Likewise: the host has changed what it says of its reference.
+  bool offered_withdrawal_ = false;   // In the last model.
   std::uint32_t counted_ = 0;         // For the page, which may drop a model.
   Nanos slew_left_{};
   Nanos holdover_margin_{};

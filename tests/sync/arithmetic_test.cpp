@@ -122,6 +122,17 @@ TEST(Discards, ButItsQuickMessageStillCountsInTheProof) {
   EXPECT_NEAR(evidence.latest().offset.low + real(evidence.origin()), kOffset - 80, 3);
 }
 
+TEST(Withdrawals, OneThatThePageDroppedIsRepeatedUntilItHasBeenPublished) {
+  Synchronizer synchronizer({});
+  const clock::ClockModel promised{.ceiling = clock::Status::kSynced};
+  synchronizer.assure({.pauses_are_marked = false});
+  EXPECT_EQ(synchronizer.steer(promised, raw_time(1000)).withdraws, 1);
+  synchronizer.assure({});
+  const clock::ClockModel repeated = synchronizer.steer(promised, raw_time(2000));
+  EXPECT_EQ(repeated.withdraws, 1);
+  EXPECT_EQ(synchronizer.steer(repeated, raw_time(3000)).withdraws, 0);
+}
+
 TEST(Discards, AnEarlierExchangeIsStale) {
   Synchronizer synchronizer({});
   synchronizer.observe(exchange(300, 300, 9000));
