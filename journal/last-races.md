@@ -60,6 +60,9 @@ That moved both of the model's lines, so the target went past the truth. The tar
 
 **One lost page, counted twice.** The first test of threads that follow at once soon hit the window that the earlier fix had left. They now agree on the new count, rather than each add one.
 
+**A stair to the wrong edge.** A clock stood 12 ms ahead at a marker, so the agent aimed at the interval's upper edge. It was then descheduled for 22 ms, and the truth passed the clock.
+The last stair rose to that edge, and with the daemon dead the clock ran on 1% fast, to 17 ms ahead. Such a model is now dropped, and the next round plans from behind.
+
 ## What stays
 
 If the page and the region are both lost while no agent and no daemon runs, a SYNCED handle learns nothing until its bound lapses. No file that it maps can be reached without root, and a SYNCED read may make no system call.

@@ -242,8 +242,12 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
   if (!sets_clock(before, next)) {
     HostTime present = std::max(verdict.reading.time, held_time(before.model, now));
     // The last stair, which leaves the host's published time behind for good.
-    if (before.follows_host && steered)
-      present = std::max(present, host_time(static_cast<std::int64_t>(model.target.at(now))));
+    if (before.follows_host && steered) {
+      const auto aim = host_time(static_cast<std::int64_t>(model.target.at(now)));
+      // A model for a clock that was ahead may aim above the truth. Rising to that would overshoot.
+      if (ns(model.slew.time) > model.target.at(model.slew.anchor) && present < aim) return std::nullopt;
+      present = std::max(present, aim);
+    }
     if (const Nanos step = time_at(next.model, now) - present; step < Nanos::zero() || step > kRounding)
       next.model = restarted(next.model, now, present);
 

@@ -96,7 +96,8 @@ struct Handover {
 // region has a dated marker, at which the lost page's readers may be standing.
 [[nodiscard]] std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_offset);
 
-// The terms that publish `model` at this moment. Empty if a disruption has come, which voids the model.
+// The terms that publish `model` at this moment. Empty if a disruption has come, or if the model was made for
+// a clock that stood ahead of it and has since been passed.
 [[nodiscard]] std::optional<Terms> continued(const Terms& before, const View& view, const ClockModel& model);
 
 // Whether `next` sets the clock, so that it owes no order to `before`.

@@ -128,5 +128,19 @@ TEST(Terms, KeepOrderAndRecoverThroughMarkedJumpsWithOrWithoutAgentAndDaemon) {
   }
 }
 
+TEST(Terms, AModelForAClockThatStoodAheadIsDroppedOnceItHasPassedThatClock) {
+  const RawTime start = raw_time(1'000'000'000);
+  const Line standing{start, host_time(5'012'000'000), {}};
+  const Terms before{.model = {.target = standing, .slew = standing, .ceiling = Status::kHoldover},
+                     .markers = {records::Signal{}},
+                     .follows_host = true};
+  const ClockModel from_above{.target = {start, host_time(5'000'000'000), {Rate::kOne}},
+                              .slew = {start, standing.time, {Rate::kOne / 2}},
+                              .bound = {300us},
+                              .ceiling = Status::kHoldover};
+  EXPECT_TRUE(continued(before, {start + 1ms, before.markers}, from_above));
+  EXPECT_FALSE(continued(before, {start + 22ms, before.markers}, from_above));
+}
+
 }  // namespace
 }  // namespace cotime::clock
