@@ -33,6 +33,8 @@ These are still open. Each came once in the whole soak:
 |---|---|
 | 394405850 | Back by 42 ms. The folder of regions was remounted while the daemon was dead, so a marker had no date, and the counter jumped back. `docs/clock-page.md` lists this limit |
 | 3513871168 | SYNCED ended before its promise with no disruption, as the agent moved to a new region. We suspect that the one model which said so was never published. A withdrawal is now repeated until it is, but we could not reproduce the failure |
+| 2467009302 | Back by 1.3 s from one epoch to the next. The region was cut short 15 ms after a marked pause. That is a listed limit too |
+| 818062148 | 14 ms too far ahead after a second marker, with the daemon dead and both files lost. Not traced |
 | 3388441081, 3066573482 | Over 3 s outside SYNCED, while 5 and 12 s were stolen from the machine. Not traced |
 
 ## The other tests
@@ -52,6 +54,20 @@ Asking the guest for more room was the other choice, but [that](policy.md) keeps
 
 **Still proved.** A guest left SYNCED in an outage while the checker could prove 900 ns. As a rule the checker then has 971 to 982. The agent threw a stalled exchange away whole, while the checker used its quick message.
 With ten times the stalls, the checker's least figure in 576 dropouts was 955 ns, and 966 once the agent kept that message. We never caught the failure itself with a trace, so this is only its likely cure.
+
+## Where it ended
+
+These are the runs of the last half hour, while the last fixes were still landing.
+
+| test | runs | failures |
+|---|---|---|
+| random schedules | 3,424 | 5. Two of their causes are fixed, and one is perhaps |
+| `live_long_scenarios` | 20 | 0 |
+| `live_full_hosts_long`, `live_full_host` | 9, 114 | 0 |
+| `live_stalled_vcpus` | 15 | 7 missed the tenth while time was stolen, which CI skips |
+| `clock`, after its fix | 111 | 1, in `RunningWait.SleepsAgainSoonAfterWakeUpsWereLate`. Not traced |
+
+Twenty clean runs cannot show a rate under 14%. The case for the long tests rests on the causes that were found.
 
 ## Wrong guesses
 
