@@ -7,6 +7,7 @@
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
 //   epoch ID LAST_BEFORE FIRST_AFTER
+//   waited AFTER                              the first reading of an epoch took 50 ms or more
 //   overlooked LAST_BEFORE CALLED             a wait trusted its clock, though a disruption had come since
 //   undisturbed FIRST LAST                    bounded readings of one handle, with no disruption between
 //   stood FIRST LAST                          readings that all had one time, for over 100 ms
@@ -141,8 +142,10 @@ class Inspector {
  private:
   void take_reading(const Record& record, const Reading& reading, Ns wrong) {
     const bool opened = std::exchange(opened_, false);
-    const std::int64_t disruptions =
-        std::max<std::int64_t>(new_epoch(reading) ? 1 : 0, reading.disruptions - last_.disruptions);
+    // The old handle may have counted more than the new one, but only a disruption takes a bound away.
+    const bool lost_bound = opened && last_.bounded() && !reading.bounded() && reading.disruptions > 0;
+    const std::int64_t disruptions = std::max<std::int64_t>(new_epoch(reading) || lost_bound ? 1 : 0,
+                                                            reading.disruptions - last_.disruptions);
     if (opened) last_.disruptions = reading.disruptions;  // A new handle has its own count.
     const bool continues = !opened && last_.set() && !disrupted(reading);
     if (reading.synced()) synced_.check(reading.after, wrong);
@@ -369,6 +372,8 @@ class Inspector {
       std::cout << "disrupted " << last_.before << ' ' << reading.after << '\n';
     if (new_epoch(reading))
       std::cout << "epoch " << reading.epoch << ' ' << last_.before << ' ' << reading.after << '\n';
+    if (new_epoch(reading) && reading.after - reading.before >= 50'000'000)
+      std::cout << "waited " << reading.after << '\n';
     if (!reading.set() || reading.time != last_.time) {
       print_stand();
       standing_from_ = reading.after;

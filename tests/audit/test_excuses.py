@@ -97,6 +97,31 @@ def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):
     assert "order_across_epochs" in judge([*LOST_PAGE, event("delete", 30, what="page")], {"first": records})
 
 
+@pytest.mark.parametrize("events, width, caught", [
+    ([event("mark", 5.4), event("truncate", 5.5, what="region")], 0, False),
+    ([event("mark", 5.3), event("truncate", 5.5, what="region")], 0, True),
+    ([event("mark", 5.4), event("delete", 5.5, what="region")], 0, True),
+    ([event("truncate", 5.4, what="region"), event("mark", 5.5)], 0, True),
+    ([event("truncate", 5.5, what="page")], 50 * MS, False),
+    ([event("truncate", 5.5, what="page")], 49 * MS, True),
+    ([event("delete", 5.5, what="page")], 50 * MS, True),
+])
+def test_only_two_kinds_of_cut_cost_a_living_agent_the_order(judge, events, width, caught):
+    records = [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8, width=width)]
+    assert ("order_across_epochs" in judge(events, {"first": records})) == caught
+
+
+TRACES = [event("delete", 5, what="page"), event("delete", 5, what="region")]
+TRACES += [event("disk", 5, side="guest", fault="wiped")]
+
+
+@pytest.mark.parametrize("kept", [None, 0, 1, 2, 3])
+def test_a_new_handle_may_be_unset_only_if_no_trace_of_the_old_page_is_left(judge, kept):
+    events = [each for n, each in enumerate([*TRACES, LOST_PAGE[0]]) if n != kept]
+    records = [reading(5.59), opening(5.6), unset(5.61)]
+    assert ("stays_set" in judge(events, {"first": records})) == (kept is not None)
+
+
 def test_an_epoch_from_before_a_reboot_excuses_none_after_it(judge):
     threads = {"first": [reading(5.6), reading(5.7, epoch=8)]}
     threads["shifted"] = [reading(40), reading(40.1, epoch=8)]
@@ -309,6 +334,13 @@ def test_a_second_marker_may_add_only_drift(judge, after_s, lead_ms, caught):
 def test_a_new_handle_may_step_only_after_a_disruption(judge, earlier, disruptions):
     records = [unbounded(5 + n / 1e6, -MS * (n < 3), disruptions=disruptions) for n in range(6)]
     assert ("no_step" in judge(threads={"first": earlier + records})) == (not disruptions)
+
+
+@pytest.mark.parametrize("before, caught", [(reading, False), (unbounded, True)])
+def test_a_new_handle_that_has_lost_the_bound_is_in_stairs_whatever_its_count(judge, before, caught):
+    records = [reading(3, disruptions=1), before(4, disruptions=1), opening(4.5)]
+    records += [unbounded(5 + n / 1e6, -MS * (n < 3), disruptions=1) for n in range(6)]
+    assert ("no_step" in judge(threads={"first": records})) == caught
 
 
 @pytest.mark.parametrize("disruptions", [0, 1])

@@ -105,6 +105,7 @@ class Timeline:
         self.surely_orphaned = [
             loss
             for loss in self._losses("region", "regions", "page", "page_folder")
+            if loss not in self.spans("truncate", what="region")  # That file may live on.
             if any(span.at + SLACK < loss.at and loss.until + SLACK < span.until for span in self.agent_ends)
         ]
         self.orphaned = [loss for loss in self.lost_files if any(s.touches(*loss[:2]) for s in unwatched)]
@@ -164,6 +165,28 @@ class Timeline:
             if self.guest in event.get("marked", [])
             or event.get("counter") == "frozen"
             or event.get("jump_ns")
+        ]
+
+    def cuts(self, file):
+        """From each time that it was cut short, until the agent has had time to mend it."""
+        starts = {span.at for span in self.spans("truncate", what=file)}
+        return [span for span in self.lost_files if span.at in starts]
+
+    def cuts_after_markers(self):
+        """Those of the region that may have erased a marker before the agent's next exchange."""
+        tried = [e for e in self.events if e["kind"] == "mark" or e.get("mark")] + self.markers()
+        unmet = [Span(e["until"], self.after_free(e["until"], SLACK)) for e in tried]
+        return [cut for cut in self.cuts("region") if any(span.touches(cut.at, cut.at) for span in unmet)]
+
+    def fresh_starts(self):
+        """An agent that finds no page, no region and no state folder cannot tell that from a boot."""
+        traces = [self._losses("page", "page_folder"), self._losses("region", "regions")]
+        traces.append(self.spans("disk", side="guest", fault="wiped"))
+        return [
+            Span(death.until, self.after_free(death.until, 3))
+            for death in merged(self.agent_ends + self.pauses)
+            if any(death.touches(end.at, end.until) for end in self.agent_ends)
+            if all(any(loss.touches(death.at, death.until + SLACK) for loss in losses) for losses in traces)
         ]
 
     def may_refuse(self, launched, ended):

@@ -34,7 +34,7 @@ class Hearing:
         self.start_ns = scenario["start_ns"]
         self.checked, self.errors = Counter(), Counter()
         self.breaches, self.dropouts, self.recoveries = [], [], []
-        self.gaps, self.disrupted, self.crossings = [], [], []
+        self.gaps, self.disrupted, self.crossings, self.waited = [], [], [], []
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
         self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
@@ -102,6 +102,8 @@ class Hearing:
             change = Span(*map(self.time, words[1:]))
             boots = sum(boot.until <= change.until for boot in self.timeline.boots)
             self.epochs[boots, words[0]].append(change)  # An id may come again after a reboot.
+        elif fact == "waited":
+            self.waited.append(self.time(words[0]))
         elif fact == "overlooked":
             self.take_overlooked(*map(self.time, words))
         elif fact == "undisturbed":
@@ -160,6 +162,8 @@ class Hearing:
             if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
                    for leap in leaps for span in merged(timeline.hindrances)):
                 return
+        if promise == "stays_set" and any(s.at <= at and until <= s.until for s in timeline.fresh_starts()):
+            return
         if promise == "no_overshoot":
             unclean = any(span.touches(at - SLACK, until) for span in timeline.unclean)
             if unclean or worst_ns <= timeline.least_hidden_ns(at) / 2:
@@ -188,11 +192,14 @@ class Hearing:
         for birth in (birth for birth in births if birth.until < timeline.end):  # Then all is deleted.
             said = "a new epoch, though nothing was lost"
             self.check("epoch_stays", follows(birth, timeline.lost_files), birth.until, said)
-        # Times of different epochs do not compare, unless an agent lived through the loss.
+        # Times of different epochs do not compare, unless an agent lived through the loss. Two kinds of cut
+        # leave even that agent helpless.
+        held_up = [cut for cut in timeline.cuts("page") if any(cut.touches(at, at) for at in self.waited)]
+        unordered = timeline.orphaned + timeline.cuts_after_markers() + held_up
         for at, what in self.crossings:
             earlier = (birth for birth in births if birth.until <= at)
             birth = max(earlier, key=lambda birth: birth.until, default=Span(at, at))
-            self.check("order_across_epochs", follows(birth, timeline.orphaned), at, what)
+            self.check("order_across_epochs", follows(birth, unordered), at, what)
 
     def judge_recovery(self):
         """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
