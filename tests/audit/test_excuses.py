@@ -177,6 +177,12 @@ def test_the_clock_may_stand_only_while_its_agent_is_away(judge, agent_away_unti
     assert ("runs_on" in judge(events, {"first": records})) == caught
 
 
+@pytest.mark.parametrize("launched, caught", [(4.4, True), (4.6, False)])
+def test_an_agent_has_a_second_to_start_before_it_must_move_the_clock(judge, launched, caught):
+    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
+    assert ("runs_on" in judge([event("kill", 4, launched, process="agent")], {"first": records})) == caught
+
+
 @pytest.mark.parametrize("events, thread, caught", [
     ([], "starved", True), (LOST_PAGE, "starved", False), (LOST_PAGE, "chrooted", True),
 ])

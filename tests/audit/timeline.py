@@ -208,7 +208,9 @@ class Timeline:
 
     def agent_ran(self, at, until):
         """The longest that an agent of this release ran between the two, with no break or file to mend."""
-        frees = outside(self._agent_stops() + self.refusals + self.older_agents + self.lost_files, self.end)
+        stops = self._agent_stops()
+        stops += [Span(at, self._after_running(until, STARTED, stops)) for at, until, _ in self.agent_ends]
+        frees = outside(stops + self.refusals + self.older_agents + self.lost_files, self.end)
         return max((min(until, free.until) - max(at, free.at) for free in frees), default=0)
 
     def after_free(self, at, seconds):
