@@ -335,6 +335,14 @@ def test_a_second_marker_may_add_only_drift(judge, after_s, lead_ms, caught):
     assert ("no_leap_ahead" in judge(threads={"first": records})) == caught
 
 
+@pytest.mark.parametrize("events, lead_us, caught", [
+    (NEW_REGION, 2200, False), (NEW_REGION, 2300, True), (NEW_REGION[1:], 1100, True),
+])
+def test_a_lost_file_adds_only_one_rounds_drift(judge, events, lead_us, caught):
+    records = [reading(5), unbounded(5.1, lead_us * 1000, disruptions=2)]
+    assert ("no_leap_ahead" in judge(events, {"first": records})) == caught
+
+
 @pytest.mark.parametrize("earlier", [[], [reading(4), opening(4.5)]])
 @pytest.mark.parametrize("disruptions", [0, 1])
 def test_a_new_handle_may_step_only_after_a_disruption(judge, earlier, disruptions):

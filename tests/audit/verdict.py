@@ -14,6 +14,7 @@ RIDE_THROUGH = 0.4
 SHARED_RIDE = 0.6
 MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
+LONGEST_PERIOD_NS = 125_000_000
 # A running agent has this long to set a clock going that stands at a marker.
 STANDS = 0.5
 # The starved reader has no descriptor for the first part of each period.
@@ -158,6 +159,10 @@ class Hearing:
             if any(s.at <= at and until <= s.until + WALL_STEP_NOTICED for s in self.unseen_steps()):
                 return
         if promise == "no_leap_ahead":
+            # A lost file takes the bound first, so a marker's 1% then counts from the agent's last round.
+            lost = any(span.touches(at - SLACK, at) for span in timeline.lost_files)
+            if lost and worst_ns <= LONGEST_PERIOD_NS / 100:
+                return
             leaps = [Span(e["at"], e["until"]) for e in timeline.undated() if e.get("jump_ns", 0) > 0]
             if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
                    for leap in leaps for span in merged(timeline.hindrances)):
