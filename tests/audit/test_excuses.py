@@ -200,12 +200,12 @@ def test_a_starved_reader_may_stand_only_until_it_can_follow(judge, since, caugh
 @pytest.mark.parametrize("events, caught", [
     (NEW_REGION, True), (LOST_PAGE, False),
     ([*NEW_REGION, event("kill", 19, 19.1, process="agent")], False),
-    ([*NEW_REGION, event("kill", 20.9, 21, process="agent")], True),
+    ([*NEW_REGION, event("kill", 22.2, 22.3, process="agent")], True),
     ([*LOST_PAGE, event("delete", 10, what="page")], False),
     ([*LOST_PAGE, event("kill", 8, 8.1, process="guest"), event("delete", 10, what="page")], True),
 ])
 def test_a_sealed_reader_may_stand_only_if_no_living_agent_ended_its_page(judge, events, caught):
-    records = [unbounded(20 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
+    records = [unbounded(20 + step / 10, -100 * MS * step, disruptions=1) for step in range(23)]
     assert ("runs_on" in judge(events, {"sealed": records})) == caught
 
 

@@ -17,6 +17,8 @@ WALL_STEP_NOTICED = 0.02
 LONGEST_PERIOD_NS = 125_000_000
 # A running agent has this long to set a clock going that stands at a marker.
 STANDS = 0.5
+# An ended page moves only in the agent's rounds, and a full host can keep a guest waiting for a second.
+STANDS_BEHIND = 2
 # The starved reader has no descriptor for the first part of each period.
 STARVES, STARVING_PERIOD = 3, 3.7
 # A program that has been away has this long to renew a SYNCED that is about to end.
@@ -150,8 +152,9 @@ class Hearing:
 
     def take_stand(self, at, until):
         raised_until = self.timeline.raises_old_page_until(at) if self.thread == "sealed" else at
-        ran = self.timeline.agent_ran(at + SLACK, min(until, raised_until) if self.cut_off(at) else until)
-        self.check("runs_on", ran <= STANDS, at, f"{self.thread}: one time for {until - at:.2f} s")
+        end, most = (min(until, raised_until), STANDS_BEHIND) if self.cut_off(at) else (until, STANDS)
+        ran = self.timeline.agent_ran(at + SLACK, end)
+        self.check("runs_on", ran <= most, at, f"{self.thread}: one time for {until - at:.2f} s")
 
     def take_breach(self, promise, at, until, count, worst_ns):
         timeline = self.timeline
