@@ -63,6 +63,11 @@ That moved both of the model's lines, so the target went past the truth. The tar
 **A stair to the wrong edge.** A clock stood 12 ms ahead at a marker, so the agent aimed at the interval's upper edge. It was then descheduled for 22 ms, and the truth passed the clock.
 The last stair rose to that edge, and with the daemon dead the clock ran on 1% fast, to 17 ms ahead. Such a model is now dropped, and the next round plans from behind.
 
+**A guest that nobody vouches for** went back by 128 ms, and by 20 s, when its counter jumped back unmarked and its agent was late. The host's time reveals that only against a bound, and this guest had none.
+Never reading below the host's time would have cured it, but would put stairs into a clock that is merely slewing up. The entry now keeps the bound in a field that no reader reports, for this one check.
+That left 466 ns: a counter below the model's start was lifted to the host's time, and one above it to just below. Such a guest now gets the second in both cases.
+A bounded clock keeps the first, since it also holds order after a jump with no pause at all. It has the dip, but only where whoever vouched was wrong.
+
 ## What stays
 
 If the page and the region are both lost while no agent and no daemon runs, a SYNCED handle learns nothing until its bound lapses. No file that it maps can be reached without root, and a SYNCED read may make no system call.

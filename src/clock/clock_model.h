@@ -112,6 +112,15 @@ struct Reading {
   return model;
 }
 
+// Likewise, where nobody vouches for the counter. The bound is kept in `unchecked`, only so that the host's
+// time can still reveal a pause.
+[[nodiscard]] constexpr ClockModel unvouched(const ClockModel& model) {
+  ClockModel result = unbounded(model);
+  result.unchecked = model.trusted_until == RawTime::max() ? model.bound : model.unchecked;
+  result.trusted_until = RawTime::max();
+  return result;
+}
+
 // What the model gives from `trusted_until` on.
 [[nodiscard]] constexpr ClockModel lapsed(ClockModel model) {
   model.bound = model.unchecked;

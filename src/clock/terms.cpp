@@ -128,16 +128,23 @@ Verdict judge(const Terms& terms, const View& view) {
   Reading& reading = verdict.reading;
   reading =
       reading_at(model, std::max(dated ? reach(terms, view.marked.time) : view.counter, model.slew.anchor));
-  if (verdict.disruption == Disruption::kMarker || went_back || terms.follows_host)
+  const bool elsewhere =
+      view.host.timescale != 0 && terms.timescale != 0 && view.host.timescale != terms.timescale;
+  // See unvouched(). Such a counter may well go below the model's start and pass it again, so both are alike.
+  const bool left_behind =
+      verdict.disruption == Disruption::kNone && !terms.is_bounded() && !elsewhere &&
+      host_is_ahead(view.host.time, reading_at(lapsed(model), std::max(view.counter, model.slew.anchor)));
+  if (left_behind) reading.time = std::max(reading.time, just_below(lapsed(model), view.host.time));
+  if (verdict.disruption == Disruption::kMarker || (went_back && !left_behind) || terms.follows_host)
     reading.time = std::max(reading.time, vouched(terms, view, marked));
 
   if (verdict.disruption == Disruption::kNone) {
-    const bool elsewhere =
-        view.host.timescale != 0 && terms.timescale != 0 && view.host.timescale != terms.timescale;
     if (went_back) {
       verdict.disruption = Disruption::kWentBack;
     } else if (elsewhere && terms.is_bounded()) {
       verdict.disruption = Disruption::kAlarm;
+    } else if (left_behind) {
+      verdict.disruption = Disruption::kHostAhead;
     } else if (host_is_ahead(view.host.time, reading)) {
       verdict.disruption = Disruption::kHostAhead;
       reading.time = std::max(reading.time, just_below(model, view.host.time));

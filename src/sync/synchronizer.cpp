@@ -119,7 +119,7 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
       std::exchange(withdrawn_, false) || unshared || dropped || !assurances_.pauses_are_marked;
   next.withdraws = offered_withdrawal_ ? 1 : 0;
   excess_.reset();
-  if (!assurances_.pauses_are_marked) next = unbounded(next);
+  if (!assurances_.pauses_are_marked) next = unvouched(next);
   next.checked_at = evidence_.empty() ? current.checked_at : evidence_.latest().at;
   if (std::exchange(contradicted_, false)) counted_ = current.contradictions + 1;
   next.contradictions = std::max(current.contradictions, counted_);

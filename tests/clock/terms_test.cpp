@@ -128,6 +128,20 @@ TEST(Terms, KeepOrderAndRecoverThroughMarkedJumpsWithOrWithoutAgentAndDaemon) {
   }
 }
 
+TEST(Terms, TheHostsTimeKeepsOrderAfterAJumpBackThatNobodyMarksOrVouchesAgainst) {
+  const Line line{RawTime{1s}, HostTime{5s}, {Rate::kOne}};
+  const Terms terms{.model = unvouched({line, line, {200ns, times(1e-6)}, Status::kHoldover, Rig::kEpoch}),
+                    .timescale = Rig::kTimescale};
+  HostTime last = judge(terms, {RawTime{1100ms}, {}, {Rig::kTimescale, HostTime{5100ms}}}).reading.time;
+  // The host's time stands between two publications, while the counter climbs past the model's start.
+  for (RawTime counter{998ms}; counter < RawTime{1002ms}; counter += 1ms) {
+    const Reading reading = judge(terms, {counter, {}, {Rig::kTimescale, HostTime{5145ms}}}).reading;
+    EXPECT_GE(reading.time, last);
+    EXPECT_EQ(reading.error, kUnbounded);
+    last = reading.time;
+  }
+}
+
 TEST(Terms, AModelForAClockThatStoodAheadIsDroppedOnceItHasPassedThatClock) {
   const RawTime start = raw_time(1'000'000'000);
   const Line standing{start, host_time(5'012'000'000), {}};
