@@ -137,6 +137,9 @@ class Judge(Witness):
         time.sleep(0.1)
         yield
         self.process.send_signal(signal.SIGCONT)
+        # The judge may answer before it looks at the post again. The last reading must not be left for the
+        # judge of another host.
+        self.tally()
         self.tally()
 
     def recovers(self, vm, after, seconds=3):
