@@ -61,6 +61,9 @@ One run of ferrowind.toml on each of two machines, with own oscillators. The fig
 | ... for its whole burst | 85 (third); 83 | the best samples, for 12 to 25% more CPU on an idle host, and slower crowds |
 | **... for two exchanges, of nine** | 87 (third); 75 | kept, for 3 to 10% more CPU |
 
+With all three changes, 28 fresh runs on shared oscillators gave the worst guest a p99 of 107 ns (71 to 131) and a worst error of 184 ns (162 to 217).
+Seven runs of 0.3.0 between them gave 131 (73 to 263) and 218 (176 to 417). So 0.3.0 had such outliers too, which three runs had not shown.
+
 ## A daemon that had spent its share
 
 On 2 cores the daemon is one group of 25, so it may have 8% of a core, and it used 7.6%. It was therefore often in debt to the scheduler, and away for tens of milliseconds.
