@@ -337,8 +337,11 @@ def test_a_second_marker_may_add_only_drift(judge, after_s, lead_ms, caught):
 
 @pytest.mark.parametrize("events, lead_us, caught", [
     (NEW_REGION, 2200, False), (NEW_REGION, 2300, True), (NEW_REGION[1:], 1100, True),
+    ([*LOST_PAGE, event("kill", 4.1, 9, process="host")], 12200, False),
+    ([*LOST_PAGE, event("kill", 4.1, 9, process="host")], 12300, True),
+    ([*NEW_REGION, event("kill", 4.1, 9, process="host")], 2300, True),
 ])
-def test_a_lost_file_adds_only_one_rounds_drift(judge, events, lead_us, caught):
+def test_a_lost_file_adds_only_the_drift_since_the_host_was_last_heard(judge, events, lead_us, caught):
     records = [reading(5), unbounded(5.1, lead_us * 1000, disruptions=2)]
     assert ("no_leap_ahead" in judge(events, {"first": records})) == caught
 

@@ -178,6 +178,13 @@ class Timeline:
         unmet = [Span(e["until"], self.after_free(e["until"], SLACK)) for e in tried]
         return [cut for cut in self.cuts("region") if any(span.touches(cut.at, cut.at) for span in unmet)]
 
+    def unserved_page(self, at):
+        """A page that a new agent made with no daemon starts from the host's last time. This is its age."""
+        daemon_away = merged(span for span in self.outages if span.what == "host")
+        losses = [loss for loss in self.orphaned if loss.touches(at - SLACK, at)]
+        away = (span for span in daemon_away for loss in losses if span.touches(loss.at, loss.until))
+        return max((min(at, span.until) - span.at for span in away), default=0)
+
     def fresh_starts(self):
         """An agent that finds no page, no region and no state folder cannot tell that from a boot."""
         traces = [self._losses("page", "page_folder"), self._losses("region", "regions")]

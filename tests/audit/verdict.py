@@ -14,7 +14,7 @@ RIDE_THROUGH = 0.4
 SHARED_RIDE = 0.6
 MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
-LONGEST_PERIOD_NS = 125_000_000
+LONGEST_PERIOD = 0.125
 # A running agent has this long to set a clock going that stands at a marker.
 STANDS = 0.5
 # An ended page moves only in the agent's rounds, and a full host can keep a guest waiting for a second.
@@ -164,7 +164,7 @@ class Hearing:
         if promise == "no_leap_ahead":
             # A lost file takes the bound first, so a marker's 1% then counts from the agent's last round.
             lost = any(span.touches(at - SLACK, at) for span in timeline.lost_files)
-            if lost and worst_ns <= LONGEST_PERIOD_NS / 100:
+            if lost and worst_ns <= (LONGEST_PERIOD + timeline.unserved_page(at)) * 1e9 / 100:
                 return
             leaps = [Span(e["at"], e["until"]) for e in timeline.undated() if e.get("jump_ns", 0) > 0]
             if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
