@@ -69,6 +69,7 @@ def alerts_for_guest(faults, guest, gaps):
         "CotimeGuestUnserved": len(unserved) > 2 or any(span.until - span.at > 25 for span in unserved),
         "CotimeGuestHasNoMarker": unvouched,
         "CotimeGuestAssumptionFalse": unvouched and timeline.pauses,
+        "CotimeGuestSettingFailed": unvouched and any(event.get("step_ppm") for event in timeline.events),
     }
 
     def watched(span):
