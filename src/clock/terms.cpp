@@ -106,6 +106,11 @@ HostTime just_below(const ClockModel& model, HostTime host) {
   return host - 2 * std::min(bound_at(model, model.target.anchor + age), kMostDrift);
 }
 
+// A model for a clock that was ahead may aim above the truth. Rising to that would overshoot.
+bool has_passed(const ClockModel& model, HostTime aim, HostTime clock) {
+  return ns(model.slew.time) > model.target.at(model.slew.anchor) && clock < aim;
+}
+
 }  // namespace
 
 Verdict judge(const Terms& terms, const View& view) {
@@ -249,12 +254,10 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
   if (!sets_clock(before, next)) {
     HostTime present = std::max(verdict.reading.time, held_time(before.model, now));
     // The last stair, which leaves the host's published time behind for good.
-    if (before.follows_host && steered) {
-      const auto aim = host_time(static_cast<std::int64_t>(model.target.at(now)));
-      // A model for a clock that was ahead may aim above the truth. Rising to that would overshoot.
-      if (ns(model.slew.time) > model.target.at(model.slew.anchor) && present < aim) return std::nullopt;
-      present = std::max(present, aim);
-    }
+    const bool last = before.follows_host && steered;
+    const auto aim = host_time(static_cast<std::int64_t>(model.target.at(now)));
+    if (last && has_passed(model, aim, present)) return std::nullopt;
+    if (last) present = std::max(present, aim);
     if (const Nanos step = time_at(next.model, now) - present; step < Nanos::zero() || step > kRounding)
       next.model = restarted(next.model, now, present);
 

@@ -328,7 +328,9 @@ TEST_F(Disrupted, AReadingFromBeforeAMarkerNeverCarriesItsCount) {
   static std::atomic<bool> interrupted;
   Reader reader(rig.page);
   interruption = [&] {
+    const int interrupted_errno = errno;
     rig.mark();
+    errno = interrupted_errno;
     static_cast<void>(reader.now());
     interrupted = true;
   };
