@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from rig import PREFIX, wait_for
-from stolen_time import require_quiet_machine, stolen_seconds
+from stolen_time import require_quiet_machine, stolen_seconds, unless_time_was_stolen
 
 CORES = sorted(os.sched_getaffinity(0))
 WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
@@ -139,5 +139,5 @@ def test_no_responder_stays_under_a_task_that_never_yields(plant):
         found = responders_cores()
     finally:
         os.sched_setaffinity(0, CORES)
-    require_quiet_machine(stolen_seconds(CORES) - stolen)
-    assert found == {free}
+    with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
+        assert found == {free}

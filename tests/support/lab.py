@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from stolen_time import require_quiet_machine, stolen_seconds
+from stolen_time import stolen_seconds, unless_time_was_stolen
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -26,13 +26,12 @@ class Run:
     def broken(self):
         return {name for name, promise in self.report["promises"].items() if not promise["held"]}
 
-    def require_quiet_machine(self):
-        require_quiet_machine(self.stolen_s)
+    def unless_time_was_stolen(self):
+        return unless_time_was_stolen(self.stolen_s)
 
     def assert_none(self, figure):
-        if self.report["worst"][figure]["value"] > 0:
-            self.require_quiet_machine()
-        assert self.report["worst"][figure]["value"] == 0, self.output
+        with self.unless_time_was_stolen():
+            assert self.report["worst"][figure]["value"] == 0, self.output
 
     def faults(self, kind):
         return [fault for fault in self.report["faults"] if fault["kind"] == kind]

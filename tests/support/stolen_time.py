@@ -1,5 +1,6 @@
 """How long this machine's own hypervisor has kept its cores from running."""
 
+import contextlib
 import os
 from pathlib import Path
 
@@ -20,3 +21,13 @@ def require_quiet_machine(stolen_s):
             with open(tally, "a") as lines:
                 print(os.environ["COTIME_TEST"], os.environ["PYTEST_CURRENT_TEST"], sep="\t", file=lines)
         pytest.skip(f"could not judge: the hypervisor took {stolen_s:.2f} s from these cores")
+
+
+@contextlib.contextmanager
+def unless_time_was_stolen(stolen_s):
+    """A claim that held has been judged, however much was stolen."""
+    try:
+        yield
+    except AssertionError:
+        require_quiet_machine(stolen_s)
+        raise

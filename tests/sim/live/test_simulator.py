@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from lab import PREFIX
-from stolen_time import require_quiet_machine, stolen_seconds
+from stolen_time import stolen_seconds, unless_time_was_stolen
 
 COTIME = PREFIX / "bin/cotime"
 
@@ -222,8 +222,8 @@ def test_an_unmarked_pause_keeps_its_length_when_the_simulator_is_held_up(sim):
     os.kill(conductor, signal.SIGCONT)
     report = json.loads(process.communicate(timeout=60)[0])
     assert report["faults"][0]["lasted_ns"]["shortest"] >= 50e6
-    require_quiet_machine(stolen_seconds(os.sched_getaffinity(0)) - stolen_s)
-    assert report["held"] and report["broken_assumptions"][0]["wrong_readings"] == 0
+    with unless_time_was_stolen(stolen_seconds(os.sched_getaffinity(0)) - stolen_s):
+        assert report["held"] and report["broken_assumptions"][0]["wrong_readings"] == 0
 
 
 def test_a_guest_that_dies_does_not_hang_up_a_stopped_daemon(sim):

@@ -15,6 +15,5 @@ def test_two_threads_are_apart_at_most_a_tenth_as_often_as_one(tmp_path):
     assert one["share"] > 0.015, run.output  # Each of the two vCPUs is away for 1% of the time.
     if not run.report["host"]["real_time"] and run.report["host"]["cores"] < 8:
         pytest.skip("the ratio needs real-time priority, or a core for each thread")
-    if two["share"] > one["share"] / 10:
-        run.require_quiet_machine()
-    assert two["share"] <= one["share"] / 10, run.output
+    with run.unless_time_was_stolen():
+        assert two["share"] <= one["share"] / 10, run.output
