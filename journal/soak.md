@@ -69,6 +69,17 @@ These are the runs of the last half hour, while the last fixes were still landin
 
 Twenty clean runs cannot show a rate under 14%. The case for the long tests rests on the causes that were found.
 
+## After the last fixes
+
+Fifteen more minutes on seven machines gave no failure in 448 random schedules, and four in the other live tests.
+
+| test | rate | cause |
+|---|---|---|
+| the neighbours cost 3.3 µs, not 3.5 to 5 | 1 of 6 | 9 s were stolen from that run, so the load did not land. It now counts as not judged |
+| a herd beside real-time loops | 1 of 4 | We think that it was the checker's. The guests slowed from 16 to 8 Hz at the restart, and the measure is relative to the rate. It now also asks that the bunches have doubled |
+| `hard/slow-path`, entered too soon | 1 of 6 | **Open.** Nine guests left SYNCED within 0.7 s, so the machine had slowed, but this guest's own round trip did not show that by the checker's 100 ns |
+| a clock ran 104 µs short of half speed in a boot on 2 full cores | 1 of 54 | **Open.** It fits a publication that landed late during a catch-up, after which readers wait for the new model. Not confirmed |
+
 ## Wrong guesses
 
 - We blamed the guest that never started on stolen time that was charged to its quota, and capped the overdraft. It came again on a quiet machine. The cap stayed, since a kernel allows no more.

@@ -38,6 +38,12 @@ std::optional<double> crowding(const Evidence& evidence, const Span& span) {
   return followers / count / (count * in_seconds(kHeels) / in_seconds(span.length()));
 }
 
+double rounds_per_s(const Evidence& evidence, const Span& span) {
+  std::size_t count = 0;
+  for (const GuestEvidence& guest : evidence.guests) count += starts_in(guest, span).size();
+  return static_cast<double>(count) / in_seconds(span.length());
+}
+
 // The median over the seconds before `until`.
 double resting_crowding(const Evidence& evidence, Nanos until) {
   std::vector<double> each;
@@ -109,6 +115,8 @@ void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verd
     const auto usual = crowding(evidence, before);
     const auto now = crowding(evidence, after);
     if (!usual || !now || *now <= 2 * std::max(*usual, 1.0)) continue;
+    // Fewer rounds in bunches of the same size are more crowded by that measure, and no herd.
+    if (*now * rounds_per_s(evidence, after) <= 2 * *usual * rounds_per_s(evidence, before)) continue;
     // Guests that add rounds fill the gaps between the others', so the second before may be the odd one.
     if (*now <= 2 * resting_crowding(evidence, fault.at)) continue;
     if (kept_their_places(scenario, evidence, before, after)) continue;

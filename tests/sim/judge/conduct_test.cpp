@@ -53,6 +53,16 @@ TEST(Herd, GuestsThatSlowDownInTheirPlacesAreNoneButThoseThatLeaveThemAre) {
   EXPECT_THAT(after_slowing_down(100us, 16us), ElementsAre(Promise::kHerd));
 }
 
+// On a busy host rounds start when the core comes free, and not at their places.
+TEST(Herd, NorAreGuestsThatSlowDownInBunchesOfTheSameSize) {
+  Trial trial(outage(5, 7), 24);
+  for (int guest = 0; guest < 24; ++guest) {
+    for (Nanos at = 0s; at < 20s; at += sync::kDefaultPeriod * (at < 7s ? 2 : 8))
+      trial.evidence.guests[guest].round_starts.push_back(at + guest * 100us + (at < 7s ? 0ms : 3ms));
+  }
+  EXPECT_THAT(trial.broken(), IsEmpty());
+}
+
 std::set<Promise> broken_by_look(CalibrationCall look, const std::string& events = "") {
   Trial trial("[[group]]\nfrequency_ppm = 0\n" + events);
   trial.evidence.guests[0].calibration = {{Kind::kSaved, {2s, 2010ms}, 7, {-41.5, 52}}, look};

@@ -43,7 +43,8 @@ def test_no_dropout_was_avoidable(run):
 
 @pytest.mark.parametrize("name", ["ferrowind"])
 def test_the_neighbours_really_cost_about_4_us(run):
-    assert 3500 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
+    with run.unless_time_was_stolen():
+        assert 3500 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
 
 
 @pytest.mark.parametrize("name", ["hidden-asymmetry"])
