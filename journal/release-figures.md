@@ -1,5 +1,126 @@
 # The figures of release 0.4.0
 
+The runs on one 32-vCPU VM are of 6524495, and those on 8-vCPU VMs of d1c26ee. The product differs between the two only for a guest that nobody vouches for, which no benchmark has.
+After them, one function of the clock was split with no change of behaviour, and the checker's rule for herds changed.
+Both releases ran this release's suite. It now gives each guest a folder of its own, [which shortens a boot](tails.md#boots-that-were-queues-for-a-lock), so these boots cannot be compared with the earlier ones below.
+
+## In turn with 0.3.0
+
+One AMD EPYC VM of family 25 ran f714dd7 and 6524495 in turn, three times. Values are in run order. The simulated cases ran four at a time, on 8 cores each, and so did the full hosts.
+`reads`, `cpu` and `thousand` had the machine to themselves. The VM's CPUs waited 8, 3 and 20 s for their host in the old release's runs, and 8, 237 and 70 s in the new one's, nearly all during the full hosts and `thousand`.
+No reading was wrong. "Never" means not within 8 s. The column for 88e7d8e is from earlier runs on other VMs, below and in [against-baseline.md](against-baseline.md#release-030).
+
+| | 88e7d8e | 0.3.0 | 0.4.0 |
+|---|---|---|---|
+| 24 on 8, shared: guests never SYNCED | | 17, 11, 13 | 0 |
+| ... boot; pause; restart, s | | never | 0.37, 0.35, 0.35; 0.15, 0.30, 0.17; 0.31, 0.30, 0.31 |
+| ... CPU, % | | 87, 91, 83 | 7.09, 8.03, 7.77 |
+| ... worst error, ns | | 141, 374, 122 | 227, 96, 264 |
+| 24 on 8, own: guests never SYNCED | 3 | 19, 18, 16, and a dropout in each run | 0 |
+| ... boot; pause; restart, s | never | never | 0.33, 1.00, 0.39; 0.15, 0.14, 0.16; 0.32, 0.29, 0.36 |
+| ... CPU, % | 199 | 92, 101, 96 | 25.7, 26.5, 25.7 |
+| ... worst error, ns | | 150, 195, 117 | 163, 147, 225 |
+| 256 on 8, shared: boot, s | | 2.83, 2.15, 2.46 | 1.40, 1.46, 1.44 |
+| ... pause; restart, s | | 1.67, 2.15, 2.79; 1.93, 3.96, 2.18 | 0.49, 0.59, 0.48; 0.65, 0.72, 0.76 |
+| ... CPU, %; worst error, ns | | 190, 196, 193; 318, 330, 511 | 47, 48, 46; 153, 254, 203 |
+| 256 on 8, own: boot, s | 32 guests never | 5.75, 4.20, 7.29 | 0.89, 1.59, 1.39 |
+| ... pause; restart, s | | 3.31, 4.29, 2.93; 4.00, 3.24, 4.40 | 0.47, 0.51, 0.61; 0.53, 0.77, 0.83 |
+| ... CPU, %; worst error, ns | | 451, 472, 456; 374, 230, 341 | 128, 129, 125; 152, 277, 229 |
+| 1,024 on 32, shared: boot; pause; restart, s | | not run | 2.47, 2.89, 3.14; 1.68, 1.51, 1.73; 1.48, 1.56, 1.28 |
+| ... CPU, %; worst error, ns | | | 119, 137, 121; 273, 307, 299 |
+| 1,024 on 32, own: boot; pause; restart, s | | not run | 2.38, 3.07, 2.75; 1.39, 2.14, 1.82; 1.65, 1.45, 1.45 |
+| ... CPU, %; worst error, ns | | | 288, 293, 291; 366, 444, 416 |
+| idle CPU, 24 guests, % | 119 | 3.35, 3.66, 3.30 | 4.75, 4.59, 4.16 |
+| idle CPU, 256 guests, % | 319 | 30.2, 30.9, 29.9 | 35.9, 37.1, 34.1 |
+| ferrowind, own: p99; worst, ns | 219, 143, 125; 304, 231, 286 | 97, 89, 115; 257, 251, 224 | 167, 81, 95; 300, 210, 224 |
+| ... SYNCED again, ms | 134, 187, 226 | 227, 224, 233 | 213, 207, 224 |
+| ferrowind, the ring alone: p99; worst, ns | 195, 131, 135 at p99 | 127, 159, 109; 256, 260, 301 | 121, 123, 125; 266, 267, 248 |
+| ... SYNCED again, ms | | 244, 225, 241 | 198, 192, 274 |
+| ferrowind, shared: p99; worst, ns | | 101, 127, 135; 182, 189, 201 | 85, 83, 83; 178, 163, 165 |
+| ... SYNCED again, ms | | 261, 312, 312 | 216, 299, 261 |
+| `recovery`, own: again; after a boot, ms | | 158, 157, 158; 180, 162, 170 | 180, 171, 184; 229, 244, 205 |
+| `recovery`, shared: the same | | 157, 247, 214; 183, 165, 169 | 214, 149, 160; 230, 198, 236 |
+| bound after 20 s, µs | 31.8 to 33.0 | 30.3, 30.7, 30.4 | 30.2, 29.8, 30.2 |
+| error that UTC and TAI add, ns | | 7, 7, 7 | 6, 7, 8 |
+| `cotime_now`, 1 thread, ns | 29.4, 34.2, 33.0 | 30.4, 30.5, 30.6 | 31.4, 31.3, 31.2 |
+| ... `clock_gettime` beside it | | 26.8, 26.9, 26.9 | 27.5, 26.9, 26.8 |
+| `cotime_now`, 16 threads, ns | 35.2, 35.7, 36.0 | 32.2, 32.6, 32.4 | 32.5, 32.8, 32.2 |
+| ... `clock_gettime` beside it | | 28.6, 28.5, 29.2 | 28.9, 29.1, 29.2 |
+
+These are worse than 0.3.0 in every run:
+
+- **An idle host's CPU,** by 37% with 24 guests and 19% with 256. [tails.md](tails.md#what-did-not-yield) has what we tried. On the 8-vCPU VMs the gap is wider, as the `peers` row below shows.
+- **Recovery on quick paths,** by 22 ms on own oscillators, and by 60 ms after a boot on either kind. It stays under 250 ms. We did not trace it.
+- **A read from one thread,** by 0.8 ns.
+
+## On 8-vCPU VMs
+
+These were twelve AMD EPYC VMs of family 26, under Linux 7.3, each running one case at a time. Their speeds differ.
+One VM was lost with its results unread: one long run each of 24 on 4 and 256 on 4, both on own oscillators, and one run of firing. We repeated those three on other VMs. No other run of these commits is left out.
+
+**Ten minutes on a full host.** Each run of a row had another VM. None had a dropout, any time outside SYNCED or a wrong reading.
+
+| | boot, s | pause, s | restart, s | worst error, ns | CPU, % |
+|---|---|---|---|---|---|
+| 24 on 8, shared | 0.341, 0.324, 0.325 | 0.147, 0.154, 0.153 | 0.323, 0.292, 0.336 | 128, 102, 296 | 8.63, 7.9, 8.58 |
+| 24 on 8, own | 0.308, 0.299, 0.421 | 0.15, 0.148, 0.211 | 0.306, 0.325, 0.423 | 123, 310, 276 | 27.1, 25.2, 29.9 |
+| 24 on 4, shared | 0.498, 0.46, 0.549 | 0.178, 0.149, 0.231 | 0.652, 0.516, 0.753 | 311, 270, 133 | 11.4, 13.9, 15 |
+| 24 on 4, own | 0.506, 0.415, 0.498 | 0.178, 0.182, 0.241 | 0.51, 0.543, 0.516 | 329, 255, 154 | 37.7, 41.9, 42.8 |
+| 24 on 2, shared | 0.681, 0.847, 0.659 | 0.442, 0.548, 0.715 | 1.88, 1.01, 1.13 | 301, 239, 379 | 31.1, 25.3, 27.8 |
+| 24 on 2, own | 1.09, 0.911, 0.968 | 0.939, 0.524, 1.1 | 0.893, 1.66, 1.1 | 485, 420, 349 | 54.2, 53.9, 55.1 |
+| 256 on 4, shared | 2.1, 2.48, 2.2 | 0.858, 1.52, 1.42 | 1.71, 1.24, 1.38 | 456, 330, 524 | 75.6, 81.4, 85.5 |
+| 256 on 4, own | 1.75, 1.35, 2.14 | 1, 0.906, 1.44 | 0.935, 0.971, 2.06 | 378, 261, 440 | 141, 144, 139 |
+
+The error of 524 ns came on a VM that lost 10% of its time to its host.
+
+**Short runs,** as the median and range. None had a dropout or a wrong reading.
+
+| | runs | boot, s | pause, s | restart, s | worst error, ns |
+|---|---|---|---|---|---|
+| 24 on 2, shared | 54 | 0.89 (0.60 to 1.66) | 0.60 (0.33 to 3.31) | 1.62 (0.82 to 2.19) | 348 (111 to 545) |
+| 24 on 2, own | 54 | 0.91 (0.60 to 2.01) | 0.66 (0.32 to 2.83) | 1.33 (0.97 to 2.35) | 391 (87 to 534) |
+| 256 on 4, shared | 24 | 1.93 (1.21 to 2.61) | 1.05 (0.76 to 1.68) | 1.15 (0.91 to 1.71) | 326 (258 to 475) |
+| 256 on 4, own | 24 | 1.95 (1.36 to 2.38) | 0.95 (0.72 to 1.50) | 1.17 (0.81 to 1.89) | 364 (248 to 493) |
+
+The 3.31 s came on that same VM, whose CPUs waited 7.9 s in that run of 17 s. We did not trace it. Nine of the 108 runs on 2 cores passed 500 ns, and 19 of the 48 boots of 256 guests passed 2 s.
+At 9af5093, 234 short runs on 2 cores had taken at most 2.14 s, and one had a dropout.
+
+**Firing,** with two pairs of guests. The waits' code has not changed since 0c7219b, but the reader under it has, so we measured again.
+
+| | under stalls: apart, % | 1 kHz: CPU, % | 4 kHz: CPU, % | 4 kHz: apart, % |
+|---|---|---|---|---|
+| `clock_nanosleep` | 2.353, 2.572, 3.483 | 3.4, 3.5, 3.9 | 12.9, 13.1, 13.3 | 2.474, 1.345, 1.105 |
+| a spin loop | 2.052, 2.088, 2.084 | 100, 99.9, 100 | 99.9, 99.8, 100 | 0.125, 0.342, 0.049 |
+| `cotime_wait_until` | 2.133, 2.127, 2.085 | 14, 12.5, 15.6 | 54.6, 51.4, 43.6 | 0.799, 0.938, 0.211 |
+| a cycle with one thread | 1.961, 2.297, 2.054 | 13.9, 12.4, 15.5 | 53.1, 51.7, 43.1 | 1.099, 0.391, 0.145 |
+| a cycle with a backup thread | 0.113, 0.082, 0.107 | 17.7, 16.2, 19.3 | 67.7, 66.3, 55.9 | 0.049, 0.026, 0.016 |
+| a cycle with two racing threads | 0.051, 0.021, 0.02 | 28.9, 25.6, 31.1 | 115.4, 108.4, 92.1 | 0.072, 0.01, 0.003 |
+
+At 0c7219b, seven pairs on a 32-vCPU VM had been apart less often. Under stalls that was 0.044% (0.039 to 0.068) with a backup thread, and 0.038% (0.036 to 0.043) with racing ones.
+At 4 kHz it was 0.032% (0.028 to 0.067) for `cotime_wait_until`, 0.016% (0.012 to 0.036) for a spin loop, and 0.10% (0.10 to 0.13) for a plain sleep.
+The last two use none of our waits and got worse too, so the machines probably account for much of the difference.
+
+**In turn with 0.3.0,** once on each of three VMs, but for the drawn paths:
+
+| | 0.3.0 | 0.4.0 |
+|---|---|---|
+| `peers`: p99 error, shared; own, ns | 40, 24, 48; 36, 31, 37 | 28, 28, 33; 27, 24, 25 |
+| ... tuned chrony's beside it | 190, 186, 202 | 194, 174, 238 |
+| ... CPU, shared; own, % | 4.7, 4.0, 4.3; 39, 34, 37 | 7.0, 5.3, 8.3; 61, 59, 69 |
+| `outage/daemon`: dropouts; SYNCED promised at the kill, s | 0; 30.0 | 0; 29.9 |
+| ... p99; worst error, ns | 81, 86, 89; 129, 105, 104 | 104, 105, 103; 134, 115, 119 |
+| 38,000 fresh drawn paths each: with an avoidable dropout | 5 | 6 |
+| ... with a guest that took over 3 s | 1: seed 4031018007 | 3: seeds 4005179141, 1856230852 and 1856231611 |
+
+The error through the outage is worse than 0.3.0's at p99 in every run. We did not trace it.
+A rehearsal at 9a4734e, of one run each, had an idle host's CPU at 6.9% and 66% for 24 and 256 guests, against 4.9% and 41% for 0.3.0 on another VM. Its shared ferrowind had a p99 of 119 ns.
+It also had 4 avoidable dropouts in 20,000 paths, and one slow recovery, of 3.27 s, with seed 1300415400.
+We replayed that seed, 4031018007 and 4005179141 on both releases. Each breaks the 3 s on both, so those paths are not new failures:
+
+    cotime sim scenarios/paths.toml --virtual --random-paths --hosts 1 --seed 4005179141
+
+## Earlier in the work on 0.4.0
+
 The machines were 32-vCPU AMD EPYC VMs. Independent cases ran side by side, on disjoint cores.
 
 Three full runs of 2545b79 were lost: `peers` ended with "a process ended early", and its log displaced the figures in the only output that was kept. Our own limit of 85 s
@@ -7,7 +128,7 @@ probably ended it, but we did not trace that. There was then time for one run of
 
 Values are in run order. The old releases ran 10 s under load, and the baseline has own oscillators only. "Never" means not within 8 s. Except for firing, 0.4.0 ran on other VMs.
 
-| | 88e7d8e | 0.3.0 | 0.4.0 |
+| | 88e7d8e | 0.3.0 | 0.4.0, then |
 |---|---|---|---|
 | 24 on 8; 4; 2 cores: guests never SYNCED | 3; 6; 12 | 15 to 24; 24; 24 | 0 |
 | 24 on 8: CPU, %, shared; own | 199 | 82, 103, 110; 87, 101 | 7.15; 23.7 |
@@ -24,6 +145,11 @@ Values are in run order. The old releases ran 10 s under load, and the baseline 
 | `cotime_now` over `clock_gettime`, 1 thread; 16 | | 1.14; 1.12 to 1.13 | |
 | firings apart under stalls, one thread, % | | 1.96, 1.83, 1.94 | 2.12, 2.05, 1.96 |
 | CPU of a wait at 1 kHz; 4 kHz, % | | 20.2, 19.8, 20.6; 65, 60, 84 | 15.8, 14.3, 15.2; 50, 39, 41 |
+
+At 099cc8f, one ten-minute run of each full host had one dropout, of 0.7 s, on 2 cores with own oscillators. At 4c608bf, 3 of 528 recoveries on 2 cores took over 3 s, and the slowest 3.9 s.
+
+At 567a7d1, one run each: `reads`, `peers`, `outage/daemon`, `paths`, `cpu/256` and the commands. `peers` ran through, so its earlier failures were the time limit that we had set, most likely.
+Shared ferrowind had a p99 of 109, 107 and 223 ns in three runs, and 239 in one before. 0.3.0 had 101 to 117 in six. So the usual run is level with 0.3.0, and about one in three has a guest with twice the error. [tails.md](tails.md) traces that.
 
 ## Release 0.3.0
 
@@ -272,8 +398,3 @@ With the shipped [chrony configuration](../docs/chrony.md), an emulated guest's 
 
 `bench/fleet_metrics/run.py --minutes 3 --speed 1`, once, with Prometheus 2.42 on 4 cores at commit a8505fc. It held 441,578 series on 0.46 cores and 1,458 MiB.
 No scrape failed, the slowest panel took 0.2 s at the median, and the alerts named exactly the eight faulty guests.
-
-## The last runs
-
-At 567a7d1, one run each: `reads`, `peers`, `outage/daemon`, `paths`, `cpu/256` and the commands, which docs/performance.md gives. `peers` ran through, so its earlier failures were the time limit that we had set, most likely.
-Shared ferrowind had a p99 of 109, 107 and 223 ns in three runs, and 239 in one before. 0.3.0 had 101 to 117 in six. So the usual run is level with 0.3.0, and about one in three has a guest with twice the error. That is not traced.
