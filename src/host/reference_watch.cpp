@@ -20,6 +20,12 @@ std::optional<platform::Mapping> counter_file_of(const Options& options) {
   return platform::map_counter_file(options.counter);
 }
 
+// Measuring it takes 8 ms, which each responder would otherwise add to a restart.
+std::uint64_t tick_scale() {
+  static const std::uint64_t measured = platform::nominal_tick_scale();
+  return measured;
+}
+
 }  // namespace
 
 ReferenceWatch::ReferenceWatch(const Options& options, const Reference& reference,
@@ -30,7 +36,7 @@ ReferenceWatch::ReferenceWatch(const Options& options, const Reference& referenc
       steering_limit_ppm_(reference.steered() ? options.steering_limit_ppm : 0),
       counter_file_(counter_file_of(options)),
       counter_(counter_file_ ? platform::Counter(counter_file_->as<platform::CounterHeader>())
-                             : platform::Counter(platform::nominal_tick_scale())) {
+                             : platform::Counter(tick_scale())) {
   proof_.restart(kEnvelope, steering_limit_ppm_);
 }
 
