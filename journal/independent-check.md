@@ -492,7 +492,7 @@ and the counter jumped back by 20 ms. By reading, the marker went to a region th
 
 ## The rounds on the final code
 
-A model that wrote none of the product ran twelve more rounds, each on ten machines and fresh seeds. A *dense* round has random faults on every host, three times as many lost files, and no 0.3.0.
+A model that wrote none of the product ran thirteen more rounds, each on ten machines and fresh seeds. A *dense* round has random faults on every host, three times as many lost files, and no 0.3.0.
 Its other faults are two power cuts and a freeze; round 21 had none of those. Round 26 also had 24 guests that nobody vouches for, in place of one.
 
 | round | product | readings, billions | faults, and lost files among them | slowest recovery | alarms |
@@ -509,9 +509,11 @@ Its other faults are two power cuts and a freeze; round 21 had none of those. Ro
 | 28 | `924d161` | 3.86 | 1,704; 226 | 1.14 s | `fields`, on two hosts |
 | 29 | `e2eac88` | 3.84 | 1,645; 194 | 2.88 s | `no_leap_ahead` |
 | 30 | `e2eac88` | 3.90 | 1,734; 236 | 1.16 s | **none** |
+| 31 | `464080d` | 3.96 | 1,736; 218 | 1.94 s | `fields` |
 
 Rounds 28 to 30 ran the same daemon, agent and library. So one of those three was clean, and nothing that the other two found was fixed.
-In all twelve, no reading lay outside its bound, none of 203,061 acknowledged saves was lost, and no change of release cost a dropout.
+Round 31 was the only one on `464080d`, whose daemon measures the counter's rate once as it starts. Its six hosts of 4 cores were machines of 8, confined with `taskset`.
+In all thirteen, no reading lay outside its bound, none of 219,164 acknowledged saves was lost, and no change of release cost a dropout.
 
 | finding | round | figure | state |
 |---|---|---|---|
@@ -519,7 +521,7 @@ In all twelve, no reading lay outside its bound, none of 203,061 acknowledged sa
 | A guest that nobody vouches for had its counter set back, and its agent was late | 20, 22 | 128 ms and 20 s back | fixed |
 | A model that was made for a clock that stood ahead came after the truth had passed that clock | 21 | an overshoot that grew to 17 ms | fixed |
 | Full memory left a regrown region blank, and handles went back from private epochs to the shared one | 21 | | fixed |
-| The same, in the moment before `cotime mark` has filled a regrown region, on a running guest | 28 | 3 guests; no reading went back | **open** |
+| The same, in the moment before `cotime mark` has filled a regrown region, on a running guest | 28, 31 | 3 guests, and 6 whose agents were stopped; no reading went back | **open** |
 | The only exchange after a marker spanned a stop of 1.3 s. The clock was that far behind, and a second marker stood it as far ahead | 29 | 1.36 s ahead; SYNCED in 2.88 s | **open.** By that arithmetic, a stop of over 1.5 s would miss the 3 s |
 | A guest on a full host with no faults got no CPU for 0.9 s, just after its boot | 27 | one dropout, of 0.37 s | **open** |
 | The page, the region and the state folder were lost with no agent, so the first epoch came again | 22, 23, 26, 28 | 1.4 s back; 31 s for a sealed reader | a limit, now stated |
