@@ -1,5 +1,7 @@
 # A test run that fits on two cores
 
+At e2eac88, a fresh clone took 12 min 55 s on 2 cores of a busy machine, without root, and passed.
+
 ## The problem
 
 `scripts/test` must take under 15 minutes on 2 cores, from a fresh clone. 0.3.0 took 12 min 38 s. By 0.4.0 it took 33 on a busy machine: 15 to build and 18 to test.

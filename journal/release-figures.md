@@ -50,7 +50,9 @@ No reading was wrong. "Never" means not within 8 s. The column for 88e7d8e is fr
 These are worse than 0.3.0 in every run:
 
 - **An idle host's CPU,** by 37% with 24 guests and 19% with 256. [tails.md](tails.md#what-did-not-yield) has what we tried. On the 8-vCPU VMs the gap is wider, as the `peers` row below shows.
-- **Recovery on quick paths,** by 22 ms on own oscillators, and by 60 ms after a boot on either kind. It stays under 250 ms. We did not trace it.
+- **Recovery on quick paths,** by 22 ms on own oscillators, and by 60 ms after a boot on either kind. It stays under 250 ms. Each of the four responders slept 8 ms to measure the counter's rate, so a daemon first served after 42 ms, not 17.
+  464080d measures it once, and serves after 20 ms. Five more runs in turn gave 150, 157, 324, 1,484 and 423 ms on own oscillators, against 158, 171, 165, 1,897 and 1,985.
+  On shared ones they gave 215, 200, 305, 732 and 331, against 237, 204, 160, 1,776 and 2,334. In each run of over 300 ms, the VM's CPUs had waited 97 to 249 s for their host; in the others, under 0.1 s.
 - **A read from one thread,** by 0.8 ns.
 
 ## On 8-vCPU VMs
