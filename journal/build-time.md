@@ -1,7 +1,5 @@
 # A test run that fits on two cores
 
-At e2eac88, a fresh clone took 12 min 55 s on 2 cores of a busy machine, without root, and passed.
-
 ## The problem
 
 `scripts/test` must take under 15 minutes on 2 cores, from a fresh clone. 0.3.0 took 12 min 38 s. By 0.4.0 it took 33 on a busy machine: 15 to build and 18 to test.
@@ -66,3 +64,5 @@ Neither change has been timed on 32 cores. The tests alone hold about 19,000 cor
 A review of `few-skips` found that a failed test was never run again. But it guessed each test's name from its file's, and cleared the tally before the second turn.
 If one guess among several was wrong, that test's skips were forgotten, and the run could pass. No test that skips has such a name today.
 CTest now tells each test its name, and a name that selects nothing is an error. The old test of this script never reached a second turn, since it gave CTest's options to pytest.
+
+At e2eac88, a fresh clone took 12 min 55 s on 2 cores of a busy machine, without root, and passed.

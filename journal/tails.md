@@ -82,6 +82,9 @@ We expected the turns of 62 ms to serve each core's guests in every other turn, 
 The measured latency needs no tuning, and changes nothing where the daemon has CPU to spare. The guests pay for it: 55% of a core against 44% on own oscillators.
 In 168 runs, the slowest recovery was 2.6 s without it and 2.1 s with it. With every change of this page, it was 2.14 s in 234 fresh runs, of which one had a dropout.
 
+Beside real-time loops at half duty on 4 full cores, 5 of 51 runs had a dropout without it, and 1 of 51 with it. That one, and one of the five, were on a machine that lost over 17 s to its hypervisor.
+The final product had one in 51 too, on that machine. In six runs of the test itself it had one more, with no time stolen. That is not traced.
+
 ## Boots that were queues for a lock
 
 A slow boot was not slow synchronization. Agents made their first round one after another, 50 to 150 ms apart. Kernel stacks, sampled during a boot, showed them waiting for the lock of a *folder*.
