@@ -21,6 +21,8 @@
 #include <stdexcept>
 #include <vector>
 
+#include "support/quiet_fork.h"
+
 namespace cotime::clock {
 
 namespace fs = std::filesystem;
@@ -29,7 +31,7 @@ constexpr int kCannotIsolate = 77;
 
 // The exit code of a child that runs `body`, or the negated signal that killed it.
 inline int in_child(const std::function<int()>& body) {
-  const pid_t child = ::fork();
+  const pid_t child = quiet_fork();
   if (child == 0) ::_exit(body());
   int status = 0;
   ::waitpid(child, &status, 0);
@@ -95,7 +97,7 @@ class Helper {
   Helper(const std::function<bool()>& prepare, const std::function<Answer(char)>& serve) {
     std::array<int, 2> ends{};
     ::socketpair(AF_UNIX, SOCK_SEQPACKET, 0, ends.data());
-    child_ = ::fork();
+    child_ = quiet_fork();
     socket_ = ends[child_ == 0 ? 1 : 0];
     ::close(ends[child_ == 0 ? 0 : 1]);
     if (child_ == 0) {

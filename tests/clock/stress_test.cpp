@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "clock/rig.h"
+#include "support/quiet_fork.h"
 
 namespace cotime::clock {
 namespace {
@@ -47,7 +48,7 @@ struct Stress : testing::Test {
   [[nodiscard]] HostTime reference() const { return host_time(ns(undisturbed.now())); }
 
   void start(const std::function<void()>& body) {
-    const pid_t child = ::fork();
+    const pid_t child = quiet_fork();
     if (child == 0) {
       ::prctl(PR_SET_PDEATHSIG, SIGKILL);
       body();

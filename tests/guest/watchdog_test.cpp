@@ -9,6 +9,7 @@
 
 #include "base/kernel_clocks.h"
 #include "platform/scheduling.h"
+#include "support/quiet_fork.h"
 
 namespace cotime::guest {
 namespace {
@@ -20,7 +21,7 @@ constexpr Nanos kPatience = 200ms;
 // A process, in a group of its own, that beats for ever. It sleeps as the agent's main thread does: for
 // nearly the watchdog's patience, in a call that does not count the time for which it is frozen.
 pid_t start_agent(bool timing_thread_hangs = false) {
-  const pid_t agent = ::fork();
+  const pid_t agent = quiet_fork();
   if (agent != 0) {
     ::setpgid(agent, agent);
     platform::sleep_for(kPatience);

@@ -7,6 +7,7 @@
 #include <functional>
 
 #include "store/samples.h"
+#include "support/quiet_fork.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::store {
@@ -19,7 +20,7 @@ class Power : public testing::Test {
  protected:
   // Saves `count` versions in a new process. False if it was killed, before its operation number `step`.
   bool run(const fs::path& state, int count, int step) {
-    const pid_t child = ::fork();
+    const pid_t child = quiet_fork();
     if (child == 0) {
       disk::install([&step](disk::Operation operation, const auto&) {
         if (operation != disk::Operation::kRead && step-- == 0) static_cast<void>(std::raise(SIGKILL));
