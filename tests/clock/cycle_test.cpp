@@ -23,6 +23,18 @@ OpenCycle open_cycle(const Handle& clock, Nanos period, Nanos phase, Nanos toler
   return {cycle, cotime_cycle_close};
 }
 
+// One step of a wait. If it goes to sleep instead, a signal ends it, and it gives -EINTR.
+int step_or_sleep(const OpenCycle& cycle, cotime_tick& tick) {
+  struct sigaction action{};
+  action.sa_handler = [](int) {};
+  ::sigaction(SIGUSR1, &action, nullptr);
+  const std::jthread sender([waiter = ::pthread_self()](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(10ms)) ::pthread_kill(waiter, SIGUSR1);
+  });
+  cotime_cycle_turn turn{};
+  return cotime_cycle_step(cycle.get(), &turn, &tick);
+}
+
 // A result, its deadline in ms, and the ticks missed.
 using Given = std::tuple<int, std::int64_t, std::uint64_t>;
 
@@ -159,6 +171,46 @@ TEST_F(Cycle, ReportsADisruptionThatCameAndWentBetweenTwoWaits) {
   ASSERT_EQ(now(clock).status, COTIME_SYNCED);
   EXPECT_EQ(wait(), Given(COTIME_UNTRUSTED, 10'013, 0));
   EXPECT_EQ(wait_for(Nanos{10'023'000'000 - now(clock).time_ns}), Given(COTIME_ON_TIME, 10'023, 0));
+}
+
+TEST_F(Cycle, ReportsASecondDisruptionWithinThePeriodAtOnce) {
+  start();
+  rig.mark();
+  ASSERT_EQ(wait(), Given(COTIME_UNTRUSTED, 10'013, 0));
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  rig.resync();
+  rig.advance(1ms);
+  ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_WAITING);
+  rig.mark();
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
+}
+
+TEST_F(Cycle, LosesNoTickToADisruptionThatIsOverBeforeItsNextReturn) {
+  start();
+  rig.mark();
+  ASSERT_EQ(wait(), Given(COTIME_UNTRUSTED, 10'013, 0));
+  for (const bool another : {false, true}) {
+    if (another) rig.mark();
+    ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+    rig.resync();
+    rig.advance(1ms);
+  }
+  ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
+  EXPECT_EQ(tick.deadline_ns, 0);
+  EXPECT_EQ(wait_for(Nanos{10'023'000'000 - now(clock).time_ns}), Given(COTIME_ON_TIME, 10'023, 0));
+}
+
+TEST(CycleAtBoot, GivesTheFirstTickAfterTheClockIsSet) {
+  Rig rig;
+  const Handle clock = rig.open();
+  const OpenCycle cycle = open_cycle(clock, 10ms, 3ms, 1us);
+  ASSERT_EQ(cotime_cycle_wait(cycle.get(), nullptr), COTIME_UNTRUSTED);
+  rig.set(HostTime{10s});
+  cotime_tick tick{};
+  ASSERT_EQ(step_or_sleep(cycle, tick), COTIME_WAITING);
+  rig.advance(3ms);
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_ON_TIME);
+  EXPECT_EQ(tick.deadline_ns, 10'003'000'000);
 }
 
 TEST_F(Cycle, StartsAgainInANewEpochThatIsBehind) {

@@ -55,8 +55,7 @@ class Cycle {
     std::int64_t max_error;
   };
 
-  Cycle(Reader& reader, const Parameters& parameters)
-      : reader_(reader), parameters_(parameters), paced_(ns(reader.counter().now())) {}
+  Cycle(Reader& reader, const Parameters& parameters) : reader_(reader), parameters_(parameters) {}
 
   int step(Turn& turn, Punctuality punctuality, cotime_tick& tick) {
     if (std::exchange(turn.begun, 1) == 0) {
@@ -103,8 +102,9 @@ class Cycle {
     const cotime_reading& now = tick.woke = reader_.now();
     const std::int64_t period = parameters_.period;
     const bool same_epoch = now.epoch == epoch_.get();
-    const bool trusted = (!begun_.get() || (same_epoch && now.disruptions == disruptions_.get())) &&
-                         trusts(reader_, now, parameters_.max_error);
+    const bool disrupted = had_time_.get() && (!same_epoch || now.disruptions != disruptions_.get());
+    const bool good = trusts(reader_, now, parameters_.max_error);
+    const bool trusted = good && !disrupted;
     const std::int64_t last = same_epoch ? last_.get() : kNone;
     const std::int64_t past = (now.time_ns - parameters_.phase) % period;
     const std::int64_t newest = now.time_ns - past - (past < 0 ? period : 0);
@@ -115,8 +115,13 @@ class Cycle {
       // Ticks that were used up further ahead of a slow clock would be lacking once it is trusted again.
       if (tick.deadline_ns > newest + period || now.status == COTIME_UNSYNCED) tick.deadline_ns = 0;
       const std::int64_t paced = paced_.get();
+      if (paced == kNone) return {COTIME_UNTRUSTED, kNone, 0};
+      if (good) {  // Only a clock that stays untrusted is paced. This one can fire at its next tick.
+        tick = {.woke = now};
+        return {COTIME_UNTRUSTED, kNone, 0};
+      }
       const std::int64_t left = paced - ns(reader_.counter().now());
-      if (left > period) return {COTIME_UNTRUSTED, paced, -period};  // The counter has jumped back.
+      if (left > period) return {COTIME_UNTRUSTED, kNone, 0};  // The counter has jumped back.
       return {left > 0 ? int{COTIME_WAITING} : COTIME_UNTRUSTED, paced, left};
     }
     const std::int64_t next = next_.get();
@@ -131,17 +136,18 @@ class Cycle {
     const std::int64_t period = parameters_.period;
     if (tick.woke.epoch != epoch_.get()) last_.set(kNone);
     if (ahead.result == COTIME_UNTRUSTED) {
-      const bool keeps_pace = begun_.get() && next_.get() == kNone && ahead.left > -period;
+      const bool keeps_pace = ahead.aim != kNone && ahead.left > -period;
       paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
       next_.set(kNone);
       if (tick.deadline_ns != 0) last_.set(tick.deadline_ns);
     } else {
+      paced_.set(kNone);
       next_.set(std::max(last_.get(), tick.deadline_ns) + period);
       if (ahead.result != COTIME_WAITING) last_.set(tick.deadline_ns);
     }
     epoch_.set(tick.woke.epoch);
     disruptions_.set(tick.woke.disruptions);
-    begun_.set(true);
+    if (tick.woke.status != COTIME_UNSYNCED) had_time_.set(true);
   }
 
   Reader& reader_;
@@ -149,12 +155,12 @@ class Cycle {
 
   // One cache line, so that a claim fetches no other.
   alignas(64) Hold hold_;
-  Hint<std::int64_t> last_{kNone};  // The deadline of the last tick given out.
-  Hint<std::int64_t> next_{kNone};  // kNone until a trusted reading starts the schedule, or starts it again.
-  Hint<std::int64_t> paced_;        // On the counter: no UNTRUSTED tick comes before this.
-  Hint<std::uint64_t> epoch_;       // These two are as they were at the last tick or start, if it has begun.
+  Hint<std::int64_t> last_{kNone};   // The deadline of the last tick given out.
+  Hint<std::int64_t> next_{kNone};   // kNone until a trusted reading starts the schedule, or starts it again.
+  Hint<std::int64_t> paced_{kNone};  // On the counter: when a clock that stays untrusted is next told of.
+  Hint<std::uint64_t> epoch_;        // These two are as they were at the last tick or start.
   Hint<std::uint32_t> disruptions_;
-  Hint<bool> begun_;
+  Hint<bool> had_time_;  // The clock's first setting is no disruption.
 };
 
 }  // namespace
