@@ -1,7 +1,9 @@
-// Keeps every signal from the calling thread for a while. A thread that it starts meanwhile keeps that mask.
+// Keeps others' signals from the calling thread for a while. A thread that it starts meanwhile keeps that
+// mask.
 #pragma once
 
 #include <csignal>
+#include <initializer_list>
 
 namespace cotime {
 
@@ -10,7 +12,8 @@ class BlockedSignals {
   BlockedSignals() {
     sigset_t all;
     ::sigfillset(&all);
-    ::sigdelset(&all, SIGBUS);  // If it is blocked, a mapped file that was cut short kills the process.
+    // If one of these is blocked when the thread's own fault raises it, the kernel kills the process.
+    for (const int fault : {SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP}) ::sigdelset(&all, fault);
     ::pthread_sigmask(SIG_BLOCK, &all, &usual_);
   }
   BlockedSignals(const BlockedSignals&) = delete;

@@ -23,6 +23,8 @@ constexpr Nanos kMostLateness = 700us;
 constexpr Nanos kLeastLateness = 2us;  // Below this the steps would round to nothing.
 // Only a sleep shows how late wake-ups are now. A quarter of the 200 ms that RealtimeKit allows without one.
 constexpr Nanos kStale = 50ms;
+// After that, the soonest of so many is the new median. One alone is too often disturbed.
+constexpr int kTrials = 3;
 // Several margins' worth. A clock that still has not got there is holding, and may for long.
 constexpr std::uint64_t kMostSpins = 200'000;
 
@@ -40,19 +42,22 @@ Nanos follow_quantile(Nanos estimate, Nanos sample, int odds) {
 bool WakeUps::stale(RawTime now) const { return !learned_ || std::chrono::abs(now - *learned_) > kStale; }
 
 void WakeUps::learn(Nanos lateness, RawTime now) {
+  if (stale(now)) {
+    trials_ = kTrials;
+    median_ = kMostLateness;
+  }
   if (lateness <= kMostLateness) {
     lateness = std::max(lateness, kLeastLateness);
-    median_ = stale(now) ? lateness : follow_quantile(median_, lateness, 2);
+    median_ = trials_ > 0 ? std::min(median_, lateness) : follow_quantile(median_, lateness, 2);
     margin_ = follow_quantile(margin_, lateness, 200);
-    soonest_ = std::min(soonest_, lateness);
+    trials_ = std::max(trials_ - 1, 0);
   }
   learned_ = now;
 }
 
 Nanos WakeUps::lead(Nanos span, Punctuality punctuality, RawTime now) const {
-  // With no recent sleep to go by, hope for the best. That leads to one, if any wake-up could be in time.
-  const Nanos best = learned_ ? soonest_ : Nanos::zero();
-  const Nanos usual = stale(now) ? best : median_;
+  // With no recent sleep to go by, hope for the best. That leads to one.
+  const Nanos usual = stale(now) || trials_ > 0 ? Nanos::zero() : median_;
   if (punctuality == Punctuality::kBackup) return usual;
   // A short wait gives up part of its margin to sleep for a third of its length, but never so much that a
   // usual wake-up would be late.

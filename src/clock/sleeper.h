@@ -31,7 +31,7 @@ class WakeUps {
 
   Nanos median_ = std::chrono::microseconds{50};
   Nanos margin_ = 4 * median_;  // One wake-up in 200 is later.
-  Nanos soonest_ = median_;     // Of all. It starts low, in case the first are all disturbed.
+  int trials_ = 0;              // How many more wake-ups a new median still needs.
   std::optional<RawTime> learned_;
 };
 

@@ -8,6 +8,7 @@
 #include <random>
 #include <thread>
 
+#include "clock/confinement.h"
 #include "clock/rig.h"
 #include "clock/sleeper.h"
 
@@ -105,6 +106,17 @@ TEST_F(Wait, EndsOnOneSignalAndLeavesTheMaskAsItWas) {
   sigset_t mask;
   ::pthread_sigmask(SIG_BLOCK, nullptr, &mask);
   EXPECT_EQ(::sigismember(&mask, SIGUSR1), 0);
+}
+
+// The kernel kills a thread whose own fault raises a blocked signal, as when a filter traps a read's call.
+TEST(BlockedSignals, LeaveAThreadItsOwnFaults) {
+  const int result = in_child([] {
+    static_cast<void>(std::signal(SIGSYS, [](int) { ::_exit(0); }));
+    filter_calls({SYS_getppid}, SECCOMP_RET_TRAP, SECCOMP_RET_ALLOW);
+    const BlockedSignals between_slices;
+    return ::getppid() > 0 ? 1 : 2;
+  });
+  EXPECT_EQ(result, 0);
 }
 
 TEST_F(Wait, DoesNotSpinForEverOnAClockThatHolds) {
@@ -215,8 +227,26 @@ TEST(WakeUps, AWaitThatWakeUpsNoLongerAllowIsTriedAgainAfter50Ms) {
   EXPECT_TRUE(sleeps(125us, 51ms));
   wake_ups.learn(30us, RawTime{52ms});
   EXPECT_TRUE(sleeps(125us, 53ms));
-  // No wake-up has ever been prompt enough for this one, so a try would only make it late.
-  EXPECT_FALSE(sleeps(50us, 1h));
+}
+
+TEST(WakeUps, OneLateWakeUpDecidesNothing) {
+  WakeUps wake_ups;
+  const auto sleeps = [&](Nanos now) {
+    return 80us - wake_ups.lead(80us, Punctuality::kExact, RawTime{now}) >= kShortestSleep;
+  };
+  for (const Nanos start : {0ms, 100ms}) {
+    wake_ups.learn(300us, RawTime{start});
+    EXPECT_TRUE(sleeps(start + 1ms));
+    for (int wake = 0; wake < 2; ++wake) wake_ups.learn(10us, RawTime{start + 1ms});
+    EXPECT_TRUE(sleeps(start + 2ms));
+  }
+}
+
+TEST(WakeUps, AThreadThatHasOnlyWokenLateStillTriesAgain) {
+  WakeUps wake_ups;
+  for (int wake = 0; wake < 100; ++wake) wake_ups.learn(60us, {});
+  EXPECT_LT(80us - wake_ups.lead(80us, Punctuality::kExact, RawTime{50ms}), kShortestSleep);
+  EXPECT_GE(80us - wake_ups.lead(80us, Punctuality::kExact, RawTime{51ms}), kShortestSleep);
 }
 
 }  // namespace
