@@ -12,6 +12,9 @@ PREFIX = Path(os.environ.get("COTIME_PREFIX", SOURCE / "build")).resolve()
 WITNESS = PREFIX / "tests/witness"
 PACKAGES = PREFIX / "packages"
 LIBRARIES = "usr/lib/x86_64-linux-gnu"
+# The environment of a Python program that imports cotime.
+WITH_BINDING = os.environ | {"PYTHONPATH": str(PREFIX / "lib/python3/dist-packages"),
+                             "LD_LIBRARY_PATH": str(PREFIX / "lib")}
 
 
 def run(*command, expect=0, **options):

@@ -42,6 +42,8 @@ PyObject* wait_until(PyObject* self, PyObject* arguments, PyObject* keywords) {
   if (wait.tolerance_ns < 0 || wait.max_error_ns < 0) return raise(-EINVAL);
 
   const Handle clock = Clock::of(self);
+  Verdict verdict = Verdict::for_wake();
+  if (!verdict.ready()) return nullptr;
   cotime_reading reading{};
   const auto step = [&](cotime_clock* handle) {
     reading = cotime_now(handle);
@@ -57,7 +59,7 @@ PyObject* wait_until(PyObject* self, PyObject* arguments, PyObject* keywords) {
     // Getting the interpreter back can take milliseconds, so the verdict is that of a reading after it.
     if (result == COTIME_ON_TIME || result == COTIME_LATE) result = step(clock.get());
   }
-  return result >= 0 || result == -EINTR ? wake_of(result, reading) : raise(result);
+  return result >= 0 || result == -EINTR ? verdict.wake(result, reading) : raise(result);
 }
 
 template <int (*kCall)(cotime_clock*, const cotime_reading*, cotime_reading*)>

@@ -8,6 +8,10 @@ struct OpenCycle {
   Handle clock;
   std::shared_ptr<cotime_cycle> cycle;  // Shared, so that close() cannot pull it from under a wait.
   cotime_wait limits{};
+  // Outlasts close(), so that the threads which still wait are not left behind a tick that is held.
+  std::weak_ptr<cotime_cycle> awaited = cycle;
+
+  void give_back() const { cotime_cycle_done(awaited.lock().get()); }
 };
 using Cycle = Holder<OpenCycle>;
 
@@ -16,32 +20,37 @@ PyTypeObject* cycle_type = nullptr;
 template <int (*kWait)(cotime_cycle*, cotime_tick*)>
 PyObject* wait(PyObject* self, PyObject* /*unused*/) {
   const OpenCycle open = Cycle::of(self);
+  open.give_back();
   if (!open.cycle) return PyErr_Format(PyExc_ValueError, "the cycle is closed");
+  Verdict verdict = Verdict::for_tick();
+  if (!verdict.ready()) return nullptr;
   cotime_tick tick{};
   int result = unlocked(open.clock, [&](cotime_clock* /*clock*/) { return kWait(open.cycle.get(), &tick); });
   // Getting the interpreter back can take milliseconds, so the verdict is that of a reading after it. The
   // first step only notes the tick's disruptions and epoch.
   if (result == COTIME_ON_TIME || result == COTIME_LATE) {
-    cotime_wait verdict = open.limits;
-    verdict.deadline_ns = tick.deadline_ns;
-    cotime_wait_step(open.clock.get(), &verdict, &tick.woke);
+    cotime_wait last_look = open.limits;
+    last_look.deadline_ns = tick.deadline_ns;
+    cotime_wait_step(open.clock.get(), &last_look, &tick.woke);
     for (result = COTIME_WAITING; result == COTIME_WAITING;) {
       tick.woke = cotime_now(open.clock.get());
-      result = cotime_wait_step(open.clock.get(), &verdict, &tick.woke);
+      result = cotime_wait_step(open.clock.get(), &last_look, &tick.woke);
     }
   }
-  return result >= 0 || result == -EINTR ? tick_of(result, tick) : raise(result);
+  return result >= 0 || result == -EINTR ? verdict.tick(result, tick) : raise(result);
 }
 
 PyObject* done(PyObject* self, PyObject* /*unused*/) {
-  cotime_cycle_done(Cycle::of(self).cycle.get());
+  Cycle::of(self).give_back();
   Py_RETURN_NONE;
 }
 
-// Threads that still wait must not be left behind a tick that nobody can give back.
-PyObject* close(PyObject* self, PyObject* arguments) {
-  cotime_cycle_done(Cycle::of(self).cycle.get());
-  return Cycle::close(self, arguments);
+PyObject* close(PyObject* self, PyObject* /*arguments*/) {
+  OpenCycle& open = Cycle::of(self);
+  open.give_back();
+  open.cycle.reset();
+  open.clock.reset();
+  Py_RETURN_NONE;
 }
 
 }  // namespace

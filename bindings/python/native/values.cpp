@@ -40,18 +40,41 @@ bool list_members(PyObject* enumeration, std::span<PyObject*> members) {
 // A named tuple's own constructor is Python code, and would take most of a read's time. Takes the items over.
 template <class... Items>
 PyObject* named_tuple(PyObject* type, Items... items) {
-  auto* const tuple_type = reinterpret_cast<PyTypeObject*>(type);
-  PyObject* const tuple =
-      (... && (items != nullptr)) ? PyType_GenericAlloc(tuple_type, sizeof...(items)) : nullptr;
+  const std::array owned{own(items)...};
+  if ((... || (items == nullptr))) return nullptr;
+  const Owned plain = own(PyTuple_Pack(sizeof...(items), items...));
+  const Owned arguments = own(plain ? PyTuple_Pack(1, plain.get()) : nullptr);
+  return arguments ? PyTuple_Type.tp_new(reinterpret_cast<PyTypeObject*>(type), arguments.get(), nullptr)
+                   : nullptr;
+}
+
+PyObject* none() { return Py_NewRef(Py_None); }
+
+// The collector does not know of it, so nobody else can get hold of it before it is filled in.
+Owned hidden(PyObject* tuple) {
+  if (tuple != nullptr) PyObject_GC_UnTrack(tuple);
+  return own(tuple);
+}
+
+// Takes the items over, and gives the tuple up.
+template <class... Items>
+PyObject* filled(Owned& tuple, Items... items) {
   Py_ssize_t place = 0;
+  bool whole = true;
   for (PyObject* item : {items...}) {
-    if (tuple == nullptr) {
-      Py_XDECREF(item);
-    } else {
-      PyTuple_SET_ITEM(tuple, place++, item);
-    }
+    whole = item != nullptr && PyTuple_SetItem(tuple.get(), place++, item) == 0 && whole;
   }
-  return tuple;
+  return whole ? tuple.release() : nullptr;
+}
+
+// Calls `make` with the fields of a Reading.
+template <class Make>
+PyObject* with_fields(const cotime_reading& reading, Make make) {
+  const auto index = static_cast<std::size_t>(reading.status);
+  PyObject* const status = index < classes.statuses.size() ? Py_NewRef(classes.statuses[index])
+                                                           : member(classes.status, reading.status);
+  return make(PyLong_FromLong(reading.time_ns), PyLong_FromLong(reading.error_ns), status,
+              PyLong_FromUnsignedLong(reading.disruptions), PyLong_FromUnsignedLong(reading.epoch));
 }
 
 }  // namespace
@@ -71,12 +94,7 @@ bool import_values() {
 }
 
 PyObject* to_python(const cotime_reading& reading) {
-  const auto index = static_cast<std::size_t>(reading.status);
-  PyObject* const status = index < classes.statuses.size() ? Py_NewRef(classes.statuses[index])
-                                                           : member(classes.status, reading.status);
-  return named_tuple(classes.reading, PyLong_FromLong(reading.time_ns), PyLong_FromLong(reading.error_ns),
-                     status, PyLong_FromUnsignedLong(reading.disruptions),
-                     PyLong_FromUnsignedLong(reading.epoch));
+  return with_fields(reading, [](auto... fields) { return named_tuple(classes.reading, fields...); });
 }
 
 PyObject* to_python(const cotime_standing& standing) {
@@ -87,13 +105,28 @@ PyObject* to_python(const cotime_standing& standing) {
                                standing.steps, standing.breaches);
 }
 
-PyObject* wake_of(int outcome, const cotime_reading& reading) {
-  return named_tuple(classes.wake, outcome_of(outcome), to_python(reading));
+Verdict::Verdict(PyObject* blank)
+    : result_(hidden(blank)),
+      reading_(
+          hidden(result_ ? named_tuple(classes.reading, none(), none(), none(), none(), none()) : nullptr)) {}
+
+Verdict Verdict::for_wake() { return Verdict(named_tuple(classes.wake, none(), none())); }
+Verdict Verdict::for_tick() { return Verdict(named_tuple(classes.tick, none(), none(), none(), none())); }
+
+// From Python 3.12 an allocation only schedules the collection, and this is the call that runs it.
+bool Verdict::ready() const { return reading_ && PyErr_CheckSignals() == 0; }
+
+PyObject* Verdict::reading_of(const cotime_reading& reading) {
+  return with_fields(reading, [this](auto... fields) { return filled(reading_, fields...); });
 }
 
-PyObject* tick_of(int outcome, const cotime_tick& tick) {
-  return named_tuple(classes.tick, outcome_of(outcome), PyLong_FromLong(tick.deadline_ns),
-                     PyLong_FromUnsignedLong(tick.missed), to_python(tick.woke));
+PyObject* Verdict::wake(int outcome, const cotime_reading& reading) {
+  return filled(result_, outcome_of(outcome), reading_of(reading));
+}
+
+PyObject* Verdict::tick(int outcome, const cotime_tick& given) {
+  return filled(result_, outcome_of(outcome), PyLong_FromLong(given.deadline_ns),
+                PyLong_FromUnsignedLong(given.missed), reading_of(given.woke));
 }
 
 PyObject* notice_of(int reason, const cotime_reading& reading, std::int64_t synced_until_ns) {

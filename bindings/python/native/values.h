@@ -20,9 +20,28 @@ using Owned = std::unique_ptr<PyObject, void (*)(PyObject*)>;
 
 [[nodiscard]] PyObject* to_python(const cotime_reading& reading);
 [[nodiscard]] PyObject* to_python(const cotime_standing& standing);
-[[nodiscard]] PyObject* wake_of(int outcome, const cotime_reading& reading);
-[[nodiscard]] PyObject* tick_of(int outcome, const cotime_tick& tick);
 [[nodiscard]] PyObject* notice_of(int reason, const cotime_reading& reading, std::int64_t synced_until_ns);
+
+// The result of one wait. Its tuples are made beforehand, since making one can set off a garbage collection,
+// which would come between the verdict and the caller.
+class Verdict {
+ public:
+  [[nodiscard]] static Verdict for_wake();
+  [[nodiscard]] static Verdict for_tick();
+
+  // Call it before the wait. False means that Python has an exception set.
+  [[nodiscard]] bool ready() const;
+
+  [[nodiscard]] PyObject* wake(int outcome, const cotime_reading& reading);
+  [[nodiscard]] PyObject* tick(int outcome, const cotime_tick& given);
+
+ private:
+  explicit Verdict(PyObject* blank);
+  [[nodiscard]] PyObject* reading_of(const cotime_reading& reading);
+
+  Owned result_;
+  Owned reading_;
+};
 
 // Sets the OSError for a negative result of libcotime, and returns null.
 PyObject* raise(int result, PyObject* path = nullptr);

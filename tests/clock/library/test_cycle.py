@@ -1,15 +1,20 @@
 """cotime.Cycle, on a real agent's clock."""
 
+import contextlib
+import gc
 import signal
 import sys
 import threading
 import time
 from itertools import pairwise
+from pathlib import Path
 
 import pytest
 from cotime import UNBOUNDED, Outcome
+from rig import wait_for
 
 MS = 1_000_000
+PPOLL = "271 "
 
 
 def test_two_threads_share_the_ticks_and_may_end_with_one_in_hand(clock):
@@ -54,6 +59,45 @@ def test_a_tick_is_late_if_the_interpreter_was_busy(clock):
     stop.set()
     busy.join()
     assert Outcome.LATE in outcomes
+
+
+@pytest.mark.parametrize("kind", ["cycle", "wait_until"])
+def test_no_garbage_collection_comes_between_the_verdict_and_the_caller(clock, kind):
+    def note(phase, _):
+        began[0] = clock.now().time_ns
+
+    def wait():
+        return cycle.wait() if kind == "cycle" else clock.wait_until(0, 0, UNBOUNDED)
+
+    began, kept, thresholds = [0], [], gc.get_threshold()
+    cycle = clock.cycle(MS // 10, 0, MS, UNBOUNDED)
+    gc.callbacks.append(note)
+    gc.set_threshold(1)
+    try:
+        for _ in range(200):
+            kept.append(wait())
+            assert began[0] <= kept[-1].reading.time_ns
+    finally:
+        gc.set_threshold(*thresholds)
+        gc.callbacks.remove(note)
+    assert began[0] > kept[0].reading.time_ns
+
+
+@pytest.mark.parametrize("way", ["done", "close", "wait"])
+def test_a_tick_can_be_given_back_after_another_thread_has_closed_the_cycle(clock, way):
+    cycle = clock.cycle(MS, 0, MS, UNBOUNDED)
+    cycle.wait()
+    backup = threading.Thread(target=cycle.back_up, daemon=True)
+    backup.start()
+    wait_for(lambda: Path(f"/proc/self/task/{backup.native_id}/syscall").read_text().startswith(PPOLL), 10,
+             "waiting backup")
+    closer = threading.Thread(target=cycle.close)
+    closer.start()
+    closer.join()
+    with contextlib.suppress(ValueError):
+        getattr(cycle, way)()
+    backup.join(10)
+    assert not backup.is_alive()
 
 
 def test_a_signal_ends_the_wait(clock):

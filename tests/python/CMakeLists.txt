@@ -1,0 +1,2 @@
+cotime_pytest(newest long)
+cotime_pytest(signals long)
