@@ -28,7 +28,9 @@ int main(int argc, char** argv) {
     return 2;
   }
   cotime_clock* clock = NULL;
-  const int failure = cotime_open(NULL, &clock);
+  cotime_cycle* converter = NULL; /* Stands in for one that has a sample every 20 us. */
+  int failure = cotime_open(NULL, &clock);
+  if (failure == 0) failure = cotime_cycle_open(clock, kPeriodNs, 0, kPeriodNs, COTIME_UNBOUNDED, &converter);
   if (failure != 0) {
     (void)fprintf(stderr, "sampler: %s\n", cotime_strerror(failure));
     return 3;
@@ -36,14 +38,13 @@ int main(int argc, char** argv) {
   cotime_stamp stamps[kBlock];
   cotime_reading readings[kBlock];
   for (long blocks = (long)(seconds * kBlocksPerSecond); blocks > 0; --blocks) {
-    const int64_t start = (cotime_now(clock).time_ns / kPeriodNs + 1) * kPeriodNs;
     for (int i = 0; i < kBlock; ++i) {
-      /* Stands in for a converter that queues a sample every 20 us. */
-      cotime_wait_until(clock, start + (int64_t)i * kPeriodNs, kPeriodNs, COTIME_UNBOUNDED, NULL);
+      cotime_cycle_wait(converter, NULL);
       stamps[i] = cotime_stamp_now(clock);
     }
     cotime_convert(clock, stamps, kBlock, readings);
     report(readings);
   }
+  cotime_cycle_close(converter);
   cotime_close(clock);
 }

@@ -53,11 +53,13 @@ Finding check_host_clock(const json& survey) {
             "no bound of 1 us is asked for; the host's system clock is " + host_clock_text(clock)};
   std::vector<Problem> problems;
   if (clock.at("limit") == "suspended") {
-    problems.push_back({fmt::format("the host's system clock has stepped or broken steering_limit_ppm = "
-                                    "{:g}, so UTC and TAI are not SYNCED",
-                                    clock.value("steering_limit_ppm", 0.0)),
-                        "On the host, make the time daemon gentler (chrony: maxslewrate, no makestep), or "
-                        "raise steering_limit_ppm."});
+    problems.push_back(
+        {fmt::format("the host's system clock has stepped or broken steering_limit_ppm = "
+                     "{:g}, so UTC and TAI are not SYNCED",
+                     clock.value("steering_limit_ppm", 0.0)),
+         "On the host, keep the time daemon from stepping the clock (chrony: no makestep). With the "
+         "reference raw, also keep its slews under half of steering_limit_ppm (chrony: "
+         "maxslewrate), or raise that limit."});
   }
   if (clock.at("synchronized") == false) {
     problems.push_back(

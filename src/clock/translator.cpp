@@ -33,13 +33,8 @@ Int128 even_time(const Segment& segment, HostTime time) {
          static_cast<std::int64_t>(segment.rate * real(time - segment.from));
 }
 
-// A second is inserted when midnight is first reached, and deleted a second before.
-std::int64_t leap_instant(const Calendar& calendar) {
-  return (calendar.leap_at + std::min(calendar.leap, 0s)).count();
-}
-
 bool has_leapt(const Calendar& calendar, Int128 even) {
-  return calendar.leap != 0s && even >= leap_instant(calendar);
+  return calendar.leap != 0s && even >= calendar.instant().count();
 }
 
 Int128 on_scale(Scale scale, const Calendar& calendar, Int128 even) {
@@ -51,7 +46,7 @@ Int128 on_scale(Scale scale, const Calendar& calendar, Int128 even) {
 Int128 off_scale(Scale scale, const Calendar& calendar, Int128 time) {
   if (scale == Scale::kTai) return time - calendar.tai_offset.count() * kSecond;
   if (!has_leapt(calendar, time)) return time;
-  return std::max<Int128>(time + calendar.leap.count() * kSecond, leap_instant(calendar));
+  return std::max<Int128>(time + calendar.leap.count() * kSecond, calendar.instant().count());
 }
 
 double bound_after(const Segment& segment, double age) {
@@ -82,9 +77,9 @@ cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
 
 }  // namespace
 
-Translator::Translator(const transport::TranslationPage& page, Scale scale)
+Translator::Translator(const transport::TranslationPage& page, Scale scale, Watch watch)
     : page_(page), scale_(scale), latest_(page.latest()), open_{latest_ ? latest_->segment : Segment{}} {
-  if (latest_ && latest_->limit != records::SteeringLimit::kInForce)
+  if (latest_ && (watch == Watch::kLapsed || latest_->limit != records::SteeringLimit::kInForce))
     open_.unbroken_until = open_.segment.until + records::kLongestUnwatched;
 }
 
@@ -146,7 +141,7 @@ int Translator::from_reference(const cotime_reading& reading, cotime_reading& re
   double error = bound(place, time, static_cast<double>(reading.error_ns));
   // The truth may lie on the other side of the leap.
   if (scale_ == Scale::kUtc && calendar.leap != 0s &&
-      std::abs(static_cast<double>(even - leap_instant(calendar))) <= error)
+      std::abs(static_cast<double>(even - calendar.instant().count())) <= error)
     error += kSecond;
   result = bounded(reading, on_scale(scale_, calendar, even), error);
   return 0;

@@ -15,11 +15,15 @@ namespace cotime::clock {
 
 enum class Scale : bool { kUtc, kTai };
 
+// Lapsed: the region is void or under an alarm, so a steering limit says nothing of the time since the last
+// look.
+enum class Watch : bool { kKept, kLapsed };
+
 // Meant for one call of the library. It reads each part of the page once at most, and only as much history as
 // it needs.
 class Translator {
  public:
-  Translator(const transport::TranslationPage& page, Scale scale);
+  Translator(const transport::TranslationPage& page, Scale scale, Watch watch = Watch::kKept);
 
   // Both return 0 or a negative errno, as cotime.h says, and leave `result` alone on failure.
   [[nodiscard]] int from_reference(const cotime_reading& reading, cotime_reading& result);

@@ -89,6 +89,8 @@ bool Responder::keep_house() {
     const Nanos period = publishing_period(crew_.options.mode == Mode::kPoll);
     if (const HostTime tick = rounds::next_multiple(now, period); crew_.published.exchange(tick) != tick)
       publish(now, standing);
+  } else {
+    crew_.system_clock.break_off(*port_table_);
   }
 
   DaemonReport report = server_.report();

@@ -96,9 +96,26 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
   return !first;
 }
 
+bool SystemClockModel::break_off() {
+  if (!last_) return false;
+  last_.reset();
+  translation_.segment.edge_error = kUnbounded;
+  translation_.segment.flags &= ~records::Segment::kLimited;
+  return true;
+}
+
+// A correction of the TAI offset can look like the leap. It is told apart by coming before midnight.
+bool SystemClockModel::has_leapt(const Look& look) const {
+  if (!last_ || calendar_.leap == 0s || look.tai_offset != calendar_.tai_offset + calendar_.leap)
+    return false;
+  const Nanos steered = rounded_up(kKernelSteering * real(look.after - last_->at) + last_->error);
+  const Nanos latest_unstepped = look.after.time_since_epoch() + last_->offset + steered;
+  return std::min(look.utc + calendar_.leap, latest_unstepped) >= calendar_.instant();
+}
+
 // False if the TAI offset has changed by anything but the announced leap.
 bool SystemClockModel::follow_calendar(const Look& look, const records::Calendar& announced) {
-  if (last_ && calendar_.leap != 0s && look.tai_offset == calendar_.tai_offset + calendar_.leap) {
+  if (has_leapt(look)) {
     // The leap stays in the calendar until no segment to come can hold a repeated second.
     if (last_->at.time_since_epoch() + last_->offset > calendar_.leap_at + 2s) {
       last_->offset -= calendar_.leap;

@@ -43,6 +43,10 @@ class SystemClockModel {
   // False until there are two looks on this timescale, since one gives no rate.
   [[nodiscard]] bool add(const Look& look, const KernelReport& kernel, std::uint64_t timescale);
 
+  // The reference is in doubt. Nothing is claimed past the last look, and the next look starts afresh. False
+  // if that was so already.
+  [[nodiscard]] bool break_off();
+
   [[nodiscard]] const records::Translation& translation() const { return translation_; }
 
   static constexpr Nanos kLimitSpan = std::chrono::seconds{10};
@@ -55,6 +59,7 @@ class SystemClockModel {
     double error = 0;
   };
 
+  [[nodiscard]] bool has_leapt(const Look& look) const;
   [[nodiscard]] bool follow_calendar(const Look& look, const records::Calendar& announced);
   [[nodiscard]] bool keeps_limit(const OffsetAt& point);
   void restart_proof(const OffsetAt& point);

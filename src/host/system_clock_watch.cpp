@@ -17,7 +17,10 @@ std::optional<double> limit_for(const Options& options) {
 
 SystemClockWatch::SystemClockWatch(const Options& options, const Reference& reference,
                                    platform::FaultPoints& faults)
-    : reference_(reference), clock_(faults.system_clock()), model_(limit_for(options)) {
+    : declared_ppm_(options.steering_limit_ppm),
+      reference_(reference),
+      clock_(faults.system_clock()),
+      model_(limit_for(options)) {
   tend();
 }
 
@@ -48,15 +51,26 @@ void SystemClockWatch::keep(HostTime now, const PortTable& port_table) {
   keeping_.clear(std::memory_order_release);
 }
 
+void SystemClockWatch::break_off(const PortTable& port_table) {
+  if (keeping_.test_and_set(std::memory_order_acquire)) return;
+  if (model_.break_off()) publish(port_table);
+  keeping_.clear(std::memory_order_release);
+}
+
 void SystemClockWatch::update(HostTime now, const PortTable& port_table) {
   if (std::chrono::abs(now - looked_) < kLookPeriod / 2) return;
   looked_ = now;
   const auto seen = look();
   kernel_ = kernel_news_.read().value_or(kernel_);
-  if (!seen || !model_.add(*seen, kernel_, reference_.timescale())) return;
-  const auto snapshot = transport::Snapshot<records::Translation>::of(model_.translation());
+  if (seen && model_.add(*seen, kernel_, reference_.timescale())) publish(port_table);
+}
+
+void SystemClockWatch::publish(const PortTable& port_table) {
+  records::Translation translation = model_.translation();
+  translation.steering_limit_ppm = declared_ppm_;  // The model's is 0 against the kernel's steered clocks.
+  const auto snapshot = transport::Snapshot<records::Translation>::of(translation);
   for (const Member& member : port_table.members)
-    member.region().translations.publish(snapshot, model_.translation().segment.from);
+    member.region().translations.publish(snapshot, translation.segment);
   translation_.store(snapshot);
 }
 

@@ -21,6 +21,9 @@ class SystemClockWatch {
   // call.
   void keep(HostTime now, const PortTable& port_table);
 
+  // In place of keep(), while the reference has an alarm.
+  void break_off(const PortTable& port_table);
+
   // For one other thread, now and then: passes on the kernel's report, and logs the alarms.
   void tend();
 
@@ -29,8 +32,10 @@ class SystemClockWatch {
 
  private:
   void update(HostTime now, const PortTable& port_table);
+  void publish(const PortTable& port_table);
   [[nodiscard]] std::optional<Look> look() const;
 
+  double declared_ppm_;
   const Reference& reference_;
   const platform::SystemClock& clock_;
   std::atomic_flag keeping_;  // While a responder is in keep(), the others leave it to that one.

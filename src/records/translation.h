@@ -2,6 +2,7 @@
 // the first spare word, and 0 must mean what held before it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <chrono>
 #include <cstdint>
@@ -20,6 +21,10 @@ struct Calendar {
   std::chrono::seconds leap{};        // 1 if a second is inserted, -1 if one is deleted, or 0.
   Nanos leap_at{};                    // The midnight in UTC that ends the leap's day.
 
+  // In UTC without the leap. A second is inserted when midnight is first reached, and deleted a second
+  // before.
+  [[nodiscard]] Nanos instant() const { return leap_at + std::min(leap, std::chrono::seconds{}); }
+
   friend bool operator==(const Calendar&, const Calendar&) = default;
 };
 
@@ -34,7 +39,8 @@ struct Segment {
   std::uint64_t timescale = 0;
   HostTime from{};
   HostTime until{};
-  // The same for segments that follow each other with no step or unwatched time between them.
+  // The same for segments that follow each other with no step or unwatched time between them. No time
+  // before it has a bound. It may lie after `from`, if the reference was set back.
   HostTime unbroken_since{};
   Nanos offset{};
   double rate = 0;

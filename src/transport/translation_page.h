@@ -3,6 +3,7 @@
 // The daemon keeps no state about it, so a restarted one carries on the history that it finds.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <atomic>
 #include <cstddef>
@@ -20,20 +21,28 @@ class alignas(4096) TranslationPage {
  public:
   static constexpr std::size_t kPastSegments = 27;
 
-  // `from` is the start of the snapshot's segment. The segment before it goes into the history.
-  void publish(const Snapshot<records::Translation>& snapshot, HostTime from) {
-    if (open_from_.load(std::memory_order_relaxed) != ns(from)) {
+  // `segment` is the snapshot's. The segment before it goes into the history.
+  void publish(const Snapshot<records::Translation>& snapshot, const records::Segment& segment) {
+    if (open_from_.load(std::memory_order_relaxed) != ns(segment.from)) {
       // One try only, since a guest could keep latest() going.
       if (const auto last = copies_[turn_.load(std::memory_order_relaxed) % 2].load().value()) {
         const std::uint64_t closed = closed_.load(std::memory_order_relaxed);
         past_[closed % kPastSegments].write(last->segment);
         closed_.store(closed + 1, std::memory_order_release);
+        doubtful_until_.store(ns(doubtful_until(last->segment, segment)), std::memory_order_relaxed);
       }
-      open_from_.store(ns(from), std::memory_order_relaxed);
+      open_from_.store(ns(segment.from), std::memory_order_relaxed);
     }
     // Two copies, so that a daemon that stops half-way leaves a whole one.
     const std::uint64_t turn = turn_.load(std::memory_order_relaxed) + 1;
-    copies_[turn % 2].store(snapshot);
+    const HostTime doubtful = host_time(doubtful_until_.load(std::memory_order_relaxed));
+    if (doubtful > std::max(segment.unbroken_since, HostTime{})) {
+      records::Translation later = snapshot.value().value_or(records::Translation{});
+      later.segment.unbroken_since = doubtful;
+      copies_[turn % 2].write(later);
+    } else {
+      copies_[turn % 2].store(snapshot);
+    }
     turn_.store(turn,
                 std::memory_order_release);  // Pairs with latest(): the copy and the history come first.
   }
@@ -58,9 +67,19 @@ class alignas(4096) TranslationPage {
   }
 
  private:
+  // A reference that was set back passes some times twice, and a reading does not say which time it means. So
+  // a fresh start claims nothing that an earlier segment may have claimed.
+  [[nodiscard]] static HostTime doubtful_until(const records::Segment& last, const records::Segment& next) {
+    if (last.timescale != next.timescale) return {};
+    const bool afresh = (next.flags & records::Segment::kFirst) != 0 || next.from < last.until;
+    const HostTime until = std::min(last.until, HostTime::max() - records::kLongestUnwatched);
+    return afresh ? std::max(last.unbroken_since, until + records::kLongestUnwatched) : last.unbroken_since;
+  }
+
   std::atomic<std::uint64_t> turn_;
   std::atomic<std::uint64_t> closed_;
   std::atomic<std::int64_t> open_from_;
+  std::atomic<std::int64_t> doubtful_until_;  // No segment from now on has a bound before this.
   std::array<Checksummed<records::Translation>, 2> copies_;
   std::array<Checksummed<records::Segment>, kPastSegments> past_;
 };

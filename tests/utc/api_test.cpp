@@ -19,7 +19,7 @@ records::Translation translation(HostTime from, std::uint64_t timescale = Rig::k
 }
 
 void publish(transport::TranslationPage& page, const records::Translation& translation) {
-  page.publish(transport::Snapshot<records::Translation>::of(translation), translation.segment.from);
+  page.publish(transport::Snapshot<records::Translation>::of(translation), translation.segment);
 }
 
 class Api : public testing::Test {

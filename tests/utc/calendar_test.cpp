@@ -50,6 +50,20 @@ TEST_P(Leap, ARepeatedSecondGivesTheFirstAndADeletedOneItsMoment) {
   });
 }
 
+TEST_P(Leap, IsNotMistakenForACorrectionOfTheTaiOffsetBeforeIt) {
+  for (const std::string at : {"1.003", "4.503"}) {
+    Rig early(kDeclared + event(GetParam() > 0 ? "at = 5\nleap = 'insert'" : "at = 5\nleap = 'delete'") +
+              event("at = " + at + "\ntai_offset_s = " + std::to_string(37 + GetParam())));
+    early.run_until(at == "1.003" ? 1020ms : 4520ms);
+    early.run_until(4900ms, [&] {
+      ASSERT_LE(early.miss(early.now), 100) << at;
+      ASSERT_LE(early.miss(early.now, Scale::kTai), 100) << at;
+    });
+    EXPECT_EQ(early.standing().tai_offset_s, 37 + GetParam()) << at;
+    EXPECT_EQ(early.standing().leap, GetParam()) << at;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Second, Leap, testing::Values(1, -1));
 
 TEST(TaiOffset, WhileItIsUnsetThereIsUtcButNoTai) {

@@ -33,11 +33,14 @@ class Rig {
   void look() {
     const Nanos half{std::uniform_int_distribution(25, 45)(random_)};
     const Nanos read = now + Nanos{std::uniform_int_distribution(-10, 10)(random_)};
-    const host::Look seen{HostTime{kUptime + now - half}, HostTime{kUptime + now + half}, truth.utc(read),
+    const host::Look seen{HostTime{kUptime + now - set_back - half},
+                          HostTime{kUptime + now - set_back + half}, truth.utc(read),
                           std::chrono::round<std::chrono::seconds>(truth.tai(read) - truth.utc(read))};
-    if (!model_->add(seen, {{1, 50us, 1us}, truth.calendar(now / 250ms * 250ms)}, timescale)) return;
-    page->publish(transport::Snapshot<records::Translation>::of(model_->translation()),
-                  model_->translation().segment.from);
+    if (model_->add(seen, {{1, 50us, 1us}, truth.calendar(now / 250ms * 250ms)}, timescale)) publish();
+  }
+
+  void raise_alarm() {
+    if (model_->break_off()) publish();
   }
 
   // Calls `between` at a random moment between each two looks.
@@ -93,10 +96,16 @@ class Rig {
  public:
   sim::HostSystemClock truth;
   Nanos now{};
+  Nanos set_back{};  // How far the reference is behind `now`.
   std::uint64_t timescale = kEpoch;
   std::unique_ptr<transport::TranslationPage> page = std::make_unique<transport::TranslationPage>();
 
  private:
+  void publish() {
+    page->publish(transport::Snapshot<records::Translation>::of(model_->translation()),
+                  model_->translation().segment);
+  }
+
   std::mt19937_64 random_;
   std::optional<host::SystemClockModel> model_;
 };

@@ -159,6 +159,50 @@ std::string drawn_steering(std::mt19937_64& random, bool keeps_limit) {
   return text;
 }
 
+TEST(Reference, AStretchThatCameTwiceHasNoBound) {
+  for (const bool restarted : {false, true}) {
+    Rig rig(kDeclared);
+    rig.run_until(5s);
+    rig.set_back = 800ms;
+    if (restarted) rig.restart_daemon();
+    rig.run_until(8s);
+    for (Nanos at = 4220ms; at < 5010ms; at += 10ms)
+      ASSERT_EQ(rig.translate(at).error_ns, COTIME_UNBOUNDED) << at.count() << restarted;
+    EXPECT_LE(rig.miss(4s), 100);
+    EXPECT_EQ(rig.translate(4s).status, COTIME_SYNCED);
+    EXPECT_NEAR(rig.translate(6s).time_ns - rig.truth.utc(6800ms).count(), 0, 100);
+    EXPECT_EQ(rig.translate(6s).status, COTIME_SYNCED);
+  }
+}
+
+TEST(Reference, AnAlarmEndsEveryClaimAtTheLastLook) {
+  Rig rig(kDeclared + event("at = 5.1\nstep_ns = 2000000000"));
+  rig.run_until(5s);
+  ASSERT_LT(rig.back(rig.truth.utc(5050ms)).error_ns, 1000);
+  rig.raise_alarm();
+  EXPECT_EQ(rig.back(rig.truth.utc(5050ms)).error_ns, COTIME_UNBOUNDED);
+  EXPECT_EQ(rig.translate(4990ms).status, COTIME_SYNCED);
+  rig.now = 5200ms;
+  rig.run_until(6s);
+  EXPECT_EQ(rig.translate(5150ms).error_ns, COTIME_UNBOUNDED);
+  EXPECT_EQ(rig.translate(6s).status, COTIME_SYNCED);
+  EXPECT_LE(rig.miss(6s), 100);
+}
+
+// What docs/utc.md says of chrony's maxslewrate.
+TEST(Advice, SlewsOfUnderHalfTheLimitKeepIt) {
+  for (const double ppm : {0.49, 0.9}) {
+    std::string slews;
+    for (int turn = 0; turn < 8; ++turn) {
+      slews += event(fmt::format("at = {}\nuntil = {}\nrate_ppm = {}", 2 * turn, 2 * turn + 2,
+                                 turn % 2 == 0 ? ppm : -ppm));
+    }
+    Rig rig(kDeclared + slews);
+    rig.run_until(16s);
+    EXPECT_EQ(rig.standing().breaches == 0, ppm < 0.5) << ppm;
+  }
+}
+
 TEST(DrawnSteering, NoTranslationIsWrongButJustAfterASurprise) {
   for (std::uint64_t seed = 0; seed < 150; ++seed) {
     std::mt19937_64 random(seed);

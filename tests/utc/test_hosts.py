@@ -1,13 +1,16 @@
 """Real daemons that are shown other hosts' clocks, each a line over this machine's CLOCK_MONOTONIC_RAW."""
 
+import itertools
 import os
 import subprocess
+import sys
+import threading
 import time
 from collections import namedtuple
 
 import pytest
 from plant import Plant
-from rig import PREFIX, cotime, wait_for
+from rig import PREFIX, WITH_BINDING, cotime, run, wait_for
 
 ON_TIME, SYNCED = 0, 2
 TAI_OFFSET_NS = 37 * 10**9
@@ -96,11 +99,49 @@ def test_any_steady_correction_is_served(plant, reference, ppm):
     wait_for(lambda: len(host.firings(host.start_example(0.3))) > 100, 20, "SYNCED TAI")
 
 
+@pytest.mark.parametrize("reference", ["raw", "tai"])
+def test_the_standing_gives_the_declared_limit(plant, reference):
+    host = Host(plant, "north", about_now(), reference=reference, limit=0.5)
+    assert wait_for(lambda: host.in_guest("press", "now").get("host_clock"), 10,
+                    "standing")["steering_limit_ppm"] == 0.5
+
+
+def test_no_deadline_has_a_bound_while_the_host_suspends(plant):
+    def bound_of_a_deadline():
+        program = ("import cotime, sys, time; "
+                   "print(cotime.Clock(sys.argv[1]).from_utc(time.time_ns() + 10**9).error_ns)")
+        return int(run(sys.executable, "-B", "-c", program, host.clock("press"), env=WITH_BINDING).stdout)
+
+    host = Host(plant, "north", about_now())
+    wait_for(lambda: bound_of_a_deadline() < 10**6, 10, "bound")
+    run(PREFIX / "bin/cotime-host", "--regions", host.regions, "--sleep-hook", "pre")
+    wait_for(lambda: bound_of_a_deadline() == 2**63 - 1, 5, "end of the bound")
+    run(PREFIX / "bin/cotime-host", "--regions", host.regions, "--sleep-hook", "post")
+    wait_for(lambda: bound_of_a_deadline() < 10**6, 10, "bound")
+
+
 def test_a_declared_limit_does_not_reach_the_guests_own_bound(plant):
     """In the guest's envelope, this one would widen the bound by a millisecond between rounds."""
     host = Host(plant, "north", about_now(), limit=100_000)
     now = wait_for(lambda: (now := host.in_guest("press", "now"))["status"] == "SYNCED" and now, 10, "SYNCED")
     assert now["utc_status"] == "HOLDOVER"
+
+
+def test_the_sampler_example_goes_on_in_a_new_epoch_that_is_behind(plant):
+    host = Host(plant, "north", about_now(), raw_offset=3600 * 10**9)
+    host.kill(host.daemon)
+    host.launch("south", raw_offset=0)
+    wait_for(lambda: host.in_guest("press", "status")["needs_new_epoch"], 10, "wait for consent")
+    sampler = host.start(PREFIX / "examples/sampler", 1e6, stdout=subprocess.PIPE,
+                         env=os.environ | {"COTIME_CLOCK": str(host.clock("press"))})
+    first = int(sampler.stdout.readline().split()[0])
+    cotime("new-epoch", "--clock", host.clock("press"))
+    deadline = threading.Timer(20, sampler.kill)
+    deadline.start()
+    behind = (line for line in sampler.stdout if int(line.split()[0]) < first)
+    blocks = list(itertools.islice(behind, 100))
+    deadline.cancel()
+    assert len(blocks) == 100
 
 
 def test_a_guest_that_waits_for_a_new_epoch_has_no_utc(plant):

@@ -51,7 +51,7 @@ void Translations::look(Nanos at) {
                         std::chrono::round<std::chrono::seconds>(clock_.tai(read) - clock_.utc(read))};
   if (!model_->add(seen, {.calendar = clock_.calendar(reported)}, timescale_)) return;
   const records::Translation& translation = model_->translation();
-  page_.publish(transport::Snapshot<records::Translation>::of(translation), translation.segment.from);
+  page_.publish(transport::Snapshot<records::Translation>::of(translation), translation.segment);
 }
 
 }  // namespace cotime::sim
