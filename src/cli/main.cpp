@@ -1,12 +1,14 @@
 // cotime: the operator's tool.
 #include <string_view>
 
-#include "base/errors.h"
 #include "cli/commands.h"
+#include "platform/lost_pages.h"
+#include "platform/program.h"
 
 int main(int argc, char** argv) {
   using namespace cotime::cli;
-  return cotime::exit_code_of("cotime", [&] {
+  cotime::platform::survive_lost_pages();  // Any guest can cut its region short.
+  return cotime::platform::run_program("cotime", [&] {
     if (argc > 1 && std::string_view(argv[1]) == "sim") become_simulator(argv + 1);
     return Command::main(argc, argv, [](Command& tool) {
       add_status_command(tool);

@@ -6,6 +6,7 @@
 #include "guest/agent.h"
 #include "guest/counter_watch.h"
 #include "guest/watchdog.h"
+#include "platform/program.h"
 #include "platform/socket_address.h"
 #include "transport/regions.h"
 
@@ -159,5 +160,6 @@ int run(int argc, const char* const* argv) {
 }  // namespace cotime::guest
 
 int main(int argc, char** argv) {
-  return cotime::exit_code_of("cotime-guest", [&] { return cotime::guest::run(argc, argv); });
+  cotime::platform::ignore_inherited_umask();
+  return cotime::platform::run_program("cotime-guest", [&] { return cotime::guest::run(argc, argv); });
 }

@@ -5,6 +5,7 @@
 #include "host/metrics.h"
 #include "host/reference.h"
 #include "host/sleep_hook.h"
+#include "platform/program.h"
 #include "platform/scheduling.h"
 
 namespace cotime::host {
@@ -69,5 +70,6 @@ int run(int argc, const char* const* argv) {
 }  // namespace cotime::host
 
 int main(int argc, char** argv) {
-  return cotime::exit_code_of("cotime-host", [&] { return cotime::host::run(argc, argv); });
+  cotime::platform::ignore_inherited_umask();
+  return cotime::platform::run_program("cotime-host", [&] { return cotime::host::run(argc, argv); });
 }

@@ -1,0 +1,16 @@
+// What every program does about the state that it inherits from whoever starts it.
+#pragma once
+
+#include <functional>
+
+namespace cotime::platform {
+
+// For main(). As exit_code_of(), but no file that `body` opens becomes a standard descriptor, and output that
+// cannot be written is a failure.
+[[nodiscard]] int run_program(const char* program, const std::function<int()>& body) noexcept;
+
+// For a program all of whose files are its own: only its user may write them, and others may read those that
+// are not made private.
+void ignore_inherited_umask();
+
+}  // namespace cotime::platform
