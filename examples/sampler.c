@@ -21,6 +21,16 @@ static void report(const cotime_reading* readings) {
          widest, synced);
 }
 
+static void take_block(cotime_clock* clock, cotime_cycle* converter, cotime_stamp* stamps) {
+  cotime_cycle_wait(converter, NULL); /* Passes over what came while the last block was reported. */
+  for (int taken = 0; taken < kBlock;) {
+    cotime_tick tick;
+    cotime_cycle_wait(converter, &tick);
+    for (uint64_t queued = tick.missed + 1; queued > 0 && taken < kBlock; --queued)
+      stamps[taken++] = cotime_stamp_now(clock);
+  }
+}
+
 int main(int argc, char** argv) {
   const double seconds = argc > 1 ? strtod(argv[1], NULL) : 1;
   if (argc > 2 || !(seconds > 0 && seconds < 1e9)) {
@@ -28,7 +38,7 @@ int main(int argc, char** argv) {
     return 2;
   }
   cotime_clock* clock = NULL;
-  cotime_cycle* converter = NULL; /* Stands in for one that has a sample every 20 us. */
+  cotime_cycle* converter = NULL; /* Stands in for one that queues a sample every 20 us. */
   int failure = cotime_open(NULL, &clock);
   if (failure == 0) failure = cotime_cycle_open(clock, kPeriodNs, 0, kPeriodNs, COTIME_UNBOUNDED, &converter);
   if (failure != 0) {
@@ -38,10 +48,7 @@ int main(int argc, char** argv) {
   cotime_stamp stamps[kBlock];
   cotime_reading readings[kBlock];
   for (long blocks = (long)(seconds * kBlocksPerSecond); blocks > 0; --blocks) {
-    for (int i = 0; i < kBlock; ++i) {
-      cotime_cycle_wait(converter, NULL);
-      stamps[i] = cotime_stamp_now(clock);
-    }
+    take_block(clock, converter, stamps);
     cotime_convert(clock, stamps, kBlock, readings);
     report(readings);
   }

@@ -2,7 +2,7 @@ find_package(GTest REQUIRED)
 find_package(rapidcheck REQUIRED)
 
 add_custom_target(unit_tests)
-set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEs -p no:cacheprovider -p plant)
+set(COTIME_PYTEST /usr/bin/python3 -B -m pytest -rfEsxX -p no:cacheprovider -p plant -p prerequisites)
 
 # These are labelled `long` as well as by their kind, so that the default run is short on two cores. Each promise
 # keeps a test in that run: see docs/development.md.
@@ -45,6 +45,10 @@ function(cotime_test name)
   add_dependencies(unit_tests ${name}_test)
   # Two cores, or threads would seldom race.
   cotime_check(${name} unit PROCESSORS 2 COMMAND $<TARGET_FILE:${name}_test> PROPERTIES TIMEOUT 900)
+  # CI's machine has every prerequisite. Only a sanitizer's own workings excuse a test there.
+  if(DEFINED ENV{CI} AND NOT COTIME_SANITIZE)
+    set_tests_properties(${name} PROPERTIES FAIL_REGULAR_EXPRESSION "  SKIPPED ")
+  endif()
 endfunction()
 
 # cotime_pytest(name label [PROCESSORS count] [properties...]) runs this folder's test_<name>.py, by default on

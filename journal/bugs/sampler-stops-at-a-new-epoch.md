@@ -7,6 +7,6 @@
 **Cause.** It worked out a block's 250 deadlines from one reading, and ignored what the waits returned. The rest of the block lay an hour ahead.
 
 **Fix.** It is paced by a cycle, which starts again in a new epoch. Checking each wait's result would not do, since the epoch can change between two waits.
-A sampler that is held up now misses ticks, as a converter would, where it used to stamp the late samples in a burst.
+Our first version took one sample a tick, and on a busy machine lost at least 13 in every block. It now takes the missed ones too, as from a converter's queue.
 
 **Test.** `test_the_sampler_example_goes_on_in_a_new_epoch_that_is_behind`, in tests/utc/test_hosts.py.

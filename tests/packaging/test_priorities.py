@@ -7,7 +7,7 @@ import pytest
 
 from image import REAL_TIME_KERNEL, STOCK_KERNEL, Image
 from rig import PREFIX, daemon_command, wait_for
-from vm import CAN_SYNC, WORKING_BOUND_NS, Vm, provision
+from vm import CAN_SYNC, WORKING_BOUND_NS, Vm, note_if_synced_is_not_judged, provision
 
 SAMPLED_S = 120
 BUSY_VMS = 6
@@ -64,6 +64,7 @@ def test_a_sampler_that_never_yields_stays_synced_on_one_vcpu(kernel, regions, s
     start(daemon_command(regions, tmp_path))
     vm = Vm(start, image.pack(), tmp_path, *provision(regions, "pmem"), memory="768M")
     vm.sh("systemctl start cotime-guest; echo -1 >/proc/sys/kernel/sched_rt_runtime_us")
+    note_if_synced_is_not_judged()
     enough = 1000 if CAN_SYNC else WORKING_BOUND_NS
     wait_for(lambda: json.loads(vm.sh("sleep 1; cotime now --json"))["error_ns"] <= enough, 120, "bound")
     agent = vm.show("cotime-guest", "MainPID")

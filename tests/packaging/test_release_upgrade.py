@@ -9,7 +9,7 @@ from image import PACKAGE_NAMES, Image
 from libvirt_host import LIBVIRT, LibvirtHost
 from releases import RELEASES, assert_undisturbed, needs_old_packages
 from rig import LIBRARIES, extract_packages, unpack, wait_for
-from vm import CAN_SYNC, Judge, make_post, start_relay
+from vm import CAN_SYNC, Judge, make_post, note_if_synced_is_not_judged, start_relay
 
 pytestmark = needs_old_packages
 
@@ -108,6 +108,7 @@ class Plant:
 def test_an_application_notices_neither_the_upgrade_nor_the_way_back(order, start, shared):
     plant = Plant(start, shared)
     steps = {"host": plant.install_on_host, "guest": plant.install_in_guest}
+    note_if_synced_is_not_judged()
     plant.await_margin()
     before = plant.judge.watch(1)
     for release in ("new", "old"):

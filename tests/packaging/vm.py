@@ -11,6 +11,7 @@ import struct
 import time
 
 from image import kernel_of
+from prerequisites import go_without
 from rig import Witness, cotime, wait_for
 
 # An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays.
@@ -124,6 +125,11 @@ def start_relay(vm, post=None):
     vm.sh(f"chmod 666 {post}; {as_nobody(f'witness relay {post}')} >/dev/null 2>&1 &")
 
 
+def note_if_synced_is_not_judged():
+    if not CAN_SYNC:
+        go_without("four cores, to judge SYNCED in an emulated VM")
+
+
 class Judge(Witness):
     def __init__(self, start, post):
         super().__init__(start, "judge", post)
@@ -147,6 +153,7 @@ class Judge(Witness):
         def is_back(tally):
             return tally["synced"] if CAN_SYNC else tally["least_bound_ns"] < WORKING_BOUND_NS
 
+        note_if_synced_is_not_judged()
         began = time.monotonic()
         while not is_back(tally := self.watch(0.05)):
             assert time.monotonic() - began < (seconds if CAN_SYNC else 60), \

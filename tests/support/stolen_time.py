@@ -4,7 +4,7 @@ import contextlib
 import os
 from pathlib import Path
 
-import pytest
+from prerequisites import could_not_judge
 
 MOST_STOLEN_S = 0.2  # Half of the outage that a guest must ride out.
 
@@ -17,10 +17,7 @@ def stolen_seconds(cores):
 def require_quiet_machine(stolen_s):
     """For a claim about time. A frozen core is an outage that the test does not know of."""
     if stolen_s > MOST_STOLEN_S:
-        if tally := os.environ.get("COTIME_SKIPPED_CHECKS"):  # scripts/test fails a run with too many.
-            with open(tally, "a") as lines:
-                print(os.environ["COTIME_TEST"], os.environ["PYTEST_CURRENT_TEST"], sep="\t", file=lines)
-        pytest.skip(f"could not judge: the hypervisor took {stolen_s:.2f} s from these cores")
+        could_not_judge(f"the hypervisor took {stolen_s:.2f} s from these cores")
 
 
 @contextlib.contextmanager

@@ -59,14 +59,14 @@ SpanSet quick_spells(const Hearing& hearing, Nanos period) {
   return SpanSet(std::move(spans));
 }
 
-// The lower quartile, since a proof rests on the quick ones. Zero if there was no exchange.
-Nanos quick_round_trip(const ExchangeLog& exchanges, const Span& span) {
+// The lower quartile, since a proof rests on the quick ones. Empty if there was no exchange.
+std::optional<Nanos> quick_round_trip(const ExchangeLog& exchanges, const Span& span) {
   std::vector<Nanos> trips;
   for (auto burst = std::ranges::lower_bound(exchanges.bursts, span.at, {}, &Burst::at);
        burst != exchanges.bursts.end() && burst->at <= span.until; ++burst)
     trips.push_back(burst->round_trip);
   std::ranges::sort(trips);
-  return trips.empty() ? 0ns : trips[trips.size() / 4];
+  return trips.empty() ? std::nullopt : std::optional(trips[trips.size() / 4]);
 }
 
 class Inquest {
@@ -116,12 +116,21 @@ class Inquest {
            !machine_slowed(entered, leaving.until);
   }
 
-  // A real machine's own round trip moves with its load, which no scenario knows of.
+  // A real machine's own round trip moves with its load, and its cores stall, which no scenario knows of. One
+  // guest's few rounds may not show what most guests' do.
   [[nodiscard]] bool machine_slowed(Nanos entered, Nanos left) const {
-    const ExchangeLog& exchanges = hearing_.evidence().exchanges;
-    return !hearing_.all.is_virtual &&
-           quick_round_trip(exchanges, {left - std::max<Nanos>(kThinMargin, 2 * period_), left}) >
-               quick_round_trip(exchanges, {entered - 1s, entered}) + kSyncedLimit - kProvableLimit;
+    if (hearing_.all.is_virtual) return false;
+    const auto slowed = [&](const GuestEvidence& guest) {
+      const auto before = quick_round_trip(guest.exchanges, {entered - 1s, entered});
+      const auto lately =
+          quick_round_trip(guest.exchanges, {left - std::max(kThinMargin, 2 * period_), left});
+      return before && lately && *lately > *before + kSyncedLimit - kProvableLimit;
+    };
+    const bool overdue =
+        !quick_round_trip(hearing_.evidence().exchanges, {left - period_ - kFirstRound, left});
+    const auto& guests = hearing_.all.guests;
+    return overdue || slowed(hearing_.evidence()) ||
+           2 * std::ranges::count_if(guests, slowed) > std::ssize(guests);
   }
 
   [[nodiscard]] bool in_short_outage(const Span& leaving) const {

@@ -120,6 +120,29 @@ TEST(Avoidable, NotIfARealMachinesQuickRoundsStoppedComing) {
   EXPECT_EQ(with(6800ms), std::nullopt);
 }
 
+TEST(Avoidable, NotIfARealMachineHeldUpTheLastRounds) {
+  const auto after = [](Nanos silence, bool is_virtual) {
+    Trial trial;
+    trial.evidence.is_virtual = is_virtual;
+    return reason(trial.exchange({0s, 6s}, 1900ns).lapse({{0s, 5s}, {6s + silence, 20s}}));
+  };
+  EXPECT_EQ(after(20ms, false), Avoidable::kEnteredTooSoon);
+  EXPECT_EQ(after(70ms, false), std::nullopt);
+  EXPECT_EQ(after(70ms, true), Avoidable::kEnteredTooSoon);
+}
+
+TEST(Avoidable, NotIfARealMachineSlowedDownForMostGuests) {
+  const auto with = [](std::size_t slowed) {
+    Trial trial("", 4);
+    const ExchangeLog slower =
+        Trial().exchange({0s, 5200ms}, 1900ns).exchange({5200ms, 20s}, 2010ns).evidence.guests[0].exchanges;
+    for (std::size_t guest = 1; guest <= slowed; ++guest) trial.evidence.guests[guest].exchanges = slower;
+    return reason(trial.exchange({0s, 20s}, 1900ns).lapse({{0s, 5s}, {6900ms, 20s}}));
+  };
+  EXPECT_EQ(with(2), Avoidable::kEnteredTooSoon);
+  EXPECT_EQ(with(3), std::nullopt);
+}
+
 // With this envelope no proof lasts for 300 ms, so only the promise of a ride-through makes it avoidable.
 TEST(Avoidable, InAShortOutageAfterASecondOfQuickExchanges) {
   const auto with = [](double until, Nanos from, Nanos round_trip) {

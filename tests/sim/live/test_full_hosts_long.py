@@ -4,6 +4,7 @@ import os
 
 import pytest
 from full_hosts import LOADS, assert_back_within_3_s, host, pause_and_restart
+from known_bug import known_bug, the_bug
 from lab import SCENARIOS, Lab, chosen
 
 # The host's four cores, and one for the readers.
@@ -17,6 +18,7 @@ CASES = {f"{load}-{oscillator}": host(6 * CORES, CORES, 20, oscillator) + LOADS[
 CASES |= {f"crowd-{oscillator}": host(64 * CORES, CORES, 20, oscillator) + LOADS["loop-on-each-core"] + FAULTS
           for oscillator in ("own", "shared")}
 CASES["no-short-slice"] = host(6 * CORES, CORES, 20, short_slice="none") + LOADS["busy-vcpus"] + FAULTS
+BESIDE_REAL_TIME_LOOPS = ["real-time-loops-own", "real-time-loops-shared"]
 
 
 @pytest.fixture(scope="module")
@@ -32,7 +34,15 @@ def loaded_runs(request, tmp_path_factory):
 def test_every_guest_is_synced_within_3_s_and_stays(loaded_runs, case):
     run = loaded_runs[case].result()
     assert_back_within_3_s(run, 3)
-    run.assert_none("dropouts")
+    run.assert_none("avoidable_dropouts" if case in BESIDE_REAL_TIME_LOOPS else "dropouts")
+
+
+@known_bug("dropouts-beside-real-time-loops", race=True)
+@pytest.mark.parametrize("case", BESIDE_REAL_TIME_LOOPS)
+def test_no_guest_drops_out_beside_real_time_loops(loaded_runs, case):
+    run = loaded_runs[case].result()
+    with the_bug():
+        assert run.report["worst"]["dropouts"]["value"] == 0, run.output
 
 
 def test_the_plants_faults_on_a_full_host_break_no_promise(tmp_path):

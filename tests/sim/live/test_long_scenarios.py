@@ -4,6 +4,7 @@ import statistics
 
 import pytest
 from lab import names_in
+from prerequisites import could_not_judge
 from test_scenarios import OTHERS, WITHOUT_DROPOUTS
 
 ONLY_HOLDOVER = "2"  # In the page's plots, one bit for each status that was read.
@@ -27,7 +28,7 @@ def test_every_promise_holds_on_the_slowest_path(run):
     assert all(fault["landed"] > 0 for fault in run.report["faults"]), run.output
     never_synced = run.report["promises"]["synced_within_1us"]["checked"] == 0
     if never_synced and run.report["worst"]["recoveries_not_judged"]["value"] > 0:
-        pytest.skip("could not judge SYNCED: no guest's exchanges were quick enough to prove it")
+        could_not_judge("no guest's exchanges were quick enough to prove SYNCED")
     run.assert_held()
 
 

@@ -1,0 +1,33 @@
+"""Neither a known bug nor a missing prerequisite can hide anything else."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+
+HEAD = """
+import pytest
+from known_bug import known_bug, the_bug
+from prerequisites import could_not_judge, go_without, require
+"""
+
+
+@pytest.mark.parametrize("mark, body, by_hand, in_ci", [
+    ("", "require(False, 'root')", "skipped", "failed"),
+    ("@pytest.mark.skipif(True, reason='root')", "pass", "skipped", "error"),
+    ("", "go_without('four cores')", "skipped", "failed"),
+    ("", "go_without('four cores'); assert False", "failed", "failed"),
+    ("", "could_not_judge('time was stolen')", "skipped", "skipped"),
+    ("@known_bug('some')", "with the_bug(): assert False", "xfailed", "xfailed"),
+    ("@known_bug('some')", "assert False", "failed", "failed"),
+    ("@known_bug('some')", "pass", "failed", "failed"),
+    ("@known_bug('some', race=True)", "pass", "xpassed", "xpassed"),
+])
+def test_the_outcome(tmp_path, mark, body, by_hand, in_ci):
+    (tmp_path / "test_it.py").write_text(f"{HEAD}{mark}\ndef test_it():\n    {body}\n")
+    for ci, outcome in ("", by_hand), ("true", in_ci):
+        result = subprocess.run([sys.executable, "-B", "-m", "pytest", "-q", "-p", "prerequisites", tmp_path],
+                                env=os.environ | {"CI": ci, "COTIME_SKIPPED_CHECKS": ""}, cwd=tmp_path,
+                                capture_output=True, text=True)
+        assert result.stdout.splitlines()[-1].startswith(f"1 {outcome} in"), result.stdout
