@@ -8,8 +8,8 @@
 #include <utility>  // Boost 1.74's Asio needs it first.
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/read_until.hpp>
 #include <boost/asio/steady_timer.hpp>
-#include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/core/tcp_stream.hpp>
 #include <boost/beast/http.hpp>
 
@@ -25,6 +25,9 @@ using boost::system::error_code;
 
 // Well within the usual limit of 1,024 descriptors, which the admission of guests needs too.
 constexpr std::size_t kMostConnections = 128;
+// No scrape has a body, so nothing after the header is read. The limit is on the buffer, since the parser's
+// own does not count the fields that it has taken already.
+constexpr std::uint32_t kMostHeaderBytes = 16384;
 constexpr std::chrono::seconds kPatience{10};  // For a whole request and its reply.
 constexpr std::chrono::seconds kRetry{1};
 
@@ -32,8 +35,7 @@ struct Connection {
   explicit Connection(tcp::socket socket) : stream(std::move(socket)) {}
 
   boost::beast::tcp_stream stream;
-  boost::beast::flat_buffer buffer;
-  http::request<http::empty_body> request;
+  std::string header;
   http::response<http::string_body> response;
 };
 
@@ -63,7 +65,13 @@ class HttpServer::State {
 
   void run() {
     listen(true);
-    io_.run();
+    while (!io_.stopped()) {
+      try {
+        io_.run();
+      } catch (const std::exception& error) {  // It costs that connection, and not the daemon.
+        spdlog::warn("a request for {} failed: {}", page_.path, error.what());
+      }
+    }
   }
   void stop() { io_.stop(); }
 
@@ -91,6 +99,7 @@ class HttpServer::State {
   void accept() {
     acceptor_.async_accept([this](error_code error, tcp::socket socket) {
       if (error) return later([this] { accept(); });
+      accept();
       std::erase_if(connections_, [](const auto& connection) { return connection.expired(); });
       if (connections_.size() == kMostConnections) {
         connections_.front().lock()->stream.close();
@@ -99,25 +108,31 @@ class HttpServer::State {
       const auto connection = std::make_shared<Connection>(std::move(socket));
       connections_.push_back(connection);
       connection->stream.expires_after(kPatience);
-      http::async_read(connection->stream, connection->buffer, connection->request,
-                       [this, connection](error_code failure, std::size_t) {
-                         if (!failure) answer(connection);
-                       });
-      accept();
+      asio::async_read_until(
+          connection->stream, asio::dynamic_buffer(connection->header, kMostHeaderBytes), "\r\n\r\n",
+          [this, connection](error_code failure, std::size_t) { answer(connection, failure); });
     });
   }
 
-  void answer(const std::shared_ptr<Connection>& connection) const {
-    const auto target = connection->request.target();
+  void answer(const std::shared_ptr<Connection>& connection, error_code failure) const {
+    http::request_parser<http::empty_body> parser;
+    parser.header_limit(kMostHeaderBytes);
+    if (!failure) parser.put(asio::buffer(connection->header), failure);
+    const auto& request = parser.get();
+    const auto target = request.target();
     auto& response = connection->response;
-    if (target.substr(0, target.find('?')) != page_.path) {
+    if (failure == asio::error::not_found) {
+      response.result(http::status::request_header_fields_too_large);
+    } else if (failure) {
+      response.result(http::status::bad_request);
+    } else if (target.substr(0, target.find('?')) != page_.path) {
       response.result(http::status::not_found);
-    } else if (connection->request.method() != http::verb::get) {
+    } else if (request.method() != http::verb::get) {
       response.result(http::status::method_not_allowed);
     } else {
       try {
         response.body() = page_.render();
-        if (http::ext_list(connection->request[http::field::accept_encoding]).exists("gzip")) {
+        if (http::ext_list(request[http::field::accept_encoding]).exists("gzip")) {
           response.body() = gzipped(std::move(response.body()));
           response.set(http::field::content_encoding, "gzip");
         }
