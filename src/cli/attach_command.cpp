@@ -12,6 +12,7 @@
 #include "vm/attachment.h"
 #include "vm/definition_file.h"
 #include "vm/hypervisor.h"
+#include "vm/pmem_room.h"
 
 namespace cotime::cli {
 namespace {
@@ -132,8 +133,16 @@ int attach(const AttachArguments& arguments) {
       if (arguments.carrier.empty()) attachment.carrier = devices->carrier;
       attachment.may_change_epoch |= definition.may_change_epoch();
     }
+    const std::string before = definition.xml();
     vm::attach(definition, attachment);
-    return true;
+    if (vm::has_pmem(definition) && !definition.find("maxMemory").empty()) {
+      fmt::print(
+          stderr,
+          "cotime: {:?} has <maxMemory>, but no memory can be plugged into it beside the pmem carrier, "
+          "since libvirt 9.0 would then end the VM. If it needs that, use --carrier ivshmem\n",
+          definition.name());
+    }
+    return definition.xml() != before;
   };
   return run(arguments, libvirt, {"attached", make});
 }

@@ -32,6 +32,10 @@ int list_vms(const VmsArguments& arguments) {
                     row["carrier"], row["may_change_epoch"] ? "yes" : "no", launch_text(row)});
   }
   fmt::print("{}", vms.empty() ? "No VM is attached. Run `cotime attach NAME`.\n" : table(rows));
+  for (const auto& row : vms) {
+    if (!row["hazard"].is_null())
+      fmt::print("\n{} is at risk: {}.\n", row["name"].get<std::string>(), row["hazard"].get<std::string>());
+  }
   return kExitFine;
 }
 

@@ -1,7 +1,10 @@
 #include "vm/attached_vms.h"
 
+#include "base/errors.h"
 #include "vm/definition.h"
 #include "vm/launch_record.h"
+#include "vm/machine_fit.h"
+#include "vm/pmem_room.h"
 
 namespace cotime::vm {
 namespace {
@@ -18,6 +21,19 @@ LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const P
     return {.trouble = "its region has been deleted or replaced. Shut it down and start it"};
   }
   return *record;
+}
+
+// What would end the VM, or keep it from its next start. Its definition may have been edited since `attach`.
+std::string hazard_of(const Domain& domain) try {
+  const Definition next(domain.next_xml);
+  if (const auto devices = next.devices()) {
+    require_fit(next, devices->carrier);
+    require_sound_room(next);
+  }
+  if (domain.running) require_sound_room(Definition(domain.xml));
+  return "";
+} catch (const BadInput& error) {
+  return error.what();
 }
 
 nlohmann::json or_null(const std::string& text) {
@@ -42,7 +58,8 @@ nlohmann::json attached_vms(Hypervisor& hypervisor, const Places& places) {
                     {"may_change_epoch", definition.may_change_epoch()},
                     {"guest", or_null(launch.guest)},
                     {"vouched", launch.vouched},
-                    {"trouble", or_null(launch.trouble)}});
+                    {"trouble", or_null(launch.trouble)},
+                    {"hazard", or_null(hazard_of(domain))}});
   }
   return rows;
 }

@@ -2,109 +2,164 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+
 #include "base/errors.h"
 #include "vm/amounts.h"
+#include "vm/machine_fit.h"
+#include "vm/pmem_room.h"
 
 namespace cotime::vm {
 namespace {
 
 using transport::Carrier;
 
+// The metadata lists each addition by one of these XPaths, as `added`.
+constexpr const char* kFeature = "cpu/feature[@name='invtsc']";
 constexpr const char* kTimer = "clock/timer[@name='tsc']";
+constexpr const char* kFrequency = "clock/timer[@name='tsc']/@frequency";
 
-pugi::xml_node find(const Definition& definition, const char* path) {
-  return definition.root().select_node(path).node();
-}
+// A child of <domain> that additions go into. If the VM lacked it, the metadata lists it as `made`.
+struct Container {
+  std::string path;
+  std::string name;
+  std::string start_tag;
+};
 
-// Each addition is listed in the metadata by its XPath, so that it can be taken out again.
-void note_addition(const Definition& definition, const char* path) {
-  definition.metadata().append_child("cotime:added").text() = path;
+Container plain_container(const char* name) { return {name, name, name}; }
+Container clock_container() { return {"clock", "clock", "clock offset='utc'"}; }
+Container command_line() {
+  return {in_namespace(kQemuNamespace, "commandline"), "qemu:commandline",
+          fmt::format("qemu:commandline xmlns:qemu='{}'", kQemuNamespace)};
 }
 
 std::int64_t own_tsc_hz(const Definition& definition) {
-  const auto timer = find(definition, kTimer);
+  const auto timer = definition.find(kTimer);
   const auto frequency = timer.attribute("frequency");
   return frequency.empty() ? 0 : whole_number(timer, frequency.value());
 }
 
-// libvirt goes by the NUMA cells, if they have sizes.
-std::int64_t kibibytes_of_memory(const Definition& definition) {
-  std::int64_t total = 0;
-  for (const auto& cell : definition.root().select_nodes("cpu/numa/cell[@memory]"))
-    total += kibibytes(cell.node(), cell.node().attribute("memory").value());
-  if (total != 0) return total;
-  const auto memory = definition.root().child("memory");
-  if (memory.empty()) throw BadInput("the VM has no <memory>");
-  return kibibytes(memory, memory.text().get());
+class Attacher {
+ public:
+  explicit Attacher(Definition& definition) : definition_(definition) {}
+
+  // libvirt has an element for virtio-pmem, but version 9.0 cannot start a VM that has one. So that device
+  // goes on QEMU's command line, which every version takes.
+  void add_devices(const Devices& devices) {
+    if (devices.carrier == Carrier::kIvshmem)
+      return definition_.append(provide(plain_container("devices")), shmem_lines(devices));
+    auto lines = room_arguments(definition_);
+    std::ranges::copy(qemu_arguments(devices), std::back_inserter(lines));
+    lines.back() += fmt::format(",addr={:#x}", free_slot(definition_));
+    const auto parent = provide(command_line());
+    const std::string_view name = parent.name();
+    for (std::string& line : lines)
+      line = fmt::format("<{}arg value='{}'/>", name.substr(0, name.find(':') + 1), line);
+    definition_.append(parent, lines);
+  }
+
+  // Without invtsc the guest's kernel may give up the TSC. With it, QEMU saves a VM only at a fixed
+  // frequency.
+  void fix_tsc(std::int64_t tsc_hz) {
+    const std::string policy = definition_.find(kFeature).attribute("policy").value();
+    if (policy == "disable" || policy == "forbid") {
+      throw BadInput(
+          "this VM turns off the CPU feature invtsc, which cotime needs. Remove that with `virsh edit`");
+    }
+    if (definition_.find("cpu[model or @mode != 'custom']").empty()) {
+      throw BadInput(
+          "the VM names no CPU model, so libvirt would refuse the feature invtsc. Give it one, such as <cpu "
+          "mode='host-passthrough'/>");
+    }
+    if (definition_.find(kFeature).empty()) {
+      note("added", kFeature);
+      definition_.append(definition_.find("cpu"), {"<feature policy='require' name='invtsc'/>"});
+    }
+
+    if (own_tsc_hz(definition_) != 0) return;
+    if (tsc_hz == 0) {
+      throw BadInput(
+          "libvirt does not know this host's TSC frequency. If /proc/cpuinfo lacks nonstop_tsc, the host is "
+          "unfit, and the VM would not start. Otherwise give it with --tsc-hz; `dmesg | grep tsc:` has it");
+    }
+    const bool has_timer = !definition_.find(kTimer).empty();
+    note("added", has_timer ? kFrequency : kTimer);
+    note("frequency", std::to_string(tsc_hz));
+    if (!has_timer) definition_.append(provide(clock_container()), {"<timer name='tsc'/>"});
+    definition_.add_attribute(definition_.find(kTimer), "frequency", std::to_string(tsc_hz));
+  }
+
+  void write_metadata(const Attachment& attachment) {
+    const auto parent = provide(plain_container("metadata"));
+    notes_.insert(notes_.begin(),
+                  fmt::format("<cotime:vm xmlns:cotime='{}' version='2' regions='{}' may_change_epoch='{}'>",
+                              kMetadataNamespace, attachment.regions.string(), attachment.may_change_epoch));
+    notes_.emplace_back("</cotime:vm>");
+    definition_.append(parent, notes_);
+  }
+
+ private:
+  void note(std::string_view kind, std::string_view text) {
+    notes_.push_back(fmt::format("  <cotime:{0}>{1}</cotime:{0}>", kind, text));
+  }
+
+  pugi::xml_node provide(const Container& container) {
+    if (definition_.find(container.path).empty()) {
+      note("made", container.name);
+      definition_.append(definition_.root(), {fmt::format("<{}/>", container.start_tag)});
+    }
+    return definition_.find(container.path);
+  }
+
+  Definition& definition_;
+  std::vector<std::string> notes_;
+};
+
+// What the metadata says of an attachment. Without a version it is from 0.4.0 or before, which noted less.
+class Notes {
+ public:
+  explicit Notes(pugi::xml_node metadata) : has_version_(!metadata.attribute("version").empty()) {
+    for (const auto& note : metadata.select_nodes("*")) {
+      notes_.emplace_back(pugi::xpath_query("local-name()").evaluate_string(note),
+                          pugi::xpath_query("normalize-space()").evaluate_string(note));
+    }
+  }
+
+  [[nodiscard]] bool has_version() const { return has_version_; }
+  [[nodiscard]] bool say(const std::string& kind, const std::string& text) const {
+    return std::ranges::count(notes_, std::pair{kind, text}) != 0;
+  }
+
+ private:
+  bool has_version_;
+  std::vector<std::pair<std::string, std::string>> notes_;
+};
+
+// Each is taken back only if it is still as it was written. Otherwise it has become the user's.
+void release_tsc(Definition& definition, const Notes& notes) {
+  const auto remove_if_bare = [&](const std::string& path) {
+    if (is_bare(definition.find(path))) definition.remove(definition.find(path));
+  };
+  if (notes.say("added", kFeature))
+    remove_if_bare(fmt::format("{}[@policy='require' and count(@*)=2]", kFeature));
+  if (!notes.say("added", kTimer) && !notes.say("added", kFrequency)) return;
+  if (notes.has_version() && !notes.say("frequency", definition.find(kTimer).attribute("frequency").value()))
+    return;
+  definition.remove_attribute(definition.find(kTimer), "frequency");
+  if (notes.say("added", kTimer)) remove_if_bare(fmt::format("{}[count(@*)=1]", kTimer));
 }
 
-void count_pmem(const Definition& definition, int devices) {
-  const auto most = definition.root().child("maxMemory");
-  if (most.empty()) return;
-  most.text() = kibibytes(most, most.text().get()) + devices * std::int64_t{transport::kPmemFileSize >> 10U};
-  most.attribute("unit") = "KiB";
-}
-
-// QEMU needs room for more memory, which libvirt gives only to a VM that has a NUMA cell.
-void make_room_for_pmem(Definition& definition) {
-  if (!find(definition, "devices/memory").empty()) {
-    throw BadInput(
-        "libvirt 9.0 cannot start a VM that has both a memory device and virtio-pmem. Use --carrier ivshmem");
+void remove_containers(Definition& definition, const Notes& notes) {
+  for (const Container& container : {plain_container("metadata"), plain_container("devices"),
+                                     plain_container("cpu"), clock_container(), command_line()}) {
+    const auto element = definition.find(container.path);
+    // XPath does not count the declaration of a namespace as an attribute.
+    const bool as_made = notes.has_version()
+                             ? notes.say("made", container.name) &&
+                                   !element.select_node("@*[name() != 'offset' or . != 'utc']")
+                             : !element.select_node("@*") && container.name != "devices";
+    if (as_made && is_bare(element)) definition.remove(element);
   }
-  auto root = definition.root();
-  const std::int64_t memory = kibibytes_of_memory(definition);
-  const auto vcpus = root.child("vcpu");
-  if (find(definition, "cpu/numa").empty()) {
-    note_addition(definition, "cpu/numa");
-    auto cell = definition.container("cpu").append_child("numa").append_child("cell");
-    cell.append_attribute("id") = 0;
-    cell.append_attribute("cpus") =
-        fmt::format("0-{}", vcpus.empty() ? 0 : whole_number(vcpus, vcpus.text().get()) - 1).c_str();
-    cell.append_attribute("memory") = memory;
-  }
-  if (root.child("maxMemory").empty()) {
-    note_addition(definition, "maxMemory");
-    auto most = root.append_child("maxMemory");
-    most.append_attribute("slots") = 1;
-    most.text() = memory;
-  }
-  count_pmem(definition, +1);
-}
-
-// Without invtsc the guest's kernel may give up the TSC. With it, QEMU saves a VM only at a fixed frequency.
-void fix_tsc(Definition& definition, std::int64_t tsc_hz) {
-  constexpr const char* kFeature = "cpu/feature[@name='invtsc']";
-  auto feature = find(definition, kFeature);
-  const std::string_view policy = feature.attribute("policy").value();
-  if (policy == "disable" || policy == "forbid") {
-    throw BadInput(
-        "this VM turns off the CPU feature invtsc, which cotime needs. Remove that with `virsh edit`");
-  }
-  if (!definition.root().select_node("cpu[model or @mode != 'custom']")) {
-    throw BadInput(
-        "the VM names no CPU model, so libvirt would refuse the feature invtsc. Give it one, such as <cpu "
-        "mode='host-passthrough'/>");
-  }
-  if (feature.empty()) {
-    note_addition(definition, kFeature);
-    feature = definition.container("cpu").append_child("feature");
-    feature.append_attribute("policy") = "require";
-    feature.append_attribute("name") = "invtsc";
-  }
-
-  auto timer = find(definition, kTimer);
-  if (!timer.attribute("frequency").empty()) return;
-  if (tsc_hz == 0) {
-    throw BadInput(
-        "libvirt does not know this host's TSC frequency. If /proc/cpuinfo lacks nonstop_tsc, the host is "
-        "unfit, and the VM would not start. Otherwise give it with --tsc-hz; `dmesg | grep tsc:` has it");
-  }
-  note_addition(definition, timer.empty() ? kTimer : "clock/timer[@name='tsc']/@frequency");
-  if (timer.empty()) {
-    timer = definition.container("clock").append_child("timer");
-    timer.append_attribute("name") = "tsc";
-  }
-  timer.append_attribute("frequency") = tsc_hz;
 }
 
 }  // namespace
@@ -118,36 +173,26 @@ void attach(Definition& definition, const Attachment& attachment) {
   // A VM that came from another host keeps its frequency.
   const std::int64_t earlier_hz = own_tsc_hz(definition);
   detach(definition);
+  require_fit(definition, attachment.carrier);
 
-  auto metadata = definition.container("metadata").append_child(kMetadataElement);
-  metadata.append_attribute("xmlns:cotime") = kMetadataNamespace;
-  metadata.append_attribute("regions") = attachment.regions.c_str();
-  metadata.append_attribute("may_change_epoch") = attachment.may_change_epoch;
-
-  if (attachment.carrier == Carrier::kPmem) make_room_for_pmem(definition);
-  definition.add_devices({.carrier = attachment.carrier, .region = *region, .ring = *ring});
-  if (definition.is_kvm()) fix_tsc(definition, earlier_hz != 0 ? earlier_hz : attachment.tsc_hz);
+  Attacher attacher(definition);
+  attacher.add_devices({.carrier = attachment.carrier, .region = *region, .ring = *ring});
+  if (definition.is_kvm()) attacher.fix_tsc(earlier_hz != 0 ? earlier_hz : attachment.tsc_hz);
+  attacher.write_metadata(attachment);
 }
 
 bool detach(Definition& definition) {
   const std::string before = definition.xml();
-  const auto metadata = definition.metadata();
-  const auto devices = definition.devices();
-  if (devices && devices->carrier == Carrier::kPmem && !metadata.empty()) count_pmem(definition, -1);
+  const Notes notes(definition.metadata());
+  if (has_pmem(definition) && !definition.metadata().empty() && !notes.has_version())
+    remove_room_in_elements(definition, notes.say("added", "maxMemory"), notes.say("added", "cpu/numa"));
+  remove_room_arguments(definition);
   definition.remove_devices();
-  // Memory devices that came later stand on the room that was made.
-  const bool keep_room = !find(definition, "devices/memory").empty();
-  for (const auto added : metadata.children("cotime:added")) {
-    const std::string path = added.child_value();
-    if (keep_room && (path == "cpu/numa" || path == "maxMemory")) continue;
-    const auto found = definition.root().select_node(path.c_str());
-    found.parent().remove_attribute(found.attribute());
-    found.parent().remove_child(found.node());
-  }
-  auto all_metadata = metadata.parent();
-  all_metadata.remove_child(metadata);
-  if (!all_metadata.select_node("*")) definition.root().remove_child(all_metadata);
-  return definition.xml() != before;
+  release_tsc(definition, notes);
+  definition.remove(definition.metadata());
+  if (definition.xml() == before) return false;
+  remove_containers(definition, notes);
+  return true;
 }
 
 bool lacks_tsc_hz(const Definition& definition) { return definition.is_kvm() && own_tsc_hz(definition) == 0; }

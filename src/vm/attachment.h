@@ -19,7 +19,8 @@ struct Attachment {
 // Replaces any earlier attachment, also one made by hand. Throws BadInput if this VM cannot be attached so.
 void attach(Definition& definition, const Attachment& attachment);
 
-// Removes the devices, and whatever else `attach` added. False if there was nothing to remove.
+// Removes the devices, and whatever else `attach` added and nobody has changed since. False if there was
+// nothing to remove.
 bool detach(Definition& definition);
 
 // True if `attach` would need Attachment::tsc_hz.

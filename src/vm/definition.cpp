@@ -7,7 +7,6 @@
 #include <boost/uuid/name_generator_sha1.hpp>
 #include <boost/uuid/string_generator.hpp>
 #include <boost/uuid/uuid_io.hpp>
-#include <sstream>
 #include <utility>
 
 #include "base/errors.h"
@@ -19,57 +18,23 @@ namespace {
 namespace fs = std::filesystem;
 using transport::Carrier;
 
-// libvirt has an element for virtio-pmem, but version 9.0 cannot start a VM that has one. So that device goes
-// on QEMU's command line, which every version takes.
-constexpr const char* kCommandLine = "qemu:commandline";
-constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
-
 fs::path file_of(pugi::xml_node shmem) {
   return shmem.empty() ? fs::path{} : fs::path{"/dev/shm"} / shmem.attribute("name").value();
 }
 
-// The role "peer" keeps a saved or migrated VM from bringing old bytes back into a live region.
-void append_shmem(pugi::xml_node parent, const Devices& devices) {
-  for (const auto& [alias, bytes] : {std::pair{devices.ring, transport::kRingDeviceSize},
-                                     std::pair{devices.region, transport::kPrivateDeviceSize}}) {
-    auto shmem = parent.append_child("shmem");
-    shmem.append_attribute("name") = alias.filename().c_str();
-    shmem.append_attribute("role") = "peer";
-    shmem.append_child("model").append_attribute("type") = "ivshmem-plain";
-    auto size = shmem.append_child("size");
-    size.append_attribute("unit") = "M";
-    size.text() = bytes >> 20U;
-  }
+pugi::xpath_node_set argument_elements(const Definition& definition) {
+  const std::string path =
+      in_namespace(kQemuNamespace, "commandline") + "/" + in_namespace(kQemuNamespace, "arg");
+  auto elements = definition.root().select_nodes(path.c_str());
+  elements.sort();
+  return elements;
 }
-
-std::string text_of(const pugi::xml_document& document, unsigned format) {
-  std::ostringstream text;
-  document.save(text, "  ", format | pugi::format_no_declaration | pugi::format_attribute_single_quote);
-  return text.str();
-}
-
-constexpr unsigned kKeepAll = pugi::parse_default | pugi::parse_comments | pugi::parse_pi |
-                              pugi::parse_declaration | pugi::parse_doctype;
 
 }  // namespace
 
-Definition::Definition(const std::string& xml) {
-  // White space is kept, since it may be part of a description or of another program's metadata.
-  const auto result = document_.load_buffer(xml.data(), xml.size(), kKeepAll | pugi::parse_ws_pcdata);
-  const bool utf8 = result.encoding == pugi::encoding_utf8;
-  if (!result) {
-    const auto line = std::ranges::count(xml.substr(0, static_cast<std::size_t>(result.offset)), '\n') + 1;
-    throw BadInput(fmt::format("the VM's definition is not XML: {}{}", result.description(),
-                               utf8 ? fmt::format(", in line {}", line) : ""));
-  }
-  if (std::string_view{root().name()} != "domain" || document_.select_nodes("*").size() != 1)
+Definition::Definition(const std::string& xml) : XmlText(xml) {
+  if (std::string_view{root().name()} != "domain" || root().select_nodes("/*").size() != 1)
     throw BadInput("the XML must define one VM, as <domain>");
-  for (auto node = document_.first_child(); node != root();) {
-    if (node.type() == pugi::node_doctype)
-      throw BadInput("the XML has a DOCTYPE, which cotime does not expand");
-    const auto seen = std::exchange(node, node.next_sibling());
-    if (seen.type() == pugi::node_declaration && !utf8) document_.remove_child(seen);  // It is UTF-8 now.
-  }
 }
 
 std::string Definition::uuid() const {
@@ -99,94 +64,75 @@ fs::path Definition::regions() const {
 
 bool Definition::may_change_epoch() const { return metadata().attribute("may_change_epoch").as_bool(); }
 
+pugi::xml_node Definition::metadata() const {
+  return find("metadata/" + in_namespace(kMetadataNamespace, "vm"));
+}
+
+std::vector<std::string> Definition::arguments() const {
+  std::vector<std::string> values;
+  for (const auto& element : argument_elements(*this))
+    values.emplace_back(element.node().attribute("value").value());
+  return values;
+}
+
+void Definition::remove_arguments(std::size_t first, std::size_t count) {
+  for (; count > 0; --count) remove(argument_elements(*this)[first].node());
+}
+
 std::optional<Devices> Definition::devices() const {
-  const std::string backend = find_argument("id").attribute("value").value();
+  const auto index = find_argument("id");
+  const std::string backend = index ? arguments().at(*index) : "";
   const std::string key = "mem-path=";
   if (const std::size_t at = backend.find(key + regions().string() + "-guest-"); at != std::string::npos) {
     const fs::path region = backend.substr(at + key.size(), backend.find(',', at) - at - key.size());
     if (region.parent_path() == "/dev/shm") return Devices{.carrier = Carrier::kPmem, .region = region};
   }
-  const auto region = find_shmem("guest-");
+  const auto region = find_shmem("guest-", false);
   if (region.empty()) return std::nullopt;
   return Devices{
-      .carrier = Carrier::kIvshmem, .region = file_of(region), .ring = file_of(find_shmem("ring"))};
-}
-
-void Definition::add_devices(const Devices& devices) {
-  if (devices.carrier == Carrier::kIvshmem) return append_shmem(container("devices"), devices);
-  auto arguments = qemu_arguments(devices);
-  arguments.back() += fmt::format(",addr={:#x}", free_slot());
-  if (root().attribute("xmlns:qemu").empty()) root().append_attribute("xmlns:qemu") = kQemuNamespace;
-  for (const std::string& argument : arguments) {
-    container(kCommandLine).append_child("qemu:arg").append_attribute("value") = argument.c_str();
-  }
+      .carrier = Carrier::kIvshmem, .region = file_of(region), .ring = file_of(find_shmem("ring", true))};
 }
 
 void Definition::remove_devices() {
-  for (const char* file : {"guest-", "ring"}) root().child("devices").remove_child(find_shmem(file));
+  remove(find_shmem("guest-", false));
+  remove(find_shmem("ring", true));
   for (const char* key : {"id", "memdev"}) {
-    const auto value = find_argument(key);
-    root().child(kCommandLine).remove_child(value.previous_sibling("qemu:arg"));
-    root().child(kCommandLine).remove_child(value);
+    if (const auto index = find_argument(key)) remove_arguments(*index - 1, 2);
   }
-  if (!root().child(kCommandLine).select_node("*")) root().remove_child(kCommandLine);
 }
 
-pugi::xml_node Definition::metadata() const { return root().child("metadata").child(kMetadataElement); }
-
-// NOLINTNEXTLINE(readability-make-member-function-const): it changes the document, through a handle.
-pugi::xml_node Definition::container(const char* name) {
-  return root().child(name).empty() ? root().append_child(name) : root().child(name);
-}
-
-std::string Definition::xml() const { return text_of(document_, pugi::format_raw); }
-
-std::string Definition::indented_xml() const {
-  pugi::xml_document without_indents;
-  without_indents.load_string(xml().c_str(), kKeepAll | pugi::parse_ws_pcdata_single);
-  // What `detach` has emptied still holds its indents.
-  for (const auto& text :
-       without_indents.select_nodes("/*/*[self::cpu or self::clock or self::devices]/text()"))
-    text.parent().remove_child(text.node());
-  return text_of(without_indents, pugi::format_indent);
-}
-
-pugi::xml_node Definition::find_shmem(std::string_view file_start) const {
-  const std::string start = fmt::format("{}-{}", regions().string(), file_start);
-  return root().child("devices").find_child([&start](pugi::xml_node device) {
-    return std::string_view{device.name()} == "shmem" && file_of(device).string().starts_with(start);
+pugi::xml_node Definition::find_shmem(std::string_view file, bool whole_name) const {
+  const std::string alias = fmt::format("{}-{}", regions().string(), file);
+  return root().child("devices").find_child([&](pugi::xml_node device) {
+    const std::string its = file_of(device);
+    return std::string_view{device.name()} == "shmem" && (whole_name ? its == alias : its.starts_with(alias));
   });
 }
 
-// The argument in which that key names the region's memory.
-pugi::xml_node Definition::find_argument(std::string_view key) const {
+// The value, after an option, in which that key names the region's memory.
+std::optional<std::size_t> Definition::find_argument(std::string_view key) const {
   const std::string wanted = fmt::format(",{}={},", key, kRegionBackend);
-  return root().child(kCommandLine).find_child([&wanted](pugi::xml_node argument) {
-    return fmt::format("{},", argument.attribute("value").value()).find(wanted) != std::string::npos;
-  });
+  const auto values = arguments();
+  for (std::size_t index = 1; index < values.size(); ++index) {
+    if ((values[index] + ",").find(wanted) != std::string::npos) return index;
+  }
+  return std::nullopt;
 }
 
-// libvirt does not know of the device. It fills the root bus from below, and keeps the slots above for the
-// chipset.
-int Definition::free_slot() const {
-  constexpr int kHighest = 0x19;
-  const auto addresses = root().select_nodes("devices//address[@type='pci']");
-  const auto number = [](const pugi::xpath_node& address, const char* part) {
-    return std::strtol(address.node().attribute(part).value(), nullptr, 0);
-  };
-  for (int slot = kHighest; slot > 0; --slot) {
-    const auto takes = [&](const auto& address) {
-      return number(address, "bus") == 0 && number(address, "slot") == slot;
-    };
-    if (std::ranges::none_of(addresses, takes)) return slot;
+// The role "peer" keeps a saved or migrated VM from bringing old bytes back into a live region.
+std::vector<std::string> shmem_lines(const Devices& devices) {
+  std::vector<std::string> lines;
+  for (const auto& [alias, bytes] : {std::pair{devices.ring, transport::kRingDeviceSize},
+                                     std::pair{devices.region, transport::kPrivateDeviceSize}}) {
+    lines.insert(lines.end(), {fmt::format("<shmem name='{}' role='peer'>", alias.filename().string()),
+                               "  <model type='ivshmem-plain' />",
+                               fmt::format("  <size unit='M'>{}</size>", bytes >> 20U), "</shmem>"});
   }
-  throw BadInput("this VM's root PCI bus has no free slot. Use --carrier ivshmem");
+  return lines;
 }
 
 std::string shmem_xml(const Devices& devices) {
-  pugi::xml_document document;
-  append_shmem(document.root(), devices);
-  return text_of(document, pugi::format_indent);
+  return fmt::format("{}\n", fmt::join(shmem_lines(devices), "\n"));
 }
 
 }  // namespace cotime::vm

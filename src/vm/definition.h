@@ -3,14 +3,15 @@
 
 #include <filesystem>
 #include <optional>
-#include <pugixml.hpp>
 #include <string>
+#include <vector>
 
 #include "vm/devices.h"
+#include "vm/xml_text.h"
 
 namespace cotime::vm {
 
-class Definition {
+class Definition : public XmlText {
  public:
   // Takes XML as libvirt prints it, or as a person wrote it. Throws BadInput unless that is one domain.
   explicit Definition(const std::string& xml);
@@ -24,32 +25,28 @@ class Definition {
   // Whom QEMU runs as: a name, or "+" and a number. It is known once the VM is starting, and else empty.
   [[nodiscard]] std::string qemu_user() const;
 
+  [[nodiscard]] pugi::xml_node metadata() const;        // cotime's own element, if `attach` has made one.
   [[nodiscard]] std::filesystem::path regions() const;  // The daemon's folder.
   [[nodiscard]] bool may_change_epoch() const;
 
+  // What it adds to QEMU's command line.
+  [[nodiscard]] std::vector<std::string> arguments() const;
+  void remove_arguments(std::size_t first, std::size_t count);
+
   // Empty unless the VM has a device for a private region.
   [[nodiscard]] std::optional<Devices> devices() const;
-  void add_devices(const Devices& devices);  // Requires aliases.
   void remove_devices();
 
-  [[nodiscard]] pugi::xml_node root() const { return document_.document_element(); }
-  [[nodiscard]] pugi::xml_node metadata() const;  // cotime's own element, if `attach` has made one.
-  pugi::xml_node container(const char* name);     // A child of the root, which is created if need be.
-  [[nodiscard]] std::string xml() const;
-  [[nodiscard]] std::string indented_xml() const;  // For a file that people read.
-
  private:
-  [[nodiscard]] pugi::xml_node find_shmem(std::string_view file_start) const;
-  [[nodiscard]] pugi::xml_node find_argument(std::string_view key) const;
-  [[nodiscard]] int free_slot() const;
-
-  pugi::xml_document document_;
+  [[nodiscard]] pugi::xml_node find_shmem(std::string_view file, bool whole_name) const;
+  [[nodiscard]] std::optional<std::size_t> find_argument(std::string_view key) const;
 };
 
-constexpr const char* kMetadataElement = "cotime:vm";
 constexpr const char* kMetadataNamespace = "urn:cotime:vm:1";
+constexpr const char* kQemuNamespace = "http://libvirt.org/schemas/domain/qemu/1.0";
 
 // The ivshmem carrier's two elements for <devices>.
+[[nodiscard]] std::vector<std::string> shmem_lines(const Devices& devices);
 [[nodiscard]] std::string shmem_xml(const Devices& devices);
 
 }  // namespace cotime::vm

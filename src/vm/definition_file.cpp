@@ -34,7 +34,7 @@ Definition read_definition(const fs::path& file) {
 }
 
 void write_definition(const fs::path& file, const Definition& definition) {
-  const std::string text = definition.indented_xml();
+  const std::string& text = definition.xml();
   if (file == "-") {
     fmt::print("{}", text);
     if (std::fflush(stdout) != 0) throw_errno("cannot write the definition");

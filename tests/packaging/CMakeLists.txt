@@ -16,10 +16,11 @@ cotime_check(build_packages_0.3.0 long PROCESSORS 6
 
 cotime_pytest(provision system PROCESSORS 1)
 cotime_pytest(attach system PROCESSORS 1)
+cotime_pytest(attach_edits system PROCESSORS 1)
 cotime_pytest(upgrade live)
 
 cotime_pytest(host_boot long PROCESSORS 1 FIXTURES_REQUIRED packages)
-foreach(name IN ITEMS packages units libvirt)
+foreach(name IN ITEMS packages units libvirt definitions)
   cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages)
 endforeach()
 # These judge SYNCED in a VM.

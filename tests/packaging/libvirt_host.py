@@ -5,6 +5,7 @@ import json
 import os
 import re
 import socket
+import time
 import uuid
 from pathlib import Path
 
@@ -129,6 +130,13 @@ class LibvirtHost:
     def stop_daemon(self):
         self.run("sh", "-c", "kill $(cat /run/daemon.pid)")
         self.daemon.wait()
+
+    def restart_libvirtd(self, down_s=0):
+        self.run("sh", "-c", "p=$(cat /run/libvirtd.pid); kill $p; while kill -0 $p; do sleep 0.05; done")
+        time.sleep(down_s)
+        self.start_process([*self.enter, "env", f"LIBVIRT_DRIVER_DIR={self.folder}/drivers", "libvirtd"],
+                           env=self.environment)
+        wait_for(lambda: self.run("sh", "-c", "virsh list || true").stdout, 60, "libvirtd")
 
     def take_vms_for_kvm(self):
         """Tells the hook that each VM runs under KVM, so that it vouches. That is sound as long as a stopped

@@ -60,15 +60,14 @@ def test_a_file_is_rewritten_in_place_and_libvirt_takes_it(file, tmp_path):
     assert "<!-- The press, in Köln -->" in once
     domain = ElementTree.fromstring(once)
     assert domain.findtext("description") == "two  spaces & a\nline"
-    assert domain.find("cpu/numa/cell").attrib == {"id": "0", "cpus": "0-1", "memory": str(2 << 20)}
-    assert domain.findtext("maxMemory") == str((2048 + 32) << 10)
+    assert f"maxmem={2048 + 16384}M" in once
     assert domain.findall(f"{QEMU}commandline/*")[-1].get("value").endswith(",addr=0x18")
     cotime("detach", "press", *node(tmp_path, once))
 
     cotime("attach", "--xml", file)  # It has a frequency now, so this needs no libvirt.
     assert file.read_text() == once == attached(PRESS)
     cotime("detach", "--xml", file)
-    assert ElementTree.canonicalize(file.read_text()) == ElementTree.canonicalize(PRESS)
+    assert file.read_text() == PRESS
 
 
 @pytest.mark.parametrize("encoding, newline", [
@@ -81,12 +80,11 @@ def test_the_way_that_a_file_was_saved_makes_no_difference(file, encoding, newli
 
 @pytest.mark.parametrize("memory, kibibytes", [
     ("<memory>2097152</memory>", 2 << 20), ("<memory unit='m'>2048</memory>", 2 << 20),
-    ("<memory unit='GB'>2</memory>", 1_953_125), ("<memory unit='bytes'>1025</memory>", 2),
+    ("<memory unit='GB'>2</memory>", 1_953_125), ("<memory unit='bytes'>1048575</memory>", 1024),
     ("<memory unit='G'>2</memory><maxMemory slots='4' unit='GiB'>8</maxMemory>", 8 << 20)])
 def test_memory_is_counted_in_its_own_unit(memory, kibibytes):
     text = attached(PRESS.replace('<memory unit="GiB">2</memory>', memory))
-    most = ElementTree.fromstring(text).find("maxMemory")
-    assert (int(most.text), most.get("unit", "KiB")) == (kibibytes + (32 << 10), "KiB")
+    assert memory in text and f"maxmem={(kibibytes >> 10) + 16384}M" in text
 
 
 def test_a_uuid_may_be_spelled_as_libvirt_allows():
@@ -98,7 +96,8 @@ def test_a_uuid_may_be_spelled_as_libvirt_allows():
 
 @pytest.mark.parametrize("old, new, cause", [
     ("</os>", "", "in line 20"), (">2</memory>", ">{{ size }}</memory>", '"{{ size }}"'),
-    (">2</memory>", ">2.5</memory>", '"2.5"'), ("GiB", "gigs", '"gigs"'), ("<vcpu>2", "<vcpu>two", "<vcpu>"),
+    (">2</memory>", ">2.5</memory>", '"2.5"'), ("GiB", "gigs", '"gigs"'),
+    ("<type>", "<type arch='s390x'>", "s390x"),
     ('<cpu mode="host-passthrough"/>', "", "no CPU model"), ("</domain>", "</domain><domain/>", "one VM"),
     ("<!--", "<!DOCTYPE domain><!--", "DOCTYPE"), ("<os>", " " * (10 << 20) + "<os>", "10 MiB")
 ], ids=range(9))

@@ -31,11 +31,15 @@ TEST(Attachment, GivesAKvmGuestAStableTscAndRoomForTheDevice) {
   const Definition definition = attached({});
   EXPECT_EQ(at(definition, "cpu/feature[@name='invtsc']/@policy"), "require");
   EXPECT_EQ(at(definition, "clock/timer[@name='tsc']/@frequency"), "2100000000");
-  EXPECT_EQ(at(definition, "cpu/numa/cell/@cpus"), "0-3");
-  EXPECT_EQ(at(definition, "cpu/numa/cell/@memory"), "1048576");
-  EXPECT_EQ(at(definition, "maxMemory"), "1081344");
+  EXPECT_THAT(definition.arguments(), testing::Contains("slots=0,maxmem=17408M"));
+  EXPECT_EQ(at(definition, "count(maxMemory | cpu/numa)"), "0");
   EXPECT_EQ(definition.devices().value_or(Devices{}).region, "/dev/shm/cotime-guest-" + SampleDomain{}.uuid);
   EXPECT_FALSE(definition.may_change_epoch());
+}
+
+TEST(Attachment, TakesLittleRoomInAVmThatIsShortOfAddresses) {
+  EXPECT_THAT(attached({.cpu = "<maxphysaddr mode='emulate' bits='35'/>"}).arguments(),
+              testing::Contains("slots=0,maxmem=2048M"));
 }
 
 TEST(Attachment, LeavesAnEmulatedCpuAlone) {
@@ -48,14 +52,14 @@ TEST(Attachment, KeepsTheFrequencyThatAVmHas) {
   on_another_host.tsc_hz = 3'000'000'000;
   attach(definition, on_another_host);
   EXPECT_EQ(at(definition, "clock/timer/@frequency"), "2100000000");
-  EXPECT_EQ(at(definition, "count(maxMemory | cpu/numa)"), "0");
+  EXPECT_THAT(definition.arguments(), testing::ElementsAre("-object", "iothread,id=mine"));
   EXPECT_EQ(at(definition, "count(devices/shmem)"), "2");
 }
 
 TEST(Attachment, TakesASlotThatIsFree) {
   const Definition definition =
       attached({.devices = "<rng><address type='pci' bus='0x00' slot='0x19'/></rng>"});
-  EXPECT_THAT(at(definition, "*/*[last()]/@value"), EndsWith(",addr=0x18"));
+  EXPECT_THAT(definition.arguments().back(), EndsWith(",addr=0x18"));
 }
 
 TEST(Attachment, IsUndoneExactly) {

@@ -21,10 +21,14 @@ struct SampleDomain {
         "xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'><name>{}</name><uuid>{}</uuid>"
         "<description> two  spaces &amp; a\nline </description><memory "
         "unit='KiB'>1048576</memory><vcpu>4</vcpu>"
-        "<cpu mode='host-passthrough'>{}</cpu><clock offset='utc'>{}</clock><devices>{}</devices>"
+        "<cpu mode='host-passthrough'{}<clock offset='utc'{}<devices{}"
         "<qemu:commandline><qemu:arg value='-object'/><qemu:arg value='iothread,id=mine'/></qemu:commandline>"
         "</domain>",
-        type, name, uuid, cpu, clock, devices);
+        type, name, uuid, rest_of("cpu", cpu), rest_of("clock", clock), rest_of("devices", devices));
+  }
+
+  static std::string rest_of(const char* element, const std::string& content) {
+    return content.empty() ? "/>" : fmt::format(">{}</{}>", content, element);
   }
 };
 

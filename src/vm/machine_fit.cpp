@@ -1,0 +1,95 @@
+#include "vm/machine_fit.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <regex>
+#include <set>
+
+#include "base/errors.h"
+
+namespace cotime::vm {
+namespace {
+
+std::string machine_of(const Definition& definition) {
+  return definition.find("os/type").attribute("machine").value();
+}
+
+// The devices that may yet be given a slot of the root bus, from below.
+std::size_t unplaced_devices(const Definition& definition) {
+  if (machine_of(definition).find("q35") != std::string::npos) return 0;  // They go behind root ports.
+  constexpr const char* kOnPci =
+      "devices/*[not(address[@slot or @type != 'pci'] or @model = 'none')][self::interface or self::video or "
+      "self::sound or self::rng or self::filesystem or self::watchdog or self::shmem or self::vsock or "
+      "self::crypto or self::memballoon or self::hostdev[@type = 'pci' or @type = 'mdev'] or "
+      "self::controller[not(@model = 'pci-root' or @type = 'ide' or @type = 'fdc')] or @bus = 'virtio' or "
+      "target[@bus = 'virtio' or @type = 'pci-serial'] or self::disk[starts-with(target/@dev, 'vd')]]";
+  // libvirt adds these to a file by itself: a balloon, a display, and controllers for USB, disks and
+  // channels.
+  constexpr std::size_t kImplied = 6;
+  const bool from_libvirt = !definition.find("devices/controller[@model = 'pci-root']").empty() &&
+                            !definition.find("devices/memballoon").empty();
+  return definition.root().select_nodes(kOnPci).size() + (from_libvirt ? 0 : kImplied);
+}
+
+}  // namespace
+
+void require_fit(const Definition& definition, transport::Carrier carrier) {
+  if (const std::string arch = definition.find("os/type").attribute("arch").as_string("x86_64");
+      arch != "x86_64" && arch != "i686")
+    throw BadInput(fmt::format("the VM's architecture is {:?}, and cotime runs only on x86", arch));
+  const std::string machine = machine_of(definition);
+  const auto is = [&](const char* start) { return machine.starts_with(start); };
+  if (std::ranges::any_of(std::array{"microvm", "isapc", "xenpv", "none", "x-remote"}, is))
+    throw BadInput(fmt::format("the machine type {:?} has no PCI bus for cotime's device", machine));
+  if (carrier == transport::Carrier::kPmem &&
+      std::ranges::any_of(std::array{"pc-0.", "pc-1.", "pc-i440fx-1.", "pc-i440fx-2.0"}, is)) {
+    throw BadInput(
+        fmt::format("the machine type {:?} is too old for the pmem carrier. Give it a newer one, or use "
+                    "--carrier ivshmem",
+                    machine));
+  }
+  if (!definition.find("seclabel[@model = 'dac' and @type = 'none']").empty()) {
+    throw BadInput(
+        "with <seclabel type='none' model='dac'/>, libvirt does not say whom QEMU runs as, so it could not "
+        "be "
+        "let into its region. Name that user: <seclabel type='static' model='dac' "
+        "relabel='no'><label>USER:GROUP</label></seclabel>");
+  }
+}
+
+// libvirt fills the root bus from below, and keeps the slots above for the chipset.
+int free_slot(const Definition& definition) {
+  constexpr int kHighest = 0x19;
+  constexpr int kLowest = 2;
+  std::set<long> taken;
+  for (const auto& found : definition.root().select_nodes("devices/*/address[@type='pci']")) {
+    const auto number = [&](const char* part) {
+      return std::strtol(found.node().attribute(part).value(), nullptr, 0);
+    };
+    if (number("bus") == 0) taken.insert(number("slot"));
+  }
+  std::size_t unplaced = unplaced_devices(definition);
+  const std::regex address(R"re(\baddr(=|" ?: ?")(0x)?([0-9a-f]{1,2})\b)re", std::regex::icase);
+  const auto arguments = definition.arguments();
+  for (std::size_t i = 1; i < arguments.size(); ++i) {
+    if (!arguments[i - 1].ends_with("-device")) continue;
+    if (std::smatch match; std::regex_search(arguments[i], match, address)) {
+      taken.insert(std::stol(match[3], nullptr, 16));
+    } else {
+      ++unplaced;
+    }
+  }
+
+  std::vector<int> slots;
+  for (int slot = kLowest; slot <= kHighest; ++slot) {
+    if (!taken.contains(slot)) slots.push_back(slot);
+  }
+  if (slots.size() <= unplaced)
+    throw BadInput("this VM's root PCI bus may have no free slot. Use --carrier ivshmem");
+  return slots.back();
+}
+
+}  // namespace cotime::vm
