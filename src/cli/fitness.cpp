@@ -47,8 +47,13 @@ Finding check_cpus(const json& cpus) {
                         cpus.at("first").dump()),
             "Run it again while they have time to spare."};
   }
-  if (cpus.at("compared") == 0)
-    return {"cpus", kOk, "this process may use only one, so there is nothing to compare"};
+  if (cpus.contains("forbidden") && !cpus.at("forbidden").empty()) {
+    return {"cpus", kWarning,
+            fmt::format("this process may not use CPUs {}, so they were not compared",
+                        cpus.at("forbidden").dump()),
+            "Run it outside its cpuset, as with `systemd-run --scope --slice=machine.slice cotime qualify`."};
+  }
+  if (cpus.at("compared") == 0) return {"cpus", kOk, "there is only one, so there is nothing to compare"};
   return {"cpus", kOk,
           fmt::format(
               "the TSC of {} more agrees with that of CPU {} within {}; a round trip to them takes {} to {}",
@@ -219,8 +224,10 @@ Pass judge_shared_oscillator(const json& measured) {
       !measured.at("cpus").at("disagreeing").empty())
     return Pass::kRefuted;
   const bool on_tsc = measured.at("clock_sources").at("current") == "tsc";
-  return counter == "ran_on" && on_tsc && !any_broken(judge_fitness(measured)) ? Pass::kEarned
-                                                                               : Pass::kNoEvidence;
+  const bool all_compared = check_cpus(measured.at("cpus")).grade == kOk;
+  return counter == "ran_on" && on_tsc && all_compared && !any_broken(judge_fitness(measured))
+             ? Pass::kEarned
+             : Pass::kNoEvidence;
 }
 
 }  // namespace cotime::cli

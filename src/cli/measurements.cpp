@@ -10,6 +10,7 @@
 #include "cli/survey.h"
 #include "monitor/describe.h"
 #include "platform/counter.h"
+#include "platform/cpu_history.h"
 #include "platform/scheduling.h"
 #include "platform/stable_counter.h"
 #include "qualify/cost.h"
@@ -45,18 +46,29 @@ void keep_looking(const platform::StopSignal& stop, Nanos span, Look look) {
 
 json measure_cpus(const platform::StopSignal& stop) {
   constexpr Nanos kMostInAll = 10s;
-  const std::vector<int> cpus = platform::inherited_cores();
+  // A shell is kept off the isolated CPUs, which is just where vCPUs run.
+  const int first = platform::inherited_cores().front();
+  const std::vector<int> cpus = platform::online_cpus();
   const platform::Counter counter(platform::nominal_tick_scale());
-  const Nanos patience = std::min<Nanos>(500ms, kMostInAll / std::ssize(cpus));
-  json results{
-      {"first", cpus.front()}, {"compared", 0}, {"disagreeing", json::array()}, {"busy", json::array()}};
+  const Nanos patience = std::min<Nanos>(500ms, kMostInAll / (std::ssize(cpus) + 1));
+  json results{{"first", first},
+               {"compared", 0},
+               {"disagreeing", json::array()},
+               {"busy", json::array()},
+               {"forbidden", json::array()}};
   const auto keep_most = [&](const char* key, Nanos value) {
     results[key] = std::max(results.value(key, value.count()), value.count());
   };
-  for (const int cpu : std::span(cpus).subspan(1)) {
+  for (const int cpu : cpus) {
+    if (cpu == first) continue;
     rest(stop, Nanos::zero());
-    const auto difference =
-        qualify::compare_counters(cpus.front(), cpu, [&](int) { return counter.now(); }, patience);
+    std::optional<qualify::CounterDifference> difference;
+    try {
+      difference = qualify::compare_counters(first, cpu, [&](int) { return counter.now(); }, patience);
+    } catch (const qualify::ForbiddenCpu&) {
+      results["forbidden"].push_back(cpu);
+      continue;
+    }
     if (!difference) {
       results["busy"].push_back(cpu);
       continue;
@@ -94,15 +106,18 @@ json glance_at(const GuestRegion& region) {
 }
 
 // The mark keeps its applications right, whatever the counter turns out to do.
-Nanos pause_and_mark(GuestRegion& region, const Pauser& pauser, const platform::StopSignal& stop) {
-  pauser.pause();
-  const auto paused = Steady::now();
-  transport::raise_marker(region.host_status);
-  const bool interrupted = stop.wait(kPause);
-  const Nanos length = Steady::now() - paused;
-  pauser.resume();
-  if (interrupted) throw std::runtime_error("interrupted");
-  return length;
+qualify::Pauser with_mark(GuestRegion& region, const qualify::Pauser& pauser) {
+  const auto pause_and_mark = [&] {
+    std::exception_ptr failure;  // The guest may have been paused all the same.
+    try {
+      pauser.pause();
+    } catch (const std::exception&) {
+      failure = std::current_exception();
+    }
+    transport::raise_marker(region.host_status);
+    if (failure) std::rethrow_exception(failure);
+  };
+  return {pause_and_mark, pauser.resume};
 }
 
 // The host's survey, as if this were its only guest.
@@ -151,10 +166,12 @@ json measure_trial(const std::vector<std::string>& daemon_flags, const Stopwatch
   return measured;
 }
 
-json measure_named_guest(const fs::path& region, const Pauser& pauser, const Stopwatch& watch) {
+json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, const Stopwatch& watch) {
   const auto mapping = transport::map_region<GuestRegion>(
       region, pauser.pause ? platform::Access::kWrite : platform::Access::kRead);
   auto& shared = mapping.as<GuestRegion>();
+  std::optional<qualify::Pause> pause;
+  if (pauser.pause) pause.emplace(with_mark(shared, pauser), kPause);
   qualify::GuestWatch watched;
   keep_looking(watch.stop, watch.span, [&] {
     watched.add(glance_at(shared));
@@ -163,10 +180,10 @@ json measure_named_guest(const fs::path& region, const Pauser& pauser, const Sto
   json measured{{"guest", watched.results()}, {"survey", survey_of_one(region)}};
   add_reference_cost(measured, shared);
   // A guest that shows nothing of its counter is not paused for nothing.
-  if (!pauser.pause) return measured;
+  if (!pause) return measured;
   Nanos paused{};
   if (measured.at("guest").contains("line")) {
-    paused = pause_and_mark(shared, pauser, watch.stop);
+    paused = pause->run(watch.stop);
     rest(watch.stop, 10 * kBetweenLooks);  // The first pairings may be from before the pause.
     keep_looking(watch.stop, kRecovery, [&] {
       watched.add_pairing(glance_at(shared));

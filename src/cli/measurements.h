@@ -2,13 +2,13 @@
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <nlohmann/json.hpp>
 #include <string>
 #include <vector>
 
 #include "base/time.h"
 #include "platform/stop_signal.h"
+#include "qualify/pause.h"
 
 namespace cotime::cli {
 
@@ -17,13 +17,7 @@ struct Stopwatch {
   Nanos span;  // For which a guest is watched.
 };
 
-// How a guest is stopped, and let go again.
-struct Pauser {
-  std::function<void()> pause;
-  std::function<void()> resume;
-};
-
-// The kernel's verdict on the TSC, and its agreement across the CPUs that this process may use.
+// The kernel's verdict on the TSC, and its agreement across all CPUs that are online.
 [[nodiscard]] nlohmann::json measure_machine(const platform::StopSignal& stop);
 
 // On a host: a daemon and an agent that are started for the purpose.
@@ -31,8 +25,9 @@ struct Pauser {
                                            const Stopwatch& watch);
 
 // On a host: a running guest, by its region. It is then paused and marked, unless `pauser` is empty.
-[[nodiscard]] nlohmann::json measure_named_guest(const std::filesystem::path& region, const Pauser& pauser,
-                                                 const Stopwatch& watch);
+// With one, call it before any other thread exists.
+[[nodiscard]] nlohmann::json measure_named_guest(const std::filesystem::path& region,
+                                                 const qualify::Pauser& pauser, const Stopwatch& watch);
 
 // In a guest: its own agent and clock.
 [[nodiscard]] nlohmann::json measure_this_guest(const std::filesystem::path& clock, const Stopwatch& watch);

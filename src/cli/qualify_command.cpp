@@ -11,6 +11,7 @@
 #include "cli/region_paths.h"
 #include "cli/survey.h"
 #include "cli/text.h"
+#include "platform/scheduling.h"
 #include "qualify/trial.h"
 #include "vm/definition.h"
 #include "vm/hypervisor.h"
@@ -73,18 +74,52 @@ std::vector<std::string> daemon_flags(const Command& command, const QualifyArgum
   return flags;
 }
 
+// Each step connects afresh, since libvirtd may be restarted at any moment.
+class VmPauser {
+ public:
+  VmPauser(std::string uri, std::string uuid) : uri_(std::move(uri)), uuid_(std::move(uuid)) {}
+
+  void pause() {
+    const auto hypervisor = vm::connect(uri_);
+    if (hypervisor->domain(uuid_).paused)
+      throw std::runtime_error("somebody else has paused the VM meanwhile");
+    asked_ = true;
+    hypervisor->suspend(uuid_);
+  }
+
+  void resume() const {
+    const auto deadline = std::chrono::steady_clock::now() + std::chrono::hours{1};
+    while (asked_) {
+      try {
+        const auto hypervisor = vm::connect(uri_);
+        if (hypervisor->domain(uuid_).paused) hypervisor->resume(uuid_);
+        return;
+      } catch (const BadInput&) {
+        return;  // The VM is gone.
+      } catch (const std::runtime_error&) {
+        if (std::chrono::steady_clock::now() > deadline) throw;
+      }
+      platform::sleep_for(std::chrono::milliseconds{100});
+    }
+  }
+
+ private:
+  std::string uri_;
+  std::string uuid_;
+  bool asked_ = false;
+};
+
 json measure_vm(const QualifyArguments& arguments, const Stopwatch& watch) {
-  const auto hypervisor = vm::connect(arguments.uri);
-  const vm::Domain domain = hypervisor->domain(arguments.vm);
+  const vm::Domain domain = vm::connect(arguments.uri)->domain(arguments.vm);
   if (!domain.running || domain.paused)
     throw std::runtime_error(domain.name + " is not running; start or resume it first");
   const auto launch = vm::launch_of(domain.uuid);
   if (!launch || launch->guest.empty())
     throw std::runtime_error(domain.name +
                              " has no region; run `cotime attach`, then shut it down and start it");
-  json measured = measure_named_guest(
-      launch->region, {[&] { hypervisor->suspend(domain.uuid); }, [&] { hypervisor->resume(domain.uuid); }},
-      watch);
+  VmPauser pauser(arguments.uri, domain.uuid);
+  json measured =
+      measure_named_guest(launch->region, {[&] { pauser.pause(); }, [&] { pauser.resume(); }}, watch);
   measured["vm"] = {{"name", domain.name}, {"kvm", vm::Definition(domain.xml).is_kvm()}};
   return measured;
 }
@@ -93,7 +128,7 @@ json measure_subject(const Command& command, const QualifyArguments& arguments, 
   if (in_guest(command, arguments)) return measure_this_guest(arguments.subject.clock(), watch);
   if (command.given("--vm")) return measure_vm(arguments, watch);
   if (!command.given("--guest")) return measure_trial(daemon_flags(command, arguments), watch);
-  Pauser pauser;
+  qualify::Pauser pauser;
   if (command.given("--pause"))
     pauser = {[&] { qualify::run_shell(arguments.pause); }, [&] { qualify::run_shell(arguments.resume); }};
   return measure_named_guest(existing_region(arguments.subject.regions(), arguments.guest), pauser, watch);
@@ -117,7 +152,8 @@ Finding record(const json& measured, const QualifyArguments& arguments) {
   }
   if (vm::has_pass()) return {"record", Grade::kOk, "this host's earlier pass stands"};
   return {"record", Grade::kUnknown, "this host has no pass, so its VMs count on oscillators of their own",
-          "For one, run `cotime qualify --vm NAME` on an attached KVM guest, without shortening --seconds."};
+          "For one, run `cotime qualify --vm NAME` on an attached KVM guest, without shortening --seconds, "
+          "and so that it can compare all CPUs."};
 }
 
 int qualify_subject(const Command& command, const QualifyArguments& arguments) {

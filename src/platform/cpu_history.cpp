@@ -23,6 +23,17 @@ std::uint64_t newest_among_cpus(const fs::path& root, const char* folder) {
 
 }  // namespace
 
+std::vector<int> online_cpus(const fs::path& root) {
+  std::vector<int> cpus;
+  for (const fs::path& cpu : entries_of(root / "sys/bus/cpu/devices")) {
+    // One that cannot be switched off has no such file.
+    if (first_word_of(cpu / "online") != "0")
+      cpus.push_back(std::stoi(cpu.filename().string().substr(std::string_view{"cpu"}.size())));
+  }
+  std::ranges::sort(cpus);
+  return cpus;
+}
+
 // This folder is made late in a CPU's start, after KVM has done its part.
 std::uint64_t last_cpu_start(const fs::path& root) { return newest_among_cpus(root, "cache"); }
 
@@ -34,7 +45,8 @@ bool has_hot_plugged_cpu(const fs::path& root) {
 
 bool registers_were_written(const fs::path& root) {
   constexpr unsigned long kOutOfSpecification = 1U << 2;  // The taint "S", which has other causes too.
-  return number_of(root / "sys/module/msr") != 0 &&
+  // The module that allows such writes may be gone again. The package's udev rule notes that it was there.
+  return (number_of(root / "sys/module/msr") != 0 || number_of(root / "run/cotime-msr-was-loaded") != 0) &&
          (std::strtoul(first_word_of(root / "proc/sys/kernel/tainted").c_str(), nullptr, 10) &
           kOutOfSpecification) != 0;
 }

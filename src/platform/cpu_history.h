@@ -6,8 +6,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <vector>
 
 namespace cotime::platform {
+
+// In order, and whether or not this process may use them.
+[[nodiscard]] std::vector<int> online_cpus(const std::filesystem::path& root = "/");
 
 // Rises whenever a CPU has been brought online, also one that was online before. On a host, KVM may then move
 // every guest's TSC forward. 0 without sysfs.

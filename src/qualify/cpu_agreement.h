@@ -7,6 +7,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <stdexcept>
 
 #include "base/time.h"
 
@@ -20,10 +21,16 @@ struct CounterDifference {
   [[nodiscard]] bool may_be_zero() const { return least <= Nanos::zero() && most >= Nanos::zero(); }
 };
 
+// This process may not run on a CPU, as when a cpuset keeps it off.
+struct ForbiddenCpu : std::runtime_error {
+  using std::runtime_error::runtime_error;
+};
+
 // Reads the counter of the CPU that calls it, which is its argument.
 using ReadCounter = std::function<RawTime(int)>;
 
 // Takes about a millisecond on idle CPUs. Empty if the two never ran at the same moment within `patience`.
+// Throws ForbiddenCpu.
 [[nodiscard]] std::optional<CounterDifference> compare_counters(int first_cpu, int other_cpu,
                                                                 const ReadCounter& read, Nanos patience);
 

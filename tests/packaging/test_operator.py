@@ -55,6 +55,11 @@ def test_an_emulated_vm_is_measured_and_paused_and_earns_no_pass(start, shared):
     assert not (host.root / "var/lib/cotime-vms/qualified").exists()
     assert host.virsh("domstate", "press").strip() == "running"
 
+    start([*host.enter, "cotime", "qualify", "--vm", "press", "--seconds", "3"], env=host.environment)
+    wait_for(lambda: host.virsh("domstate", "press").strip() == "paused", 60, "pause")
+    host.restart_libvirtd(down_s=3)
+    wait_for(lambda: host.virsh("domstate", "press").strip() == "running", 60, "resumption")
+
     trial = on_host(host, "--seconds 3")
     assert "lane" in trial["measured"]["guest"]["round_trips"], "the package has all that a trial needs"
 

@@ -58,3 +58,5 @@ def test_a_new_vcpu_or_a_written_register_takes_the_bound_away(image, regions, s
     assert has_no_bound(judge)
     vm.sh("systemctl start cotime-guest")
     assert has_no_bound(judge) and cause(vm) == "registers_written"
+    vm.sh("rmmod msr; systemctl restart cotime-guest")
+    assert has_no_bound(judge) and cause(vm) == "registers_written"

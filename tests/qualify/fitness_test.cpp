@@ -73,6 +73,16 @@ TEST_F(FitnessTest, ACounterOnTheHostsCrystalEarnsThePassButOnlyUnderKvm) {
   EXPECT_EQ(judge_shared_oscillator(measured), Pass::kNoEvidence);
 }
 
+TEST_F(FitnessTest, ACpuThatWasNotComparedKeepsThePassAway) {
+  for (const char* cause : {"busy", "forbidden"}) {
+    json measured = measure();
+    measured["cpus"]["first"] = 0;
+    measured["cpus"][cause] = {7};
+    EXPECT_THAT(findings_text(judge_fitness(measured)), HasSubstr("CPUs [7]"));
+    EXPECT_EQ(judge_shared_oscillator(measured), Pass::kNoEvidence);
+  }
+}
+
 TEST_F(FitnessTest, ACounterThatWandersLikeACrystalOfItsOwnIsRefuted) {
   wander_ppm = 0.2;
   EXPECT_THAT(broken(measure()), ElementsAre("line"));

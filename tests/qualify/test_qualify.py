@@ -1,6 +1,7 @@
 """With processes for guests."""
 
 import json
+import os
 import subprocess
 from pathlib import Path
 
@@ -26,6 +27,14 @@ def test_a_host_with_nothing_running_gets_a_trial_that_leaves_nothing():
     assert set("tsc cpus reference mapping ring lane clock holdover line".split()) < health(report).keys()
     assert report["measured"]["guest"]["line"]["fits"]
     assert not Path(report["measured"]["survey"]["regions"]).parent.exists()
+
+
+def test_cpus_that_the_shell_may_not_use_are_compared_too():
+    result = run("taskset", "-c", min(os.sched_getaffinity(0)), PREFIX / "bin/cotime", "qualify", "--json",
+                 "--reference", "sundial", expect=1)
+    cpus = json.loads(result.stdout)["measured"]["cpus"]
+    assert 1 + cpus["compared"] + len(cpus["busy"]) + len(cpus["forbidden"]) == os.cpu_count()
+    assert not os.sched_getaffinity(0) & set(cpus["forbidden"])
 
 
 def test_a_setting_that_the_daemon_would_refuse_fails_with_its_words():
