@@ -2,4 +2,6 @@ cotime_test(clock OPTIMISED cotime_publish cotime::cotime)
 cotime_check(clock_rttime long COMMAND $<TARGET_FILE:clock_test> --gtest_also_run_disabled_tests
                                        --gtest_filter=*UnderRttimeForAMinute)
 
+cotime_pytest(hampered_readers long)
+
 add_subdirectory(library)

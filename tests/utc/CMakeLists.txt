@@ -6,6 +6,7 @@ target_include_directories(defective-translations PRIVATE ${PROJECT_SOURCE_DIR}/
 
 cotime_pytest(hosts live)
 cotime_pytest(simulated live)
+cotime_pytest(cancelled_leap long)
 cotime_pytest(virtual model PROCESSORS 1)
 
 add_executable(system-clock-probe system_clock_probe.cpp)

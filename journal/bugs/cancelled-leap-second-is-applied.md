@@ -1,0 +1,11 @@
+# A leap second that the kernel has cancelled is applied all the same
+
+**Found by** the tester of the clients and connectors.
+
+**How it showed.** An emulated host ran Linux 6.1 with a leap second announced. Its clock was stepped by 50 ms a few seconds before midnight, and the flag was set again, as a time daemon does. The kernel inserted no second. For 130 to 190 ms after midnight, `cotime_to_utc` was 1 s wrong with a bound of 3.5 ms. Those readings stayed wrong when they were translated seconds later. With the leap alone, or the step alone, none was wrong.
+
+**Cause.** A step makes Linux forget when the leap is due (`ntp_clear`), but it leaves `STA_INS` and the state `TIME_INS`. So `interpret` goes on announcing the leap. The daemon's looks after midnight find the TAI offset unchanged, which `SystemClockModel::follow_calendar` takes for no news. The calendar changes only at the next report from `adjtimex`, which moves the leap to the following midnight. The closed segment keeps the false leap for good.
+
+**Open.** A look that is more than a kernel tick past the leap, with the TAI offset unchanged, shows that the leap did not come. Treat it as a step: end the segment before the leap, and ignore that announcement from then on.
+
+**Test.** `test_a_leap_that_is_announced_but_does_not_come_leaves_no_wrong_translation`, in tests/utc/test_cancelled_leap.py. It uses a stand-in for the kernel.

@@ -1,0 +1,11 @@
+# An agent that is killed while it writes its report loses the guest's counts
+
+**Found by** the tester of the clients and connectors.
+
+**How it showed.** An agent was stopped and continued until a stop fell inside the writing of its report, which took 4,105 aimed tries. It was then killed and started again. `cotime_guest_dropouts_total` went from 1 to 0, and `cotime_guest_boot_id` changed. The host logged a dropout of 1.00 s as `guest_rebooted`, though the guest had not booted and was SYNCED. A kill at another moment kept everything.
+
+**Cause.** The region holds one copy of the report, which each round writes over in place. The next agent takes its counts from there alone (`earlier_report`), and a torn one reads as none.
+
+**Open.** Keep the counts in two copies that take turns, for example in the page's agent area beside the evidence.
+
+**Test.** `test_the_counts_outlast_an_agent_that_dies_while_it_writes_its_report`, in tests/monitor/test_counts_and_panels.py. It tears the report as such a death does.

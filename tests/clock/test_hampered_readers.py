@@ -1,0 +1,125 @@
+"""Real applications whose files, rights or agent are taken from them."""
+
+import itertools
+import mmap
+import os
+import struct
+import subprocess
+import time
+
+import pytest
+from counter_file import CounterFile
+from known_bug import known_bug, the_bug
+from prerequisites import require_root
+from rig import PREFIX, SOURCE, run, wait_for
+
+SYNCED = 2
+HEAD, ENTRIES, ENTRY_SIZE, HISTORY = 3328, 12288, 256, 2048
+UNSETTLED = 1
+
+# For each line of input it takes a reading, and prints its status and the nanoseconds that it took.
+READER = r"""
+#include <cotime.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <stdio.h>
+#include <sys/prctl.h>
+#include <time.h>
+#include <unistd.h>
+
+static long long now(void) {
+  struct timespec time;
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1000000000LL + time.tv_nsec;
+}
+
+int main(int count, char** words) {
+  struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+  if (count > 2 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow})) return 2;
+  cotime_clock* clock;
+  if (cotime_open(NULL, &clock) || (count > 1 && (setgid(65534) || setuid(65534)))) return 2;
+  while (getchar() != EOF) {
+    const long long began = now();
+    const int status = cotime_now(clock).status;
+    printf("%d %lld\n", status, now() - began);
+    fflush(stdout);
+  }
+}
+"""
+
+
+class Reader:
+    def __init__(self, plant, *words):
+        program = plant.folder / "reader"
+        if not program.exists():
+            run("cc", "-x", "c", "-", "-o", program, f"-I{SOURCE}/include", f"-L{PREFIX}/lib",
+                f"-Wl,-rpath,{PREFIX}/lib", "-lcotime", input=READER)
+        self.process = plant.start(program, *words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0,
+                                   env=os.environ | {"COTIME_CLOCK": str(plant.clock("press"))})
+        wait_for(self.is_synced, 20, "SYNCED reading")
+
+    def read(self):
+        """Empty if it has died."""
+        self.process.stdin.write(b"\n")
+        return [int(word) for word in self.process.stdout.readline().split()]
+
+    def is_synced(self):
+        return self.read()[0] == SYNCED
+
+
+@pytest.fixture
+def counter(plant):
+    plant.start_daemon()
+    plant.boot("lathe")
+    counter = CounterFile(plant.folder / "counter", plant.clock("lathe"))
+    plant.boot("press", *counter.flags)
+    return counter
+
+
+@known_bug("handle-that-dropped-root-never-follows")
+def test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page(plant):
+    require_root()
+    plant.folder.chmod(0o755)
+    plant.start_daemon()
+    plant.boot("press")
+    free, filtered = Reader(plant, "drop-root"), Reader(plant, "drop-root", "filter")
+    plant.clock("press").unlink()
+    wait_for(plant.clock("press").exists, 20, "new page")
+    wait_for(lambda: not filtered.is_synced(), 20, "notice of the loss")
+    wait_for(free.is_synced, 20, "SYNCED reading")
+    with the_bug():
+        wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
+
+
+@known_bug("cut-counter-file-kills-applications")
+def test_a_program_survives_its_counter_file_being_cut_short(plant, counter):
+    reader = Reader(plant)
+    os.truncate(counter.path, 0)
+    with the_bug():
+        assert reader.read()
+
+
+def start_of_slew_back(page):
+    """The generation at which the clock's present spell at half speed began, or None."""
+    def is_slow(generation):
+        entry = ENTRIES + generation % HISTORY * ENTRY_SIZE
+        target_rate, slew_rate = struct.unpack_from("<16xq16xq", page, entry)
+        return 0 < slew_rate < 0.75 * target_rate
+
+    newest = struct.unpack_from("<Q", page, HEAD)[0] >> 2
+    return min(itertools.takewhile(is_slow, range(newest, newest - HISTORY, -1)), default=None)
+
+
+@known_bug("read-spins-for-as-long-as-the-agent-was-dead", race=True)
+def test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back(plant, counter):
+    reader = Reader(plant)
+    counter.jump(60 * 10**9)
+    with plant.clock("press").open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
+        generation = wait_for(lambda: start_of_slew_back(page), 20, "slew back")
+        plant.kill(plant.agents["press"])
+        # This is the head that a death just after that publication leaves.
+        struct.pack_into("<Q", page, HEAD, generation << 2 | UNSETTLED)
+    time.sleep(1)
+    _, took_ns = reader.read()
+    with the_bug():
+        assert took_ns < 100_000_000

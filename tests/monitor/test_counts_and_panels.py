@@ -1,0 +1,118 @@
+"""What the counts, the alerts and the dashboard say of trouble that is over."""
+
+import json
+import os
+import signal
+
+import pytest
+from counter_file import CounterFile
+from known_bug import known_bug, the_bug
+from prometheus import dashboard_panels, unpacked
+from rig import SOURCE, cotime, run, wait_for
+from test_metrics import press, scrape, scrape_synced
+
+REPORT_IN_REGION = 1280
+REPORT_SIZE = 768
+
+
+@pytest.fixture
+def address(plant):
+    address = plant.free_address()
+    plant.start_daemon(address)
+    return address
+
+
+def scrape_after_dropout(address, earlier):
+    def is_back():
+        metrics = scrape(address)
+        counted = (press(metrics, "dropouts_total") or 0) > press(earlier, "dropouts_total")
+        return counted and press(metrics, "status") == 2 and metrics
+
+    return wait_for(is_back, 20, "dropout")
+
+
+def assert_is_one(folder, series, query, time):
+    """By promtool, with the shipped rules. `series` has the values of the guest press, 10 s apart."""
+    labels = 'job="cotime",instance="north",guest="press"}'
+    inputs = [{"series": f"cotime_guest_{start}{labels}", "values": each} for start, each in series.items()]
+    expected = {"expr": query, "eval_time": time, "exp_samples": [{"labels": "{}", "value": 1}]}
+    (folder / "test.yml").write_text(json.dumps({
+        "rule_files": [str(SOURCE / "monitoring/rules.yml")], "evaluation_interval": "10s",
+        "tests": [{"interval": "10s", "input_series": inputs, "promql_expr_test": [expected]}]}))
+    programs, environment = unpacked()
+    run(programs / "promtool", "test", "rules", folder / "test.yml", env=environment)
+
+
+@known_bug("time-outside-synced-follows-the-counter")
+def test_a_jump_of_the_counter_is_not_time_outside_synced(plant, address):
+    plant.boot("lathe")
+    counter = CounterFile(plant.folder / "counter", plant.clock("lathe"))
+    plant.boot("press", *counter.flags)
+    before = scrape_synced(address)
+    agent = plant.agents["press"]
+    agent.send_signal(signal.SIGSTOP)
+    os.waitpid(agent.pid, os.WUNTRACED)
+    cotime("mark", "press", "--regions", plant.regions)
+    counter.jump(3600 * 10**9)
+    agent.send_signal(signal.SIGCONT)
+    after = scrape_after_dropout(address, before)
+    with the_bug():
+        assert press(after, "outside_synced_seconds_total") < 600
+
+
+@known_bug("widest-bound-misses-a-lost-page")
+def test_the_widest_bound_covers_the_unbounded_reading_at_a_lost_page(plant, address):
+    plant.boot("press")
+    before = scrape_synced(address)
+    plant.clock("press").unlink()
+    after = scrape_after_dropout(address, before)
+    with the_bug():
+        assert press(after, "widest_recent_error_bound_seconds") == float("inf")
+
+
+@known_bug("kill-in-a-report-resets-the-counts")
+def test_the_counts_outlast_an_agent_that_dies_while_it_writes_its_report(plant, address):
+    plant.boot("press")
+    first = scrape_synced(address)
+    cotime("mark", "press", "--regions", plant.regions)
+    before = scrape_after_dropout(address, first)
+    plant.kill(plant.agents["press"])
+    # The report is written from its end, so this is what such a death leaves.
+    with (plant.regions / "guest-press").open("r+b") as region:
+        region.seek(REPORT_IN_REGION + REPORT_SIZE - 16)
+        region.write(b"\1" * 16)
+    plant.boot("press")
+    after = scrape_synced(address)
+    with the_bug():
+        assert press(after, "boot_id") == press(before, "boot_id")
+        assert press(after, "dropouts_total") >= press(before, "dropouts_total")
+
+
+@known_bug("no-alert-after-a-long-outage")
+@pytest.mark.parametrize(("count", "alert"), [
+    ("wrong_stretches_total{", "CotimeGuestFoundWrong"),
+    ('dropouts_by_cause_total{cause="daemon_silent",', "CotimeGuestDroppedOut")])
+def test_what_is_counted_as_the_daemon_returns_raises_its_alert(tmp_path, count, alert):
+    def assert_fires_after(missed):
+        series = {count: f"0x11 stale _x{missed} 1x11", "boot_id{": f"7x11 stale _x{missed} 7x11"}
+        query = f'count(ALERTS{{alertname="{alert}",alertstate="firing"}})'
+        assert_is_one(tmp_path, series, query, f"{(missed + 19) * 10}s")
+
+    assert_fires_after(6)
+    with the_bug():
+        assert_fires_after(36)
+
+
+@known_bug("dashboard-hides-an-unplanned-dropout")
+def test_the_dashboard_lists_a_marked_dropout_that_outlasts_its_marker(tmp_path):
+    [panel] = [panel for panel in dashboard_panels() if "unplanned" in panel["title"]]
+    query = f'count({panel["targets"][0]["expr"].replace("$__range", "5m")})'
+
+    def assert_listed(marker):
+        series = {"dropouts_total{": "0x11 1x11", 'dropouts_by_cause_total{cause="marker",': marker,
+                  'dropouts_by_cause_total{cause="daemon_silent",': "0x11 1x11"}
+        assert_is_one(tmp_path, series, query, "3m")
+
+    assert_listed(marker="0x23")
+    with the_bug():
+        assert_listed(marker="0x11 1x11")
