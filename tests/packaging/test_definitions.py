@@ -89,7 +89,7 @@ def test_plugging_memory_in_is_refused_and_the_vm_lives(host, room_came):
     if room_came == "after":
         edit(host, "<vcpu ", f"{ROOM}<vcpu ")
     host.virsh("start", "press")
-    for device, cause in zip(MEMORY_DEVICES, ("slot", "memaddr")):
+    for device, cause in zip(MEMORY_DEVICES, ("slot", "aligned")):
         refusal = host.run("virsh", "attach-device", "press", "/dev/stdin", input=device, expect=1)
         assert cause in refusal.stderr
     host.restart_libvirtd()
