@@ -27,6 +27,8 @@ struct Line {
   [[nodiscard]] constexpr Int128 at(RawTime now) const {
     return ns(time) + ((Int128{(now - anchor).count()} * rate.scaled) >> Rate::kShift);
   }
+
+  friend bool operator==(const Line&, const Line&) = default;
 };
 
 // |target - reference| <= initial + growth x age + curve x age^2, where age counts from the target's anchor.
@@ -56,7 +58,8 @@ struct ClockModel {
   // SYNCED, and its bound is `unchecked`, which is never narrower.
   RawTime trusted_until = RawTime::max();
   Bound unchecked;
-  // The counter at the last exchange that agreed with the evidence before it, or began it.
+  // The counter at the last exchange that agreed with the evidence before it, or began it. A model with no
+  // bound has none until its rate has been measured.
   RawTime checked_at = RawTime::min();
   // Rises when evidence is found false. The page then takes back the bounds since the last `checked_at`.
   std::uint32_t contradictions = 0;

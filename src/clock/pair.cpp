@@ -190,14 +190,7 @@ View Pair::look(records::Signal known) const {
     View view;
     // Before the counter, or it may be later than the reading for no fault of the clock's.
     view.host = {status.timescale.load(), host_time(status.host_time_ns.load())};
-    if (seen.signal != known) {
-      if (seen.signal.marking()) {
-        view.marked = status.marked_before.load();
-      } else if (status.dated_marker.load() == seen.signal.marker()) {
-        view.marked = status.marked.load();
-      }
-      view.before_alarm = status.before_alarm.load();
-    }
+    if (seen.signal != known) view.look_behind(seen.signal, status);
     view.counter = notes.counter.now();
     _mm_lfence();
     view.markers = markers(status);

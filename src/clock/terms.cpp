@@ -13,19 +13,24 @@ constexpr Nanos kRounding{2};
 // One part in this many is the widest envelope of frequency that a counter can be given.
 constexpr int kWorstFrequency = 100;
 
-// The most that a marker allows for the clock having drifted ahead unknown to the agent. The bound alone
-// would put a guest that was saved for a day minutes ahead.
-constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
-
-// One part in this many spans the default envelope of frequency. A running agent ages a tie by no more, for
-// as long as that comes to less than kMostDrift.
+// One part in this many spans the default envelope of frequency.
 constexpr int kUsualFrequency = 1000;
+
+// A reference that steps back by more than this begins a new timescale.
+constexpr Nanos kLongestStep = std::chrono::seconds{1};
+
+HostTime aim_at(const ClockModel& model, RawTime now) {
+  return host_time(static_cast<std::int64_t>(model.target.at(now)));
+}
 
 Nanos bound_at(const ClockModel& model, RawTime now) {
   ClockModel target = model;
   target.slew = model.target;
   return reading_at(target, std::max(now, model.target.anchor)).error;
 }
+
+// The model with the bound that its evidence gives it, shown or not. See unvouched().
+ClockModel proved_by(const Terms& terms) { return terms.is_bounded() ? terms.model : lapsed(terms.model); }
 
 // The furthest that the counter can have got, had it neither frozen nor jumped, when the host's time was
 // `time`.
@@ -42,15 +47,37 @@ RawTime reach(const Terms& terms, HostTime time) {
   return terms.tied_at + Nanos{static_cast<std::int64_t>(span / model.target.rate.scaled)} + kRounding;
 }
 
+HostTime on(std::uint64_t timescale, const records::Dated& date) {
+  return date.timescale != 0 && date.timescale == timescale ? date.time : HostTime::min();
+}
+
+// Of the last marker that has one on that timescale.
+HostTime last_date(std::uint64_t timescale, const View& view) {
+  return on(timescale, view.marked.timescale == timescale ? view.marked : view.marked_before);
+}
+
+bool alarmed(const Terms& terms, const View& view) {
+  return view.markers.signal.alarms() != terms.markers.signal.alarms();
+}
+
+bool marked(const Terms& terms, const View& view) {
+  return view.markers.signal.present() && view.markers.signal.marker() != terms.markers.signal.marker();
+}
+
 // The latest time that the host has vouched for on the clock's timescale.
-HostTime vouched(const Terms& terms, const View& view, bool marked) {
-  const auto on_timescale = [&](const records::Dated& date) {
-    return date.timescale != 0 && date.timescale == terms.timescale ? date.time : HostTime::min();
-  };
+HostTime vouched(const Terms& terms, const View& view, bool with_dates) {
   // After an alarm, the host's time may have stepped.
-  const bool alarmed = view.markers.signal.alarms() != terms.markers.signal.alarms();
-  return std::max(on_timescale(alarmed ? view.before_alarm : view.host),
-                  marked ? on_timescale(view.marked) : HostTime::min());
+  const HostTime host = on(terms.timescale, alarmed(terms, view) ? view.before_alarm : view.host);
+  return with_dates ? std::max(host, last_date(terms.timescale, view)) : host;
+}
+
+// The date at which the clock stands. If the last marker has none that the tie can place, the one before
+// holds, unless the terms have taken it into account. The tie is then no earlier than it.
+std::optional<HostTime> date_in_force(const Terms& terms, const View& view) {
+  if (!marked(terms, view) || terms.tie.timescale == 0) return std::nullopt;
+  const bool own = !view.marked_is_stale && view.marked.timescale == terms.tie.timescale;
+  const HostTime date = last_date(terms.tie.timescale, view);
+  return own || date > terms.tie.time ? std::optional{date} : std::nullopt;
 }
 
 // The same lines, moved so that they have begun by `now` and show at least `value` there.
@@ -61,8 +88,7 @@ ClockModel lifted(ClockModel model, RawTime now, HostTime value) {
   const Nanos low = std::max(value - time_at(model, now), Nanos::zero());
   model.slew.time += low;
   // A clock that is catching up gets there sooner. Moving its target as far would carry it past the truth.
-  const auto aim = host_time(static_cast<std::int64_t>(model.target.at(now)));
-  model.target.time += std::clamp(value - aim, Nanos::zero(), low);
+  model.target.time += std::clamp(value - aim_at(model, now), Nanos::zero(), low);
   return model;
 }
 
@@ -81,26 +107,83 @@ void tighten_tie(Terms& terms, RawTime now, const records::Dated& passed) {
   terms.tie = passed;
 }
 
-// A bounded model ties itself to the host. Any other carries its tie along, unless its evidence shows that
-// the counter has outrun it.
-void tie(Terms& terms, const View& view, bool steered) {
-  terms.host_seen = view.host.time;
-  terms.published_at = view.counter;
-  const RawTime now = std::max(view.counter, terms.model.slew.anchor);
-  const auto aim = host_time(static_cast<std::int64_t>(terms.model.target.at(now)));
-  if (terms.is_bounded() || (steered && terms.tie.timescale == terms.timescale && now > reach(terms, aim))) {
-    terms.tied_at = now;
-    terms.tie = {terms.timescale, terms.is_bounded() ? aim - bound_at(terms.model, now) : aim};
-  } else if (now > terms.tied_at && terms.model.checked_at > now - kUsualFrequency * kMostDrift) {
-    const Nanos elapsed{static_cast<std::int64_t>(ns(aim) - terms.model.target.at(terms.tied_at))};
-    terms.tie.time += elapsed - elapsed / kUsualFrequency;
-    terms.tied_at = now;
+// A time that the host has passed at `now`, by the tie alone. It errs low by twice what reach() allows.
+HostTime carried(const Terms& terms, RawTime now) {
+  const Rate rate = terms.model.target.rate.scaled > 0 ? terms.model.target.rate : Rate{Rate::kOne};
+  const Nanos elapsed{static_cast<std::int64_t>(Line{terms.tied_at, {}, rate}.at(now))};
+  return terms.tie.time + elapsed - std::min(2 * std::chrono::abs(elapsed) / kWorstFrequency, kMostDrift);
+}
+
+// The near edge of the bound is a tie. After a stalled exchange or a long silence, the old one is far
+// tighter, and is kept unless the bound refutes it.
+void tie_by_bound(Terms& terms, const Terms& before, RawTime now) {
+  const bool comparable = before.is_set() && before.tie.timescale == terms.timescale;
+  // A tie that was renewed in each round of an outage would gain a fresh allowance each time.
+  if (comparable && before.is_bounded() && before.model.target == terms.model.target) return;
+  const HostTime aim = aim_at(terms.model, now);
+  const Nanos bound = bound_at(proved_by(terms), now);
+  terms.tied_at = now;
+  terms.tie = {terms.timescale, aim - bound};
+  if (!comparable) return;
+  for (const HostTime kept : {before.tie.time, carried(before, now)}) {
+    if (kept - aim <= bound) terms.tie.time = std::max(terms.tie.time, kept);
   }
-  tighten_tie(terms, now, view.host);
+}
+
+// With no bound, the tie goes along with a rate that has been measured, for as long as that keeps it within
+// kMostDrift of the estimate. Otherwise it stays where it is, and reach() allows for any rate.
+void tie_by_rate(Terms& terms, RawTime now) {
+  const ClockModel& model = terms.model;
+  const bool measured =
+      model.checked_at != RawTime::min() && model.unchecked.growth.scaled <= Rate::kOne / kUsualFrequency;
+  const Nanos elapsed = aim_at(model, now) - aim_at(model, terms.tied_at);
+  const HostTime aged = terms.tie.time + elapsed - elapsed / kUsualFrequency;
+  if (!measured || terms.tie.timescale != terms.timescale || now <= terms.tied_at ||
+      aim_at(model, now) - aged > kMostDrift)
+    return;
+  terms.tied_at = now;
+  terms.tie.time = aged;
+}
+
+// The tie of terms with a new model.
+void tie(Terms& next, const Terms& before, const View& view) {
+  next.host_seen = view.host.time;
+  next.published_at = view.counter;
+  const RawTime start = std::max(view.counter, next.model.slew.anchor);
+  // With nobody to vouch for the counter, a bound is good only at the exchange that gave it.
+  const bool sampled = next.model.checked_at != before.model.checked_at;
+  if (next.is_bounded() || (sampled && next.model.unchecked.initial != kUnbounded)) {
+    tie_by_bound(next, before, start);
+  } else {
+    tie_by_rate(next, start);
+  }
+  tighten_tie(next, start, view.host);
+}
+
+// The tie after a disruption. It keeps its time, and gives up what the counter said of the time since.
+void retie(Terms& next, const Terms& before, const View& view, Disruption cause) {
+  const records::Signal signal = view.markers.signal;
+  const bool broke =
+      signal.present() && !signal.voided() && before.markers.signal.present() && alarmed(before, view);
+  // It lies ahead while a reference that stepped back has yet to pass it again.
+  if (broke || cause == Disruption::kMarker || cause == Disruption::kWentBack)
+    next.tied_at = view.counter + std::max(before.tied_at - before.published_at, Nanos::zero());
+  if (const std::uint64_t served = view.host.timescale; served != next.tie.timescale)
+    tighten_tie(next, view.counter, {served, std::max(view.host.time, last_date(served, view))});
+  const std::uint64_t timescale = next.tie.timescale;
+  const HostTime passed =
+      std::max(last_date(timescale, view), broke ? on(timescale, view.before_alarm) : HostTime::min());
+  // The reference may have stood still under the alarm, while the tie went along with the counter.
+  if (broke && before.markers.signal.held() && passed != HostTime::min())
+    next.tie.time = std::min(next.tie.time, passed);
+  tighten_tie(next, view.counter, {timescale, passed});
+  if (broke && !view.never_steps_back) next.tied_at += kLongestStep;
+  tighten_tie(next, view.counter, view.host);
 }
 
 // A time just below the host's, which a model that the host has left behind is lifted to. It depends on the
-// model and that time alone, and a model that comes within its bound of the host again has passed it.
+// model and that time alone. A model that comes within its bound of the host again has passed it, unless that
+// bound is over kMostDrift.
 HostTime just_below(const ClockModel& model, HostTime host) {
   const Nanos age = std::clamp(host - model.target.time, Nanos::zero(), Nanos{std::int64_t{1} << 60});
   return host - 2 * std::min(bound_at(model, model.target.anchor + age), kMostDrift);
@@ -115,33 +198,39 @@ bool has_passed(const ClockModel& model, HostTime aim, HostTime clock) {
 
 Verdict judge(const Terms& terms, const View& view) {
   const ClockModel& model = terms.model;
-  const records::Signal signal = view.markers.signal;
-  const bool marked = signal.present() && signal.marker() != terms.markers.signal.marker();
   Verdict verdict;
-  if (marked || view.markers.vmclock != terms.markers.vmclock) {
+  if (marked(terms, view) || view.markers.vmclock != terms.markers.vmclock) {
     verdict.disruption = Disruption::kMarker;
-  } else if (signal != terms.markers.signal) {
+  } else if (view.markers.signal != terms.markers.signal) {
     verdict.disruption = Disruption::kAlarm;
   }
   if (!terms.is_set()) return verdict;
 
-  // While a date is overdue, the one before it holds, unless the terms have taken that into account.
-  const bool dated = marked && view.marked.timescale != 0 && view.marked.timescale == terms.tie.timescale &&
-                     (!signal.marking() || view.marked.time > terms.tie.time);
+  const std::optional<HostTime> date = date_in_force(terms, view);
   const bool went_back = view.counter < model.slew.anchor;
-  verdict.stands = dated || model.target.rate.scaled == 0;
+  const RawTime now = std::max(view.counter, model.slew.anchor);
+  verdict.stands = date || model.target.rate.scaled == 0;
   Reading& reading = verdict.reading;
-  reading =
-      reading_at(model, std::max(dated ? reach(terms, view.marked.time) : view.counter, model.slew.anchor));
+  reading = reading_at(model, date ? std::max(reach(terms, *date), model.slew.anchor) : now);
+
+  // The host's time lifts a clock that it has left behind, whatever signal has come since.
   const bool elsewhere =
       view.host.timescale != 0 && terms.timescale != 0 && view.host.timescale != terms.timescale;
-  // See unvouched(). Such a counter may well go below the model's start and pass it again, so both are alike.
-  const bool left_behind =
-      verdict.disruption == Disruption::kNone && !terms.is_bounded() && !elsewhere &&
-      host_is_ahead(view.host.time, reading_at(lapsed(model), std::max(view.counter, model.slew.anchor)));
-  if (left_behind) reading.time = std::max(reading.time, just_below(lapsed(model), view.host.time));
-  if (verdict.disruption == Disruption::kMarker || (went_back && !left_behind) || terms.follows_host)
-    reading.time = std::max(reading.time, vouched(terms, view, marked));
+  HostTime host = elsewhere ? HostTime{} : view.host.time;
+  if (alarmed(terms, view)) host = std::max(on(terms.timescale, view.before_alarm), HostTime{});
+  const ClockModel proved = proved_by(terms);
+  const Reading by_proof = reading_at(proved, now);
+  const bool left_behind = host_is_ahead(host, by_proof);
+  const bool vague =
+      by_proof.error > kMostDrift && by_proof.error != kUnbounded && bound_at(proved, now) > kMostDrift;
+  if (left_behind || (vague && host != HostTime{}))
+    reading.time = std::max(reading.time, just_below(proved, host));
+
+  // A counter that nobody vouches for may well go below the model's start and pass it again, so both are
+  // alike.
+  const bool lifted_instead = left_behind && !terms.is_bounded() && verdict.disruption == Disruption::kNone;
+  if (verdict.disruption == Disruption::kMarker || (went_back && !lifted_instead) || terms.follows_host)
+    reading.time = std::max(reading.time, vouched(terms, view, marked(terms, view)));
 
   if (verdict.disruption == Disruption::kNone) {
     if (went_back) {
@@ -150,9 +239,6 @@ Verdict judge(const Terms& terms, const View& view) {
       verdict.disruption = Disruption::kAlarm;
     } else if (left_behind) {
       verdict.disruption = Disruption::kHostAhead;
-    } else if (host_is_ahead(view.host.time, reading)) {
-      verdict.disruption = Disruption::kHostAhead;
-      reading.time = std::max(reading.time, just_below(model, view.host.time));
     }
   }
   if (verdict.disruption != Disruption::kNone) reading = {reading.time, kUnbounded, Status::kHoldover};
@@ -160,8 +246,10 @@ Verdict judge(const Terms& terms, const View& view) {
 }
 
 ClockModel model_in_force(const Terms& terms, const View& view) {
-  if (!terms.follows_host) return terms.model;
-  return lifted(terms.model, view.counter, judge(terms, view).reading.time);
+  if (!terms.is_set()) return terms.model;
+  const Verdict verdict = judge(terms, view);
+  if (!terms.follows_host && verdict.disruption != Disruption::kNone) return terms.model;
+  return lifted(terms.model, view.counter, verdict.reading.time);
 }
 
 Terms disrupted(const Terms& before, const View& view, const Verdict& verdict) {
@@ -172,21 +260,17 @@ Terms disrupted(const Terms& before, const View& view, const Verdict& verdict) {
   ++next.disruptions;
   if (!before.is_set()) return next;
   next.follows_host = before.follows_host || verdict.disruption != Disruption::kAlarm;
-  next.model = unbounded(lifted(before.model, view.counter, verdict.reading.time));
-  if (verdict.stands) next.model.target = next.model.slew = {view.counter, verdict.reading.time, {}};
-
-  // The counter's earlier values say nothing after a jump, and the host's earlier times nothing after a step.
-  const records::Signal signal = view.markers.signal;
-  if (verdict.disruption == Disruption::kMarker || verdict.disruption == Disruption::kWentBack)
-    next.tied_at = view.counter;
-  if (signal.present() && !signal.voided() && before.markers.signal.present() &&
-      signal.alarms() != before.markers.signal.alarms()) {
-    next.tie = {};
-  } else if (next.tie.timescale == before.timescale) {
-    tighten_tie(next, view.counter,
-                {before.timescale, vouched(before, view, verdict.disruption == Disruption::kMarker)});
+  ClockModel& model = next.model;
+  model = unbounded(lifted(before.model, view.counter, verdict.reading.time));
+  if (verdict.stands) {
+    // The date shows how far ahead the clock stands. It aims at the date, so that it pays that lead back.
+    HostTime aim = before.model.target.rate.scaled == 0 ? model.target.time : verdict.reading.time;
+    if (date_in_force(before, view) && before.tie.timescale == before.timescale)
+      aim = vouched(before, view, true);
+    model.slew = {view.counter, verdict.reading.time, {}};
+    model.target = {view.counter, std::min(aim, verdict.reading.time), {}};
   }
-  tighten_tie(next, view.counter, view.host);
+  retie(next, before, view, verdict.disruption);
   return next;
 }
 
@@ -215,8 +299,9 @@ Handover handed_over(const Terms& before, const View& last, const Verdict& verdi
 }
 
 std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_offset) {
-  if (view.marked.timescale == 0 || view.marked.timescale != view.host.timescale) return std::nullopt;
-  const records::Dated date{view.marked.timescale, std::max(view.marked.time, view.host.time)};
+  const HostTime marked_at = last_date(view.host.timescale, view);
+  if (marked_at == HostTime::min()) return std::nullopt;
+  const records::Dated date{view.host.timescale, std::max(marked_at, view.host.time)};
   const Line line{view.counter, date.time, {Rate::kOne}};
   return Terms{.model = {.target = line,
                          .slew = line,
@@ -255,7 +340,7 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
     HostTime present = std::max(verdict.reading.time, held_time(before.model, now));
     // The last stair, which leaves the host's published time behind for good.
     const bool last = before.follows_host && steered;
-    const auto aim = host_time(static_cast<std::int64_t>(model.target.at(now)));
+    const HostTime aim = aim_at(model, now);
     if (last && has_passed(model, aim, present)) return std::nullopt;
     if (last) present = std::max(present, aim);
     if (const Nanos step = time_at(next.model, now) - present; step < Nanos::zero() || step > kRounding)
@@ -274,10 +359,10 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
       next.model.contradictions = model.contradictions;
     }
   }
-  if (model.withdraws != 0 && verdict.reading.status == Status::kSynced &&
-      synced_until(next.model) < synced_until(before.model))
-    ++next.disruptions;
-  tie(next, view, steered);
+  const bool withdrawn = model.withdraws != 0 && verdict.reading.status == Status::kSynced &&
+                         synced_until(next.model) < synced_until(before.model);
+  if (withdrawn || next.model.contradictions > before.model.contradictions) ++next.disruptions;
+  tie(next, before, view);
   return next;
 }
 
@@ -292,7 +377,7 @@ std::optional<Stretch> found_wrong(const Terms& before, const Terms& next, Disru
   if (!before.is_bounded() || !(contradicted || unannounced)) return std::nullopt;
   const ClockModel& model = before.model;
   const RawTime since = model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at;
-  const auto from = host_time(static_cast<std::int64_t>(model.target.at(since)));
+  const HostTime from = aim_at(model, since);
   return Stretch{from, std::max(from, held_time(model, next.published_at))};
 }
 

@@ -4,6 +4,8 @@
 // Readers leave no record, so nobody knows the last reading before the counter jumped. A dated marker gives
 // a time after that reading, and the clock stands at the most that it can have shown by then. From there it
 // follows the host's published time, and a running agent lets it run on, until there is fresh evidence.
+//
+// Until the agent publishes again, no later marker or alarm lowers what a reader makes of the same terms.
 #pragma once
 
 #include <cstdint>
@@ -13,6 +15,11 @@
 #include "records/host_status.h"
 
 namespace cotime::clock {
+
+// The most that a marker allows for the clock having drifted ahead unknown to the agent. The bound alone
+// would put a guest that was saved for a day minutes ahead. A clock whose bound is wider than this may be
+// lifted by the host's time, so a quick read must leave it to judge().
+constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
 
 enum class Disruption : std::uint8_t {
   kNone,
@@ -34,9 +41,23 @@ struct Markers {
 struct View {
   RawTime counter{};
   Markers markers;
-  records::Dated host;          // As the daemon last published it. Its time is 0 if there is none.
-  records::Dated marked;        // When the signal's marker was raised, or the one before if that is to come.
-  records::Dated before_alarm;  // The host's last time before its last alarm.
+  records::Dated host;  // As the daemon last published it. Its time is 0 if there is none.
+
+  // The rest matter only while the signal is not the one that the terms account for.
+  records::Dated marked;         // When the signal's marker was raised.
+  records::Dated before_alarm;   // The latest of the host's times that an alarm has taken away.
+  records::Dated marked_before;  // When an earlier marker was raised.
+  bool marked_is_stale = false;  // `marked` is an earlier marker's too, as after the guest has marked itself.
+  bool never_steps_back = false;  // The reference.
+
+  // Fills those in. They belong to `signal` if that is still in force afterwards.
+  void look_behind(records::Signal signal, const records::HostStatus& status) {
+    if (!signal.marking()) marked = status.marked.load();
+    before_alarm = status.before_alarm.load();
+    marked_before = status.marked_before.load();
+    marked_is_stale = status.dated_marker.load() != signal.marker();
+    never_steps_back = status.reference_never_steps_back();
+  }
 };
 
 // A model, and what it takes to keep it honest and in order.

@@ -75,8 +75,13 @@ rounds::Action TimingLoop::perform(const rounds::Exchange& exchange) {
 rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   // Not before this round has read the host's timescale, since a new one would void the calibration.
   if (offer_is_new_) machine_.synchronizer().adopt(offered_.value().calibration);
+  // Before the look, so that the synchronizer never sees a value from beyond a marker that it has not heard
+  // of.
+  const RawTime now = writer_.counter().now();
   const bool found = disrupted();
-  return machine_.on(rounds::Checked{found, writer_.current(), writer_.next_switch()});
+  const clock::ClockModel& current = writer_.current();
+  const RawTime from = found ? writer_.next_switch() : std::max(now, current.slew.anchor);
+  return machine_.on(rounds::Checked{found, current, from});
 }
 
 rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
@@ -94,6 +99,8 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   statistics_.count_round(before, withheld ? unbounded(*publish.model) : *publish.model,
                           machine_.synchronizer().diagnostics(), circumstances_);
   const HostTime published = published_time();
+  if (link_->plugged_in())
+    region_->host_status.followed_timescale.store(round_.host.timescale, std::memory_order_relaxed);
   return machine_.on(rounds::Published{published, writer_.counter().now()});
 }
 

@@ -71,7 +71,7 @@ struct alignas(64) HostStatus {
 
     [[nodiscard]] Dated load() const { return {timescale.load(), host_time(time_ns.load())}; }
     void store(const Dated& date) {
-      timescale.store(0);
+      if (timescale.load() != date.timescale) timescale.store(0);
       time_ns.store(ns(date.time));
       timescale.store(date.timescale);
     }
@@ -87,7 +87,7 @@ struct alignas(64) HostStatus {
   std::atomic<std::int64_t> reference;
   SharedDate marked;                        // When the marker was raised.
   std::atomic<std::uint64_t> dated_marker;  // The marker that `marked` belongs to.
-  SharedDate before_alarm;                  // The last host_time_ns before the last alarm.
+  SharedDate before_alarm;                  // The latest host_time_ns that an alarm has taken away.
   // How often each was raised, for people. Clocks look at the signal alone.
   std::atomic<std::uint64_t> marker;
   std::atomic<std::uint64_t> alarm;
@@ -96,13 +96,19 @@ struct alignas(64) HostStatus {
   // Twice what the daemon's time namespace adds to the monotonic clocks, plus 1. 0 from a daemon of release
   // 0.3.0.
   std::atomic<std::int64_t> namespace_word;
-  SharedDate marked_before;  // The last whole date, for as long as the next is yet to come.
-  std::uint64_t spare;
+  SharedDate marked_before;  // The latest date that a later marker has taken the place of.
+  // The agent writes this one: the timescale that it last saw here. 0 from an agent before release 0.5.0.
+  std::atomic<std::uint64_t> followed_timescale;
 
   static constexpr std::int64_t kPtpDevice = 1000;
   static constexpr std::int64_t kUnknownReference = -1;
 
   [[nodiscard]] Signal signal() const { return {signal_word.load()}; }
+
+  [[nodiscard]] bool reference_never_steps_back() const {
+    const std::int64_t code = reference.load();
+    return code == CLOCK_MONOTONIC_RAW || code == CLOCK_MONOTONIC;
+  }
 
   // The first half of transport::raise_marker(): a new marker, which it returns, and then its date. Readers
   // wait until kMarking is cleared.
@@ -110,7 +116,7 @@ struct alignas(64) HostStatus {
   std::uint64_t begin_marker(Date date) {
     std::uint64_t drawn = 0;
     while (drawn == 0 || drawn == signal().marker()) drawn = random_word() & Signal::kMarker;
-    if (!signal().marking()) marked_before.store(marked.load());
+    if (!signal().marking()) keep(marked_before, marked.load());
     change([&](std::uint64_t word) { return (word & ~Signal::kMarker) | drawn | Signal::kMarking; });
     // A held alarm says that the reference may have stood still.
     marked.store(signal().held() ? Dated{} : date());
@@ -154,20 +160,44 @@ struct alignas(64) HostStatus {
   }
 
  private:
+  // Readers may have been lifted to a time that is kept, and a silent agent does not know it yet. So that
+  // time only rises, and does not give way to one that is of no use to their clock.
+  [[nodiscard]] bool supersedes(const Dated& next, const Dated& kept) const {
+    if (next.timescale == 0) return false;
+    if (next.timescale == kept.timescale) return next.time > kept.time;
+    return kept.timescale == 0 || kept.timescale != followed_timescale.load();
+  }
+
+  void keep(SharedDate& place, const Dated& date) const {
+    if (supersedes(date, place.load())) place.store(date);
+  }
+
+  [[nodiscard]] static Signal whole(std::uint64_t word) {
+    return Signal{word}.present() ? Signal{word} : Signal{};
+  }
+
   template <class Change>
   void change(Change changed) {
-    const auto whole = [](std::uint64_t word) { return Signal{word}.present() ? word : Signal::kFresh; };
     std::uint64_t word = signal_word.load();
-    while (!signal_word.compare_exchange_weak(word, changed(whole(word)))) {
+    while (!signal_word.compare_exchange_weak(word, changed(whole(word).word))) {
     }
   }
 
+  // The signal changes and the host's time goes in one step. So no reader has seen a later time than is kept.
   void alarm_with(std::uint64_t flags) {
-    // Another thread may begin a new timescale meanwhile.
-    const Dated last{timescale.load(), host_time(host_time_ns.load())};
-    if (last.time != HostTime{} && last.timescale == timescale.load()) before_alarm.store(last);
-    change([&](std::uint64_t word) { return Signal{word}.alarmed().word | flags; });
-    host_time_ns.store(0);
+    for (;;) {
+      bool raised = false;
+      std::uint64_t word = signal_word.load();
+      const std::uint64_t served = timescale.load();
+      std::int64_t last = host_time_ns.load();
+      // Another thread may begin a new timescale meanwhile.
+      if (last != 0 && served == timescale.load()) keep(before_alarm, {served, host_time(last)});
+      asm volatile("lock cmpxchg16b %1"
+                   : "=@ccz"(raised), "+m"(signal_word), "+a"(word), "+d"(last)
+                   : "b"(whole(word).alarmed().word | flags), "c"(std::int64_t{0})
+                   : "memory");
+      if (raised) break;
+    }
     alarm.fetch_add(1);
   }
 };

@@ -67,12 +67,15 @@ ClockModel tightened_until(ClockModel model, RawTime end, const Proved& proved, 
 }
 
 ClockModel free_running(const ClockModel& current, RawTime from, double frequency) {
-  const clock::Line line{from, time_at(current, from), to_rate(1 + frequency)};
-  return {.target = line,
-          .slew = line,
-          .ceiling = clock::Status::kHoldover,
-          .epoch = current.epoch,
-          .free_running = true};
+  const HostTime time = time_at(current, from);
+  const auto aim = host_time(static_cast<std::int64_t>(current.target.at(from)));
+  const clock::Line line{from, std::min(time, aim), to_rate(1 + frequency)};
+  const ClockModel model{.target = line,
+                         .slew = line,
+                         .ceiling = clock::Status::kHoldover,
+                         .epoch = current.epoch,
+                         .free_running = true};
+  return aim < time ? joined_quickly(model, current) : model;
 }
 
 ClockModel joined_gently(ClockModel model, const ClockModel& current) {

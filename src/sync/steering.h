@@ -19,7 +19,8 @@ namespace cotime::sync {
 [[nodiscard]] clock::ClockModel tightened_until(clock::ClockModel model, RawTime end, const Proved& proved,
                                                 Nanos origin);
 
-// An unbounded model that carries on from `current` at the given frequency.
+// An unbounded model that carries on from `current` at the given frequency. A clock that is known to be ahead
+// goes on slewing back.
 [[nodiscard]] clock::ClockModel free_running(const clock::ClockModel& current, RawTime from,
                                              double frequency);
 

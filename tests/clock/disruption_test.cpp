@@ -121,7 +121,9 @@ TEST_F(Disrupted, AnUnboundedClockIsTiedAfreshOnceEvidenceShowsAnUnmarkedLeap) {
   rig.jump(5s);
   const RawTime from = rig.writer->next_switch();
   const Line slew{from, time_at(rig.writer->current(), from), times(0.5)};
-  rig.writer->publish({{from, rig.truth(), ppm(0)}, slew, {}, Status::kHoldover, Rig::kEpoch});
+  ClockModel sampled{{from, rig.truth(), ppm(0)}, slew, {100ns}, Status::kHoldover, Rig::kEpoch};
+  sampled.checked_at = from;
+  rig.writer->publish(unvouched(sampled));
   rig.advance(100ms);
   before = now(clock);
   rig.mark();

@@ -10,17 +10,28 @@
 namespace cotime::clock {
 namespace {
 
+// Besides outages of the agent and the daemon, and jumps under dated markers.
+struct Faults {
+  bool undated_markers = false;  // The counter freezes under them, or runs on.
+  bool alarms = false;
+  bool unmarked_freezes = false;
+  bool wide_bounds = false;  // From stalled exchanges, and a steep envelope.
+  bool other_timescales = false;
+};
+
 class History {
  public:
-  explicit History(std::uint64_t seed) : random_(seed), frequency_(any(-80, 80)), vouched_(any(0, 3) != 0) {
-    view_.host.timescale = Rig::kTimescale;
+  History(std::uint64_t seed, const Faults& faults)
+      : random_(seed), faults_(faults), frequency_(any(-80, 80)), vouched_(any(0, 3) != 0) {
+    if (faults.wide_bounds && any(0, 1) == 0) curve_ = std::int64_t{1} << any(30, 38);
+    host_.reference = any(0, 3) == 0 ? CLOCK_TAI : CLOCK_MONOTONIC_RAW;
     pass(0ns);
-    round();
+    round(0ns);
   }
 
   void step() {
-    pass(Nanos{any(1, std::int64_t{1} << any(0, 33))});
-    switch (any(0, 9)) {
+    pass(span(33));
+    switch (any(0, 15)) {
       case 0:
         daemon_ = !daemon_;
         pass(0ns);
@@ -29,21 +40,36 @@ class History {
         agent_ = !agent_;
         break;
       case 2:
-        pause();
+        truth_ += span(36);
+        counter_ += any(-1, 1) * span(50);
+        mark();
+        break;
+      case 3:
+        if (faults_.undated_markers) mark_undated();
+        break;
+      case 4:
+        if (faults_.alarms) alarm();
+        break;
+      case 5:
+        if (faults_.unmarked_freezes) freeze();
+        break;
+      case 6:
+        if (faults_.other_timescales && any(0, 3) == 0) host_.serve(host_.timescale + 1, host_.reference);
         break;
       default:
-        if (agent_) round();
+        if (agent_) round(faults_.wide_bounds && any(0, 9) == 0 ? span(32) : 0ns);
     }
     read();
   }
 
   void expect_recovery() {
     daemon_ = true;
+    host_.clear_alarm();
     for (const HostTime end = truth_ + 3s; truth_ < end; read()) {
       pass(8ms);
-      round();
+      round(0ns);
     }
-    EXPECT_LT(std::chrono::abs(page_.read(view_).time - truth_), 1us);
+    EXPECT_LT(std::chrono::abs(page_.read(view()).time - truth_), 1us);
   }
 
  private:
@@ -51,64 +77,134 @@ class History {
     return std::uniform_int_distribution(least, most)(random_);
   }
 
+  Nanos span(int most_bits) { return Nanos{any(1, std::int64_t{1} << any(0, most_bits))}; }
+
+  [[nodiscard]] bool serving() const { return daemon_ && !host_.signal().held(); }
+
+  [[nodiscard]] View view() const {
+    View view{counter_, {host_.signal(), vmclock_}, {host_.timescale, host_time(host_.host_time_ns)}};
+    view.look_behind(host_.signal(), host_);
+    return view;
+  }
+
   void pass(Nanos span) {
     truth_ += span;
-    view_.counter += span + span * frequency_ / 1'000'000;
-    if (daemon_) view_.host.time = std::max(view_.host.time, truth_ - Nanos{any(0, 8'000'000)});
+    counter_ += span + span * frequency_ / 1'000'000;
+    if (serving())
+      host_.host_time_ns = std::max<std::int64_t>(host_.host_time_ns, ns(truth_) - any(0, 8'000'000));
     read();
   }
 
-  void pause() {
-    ++view_.markers.signal.word;
-    truth_ += Nanos{any(0, std::int64_t{1} << any(0, 36))};
-    view_.marked = {Rig::kTimescale, truth_};
-    view_.counter += Nanos{any(-1, 1) * any(0, std::int64_t{1} << any(0, 50))};
+  void mark(std::uint64_t timescale) {
+    host_.begin_marker([&] { return records::Dated{timescale, truth_}; });
+    host_.signal_word &= ~records::Signal::kMarking;
   }
 
-  // The agent's idea of the frequency is out by up to 100 ppm, which its bound admits.
-  void round() {
-    static_cast<void>(page_.check(view_));
+  // A marker that gets no date on the clock's timescale cannot keep order across a jump, so none is made.
+  void mark() {
+    if (host_.signal().held() || host_.timescale != Rig::kTimescale) counter_ = last_counter_;
+    mark(host_.timescale);
+  }
+
+  void mark_undated() {
+    if (any(0, 1) == 0) truth_ += span(33);
+    const std::int64_t how = any(0, 2);
+    if (how == 0) mark(0);
+    if (how == 1) host_.raise_own_marker();
+    if (how == 2) ++vmclock_;
+  }
+
+  void alarm() {
+    if (host_.signal().held()) {
+      host_.raise_alarm();
+      host_.clear_alarm();
+    } else if (any(0, 1) == 0) {
+      host_.hold_alarm();
+    } else {
+      host_.raise_alarm();
+    }
+  }
+
+  void freeze() {
+    truth_ += span(33);
+    assumptions_hold_ = false;
+  }
+
+  // The agent's idea of the frequency is out by up to 100 ppm, which its bound admits. It has no consent to
+  // take another timescale.
+  void round(Nanos stall) {
+    static_cast<void>(page_.check(view()));
+    const bool sampled = serving() && host_.timescale == Rig::kTimescale;
+    if (sampled) pass(stall);
+    if (sampled && stall > 0ns && any(0, 1) == 0) daemon_ = false;
+    static_cast<void>(page_.check(view()));
     read();
     const ClockModel& current = page_.current();
     const bool is_set = current.ceiling != Status::kUnsynced;
-    const RawTime from = page_.next_switch(view_.counter);
-    if (daemon_) checked_at_ = from;
-    const Line target{from, truth_ + Nanos{any(-100, 100)},
-                      ppm(static_cast<double>(any(-10, 10) - frequency_))};
-    const HostTime time = is_set ? time_at(current, from) : target.time;
-    const Line slew{from, time, time < target.time ? times(1000) : times(0.5)};
-    const Line free{from, time, target.rate};
-    const Bound bound = vouched_ ? Bound{110ns, {Rate::kOne / 10'000}, 0} : Bound{};
-    page_.publish(daemon_ ? ClockModel{target, slew, bound, Status::kSynced, Rig::kEpoch}
-                          : ClockModel{.target = free,
-                                       .slew = free,
-                                       .ceiling = Status::kHoldover,
-                                       .epoch = Rig::kEpoch,
-                                       .checked_at = checked_at_,
-                                       .free_running = true},
-                  view_);
+    const RawTime from = page_.next_switch(counter_);
+    const HostTime time = is_set ? time_at(current, from) : truth_;
+    const Rate rate = ppm(static_cast<double>(any(-10, 10) - frequency_));
+    ClockModel model = restarted(current, from, time);
+    if (sampled) {
+      const Line target{from, truth_ + Nanos{any(-100, 100)}, rate};
+      const Bound bound{110ns + stall, {Rate::kOne / 10'000}, curve_};
+      model = {target,
+               {from, time, time < target.time ? times(1000) : times(0.5)},
+               bound,
+               Status::kSynced,
+               Rig::kEpoch};
+      model.checked_at = from;
+      if (!vouched_) model = unvouched(model);
+    } else if (current.bound.initial == kUnbounded) {
+      const Line target{from, std::min(time, host_time(static_cast<std::int64_t>(current.target.at(from)))),
+                        rate};
+      model = {.target = target,
+               .slew = {from, time, target.time < time ? times(0.5) : rate},
+               .ceiling = Status::kHoldover,
+               .epoch = Rig::kEpoch,
+               .checked_at = current.checked_at,
+               .free_running = true};
+    }
+    page_.publish(model, view());
+    assumptions_hold_ = assumptions_hold_ || (sampled && page_.current().target == model.target);
+    host_.followed_timescale = host_.timescale.load();
   }
 
   void read() {
-    const Reading reading = page_.read(view_);
+    const Reading reading = page_.read(view());
     ASSERT_GE(ns(reading.time), ns(last_));
-    if (reading.status != Status::kUnsynced) {
+    if (reading.status != Status::kUnsynced && assumptions_hold_) {
       ASSERT_LE(std::chrono::abs(reading.time - truth_), reading.error);
     }
     last_ = reading.time;
+    last_counter_ = counter_;
   }
 
   std::mt19937_64 random_;
+  Faults faults_;
   std::int64_t frequency_;
   bool vouched_;
+  std::int64_t curve_ = 0;
   bool daemon_ = true;
   bool agent_ = true;
+  bool assumptions_hold_ = true;
   HostTime truth_{5000s};
   HostTime last_{};
-  RawTime checked_at_{};
-  View view_;
+  RawTime counter_{};
+  RawTime last_counter_{};
+  std::uint64_t vmclock_ = 0;
+  records::HostStatus host_{.signal_word = records::Signal::kFresh, .timescale = Rig::kTimescale};
   PageModel page_;
 };
+
+void draw_histories(std::uint64_t count, const Faults& faults, bool recovers) {
+  for (std::uint64_t seed = 0; seed < count && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    History history(seed, faults);
+    for (int step = 0; step < 200 && !testing::Test::HasFailure(); ++step) history.step();
+    if (recovers) history.expect_recovery();
+  }
+}
 
 TEST(Terms, ASlewThatTurnsRoundRunsAtHalfTheReferencesSpeedThoughItsFrequencyIsVague) {
   const Line target{RawTime{}, HostTime{1s}, times(0.99)};
@@ -120,13 +216,24 @@ TEST(Terms, ASlewThatTurnsRoundRunsAtHalfTheReferencesSpeedThoughItsFrequencyIsV
 }
 
 TEST(Terms, KeepOrderAndRecoverThroughMarkedJumpsWithOrWithoutAgentAndDaemon) {
-  for (std::uint64_t seed = 0; seed < 3000 && !HasFailure(); ++seed) {
-    SCOPED_TRACE(seed);
-    History history(seed);
-    for (int step = 0; step < 200 && !HasFailure(); ++step) history.step();
-    history.expect_recovery();
-  }
+  draw_histories(3000, {}, true);
 }
+
+TEST(Terms, KeepOrderAndRecoverWithWideBounds) { draw_histories(2000, {.wide_bounds = true}, true); }
+
+TEST(Terms, KeepOrderThroughUndatedMarkers) { draw_histories(2000, {.undated_markers = true}, false); }
+
+TEST(Terms, KeepOrderThroughAlarms) { draw_histories(2000, {.alarms = true}, false); }
+
+TEST(Terms, KeepOrderThroughUnmarkedFreezes) {
+  draw_histories(2000, {.unmarked_freezes = true, .wide_bounds = true}, false);
+}
+
+TEST(Terms, KeepOrderWhileTheHostChangesItsTimescale) {
+  draw_histories(2000, {.other_timescales = true}, false);
+}
+
+TEST(Terms, KeepOrderThroughAllOfThese) { draw_histories(20'000, {true, true, true, true, true}, false); }
 
 TEST(Terms, TheHostsTimeKeepsOrderAfterAJumpBackThatNobodyMarksOrVouchesAgainst) {
   const Line line{RawTime{1s}, HostTime{5s}, {Rate::kOne}};
