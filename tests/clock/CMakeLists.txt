@@ -3,5 +3,6 @@ cotime_check(clock_rttime long COMMAND $<TARGET_FILE:clock_test> --gtest_also_ru
                                        --gtest_filter=*UnderRttimeForAMinute)
 
 cotime_pytest(hampered_readers long)
+cotime_pytest(faults_together long)
 
 add_subdirectory(library)

@@ -1,0 +1,13 @@
+# A jump back under a marker of another timescale sets the clock back, though a daemon runs
+
+**Found by** the tester of the core, on the programs of 0.4.0.
+
+**How it showed.** The daemon was down for 2 s, and came back on a new timescale while the guest was paused. The guest was marked, and its counter set back by 60 s.
+Within one epoch the clock went back by 6 to 17 ms with a running agent, and by 2,008 ms with an agent that had been dead for 2 s. On the same timescale it did not go back.
+docs/clock-page.md says that a running daemon's time holds the clock up.
+
+**Cause.** In `judge` (src/clock/terms.cpp) a date on another timescale is of no use, so the clock is read at the start of its last model. Only the old daemon's last time holds it up.
+
+**Open.** The new host's time says nothing about the old epoch. Give such a reading another epoch when the counter is below the model's start, and state what remains as a limit.
+
+**Test.** `test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale` in tests/clock/test_faults_together.py.

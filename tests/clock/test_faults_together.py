@@ -1,0 +1,214 @@
+"""The real programs under two or three faults at once: markers, outages, new timescales and lost files."""
+
+import ctypes
+import functools
+import mmap
+import struct
+import time
+
+import pytest
+from known_bug import known_bug, the_bug
+from rig import PREFIX, wait_for
+
+SECOND = 10**9
+SYNCED = 2
+UNBOUNDED = 2**63 - 1
+MARKERS_DATE = 168  # In a region: see records/host_status.h.
+
+
+class Reading(ctypes.Structure):
+    _fields_ = [("time_ns", ctypes.c_int64), ("error_ns", ctypes.c_int64), ("status", ctypes.c_int32),
+                ("disruptions", ctypes.c_uint32), ("epoch", ctypes.c_uint64)]
+
+
+class Stamp(ctypes.Structure):
+    _fields_ = [("opaque", ctypes.c_uint64 * 4)]
+
+
+LIBRARY = ctypes.CDLL(str(PREFIX / "lib/libcotime.so"))
+LIBRARY.cotime_now.restype = Reading
+LIBRARY.cotime_stamp_now.restype = Stamp
+
+CODE = mmap.mmap(-1, mmap.PAGESIZE, prot=mmap.PROT_READ | mmap.PROT_WRITE | mmap.PROT_EXEC)
+CODE.write(bytes.fromhex("0f31 48c1e220 4809d0 c3"))  # rdtsc; shl $32, %rdx; or %rdx, %rax; ret
+ticks = ctypes.CFUNCTYPE(ctypes.c_uint64)(ctypes.addressof(ctypes.c_char.from_buffer(CODE)))
+reference = functools.partial(time.clock_gettime_ns, time.CLOCK_MONOTONIC_RAW)
+
+
+@functools.cache
+def tick_scale():
+    def pair():
+        tries = [(reference(), ticks(), reference()) for _ in range(100)]
+        return min(tries, key=lambda one: one[2] - one[0])
+
+    first = pair()
+    time.sleep(0.1)
+    last = pair()
+    return ((last[0] - first[0]) << 56) // (last[1] - first[1])
+
+
+class Guest:
+    """An agent on a counter file (platform/counter.h), and one application's handle."""
+
+    OFFSET, START, SCALE = 4, 8, 9
+
+    def __init__(self, plant, name, *flags):
+        self.plant, self.name = plant, name
+        self.region = plant.regions / f"guest-{name}"
+        path = plant.folder / f"{name}.counter"
+        path.write_bytes(struct.pack("<8sQQQq24xqQ", b"COTCNTR1", 0, 62, 1, 10**14, 0, tick_scale()))
+        with path.open("r+b") as file:
+            self.words = memoryview(mmap.mmap(file.fileno(), 0)).cast("q")
+        self.flags = ["--counter", path, "--pauses-are-marked", *flags]
+        plant.boot(name, *self.flags)
+        self.handle = ctypes.c_void_p()
+        wait_for(lambda: LIBRARY.cotime_open(bytes(plant.clock(name)), ctypes.byref(self.handle)) == 0,
+                 20, "page")
+
+    def now(self):
+        return LIBRARY.cotime_now(self.handle)
+
+    def status(self):
+        return self.plant.in_guest(self.name, "status")
+
+    def mark(self):
+        self.plant.on_host("mark", self.name)
+
+    def jump(self, nanoseconds):
+        self.words[self.OFFSET] += nanoseconds
+
+    def change_rate(self, ppm):
+        old, now = self.words[self.SCALE], ticks()
+        new = old + int(old * ppm / 1e6)
+        self.words[self.START] += (now * old >> 56) - (now * new >> 56)
+        self.words[self.SCALE] = new
+
+    def kill_agent(self):
+        self.plant.kill(self.plant.agents[self.name])
+
+    def start_agent(self, status, *flags):
+        self.plant.start_agent(self.name, *self.flags, *flags)
+        self.plant.wait_until(self.name, status)
+        rounds = self.status()["rounds"]
+        wait_for(lambda: self.status()["rounds"] > rounds + 4, 20, "rounds")
+
+
+def begin_another_timescale(plant):
+    plant.start_daemon("off", "--identity", "another host")
+    plant.boot("bystander")  # Once it is SYNCED, every region has the new timescale and its time.
+
+
+@known_bug("jump-back-on-another-timescale")
+def test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.kill_agent()
+    plant.kill(plant.daemon)
+    time.sleep(0.5)
+    before = guest.now()
+    begin_another_timescale(plant)
+    guest.mark()
+    guest.jump(-60 * SECOND)
+    after = plant.in_guest("press", "now")
+    with the_bug():
+        assert after["epoch"] != before.epoch or after["time_ns"] >= before.time_ns
+
+
+@pytest.mark.parametrize("jump_s", [50, pytest.param(200, marks=known_bug("long-jump-stops-the-tie"))])
+def test_a_marker_in_an_outage_leads_by_a_thousandth_of_it(plant, jump_s):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.kill_agent()
+    plant.kill(plant.daemon)
+
+    def lead_at_a_marker():
+        guest.mark()
+        [date] = struct.unpack_from("<q", guest.region.read_bytes(), MARKERS_DATE)
+        return guest.now().time_ns - date
+
+    began = reference()
+    first_lead = lead_at_a_marker()
+    guest.jump(jump_s * SECOND)
+    guest.start_agent("HOLDOVER")
+    agent_ran = 4 * SECOND  # At least.
+    time.sleep(agent_ran / SECOND)
+    rounds = guest.status()["rounds"]
+    wait_for(lambda: guest.status()["rounds"] > rounds + 2, 20, "rounds")
+    guest.kill_agent()
+    lead = lead_at_a_marker() - first_lead
+    outage = reference() - began
+    with the_bug():
+        assert lead <= outage / 1000 + (outage - agent_ran) / 100
+
+
+@known_bug("stale-time-of-a-new-host")
+def test_two_markers_on_a_new_host_whose_daemon_is_down_leave_the_clock_near_it(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.kill_agent()
+    plant.kill(plant.daemon)
+    begin_another_timescale(plant)
+    plant.kill(plant.daemon)
+    time.sleep(3)
+    guest.mark()
+    guest.start_agent("HOLDOVER")
+    assert guest.now().time_ns - reference() < SECOND / 2
+    guest.kill_agent()
+    guest.mark()
+    with the_bug():
+        assert guest.now().time_ns - reference() < SECOND / 2
+
+
+@known_bug("lost-file-forgets-a-refutation")
+def test_a_refuted_shared_oscillator_stays_refuted_when_the_region_is_lost(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press", "--oscillator", "shared")
+    guest.kill_agent()
+    guest.jump(SECOND // 10)
+    guest.start_agent("SYNCED")
+    wait_for(lambda: guest.status()["oscillator"] == "refuted", 20, "contradiction")
+    guest.kill_agent()
+    guest.start_agent("SYNCED")
+    assert guest.status()["oscillator"] == "refuted"
+    guest.kill_agent()
+    guest.region.unlink()
+    guest.start_agent("SYNCED")
+    with the_bug():
+        assert guest.status()["oscillator"] == "refuted"
+
+
+@pytest.mark.parametrize("floor_ns", [0, pytest.param(1, marks=known_bug("old-promise-goes-unchecked"))])
+def test_exchanges_end_a_wrong_line_after_a_restart(plant, floor_ns):
+    plant.start_daemon()
+    guest = Guest(plant, "press", "--oscillator", "shared", "--envelope-step-ppm", 10,
+                  "--max-unchecked-s", 300)
+    wait_for(lambda: guest.status()["evidence_span_ns"] > 8 * SECOND, 30, "evidence")
+    guest.kill_agent()
+    guest.change_rate(5)
+    guest.start_agent("SYNCED", "--lane-floor-to-host-ns", floor_ns)
+    time.sleep(1.5)
+    tries = [(guest.now(), reference()) for _ in range(1000)]
+    with the_bug():
+        assert max((one.time_ns - after for one, after in tries if one.status == SYNCED), default=0) <= 1000
+
+
+@known_bug("handover-keeps-wrong-stamps", race=True)
+def test_a_freeze_that_is_found_at_a_handover_takes_the_bound_from_wrong_stamps(plant):
+    plant.start_daemon()
+    guests = [Guest(plant, f"press{i}", "--oscillator", "shared", "--sync-hz", 1) for i in range(24)]
+    time.sleep(3)  # Until their rounds are a second apart.
+    stamps = []
+    for guest in guests:
+        guest.jump(-100_000)
+        stamps.append((reference(), LIBRARY.cotime_stamp_now(guest.handle)))
+        plant.clock(guest.name).unlink()
+        guest.jump(-SECOND // 20)
+        time.sleep(0.04)
+    for guest in guests:
+        wait_for(plant.clock(guest.name).exists, 20, "new page")
+        wait_for(lambda: guest.now().status == SYNCED, 20, "SYNCED")
+    for guest, (before, stamp) in zip(guests, stamps):
+        reading = Reading()
+        LIBRARY.cotime_convert(guest.handle, ctypes.byref(stamp), ctypes.c_size_t(1), ctypes.byref(reading))
+        with the_bug():
+            assert reading.error_ns == UNBOUNDED or before - reading.time_ns <= reading.error_ns
