@@ -22,3 +22,4 @@ cotime_check(store_skipped_flush unit COMMAND $<TARGET_FILE:store_skipped_flush>
 
 cotime_pytest(calibration live)
 cotime_pytest(disks long PROCESSORS 4)
+cotime_pytest(restore_bugs long)

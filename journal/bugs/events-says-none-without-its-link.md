@@ -1,0 +1,17 @@
+# `cotime events --regions` says "No dropouts." though the log has some
+
+Found by the tester of the operator's tools, on the programs of 0.4.0.
+
+## How it showed
+
+A dropout was logged, and listed with the daemon dead. The folder of regions was then removed, as at a reboot, and `cotime provision` made it again. The command now printed "No dropouts." and exited 0, with no word that it had found no log. `--state` still listed the dropout.
+
+## Cause
+
+The link `events` goes with the folder. `show_hosts_log` falls back on the default state folder only without `--regions`, and `logged_guests` takes a missing folder as an empty one (src/cli/events_command.cpp, src/monitor/incident.cpp).
+
+## Open
+
+The suggested fix, which is untried: say that no log was found, and that `--state` names it.
+
+The test is marked `events-says-none-without-its-link` in tests/cli/test_operator_bugs.py.

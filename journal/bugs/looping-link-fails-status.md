@@ -1,0 +1,17 @@
+# One link that leads to itself in the folder of regions makes `status` and `doctor` fail for every guest
+
+Found by the tester of the operator's tools, on the programs of 0.4.0.
+
+## How it showed
+
+With `guest-x` a link to itself, `status`, `doctor` and `mark --all` each exited 3 with "Too many levels of symbolic links", and printed no JSON. The healthy guest was marked. With a link that dangles, all three answered, and the entry had a row of its own.
+
+## Cause
+
+`try_mapping` calls the throwing `fs::exists` before its `try` (src/cli/survey.cpp). `mark` meets the same error again in `void_earlier_regions`, outside its loop over the guests, so that step ends early.
+
+## Open
+
+The suggested fix, which is untried: use the forms that take an error code, and show the entry as `unusable`.
+
+The test is marked `looping-link-fails-status` in tests/cli/test_operator_bugs.py.

@@ -1,0 +1,17 @@
+# The doctor calls a stopped daemon `serving`, and exits 0
+
+Found by the tester of the operator's tools, on the programs of 0.4.0.
+
+## How it showed
+
+With the daemon stopped by SIGSTOP and no guest, the link `daemon` was `ok` with "serving", and the doctor exited 0 with a warning about the missing guests. With one region it was BROKEN, and the exit code was 1. That is the state in which a host is checked before its VMs start.
+
+## Cause
+
+`survey_host` takes a daemon that holds its lock as serving if there are no regions, and then does not ask the kernel what the process is doing (src/cli/survey.cpp).
+
+## Open
+
+The suggested fix, which is untried: look at the process's activity in that case too, or grade the link `unknown`.
+
+The test is marked `stopped-daemon-called-serving` in tests/cli/test_operator_bugs.py.

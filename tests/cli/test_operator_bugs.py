@@ -1,0 +1,89 @@
+"""Known bugs of `status`, `doctor` and `events` on a host."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+from known_bug import known_bug, the_bug
+from rig import PREFIX, cotime, wait_for
+
+
+def attempt(plant, *arguments):
+    command = [PREFIX / "bin/cotime", *arguments, "--regions", plant.regions]
+    return subprocess.run(command, capture_output=True, text=True, check=False)
+
+
+def write_dropout(plant):
+    """One that began at 2027-01-05T03:12:07.412Z, with the link that a daemon would have left."""
+    log = plant.folder / "host/events/guest-press/events.jsonl"
+    log.parent.mkdir(parents=True)
+    log.write_text(json.dumps({"boot": 1, "number": 1, "cause": "daemon_silent", "length_ns": 10**9,
+                               "began_utc_ns": 1799118727412000000, "logged_utc_ns": 1799118729000000000}))
+    (plant.regions / "events").symlink_to(plant.folder / "host/events")
+    assert "2027-01-05T03:12:07.412Z" in attempt(plant, "events").stdout
+
+
+@known_bug("until-drops-its-decimals")
+def test_until_keeps_its_decimals(plant):
+    write_dropout(plant)
+    assert plant.on_host("events", "--until", "2027-01-05T03:12:08Z")
+    with the_bug():
+        assert plant.on_host("events", "--until", "2027-01-05T03:12:07.500Z")
+
+
+@known_bug("events-says-none-without-its-link")
+def test_events_does_not_deny_dropouts_when_it_has_found_no_log(plant):
+    write_dropout(plant)
+    (plant.regions / "events").unlink()
+    cotime("provision", "press", "--regions", plant.regions)
+    result = attempt(plant, "events")
+    with the_bug():
+        assert (result.returncode, result.stdout, result.stderr) != (0, "No dropouts.\n", "")
+
+
+@known_bug("looping-link-fails-status")
+def test_a_link_to_itself_spoils_only_its_own_row(plant):
+    cotime("provision", "press", "--regions", plant.regions)
+    assert "press" in attempt(plant, "status").stdout
+    (plant.regions / "guest-loop").symlink_to("guest-loop")
+    with the_bug():
+        assert "press" in attempt(plant, "status").stdout
+
+
+@known_bug("stopped-daemon-called-serving")
+def test_a_stopped_daemon_with_no_guest_is_not_ok(plant):
+    plant.start_daemon()
+    wait_for(lambda: attempt(plant, "doctor").returncode == 0, 20, "daemon")
+    plant.daemon.send_signal(signal.SIGSTOP)
+    os.waitpid(plant.daemon.pid, os.WUNTRACED)
+    time.sleep(1)
+    links = json.loads(attempt(plant, "doctor", "--json").stdout)["links"]
+    [daemon] = (link for link in links if link["link"] == "daemon")
+    with the_bug():
+        assert daemon["health"] != "ok"
+
+
+@known_bug("reboot-during-daemon-outage-unlogged")
+def test_a_reboot_while_the_daemon_is_down_is_logged(plant):
+    def logged():
+        return plant.on_host("events", "--last", 0)
+
+    plant.start_daemon()
+    plant.boot("press")
+    time.sleep(2.5)  # The daemon looks once a second.
+    plant.daemon.terminate()
+    plant.daemon.wait()
+    plant.kill(plant.agents["press"])
+    for file in (*plant.folder.glob("press.clock*"), plant.regions / "guest-press"):
+        file.unlink()
+    shutil.rmtree(plant.folder / "press")
+    plant.start_agent("press")
+    wait_for(plant.clock("press").exists, 20, "clock page")
+    plant.start_daemon()
+    plant.wait_until("press", "SYNCED")
+    with the_bug():
+        wait_for(lambda: any(event["cause"] in ("guest_rebooted", "guest_stopped") for event in logged()), 5,
+                 "line for the reboot")

@@ -1,0 +1,111 @@
+"""Known bugs of the state folders: restored, shared, lost or hung."""
+
+import contextlib
+import ctypes
+import os
+import shutil
+import sqlite3
+import subprocess
+import time
+
+from known_bug import known_bug, the_bug
+from rig import PREFIX, cotime, wait_for
+
+PR_CAPBSET_DROP = 24
+CAP_DAC_OVERRIDE = 1
+
+
+def obey_file_modes():
+    """Root would not. For anyone else this fails, and is not needed."""
+    ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_DAC_OVERRIDE, 0, 0, 0)
+
+
+def attempt(plant, name, verb):
+    command = [PREFIX / "bin/cotime", "calibration", verb, "--clock", plant.clock(name)]
+    return subprocess.run(command, capture_output=True, check=False).returncode
+
+
+def save(plant, name):
+    wait_for(lambda: attempt(plant, name, "save") == 0, 60, "save")
+    return plant.in_guest(name, "calibration", "show")["version"]
+
+
+def show(plant, name):
+    wait_for(lambda: attempt(plant, name, "show") == 0, 60, "record")
+    return plant.in_guest(name, "calibration", "show")["version"]
+
+
+@known_bug("whole-backup-set-aside")
+def test_a_backup_that_the_daemon_may_only_read_is_not_taken_for_damaged(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    save(plant, "press")
+    plant.kill(plant.agents["press"])
+    plant.kill(plant.daemon)
+    store = plant.folder / "host/calibration.db"
+    with contextlib.closing(sqlite3.connect(store)) as database:
+        database.execute("VACUUM INTO ?", [str(plant.folder / "backup")])
+    for file in store.parent.glob("calibration.db*"):
+        file.unlink()
+    shutil.copy(plant.folder / "backup", store)
+    store.chmod(0o444)
+
+    plant.start_daemon(preexec_fn=obey_file_modes)
+    plant.boot("press")
+    # Either outcome of a save shows that the daemon has read its disk.
+    wait_for(lambda: attempt(plant, "press", "save") == 0
+             or plant.on_host("status")["daemon"].get("shortfalls"), 60, "use of the store")
+    with the_bug():
+        assert not store.with_name("calibration.db.damaged").exists()
+
+
+@known_bug("failed-save-shown-as-durable")
+def test_a_record_that_is_shown_survives_the_loss_of_one_disk(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    save(plant, "press")
+    plant.kill(plant.daemon)
+    assert attempt(plant, "press", "save") == 3
+    plant.agents["press"].terminate()  # It finishes its write.
+    plant.agents["press"].wait()
+    plant.start_agent("press")
+    shown = show(plant, "press")
+
+    plant.kill(plant.agents["press"])
+    shutil.rmtree(plant.folder / "press")
+    plant.start_agent("press")
+    left = show(plant, "press")
+    with the_bug():
+        assert left >= shown
+
+
+@known_bug("agents-share-a-state-folder")
+def test_a_guest_does_not_list_the_dropouts_of_one_with_the_same_state_folder(plant):
+    def causes(name):
+        return [event["cause"] for event in plant.in_guest(name, "events", "--last", 0)]
+
+    plant.start_daemon()
+    plant.boot("press")
+    lathe = plant.start(PREFIX / "bin/cotime-guest", "--regions", plant.regions, "--name", "lathe",
+                        "--clock", plant.clock("lathe"), "--state", plant.folder / "press")
+    time.sleep(1)
+    if lathe.poll() is not None:
+        assert lathe.returncode in (2, 3)
+        return  # To refuse the folder is right too.
+    plant.wait_until("lathe", "SYNCED")
+    cotime("mark", "lathe", "--regions", plant.regions)
+    wait_for(lambda: "marker" in causes("lathe"), 20, "event")
+    with the_bug():
+        assert "marker" not in causes("press")
+
+
+@known_bug("hung-disk-called-healthy")
+def test_a_write_that_hangs_is_a_shortfall(plant):
+    """A FIFO that nobody reads stands in for a frozen disk, which would need root."""
+    (plant.folder / "press").mkdir()
+    os.mkfifo(plant.folder / "press/events.jsonl")
+    plant.start_daemon()
+    plant.boot("press")
+    with the_bug():
+        wait_for(lambda: "event_log" in plant.in_guest("press", "status").get("shortfalls", []), 15,
+                 "shortfall")
