@@ -6,6 +6,8 @@
 
 **Cause.** A step makes Linux forget when the leap is due (`ntp_clear`), but it leaves `STA_INS` and the state `TIME_INS`. So `interpret` goes on announcing the leap. The daemon's looks after midnight find the TAI offset unchanged, which `SystemClockModel::follow_calendar` takes for no news. The calendar changes only at the next report from `adjtimex`, which moves the leap to the following midnight. The closed segment keeps the false leap for good.
 
-**Open.** A look that is more than a kernel tick past the leap, with the TAI offset unchanged, shows that the leap did not come. Treat it as a step: end the segment before the leap, and ignore that announcement from then on.
+**Fix.** A look that is over 10 ms past the leap, with the TAI offset unchanged, shows that it did not come. The segment then ends at the last look before midnight, and announcements are ignored until the flag has been lowered.
+Looks within those 10 ms are passed over, since the kernel applies a real leap only at its next tick. Had they extended the segment, they would have stayed wrong for good.
+Dropping the announcement at every step was the other option. A time daemon that lowers the flag and raises it again between two reports would then get a real leap unannounced.
 
 **Test.** `test_a_leap_that_is_announced_but_does_not_come_leaves_no_wrong_translation`, in tests/utc/test_cancelled_leap.py. It uses a stand-in for the kernel.

@@ -6,6 +6,7 @@
 
 **Cause.** `Reference` opens the device once. That descriptor fails for good once the device is removed. It also keeps the old number in use, so the device came back as `/dev/ptp1`, and a plain `/dev/ptp0` would not have come back at all.
 
-**Open.** While the reference is unreadable, let the main thread let go of the device and open its path again. The guests' note of which device it is must follow.
+**Fix.** While the reference is unreadable, the main thread lets go of the device and opens its path again. The new descriptor takes the old one's number, so the responders' clock id stays valid and they need no lock.
+The alarm already stands, and the usual comparison decides whether the device's time begins a new timescale. The fix was tried on the stand-in, and not on an emulated card.
 
 **Test.** `test_the_daemon_serves_a_device_that_has_come_back`, in tests/host/test_removed_device.py.

@@ -6,6 +6,6 @@
 
 **Cause.** `GuestMachine` takes those two codes for a bad option whenever they come.
 
-**Open.** Do so only in the first second of the first launch, as `Supervised::crash` does for the programs.
+**Fix.** Those codes mean a bad option only in the run's first second. Later they fail the run, as any other does.
 
 **Test.** `test_an_app_that_fails_late_with_the_shells_code_fails_the_run`, in tests/sim/live/test_output.py.

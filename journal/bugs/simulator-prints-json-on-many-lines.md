@@ -6,6 +6,6 @@
 
 **Cause.** `deliver` prints the same indented text that it writes to report.json.
 
-**Open.** Print it without indentation, and keep that for the file.
+**Fix.** It prints one line. report.json keeps its indentation.
 
 **Test.** `test_json_is_one_line`, in tests/sim/live/test_output.py.

@@ -48,6 +48,7 @@ bool Lookout::wait(const platform::StopSignal& stop, Nanos time, int also) const
 
 void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   const platform::MachineNews news = machine_.look();
+  reference_.mend();
   const bool new_timescale = timescale_.update();
   if (new_timescale) spdlog::warn("the reference was set to another time; a new timescale begins");
   const ReferenceState trouble = trouble_in(news, new_timescale);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include "base/errors.h"
 #include "records/marking.h"
@@ -24,6 +25,7 @@ Reference::Reference(const std::string& choice) {
   } else if (choice == "tai") {
     code_ = clock_ = CLOCK_TAI;
   } else if (choice.starts_with('/') && std::filesystem::is_character_file(choice)) {
+    path_ = choice;
     device_ = platform::Descriptor::open(choice, O_RDONLY);
     clock_ = records::clock_of_descriptor(device_.get());
     code_ = code_of_device(choice);
@@ -32,6 +34,17 @@ Reference::Reference(const std::string& choice) {
     throw BadInput(fmt::format(
         "the reference {:?} is not raw, monotonic, tai or a PTP device such as /dev/ptp0", choice));
   }
+}
+
+void Reference::mend() try {
+  if (path_.empty() || ns(now()) >= 0) return;
+  // The kernel gives a device its old name again only once nobody has that open.
+  ::dup3(platform::Descriptor::open("/", O_PATH).get(), device_.get(), O_CLOEXEC);
+  if (!std::filesystem::is_character_file(path_)) return;
+  code_ = code_of_device(path_);
+  ::dup3(platform::Descriptor::open(path_, O_RDONLY).get(), device_.get(), O_CLOEXEC);
+} catch (const std::runtime_error&) {
+  return;  // It stays unreadable, which the daemon reports.
 }
 
 }  // namespace cotime::host

@@ -21,6 +21,9 @@ class Reference {
   // Negative if it cannot be read. The kernel's read is ordered after earlier loads.
   [[nodiscard]] HostTime now() const { return HostTime{try_read_clock(clock_).value_or(Nanos{-1})}; }
 
+  // For the main thread. A PTP device that was removed fails for good, so this opens its path again.
+  void mend();
+
   [[nodiscard]] bool steered() const { return clock_ != CLOCK_MONOTONIC_RAW; }
 
   [[nodiscard]] bool settable() const { return steered() && clock_ != CLOCK_MONOTONIC; }
@@ -40,7 +43,8 @@ class Reference {
   [[nodiscard]] std::uint64_t timescale() const { return news_.timescale.load(std::memory_order_relaxed); }
 
  private:
-  platform::Descriptor device_;
+  std::string path_;
+  platform::Descriptor device_;  // Its number is part of the clock's id, and never changes.
   clockid_t clock_ = CLOCK_MONOTONIC_RAW;
   std::int64_t code_ = CLOCK_MONOTONIC_RAW;
   News news_;

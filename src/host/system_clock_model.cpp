@@ -17,6 +17,8 @@ constexpr double kSteadiestPpm = 10'000;
 
 constexpr Nanos kLongestHoldDown = 1h;
 
+constexpr Nanos kLongestKernelTick = 10ms;
+
 Nanos rounded_up(double nanoseconds) { return Nanos{static_cast<std::int64_t>(std::ceil(nanoseconds))}; }
 
 bool ends_a_month(std::chrono::sys_days midnight) {
@@ -62,6 +64,8 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
   segment.timescale = timescale;
   translation_.standing = kernel.standing;
 
+  // The kernel applies a leap at its next tick. Until then, a look cannot tell whether it will.
+  if (leap_is_due(look) && look.utc < calendar_.instant() + kLongestKernelTick) return false;
   const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
   const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
   const OffsetAt point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
@@ -113,7 +117,11 @@ bool SystemClockModel::has_leapt(const Look& look) const {
   return std::min(look.utc + calendar_.leap, latest_unstepped) >= calendar_.instant();
 }
 
-// False if the TAI offset has changed by anything but the announced leap.
+bool SystemClockModel::leap_is_due(const Look& look) const {
+  return calendar_.leap != 0s && look.tai_offset == calendar_.tai_offset && look.utc >= calendar_.instant();
+}
+
+// False if the TAI offset has changed by anything but the announced leap, or that leap has not come.
 bool SystemClockModel::follow_calendar(const Look& look, const records::Calendar& announced) {
   if (has_leapt(look)) {
     // The leap stays in the calendar until no segment to come can hold a repeated second.
@@ -124,10 +132,12 @@ bool SystemClockModel::follow_calendar(const Look& look, const records::Calendar
     }
     return true;
   }
-  const bool continuous = look.tai_offset == calendar_.tai_offset;
+  // A step makes the kernel forget the leap, but it goes on announcing one until the flag is lowered.
+  leap_cancelled_ = leap_is_due(look) || (leap_cancelled_ && announced.leap != 0s);
+  const bool continuous = look.tai_offset == calendar_.tai_offset && !leap_is_due(look);
   if (!continuous) calendar_ = {look.tai_offset};
   // The report was not taken with the look, and may be from the other side of a leap.
-  if (announced.tai_offset == look.tai_offset) calendar_ = announced;
+  if (announced.tai_offset == look.tai_offset && !leap_cancelled_) calendar_ = announced;
   return continuous;
 }
 

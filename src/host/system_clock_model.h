@@ -40,7 +40,8 @@ class SystemClockModel {
   // How far the system clock's rate against the reference may change within kLimitSpan, if anyone knows.
   explicit SystemClockModel(std::optional<double> steering_limit_ppm);
 
-  // False until there are two looks on this timescale, since one gives no rate.
+  // False until there are two looks on this timescale, since one gives no rate; and for a look that tells
+  // nothing.
   [[nodiscard]] bool add(const Look& look, const KernelReport& kernel, std::uint64_t timescale);
 
   // The reference is in doubt. Nothing is claimed past the last look, and the next look starts afresh. False
@@ -59,6 +60,7 @@ class SystemClockModel {
     double error = 0;
   };
 
+  [[nodiscard]] bool leap_is_due(const Look& look) const;
   [[nodiscard]] bool has_leapt(const Look& look) const;
   [[nodiscard]] bool follow_calendar(const Look& look, const records::Calendar& announced);
   [[nodiscard]] bool keeps_limit(const OffsetAt& point);
@@ -73,6 +75,7 @@ class SystemClockModel {
   std::optional<double> limit_ppm_;
   records::Translation translation_;
   records::Calendar calendar_;
+  bool leap_cancelled_ = false;
   std::optional<OffsetAt> last_;
 
   sync::Proof proof_;

@@ -3,7 +3,6 @@
 import os
 import urllib.request
 
-from known_bug import known_bug, the_bug
 from rig import run, wait_for
 
 FINE, UNREADABLE = 0, 1
@@ -39,7 +38,6 @@ def reference_state(address):
     return next(int(line.split()[1]) for line in lines if line.startswith("cotime_host_reference_state"))
 
 
-@known_bug("ptp-device-is-never-opened-again")
 def test_the_daemon_serves_a_device_that_has_come_back(plant):
     module, device = plant.folder / "device.so", plant.folder / "ptp"
     run("cc", "-x", "c", "-", "-shared", "-fPIC", "-o", module, input=STAND_IN)
@@ -52,5 +50,4 @@ def test_the_daemon_serves_a_device_that_has_come_back(plant):
     device.unlink()
     wait_for(lambda: reference_state(address) == UNREADABLE, 20, "alarm")
     device.symlink_to("/dev/zero")
-    with the_bug():
-        wait_for(lambda: reference_state(address) == FINE, 4, "fine reference")
+    wait_for(lambda: reference_state(address) == FINE, 4, "fine reference")

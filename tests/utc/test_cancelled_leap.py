@@ -4,7 +4,6 @@ import os
 import sys
 import time
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, WITH_BINDING, run
 
 SECOND = 10**9
@@ -27,7 +26,6 @@ print(sum(not a - got.error_ns <= got.time_ns <= b + got.error_ns for a, got, b 
 """
 
 
-@known_bug("cancelled-leap-second-is-applied")
 def test_a_leap_that_is_announced_but_does_not_come_leaves_no_wrong_translation(plant):
     # The stand-in announces its leap for this machine's next midnight, which must not pass meanwhile.
     while DAY - time.time_ns() % DAY < 60 * SECOND:
@@ -38,5 +36,4 @@ def test_a_leap_that_is_announced_but_does_not_come_leaves_no_wrong_translation(
                                          "OTHER_UTC": f"{offset} 0", "OTHER_LEAP": "1"})
     plant.boot("press")
     verdict = run(sys.executable, "-c", JUDGE, plant.clock("press"), offset, midnight, env=WITH_BINDING)
-    with the_bug():
-        assert int(verdict.stdout) == 0
+    assert int(verdict.stdout) == 0

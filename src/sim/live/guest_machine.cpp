@@ -258,7 +258,8 @@ void GuestMachine::look_for_failures(Nanos now, std::vector<std::string>& failur
       fmt::format("--app {} in guest {} at {:.2f} s", describe_ending(status), number_, in_seconds(now));
   constexpr int kNotExecutable = 126;  // The shell's own codes.
   constexpr int kNotFound = 127;
-  if (WIFEXITED(status) && (WEXITSTATUS(status) == kNotExecutable || WEXITSTATUS(status) == kNotFound))
+  if (now < Supervised::kStartingUp && WIFEXITED(status) &&
+      (WEXITSTATUS(status) == kNotExecutable || WEXITSTATUS(status) == kNotFound))
     throw BadInput(what + ": the shell could not run it");
   failures.push_back(what);
 }

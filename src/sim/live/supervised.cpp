@@ -44,7 +44,6 @@ std::optional<std::string> Supervised::crash(Nanos now) {
   if (!status) return std::nullopt;
   auto what = fmt::format("{} {} at {:.2f} s; the last line of {} is: {}", name_, describe_ending(*status),
                           in_seconds(now), log_.string(), last_line_of(log_));
-  constexpr Nanos kStartingUp = std::chrono::seconds{1};
   if (launches_ == 1 && now < kStartingUp && WIFEXITED(*status)) throw std::runtime_error(what);
   return what;
 }

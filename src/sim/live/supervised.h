@@ -12,6 +12,9 @@ namespace cotime::sim {
 
 class Supervised {
  public:
+  // A program that ends sooner than this in a run was given something wrong.
+  static constexpr Nanos kStartingUp = std::chrono::seconds{1};
+
   Supervised(std::string name, std::filesystem::path log, std::function<Child()> start)
       : name_(std::move(name)), log_(std::move(log)), start_(std::move(start)) {}
 

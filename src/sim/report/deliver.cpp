@@ -30,10 +30,9 @@ std::string page_of(const Json& report, const Json& plots) {
 }  // namespace
 
 int deliver(const Json& report, const Json& plots, const std::filesystem::path& folder, bool as_json) {
-  const std::string json = dumped(report, 1) + "\n";
-  fmt::print("{}", as_json ? json : table_of(report));
+  fmt::print("{}", as_json ? dumped(report, -1) + "\n" : table_of(report));
   std::filesystem::create_directories(folder);
-  write_file(folder / "report.json", json);
+  write_file(folder / "report.json", dumped(report, 1) + "\n");
   write_file(folder / "report.html", page_of(report, plots));
   if (!as_json) fmt::print("Report: {}\n", (folder / "report.html").string());
   return report["held"] == true ? kExitFine : kExitCheckFailed;

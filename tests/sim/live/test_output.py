@@ -4,7 +4,6 @@ import json
 import subprocess
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import PREFIX
 
 
@@ -18,18 +17,14 @@ def simulate(tmp_path):
     return simulate
 
 
-@known_bug("simulator-drops-its-report-at-exit-127")
 def test_an_app_that_fails_late_with_the_shells_code_fails_the_run(simulate, tmp_path):
     assert simulate("other", 3, "--app", "exit 5").returncode == 1
     result = simulate("shell", 10, "--app", "sleep 2; exit 127")
-    with the_bug():
-        assert result.returncode == 1
-        assert (tmp_path / "shell/report.json").exists()
+    assert result.returncode == 1
+    assert (tmp_path / "shell/report.json").exists()
 
 
-@known_bug("simulator-prints-json-on-many-lines")
 def test_json_is_one_line(simulate):
     output = simulate("out", 2, "--virtual", "--json").stdout
     assert "held" in json.loads(output)
-    with the_bug():
-        assert output.count("\n") == 1
+    assert output.count("\n") == 1
