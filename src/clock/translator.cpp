@@ -78,9 +78,18 @@ cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
 }  // namespace
 
 Translator::Translator(const transport::TranslationPage& page, Scale scale, Watch watch)
-    : page_(page), scale_(scale), latest_(page.latest()), open_{latest_ ? latest_->segment : Segment{}} {
-  if (latest_ && (watch == Watch::kLapsed || latest_->limit != records::SteeringLimit::kInForce))
-    open_.unbroken_until = open_.segment.until + records::kLongestUnwatched;
+    : page_(page),
+      scale_(scale),
+      watch_(watch),
+      latest_(page.latest()),
+      open_{latest_ ? latest_->segment : Segment{}} {
+  open_.unbroken_until = open_.segment.until + records::kLongestUnwatched;
+}
+
+// A steering limit bounds a moment that is yet to come, for as long as the daemon would see it broken.
+bool Translator::predicts(const cotime_reading& now) const {
+  return watch_ == Watch::kKept && latest_ && latest_->limit == records::SteeringLimit::kInForce &&
+         Int128{now.time_ns} + now.error_ns <= ns(open_.segment.until + records::kLongestUnwatched);
 }
 
 int Translator::check(const cotime_reading& reading) const {
@@ -150,6 +159,7 @@ int Translator::from_reference(const cotime_reading& reading, cotime_reading& re
 int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, cotime_reading& result) {
   if (const int failure = check(now)) return failure;
   if (!in_range(time_ns)) return -ERANGE;
+  if (predicts(now)) open_.unbroken_until = HostTime::max();
   const auto since_start = [&](const Segment& segment) {
     return off_scale(scale_, segment.calendar, time_ns) - even_time(segment, segment.from);
   };

@@ -49,6 +49,7 @@ class Translator {
   };
 
   [[nodiscard]] int check(const cotime_reading& reading) const;
+  [[nodiscard]] bool predicts(const cotime_reading& now) const;
   [[nodiscard]] bool read_older(History& history) const;
   template <class StartsLater>
   [[nodiscard]] const Position& seek(const StartsLater& starts_later);
@@ -56,6 +57,7 @@ class Translator {
 
   const transport::TranslationPage& page_;
   Scale scale_;
+  Watch watch_;
   std::optional<records::Translation> latest_;
   Position open_;
   std::optional<History> history_;

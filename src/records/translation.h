@@ -11,8 +11,8 @@
 
 namespace cotime::records {
 
-// Unless a steering limit is in force, nothing is claimed for longer than this after a look at the system
-// clock. So a step reaches readers within this time, even if the daemon does not run.
+// Nothing is claimed for longer than this after a look at the system clock. So a step reaches readers within
+// this time, even if the daemon does not run.
 constexpr Nanos kLongestUnwatched = std::chrono::milliseconds{20};
 
 // What lies between UTC and TAI. It stays as it is while its leap second passes.

@@ -10,6 +10,7 @@ import struct
 import time
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import PREFIX, SOURCE, unpack, wait_for
 
 
@@ -79,28 +80,45 @@ def test_chronyd_follows_the_feed_only_while_synced(plant):
     wait_for(lambda: feed(plant)["state"] == "feeding", 10, "feed to the new chronyd")
 
 
+def start_shipped_chronyd(plant, *left_out):
+    shipped = (SOURCE / "packaging/chrony/chrony.conf").read_text().replace("/run/", f"{plant.folder}/")
+    start_chronyd(plant, "\n".join(line for line in shipped.splitlines() if not line.startswith(left_out)))
+    wait_for((plant.folder / "chrony.cotime.sock").exists, 10, "chronyd's socket")
+
+
+def corrections(plant, behind, seconds):
+    """What chronyd makes of samples by which the system clock is `behind(seconds since the first)`."""
+    noise = random.Random(1)
+    before, began = len(log(plant, "tracking")), time.monotonic()
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
+        for _ in range(seconds * 10):
+            offset = behind(time.monotonic() - began) + noise.gauss(0, 50e-9)
+            now = divmod(time.time_ns() // 1000, 10**6)
+            sample = struct.pack("qqdiiii", *now, offset, 0, 0, 0, 0x534F434B)
+            sender.sendto(sample, str(plant.folder / "chrony.cotime.sock"))
+            time.sleep(0.1)
+    return [-float(row[6]) for row in log(plant, "tracking")[before:] if row[2] == "COTM"]
+
+
 def test_on_the_shipped_configuration_chronyd_corrects_a_pause_by_its_length_and_no_more(plant):
     """Under -x no step succeeds, so each update's offset is the whole step that chronyd would make."""
-    shipped = (SOURCE / "packaging/chrony/chrony.conf").read_text().replace("/run/", f"{plant.folder}/")
-    start_chronyd(plant, shipped.replace("rtcsync", ""))
-    path = plant.folder / "chrony.cotime.sock"
-    wait_for(path.exists, 10, "chronyd's socket")
-    noise = random.Random(1)
-
-    def corrections(behind, seconds):
-        before = len(log(plant, "tracking"))
-        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as sender:
-            for _ in range(seconds * 10):
-                sample = (*divmod(time.time_ns() // 1000, 10**6), behind + noise.gauss(0, 50e-9))
-                sender.sendto(struct.pack("qqdiiii", *sample, 0, 0, 0, 0x534F434B), str(path))
-                time.sleep(0.1)
-        return [-float(row[6]) for row in log(plant, "tracking")[before:] if row[2] == "COTM"]
-
-    assert corrections(0, 2)
+    start_shipped_chronyd(plant, "rtcsync")
+    assert corrections(plant, lambda _: 0, 2)
     for was, behind in [(0, 0.0002), (0.0002, 1)]:
-        found = corrections(behind, 3)
+        found = corrections(plant, lambda _: behind, 3)
         assert found[-1] == pytest.approx(behind, abs=2e-6)
         assert all(min(abs(each - was), abs(each - behind)) < 2e-6 for each in found), found
+
+
+@known_bug("system-clock-lags-a-slew-of-the-host")
+def test_the_system_clock_stays_within_1us_when_the_host_begins_to_slew(plant):
+    """With no steps, chronyd corrects its own clock even under -x. Each correction is then an error found."""
+    start_shipped_chronyd(plant, "rtcsync", "makestep")
+    assert abs(corrections(plant, lambda _: 0, 3)[-1]) < 1e-6
+    found = corrections(plant, lambda since: 20e-6 * since, 3)
+    assert found
+    with the_bug():
+        assert max(map(abs, found)) < 1e-6
 
 
 def start_other_host(plant, **clocks):

@@ -16,6 +16,8 @@ TEST_P(Leap, IsAppliedAtItsInstantEvenWithNoDaemon) {
   rig.run_until(1900ms);
   EXPECT_EQ(rig.standing().leap, GetParam());
   EXPECT_EQ(rig.standing().leap_at_ns % Nanos{24h}.count(), 0);
+  for (const Nanos at : {2003ms - 2us, 2003ms + 2us}) EXPECT_LE(rig.miss(at), 100);
+  rig.run_until(2s);
   for (const Nanos at : {2003ms - 2us, 2003ms + 2us}) {
     EXPECT_LE(rig.miss(at), 100);
     EXPECT_EQ(rig.translate(at).status, COTIME_SYNCED);

@@ -54,20 +54,29 @@ TEST(Undeclared, ASilentDaemonLeavesTranslationsUnboundedAfter20Ms) {
   EXPECT_NE(rig.translate(500ms).error_ns, COTIME_UNBOUNDED);
 }
 
-TEST(Declared, ASilentDaemonOnlyLetsTheBoundGrow) {
+TEST(Declared, ReadingsHaveNoBoundWhileTheDaemonIsSilentAndGetOneWhenItHasLooked) {
   Rig rig(kDeclared + event("rate_ppm = 54") + event("at = 20.5\nrate_ppm = 1") +
           event("at = 30.6\nrate_ppm = 1"));
   rig.run_until(20s);
-  EXPECT_EQ(rig.translate(20'300ms).status, COTIME_SYNCED);
-  EXPECT_EQ(rig.translate(40s).status, COTIME_HOLDOVER);
-  EXPECT_LT(rig.translate(40s).error_ns, 60'000);
-  EXPECT_LE(rig.miss(40s), rig.translate(40s).error_ns);
+  EXPECT_EQ(rig.translate(20'010ms).status, COTIME_SYNCED);
+  EXPECT_EQ(rig.translate(20'030ms).error_ns, COTIME_UNBOUNDED);
+  EXPECT_LT(rig.miss(40s), 60'000);
   rig.now = 40s;
   rig.run_until(41s);
   EXPECT_LE(rig.miss(30s), rig.translate(30s).error_ns);
   EXPECT_LT(rig.translate(30s).error_ns, 60'000);
   EXPECT_EQ(rig.translate(19s).status, COTIME_SYNCED);
   EXPECT_EQ(rig.translate(41s).status, COTIME_SYNCED);
+}
+
+TEST(Declared, AStepWhileTheDaemonIsSilentMisleadsForNoLongerThanAnyOther) {
+  Rig rig(kDeclared + event("at = 20.1\nstep_ns = 5e8"));
+  rig.run_until(20s);
+  const Nanos deadline = rig.truth.utc(20s) + 300ms;
+  EXPECT_EQ(rig.back(deadline).status, COTIME_SYNCED);
+  rig.now = 20'200ms;
+  EXPECT_LE(rig.miss(rig.now), rig.translate(rig.now).error_ns);
+  EXPECT_EQ(rig.back(deadline).error_ns, COTIME_UNBOUNDED);
 }
 
 TEST(Step, VoidsTheStampsFromItsGapAndNoOthers) {
