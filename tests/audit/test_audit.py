@@ -14,7 +14,7 @@ import pytest
 import audit
 import programs
 import verdict
-from stolen_time import require_quiet_machine, stolen_seconds
+from stolen_time import StolenTime, require_quiet_machine
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 FIELDS = "before width offset error floor kind status disruptions epoch".split()
@@ -30,9 +30,11 @@ ABOUT_TIME = {"recovery_3s", "ride_through", "shared_ride_through", "stays_synce
 def run(scenario, out, *more):
     arguments = [PREFIX, scenario, "--tools", PREFIX / "tests", "--reads-per-s", 33000, "--calls-per-s", 4]
     options = audit.parse([*map(str, arguments), "--keep", "--capture"])
-    cores = os.sched_getaffinity(0)
-    before = stolen_seconds(cores)
-    return {**audit.run(options, scenario, out, *more), "stolen_s": stolen_seconds(cores) - before}
+    with StolenTime(os.sched_getaffinity(0)) as stolen:
+        result = audit.run(options, scenario, out, *more)
+    run_s = json.loads((out / "faults.json").read_text())["seconds"]
+    spans = [stolen.during(breach["at"] - 3, breach["at"] + 3, run_s) for breach in result["breaches"]]
+    return {**result, "stolen_s": min(spans, default=0)}
 
 
 def assert_held(result):
@@ -86,6 +88,12 @@ def test_a_marker_does_not_put_an_unbounded_clock_ahead(tmp_path):
     result = run(audit.HERE / "stale-host-time.toml", tmp_path / "run", True)
     assert_held(result)
     assert result["checked"]["no_leap_ahead"] and result["checked"]["disruptions_rise"]
+
+
+def test_a_marker_reaches_the_readers_of_a_region_that_a_copy_replaced(tmp_path):
+    result = run(audit.HERE / "copied-region.toml", tmp_path / "run", True)
+    assert_held(result)
+    assert result["checked"]["disruptions_rise"]
 
 
 def test_a_thread_that_leaves_its_cores_is_caught(tmp_path):

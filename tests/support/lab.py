@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from stolen_time import stolen_seconds, unless_time_was_stolen
+from stolen_time import StolenTime, unless_time_was_stolen
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -21,16 +21,20 @@ class Run:
     output: str
     report: dict
     page: Path
-    stolen_s: float
+    stolen: StolenTime
 
     def broken(self):
         return {name for name, promise in self.report["promises"].items() if not promise["held"]}
 
-    def unless_time_was_stolen(self):
-        return unless_time_was_stolen(self.stolen_s)
+    def unless_time_was_stolen(self, at=0, until=math.inf):
+        return unless_time_was_stolen(self.stolen.during(at, until, self.report["seconds"]))
 
     def assert_none(self, figure):
-        with self.unless_time_was_stolen():
+        """Stolen time excuses a dropout only if it came in the 2 s before."""
+        starts = [dropout["at"] for guest in self.report["guests"] for dropout in guest["dropout_list"]
+                  if figure == "dropouts" or dropout["avoidable"]]
+        stolen_s = [self.stolen.during(at - 2, at, self.report["seconds"]) for at in starts]
+        with unless_time_was_stolen(min(stolen_s, default=0)):
             assert self.report["worst"][figure]["value"] == 0, self.output
 
     def faults(self, kind):
@@ -75,16 +79,15 @@ class Lab:
         cores = self.free.get()
         try:
             pinned = ["taskset", "-c", ",".join(map(str, cores))]
-            stolen = stolen_seconds(cores)
-            result = subprocess.run(
-                [*pinned, prefix / "bin/cotime", "sim", scenario, "--out", out],
-                env=os.environ | environment,
-                stdout=subprocess.PIPE,
-                stderr=subprocess.STDOUT,
-                text=True,
-                check=False,
-            )
-            stolen = stolen_seconds(cores) - stolen
+            with StolenTime(cores) as stolen:
+                result = subprocess.run(
+                    [*pinned, prefix / "bin/cotime", "sim", scenario, "--out", out],
+                    env=os.environ | environment,
+                    stdout=subprocess.PIPE,
+                    stderr=subprocess.STDOUT,
+                    text=True,
+                    check=False,
+                )
         finally:
             self.free.put(cores)
         assert result.returncode in (0, 1), result.stdout

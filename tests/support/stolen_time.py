@@ -2,6 +2,8 @@
 
 import contextlib
 import os
+import threading
+import time
 from pathlib import Path
 
 from prerequisites import could_not_judge
@@ -12,6 +14,38 @@ MOST_STOLEN_S = 0.2  # Half of the outage that a guest must ride out.
 def stolen_seconds(cores):
     rows = {row[0]: row for row in map(str.split, Path("/proc/stat").read_text().splitlines())}
     return sum(int(rows[f"cpu{core}"][8]) for core in cores) / os.sysconf("SC_CLK_TCK")
+
+
+class StolenTime:
+    """Notes when time is stolen during a `with` block, so that it excuses only what failed just then."""
+
+    def __init__(self, cores):
+        self.cores, self.samples, self.over = cores, [], threading.Event()
+        self.sampler = threading.Thread(target=self.sample)
+
+    def __enter__(self):
+        self.began = time.monotonic()
+        self.sampler.start()
+        return self
+
+    def __exit__(self, *_):
+        self.over.set()
+        self.sampler.join()
+
+    def sample(self):
+        while True:
+            last = self.over.is_set()
+            self.samples.append((time.monotonic() - self.began, stolen_seconds(self.cores)))
+            if last:
+                return
+            self.over.wait(0.25)
+
+    def during(self, at, until, run_s):
+        """In a span of a run that took `run_s` seconds, and began at some moment of the block."""
+        latest = until + max(self.samples[-1][0] - run_s, 0)
+        before = [stolen for second, stolen in self.samples if second <= at] or [self.samples[0][1]]
+        after = [stolen for second, stolen in self.samples if second >= latest] or [self.samples[-1][1]]
+        return after[0] - before[-1]
 
 
 def require_quiet_machine(stolen_s):

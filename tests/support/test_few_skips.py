@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from stolen_time import StolenTime
 
 FEW_SKIPS = Path(__file__).with_name("few-skips")
 CHECKS = """
@@ -51,3 +52,9 @@ def test_only_unjudged_tests_get_another_turn(tmp_path, a, b, passes, turns):
 def test_skips_are_not_forgotten_if_their_test_cannot_be_found_again(tmp_path):
     tests = {"a": [[SKIP], [PASS]], "b": [[SKIP] * 4, [PASS]]}
     assert run(tmp_path, tests, misnamed="b") == (False, [2, 1])
+
+
+def test_stolen_time_counts_only_in_the_span_that_failed():
+    stolen = StolenTime([])
+    stolen.samples = [(second, 0 if second < 10 else 5) for second in range(32)]
+    assert [stolen.during(at, at + 2, run_s=30) for at in (2, 7, 9, 20)] == [0, 5, 5, 0]

@@ -40,9 +40,8 @@ def unexplained(run):
 def test_a_step_misleads_for_20_ms_at_most_and_voids_its_stamps(lab):
     run = lab.start("steps", SCENARIOS / "utc/steps.toml").result()
     assert run.code == 1 and run.broken() == {"translation_honest"} and not unexplained(run), run.output
-    with run.unless_time_was_stolen():
-        for wrong in run.report["broken_assumptions"]:
-            assert wrong["wrong_for_ns"] <= 20e6 and wrong["worst_excess_ns"] <= 1e9, run.output
+    for wrong in run.report["broken_assumptions"]:
+        assert wrong["wrong_for_ns"] <= 20e6 and wrong["worst_excess_ns"] <= 1e9, run.output
 
 
 @pytest.mark.parametrize("defect", DEFECTS)

@@ -62,7 +62,7 @@ def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(r
 
 @pytest.mark.parametrize("name", ["cases/learned-ramp"])
 def test_a_one_way_ramp_is_learned_saved_and_used_after_a_reboot(run):
-    with run.unless_time_was_stolen():
+    with run.unless_time_was_stolen(until=18):
         for guest in (0, 1):
             assert min(run.plotted(guest, "least", 16, 18)) > -200, run.output
             assert max(run.plotted(guest, "most", 16, 18)) < 200, run.output
@@ -81,8 +81,7 @@ def test_acknowledged_calibrations_were_looked_for_again(run):
 def test_the_hosts_time_reveals_a_pause_to_the_first_reading(run):
     assert len(run.report["broken_assumptions"]) == 12
     assert "never_backwards" not in run.broken(), run.output
-    with run.unless_time_was_stolen():
-        run.assert_held()
+    run.assert_held()
 
 
 @pytest.mark.parametrize("name", ["assumptions/broken-envelope"])
@@ -91,5 +90,6 @@ def test_a_broken_envelope_is_wrong_briefly_and_by_little(run):
     assert {each["guest"] for each in assumptions} == {0, 1, 2, 3}
     assert not run.broken() & {"never_backwards", "recovery_3s"}, run.output
     assert all(breach["assumption"] for breach in run.report["breaches"]), run.output
-    with run.unless_time_was_stolen():
-        assert all(each["wrong_for_ns"] < 100e6 and each["worst_excess_ns"] < 20e3 for each in assumptions)
+    for each in assumptions:
+        with run.unless_time_was_stolen(each["at"], each["at"] + each["wrong_for_ns"] / 1e9):
+            assert each["wrong_for_ns"] < 100e6 and each["worst_excess_ns"] < 20e3

@@ -9,7 +9,6 @@ from pathlib import Path
 
 import pytest
 from lab import PREFIX
-from stolen_time import stolen_seconds, unless_time_was_stolen
 
 COTIME = PREFIX / "bin/cotime"
 
@@ -212,7 +211,6 @@ def test_several_run_at_once(sim, tmp_path):
 
 def test_an_unmarked_pause_keeps_its_length_when_the_simulator_is_held_up(sim):
     """Cut short, it would be too brief for the host's time to reveal."""
-    stolen_s = stolen_seconds(os.sched_getaffinity(0))
     process = sim('seconds = 3\nguests = 1\n[[event]]\nkind = "pause"\ncounter = "frozen"\nmarker = false\n'
                   "at = 1.5\nuntil = 1.55\n", "--json")
     assert any("1 of 1 SYNCED" in line for line in process.stderr)
@@ -222,8 +220,7 @@ def test_an_unmarked_pause_keeps_its_length_when_the_simulator_is_held_up(sim):
     os.kill(conductor, signal.SIGCONT)
     report = json.loads(process.communicate(timeout=60)[0])
     assert report["faults"][0]["lasted_ns"]["shortest"] >= 50e6
-    with unless_time_was_stolen(stolen_seconds(os.sched_getaffinity(0)) - stolen_s):
-        assert report["held"] and report["broken_assumptions"][0]["wrong_readings"] == 0
+    assert report["held"] and report["broken_assumptions"][0]["wrong_readings"] == 0
 
 
 def test_a_guest_that_dies_does_not_hang_up_a_stopped_daemon(sim):
