@@ -1,16 +1,19 @@
 // cotime mark: raises guests' disruption markers. It writes straight to the regions, so it needs no daemon.
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <nlohmann/json.hpp>
 
 #include "base/errors.h"
 #include "cli/commands.h"
-#include "cli/predecessors.h"
 #include "cli/region_paths.h"
+#include "cli/sought_guests.h"
 #include "cli/text.h"
+#include "records/claim.h"
 #include "transport/marking.h"
 #include "transport/regions.h"
 #include "transport/regrowth.h"
+#include "transport/telling.h"
 
 namespace cotime::cli {
 namespace {
@@ -22,43 +25,52 @@ struct MarkArguments {
   bool json = false;
 };
 
-// Returns the number of marks so far.
-std::uint64_t raise_marker(const std::filesystem::path& folder, const std::string& name) {
-  const auto path = existing_region(folder, name);
-  transport::regrow_region(path, folder);
-  const auto region = transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite);
-  return transport::raise_marker(region.as<transport::GuestRegion>().host_status);
+// No daemon has had a time to give it, and no agent has used it, so a date would tell nobody anything.
+bool is_unused(const transport::GuestRegion& region) {
+  const auto* const claim = reinterpret_cast<const records::Claim*>(
+      reinterpret_cast<const std::byte*>(&region) + records::kClaimOffset);
+  return region.host_status.timescale == 0 && claim->page == 0;
+}
+
+std::string why_undated(const records::HostStatus& host_status) {
+  if (host_status.signal().held()) return "the host is being suspended, or its clock is not to be trusted";
+  if (host_status.timescale == 0) return "no daemon has served this region. Start the daemon, and mark again";
+  return "the host's reference cannot be read, or the region is being written over";
+}
+
+// Only root sees a VM's QEMU, but anybody may read its launch's record.
+void note_hidden_vms(const SoughtGuests& guests, transport::Told& told) {
+  for (const vm::LaunchRecord& launch : guests.launches()) {
+    if (::geteuid() != 0 && launch.has_lost_region() && !told.earlier_files.contains(launch.file()))
+      told.fail(kExitCheckFailed,
+                launch.guest + ": its VM's region has been deleted, and only root can reach it");
+  }
 }
 
 int mark(const MarkArguments& arguments) {
   if (arguments.all == !arguments.name.empty()) throw BadInput("give either a guest's name or --all");
   const auto folder = canonical_folder(arguments.regions);
-  auto markers = nlohmann::json::object();
-  int worst = kExitFine;
-  std::vector<std::filesystem::path> regions;
-  for (const auto& name :
-       arguments.all ? transport::guest_names(arguments.regions) : std::vector{arguments.name}) {
-    // One guest that has ruined its own region must not leave the others unmarked.
-    worst = std::max(worst, exit_code_of("cotime", [&] {
-                       regions.push_back(transport::guest_path(folder, name));
-                       const std::uint64_t marker = raise_marker(folder, name);
-                       markers[name] = marker;
-                       if (!arguments.json) fmt::print("{}: marker {}\n", name, marker);
-                       return kExitFine;
-                     }));
+  const SoughtGuests guests(folder, arguments.all ? std::nullopt : std::optional{arguments.name});
+  std::map<std::string, std::uint64_t> markers;
+  const auto raise = [&](const std::string& guest, transport::GuestRegion& region) -> std::string {
+    transport::inherit_reference(region.host_status, region.host_status, folder);
+    const transport::Raised raised = transport::raise_marker(region.host_status);
+    markers[guest] = raised.marks;
+    if (raised.dated || is_unused(region)) return "";
+    return "the marker has no date, so a jump of the counter will show: " + why_undated(region.host_status);
+  };
+  transport::Told told = transport::tell_guests(guests.sought(), raise);
+  note_hidden_vms(guests, told);
+  if (arguments.all && markers.empty() && !is_directory(folder))
+    told.fail(kExitBadInput, arguments.regions.string() + " is not a folder of regions");
+
+  const int exit_code = told.report("cotime");
+  if (arguments.json) {
+    print_json({{"markers", markers}});
+  } else {
+    for (const auto& [guest, marks] : markers) fmt::print("{}: marker {}\n", guest, marks);
   }
-  // Voiding takes the bound away, but only a marker keeps order across a jump of the counter.
-  bool marked_earlier = false;
-  worst = std::max(worst, void_earlier_regions(regions, [&](transport::GuestRegion& earlier) {
-                     transport::raise_marker(earlier.host_status);
-                     marked_earlier = true;
-                   }));
-  // A reader may go from an earlier region's marker to the present one's, whose date must then be no earlier.
-  for (const auto& [name, marker] : markers.items()) {
-    if (marked_earlier) marker = raise_marker(folder, name);
-  }
-  if (arguments.json) print_json({{"markers", markers}});
-  return worst;
+  return exit_code;
 }
 
 }  // namespace

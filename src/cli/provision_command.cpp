@@ -7,10 +7,12 @@
 
 #include "base/errors.h"
 #include "cli/commands.h"
-#include "cli/predecessors.h"
 #include "cli/region_paths.h"
+#include "cli/sought_guests.h"
 #include "cli/text.h"
 #include "transport/replacement.h"
+#include "transport/telling.h"
+#include "vm/alias.h"
 #include "vm/definition.h"
 #include "vm/region_files.h"
 
@@ -39,8 +41,8 @@ std::optional<gid_t> group_named(const std::string& name) {
 // Returns the name by which QEMU opens the file.
 fs::path share(const fs::path& file, std::optional<gid_t> qemu_group) {
   if (qemu_group) vm::grant_group(file, *qemu_group);
-  const auto alias = vm::libvirt_alias(file);
-  if (alias) vm::link_alias(file, *alias);
+  const auto alias = transport::libvirt_alias(file);
+  if (alias) vm::link_alias(transport::open_entry(file, platform::Access::kWrite), *alias);
   return alias.value_or(file);
 }
 
@@ -50,7 +52,7 @@ int remove_guest(const ProvisionArguments& arguments, const fs::path& region) {
                                fmt::join(users, ", ")));
   }
   transport::remove_region(region);
-  if (const auto alias = vm::libvirt_alias(region)) fs::remove(*alias);
+  if (const auto alias = transport::libvirt_alias(region)) vm::clear_alias(*alias);
   if (arguments.json) {
     print_json({{"removed", arguments.name}});
   } else {
@@ -90,7 +92,8 @@ int provision(const ProvisionArguments& arguments) {
   const auto group = group_named(arguments.group);
   const auto ring_group = arguments.ring_group.empty() ? group : group_named(arguments.ring_group);
   vm::make_region(region, devices.carrier);
-  const int result = void_earlier_regions({region});
+  const int result =
+      transport::void_predecessors(SoughtGuests(folder, arguments.name).sought()).report("cotime");
   devices.region = share(region, group);
   if (devices.carrier == transport::Carrier::kIvshmem) {
     const fs::path ring = transport::ring_path(region.parent_path());

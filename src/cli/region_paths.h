@@ -11,6 +11,7 @@ namespace cotime::cli {
 
 // The one spelling of a folder, with no slash at its end. libvirt's names for regions are made from it.
 [[nodiscard]] inline std::filesystem::path canonical_folder(const std::filesystem::path& folder) {
+  transport::require_honest_path(folder);
   return weakly_canonical(absolute(folder) / "file").parent_path();
 }
 
@@ -18,7 +19,7 @@ namespace cotime::cli {
 [[nodiscard]] inline std::filesystem::path existing_region(const std::filesystem::path& folder,
                                                            const std::string& guest) {
   std::filesystem::path region = transport::guest_path(folder, guest);
-  if (!exists(region)) throw BadInput(folder.string() + " has no guest named " + guest);
+  if (!exists(symlink_status(region))) throw BadInput(folder.string() + " has no guest named " + guest);
   return region;
 }
 

@@ -11,8 +11,8 @@
 #include "clock/translator.h"
 #include "control/control.h"
 #include "monitor/describe.h"
-#include "platform/owner_lock.h"
 #include "platform/procfs.h"
+#include "transport/ownership.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
@@ -25,7 +25,7 @@ using transport::GuestRegion;
 template <class Region>
 std::optional<platform::Mapping> try_mapping(const fs::path& path, json& facts) {
   facts["path"] = path.string();
-  facts["exists"] = fs::exists(path);
+  facts["exists"] = exists(fs::symlink_status(path));
   try {
     auto mapping = transport::map_region<Region>(path, platform::Access::kRead);
     facts["open_to_all"] = (fs::status(path).permissions() & fs::perms::others_write) != fs::perms::none;
@@ -64,7 +64,7 @@ void add_host_clock(json& host, const std::vector<monitor::NamedRegion>& regions
 // An agent under this kernel holds a lock on its files, and the kernel knows why it is silent.
 void add_activity(json& guest, const fs::path& locked) try {
   if (guest.at("status") != "stale") return;
-  if (const auto pid = platform::owner_of(locked))
+  if (const auto pid = transport::owner_of_entry(locked))
     guest["activity"] = platform::activity_of(*pid, "cotime-guest");
 } catch (const std::system_error&) {
   return;  // The doctor then names every cause that there could be.
@@ -102,13 +102,15 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
     rows.push_back(guests.size() - 1);
   }
 
-  const fs::path lock = transport::daemon_lock_path(regions);
-  std::optional<pid_t> pid;
-  if (fs::exists(lock)) pid = platform::owner_of(lock);
+  const std::optional<pid_t> pid = transport::owner_of_entry(transport::daemon_lock_path(regions));
   const std::vector<bool> served = pid ? monitor::are_served(mapped) : std::vector<bool>(mapped.size());
   const std::vector<monitor::Condition> conditions = heartbeats.conditions(mapped);
   for (std::size_t i = 0; i < mapped.size(); ++i) {
     json& guest = guests[rows[i]];
+    if (mappings[i].replaced()) {
+      guest["region"]["problem"] = mappings[i].path().string() + " has just been cut short or replaced";
+      continue;
+    }
     guest.update(monitor::describe(conditions[i]));
     guest["served"] = served[i];
     add_activity(guest, mappings[i].path());

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "guest/devices.h"
 #include "platform/mapping.h"
@@ -44,7 +45,7 @@ class Link {
   }
 
  private:
-  Link(const std::filesystem::path& ring, const std::filesystem::path& region);
+  Link(std::optional<platform::Mapping> ring, platform::Mapping region);
 
   std::shared_ptr<const platform::Mapping> ring_;
   std::shared_ptr<const platform::Mapping> region_;

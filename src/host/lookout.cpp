@@ -5,6 +5,7 @@
 
 #include "host/sleep_hook.h"
 #include "records/marking.h"
+#include "transport/folder_lock.h"
 #include "transport/marking.h"
 
 namespace cotime::host {
@@ -15,6 +16,9 @@ using records::ReferenceState;
 // The kernel announces a withdrawn TSC to no unprivileged program. Each glance costs a wake-up, which
 // is 0.2% of a core at this pace (journal/moving-tscs.md).
 constexpr Nanos kGlancePeriod = std::chrono::milliseconds{50};
+
+// The guests' TSCs have moved already, so the daemon hardly waits for a command that is marking.
+constexpr Nanos kMarkingPatience = std::chrono::milliseconds{5};
 
 // Only a VM's TSC is in KVM's hands. A guest that lies about this harms none but itself.
 bool is_process(const Member& member) {
@@ -61,6 +65,8 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   told.timescale = info.timescale = timescale_.id();
   info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
   serves_vms_ = false;
+  std::optional<transport::FolderLock> turn;
+  if (news.cpu_started) turn.emplace(suspend_notice_.parent_path(), kMarkingPatience);
   for (const Member& member : port_table.members) {
     tell(member, trouble);
     if (is_process(member)) continue;

@@ -57,7 +57,7 @@ int run(int argc, const char* const* argv) {
   config::add_sleep_hook(app, sleep_hook);
   const auto origins = config::parse_settings(app, argc, argv);
   if (!origins) return kExitFine;
-  if (sleep_hook == "pre") before_suspend(options.regions);
+  if (sleep_hook == "pre") return before_suspend(options.regions);
   if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options.regions));
   if (!sleep_hook.empty()) return kExitFine;
   check(*origins, options);

@@ -10,9 +10,10 @@
 #include <set>
 
 #include "base/errors.h"
+#include "platform/file_facts.h"
 #include "platform/lost_pages.h"
-#include "platform/owner_lock.h"
 #include "transport/identity.h"
+#include "transport/ownership.h"
 #include "transport/regions.h"
 #include "transport/regrowth.h"
 #include "transport/replacement.h"
@@ -29,7 +30,7 @@ using transport::RingRegion;
 }  // namespace
 
 RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& faults)
-    : folder_(std::move(folder)), faults_(faults), watch_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
+    : folder_(std::move(folder)), faults_(faults) {
   own();
   despite_lost_files([this] { open_ring(); });
   refresh();
@@ -37,19 +38,33 @@ RegionFolder::RegionFolder(std::filesystem::path folder, platform::FaultPoints& 
 
 void RegionFolder::own() {
   auto allow_list = std::make_unique<AllowList>(folder_);
-  lock_ = platform::lock_as_owner(transport::daemon_lock_path(folder_), "cotime-host");
+  const auto path = transport::daemon_lock_path(folder_);
+  // The file is the same one if it was only cut short.
+  if (notes_.get() < 0 || platform::id_of(platform::facts_of(notes_)) != platform::id_of(path)) {
+    lock_ = transport::own_entry(path, "cotime-host");
+    notes_ = transport::open_entry(path, Access::kWrite);
+  }
   allow_list_ = std::move(allow_list);
+  const auto enter = [this](const auto& file) {
+    if (file && !file->replaced()) allow_list_->enter(*file);
+  };
+  enter(port_table_.ring);
+  for (const Member& member : port_table_.members) enter(member.mapping);
+  watched_ = false;
+}
+
+void RegionFolder::watch() {
+  if (watch_.get() < 0) watch_ = platform::Descriptor{::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
   constexpr std::uint32_t kEvents =
       IN_CREATE | IN_DELETE | IN_MODIFY | IN_MOVE | IN_DELETE_SELF | IN_MOVE_SELF;
-  if (::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0) {
-    throw_errno("cannot watch " + folder_.string());
-  }
+  if (watch_.get() < 0 || ::inotify_add_watch(watch_.get(), folder_.c_str(), kEvents) < 0)
+    throw_errno("cannot watch " + folder_.string() + " (see the limits in fs.inotify)");
 }
 
 void RegionFolder::open_ring() {
   const auto path = transport::ring_path(folder_);
   allow_list_->create<RingRegion>(path);
-  auto ring = std::make_shared<const Mapping>(path, Access::kWrite, sizeof(RingRegion));
+  auto ring = std::make_shared<const Mapping>(transport::map_unchecked<RingRegion>(path, Access::kWrite));
   allow_list_->accept<RingRegion>(*ring);
   if (port_table_.ring) allow_list_->forget(*port_table_.ring);
   port_table_.ring = std::move(ring);
@@ -84,6 +99,8 @@ bool RegionFolder::refresh() {
   if (!drain_changes() && !incomplete_ && !lost_pages && !disowned) return false;
   incomplete_ = true;
   if (disowned) own();
+  if (!watched_)
+    watched_ = watch_refusal_.attempt([this] { watch(); }, "new guests wait for the next look: ");
 
   bool changed = follow_ring();
   changed |=
@@ -100,12 +117,12 @@ bool RegionFolder::refresh() {
   for (const std::string& name : names) {
     if (!members.contains(name)) changed |= try_to_admit(name);
   }
-  incomplete_ = !refusals_.empty() || ring_refusal_.stands();
+  incomplete_ = !refusals_.empty() || ring_refusal_.stands() || !watched_;
   return changed;
 }
 
 void RegionFolder::note_reference(std::uint64_t timescale, std::int64_t reference) const {
-  transport::note_reference(lock_, timescale, reference);
+  transport::note_reference(notes_, timescale, reference);
 }
 
 bool RegionFolder::has_left(const Member& member) {

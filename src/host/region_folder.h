@@ -34,6 +34,7 @@ class RegionFolder {
 
  private:
   void own();
+  void watch();
   void open_ring();
   [[nodiscard]] bool follow_ring();
   void restore_lost_pages();
@@ -46,7 +47,10 @@ class RegionFolder {
   std::filesystem::path folder_;
   platform::FaultPoints& faults_;
   platform::Descriptor watch_;
+  bool watched_ = false;  // Otherwise the folder is listed at each refresh.
+  monitor::Trouble watch_refusal_;
   platform::Descriptor lock_;
+  platform::Descriptor notes_;
   std::unique_ptr<transport::AllowList> allow_list_;
   PortTable port_table_;
   std::uint64_t admissions_ = 0;

@@ -1,30 +1,31 @@
 #include "host/sleep_hook.h"
 
+#include <algorithm>
+
 #include "base/errors.h"
+#include "platform/lost_pages.h"
 #include "platform/machine_watch.h"
-#include "transport/regions.h"
+#include "transport/entries.h"
+#include "transport/telling.h"
 
 namespace cotime::host {
 
-void hold_alarms(const std::filesystem::path& regions) {
-  using transport::GuestRegion;
-  if (!std::filesystem::is_directory(regions)) return;
-  for (const std::string& name : transport::guest_names(regions)) {
-    // One guest's ruined file must not keep the others from being told.
-    exit_code_of("cotime-host", [&] {
-      const auto path = transport::guest_path(regions, name);
-      transport::map_unchecked<GuestRegion>(path, platform::Access::kWrite)
-          .as<GuestRegion>()
-          .host_status.hold_alarm();
-      return kExitFine;
-    });
-  }
+int hold_alarms(const std::filesystem::path& regions) {
+  platform::survive_lost_pages();
+  const auto hold = [](const std::string& /*guest*/, transport::GuestRegion& region) {
+    region.host_status.hold_alarm();
+    return std::string{};
+  };
+  return transport::tell_guests({.folder = regions}, hold).report("cotime-host");
 }
 
-void before_suspend(const std::filesystem::path& regions) {
-  if (!std::filesystem::is_directory(regions)) return;
-  platform::announce_suspend(suspend_notice(regions));
-  hold_alarms(regions);
+int before_suspend(const std::filesystem::path& regions) {
+  transport::require_honest_path(regions);
+  const int announced = exit_code_of("cotime-host", [&] {
+    if (std::filesystem::is_directory(regions)) platform::announce_suspend(suspend_notice(regions));
+    return kExitFine;
+  });
+  return std::max(announced, hold_alarms(regions));
 }
 
 }  // namespace cotime::host

@@ -9,10 +9,11 @@ namespace cotime::host {
   return regions / "suspending";
 }
 
-// Leaves every guest in the folder unbounded, until a daemon finds all well. It needs no daemon.
-void hold_alarms(const std::filesystem::path& regions);
+// Leaves every guest in the folder unbounded, until a daemon finds all well. It needs no daemon. Names the
+// guests that it could not tell on the standard error, and returns an exit code.
+int hold_alarms(const std::filesystem::path& regions);
 
 // The same, and tells any daemon that all is not well until the suspend is over.
-void before_suspend(const std::filesystem::path& regions);
+[[nodiscard]] int before_suspend(const std::filesystem::path& regions);
 
 }  // namespace cotime::host

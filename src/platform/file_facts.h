@@ -1,10 +1,14 @@
 // Which file a name or a descriptor leads to.
 #pragma once
 
+#include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 
 #include <cstdint>
 #include <filesystem>
+#include <string>
+#include <utility>
 
 #include "platform/descriptor.h"
 
@@ -22,6 +26,30 @@ namespace cotime::platform {
   ::fstat(file.get(), &facts);
   return facts;
 }
+
+// The file's identity, type, owner and links, without asking its file system's server, which may hang.
+[[nodiscard]] inline struct stat cached_facts_of(const std::filesystem::path& path, int flags = 0) {
+  struct statx cached{};
+  ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC | flags, STATX_BASIC_STATS, &cached);
+  struct stat facts{};
+  facts.st_dev = makedev(cached.stx_dev_major, cached.stx_dev_minor);
+  facts.st_ino = cached.stx_ino;
+  facts.st_mode = cached.stx_mode;
+  facts.st_uid = cached.stx_uid;
+  facts.st_nlink = cached.stx_nlink;
+  return facts;
+}
+
+// A name for an open file, whatever becomes of its others.
+[[nodiscard]] inline std::filesystem::path path_of(const Descriptor& file) {
+  return "/proc/self/fd/" + std::to_string(file.get());
+}
+
+// Another file system may have the same inode.
+using FileId = std::pair<dev_t, ino_t>;
+
+[[nodiscard]] inline FileId id_of(const struct stat& facts) { return {facts.st_dev, facts.st_ino}; }
+[[nodiscard]] inline FileId id_of(const std::filesystem::path& path) { return id_of(facts_of(path)); }
 
 // A file's inode, or a device's number, since each sandbox has its own node for a device.
 [[nodiscard]] inline std::uint64_t file_number(const struct stat& facts) {

@@ -13,15 +13,20 @@ namespace cotime::platform {
 namespace {
 
 // O_NONBLOCK, so that a pipe given by mistake is refused instead of waited for.
-int open_flags(Access access) { return (access == Access::kWrite ? O_RDWR : O_RDONLY) | O_NONBLOCK; }
+int open_flags(Access access) {
+  return (access == Access::kWrite ? O_RDWR | O_NOFOLLOW : O_RDONLY) | O_NONBLOCK;
+}
 
 int protection(Access access) { return PROT_READ | (access == Access::kWrite ? PROT_WRITE : 0); }
 
 }  // namespace
 
 Mapping::Mapping(const std::filesystem::path& path, Access access, std::size_t size, std::size_t offset)
+    : Mapping(Descriptor::open(path, open_flags(access)), path, access, size, offset) {}
+
+Mapping::Mapping(const Descriptor& file, const std::filesystem::path& path, Access access, std::size_t size,
+                 std::size_t offset)
     : path_(path), offset_(offset), access_(access) {
-  const auto file = Descriptor::open(path, open_flags(access));
   if (::fstat(file.get(), &file_) != 0) throw_errno("cannot examine " + path.string());
   const auto file_size = static_cast<std::size_t>(file_.st_size);
   const std::size_t length = size == 0 ? file_size : size;
@@ -49,19 +54,25 @@ bool Mapping::replaced() const {
 
 void Mapping::restore() const {
   const Descriptor file{::open(path_.c_str(), open_flags(access_) | O_CLOEXEC)};
-  if (file.get() < 0 || facts_of(file).st_ino != inode()) return;
+  if (file.get() < 0 || !is_same_file(facts_of(file), file_)) return;
   if (::mmap(memory_.get(), size(), protection(access_), MAP_SHARED | MAP_FIXED, file.get(),
              static_cast<off_t>(offset_)) == MAP_FAILED)
     throw_errno("cannot map " + path_.string());
 }
 
+void give_if_root(const Descriptor& file, uid_t owner) {
+  if (::geteuid() != 0 || owner == 0) return;
+  [[maybe_unused]] const int given = ::fchown(file.get(), owner, static_cast<gid_t>(-1));
+}
+
 bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode,
-                  const BeforeLinking& before_linking, Extent used) {
-  if (std::filesystem::exists(path)) return false;
+                  const BeforeLinking& before_linking, Extent used, std::optional<uid_t> owner) {
+  if (exists(std::filesystem::symlink_status(path))) return false;
   std::string draft = (path.parent_path() / ".new-XXXXXX").string();
   const Descriptor file{::mkostemp(draft.data(), O_CLOEXEC)};
   if (file.get() < 0) throw_errno("cannot create " + path.string());
   if (before_linking) before_linking(facts_of(file).st_ino);
+  if (owner) give_if_root(file, *owner);
   const auto start = static_cast<off_t>(used.offset);
   errno = size == 0
               ? 0

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "platform/descriptor.h"
@@ -20,6 +21,9 @@ class Mapping {
   // Maps `size` bytes from `offset`, or the whole file if `size` is 0. Throws BadInput if a regular file is
   // shorter than that, and std::system_error otherwise: ENOSPC if there is no room for its unwritten pages.
   Mapping(const std::filesystem::path& path, Access access, std::size_t size = 0, std::size_t offset = 0);
+  // The same for a file that is open already, and that had that path. The other follows no link to write.
+  Mapping(const Descriptor& file, const std::filesystem::path& path, Access access, std::size_t size,
+          std::size_t offset = 0);
 
   template <class T>
   [[nodiscard]] T& as(std::size_t offset = 0) const {
@@ -48,6 +52,9 @@ class Mapping {
   std::unique_ptr<std::byte, Unmap> memory_;
 };
 
+// Root in a container may be unable to give a file away, and its files are then as good as any there.
+void give_if_root(const Descriptor& file, uid_t owner);
+
 // Told the inode of a new file that does not yet have its name.
 using BeforeLinking = std::function<void(ino_t)>;
 
@@ -58,8 +65,10 @@ struct Extent {
 };
 
 // Creates the file, unless it exists, with `head` at the start of `used` and zeros elsewhere. Room for `used`
-// is reserved, and nobody ever sees the file half made. Returns true if this call created it.
+// is reserved, and nobody ever sees the file half made. Root gives it to `owner`. Returns true if this call
+// created it.
 bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode,
-                  const BeforeLinking& before_linking = {}, Extent used = {});
+                  const BeforeLinking& before_linking = {}, Extent used = {},
+                  std::optional<uid_t> owner = {});
 
 }  // namespace cotime::platform

@@ -52,7 +52,10 @@ class ServedReference {
   // Undated if no daemon has served the region, or that clock cannot be read.
   [[nodiscard]] Dated now() const {
     const auto clock = device_ >= 0 ? clock_of_descriptor(device_) : static_cast<clockid_t>(reference_);
-    const auto now = reference_ < 0 ? std::nullopt : try_read_clock(clock);
+    // A guest can write any number there.
+    const bool known = device_ >= 0 || reference_ == CLOCK_MONOTONIC_RAW || reference_ == CLOCK_MONOTONIC ||
+                       reference_ == CLOCK_TAI;
+    const auto now = known ? try_read_clock(clock) : std::nullopt;
     if (!now || host_status_.timescale.load() != timescale_) return {};
     return {timescale_, HostTime{*now + shift_}};
   }

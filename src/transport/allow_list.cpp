@@ -1,5 +1,6 @@
 #include "transport/allow_list.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,6 +9,9 @@
 #include <cstdint>
 #include <type_traits>
 
+#include "base/errors.h"
+#include "platform/file_facts.h"
+#include "transport/device.h"
 #include "transport/identity.h"
 #include "transport/regions.h"
 
@@ -25,9 +29,20 @@ static_assert(sizeof(AllowedFiles) == AllowList::kSize);
 Access create_record(const std::filesystem::path& folder) {
   create_folder(folder);
   const auto path = daemon_lock_path(folder);
-  platform::create_whole(path, {reinterpret_cast<const char*>(&kRegionVersion), sizeof kRegionVersion},
-                         sizeof(AllowedFiles), 0644);
+  create_entry(path, {reinterpret_cast<const char*>(&kRegionVersion), sizeof kRegionVersion},
+               sizeof(AllowedFiles), 0644);
   return ::access(path.c_str(), W_OK) == 0 ? Access::kWrite : Access::kRead;
+}
+
+// One that has been emptied is lengthened in place, since a daemon may have it locked.
+platform::Mapping map_record(const std::filesystem::path& path, Access access) {
+  const platform::Descriptor file = open_entry(path, access);
+  if (access == Access::kWrite &&
+      static_cast<std::size_t>(platform::facts_of(file).st_size) < sizeof(AllowedFiles)) {
+    errno = ::posix_fallocate(file.get(), 0, sizeof(AllowedFiles));
+    if (errno != 0) throw_errno("cannot lengthen " + path.string());
+  }
+  return {file, path, access, sizeof(AllowedFiles)};
 }
 
 // Names are listed among the inodes, so that a copy that takes a region's place is known too.
@@ -36,7 +51,7 @@ ino_t name_of(const platform::Mapping& file) { return identity_of(file.path().fi
 }  // namespace
 
 AllowList::AllowList(const std::filesystem::path& folder)
-    : access_(create_record(folder)), file_(daemon_lock_path(folder), access_, sizeof(AllowedFiles)) {}
+    : access_(create_record(folder)), file_(map_record(daemon_lock_path(folder), access_)) {}
 
 template <class Region>
 void AllowList::create(const std::filesystem::path& path) {
@@ -55,8 +70,16 @@ void AllowList::accept(const platform::Mapping& file) {
   // Any guest could forge another release's header in the ring, but only its own in its region.
   const bool foreign = std::is_same_v<Region, GuestRegion> && from_another_release<Region>(header);
   std::error_code gone;
-  const bool copied = std::filesystem::file_size(file.path(), gone) == kRegionSize && cover(name_of(file));
-  if (foreign || !(cover(file.inode()) || copied)) check_header<Region>(header, file.path());
+  const std::size_t size = std::filesystem::file_size(file.path(), gone);
+  const bool ring = std::is_same_v<Region, RingRegion>;
+  // The libvirt hook and `provision` list nothing, but no other ring has the size of theirs.
+  const bool known = (ring && size == kRingDeviceSize) ||
+                     ((size == kRegionSize || size == kPmemFileSize) && cover(name_of(file)));
+  if (foreign || !(cover(file.inode()) || known)) check_header<Region>(header, file.path());
+  enter(file);
+}
+
+void AllowList::enter(const platform::Mapping& file) {
   add(file.inode());
   add(name_of(file));
 }

@@ -29,6 +29,9 @@ class AllowList {
   template <class Region>
   void accept(const platform::Mapping& file);
 
+  // For a file that an earlier record had accepted.
+  void enter(const platform::Mapping& file);
+
   void forget(const platform::Mapping& file);
 
   [[nodiscard]] bool replaced() const { return file_.replaced(); }

@@ -1,33 +1,41 @@
 #include "transport/regions.h"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <fstream>
 #include <type_traits>
 
 #include "base/errors.h"
+#include "platform/file_facts.h"
 
 namespace cotime::transport {
 namespace {
 
 constexpr std::size_t kMaxNameLength = 64;
 
-bool valid_name(std::string_view name) {
-  constexpr std::string_view kAllowed = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-";
-  return !name.empty() && name.size() <= kMaxNameLength &&
-         name.find_first_not_of(kAllowed) == std::string_view::npos;
+constexpr std::string_view kNameLetters = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789._-";
+
+// The bytes of `blank` stand in for any that are past the file's end.
+std::uint64_t word_at(const platform::Descriptor& file, std::size_t offset, std::uint64_t blank = 0) {
+  const auto start = static_cast<off_t>(region_offset(platform::facts_of(file)) + offset);
+  return ::pread(file.get(), &blank, sizeof blank, start) < 0 ? 0 : blank;
 }
 
 }  // namespace
+
+bool is_guest_name(std::string_view name) {
+  return !name.empty() && name.size() <= kMaxNameLength &&
+         name.find_first_not_of(kNameLetters) == std::string_view::npos;
+}
 
 std::filesystem::path ring_path(const std::filesystem::path& folder) { return folder / "ring"; }
 
 std::filesystem::path daemon_lock_path(const std::filesystem::path& folder) { return folder / "daemon.lock"; }
 
 std::filesystem::path guest_path(const std::filesystem::path& folder, std::string_view name) {
-  if (!valid_name(name)) {
+  if (!is_guest_name(name)) {
     throw BadInput(
         fmt::format("the guest name {:?} must be 1 to {} letters, digits, dots, dashes and underscores", name,
                     kMaxNameLength));
@@ -41,22 +49,33 @@ std::vector<std::string> guest_names(const std::filesystem::path& folder) {
   for (const auto& entry : std::filesystem::directory_iterator(folder)) {
     const std::string file = entry.path().filename();
     if (!file.starts_with(kGuestPrefix)) continue;
-    if (auto name = file.substr(kGuestPrefix.size()); valid_name(name)) names.push_back(std::move(name));
+    if (auto name = file.substr(kGuestPrefix.size()); is_guest_name(name)) names.push_back(std::move(name));
   }
   std::ranges::sort(names);
   return names;
 }
 
-void create_folder(const std::filesystem::path& folder) {
-  std::error_code error;
-  std::filesystem::create_directories(folder, error);
-  if (error == std::errc::not_a_directory) throw BadInput(folder.string() + " is not a folder");
-  if (error) throw std::system_error(error, "cannot create " + folder.string());
+std::optional<std::filesystem::path> libvirt_alias(const std::filesystem::path& file) {
+  const auto folder = file.parent_path();
+  const std::string name = folder.filename().string() + "-" + file.filename().string();
+  if (folder.parent_path() != "/dev/shm" || name.find_first_not_of(kNameLetters) != std::string::npos)
+    return std::nullopt;
+  return folder.parent_path() / name;
+}
+
+std::size_t region_offset(const struct stat& facts) {
+  const bool pmem = facts.st_size == kPmemFileSize || (facts.st_mode & S_ISVTX) != 0;
+  return S_ISREG(facts.st_mode) && pmem ? kPmemRegionOffset : 0;
 }
 
 std::size_t region_offset(const std::filesystem::path& path) {
-  std::error_code not_a_file;
-  return std::filesystem::file_size(path, not_a_file) == kPmemFileSize ? kPmemRegionOffset : 0;
+  return region_offset(platform::facts_of(path));
+}
+
+void label_carrier(const platform::Descriptor& file) {
+  const struct stat facts = platform::facts_of(file);
+  if (region_offset(facts) != 0 && (facts.st_mode & S_ISVTX) == 0)
+    ::fchmod(file.get(), facts.st_mode | S_ISVTX);
 }
 
 template <class Region>
@@ -66,18 +85,44 @@ bool create_region(const std::filesystem::path& path, const platform::BeforeLink
   std::array<std::uint64_t, records::kHostStatusOffset / 8 + 1> head{Region::kMagic, kRegionVersion};
   if (std::is_same_v<Region, GuestRegion>) head.back() = records::Signal::kFresh;
   const bool pmem = carrier == Carrier::kPmem;
-  return platform::create_whole(path, {reinterpret_cast<const char*>(head.data()), sizeof head},
-                                pmem ? kPmemFileSize : kRegionSize, 0600, before_linking,
-                                {pmem ? kPmemRegionOffset : 0, sizeof(Region)});
+  return create_entry(path, {reinterpret_cast<const char*>(head.data()), sizeof head},
+                      pmem ? kPmemFileSize : kRegionSize, pmem ? 0600 | S_ISVTX : 0600, before_linking,
+                      {pmem ? kPmemRegionOffset : 0, sizeof(Region)});
 }
 
 template <class Region>
-bool is_cut_short(const std::filesystem::path& path) {
-  std::error_code no_file;
-  if (std::filesystem::file_size(path, no_file) >= sizeof(Region)) return false;
-  std::uint64_t start = Region::kMagic;
-  std::ifstream{path, std::ios::binary}.read(reinterpret_cast<char*>(&start), sizeof start);
-  return start == Region::kMagic;
+bool has_magic(const platform::Descriptor& file) {
+  return word_at(file, 0) == Region::kMagic;
+}
+
+template <class Region>
+bool is_cut_short(const platform::Descriptor& file) {
+  const struct stat facts = platform::facts_of(file);
+  return static_cast<std::size_t>(facts.st_size) < region_offset(facts) + sizeof(Region) &&
+         word_at(file, 0, Region::kMagic) == Region::kMagic;
+}
+
+template <class Region>
+bool is_cut_short(const std::filesystem::path& path) try {
+  return is_cut_short<Region>(open_entry(path, platform::Access::kRead));
+} catch (const std::runtime_error&) {
+  return false;
+}
+
+bool is_guest_region(const platform::Descriptor& file) {
+  const auto size = static_cast<std::size_t>(platform::facts_of(file).st_size);
+  return has_magic<GuestRegion>(file) || is_cut_short<GuestRegion>(file) ||
+         ((size == kRegionSize || size == kPmemFileSize) &&
+          records::Signal{word_at(file, records::kHostStatusOffset)}.present());
+}
+
+template <class Region>
+platform::Mapping map_unchecked(const std::filesystem::path& path, platform::Access access) {
+  if (std::error_code error; is_character_file(symlink_status(path, error)))
+    return {path, access, sizeof(Region)};
+  const platform::Descriptor file = open_entry(path, access);
+  if (access == platform::Access::kWrite) label_carrier(file);
+  return {file, path, access, sizeof(Region), region_offset(platform::facts_of(file))};
 }
 
 template <class Region>
@@ -103,6 +148,11 @@ template bool create_region<RingRegion>(const std::filesystem::path&, const plat
                                         Carrier);
 template bool create_region<GuestRegion>(const std::filesystem::path&, const platform::BeforeLinking&,
                                          Carrier);
+template bool has_magic<RingRegion>(const platform::Descriptor&);
+template bool has_magic<GuestRegion>(const platform::Descriptor&);
+template bool is_cut_short<GuestRegion>(const platform::Descriptor&);
+template platform::Mapping map_unchecked<RingRegion>(const std::filesystem::path&, platform::Access);
+template platform::Mapping map_unchecked<GuestRegion>(const std::filesystem::path&, platform::Access);
 template bool is_cut_short<RingRegion>(const std::filesystem::path&);
 template bool is_cut_short<GuestRegion>(const std::filesystem::path&);
 template void check_header<RingRegion>(const RegionHeader&, const std::filesystem::path&);

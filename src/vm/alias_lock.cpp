@@ -1,14 +1,14 @@
 #include "vm/alias_lock.h"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/file.h>
 
 #include <fstream>
 
-#include "platform/descriptor.h"
 #include "platform/machine.h"
 #include "platform/scheduling.h"
+#include "transport/entries.h"
+#include "transport/folder_lock.h"
+#include "vm/alias.h"
 #include "vm/launch_record.h"
 
 namespace cotime::vm {
@@ -21,27 +21,26 @@ fs::path lock_path(const Places& places, const fs::path& alias) {
 }
 
 bool try_lock(const Places& places, const fs::path& lock, const std::string& uuid, std::int64_t daemon) {
-  const auto folder = platform::Descriptor::open(places.running(), O_RDONLY | O_DIRECTORY);
-  ::flock(folder.get(), LOCK_EX);
+  const transport::FolderLock turn(places.running());
+  if (turn.timed_out()) return false;
   std::string holder;
   std::string starter;
-  if (std::ifstream{lock} >> holder >> starter && holder != uuid && fs::exists("/proc/" + starter))
-    return false;
-  replace_text(lock, fmt::format("{} {}\n", uuid, daemon));
+  if (std::ifstream{lock} >> holder >> starter && holder != uuid && is_alive(starter)) return false;
+  replace_text(lock, fmt::format("{} {}\n", uuid, process_id(daemon)));
   return true;
 }
 
 }  // namespace
 
 void lock_alias(const Places& places, const fs::path& alias, const std::string& uuid, std::int64_t daemon) {
-  fs::create_directories(places.running());
+  transport::create_folder(places.running());
   while (!try_lock(places, lock_path(places, alias), uuid, daemon))
     platform::sleep_for(std::chrono::milliseconds{20});
 }
 
 void unlock_alias(const Places& places, const fs::path& alias, const std::string& uuid) {
   if (platform::first_word_of(lock_path(places, alias)) != uuid) return;
-  fs::remove(alias);
+  clear_alias(alias);
   fs::remove(lock_path(places, alias));
 }
 

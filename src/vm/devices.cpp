@@ -36,12 +36,6 @@ Carrier carrier_named(std::string_view text) {
   throw BadInput(fmt::format("the carrier {:?} is not pmem or ivshmem", text));
 }
 
-std::optional<std::filesystem::path> libvirt_alias(const std::filesystem::path& file) {
-  const auto folder = file.parent_path();
-  if (folder.parent_path() != "/dev/shm" || !plain(file.string(), "._-/")) return std::nullopt;
-  return folder.string() + "-" + file.filename().string();
-}
-
 std::vector<std::string> qemu_arguments(const Devices& devices) {
   std::vector<std::string> arguments;
   const auto add = [&arguments](std::string_view id, const std::filesystem::path& file, std::size_t size,

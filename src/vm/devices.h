@@ -23,9 +23,7 @@ struct Devices {
 [[nodiscard]] std::string_view name(transport::Carrier carrier);
 [[nodiscard]] transport::Carrier carrier_named(std::string_view text);  // Throws BadInput.
 
-// libvirt opens shared memory only directly in /dev/shm. So /dev/shm/FOLDER/FILE gets the second name
-// /dev/shm/FOLDER-FILE, which this returns. A file anywhere else has none.
-[[nodiscard]] std::optional<std::filesystem::path> libvirt_alias(const std::filesystem::path& file);
+using transport::libvirt_alias;
 
 // QEMU's name for the private region's memory.
 constexpr std::string_view kRegionBackend = "cotime-region";

@@ -10,12 +10,15 @@
 #include <cctype>
 
 #include "base/errors.h"
-#include "platform/owner_lock.h"
 #include "platform/scheduling.h"
 #include "platform/stable_counter.h"
 #include "transport/device.h"
+#include "transport/folder_lock.h"
 #include "transport/marking.h"
+#include "transport/ownership.h"
+#include "transport/regrowth.h"
 #include "transport/replacement.h"
+#include "vm/alias.h"
 #include "vm/alias_lock.h"
 #include "vm/launch_record.h"
 #include "vm/qualification.h"
@@ -34,6 +37,10 @@ constexpr std::string_view kEmulated =
 constexpr std::string_view kUnstable =
     "this host's kernel has withdrawn its TSC, so KVM moves the VM's all the time. See the host's dmesg";
 
+// Only root's hooks take that lock. Each may look through every process, and all of a host's VMs may start at
+// once.
+constexpr Nanos kNamingPatience = 60s;
+
 uid_t user_id(const std::string& user) {
   if (user.starts_with('+')) return static_cast<uid_t>(std::stoul(user));
   const passwd* entry = ::getpwnam(user.c_str());  // NOLINT(concurrency-mt-unsafe): one thread.
@@ -48,6 +55,7 @@ class Launcher {
   // These come before libvirt checks that the VM is not running already, so they leave its region alone.
   void rehearse() const {
     const fs::path trial = definition_.regions() / ("trial-" + uuid_);
+    transport::require_honest_path(definition_.regions());
     fs::remove(trial);
     try {
       make_region(trial, devices_.carrier);
@@ -61,16 +69,17 @@ class Launcher {
 
   void prepare(std::int64_t daemon) const {
     attempt([&] { lock_alias(places_, devices_.region, uuid_, daemon); });
-    attempt([&] { end_launch(); });  // In case libvirt missed the end of the last one.
+    attempt([&] { end_launch(uuid_); });  // In case libvirt missed the end of the last one.
     // From here on, QEMU finds this launch's region or zeros, and a restored guest trusts neither unchecked.
-    fs::remove(devices_.region);
-    LaunchRecord record{.alias = devices_.region};
+    clear_alias(devices_.region);
+    LaunchRecord record{.alias = devices_.region, .vm = definition_.name(), .starter = process_id(daemon)};
     record.trouble = attempt([&] { provide_region(record); });
     if (record.trouble.empty() && !record.vouched) {
       record.trouble = definition_.is_kvm() ? kUnstable : kEmulated;
       log(record.trouble);
     }
-    if (!fs::exists(devices_.region)) attempt([&] { provide_blank(); });
+    if (record.guest.empty()) attempt([&] { provide_blank(); });
+    if (!devices_.ring.empty()) provide_ring();
     attempt([&] { write_launch(places_, uuid_, record); });
   }
 
@@ -78,8 +87,11 @@ class Launcher {
   void start() const {
     const std::string user = definition_.qemu_user();
     if (user.empty()) return;
-    const fs::path region = fs::is_symlink(devices_.region) ? blank() : devices_.region;
-    for (const fs::path& file : {region, devices_.ring}) {
+    // An alias is in a folder that anybody can write, so the files go by their other names.
+    const LaunchRecord record = launch_of(uuid_, places_).value_or(LaunchRecord{});
+    const fs::path region = record.guest.empty() ? blank() : record.region;
+    const fs::path ring = devices_.ring.empty() ? fs::path{} : transport::ring_path(definition_.regions());
+    for (const fs::path& file : {region, ring}) {
       if (fs::exists(file)) attempt([&] { grant(file, user_id(user)); });
     }
   }
@@ -94,7 +106,7 @@ class Launcher {
 
   void release() const {
     started();
-    attempt([&] { end_launch(); });
+    attempt([&] { end_launch(uuid_); });
     attempt([&] { remove_provisioned(); });  // The hook may not have seen the VM start.
   }
 
@@ -125,7 +137,8 @@ class Launcher {
     return !is_launched(region) && users_of(region).empty();
   }
 
-  // The VM's name, if a region may have it and it is free.
+  // The VM's name, if a region may have it and it is free. Otherwise as much of the UUID is added as it
+  // takes.
   [[nodiscard]] std::string guest_name() const {
     constexpr std::size_t kLongest = 64;
     constexpr std::size_t kUuidDigits = 8;
@@ -133,16 +146,24 @@ class Launcher {
     std::ranges::replace_if(
         name, [](char c) { return std::isalnum(static_cast<unsigned char>(c)) == 0 && c != '.' && c != '-'; },
         '_');
-    if (name == definition_.name() && is_free(transport::guest_path(definition_.regions(), name))) {
-      return name;
+    std::vector<std::string> choices;
+    if (name == definition_.name()) choices.push_back(name);
+    for (const std::string& suffix : {uuid_.substr(0, kUuidDigits), uuid_})
+      choices.push_back(name.substr(0, kLongest - suffix.size() - 1) + "-" + suffix);
+    for (const std::string& choice : choices) {
+      if (is_free(transport::guest_path(definition_.regions(), choice))) return choice;
     }
-    return name.substr(0, kLongest - kUuidDigits - 1) + "-" + uuid_.substr(0, kUuidDigits);
+    throw std::runtime_error("other guests have every name that its region could have");
   }
 
   // Returns whether it vouched.
   bool mark_and_vouch(transport::GuestRegion& region) const {
     await_daemon(region);
-    transport::raise_marker(region.host_status);
+    transport::inherit_reference(region.host_status, region.host_status, definition_.regions());
+    {
+      const transport::FolderLock turn(definition_.regions());
+      transport::raise_marker(region.host_status);
+    }
     // Under KVM only a new launch changes the TSC. An emulator stops it at each pause, and tells no hook.
     const bool sound =
         definition_.is_kvm() && !platform::ClockSourceFiles(places_.root / "sys").read().tsc_withdrawn();
@@ -154,8 +175,7 @@ class Launcher {
 
   // A marker carries the host's time only in a region that a daemon has served. One without it is safe too.
   void await_daemon(const transport::GuestRegion& region) const {
-    const fs::path lock = transport::daemon_lock_path(definition_.regions());
-    if (!fs::exists(lock) || !platform::owner_of(lock)) return;
+    if (!transport::daemon_of(definition_.regions())) return;
     for (auto waited = 0ms; waited < 1s && region.host_status.timescale == 0; ++waited)
       platform::sleep_for(1ms);
   }
@@ -168,25 +188,41 @@ class Launcher {
     if (fs::exists(unused) && is_free(unused)) transport::remove_region(unused);
   }
 
-  void provide_region(LaunchRecord& record) const {
-    const fs::path folder = definition_.regions();
+  // Until the record is written, the name looks free to the hook of another VM.
+  std::string claim_name(LaunchRecord& record) const {
+    const transport::FolderLock turn(places_.running(), kNamingPatience);
+    turn.require_turn();
+    attempt([&] { end_abandoned_launches(); });
     remove_provisioned();
-    const std::string guest = guest_name();
-    record.region = transport::guest_path(folder, guest);
+    std::string guest = guest_name();
+    record.region = transport::guest_path(definition_.regions(), guest);
+    attempt([&] { write_launch(places_, uuid_, record); });
+    return guest;
+  }
+
+  void provide_region(LaunchRecord& record) const {
+    transport::require_honest_path(definition_.regions());
+    const std::string guest = claim_name(record);
     transport::remove_region(record.region);
     make_region(record.region, devices_.carrier);
-    const auto mapping =
-        transport::map_region<transport::GuestRegion>(record.region, platform::Access::kWrite);
-    record.inode = mapping.inode();
-    const bool vouched = mark_and_vouch(mapping.as<transport::GuestRegion>());
-    link_alias(record.region, devices_.region);
+    const auto file = transport::open_entry(record.region, platform::Access::kWrite);
+    std::tie(record.device, record.inode) = platform::id_of(platform::facts_of(file));
+    bool vouched = false;
+    transport::change_region(file, record.region,
+                             [&](transport::GuestRegion& region) { vouched = mark_and_vouch(region); });
+    link_alias(file, devices_.region);
     record.guest = guest;
     record.vouched = vouched;
-    if (devices_.ring.empty()) return;
-    attempt([&] {  // A guest can do without the ring.
-      make_ring(transport::ring_path(folder));
-      link_alias(transport::ring_path(folder), devices_.ring);
-    });
+  }
+
+  // A guest can do without the ring, but must not get another user's file for it.
+  void provide_ring() const {
+    const fs::path ring = transport::ring_path(definition_.regions());
+    const auto link = [&] {
+      make_ring(ring);
+      link_alias(transport::open_entry(ring, platform::Access::kWrite), devices_.ring);
+    };
+    if (!attempt(link).empty()) attempt([&] { clear_alias(devices_.ring); });
   }
 
   // On a disk, since QEMU dies when it touches shared memory that is full.
@@ -195,14 +231,31 @@ class Launcher {
     fs::permissions(blank(), fs::perms::owner_read | fs::perms::owner_write);
     fs::resize_file(blank(), devices_.carrier == transport::Carrier::kPmem ? transport::kPmemFileSize
                                                                            : transport::kPrivateDeviceSize);
-    fs::create_symlink(blank(), devices_.region);
+    point_alias(blank(), devices_.region);
   }
 
-  void end_launch() const {
-    const auto record = launch_of(uuid_, places_);
-    if (!record) return;
-    forget_launch(places_, uuid_);
-    if (!record->has_lost_region() && !is_launched(record->region)) transport::remove_region(record->region);
+  void end_launch(const std::string& uuid) const {
+    const auto record = launch_of(uuid, places_);
+    forget_launch(places_, uuid);
+    if (record && !record->has_lost_region() && !is_launched(record->region))
+      transport::remove_region(record->region);
+  }
+
+  // A libvirt daemon that dies before QEMU has started tells no hook, and nor does its successor.
+  void end_abandoned_launches() const {
+    auto orphans = launches_by_uuid(places_);
+    std::erase_if(orphans, [](const auto& launch) { return is_alive(launch.second.starter); });
+    if (orphans.empty()) return;
+    const auto users = users_of_regions();
+    for (const auto& [uuid, record] : orphans) {
+      // An earlier release's record has no device, and a VM with a blank one has no region to keep open.
+      const auto is_its_region = [&record](const auto& used) { return used.first.second == record.inode; };
+      const bool blank = record.guest.empty() && !record.trouble.empty();
+      const bool unknown = record.inode == 0 && !users_of(record.region).empty();
+      if (blank || unknown || std::ranges::any_of(users, is_its_region)) continue;
+      unlock_alias(places_, record.alias, uuid);
+      end_launch(uuid);
+    }
   }
 
   const Definition& definition_;

@@ -4,13 +4,16 @@
 
 #include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/errors.h"
 #include "platform/procfs.h"
+#include "transport/entries.h"
 
 namespace cotime::vm {
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LaunchRecord, region, alias, guest, vouched, trouble, inode)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LaunchRecord, region, alias, guest, vouched, trouble, inode,
+                                                device, vm, starter)
 
 namespace {
 
@@ -25,35 +28,59 @@ fs::path record_path(const Places& places, const std::string& uuid) {
 bool LaunchRecord::has_lost_region() const {
   struct stat facts{};
   if (::stat(region.c_str(), &facts) != 0) return errno != EACCES;
-  return inode != 0 && facts.st_ino != inode;
+  return (inode != 0 && facts.st_ino != inode) || (device != 0 && facts.st_dev != device);
 }
 
 void replace_text(const fs::path& file, const std::string& text) {
-  fs::create_directories(file.parent_path());
+  transport::create_folder(file.parent_path());
   const fs::path draft = file.string() + ".new";
-  if (!(std::ofstream{draft} << text << std::flush)) throw_errno("cannot write " + draft.string());
+  fs::remove(draft);
+  platform::create_whole(draft, text, text.size(), 0644);
   fs::rename(draft, file);
 }
 
 void write_launch(const Places& places, const std::string& uuid, const LaunchRecord& record) {
-  replace_text(record_path(places, uuid), nlohmann::json(record).dump());
+  replace_text(record_path(places, uuid),
+               nlohmann::json(record).dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));
 }
 
 void forget_launch(const Places& places, const std::string& uuid) { fs::remove(record_path(places, uuid)); }
 
-std::optional<LaunchRecord> launch_of(const std::string& uuid, const Places& places) {
-  std::ifstream file{record_path(places, uuid)};
-  if (!file) return std::nullopt;
-  return nlohmann::json::parse(file).get<LaunchRecord>();
+std::optional<LaunchRecord> launch_of(const std::string& uuid, const Places& places) try {
+  return nlohmann::json::parse(std::ifstream{record_path(places, uuid)}).get<LaunchRecord>();
+} catch (const std::exception&) {
+  return std::nullopt;
+}
+
+std::map<std::string, LaunchRecord> launches_by_uuid(const Places& places) {
+  std::map<std::string, LaunchRecord> records;
+  for (const fs::path& entry : platform::entries_of(places.running())) {
+    if (entry.extension() != ".json") continue;
+    if (auto record = launch_of(entry.stem(), places)) records.emplace(entry.stem(), std::move(*record));
+  }
+  return records;
 }
 
 std::vector<LaunchRecord> launches(const Places& places) {
   std::vector<LaunchRecord> records;
-  for (const fs::path& entry : platform::entries_of(places.running())) {
-    if (entry.extension() != ".json") continue;
-    if (auto record = launch_of(entry.stem(), places)) records.push_back(std::move(*record));
-  }
+  for (auto& [uuid, record] : launches_by_uuid(places)) records.push_back(std::move(record));
   return records;
+}
+
+std::string process_id(std::int64_t pid) {
+  std::string line;
+  std::getline(std::ifstream{platform::proc_folder(static_cast<pid_t>(pid)) / "stat"}, line);
+  const std::size_t name_ends = line.rfind(") ");
+  if (name_ends == std::string::npos || line[name_ends + 2] == 'Z') return "";
+  std::istringstream fields{line.substr(name_ends + 2)};
+  constexpr int kStartTimeField = 20;
+  std::string start_time;
+  for (int field = 0; field < kStartTimeField; ++field) fields >> start_time;
+  return std::to_string(pid) + "@" + start_time;
+}
+
+bool is_alive(const std::string& id) {
+  return !id.empty() && process_id(std::strtol(id.c_str(), nullptr, 10)) == id;
 }
 
 }  // namespace cotime::vm

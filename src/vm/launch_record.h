@@ -3,10 +3,12 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "platform/file_facts.h"
 #include "vm/places.h"
 
 namespace cotime::vm {
@@ -19,6 +21,11 @@ struct LaunchRecord {
   std::string trouble;  // Why it is not vouched for.
   // Of the region's file, or 0 if it is not known. No other file gets it while QEMU has this one open.
   std::uint64_t inode = 0;
+  std::uint64_t device = 0;
+  std::string vm;       // Its name in libvirt.
+  std::string starter;  // The libvirt daemon that began the launch, as process_id() gives it.
+
+  [[nodiscard]] platform::FileId file() const { return {device, inode}; }
 
   // True if the file has been deleted or replaced. False too for a user who may not look.
   [[nodiscard]] bool has_lost_region() const;
@@ -27,11 +34,16 @@ struct LaunchRecord {
 void write_launch(const Places& places, const std::string& uuid, const LaunchRecord& record);
 void forget_launch(const Places& places, const std::string& uuid);
 
-// Empty if the hook did not see this VM start.
+// Empty if the hook did not see this VM start, or its record is damaged.
 [[nodiscard]] std::optional<LaunchRecord> launch_of(const std::string& uuid, const Places& places = {});
 [[nodiscard]] std::vector<LaunchRecord> launches(const Places& places = {});
+[[nodiscard]] std::map<std::string, LaunchRecord> launches_by_uuid(const Places& places);
 
-// Creates the folder if need be. Nobody sees half of the text.
+// One word that no later process of the same pid has. Empty if there is no such process.
+[[nodiscard]] std::string process_id(std::int64_t pid);
+[[nodiscard]] bool is_alive(const std::string& id);
+
+// Creates the folder if need be. Nobody sees half of the text, and anybody may read it.
 void replace_text(const std::filesystem::path& file, const std::string& text);
 
 }  // namespace cotime::vm

@@ -1,6 +1,5 @@
 #include "vm/namespace_description.h"
 
-#include <fcntl.h>
 #include <unistd.h>
 
 #include <array>
@@ -51,12 +50,11 @@ std::uint64_t checksum_of(const InfoBlock& block) {
 
 }  // namespace
 
-void describe_namespace(const std::filesystem::path& file) {
+void describe_namespace(const platform::Descriptor& file) {
   InfoBlock block{.uuid = boost::uuids::string_generator{}(std::string{transport::kNamespaceUuid})};
   block.checksum = checksum_of(block);
-  const auto opened = platform::Descriptor::open(file, O_WRONLY | O_NOFOLLOW);
-  if (::pwrite(opened.get(), &block, sizeof block, kPageSize) != sizeof block) {
-    throw_errno("cannot write " + file.string());
+  if (::pwrite(file.get(), &block, sizeof block, kPageSize) != sizeof block) {
+    throw_errno("cannot describe a pmem device");
   }
 }
 

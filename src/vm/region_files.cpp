@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/acl.h>
-#include <sys/file.h>
-#include <sys/fsuid.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -17,6 +15,8 @@
 #include "base/errors.h"
 #include "platform/procfs.h"
 #include "transport/device.h"
+#include "transport/folder_lock.h"
+#include "transport/regrowth.h"
 #include "vm/namespace_description.h"
 
 namespace cotime::vm {
@@ -26,35 +26,15 @@ namespace fs = std::filesystem;
 using transport::Carrier;
 
 platform::Descriptor open_file(const fs::path& file) {
-  return platform::Descriptor::open(file, O_RDWR | O_NOFOLLOW);
+  return transport::open_entry(file, platform::Access::kWrite);
 }
-
-uid_t owner_of(const fs::path& path) {
-  struct stat facts{};
-  if (::lstat(path.c_str(), &facts) != 0) throw_errno("cannot examine " + path.string());
-  return facts.st_uid;
-}
-
-// The folder's owner is the daemon's user, who opens a region the moment it appears. Only root can change.
-class AsFolderOwner {
- public:
-  explicit AsFolderOwner(const fs::path& folder) {
-    transport::create_folder(folder);
-    before_ = static_cast<uid_t>(::setfsuid(owner_of(folder)));
-  }
-  AsFolderOwner(const AsFolderOwner&) = delete;
-  AsFolderOwner& operator=(const AsFolderOwner&) = delete;
-  ~AsFolderOwner() { ::setfsuid(before_); }
-
- private:
-  uid_t before_ = 0;
-};
 
 // `who` is how an entry begins in the list's short text, such as "u:1000:".
 void let_read_and_write(const fs::path& file, const std::string& who) {
   using Allocated = std::unique_ptr<void, decltype(&::acl_free)>;
   const auto opened = open_file(file);
-  ::flock(opened.get(), LOCK_EX);  // The hooks of several VMs may edit the ring's list at once.
+  // The hooks of several VMs may edit the ring's list at once.
+  const transport::FolderLock turn(file.parent_path());
   acl_t list = ::acl_get_fd(opened.get());
   const Allocated old_list(list, &::acl_free);
   char* text = ::acl_to_any_text(list, nullptr, ',', TEXT_NUMERIC_IDS | TEXT_ABBREVIATE);
@@ -68,58 +48,56 @@ void let_read_and_write(const fs::path& file, const std::string& who) {
   if (!set) throw_errno("cannot change the access control list of " + file.string());
 }
 
-bool has_open(pid_t process, const fs::path& region) {
-  return std::ranges::any_of(platform::files_open_in(process), [&](const platform::OpenFile& open) {
-    std::error_code closed;
-    return open.name.string().find(transport::kGuestPrefix) != std::string::npos &&
-           fs::equivalent(open.link, region, closed);
-  });
-}
-
 }  // namespace
 
 void make_region(const fs::path& region, Carrier carrier) {
-  {
-    const AsFolderOwner owner(region.parent_path());
-    transport::create_region<transport::GuestRegion>(region, {}, carrier);
-  }
+  transport::create_folder(region.parent_path(), true);
+  const bool created = transport::create_region<transport::GuestRegion>(region, {}, carrier);
+  transport::regrow_region(region, region.parent_path());
   static_cast<void>(transport::map_region<transport::GuestRegion>(region, platform::Access::kRead));
   if ((transport::region_offset(region) != 0) != (carrier == Carrier::kPmem)) {
     throw BadInput(fmt::format("{} was made for the other carrier. Remove it first", region.string()));
   }
-  if (carrier == Carrier::kPmem) describe_namespace(region);
+  if (carrier != Carrier::kPmem) return;
+  // QEMU dies if its guest touches a page that there is no room for, and a guest's kernel may touch any.
+  const auto file = open_file(region);
+  if (const int error = ::posix_fallocate(file.get(), 0, transport::kPmemFileSize); error != 0) {
+    if (created) fs::remove(region);
+    throw std::system_error(error, std::generic_category(), "cannot create " + region.string());
+  }
+  describe_namespace(file);
 }
 
 // Its header is not checked, since a neighbour that scribbles must not keep a VM from starting.
 void make_ring(const fs::path& ring) {
-  {
-    const AsFolderOwner owner(ring.parent_path());
-    transport::create_region<transport::RingRegion>(ring);
-  }
+  transport::create_folder(ring.parent_path(), true);
+  transport::create_region<transport::RingRegion>(ring);
   if (fs::file_size(ring) < transport::kRingDeviceSize &&
       ::ftruncate(open_file(ring).get(), transport::kRingDeviceSize) != 0) {
     throw_errno("cannot extend " + ring.string());
   }
 }
 
-void link_alias(const fs::path& file, const fs::path& alias) {
-  // By way of a draft, so that a QEMU that is starting never finds the name missing.
-  const fs::path draft = fmt::format("{}.{}", alias.string(), ::getpid());
-  fs::remove(draft);
-  fs::create_hard_link(file, draft);
-  fs::rename(draft, alias);
-  fs::remove(draft);  // It stays if both names were already the same file.
-}
-
 void grant(const fs::path& file, uid_t user) { let_read_and_write(file, fmt::format("u:{}:", user)); }
 
 void grant_group(const fs::path& file, gid_t group) { let_read_and_write(file, fmt::format("g:{}:", group)); }
 
-std::vector<pid_t> users_of(const fs::path& file) {
-  if (!fs::exists(file)) return {};
-  std::vector<pid_t> users = platform::all_processes();
-  std::erase_if(users, [&](pid_t process) { return !has_open(process, file); });
+std::map<platform::FileId, std::vector<pid_t>> users_of_regions() {
+  std::map<platform::FileId, std::vector<pid_t>> users;
+  for (const pid_t process : platform::all_processes()) {
+    for (const platform::OpenFile& open : platform::files_open_in(process)) {
+      if (open.name.string().find(transport::kGuestPrefix) == std::string::npos) continue;
+      auto& known = users[platform::id_of(platform::cached_facts_of(open.link))];
+      if (known.empty() || known.back() != process) known.push_back(process);
+    }
+  }
+  users.erase(platform::FileId{});  // Those that were closed meanwhile.
   return users;
+}
+
+std::vector<pid_t> users_of(const fs::path& file) {
+  const struct stat facts = platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW);
+  return S_ISREG(facts.st_mode) ? users_of_regions()[platform::id_of(facts)] : std::vector<pid_t>{};
 }
 
 }  // namespace cotime::vm

@@ -44,13 +44,11 @@ def test_events_does_not_deny_dropouts_when_it_has_found_no_log(plant):
         assert (result.returncode, result.stdout, result.stderr) != (0, "No dropouts.\n", "")
 
 
-@known_bug("looping-link-fails-status")
 def test_a_link_to_itself_spoils_only_its_own_row(plant):
     cotime("provision", "press", "--regions", plant.regions)
     assert "press" in attempt(plant, "status").stdout
     (plant.regions / "guest-loop").symlink_to("guest-loop")
-    with the_bug():
-        assert "press" in attempt(plant, "status").stdout
+    assert "press" in attempt(plant, "status").stdout
 
 
 @known_bug("stopped-daemon-called-serving")

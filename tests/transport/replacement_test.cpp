@@ -7,6 +7,7 @@
 #include "support/scratch_folder.h"
 #include "transport/marking.h"
 #include "transport/regions.h"
+#include "transport/telling.h"
 
 namespace cotime::transport {
 namespace {
@@ -14,6 +15,7 @@ namespace {
 namespace fs = std::filesystem;
 using platform::Access;
 using ::testing::ElementsAre;
+using ::testing::HasSubstr;
 using ::testing::IsEmpty;
 
 class Replacement : public ::testing::TestWithParam<Carrier> {
@@ -31,7 +33,17 @@ class Replacement : public ::testing::TestWithParam<Carrier> {
            region.launch.read().value_or(records::Launch{}).pauses_are_marked == 0;
   }
 
-  ScratchFolder folder_;
+  [[nodiscard]] Sought sought() const {
+    return {.folder = folder_.path(), .guests = std::set<std::string>{"press"}};
+  }
+
+  // The remark about this process, and what has become of its file.
+  [[nodiscard]] static auto names_us(const std::string& fate) {
+    return ElementsAre(
+        HasSubstr("process " + std::to_string(::getpid()) + " has an earlier file of the region, " + fate));
+  }
+
+  ScratchFolder folder_{"/dev/shm"};
   fs::path path_ = guest_path(folder_.path(), "press");
   platform::Mapping old_ = create();
 };
@@ -43,9 +55,7 @@ TEST_P(Replacement, RemovalVoidsTheRegionFirst) {
 }
 
 TEST_P(Replacement, TheRegionInUseIsNoPredecessor) {
-  const Predecessors found = void_predecessors(path_);
-  EXPECT_THAT(found.voided, IsEmpty());
-  EXPECT_THAT(found.unvoided, IsEmpty());
+  EXPECT_THAT(void_predecessors(sought()).remarks, IsEmpty());
   EXPECT_FALSE(is_void(old_));
 }
 
@@ -53,7 +63,7 @@ TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsHoldersDescriptor) {
   const auto held = platform::Descriptor::open(path_, O_RDWR);
   fs::remove(path_);
   const platform::Mapping fresh = create();
-  EXPECT_THAT(void_predecessors(path_).voided, ElementsAre(::getpid()));
+  EXPECT_THAT(void_predecessors(sought()).remarks, names_us("which is now void"));
   EXPECT_TRUE(is_void(old_));
   EXPECT_FALSE(is_void(fresh));
 }
@@ -63,19 +73,20 @@ TEST_P(Replacement, AMarkerReachesADeletedRegionWithItsDate) {
   status.serve(7, CLOCK_MONOTONIC_RAW);
   const auto held = platform::Descriptor::open(path_, O_RDWR);
   fs::remove(path_);
-  EXPECT_THAT(void_predecessors(path_).voided, ElementsAre(::getpid()));
+  EXPECT_THAT(void_predecessors(sought()).remarks, names_us("which is now void"));
   EXPECT_EQ(status.signal().marker(), 0U);
-  const auto mark = [](GuestRegion& earlier) { transport::raise_marker(earlier.host_status); };
-  EXPECT_THAT(void_predecessors(path_, {}, mark).voided, ElementsAre(::getpid()));
+  const auto mark = [](const std::string& /*guest*/, GuestRegion& earlier) {
+    return std::string{raise_marker(earlier.host_status).dated ? "" : "undated"};
+  };
+  EXPECT_THAT(tell_guests({.folder = folder_.path()}, mark).remarks, names_us("which is now void"));
   EXPECT_NE(status.signal().marker(), 0U);
   EXPECT_EQ(status.marked.load().timescale, 7U);
 }
 
 TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsAlias) {
-  const fs::path alias = folder_.path() / "alias";
-  fs::create_hard_link(path_, alias);
+  fs::create_hard_link(path_, libvirt_alias(path_).value_or(""));
   fs::remove(path_);
-  EXPECT_THAT(void_predecessors(path_, {alias}).unvoided, IsEmpty());
+  EXPECT_EQ(void_predecessors(sought()).exit_code, kExitFine);
   EXPECT_TRUE(is_void(old_));
 }
 
@@ -83,10 +94,10 @@ TEST_P(Replacement, ADeletedRegionIsVoidedThroughItsAlias) {
 TEST_P(Replacement, ARegionWithNoNameAndNoDescriptorIsVoidedOrReported) {
   fs::remove(path_);
   const bool reaches = ::access(fs::directory_iterator{"/proc/self/map_files"} -> path().c_str(), R_OK) == 0;
-  const Predecessors found = void_predecessors(path_);
+  const Told told = void_predecessors(sought());
   EXPECT_EQ(is_void(old_), reaches);
-  EXPECT_THAT(reaches ? found.voided : found.unvoided, ElementsAre(::getpid()));
-  EXPECT_THAT(reaches ? found.unvoided : found.voided, IsEmpty());
+  EXPECT_THAT(told.remarks, names_us(reaches ? "which is now void" : "which no marker can reach"));
+  EXPECT_EQ(told.exit_code, reaches ? kExitFine : kExitCheckFailed);
 }
 
 INSTANTIATE_TEST_SUITE_P(Carriers, Replacement, ::testing::Values(Carrier::kIvshmem, Carrier::kPmem));

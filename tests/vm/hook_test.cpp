@@ -1,6 +1,7 @@
 // What the hook vouches for. No test may start a KVM guest, so these call it as libvirt would.
 #include "vm/hook.h"
 
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <unistd.h>
 
@@ -30,6 +31,12 @@ class Hook : public testing::Test {
     return definition;
   }
 
+  static Definition with_another_uuid(const Definition& definition) {
+    Definition other(definition.xml());
+    other.root().child("uuid").text() = "99999999-2222-3333-4444-555555555555";
+    return other;
+  }
+
   void run(const char* operation, const Definition& definition, pid_t daemon = ::getpid()) const {
     run_hook(operation, definition, daemon, places);
   }
@@ -41,7 +48,8 @@ class Hook : public testing::Test {
   // What the VM's QEMU maps.
   [[nodiscard]] platform::Mapping launch(const Definition& definition) const {
     run("prepare", definition);
-    auto mapping = transport::map_unchecked<GuestRegion>(alias(definition), platform::Access::kRead);
+    auto mapping =
+        transport::map_unchecked<GuestRegion>(fs::canonical(alias(definition)), platform::Access::kRead);
     run("started", definition);
     return mapping;
   }
@@ -157,11 +165,45 @@ TEST_F(Hook, WithoutAFolderItRefusesOnlyALoad) {
               testing::HasSubstr("Not a directory"));
 }
 
+TEST_F(Hook, VmsWhoseNamesAndUuidsLookAlikeKeepTheirOwnRegions) {
+  const auto first = launch(attached({.name = "Presse Süd"}));
+  Definition other = attached({.name = "Presse Söd"});
+  other.root().child("uuid").text() = (other.uuid().substr(0, 35) + "f").c_str();
+  const auto second = launch(other);
+  EXPECT_TRUE(signal(first).sound());
+  EXPECT_TRUE(signal(second).sound());
+  EXPECT_EQ(transport::guest_names(regions.path()).size(), 2U);
+}
+
+TEST_F(Hook, ALaunchThatNeverRanGivesUpItsName) {
+  run("prepare", attached(), 0);  // Its libvirtd is dead.
+  const auto again = launch(with_another_uuid(attached()));
+  EXPECT_THAT(transport::guest_names(regions.path()), testing::ElementsAre("press"));
+  EXPECT_FALSE(launch_of(attached().uuid(), places));
+}
+
+TEST_F(Hook, AVmThatOutlivesItsLibvirtdKeepsItsRegion) {
+  run("prepare", attached(), 0);
+  const auto qemus = platform::Descriptor::open(alias(attached()), O_RDWR);
+  run("started", attached(), 0);
+  const auto other = launch(with_another_uuid(attached()));
+  EXPECT_TRUE(platform::is_same_file(platform::facts_of(qemus), platform::facts_of(regions / "guest-press")));
+}
+
+TEST_F(Hook, ADamagedRecordCostsNoOtherVmItsRegion) {
+  root.write("run/cotime-vms/other.json", "{");
+  EXPECT_TRUE(signal(launch(attached())).sound());
+}
+
+TEST_F(Hook, EveryPageOfAPmemDeviceIsReserved) {
+  const auto region = launch(attached());
+  EXPECT_GE(platform::facts_of(regions / "guest-press").st_blocks * 512, transport::kPmemFileSize);
+}
+
 TEST_F(Hook, ACloneWaitsUntilItsOriginalHasOpenedTheDevice) {
   const Definition press = attached();
-  Definition clone(press.xml());
+  Definition clone = with_another_uuid(press);
   clone.root().child("name").text() = "clone";
-  clone.root().child("uuid").text() = "99999999-2222-3333-4444-555555555555";
   run("prepare", press);
   auto preparing = std::async(std::launch::async, [&] { run("prepare", clone, 0); });
   EXPECT_EQ(preparing.wait_for(200ms), std::future_status::timeout);

@@ -1,0 +1,26 @@
+#include "cli/sought_guests.h"
+
+#include "cli/region_paths.h"
+
+namespace cotime::cli {
+
+SoughtGuests::SoughtGuests(const std::filesystem::path& folder, const std::optional<std::string>& name)
+    : sought_{.folder = folder} {
+  std::set<std::string> guests;
+  for (vm::LaunchRecord& launch : vm::launches()) {
+    if (launch.guest.empty() || (name && launch.guest != *name && launch.vm != *name)) continue;
+    if (std::error_code error; weakly_canonical(launch.region.parent_path(), error) != folder) continue;
+    guests.insert(launch.guest);
+    sought_.aliases.emplace(launch.alias, launch.guest);
+    sought_.launched.insert(launch.file());
+    launches_.push_back(std::move(launch));
+  }
+  if (!name) return;
+  if (guests.empty() || (transport::is_guest_name(*name) && exists(transport::guest_path(folder, *name)))) {
+    static_cast<void>(transport::guest_path(folder, *name));  // It refuses a name that no guest can have.
+    guests.insert(*name);
+  }
+  sought_.guests = std::move(guests);
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,64 @@
+#include "vm/alias.h"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <cstdio>
+
+#include "base/errors.h"
+#include "base/random.h"
+#include "platform/file_facts.h"
+
+namespace cotime::vm {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Nobody can guess it, and it is no guest's.
+fs::path name_beside(const fs::path& alias) { return fmt::format("{}~{:x}", alias.string(), random_word()); }
+
+// Another user's folder stays under that name if it is not empty, since root deletes nothing inside one.
+void discard(const fs::path& entry) {
+  std::error_code stays;
+  fs::remove(entry, stays);
+}
+
+void put_in_place(const fs::path& draft, const fs::path& alias) {
+  const auto move = [&](unsigned how) {
+    return ::renameat2(AT_FDCWD, draft.c_str(), AT_FDCWD, alias.c_str(), how) == 0;
+  };
+  // Both fail only while another user makes and deletes the name in step with these calls.
+  constexpr int kAttempts = 10'000;
+  bool placed = false;
+  for (int attempt = 0; !placed && attempt < kAttempts; ++attempt) {
+    placed = move(RENAME_NOREPLACE) || move(RENAME_EXCHANGE);
+    if (!placed && errno != ENOENT) break;
+  }
+  const int cause = errno;
+  discard(draft);
+  if (!placed) throw std::system_error(cause, std::generic_category(), "cannot make " + alias.string());
+}
+
+}  // namespace
+
+void link_alias(const platform::Descriptor& file, const fs::path& alias) {
+  const fs::path draft = name_beside(alias);
+  if (::linkat(AT_FDCWD, platform::path_of(file).c_str(), AT_FDCWD, draft.c_str(), AT_SYMLINK_FOLLOW) != 0)
+    throw_errno("cannot make " + alias.string());
+  put_in_place(draft, alias);
+}
+
+void point_alias(const fs::path& file, const fs::path& alias) {
+  const fs::path draft = name_beside(alias);
+  fs::create_symlink(file, draft);
+  put_in_place(draft, alias);
+}
+
+void clear_alias(const fs::path& alias) {
+  const fs::path aside = name_beside(alias);
+  if (::rename(alias.c_str(), aside.c_str()) == 0) return discard(aside);
+  if (errno != ENOENT) throw_errno("cannot remove " + alias.string());
+}
+
+}  // namespace cotime::vm

@@ -1,0 +1,207 @@
+"""What root runs trusts no name, file or lock of a lesser user's."""
+
+import json
+import mmap
+import os
+import pwd
+import re
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+from prerequisites import require, require_root
+from rig import PREFIX, cotime, run, wait_for
+
+DAEMON, STRANGER, QEMU = 64001, 64002, 64003
+PYTHON = "/usr/bin/python3"
+
+
+def as_user(user):
+    return {"user": user, "group": user, "extra_groups": [], "cwd": "/"}
+
+
+@pytest.fixture
+def host(plant):
+    """Its folder of regions is as the package makes it."""
+    require_root()
+    os.chown(plant.regions, DAEMON, DAEMON)
+    plant.folder.chmod(0o755)
+    yield plant
+    for entry in Path("/dev/shm").glob(f"{plant.regions.name}-*"):
+        if entry.is_dir():
+            shutil.rmtree(entry)
+
+
+def alias(host, file):
+    return Path(f"{host.regions}-{file}")
+
+
+def hold(host, user, code, *prefix):
+    """Runs Python as that user, and keeps it alive."""
+    code = f"import fcntl, mmap, os, signal\n{code}\nprint(flush=True)\ninput()"
+    process = host.start(*prefix, PYTHON, "-c", code, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
+                         **as_user(user))
+    assert process.stdout.readline()
+    return process
+
+
+class Vm:
+    def __init__(self, host, name, number, carrier="pmem"):
+        self.host = host
+        self.uuid = f"f0e1d2c3-0000-4000-8000-{number:012}"
+        xml = (f"<domain type='kvm'><name>{name}</name><uuid>{self.uuid}</uuid><vcpu>1</vcpu>"
+               "<memory unit='MiB'>512</memory><cpu mode='host-passthrough'/>"
+               "<seclabel type='dynamic' model='dac'>"
+               f"<label>+{QEMU}:+{QEMU}</label></seclabel><devices/></domain>")
+        self.xml = run(PREFIX / "bin/cotime", "attach", "--xml", "-", "--tsc-hz", 2 * 10**9,
+                       "--carrier", carrier, "--regions", host.regions, input=xml).stdout
+        self.alias = Path("/dev/shm") / re.search(rf"{host.regions.name}-guest-[\w-]+", self.xml)[0]
+
+    def hook(self, *steps, daemon=None, **options):
+        for step in steps:
+            run(PREFIX / "bin/cotime", "hook", "--daemon", daemon or os.getpid(), "--root", self.host.folder,
+                step, input=self.xml, timeout=20, **options)
+
+    def record(self):
+        return json.loads((self.host.folder / f"run/cotime-vms/{self.uuid}.json").read_text())
+
+
+@pytest.mark.parametrize("link", [os.symlink, os.link])
+@pytest.mark.parametrize("content", [b"", b"x" * (1 << 20)], ids=["empty", "full"])
+@pytest.mark.parametrize("name, command", [
+    ("guest-press", ["cotime-host", "--sleep-hook", "pre"]),
+    ("guest-press", ["cotime", "mark", "--all"]),
+    ("guest-press", ["cotime", "provision", "press", "--group", "daemon"]),
+    ("guest-press", ["cotime", "provision", "press", "--remove"]),
+    ("ring", ["cotime", "provision", "press", "--group", "daemon"]),
+    ("daemon.lock", ["cotime-guest", "--name", "press"]),
+    ("daemon.lock", ["cotime-host", "--metrics", "off"]),
+])
+def test_root_writes_through_no_link_in_the_folder(host, name, command, content, link):
+    victim = alias(host, "victim")
+    victim.write_bytes(content)
+    victim.chmod(0o600)
+    link(victim, host.regions / name)
+    program, *arguments = command
+    arguments += ["--state", host.folder / "state"] if program != "cotime" else []
+    arguments += ["--clock", host.clock("press")] if program == "cotime-guest" else []
+    status = host.start(PREFIX / "bin" / program, *arguments, "--regions", host.regions).wait(10)
+    assert victim.read_bytes() == content and victim.stat().st_mode & 0o7777 == 0o600
+    assert status == (0 if "--remove" in command else 2)
+
+
+def test_root_follows_no_link_that_stands_for_the_folder(host):
+    (host.folder / "roots").mkdir()
+    (host.regions / "link").symlink_to(host.folder / "roots")
+    os.chown(host.regions / "link", DAEMON, DAEMON, follow_symlinks=False)
+    refusal = cotime("provision", "press", "--regions", host.regions / "link", expect=2)
+    assert "another user's link" in refusal.stderr
+    assert os.listdir(host.folder / "roots") == []
+
+
+def test_a_link_that_leads_nowhere_spoils_no_other_guests_status(host):
+    host.on_host("provision", "press")
+    (host.regions / "guest-loop").symlink_to("guest-loop")
+    os.mkfifo(host.regions / "guest-pipe")
+    statuses = {guest["name"]: guest["status"] for guest in host.on_host("status")["guests"]}
+    assert statuses["loop"] == statuses["pipe"] == "unusable" != statuses["press"]
+
+
+def test_a_mark_leaves_a_containers_region_of_the_same_name_alone(host):
+    host.on_host("provision", "press")
+    inside = f'mount -t tmpfs none /dev/shm && "$0" provision press --regions {host.regions} >&2 && exec "$@"'
+    region = host.regions / "guest-press"
+    container = hold(host, 0, f"file = open('{region}', 'r+b'); memory = mmap.mmap(file.fileno(), 0)",
+                     "unshare", "--mount", "sh", "-c", inside, PREFIX / "bin/cotime")
+    theirs = Path(f"/proc/{container.pid}/root{region}")
+    before = theirs.read_bytes()
+    with theirs.open("rb") as lent, mmap.mmap(lent.fileno(), 0, prot=mmap.PROT_READ):  # As a reader does.
+        for who in ("press", "--all"):
+            assert cotime("mark", who, "--regions", host.regions).stderr == ""
+    assert theirs.read_bytes() == before
+
+
+@pytest.mark.parametrize("content", [b"", b"x" * 100_000], ids=["empty", "full"])
+def test_a_mark_leaves_alone_what_a_user_shows_under_a_regions_name(host, content):
+    namespace = ["unshare", "--user", "--map-root-user", "--mount"]
+    require(subprocess.call([*namespace, "true"], **as_user(STRANGER)) == 0, "user namespaces")
+    host.on_host("provision", "press")
+    victim, region = alias(host, "victim"), host.regions / "guest-press"
+    victim.write_bytes(b"x" * 4096)
+    victim.chmod(0o644)
+    disguise = (f"mount -t tmpfs tmpfs {host.regions} && touch {region} && "
+                f'mount --bind {victim} {region} && exec "$@"')
+    hold(host, STRANGER, f"file = open('{region}'); kept = mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ)",
+         *namespace, "sh", "-c", disguise, "sh")
+    victim.write_bytes(content)
+    cotime("mark", "press", "--regions", host.regions)
+    assert victim.read_bytes() == content
+
+
+@pytest.mark.parametrize("trick", ["memory = mmap.mmap(file.fileno(), 0)",
+                                   "memory = mmap.mmap(file.fileno(), 0); os.unlink(file.name)",
+                                   "fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)"])
+def test_a_users_file_at_an_alias_neither_fails_a_mark_nor_delays_it(host, trick):
+    host.on_host("provision", "press")
+    name = alias(host, "guest-press")
+    name.unlink()
+    hold(host, STRANGER, "signal.signal(signal.SIGIO, signal.SIG_IGN)\n"
+                         f"file = open('{name}', 'w+b', 0); file.write(b'x' * 100); {trick}")
+    assert run(PREFIX / "bin/cotime", "mark", "press", "--regions", host.regions, timeout=20).stderr == ""
+
+
+@pytest.mark.parametrize("entry", ["mkdir -p $0/x", "touch $0", "ln -s /nowhere $0"])
+def test_a_users_entry_at_an_alias_changes_nothing_for_a_vm(host, entry):
+    vm = Vm(host, "press", 1, "ivshmem")
+    for name in vm.alias, alias(host, "ring"):
+        run("sh", "-c", entry, name, **as_user(STRANGER))
+    vm.hook("prepare")
+    assert vm.alias.samefile(host.regions / "guest-press")
+    assert alias(host, "ring").samefile(host.regions / "ring")
+    assert vm.record()["trouble"] == ""
+
+
+def test_no_lock_that_a_user_can_take_holds_up_a_launch(host):
+    Vm(host, "press", 1, "ivshmem").hook("prepare", "start", "started")
+    for user, path in (STRANGER, host.folder / "run/cotime-vms"), (QEMU, alias(host, "ring")):
+        hold(host, user, f"fcntl.flock(os.open('{path}', os.O_RDONLY), fcntl.LOCK_EX)")
+    Vm(host, "lathe", 2, "ivshmem").hook("prepare", "start", "started")
+    host.on_host("provision", "mill", "--group", "daemon")
+
+
+@pytest.mark.parametrize("umask", [0o000, 0o077])
+def test_the_hooks_records_have_their_own_modes(host, umask):
+    Vm(host, "press", 1).hook("prepare", "start", "started", umask=umask)
+    assert {path.stat().st_mode & 0o777 for path in host.folder.rglob("*") if path.is_dir()} == {0o755}
+    assert {path.stat().st_mode & 0o777 for path in host.folder.rglob("*") if path.is_file()} == {0o644}
+
+
+def test_an_agent_of_roots_keeps_no_daemon_out(host):
+    host.start_agent("press")
+    wait_for(host.clock("press").exists, 10, "agent")
+    (host.folder / "host").mkdir()
+    os.chown(host.folder / "host", DAEMON, DAEMON)
+    daemon = shutil.copy(PREFIX / "bin/cotime-host", host.folder)  # The build may be out of its reach.
+    host.start(daemon, "--regions", host.regions, "--state", host.folder / "host", "--metrics", "off",
+               **as_user(DAEMON))
+    host.wait_until("press", "SYNCED")
+
+
+def test_a_folder_that_root_makes_is_the_packaged_daemons(host):
+    users = host.folder / "passwd"
+    users.write_text(f"cotime:x:{DAEMON}:{DAEMON}::/:/bin/false\n" + "".join(
+        f"{user.pw_name}:x:{user.pw_uid}:{user.pw_gid}::/:/bin/false\n" for user in pwd.getpwall()))
+    folder = host.regions / "new"
+    run("unshare", "--mount", "sh", "-c", f'mount --bind {users} /etc/passwd && exec "$@"', "sh",
+        PREFIX / "bin/cotime", "provision", "press", "--regions", folder)
+    assert {path.stat().st_uid for path in (folder, *folder.iterdir())} == {DAEMON}
+    assert folder.stat().st_mode & 0o777 == 0o700
+
+
+def test_a_vm_is_marked_by_its_name_whatever_its_region_is_called(host):
+    vm = Vm(host, "die Presse", 1)
+    vm.hook("prepare", "start", "started")
+    marked = run("unshare", "--mount", "sh", "-c", f'mount --bind {host.folder}/run /run && exec "$@"', "sh",
+                 PREFIX / "bin/cotime", "mark", "die Presse", "--regions", host.regions, "--json")
+    assert json.loads(marked.stdout) == {"markers": {vm.record()["guest"]: 2}}
