@@ -1,5 +1,5 @@
 # Each alert names the host as `instance` and, where it is about a guest, the guest as `guest`.
-# Only `critical` should page. What was planned, or has not yet cost a guest its SYNCED, is never critical.
+# Only `critical` should page. It means that a guest is out of SYNCED with no plan or beyond one, or may be so unseen.
 # `runbook_url` is where the package cotime-host puts the runbook. Point it at your own copy if you serve one.
 groups:
   # On a shared oscillator, guests stay SYNCED for 30 s without help. These must come before that.
@@ -14,11 +14,12 @@ groups:
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimedaemondown
       - alert: CotimeGuestCoasting
         expr: >-
-          cotime_guest_holdover_margin_seconds > 0
+          cotime_guest_coasting_seconds > 0
+          or cotime_guest_holdover_margin_seconds > 0
           and (cotime_guest_since_last_exchange_seconds > 2 or cotime_guest_status == -1)
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.guest }} on {{ $labels.instance }} has no exchanges, and stays SYNCED for {{ $value | humanizeDuration }}"
+          summary: "{{ $labels.guest }} on {{ $labels.instance }} has no exchanges, and stays SYNCED for at most {{ $value | humanizeDuration }}"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting
 
   - name: cotime-hosts
@@ -31,7 +32,9 @@ groups:
           summary: "No metrics from {{ $labels.instance }}, so nothing is known of its guests"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimehostunreachable
       - alert: CotimeReferenceBroken
-        expr: cotime_host_reference_state != 0 or increase(cotime_host_reference_alarms_total[5m]) > 0
+        expr: >-
+          cotime_host_reference_state != 0 or increase(cotime_host_reference_alarms_total[5m]) > 0
+          or cotime_host_reference_alarms_total > last_over_time(cotime_host_reference_alarms_total[1d] offset 5m)
         labels: {severity: critical}
         annotations:
           summary: "The reference clock of {{ $labels.instance }} failed, stepped or was steered too hard"
@@ -47,6 +50,8 @@ groups:
         expr: >-
           cotime_host_clock_limit_state == 2
           or increase(cotime_host_clock_steps_total[5m]) + increase(cotime_host_clock_breaches_total[5m]) > 0
+          or cotime_host_clock_steps_total > last_over_time(cotime_host_clock_steps_total[1d] offset 5m)
+          or cotime_host_clock_breaches_total > last_over_time(cotime_host_clock_breaches_total[1d] offset 5m)
         labels: {severity: warning}
         annotations:
           summary: "The system clock of {{ $labels.instance }} stepped or broke steering_limit_ppm"
@@ -75,12 +80,20 @@ groups:
           changes(cotime_guest_boot_id[5m]) > 0
           or cotime_guest_boot_id != last_over_time(cotime_guest_boot_id[1h] offset 5m)
           or resets(cotime_guest_rounds_total[5m]) > 0
+      - record: instance:cotime_scraped:timestamp
+        expr: max by (instance) (timestamp(up{job="cotime"}) and up{job="cotime"} == 1)
+      # What is younger than this is news: 5 minutes, or back to the last scrape before a longer gap.
+      - record: instance:cotime_news:seconds
+        expr: >-
+          time() - last_over_time(instance:cotime_scraped:timestamp[1d] offset 5m)
+          or instance:cotime_scraped:timestamp * 0 + 300
       # A counter, so that it also fires for a dropout that began and ended between two scrapes.
-      # After a reboot the whole count is new, even if it is the same as before.
+      # After a reboot the whole count is new, even if it is the same as before. The age needs no earlier scrape.
       - alert: CotimeGuestDroppedOut
         expr: >-
           increase(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m]) > 0
           or cotime_guest_dropouts_by_cause_total{cause!="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m
+          or cotime_guest_since_dropout_seconds{cause!="marker"} < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left SYNCED: {{ $labels.cause }}"
@@ -89,6 +102,7 @@ groups:
         expr: >-
           increase(cotime_guest_dropouts_by_cause_total{cause="marker"}[5m]) > 0
           or cotime_guest_dropouts_by_cause_total{cause="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m
+          or cotime_guest_since_dropout_seconds{cause="marker"} < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: info}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was paused or restored, and marked"
@@ -97,6 +111,7 @@ groups:
         expr: >-
           increase(cotime_guest_wrong_stretches_total[5m]) > 0
           or cotime_guest_wrong_stretches_total > 0 and on (instance, guest) guest:cotime_rebooted:5m
+          or cotime_guest_since_wrong_stretch_seconds < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} gave readings that it later took back; `cotime events` says when"
@@ -108,9 +123,14 @@ groups:
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} is not SYNCED"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestnotsynced
+      # A marker excuses a silence unless that has paged already. A daemon before release 0.5.0 gives a silent
+      # agent's margin under the other name.
       - alert: CotimeGuestSilent
-        expr: cotime_guest_status > -3 < 0 unless cotime_guest_marked == 1
-        for: 30s
+        expr: >-
+          cotime_guest_status > -3 < 0 and cotime_guest_status offset 30s > -3 < 0
+          and max_over_time(cotime_guest_status[30s]) < 0
+          unless cotime_guest_coasting_seconds > 0 unless cotime_guest_holdover_margin_seconds > 0
+          unless (cotime_guest_marked == 1 unless on (instance, guest) ALERTS{alertname="CotimeGuestSilent"})
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} has no working agent, or is paused or off"
@@ -123,10 +143,11 @@ groups:
         annotations:
           summary: "No agent has run in {{ $labels.guest }} on {{ $labels.instance }}"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguesthasnoagent
+      # The host cannot tell a long pause from a guest that runs on with a dead agent.
       - alert: CotimeGuestStillPaused
         expr: cotime_guest_marked == 1
-        for: 15m
-        labels: {severity: warning}
+        for: 5m
+        labels: {severity: critical}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} was marked, and has not run since"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimegueststillpaused
@@ -152,6 +173,7 @@ groups:
         expr: >-
           increase(cotime_guest_contradictions_total[5m]) > 0
           or cotime_guest_contradictions_total > 0 and on (instance, guest) guest:cotime_rebooted:5m
+          or cotime_guest_contradictions_total > last_over_time(cotime_guest_contradictions_total[1h] offset 5m)
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} left its envelope or its declared floors"

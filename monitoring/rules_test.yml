@@ -72,7 +72,7 @@ tests:
       - {eval_time: 2m, alertname: CotimeGuestNotSynced, exp_alerts: []}
       - {eval_time: 7m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
 
-  - name: a marked pause of twenty minutes never pages
+  - name: a marker excuses five minutes of silence, and no more
     interval: 15s
     input_series:
       - {series: 'cotime_guest_status{job="cotime",instance="north",guest="press"}', values: 2x3 -1x79 2x20}
@@ -81,11 +81,11 @@ tests:
       - {series: 'cotime_guest_marked{job="cotime",instance="north",guest="lathe"}', values: 0x104}
     alert_rule_test:
       - {eval_time: 10m, alertname: CotimeGuestSilent, exp_alerts: []}
-      - {eval_time: 10m, alertname: CotimeGuestStillPaused, exp_alerts: []}
-      - eval_time: 17m
+      - {eval_time: 5m50s, alertname: CotimeGuestStillPaused, exp_alerts: []}
+      - eval_time: 6m10s
         alertname: CotimeGuestStillPaused
         exp_alerts:
-          - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
             exp_annotations: {summary: "press on north was marked, and has not run since", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimegueststillpaused"}
       - {eval_time: 22m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
       - eval_time: 22m
@@ -121,12 +121,12 @@ tests:
         alertname: CotimeGuestCoasting
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: press, severity: warning}
-            exp_annotations: {summary: "press on north has no exchanges, and stays SYNCED for 20s", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting"}
+            exp_annotations: {summary: "press on north has no exchanges, and stays SYNCED for at most 20s", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting"}
       - eval_time: 40s
         alertname: CotimeGuestCoasting
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, guest: lathe, severity: warning}
-            exp_annotations: {summary: "lathe on north has no exchanges, and stays SYNCED for 20s", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting"}
+            exp_annotations: {summary: "lathe on north has no exchanges, and stays SYNCED for at most 20s", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestcoasting"}
 
   - name: one VM boots in two minutes, one never starts its agent, and one is shut down
     interval: 15s
@@ -410,3 +410,60 @@ tests:
         exp_alerts:
           - exp_labels: {job: cotime, instance: north, severity: warning}
             exp_annotations: {summary: "The daemon of north lacks something that it needs; `cotime doctor` names it", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimehostshortfall"}
+
+  - name: a silent agent pages only once its margin is gone, and a marker after that changes nothing
+    interval: 10s
+    input_series:
+      - {series: 'cotime_guest_status{job="cotime",instance="north",guest="press"}', values: 2 -1x20}
+      - {series: 'cotime_guest_coasting_seconds{job="cotime",instance="north",guest="press"}', values: 0 90-10x8 0x11}
+      - {series: 'cotime_guest_marked{job="cotime",instance="north",guest="press"}', values: 0x13 1x7}
+    alert_rule_test:
+      - {eval_time: 1m30s, alertname: CotimeGuestSilent, exp_alerts: []}
+      - eval_time: 1m50s
+        alertname: CotimeGuestSilent
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
+            exp_annotations: {summary: "press on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestsilent"}
+      - eval_time: 3m
+        alertname: CotimeGuestSilent
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
+            exp_annotations: {summary: "press on north has no working agent, or is paused or off", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestsilent"}
+
+  - name: two guests arrive, one with fresh trouble and one with old
+    interval: 10s
+    input_series:
+      - {series: 'up{job="cotime",instance="north"}', values: 1x80}
+      - {series: 'cotime_guest_since_dropout_seconds{job="cotime",instance="north",guest="press",cause="unmarked_pause"}', values: _x40 5+10x40}
+      - {series: 'cotime_guest_since_wrong_stretch_seconds{job="cotime",instance="north",guest="press"}', values: _x40 5+10x40}
+      - {series: 'cotime_guest_since_dropout_seconds{job="cotime",instance="north",guest="lathe",cause="unmarked_pause"}', values: _x40 900+10x40}
+      - {series: 'cotime_guest_since_wrong_stretch_seconds{job="cotime",instance="north",guest="lathe"}', values: _x40 900+10x40}
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: CotimeGuestDroppedOut
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, cause: unmarked_pause, severity: critical}
+            exp_annotations: {summary: "press on north left SYNCED: unmarked_pause", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+      - eval_time: 7m
+        alertname: CotimeGuestFoundWrong
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
+      - {eval_time: 12m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
+
+  - name: scrapes fail for twenty minutes, in which one guest drops out
+    interval: 10s
+    input_series:
+      - {series: 'up{job="cotime",instance="north"}', values: 1x5 0x119 1x60}
+      - {series: 'cotime_guest_since_dropout_seconds{job="cotime",instance="north",guest="press",cause="agent_down"}', values: _x126 900+10x60}
+      - {series: 'cotime_guest_since_dropout_seconds{job="cotime",instance="north",guest="lathe",cause="agent_down"}', values: 0+10x5 stale _x119 1260+10x60}
+    alert_rule_test:
+      - eval_time: 22m
+        alertname: CotimeGuestDroppedOut
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, cause: agent_down, severity: critical}
+            exp_annotations: {summary: "press on north left SYNCED: agent_down", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+      - {eval_time: 27m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
+    promql_expr_test:
+      - {expr: 'instance:cotime_scraped:timestamp + 0', eval_time: 22m, exp_samples: [{labels: '{instance="north"}', value: 1320}]}
+      - {expr: 'instance:cotime_news:seconds + 0', eval_time: 22m, exp_samples: [{labels: '{instance="north"}', value: 1270}]}

@@ -6,6 +6,6 @@
 
 **Cause.** The panel takes the dropouts under `marker` from the total. Such a dropout is once in the total and once under `marker`, which leaves 0.
 
-**Open.** Sum `cotime_guest_dropouts_by_cause_total` over the causes other than `marker`, as the alert does.
+**Fix.** The panel sums the causes other than `marker`, as the alert does.
 
 **Test.** `test_the_dashboard_lists_a_marked_dropout_that_outlasts_its_marker`, in tests/monitor/test_counts_and_panels.py.

@@ -6,6 +6,6 @@
 
 **Cause.** The rules use `increase(...[5m])`. After a longer gap, the window holds no sample from before the rise. Only the rule for reboots bridges an outage. Any gap in the scrapes does the same, and `CotimeReferenceBroken` and `CotimeHostClockBroke` have the same form.
 
-**Open.** Also compare each count with `last_over_time(...[1h] offset 5m)`, as `guest:cotime_rebooted:5m` does, or with a longer memory.
+**Fix.** See alerts-need-an-earlier-scrape.md, which has the same cause. The few counts that have no age are compared with their last value from before the gap.
 
-**Test.** `test_what_is_counted_as_the_daemon_returns_raises_its_alert`, in tests/monitor/test_counts_and_panels.py.
+**Test.** "scrapes fail for twenty minutes", in monitoring/rules_test.yml.

@@ -10,8 +10,12 @@ The daemon was stopped, a SYNCED guest was rebooted or its region removed, and t
 
 Both causes come from `last_synced_`, which is only in the daemon's memory (src/monitor/incident_watch.cpp). A new watch starts from the logged incidents, and the log does not say that a guest was present, or in which boot. A guest with no region gets no watch at all (src/host/event_log.cpp).
 
-## Open
+## Fix
 
-The suggested fix, which is untried: note each guest's boot when it is first seen SYNCED, and at the daemon's start compare those notes with the regions.
+The daemon keeps a list of the guests that were SYNCED at its last look, in `last-seen` among the regions, and the next daemon starts its watches from that.
+The file's own date is the time of the look, since a write would make the daemon go through its folder every second.
 
-The test is marked `reboot-during-daemon-outage-unlogged` in tests/cli/test_operator_bugs.py.
+A line in the log for each boot would have needed no file. But after a crash it would date the stop days too early, and a line a second would push the dropouts out of the log.
+If the host itself reboots with the daemon down, the list goes with it, and those stops are still not logged.
+
+The test is in tests/cli/test_operator_bugs.py.

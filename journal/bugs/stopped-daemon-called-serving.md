@@ -10,8 +10,8 @@ With the daemon stopped by SIGSTOP and no guest, the link `daemon` was `ok` with
 
 `survey_host` takes a daemon that holds its lock as serving if there are no regions, and then does not ask the kernel what the process is doing (src/cli/survey.cpp).
 
-## Open
+## Fix
 
-The suggested fix, which is untried: look at the process's activity in that case too, or grade the link `unknown`.
+With no guest to show that it serves, the kernel is asked what the daemon does. One that is stopped or gets no CPU is not serving.
 
-The test is marked `stopped-daemon-called-serving` in tests/cli/test_operator_bugs.py.
+The test is in tests/cli/test_operator_bugs.py.

@@ -6,6 +6,6 @@
 
 **Cause.** `Statistics::count_round` takes the time between two rounds from the counter, also across a disruption.
 
-**Open.** Across a disruption, count no more than the host's time has advanced, and use that if the counter went back.
+**Fix.** Across a disruption, the time between two rounds is the lesser of what the counter and the clock say. If the counter went back, it is what the clock says. Summing the dropouts' lengths would be simpler, but would add frozen pauses, which the metric is documented to leave out.
 
 **Test.** `test_a_jump_of_the_counter_is_not_time_outside_synced`, in tests/monitor/test_counts_and_panels.py.

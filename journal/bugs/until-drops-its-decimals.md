@@ -10,8 +10,8 @@ A dropout began at 04:38:00.933917927. With `--until` a millisecond later, the c
 
 `parse_moment` deletes the decimals (src/cli/period.cpp), which moves the end of the period back by up to a second.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: keep the decimals, and let `--until` include the whole of its last digit.
+Decimals are kept. As the end of a period, a time takes in all of its last decimal, since that is how the list prints it.
 
-The test is marked `until-drops-its-decimals` in tests/cli/test_operator_bugs.py.
+The test is in tests/cli/test_operator_bugs.py.

@@ -6,6 +6,6 @@
 
 **Cause.** `Statistics::count_round` notes only the bounds of the two models. A hand-over keeps the evidence, so neither is unbounded.
 
-**Open.** Note an unbounded error when the page was handed over.
+**Fix.** A hand-over counts as an unbounded reading.
 
 **Test.** `test_the_widest_bound_covers_the_unbounded_reading_at_a_lost_page`, in tests/monitor/test_counts_and_panels.py.

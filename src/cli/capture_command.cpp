@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include <optional>
 #include <thread>
 
 #include "base/errors.h"
@@ -30,10 +31,15 @@ int capture(const CaptureArguments& arguments) {
   std::uint64_t exchanges = 0;
   std::uint64_t missed = 0;
   const auto end = std::chrono::steady_clock::now() + std::chrono::duration<double>(arguments.seconds);
-  for (bool over = false; !over;) {
+  const std::uint64_t agent = reply.value("agent", std::uint64_t{0});
+  // A reply holds only so many, so what the agent has when the time is up may take several.
+  for (std::optional<std::uint64_t> last; !last || reply.at("next") < *last;) {
     if (reply.at("exchanges").empty()) std::this_thread::sleep_for(100ms);  // The agent's own pace.
-    over = std::chrono::steady_clock::now() >= end;
+    const bool over = std::chrono::steady_clock::now() >= end;
     reply = control::call(arguments.clock, {{"command", "capture"}, {"from", reply.at("next")}});
+    if (reply.value("agent", std::uint64_t{0}) != agent)
+      throw std::runtime_error("the agent was restarted, so the capture ends early");
+    if (over && !last) last = reply.value("end", reply.at("next").get<std::uint64_t>());
     file.append(reply.at("exchanges"));
     exchanges += reply.at("exchanges").size();
     missed += reply.at("missed").get<std::uint64_t>();

@@ -42,7 +42,7 @@ Period period_of(const Command& command, const EventsArguments& arguments) {
     period = {moment - kAround, moment + kAround};
   }
   if (command.given("--since")) period.since = parse_moment(arguments.since, now);
-  if (command.given("--until")) period.until = parse_moment(arguments.until, now);
+  if (command.given("--until")) period.until = parse_moment(arguments.until, now, End::kLast);
   if (period.since > period.until)
     throw BadInput(fmt::format("the period would start at {}, after its end at {}",
                                utc_text(period.since.count(), 0), utc_text(period.until.count(), 0)));
@@ -70,6 +70,7 @@ void show_guests_log(const EventsArguments& arguments, const Period& period, std
     throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
   std::vector<json> events = monitor::read_events(
       arguments.state.empty() ? agents_state(arguments.subject.clock()) : arguments.state);
+  note_lost_events(events);
   std::erase_if(events, [&](const json& event) {
     const json logged = event.value("logged_utc_ns", json());
     return logged.is_number() && (logged < period.since.count() || logged > period.until.count());
@@ -79,7 +80,7 @@ void show_guests_log(const EventsArguments& arguments, const Period& period, std
   if (arguments.json) return print_json(events);
   for (const json& event : events) {
     try {
-      fmt::print("{}", guest_event_text(event, arguments.exchanges));
+      fmt::print("{}", guest_event_text(printable(event), arguments.exchanges));
     } catch (const json::exception&) {
       fmt::print("(a damaged event)\n");
     }
@@ -97,8 +98,15 @@ void show_hosts_log(const Command& command, const EventsArguments& arguments, co
   if (!fs::exists(logs) && arguments.state.empty() && !command.given("--regions"))
     logs = monitor::logs_folder(kDefaultHostState);
   const std::vector<json> events = host_events(logs, regions, arguments.guest, period, most);
-  if (arguments.json) return print_json(events);
-  fmt::print("{}", host_events_text(events));
+  const bool whole = exists(fs::symlink_status(logs));  // The folder itself comes with the first guest.
+  if (arguments.json) {
+    print_json(events);
+  } else if (whole || !events.empty()) {
+    fmt::print("{}", host_events_text(printable(events)));
+  }
+  if (!whole)
+    throw std::runtime_error("the daemon's logs are not at " + logs.string() +
+                             ", so dropouts may be missing; name its state folder with --state");
 }
 
 int show_events(const Command& command, const EventsArguments& arguments) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 #include "base/time.h"
 #include "cli/causes.h"
 #include "cli/text.h"
@@ -26,6 +28,21 @@ std::string exchanges_text(const json& exchanges) {
 
 }  // namespace
 
+void note_lost_events(std::vector<json>& events) {
+  const json* before = nullptr;
+  for (json& event : events) {
+    const json* const previous = std::exchange(before, &event);
+    const auto has_tally = [](const json& line) { return line.value("tally", json()).is_number_unsigned(); };
+    if (!has_tally(event) || (previous != nullptr && !has_tally(*previous))) continue;
+    const bool same_boot =
+        previous != nullptr && previous->value("boot", json()) == event.value("boot", json());
+    const std::uint64_t expected = (same_boot ? previous->at("tally").get<std::uint64_t>() : 0) +
+                                   (event.contains("began_ns") || event.contains("length_ns") ? 1 : 0);
+    if (const std::uint64_t tally = event.at("tally"); tally > expected)
+      event.emplace("lost", tally - expected);
+  }
+}
+
 std::string guest_event_text(const json& event, bool with_exchanges) {
   const json& from = event.at("from");
   const std::string cause = event.at("cause");
@@ -35,8 +52,7 @@ std::string guest_event_text(const json& event, bool with_exchanges) {
                   event.at("to").get<std::string>(), cause, advice_for(cause).meaning);
   if (event.contains("began_ns")) text += ", from " + seconds_text(event.at("began_ns"));
   if (event.contains("length_ns")) text += " (it lasted " + span(event, "length_ns") + ")";
-  if (event.contains("lost"))
-    text += " (this agent has lost " + event.at("lost").dump() + " events to its disk)";
+  if (event.contains("lost")) text += " (" + event.at("lost").dump() + " earlier events were lost)";
   text += '\n';
   if (with_exchanges && !event.at("exchanges").empty()) text += exchanges_text(event.at("exchanges"));
   return text;

@@ -46,9 +46,20 @@ Logs read_logs(const fs::path& folder, const fs::path& regions, const std::strin
   if (!wanted.empty()) std::erase_if(logs, [&](const auto& log) { return log.first != wanted; });
   if (!wanted.empty() && logs.empty())
     throw BadInput("no guest \"" + wanted + "\" has a region or an event log");
-  for (auto& [guest, incidents] : logs) {
-    incidents = monitor::read_incidents(monitor::log_folder(folder, guest), last, since);
+  const auto read = [&](const std::string& guest, std::size_t most, Nanos from) {
+    auto incidents = monitor::read_incidents(monitor::log_folder(folder, guest), most, from);
     if (!regions.empty()) add_what_the_region_shows(incidents, transport::guest_path(regions, guest));
+    monitor::count_gaps(incidents);
+    return incidents;
+  };
+  const auto seems_to_follow_a_gap = [](const Incident& incident) {
+    return !incident.key.is_dropout && incident.missed > 0;
+  };
+  for (auto& [guest, incidents] : logs) {
+    incidents = read(guest, last, since);
+    // Wrong stretches are rare, so the one before may lie further back than was read.
+    if (std::ranges::any_of(incidents, seems_to_follow_a_gap))
+      incidents = read(guest, SIZE_MAX, Nanos::min());
   }
   return logs;
 }
@@ -111,7 +122,7 @@ std::string host_events_text(const std::vector<json>& events) {
                     fmt::format("{}{}: {}{}", cause, event.at("planned") == true ? " (planned)" : "",
                                 advice_for(cause).meaning,
                                 event.contains("missed")
-                                    ? " (after " + event.at("missed").dump() + " that no daemon saw)"
+                                    ? " (after " + event.at("missed").dump() + " that are not in the log)"
                                     : "")});
   }
   return table(rows);

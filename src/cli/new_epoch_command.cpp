@@ -58,7 +58,7 @@ void Consents::give(const std::filesystem::path& folder, const std::string& name
   auto& region = mapping.as<GuestRegion>();
   const std::uint64_t epoch = epoch_in(region);
   const monitor::Condition condition = monitor::condition_of(region, false, monitor::reference_now(region));
-  if (condition.synced() || condition.state == monitor::State::kAbsent) {
+  if (condition.may_be_synced() || condition.state == monitor::State::kAbsent) {
     results_[name] = {{"started", false}, {"epoch", epoch}};
     return;
   }

@@ -38,18 +38,23 @@ std::optional<Nanos> parse_as(const std::string& text, const std::string& format
 
 }  // namespace
 
-Nanos parse_moment(const std::string& text, Nanos now) {
+Nanos parse_moment(const std::string& text, Nanos now, End end) {
   constexpr std::size_t kLongest = 64;
-  // A pasted time may have decimals, which no question needs.
-  const std::string whole =
-      std::regex_replace(text.substr(0, kLongest), std::regex(R"((:\d\d)[.,]\d+)"), "$1");
+  std::string whole = text.substr(0, kLongest);
+  Nanos fraction{};
+  if (std::smatch decimals; std::regex_search(whole, decimals, std::regex(R"((:\d\d:\d\d)[.,](\d+))"))) {
+    // A time is printed cut short, so as an end it takes in all that would be printed alike.
+    fraction =
+        Nanos{std::stol((decimals.str(2) + std::string(9, end == End::kLast ? '9' : '0')).substr(0, 9))};
+    whole = decimals.format("$`$1$'");
+  }
   if (const auto span = parse_span(whole)) return now - *span;
   if (const auto date = parse_as(whole, " %F ")) return *date;
   for (const std::string time : {"%R ", "%T ", "%R %z ", "%T %z ", "%R UTC", "%T UTC"}) {
     for (const char* date : {" %F ", " %FT"}) {
-      if (const auto moment = parse_as(whole, date + time)) return *moment;
+      if (const auto moment = parse_as(whole, date + time)) return *moment + fraction;
     }
-    if (const auto moment = parse_as(whole, time)) return now - (now - *moment) % 24h;
+    if (const auto moment = parse_as(whole, time)) return now - (now - *moment) % 24h + fraction;
   }
   throw BadInput(
       "\"" + text +

@@ -28,8 +28,11 @@ std::string status(const json& guest) {
   return guest.at("synced") == true && own != "SYNCED" ? "SYNCED (" + own + ")" : own;
 }
 
+bool is_coasting(const json& guest) { return guest.value("coasting_ns", std::int64_t{0}) > 0; }
+
 std::string margin(const json& guest) {
-  return guest.value("synced", false) ? span(guest, "holdover_margin_ns") : "-";
+  if (guest.value("synced", false)) return span(guest, "holdover_margin_ns");
+  return is_coasting(guest) ? "at most " + span(guest, "coasting_ns") : "-";
 }
 
 std::string host_text(const json& host) {
@@ -37,6 +40,7 @@ std::string host_text(const json& host) {
   const json& guests = host.at("guests");
   const auto synced =
       std::ranges::count(guests, json(true), [](const json& guest) { return guest.at("synced"); });
+  const auto coasting = std::ranges::count_if(guests, is_coasting);
   const std::string state =
       daemon.at("pid").is_null()
           ? "not running"
@@ -52,8 +56,9 @@ std::string host_text(const json& host) {
                     guest.contains("discards") ? counts_text(guest.at("discards")) : "-"});
   }
   return fmt::format(
-      "daemon {}, reference {}, {} of {} guests SYNCED\n\n{}{}", state,
-      daemon.at("reference").get<std::string>(), synced, guests.size(), table(rows),
+      "daemon {}, reference {}, {} of {} guests SYNCED{}\n\n{}{}", state,
+      daemon.at("reference").get<std::string>(), synced, guests.size(),
+      coasting > 0 ? fmt::format(", and {} with a silent agent may be", coasting) : "", table(rows),
       host.contains("host_clock") ? "\nsystem clock " + host_clock_text(host.at("host_clock")) + "\n" : "");
 }
 

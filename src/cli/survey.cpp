@@ -117,11 +117,14 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   }
   add_host_clock(host, mapped);
   vms.add_to(guests);
+  const bool serves_one = std::ranges::count(served, true) > 0;
+  const std::string activity = pid && !serves_one ? platform::activity_of(*pid, "cotime-host") : "";
   // With nobody to serve, a daemon that runs is all that can be asked.
-  const bool serving = pid && (served.empty() || std::ranges::count(served, true) > 0);
+  const bool serving =
+      serves_one || (pid && served.empty() && activity != "stopped" && activity != "waits_for_cpu");
   json& daemon = host["daemon"] = elect_daemon(serving, mapped);
   daemon["pid"] = pid ? json(*pid) : json();
-  if (pid && !serving) daemon["activity"] = platform::activity_of(*pid, "cotime-host");
+  if (pid && !serving) daemon["activity"] = activity;
   return host;
 }
 

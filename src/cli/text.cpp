@@ -88,6 +88,21 @@ std::string table(const std::vector<Row>& rows) {
   return text;
 }
 
+nlohmann::json printable(nlohmann::json value) {
+  // Without recursion, since the depth is the writer's choice too.
+  for (std::vector<nlohmann::json*> pending{&value}; !pending.empty();) {
+    nlohmann::json& part = *pending.back();
+    pending.pop_back();
+    if (part.is_structured()) {
+      for (nlohmann::json& inner : part) pending.push_back(&inner);
+    } else if (part.is_string()) {
+      const std::string quoted = fmt::format("{:?}", part.get_ref<const std::string&>());
+      if (quoted.find_first_of('\\') != std::string::npos) part = quoted.substr(1, quoted.size() - 2);
+    }
+  }
+  return value;
+}
+
 void print_json(const nlohmann::json& value) {
   // A path need not be UTF-8.
   fmt::print("{}\n", value.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace));

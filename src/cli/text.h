@@ -27,6 +27,10 @@ namespace cotime::cli {
 [[nodiscard]] std::string host_clock_text(const nlohmann::json& clock);
 [[nodiscard]] std::string leap_text(const nlohmann::json& clock);
 
+// For what came from a file or another program: every string has its control characters escaped, so that it
+// can neither drive the terminal nor begin a line.
+[[nodiscard]] nlohmann::json printable(nlohmann::json value);
+
 using Row = std::vector<std::string>;
 
 // Left-aligned columns. A row's last cell may overhang without widening its column.

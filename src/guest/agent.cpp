@@ -105,6 +105,7 @@ class Agent {
                  .commands = commands_,
                  .region = [this] { return links_.latest()->region_mapping(); },
                  .report = [this] { return loop_.report(); },
+                 .inherited = loop_.inherited(),
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
                  .wake = [this] { loop_.doorbell().ring(); }},
         services_(start_services(context_)),
@@ -116,22 +117,29 @@ class Agent {
     for (std::uint64_t rounds = 0;;) {
       const Nanos rest = period();
       pulse.beat(rest);
-      if (stop.wait(rest, loop_.doorbell().descriptor())) return;
+      if (stop.wait(rest, loop_.doorbell().descriptor())) break;
       loop_.doorbell().silence();
       mend_files();
       watch_counter();
-      loop_.drain_rounds([this](const RoundRecord& round) {
-        for (const auto& service : services_) service->on_round(round);
-      });
+      hand_out_rounds();
       for (const auto& service : services_) service->tick();
       const records::GuestReport report = loop_.report();
       follow_consent(report);
       if (report.rounds != rounds) platform::notify_supervisor("WATCHDOG=1");
       rounds = report.rounds;
     }
+    timing_.request_stop();
+    timing_.join();
+    hand_out_rounds();
   }
 
  private:
+  void hand_out_rounds() {
+    loop_.drain_rounds([this](const RoundRecord& round) {
+      for (const auto& service : services_) service->on_round(round);
+    });
+  }
+
   std::shared_ptr<const Link> connect(const Link* before = nullptr) {
     if (!options_.regions.empty())
       return std::make_shared<const Link>(Link::in_folder(options_.regions, options_.name, before));

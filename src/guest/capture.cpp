@@ -30,13 +30,14 @@ json describe(const ExchangeRecord& exchange) {
 
 class Capture final : public Service {
  public:
-  explicit Capture(const ServiceContext& context) : wake_(context.wake) {
+  explicit Capture(const ServiceContext& context) : wake_(context.wake), agent_(context.report().agent_id) {
     context.commands.by_name["capture"] = {[this](const json& request) { return fetch(request); }};
   }
 
   void on_round(const RoundRecord& round) override {
     const std::scoped_lock lock(mutex_);
-    end_ += round.exchange_count;
+    if (round.exchanges_before != end_) kept_.clear();  // A round was missed, and the numbers must run on.
+    end_ = round.exchanges_before + round.exchange_count;
     if (!lease_) return;
     for (std::size_t i = 0; i < round.exchange_count; ++i) kept_.push_back(round.exchanges[i]);
     while (kept_.size() > kKept) kept_.pop_front();
@@ -65,14 +66,20 @@ class Capture final : public Service {
     const std::uint64_t next = std::min(end_, from + kMostPerReply);
     std::vector<ExchangeRecord> batch;
     for (std::uint64_t number = from; number < next; ++number) batch.push_back(kept_[number - oldest]);
+    const std::uint64_t end = end_;
     lock.unlock();
 
     json exchanges = json::array();
     for (const ExchangeRecord& exchange : batch) exchanges.push_back(describe(exchange));
-    return {{"next", next}, {"missed", from - wanted}, {"exchanges", std::move(exchanges)}};
+    return {{"next", next},
+            {"end", end},
+            {"agent", agent_},
+            {"missed", from - wanted},
+            {"exchanges", std::move(exchanges)}};
   }
 
   std::function<void()> wake_;
+  std::uint64_t agent_;
   std::mutex mutex_;
   std::optional<std::chrono::steady_clock::time_point> lease_;
   std::uint64_t end_ = 0;  // The number of the next exchange; kept_ holds those just before it.

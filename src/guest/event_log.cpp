@@ -10,7 +10,8 @@ constexpr std::size_t kMostBytes = std::size_t{2} << 20;
 
 class EventLog final : public Service {
  public:
-  explicit EventLog(std::filesystem::path state) : state_(std::move(state)) {}
+  explicit EventLog(const ServiceContext& context)
+      : state_(context.options.state), changes_(context.inherited) {}
 
   void on_round(const RoundRecord& round) override {
     for (nlohmann::json& event : changes_.observe(round)) writer_.add(state_, std::move(event));
@@ -27,7 +28,7 @@ class EventLog final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> start_event_log(const ServiceContext& context) {
-  return std::make_unique<EventLog>(context.options.state);
+  return std::make_unique<EventLog>(context);
 }
 
 }  // namespace cotime::guest

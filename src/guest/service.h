@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/calibration.h"
 #include "base/packet.h"
@@ -38,7 +39,8 @@ struct RoundRecord {
   records::GuestReport report;
   records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
   clock::Disruption disruption = clock::Disruption::kNone;
-  std::size_t exchange_count = 0;  // Completed ones.
+  std::uint64_t exchanges_before = 0;  // In all the earlier rounds of this agent.
+  std::size_t exchange_count = 0;      // Completed ones.
   std::array<ExchangeRecord, kMaxExchanges> exchanges;
 };
 
@@ -50,6 +52,8 @@ struct ServiceContext {
   std::function<std::shared_ptr<const platform::Mapping>()> region;
   // The newest round's report, at most one period old.
   std::function<records::GuestReport()> report;
+  // The last report of the agent whose page this one took over.
+  std::optional<records::GuestReport> inherited;
   // Hands a stored calibration to the timing thread.
   std::function<void(const Calibration&)> adopt;
   // Brings the next tick forward to now.

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/shortfalls.h"
+#include "clock/epoch.h"
 #include "clock/margin.h"
 
 namespace cotime::guest {
@@ -24,13 +25,15 @@ bool synced_at(const clock::ClockModel& model, RawTime now) {
 
 Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
                        const clock::ClockModel& model)
-    : report_(earlier.value_or(records::GuestReport{.first_agent_id = agent_id})),
+    : inherited_(earlier),
+      report_(earlier.value_or(records::GuestReport{.first_agent_id = agent_id})),
       earlier_contradictions_(report_.sync.contradictions),
       published_(model),
       ever_synced_(model.ceiling == Status::kSynced || report_.dropouts > 0),
       discards_before_(report_.discards),
       widest_before_(report_.widest_recent_error) {
   report_.agent_id = agent_id;
+  report_.spare = {};  // A later release's words would stay as it left them.
 }
 
 void Statistics::count_sample(const ptp::Sample& sample) {
@@ -51,36 +54,58 @@ void Statistics::count_sample(const ptp::Sample& sample) {
   path.round_trip = quickest_in_round_[sample.path] = std::min(quickest_in_round_[sample.path], round_trip);
 }
 
-void Statistics::count_round(const clock::ClockModel& before, const clock::ClockModel& next,
-                             const records::SyncReport& diagnostics, const Circumstances& circumstances) {
-  const RawTime start = published_.slew.anchor;
-  const RawTime now = next.slew.anchor;
-  const Nanos elapsed = std::max(now - start, Nanos::zero());
-  const clock::Reading aged = clock::reading_at(before, now);
-  const clock::Reading fresh = clock::reading_at(next, now);
-  const bool was_synced = synced_at(published_, start);
-  const bool is_synced = fresh.status == Status::kSynced;
-  const bool lapsed = was_synced && aged.status != Status::kSynced;
+// Across a disruption the counter may have jumped either way, and the clock has kept to the host's time.
+Nanos Statistics::time_passed(RawTime now, HostTime time, Disruption disruption) const {
+  const Nanos by_counter = now - published_.slew.anchor;
+  const Nanos by_clock = std::max(time - clock::time_at(published_, published_.slew.anchor), Nanos::zero());
+  if (by_counter < Nanos::zero()) return by_clock;
+  return disruption == Disruption::kNone ? by_counter : std::min(by_counter, by_clock);
+}
 
-  if (lapsed || (was_synced && !is_synced)) {
+// A marker that a new agent finds may be as old as the last round, and explains no more than it would have
+// then.
+bool Statistics::outlasts_any_marker(RawTime now) const {
+  const RawTime start = published_.slew.anchor;
+  return first_round_ &&
+         (now - start > kRecovery || (synced_at(published_, start) && !synced_at(published_, now)));
+}
+
+void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, Cause cause,
+                                 const Circumstances& circumstances) {
+  const RawTime start = published_.slew.anchor;
+  const bool was_synced = synced_at(published_, start);
+  if (was_synced && (aged.status != Status::kSynced || !is_synced)) {
     // A disruption came at some moment since the last round, which the counter cannot tell.
     const bool disrupted = circumstances.disruption != Disruption::kNone;
     const RawTime left =
         disrupted ? start : std::clamp(clock::synced_end(published_), start, start + elapsed);
     report_.outside_synced += start + elapsed - left;
-    begin_dropout(cause_of_dropout(diagnostics, circumstances, elapsed), clock::time_at(published_, left));
+    begin_dropout(cause, clock::time_at(published_, left));
   } else if (was_synced && circumstances.handed_over) {
     begin_dropout(Cause::kLostPage, aged.time);
   } else if (!was_synced && ever_synced_) {
     report_.outside_synced += elapsed;
   }
-  since_marker_ = first_round_ || circumstances.disruption == Disruption::kMarker ? Nanos::zero()
-                                                                                  : since_marker_ + elapsed;
-  if (!is_synced && since_marker_ > kRecovery)
-    unplan_dropout(cause_of_dropout(diagnostics, circumstances, elapsed));
+  const bool fresh_marker = circumstances.disruption == Disruption::kMarker && !first_round_;
+  since_marker_ = fresh_marker ? Nanos::zero() : since_marker_ + elapsed;
+  if ((!is_synced || first_round_) && since_marker_ > kRecovery) unplan_dropout(cause);
+}
+
+void Statistics::count_round(const clock::ClockModel& before, const clock::ClockModel& next,
+                             const records::SyncReport& diagnostics, const Circumstances& circumstances) {
+  const RawTime now = next.slew.anchor;
+  const clock::Reading aged = clock::reading_at(before, now);
+  const clock::Reading fresh = clock::reading_at(next, now);
+  const Nanos elapsed = time_passed(now, aged.time, circumstances.disruption);
+  const bool is_synced = fresh.status == Status::kSynced;
+  Cause cause = cause_of_dropout(diagnostics, circumstances, elapsed);
+  if (cause == Cause::kMarker && outlasts_any_marker(now)) cause = Cause::kAgentDown;
+
+  follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
   if (ever_synced_ && next.epoch != before.epoch) follow_epoch(fresh.time - aged.time);
   if (is_synced) end_dropout(fresh.time);
-  if (ever_synced_) note_error(std::max(aged.error, fresh.error), elapsed);
+  if (ever_synced_)
+    note_error(circumstances.handed_over ? kUnbounded : std::max(aged.error, fresh.error), elapsed);
   ever_synced_ = ever_synced_ || is_synced;
   published_ = next;
   first_round_ = false;
@@ -113,6 +138,22 @@ void Statistics::note_rival() {
 
 void Statistics::count_wrong_stretch(HostTime from, HostTime until) {
   report_.wrong = {report_.wrong.count + 1, from, until};
+}
+
+bool Statistics::wants_utc() const {
+  constexpr std::uint64_t kRounds = 128;
+  return ever_synced_ && (!utc_ || !clock::names_timescale(published_.epoch, utc_->timescale) ||
+                          report_.rounds % kRounds == 0);
+}
+
+// The step to a new timescale includes any pause for which the counter stood still. The dates must not move
+// by that.
+void Statistics::note_utc(const UtcOffset& utc) {
+  if (!clock::names_timescale(published_.epoch, utc.timescale)) return;
+  if (utc_ && utc_->timescale != utc.timescale)
+    follow_epoch(std::min(utc_->offset - utc.offset - moved_since_utc_, Nanos::zero()));
+  utc_ = utc;
+  moved_since_utc_ = {};
 }
 
 Cause Statistics::cause_of_dropout(const records::SyncReport& diagnostics, const Circumstances& circumstances,
@@ -157,6 +198,7 @@ void Statistics::follow_epoch(Nanos step) {
   for (records::Dropout& dropout : report_.history.recent) dropout.began += step;
   report_.wrong.from += step;
   report_.wrong.until += step;
+  moved_since_utc_ += step;
 }
 
 void Statistics::note_discards() {

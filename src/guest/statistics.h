@@ -25,6 +25,12 @@ class Statistics {
     std::uint64_t alarm = 0;
   };
 
+  // The host's UTC less its reference.
+  struct UtcOffset {
+    std::uint64_t timescale = 0;
+    Nanos offset{};
+  };
+
   // `earlier` is the last report of an agent whose page this one has taken over. Its counts go on, so a
   // dropout cannot vanish between two scrapes.
   Statistics(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
@@ -32,6 +38,8 @@ class Statistics {
 
   // The caller keeps `period`, `discards`, `disruptions` and what is said of the counter.
   [[nodiscard]] records::GuestReport& report() { return report_; }
+
+  [[nodiscard]] const std::optional<records::GuestReport>& inherited() const { return inherited_; }
 
   void count_sample(const ptp::Sample& sample);
 
@@ -44,9 +52,18 @@ class Statistics {
 
   void count_wrong_stretch(HostTime from, HostTime until);
 
+  // UTC is all that two timescales have in common, so it carries the dates from one to the next. It is wanted
+  // now and then, before a round is counted.
+  [[nodiscard]] bool wants_utc() const;
+  void note_utc(const UtcOffset& utc);
+
  private:
   [[nodiscard]] records::Cause cause_of_dropout(const records::SyncReport& diagnostics,
                                                 const Circumstances& circumstances, Nanos elapsed) const;
+  [[nodiscard]] Nanos time_passed(RawTime now, HostTime time, clock::Disruption disruption) const;
+  [[nodiscard]] bool outlasts_any_marker(RawTime now) const;
+  void follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, records::Cause cause,
+                       const Circumstances& circumstances);
   void begin_dropout(records::Cause cause, HostTime began);
   void unplan_dropout(records::Cause cause);
   void end_dropout(HostTime ended);
@@ -54,6 +71,7 @@ class Statistics {
   void note_discards();
   void note_error(Nanos error, Nanos elapsed);
 
+  std::optional<records::GuestReport> inherited_;
   records::GuestReport report_;
   std::uint64_t earlier_contradictions_ = 0;
   clock::ClockModel published_;
@@ -64,6 +82,8 @@ class Statistics {
   std::uint64_t contested_until_ = 0;    // A count of rounds.
   std::uint64_t unanswered_rounds_ = 0;  // In a row, before this one.
   ptp::DiscardCounts discards_before_;
+  std::optional<UtcOffset> utc_;
+  Nanos moved_since_utc_{};  // By follow_epoch().
   Nanos since_marker_{};
   Nanos bucket_age_{};
   Nanos widest_in_bucket_{};

@@ -19,54 +19,66 @@ json describe(const ptp::Sample& sample) {
           {"residence_to_guest_ns", sample.residence_to_guest.count()}};
 }
 
+// How many starts and ends of dropouts there have been.
+std::uint64_t edges_of_dropouts(const records::GuestReport& report) {
+  const bool open = report.dropouts > 0 && report.history.numbered(report.dropouts).length == kUnbounded;
+  return 2 * report.dropouts - (open ? 1 : 0);
+}
+
 }  // namespace
 
 std::vector<json> StatusChanges::observe(const RoundRecord& round) {
   for (std::size_t i = 0; i < round.exchange_count; ++i) recent_.push_back(round.exchanges[i].sample);
 
-  std::vector<json> events;
-  const auto change = [&](State to, std::string_view cause) {
-    events.push_back(event(round, to, cause));
-    state_ = to;
-  };
   const auto now = static_cast<State>(round.report.status);
   const records::GuestReport& report = round.report;
   const records::Dropout& newest = report.history.numbered(report.dropouts);
-  // A dropout is given where it began, and again with its length where it ended.
-  const auto leave = [&](const records::Dropout& dropout, std::string_view cause) {
-    change(State::kHoldover, cause);
-    events.back()["began_ns"] = ns(dropout.began);
+  const records::GuestReport last = last_.value_or(report);
+  std::uint64_t edges = edges_of_dropouts(last);
+  std::uint64_t wrong = last.wrong.count;
+
+  std::vector<json> events;
+  const auto change = [&](State to, std::string_view cause) {
+    events.push_back(event(round, to, cause));
+    events.back().update({{"boot", report.first_agent_id}, {"tally", edges + wrong}});
+    state_ = to;
   };
-  const auto settle = [&](State to, std::string_view cause, const records::Dropout& dropout) {
+  // A dropout is given where it began, and again with its length where it ended.
+  const auto leave = [&](std::uint64_t number) {
+    edges = 2 * number - 1;
+    change(State::kHoldover, name(report.history.numbered(number).cause));
+    events.back()["began_ns"] = ns(report.history.numbered(number).began);
+  };
+  const auto settle = [&](State to, std::string_view cause, std::uint64_t number) {
+    const bool ends = to == State::kSynced && number > 0;
+    if (ends) edges = 2 * number;
     change(to, cause);
-    if (to == State::kSynced && report.dropouts > 0) events.back()["length_ns"] = dropout.length.count();
+    if (ends) events.back()["length_ns"] = report.history.numbered(number).length.count();
   };
 
-  if (!last_) {
-    const bool just_ended = report.dropouts > 0 && newest.length == report.time - newest.began;
-    change(just_ended ? State::kHoldover : now, "agent_started");
-  } else if (report.dropouts > last_->dropouts) {
+  if (!state_) change(static_cast<State>(last.status), "agent_started");
+  if (report.dropouts > last.dropouts) {
     // There may be several, in rounds that the services fell too far behind to see.
-    const std::uint64_t unlogged = std::min(report.dropouts - last_->dropouts, report.history.recent.size());
+    const std::uint64_t unlogged = std::min(report.dropouts - last.dropouts, report.history.recent.size());
     for (std::uint64_t number = report.dropouts - unlogged + 1; number <= report.dropouts; ++number) {
-      if (state_ != State::kSynced)
-        settle(State::kSynced, "bound_proved", report.history.numbered(number - 1));
-      leave(report.history.numbered(number), name(report.history.numbered(number).cause));
+      if (state_ != State::kSynced) settle(State::kSynced, "bound_proved", number - 1);
+      leave(number);
     }
-  } else if (state_ == State::kHoldover && report.epoch != last_->epoch) {
-    settle(now, "new_epoch", newest);
-  } else if (report.sync.needs_new_epoch > last_->sync.needs_new_epoch) {
+  } else if (state_ == State::kHoldover && report.epoch != last.epoch) {
+    settle(now, "new_epoch", report.dropouts);
+  } else if (report.sync.needs_new_epoch > last.sync.needs_new_epoch) {
     change(now, "host_behind");
-  } else if (newest.cause != last_->history.numbered(report.dropouts).cause &&
+  } else if (newest.cause != last.history.numbered(report.dropouts).cause &&
              report.sync.needs_new_epoch == 0) {
-    change(now, name(newest.cause));
+    change(State::kHoldover, name(newest.cause));
   }
-  if (report.wrong.count > last_.value_or(report).wrong.count) {
+  if (report.wrong.count > wrong) {
+    wrong = report.wrong.count;
     change(state_.value_or(now), "found_wrong");
     events.back().update({{"began_ns", ns(report.wrong.from)},
                           {"length_ns", (report.wrong.until - report.wrong.from).count()}});
   }
-  if (state_ != now) settle(now, state_ == State::kUnsynced ? "clock_set" : "bound_proved", newest);
+  if (state_ != now) settle(now, state_ == State::kUnsynced ? "clock_set" : "bound_proved", report.dropouts);
 
   last_ = report;
   return events;

@@ -14,6 +14,9 @@ namespace cotime::guest {
 
 class StatusChanges {
  public:
+  // `inherited` is the report that this agent's counts go on from.
+  explicit StatusChanges(const std::optional<records::GuestReport>& inherited = {}) : last_(inherited) {}
+
   // The events that this round reveals: usually none, and two for a lapse that it also ends.
   [[nodiscard]] std::vector<nlohmann::json> observe(const RoundRecord& round);
 

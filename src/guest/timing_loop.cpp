@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 #include "base/random.h"
 #include "guest/rescuer.h"
@@ -46,8 +47,13 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
 void TimingLoop::run(const std::stop_token& stop) {
   platform::prepare_timing_thread(-1);
   begin_round();
-  for (rounds::Action action = wake(); !stop.stop_requested();)
+  bool in_round = false;
+  for (rounds::Action action = wake(); in_round || !stop.stop_requested();) {
+    in_round = !std::holds_alternative<rounds::Sleep>(action);
     action = std::visit([this](const auto& asked) { return perform(asked); }, action);
+  }
+  // They end with this process, and the next agent inherits the report.
+  if (std::exchange(round_.report.shortfalls, 0) != 0 && link_->plugged_in()) write_report(round_.report);
 }
 
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
@@ -94,6 +100,10 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   circumstances_.handed_over = writer_.take_handover();
   circumstances_.reference_is_fine = round_.host.reference == records::ReferenceState::kFine;
   if (const auto wrong = writer_.take_retracted()) statistics_.count_wrong_stretch(wrong->from, wrong->until);
+  if (statistics_.wants_utc() && link_->plugged_in()) {
+    if (const auto translation = region_->translations.latest())
+      statistics_.note_utc({translation->segment.timescale, translation->segment.offset});
+  }
   // The page may know better than the synchronizer, as it does under an alarm that is held.
   const bool withheld = writer_.current().bound.initial == kUnbounded;
   statistics_.count_round(before, withheld ? unbounded(*publish.model) : *publish.model,
@@ -107,7 +117,7 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
 void TimingLoop::begin_round() {
   faults_.at(platform::Point::kRoundBegin);
   round_.disruption = Disruption::kNone;
-  round_.exchange_count = 0;
+  round_.exchanges_before += std::exchange(round_.exchange_count, 0);
   nonces_left_ = 0;  // A guest that is restored from a saved state must not use them a second time.
 
   link_ = &links_.acquire();

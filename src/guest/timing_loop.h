@@ -32,6 +32,9 @@ class TimingLoop {
 
   // For other threads.
   [[nodiscard]] records::GuestReport report() { return report_.read(); }
+  [[nodiscard]] const std::optional<records::GuestReport>& inherited() const {
+    return statistics_.inherited();
+  }
   void adopt(const Calibration& calibration) { offer_.write({++offers_, calibration}); }  // One at a time.
   void set_own_counter(const OwnCounter& counter) { own_counter_.write(counter); }
   void start_new_epoch() { new_epoch_ = true; }

@@ -8,8 +8,10 @@
 #include <mutex>
 #include <set>
 #include <thread>
+#include <utility>
 
 #include "base/kernel_clocks.h"
+#include "host/roll_call.h"
 #include "monitor/detached.h"
 #include "monitor/event_writer.h"
 #include "monitor/incident_watch.h"
@@ -41,14 +43,19 @@ void forget_oldest_departed(const fs::path& logs, const std::set<std::string>& p
 
 // Whatever the disk does, each newcomer gets a watch. At worst it logs again what is logged already.
 Watches resume_watches(const fs::path& logs, const std::vector<std::string>& newcomers,
-                       const std::set<std::string>& present) {
+                       const std::set<std::string>& present, const RollCall::Guests& seen_before) {
   Watches watches;
-  for (const std::string& guest : newcomers) watches[guest];
+  for (const std::string& guest : newcomers) {
+    const auto seen = seen_before.find(guest);
+    watches[guest] =
+        IncidentWatch({}, seen == seen_before.end() ? std::nullopt : std::optional{seen->second});
+  }
   try {
     fs::create_directories(logs);
     forget_oldest_departed(logs, present);
     for (auto& [guest, watch] : watches)
-      watch = IncidentWatch(monitor::read_incidents(monitor::log_folder(logs, guest), 0));
+      watch =
+          IncidentWatch(monitor::read_incidents(monitor::log_folder(logs, guest), 0), watch.last_synced());
   } catch (const std::exception& error) {
     spdlog::warn("cannot read the event log: {}", error.what());
   }
@@ -60,6 +67,8 @@ class EventLog final : public Service {
   explicit EventLog(const ServiceContext& context)
       : context_(context),
         logs_(monitor::logs_folder(fs::absolute(context.options.state))),
+        roll_call_(context.options.regions),
+        seen_before_(roll_call_.recall()),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
  private:
@@ -73,6 +82,7 @@ class EventLog final : public Service {
       writer_.tick();
       stopped.wait_for(lock, stop, kPeriod, [] { return false; });
     }
+    look();
   }
 
   // The tool names a host by its regions, and has to find the logs from there, with or without a daemon.
@@ -91,41 +101,59 @@ class EventLog final : public Service {
     for (const GuestView& guest : guests) present.insert(guest.name);
     admit(present);
 
-    for (const GuestView& guest : guests) {
-      const auto watch = watches_.find(guest.name);
-      if (watch == watches_.end()) continue;
-      // The report's own dates say all that is needed here, so no heartbeat is waited for.
-      const auto& region = guest.region->as<transport::GuestRegion>();
-      const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
-      const auto condition = monitor::condition_of(region, false, now.reference);
-      log(guest.name, watch->second.observe(condition, now));
+    // A guest may have had a fault since the last look, so its region is read once more before it is let go.
+    for (const GuestView& left : std::exchange(guests_, guests)) {
+      if (!present.contains(left.name)) look_at(left, &IncidentWatch::region_gone);
     }
     for (auto& [name, watch] : watches_) {
-      if (!present.contains(name)) log(name, watch.region_gone({utc_now()}));
+      if (seen_before_.erase(name) > 0 && !present.contains(name))
+        log(name, watch.region_gone({}, {watch.last_synced().value_or(IncidentWatch::LastSynced{}).utc}));
     }
     std::erase_if(watches_, [&](const auto& watch) { return !present.contains(watch.first); });
+    for (const GuestView& guest : guests) look_at(guest, &IncidentWatch::observe);
+
+    RollCall::Guests synced;
+    for (const auto& [name, watch] : watches_) {
+      if (const auto& last = watch.last_synced()) synced[name] = *last;
+    }
+    if (seen_before_.empty()) roll_call_.keep(synced, utc_now());
+  }
+
+  void log(const std::string& guest, const std::vector<monitor::Incident>& incidents) {
+    for (const auto& incident : incidents) writer_.add(monitor::log_folder(logs_, guest), describe(incident));
+  }
+
+  void look_at(const GuestView& guest, decltype(&IncidentWatch::observe) way) {
+    const auto watch = watches_.find(guest.name);
+    if (watch == watches_.end()) return;
+    // The report's own dates say all that is needed here, so no heartbeat is waited for.
+    const auto& region = guest.region->as<transport::GuestRegion>();
+    const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
+    log(guest.name, (watch->second.*way)(monitor::condition_of(region, false, now.reference), now));
   }
 
   void admit(const std::set<std::string>& present) {
     std::vector<std::string> newcomers;
     std::ranges::copy_if(present, std::back_inserter(newcomers),
                          [&](const std::string& name) { return !watches_.contains(name); });
+    for (const auto& seen : seen_before_) {
+      if (!present.contains(seen.first)) newcomers.push_back(seen.first);
+    }
     if (!resuming_.valid() && !newcomers.empty()) {
-      resuming_ = monitor::run_detached(
-          [logs = logs_, newcomers, present] { return resume_watches(logs, newcomers, present); });
+      resuming_ = monitor::run_detached([logs = logs_, newcomers, present, seen = seen_before_] {
+        return resume_watches(logs, newcomers, present, seen);
+      });
       constexpr auto kUsualDisk = std::chrono::milliseconds{20};  // Spares the newcomers a period's wait.
       if (resuming_.valid()) resuming_.wait_for(kUsualDisk);
     }
     if (monitor::is_ready(resuming_)) watches_.merge(resuming_.get());
   }
 
-  void log(const std::string& guest, const std::vector<monitor::Incident>& news) {
-    for (const monitor::Incident& incident : news)
-      writer_.add(monitor::log_folder(logs_, guest), describe(incident));
-  }
-
   const ServiceContext& context_;
   fs::path logs_;
+  RollCall roll_call_;
+  RollCall::Guests seen_before_;   // By the last daemon, and not yet by this one.
+  std::vector<GuestView> guests_;  // At the last look.
   Watches watches_;
   std::future<Watches> resuming_;
   monitor::EventWriter writer_{kMostBytesForAGuest};

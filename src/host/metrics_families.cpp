@@ -4,6 +4,7 @@
 #include <bit>
 #include <chrono>
 #include <limits>
+#include <set>
 #include <string_view>
 
 #include "base/shortfalls.h"
@@ -89,6 +90,25 @@ void add_system_clock(Families& out, const cotime_standing& clock) {
   out.add("cotime_host_clock_breaches_total", "Other breaches of steering_limit_ppm.", clock.breaches);
 }
 
+// A count shows news only to one who has seen it before. These show it at the first scrape.
+void add_ages(Families& out, const records::GuestReport& report, Nanos overdue) {
+  const auto age_of = [&](HostTime time, Nanos length) {
+    const double before_report =
+        value_of(monitor::saturating_difference(report.time, time)) - value_of(length);
+    return std::max(before_report, 0.0) + value_of(overdue);
+  };
+  std::set<std::string_view> causes;
+  for (std::uint64_t age = 0; age < std::min(report.dropouts, report.history.recent.size()); ++age) {
+    const records::Dropout& dropout = report.history.numbered(report.dropouts - age);
+    if (!causes.insert(name(dropout.cause)).second) continue;
+    out.add("cotime_guest_since_dropout_seconds", "Since the end of the last dropout of that cause.",
+            age_of(dropout.began, dropout.length), {{"cause", std::string(name(dropout.cause))}});
+  }
+  out.add("cotime_guest_since_wrong_stretch_seconds",
+          "Since the end of the last stretch that was found wrong.",
+          report.wrong.count == 0 ? value_of(kUnbounded) : age_of(report.wrong.until, {}));
+}
+
 // These stay true when the agent falls silent.
 void add_counts(Families& out, const records::GuestReport& report) {
   // A count may pass its old value between two scrapes, so a fall is no sure sign. Cut to fit a double.
@@ -164,13 +184,16 @@ std::vector<prometheus::MetricFamily> metric_families(const Options& options, co
     out.add("cotime_guest_status", "2 SYNCED, 1 HOLDOVER, 0 UNSYNCED, -1 stale, -2 garbled, -3 absent.",
             static_cast<int>(condition.state));
     out.add("cotime_guest_holdover_margin_seconds",
-            "How much longer applications read SYNCED with no more help; 0 if they do not.",
-            condition.holdover_margin);
+            "How much longer applications read SYNCED with no more help; 0 unless they are known to.",
+            condition.holdover_margin());
+    out.add("cotime_guest_coasting_seconds",
+            "While the agent is silent, the most that is left of its margin.", condition.coasting());
     if (!condition.report) continue;
     out.add("cotime_guest_marked", "1 from a marker until the agent has run again.", condition.marked);
     out.add("cotime_guest_has_marker", "1 if somebody vouches that its pauses are marked.",
             is_vouched(condition.report->vouching.pauses));
     add_counts(out, *condition.report);
+    add_ages(out, *condition.report, condition.overdue);
     if (!condition.current()) continue;
     add_measurements(out, *condition.report);
     out.add("cotime_guest_overdue_seconds", "How far past its booking the agent's round came.",

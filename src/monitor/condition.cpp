@@ -68,7 +68,7 @@ Condition condition_of(const transport::GuestRegion& region, bool alive, std::op
     report->error = kUnbounded;
   } else if (static_cast<State>(report->status) == State::kSynced && report->page_lost == 0 &&
              (now || alive)) {
-    condition.holdover_margin =
+    condition.reported_margin =
         std::max(saturating_difference(report->synced_until, now.value_or(report->time)), Nanos::zero());
   }
   if (condition.state == State::kSynced && !condition.synced()) {

@@ -41,18 +41,22 @@ struct Condition {
   // Raised since that report, so readers no longer trust the page.
   bool marked = false;
   bool alarmed = false;
-  // How much longer readers stay SYNCED with no more help, whether or not the agent lives. 0 if they are not.
-  Nanos holdover_margin{};
+  // How much longer readers stay SYNCED with no more help, by the last report. 0 if they are not. Unless
+  // current(), that is only an upper limit: the guest may since have rebooted, frozen or lost its page.
+  Nanos reported_margin{};
   std::string guest;
   Nanos overdue{};   // How far past its booking the agent's round is, or came.
   Nanos unserved{};  // For how long its rounds have found no responder.
 
   [[nodiscard]] bool current() const { return state >= State::kUnsynced; }
-  [[nodiscard]] bool synced() const { return holdover_margin > Nanos::zero(); }
+  [[nodiscard]] bool may_be_synced() const { return reported_margin > Nanos::zero(); }
+  [[nodiscard]] bool synced() const { return current() && may_be_synced(); }
+  [[nodiscard]] Nanos holdover_margin() const { return current() ? reported_margin : Nanos::zero(); }
+  [[nodiscard]] Nanos coasting() const { return current() ? Nanos::zero() : reported_margin; }
 };
 
 // Judges the last report as a reader judges the page. `alive` is the agent's heartbeat, and `now` the
-// reference just before this call. Without that, only a living agent's guest can be called SYNCED.
+// reference just before this call. Without that, a silent agent's guest has no margin.
 [[nodiscard]] Condition condition_of(const transport::GuestRegion& region, bool alive,
                                      std::optional<HostTime> now = std::nullopt);
 

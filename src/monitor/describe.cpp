@@ -116,7 +116,8 @@ std::array<std::pair<std::string_view, double>, 3> widened_settings(const record
 json describe(const Condition& condition) {
   json guest{{"status", name(condition.state)},
              {"synced", condition.synced()},
-             {"holdover_margin_ns", condition.holdover_margin.count()}};
+             {"holdover_margin_ns", condition.holdover_margin().count()},
+             {"coasting_ns", condition.coasting().count()}};
   if (!condition.report) return guest;
   guest["marked"] = condition.marked;
   guest["page_lost"] = condition.report->page_lost != 0;

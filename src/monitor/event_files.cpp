@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <fstream>
+#include <set>
 
 #include "base/errors.h"
 
@@ -60,6 +61,9 @@ std::vector<nlohmann::json> read_events(const std::filesystem::path& folder, con
     }
   }
   std::ranges::reverse(events);
+  // A batch that failed half-way was written again, whole.
+  std::set<nlohmann::json> seen;
+  std::erase_if(events, [&](const nlohmann::json& event) { return !seen.insert(event).second; });
   return events;
 }
 

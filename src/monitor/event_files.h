@@ -16,7 +16,8 @@ void append_events(const std::filesystem::path& folder, const std::vector<std::s
 // Is shown the events from the newest back, and says when no older one is wanted.
 using Enough = std::function<bool(const nlohmann::json&)>;
 
-// Oldest first. Lines that a crash or the disk has damaged are left out. Throws if a file is unreadable.
+// Oldest first, and each once. Lines that a crash or the disk has damaged are left out. Throws if a file is
+// unreadable.
 [[nodiscard]] std::vector<nlohmann::json> read_events(const std::filesystem::path& folder,
                                                       const Enough& enough = {});
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "monitor/event_files.h"
+#include "transport/regions.h"
 
 namespace cotime::monitor {
 namespace {
@@ -20,7 +21,8 @@ std::optional<Incident> parse(const json& line) try {
       .key = {line.at("boot"), cause != kFoundWrong, line.at("number"),
               line.value("repeat", std::uint64_t{0})},
       .cause = cause,
-      .began_utc = Nanos{line.at("began_utc_ns").get<std::int64_t>()},
+      .began_utc = Nanos{std::min(line.at("began_utc_ns").get<std::int64_t>(),
+                                  line.value("logged_utc_ns", INT64_MAX))},
       .length = length.is_null() ? std::nullopt : std::optional{Nanos{length.get<std::int64_t>()}},
       .missed = line.value("missed", std::uint64_t{0})};
 } catch (const json::exception&) {
@@ -49,6 +51,16 @@ std::vector<Incident> standing(const std::vector<Incident>& lines) {
   }
   std::erase_if(incidents, [](const Incident& incident) { return incident.cause == kWithdrawn; });
   return incidents;
+}
+
+void count_gaps(std::vector<Incident>& incidents) {
+  std::map<std::pair<std::uint64_t, bool>, std::uint64_t> highest;
+  for (Incident& incident : incidents) {
+    std::uint64_t& before = highest[{incident.key.boot, incident.key.is_dropout}];
+    if (incident.key.number <= before) continue;
+    incident.missed = std::max(incident.missed, incident.key.number - before - 1);
+    before = incident.key.number;
+  }
 }
 
 std::vector<Incident> read_incidents(const std::filesystem::path& folder, std::size_t last, Nanos since) {
@@ -80,7 +92,8 @@ std::vector<std::string> logged_guests(const std::filesystem::path& logs) {
   if (!std::filesystem::exists(logs)) return guests;
   for (const auto& entry : std::filesystem::directory_iterator(logs)) {
     const std::string name = entry.path().filename();
-    if (name.starts_with(kPrefix)) guests.push_back(name.substr(kPrefix.size()));
+    if (name.starts_with(kPrefix) && transport::is_guest_name(name.substr(kPrefix.size())))
+      guests.push_back(name.substr(kPrefix.size()));
   }
   std::ranges::sort(guests);
   return guests;

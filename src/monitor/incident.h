@@ -42,13 +42,16 @@ struct Incident {
   std::string cause;
   Nanos began_utc{};            // Since 1970, by the host's system clock.
   std::optional<Nanos> length;  // Empty until its end has been seen.
-  std::uint64_t missed = 0;     // Dropouts just before it, which came and went while no daemon was looking.
+  std::uint64_t missed = 0;     // Incidents of its kind just before it, which are not in the log.
 };
 
 [[nodiscard]] nlohmann::json describe(const Incident& incident);
 
 // Keeps what stands of these lines, oldest first.
 [[nodiscard]] std::vector<Incident> standing(const std::vector<Incident>& lines);
+
+// Raises `missed` to the gap in the numbers, whether no daemon saw those incidents or the disk lost them.
+void count_gaps(std::vector<Incident>& incidents);
 
 // A watch rewrites none but its last so many incidents, which is far more than a report holds.
 constexpr std::size_t kOpenToChange = 16;

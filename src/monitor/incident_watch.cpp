@@ -14,8 +14,9 @@ constexpr std::ptrdiff_t kRemembered = kOpenToChange;
 // new, and are put right when the dropout ends.
 Nanos utc_of(HostTime time, const GuestReport& report, const HostMoment& now) {
   const bool comparable = report.error != kUnbounded || static_cast<State>(report.status) == State::kSynced;
-  return now.utc -
-         saturating_difference(comparable ? now.reference.value_or(report.time) : report.time, time);
+  const Nanos age =
+      saturating_difference(comparable ? now.reference.value_or(report.time) : report.time, time);
+  return now.utc - std::max(age, Nanos::zero());  // Whatever the guest says, nothing begins after it is seen.
 }
 
 Incident::Key next_dropout(const GuestReport& report) {
@@ -24,8 +25,9 @@ Incident::Key next_dropout(const GuestReport& report) {
 
 }  // namespace
 
-IncidentWatch::IncidentWatch(const std::vector<Incident>& logged)
-    : known_(logged.end() - std::min(std::ssize(logged), kRemembered), logged.end()) {}
+IncidentWatch::IncidentWatch(const std::vector<Incident>& logged, std::optional<LastSynced> last_synced)
+    : known_(logged.end() - std::min(std::ssize(logged), kRemembered), logged.end()),
+      last_synced_(last_synced) {}
 
 std::vector<Incident> IncidentWatch::observe(const Condition& condition, const HostMoment& now) {
   if (!condition.report || condition.report->contested != 0) return {};
@@ -34,14 +36,8 @@ std::vector<Incident> IncidentWatch::observe(const Condition& condition, const H
       last && last->next.boot != report.first_agent_id)
     presume(last->next, kGuestRebooted, last->utc);
 
-  follow_dropouts(report, now);
-  if (report.wrong.count > 0) {
-    note({{report.first_agent_id, false, report.wrong.count},
-          std::string(kFoundWrong),
-          utc_of(report.wrong.from, report, now),
-          saturating_difference(report.wrong.until, report.wrong.from)});
-  }
-  if (condition.synced()) {
+  follow_report(report, now);
+  if (condition.may_be_synced()) {
     end_what_is_open(report, now);
     last_synced_ = {next_dropout(report), now.utc};
   } else if (static_cast<State>(report.status) == State::kSynced) {
@@ -50,13 +46,17 @@ std::vector<Incident> IncidentWatch::observe(const Condition& condition, const H
   return take_news();
 }
 
-std::vector<Incident> IncidentWatch::region_gone(const HostMoment& now) {
-  if (const auto last = std::exchange(last_synced_, std::nullopt))
-    presume(last->next, kGuestStopped, now.utc);
+std::vector<Incident> IncidentWatch::region_gone(const Condition& last_words, const HostMoment& now) {
+  auto last = std::exchange(last_synced_, std::nullopt);
+  if (const auto& report = last_words.report; report && report->contested == 0) {
+    follow_report(*report, now);
+    if (static_cast<State>(report->status) == State::kSynced) last = {next_dropout(*report)};
+  }
+  if (last) presume(last->next, kGuestStopped, now.utc);
   return take_news();
 }
 
-void IncidentWatch::follow_dropouts(const GuestReport& report, const HostMoment& now) {
+void IncidentWatch::follow_report(const GuestReport& report, const HostMoment& now) {
   std::uint64_t highest = 0;
   for (const Incident& incident : known_) {
     if (incident.key.boot == report.first_agent_id && incident.key.is_dropout)
@@ -68,9 +68,16 @@ void IncidentWatch::follow_dropouts(const GuestReport& report, const HostMoment&
     note({.key = {report.first_agent_id, true, number},
           .cause = std::string(name(dropout.cause)),
           .began_utc = utc_of(dropout.began, report, now),
-          .length = dropout.length == kUnbounded ? std::nullopt : std::optional{dropout.length},
+          .length = dropout.length == kUnbounded ? std::nullopt
+                                                 : std::optional{std::max(dropout.length, Nanos::zero())},
           .missed = number > highest ? number - highest - 1 : 0});
     highest = std::max(highest, number);
+  }
+  if (report.wrong.count > 0) {
+    note({{report.first_agent_id, false, report.wrong.count},
+          std::string(kFoundWrong),
+          utc_of(report.wrong.from, report, now),
+          std::max(saturating_difference(report.wrong.until, report.wrong.from), Nanos::zero())});
   }
 }
 
@@ -107,11 +114,13 @@ void IncidentWatch::presume(const Incident::Key& key, std::string_view cause, Na
     note({key, std::string(cause), began_utc});
 }
 
-// What has ended is never rewritten. If it is told differently, it is another incident with the same number.
+// What has ended is rewritten only to give a cause that an older daemon had no name for. If it is told
+// differently in any other way, it is another incident with the same number.
 void IncidentWatch::note(Incident incident) {
   Incident* const known = latest(incident.key);
   if (known != nullptr && known->cause == incident.cause && known->length == incident.length) return;
-  if (known != nullptr && !known->length) {
+  if (known != nullptr &&
+      (!known->length || (known->cause == records::kUnseen && known->length == incident.length))) {
     incident.key = known->key;
     incident.missed = known->missed;
     *known = incident;

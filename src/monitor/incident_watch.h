@@ -21,21 +21,25 @@ struct HostMoment {
 
 class IncidentWatch {
  public:
-  // `logged` is what stands in the guest's log, so that a new daemon goes on where the last one stopped.
-  explicit IncidentWatch(const std::vector<Incident>& logged = {});
-
-  // The lines to append. Both return nothing when there is no news.
-  [[nodiscard]] std::vector<Incident> observe(const Condition& condition, const HostMoment& now);
-  [[nodiscard]] std::vector<Incident> region_gone(const HostMoment& now);
-
- private:
   // The dropout that would come next, and when the guest was last seen SYNCED.
   struct LastSynced {
     Incident::Key next;
     Nanos utc{};
   };
 
-  void follow_dropouts(const records::GuestReport& report, const HostMoment& now);
+  // `logged` is what stands in the guest's log, so that a new daemon goes on where the last one stopped.
+  explicit IncidentWatch(const std::vector<Incident>& logged = {},
+                         std::optional<LastSynced> last_synced = {});
+
+  // Empty unless the guest was SYNCED at the last look.
+  [[nodiscard]] const std::optional<LastSynced>& last_synced() const { return last_synced_; }
+
+  // The lines to append. Both return nothing when there is no news.
+  [[nodiscard]] std::vector<Incident> observe(const Condition& condition, const HostMoment& now);
+  [[nodiscard]] std::vector<Incident> region_gone(const Condition& last_words, const HostMoment& now);
+
+ private:
+  void follow_report(const records::GuestReport& report, const HostMoment& now);
   void presume_dropout(const Condition& condition, const records::GuestReport& report, const HostMoment& now);
   void end_what_is_open(const records::GuestReport& report, const HostMoment& now);
   void presume(const Incident::Key& key, std::string_view cause, Nanos began_utc);

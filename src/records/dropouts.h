@@ -29,10 +29,12 @@ constexpr std::array<std::string_view, 12> kCauseNames{
     "marker",    "unmarked_pause", "counter_went_back", "reference_broke", "host_behind",     "contradiction",
     "unvouched", "agent_down",     "agent_held_up",     "daemon_silent",   "no_clean_sample", "lost_page"};
 
+constexpr std::string_view kUnseen = "unseen";
+
 // Any bit pattern may come from a hostile guest.
 [[nodiscard]] constexpr std::string_view name(Cause cause) {
   const auto index = static_cast<std::size_t>(cause);
-  return index < kCauseNames.size() ? kCauseNames[index] : "unseen";
+  return index < kCauseNames.size() ? kCauseNames[index] : kUnseen;
 }
 
 struct Dropout {

@@ -28,6 +28,12 @@ TEST(Period, TakesDatesAndSpans) {
   EXPECT_EQ(parsed("90m"), "2027-01-05T08:30:00Z");
 }
 
+TEST(Period, AnEndTakesInAllOfItsLastDecimal) {
+  const Nanos whole = parse_moment("2026-12-31T03:12:09Z", {});
+  EXPECT_EQ(parse_moment("2026-12-31T03:12:09.125Z", {}) - whole, Nanos{125'000'000});
+  EXPECT_EQ(parse_moment("2026-12-31T03:12:09,125Z", {}, End::kLast) - whole, Nanos{125'999'999});
+}
+
 TEST(Period, RefusesWhatIsNoTime) {
   for (const char* text : {"", "soon", "25:00", "2027-02-30", "9999-01-01", "99999d", "03:12 press"})
     EXPECT_THROW(parsed(text), BadInput) << text;

@@ -1,5 +1,6 @@
 """tshark, which shares no code with cotime, decodes what cotime captures."""
 
+import subprocess
 import time
 from decimal import Decimal
 
@@ -56,3 +57,14 @@ def test_a_live_capture_holds_whole_exchanges_on_the_true_time(plant):
     assert len({request["sequence"] for request, *_ in exchanges}) == len(exchanges)
     assert {request["source"] for request, *_ in exchanges} == {"02:00:00:00:00:01", "02:00:00:00:00:02"}
     assert any(response["correction"] > 0 for *_, response in exchanges)
+
+
+def test_a_reader_that_starts_late_gets_the_whole_second(plant):
+    plant.start_daemon()
+    plant.boot("press", "--sync-hz", 128)
+    with subprocess.Popen([PREFIX / "bin/cotime", "capture", "-", "--clock", plant.clock("press")],
+                          stdout=subprocess.PIPE, stderr=subprocess.PIPE) as capture:
+        time.sleep(1.2)
+        (plant.folder / "late.pcap").write_bytes(capture.communicate()[0])
+    times = [each["time"] for each in decode(plant.folder / "late.pcap") if each["kind"] == DELAY_RESP]
+    assert capture.returncode == 0 and max(times) - min(times) > 0.9e9

@@ -130,7 +130,7 @@ def test_a_folder_where_no_daemon_has_run(plant):
     assert broken_on_host(plant) == [("daemon",)]
     cotime("provision", "press", "--regions", plant.regions)
     assert ("daemon",) in broken_on_host(plant)
-    assert plant.on_host("events") == []
+    assert plant.on_host("events", expect=3) == []  # There may be a log from before the host's boot.
 
 
 def test_reference(healthy):

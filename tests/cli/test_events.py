@@ -48,7 +48,7 @@ def test_each_loss_has_its_cause_and_outlives_the_agent(plant):
     plant.kill(plant.agents["press"])
     plant.wait_until_readers_hold_over("press")
     plant.start_agent("press")
-    wait_for_loss(plant, "agent_started")
+    wait_for_loss(plant, "agent_down")
     assert logged(plant)[:len(before)] == before
     text = cotime("events", "--clock", plant.clock("press"), "--exchanges").stdout
     assert "the daemon did not answer" in text and "ROUND TRIP" in text

@@ -1,4 +1,4 @@
-"""Known bugs of `status`, `doctor` and `events` on a host."""
+"""`status`, `doctor` and `events` on a host where something is amiss."""
 
 import json
 import os
@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 
@@ -26,22 +25,18 @@ def write_dropout(plant):
     assert "2027-01-05T03:12:07.412Z" in attempt(plant, "events").stdout
 
 
-@known_bug("until-drops-its-decimals")
 def test_until_keeps_its_decimals(plant):
     write_dropout(plant)
     assert plant.on_host("events", "--until", "2027-01-05T03:12:08Z")
-    with the_bug():
-        assert plant.on_host("events", "--until", "2027-01-05T03:12:07.500Z")
+    assert plant.on_host("events", "--until", "2027-01-05T03:12:07.500Z")
 
 
-@known_bug("events-says-none-without-its-link")
 def test_events_does_not_deny_dropouts_when_it_has_found_no_log(plant):
     write_dropout(plant)
     (plant.regions / "events").unlink()
     cotime("provision", "press", "--regions", plant.regions)
     result = attempt(plant, "events")
-    with the_bug():
-        assert (result.returncode, result.stdout, result.stderr) != (0, "No dropouts.\n", "")
+    assert (result.returncode, result.stdout, result.stderr) != (0, "No dropouts.\n", "")
 
 
 def test_a_link_to_itself_spoils_only_its_own_row(plant):
@@ -51,7 +46,6 @@ def test_a_link_to_itself_spoils_only_its_own_row(plant):
     assert "press" in attempt(plant, "status").stdout
 
 
-@known_bug("stopped-daemon-called-serving")
 def test_a_stopped_daemon_with_no_guest_is_not_ok(plant):
     plant.start_daemon()
     wait_for(lambda: attempt(plant, "doctor").returncode == 0, 20, "daemon")
@@ -60,11 +54,9 @@ def test_a_stopped_daemon_with_no_guest_is_not_ok(plant):
     time.sleep(1)
     links = json.loads(attempt(plant, "doctor", "--json").stdout)["links"]
     [daemon] = (link for link in links if link["link"] == "daemon")
-    with the_bug():
-        assert daemon["health"] != "ok"
+    assert daemon["health"] != "ok"
 
 
-@known_bug("reboot-during-daemon-outage-unlogged")
 def test_a_reboot_while_the_daemon_is_down_is_logged(plant):
     def logged():
         return plant.on_host("events", "--last", 0)
@@ -82,6 +74,19 @@ def test_a_reboot_while_the_daemon_is_down_is_logged(plant):
     wait_for(plant.clock("press").exists, 20, "clock page")
     plant.start_daemon()
     plant.wait_until("press", "SYNCED")
-    with the_bug():
-        wait_for(lambda: any(event["cause"] in ("guest_rebooted", "guest_stopped") for event in logged()), 5,
-                 "line for the reboot")
+    wait_for(lambda: any(event["cause"] in ("guest_rebooted", "guest_stopped") for event in logged()), 5,
+             "line for the reboot")
+
+
+def test_a_guest_that_is_stopped_while_the_daemon_is_dead_is_logged_from_its_last_look(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    time.sleep(4)
+    plant.kill(plant.daemon)
+    killed = time.time_ns()
+    plant.kill(plant.agents["press"])
+    (plant.regions / "guest-press").unlink()
+    time.sleep(1)
+    plant.start_daemon()
+    [event] = wait_for(lambda: plant.on_host("events"), 10, "line for the stop")
+    assert event["cause"] == "guest_stopped" and killed - 3e9 < event["began_utc_ns"] < killed

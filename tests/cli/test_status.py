@@ -53,7 +53,7 @@ def test_a_silent_agent_is_stale_once_its_round_is_due(two_guests, how):
     assert two_guests.in_guest("press", "status")["status"] == "stale"
 
 
-def test_a_dead_agents_guest_is_synced_until_its_margin_ends_or_it_is_marked(plant):
+def test_only_the_guest_itself_can_say_that_it_is_synced_with_a_dead_agent(plant):
     def row():
         return plant.on_host("status")["guests"][0]
 
@@ -65,12 +65,13 @@ def test_a_dead_agents_guest_is_synced_until_its_margin_ends_or_it_is_marked(pla
     plant.kill(plant.daemon)
     plant.let_a_round_fall_due()
     seen, reading = row(), plant.in_guest("press", "now")
-    assert (seen["status"], seen["synced"], reading["status"]) == ("stale", True, "SYNCED")
+    assert (seen["status"], seen["synced"], reading["status"]) == ("stale", False, "SYNCED")
+    assert "SYNCED (stale)" in cotime("status", "--clock", plant.clock("press")).stdout
     table = cotime("status", "--regions", plant.regions).stdout
-    assert "1 of 1 guests SYNCED" in table and "press  SYNCED (stale)" in table
-    assert row()["holdover_margin_ns"] <= reading["holdover_margin_ns"]
+    assert "0 of 1 guests SYNCED" in table and "at most" in table
+    assert seen["holdover_margin_ns"] == 0 < row()["coasting_ns"] <= reading["holdover_margin_ns"]
     cotime("mark", "press", "--regions", plant.regions)
-    assert not row()["synced"] and not plant.in_guest("press", "status")["synced"]
+    assert row()["coasting_ns"] == 0 and not plant.in_guest("press", "status")["synced"]
 
 
 def test_the_standing_of_the_hosts_clock_is_shown_on_both_sides(plant):

@@ -153,5 +153,40 @@ TEST_F(StatisticsTest, ANewAgentCountsTheDropoutThatTheDeadOneCouldNot) {
   EXPECT_EQ(next.report().first_agent_id, 1U);
 }
 
+TEST_F(StatisticsTest, AMarkerDoesNotExcuseTheTimeWithoutAnAgent) {
+  const auto cause_after = [&](Nanos outage) {
+    Statistics next(2, report, model);
+    next.count_round({}, model_at(outage, Status::kHoldover), {}, {.disruption = Disruption::kMarker});
+    return name(next.report().history.numbered(1).cause);
+  };
+  EXPECT_EQ(cause_after(300ms), "marker");
+  EXPECT_EQ(cause_after(700ms), "agent_down");
+  model.bound.growth = {};
+  EXPECT_EQ(cause_after(2s), "marker");
+  EXPECT_EQ(cause_after(4s), "agent_down");
+}
+
+TEST_F(StatisticsTest, AnAgentThatDiesInTheRecoveryEndsAMarkersExcuse) {
+  answered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker});
+  Statistics next(2, report, model);
+  next.count_round(model, model_at(5s), {}, {});
+  EXPECT_EQ(name(next.report().history.numbered(1).cause), "agent_down");
+}
+
+TEST_F(StatisticsTest, APauseStaysInItsDropoutOnANewTimescale) {
+  statistics.note_utc({.timescale = 0, .offset = 1000h});
+  answered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker});
+  ClockModel moved = model_at(200ms, Status::kHoldover, 1h + 30s);  // It was paused for 30 s.
+  moved.epoch = 2;
+  answered(moved);
+  ASSERT_TRUE(statistics.wants_utc());
+  statistics.note_utc({.timescale = 2, .offset = 999h});
+  moved = model_at(300ms, Status::kSynced, 1h + 30s);
+  moved.epoch = 2;
+  answered(moved);
+  EXPECT_EQ(report.history.numbered(1).began, HostTime{1h});
+  EXPECT_EQ(report.history.numbered(1).length, 30300ms);
+}
+
 }  // namespace
 }  // namespace cotime::guest

@@ -64,6 +64,14 @@ TEST_F(StatusChangesTest, AStretchThatWasFoundWrongIsLoggedWithItsEnds) {
   EXPECT_THAT(step(), IsEmpty());
 }
 
+TEST_F(StatusChangesTest, ANewAgentLogsWhatItsFirstRoundFinds) {
+  changes = StatusChanges(round.report);
+  drop_out(records::Cause::kUnmarkedPause);
+  round.report.wrong.count = 1;
+  round.report.status = 1;
+  EXPECT_THAT(step(), ElementsAre("SYNCED agent_started", "HOLDOVER unmarked_pause", "HOLDOVER found_wrong"));
+}
+
 TEST_F(StatusChangesTest, TheWaitForANewEpochIsLoggedThoughTheStatusStays) {
   drop_out(records::Cause::kReferenceBroke);
   round.report.status = 1;

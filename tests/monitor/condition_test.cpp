@@ -72,11 +72,29 @@ TEST_F(ConditionTest, AStaleGuestKeepsItsCountsButNoMeasurement) {
   EXPECT_THAT(exposition(condition), Not(HasSubstr("error_bound")));
 }
 
-TEST_F(ConditionTest, ADeadAgentsGuestIsSyncedUntilItsLastPromiseAndNoLonger) {
+TEST_F(ConditionTest, ASilentAgentsLastPromiseIsOnlyAnUpperLimit) {
   region->report.write(synced_report());
-  EXPECT_EQ(condition_of(*region, false, HostTime{20s}).holdover_margin, 10s);
-  EXPECT_FALSE(condition_of(*region, false, HostTime{30s}).synced());
-  EXPECT_FALSE(condition_of(*region, false).synced());
+  const Condition silent = condition_of(*region, false, HostTime{20s});
+  EXPECT_EQ(describe(silent).at("synced"), false);
+  EXPECT_THAT(exposition(silent), HasSubstr("cotime_guest_holdover_margin_seconds{guest=\"press\"} 0\n"));
+  EXPECT_THAT(exposition(silent), HasSubstr("cotime_guest_coasting_seconds{guest=\"press\"} 10\n"));
+  EXPECT_FALSE(condition_of(*region, false, HostTime{30s}).may_be_synced());
+  EXPECT_FALSE(condition_of(*region, false).may_be_synced());
+}
+
+TEST_F(ConditionTest, AScrapeSaysHowLongAgoTroubleEnded) {
+  records::GuestReport report = synced_report();
+  report.time = HostTime{20s};
+  report.dropouts = 3;
+  report.history.numbered(1) = {records::Cause::kAgentDown, HostTime{1s}, 1s};
+  report.history.numbered(2) = {records::Cause::kAgentDown, HostTime{5s}, 3s};
+  report.history.numbered(3) = {records::Cause::kDaemonSilent, HostTime{9s}, kUnbounded};
+  report.wrong = {1, HostTime{4s}, HostTime{5s}};
+  region->report.write(report);
+  const std::string text = exposition(condition_of(*region, true, HostTime{20s}));
+  EXPECT_THAT(text, HasSubstr("since_dropout_seconds{guest=\"press\",cause=\"agent_down\"} 12\n"));
+  EXPECT_THAT(text, HasSubstr("since_dropout_seconds{guest=\"press\",cause=\"daemon_silent\"} 0\n"));
+  EXPECT_THAT(text, HasSubstr("since_wrong_stretch_seconds{guest=\"press\"} 15\n"));
 }
 
 TEST_F(ConditionTest, AMarkerOrAlarmThatTheAgentHasNotSeenOutranksItsReport) {

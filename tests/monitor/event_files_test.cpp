@@ -46,6 +46,16 @@ TEST(EventFiles, ALineThatWasCutShortCostsOnlyItself) {
   EXPECT_EQ(events[1].at("n"), 2);
 }
 
+TEST(EventFiles, ABatchThatWasWrittenAgainIsReadOnce) {
+  const ScratchFolder state;
+  append_events(state.path(), {event(0), event(1)}, kMostBytes);
+  append_events(state.path(), {event(0), event(1), event(2)}, kMostBytes);
+
+  const auto events = read_events(state.path());
+  ASSERT_EQ(events.size(), 3);
+  for (int number = 0; number < 3; ++number) EXPECT_EQ(events[number].at("n"), number);
+}
+
 TEST(EventFiles, TheEndOfALogOfIncidentsIsTheSameAsIfAllWereRead) {
   const ScratchFolder log;
   std::vector<std::string> lines;

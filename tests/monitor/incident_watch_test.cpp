@@ -98,10 +98,29 @@ TEST_F(IncidentWatchTest, ARebootWithinTheMarginIsADropoutToo) {
 }
 
 TEST_F(IncidentWatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {
-  EXPECT_THAT(log(watch.region_gone({kUtcOffset + 2s})), ElementsAre("guest_stopped 2+"));
+  EXPECT_THAT(log(watch.region_gone({}, {kUtcOffset + 2s})), ElementsAre("guest_stopped 2+"));
   watch = IncidentWatch(standing(lines));
   recover(Cause::kMarker, 1s, 100s);
   EXPECT_THAT(look(102s), ElementsAre("marker 1+100"));
+}
+
+TEST_F(IncidentWatchTest, AFaultJustBeforeAStopIsNoPartOfThePlan) {
+  recover(Cause::kUnmarkedPause, 2s, 1s);
+  report.wrong = {1, HostTime{1s}, HostTime{2s}};
+  EXPECT_THAT(log(watch.region_gone({.report = report}, {kUtcOffset + 4s, HostTime{4s}})),
+              ElementsAre("unmarked_pause 2+1", "found_wrong 1+1", "guest_stopped 4+"));
+}
+
+TEST_F(IncidentWatchTest, ACauseThatAnOlderDaemonHadNoNameForIsNamedInItsPlace) {
+  lines.push_back({{report.first_agent_id, true, 1}, "unseen", kUtcOffset + 5s, 2s});
+  watch = IncidentWatch(lines);
+  recover(Cause::kLostPage, 5s, 2s);
+  EXPECT_THAT(look(10s), ElementsAre("lost_page 5+2"));
+}
+
+TEST_F(IncidentWatchTest, NothingBeginsAfterItIsSeen) {
+  recover(Cause::kContradiction, 1000h, -2s);
+  EXPECT_THAT(look(10s), ElementsAre("contradiction 10+0"));
 }
 
 TEST_F(IncidentWatchTest, AGuestThatGoesBackToASnapshotErasesNoHistory) {

@@ -43,7 +43,6 @@ def assert_is_one(folder, series, query, time):
     run(programs / "promtool", "test", "rules", folder / "test.yml", env=environment)
 
 
-@known_bug("time-outside-synced-follows-the-counter")
 def test_a_jump_of_the_counter_is_not_time_outside_synced(plant, address):
     plant.boot("lathe")
     counter = CounterFile(plant.folder / "counter", plant.clock("lathe"))
@@ -56,18 +55,15 @@ def test_a_jump_of_the_counter_is_not_time_outside_synced(plant, address):
     counter.jump(3600 * 10**9)
     agent.send_signal(signal.SIGCONT)
     after = scrape_after_dropout(address, before)
-    with the_bug():
-        assert press(after, "outside_synced_seconds_total") < 600
+    assert press(after, "outside_synced_seconds_total") < 600
 
 
-@known_bug("widest-bound-misses-a-lost-page")
 def test_the_widest_bound_covers_the_unbounded_reading_at_a_lost_page(plant, address):
     plant.boot("press")
     before = scrape_synced(address)
     plant.clock("press").unlink()
     after = scrape_after_dropout(address, before)
-    with the_bug():
-        assert press(after, "widest_recent_error_bound_seconds") == float("inf")
+    assert press(after, "widest_recent_error_bound_seconds") == float("inf")
 
 
 @known_bug("kill-in-a-report-resets-the-counts")
@@ -88,22 +84,6 @@ def test_the_counts_outlast_an_agent_that_dies_while_it_writes_its_report(plant,
         assert press(after, "dropouts_total") >= press(before, "dropouts_total")
 
 
-@known_bug("no-alert-after-a-long-outage")
-@pytest.mark.parametrize(("count", "alert"), [
-    ("wrong_stretches_total{", "CotimeGuestFoundWrong"),
-    ('dropouts_by_cause_total{cause="daemon_silent",', "CotimeGuestDroppedOut")])
-def test_what_is_counted_as_the_daemon_returns_raises_its_alert(tmp_path, count, alert):
-    def assert_fires_after(missed):
-        series = {count: f"0x11 stale _x{missed} 1x11", "boot_id{": f"7x11 stale _x{missed} 7x11"}
-        query = f'count(ALERTS{{alertname="{alert}",alertstate="firing"}})'
-        assert_is_one(tmp_path, series, query, f"{(missed + 19) * 10}s")
-
-    assert_fires_after(6)
-    with the_bug():
-        assert_fires_after(36)
-
-
-@known_bug("dashboard-hides-an-unplanned-dropout")
 def test_the_dashboard_lists_a_marked_dropout_that_outlasts_its_marker(tmp_path):
     [panel] = [panel for panel in dashboard_panels() if "unplanned" in panel["title"]]
     query = f'count({panel["targets"][0]["expr"].replace("$__range", "5m")})'
@@ -114,5 +94,4 @@ def test_the_dashboard_lists_a_marked_dropout_that_outlasts_its_marker(tmp_path)
         assert_is_one(tmp_path, series, query, "3m")
 
     assert_listed(marker="0x23")
-    with the_bug():
-        assert_listed(marker="0x11 1x11")
+    assert_listed(marker="0x11 1x11")

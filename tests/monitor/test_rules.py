@@ -3,8 +3,8 @@
 import re
 
 from prometheus import unpacked
-from rig import SOURCE, run
-from test_metrics import exposition, scrape_synced
+from rig import SOURCE, cotime, run, wait_for
+from test_metrics import exposition
 
 
 def promtool(*arguments, **options):
@@ -31,8 +31,8 @@ def test_the_metrics_are_well_formed_and_are_those_that_rules_dashboard_and_manu
     address = plant.free_address()
     plant.start_daemon(address)
     plant.boot("press")
-    scrape_synced(address)
-    text = exposition(address)
+    cotime("mark", "press", "--regions", plant.regions)
+    text = wait_for(lambda: "since_dropout" in (text := exposition(address)) and text, 20, "dropout")
     promtool("check", "metrics", input=text)
     served = set(re.findall(r"# TYPE (cotime_\w+)", text))
 

@@ -30,7 +30,7 @@ class FitnessTest : public testing::Test {
     report.paths.lane.exchanges = static_cast<std::uint64_t>(time / 1ms);
     report.paired_host = HostTime{time} + Nanos{std::uniform_int_distribution<int>(-190, 190)(random)};
     report.paired_counter = RawTime{time + Nanos{std::llround(gain_ns)} + (time > 21s ? shift : 0s)};
-    return monitor::describe({.state = monitor::State::kSynced, .report = report, .holdover_margin = 1500ms});
+    return monitor::describe({.state = monitor::State::kSynced, .report = report, .reported_margin = 1500ms});
   }
 
   json measure() {
