@@ -24,7 +24,7 @@ foreach(name IN ITEMS packages units libvirt definitions)
   cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages)
 endforeach()
 # These judge SYNCED in a VM.
-foreach(name IN ITEMS carriers moves real_time vcpus release_upgrade operator)
+foreach(name IN ITEMS carriers moves real_time vcpus release_upgrade operator operator_tool_bugs)
   cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages)
 endforeach()
 set_property(TEST packaging_release_upgrade APPEND PROPERTY FIXTURES_REQUIRED old_packages)

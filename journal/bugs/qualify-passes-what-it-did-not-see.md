@@ -1,0 +1,25 @@
+# `qualify` passes a guest that it hardly saw
+
+Found by the tester of the operator's tools, on the programs with the pausing process.
+
+## How it showed
+
+Each watch of a process guest took 10 s.
+
+| during the watch | verdict |
+|---|---|
+| The guest was in unbounded HOLDOVER for the first 8 s, with the daemon down | PASS, and "SYNCED throughout", in the guest and on the host |
+| The agent was dead for the last 8 s | PASS, with no warning |
+| The daemon was dead for the last 8 s | PASS, with no warning |
+
+The manual promises a failure for a round that is 0.4 s late or unserved, or a warning if the guest is SYNCED in the end. By the code, the first row would also earn a KVM host its pass, on 2 s of evidence where a run with `--seconds 19` earns none. That was not run.
+
+## Cause
+
+`GuestWatch::add` (src/qualify/guest_watch.cpp) counts a look that is not SYNCED only after one that was. It also takes the pairing from before the watch into its line. `judge_fitness` takes the doctor's link `scheduling`, which is "unknown" without an agent or a daemon, and drops the doctor's broken links if the clock has stayed SYNCED.
+
+## Open
+
+The suggested fix, which is untried: begin the watch at the first SYNCED look, and fail if that takes over 3 s. Fail if the agent or the daemon is not running at the end.
+
+The tests are marked `qualify-passes-what-it-did-not-see` in tests/qualify/test_verdict_bugs.py.

@@ -1,0 +1,52 @@
+"""Known bugs of the verdicts of `cotime qualify`."""
+
+import json
+import subprocess
+import time
+
+from known_bug import known_bug, the_bug
+from rig import PREFIX, cotime, run
+from test_qualify import health
+
+
+def watch(plant, seconds):
+    return plant.start(PREFIX / "bin/cotime", "qualify", "--regions", plant.regions, "--guest", "press",
+                       "--seconds", seconds, "--json", stdout=subprocess.PIPE)
+
+
+@known_bug("qualify-passes-what-it-did-not-see", race=True)
+def test_a_guest_in_holdover_for_seconds_is_not_called_synced_throughout(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    plant.kill(plant.daemon)
+    cotime("mark", "press", "--regions", plant.regions)
+    plant.wait_until("press", "HOLDOVER")
+    tool = watch(plant, 8)
+    time.sleep(4)
+    plant.start_daemon()
+    report = json.loads(tool.communicate()[0])
+    with the_bug():
+        assert "SYNCED throughout" not in json.dumps(report["checks"])
+
+
+@known_bug("qualify-passes-what-it-did-not-see", race=True)
+def test_an_agent_that_dies_in_the_watch_gets_at_least_a_warning(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    time.sleep(4)  # For a margin that outlasts the watch.
+    tool = watch(plant, 3)
+    time.sleep(1)
+    plant.kill(plant.agents["press"])
+    verdicts = health(json.loads(tool.communicate()[0]))
+    with the_bug():
+        assert {verdict for link, verdict in verdicts.items() if link != "cpus"} & {"warning", "BROKEN"}
+
+
+@known_bug("qualify-sees-one-cpu-without-sysfs")
+def test_cpus_that_cannot_be_listed_are_not_taken_for_one():
+    result = run("unshare", "--user", "--map-root-user", "--mount", "sh", "-c",
+                 'mount -t tmpfs tmpfs /sys/bus && exec "$@"', "sh",
+                 PREFIX / "bin/cotime", "qualify", "--json", "--reference", "sundial", expect=1)
+    report = json.loads(result.stdout)
+    with the_bug():
+        assert health(report)["cpus"] != "ok" or report["measured"]["cpus"]["compared"] > 0
