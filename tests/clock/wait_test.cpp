@@ -11,6 +11,7 @@
 #include "clock/confinement.h"
 #include "clock/rig.h"
 #include "clock/sleeper.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -227,6 +228,24 @@ TEST(WakeUps, AWaitThatWakeUpsNoLongerAllowIsTriedAgainAfter50Ms) {
   EXPECT_TRUE(sleeps(125us, 51ms));
   wake_ups.learn(30us, RawTime{52ms});
   EXPECT_TRUE(sleeps(125us, 53ms));
+}
+
+// By default the kernel stops real-time threads that leave less than 50 ms of a second.
+TEST(WakeUps, ALoopWith50UsToSpareSleepsEnoughForTheThrottle) {
+  const auto asleep_in_a_second = [](Nanos spare) {
+    constexpr Nanos kLateness = 25us;
+    WakeUps wake_ups;
+    Nanos asleep{};
+    for (Nanos now{}; now < 1s; now += 125us) {
+      const Nanos sleep = spare - wake_ups.lead(spare, Punctuality::kExact, RawTime{now});
+      if (sleep < kShortestSleep) continue;
+      asleep += sleep + kLateness;
+      wake_ups.learn(kLateness, RawTime{now});
+    }
+    return asleep;
+  };
+  ASSERT_GE(asleep_in_a_second(100us), 50ms);
+  known_bug("loop-with-45us-spare-hardly-sleeps", asleep_in_a_second(50us) >= 50ms);
 }
 
 TEST(WakeUps, OneLateWakeUpDecidesNothing) {

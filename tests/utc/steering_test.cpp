@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/judge/translation_log.h"
+#include "support/known_bug.h"
 #include "utc/rig.h"
 
 namespace cotime::utc {
@@ -77,6 +78,15 @@ TEST(Declared, AStepWhileTheDaemonIsSilentMisleadsForNoLongerThanAnyOther) {
   rig.now = 20'200ms;
   EXPECT_LE(rig.miss(rig.now), rig.translate(rig.now).error_ns);
   EXPECT_EQ(rig.back(deadline).error_ns, COTIME_UNBOUNDED);
+}
+
+TEST(Declared, ASmallStepInALongOutageLeavesNoWrongBound) {
+  Rig rig(kDeclared + event("at = 20.1\nstep_ns = 10000"));
+  rig.run_until(20s);
+  rig.now = 30s;
+  rig.restart_daemon();
+  rig.run_until(31s);
+  known_bug("small-step-in-an-outage-stays-wrong", rig.miss(20'300ms) <= rig.translate(20'300ms).error_ns);
 }
 
 TEST(Step, VoidsTheStampsFromItsGapAndNoOthers) {
@@ -181,6 +191,21 @@ TEST(Reference, AStretchThatCameTwiceHasNoBound) {
     EXPECT_EQ(rig.translate(4s).status, COTIME_SYNCED);
     EXPECT_NEAR(rig.translate(6s).time_ns - rig.truth.utc(6800ms).count(), 0, 100);
     EXPECT_EQ(rig.translate(6s).status, COTIME_SYNCED);
+  }
+}
+
+TEST(Reference, SetBackLeavesNoWrongBoundAfterAnOutageOrInANewRegion) {
+  for (const bool outage : {true, false}) {
+    Rig rig(kDeclared);
+    rig.run_until(outage ? 4700ms : 5s);
+    rig.now = 5s;
+    rig.set_back = 800ms;
+    if (outage) rig.restart_daemon();
+    rig.run_until(7s);
+    if (!outage) rig.page = std::make_unique<transport::TranslationPage>();
+    rig.run_until(8s);
+    ASSERT_EQ(rig.translate(7s).status, COTIME_SYNCED);
+    known_bug("reference-set-back-is-forgotten", rig.miss(4900ms) <= rig.translate(4900ms).error_ns);
   }
 }
 

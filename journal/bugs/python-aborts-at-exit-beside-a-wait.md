@@ -1,0 +1,15 @@
+# A Python program can crash at its exit if a daemon thread is in a wait
+
+**Found by** the tester of the library, reading the fix of [a late ON_TIME](python-on-time-after-a-collection.md), which brought it in. Release 0.4.0 does not have it.
+
+**How it shows.** A daemon thread loops on `Cycle.wait`, `Cycle.back_up` or `Clock.wait_until`, and the main thread ends.
+With `python3 -X dev` and a period of 1 ms, 120 runs of 120 aborted with "Python memory allocator called without holding the GIL". A thread that only reads and sleeps never did.
+With no flag and a period of 10 ms it is rare: Python 3.12 died of `SIGSEGV` in 1 run of 200, and 3.11 printed "Fatal Python error" in at least 2 of 300.
+
+**Cause.** When the interpreter is finalizing, `PyEval_RestoreThread` ends any other thread with `pthread_exit`, which unwinds the C++ frames.
+The wait now has a `Verdict` on its stack. Its destructor frees two tuples without the interpreter's lock, beside the main thread or after the interpreter has gone.
+
+**Open.** Nothing that owns a Python object may be destroyed by that unwinding. Let `unlocked` catch it and park the thread for good, as Python 3.14 itself does.
+The buffers that the `*_into` methods borrow for 100,000 samples or more are released in the same way.
+
+**Test.** `test_a_program_may_end_while_a_daemon_thread_waits`, in tests/python/test_exit.py.
