@@ -1,4 +1,4 @@
-// A marker that comes after alarms, before the daemon has published its time again.
+// A marker that comes after alarms or an undated marker, before the daemon has published its time again.
 #include <gtest/gtest.h>
 
 #include "clock/rig.h"
@@ -40,6 +40,20 @@ Nanos lead_at_a_marker_after_holding_for(Nanos span) {
   return host_time(now(clock).time_ns) - rig.truth();
 }
 
+Nanos lead_at_a_marker_after_an_undated_one_in(Nanos outage) {
+  Rig rig;
+  rig.set();
+  const Handle clock = rig.open();
+  rig.advance(outage);
+  const RawTime from = rig.writer->next_switch();
+  rig.writer->publish(restarted(rig.writer->current(), from, time_at(rig.writer->current(), from)));
+  rig.mark_by_vmclock();
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+  rig.run_free();
+  rig.mark();
+  return host_time(now(clock).time_ns) - rig.truth();
+}
+
 // A lead is paid back at half speed, and SYNCED must return within 3 s.
 TEST(Alarms, DoNotAddUpToALeadAtTheNextMarker) {
   EXPECT_LT(lead_at_a_marker_after(0), 1ms);
@@ -49,6 +63,11 @@ TEST(Alarms, DoNotAddUpToALeadAtTheNextMarker) {
 TEST(Alarms, OneThatWasHeldLeavesNoLeadAtTheNextMarker) {
   EXPECT_LT(lead_at_a_marker_after_holding_for(0s), 1ms);
   known_bug("held-alarm-counts-twice", lead_at_a_marker_after_holding_for(3s) < 200ms);
+}
+
+TEST(Alarms, AnUndatedMarkerInAnOutageLeavesNoLeadAtTheNext) {
+  EXPECT_LT(lead_at_a_marker_after_an_undated_one_in(0s), 1ms);
+  known_bug("outage-counts-twice", lead_at_a_marker_after_an_undated_one_in(5s) < 200ms);
 }
 
 }  // namespace
