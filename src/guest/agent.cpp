@@ -12,6 +12,7 @@
 #include "guest/counter_watch.h"
 #include "guest/devices.h"
 #include "guest/event_log.h"
+#include "guest/failure_note.h"
 #include "guest/link.h"
 #include "guest/rescuer.h"
 #include "guest/service.h"
@@ -40,8 +41,8 @@ constexpr int kRoundsPerTick = 128;
 
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
-  for (const auto start :
-       {start_calibration_keeper, start_status_service, start_event_log, start_capture, start_chrony_feed}) {
+  for (const auto start : {start_calibration_keeper, start_status_service, start_event_log, start_capture,
+                           start_chrony_feed, start_failure_note}) {
     services.push_back(start(context));
   }
   return services;

@@ -1,6 +1,7 @@
 #include "guest/evidence_keeper.h"
 
 #include <array>
+#include <string_view>
 
 #include "transport/checksummed.h"
 #include "transport/identity.h"
@@ -8,40 +9,66 @@
 namespace cotime::guest {
 namespace {
 
+template <class Value>
 struct Copy {
   std::uint64_t layout = 0;
   std::uint64_t serial = 0;
-  sync::Evidence evidence;
+  Value value;
 };
 
 // Written in turn, so that an agent which is killed while it writes leaves the one before.
-using Copies = std::array<transport::Checksummed<Copy>, 2>;
+template <class Value>
+using Copies = std::array<transport::Checksummed<Copy<Value>>, 2>;
 
-// Named after the first release that laid the evidence out in this way. An agent that finds another layout
-// must gather its evidence again, so a change costs an upgrade its long margin.
-std::uint64_t this_layout() { return transport::identity_of("0.3.0"); }
+struct Kept {
+  Copies<sync::Evidence> evidence;
+  Copies<sync::Memory> memory;
+};
 
-Copies& copies_in(EvidenceKeeper::Area area) {
-  static_assert(sizeof(Copies) <= EvidenceKeeper::Area::extent);
-  return *reinterpret_cast<Copies*>(area.data());
+// Each is named after the first release that had it. An agent that finds another layout of the evidence must
+// gather that again, so a change costs every guest a dropout at the upgrade.
+constexpr std::string_view kEvidenceLayout = "0.3.0";
+constexpr std::string_view kMemoryLayout = "0.5.0";
+
+Kept& kept_in(EvidenceKeeper::Area area) {
+  static_assert(sizeof(Kept) <= EvidenceKeeper::Area::extent);
+  return *reinterpret_cast<Kept*>(area.data());
+}
+
+template <class Value>
+std::optional<Value> newest_of(const Copies<Value>& copies, std::string_view layout, std::uint64_t& serial) {
+  std::optional<Value> newest;
+  for (const auto& place : copies) {
+    const std::optional<Copy<Value>> copy = place.read();
+    if (!copy || copy->layout != transport::identity_of(layout) || copy->serial < serial) continue;
+    serial = copy->serial;
+    newest = copy->value;
+  }
+  return newest;
+}
+
+template <class Value>
+void add_to(Copies<Value>& copies, std::string_view layout, std::uint64_t& serial, const Value& value) {
+  ++serial;
+  copies[serial % 2].write({transport::identity_of(layout), serial, value});
 }
 
 }  // namespace
 
 std::optional<sync::Evidence> EvidenceKeeper::recall(Area area) {
-  std::optional<sync::Evidence> newest;
-  for (const auto& place : copies_in(area)) {
-    const std::optional<Copy> copy = place.read();
-    if (!copy || copy->layout != this_layout() || copy->serial < serial_) continue;
-    serial_ = copy->serial;
-    newest = copy->evidence;
-  }
-  return newest;
+  return newest_of(kept_in(area).evidence, kEvidenceLayout, evidence_serial_);
+}
+
+std::optional<sync::Memory> EvidenceKeeper::recall_memory(Area area) {
+  return newest_of(kept_in(area).memory, kMemoryLayout, memory_serial_);
 }
 
 void EvidenceKeeper::keep(Area area, const sync::Evidence& evidence) {
-  ++serial_;
-  copies_in(area)[serial_ % 2].write({this_layout(), serial_, evidence});
+  add_to(kept_in(area).evidence, kEvidenceLayout, evidence_serial_, evidence);
+}
+
+void EvidenceKeeper::keep(Area area, const sync::Memory& memory) {
+  add_to(kept_in(area).memory, kMemoryLayout, memory_serial_, memory);
 }
 
 }  // namespace cotime::guest

@@ -1,4 +1,4 @@
-// Leaves the synchronizer's evidence in the clock page, for the agent that comes after this one.
+// Leaves the synchronizer's evidence and memory in the clock page, for the agent that comes after this one.
 #pragma once
 
 #include <cstddef>
@@ -7,6 +7,7 @@
 #include <span>
 
 #include "sync/evidence.h"
+#include "sync/memory.h"
 
 namespace cotime::guest {
 
@@ -16,12 +17,15 @@ class EvidenceKeeper {
 
   // The newest whole copy in `area`, if it has the present layout.
   [[nodiscard]] std::optional<sync::Evidence> recall(Area area);
+  [[nodiscard]] std::optional<sync::Memory> recall_memory(Area area);
 
   // Call before publishing the model that rests on it, so that it is never older than the page.
   void keep(Area area, const sync::Evidence& evidence);
+  void keep(Area area, const sync::Memory& memory);
 
  private:
-  std::uint64_t serial_ = 0;
+  std::uint64_t evidence_serial_ = 0;
+  std::uint64_t memory_serial_ = 0;
 };
 
 }  // namespace cotime::guest

@@ -17,6 +17,7 @@
 #include "records/guest_report.h"
 #include "records/host_info.h"
 #include "rounds/burst.h"
+#include "sync/assumptions.h"
 
 namespace cotime::control {
 struct Commands;
@@ -39,6 +40,7 @@ struct RoundRecord {
   records::GuestReport report;
   records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
   clock::Disruption disruption = clock::Disruption::kNone;
+  sync::FailureRecord failures;
   std::uint64_t exchanges_before = 0;  // In all the earlier rounds of this agent.
   std::size_t exchange_count = 0;      // Completed ones.
   std::array<ExchangeRecord, kMaxExchanges> exchanges;

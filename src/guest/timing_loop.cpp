@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "guest/failure_note.h"
 #include "guest/rescuer.h"
 #include "platform/scheduling.h"
 
@@ -40,8 +41,11 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       rounds_(backlog_for(options.sync.period)) {
   statistics_.report().period = options.sync.period;
   report_.write(statistics_.report());
-  const std::optional<sync::Evidence> kept = keeper_.recall(EvidenceKeeper::Area(writer.agent_area()));
-  machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr);
+  const EvidenceKeeper::Area area(writer.agent_area());
+  const std::optional<sync::Evidence> kept = keeper_.recall(area);
+  std::optional<sync::Memory> memory = keeper_.recall_memory(area);
+  if (!memory && !kept && writer.had_earlier_page()) memory = {.failures = noted_failures(options.state)};
+  machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
 }
 
 void TimingLoop::run(const std::stop_token& stop) {
@@ -83,7 +87,7 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   if (offer_is_new_) machine_.synchronizer().adopt(offered_.value().calibration);
   // Before the look, so that the synchronizer never sees a value from beyond a marker that it has not heard
   // of.
-  const RawTime now = writer_.counter().now();
+  const RawTime now = writer_.next_switch();
   const bool found = disrupted();
   const clock::ClockModel& current = writer_.current();
   const RawTime from = found ? writer_.next_switch() : std::max(now, current.slew.anchor);
@@ -92,7 +96,9 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
 
 rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   const clock::ClockModel before = writer_.current();
-  keeper_.keep(EvidenceKeeper::Area(writer_.agent_area()), machine_.synchronizer().evidence());
+  const EvidenceKeeper::Area area(writer_.agent_area());
+  keeper_.keep(area, machine_.synchronizer().memory());
+  keeper_.keep(area, machine_.synchronizer().evidence());
   writer_.publish(*publish.model);
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);
@@ -141,8 +147,10 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   if (plugged_in) write_report(report);
   report_.write(report);
   round_.report = report;
+  const sync::FailureRecord& failures = machine_.synchronizer().memory().failures;
+  const bool failed = std::exchange(round_.failures, failures) != failures;
   rounds_.push(round_);  // If the services have fallen behind, they miss a round.
-  if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone) doorbell_.ring();
+  if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone || failed) doorbell_.ring();
 }
 
 void TimingLoop::write_report(const records::GuestReport& report) {

@@ -47,6 +47,10 @@ void announce(const PortTable& port_table, records::HostInfo info) {
     info.phase = rounds::phase_of(member.port);
     transport::restore_header<transport::GuestRegion>(member.region().header);
     member.region().reserved.store(0, std::memory_order_relaxed);
+    // Its bound was proved under the old limit, and it may have no agent to withdraw that.
+    if (const auto before = member.region().host.read();
+        before && before->steering_limit_ppm < info.steering_limit_ppm)
+      member.region().host_status.raise_alarm();
     member.region().host.write(info);
   }
 }

@@ -110,6 +110,8 @@ MappedPair PageOwner::take() {
   // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
   if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
   pair->page.header.epoch_offset = header_.epoch_offset;
+  if (had_time && earlier && header.counter_file == header_.counter_file)
+    pair->page.agent_area = earlier->page.agent_area;
   took_over_ = earlier != nullptr;
   commit(*pair);
   if (!had_time) install();

@@ -103,6 +103,7 @@ void Writer::hand_over(bool to_another_region) {
   for (std::size_t i = 0; i < Page::kEntries; ++i) next->page.entries[i].store(pair_->page.load(i));
   next->page.store(head_.generation() + 1, first);
   next->page.head_word = Head::of(head_.generation() + 1, true).word;
+  next->page.agent_area = pair_->page.agent_area;
   next->page.is_set = terms.is_set() ? 1 : 0;
   next->copy.store(first);
   owner_.commit(*next);

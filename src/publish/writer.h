@@ -43,8 +43,14 @@ class Writer {
   // The last stretch whose stamps were made unbounded, once.
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
 
-  // Memory for the agent's own use, which outlasts it as the page does. It is zeros in a new page.
+  // Memory for the agent's own use, which outlasts it as the page does. A new page starts with what is left
+  // of it.
   [[nodiscard]] std::span<std::byte> agent_area() const { return agent_area_; }
+
+  // Whether this boot has had another page. Ask before the threads start.
+  [[nodiscard]] bool had_earlier_page() const {
+    return pair_->page.header.epoch_offset != 0 || entry_.terms.is_set();
+  }
 
   [[nodiscard]] std::uint32_t disruptions() const { return disruptions_; }
 

@@ -4,6 +4,8 @@
 #include <cmath>
 #include <utility>
 
+#include "sync/lock_detector.h"
+
 namespace cotime::sync {
 namespace {
 
@@ -53,8 +55,12 @@ StateEstimate Acquisition::first_aim(const Proved& proved, const StateEstimate& 
 
 std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequency, const Round& round) {
   const double nearest = proved.offset.clamp(round.clock);
-  const bool far_off = std::abs(round.clock - nearest) > real(kSyncedLimit);
-  if (far_off) {
+  const double known = proved.frequency.clamp(round.known.value);
+  const double ahead = round.known.mature ? 0 : real(kPreemption);
+  const Interval clear{proved.offset.low + (proved.frequency.low - known) * ahead,
+                       proved.offset.high + (proved.frequency.high - known) * ahead};
+  const bool far_off = std::abs(round.clock - clear.clamp(round.clock)) > real(kSyncedLimit);
+  if (std::abs(round.clock - nearest) > real(kSyncedLimit)) {
     // After a narrow interval, only a young frequency or a long slew can be the cause. The rounds were good.
     if (was_wide_) since_.reset();
     done_ = false;
@@ -72,9 +78,10 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
   // A frequency from a few exchanges may be anywhere in its interval, and soon carries the estimate far off.
   const bool young = proved.frequency.width() > kMatureFrequencyWidth;
   if (done_ && !(young && proved.offset.width() > kVagueNs)) return std::nullopt;
-  // At the edge's own frequency, the clock stays short of the truth even if the agent now dies.
-  if (side_ == Side::kBehind) return {{proved.at, proved.offset.low, proved.frequency.low}};
-  if (side_ == Side::kAhead) return {{proved.at, proved.offset.high, proved.frequency.high}};
+  if (side_ == Side::kBehind)
+    return {{proved.at, std::clamp(round.clock, clear.low, proved.offset.low), known}};
+  if (side_ == Side::kAhead)
+    return {{proved.at, std::clamp(round.clock, proved.offset.high, clear.high), known}};
   return {{proved.at, nearest, young ? proved.frequency.clamp(round.frequency) : frequency}};
 }
 

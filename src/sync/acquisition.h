@@ -3,6 +3,9 @@
 // A young estimate may lie on either side of the truth. The interval's near edge cannot. So until the
 // estimate rests on enough rounds, a clock that was far off keeps to that edge, and any other moves only as
 // the proof forces it to.
+//
+// An edge moves at a frequency that may be 1% off, and any model may be the last for hours. So a clock keeps
+// to its known frequency. If that is a guess, it stays short of the edge by what that could cost in a round.
 #pragma once
 
 #include <cstdint>
@@ -15,11 +18,18 @@ namespace cotime::sync {
 // While the proved frequency is wider, the estimated one is a guess.
 constexpr double kMatureFrequencyWidth = 10 * kPpm;
 
+// The best guess at the frequency that does not follow the noise of a young estimate.
+struct KnownFrequency {
+  double value = 0;
+  bool mature = false;
+};
+
 class Acquisition {
  public:
   struct Round {
     double clock = 0;      // The clock's own offset.
     double frequency = 0;  // And its own frequency.
+    KnownFrequency known;
     bool sampled = false;
     bool fit = false;  // The lock detector would allow SYNCED.
   };

@@ -18,32 +18,50 @@ double widened(double value, double usual) {
   return std::min(value > 0 ? value * kWidening : usual, kUnmeasuredPpm);
 }
 
+Envelope wider_of(const Envelope& one, const Envelope& other) {
+  return {std::max(one.max_ppm, other.max_ppm), std::max(one.step_ppm, other.step_ppm),
+          std::max(one.ramp_ppm_per_s, other.ramp_ppm_per_s)};
+}
+
+Envelope in_force_for(const Envelope& declared) { return wider_of(declared, {kUnmeasuredPpm, 0, 0}); }
+
 }  // namespace
 
 Assumptions::Assumptions(const Settings& settings)
-    : declared_(settings.envelope), floors_(settings.floors), envelope_(declared_) {
-  envelope_.max_ppm = std::max(declared_.max_ppm, kUnmeasuredPpm);
-}
+    : declared_(settings.envelope), floors_(settings.floors), envelope_(in_force_for(declared_)) {}
 
 bool Assumptions::began_as(const Assumptions& other) const {
   return declared_ == other.declared_ && floors_.ring == other.floors_.ring &&
          floors_.lane == other.floors_.lane;
 }
 
-void Assumptions::inherit_failures(const Assumptions& earlier) {
-  line_refuted_ = earlier.line_refuted_;
-  const auto inherit = [&](double Envelope::* limit, double at_first) {
-    if (earlier.envelope_.*limit > at_first)
-      envelope_.*limit = std::max(envelope_.*limit, earlier.envelope_.*limit);
-  };
-  inherit(&Envelope::max_ppm, std::max(earlier.declared_.max_ppm, kUnmeasuredPpm));
-  inherit(&Envelope::step_ppm, earlier.declared_.step_ppm);
-  inherit(&Envelope::ramp_ppm_per_s, earlier.declared_.ramp_ppm_per_s);
+void Assumptions::inherit_failures(FailureRecord& record) {
   // Nothing shows which of the floors was too high, so lowering any gives them all another trial.
-  floors_failed_ = earlier.floors_failed_ && std::ranges::all_of(kPaths, [&](Path path) {
-                     return floors_[path].to_host >= earlier.floors_[path].to_host &&
-                            floors_[path].to_guest >= earlier.floors_[path].to_guest;
-                   });
+  const bool lowered = std::ranges::any_of(kPaths, [&](Path path) {
+    return floors_[path].to_host < record.floors[path].to_host ||
+           floors_[path].to_guest < record.floors[path].to_guest;
+  });
+  if (lowered) record.all = record.without_floors;
+  floors_failed_ = record.floors_failed = record.floors_failed && !lowered;
+  record.floors = floors_;
+  line_refuted_ = record.all.line_refuted;
+  envelope_ = wider_of(envelope_, record.all.widened);
+}
+
+void Assumptions::note_failures(FailureRecord& record, bool under_floors) const {
+  const Envelope at_first = in_force_for(declared_);
+  for (const auto limit : {&Envelope::max_ppm, &Envelope::step_ppm, &Envelope::ramp_ppm_per_s}) {
+    if (envelope_.*limit > at_first.*limit)
+      record.all.widened.*limit = std::max(record.all.widened.*limit, envelope_.*limit);
+  }
+  record.all.line_refuted |= line_refuted_;
+  if (!under_floors) record.without_floors = record.all;
+  record.floors = floors_;
+  record.floors_failed = floors_failed_;
+}
+
+bool Assumptions::has_floors() const {
+  return std::ranges::any_of(kPaths, [&](Path path) { return floors(path) != Floors{}; });
 }
 
 void Assumptions::frequency_is_within(const Interval& frequency) {
@@ -54,7 +72,7 @@ void Assumptions::frequency_is_within(const Interval& frequency) {
 }
 
 bool Assumptions::drop_floors() {
-  if (floors(Path::kRing) == Floors{} && floors(Path::kLane) == Floors{}) return false;
+  if (!has_floors()) return false;
   floors_failed_ = true;
   return true;
 }

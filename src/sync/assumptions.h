@@ -7,6 +7,29 @@
 
 namespace cotime::sync {
 
+// The assumptions that have been seen to fail, whatever the settings are now.
+struct Failures {
+  Envelope widened{0, 0, 0};  // 0 for a limit that has held.
+  bool line_refuted = false;
+
+  friend bool operator==(const Failures&, const Failures&) = default;
+};
+
+// A floor that is too high looks like any other failure. So what failed while floors were in force gets
+// another trial when one of them is lowered.
+struct FailureRecord {
+  Failures all;
+  Failures without_floors;
+  PerPath<Floors> floors;  // As they were declared.
+  bool floors_failed = false;
+
+  friend bool operator==(const FailureRecord& one, const FailureRecord& other) {
+    return one.all == other.all && one.without_floors == other.without_floors &&
+           one.floors.ring == other.floors.ring && one.floors.lane == other.floors.lane &&
+           one.floors_failed == other.floors_failed;
+  }
+};
+
 class Assumptions {
  public:
   explicit Assumptions(const Settings& settings);
@@ -14,12 +37,14 @@ class Assumptions {
   // Whether these grew from the same settings.
   [[nodiscard]] bool began_as(const Assumptions& other) const;
 
-  // What has failed under other settings stays failed, unless these have been loosened enough.
-  void inherit_failures(const Assumptions& earlier);
+  // What has failed under other settings stays failed.
+  void inherit_failures(FailureRecord& record);
+  void note_failures(FailureRecord& record, bool under_floors) const;
 
   // The limit on the frequency is not relied on, since two rounds measure it. This has a far wider one.
   [[nodiscard]] const Envelope& envelope() const { return envelope_; }
   [[nodiscard]] Floors floors(Path path) const { return floors_failed_ ? Floors{} : floors_[path]; }
+  [[nodiscard]] bool has_floors() const;
   [[nodiscard]] bool line_refuted() const { return line_refuted_; }
 
   void frequency_is_within(const Interval& frequency);

@@ -2,9 +2,11 @@
 //
 // An epoch's id is its timescale's. If the clock must be set again within one timescale, the id's top bits
 // count up, so that no id is used twice and a restarted agent can still tell which timescale its page
-// follows.
+// follows. A guest that returns to a timescale counts on from where it left it.
 #pragma once
 
+#include <array>
+#include <cstddef>
 #include <cstdint>
 
 #include "clock/epoch.h"
@@ -31,8 +33,31 @@ struct Consent {
   bool in_advance = false;  // For any other timescale.
 };
 
-// `ahead` is how far the clock is ahead of the proved interval, in nanoseconds; negative if it is behind.
-[[nodiscard]] EpochChoice choose_epoch(std::uint64_t epoch, std::uint64_t timescale, double ahead,
+// The last id that the clock has had on each timescale.
+class EpochLedger {
+ public:
+  // The clock is in `epoch`, while the host serves `timescale`.
+  void note(std::uint64_t epoch, std::uint64_t timescale);
+
+  // An id on that timescale that the clock has not had.
+  [[nodiscard]] std::uint64_t unused_on(std::uint64_t timescale) const;
+
+ private:
+  struct Stay {
+    std::uint64_t timescale = 0;
+    std::uint64_t last_epoch = 0;
+  };
+
+  std::array<Stay, 64> stays_{};
+  std::size_t count_ = 0;     // Ever; the array holds the newest.
+  std::uint64_t served_ = 0;  // At the last note.
+  // For a timescale that is not listed. It is 0 for as long as the list is known to be whole.
+  std::uint64_t first_offset_ = 0;
+};
+
+// `unused` is an id on the host's timescale. `ahead` is how far the clock is ahead of the proved interval, in
+// nanoseconds; negative if it is behind.
+[[nodiscard]] EpochChoice choose_epoch(std::uint64_t epoch, std::uint64_t unused, double ahead,
                                        const Consent& consent);
 
 }  // namespace cotime::sync

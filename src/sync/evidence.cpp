@@ -22,27 +22,15 @@ Evidence::Evidence(const Settings& settings)
   restart();
 }
 
-void Evidence::resume(const clock::ClockModel& model, const Evidence* kept) {
-  if (kept != nullptr && kept->assumptions_.began_as(assumptions_)) {
-    const Evidence fresh = std::exchange(*this, *kept);
-    setting_ = fresh.setting_;
-    max_unchecked_ = fresh.max_unchecked_;
-    contradictions_ = 0;
-    // A writer that met a disruption has voided the model.
-    if (model.bound.initial == kUnbounded) restart();
-    return;
+void Evidence::resume(const Evidence* kept, FailureRecord& failures) {
+  if (kept == nullptr || !kept->assumptions_.began_as(assumptions_)) {
+    assumptions_.inherit_failures(failures);
+    return restart();
   }
-  if (kept != nullptr) {
-    assumptions_.inherit_failures(kept->assumptions_);
-    restart();
-  }
-  if (model.bound.initial != kUnbounded) {
-    const bool lapses = model.trusted_until != RawTime::max();
-    const Proved proved = proof_within(model.target, lapses ? model.unchecked : model.bound);
-    origin_ = offset_between(model.target.time, proved.at);
-    since_ = last_round_ = proved.at;
-    own_.inherit(proved.at, proved.offset, proved.frequency);
-  }
+  const Evidence fresh = std::exchange(*this, *kept);
+  setting_ = fresh.setting_;
+  max_unchecked_ = fresh.max_unchecked_;
+  contradictions_ = 0;
 }
 
 void Evidence::assume_steering(double limit_ppm) {
@@ -78,7 +66,8 @@ Evidence::Reception Evidence::add(const ptp::Sample& sample) {
   Bracket bracket = bracket_of(sample);
   const Interval alone = own_.alone(bracket);
   if (alone.empty()) {
-    if (assumptions_.drop_floors()) contradict();
+    // One exchange says nothing of the oscillator.
+    if (assumptions_.drop_floors()) give_up();
     return {ptp::Discard::kImpossible};
   }
   if (!empty() && alone.width() > kStalledNs) {
@@ -147,8 +136,12 @@ void Evidence::end_round(double asymmetry) {
 }
 
 void Evidence::contradict() {
-  ++contradictions_;
   if (shared()) assumptions_.refute_line();
+  give_up();
+}
+
+void Evidence::give_up() {
+  ++contradictions_;
   restart();
 }
 

@@ -31,9 +31,9 @@ class Evidence {
 
   explicit Evidence(const Settings& settings = {});
 
-  // Takes over from an earlier agent: all of `kept` if it has these settings. Otherwise it takes what
-  // `model` proves, and which assumptions have failed.
-  void resume(const clock::ClockModel& model, const Evidence* kept);
+  // Takes over from an earlier agent: all of `kept` if it has these settings, and otherwise only which
+  // assumptions have failed.
+  void resume(const Evidence* kept, FailureRecord& failures);
 
   // These two hold for the evidence that is still to come.
   void assume_steering(double limit_ppm);
@@ -52,7 +52,8 @@ class Evidence {
   [[nodiscard]] bool empty() const { return !own_.has_evidence(); }
   [[nodiscard]] bool shared() const;
   [[nodiscard]] std::uint64_t contradictions() const { return contradictions_; }
-  [[nodiscard]] Floors floors(Path path) const { return assumptions_.floors(path); }
+  [[nodiscard]] const Assumptions& assumptions() const { return assumptions_; }
+  [[nodiscard]] double steering_limit_ppm() const { return steering_limit_ppm_; }
   void describe(records::SyncReport& report) const;
 
   // The rest require evidence.
@@ -82,6 +83,7 @@ class Evidence {
   [[nodiscard]] bool prove(const Bracket& bracket);
   void narrow_round(const Bracket& bracket);
   void contradict();
+  void give_up();
 
   Assumptions assumptions_;
   OscillatorSetting setting_;

@@ -15,17 +15,23 @@ constexpr double kEntryRoomNs = 60;
 
 constexpr Nanos kTrial = 1s;
 constexpr Nanos kLongestHoldDown = 1600ms;
+// On a full host, gaps would keep a short margin on trial for ever. This leaves time to keep the promised 3
+// s.
+constexpr Nanos kLongestWait = 2s;
 constexpr Nanos kForgivenAfter = 30s;
 
 }  // namespace
 
-bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth) {
+bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth, bool sampled) {
+  if (sampled && !seeking_since_) seeking_since_ = now;
   // On a quick path only a wide envelope keeps the margin that short, and no waiting would lengthen it.
-  const bool brittle = margin.length() < kPreemption && margin.room() < real(kSyncedLimit) / 2;
+  const bool quick = margin.room() >= real(kSyncedLimit) / 2;
+  const bool brittle = margin.length() < kPreemption && !quick;
   if (brittle || margin.room() < kEntryRoomNs || worth < kLeastShare * kLockMargin) {
     steady_since_.reset();
     return false;
   }
+  if (quick && seeking_since_ && now - *seeking_since_ >= kLongestWait) return true;
   if (!steady_since_) steady_since_ = now;
   const bool ample =
       worth >= kLockMargin && margin.length() >= std::min(kGapGrowth * longest_gap_, kRideThrough);
@@ -36,7 +42,13 @@ void LockDetector::lost(Nanos was_synced_for, Nanos last_margin) {
   if (was_synced_for > kForgivenAfter) hold_down_ = {};
   if (last_margin < kLockMargin) hold_down_ = std::clamp(2 * hold_down_, kLockMargin, kLongestHoldDown);
   steady_since_.reset();
+  seeking_since_.reset();
   longest_gap_ = {};
+}
+
+void LockDetector::outage() {
+  seeking_since_.reset();
+  hold_down_ = {};
 }
 
 }  // namespace cotime::sync

@@ -24,10 +24,13 @@ constexpr Nanos kRideThrough = std::chrono::milliseconds{400};
 class LockDetector {
  public:
   // Call in each round outside SYNCED, with the margin that the clock could have, and what that is worth.
-  [[nodiscard]] bool fit(RawTime now, const Margin& margin, Nanos worth);
+  [[nodiscard]] bool fit(RawTime now, const Margin& margin, Nanos worth, bool sampled);
 
   // The margin ran out between two rounds.
   void interrupt() { steady_since_.reset(); }
+
+  // No samples have come for a long while. That says nothing against the path.
+  void outage();
 
   // Samples came this long after the last. On a host that keeps a guest waiting, it needs a longer margin.
   void waited(Nanos gap) { longest_gap_ = std::max(longest_gap_, gap); }
@@ -36,7 +39,8 @@ class LockDetector {
   void lost(Nanos was_synced_for, Nanos last_margin);
 
  private:
-  std::optional<RawTime> steady_since_;  // The margin has not run low since.
+  std::optional<RawTime> steady_since_;   // The margin has not run low since.
+  std::optional<RawTime> seeking_since_;  // The first samples since SYNCED was lost, or an outage ended.
   Nanos hold_down_{};
   Nanos longest_gap_{};  // Since SYNCED was last lost.
 };

@@ -105,6 +105,7 @@ void Policy::heed_gap(Nanos gap, bool sampled) {
   // A young proof has hardly any margin, but a gap only lengthens the span that it rests on.
   if (!outlasted && (!last_sampled_ || gap > kRideThrough + period_)) {
     acquisition_.restart();
+    lock_.outage();
     useful_ = {};  // The path may have changed meanwhile.
   } else if (sampled && gap > period_ + kLate) {
     lock_.waited(gap);
@@ -124,21 +125,22 @@ ClockModel Policy::keep_lock(const ClockModel& current, const Round& round, cons
 ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, const Margin& margin,
                              double aim) {
   const RawTime now = round.proved.at;
-  const bool fit = lock_.fit(now, margin, useful_.discounted(margin));
+  const bool fit = lock_.fit(now, margin, useful_.discounted(margin), round.sampled());
   if (fit && acquisition_.done() && round.sampled() && round.may_sync) {
     if (const std::optional<ClockModel> synced = margin.synced_model(aim, current, false)) {
       synced_since_ = now;
       return *synced;
     }
   }
-  const StateEstimate target = acquisition_
-                                   .aim(round.proved, round.estimate.frequency,
-                                        {round.clock, frequency_of(current.target), round.sampled(), fit})
-                                   .value_or(StateEstimate{now, aim, round.estimate.frequency});
+  const StateEstimate target =
+      acquisition_
+          .aim(round.proved, round.estimate.frequency,
+               {round.clock, frequency_of(current.target), round.known, round.sampled(), fit})
+          .value_or(StateEstimate{now, aim, round.estimate.frequency});
   // A new model starts on a whole nanosecond. Round after round, that would drag a clock that is coasting.
   const bool coasts = !round.sampled() && current.ceiling == Status::kHoldover &&
                       current.bound.initial != kUnbounded && current.epoch == round.epoch &&
-                      shared_ == round.evidence.shared();
+                      current.target.anchor >= round.evidence.since() && shared_ == round.evidence.shared();
   if (coasts) return restarted(current, now, time_at(current, now));
   return joined_quickly(round.evidence.model_along(target, round.proved, round.epoch), current);
 }

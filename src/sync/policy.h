@@ -28,6 +28,7 @@ class Policy {
     const Evidence& evidence;
     Proved proved;  // When the next model starts.
     StateEstimate estimate;
+    KnownFrequency known;
     double clock = 0;  // The clock's own offset.
     std::uint64_t epoch = 0;
     std::optional<Delays> excess;  // If it brought samples: see UsefulRounds.

@@ -13,6 +13,12 @@ namespace {
 using clock::ClockModel;
 using clock::Status;
 
+// The page ages its tie by this much if a model's rate has been measured.
+constexpr double kMeasuredWidth = 1e-3;
+
+// Under a wide envelope the proved frequency stays wide, though the estimate has settled by now.
+constexpr Nanos kMatureAge = std::chrono::seconds{1};
+
 // Keeps every difference of stamps within 64 bits. It admits a reference until 2116, and a counter of 255
 // years.
 bool in_range(const ptp::Sample& sample) {
@@ -28,14 +34,26 @@ bool in_range(const ptp::Sample& sample) {
 }  // namespace
 
 Synchronizer::Synchronizer(const Settings& settings)
-    : settings_(settings), evidence_(settings), policy_(settings) {}
+    : settings_(settings),
+      evidence_(settings),
+      policy_(settings),
+      has_floors_(evidence_.assumptions().has_floors()) {}
 
-void Synchronizer::resume(const ClockModel& model, const Evidence* kept) {
-  if (model.ceiling == Status::kUnsynced) return;
-  // Evidence is kept before its model is published. If it began after this one, it has refuted it.
-  contradicted_ = kept != nullptr && model.bound.initial != kUnbounded &&
-                  (kept->empty() || kept->since() > model.target.anchor);
-  evidence_.resume(contradicted_ ? unbounded(model) : model, kept);
+void Synchronizer::resume(const ClockModel& model, const Evidence* kept, const Memory* memory) {
+  const bool bounded = model.ceiling != Status::kUnsynced && model.bound.initial != kUnbounded;
+  if (memory != nullptr) memory_ = *memory;
+  if (kept != nullptr) {
+    // Evidence is kept before its model is published. If it began after this one, it has refuted it.
+    contradicted_ = bounded && (kept->empty() || kept->since() > model.target.anchor);
+    // An agent before release 0.5.0 kept them only there.
+    kept->assumptions().note_failures(memory_.failures, memory != nullptr);
+  }
+  evidence_.resume(kept, memory_.failures);
+  has_floors_ = evidence_.assumptions().has_floors();
+  // A writer that met a disruption has voided the model.
+  if (contradicted_ || !bounded) evidence_.restart();
+  // Nothing shows that the page's bound holds under these settings.
+  withdrawn_ = evidence_.empty();
   if (evidence_.empty()) return;
   const Proved proved = proof_within(model.target, model.bound);
   timescale_.id = model.epoch;
@@ -55,15 +73,15 @@ void Synchronizer::adopt(const Calibration& calibration) {
 
 void Synchronizer::follow(const Timescale& timescale) {
   const bool other_id = !names_timescale(timescale_.id, timescale.id);
-  const bool other_limit = timescale.steering_limit_ppm != timescale_.steering_limit_ppm;
+  const bool other_limit = timescale.steering_limit_ppm != evidence_.steering_limit_ppm();
   if (other_id && timescale_.id != 0) {
     estimator_ = {};
     wants_calibration_ = true;
   }
   timescale_ = timescale;
-  if (other_limit || !following_) evidence_.assume_steering(timescale.steering_limit_ppm);
-  // A resumed proof has allowed for the limit that it first hears of.
-  if (other_id || (other_limit && following_)) {
+  if (!names_timescale(memory_.measured_on, timescale.id)) memory_.measured_on = 0;
+  if (other_limit) evidence_.assume_steering(timescale.steering_limit_ppm);
+  if (other_id || other_limit) {
     disrupt();
     withdrawn_ = true;
   }
@@ -84,6 +102,8 @@ void Synchronizer::heed_contradictions() {
   if (contradictions_ == evidence_.contradictions()) return;
   contradictions_ = evidence_.contradictions();
   contradicted_ = true;
+  const Assumptions& assumptions = evidence_.assumptions();
+  assumptions.note_failures(memory_.failures, std::exchange(has_floors_, assumptions.has_floors()));
   start_afresh();
 }
 
@@ -106,7 +126,14 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   evidence_.check_order(from);
   if (excess_) evidence_.end_round(static_cast<double>(estimator_.calibration().asymmetry_ns));
   heed_contradictions();
-  if (excess_) estimator_.end_round(evidence_.latest(), policy_.period(), evidence_.fit());
+  if (excess_) {
+    estimator_.end_round(evidence_.latest(), policy_.period(), evidence_.fit());
+    measure_frequency();
+  }
+  if (following_ && current.ceiling != Status::kUnsynced) memory_.epochs.note(current.epoch, timescale_.id);
+  // Consent is spent only once the page shows what it was used for.
+  if (epoch_by_consent_ == current.epoch) new_epoch_asked_ = false;
+  epoch_by_consent_.reset();
   for (const Path path : kPaths) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
   }
@@ -120,7 +147,8 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   next.withdraws = offered_withdrawal_ ? 1 : 0;
   excess_.reset();
   if (!assurances_.pauses_are_marked) next = unvouched(next);
-  next.checked_at = evidence_.empty() ? current.checked_at : evidence_.latest().at;
+  next.checked_at = memory_.measured_on != 0 ? current.checked_at : RawTime::min();
+  if (!evidence_.empty()) next.checked_at = evidence_.latest().at;
   if (std::exchange(contradicted_, false)) counted_ = current.contradictions + 1;
   next.contradictions = std::max(current.contradictions, counted_);
   const bool synced = next.ceiling == Status::kSynced;
@@ -149,7 +177,7 @@ records::SyncReport Synchronizer::diagnostics() const {
   for (const Path path : kPaths) {
     const std::optional<Delays>& delays = last_by_path_[path];
     if (!delays) continue;
-    const Floors floors = evidence_.floors(path);
+    const Floors floors = evidence_.assumptions().floors(path);
     result.delays[path] = {floors.to_host + Nanos{std::llround(delays->to_host - kStampRounding)},
                            floors.to_guest + Nanos{std::llround(delays->to_guest - kStampRounding)}};
   }
@@ -165,11 +193,27 @@ void Synchronizer::estimate_from(const ptp::Sample& sample, const Bracket& brack
   round_by_path_[sample.path] = least_of(round_by_path_[sample.path], delays);
 }
 
+// A young estimate may be anywhere in its interval, so it changes what is known only as far as it must.
+void Synchronizer::measure_frequency() {
+  const Proved& proved = evidence_.latest();
+  if (proved.frequency.width() > kMeasuredWidth) return;
+  const bool mature =
+      proved.frequency.width() <= kMatureFrequencyWidth || proved.at - evidence_.since() > kMatureAge;
+  const KnownFrequency best = mature ? KnownFrequency{estimator_.state().frequency, true} : known_frequency();
+  const double allowed = proved.frequency.clamp(best.value);
+  memory_.frequency = {allowed, mature || (best.mature && allowed == best.value)};
+  memory_.measured_on = timescale_.id;
+}
+
+KnownFrequency Synchronizer::known_frequency() const {
+  return memory_.measured_on != 0 ? memory_.frequency : KnownFrequency{estimator_.state().frequency};
+}
+
 ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   const bool unset = current.ceiling == Status::kUnsynced;
-  const StateEstimate& state = estimator_.state();
   if (evidence_.empty()) {
-    return unset ? ClockModel{.target{from}, .slew{from}} : free_running(current, from, state.frequency);
+    return unset ? ClockModel{.target{from}, .slew{from}}
+                 : free_running(current, from, known_frequency().value);
   }
 
   const Proved proved = evidence_.at(from);
@@ -178,17 +222,19 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   const double clock = unset ? 0 : evidence_.offset_of(time_at(current, from), from);
   EpochChoice choice{EpochChoice::Move::kSet, timescale_.id};
   if (!unset) {
-    choice = choose_epoch(current.epoch, timescale_.id, clock - proved.offset.clamp(clock),
+    choice = choose_epoch(current.epoch, memory_.epochs.unused_on(timescale_.id),
+                          clock - proved.offset.clamp(clock),
                           {.now = new_epoch_asked_, .in_advance = assurances_.may_change_epoch});
   }
-  new_epoch_asked_ = false;
+  new_epoch_asked_ = new_epoch_asked_ && choice.move == EpochChoice::Move::kSet;
+  if (new_epoch_asked_) epoch_by_consent_ = choice.epoch;
   needs_new_epoch_ = choice.needs_consent;
   if (choice.move == EpochChoice::Move::kRunFree) return free_running(current, from, estimate.frequency);
   if (choice.move == EpochChoice::Move::kSet) {
     return evidence_.model_along(policy_.set_clock(proved, estimate), proved, choice.epoch);
   }
-  return policy_.steer(
-      current, {evidence_, proved, estimate, clock, choice.epoch, excess_, assurances_.pauses_are_marked});
+  return policy_.steer(current, {evidence_, proved, estimate, known_frequency(), clock, choice.epoch, excess_,
+                                 assurances_.pauses_are_marked});
 }
 
 }  // namespace cotime::sync

@@ -15,6 +15,7 @@
 #include "records/sync_report.h"
 #include "sync/estimator.h"
 #include "sync/evidence.h"
+#include "sync/memory.h"
 #include "sync/policy.h"
 #include "sync/settings.h"
 
@@ -37,17 +38,20 @@ class Synchronizer {
  public:
   explicit Synchronizer(const Settings& settings);
 
-  // Takes over what an earlier agent left in the page, so that a restart costs no dropout.
-  void resume(const clock::ClockModel& model, const Evidence* kept = nullptr);
+  // Takes over what an earlier agent left in the page, so that a restart costs no dropout. If the evidence is
+  // missing or was gathered under other settings, the next model withdraws the page's bound.
+  void resume(const clock::ClockModel& model, const Evidence* kept, const Memory* memory);
 
-  // For the next agent. Keep it after each steer, before the model is published.
+  // For the next agent. Keep these after each steer, before the model is published.
   [[nodiscard]] const Evidence& evidence() const { return evidence_; }
+  [[nodiscard]] const Memory& memory() const { return memory_; }
 
   // A stored calibration as the starting guess. Fresh evidence outweighs it, so it is ignored after a
   // resume, and once the clock has been SYNCED.
   void adopt(const Calibration& calibration);
 
-  // Call before a round's samples. Another id voids all evidence, and all that was learned of the old host.
+  // Call before a round's samples. Another limit voids all evidence, and another id also all that was learned
+  // of the old host.
   void follow(const Timescale& timescale);
 
   // Call before a round's samples, or whenever they change.
@@ -78,6 +82,8 @@ class Synchronizer {
   void estimate_from(const ptp::Sample& sample, const Bracket& bracket);
   void start_afresh();
   void heed_contradictions();
+  void measure_frequency();
+  [[nodiscard]] KnownFrequency known_frequency() const;
   [[nodiscard]] clock::ClockModel choose_model(const clock::ClockModel& current, RawTime from);
 
   Settings settings_;
@@ -88,7 +94,10 @@ class Synchronizer {
   Evidence evidence_;
   Estimator estimator_;
   Policy policy_;
+  Memory memory_;
+  bool has_floors_;  // As of the last contradiction.
   bool new_epoch_asked_ = false;
+  std::optional<std::uint64_t> epoch_by_consent_;  // In the last model.
   bool needs_new_epoch_ = false;
 
   std::optional<Delays> excess_;  // In this round: see UsefulRounds.

@@ -114,7 +114,7 @@ def test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale(plant)
         assert after["epoch"] != before.epoch or after["time_ns"] >= before.time_ns
 
 
-@pytest.mark.parametrize("jump_s", [50, pytest.param(200, marks=known_bug("long-jump-stops-the-tie"))])
+@pytest.mark.parametrize("jump_s", [50, 200])
 def test_a_marker_in_an_outage_leads_by_a_thousandth_of_it(plant, jump_s):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -137,11 +137,9 @@ def test_a_marker_in_an_outage_leads_by_a_thousandth_of_it(plant, jump_s):
     guest.kill_agent()
     lead = lead_at_a_marker() - first_lead
     outage = reference() - began
-    with the_bug():
-        assert lead <= outage / 1000 + (outage - agent_ran) / 100
+    assert lead <= outage / 1000 + (outage - agent_ran) / 100
 
 
-@known_bug("stale-time-of-a-new-host")
 def test_two_markers_on_a_new_host_whose_daemon_is_down_leave_the_clock_near_it(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -155,12 +153,11 @@ def test_two_markers_on_a_new_host_whose_daemon_is_down_leave_the_clock_near_it(
     assert guest.now().time_ns - reference() < SECOND / 2
     guest.kill_agent()
     guest.mark()
-    with the_bug():
-        assert guest.now().time_ns - reference() < SECOND / 2
+    assert guest.now().time_ns - reference() < SECOND / 2
 
 
-@known_bug("lost-file-forgets-a-refutation")
-def test_a_refuted_shared_oscillator_stays_refuted_when_the_region_is_lost(plant):
+@pytest.mark.parametrize("lost", ["region", "page", "both"])
+def test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost(plant, lost):
     plant.start_daemon()
     guest = Guest(plant, "press", "--oscillator", "shared")
     guest.kill_agent()
@@ -171,13 +168,28 @@ def test_a_refuted_shared_oscillator_stays_refuted_when_the_region_is_lost(plant
     guest.start_agent("SYNCED")
     assert guest.status()["oscillator"] == "refuted"
     guest.kill_agent()
-    guest.region.unlink()
+    if lost != "page":
+        guest.region.unlink()
+    if lost != "region":
+        plant.clock("press").unlink()
     guest.start_agent("SYNCED")
-    with the_bug():
-        assert guest.status()["oscillator"] == "refuted"
+    assert guest.status()["oscillator"] == "refuted"
 
 
-@pytest.mark.parametrize("floor_ns", [0, pytest.param(1, marks=known_bug("old-promise-goes-unchecked"))])
+def test_a_restart_just_after_a_handover_keeps_the_evidence(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press", "--oscillator", "shared", "--sync-hz", 4)
+    wait_for(lambda: guest.status()["evidence_span_ns"] > 3 * SECOND, 30, "evidence")
+    plant.clock("press").unlink()
+    deadline = time.monotonic() + 20
+    while not plant.clock("press").exists():
+        assert time.monotonic() < deadline
+    guest.kill_agent()
+    guest.start_agent("SYNCED")
+    assert guest.status()["evidence_span_ns"] > 3 * SECOND
+
+
+@pytest.mark.parametrize("floor_ns", [0, 1])
 def test_exchanges_end_a_wrong_line_after_a_restart(plant, floor_ns):
     plant.start_daemon()
     guest = Guest(plant, "press", "--oscillator", "shared", "--envelope-step-ppm", 10,
@@ -188,8 +200,7 @@ def test_exchanges_end_a_wrong_line_after_a_restart(plant, floor_ns):
     guest.start_agent("SYNCED", "--lane-floor-to-host-ns", floor_ns)
     time.sleep(1.5)
     tries = [(guest.now(), reference()) for _ in range(1000)]
-    with the_bug():
-        assert max((one.time_ns - after for one, after in tries if one.status == SYNCED), default=0) <= 1000
+    assert max((one.time_ns - after for one, after in tries if one.status == SYNCED), default=0) <= 1000
 
 
 @known_bug("handover-keeps-wrong-stamps", race=True)

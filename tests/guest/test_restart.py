@@ -37,6 +37,6 @@ def test_a_restart_with_other_settings_keeps_the_end_of_synced_or_counts_a_disru
     plant.boot("press", *flags)
     wait_for(lambda: plant.in_guest("press", "status").get("rounds", 0) > rounds + 4, 20, "rounds")
     new_until, new_disruptions = promise()
-    shares_no_more = flags[:1] in (("--oscillator",), ("--envelope-step-ppm",))
-    assert new_disruptions - disruptions == shares_no_more
-    assert shares_no_more or new_until >= until - 1e6
+    withdraws = flags[:1] in (("--oscillator",), ("--envelope-step-ppm",), ("--lane-floor-to-host-ns",))
+    assert new_disruptions - disruptions == withdraws
+    assert withdraws or new_until >= until - 1e6

@@ -93,6 +93,38 @@ TEST_F(Epochs, AReferenceSteppedWithinOneTimescaleNeverRepeatsAnId) {
   }
 }
 
+TEST_F(Epochs, AGuestThatReturnsToATimescaleNeverRepeatsAnId) {
+  rig.assurances = {.may_change_epoch = true};
+  std::set<std::uint64_t> used{rig.model().epoch};
+  // More timescales than the ledger has room for, three times over.
+  for (std::uint64_t move = 1; move <= 300; ++move) {
+    change_reference(move % 2 == 0 ? 1h : -1h, move % 3 == 0 ? 1 : 2 + move % 100);
+    EXPECT_TRUE(clock::names_timescale(rig.model().epoch, rig.timescale.id));
+    ASSERT_TRUE(used.insert(rig.model().epoch).second) << move;
+    if (move < 50 && move % 3 != 0) {
+      EXPECT_EQ(rig.model().epoch, rig.timescale.id);
+    }
+    if (move % 5 == 0) rig.restart_agent();
+  }
+}
+
+TEST(EpochLedger, GivesNoBareIdAfterAnEarlierPagesLedgerWasLost) {
+  EpochLedger ledger;
+  ledger.note(7 + 0x5000 * clock::kNextSetting, 7);
+  EXPECT_EQ(ledger.unused_on(9), 9 + 0x5000 * clock::kNextSetting);
+}
+
+TEST_F(Epochs, ConsentOutlastsAPublicationThatIsDropped) {
+  change_reference(-1h, 2);
+  rig.synchronizer().start_new_epoch();
+  rig.drops_publications = true;
+  rig.run(0.02);
+  rig.drops_publications = false;
+  expect_synced_within(250ms);
+  change_reference(-1h, 3);
+  EXPECT_TRUE(needs_consent());
+}
+
 TEST_F(Epochs, AnotherHostGetsNoneOfTheOldOnesCalibration) {
   rig.world.to_host = [](World& world, Path) { return 4300 + world.exponential(100); };
   rig.run(2);

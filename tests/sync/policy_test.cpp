@@ -133,21 +133,12 @@ TEST_F(Policy, AClockNearOneEdgeLastsAsLongAsTheMiddleWouldWithoutItsAgent) {
   EXPECT_EQ(after.broken(), 0);
 }
 
-TEST_F(Policy, AnAgentThatKeptNoEvidenceStillKeepsThePromise) {
-  rig.world.to_host = delay(800, 100);
-  rig.run(3);
-  clock::ClockModel model = rig.model();
+TEST_F(Policy, AnAgentThatFindsNoEvidenceWithdrawsThePromise) {
   Synchronizer successor({});
-  successor.resume(model);
-  successor.follow(rig.timescale);
-  for (int round = 0; round < 400; ++round) {
-    rig.world.advance(8ms);
-    for (int exchange = 0; exchange < 6; ++exchange) successor.observe(rig.world.exchange(Path::kLane));
-    const clock::ClockModel next = successor.steer(model, rig.world.raw());
-    ASSERT_GE(synced_until(next), synced_until(model)) << "round " << round;
-    model = next;
-  }
-  EXPECT_GT(synced_end(model) - rig.world.raw(), 500ms);
+  successor.resume(rig.model(), nullptr, nullptr);
+  const clock::ClockModel next = successor.steer(rig.model(), rig.world.raw());
+  EXPECT_EQ(next.bound.initial, kUnbounded);
+  EXPECT_EQ(next.withdraws, 1);
 }
 
 TEST(Promise, OneMadeOnASharedOscillatorLapsesWhenThatIsNoLongerVouchedFor) {

@@ -328,5 +328,23 @@ TEST_P(Rates, StaySyncedAndRecoverFromAPause) {
 
 INSTANTIATE_TEST_SUITE_P(Hertz, Rates, testing::Values(1, 2, 16, 128, 1024));
 
+// One round proves the frequency only to 1%.
+TEST(Holdover, AfterTheFirstRoundOfARecoveryKeepsToTheKnownFrequency) {
+  for (const Nanos lead : {Nanos{5ms}, Nanos{-5ms}}) {
+    Rig rig(1);
+    rig.run(4);
+    rig.world.jump_counter(lead);
+    rig.dates_markers = false;
+    rig.freeze(0);
+    rig.run(0.001);
+    ASSERT_NE(rig.reading().error, kUnbounded);
+    rig.run_without_agent(30);
+    EXPECT_LT(std::abs(rig.error()), 1'000'000) << lead.count();
+    rig.dates_markers = true;
+    rig.freeze(0);
+    EXPECT_EQ(rig.run(1).backwards, 0);
+  }
+}
+
 }  // namespace
 }  // namespace cotime::sync::rig

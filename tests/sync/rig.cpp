@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <utility>
 
 namespace cotime::sync::rig {
 
@@ -21,7 +22,7 @@ Rig::Rig(std::uint64_t seed, const Settings& settings)
 void Rig::freeze(double duration_s, Nanos jump, bool marker) {
   if (marker && dates_markers) {
     ++markers_.signal.word;
-    marked_ = {timescale.id, world.reference()};
+    marked_before_ = std::exchange(marked_, {timescale.id, world.reference()});
   } else if (marker) {
     ++markers_.vmclock;
   }
@@ -36,10 +37,12 @@ void Rig::freeze(double duration_s, Nanos jump, bool marker) {
   }
 }
 
-void Rig::restart_agent() {
+void Rig::restart_agent(const Settings& settings) {
+  settings_ = settings;
+  const Memory memory = synchronizer().memory();
   const Evidence kept = synchronizer().evidence();
   agent_ = std::make_unique<Agent>(settings_);
-  synchronizer().resume(model(), &kept);
+  synchronizer().resume(model(), &kept, &memory);
 }
 
 Tally Rig::run(double duration_s, bool agent, bool daemon) {
@@ -78,7 +81,7 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
     } else if (const auto* publish = std::get_if<rounds::Publish>(&action)) {
       world.advance(publishing_stall);
       judge(tally, start);
-      page_.publish(*publish->model, view());
+      if (!drops_publications) page_.publish(*publish->model, view());
       held_ = held_ && synchronizer().evidence().empty();
       judge(tally, start);
       action = machine.on(rounds::Published{published_, world.raw()});

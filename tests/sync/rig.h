@@ -51,6 +51,7 @@ class Rig {
   std::size_t exchanges = rounds::Burst::kExchanges;  // Those after so many in a round are lost.
   bool dates_markers = true;                          // A vmclock's are not dated.
   Nanos publishing_stall{};                           // Between each model's start and its publication.
+  bool drops_publications = false;
   std::function<void(const ptp::Sample&)> on_sample = [](const ptp::Sample&) {};
 
   Tally run(double duration_s) { return run(duration_s, true, true); }
@@ -60,11 +61,13 @@ class Rig {
   // Pauses the guest with its counter frozen, then moves the counter.
   void freeze(double duration_s, Nanos jump = {}, bool marker = true);
 
-  void restart_agent();
+  void restart_agent() { restart_agent(settings_); }
+  void restart_agent(const Settings& settings);
 
   [[nodiscard]] Synchronizer& synchronizer() { return agent_->machine.synchronizer(); }
   [[nodiscard]] const clock::ClockModel& model() const { return page_.current(); }
   [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(view()); }
+  [[nodiscard]] std::uint32_t disruptions() const { return page_.disruptions(); }
   [[nodiscard]] std::int64_t error() const { return (reading().time - world.reference()).count(); }
 
  private:
@@ -84,7 +87,9 @@ class Rig {
     rounds::AgentMachine machine;
   };
 
-  [[nodiscard]] clock::View view() const { return {world.raw(), markers_, {timescale.id}, marked_}; }
+  [[nodiscard]] clock::View view() const {
+    return {world.raw(), markers_, {timescale.id}, marked_, {}, marked_before_};
+  }
   Tally run(double duration_s, bool agent, bool daemon);
   // Returns the time to the next one.
   Nanos round(bool daemon, Tally& tally, Nanos start);
@@ -96,6 +101,7 @@ class Rig {
   clock::PageModel page_;
   clock::Markers markers_;
   records::Dated marked_;
+  records::Dated marked_before_;
   HostTime published_{};
   bool held_ = false;
   std::optional<Seen> last_;

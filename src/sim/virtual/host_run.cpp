@@ -39,7 +39,7 @@ class GuestRun {
       deaths_before_ = machine_.deaths();
       agent_ = std::make_unique<rounds::AgentMachine>(settings_, discards_);
       if (stored_) agent_->synchronizer().adopt(*stored_);
-      agent_->synchronizer().resume(machine_.page().current(), &kept_);
+      agent_->synchronizer().resume(machine_.page().current(), &kept_, &memory_);
       evidence_.round_starts.push_back(machine_.now());
       for (rounds::Action action = wake(); lives();)
         action = std::visit([this](const auto& asked) { return perform(asked); }, action);
@@ -91,6 +91,7 @@ class GuestRun {
 
   rounds::Action perform(const rounds::Publish& publish) {
     kept_ = agent_->synchronizer().evidence();
+    memory_ = agent_->synchronizer().memory();
     const Nanos stall = std::exchange(publishing_stall_, {});
     if (stall > 0ns) machine_.run_for(stall);
     if (!lives()) return {};
@@ -132,6 +133,7 @@ class GuestRun {
   Nanos publishing_stall_{};
   std::optional<Calibration> stored_;
   sync::Evidence kept_;  // As in the page.
+  sync::Memory memory_;
   Nanos next_look_{};
 };
 

@@ -1,0 +1,158 @@
+// How far ahead a marker leaves a clock that has no daemon, and that it never sets the clock back.
+#include <gtest/gtest.h>
+
+#include "support/known_bug.h"
+#include "sync/rig.h"
+
+namespace cotime::sync::rig {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::int64_t kMostLeadNs = 201'000'000;
+
+// The counter runs on through the pause, and the marker comes at its end.
+void pause(Rig& rig, double duration_s) {
+  rig.world.advance(seconds(duration_s));
+  rig.freeze(0);
+}
+
+void expect_recovery(Rig& rig) {
+  const Tally tally = rig.run(4);
+  EXPECT_EQ(tally.backwards + tally.dishonest, 0);
+  EXPECT_LT(tally.synced_after.value_or(1h), 1s);
+}
+
+TEST(Leads, DoNotPileUpOverManyMarkers) {
+  Rig rig(1);
+  rig.run(3);
+  for (int marker = 0; marker < 20; ++marker) {
+    pause(rig, 10);
+    const Tally tally = rig.run_without_daemon(0.1);
+    EXPECT_EQ(tally.backwards, 0);
+    ASSERT_LT(tally.most_ahead, kMostLeadNs) << marker;
+  }
+  rig.run_without_daemon(1);
+  EXPECT_LT(std::abs(rig.error()), 10'000'000);
+  expect_recovery(rig);
+}
+
+TEST(Leads, DoNotGrowWithTheBoundInALongOutage) {
+  for (const bool agent_returns_late : {false, true}) {
+    Rig rig(1, {.envelope = {.ramp_ppm_per_s = 5}});
+    rig.run(3);
+    if (agent_returns_late) {
+      rig.run_without_agent(1000);
+      rig.restart_agent();
+    }
+    rig.run_without_daemon(agent_returns_late ? 200 : 1200);
+    ASSERT_GT(rig.reading().error, 2s);
+    rig.freeze(0);
+    EXPECT_LT(rig.error(), kMostLeadNs);
+    rig.run(1);
+    EXPECT_LT(std::abs(rig.error()), 1000);
+  }
+}
+
+TEST(Leads, DoNotGrowWithAStallInTheOnlyExchangeAfterAMarker) {
+  Rig rig(1);
+  rig.run(3);
+  rig.freeze(0);
+  const World::Delay usual = std::exchange(rig.world.to_host, [](World&, Path) { return 2e9; });
+  rig.exchanges = 1;
+  rig.run(0.001);
+  ASSERT_GT(rig.reading().error, 1s);
+  rig.run_without_daemon(1);
+  rig.freeze(0);
+  EXPECT_LT(rig.error(), kMostLeadNs);
+  rig.world.to_host = usual;
+  rig.exchanges = rounds::Burst::kExchanges;
+  expect_recovery(rig);
+}
+
+TEST(Leads, AreAThousandthOfTheOutageWhateverTheCounterJumpedBy) {
+  for (const Nanos jump : {Nanos{1h}, Nanos{-1h}}) {
+    Rig rig(1);
+    rig.run(3);
+    rig.freeze(0, jump);
+    rig.run_without_daemon(8);
+    rig.freeze(0);
+    EXPECT_LT(rig.error(), 9'000'000);
+    rig.run_without_daemon(400);
+    rig.freeze(0);
+    EXPECT_LT(rig.error(), kMostLeadNs);
+  }
+}
+
+TEST(Leads, KeepOrderOnAFastCounterThroughARestartOfTheAgent) {
+  Rig rig(1);
+  rig.world.ppm = 5000;
+  rig.run(3);
+  rig.freeze(0);
+  rig.run_without_daemon(0.1);
+  rig.restart_agent();
+  rig.run_without_daemon(60);
+  EXPECT_LT(std::abs(rig.error()), 1'000'000);
+  rig.freeze(0);
+  EXPECT_EQ(rig.run_without_daemon(0.1).backwards, 0);
+}
+
+TEST(Leads, KeepOrderOnAFastCounterThatWasNeverMeasured) {
+  Rig rig(1);
+  rig.world.ppm = 5000;
+  rig.run(0.001);
+  rig.freeze(0);
+  rig.run_without_daemon(15);
+  rig.freeze(0);
+  EXPECT_EQ(rig.run_without_daemon(0.1).backwards, 0);
+}
+
+TEST(Leads, AreAThousandthOfTheOutageThoughTheRateWasNeverMeasured) {
+  Rig rig(1);
+  rig.run(0.001);
+  rig.freeze(0);
+  rig.run_without_daemon(8);
+  rig.freeze(0);
+  ASSERT_LT(rig.error(), kMostLeadNs);
+  known_bug("unmeasured-clock-stands-one-percent-ahead", rig.error() < 9'000'000);
+}
+
+TEST(Leads, DoNotCountAPauseUnderAnUndatedMarker) {
+  Rig rig(1);
+  rig.run(3);
+  rig.dates_markers = false;
+  pause(rig, 5);
+  rig.run_without_daemon(0.1);
+  ASSERT_LT(std::abs(rig.error()), 1'000'000);
+  rig.dates_markers = true;
+  rig.freeze(0);
+  known_bug("undated-pause-becomes-a-lead", rig.error() < kMostLeadNs);
+}
+
+TEST(Leads, FromALeapUnderAnUndatedMarkerAreGoneWithinThreeSeconds) {
+  Rig rig(1);
+  rig.run(3);
+  rig.dates_markers = false;
+  rig.freeze(0, 2s);
+  const Tally tally = rig.run(5);
+  EXPECT_EQ(tally.backwards + tally.dishonest, 0);
+  ASSERT_TRUE(tally.synced_after);
+  known_bug("undated-leap-takes-twice-its-length", tally.synced_after < 3s);
+}
+
+TEST(ShortMargin, IsSyncedWithinThreeSecondsOfEachCrashOnAHostThatLeavesGaps) {
+  Rig rig(1);
+  rig.timescale.steering_limit_ppm = 10;
+  for (int crash = 0; crash < 6; ++crash) {
+    bool synced = false;
+    for (const Nanos start = rig.world.uptime(); !synced && rig.world.uptime() - start < 3s;) {
+      synced = !rig.run(0.4).synced_errors.empty();
+      rig.run_without_daemon(0.06);
+    }
+    ASSERT_TRUE(synced) << crash;
+    rig.run_without_daemon(crash % 2 == 0 ? 0.1 : 1);
+  }
+}
+
+}  // namespace
+}  // namespace cotime::sync::rig
