@@ -194,6 +194,18 @@ bool has_passed(const ClockModel& model, HostTime aim, HostTime clock) {
   return ns(model.slew.time) > model.target.at(model.slew.anchor) && clock < aim;
 }
 
+// Two models part as the flip grows late, and their gap counts as error. It must not end SYNCED early.
+bool is_too_late(const ClockModel& next, const ClockModel& before, RawTime now) {
+  return reading_at(next, now).status != Status::kSynced && next.contradictions == before.contradictions &&
+         synced_until(next) >= synced_until(before);
+}
+
+// The host's last time on the clock's timescale, whatever signal has come since. 0 if there is none.
+HostTime last_published(const Terms& terms, const View& view, bool elsewhere) {
+  if (alarmed(terms, view)) return std::max(on(terms.timescale, view.before_alarm), HostTime{});
+  return elsewhere ? HostTime{} : view.host.time;
+}
+
 }  // namespace
 
 Verdict judge(const Terms& terms, const View& view) {
@@ -216,8 +228,7 @@ Verdict judge(const Terms& terms, const View& view) {
   // The host's time lifts a clock that it has left behind, whatever signal has come since.
   const bool elsewhere =
       view.host.timescale != 0 && terms.timescale != 0 && view.host.timescale != terms.timescale;
-  HostTime host = elsewhere ? HostTime{} : view.host.time;
-  if (alarmed(terms, view)) host = std::max(on(terms.timescale, view.before_alarm), HostTime{});
+  const HostTime host = last_published(terms, view, elsewhere);
   const ClockModel proved = proved_by(terms);
   const Reading by_proof = reading_at(proved, now);
   const bool left_behind = host_is_ahead(host, by_proof);
@@ -261,14 +272,19 @@ Terms disrupted(const Terms& before, const View& view, const Verdict& verdict) {
   if (!before.is_set()) return next;
   next.follows_host = before.follows_host || verdict.disruption != Disruption::kAlarm;
   ClockModel& model = next.model;
-  model = unbounded(lifted(before.model, view.counter, verdict.reading.time));
+  HostTime time = verdict.reading.time;
+  // The host's times on the timescale that it has left may now be written over, so none must be left to lift
+  // it.
+  if (view.host.timescale != before.timescale)
+    time = std::max({time, on(before.timescale, view.before_alarm), last_date(before.timescale, view)});
+  model = unbounded(lifted(before.model, view.counter, time));
   if (verdict.stands) {
     // The date shows how far ahead the clock stands. It aims at the date, so that it pays that lead back.
-    HostTime aim = before.model.target.rate.scaled == 0 ? model.target.time : verdict.reading.time;
+    HostTime aim = before.model.target.rate.scaled == 0 ? model.target.time : time;
     if (date_in_force(before, view) && before.tie.timescale == before.timescale)
       aim = vouched(before, view, true);
-    model.slew = {view.counter, verdict.reading.time, {}};
-    model.target = {view.counter, std::min(aim, verdict.reading.time), {}};
+    model.slew = {view.counter, time, {}};
+    model.target = {view.counter, std::min(aim, time), {}};
   }
   retie(next, before, view, verdict.disruption);
   return next;
@@ -346,10 +362,7 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
     if (const Nanos step = time_at(next.model, now) - present; step < Nanos::zero() || step > kRounding)
       next.model = restarted(next.model, now, present);
 
-    // Two models part as the flip grows late, and their gap counts as error. It must not end SYNCED early.
-    if (verdict.reading.status == Status::kSynced && reading_at(next.model, now).status != Status::kSynced &&
-        model.contradictions == before.model.contradictions &&
-        synced_until(next.model) >= synced_until(before.model))
+    if (verdict.reading.status == Status::kSynced && is_too_late(next.model, before.model, now))
       next.model = before.model;
 
     // Never slow a fast catch-up midway. If that update came late, readers would already be far ahead of it.

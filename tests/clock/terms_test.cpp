@@ -235,6 +235,11 @@ TEST(Terms, KeepOrderWhileTheHostChangesItsTimescale) {
 
 TEST(Terms, KeepOrderThroughAllOfThese) { draw_histories(20'000, {true, true, true, true, true}, false); }
 
+TEST(Terms, LeaveNoLiftOnATimescaleThatTheHostHasLeft) {
+  History history(9'010'541, {true, true, true, true, true});
+  for (int step = 0; step < 200; ++step) history.step();
+}
+
 TEST(Terms, TheHostsTimeKeepsOrderAfterAJumpBackThatNobodyMarksOrVouchesAgainst) {
   const Line line{RawTime{1s}, HostTime{5s}, {Rate::kOne}};
   const Terms terms{.model = unvouched({line, line, {200ns, times(1e-6)}, Status::kHoldover, Rig::kEpoch}),
