@@ -25,7 +25,7 @@ typedef struct {
   int64_t error_ns;     /* |time_ns - reference| is at most this; may be COTIME_UNBOUNDED. */
   int32_t status;       /* UNSYNCED only until the guest's first sync after it boots. */
   uint32_t disruptions; /* Rises when the guest's counter froze or jumped, or the clock's files were lost. */
-  uint64_t epoch;       /* Names the timescale; times compare only within one. */
+  uint64_t epoch;       /* Names one run of the clock; times compare only within one. */
 } cotime_reading;
 
 /* Returns 0 or a negative errno. A null path means $COTIME_CLOCK, else /run/cotime/clock.

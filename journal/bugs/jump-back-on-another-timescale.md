@@ -8,6 +8,7 @@ docs/clock-page.md says that a running daemon's time holds the clock up.
 
 **Cause.** In `judge` (src/clock/terms.cpp) a date on another timescale is of no use, so the clock is read at the start of its last model. Only the old daemon's last time holds it up.
 
-**Open.** The new host's time says nothing about the old epoch. Give such a reading another epoch when the counter is below the model's start, and state what remains as a limit.
+**Open.** Such a marker is an undated one, and the new host's time says nothing about the old epoch. No fix is possible between handles: see [unseen-counters.md](../unseen-counters.md). Each handle keeps its own order, and docs/clock-page.md no longer says that any running daemon holds the clock up.
+Another epoch for a counter that is below the model's start would only rename the step back, and would miss every smaller jump.
 
 **Test.** `test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale` in tests/clock/test_faults_together.py.

@@ -7,6 +7,6 @@
 **Cause.** `tie` in src/clock/terms.cpp carries the tie along only for 100 s after `checked_at`. That is a value of the counter from before the jump.
 By the code, a jump back has the opposite effect, and lifts the cap of 100 ms. That was not run.
 
-**Open.** Count the 100 s from the last tie to the host, in a field that `disrupted` sets again.
+**Fix.** The limit of 100 s is gone. The tie is carried along for as long as it stays within 100 ms of the estimate, which no jump changes. `Leads.AreAThousandthOfTheOutageWhateverTheCounterJumpedBy` tries both directions.
 
 **Test.** `test_a_marker_in_an_outage_leads_by_a_thousandth_of_it` in tests/clock/test_faults_together.py.

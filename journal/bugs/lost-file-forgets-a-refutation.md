@@ -8,6 +8,7 @@ docs/holdover.md says that the refutation lasts until the guest reboots.
 
 **Cause.** Failed assumptions are kept only in the page. `PageOwner::take` starts a new page with none, even when the old page is whole. By the code, widened envelopes and dropped floors are forgotten too.
 
-**Open.** Inherit the failures from the earlier page. For a page that is gone, keep them beside `last-page`.
+**Fix.** A new page starts with the agent's area of the old one, at a handover too. For a page that is gone, the agent keeps the failures in `failed-assumptions`, in its state folder. It reads that only if this boot has had another page. If the file is damaged, or its disk does not answer in 0.5 s, the line counts as refuted.
+If the page and the state folder are both lost with no agent running, no record is left.
 
-**Test.** `test_a_refuted_shared_oscillator_stays_refuted_when_the_region_is_lost` in tests/clock/test_faults_together.py.
+**Test.** `test_a_refuted_shared_oscillator_stays_refuted_when_a_file_is_lost` in tests/clock/test_faults_together.py.

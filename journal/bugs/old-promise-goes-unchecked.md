@@ -9,6 +9,6 @@ With the same floors, the line was refuted within 0.6 s, at an error of 123 ns.
 **Cause.** `Evidence::resume` starts from the old model's wide bound, that of an own oscillator. `Policy::keep_lock` publishes the old, narrow model again for as long as the new evidence cannot match its promised end.
 Nothing compares that model with the new proof.
 
-**Open.** In `keep_lock`, count it as a contradiction if the model in force misses the proved interval.
+**Fix.** An agent with other settings withdraws the old bound in its first round, as in [wider-envelope-ignored.md](wider-envelope-ignored.md). So no model outlives the evidence that checks it.
 
 **Test.** `test_exchanges_end_a_wrong_line_after_a_restart` in tests/clock/test_faults_together.py.

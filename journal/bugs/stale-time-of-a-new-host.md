@@ -8,6 +8,6 @@ With the daemon back, it stayed in unbounded HOLDOVER and asked for a new epoch.
 **Cause.** `disrupted` in src/clock/terms.cpp drops the first marker's date, which is on the new timescale, and ties the clock to the dead daemon's last published time.
 At the second marker, `reach` counts the daemon's whole outage as time that the counter may have run.
 
-**Open.** Tighten the tie with the marker's date too, whichever timescale that is on.
+**Fix.** On a new timescale, the tie takes the later of the host's last time and the marker's date.
 
 **Test.** `test_two_markers_on_a_new_host_whose_daemon_is_down_leave_the_clock_near_it` in tests/clock/test_faults_together.py.

@@ -1,0 +1,11 @@
+# A marked jump back could refute a shared oscillator
+
+**Found by** the tester of the core, on the programs of 0.4.0.
+
+**How it showed.** A guest was paused just after its agent had looked for a marker, and its counter was set back under one. Its oscillator counted as refuted until it rebooted.
+
+**Cause.** The agent read the counter after the look, and took a value from beyond the marker for a contradiction.
+
+**Fix.** It reads the counter first, and looks afterwards.
+
+**Test.** None in the project. The tester held the agent at that instruction with a breakpoint, and with the fix the oscillator stayed shared.

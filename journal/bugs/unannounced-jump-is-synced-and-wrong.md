@@ -1,0 +1,11 @@
+# A jump that nobody announces leaves readings SYNCED and wrong
+
+**Found by** the simulator.
+
+**How it showed.** The counter freezes, jumps or changes its rate with no marker. Readings are outside their bound until exchanges show it. docs/promises.md has the times.
+
+**Cause.** Nothing that a reader can see has changed.
+
+**Open.** No fix is possible: see [unseen-counters.md](../unseen-counters.md).
+
+**Test.** `Unseen.AJumpWithNoMarkerEndsSyncedAtOnce`, in tests/sync/unseen_test.cpp, is expected to fail.

@@ -1,0 +1,11 @@
+# After a leap with no dated marker, SYNCED takes twice the leap
+
+**Found by** the simulator.
+
+**How it showed.** The counter leaps 2 s ahead under an undated marker or none. SYNCED returns after 4 s.
+
+**Cause.** The clock leaps with the counter, and is slewed back at half speed.
+
+**Open.** Order needs the leap, so no clock can be SYNCED before the reference has caught up with it: see [unseen-counters.md](../unseen-counters.md). A clock that stood still would halve the wait, but not bound it, and would stop every timer that runs on it. `cotime new-epoch` ends the wait.
+
+**Test.** `Leads.FromALeapUnderAnUndatedMarkerAreGoneWithinThreeSeconds`, in tests/sync/leads_test.cpp, is expected to fail.
