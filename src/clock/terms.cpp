@@ -56,6 +56,10 @@ HostTime last_date(std::uint64_t timescale, const View& view) {
   return on(timescale, view.marked.timescale == timescale ? view.marked : view.marked_before);
 }
 
+bool is_elsewhere(const Terms& terms, const View& view) {
+  return view.host.timescale != 0 && view.host.timescale != terms.timescale;
+}
+
 bool alarmed(const Terms& terms, const View& view) {
   return view.markers.signal.alarms() != terms.markers.signal.alarms();
 }
@@ -226,8 +230,7 @@ Verdict judge(const Terms& terms, const View& view) {
   reading = reading_at(model, date ? std::max(reach(terms, *date), model.slew.anchor) : now);
 
   // The host's time lifts a clock that it has left behind, whatever signal has come since.
-  const bool elsewhere =
-      view.host.timescale != 0 && terms.timescale != 0 && view.host.timescale != terms.timescale;
+  const bool elsewhere = terms.timescale != 0 && is_elsewhere(terms, view);
   const HostTime host = last_published(terms, view, elsewhere);
   const ClockModel proved = proved_by(terms);
   const Reading by_proof = reading_at(proved, now);
@@ -348,8 +351,7 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
   Terms next = before;
   next.model = sound ? model : unbounded(model);
   // On another timescale the host's time is of no use to follow.
-  next.follows_host = before.follows_host && !steered && sound &&
-                      (view.host.timescale == 0 || view.host.timescale == before.timescale);
+  next.follows_host = before.follows_host && !steered && sound && !is_elsewhere(before, view);
   if (steered && view.host.timescale != 0) next.timescale = view.host.timescale;
 
   if (!sets_clock(before, next)) {

@@ -31,8 +31,8 @@ TEST(Unseen, TheHostsTimeLeavesNoDipAfterAJumpBack) {
   const clock::Line line{RawTime{1s}, HostTime{5s}, {clock::Rate::kOne}};
   const clock::Terms terms{.model = {line, line, {500ns}, clock::Status::kSynced, 1}, .timescale = 1};
   const records::Dated host{1, HostTime{6s}};
-  const Nanos dip =
-      judge(terms, {RawTime{2s}, {}, host}).reading.time - judge(terms, {RawTime{1500ms}, {}, host}).reading.time;
+  const Nanos dip = judge(terms, {RawTime{2s}, {}, host}).reading.time -
+                    judge(terms, {RawTime{1500ms}, {}, host}).reading.time;
   EXPECT_LE(dip, 1010ns);
   known_bug("jump-back-without-a-date", dip <= 0ns);
 }
