@@ -7,9 +7,11 @@
 #include <mutex>
 #include <thread>
 
+#include "base/kernel_clocks.h"
 #include "base/random.h"
 #include "control/control.h"
 #include "guest/calibration_policy.h"
+#include "store/disk_thread.h"
 #include "store/reconciler.h"
 #include "sync/epochs.h"
 #include "transport/identity.h"
@@ -32,8 +34,23 @@ constexpr auto kBusyPoll = 10ms;      // Of the mailbox, while a command waits.
 constexpr auto kStartingPoll = 50ms;  // For a starting guess, which is of no use once the guest is SYNCED.
 constexpr std::size_t kKeptNotes = 8;
 
-// Three kinds of thread meet here under one mutex, which none holds while it waits for a disk: the shared
-// service thread, this service's disk thread, and one for each command.
+// The guest's copy. The keeper looks at it only between two pieces of disk work.
+struct OwnCopy {
+  explicit OwnCopy(const std::filesystem::path& folder) : local(folder) {}
+
+  store::LocalStore local;
+  std::optional<store::SyncResult> result;  // Empty if there was nothing to do.
+};
+
+// By the host's clock, since a guest's own goes back with a snapshot just when its disk does.
+store::Date date_in(const transport::GuestRegion& region) {
+  const auto translation = region.translations.latest();
+  return std::chrono::duration_cast<store::Date>(
+      translation ? translation->segment.until.time_since_epoch() + translation->segment.offset : utc_now());
+}
+
+// Three kinds of thread meet here under one mutex: the shared service thread, this service's own, and one for
+// each command. None of them touches the disk.
 class CalibrationKeeper final : public Service {
  public:
   explicit CalibrationKeeper(const ServiceContext& context)
@@ -41,17 +58,12 @@ class CalibrationKeeper final : public Service {
     context.commands.by_name["calibration.save"] = {[this](const json&) { return save(); }};
     context.commands.by_name["calibration.show"] = {[this](const json&) { return show(); },
                                                     control::Allow::kAnyone};
-    disk_thread_ = std::jthread([this](const std::stop_token& stop) { keep_own_copy(stop); });
+    thread_ = std::jthread([this](const std::stop_token& stop) { keep_own_copy(stop); });
   }
 
   void tick() override {
     const Lock lock{mutex_};
     exchange();
-    if (Steady::now() > checked_ + kIdlePeriod / 2) {
-      checked_ = Steady::now();
-      stale_ = freshness_.stale();
-      if (stale_) changed_.notify_all();
-    }
     const records::GuestReport report = context_.report();
     if (!saving_ && reconciler_.heard_both() && measured_here(report) &&
         automatic_.due(report, stored_calibration(), Steady::now())) {
@@ -72,27 +84,29 @@ class CalibrationKeeper final : public Service {
 
  private:
   void keep_own_copy(const std::stop_token& stop) {
-    store::LocalStore local{context_.options.state};
+    const auto copy = std::make_shared<OwnCopy>(context_.options.state);
     while (!stop.stop_requested()) {
-      local.load();
+      if (!copy->local.loaded() && !disk_.run(stop, [copy] { copy->local.load(); })) return;
       Lock lock{mutex_};
-      reconciler_.observe_own_disk(local.records(), std::nullopt, local.displaced());
+      reconciler_.observe_own_disk(copy->local.ledger(), std::nullopt);
       exchange();
-      const Record newest = reconciler_.newest();
+      const std::vector<Record> wanted = reconciler_.for_own_disk();
+      const bool changed = wanted != tried_;
       lock.unlock();
 
-      const bool offered = newest.version > 0 && local.loaded();
-      store::SyncResult result = local.sync({&newest, offered ? 1U : 0U});
+      const bool done = disk_.run(stop, [copy, wanted, changed] {
+        copy->result.reset();
+        if (changed || copy->local.freshness().stale()) copy->result = copy->local.sync(wanted);
+      });
+      if (!done) return;
 
       lock.lock();
-      store::log_change(result_, result);
-      reconciler_.observe_own_disk(local.records(), result, local.displaced());
-      result_ = std::move(result);
-      tried_ = newest;
+      reconciler_.observe_own_disk(copy->local.ledger(), copy->result);
+      store::log_change(result_, copy->result.value_or(result_));
+      result_ = copy->result.value_or(result_);
+      tried_ = wanted;
       exchange();
-      freshness_ = local.freshness();
-      stale_ = false;
-      changed_.wait(lock, stop, [&] { return stale_ || reconciler_.newest() != tried_; });
+      changed_.wait_for(lock, stop, kIdlePeriod, [&] { return reconciler_.for_own_disk() != tried_; });
     }
   }
 
@@ -105,16 +119,17 @@ class CalibrationKeeper final : public Service {
     if (region.header.magic != transport::GuestRegion::kMagic) return;
     store::Mailboxes& mailboxes = store::mailboxes_of(region);
     if (const auto host = region.host.read()) {
-      if (host->timescale != timescale_ || !reconciler_.located()) arrive(host->timescale);
-      reconciler_.locate(host->guest_id, host->host_id);
+      const bool first = !reconciler_.located();
+      if (host->timescale != timescale_ || first) arrive(host->timescale);
+      reconciler_.locate(host->guest_id, host->host_id, first ? mailboxes.offer().read() : std::nullopt);
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
     }
-    if (const auto receipt = mailboxes.receipt.read()) {
+    if (const auto receipt = mailboxes.receipt().read()) {
       if (std::exchange(receipt_, *receipt) != *receipt) host_heard_ = Steady::now();
       reconciler_.observe_host(*receipt, silent_since(host_heard_));
     }
-    store::post(mailboxes.offer, reconciler_.offer());
-    if (reconciler_.newest() != tried_) changed_.notify_all();
+    mailboxes.offer().post(reconciler_.offer());
+    if (reconciler_.for_own_disk() != tried_) changed_.notify_all();
 
     for (std::string& note : reconciler_.take_notes()) {
       spdlog::warn("calibration: {}", note);
@@ -153,7 +168,7 @@ class CalibrationKeeper final : public Service {
 
   Record draft(const Calibration& calibration) {
     automatic_.saved(Steady::now());
-    const Record record = reconciler_.draft(calibration);
+    const Record record = reconciler_.draft(calibration, date_in(context_.region()->as<transport::GuestRegion>()));
     drafted_ = true;
     exchange();
     return record;
@@ -179,6 +194,14 @@ class CalibrationKeeper final : public Service {
     });
   }
 
+  // A disk that fails may hold a record that could not be read.
+  void require_both_read(const char* doubt) const {
+    if (result_.health == Health::kFailing)
+      throw std::runtime_error(fmt::format("the guest's disk is failing ({}), and {}", result_.error, doubt));
+    if (receipt_.health == Health::kFailing)
+      throw std::runtime_error(fmt::format("the host's disk is failing, and {}", doubt));
+  }
+
   // Without fresh evidence, the stored values are still the best that are known.
   Calibration await_calibration(Lock& lock, Steady::time_point begun) {
     records::GuestReport report;
@@ -193,6 +216,7 @@ class CalibrationKeeper final : public Service {
       return frequency_is_proved(report) || Steady::now() > lacked + kMoreRounds;
     });
     if (has_evidence(report) && measured_here(report)) return report.sync.calibration;
+    require_both_read("its copy may be newer");
     if (const auto stored = stored_calibration()) return *stored;
     throw std::runtime_error("nothing has been learned yet");
   }
@@ -201,7 +225,7 @@ class CalibrationKeeper final : public Service {
   bool await_flushes(Lock& lock, Steady::time_point begun, const Record& record) {
     await(lock, begun, "both copies to be flushed", [&] {
       if (reconciler_.in_both(record) || reconciler_.newest() != record) return true;
-      if (tried_ == record && result_.health != Health::kFine) {
+      if (!tried_.empty() && tried_.back() == record && result_.health != Health::kFine) {
         throw std::runtime_error(
             fmt::format("the guest's disk is {} ({})", reconciler_.own_copy(), result_.error));
       }
@@ -237,9 +261,7 @@ class CalibrationKeeper final : public Service {
     Lock lock{mutex_};
     await_both_copies(lock, Steady::now());
     if (reconciler_.durable().version > 0) return describe(reconciler_.durable());
-    if (result_.health != Health::kFine && receipt_.health != Health::kFine) {
-      throw std::runtime_error("neither disk works: " + result_.error);
-    }
+    require_both_read("may hold a record");
     return nullptr;
   }
 
@@ -259,12 +281,9 @@ class CalibrationKeeper final : public Service {
   std::condition_variable_any changed_;
   store::Reconciler reconciler_;
   AutomaticSaves automatic_;
-  Record tried_;              // The last that was taken to the guest's disk,
+  std::vector<Record> tried_;  // The last that were taken to the guest's disk,
   store::SyncResult result_;  // and how that went.
   store::Receipt receipt_;    // The last that was in the mailbox.
-  store::Freshness freshness_;
-  Steady::time_point checked_;
-  bool stale_ = false;
   std::uint64_t timescale_ = 0;
   Steady::time_point arrived_;
   std::uint64_t host_serial_ = 0;
@@ -273,7 +292,8 @@ class CalibrationKeeper final : public Service {
   bool drafted_ = false;
   bool saving_ = false;
   std::deque<std::string> notes_;
-  std::jthread disk_thread_;
+  store::DiskThread disk_;
+  std::jthread thread_;
 };
 
 }  // namespace

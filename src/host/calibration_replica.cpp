@@ -4,10 +4,22 @@
 #include <mutex>
 #include <thread>
 
+#include "store/disk_thread.h"
 #include "store/host_replica.h"
 
 namespace cotime::host {
 namespace {
+
+void serve(store::HostReplica& replica, const std::vector<GuestView>& guests) {
+  std::vector<store::Tenant> tenants;
+  tenants.reserve(guests.size());
+  for (const GuestView& guest : guests) {
+    tenants.push_back({.name = guest.name,
+                       .region = guest.id,
+                       .mailboxes = &store::mailboxes_of(guest.region->as<transport::GuestRegion>())});
+  }
+  replica.serve(tenants, std::chrono::steady_clock::now());
+}
 
 class CalibrationReplica final : public Service {
  public:
@@ -22,19 +34,13 @@ class CalibrationReplica final : public Service {
 
  private:
   void run(const std::stop_token& stop) {
-    store::HostReplica replica{context_.options.state};
-    std::vector<store::Tenant> tenants;
+    const auto replica = std::make_shared<store::HostReplica>(context_.options.state);
     while (!stop.stop_requested()) {
-      const std::vector<GuestView> guests = context_.guests();  // It keeps the regions mapped.
-      tenants.clear();
-      for (const GuestView& guest : guests) {
-        tenants.push_back({.name = guest.name,
-                           .region = guest.id,
-                           .mailboxes = &store::mailboxes_of(guest.region->as<transport::GuestRegion>())});
-      }
-      replica.serve(tenants, std::chrono::steady_clock::now());
+      const store::SyncResult before = replica->last_result();
+      if (!disk_.run(stop, [replica, guests = context_.guests()] { serve(*replica, guests); })) return;
+      store::log_change(before, replica->last_result());
       std::unique_lock lock{mutex_};
-      changed_.wait_for(lock, stop, replica.poll_period(std::chrono::steady_clock::now()),
+      changed_.wait_for(lock, stop, replica->poll_period(std::chrono::steady_clock::now()),
                         [this] { return guests_changed_; });
       guests_changed_ = false;
     }
@@ -44,6 +50,7 @@ class CalibrationReplica final : public Service {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   bool guests_changed_ = false;
+  store::DiskThread disk_;
   std::jthread thread_;
 };
 

@@ -7,6 +7,7 @@
 
 #include "base/kernel_clocks.h"
 #include "base/random.h"
+#include "monitor/detached.h"
 #include "platform/machine.h"
 #include "store/database.h"
 #include "transport/identity.h"
@@ -38,6 +39,14 @@ std::optional<TimescaleRecord> read_from(const fs::path& folder) try {
   return platform::Mapping(folder / kFile, Access::kRead, sizeof(TimescaleFile)).as<TimescaleFile>().read();
 } catch (const std::runtime_error&) {
   return std::nullopt;
+}
+
+// If the disk hangs, a new timescale begins, which is always safe. The guests have 3 s to be SYNCED.
+std::optional<TimescaleRecord> read_from_disk(const fs::path& folder) {
+  auto reading = monitor::run_detached([folder] { return read_from(folder); });
+  if (!reading.valid() || reading.wait_for(std::chrono::seconds{1}) != std::future_status::ready)
+    return std::nullopt;
+  return reading.get();
 }
 
 platform::Mapping create_in(const fs::path& folder) {
@@ -72,7 +81,7 @@ TimescaleKeeper::TimescaleKeeper(const Options& options, const Reference& refere
       record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})) {
   // The disk's copy is written later, and so may be of a timescale that has ended.
   auto earlier = read_from(options.regions);
-  if (!earlier) earlier = read_from(options.state);
+  if (!earlier) earlier = read_from_disk(options.state);
   const bool goes_on = earlier && continues(*earlier, record_, options.steering_limit_ppm);
   record_.id = goes_on ? earlier->id : drawn_id();
   keep();
@@ -104,11 +113,11 @@ void TimescaleKeeper::keep() {
   } catch (const std::runtime_error&) {
     in_folder_.reset();  // The folder is gone or full, which the admission of guests reports.
   }
-  if (writing_.valid() && writing_.wait_for(Nanos::zero()) == std::future_status::ready && !writing_.get())
-    id_on_disk_ = 0;
+  if (monitor::is_ready(writing_) && !writing_.get()) id_on_disk_ = 0;
   if (writing_.valid() || id_on_disk_ == record_.id) return;
-  id_on_disk_ = record_.id;
-  writing_ = std::async(std::launch::async, write_to_disk, options_.state, record_);
+  writing_ = monitor::run_detached(
+      [folder = options_.state, record = record_] { return write_to_disk(folder, record); });
+  if (writing_.valid()) id_on_disk_ = record_.id;
 }
 
 }  // namespace cotime::host

@@ -7,23 +7,17 @@
 
 namespace cotime::store {
 
-Record HostReplica::held(std::uint64_t region, std::uint64_t guest) const {
-  Record newest;
-  const auto consider = [&](const Record& record) {
-    if (record.guest == guest && record.version > newest.version) newest = record;
-  };
-  if (const auto found = local_.records().find(region); found != local_.records().end())
-    consider(found->second);
-  if (const auto found = local_.displaced().find(region); found != local_.displaced().end())
-    std::ranges::for_each(found->second, consider);
-  return newest;
-}
-
 // A newcomer to a region holds nothing, so its first record displaces its predecessor's.
-bool HostReplica::improves(const Offer& offer, std::uint64_t region) const {
-  const Record& record = offer.record;
-  return plausible(record) && record.region == region && record.guest == offer.guest &&
-         record.version > held(region, offer.guest).version;
+std::vector<Record> HostReplica::news_in(const Offer& offer, std::uint64_t region) const {
+  const Record newest = local_.ledger().newest(region, offer.guest);
+  std::vector news{offer.measured_here, offer.record};
+  std::erase_if(news, [&](const Record& record) {
+    // The host wins a tie, since only its record can have been acknowledged.
+    const bool ties = record.version == newest.version && later_of(newest, record) == newest;
+    return !plausible(record) || record.region != region || record.guest != offer.guest || ties ||
+           !local_.ledger().lacks(record);
+  });
+  return news;
 }
 
 void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
@@ -36,12 +30,12 @@ void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
   std::vector<Record> fresh;
   std::vector<std::pair<const Tenant*, Offer>> offers;
   for (const Tenant& tenant : tenants) {
-    const auto offer = tenant.mailboxes->offer.load().value();
+    const auto offer = tenant.mailboxes->offer().read();
     if (!offer) continue;
     Account& account = accounts_[tenant.region];
     if (account.seen != offer) busy_until_ = now + kBusyFor;
     account.seen = offer;
-    if (loaded && improves(*offer, tenant.region)) {
+    if (const auto news = news_in(*offer, tenant.region); loaded && !news.empty()) {
       // An offer that has failed is tried again only with the next flush.
       if (account.tried != offer || result_.health == Health::kFine) {
         if (account.paid_until > now + (kBurst - 1) * kSpacing) continue;
@@ -49,10 +43,10 @@ void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
         account.tried = offer;
         due = true;
       }
-      if (held(tenant.region, offer->guest).version < offer->durable_version) {
+      if (local_.ledger().newest(tenant.region, offer->guest).version < offer->durable_version) {
         account.repaired_version = offer->durable_version;
       }
-      fresh.push_back(offer->record);
+      fresh.insert(fresh.end(), news.begin(), news.end());
     }
     offers.emplace_back(&tenant, *offer);
   }
@@ -66,17 +60,16 @@ void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
 
 void HostReplica::flush(std::span<const Record> fresh) {
   const SyncResult result = local_.sync(fresh);
-  log_change(result_, result);
   result_ = result;
   if (result.rebuilt) spdlog::warn("calibration: the host's copies were damaged, and have been set aside");
-  for (const std::uint64_t region : result.restored) {
-    accounts_[region].repaired_version = local_.records().at(region).version;
-  }
+  const Records records = local_.records();
+  for (const std::uint64_t region : result.restored) accounts_[region].repaired_version = records.at(region).version;
 }
 
 void HostReplica::answer(const Tenant& tenant, const Offer& offer, Time now) {
   Account& account = accounts_[tenant.region];
-  const Record record = held(tenant.region, offer.guest);
+  const Record record = local_.ledger().newest(tenant.region, offer.guest);
+  const Record here = local_.ledger().measured_on(offer.host, tenant.region, offer.guest);
   if (offer.durable_version > account.repaired_version) account.repaired_version = 0;  // Old news by now.
   const std::uint64_t repaired = record.version >= account.repaired_version ? account.repaired_version : 0;
   if (repaired != 0 && repaired != account.logged_version && now >= account.quiet_until) {
@@ -85,11 +78,12 @@ void HostReplica::answer(const Tenant& tenant, const Offer& offer, Time now) {
     account.logged_version = repaired;
     account.quiet_until = now + std::chrono::minutes{1};
   }
-  post(tenant.mailboxes->receipt, Receipt{.ticket = offer.ticket,
+  tenant.mailboxes->receipt().post({.ticket = offer.ticket,
                                           .guest = offer.guest,
                                           .health = result_.health,
                                           .repaired_version = repaired,
-                                          .record = record});
+                                          .record = record,
+.measured_here = here == record ? Record{} : here});
 }
 
 }  // namespace cotime::store

@@ -1,6 +1,6 @@
 // The host's side of the second copy: takes every guest's offer, flushes them together, and answers.
 //
-// A guest can name only the one record of its own region, and has a budget of flushes.
+// A guest can name only the records of its own region, and has a budget of flushes.
 #pragma once
 
 #include <chrono>
@@ -10,6 +10,7 @@
 #include <optional>
 #include <span>
 #include <string_view>
+#include <vector>
 
 #include "store/local_store.h"
 #include "store/mailboxes.h"
@@ -38,6 +39,8 @@ class HostReplica {
   // One pass over the mailboxes. It waits for the disk if there is something to flush.
   void serve(std::span<const Tenant> tenants, Time now);
 
+  [[nodiscard]] const SyncResult& last_result() const { return result_; }
+
   // How soon to call serve() again. One offer is usually followed by another, which somebody is waiting for.
   [[nodiscard]] std::chrono::milliseconds poll_period(Time now) const {
     return now < busy_until_ ? kPollPeriod : kIdlePollPeriod;
@@ -55,8 +58,7 @@ class HostReplica {
     std::uint64_t logged_version = 0;
   };
 
-  [[nodiscard]] Record held(std::uint64_t region, std::uint64_t guest) const;
-  [[nodiscard]] bool improves(const Offer& offer, std::uint64_t region) const;
+  [[nodiscard]] std::vector<Record> news_in(const Offer& offer, std::uint64_t region) const;
   void flush(std::span<const Record> fresh);
   void answer(const Tenant& tenant, const Offer& offer, Time now);
 

@@ -22,16 +22,6 @@ bool holds(const Records& records, const Record& record) {
   return found != records.end() && found->second == record;
 }
 
-void replace(Record& current, std::vector<Record>& displaced, const Record& fresh) {
-  const auto same_origin = [&](const Record& other) {
-    return other.guest == fresh.guest && other.host == fresh.host;
-  };
-  std::erase_if(displaced, same_origin);
-  if (current.version > 0 && !same_origin(current)) displaced.push_back(current);
-  if (displaced.size() > kMostDisplaced) displaced.erase(displaced.begin());
-  current = fresh;
-}
-
 std::string first_value(Database& database, std::string_view query) {
   Statement statement = database.prepare(query);
   return statement.step() ? statement.bytes(0) : "";
@@ -43,6 +33,13 @@ void log_change(const SyncResult& before, const SyncResult& after) {
   note_shortfall(Shortfall::kCalibration, after.health == Health::kFine ? 0 : kAlreadyLogged);
   if (after.health != before.health && after.health != Health::kFine)
     spdlog::error("calibration: {}", after.error);
+}
+
+std::vector<Record> LocalStore::Contents::all() const {
+  std::vector<Record> all;
+  for (const auto& [region, held] : displaced) all.insert(all.end(), held.begin(), held.end());
+  for (const auto& [region, record] : records) all.push_back(record);
+  return all;
 }
 
 LocalStore::Contents LocalStore::read() const {
@@ -100,15 +97,10 @@ void LocalStore::write(const Contents& wanted, const Contents& present) const {
   database.execute("COMMIT");
 }
 
-void LocalStore::take(const Contents& contents) {
-  records_ = contents.records;
-  displaced_ = contents.displaced;
-  loaded_ = true;
-}
-
 bool LocalStore::load() {
   try {
-    if (!loaded_) take(read());
+    if (!loaded_) ledger_ = Ledger{read().all()};
+    loaded_ = true;
   } catch (const std::runtime_error&) {
     return false;  // sync() says why.
   }
@@ -117,18 +109,16 @@ bool LocalStore::load() {
 
 void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& result) {
   Contents disk = read();
-  if (!loaded_) take(disk);
-
-  Contents wanted{.records = disk.records, .displaced = displaced_};
-  for (const auto& [region, known] : records_) {
-    Record& stored = wanted.records[region];
-    if (stored == known || (stored.guest == known.guest && stored.version > known.version)) continue;
-    stored = known;
-    result.restored.push_back(region);
+  std::vector<Record> all = disk.all();
+  const Ledger on_disk{all};
+  if (!std::exchange(loaded_, true)) ledger_ = on_disk;
+  for (const auto& [region, known] : ledger_.current()) {
+    if (on_disk.lacks(known)) result.restored.push_back(region);
   }
-  for (const Record& record : fresh)
-    replace(wanted.records[record.region], wanted.displaced[record.region], record);
-  std::erase_if(wanted.displaced, [](const auto& entry) { return entry.second.empty(); });
+  std::ranges::copy(ledger_.all(), std::back_inserter(all));
+  std::ranges::copy(fresh, std::back_inserter(all));
+  Ledger merged{all};
+  const Contents wanted{.records = merged.current(), .displaced = merged.displaced()};
 
   const auto rebuild = [&] {
     Database::set_aside(file_);
@@ -148,13 +138,11 @@ void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& res
       rebuild();  // Some damage shows only on writing.
       write(wanted, disk);
     }
-    const Contents back = read();
-    if (back.displaced != wanted.displaced || !std::ranges::all_of(wanted.records, [&](const auto& entry) {
-          return holds(back.records, entry.second);
-        }))
+    const Ledger back{read().all()};
+    if (std::ranges::any_of(merged.all(), [&](const Record& record) { return back.lacks(record); }))
       throw std::runtime_error(file_.string() + ": it lost what was just written");
   }
-  take(wanted);
+  ledger_ = std::move(merged);
 }
 
 SyncResult LocalStore::sync(std::span<const Record> fresh) {

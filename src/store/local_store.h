@@ -2,20 +2,19 @@
 // daemon each have a local store.
 //
 // The files may be lost, damaged or replaced at any moment, also while the program runs. So nothing stays
-// open: each sync reads the disk afresh, writes whatever it lacks, and reads that back.
+// open: each sync reads the disk afresh, adds whatever it lacks, and reads that back.
 #pragma once
 
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
-#include <map>
 #include <span>
 #include <string>
 #include <string_view>
 #include <vector>
 
 #include "store/freshness.h"
-#include "store/record.h"
+#include "store/ledger.h"
 
 namespace cotime::store {
 
@@ -23,15 +22,6 @@ constexpr std::string_view kStoreFile = "calibration.db";
 
 // How often to ask whether a store is stale, to notice damage while the other copy is still whole.
 constexpr std::chrono::seconds kCheckPeriod{1};
-
-// For each region. A guest that poses as ever new ones can use no more room than this.
-constexpr std::size_t kMostDisplaced = 16;
-
-using Records = std::map<std::uint64_t, Record>;  // By region.
-
-// By region, oldest first: the last record of each other guest that has had the region, and of each other
-// host that the guest has been on. Either may come back.
-using Displaced = std::map<std::uint64_t, std::vector<Record>>;
 
 enum class Health : std::uint64_t { kFine, kFull, kFailing };
 
@@ -53,12 +43,12 @@ class LocalStore {
   bool load();
   [[nodiscard]] bool loaded() const { return loaded_; }
 
-  // If the result is fine, `fresh` and all other records are flushed. However many, that takes one commit.
+  // If the result is fine, the merge of the disk, the ledger and `fresh` is flushed, in one commit.
   SyncResult sync(std::span<const Record> fresh = {});
 
   // What was loaded, and what has been flushed since.
-  [[nodiscard]] const Records& records() const { return records_; }
-  [[nodiscard]] const Displaced& displaced() const { return displaced_; }
+  [[nodiscard]] const Ledger& ledger() const { return ledger_; }
+  [[nodiscard]] Records records() const { return ledger_.current(); }
 
   // Whether another sync could find anything new.
   [[nodiscard]] const Freshness& freshness() const { return freshness_; }
@@ -68,16 +58,16 @@ class LocalStore {
     Records records;
     Displaced displaced;
     bool damaged = false;
+
+    [[nodiscard]] std::vector<Record> all() const;
   };
 
   [[nodiscard]] Contents read() const;
   void write(const Contents& wanted, const Contents& present) const;
-  void take(const Contents& contents);
   void bring_up_to_date(std::span<const Record> fresh, SyncResult& result);
 
   std::filesystem::path file_;
-  Records records_;
-  Displaced displaced_;
+  Ledger ledger_;
   Freshness freshness_;
   bool loaded_ = false;
   // False at first and after a failure: what can be read may then be only in the kernel's cache.

@@ -4,7 +4,11 @@
 // messages to lose: a restart, a new region or a scribble only costs time.
 #pragma once
 
+#include <array>
+#include <cstddef>
 #include <cstdint>
+#include <cstring>
+#include <optional>
 
 #include "store/local_store.h"
 #include "store/record.h"
@@ -19,6 +23,8 @@ struct Offer {
   std::uint64_t guest = 0;            // Who asks. The daemon shows a record only to the guest that made it.
   std::uint64_t durable_version = 0;  // A copy older than this has lost something.
   Record record;                      // To be kept, if there is one.
+  std::uint64_t host = 0;             // Where the guest is.
+  Record measured_here;               // Likewise to be kept, if `record` is from another host.
 
   friend bool operator==(const Offer&, const Offer&) = default;
 };
@@ -27,26 +33,68 @@ struct Offer {
 struct Receipt {
   std::uint64_t ticket = 0;  // Of the offer that it answers.
   std::uint64_t guest = 0;
-  Health health = Health::kFine;       // If it is fine, `record` is flushed.
+  Health health = Health::kFine;       // If it is fine, the records are flushed.
   std::uint64_t repaired_version = 0;  // The last that the host's disk had lost, or 0.
   Record record;
+  Record measured_here;  // If `record` is from another host than the offer's.
 
   friend bool operator==(const Receipt&, const Receipt&) = default;
 };
 
-struct Mailboxes {
-  transport::Checksummed<Offer> offer;
-  transport::Checksummed<Receipt> receipt;
+// Releases before 0.5.0 know only the start of an offer or a receipt, which ends before the record's date.
+// So that goes in their place for it, and the whole in another.
+template <class T>
+class Mailbox {
+ public:
+  using Start = std::array<std::byte, offsetof(T, record) + offsetof(Record, drafted)>;
+
+  Mailbox(transport::Checksummed<Start>& start, transport::Checksummed<T>& whole)
+      : start_(start), whole_(whole) {}
+
+  // From an earlier release, all after the start is zero.
+  [[nodiscard]] std::optional<T> read() const {
+    const std::optional<Start> start = start_.load().value();
+    if (!start) return std::nullopt;
+    if (const auto whole = whole_.load().value(); whole && start_of(*whole) == start) return whole;
+    if (start_.load().value() != start) return std::nullopt;  // It is being written.
+    T value;
+    std::memcpy(static_cast<void*>(&value), start->data(), start->size());
+    return value;
+  }
+
+  // Unless it is there already. No start stands beside another's whole, which would look like an old release.
+  void post(const T& value) const {
+    if (read() == value && whole_.load().value() == value) return;
+    start_.store({});
+    whole_.write(value);
+    start_.write(start_of(value));
+  }
+
+ private:
+  [[nodiscard]] static Start start_of(const T& value) {
+    Start start{};
+    std::memcpy(start.data(), &value, start.size());
+    return start;
+  }
+
+  transport::Checksummed<Start>& start_;
+  transport::Checksummed<T>& whole_;
 };
+
+struct Mailboxes {
+  transport::Checksummed<Mailbox<Offer>::Start> start_of_offer;
+  transport::Checksummed<Mailbox<Receipt>::Start> start_of_receipt;
+  transport::Checksummed<Offer> whole_offer;
+  transport::Checksummed<Receipt> whole_receipt;
+
+  [[nodiscard]] Mailbox<Offer> offer() { return {start_of_offer, whole_offer}; }
+  [[nodiscard]] Mailbox<Receipt> receipt() { return {start_of_receipt, whole_receipt}; }
+};
+static_assert(sizeof(Mailbox<Offer>::Start) == 72 && sizeof(Mailbox<Receipt>::Start) == 80);
 
 [[nodiscard]] inline Mailboxes& mailboxes_of(transport::GuestRegion& region) {
   static_assert(sizeof(Mailboxes) <= sizeof region.calibration);
   return *reinterpret_cast<Mailboxes*>(region.calibration.data());
-}
-
-template <class T>
-void post(transport::Checksummed<T>& mailbox, const T& value) {
-  if (mailbox.load().value() != value) mailbox.write(value);
 }
 
 }  // namespace cotime::store

@@ -15,20 +15,26 @@ std::string describe(Health health, bool current) {
 
 }  // namespace
 
-void Reconciler::locate(std::uint64_t region, std::uint64_t host) {
+void Reconciler::locate(std::uint64_t region, std::uint64_t host, const std::optional<Offer>& earlier) {
   if (place_ && (place_->region != region || place_->host != host)) {
-    if (place_->region != region) newest_ = durable_ = {};
+    if (place_->region != region) {
+      newest_ = durable_ = {};
+      earlier_offer_ = {};
+    }
+    from_here_ = {};
     receipt_.reset();
     first_ticket_ = ++ticket_;
   }
   place_ = Place{.region = region, .host = host};
+  if (earlier && is_ours(earlier->record) && earlier->durable_version < earlier->record.version) {
+    earlier_offer_ = *earlier;
+    drafts_.push_back(earlier->record);
+  }
   reconcile();
 }
 
-void Reconciler::observe_own_disk(const Records& records, const std::optional<SyncResult>& result,
-                                  const Displaced& displaced) {
-  own_records_ = records;
-  own_displaced_ = displaced;
+void Reconciler::observe_own_disk(const Ledger& ledger, const std::optional<SyncResult>& result) {
+  own_ = ledger;
   if (result) {
     if (result->rebuilt) notes_.emplace_back("the guest's copy was damaged, and has been set aside");
     if (!result->restored.empty())
@@ -41,12 +47,9 @@ void Reconciler::observe_own_disk(const Records& records, const std::optional<Sy
 void Reconciler::observe_host(const Receipt& receipt, bool daemon_silent) {
   const bool for_this_agent = receipt.ticket - first_ticket_ <= ticket_ - first_ticket_;
   if (!place_ || receipt.guest != guest_) return;
-  const Record& record = receipt.record;
-  if (record != Record{} &&
-      !(plausible(record) && record.guest == guest_ && record.region == place_->region)) {
-    return;
-  }
-  left_by_host_ = record;
+  if (receipt.record != Record{} && !is_ours(receipt.record)) return;
+  note_if_from_here(receipt.record);
+  note_if_from_here(receipt.measured_here);
   if (!for_this_agent && !daemon_silent) return;
   if (receipt.repaired_version != 0 &&
       (!receipt_ || receipt_->repaired_version != receipt.repaired_version)) {
@@ -57,55 +60,86 @@ void Reconciler::observe_host(const Receipt& receipt, bool daemon_silent) {
   reconcile();
 }
 
-Record Reconciler::own_record() const {
-  if (!place_ || !own_records_) return {};
-  const auto found = own_records_->find(place_->region);
-  return found != own_records_->end() && found->second.guest == guest_ ? found->second : Record{};
+Record Reconciler::own_record() const { return place_ && own_ ? own_->newest(place_->region, guest_) : Record{}; }
+
+bool Reconciler::is_ours(const Record& record) const {
+  return place_ && plausible(record) && record.guest == guest_ && record.region == place_->region;
 }
 
-Record Reconciler::newest_on_own_disk() const {
-  Record newest;
-  for (const auto& [region, record] : own_records_.value_or(Records{})) {
-    if (record.guest == guest_ && record.version > newest.version) newest = record;
-  }
-  return newest;
+void Reconciler::note_if_from_here(const Record& record) {
+  if (is_ours(record) && record.host == place_.value().host) from_here_ = later_of(from_here_, record);
 }
 
-void Reconciler::prefer(const Record& record) {
-  newest_ = durable_ = record;
+bool Reconciler::learn(const Record& record, bool wins_tie) {
+  const auto merged = [&](const Record& known) {
+    return wins_tie ? later_of(record, known) : later_of(known, record);
+  };
+  if (std::ranges::find(drafts_, record) == drafts_.end()) durable_ = merged(durable_);
+  const Record before = std::exchange(newest_, later_of(merged(newest_), durable_));
+  if (newest_ == before) return false;
   ++ticket_;
+  return true;
 }
 
 void Reconciler::reconcile() {
-  if (!place_ || !own_records_) return;
+  if (!place_ || !own_) return;
   const Record own = own_record();
-  if (own.version > newest_.version) prefer(own);
+  learn(own, false);
+  note_if_from_here(own_->measured_on(place_->host, place_->region, guest_));
 
-  // The host wins a tie: it never takes a second record of one version, so only its own can be acknowledged.
-  if (receipt_ && receipt_->record.version >= newest_.version && receipt_->record != newest_) {
-    prefer(receipt_->record);
-    const char* const lack = own_records_->empty() ? "missing" : "another guest's";
+  // The host wins a tie: it never takes a second record of one rank, so only its own can be acknowledged.
+  if (receipt_ && learn(receipt_->record, true)) {
+    const char* const lack = own_->all().empty() ? "missing" : "another guest's";
     notes_.push_back(fmt::format("the guest's copy was {}; caught up to version {} from the host's",
                                  own.version > 0 ? fmt::format("at version {}", own.version) : lack,
                                  newest_.version));
   }
-  if (in_both(newest_)) durable_ = newest_;
+  if (!in_both(newest_)) return;
+  durable_ = newest_;
+  drafts_.clear();
+  earlier_offer_ = {};
 }
 
-Record Reconciler::draft(const Calibration& calibration) {
+Record Reconciler::draft(const Calibration& calibration, Date now) {
   const Place& place = place_.value();
-  const Record record{.version = std::max(newest_.version, newest_on_own_disk().version) + 1,
-                      .guest = guest_,
-                      .region = place.region,
-                      .host = place.host,
-                      .calibration = calibration};
+  Record record{.guest = guest_, .region = place.region, .host = place.host, .calibration = calibration};
+  std::vector<Record> known = own_.value().all();  // Versions go on from any region.
+  known.insert(known.end(), {newest_, from_here_});
+  for (const Record& earlier : known) {
+    if (earlier.guest != guest_) continue;
+    record.version = std::max(record.version, earlier.version);
+    now = std::max(now, earlier.drafted + Date{1});  // The host's clock may have been set back.
+  }
+  ++record.version;
+  record.drafted = std::clamp(now, Date{1}, kLastDate);
   if (!plausible(record)) throw std::runtime_error("the calibration is out of range");
   ++ticket_;
+  drafts_.push_back(record);
   return newest_ = record;
 }
 
+// An earlier agent's draft has to stand for the record before it, if it has overwritten that in both copies.
+const Record& Reconciler::durable() const {
+  return durable_.version >= earlier_offer_.durable_version ? durable_ : newest_;
+}
+
+Record Reconciler::also_wanted() const {
+  return newest_.version > 0 && newest_.host != from_here_.host ? from_here_ : Record{};
+}
+
 Offer Reconciler::offer() const {
-  return {.ticket = ticket_, .guest = guest_, .durable_version = durable_.version, .record = newest_};
+  return {.ticket = ticket_,
+          .guest = guest_,
+          .durable_version = std::max(durable_.version, earlier_offer_.durable_version),
+          .record = newest_,
+          .host = place_ ? place_->host : 0,
+          .measured_here = also_wanted()};
+}
+
+std::vector<Record> Reconciler::for_own_disk() const {
+  std::vector records{also_wanted(), newest_};
+  std::erase(records, Record{});
+  return records;
 }
 
 bool Reconciler::in_both(const Record& record) const {
@@ -115,23 +149,16 @@ bool Reconciler::in_both(const Record& record) const {
 
 std::optional<Record> Reconciler::starting_guess() const {
   if (!place_) return std::nullopt;
-  std::vector candidates{newest_, own_record(), left_by_host_};
-  if (const auto found = own_displaced_.find(place_->region); found != own_displaced_.end())
-    candidates.insert(candidates.end(), found->second.begin(), found->second.end());
-  std::erase_if(candidates, [this](const Record& record) {
-    return record.version == 0 || record.guest != guest_ || record.region != place_->region ||
-           record.host != place_->host;
-  });
-  if (candidates.empty()) return std::nullopt;
-  return std::ranges::max(candidates, {}, &Record::version);
+  const Record guess = newest_.host == place_->host ? later_of(newest_, from_here_) : from_here_;
+  return guess.version > 0 ? std::optional{guess} : std::nullopt;
 }
 
 std::string Reconciler::own_copy() const {
-  return own_result_ ? describe(own_result_->health, own_record().version >= durable_.version) : "unknown";
+  return own_result_ ? describe(own_result_->health, own_record().version >= durable().version) : "unknown";
 }
 
 std::string Reconciler::host_copy() const {
-  return receipt_ ? describe(receipt_->health, receipt_->record.version >= durable_.version) : "unknown";
+  return receipt_ ? describe(receipt_->health, receipt_->record.version >= durable().version) : "unknown";
 }
 
 std::optional<std::string> Reconciler::host_failure() const {

@@ -20,22 +20,24 @@ class Reconciler {
   Reconciler(std::uint64_t guest, std::uint64_t first_ticket)
       : guest_(guest), first_ticket_(first_ticket), ticket_(first_ticket) {}
 
-  void locate(std::uint64_t region, std::uint64_t host);
-  void observe_own_disk(const Records& records, const std::optional<SyncResult>& result,
-                        const Displaced& displaced = {});
+  // `earlier` is what the agent before this one left in the mailbox. It tells a draft whose save had failed
+  // from a durable record.
+  void locate(std::uint64_t region, std::uint64_t host, const std::optional<Offer>& earlier = {});
+  void observe_own_disk(const Ledger& ledger, const std::optional<SyncResult>& result);
 
   // The receipt in the mailbox. One left for an earlier agent counts only while the daemon is silent.
   void observe_host(const Receipt& receipt, bool daemon_silent);
 
   // Makes the next version the newest record. Requires heard_both().
-  Record draft(const Calibration& calibration);
+  Record draft(const Calibration& calibration, Date now);
 
   [[nodiscard]] Offer offer() const;
+  [[nodiscard]] std::vector<Record> for_own_disk() const;
   [[nodiscard]] bool located() const { return place_.has_value(); }
   [[nodiscard]] bool heard_both() const { return place_ && own_result_ && receipt_; }
   [[nodiscard]] const Record& newest() const { return newest_; }
   // Like newest(), but a draft counts only once both copies have it.
-  [[nodiscard]] const Record& durable() const { return durable_; }
+  [[nodiscard]] const Record& durable() const;
   [[nodiscard]] bool in_both(const Record& record) const;
 
   // The newest record that was measured on this host. None until the place is known.
@@ -58,21 +60,25 @@ class Reconciler {
   };
 
   [[nodiscard]] Record own_record() const;
-  [[nodiscard]] Record newest_on_own_disk() const;  // Of this guest, from any place.
-  void prefer(const Record& record);
+  [[nodiscard]] bool is_ours(const Record& record) const;
+  [[nodiscard]] Record also_wanted() const;
+  void note_if_from_here(const Record& record);
+  // True if it has changed the newest record.
+  bool learn(const Record& record, bool wins_tie);
   void reconcile();
 
   std::uint64_t guest_;
   std::uint64_t first_ticket_;
   std::uint64_t ticket_;
   std::optional<Place> place_;
-  std::optional<Records> own_records_;
+  std::optional<Ledger> own_;
   std::optional<SyncResult> own_result_;
-  Displaced own_displaced_;
   std::optional<Receipt> receipt_;
-  Record left_by_host_;  // In a receipt for any agent of this guest. It is good enough for a guess.
+  Record from_here_;  // The newest that a disk or a receipt has shown, of those measured on this host.
   Record newest_;
   Record durable_;
+  std::vector<Record> drafts_;  // Since both copies last had the newest record.
+  Offer earlier_offer_;
   std::vector<std::string> notes_;
 };
 

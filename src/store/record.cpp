@@ -10,12 +10,11 @@
 namespace cotime::store {
 namespace {
 
-constexpr std::uint64_t kFormat = 1;
-
-// A later format may only append fields, so that every release can read every record.
+// No release looks at the format, and no field may move, so that every release can read every record.
 struct Stored {
   boost::endian::little_uint64_t checksum;  // Of all the bytes after it.
-  boost::endian::little_uint64_t format;
+  boost::endian::little_uint8_t format;  // 2 with a date, and 1 without.
+  boost::endian::little_uint56_t drafted;
   boost::endian::little_uint64_t version;
   boost::endian::little_uint64_t guest;
   boost::endian::little_uint64_t region;
@@ -35,17 +34,17 @@ std::string bytes_of(const Stored& stored) { return {reinterpret_cast<const char
 }  // namespace
 
 bool plausible(const Record& record) {
-  constexpr std::uint64_t kMaxVersion = std::uint64_t{1} << 53;  // Exact in any reader of JSON.
   constexpr double kMaxFrequencyPpb = 1e8;
   constexpr std::int64_t kMaxAsymmetryNs = 1'000'000'000;
   const auto& [frequency_ppb, asymmetry_ns] = record.calibration;
   return record.version > 0 && record.version <= kMaxVersion && std::abs(frequency_ppb) <= kMaxFrequencyPpb &&
-         asymmetry_ns >= -kMaxAsymmetryNs && asymmetry_ns <= kMaxAsymmetryNs;
+         asymmetry_ns >= -kMaxAsymmetryNs && asymmetry_ns <= kMaxAsymmetryNs && record.drafted >= Date{} && record.drafted <= kLastDate;
 }
 
 std::string encode(const Record& record) {
   Stored stored{.checksum = 0,
-                .format = kFormat,
+                .format = static_cast<std::uint8_t>(record.drafted == Date{} ? 1 : 2),
+.drafted = static_cast<std::uint64_t>(record.drafted.count()),
                 .version = record.version,
                 .guest = record.guest,
                 .region = record.region,
@@ -65,7 +64,8 @@ std::optional<Record> decode(std::string_view bytes) {
       .guest = stored.guest,
       .region = stored.region,
       .host = stored.host,
-      .calibration = {.frequency_ppb = stored.frequency_ppb, .asymmetry_ns = stored.asymmetry_ns}};
+      .calibration = {.frequency_ppb = stored.frequency_ppb, .asymmetry_ns = stored.asymmetry_ns},
+.drafted = Date{stored.drafted.value()}};
   if (stored.checksum != checksum(bytes) || !plausible(record)) return std::nullopt;
   return record;
 }

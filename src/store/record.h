@@ -1,6 +1,7 @@
 // One saved calibration, and its stored form. docs/calibration.md draws the bytes.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -10,6 +11,13 @@
 
 namespace cotime::store {
 
+// The host's UTC, in microseconds since 1970.
+using Date = std::chrono::microseconds;
+
+// What the stored form has room for. Versions stay exact in any reader of JSON.
+constexpr std::uint64_t kMaxVersion = std::uint64_t{1} << 53;
+constexpr Date kLastDate{(std::int64_t{1} << 56) - 1};
+
 // Fixed-width and free of padding, since it also crosses shared memory.
 struct Record {
   std::uint64_t version = 0;  // 0 stands for no record.
@@ -17,8 +25,13 @@ struct Record {
   std::uint64_t region = 0;   // HostInfo::guest_id.
   std::uint64_t host = 0;     // HostInfo::host_id where it was measured.
   Calibration calibration;
+  Date drafted{};  // 0 if a release before 0.5.0 made it or passed it on.
 
-  friend bool operator==(const Record&, const Record&) = default;
+  // A record that has lost its date is still the same record.
+  friend bool operator==(const Record& one, const Record& other) {
+    return one.version == other.version && one.guest == other.guest && one.region == other.region &&
+           one.host == other.host && one.calibration == other.calibration;
+  }
 };
 
 // False for no record, and for values that no agent would write.

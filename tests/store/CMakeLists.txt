@@ -3,7 +3,7 @@ target_compile_definitions(store_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_D
 set_tests_properties(store PROPERTIES ENVIRONMENT GTEST_FILTER=-ServicesThatWait.*)
 cotime_check(store_waits long COMMAND $<TARGET_FILE:store_test> --gtest_filter=ServicesThatWait.*)
 cotime_check(store_sweeps long
-  COMMAND $<TARGET_FILE:store_test> --gtest_filter=DamagedLocalStore.*:TwoCopies.NoSchedule*
+  COMMAND $<TARGET_FILE:store_test> --gtest_filter=DamagedLocalStore.*:TwoCopies.NoSchedule*:DrawnHistories.*
   PROPERTIES ENVIRONMENT COTIME_FULL_SWEEP=1)
 
 add_library(cotime_planted_skipped_flush INTERFACE)

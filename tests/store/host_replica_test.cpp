@@ -26,9 +26,9 @@ struct HostReplicaTest : testing::Test {
   ~HostReplicaTest() override { set_faults({}); }
 
   void offer(std::uint64_t region, const Record& record) {
-    mailboxes[region].offer.write({.ticket = ++ticket, .guest = record.guest, .record = record});
+    mailboxes[region].offer().post({.ticket = ++ticket, .guest = record.guest, .record = record, .host = record.host});
   }
-  Receipt receipt(std::uint64_t region) { return mailboxes[region].receipt.read().value_or(Receipt{}); }
+  Receipt receipt(std::uint64_t region) { return mailboxes[region].receipt().read().value_or(Receipt{}); }
   void serve() { replica.serve(tenants, now += std::chrono::milliseconds{50}); }
 
   ScratchFolder folder{"/dev/shm"};
@@ -121,7 +121,7 @@ TEST_F(HostReplicaTest, AFloodOfSavesIsPacedAndDelaysNobodyElse) {
   EXPECT_EQ(stored_in(folder.path()).size(), 2);
   LocalStore reopened{folder.path()};
   reopened.load();
-  EXPECT_EQ(reopened.displaced().at(2).size(), kMostDisplaced);
+  EXPECT_EQ(reopened.ledger().displaced().at(2).size(), kMostDisplaced);
 }
 
 TEST_F(HostReplicaTest, RestoresTheCopiesOfGuestsThatAreOff) {

@@ -28,6 +28,12 @@ inline Records stored_in(const std::filesystem::path& folder) {
   return local.records();
 }
 
+inline std::vector<Record> everything_in(const std::filesystem::path& folder) {
+  LocalStore local{folder};
+  local.load();
+  return local.ledger().all();
+}
+
 // A sweep takes every case in the long test, and otherwise one in `usual`.
 inline std::size_t stride(std::size_t usual) {
   return std::getenv("COTIME_FULL_SWEEP") == nullptr ? usual : 1;
