@@ -68,7 +68,7 @@ class CalibrationKeeper final : public Service {
     if (!saving_ && reconciler_.heard_both() && measured_here(report) &&
         automatic_.due(report, stored_calibration(), Steady::now())) {
       try {
-        draft(report.sync.calibration);
+        draft(report.sync.to_store());
       } catch (const std::runtime_error& error) {
         spdlog::error("calibration: not saved: {}", error.what());
       }
@@ -122,6 +122,7 @@ class CalibrationKeeper final : public Service {
       const bool first = !reconciler_.located();
       if (host->timescale != timescale_ || first) arrive(host->timescale);
       reconciler_.locate(host->guest_id, host->host_id, first ? mailboxes.offer().read() : std::nullopt);
+      steering_limit_ppm_ = host->steering_limit_ppm;
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
     }
     if (const auto receipt = mailboxes.receipt().read()) {
@@ -155,6 +156,10 @@ class CalibrationKeeper final : public Service {
   // Just after a migration, the report still holds what was learned on the other host.
   [[nodiscard]] bool measured_here(const records::GuestReport& report) const {
     return sync::names_timescale(report.epoch, timescale_);
+  }
+
+  [[nodiscard]] bool is_measured(const records::GuestReport& report) const {
+    return measured_here(report) && has_evidence(report, steering_limit_ppm_);
   }
 
   [[nodiscard]] bool silent_since(Steady::time_point since) const {
@@ -208,14 +213,14 @@ class CalibrationKeeper final : public Service {
     auto lacked = Steady::now();
     await(lock, begun, "samples", [&] {
       report = context_.report();
-      if (!has_evidence(report) || !measured_here(report)) {
+      if (!is_measured(report)) {
         lacked = Steady::now();
         return lacked > begun + kEvidenceWait;
       }
       // Just after an outage, a second of evidence may be two rounds, of which one was stalled.
       return frequency_is_proved(report) || Steady::now() > lacked + kMoreRounds;
     });
-    if (has_evidence(report) && measured_here(report)) return report.sync.calibration;
+    if (is_measured(report)) return report.sync.to_store();
     require_both_read("its copy may be newer");
     if (const auto stored = stored_calibration()) return *stored;
     throw std::runtime_error("nothing has been learned yet");
@@ -285,6 +290,7 @@ class CalibrationKeeper final : public Service {
   store::SyncResult result_;  // and how that went.
   store::Receipt receipt_;    // The last that was in the mailbox.
   std::uint64_t timescale_ = 0;
+  double steering_limit_ppm_ = 0;
   Steady::time_point arrived_;
   std::uint64_t host_serial_ = 0;
   Steady::time_point host_heard_ = Steady::now();

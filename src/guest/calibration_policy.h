@@ -19,12 +19,17 @@ namespace cotime::guest {
 }
 
 // Whether the report's calibration rests on enough samples to replace a stored one when asked.
-[[nodiscard]] inline bool has_evidence(const records::GuestReport& report) {
+[[nodiscard]] inline bool has_evidence(const records::GuestReport& report, double steering_limit_ppm = 0) {
   const auto status = static_cast<clock::Status>(report.status);
   if (status == clock::Status::kUnsynced) return false;
-  // A steered reference keeps the proved bound wide, and a slow path keeps the guest out of SYNCED.
-  return frequency_is_proved(report) || (report.sync.evidence_span >= std::chrono::seconds{1} &&
-                                         report.since_last_sample <= std::chrono::seconds{1});
+  if (frequency_is_proved(report)) return true;
+  // A steered reference keeps the proved bound wide, and a slow path keeps the guest out of SYNCED. But delay
+  // that comes or goes can tilt a young estimate by all that the proof leaves open.
+  constexpr double kRoughlyProvedPpb = 10'000;
+  const bool hemmed_in = status == clock::Status::kSynced ||
+                         report.sync.frequency_bound_ppb <= kRoughlyProvedPpb + 2 * steering_limit_ppm * 1000;
+  return hemmed_in && report.sync.evidence_span >= std::chrono::seconds{1} &&
+         report.since_last_sample <= std::chrono::seconds{1};
 }
 
 // Saving unasked: early once, then ever more rarely, and only what has changed.
@@ -38,7 +43,7 @@ class AutomaticSaves {
         report.sync.evidence_span < kLeastEvidence) {
       return false;
     }
-    const Calibration& present = report.sync.calibration;
+    const Calibration present = report.sync.to_store();
     return !stored || std::abs(present.frequency_ppb - stored->frequency_ppb) >= kChangePpb ||
            std::abs(present.asymmetry_ns - stored->asymmetry_ns) >= kChangeNs;
   }

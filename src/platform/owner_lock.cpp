@@ -9,11 +9,17 @@
 #include "base/errors.h"
 
 namespace cotime::platform {
+namespace {
+
+// A lesser user may own the folder, and put a symlink or a pipe there.
+constexpr int kPlainly = O_NOFOLLOW | O_NONBLOCK;
+
+}  // namespace
 
 // A lock on an open file description survives the closing of the process's other descriptors, but records
 // no pid. So the pid is the length of the locked range.
 Descriptor lock_as_owner(const std::filesystem::path& path, std::string_view role) {
-  auto file = Descriptor::open(path, O_RDWR);
+  auto file = Descriptor::open(path, O_RDWR | kPlainly);
   struct flock range{};
   range.l_type = F_WRLCK;
   range.l_len = ::getpid();
@@ -24,7 +30,7 @@ Descriptor lock_as_owner(const std::filesystem::path& path, std::string_view rol
 }
 
 std::optional<pid_t> owner_of(const std::filesystem::path& path) {
-  const auto file = Descriptor::open(path, O_RDONLY);
+  const auto file = Descriptor::open(path, O_RDONLY | kPlainly);
   struct flock range{};
   range.l_type = F_RDLCK;
   range.l_len = 1;

@@ -38,7 +38,13 @@ struct SyncReport {
   double widened_ramp_ppm_per_s = 0;
   Nanos holdover_margin{};           // How long SYNCED would last with no more help.
   std::uint64_t floors_dropped = 0;  // 1 once the declared floors have been seen to be too high.
-  std::array<std::uint64_t, 7> spare{};
+  // The part of a stored asymmetry that is not in use, though the path has not refuted it.
+  std::int64_t unused_asymmetry_ns = 0;
+  std::array<std::uint64_t, 6> spare{};
+
+  [[nodiscard]] Calibration to_store() const {
+    return {calibration.frequency_ppb, calibration.asymmetry_ns + unused_asymmetry_ns};
+  }
 };
 static_assert(sizeof(SyncReport) == 192);
 

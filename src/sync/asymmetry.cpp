@@ -30,6 +30,15 @@ constexpr double square(double value) { return value * value; }
 
 }  // namespace
 
+Asymmetry::Asymmetry(double value, double unused)
+    : value_(value), kept_(value + unused), faded_(unused), inherited_(value != 0 || unused != 0) {}
+
+void Asymmetry::remember(double stored) {
+  if (!kept_ || inherited_) return;
+  kept_ = stored;
+  faded_ = stored - value_;
+}
+
 double Asymmetry::add(const Measurement& measurement) {
   const Delays& delays = measurement.delays;
   const double scale = std::sqrt(measurement.noisiness);
@@ -64,15 +73,24 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   const double seen = best.asymmetry();
   const double level_before = std::exchange(level_, best.round_trip());
   if (blocks_++ == 0) {
-    // So good an estimate comes from an earlier agent, and shows what that agent had learned.
-    if (std::abs(seen) > least + doubt) value_ = seen;
-    fading_ = std::min(std::abs(value_), kMostFading);
+    // So good an estimate comes from an earlier agent, and shows what that agent had learned. What it has said
+    // itself is better, since an own oscillator's clock may have stood off its estimate.
+    const bool said = inherited_ && (!measurement.by_line || std::abs(seen - value_) < least + doubt);
+    if (!said && std::abs(seen) > least + doubt) value_ = seen;
+    fading_ = std::clamp(kMostFading - std::abs(faded_), 0.0, std::abs(value_));
     cleanest_ = level_;
     last_at_ = measurement.at;
   }
   // No delay is negative. A value that says so by a little has only met a quicker pair of cores.
   const double half = std::max(level_, 0.0) / 2;
-  value_ = std::abs(value_) < half + kLeastAsymmetry ? std::clamp(value_, -half, half) : 0;
+  const auto possible = [half](double value) {
+    return std::abs(value) < half + kLeastAsymmetry ? std::clamp(value, -half, half) : 0;
+  };
+  value_ = possible(value_);
+  if (kept_ && possible(*kept_) != *kept_) {
+    kept_ = possible(*kept_);
+    faded_ = *kept_ == 0 ? 0 : *kept_ - value_;
+  }
 
   // A fall of the round trip takes the asymmetry with it, unless the estimate shows that both directions
   // fell. The filter can show that only of an abrupt fall, such as a move to a nearer core.
@@ -90,6 +108,17 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   value_ = std::clamp(value_, -most, most);
   fade(measurement.at);
   if (std::abs(value_) < 2 * kFollowedShare * (stored() ? kLeastAsymmetry : least)) value_ = fading_ = 0;
+  question_kept(least);
+}
+
+// The value also fades, and follows a line that the fading has bent. A real change moves the round trip too.
+void Asymmetry::question_kept(double least) {
+  if (kept_) {
+    const double change = std::abs(value_ + faded_ - *kept_);
+    const bool path_changed = change > least && std::abs(level_ - first_level_) > 2 * change - least;
+    if (path_changed || (*kept_ == 0 && value_ != 0)) kept_.reset();
+  }
+  if (!kept_ && value_ == 0) faded_ = 0;
 }
 
 bool Asymmetry::believes(double seen, const Measurement& measurement, double least) const {
@@ -111,6 +140,7 @@ void Asymmetry::fade(RawTime now) {
   const double elapsed = real(std::clamp<Nanos>(now - std::exchange(last_at_, now), 0s, 1s));
   const double faded = std::min(fading_, kFadingRate * elapsed);
   fading_ -= faded;
+  faded_ += std::copysign(faded, value_);
   value_ -= std::copysign(faded, value_);
 }
 

@@ -9,6 +9,7 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 
 #include "sync/offset.h"
 
@@ -26,7 +27,13 @@ class Asymmetry {
   };
 
   // `stored` has the sign of base/time.h.
-  explicit Asymmetry(double stored = 0) : value_(stored) {}
+  explicit Asymmetry(double stored = 0) : value_(stored), kept_(stored) {}
+
+  // Goes on from an earlier agent's value() and unused().
+  Asymmetry(double value, double unused);
+
+  // A stored value that came too late to be used. It stays the one to store, unless more is known.
+  void remember(double stored);
 
   // The estimate has started afresh, so it cannot judge the path until it has settled.
   void forget_estimate() { blocks_on_estimate_ = 0; }
@@ -35,6 +42,9 @@ class Asymmetry {
   [[nodiscard]] double add(const Measurement& measurement);
 
   [[nodiscard]] double value() const { return value_; }
+
+  // What to add to value() for storing, since only the path's own evidence may change a stored value.
+  [[nodiscard]] double unused() const { return kept_ ? *kept_ - value_ : faded_; }
 
   // The latest blocks were as quick as any, so they hold no asymmetry worth learning.
   [[nodiscard]] bool path_is_clean() const;
@@ -56,11 +66,15 @@ class Asymmetry {
   void learn(const Measurement& measurement, const Delays& best, double least);
   [[nodiscard]] bool believes(double seen, const Measurement& measurement, double least) const;
   void fade(RawTime now);
+  void question_kept(double least);
 
   // The value was handed down to this agent, and its own estimate has not yet had time to bear that out.
   [[nodiscard]] bool stored() const { return fading_ > 0; }
 
   double value_;
+  std::optional<double> kept_;  // The stored value, until the path is seen to change.
+  double faded_ = 0;            // How much of it has gone out of use with no such evidence.
+  bool inherited_ = false;      // From an earlier agent that had a value.
   double fading_ = 0;       // The part of a stored value that has yet to fade.
   double level_ = 0;        // The least round trip of the recent blocks.
   double first_level_ = 0;  // That, when it had just settled.

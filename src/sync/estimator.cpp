@@ -45,6 +45,17 @@ void Estimator::inherit(const StateEstimate& state) {
   started_ = true;
 }
 
+// The clock may have given up as much accuracy as the asymmetry, so as to stay SYNCED.
+void Estimator::take_over(const Calibration& calibration, std::int64_t unused_asymmetry_ns) {
+  kalman_.set_frequency(reciprocal_error(calibration.frequency_ppb * kPpb));
+  asymmetry_ = Asymmetry(static_cast<double>(calibration.asymmetry_ns), static_cast<double>(unused_asymmetry_ns));
+  kalman_.doubt(square(asymmetry_.value()));
+}
+
+void Estimator::remember(const Calibration& calibration) {
+  asymmetry_.remember(static_cast<double>(calibration.asymmetry_ns));
+}
+
 void Estimator::restart() {
   started_ = false;
   round_.reset();
@@ -100,6 +111,10 @@ StateEstimate Estimator::guess(RawTime time) const {
 
 Calibration Estimator::calibration() const {
   return {reciprocal_error(state().frequency) / kPpb, std::llround(asymmetry_.value())};
+}
+
+std::int64_t Estimator::unused_asymmetry_ns() const {
+  return std::llround(asymmetry_.value() + asymmetry_.unused()) - std::llround(asymmetry_.value());
 }
 
 void Estimator::end_block(const Proved& proved, std::size_t whole_block, LineFit* line) {

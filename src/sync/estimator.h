@@ -26,6 +26,12 @@ class Estimator {
   // Carries on from an earlier agent's estimate.
   void inherit(const StateEstimate& state);
 
+  // After inherit(): what that agent had learned, with its unused asymmetry.
+  void take_over(const Calibration& calibration, std::int64_t unused_asymmetry_ns);
+
+  // A stored calibration that is not to be used.
+  void remember(const Calibration& calibration);
+
   // Forgets the offset. The frequency and the asymmetry stay, as guesses.
   void restart();
 
@@ -42,6 +48,7 @@ class Estimator {
 
   [[nodiscard]] const StateEstimate& state() const { return kalman_.state(); }
   [[nodiscard]] Calibration calibration() const;
+  [[nodiscard]] std::int64_t unused_asymmetry_ns() const;  // See Asymmetry::unused().
 
  private:
   void end_block(const Proved& proved, std::size_t whole_block, LineFit* line);

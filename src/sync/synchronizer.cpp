@@ -65,9 +65,15 @@ void Synchronizer::resume(const ClockModel& model, const Evidence* kept, const M
   if (wants_calibration_) estimator_.restart();
 }
 
+void Synchronizer::take_over(const records::SyncReport& earlier) {
+  if (!wants_calibration_) estimator_.take_over(earlier.calibration, earlier.unused_asymmetry_ns);
+}
+
 void Synchronizer::adopt(const Calibration& calibration) {
   if (wants_calibration_ && std::abs(calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm) {
     estimator_.adopt(calibration);
+  } else {
+    estimator_.remember(calibration);
   }
 }
 
@@ -165,6 +171,7 @@ records::SyncReport Synchronizer::diagnostics() const {
                              .slew_left = slew_left_,
                              .needs_new_epoch = needs_new_epoch_ ? 1U : 0U,
                              .holdover_margin = holdover_margin_};
+  result.unused_asymmetry_ns = estimator_.unused_asymmetry_ns();
   evidence_.describe(result);
   if (!evidence_.empty()) {
     const Proved& proved = evidence_.latest();

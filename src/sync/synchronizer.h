@@ -42,12 +42,15 @@ class Synchronizer {
   // missing or was gathered under other settings, the next model withdraws the page's bound.
   void resume(const clock::ClockModel& model, const Evidence* kept, const Memory* memory);
 
+  // After resume: the last report of that agent on the same epoch, for what it had learned.
+  void take_over(const records::SyncReport& earlier);
+
   // For the next agent. Keep these after each steer, before the model is published.
   [[nodiscard]] const Evidence& evidence() const { return evidence_; }
   [[nodiscard]] const Memory& memory() const { return memory_; }
 
-  // A stored calibration as the starting guess. Fresh evidence outweighs it, so it is ignored after a
-  // resume, and once the clock has been SYNCED.
+  // A stored calibration as the starting guess. Fresh evidence outweighs it, so after a resume, and once the
+  // clock has been SYNCED, it is only remembered for the next save.
   void adopt(const Calibration& calibration);
 
   // Call before a round's samples. Another limit voids all evidence, and another id also all that was learned

@@ -89,6 +89,11 @@ class Services : public testing::Test {
         [=](auto, const fs::path& file) { return file.parent_path() == state ? faults : disk::Faults{}; });
   }
 
+  void empty_the_mailboxes() { region_->as<transport::GuestRegion>().calibration = {}; }
+  bool is_stored() try { return save() != nullptr; } catch (const control::Failed&) {
+    return false;
+  }
+
   json save() { return control::call(folder_ / "clock", {{"command", "calibration.save"}}, 60s); }
   json show() { return control::call(folder_ / "clock", {{"command", "calibration.show"}}, 60s); }
   void expect_refusal(const std::string& why) {
@@ -183,6 +188,22 @@ TEST_F(Services, AGuestWhoseDiskIsDeadStartsFromTheHostsCopy) {
   start_agent();
   EXPECT_EQ(show().at("version"), 1);
   EXPECT_THAT(adopted(), ElementsAre(kLearned));
+}
+
+TEST_F(Services, NoRecordIsDeniedWhileACopyCannotBeRead) {
+  for (const auto& [unreadable, empty] :
+       {std::pair{host_state(), guest_state()}, std::pair{guest_state(), host_state()}}) {
+    afflict(unreadable, {});
+    ASSERT_TRUE(eventually([&] { return is_stored(); }));
+    stop_agent();
+    stop_daemon();
+    empty_the_mailboxes();
+    disk::wipe(empty);
+    afflict(unreadable, {.error = true});
+    start_daemon();
+    start_agent();
+    EXPECT_THAT([this] { show(); }, ThrowsMessage<control::Failed>(HasSubstr("may hold a record")));
+  }
 }
 
 TEST_F(ServicesThatWait, NeitherStartWaitsForADisk) {

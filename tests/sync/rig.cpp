@@ -41,8 +41,10 @@ void Rig::restart_agent(const Settings& settings) {
   settings_ = settings;
   const Memory memory = synchronizer().memory();
   const Evidence kept = synchronizer().evidence();
+  const records::SyncReport earlier = synchronizer().diagnostics();
   agent_ = std::make_unique<Agent>(settings_);
   synchronizer().resume(model(), &kept, &memory);
+  synchronizer().take_over(earlier);
 }
 
 Tally Rig::run(double duration_s, bool agent, bool daemon) {

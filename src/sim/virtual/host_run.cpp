@@ -37,9 +37,11 @@ class GuestRun {
   void run() {
     for (machine_.run_until(0ns); !machine_.over();) {
       deaths_before_ = machine_.deaths();
+      const auto earlier = agent_ ? std::optional{agent_->synchronizer().diagnostics()} : std::nullopt;
       agent_ = std::make_unique<rounds::AgentMachine>(settings_, discards_);
       if (stored_) agent_->synchronizer().adopt(*stored_);
       agent_->synchronizer().resume(machine_.page().current(), &kept_, &memory_);
+      if (earlier) agent_->synchronizer().take_over(*earlier);
       evidence_.round_starts.push_back(machine_.now());
       for (rounds::Action action = wake(); lives();)
         action = std::visit([this](const auto& asked) { return perform(asked); }, action);
@@ -107,7 +109,7 @@ class GuestRun {
     next_look_ = machine_.now() + kLookGap;
     const records::SyncReport diagnostics = agent_->synchronizer().diagnostics();
     if (machine_.page().current().ceiling == clock::Status::kSynced && diagnostics.evidence_span > 2s)
-      stored_ = diagnostics.calibration;
+      stored_ = diagnostics.to_store();
     for (const Path path : kPaths) {
       const auto sample = std::ranges::find(agent_->samples(), path, &ptp::Sample::path);
       if (sample == agent_->samples().end()) continue;
