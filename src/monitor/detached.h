@@ -1,24 +1,15 @@
 // Disk work on a thread that nobody joins, so that a disk which hangs holds up neither its caller nor a stop.
 #pragma once
 
-#include <unistd.h>
-
 #include <chrono>
 #include <future>
 #include <system_error>
 #include <thread>
 #include <type_traits>
 
-namespace cotime::monitor {
+#include "platform/own_descriptors.h"
 
-// A thread that waits for a disk outlives even SIGKILL, and would keep the process's locks and sockets from its
-// successor. So the calling thread gives up all descriptors but the standard three. Where the kernel refuses,
-// it goes on sharing them.
-inline void give_up_descriptors() {
-#ifndef __SANITIZE_THREAD__  // Which would take equal numbers in two threads for one descriptor.
-  ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
-#endif
-}
+namespace cotime::monitor {
 
 // `work` must own all that it uses, and no descriptor can pass in or out. The result is not valid() if no thread can be had now.
 template <class Work>
@@ -27,7 +18,7 @@ template <class Work>
   auto result = task.get_future();
   try {
     std::thread([task = std::move(task)]() mutable {
-      give_up_descriptors();
+      platform::give_up_descriptors();
       task();
     }).detach();
   } catch (const std::system_error&) {

@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "base/shortfalls.h"
-#include "monitor/detached.h"
+#include "platform/own_descriptors.h"
 
 namespace cotime::store {
 namespace {
@@ -22,7 +22,7 @@ struct DiskThread::Shared {
   bool ending = false;
 
   void serve() {
-    monitor::give_up_descriptors();
+    platform::give_up_descriptors();
     for (std::unique_lock lock{mutex};;) {
       changed.wait(lock, [this] { return ending || work; });
       if (ending) return;
