@@ -33,7 +33,7 @@ void measure(std::uint64_t guests, bool slow, std::uint64_t saves) {
   std::vector<double> times_ms;
   for (std::uint64_t version = 1; version <= saves; ++version) {
     for (std::uint64_t i = 0; i < guests; ++i) {
-      mailboxes[i].offer.write(
+      mailboxes[i].offer().post(
           {.ticket = version, .guest = sample(i, 1).guest, .record = sample(i, version)});
     }
     const auto begun = Steady::now();

@@ -173,7 +173,8 @@ class CalibrationKeeper final : public Service {
 
   Record draft(const Calibration& calibration) {
     automatic_.saved(Steady::now());
-    const Record record = reconciler_.draft(calibration, date_in(context_.region()->as<transport::GuestRegion>()));
+    const Record record =
+        reconciler_.draft(calibration, date_in(context_.region()->as<transport::GuestRegion>()));
     drafted_ = true;
     exchange();
     return record;
@@ -287,8 +288,8 @@ class CalibrationKeeper final : public Service {
   store::Reconciler reconciler_;
   AutomaticSaves automatic_;
   std::vector<Record> tried_;  // The last that were taken to the guest's disk,
-  store::SyncResult result_;  // and how that went.
-  store::Receipt receipt_;    // The last that was in the mailbox.
+  store::SyncResult result_;   // and how that went.
+  store::Receipt receipt_;     // The last that was in the mailbox.
   std::uint64_t timescale_ = 0;
   double steering_limit_ppm_ = 0;
   Steady::time_point arrived_;

@@ -11,7 +11,8 @@
 
 namespace cotime::monitor {
 
-// `work` must own all that it uses, and no descriptor can pass in or out. The result is not valid() if no thread can be had now.
+// `work` must own all that it uses, and no descriptor can pass in or out. The result is not valid() if no
+// thread can be had now.
 template <class Work>
 [[nodiscard]] std::future<std::invoke_result_t<Work>> run_detached(Work work) {
   std::packaged_task<std::invoke_result_t<Work>()> task(std::move(work));

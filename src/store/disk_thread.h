@@ -1,5 +1,5 @@
-// The thread on which a calibration store waits for its disk. Like monitor::run_detached, it holds none of the
-// process's descriptors, and is left behind if it hangs.
+// The thread on which a calibration store waits for its disk. Like monitor::run_detached, it holds none of
+// the process's descriptors, and is left behind if it hangs.
 #pragma once
 
 #include <functional>
@@ -17,7 +17,8 @@ class DiskThread {
   ~DiskThread();
 
   // Waits for `work`, which must own all that it uses. A long wait is the shortfall `calibration`, until
-  // the next log_change(). False if there was a stop and the work still goes on; nothing more may be run then.
+  // the next log_change(). False if there was a stop and the work still goes on; nothing more may be run
+  // then.
   [[nodiscard]] bool run(const std::stop_token& stop, std::function<void()> work);
 
  private:

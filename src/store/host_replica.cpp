@@ -63,7 +63,8 @@ void HostReplica::flush(std::span<const Record> fresh) {
   result_ = result;
   if (result.rebuilt) spdlog::warn("calibration: the host's copies were damaged, and have been set aside");
   const Records records = local_.records();
-  for (const std::uint64_t region : result.restored) accounts_[region].repaired_version = records.at(region).version;
+  for (const std::uint64_t region : result.restored)
+    accounts_[region].repaired_version = records.at(region).version;
 }
 
 void HostReplica::answer(const Tenant& tenant, const Offer& offer, Time now) {
@@ -79,11 +80,11 @@ void HostReplica::answer(const Tenant& tenant, const Offer& offer, Time now) {
     account.quiet_until = now + std::chrono::minutes{1};
   }
   tenant.mailboxes->receipt().post({.ticket = offer.ticket,
-                                          .guest = offer.guest,
-                                          .health = result_.health,
-                                          .repaired_version = repaired,
-                                          .record = record,
-.measured_here = here == record ? Record{} : here});
+                                    .guest = offer.guest,
+                                    .health = result_.health,
+                                    .repaired_version = repaired,
+                                    .record = record,
+                                    .measured_here = here == record ? Record{} : here});
 }
 
 }  // namespace cotime::store

@@ -60,7 +60,9 @@ void Reconciler::observe_host(const Receipt& receipt, bool daemon_silent) {
   reconcile();
 }
 
-Record Reconciler::own_record() const { return place_ && own_ ? own_->newest(place_->region, guest_) : Record{}; }
+Record Reconciler::own_record() const {
+  return place_ && own_ ? own_->newest(place_->region, guest_) : Record{};
+}
 
 bool Reconciler::is_ours(const Record& record) const {
   return place_ && plausible(record) && record.guest == guest_ && record.region == place_->region;

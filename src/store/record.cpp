@@ -13,7 +13,7 @@ namespace {
 // No release looks at the format, and no field may move, so that every release can read every record.
 struct Stored {
   boost::endian::little_uint64_t checksum;  // Of all the bytes after it.
-  boost::endian::little_uint8_t format;  // 2 with a date, and 1 without.
+  boost::endian::little_uint8_t format;     // 2 with a date, and 1 without.
   boost::endian::little_uint56_t drafted;
   boost::endian::little_uint64_t version;
   boost::endian::little_uint64_t guest;
@@ -38,13 +38,14 @@ bool plausible(const Record& record) {
   constexpr std::int64_t kMaxAsymmetryNs = 1'000'000'000;
   const auto& [frequency_ppb, asymmetry_ns] = record.calibration;
   return record.version > 0 && record.version <= kMaxVersion && std::abs(frequency_ppb) <= kMaxFrequencyPpb &&
-         asymmetry_ns >= -kMaxAsymmetryNs && asymmetry_ns <= kMaxAsymmetryNs && record.drafted >= Date{} && record.drafted <= kLastDate;
+         asymmetry_ns >= -kMaxAsymmetryNs && asymmetry_ns <= kMaxAsymmetryNs && record.drafted >= Date{} &&
+         record.drafted <= kLastDate;
 }
 
 std::string encode(const Record& record) {
   Stored stored{.checksum = 0,
                 .format = static_cast<std::uint8_t>(record.drafted == Date{} ? 1 : 2),
-.drafted = static_cast<std::uint64_t>(record.drafted.count()),
+                .drafted = static_cast<std::uint64_t>(record.drafted.count()),
                 .version = record.version,
                 .guest = record.guest,
                 .region = record.region,
@@ -65,7 +66,7 @@ std::optional<Record> decode(std::string_view bytes) {
       .region = stored.region,
       .host = stored.host,
       .calibration = {.frequency_ppb = stored.frequency_ppb, .asymmetry_ns = stored.asymmetry_ns},
-.drafted = Date{stored.drafted.value()}};
+      .drafted = Date{stored.drafted.value()}};
   if (stored.checksum != checksum(bytes) || !plausible(record)) return std::nullopt;
   return record;
 }

@@ -73,8 +73,8 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   const double seen = best.asymmetry();
   const double level_before = std::exchange(level_, best.round_trip());
   if (blocks_++ == 0) {
-    // So good an estimate comes from an earlier agent, and shows what that agent had learned. What it has said
-    // itself is better, since an own oscillator's clock may have stood off its estimate.
+    // So good an estimate comes from an earlier agent, and shows what that agent had learned. What it has
+    // said itself is better, since an own oscillator's clock may have stood off its estimate.
     const bool said = inherited_ && (!measurement.by_line || std::abs(seen - value_) < least + doubt);
     if (!said && std::abs(seen) > least + doubt) value_ = seen;
     fading_ = std::clamp(kMostFading - std::abs(faded_), 0.0, std::abs(value_));

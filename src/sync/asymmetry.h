@@ -75,10 +75,10 @@ class Asymmetry {
   std::optional<double> kept_;  // The stored value, until the path is seen to change.
   double faded_ = 0;            // How much of it has gone out of use with no such evidence.
   bool inherited_ = false;      // From an earlier agent that had a value.
-  double fading_ = 0;       // The part of a stored value that has yet to fade.
-  double level_ = 0;        // The least round trip of the recent blocks.
-  double first_level_ = 0;  // That, when it had just settled.
-  double cleanest_ = 0;     // The least round trip that the path is known to have without asymmetry.
+  double fading_ = 0;           // The part of a stored value that has yet to fade.
+  double level_ = 0;            // The least round trip of the recent blocks.
+  double first_level_ = 0;      // That, when it had just settled.
+  double cleanest_ = 0;         // The least round trip that the path is known to have without asymmetry.
   RawTime last_at_{};
   std::size_t blocks_ = 0;
   std::size_t blocks_on_estimate_ = 0;

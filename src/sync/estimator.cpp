@@ -48,7 +48,8 @@ void Estimator::inherit(const StateEstimate& state) {
 // The clock may have given up as much accuracy as the asymmetry, so as to stay SYNCED.
 void Estimator::take_over(const Calibration& calibration, std::int64_t unused_asymmetry_ns) {
   kalman_.set_frequency(reciprocal_error(calibration.frequency_ppb * kPpb));
-  asymmetry_ = Asymmetry(static_cast<double>(calibration.asymmetry_ns), static_cast<double>(unused_asymmetry_ns));
+  asymmetry_ =
+      Asymmetry(static_cast<double>(calibration.asymmetry_ns), static_cast<double>(unused_asymmetry_ns));
   kalman_.doubt(square(asymmetry_.value()));
 }
 

@@ -22,17 +22,17 @@ void offer_anything(Input& input) {
   const std::array tenants{store::Tenant{"honest", 1, &honest}, store::Tenant{"rogue", 2, &rogue}};
   store::HostReplica replica{folder.path()};
   for (std::uint64_t version = 1; version <= 4 && input.more(); ++version) {
-    honest.offer.write(offer_of(sample(1, version)));
-    rogue.offer.write(input.mutated(offer_of(sample(1 + input.choice(2), version))));
+    honest.offer().post(offer_of(sample(1, version)));
+    rogue.offer().post(input.mutated(offer_of(sample(1 + input.choice(2), version))));
     if (input.ConsumeBool()) input.scribble(rogue);
     replica.serve(tenants, {});
 
-    require(honest.receipt.read().value().record == sample(1, version),
+    require(honest.receipt().read().value().record == sample(1, version),
             "an honest guest's save goes through");
     const store::Records stored = store::stored_in(folder.path());
     require(stored.at(1) == sample(1, version), "no guest changes another's record");
     require(stored.size() == 1 + stored.count(2), "a guest has one record");
-    require(rogue.receipt.read().value_or(store::Receipt{}).record.region != 1,
+    require(rogue.receipt().read().value_or(store::Receipt{}).record.region != 1,
             "no guest sees another's record");
   }
 }
@@ -41,7 +41,7 @@ void receive_anything(Input& input) {
   const Record own = sample(1, 5);
   store::Reconciler reconciler{own.guest, 0};
   reconciler.locate(own.region, own.host);
-  reconciler.observe_own_disk({{own.region, own}}, store::SyncResult{});
+  reconciler.observe_own_disk(store::Ledger{{&own, 1}}, store::SyncResult{});
   while (input.more()) {
     const std::uint64_t before = reconciler.durable().version;
     reconciler.observe_host(input.mutated(store::Receipt{.guest = own.guest, .record = own}),

@@ -31,7 +31,8 @@ struct Traveller : Machine {
   // Whether an agent that read this disk alone would find those values.
   [[nodiscard]] static bool holds(const fs::path& state, const Record& record) {
     const std::vector<Record> all = everything_in(state);
-    return std::ranges::any_of(all, [&](const Record& other) { return other.calibration == record.calibration; });
+    return std::ranges::any_of(all,
+                               [&](const Record& other) { return other.calibration == record.calibration; });
   }
 
   std::uint64_t host = kHost;

@@ -26,7 +26,8 @@ struct HostReplicaTest : testing::Test {
   ~HostReplicaTest() override { set_faults({}); }
 
   void offer(std::uint64_t region, const Record& record) {
-    mailboxes[region].offer().post({.ticket = ++ticket, .guest = record.guest, .record = record, .host = record.host});
+    mailboxes[region].offer().post(
+        {.ticket = ++ticket, .guest = record.guest, .record = record, .host = record.host});
   }
   Receipt receipt(std::uint64_t region) { return mailboxes[region].receipt().read().value_or(Receipt{}); }
   void serve() { replica.serve(tenants, now += std::chrono::milliseconds{50}); }
