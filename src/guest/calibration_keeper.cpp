@@ -9,6 +9,7 @@
 
 #include "base/kernel_clocks.h"
 #include "base/random.h"
+#include "base/shortfalls.h"
 #include "control/control.h"
 #include "guest/calibration_policy.h"
 #include "store/disk_thread.h"
@@ -123,6 +124,7 @@ class CalibrationKeeper final : public Service {
       if (host->timescale != timescale_ || first) arrive(host->timescale);
       reconciler_.locate(host->guest_id, host->host_id, first ? mailboxes.offer().read() : std::nullopt);
       steering_limit_ppm_ = host->steering_limit_ppm;
+      host_shortfalls_ = host->shortfalls;
       if (std::exchange(host_serial_, host->serial) != host->serial) host_heard_ = Steady::now();
     }
     if (const auto receipt = mailboxes.receipt().read()) {
@@ -266,18 +268,25 @@ class CalibrationKeeper final : public Service {
   json show() {
     Lock lock{mutex_};
     await_both_copies(lock, Steady::now());
-    if (reconciler_.durable().version > 0) return describe(reconciler_.durable());
+    if (reconciler_.durable().version > 0) return describe(reconciler_.durable(), shortfall_bits(), host_shortfalls_);
     require_both_read("may hold a record");
     return nullptr;
   }
 
-  [[nodiscard]] json describe(const Record& record) const {
+  // A disk that hangs has given no result yet, but its program has noted the shortfall.
+  [[nodiscard]] static std::string unless_hung(std::string state, std::uint64_t shortfalls) {
+    const bool ails = (shortfalls >> static_cast<unsigned>(Shortfall::kCalibration) & 1U) != 0;
+    return ails && state != "full" ? "failing" : std::move(state);
+  }
+
+  [[nodiscard]] json describe(const Record& record, std::uint64_t own_shortfalls = 0,
+                              std::uint64_t host_shortfalls = 0) const {
     return {{"version", record.version},
             {"frequency_ppb", record.calibration.frequency_ppb},
             {"asymmetry_ns", record.calibration.asymmetry_ns},
             {"host", fmt::format("{:016x}", record.host)},
-            {"guest_copy", reconciler_.own_copy()},
-            {"host_copy", silent_since(host_heard_) ? "unreachable" : reconciler_.host_copy()},
+            {"guest_copy", unless_hung(reconciler_.own_copy(), own_shortfalls)},
+            {"host_copy", silent_since(host_heard_) ? "unreachable" : unless_hung(reconciler_.host_copy(), host_shortfalls)},
             {"started_from", adopted_version_},
             {"notes", notes_}};
   }
@@ -294,6 +303,7 @@ class CalibrationKeeper final : public Service {
   double steering_limit_ppm_ = 0;
   Steady::time_point arrived_;
   std::uint64_t host_serial_ = 0;
+  std::uint64_t host_shortfalls_ = 0;
   Steady::time_point host_heard_ = Steady::now();
   std::uint64_t adopted_version_ = 0;
   bool drafted_ = false;

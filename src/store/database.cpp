@@ -15,8 +15,18 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// As after a restore by another user.
+bool may_only_read(const fs::path& file) {
+  const auto refused = [](const fs::path& path) {
+    return ::faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0 && errno != ENOENT;
+  };
+  return refused(file) || refused(Database::log_of(file)) || refused(file.parent_path());
+}
+
 void check(sqlite3* database, int code) {
   if (code == SQLITE_OK || code == SQLITE_ROW || code == SQLITE_DONE) return;
+  if (const fs::path file = sqlite3_db_filename(database, "main"); may_only_read(file))
+    throw DatabaseError(SQLITE_PERM, file.string() + ": this user may not write it, its log or its folder");
   throw DatabaseError(code,
                       fmt::format("{}: {}", sqlite3_db_filename(database, "main"), sqlite3_errmsg(database)));
 }
@@ -96,7 +106,8 @@ Database::Database(const fs::path& file) : handle_(nullptr, sqlite3_close_v2) {
   execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA synchronous = FULL; PRAGMA cell_size_check = ON");
   // An empty file has nothing for a rollback journal to protect, and one costs two more flushes.
   if (fs::file_size(path) == 0) execute("PRAGMA page_size = 1024; PRAGMA journal_mode = OFF");
-  execute("PRAGMA journal_mode = WAL");
+  // A backup may be in another mode, and changing that is a write.
+  if (!may_only_read(path)) execute("PRAGMA journal_mode = WAL");
 }
 
 void Database::execute(const std::string& statements) {

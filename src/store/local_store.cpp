@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "base/shortfalls.h"
@@ -115,7 +116,16 @@ void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& res
   for (const auto& [region, known] : ledger_.current()) {
     if (on_disk.lacks(known)) result.restored.push_back(region);
   }
-  std::ranges::copy(ledger_.all(), std::back_inserter(all));
+  // Where the disk has all of a region's records, it also says whose the region is. Otherwise two agents with
+  // one folder would each put back what they had seen.
+  const std::vector<Record> known = ledger_.all();
+  std::set<std::uint64_t> differing;
+  for (const Record& record : known) {
+    const Record stored = on_disk.measured_on(record.host, record.region, record.guest);
+    if (stored != record || stored.drafted != record.drafted) differing.insert(record.region);
+  }
+  std::ranges::copy_if(known, std::back_inserter(all),
+                       [&](const Record& record) { return differing.contains(record.region); });
   std::ranges::copy(fresh, std::back_inserter(all));
   Ledger merged{all};
   const Contents wanted{.records = merged.current(), .displaced = merged.displaced()};

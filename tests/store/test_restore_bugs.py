@@ -35,7 +35,6 @@ def show(plant, name):
     return plant.in_guest(name, "calibration", "show")["version"]
 
 
-@known_bug("whole-backup-set-aside")
 def test_a_backup_that_the_daemon_may_only_read_is_not_taken_for_damaged(plant):
     plant.start_daemon()
     plant.boot("press")
@@ -55,11 +54,9 @@ def test_a_backup_that_the_daemon_may_only_read_is_not_taken_for_damaged(plant):
     # Either outcome of a save shows that the daemon has read its disk.
     wait_for(lambda: attempt(plant, "press", "save") == 0
              or plant.on_host("status")["daemon"].get("shortfalls"), 60, "use of the store")
-    with the_bug():
-        assert not store.with_name("calibration.db.damaged").exists()
+    assert not store.with_name("calibration.db.damaged").exists()
 
 
-@known_bug("failed-save-shown-as-durable")
 def test_a_record_that_is_shown_survives_the_loss_of_one_disk(plant):
     plant.start_daemon()
     plant.boot("press")
@@ -75,8 +72,7 @@ def test_a_record_that_is_shown_survives_the_loss_of_one_disk(plant):
     shutil.rmtree(plant.folder / "press")
     plant.start_agent("press")
     left = show(plant, "press")
-    with the_bug():
-        assert left >= shown
+    assert left >= shown
 
 
 @known_bug("agents-share-a-state-folder")
