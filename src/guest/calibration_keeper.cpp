@@ -268,7 +268,8 @@ class CalibrationKeeper final : public Service {
   json show() {
     Lock lock{mutex_};
     await_both_copies(lock, Steady::now());
-    if (reconciler_.durable().version > 0) return describe(reconciler_.durable(), shortfall_bits(), host_shortfalls_);
+    if (reconciler_.durable().version > 0)
+      return describe(reconciler_.durable(), shortfall_bits(), host_shortfalls_);
     require_both_read("may hold a record");
     return nullptr;
   }
@@ -286,7 +287,8 @@ class CalibrationKeeper final : public Service {
             {"asymmetry_ns", record.calibration.asymmetry_ns},
             {"host", fmt::format("{:016x}", record.host)},
             {"guest_copy", unless_hung(reconciler_.own_copy(), own_shortfalls)},
-            {"host_copy", silent_since(host_heard_) ? "unreachable" : unless_hung(reconciler_.host_copy(), host_shortfalls)},
+            {"host_copy", silent_since(host_heard_) ? "unreachable"
+                                                    : unless_hung(reconciler_.host_copy(), host_shortfalls)},
             {"started_from", adopted_version_},
             {"notes", notes_}};
   }

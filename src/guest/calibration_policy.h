@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "base/calibration.h"
+#include "clock/clock_model.h"
 #include "records/guest_report.h"
 #include "records/host_info.h"
 

@@ -46,7 +46,8 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   std::optional<sync::Memory> memory = keeper_.recall_memory(area);
   if (!memory && !kept && writer.had_earlier_page()) memory = {.failures = noted_failures(options.state)};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
-  if (const auto earlier = earlier_report(*link_, writer); earlier && earlier->epoch == writer.current().epoch)
+  if (const auto earlier = earlier_report(*link_, writer);
+      earlier && earlier->epoch == writer.current().epoch)
     machine_.synchronizer().take_over(earlier->sync);
 }
 

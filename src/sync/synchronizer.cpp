@@ -66,7 +66,8 @@ void Synchronizer::resume(const ClockModel& model, const Evidence* kept, const M
 }
 
 void Synchronizer::take_over(const records::SyncReport& earlier) {
-  const bool possible = std::abs(earlier.calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm;
+  const bool possible =
+      std::abs(earlier.calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm;
   if (!wants_calibration_ && possible) estimator_.take_over(earlier.calibration, earlier.unused_asymmetry_ns);
 }
 
