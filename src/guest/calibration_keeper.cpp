@@ -33,6 +33,7 @@ constexpr auto kMoreRounds = 250ms;   // Dozens, for a guest that is not yet SYN
 constexpr auto kPatience = 40s;       // For a whole command, with both disks slow.
 constexpr auto kBusyPoll = 10ms;      // Of the mailbox, while a command waits.
 constexpr auto kStartingPoll = 50ms;  // For a starting guess, which is of no use once the guest is SYNCED.
+constexpr auto kQuietCheck = 2500ms;  // Of files that have not changed lately.
 constexpr std::size_t kKeptNotes = 8;
 
 // The guest's copy. The keeper looks at it only between two pieces of disk work.
@@ -63,6 +64,7 @@ class CalibrationKeeper final : public Service {
   }
 
   void tick() override {
+    disk_.note_if_hung();
     const Lock lock{mutex_};
     exchange();
     const records::GuestReport report = context_.report();
@@ -107,7 +109,14 @@ class CalibrationKeeper final : public Service {
       result_ = copy->result.value_or(result_);
       tried_ = wanted;
       exchange();
-      changed_.wait_for(lock, stop, kIdlePeriod, [&] { return reconciler_.for_own_disk() != tried_; });
+      changed_.notify_all();
+      lock.unlock();
+
+      const bool watched = disk_.repeat(stop, [copy, first = true]() mutable -> store::DiskThread::Again {
+        if (std::exchange(first, false)) return copy->result ? store::kCheckPeriod : kQuietCheck;
+        return copy->local.freshness().stale() ? store::DiskThread::Again{} : kQuietCheck;
+      });
+      if (!watched) return;
     }
   }
 
@@ -132,7 +141,7 @@ class CalibrationKeeper final : public Service {
       reconciler_.observe_host(*receipt, silent_since(host_heard_));
     }
     mailboxes.offer().post(reconciler_.offer());
-    if (reconciler_.for_own_disk() != tried_) changed_.notify_all();
+    if (reconciler_.for_own_disk() != tried_) disk_.interrupt();
 
     for (std::string& note : reconciler_.take_notes()) {
       spdlog::warn("calibration: {}", note);

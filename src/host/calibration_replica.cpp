@@ -1,7 +1,5 @@
 #include "host/calibration_replica.h"
 
-#include <condition_variable>
-#include <mutex>
 #include <thread>
 
 #include "store/disk_thread.h"
@@ -26,30 +24,25 @@ class CalibrationReplica final : public Service {
   explicit CalibrationReplica(const ServiceContext& context)
       : context_(context), thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
-  void guests_changed() override {
-    const std::scoped_lock lock{mutex_};
-    guests_changed_ = true;
-    changed_.notify_one();
-  }
+  void guests_changed() override { disk_.interrupt(); }
+  void tick() override { disk_.note_if_hung(); }
 
  private:
   void run(const std::stop_token& stop) {
     const auto replica = std::make_shared<store::HostReplica>(context_.options.state);
     while (!stop.stop_requested()) {
       const store::SyncResult before = replica->last_result();
-      if (!disk_.run(stop, [replica, guests = context_.guests()] { serve(*replica, guests); })) return;
+      const bool done = disk_.repeat(stop, [replica, health = before.health, guests = context_.guests()] {
+        serve(*replica, guests);
+        if (replica->last_result().health != health) return store::DiskThread::Again{};
+        return store::DiskThread::Again{replica->poll_period(std::chrono::steady_clock::now())};
+      });
+      if (!done) return;
       store::log_change(before, replica->last_result());
-      std::unique_lock lock{mutex_};
-      changed_.wait_for(lock, stop, replica->poll_period(std::chrono::steady_clock::now()),
-                        [this] { return guests_changed_; });
-      guests_changed_ = false;
     }
   }
 
   const ServiceContext& context_;
-  std::mutex mutex_;
-  std::condition_variable_any changed_;
-  bool guests_changed_ = false;
   store::DiskThread disk_;
   std::jthread thread_;
 };

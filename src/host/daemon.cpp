@@ -137,6 +137,7 @@ void run_daemon(const Options& options) {
     info.reference = state;
     lookout.look(info, *responders.port_table());
     folder.note_reference(info.timescale, reference.code());
+    for (const auto& service : services) service->tick();
     monitor::log_shortfalls();
     info.shortfalls = shortfall_bits();
     ++info.serial;

@@ -53,6 +53,9 @@ class Service {
 
   // On the main thread, after a guest has joined or left.
   virtual void guests_changed() {}
+
+  // On the main thread, several times a second. It must not block.
+  virtual void tick() {}
 };
 
 }  // namespace cotime::host

@@ -3,12 +3,15 @@
 #include <cerrno>
 #include <condition_variable>
 #include <mutex>
+#include <utility>
 
 #include "base/shortfalls.h"
 #include "platform/own_descriptors.h"
 
 namespace cotime::store {
 namespace {
+
+using Steady = std::chrono::steady_clock;
 
 constexpr std::chrono::seconds kHung{5};
 constexpr std::chrono::seconds kLastWait{1};  // Time is still served meanwhile.
@@ -18,18 +21,26 @@ constexpr std::chrono::seconds kLastWait{1};  // Time is still served meanwhile.
 struct DiskThread::Shared {
   std::mutex mutex;
   std::condition_variable_any changed;
-  std::function<void()> work;  // Until it is done.
+  std::function<Again()> step;  // Until it is done.
+  std::optional<Steady::time_point> busy_since;
+  bool interrupted = false;
   bool ending = false;
 
   void serve() {
     platform::give_up_descriptors();
     for (std::unique_lock lock{mutex};;) {
-      changed.wait(lock, [this] { return ending || work; });
+      changed.wait(lock, [this] { return ending || step; });
       if (ending) return;
+      busy_since = Steady::now();
       lock.unlock();
-      work();
+      const Again again = step();
       lock.lock();
-      work = nullptr;
+      busy_since.reset();
+      if (again) {
+        if (!changed.wait_for(lock, *again, [this] { return interrupted; })) continue;
+        interrupted = false;
+      }
+      step = nullptr;
       changed.notify_all();
     }
   }
@@ -41,22 +52,40 @@ DiskThread::DiskThread()
 DiskThread::~DiskThread() {
   std::unique_lock lock{shared_->mutex};
   shared_->ending = true;
-  const bool idle = !shared_->work;
+  const bool idle = !shared_->step;
   shared_->changed.notify_all();
   lock.unlock();
   idle ? thread_.join() : thread_.detach();
 }
 
 bool DiskThread::run(const std::stop_token& stop, std::function<void()> work) {
+  return repeat(stop, [work = std::move(work)] {
+    work();
+    return Again{};
+  });
+}
+
+bool DiskThread::repeat(const std::stop_token& stop, std::function<Again()> step) {
   std::unique_lock lock{shared_->mutex};
-  shared_->work = std::move(work);
+  shared_->step = std::move(step);
   shared_->changed.notify_all();
-  const auto done = [this] { return !shared_->work; };
-  if (!shared_->changed.wait_for(lock, stop, kHung, done) && !stop.stop_requested()) {
-    note_shortfall(Shortfall::kCalibration, ETIMEDOUT);
-    shared_->changed.wait(lock, stop, done);
-  }
+  const auto done = [this] { return !shared_->step; };
+  if (shared_->changed.wait(lock, stop, done)) return true;
+  shared_->interrupted = true;
+  shared_->changed.notify_all();
   return shared_->changed.wait_for(lock, kLastWait, done);
+}
+
+void DiskThread::interrupt() {
+  const std::scoped_lock lock{shared_->mutex};
+  if (!std::exchange(shared_->interrupted, true)) shared_->changed.notify_all();
+}
+
+void DiskThread::note_if_hung() {
+  const std::scoped_lock lock{shared_->mutex};
+  if (!shared_->busy_since || Steady::now() < *shared_->busy_since + kHung) return;
+  note_shortfall(Shortfall::kCalibration, ETIMEDOUT);
+  shared_->interrupted = true;
 }
 
 }  // namespace cotime::store

@@ -2,8 +2,10 @@
 // the process's descriptors, and is left behind if it hangs.
 #pragma once
 
+#include <chrono>
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <thread>
 
@@ -11,15 +13,25 @@ namespace cotime::store {
 
 class DiskThread {
  public:
+  // How long until a step is to be taken again, if at all.
+  using Again = std::optional<std::chrono::milliseconds>;
+
   DiskThread();
   DiskThread(const DiskThread&) = delete;
   DiskThread& operator=(const DiskThread&) = delete;
   ~DiskThread();
 
-  // Waits for `work`, which must own all that it uses. A long wait is the shortfall `calibration`, until
-  // the next log_change(). False if there was a stop and the work still goes on; nothing more may be run
-  // then.
+  // Waits for `work`, which must own all that it uses. False if there was a stop and the work still goes on;
+  // nothing more may be run then.
   [[nodiscard]] bool run(const std::stop_token& stop, std::function<void()> work);
+
+  // Likewise, for a step that is repeated without waking the caller. A stop, an interrupt() since the last
+  // repeat, or a step that was found to hang ends the repeats.
+  [[nodiscard]] bool repeat(const std::stop_token& stop, std::function<Again()> step);
+
+  // These are for any thread, and never wait for the disk.
+  void interrupt();
+  void note_if_hung();  // As the shortfall `calibration`, until the next log_change().
 
  private:
   struct Shared;
