@@ -2,6 +2,17 @@
 #include "control/wire.h"
 
 namespace cotime::control {
+namespace {
+
+std::error_code dial(Protocol::iostream& stream, const std::filesystem::path& path) try {
+  stream.clear();
+  stream.connect(Protocol::endpoint{ShortName{path}.str()});
+  return stream ? std::error_code{} : std::error_code{stream.error()};
+} catch (const std::system_error& error) {
+  return error.code();
+}
+
+}  // namespace
 
 nlohmann::json call(const std::filesystem::path& clock, const nlohmann::json& request,
                     std::chrono::milliseconds timeout) {
@@ -12,12 +23,10 @@ nlohmann::json call(const std::filesystem::path& clock, const nlohmann::json& re
 
   Protocol::iostream stream;
   stream.expires_after(timeout);
-  try {
-    stream.connect(Protocol::endpoint{ShortName{path}.str()});
-  } catch (const std::system_error& error) {
-    throw unreachable(error.code().message());
+  // Root must not miss that everybody else's socket is gone.
+  if (std::error_code ignored; !is_socket(path, ignored) || dial(stream, owners_socket_path(clock))) {
+    if (const std::error_code error = dial(stream, path)) throw unreachable(error.message());
   }
-  if (!stream) throw unreachable(stream.error().message());
 
   send(stream, request);
   std::string line;

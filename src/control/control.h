@@ -1,7 +1,9 @@
-// The agent's control socket, at CLOCK.sock. A connection carries one line of JSON each way:
+// The agent's control socket, at CLOCK.sock, and another that only its owners can reach, so that nobody else
+// can fill their queue. A connection carries one line of JSON each way:
 //   {"command": NAME, ...}   then   {"result": ANY}  or  {"error": TEXT, "bad_input": BOOL}
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <chrono>
 #include <cstddef>
@@ -50,7 +52,7 @@ class Server {
 
  private:
   class State;
-  std::unique_ptr<State> state_;
+  std::array<std::unique_ptr<State>, 2> sockets_;
 };
 
 // No agent is there, or it did not answer in time.
@@ -69,6 +71,10 @@ struct Failed : std::runtime_error {
 
 [[nodiscard]] inline std::filesystem::path socket_path(std::filesystem::path clock) {
   return clock += ".sock";
+}
+
+[[nodiscard]] inline std::filesystem::path owners_socket_path(std::filesystem::path clock) {
+  return clock += ".own.sock";
 }
 
 }  // namespace cotime::control

@@ -5,7 +5,6 @@
 #include <array>
 #include <atomic>
 #include <future>
-#include <limits>
 #include <list>
 #include <optional>
 #include <thread>
@@ -22,6 +21,9 @@ namespace fs = std::filesystem;
 // Counted apart for owners and for others, so that others cannot lock an owner out.
 constexpr std::ptrdiff_t kMaxConnections = 64;
 constexpr std::chrono::seconds kPatience{5};  // For a client to send its request, or to take its reply.
+// Between two connections of other users. It caps the work that they can ask of the agent, whose weight is
+// far above theirs, and which may be running at a real-time priority.
+constexpr std::chrono::milliseconds kOthersSpacing{4};
 
 bool is_owner(int socket) {
   ucred peer{};
@@ -35,15 +37,16 @@ ino_t inode_of(const fs::path& path) {
   return ::lstat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
 }
 
-json read_request(Protocol::iostream& stream) {
+json read_request(Protocol::iostream& stream, bool owner) {
   std::array<char, kMaxRequestBytes + 1> line{};
   stream.expires_after(kPatience);
   stream.getline(line.data(), line.size());
   const bool whole = !stream.fail();
-  if (!whole && !stream.eof()) {
-    // A client that is cut off while it still writes would never read why.
+  if (owner && !whole && !stream.eof()) {
+    // A client that is cut off while it still writes may never read why.
+    constexpr std::streamsize kMostSkipped = 1 << 20;
     stream.clear();
-    stream.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+    stream.ignore(kMostSkipped, '\n');
   }
   json request = json::parse(line.data(), nullptr, false);
   if (!whole || !request.contains("command") || !request.at("command").is_string()) {
@@ -57,7 +60,10 @@ json read_request(Protocol::iostream& stream) {
 
 class Server::State {
  public:
-  State(fs::path path, Commands& commands) : path_(std::move(path)), commands_(commands) { open(); }
+  State(fs::path path, fs::perms mode, Commands& commands)
+      : path_(std::move(path)), mode_(mode), commands_(commands) {
+    open();
+  }
 
   State(const State&) = delete;
   State& operator=(const State&) = delete;
@@ -85,7 +91,7 @@ class Server::State {
       inode_.reset();
       throw std::runtime_error("cannot listen at " + path_.string() + ": " + error.code().message());
     }
-    fs::permissions(draft, static_cast<fs::perms>(0666));
+    fs::permissions(draft, mode_);
     inode_ = inode_of(draft);
     fs::rename(draft, path_);
     listener_ = std::jthread([this](const std::stop_token& stop) { listen(stop); });
@@ -138,6 +144,10 @@ class Server::State {
     });
     const int descriptor = socket.native_handle();
     const bool owner = is_owner(descriptor);
+    if (!owner) {
+      std::this_thread::sleep_until(others_turn_);
+      others_turn_ = std::chrono::steady_clock::now() + kOthersSpacing;
+    }
     if (!make_room(owner)) return;
     Connection& connection = connections_.emplace_back();
     connection.stream.socket() = std::move(socket);
@@ -149,7 +159,7 @@ class Server::State {
   void serve(Connection& connection) {
     json reply;
     try {
-      const json request = read_request(connection.stream);
+      const json request = read_request(connection.stream, connection.owner);
       connection.has_asked = true;
       reply = {{"result", run(request, connection.owner)}};
     } catch (const std::exception& error) {
@@ -173,23 +183,30 @@ class Server::State {
   }
 
   fs::path path_;
+  fs::perms mode_;
   Commands& commands_;
   std::optional<ino_t> inode_;
   boost::asio::io_context io_;
   Protocol::acceptor acceptor_{io_};
   std::list<Connection> connections_;  // The listener's alone, until it has stopped.
+  std::chrono::steady_clock::time_point others_turn_;
   std::jthread listener_;
 };
 
 Server::Server(const fs::path& clock, Commands& commands)
-    : state_(std::make_unique<State>(socket_path(clock), commands)) {}
+    : sockets_{std::make_unique<State>(owners_socket_path(clock), fs::perms{0600}, commands),
+               std::make_unique<State>(socket_path(clock), fs::perms{0666}, commands)} {}
 
 Server::~Server() = default;
 
 bool Server::mend() {
-  if (state_->in_place()) return false;
-  state_->open();
-  return true;
+  bool mended = false;
+  for (const auto& socket : sockets_) {
+    if (socket->in_place()) continue;
+    socket->open();
+    mended = true;
+  }
+  return mended;
 }
 
 }  // namespace cotime::control
