@@ -73,10 +73,12 @@ json start_new_epoch(TimingLoop& loop) {
   const auto knows = [fresh = loop.report().rounds + 2](const records::GuestReport& report) {
     return report.sync.needs_new_epoch != 0 || (report.rounds >= fresh && report.error != kUnbounded);
   };
-  const records::GuestReport before = await_report(loop, knows).value_or(loop.report());
-  if (before.sync.needs_new_epoch == 0) return {{"started", false}, {"epoch", before.epoch}};
+  const auto before = await_report(loop, knows);
+  if (before && before->sync.needs_new_epoch == 0) return {{"started", false}, {"epoch", before->epoch}};
   loop.start_new_epoch();
-  const auto after = await_report(loop, [&](const auto& report) { return report.epoch != before.epoch; });
+  if (!before)
+    throw std::runtime_error("the daemon does not answer; if a new epoch is needed, it starts when it does");
+  const auto after = await_report(loop, [&](const auto& report) { return report.epoch != before->epoch; });
   if (!after) throw std::runtime_error("the daemon does not answer; the new epoch starts when it does");
   return {{"started", true}, {"epoch", after->epoch}};
 }

@@ -126,6 +126,18 @@ def test_new_epoch_leaves_a_healthy_guest_alone(two_guests):
     assert two_guests.in_guest("press", "new-epoch", expect=1) == {"started": False, "epoch": epoch}
 
 
+def test_consent_that_is_given_while_the_daemon_is_down_stands(plant):
+    plant.start_daemon("off", "--reference", "tai", "--steering-limit-ppm", 500)
+    plant.start_agent("press")
+    wait_for(plant.clock("press").exists, 20, "page")
+    wait_for(lambda: plant.in_guest("press", "now")["status"] != "UNSYNCED", 20, "first sync")
+    plant.kill(plant.daemon)
+    subprocess.run([PREFIX / "bin/cotime", "mark", "press", "--regions", plant.regions], check=False)
+    assert "does not answer" in cotime("new-epoch", "--clock", plant.clock("press"), expect=3).stderr
+    plant.start_daemon()
+    plant.wait_until("press", "SYNCED")
+
+
 def test_new_epoch_frees_a_guest_whose_host_is_far_behind(plant):
     """TAI is decades ahead of the raw clock, so the change of reference is like a reboot of the host."""
     plant.start_daemon("off", "--reference", "tai", "--steering-limit-ppm", 500)
