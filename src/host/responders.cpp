@@ -16,6 +16,11 @@ namespace {
 constexpr std::chrono::milliseconds kStarvedAfter{200};
 constexpr std::chrono::minutes kRoamsFor{1};
 
+// One that has not run for so long, though it was given a working core, has hung. The looks are counted too,
+// since a freeze of the whole daemon stops them all.
+constexpr std::chrono::seconds kHungAfter{2};
+constexpr int kLooksUntilHung = 8;
+
 bool goes_unanswered(const Member& member) {
   const transport::GuestRegion& region = member.region();
   // The last word of a guest that is paused or dead says nothing of the present.
@@ -66,6 +71,12 @@ void Responders::supervise() {
   for (const auto& responder : responders_) static_cast<void>(responder->port_tables().latest());
 }
 
+bool Responders::one_has_hung() const {
+  return std::ranges::any_of(progress_, [now = Steady::now()](const Progress& progress) {
+    return progress.idle_looks == kLooksUntilHung && now - progress.moved > kHungAfter;
+  });
+}
+
 // The daemon's cores are dealt out, so responders share one only if there are too few. An operator may change
 // those cores at any time, and a rewritten cpuset resets every thread's.
 void Responders::place() {
@@ -76,7 +87,9 @@ void Responders::place() {
   for (std::size_t number = 0; number < threads_.size(); ++number) {
     Progress& progress = progress_[number];
     const std::uint64_t beats = responders_[number]->heartbeats();
-    if (std::exchange(progress.beats, beats) != beats) progress.moved = now;
+    const bool moved = std::exchange(progress.beats, beats) != beats;
+    if (moved) progress.moved = now;
+    progress.idle_looks = moved ? 0 : std::min(progress.idle_looks + 1, kLooksUntilHung);
     if (now - progress.moved > kStarvedAfter) {
       progress.roams_until = now + kRoamsFor;
       // More cores alone would leave it waiting where it is. This thread's own is known to give turns.

@@ -22,6 +22,7 @@ class Responders {
   // For the main thread.
   void adopt(const PortTable& port_table);
   void supervise();
+  [[nodiscard]] bool one_has_hung() const;
 
   // For any thread.
   [[nodiscard]] std::shared_ptr<const PortTable> port_table() {
@@ -38,6 +39,7 @@ class Responders {
     std::uint64_t beats = 0;
     Steady::time_point moved = Steady::now();
     Steady::time_point roams_until;
+    int idle_looks = 0;  // Since it last moved.
   };
 
   void place();
