@@ -7,6 +7,7 @@
 
 #include "base/shortfalls.h"
 #include "platform/own_descriptors.h"
+#include "store/state_mount.h"
 
 namespace cotime::store {
 namespace {
@@ -28,11 +29,13 @@ struct DiskThread::Shared {
 
   void serve() {
     platform::give_up_descriptors();
+    StateMount mount;
     for (std::unique_lock lock{mutex};;) {
       changed.wait(lock, [this] { return ending || step; });
       if (ending) return;
       busy_since = Steady::now();
       lock.unlock();
+      mount.restart_if_lost();
       const Again again = step();
       lock.lock();
       busy_since.reset();

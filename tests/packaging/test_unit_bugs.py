@@ -33,7 +33,6 @@ def test_the_agent_cannot_write_outside_its_own_folders(vm):
         assert not written
 
 
-@known_bug("packaged-state-folder-cannot-be-restored")
 def test_the_agent_writes_to_a_state_folder_that_was_replaced(vm):
     def has_store():
         return vm.attempt("test -s /var/lib/cotime/calibration.db")[1] == 0
@@ -42,6 +41,5 @@ def test_the_agent_writes_to_a_state_folder_that_was_replaced(vm):
     wait_for(lambda: vm.attempt("cotime calibration save")[1] == 0, 120, "save")
     vm.sh("rm /var/lib/cotime/calibration.db*")
     wait_for(has_store, 120, "repair")
-    vm.sh("mv /var/lib/cotime /var/old; mkdir /var/lib/cotime")
-    with the_bug():
-        wait_for(has_store, 15, "repair")
+    vm.sh("mv /var/lib/cotime /var/old; mkdir -p /var/lib/cotime")
+    wait_for(has_store, 120, "repair")
