@@ -65,11 +65,20 @@ fs::path agents_state(const fs::path& clock) {
   }
 }
 
+// Guests that are processes may share a state folder. An agent that cannot give its name gets the whole log.
+void drop_other_guests(std::vector<json>& events, const fs::path& clock) try {
+  const json name = control::call(clock, {{"command", "name"}});
+  std::erase_if(events, [&](const json& event) { return event.value("guest", name) != name; });
+} catch (const std::runtime_error&) {
+  return;
+}
+
 void show_guests_log(const EventsArguments& arguments, const Period& period, std::size_t most) {
   if (!arguments.guest.empty())
     throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
   std::vector<json> events = monitor::read_events(
       arguments.state.empty() ? agents_state(arguments.subject.clock()) : arguments.state);
+  if (arguments.state.empty()) drop_other_guests(events, arguments.subject.clock());
   note_lost_events(events);
   std::erase_if(events, [&](const json& event) {
     const json logged = event.value("logged_utc_ns", json());

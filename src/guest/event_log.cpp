@@ -11,16 +11,20 @@ constexpr std::size_t kMostBytes = std::size_t{2} << 20;
 class EventLog final : public Service {
  public:
   explicit EventLog(const ServiceContext& context)
-      : state_(context.options.state), changes_(context.inherited) {}
+      : state_(context.options.state), name_(context.options.name), changes_(context.inherited) {}
 
   void on_round(const RoundRecord& round) override {
-    for (nlohmann::json& event : changes_.observe(round)) writer_.add(state_, std::move(event));
+    for (nlohmann::json& event : changes_.observe(round)) {
+      if (!name_.empty()) event["guest"] = name_;  // Guests that are processes may share a state folder.
+      writer_.add(state_, std::move(event));
+    }
   }
 
   void tick() override { writer_.tick(); }
 
  private:
   std::filesystem::path state_;
+  std::string name_;
   StatusChanges changes_;
   monitor::EventWriter writer_{kMostBytes};
 };

@@ -60,6 +60,7 @@ std::unique_ptr<Service> start_status_service(const ServiceContext& context) {
   commands["status"] = {[&context](const json&) { return status_of(context); }, control::Allow::kAnyone};
   commands["state-folder"] = {[&context](const json&) { return state_folder(context); },
                               control::Allow::kAnyone};
+  commands["name"] = {[&context](const json&) { return context.options.name; }, control::Allow::kAnyone};
   return std::make_unique<StatusService>();
 }
 

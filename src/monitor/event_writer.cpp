@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cerrno>
 #include <utility>
 
 #include "base/kernel_clocks.h"
@@ -16,6 +17,7 @@ using namespace std::chrono_literals;
 
 constexpr std::ptrdiff_t kMostWaiting = 128;  // For each log.
 constexpr auto kRest = 2s;                    // After a failure.
+constexpr auto kHung = 5s;                    // A write that takes longer is a shortfall.
 constexpr auto kLastWords = 200ms;            // How long the disk may hold up a stop, and so a restart.
 
 }  // namespace
@@ -37,11 +39,14 @@ void EventWriter::add(const std::filesystem::path& folder, nlohmann::json event)
 
 void EventWriter::tick() {
   if (is_ready(writing_)) finish_batch();
+  if (writing_.valid() && std::chrono::steady_clock::now() > hung_from_)
+    note_shortfall(Shortfall::kEventLog, ETIMEDOUT);
   if (!writing_.valid() && std::chrono::steady_clock::now() >= resting_until_) start_batch();
 }
 
 void EventWriter::start_batch() {
   if (waiting_.empty()) return;
+  hung_from_ = std::chrono::steady_clock::now() + kHung;
   writing_ = run_detached([batch = waiting_, most_bytes = most_bytes_] {
     Leftover leftover;
     for (const auto& [folder, lines] : batch) {

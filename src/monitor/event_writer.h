@@ -41,6 +41,7 @@ class EventWriter {
   Lines waiting_;
   std::future<Leftover> writing_;
   std::chrono::steady_clock::time_point resting_until_;
+  std::chrono::steady_clock::time_point hung_from_;
   std::uint64_t lost_ = 0;
   bool failing_ = false;
 };

@@ -10,6 +10,7 @@ import urllib.request
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import PREFIX, wait_for
 from stolen_time import require_quiet_machine, stolen_seconds, unless_time_was_stolen
 
@@ -141,3 +142,40 @@ def test_no_responder_stays_under_a_task_that_never_yields(plant):
         os.sched_setaffinity(0, CORES)
     with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
         assert found == {free}
+
+
+def fill(plant, core):
+    """For three seconds. The kernel's throttle still gives other tasks a turn once a second."""
+    loop = "import time\nend = time.monotonic() + 3\nprint(flush=True)\nwhile time.monotonic() < end: pass"
+    plant.start(sys.executable, "-c", loop, stdout=subprocess.PIPE, **on([core], 10)).stdout.readline()
+
+
+@needs_real_time
+@known_bug("crashed-daemon-waits-for-a-filled-core", race=True)
+def test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_guests_margin(plant):
+    plant.start_daemon("off", "--cpu", CORES[-1])
+    plant.boot("press")
+    os.sched_setaffinity(0, CORES[:1])
+    try:
+        fill(plant, CORES[-1])
+        plant.daemon.kill()
+        with the_bug():
+            wait_for(lambda: plant.daemon.poll() is not None, 0.4, "exit")
+    finally:
+        os.sched_setaffinity(0, CORES)
+
+
+@needs_real_time
+@known_bug("starved-agent-answers-no-command", race=True)
+def test_an_agent_under_a_task_that_never_yields_answers_as_promptly_as_it_is_rescued(plant):
+    plant.start_daemon(**on(CORES[:1]))
+    plant.boot("press", **on(CORES[-1:]))
+    os.sched_setaffinity(0, CORES[:1])
+    try:
+        fill(plant, CORES[-1])
+        began = time.monotonic()
+        subprocess.run([PREFIX / "bin/cotime", "status", "--clock", plant.clock("press")], check=False)
+        with the_bug():
+            assert time.monotonic() - began < 0.4
+    finally:
+        os.sched_setaffinity(0, CORES)

@@ -138,6 +138,17 @@ TEST_F(History, TheRecordForThisHostIsRepairedFromEitherDisk) {
   EXPECT_TRUE(Traveller::holds(machine.host_state, at_home));
 }
 
+TEST_F(History, TwoAgentsWithOneFolderDoNotWriteOverEachOther) {
+  const Record owners = machine.save();
+  LocalStore neighbour{machine.guest_state};
+  ASSERT_TRUE(neighbour.load());
+  machine.boot(kHost, kStranger);
+  const Record strangers = machine.save();
+  ASSERT_EQ(neighbour.sync().health, Health::kFine);
+  EXPECT_EQ(stored_in(machine.guest_state).at(Machine::kRegion), strangers);
+  EXPECT_TRUE(Traveller::holds(machine.guest_state, owners));
+}
+
 // Any disk may suffer anything at any moment, so records are really lost too. Nothing is asked then.
 class DrawnHistory {
  public:

@@ -1,4 +1,4 @@
-"""Known bugs of the state folders: restored, shared, lost or hung."""
+"""State folders that are restored, shared, lost or hung."""
 
 import contextlib
 import ctypes
@@ -6,9 +6,7 @@ import os
 import shutil
 import sqlite3
 import subprocess
-import time
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -75,33 +73,24 @@ def test_a_record_that_is_shown_survives_the_loss_of_one_disk(plant):
     assert left >= shown
 
 
-@known_bug("agents-share-a-state-folder")
 def test_a_guest_does_not_list_the_dropouts_of_one_with_the_same_state_folder(plant):
     def causes(name):
         return [event["cause"] for event in plant.in_guest(name, "events", "--last", 0)]
 
     plant.start_daemon()
     plant.boot("press")
-    lathe = plant.start(PREFIX / "bin/cotime-guest", "--regions", plant.regions, "--name", "lathe",
-                        "--clock", plant.clock("lathe"), "--state", plant.folder / "press")
-    time.sleep(1)
-    if lathe.poll() is not None:
-        assert lathe.returncode in (2, 3)
-        return  # To refuse the folder is right too.
+    plant.start(PREFIX / "bin/cotime-guest", "--regions", plant.regions, "--name", "lathe",
+                "--clock", plant.clock("lathe"), "--state", plant.folder / "press")
     plant.wait_until("lathe", "SYNCED")
     cotime("mark", "lathe", "--regions", plant.regions)
     wait_for(lambda: "marker" in causes("lathe"), 20, "event")
-    with the_bug():
-        assert "marker" not in causes("press")
+    assert "marker" not in causes("press")
 
 
-@known_bug("hung-disk-called-healthy")
 def test_a_write_that_hangs_is_a_shortfall(plant):
     """A FIFO that nobody reads stands in for a frozen disk, which would need root."""
     (plant.folder / "press").mkdir()
     os.mkfifo(plant.folder / "press/events.jsonl")
     plant.start_daemon()
     plant.boot("press")
-    with the_bug():
-        wait_for(lambda: "event_log" in plant.in_guest("press", "status").get("shortfalls", []), 15,
-                 "shortfall")
+    wait_for(lambda: "event_log" in plant.in_guest("press", "status").get("shortfalls", []), 15, "shortfall")
