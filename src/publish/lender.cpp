@@ -90,7 +90,8 @@ void Lender::serve() const {
       std::erase_if(waiting, [](const Borrower& borrower) { return borrower.has_received(); });
       if (std::ranges::count(waiting, peer.pid, &Borrower::process) >= kMostLoansInFlight) continue;
       lend(files_, client);
-      ::shutdown(client.get(), SHUT_RDWR);  // Nothing is read, so a client that writes must not be kept waiting.
+      ::shutdown(client.get(),
+                 SHUT_RDWR);  // Nothing is read, so a client that writes must not be kept waiting.
       if (waiting.size() == kMostBorrowers) waiting.erase(waiting.begin());
       waiting.push_back({peer.pid, std::move(client)});
     } else if (errno == EINVAL) {

@@ -1,0 +1,17 @@
+# Beside a controller that never yields, the agent saves nothing and answers no command
+
+Found in the review of the design of 0.4.0 (design-review.md).
+
+## How it showed
+
+On a core that a real-time task fills, `cotime status` waits for the kernel's throttle, or for ever where that is off. So do saves, the event log, and systemd's restart of an agent that has crashed. The clock stays right.
+
+## Cause
+
+The rescuer lends a priority to the timing thread and the main thread, and to the rest only when those two are stuck.
+
+## Open
+
+Untried: give the disk threads and the owners' listener a pulse each, so that the rescuer sees when they are overdue. That puts SQLite's work above the controller. The restart is out of the agent's reach, since systemd itself is starved.
+
+The test is marked `starved-agent-answers-no-command` in tests/guest/test_scheduling.py.
