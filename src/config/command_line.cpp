@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/erase.hpp>
 #include <cctype>
+#include <cstdio>
 #include <map>
+#include <sstream>
 
 #include "base/errors.h"
 #include "config/toml_file.h"
@@ -18,6 +21,7 @@ namespace fs = std::filesystem;
 using Keys = std::map<std::string, CLI::Option*>;
 
 constexpr const char* kPath = "PATH";
+constexpr const char* kName = "NAME";
 
 // The fault module is left out: only an explicit flag may load one.
 Keys keys_of(CLI::App& app) {
@@ -51,9 +55,17 @@ std::vector<fs::path> files_of(const fs::path& file) {
   return files;
 }
 
+// The main file may be a pipe, since it was asked for by name. A link to /dev/null masks a drop-in.
+std::string text_of(const fs::path& file, const Origins& origins) {
+  std::error_code error;
+  if (file != origins.main_file && fs::is_other(file, error) && fs::canonical(file, error) != "/dev/null")
+    throw BadInput(file.string() + ": is not a plain file");
+  return read_text(file);
+}
+
 // Sets what has no origin yet.
-void apply_file(const Keys& keys, const fs::path& file, Origins& origins) {
-  const toml::table document = parse_toml(read_text(file), file);
+void apply_text(const Keys& keys, const std::string& text, const fs::path& file, Origins& origins) {
+  const toml::table document = parse_toml(text, file);
   const Table table(document);
   std::vector<std::string_view> names;
   names.reserve(keys.size());
@@ -64,6 +76,8 @@ void apply_file(const Keys& keys, const fs::path& file, Origins& origins) {
     std::optional<std::string> value;
     if (option->get_expected_max() == 0) {
       if (const auto set = table.boolean(key)) value = fmt::to_string(*set);
+    } else if (option->get_type_name() == kName) {
+      value = table.as_typed(key, text);
     } else {
       value = option->get_type_name() == kPath ? table.text(key) : table.argument(key);
     }
@@ -72,12 +86,53 @@ void apply_file(const Keys& keys, const fs::path& file, Origins& origins) {
       option->add_result(*value)->run_callback();
     } catch (const CLI::Error& error) {
       // CLI11 begins with the flag, which the file does not have.
-      origins.refuse(key, boost::erase_first_copy(std::string(error.what()), option->get_name() + ": "));
+      const std::string cause = boost::erase_first_copy(std::string(error.what()), option->get_name() + ": ");
+      option->clear();
+      throw BadInput(fmt::format("{} {}", origins.by_key.extract(key).mapped(), cause));
     }
   }
 }
 
+// Returns whether the work was done.
+bool note_fault(std::vector<std::string>& faults, const std::function<void()>& work) try {
+  work();
+  return true;
+} catch (const std::runtime_error& error) {
+  faults.emplace_back(error.what());
+  return false;
+}
+
+void salvage_files(const Keys& keys, Origins& origins) {
+  std::vector<fs::path> files{origins.main_file};
+  note_fault(origins.faults, [&] { files = files_of(origins.main_file); });
+  for (const fs::path& file : files) {
+    std::string text;
+    const auto apply = [&] { apply_text(keys, text, file, origins); };
+    if (!note_fault(origins.faults, [&] { text = text_of(file, origins); }) ||
+        note_fault(origins.faults, apply))
+      continue;
+    std::vector<std::string> repeated;
+    for (std::istringstream lines{text}; std::getline(lines, text); repeated.clear()) {
+      text += '\n';  // A carriage return cannot end a document.
+      note_fault(repeated, apply);
+    }
+  }
+}
+
+bool runs_as_hook(const CLI::App& app) {
+  return std::ranges::any_of(std::array{"--sleep-hook", "--check-vcpus"}, [&app](const char* flag) {
+    const CLI::Option* option = app.get_option_no_throw(flag);
+    return option != nullptr && option->count() > 0;
+  });
+}
+
 }  // namespace
+
+int Origins::report_faults(const char* program) const {
+  for (const std::string& fault : faults)
+    static_cast<void>(std::fprintf(stderr, "%s: %s\n", program, fault.c_str()));
+  return faults.empty() ? kExitFine : kExitBadInput;
+}
 
 void Origins::refuse(const std::string& key, const std::string& cause) const {
   throw BadInput(by_key.at(key) + " " + cause);
@@ -104,12 +159,16 @@ std::optional<Origins> parse_settings(CLI::App& app, int argc, const char* const
     throw BadInput(fmt::format("{} (see --help)", error.what()));
   }
   const Keys keys = keys_of(app);
-  Origins origins;
+  Origins origins{.main_file = file};
   for (const auto& [key, option] : keys) {
     if (option->count() > 0) origins.by_key[key] = option->get_name();
   }
   if (file.empty()) return origins;
-  for (const fs::path& each : files_of(file)) apply_file(keys, each, origins);
+  if (runs_as_hook(app)) {
+    salvage_files(keys, origins);
+  } else {
+    for (const fs::path& each : files_of(file)) apply_text(keys, text_of(each, origins), each, origins);
+  }
   return origins;
 }
 
@@ -121,6 +180,10 @@ CLI::Option* add_path(CLI::App& app, const std::string& flag, fs::path& path, co
   };
   CLI::Option* option = app.add_option(flag, path, help)->type_name(kPath)->check(literal);
   return path.empty() ? option : option->check(not_empty());
+}
+
+CLI::Option* add_name(CLI::App& app, const std::string& flag, std::string& name, const std::string& help) {
+  return app.add_option(flag, name, help)->type_name(kName);
 }
 
 void require_folder(const fs::path& path) {

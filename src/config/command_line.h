@@ -17,6 +17,11 @@ namespace cotime::config {
 // Where each setting was given, for the checks that need other settings or the machine.
 struct Origins {
   std::map<std::string, std::string> by_key;  // "FILE:LINE: KEY", or the flag.
+  std::filesystem::path main_file;
+  std::vector<std::string> faults;  // Those that a hook has read past.
+
+  // Prints them to the standard error, and returns an exit code.
+  [[nodiscard]] int report_faults(const char* program) const;
 
   [[noreturn]] void refuse(const std::string& key, const std::string& cause) const;
   // If the key was given, runs `work`, and refuses the key with whatever BadInput that throws.
@@ -24,12 +29,17 @@ struct Origins {
 };
 
 // Adds --config and --version, then parses. Empty if it only printed help or the version.
-// Throws BadInput, with the file and line where there is one.
+// Throws BadInput, with the file and line where there is one. But a hook must do its work whatever is in the
+// files, since the suspend or the new vCPU goes ahead anyway. It gets every line that makes sense, and the
+// faults.
 [[nodiscard]] std::optional<Origins> parse_settings(CLI::App& app, int argc, const char* const* argv);
 
 // A file or a folder. It may be empty only if its default is.
 CLI::Option* add_path(CLI::App& app, const std::string& flag, std::filesystem::path& path,
                       const std::string& help);
+
+// In a file it is taken as it was typed, even if that looks like a number.
+CLI::Option* add_name(CLI::App& app, const std::string& flag, std::string& name, const std::string& help);
 
 // Throws BadInput if the path exists and is not a folder, or lies under something that is not.
 void require_folder(const std::filesystem::path& path);

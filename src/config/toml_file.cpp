@@ -177,6 +177,14 @@ std::optional<std::string> Table::argument(std::string_view key) const {
   return text(key);
 }
 
+std::optional<std::string> Table::as_typed(std::string_view key, std::string_view source) const {
+  if (!has(key) || !table_->at(key).is_number()) return argument(key);
+  for (auto line = table_->at(key).source().begin.line; line > 1; --line)
+    source.remove_prefix(source.find('\n') + 1);
+  source.remove_prefix(source.find_first_not_of(" \t", source.find('=') + 1));
+  return std::string{source.substr(0, source.find_first_of(" \t\r\n#"))};
+}
+
 std::optional<std::size_t> Table::word(std::string_view key,
                                        const std::vector<std::string_view>& words) const {
   const auto typed = text(key);

@@ -49,6 +49,8 @@ class Table {
   [[nodiscard]] std::optional<std::string> text(std::string_view key) const;
   // A string or a number, as it would be typed on a command line. 4.0 gives "4".
   [[nodiscard]] std::optional<std::string> argument(std::string_view key) const;
+  // The same, but a number keeps the spelling that it has in `source`, the document's text.
+  [[nodiscard]] std::optional<std::string> as_typed(std::string_view key, std::string_view source) const;
   // The value's place among the words.
   [[nodiscard]] std::optional<std::size_t> word(std::string_view key,
                                                 const std::vector<std::string_view>& words) const;

@@ -2,26 +2,63 @@
 
 #include <spdlog/spdlog.h>
 
+#include <algorithm>
+#include <set>
+
+#include "base/errors.h"
 #include "control/control.h"
 #include "guest/devices.h"
 #include "platform/cpu_history.h"
+#include "platform/lost_pages.h"
 #include "platform/machine.h"
+#include "platform/namesakes.h"
 #include "transport/identity.h"
 #include "transport/regions.h"
+#include "transport/regrowth.h"
 
 namespace cotime::guest {
 namespace {
+
+void raise_own_marker(const Options& options) {
+  platform::survive_lost_pages();
+  const auto mark = [](transport::GuestRegion& region) { region.host_status.raise_own_marker(); };
+  if (options.regions.empty()) {
+    const auto device =
+        transport::map_region<transport::GuestRegion>(claim_devices().region, platform::Access::kWrite);
+    return mark(device.as<transport::GuestRegion>());
+  }
+  const auto path = transport::guest_path(options.regions, options.name);
+  transport::change_region(transport::open_entry(path, platform::Access::kWrite), path, mark);
+}
 
 // Requires a cause that the agent will find when it looks.
 void withdraw_bound(const Options& options) try {
   static_cast<void>(control::call(options.clock, {{"command", "suspend"}}, std::chrono::seconds{5}));
 } catch (const control::Unreachable&) {
-  // With no agent, a marker is enough. One that starts now finds the cause.
-  const auto path =
-      options.regions.empty() ? claim_devices().region : transport::guest_path(options.regions, options.name);
-  transport::map_region<transport::GuestRegion>(path, platform::Access::kWrite)
-      .as<transport::GuestRegion>()
-      .host_status.raise_own_marker();
+  raise_own_marker(options);  // With no agent, that is enough. One that starts now finds the cause.
+} catch (const std::runtime_error&) {
+  raise_own_marker(options);
+  throw;
+}
+
+// Readers may have a page that has been deleted, but the agent's lock shows that there was one.
+bool has_had_agent(const Options& options) {
+  return std::filesystem::exists(options.clock) || std::filesystem::exists(options.clock.native() + ".lock");
+}
+
+// Its paths, by the files that it has open. Empty if it has no page yet.
+std::optional<Options> agent_with(const std::vector<std::filesystem::path>& files) {
+  Options agent{.clock = {}};
+  for (std::filesystem::path file : files) {
+    if (const std::string name = file.filename();
+        name.starts_with(transport::kGuestPrefix) &&
+        std::filesystem::exists(transport::daemon_lock_path(file.parent_path()))) {
+      agent.regions = file.parent_path();
+      agent.name = name.substr(transport::kGuestPrefix.size());
+    }
+    if (file.extension() == ".lock" && std::filesystem::exists(file.replace_extension())) agent.clock = file;
+  }
+  return agent.clock.empty() ? std::nullopt : std::optional{agent};
 }
 
 }  // namespace
@@ -30,14 +67,37 @@ std::filesystem::path suspend_notice(const Options& options) {
   return std::filesystem::path{options.clock} += ".suspending";
 }
 
+int for_each_agent(const Options& options, const std::filesystem::path& settings,
+                   const std::function<void(const Options&)>& hook) {
+  const auto run = [&hook](const Options& agent) {
+    return exit_code_of("cotime-guest", [&] {
+      hook(agent);
+      return kExitFine;
+    });
+  };
+  int worst = run(options);
+  std::set<std::filesystem::path> told;
+  if (worst == kExitFine) told.insert(std::filesystem::absolute(options.clock).lexically_normal());
+  for (const auto& files : platform::files_of_namesakes("cotime-guest", settings)) {
+    if (const auto agent = agent_with(files); agent && told.insert(agent->clock).second)
+      worst = std::max(worst, run(*agent));
+  }
+  return worst;
+}
+
 void before_suspend(const Options& options) {
-  if (!std::filesystem::exists(options.clock)) return;
-  platform::announce_suspend(suspend_notice(options));
+  if (!has_had_agent(options)) return;
+  try {
+    platform::announce_suspend(suspend_notice(options));
+  } catch (const std::runtime_error&) {
+    raise_own_marker(options);  // It holds only until a running agent's next rounds.
+    throw;
+  }
   withdraw_bound(options);
 }
 
 void check_vcpus(const Options& options) {
-  if (options.regions.empty() && std::filesystem::exists(options.clock) &&
+  if (options.regions.empty() && has_had_agent(options) &&
       (platform::has_hot_plugged_cpu() || platform::registers_were_written()))
     withdraw_bound(options);
 }

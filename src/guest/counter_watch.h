@@ -3,6 +3,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "guest/options.h"
 #include "guest/vouching.h"
@@ -12,6 +13,11 @@
 namespace cotime::guest {
 
 [[nodiscard]] std::filesystem::path suspend_notice(const Options& options);
+
+// Runs a hook for the agent of these options. The `settings` may have been edited since an agent read them,
+// so it also runs for any such agent that has other paths. Prints what failed, and returns an exit code.
+[[nodiscard]] int for_each_agent(const Options& options, const std::filesystem::path& settings,
+                                 const std::function<void(const Options&)>& hook);
 
 // For the sleep hook. Returns once readers are unbounded, and will stay so until the suspend is over.
 void before_suspend(const Options& options);

@@ -81,11 +81,11 @@ void declare(CLI::App& app, Options& options) {
   app.option_defaults()->always_capture_default();
   config::add_path(app, "--regions", options.regions,
                    "For a guest that is a process: the daemon's folder of regions");
-  app.add_option("--name", options.name, "With --regions: this guest's name");
+  config::add_name(app, "--name", options.name, "With --regions: this guest's name");
   config::add_path(app, "--clock", options.clock, "Where to publish the clock");
   config::add_path(app, "--state", options.state, "The folder for calibration and the event log");
-  app.add_option("--identity", options.identity,
-                 "Names this guest in calibration; by default the machine id");
+  config::add_name(app, "--identity", options.identity,
+                   "Names this guest in calibration; by default the machine id");
   config::add_path(app, "--chrony-socket", options.chrony_socket,
                    "The socket of a chrony SOCK refclock to feed");
   config::add_path(app, "--vmclock", options.vmclock, "A vmclock page; in a VM, /dev/vmclock0 if it exists");
@@ -136,16 +136,20 @@ int run(int argc, const char* const* argv) {
                "For udev: tell readers if a vCPU's TSC may have moved, and exit");
   const auto origins = config::parse_settings(app, argc, argv);
   if (!origins) return kExitFine;
+  if (!sleep_hook.empty() || checks_vcpus) {
+    const int code = for_each_agent(options, origins->main_file, [&](const Options& agent) {
+      if (sleep_hook == "pre") before_suspend(agent);
+      if (sleep_hook == "post") std::filesystem::remove(suspend_notice(agent));
+      if (checks_vcpus) check_vcpus(agent);
+    });
+    return std::max(code, origins->report_faults("cotime-guest"));
+  }
   if (options.regions.empty() != options.name.empty()) {
     origins->refuse(options.name.empty() ? "regions" : "name",
                     "is not enough: regions and name go together; in a VM, give neither");
   }
   if (options.sync.oscillator == sync::OscillatorSetting::kAuto && states_envelope(*origins))
     options.sync.oscillator = sync::OscillatorSetting::kOwn;
-  if (sleep_hook == "pre") before_suspend(options);
-  if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options));
-  if (checks_vcpus) check_vcpus(options);
-  if (!sleep_hook.empty() || checks_vcpus) return kExitFine;
   check(*origins, options);
   // It forks, so it comes before any thread.
   std::optional<Watchdog> watchdog;

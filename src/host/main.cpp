@@ -1,3 +1,5 @@
+#include <algorithm>
+
 #include "base/errors.h"
 #include "config/command_line.h"
 #include "config/logging.h"
@@ -16,7 +18,8 @@ void declare(CLI::App& app, Options& options) {
   config::add_path(app, "--regions", options.regions, "The folder of shared-memory regions");
   config::add_path(app, "--state", options.state,
                    "The folder for the host's copy of each guest's calibration");
-  app.add_option("--identity", options.identity, "Names this host in calibration; by default the machine id");
+  config::add_name(app, "--identity", options.identity,
+                   "Names this host in calibration; by default the machine id");
   app.add_option("--metrics", options.metrics, "ADDRESS:PORT for Prometheus, or off");
   app.add_option_function<std::string>(
          "--mode",
@@ -57,9 +60,10 @@ int run(int argc, const char* const* argv) {
   config::add_sleep_hook(app, sleep_hook);
   const auto origins = config::parse_settings(app, argc, argv);
   if (!origins) return kExitFine;
-  if (sleep_hook == "pre") return before_suspend(options.regions);
-  if (sleep_hook == "post") std::filesystem::remove(suspend_notice(options.regions));
-  if (!sleep_hook.empty()) return kExitFine;
+  if (!sleep_hook.empty()) {
+    const int code = run_sleep_hook(sleep_hook == "pre", options.regions, origins->main_file);
+    return std::max(code, origins->report_faults("cotime-host"));
+  }
   check(*origins, options);
   const config::Logging logging("cotime-host", 1024);  // A line for each guest.
   run_daemon(options);

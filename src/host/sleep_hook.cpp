@@ -1,11 +1,13 @@
 #include "host/sleep_hook.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/errors.h"
 #include "platform/lost_pages.h"
 #include "platform/machine_watch.h"
-#include "transport/entries.h"
+#include "platform/namesakes.h"
+#include "transport/regions.h"
 #include "transport/telling.h"
 
 namespace cotime::host {
@@ -19,13 +21,30 @@ int hold_alarms(const std::filesystem::path& regions) {
   return transport::tell_guests({.folder = regions}, hold).report("cotime-host");
 }
 
-int before_suspend(const std::filesystem::path& regions) {
-  transport::require_honest_path(regions);
-  const int announced = exit_code_of("cotime-host", [&] {
-    if (std::filesystem::is_directory(regions)) platform::announce_suspend(suspend_notice(regions));
-    return kExitFine;
-  });
-  return std::max(announced, hold_alarms(regions));
+int run_sleep_hook(bool before, const std::filesystem::path& regions, const std::filesystem::path& settings) {
+  int worst = kExitFine;
+  const auto attempt = [&worst](const auto& step) {
+    worst = std::max(worst, exit_code_of("cotime-host", step));
+  };
+  const auto tell = [&](const std::filesystem::path& folder) {
+    attempt([&] {
+      transport::require_honest_path(folder);
+      if (!before) std::filesystem::remove(suspend_notice(folder));
+      if (before && std::filesystem::is_directory(folder)) platform::announce_suspend(suspend_notice(folder));
+      return kExitFine;
+    });
+    if (before) attempt([&] { return hold_alarms(folder); });
+  };
+  tell(regions);
+  std::set told{transport::daemon_lock_path(std::filesystem::absolute(regions)).lexically_normal()};
+  for (const auto& files :
+       platform::files_of_namesakes("cotime-host", settings, transport::packaged_user())) {
+    for (const std::filesystem::path& file : files) {
+      if (file == transport::daemon_lock_path(file.parent_path()) && told.insert(file).second)
+        tell(file.parent_path());
+    }
+  }
+  return worst;
 }
 
 }  // namespace cotime::host

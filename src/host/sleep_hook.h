@@ -13,7 +13,10 @@ namespace cotime::host {
 // guests that it could not tell on the standard error, and returns an exit code.
 int hold_alarms(const std::filesystem::path& regions);
 
-// The same, and tells any daemon that all is not well until the suspend is over.
-[[nodiscard]] int before_suspend(const std::filesystem::path& regions);
+// Before a suspend it does the same, and tells any daemon that all is not well. Afterwards it takes that
+// back. The `settings` may have been edited since a daemon read them, so the folder of such a daemon is told
+// too.
+[[nodiscard]] int run_sleep_hook(bool before, const std::filesystem::path& regions,
+                                 const std::filesystem::path& settings);
 
 }  // namespace cotime::host

@@ -1,2 +1,2 @@
 cotime_pytest(settings live)
-cotime_pytest(settings_bugs long)
+cotime_pytest(mistakes long)
