@@ -9,6 +9,7 @@
 #include <boost/container/static_vector.hpp>
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "base/path.h"
@@ -16,6 +17,7 @@
 #include "host/cadence.h"
 #include "host/port_table.h"
 #include "host/taken.h"
+#include "rounds/burst.h"
 #include "rounds/glances.h"
 
 namespace cotime::host {
@@ -44,6 +46,22 @@ class RateLimit {
   int used_ = 0;
 };
 
+// Any guest can put another's name on the ring, but only the guest itself can book a round. So each booking
+// pays for the requests of one round, and all others share one RateLimit.
+class RoundCredit {
+ public:
+  [[nodiscard]] bool spend(std::int64_t booking) {
+    if (std::exchange(booking_, booking) != booking) left_ = rounds::Burst::kExchanges;
+    if (left_ == 0) return false;
+    --left_;
+    return true;
+  }
+
+ private:
+  std::int64_t booking_ = 0;
+  int left_ = 0;
+};
+
 struct Port {
   transport::GuestRegion* region = nullptr;  // Null while the port is free.
   Taken::Guest* taken = nullptr;
@@ -54,6 +72,7 @@ struct Port {
   HostTime last_request{};
   std::uint64_t requests_in_burst = 0;  // On its lane.
   PerPath<RateLimit> rate_limit;
+  RoundCredit ring_credit;
   rounds::Appointment appointment;
 
   [[nodiscard]] bool lane_changed() const {

@@ -142,12 +142,20 @@ std::optional<Parcel> Server::admit(const EventSnapshot& snapshot, HostTime ente
   const bool allowed = sender != nullptr && !sender->rate_limit[path].spent(now_);
   if (allowed) sender->rate_limit[path].spend(now_);
   if (!allowed || named != sender || !event || !request || request->type != ptp::MessageType::kDelayReq ||
-      request->source.clock != sender->guest_id) {
+      request->source.clock != sender->guest_id || (path == Path::kRing && !pay_for_ring(*sender))) {
     ++counts_.rejected;
     return std::nullopt;
   }
   sender->taken->heard.store(now_, std::memory_order_relaxed);
   return Parcel{event->widened(), entered, sender->number, path};
+}
+
+// The booking comes second, so that a quiet ring costs no look at it.
+bool Server::pay_for_ring(Port& named) {
+  if (unbooked_on_ring_.spent(now_))
+    return named.ring_credit.spend(named.region->next_round_ns.load(std::memory_order_relaxed));
+  unbooked_on_ring_.spend(now_);
+  return true;
 }
 
 void Server::serve(const Parcel& request) {

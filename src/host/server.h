@@ -51,6 +51,7 @@ class Server {
   void serve_released();
   [[nodiscard]] std::optional<platform::Parcel> admit(const EventSnapshot& snapshot, HostTime entered,
                                                       Port* lane_owner);
+  [[nodiscard]] bool pay_for_ring(Port& named);
   void serve(const platform::Parcel& request);
   void answer(const platform::Parcel& request);
   void send(const platform::Parcel& reply);
@@ -64,6 +65,7 @@ class Server {
   std::size_t responder_;
   RingWatcher ring_;
   Ports ports_;
+  RateLimit unbooked_on_ring_;
   DaemonReport counts_;
   platform::Parcel released_;
   HostTime now_{};

@@ -194,6 +194,27 @@ TEST_F(Served, AFloodOfRequestsTakesNoRoomInTheQueue) {
   EXPECT_TRUE(exchange(Path::kRing));
 }
 
+TEST_F(Served, RequestsUnderManyNamesShareOneLimitUnlessTheyWereBooked) {
+  for (int guest = 0; guest < 10; ++guest)
+    transport::create_region<transport::GuestRegion>(transport::guest_path(regions_, std::to_string(guest)));
+  ASSERT_TRUE(folder_->refresh());
+  server_->adopt(folder_->port_table());
+  const HostTime instant = reference_.now();
+  const auto flood = [&] {
+    for (int repeat = 0; repeat < 15; ++repeat) {
+      for (const host::Member& member : folder_->port_table().members) {
+        const ptp::Exchange request({{member.guest_id, member.port}, 0}, Path::kRing, 0, random_());
+        link_.ring().slot(link_.ring().claim()).write(EventPacket::of(request.request()));
+        server_->work(instant);
+      }
+    }
+    return server_->report().requests.ring;
+  };
+  EXPECT_EQ(flood(), 32U);
+  link_.region().next_round_ns = ns(instant);
+  EXPECT_EQ(flood(), 32U + rounds::Burst::kExchanges);
+}
+
 TEST_F(Served, ABurstOnALaneIsWatchedInPreferenceToACrowdedRing) {
   const HostTime instant = reference_.now();
   const auto traffic_served_in_one_step = [&] {
