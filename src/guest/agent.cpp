@@ -123,6 +123,8 @@ class Agent {
       if (stop.wait(rest, loop_.doorbell().descriptor())) break;
       loop_.doorbell().silence();
       mend_files();
+      if (page_trouble_.stands() && platform::has_lost_runtime_folder(options_.clock.parent_path()))
+        return spdlog::warn("only systemd can make the clock's folder again; exiting, to be restarted");
       watch_counter();
       hand_out_rounds();
       for (const auto& service : services_) service->tick();

@@ -1,6 +1,7 @@
 #include "platform/supervisor.h"
 
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <cerrno>
 #include <cstdlib>
@@ -19,6 +20,12 @@ std::optional<Nanos> supervisor_period() {
 }
 
 // One datagram. libsystemd would do no more, and would tie every build to systemd's packages.
+bool has_lost_runtime_folder(const std::filesystem::path& folder) {
+  const char* const given = std::getenv("RUNTIME_DIRECTORY");
+  return given != nullptr && folder == given && ::access(given, W_OK) != 0 &&
+         (errno == ENOENT || errno == EROFS);
+}
+
 void notify_supervisor(std::string_view state) {
   const char* const variable = std::getenv("NOTIFY_SOCKET");
   std::string path = variable == nullptr ? "" : variable;

@@ -1,6 +1,7 @@
 // What a program tells systemd.
 #pragma once
 
+#include <filesystem>
 #include <optional>
 #include <string_view>
 
@@ -13,5 +14,9 @@ namespace cotime::platform {
 
 // Sends a state such as "READY=1" or "WATCHDOG=1" to systemd, if that started this process.
 void notify_supervisor(std::string_view state);
+
+// True if systemd made the folder for this process, and it has been deleted or replaced since. The sandbox
+// then allows no writing there until the next start.
+[[nodiscard]] bool has_lost_runtime_folder(const std::filesystem::path& folder);
 
 }  // namespace cotime::platform

@@ -20,7 +20,7 @@ cotime_pytest(attach_edits system PROCESSORS 1)
 cotime_pytest(upgrade live)
 
 cotime_pytest(host_boot long PROCESSORS 1 FIXTURES_REQUIRED packages)
-foreach(name IN ITEMS packages units libvirt definitions)
+foreach(name IN ITEMS packages units unit_bugs libvirt definitions)
   cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages)
 endforeach()
 # These judge SYNCED in a VM.

@@ -19,7 +19,6 @@ def vm(image, regions, start, tmp_path):
     return Vm(start, image, tmp_path, *provision(regions, "pmem"))
 
 
-@known_bug("packaged-agent-writes-all-of-run")
 def test_the_agent_cannot_write_outside_its_own_folders(vm):
     def writes(folder):
         vm.sh(f"echo 'state = \"{folder}\"' >/etc/cotime/guest.toml; systemctl restart cotime-guest")
@@ -28,9 +27,10 @@ def test_the_agent_cannot_write_outside_its_own_folders(vm):
         return vm.attempt(f"test -e {folder}")[1] == 0
 
     assert not writes("/var/elsewhere")
-    written = writes("/run/elsewhere")
-    with the_bug():
-        assert not written
+    assert not writes("/run/elsewhere")
+    for loss in "rm -r /run/cotime", "mv /run/cotime /run/old; mkdir /run/cotime":
+        vm.sh(loss)
+        wait_for(lambda: vm.attempt("test -e /run/cotime/clock && cotime status")[1] == 0, 120, "new page")
 
 
 def test_the_agent_writes_to_a_state_folder_that_was_replaced(vm):
