@@ -5,6 +5,7 @@
 #include "vm/launch_record.h"
 #include "vm/machine_fit.h"
 #include "vm/pmem_room.h"
+#include "vm/region_files.h"
 
 namespace cotime::vm {
 namespace {
@@ -20,6 +21,8 @@ LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const P
   if (!record->guest.empty() && record->has_lost_region()) {
     return {.trouble = "its region has been deleted or replaced. Shut it down and start it"};
   }
+  if (!record->guest.empty() && !users_of(record->alias).empty() && users_of(record->region).empty())
+    return {.trouble = "its device was plugged in again, and is blank. Shut it down and start it"};
   return *record;
 }
 

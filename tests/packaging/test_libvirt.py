@@ -149,6 +149,20 @@ def test_each_qemu_may_have_a_user_of_its_own(host, carrier):
         assert open_regions(host, f"vm{user}") == [f"vm{user}"]
 
 
+def test_vms_notices_a_device_that_was_plugged_in_again(host):
+    host.cotime("attach", "press", "--carrier", "ivshmem")
+    host.virsh("start", "press")
+    [name] = re.findall("<shmem name='(cotime-guest-[^']*)", host.virsh("dumpxml", "press"))
+    assert "blank" not in vms(host)["press"]["trouble"]
+    # A VM with no system lets go of no device, so a stand-in plays the QEMU that has opened a new file.
+    region = "/dev/shm/cotime/guest-press"
+    [record] = host.root.glob("run/cotime-vms/*.json")
+    host.run("sh", "-c", f"cp {region} {region}.new && mv {region}.new {region}")
+    inode = int(host.run("stat", "-c", "%i", region).stdout)
+    record.write_text(re.sub(r'"inode":\d+', f'"inode":{inode}', record.read_text()))
+    assert "is blank" in host.run("sh", "-c", f"cotime vms 3>/dev/shm/{name}").stdout
+
+
 @CARRIERS
 def test_a_cold_start_is_never_refused(host, carrier):
     host.cotime("attach", "press", "--carrier", carrier)

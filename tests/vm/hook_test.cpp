@@ -7,6 +7,7 @@
 
 #include <future>
 
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 #include "vm/attachment.h"
 #include "vm/launch_record.h"
@@ -198,6 +199,13 @@ TEST_F(Hook, ADamagedRecordCostsNoOtherVmItsRegion) {
 TEST_F(Hook, EveryPageOfAPmemDeviceIsReserved) {
   const auto region = launch(attached());
   EXPECT_GE(platform::facts_of(regions / "guest-press").st_blocks * 512, transport::kPmemFileSize);
+}
+
+TEST_F(Hook, AnIvshmemDeviceThatIsPluggedInAgainFindsItsRegion) {
+  Definition press(SampleDomain{}.xml());
+  attach(press, {.carrier = transport::Carrier::kIvshmem, .regions = regions.path(), .tsc_hz = 1});
+  const auto region = launch(press);
+  known_bug("replugged-device-is-blank", platform::facts_of(alias(press)).st_ino == region.inode());
 }
 
 TEST_F(Hook, ACloneWaitsUntilItsOriginalHasOpenedTheDevice) {
