@@ -10,8 +10,10 @@ With a FIFO at `host.conf.d/a.toml`, the daemon had neither exited, logged nor m
 
 `files_of` takes any entry with the right ending, and `read_text` opens it and waits for a writer (src/config/command_line.cpp, src/config/toml_file.cpp). The sleep hooks read the same files.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: refuse a drop-in that is neither a regular file nor /dev/null.
+A drop-in that is a pipe, a socket or a device other than /dev/null is refused by name. The main file may still be a pipe, since it was asked for.
 
-The test is marked `fifo-drop-in-hangs-start` in tests/config/test_settings_bugs.py.
+## Tests
+
+`test_a_fifo_among_the_drop_ins_is_refused_but_not_a_link_to_dev_null`, in tests/config/test_mistakes.py.

@@ -10,8 +10,10 @@ With `guest-x` a link to itself, `status`, `doctor` and `mark --all` each exited
 
 `try_mapping` calls the throwing `fs::exists` before its `try` (src/cli/survey.cpp). `mark` meets the same error again in `void_earlier_regions`, outside its loop over the guests, so that step ends early.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: use the forms that take an error code, and show the entry as `unusable`.
+No link in the folder is followed, so such an entry is an `unusable` row like any other that is not a plain file.
 
-The test is marked `looping-link-fails-status` in tests/cli/test_operator_bugs.py.
+## Tests
+
+`test_a_link_to_itself_spoils_only_its_own_row`, in tests/cli/test_operator_bugs.py. `test_a_link_that_leads_nowhere_spoils_no_other_guests_status`, in tests/host/test_lesser_users.py.

@@ -10,8 +10,12 @@ In an emulated VM with systemd 252.39 and the shipped unit, `state = "/run/syste
 
 packaging/systemd/cotime-guest.service counts on `ProtectSystem=strict`, which left `/run` writable here. The likely reason is that `ProtectKernelTunables` and its like imply `MountAPIVFS`, which covers `/run`; that was not confirmed.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: add `ReadOnlyPaths=/run` to both units. The agent then cannot make a deleted `/run/cotime` again, which works today only through this hole, so it should exit in that case and let systemd make the folder.
+The agent's unit has `ReadOnlyPaths=/run`. If `/run/cotime` itself is deleted or replaced, the agent exits with 0, and systemd makes the folder and starts it again. That costs a restart in which the evidence on the lost page is lost too, where the running agent used to keep it. Files inside the folder are mended as before.
 
-The test is marked `packaged-agent-writes-all-of-run` in tests/packaging/test_unit_bugs.py.
+Making the folder a mount point, so that it cannot be deleted, was turned down: the mount would spread into applications' read-only views of the folder. The daemon's unit is unchanged, since it is not root, and may have been given a folder of regions under /run.
+
+## Tests
+
+`test_the_agent_cannot_write_outside_its_own_folders`, in tests/packaging/test_unit_bugs.py.

@@ -10,8 +10,10 @@ Found by the tester of the operator's tools, on the programs of 0.4.0.
 
 `Table::argument` prints a number back as text for every key that is no path (src/config/toml_file.cpp, `apply_file` in src/config/command_line.cpp).
 
-## Open
+## Fix
 
-The suggested fix, which is untried: require quotes for `name` and `identity`, as for paths, unless the value is a plain whole number.
+`name` and `identity` take the value's spelling from the file. Requiring quotes was turned down, since it would stop a program with `name = 1.5` at its upgrade.
 
-The test is marked `unquoted-name-read-as-number` in tests/config/test_settings_bugs.py.
+## Tests
+
+`test_a_name_without_quotes_is_kept_as_typed`, in tests/config/test_mistakes.py.

@@ -11,7 +11,7 @@ from pathlib import Path
 
 import pytest
 from prerequisites import require, require_root
-from rig import PREFIX, cotime, run, wait_for
+from rig import PREFIX, cotime, daemon_command, run, wait_for
 
 DAEMON, STRANGER, QEMU = 64001, 64002, 64003
 PYTHON = "/usr/bin/python3"
@@ -205,3 +205,25 @@ def test_a_vm_is_marked_by_its_name_whatever_its_region_is_called(host):
     marked = run("unshare", "--mount", "sh", "-c", f'mount --bind {host.folder}/run /run && exec "$@"', "sh",
                  PREFIX / "bin/cotime", "mark", "die Presse", "--regions", host.regions, "--json")
     assert json.loads(marked.stdout) == {"markers": {vm.record()["guest"]: 2}}
+
+
+def test_a_hung_mount_holds_up_no_removal(host):
+    require(os.path.exists("/dev/fuse"), "FUSE")
+    host.on_host("provision", "press")
+    place = host.folder / "guest-disks"
+    place.mkdir()
+    # Nobody reads the file system's requests.
+    hold(host, 0, "import ctypes\nserver = os.open('/dev/fuse', os.O_RDWR)\n"
+                  "options = b'fd=%d,rootmode=40755,user_id=0,group_id=0' % server\n"
+                  f"assert ctypes.CDLL(None).mount(b'hung', b'{place}', b'fuse', 0, options) == 0\n"
+                  f"os.open('{place}', os.O_PATH)", "unshare", "--mount")
+    run(PREFIX / "bin/cotime", "provision", "press", "--remove", "--regions", host.regions, timeout=20)
+
+
+def test_a_daemon_with_no_inotify_still_finds_new_guests(plant):
+    require(subprocess.call(["unshare", "--map-root-user", "true"]) == 0, "user namespaces")
+    plant.start("unshare", "--map-root-user", "sh", "-c",
+                'echo 0 >/proc/sys/user/max_inotify_instances && exec "$@"', "sh",
+                *daemon_command(plant.regions, plant.folder))
+    wait_for((plant.regions / "timescale").exists, 10, "daemon")
+    plant.boot("press")

@@ -1,0 +1,11 @@
+# `mark --all` and the sleep hook missed a VM whose region was deleted
+
+**Found by** the tester of the VMs.
+
+**How it showed.** The region was deleted with the daemon down, and the VM's counter then froze for 3 s. Both commands exited 0, and the guest read SYNCED and 3 s wrong. `mark NAME` did reach it.
+
+**Cause.** Both took the guests' names from the folder's listing. The sleep hook never looked for earlier files at all.
+
+**Fix.** Both go through `transport::tell_guests`. It tells the present regions first, and then searches every process for files with the folder's prefix or its aliases' prefix. `mark` adds what the launch records know. Whoever cannot be told is named, and the exit code is not 0. Nothing is printed until all are told, since an output may block.
+
+**Tests.** `test_a_mark_reaches_a_deleted_region` and `test_the_sleep_hook_reaches_a_deleted_region`, in tests/host/test_marking.py.

@@ -1,0 +1,17 @@
+# An attached ivshmem device is blank when it is plugged in again
+
+**Found by** the tester of the VMs.
+
+**How it showed.** After `virsh detach-device` and `attach-device` of the very same elements, the guest had no bound, and `cotime vms` said "vouched for".
+
+**Cause.** The hook deletes the device's name in /dev/shm once QEMU has started. libvirt runs no hook for a hot plug, so QEMU makes a new file of zeros under that name.
+
+**Open.** `cotime vms` now says that the device is blank, and the manual gives the names that work, from `cotime provision`.
+
+| option | outcome |
+|---|---|
+| Keep the name while the VM runs, unless a clone runs too | Written, and taken out again. The AppArmor rule lets every QEMU open every such name, and is safe only because none exists while VMs merely run. One broken QEMU could then forge its neighbours' time, which is worse than an honest HOLDOVER |
+| A symbolic link in place of the name | Not tried: QEMU cannot enter the daemon's folder |
+| Names for ivshmem that the AppArmor rule does not match, kept while the VM runs | The likely cure, if libvirt's own profile covers them. Not tried. Every such VM would have to be attached again |
+
+**Tests.** `Hook.AnIvshmemDeviceThatIsPluggedInAgainFindsItsRegion` is expected to fail, in tests/vm/hook_test.cpp. `test_vms_notices_a_device_that_was_plugged_in_again` is in tests/packaging/test_libvirt.py.
