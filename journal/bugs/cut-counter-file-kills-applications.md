@@ -6,6 +6,7 @@
 
 **Cause.** `map_counter` maps that file outside the range that `guard_against_loss` covers, so the library's handler passes the fault on.
 
-**Open.** Guard that mapping too. Zeros in its place give a segment count of 0, which `Counter::mapped` must not use as an index, and the reading must then be unbounded.
+**Fix.** That mapping is guarded too, and its loss counts as the page's. Zeros give a counter of 0, so the handle stands at its mark, unbounded.
 
 **Test.** `test_a_program_survives_its_counter_file_being_cut_short`, in tests/clock/test_hampered_readers.py.
+`Damage.AHandleOutlivesItsCounterFile` checks the reading.

@@ -7,6 +7,7 @@ With the page left alone, all of 48 stamps were unbounded.
 
 **Cause.** If the agent's main thread wakes before its timing thread, `Writer::hand_over` accounts for the disruption. It never calls `retract`.
 
-**Open.** Call `retract` in `hand_over`, once the history is copied.
+**Fix.** `hand_over` retracts the entries before it copies the history. The timing thread logs the stretch at its next check.
 
 **Test.** `test_a_freeze_that_is_found_at_a_handover_takes_the_bound_from_wrong_stamps` in tests/clock/test_faults_together.py.
+`Damage.AFreezeThatAHandoverFindsTakesTheBoundFromEarlierStamps` shows it without a race.

@@ -9,6 +9,6 @@ Under the same bound, a clock that was not behind kept order. docs/promises.md s
 **Cause.** `judge` in src/clock/terms.cpp lifts a clock whose bound is over `kMostDrift` to 200 ms below the host's time, and calls that no disruption. `Reader::read_quickly` knows nothing of this lift, and a summary lasts for two hours whatever its bound.
 With a silent agent, a handle reads carefully four times a second, and in each `cotime_synced_until`. Those readings are lifted, and the quick ones between them are not. A high-water mark in the handle hides the fall from that handle, but not from others.
 
-**Open.** End a summary's span where its bound reaches `kMostDrift`, so that every read of such a clock is careful.
+**Fix.** A quick read whose bound is over `kMostDrift` gives way to the careful one. That is one comparison, and also holds for a summary that an agent of 0.4.0 wrote.
 
 **Test.** `WideBound.QuickAndCarefulReadsKeepOrder` in tests/clock/wide_bound_test.cpp.

@@ -6,6 +6,13 @@
 
 **Cause.** The head is left unsettled, so `outwait` spins until the new model has passed the old one's present value. The new one runs at half speed, so that takes about as long as the agent has been dead, up to the size of the slew. Each handle pays once, so a slow loop or a newly started program pays most. An agent that is restarted at once keeps the wait short. The window is microseconds wide, since `flip` deletes its timer between the two stores.
 
-**Open.** Stop waiting after 50 ms, and give an unbounded reading that keeps order, such as the higher of the two models. Deleting the timer after `settle` would also narrow the window.
+**Fix.** After 50 ms the read raises the handle's mark to the value that it was waiting for, and returns that. The handle stands there, unbounded and in a private epoch, until the new model has passed it.
+
+| option | outcome |
+|---|---|
+| Return the higher of the two models, in the shared epoch | A handle that finished its wait earlier is on the new model, and would read lower |
+| Trust the publication's timer to limit how late the head moved | Order would rest on a timer, which a real-time kernel may run late |
+| Stand in a private epoch | Chosen. It is the same wait, made without holding the thread |
 
 **Test.** `test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back`, in tests/clock/test_hampered_readers.py. It writes the head that such a death leaves.
+`LongWait.AHandleGivesUpAndStandsAboveTheOldModelInAPrivateEpoch` checks the readings.

@@ -12,4 +12,9 @@ constexpr std::uint64_t kNextSetting = std::uint64_t{1} << 48;
   return (epoch - timescale) % kNextSetting == 0;
 }
 
+// A private epoch is one handle's own. Its id has these top bits, and the rest is random.
+constexpr std::uint64_t kPrivateEpochs = 0xFFFF * kNextSetting;
+
+[[nodiscard]] constexpr bool is_private(std::uint64_t epoch) { return epoch >= kPrivateEpochs; }
+
 }  // namespace cotime::clock

@@ -1,5 +1,4 @@
-// The highest time that one handle has given without a bound. Order does not rest on it where the counter is
-// vouched for. It keeps a process's own readings in order where nobody marks a jump.
+// The highest time that one handle has given, and the epoch in which it did.
 #pragma once
 
 #include <cstdint>
@@ -8,25 +7,53 @@
 
 namespace cotime::clock {
 
+// Both change in one instruction, so neither a thread nor a signal handler can lower the mark.
 class HighWater {
  public:
-  // Returns the higher of `time` and the mark, and makes that the mark. Another epoch starts afresh. Both
-  // change in one instruction, so neither a thread nor a signal handler can lower the mark.
-  [[gnu::target("cx16")]] HostTime raise(std::uint64_t epoch, HostTime time) {
-    const Uint128 wanted = Uint128{epoch} << 64 | static_cast<std::uint64_t>(ns(time));
-    Uint128 guess = 0;  // It may be torn, which the exchange finds out.
-    asm volatile("movdqa %1, %0" : "=x"(guess) : "m"(pair_));
+  struct Mark {
+    std::uint64_t epoch = 0;
+    HostTime time = HostTime::min();
+  };
+
+  explicit HighWater(Mark first) : words_(packed(first)) {}
+
+  // It may be torn, which raise() finds out.
+  [[nodiscard, gnu::always_inline]] Mark load() const {
+    Uint128 words = 0;
+    asm volatile("movdqa %1, %0" : "=x"(words) : "m"(words_) : "memory");
+    return unpacked(words);
+  }
+
+  // Goes from `seen` to `next`, unless another thread has gone higher in that epoch. False, with nothing
+  // done, if the mark is no longer `seen` and either thread is changing the epoch.
+  [[gnu::target("cx16")]] bool raise(Mark seen, Mark next) {
+    for (Uint128 guess = packed(seen);;) {
+      const Uint128 found = __sync_val_compare_and_swap(&words_, guess, packed(next));
+      if (found == guess) return true;
+      if (seen.epoch != next.epoch || unpacked(found).epoch != next.epoch) return false;
+      if (unpacked(found).time >= next.time) return true;
+      guess = found;
+    }
+  }
+
+  // Returns the higher of `next` and the mark, and makes that the mark. Another epoch starts afresh.
+  HostTime highest_with(Mark next) {
     for (;;) {
-      const HostTime mark = host_time(static_cast<std::int64_t>(guess));
-      const bool stays = guess >> 64 == epoch && mark >= time;
-      const Uint128 seen = __sync_val_compare_and_swap(&pair_, guess, stays ? guess : wanted);
-      if (seen == guess) return stays ? mark : time;
-      guess = seen;
+      const Mark seen = load();
+      const Mark higher = seen.epoch == next.epoch && seen.time > next.time ? seen : next;
+      if (raise(seen, higher)) return higher.time;
     }
   }
 
  private:
-  alignas(64) Uint128 pair_ = 0;
+  [[gnu::always_inline]] static Uint128 packed(Mark mark) {
+    return Uint128{mark.epoch} << 64 | static_cast<std::uint64_t>(ns(mark.time));
+  }
+  [[gnu::always_inline]] static Mark unpacked(Uint128 words) {
+    return {static_cast<std::uint64_t>(words >> 64), host_time(static_cast<std::int64_t>(words))};
+  }
+
+  alignas(64) Uint128 words_;
 };
 
 }  // namespace cotime::clock

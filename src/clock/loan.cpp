@@ -1,5 +1,6 @@
 #include "clock/loan.h"
 
+#include <fcntl.h>
 #include <poll.h>
 
 #include <cerrno>
@@ -14,7 +15,9 @@ namespace cotime::clock {
 using platform::Descriptor;
 
 Loan borrow(const char* socket, Nanos patience) noexcept {
-  const auto address = platform::SocketAddress::of(socket);
+  auto address = platform::SocketAddress::of(socket);
+  const Descriptor far{address ? -1 : ::open(socket, O_PATH | O_CLOEXEC)};
+  if (far.get() >= 0) address = platform::SocketAddress::of(platform::path_of_descriptor(far.get()).data());
   const Descriptor agent{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
   if (agent.get() < 0) return {errno};
   if (!address || ::connect(agent.get(), address->get(), address->size()) != 0) return {ECONNREFUSED};

@@ -19,12 +19,6 @@ void PathField::set(const PathText& text) {
   for (std::size_t i = 0; i < text.size(); ++i) text_[i].store(text[i], std::memory_order_relaxed);
 }
 
-PathText PathField::get() const {
-  PathText text{};
-  for (std::size_t i = 0; i + 1 < text.size(); ++i) text[i] = text_[i].load(std::memory_order_relaxed);
-  return text;
-}
-
 std::filesystem::path beside(const std::filesystem::path& page, const char* suffix) {
   return std::filesystem::weakly_canonical(std::filesystem::absolute(page)) += suffix;
 }

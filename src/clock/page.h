@@ -100,7 +100,8 @@ using PathText = std::array<char, 1024>;
 class PathField {
  public:
   void set(const PathText& text);
-  [[nodiscard]] PathText get() const;
+  // For the kernel to read.
+  [[nodiscard]] const char* c_str() const { return reinterpret_cast<const char*>(text_.data()); }
 
  private:
   std::array<std::atomic<char>, sizeof(PathText)> text_;
@@ -123,6 +124,8 @@ struct PageHeader {
   std::uint64_t epoch_offset = 0;  // Added to the first epoch, if this boot has had another page.
   std::array<std::uint64_t, 4> spare{};
   PathText counter{};
+
+  friend bool operator==(const PageHeader&, const PageHeader&) = default;
 };
 
 // A value that is copied word by word. A copy is whole only if the head shows so afterwards.
@@ -168,6 +171,10 @@ struct Page {
   std::atomic<std::uint64_t> is_set;  // 1 once the clock has been. Readers move only to such a page.
   std::atomic<std::uint64_t>
       ending;  // 1 from just before the head says "moved" until the clock has been stopped.
+  // The epoch that began when the clock was last set afresh, here or on a page that handed over to this one.
+  // 0 if it has been set only once.
+  std::atomic<std::uint64_t> last_setting;
+  std::atomic<std::uint64_t> region_device;  // The file system that the region is on, or 0.
   alignas(128) std::atomic<std::uint64_t> head_word;
   alignas(128) std::array<Slot<Summary>, 2 + kToLapsed> summaries;
   alignas(4096) std::array<std::byte, 8192> agent_area;  // Readers never look at it.
@@ -192,8 +199,10 @@ struct Page {
   // The one in force.
   [[nodiscard]] Entry entry() const;
 
-  // False if the file has been cut short.
-  [[nodiscard]] bool intact() const { return std::atomic_ref(const_cast<std::uint64_t&>(header.magic)) != 0; }
+  // False if the file has been cut short, or written over from its start.
+  [[nodiscard]] bool intact() const {
+    return std::atomic_ref(const_cast<std::uint64_t&>(header.magic)) == PageHeader::kMagic;
+  }
 
   void store(std::uint64_t generation, const Entry& entry);
 
@@ -213,6 +222,9 @@ struct Page {
 struct EntryCopy {
   std::atomic<std::uint64_t> turn;
   std::atomic<std::uint64_t> ending;  // As the page's, and also 1 while another entry is on its way.
+  // One that the page's head has reached. A page that shows less is an older copy of itself.
+  std::atomic<std::uint64_t> generation;
+  std::atomic<std::uint64_t> inode;  // This file's own, or 0.
   std::array<Slot<Entry>, 2> slots;
 
   void store(const Entry& entry);
@@ -220,6 +232,7 @@ struct EntryCopy {
 };
 
 constexpr const char* kCopySuffix = ".last";
+constexpr const char* kDraftSuffix = ".next";
 
 // The file beside the page whose name ends in `suffix`.
 [[nodiscard]] std::filesystem::path beside(const std::filesystem::path& page, const char* suffix);

@@ -13,6 +13,7 @@
 
 #include "clock/epoch.h"
 #include "platform/lost_pages.h"
+#include "platform/nonce.h"
 
 namespace cotime::clock {
 namespace {
@@ -63,6 +64,10 @@ int map_counter(Pair::Notes& notes, const PageHeader& header) {
   const auto size = static_cast<std::size_t>(facts.st_size);
   const void* const start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED | MAP_POPULATE, file.get(), 0);
   if (start == MAP_FAILED) return errno;
+  if (!platform::guard_against_loss(start, size, notes.cut_short)) {
+    ::munmap(const_cast<void*>(start), size);
+    return ENOMEM;
+  }
   notes.counter_file = {static_cast<const std::byte*>(start), size};
   const auto& counter = *static_cast<const platform::CounterHeader*>(start);
   notes.counter = platform::Counter(counter);
@@ -98,12 +103,14 @@ BootId this_boot() noexcept {
   return ::read(file.get(), boot.data(), boot.size()) > 0 ? boot : BootId{};
 }
 
-std::uint64_t private_epoch(std::uint64_t seed) { return (seed % 0x2FFF + 0xC000) * kNextSetting; }
+std::uint64_t draw_private_epoch() { return kPrivateEpochs | platform::nonce() >> 16U; }
 
 void Unmap::operator()(Pair* pair) const noexcept {
   platform::stop_guarding(pair);
-  if (const auto file = pair->notes.counter_file; !file.empty())
+  if (const auto file = pair->notes.counter_file; !file.empty()) {
+    platform::stop_guarding(file.data());
     ::munmap(const_cast<std::byte*>(file.data()), file.size());
+  }
   ::munmap(pair, sizeof *pair);
 }
 
@@ -125,6 +132,7 @@ int Pair::map(const char* path, Access access, const Pair* earlier, MappedPair& 
   }
   result->notes.access = access;
   result->notes.boot = header.boot;
+  result->notes.epoch_offset = header.epoch_offset;
   result->notes.at_opening = result->page.entry();
   header.counter.back() = '\0';
   return map_counter(result->notes, header);
@@ -132,9 +140,9 @@ int Pair::map(const char* path, Access access, const Pair* earlier, MappedPair& 
 
 int Pair::attach(const Entry& entry, const char* vmclock_path, const char* region_path,
                  std::span<const Descriptor> lent) noexcept {
+  struct stat facts{};
   const auto find = [&](auto& part, std::uint64_t number, const char* path, Access access) {
     const auto take = [&](const Descriptor& file) {
-      struct stat facts{};
       if (::fstat(file.get(), &facts) != 0 || platform::file_number(facts) != number) return ESTALE;
       return map_file(part, access, file, facts);
     };
@@ -148,9 +156,7 @@ int Pair::attach(const Entry& entry, const char* vmclock_path, const char* regio
   int failure = find(vmclock, entry.files.vmclock, vmclock_path, Access::kRead);
   if (failure == 0) failure = find(region, entry.files.region, region_path, notes.access);
   if (failure == 0) failure = find(region_again, entry.files.region, region_path, Access::kRead);
-  // Another file system may give a new region the old one's inode. An absent device can say nothing.
-  if (failure == 0 && entry.claim != 0 && host_status().signal().present() && claim().page != entry.claim)
-    failure = ESTALE;
+  if (failure == 0 && !region_fits(entry, facts)) failure = ESTALE;
   if (failure != 0) {
     platform::map_zeros_over(&region, offsetof(Pair, copy) - offsetof(Pair, region));
     return failure;
@@ -163,19 +169,44 @@ int Pair::attach(const Entry& entry, const char* vmclock_path, const char* regio
   return 0;
 }
 
+// Another file system may give a new region the old one's inode. An absent device can say nothing.
+bool Pair::region_fits(const Entry& entry, const struct stat& facts) const {
+  const records::Signal signal = host_status().signal();
+  if (entry.claim == 0 || !signal.present() || claim().page == entry.claim) return true;
+  // Each launch of a VM puts a marked, unclaimed region behind the same device or file. An inode that a
+  // reader still maps is not used again on its own file system.
+  return claim().page == 0 &&
+         (S_ISCHR(facts.st_mode) || (facts.st_dev == page.region_device && signal.marker() != 0));
+}
+
 void Pair::attach_copy(const char* path) noexcept {
   const Descriptor file = open_file(path, notes.access);
-  if (struct stat facts{}; ::fstat(file.get(), &facts) == 0 && map_file(copy, notes.access, file, facts) != 0)
-    platform::map_zeros_over(&copy, sizeof copy);
+  if (::fstat(file.get(), &notes.copy_file) != 0 || map_file(copy, notes.access, file, notes.copy_file) == 0)
+    return;
+  notes.copy_file = {};
+  platform::map_zeros_over(&copy, sizeof copy);
+}
+
+bool Pair::vouches_for(Head head, const Entry& entry) const {
+  const Entry& first = notes.at_opening;
+  if (entry.is_blank() || !page.intact()) return false;
+  if (entry.claim == 0 || first.claim == 0) return true;  // Release 0.3.0 keeps to neither rule below.
+  // The agent notes a generation only after it has moved the head there.
+  const std::uint64_t reached = copy.generation;
+  return entry.files == first.files && (reached <= head.generation() || reached <= page.head().generation() ||
+                                        copy.load().claim != entry.claim);
 }
 
 Entry Pair::salvage() const {
   Entry entry = copy.load();
   if (entry.claim != 0 && (entry.claim == notes.at_opening.claim || notes.at_opening.claim == 0))
     return entry;
-  // No other handle need agree with so old a model.
+  // The model from the opening may be days off by now. This one stands, and only the host's time moves it.
   entry = notes.at_opening;
-  entry.terms.model.epoch += private_epoch(static_cast<std::uint64_t>(ns(entry.terms.published_at)));
+  Terms& terms = entry.terms;
+  terms.model = unbounded({.ceiling = terms.model.ceiling, .epoch = terms.model.epoch});
+  terms.published_at = {};
+  terms.follows_host = true;
   return entry;
 }
 

@@ -8,6 +8,7 @@
 
 #include <memory>
 #include <span>
+#include <utility>
 
 #include "clock/page.h"
 #include "platform/counter.h"
@@ -35,8 +36,8 @@ bool wait_out(const platform::Counter& counter, Pending pending) {
 // Zeros if it cannot be read.
 [[nodiscard]] BootId this_boot() noexcept;
 
-// An offset for an epoch that no agent draws. It differs from handle to handle, as far as `seed` does.
-[[nodiscard]] std::uint64_t private_epoch(std::uint64_t seed);
+// The id of a new private epoch. It makes no system call.
+[[nodiscard]] std::uint64_t draw_private_epoch();
 
 struct Pair;
 struct Unmap {
@@ -54,16 +55,21 @@ struct Pair {
     platform::Access access = platform::Access::kRead;
     std::span<const std::byte> counter_file;
     struct stat page_file{};
+    struct stat copy_file{};
     BootId boot{};
+    std::uint64_t epoch_offset = 0;  // As in the page's header.
     Entry at_opening;
     const Pair* earlier = nullptr;        // Of the same handle.
     mutable std::atomic<bool> cut_short;  // A file was, and zeros have taken its place.
     // A signal whose marker was given up on, because the process that was raising it has stalled or died.
     mutable std::atomic<std::uint64_t> abandoned;
-    mutable std::atomic<bool> regrown;  // Zeros lie over `region`, but the file is whole again.
-    // Takes the place of the epoch `parted_from`, once this handle can no longer agree with the others.
+    mutable std::atomic<bool> regrown;     // Zeros lie over `region`, but the file is whole again.
+    mutable std::atomic<bool> superseded;  // A later agent has begun a page without finding this one.
+    // A private epoch, from when the page is lost and this handle has had to stay on it.
     mutable std::atomic<std::uint64_t> own_epoch;
-    mutable std::atomic<std::uint64_t> parted_from;
+    // The epoch here that owes order to the handle's readings on earlier pages. 0 once it has passed them.
+    mutable std::atomic<std::uint64_t> owing_epoch;
+    std::uint64_t waiting_epoch = draw_private_epoch();   // For while the handle stands ahead of the others.
     mutable std::atomic<std::uint32_t> count_on_leaving;  // The handle's disruptions once it has followed.
   };
 
@@ -85,7 +91,11 @@ struct Pair {
   // Maps the copy of the last entry, if there is one.
   void attach_copy(const char* path) noexcept;
 
-  // The last entry that is known, for when the page has been cut short.
+  // False if `entry`, which was loaded under `head`, is not the agent's last word: the page has been cut
+  // short, written over, or put back to an earlier state.
+  [[nodiscard]] bool vouches_for(Head head, const Entry& entry) const;
+
+  // The last entry that is known, for when it does not.
   [[nodiscard]] Entry salvage() const;
 
   [[nodiscard]] bool was_set() const { return page.is_set != 0 || salvage().terms.is_set(); }
@@ -114,18 +124,28 @@ struct Pair {
     return {status.signal(), vmclock.disruption_marker.load(std::memory_order_acquire)};
   }
 
-  // The markers and the host's time, in one access to the region, made after `counter` was read.
-  [[nodiscard, gnu::always_inline]] Glance glance(std::uint64_t counter) const {
+  // In one access to the region, made after `counter` was read.
+  [[nodiscard, gnu::always_inline]] std::pair<records::Signal, HostTime> signal_and_host_time(
+      std::uint64_t counter) const {
     __m128i words;
     asm volatile("movdqa %1, %0" : "=x"(words) : "m"(platform::after(counter, host_status())) : "memory");
-    const auto signal = static_cast<std::uint64_t>(_mm_cvtsi128_si64(words));
+    return {{static_cast<std::uint64_t>(_mm_cvtsi128_si64(words))},
+            host_time(_mm_cvtsi128_si64(_mm_unpackhi_epi64(words, words)))};
+  }
+
+  // Likewise, with vmclock's marker.
+  [[nodiscard, gnu::always_inline]] Glance glance(std::uint64_t counter) const {
+    const auto [signal, host] = signal_and_host_time(counter);
     return {
-        digest_of({{signal}, vmclock.disruption_marker.load(std::memory_order_acquire)}, notes.files_digest),
-        host_time(_mm_cvtsi128_si64(_mm_unpackhi_epi64(words, words)))};
+        digest_of({signal, vmclock.disruption_marker.load(std::memory_order_acquire)}, notes.files_digest),
+        host};
   }
 
   // The dates of the marker and the alarm are fetched only if the signal is not the `known` one.
   [[nodiscard]] View look(records::Signal known) const;
+
+  // False if the mapped region, which is the file `facts`, is another than the one that `entry` was made for.
+  [[nodiscard]] bool region_fits(const Entry& entry, const struct stat& facts) const;
 
   Page page;
   alignas(4096)

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "clock/epoch.h"
 #include "clock/margin.h"
 #include "clock/settling.h"
 
@@ -28,8 +29,9 @@ cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept
   if (stamp.kind == Stamp::Kind::kBounded && kept) {
     reading = reading_at(model, stamp.counter);
     disrupted = host_is_ahead(stamp.host, reading);
+    if (disrupted) reading.time = stamp.host - reading.error;
     if (disrupted || then.retracted != 0) distrust(reading);
-  } else if (stamp.kind == Stamp::Kind::kBounded) {
+  } else if (stamp.kind == Stamp::Kind::kBounded && !then.is_stopped()) {
     reading.time = host_time(static_cast<std::int64_t>(model.target.at(stamp.counter)));
   }
   cotime_reading result = to_c(reading, terms, terms.disruptions + extra + (disrupted ? 1 : 0));
@@ -37,13 +39,37 @@ cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept
   return result;
 }
 
+// Whether the clock has been, on this page or those that handed over to it. Their epochs count up.
+bool set_afresh_since(const Pair& pair, std::uint64_t epoch) {
+  const std::uint64_t setting = pair.page.last_setting;
+  return setting != 0 && (!names_timescale(setting, epoch) || static_cast<std::int64_t>(epoch - setting) < 0);
+}
+
+// Whether the clock of `next` owes order to readings that were taken in `epoch` on `from`. It does not if it
+// is on another timescale, or has been set afresh since.
+bool continues(const Pair& next, const Pair& from, std::uint64_t epoch) {
+  if (!names_timescale(next.notes.at_opening.terms.model.epoch, epoch)) return false;
+  // Pages that hand over to each other have one offset.
+  return next.page.last_setting == 0 ||
+         (next.notes.epoch_offset == from.notes.epoch_offset && !set_afresh_since(next, epoch));
+}
+
+// The clock has shown at least its model's first time.
+HighWater::Mark first_mark(const Entry& entry) {
+  const ClockModel& model = entry.terms.model;
+  return entry.terms.is_set() ? HighWater::Mark{model.epoch, model.slew.time} : HighWater::Mark{};
+}
+
 }  // namespace
+
+Reader::Reader(const std::filesystem::path& page)
+    : tracker_(page), high_water_(first_mark(tracker_.pair().notes.at_opening)) {}
 
 Entry Reader::entry() const noexcept {
   for (;;) {
     const Pair& pair = tracker_.pair();
     Entry entry = pair.page.entry();
-    if (entry.is_blank()) entry = pair.salvage();
+    if (!pair.vouches_for(pair.page.head(), entry)) entry = pair.salvage();
     if (&tracker_.pair() == &pair) return entry;
   }
 }
@@ -82,28 +108,31 @@ Reader::CarefulRead Reader::read_carefully() noexcept {
   }
   // SYNCED also says that the read was quick.
   if (found.called_kernel && found.verdict.reading.status == Status::kSynced) distrust(found.verdict.reading);
-  std::uint64_t& epoch = found.entry.terms.model.epoch;
-  if (const std::uint64_t own = found.pair->notes.own_epoch;
-      own != 0 && epoch == found.pair->notes.parted_from)
-    epoch = own;
+  if (found.private_epoch != 0) found.entry.terms.model.epoch = found.private_epoch;
   return found;
 }
 
 bool Reader::try_read(CarefulRead& found) {
+  // These come first: a wait speaks only for later values of the counter and the mark, and whatever raised
+  // the mark had a page, an entry and a counter no later than this read's.
+  const std::uint64_t outwaited_in = outwaited_.load();
+  found.mark = high_water_.load();
+  found.wary = wary_.load();
   found.pair = &tracker_.pair();
+  found.owing_epoch = found.pair->notes.owing_epoch;
+  found.private_epoch = 0;
   const Pair& pair = *found.pair;
   const Page& page = pair.page;
   const Head head = found.head = page.head();
   Entry& entry = found.entry;
   page.load_into(head.generation(), entry);
   if (page.head() != head) return false;
-  found.salvaged = entry.is_blank();
+  found.salvaged = !pair.vouches_for(head, entry);
   if (found.salvaged) {
     found.copy_turn = pair.copy.turn;
     entry = pair.salvage();
   }
-  // Before the counter: what another thread found speaks only for later values of it.
-  const bool outwaited = outwaited_.load() == head.generation();
+  const bool outwaited = outwaited_in == head.generation();
   // Another region's markers would say nothing of this entry.
   found.view = entry.files == pair.notes.files ? pair.look(entry.terms.markers.signal)
                                                : View{pair.notes.counter.now(), entry.terms.markers};
@@ -117,10 +146,28 @@ bool Reader::try_read(CarefulRead& found) {
   const auto unchanged = [&] { return page.head() == head; };
   if (head.settled() || found.salvaged || outwaited || found.verdict.stands) return unchanged();
   const Terms before = page.load(head.generation() - 1).terms;
-  if (!unchanged()) return false;
-  outwait(before, entry.terms, view, pair.notes.counter, unchanged);
-  if (unchanged()) outwaited_.store(head.generation());
+  if (unchanged()) wait_for_model(found, highest_shown(before, entry.terms, view));
   return false;
+}
+
+// Waits for an unsettled entry to pass `highest`. If that takes too long, the mark does the waiting instead.
+void Reader::wait_for_model(const CarefulRead& found, HostTime highest) {
+  const Pair& pair = *found.pair;
+  const Terms& terms = found.entry.terms;
+  const auto unchanged = [&] { return pair.page.head() == found.head; };
+  bool patient = true;
+  outwait(highest, terms, found.view, pair.notes.counter, [&] {
+    patient = pair.notes.counter.now() - found.view.counter < kPatience;
+    return patient && unchanged();
+  });
+  if (!unchanged()) return;
+  if (!patient && held_time(terms.model, pair.notes.counter.now()) < highest) {
+    gave_up_in_.store(found.head.generation());
+    wary_.store(true);
+    const bool is_higher = !found.owes_order() || highest > found.mark.time;
+    if (is_higher && !high_water_.raise(found.mark, {terms.model.epoch, highest})) return;
+  }
+  outwaited_.store(found.head.generation());
 }
 
 // False if the read must start again, most often on a new page.
@@ -137,96 +184,119 @@ bool Reader::stays_on_page(CarefulRead& found) {
   if (liveness == Tracker::Liveness::kSound) return true;
   if (liveness == Tracker::Liveness::kDoubtful && verdict.reading.status == Status::kSynced) return true;
   found.called_kernel = true;
-  // Under an agent of release 0.3.0, handles keep their epoch.
-  const bool parts =
-      found.entry.claim != 0 && !found.entry.is_stopped() && (run_on(found) || pair.region_was_cut());
-  const auto leave = [&] {
-    // An agent of release 0.3.0 may keep the epoch on a page that knows nothing of these readings.
-    if (!found.head.moved() && verdict.reading.status != Status::kUnsynced) {
-      wary_.store(true);
-      high_water_.raise(found.entry.terms.model.epoch, verdict.reading.time);
-    }
-    // Threads that leave together agree on one count, so that it rises once.
-    std::uint32_t none = 0;
-    pair.notes.count_on_leaving.compare_exchange_strong(none, count_.load().reported + 1);
-    const std::uint32_t count = pair.notes.count_on_leaving;
-    for (Count seen = count_.load();
-         seen.reported < count && !count_.compare_exchange_weak(seen, {seen.extra, count});) {
-    }
-  };
-  if (tracker_.follow(pair, liveness, verdict.reading.time, leave)) return false;
-  return liveness == Tracker::Liveness::kDoubtful || stay_behind(found, parts);
+  const bool goes_on = found.entry.claim != 0 && !found.entry.is_stopped();
+  if (goes_on) run_on(found);
+  if (tracker_.follow(pair, liveness, verdict.reading.time, [&](Pair& next) { leave(found, next); }))
+    return false;
+  if (liveness == Tracker::Liveness::kLost) return stay_behind(found);
+  // No agent will ever take this marker into account. The next try runs on from it.
+  if (!goes_on || !verdict.stands || !tracker_.is_superseded()) return true;
+  pair.notes.superseded = true;
+  return false;
 }
 
-// The page is lost, and the handle cannot follow. It `parts` if it cannot know what the others read. False if
-// the read must start again.
-bool Reader::stay_behind(CarefulRead& found, bool parts) {
+void Reader::leave(const CarefulRead& found, Pair& next) {
+  const Pair& pair = *found.pair;
+  const std::uint64_t epoch = found.owing_epoch != 0 ? found.owing_epoch : found.mark.epoch;
+  if (found.owes_order() && !set_afresh_since(pair, epoch) && continues(next, pair, epoch))
+    next.notes.owing_epoch = next.notes.at_opening.terms.model.epoch;
+  wary_.store(true);
+  // Threads that leave together agree on one count, so that it rises once.
+  std::uint32_t none = 0;
+  pair.notes.count_on_leaving.compare_exchange_strong(none, count_.load().reported + 1);
+  const std::uint32_t count = pair.notes.count_on_leaving;
+  for (Count seen = count_.load();
+       seen.reported < count && !count_.compare_exchange_weak(seen, {seen.extra, count});) {
+  }
+}
+
+// The page is lost, and the handle cannot follow. False if the read must start again.
+bool Reader::stay_behind(CarefulRead& found) {
   const Pair& pair = *found.pair;
   Verdict& verdict = found.verdict;
-  // Whatever this read gave now, the agent might stop the clock below it.
+  // The agent is about to stop this clock or to copy an entry, and what it then shows is the better time.
   const auto ending = [&] { return (pair.page.ending | pair.copy.ending) != 0 && pair.notes.own_epoch == 0; };
-  const bool gave_up = (found.salvaged || found.head.moved()) && !wait_out(pair.notes.counter, ending);
+  if (found.salvaged || found.head.moved()) wait_out(pair.notes.counter, ending);
   if (pair.page.head() != found.head || (found.salvaged && pair.copy.turn != found.copy_turn)) return false;
-  // This handle's time now depends on what it happened to see, so it shares an epoch with no other.
-  if (std::uint64_t none = 0; pair.notes.own_epoch == 0 && found.entry.terms.is_set() && (gave_up || parts)) {
-    const std::uint64_t epoch = pair.notes.parted_from = found.entry.terms.model.epoch;
-    const auto seed =
-        static_cast<std::uint64_t>(ns(found.view.counter)) + reinterpret_cast<std::uintptr_t>(&pair);
-    pair.notes.own_epoch.compare_exchange_strong(none, epoch + private_epoch(seed));
-  }
+  // This handle's time now depends on what it happened to see, so it shares an epoch with no other. But while
+  // the device is absent no handle sees a marker, and an agent of release 0.3.0 may mend its page in place.
+  const Entry& entry = found.entry;
+  const bool no_device = entry.files != pair.notes.files && !entry.terms.markers.signal.present();
+  if (std::uint64_t none = 0;
+      pair.notes.own_epoch == 0 && (found.salvaged || (entry.claim != 0 && !no_device)))
+    pair.notes.own_epoch.compare_exchange_strong(none, draw_private_epoch());
+  if (found.entry.terms.is_set()) found.private_epoch = pair.notes.own_epoch;
   // It ends SYNCED before its time, which only a disruption may do.
   if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
   distrust(verdict.reading);
   return true;
 }
 
-// Lets the clock run on from a marker that no agent will take into account. False if there is no such marker.
-bool Reader::run_on(CarefulRead& found) {
+// Lets the clock run on from a marker that no agent will take into account, if there is one.
+void Reader::run_on(CarefulRead& found) {
   const Pair& pair = *found.pair;
   Verdict& verdict = found.verdict;
   const Nanos counted = found.view.counter.time_since_epoch();
-  if (verdict.stands && found.head.moved() && pair.page.ending == 0 && pair.page.head() == found.head) {
-    // A later agent has flagged the page, and cannot see its region.
+  // A later agent has flagged the page and cannot see its region, or has not found the page at all.
+  const bool left = found.head.moved() ? pair.page.ending == 0 && pair.page.head() == found.head
+                                       : pair.notes.superseded.load();
+  if (verdict.stands && left) {
     const std::uint64_t marker = digest_of(found.view.markers, pair.notes.files_digest);
-    verdict.reading.time = running_on_.raise(marker, verdict.reading.time - counted) + counted;
+    verdict.reading.time = running_on_.highest_with({marker, verdict.reading.time - counted}) + counted;
   } else if (pair.region_was_cut() && !found.view.markers.signal.present() &&
              stood_in_ == found.head.generation()) {
     verdict.reading.time = stood_.load() + counted;  // The cut has erased the marker, but not the jump.
   } else {
-    return false;
+    return;
   }
   verdict.stands = false;
-  return true;
 }
 
-// Makes doubt last until the agent has published again, and lifts the reading to this handle's highest.
-// False if another thread has merely read a little later, so that a fresh try will pass it.
+// Of a handle that stands at its mark: true if that is because a new page or model has yet to pass it.
+bool Reader::is_ahead_of_others(const CarefulRead& found) const {
+  return (found.owing_epoch != 0 && found.entry.claim != 0) || gave_up_in_.load() == found.head.generation();
+}
+
+// Makes doubt last until the agent has published again.
+void Reader::keep_doubt(CarefulRead& found) {
+  Disruption& disruption = found.verdict.disruption;
+  const bool doubted = doubted_.load() == found.head.generation();
+  if (disruption != Disruption::kNone && !doubted) doubted_.store(found.head.generation());
+  if (disruption == Disruption::kNone && doubted) disruption = Disruption::kHostAhead;
+}
+
+// Holds the reading up at this handle's highest. False if another thread has meanwhile taken the handle into
+// another epoch.
 bool Reader::keep_order(CarefulRead& found) {
-  const Page& page = found.pair->page;
+  const Pair& pair = *found.pair;
   Verdict& verdict = found.verdict;
   Reading& reading = verdict.reading;
-  const ClockModel& model = found.entry.terms.model;
-  if (reading.status == Status::kUnsynced) return true;
-  const bool doubted = doubted_.load() == found.head.generation();
-  if (verdict.disruption != Disruption::kNone && !doubted) doubted_.store(found.head.generation());
-  if (verdict.disruption == Disruption::kNone && doubted) {
-    verdict.disruption = Disruption::kHostAhead;
-    distrust(reading);
-  }
+  const HighWater::Mark mark = found.mark;
+  const bool unset = reading.status == Status::kUnsynced;
+  if (unset && mark.time == HostTime::min()) return true;
+  const bool below = found.owes_order() && (unset || reading.time < mark.time);
+  // The counter has gone back, and nothing but the mark shows it.
+  if (below && !found.wary && verdict.disruption == Disruption::kNone)
+    verdict.disruption = Disruption::kWentBack;
+  keep_doubt(found);
+  if (below || verdict.disruption != Disruption::kNone) distrust(reading);
   const bool bounded = reading.error != kUnbounded;
-  if (!wary_.load()) {
-    if (bounded) return true;
-    wary_.store(true);
-  }
-  const HostTime mark = high_water_.raise(model.epoch, reading.time);
-  if (bounded && mark == reading.time) {
-    wary_.store(false);
-    if (doubted_.load() == page.head().generation()) wary_.store(true);
+  if (!bounded && !wary_.load()) wary_.store(true);
+  if (below) {
+    reading = {mark.time, kUnbounded, Status::kHoldover};
+    verdict.stands = true;
+    if (found.private_epoch == 0 && is_ahead_of_others(found)) found.private_epoch = pair.notes.waiting_epoch;
+    if (unset) found.private_epoch = pair.notes.own_epoch;
     return true;
   }
-  if (bounded && (held_time(model, counter().now()) >= mark || page.head() != found.head)) return false;
-  reading.time = mark;
-  distrust(reading);
+  const bool moves_on = found.is_running() || mark.time == HostTime::min();
+  if (!high_water_.raise(mark, {moves_on ? found.entry.terms.model.epoch : mark.epoch, reading.time}))
+    return false;
+  if (found.owing_epoch != 0 && found.is_running()) pair.notes.owing_epoch = 0;
+  if (bounded && wary_.load()) {
+    wary_.store(false);
+    if (doubted_.load() == pair.page.head().generation()) wary_.store(true);
+  }
   return true;
 }
 
@@ -257,16 +327,22 @@ bool Reader::count_disruptions(CarefulRead& found) {
 }
 
 // Stamps in a row mostly share an entry, so it is fetched once for them.
-void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readings) const noexcept {
+void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readings) noexcept {
   const std::uint32_t extra = count_.load(std::memory_order_relaxed).extra;
+  bool has_read = false;
   for (auto next = stamps.begin(); next != stamps.end();) {
     const auto generation_of = [](const cotime_stamp& stamp) {
       return std::bit_cast<Stamp>(stamp).head.generation();
     };
     const std::uint64_t generation = generation_of(*next);
-    const Page& page = tracker_.pair().page;
-    Entry then = page.load(generation);
-    const bool kept = page.holds(generation) && !then.is_blank();
+    const Pair& pair = tracker_.pair();
+    Entry then = pair.page.load(generation);
+    const bool kept = pair.page.holds(generation) && !then.is_blank() && pair.page.intact();
+    // The entry may be on a later page, which a read follows to.
+    if (!kept && !std::exchange(has_read, true)) {
+      static_cast<void>(read_carefully());
+      continue;
+    }
     if (!kept) then = entry();
     for (; next != stamps.end() && generation_of(*next) == generation; ++next)
       *readings++ = reading_of_stamp(std::bit_cast<Stamp>(*next), then, kept, extra);

@@ -35,7 +35,7 @@ struct Outlook {
 class Reader {
  public:
   // Throws std::system_error, with the errors of cotime_open().
-  explicit Reader(const std::filesystem::path& page) : tracker_(page) {}
+  explicit Reader(const std::filesystem::path& page);
 
   // Other counters are read out of line, so that their arithmetic costs the plain one no registers.
   [[nodiscard, gnu::always_inline]] cotime_reading now() noexcept {
@@ -58,17 +58,15 @@ class Reader {
 
   [[nodiscard]] Outlook outlook() noexcept;
 
-  void convert(std::span<const cotime_stamp> stamps, cotime_reading* readings) const noexcept;
+  void convert(std::span<const cotime_stamp> stamps, cotime_reading* readings) noexcept;
 
   // The entry in force.
   [[nodiscard]] Entry entry() const noexcept;
 
   [[nodiscard]] platform::Counter counter() const { return tracker_.pair().notes.counter; }
 
-  // Of the region that the last read followed.
-  [[nodiscard]] const transport::TranslationPage& translations() const {
-    return tracker_.pair().translations();
-  }
+  // The page and the region that the last read followed.
+  [[nodiscard]] const Pair& pair() const { return tracker_.pair(); }
 
  private:
   // The handle's count of disruptions is the entry's plus `extra`, for those that the agent never saw.
@@ -78,7 +76,10 @@ class Reader {
   };
 
   struct CarefulRead {
+    HighWater::Mark mark;
+    bool wary = false;
     const Pair* pair = nullptr;
+    std::uint64_t owing_epoch = 0;
     Head head;
     Entry entry;
     View view;
@@ -87,6 +88,14 @@ class Reader {
     bool salvaged = false;        // The entry is not from the page,
     std::uint64_t copy_turn = 0;  // but from the copy as it was then.
     bool called_kernel = false;
+    std::uint64_t private_epoch = 0;  // Takes the place of the entry's, unless it is 0.
+
+    // The entry is one in which the agent may have set the clock afresh.
+    [[nodiscard]] bool is_running() const { return entry.terms.is_set() && !entry.is_stopped(); }
+    [[nodiscard]] bool owes_order() const {
+      const std::uint64_t epoch = entry.terms.model.epoch;
+      return !is_running() || epoch == mark.epoch || epoch == owing_epoch;
+    }
   };
 
   [[nodiscard, gnu::always_inline]] static bool rarely(bool condition) {
@@ -111,6 +120,7 @@ class Reader {
     // The fence in the counter's read waits for all before it, so all that can comes after.
     const Page& page = pair.page;
     const Head head = page.head();
+    const HighWater::Mark mark = high_water_.load();
     const RawTime counter = source.now();
     const Slot<Summary>* summary = &page.summary(head.generation());
     const auto word = [&](std::size_t offset) { return summary->load<std::uint64_t>(offset); };
@@ -121,6 +131,7 @@ class Reader {
     // A host's time that is ahead only because it was read after the counter is cleared by the careful read.
     const auto [digest, host] = pair.glance(elapsed);
     if (rarely(digest != word(offsetof(Summary, digest))) || rarely(host > time + error)) return false;
+    if (rarely(error > kMostDrift)) return false;  // judge() may lift so vague a clock.
     result.time_ns = ns(time);
     result.error_ns = error.count();
 
@@ -130,7 +141,9 @@ class Reader {
     result.disruptions = disruptions + count.extra;
     result.epoch = word(offsetof(Summary, epoch));
     return !rarely(result.disruptions != count.reported) && !rarely(wary_.load(std::memory_order_relaxed)) &&
-           !rarely(platform::after(elapsed, page).head() != head);
+           !rarely(result.epoch != mark.epoch && mark.time != HostTime::min()) && !rarely(time < mark.time) &&
+           !rarely(platform::after(elapsed, page).head() != head) &&
+           high_water_.raise(mark, {result.epoch, time});
   }
 
   // Word by word: a copy in wider pieces would wait for these stores to reach the cache.
@@ -162,9 +175,13 @@ class Reader {
   void stamp_otherwise(cotime_stamp& result) noexcept;
   [[nodiscard]] CarefulRead read_carefully() noexcept;
   [[nodiscard]] bool try_read(CarefulRead& found);
+  void wait_for_model(const CarefulRead& found, HostTime highest);
   [[nodiscard]] bool stays_on_page(CarefulRead& found);
-  [[nodiscard]] static bool stay_behind(CarefulRead& found, bool parts);
-  [[nodiscard]] bool run_on(CarefulRead& found);
+  void leave(const CarefulRead& found, Pair& next);
+  [[nodiscard]] static bool stay_behind(CarefulRead& found);
+  void run_on(CarefulRead& found);
+  [[nodiscard]] bool is_ahead_of_others(const CarefulRead& found) const;
+  void keep_doubt(CarefulRead& found);
   [[nodiscard]] bool keep_order(CarefulRead& found);
   [[nodiscard]] bool count_disruptions(CarefulRead& found);
 
@@ -177,11 +194,13 @@ class Reader {
   std::atomic<std::uint64_t> doubted_{UINT64_MAX};
   // The unsettled generation whose model was seen to have passed every earlier reading.
   std::atomic<std::uint64_t> outwaited_{UINT64_MAX};
+  std::atomic<std::uint64_t> gave_up_in_{UINT64_MAX};  // One in which the mark was raised instead.
   // The time less the counter when this handle last stood at a marker, and the generation then.
   std::atomic<HostTime> stood_{};
   std::atomic<std::uint64_t> stood_in_{UINT64_MAX};
-  HighWater high_water_;
-  HighWater running_on_;  // The time less the counter, since a marker that no agent will take into account.
+  HighWater high_water_;  // No reading is below it, unless the agent has set the clock afresh.
+  HighWater running_on_{
+      {}};  // The time less the counter, since a marker that no agent will take into account.
 };
 
 }  // namespace cotime::clock

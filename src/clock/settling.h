@@ -26,17 +26,19 @@ constexpr Nanos kHighestStair = std::chrono::milliseconds{10};
   return verdict;
 }
 
-// Waits until `next` has passed every reading that `before` can have given by `view`, or is no longer
-// `unsettled`. Nobody knows how late the flip was, so no gap is too wide to wait for.
+// The most that `before` can have given by `view`, since nobody knows how late the flip to `next` was.
+[[nodiscard]] inline HostTime highest_shown(const Terms& before, const Terms& next, const View& view) {
+  const HostTime by_model = held_time(before.model, view.counter);
+  if (next.follows_host) return by_model;
+  return std::max(by_model, std::min(judge(before, view).reading.time,
+                                     held_time(next.model, view.counter) + kHighestStair));
+}
+
+// Waits until `next` has passed `highest`, or is no longer `unsettled`.
 template <class Unsettled>
-void outwait(const Terms& before, const Terms& next, const View& view, const platform::Counter& counter,
+void outwait(HostTime highest, const Terms& next, const View& view, const platform::Counter& counter,
              Unsettled unsettled) {
   constexpr int kStillReads = 400;  // A counter that stands, or has gone back, is not waited for.
-  HostTime highest = held_time(before.model, view.counter);
-  if (!next.follows_host) {
-    highest = std::max(highest, std::min(judge(before, view).reading.time,
-                                         held_time(next.model, view.counter) + kHighestStair));
-  }
   RawTime latest = view.counter;
   for (int still = 0; held_time(next.model, latest) < highest && still < kStillReads && unsettled();) {
     const RawTime now = counter.now();

@@ -1,11 +1,9 @@
 #include "clock/tracker.h"
 
-#include <fcntl.h>
 #include <pthread.h>
 #include <unistd.h>
 
 #include <cerrno>
-#include <charconv>
 #include <system_error>
 
 #include "clock/loan.h"
@@ -16,18 +14,6 @@ namespace {
 constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
 constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
 constexpr Nanos kRetry = std::chrono::milliseconds{20};
-
-// Of this thread. 0 if /proc does not say.
-int seccomp_filters() {
-  constexpr std::string_view kLabel = "Seccomp_filters:\t";
-  const platform::Descriptor file{::open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC)};
-  std::array<char, 4096> bytes{};
-  const std::string_view text(bytes.data(), std::max(::read(file.get(), bytes.data(), bytes.size()), 0L));
-  int count = 0;
-  if (const std::size_t place = text.find(kLabel); place != std::string_view::npos)
-    std::from_chars(text.data() + place + kLabel.size(), text.data() + text.size(), count);
-  return count;
-}
 
 // A handle that has had a time does not go back to having none, or to a guess that is lower.
 bool is_no_worse(const Pair& next, const Pair& from, HostTime reached) {
@@ -50,6 +36,7 @@ Unobtrusive::~Unobtrusive() {
 Tracker::Tracker(const std::filesystem::path& page)
     : path_(std::filesystem::absolute(page)),
       copy_(beside(page, kCopySuffix)),
+      draft_(path_ + kDraftSuffix),
       lender_(beside(page, kLenderSuffix)) {
   MappedPair first;
   int failure = open(nullptr, kPatienceAtOpening / 2, first);
@@ -76,16 +63,20 @@ int Tracker::open(const Pair* earlier, Nanos patience, MappedPair& result) noexc
   if (const int failure = Pair::map(path_.c_str(), platform::Access::kRead, earlier, result))
     return failure == ENODEV ? EINVAL : failure;
   result->attach_copy(copy_.c_str());
-  const auto attach = [&, vmclock = result->page.vmclock.get(),
-                       region = result->page.region.get()](std::span<const platform::Descriptor> lent) {
-    return result->attach(result->notes.at_opening, vmclock.data(), region.data(), lent);
+  Pair& pair = *result;
+  if (pair.page.intact() && !pair.notes.at_opening.is_blank() &&
+      !pair.vouches_for(pair.page.head(), pair.notes.at_opening))
+    return ESTALE;
+  const auto attach = [&](std::span<const platform::Descriptor> lent) {
+    return pair.attach(pair.notes.at_opening, pair.page.vmclock.c_str(), pair.page.region.c_str(), lent);
   };
   int failure = attach({});
   if (failure == 0) return 0;
-  // A filter that came after the opening may kill for a socket. Only the opening may find that out.
-  if (earlier == nullptr) filters_ = seccomp_filters();
-  if (earlier == nullptr || seccomp_filters() <= filters_) {
+  // A filter may kill for a socket. Only the opening may find that out, unless it had rights that are gone.
+  if (earlier == nullptr || socket_leave_.covers_this_thread() ||
+      (failure == EACCES && SocketLeave::is_as_started())) {
     const Loan loan = borrow(lender_.c_str(), patience);
+    if (earlier == nullptr) socket_leave_.note_survival();
     if (loan.failure == EMFILE) return EMFILE;
     if (loan.failure == ETIMEDOUT) return EBUSY;
     if (loan.failure == 0) failure = attach(loan.files);
@@ -95,7 +86,8 @@ int Tracker::open(const Pair* earlier, Nanos patience, MappedPair& result) noexc
 }
 
 Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view) {
-  if (head.moved() || entry.files != pair.notes.files || pair.notes.cut_short || !pair.page.intact())
+  if (head.moved() || entry.files != pair.notes.files || pair.notes.cut_short || pair.notes.superseded ||
+      pair.notes.own_epoch != 0)
     return Liveness::kLost;
   const RawTime now = view.counter;
   const bool due = look_is_due(now);
@@ -127,14 +119,24 @@ MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime
   const Unobtrusive unobtrusive;
   // The old file is still mapped, so no other can have its number.
   struct stat named{};
-  if (::stat(path_.c_str(), &named) == 0 && (!platform::is_same_file(named, from.notes.page_file) ||
-                                             (liveness == Liveness::kLost && !from.page.head().moved()))) {
+  const bool found = ::stat(path_.c_str(), &named) == 0;
+  const bool same = platform::is_same_file(named, from.notes.page_file);
+  if (found && (!same || (liveness == Liveness::kLost && !from.page.head().moved()))) {
     MappedPair next;
-    if (open(&from, kPatienceInARead, next) == 0 && is_no_worse(*next, from, reached)) return next;
+    // A region that is being made whole again has no signal yet, so its claim has not been checked.
+    if (open(&from, kPatienceInARead, next) == 0 && is_no_worse(*next, from, reached) &&
+        (!same || next->host_status().signal().present() || next->notes.files != from.notes.files))
+      return next;
   }
   failed_on_.store(news);
   retry_at_.store(liveness == Liveness::kLost ? from.notes.counter.now() + kRetry : RawTime::min());
   return nullptr;
+}
+
+bool Tracker::is_superseded() const noexcept {
+  const Unobtrusive unobtrusive;
+  struct stat named{};
+  return ::stat(path_.c_str(), &named) != 0 && errno == ENOENT && ::stat(draft_.c_str(), &named) == 0;
 }
 
 void Tracker::adopt(const Pair& from, MappedPair next) noexcept {

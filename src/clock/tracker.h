@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 
+#include "clock/filters.h"
 #include "clock/pair.h"
 
 namespace cotime::clock {
@@ -36,16 +37,19 @@ class Tracker {
   [[nodiscard]] Liveness liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view);
 
   // Opens the page's path again, unless that has only just failed. True if `from` is no longer the pair.
-  // `reached` is its clock's time. `before_moving` is called before any thread can see the new one.
+  // `reached` is its clock's time. `before_moving` gets the new one before any other thread can see it.
   template <class BeforeMoving>
   bool follow(const Pair& from, Liveness liveness, HostTime reached, BeforeMoving before_moving) noexcept {
     MappedPair next = find_successor(from, liveness, reached);
     if (next) {
-      before_moving();
+      before_moving(*next);
       adopt(from, std::move(next));
     }
     return &pair() != &from;
   }
+
+  // True if the page has lost its name, and a later agent has a new one that is not yet set.
+  [[nodiscard]] bool is_superseded() const noexcept;
 
  private:
   [[nodiscard]] int open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept;
@@ -60,8 +64,9 @@ class Tracker {
   std::atomic<RawTime> host_since_{};  // and when this handle first saw it.
   std::string path_;
   std::string copy_;
+  std::string draft_;
   std::string lender_;
-  int filters_ = 0;  // This many seccomp filters have been seen to let the agent be asked.
+  SocketLeave socket_leave_;
 };
 
 // Hides the library's system calls from its caller: errno stays, and the thread is not cancelled in them.

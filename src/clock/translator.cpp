@@ -94,7 +94,9 @@ bool Translator::predicts(const cotime_reading& now) const {
 
 int Translator::check(const cotime_reading& reading) const {
   if (!latest_ || reading.status == COTIME_UNSYNCED) return -ENODATA;
-  if (!names_timescale(reading.epoch, latest_->segment.timescale)) return -ESTALE;
+  // A private epoch names no timescale, but what it gives has no bound on any.
+  const bool unbounded = is_private(reading.epoch) && reading.error_ns == COTIME_UNBOUNDED;
+  if (!unbounded && !names_timescale(reading.epoch, latest_->segment.timescale)) return -ESTALE;
   return scale_ == Scale::kTai && !knows_tai(latest_->segment.calendar) ? -ENODATA : 0;
 }
 

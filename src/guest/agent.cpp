@@ -25,6 +25,7 @@
 #include "platform/stable_counter.h"
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
+#include "records/marking.h"
 #include "sync/epochs.h"
 #include "transport/replacement.h"
 
@@ -53,8 +54,13 @@ clock::Sources sources_of(const Options& options, const Link& link) {
   const auto absolute = [](const std::filesystem::path& path) {
     return path.empty() ? path : std::filesystem::absolute(path);
   };
-  return {absolute(options.counter), absolute(options.vmclock), absolute(link.region_mapping()->path()),
-          options.state};
+  clock::Sources sources{absolute(options.counter), absolute(options.vmclock),
+                         absolute(link.region_mapping()->path()), options.state};
+  if (!options.regions.empty())
+    sources.reference = [](const records::HostStatus& status) {
+      return records::ServedReference(status).now();
+    };
+  return sources;
 }
 
 // The first report that is `wanted`, if one comes within a second and a half.

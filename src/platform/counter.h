@@ -106,7 +106,9 @@ class Counter {
 
   [[nodiscard]] std::int64_t mapped(std::uint64_t ticks) const {
     const std::uint64_t elapsed = ticks - header_->origin_ticks;
-    const std::uint64_t index = std::min(elapsed >> header_->segment_shift, header_->segment_count - 1);
+    // A file that was cut short reads as zeros.
+    const std::uint64_t last = std::max<std::uint64_t>(header_->segment_count, 1) - 1;
+    const std::uint64_t index = std::min(elapsed >> header_->segment_shift, last);
     const CounterSegment& segment = reinterpret_cast<const CounterSegment*>(header_ + 1)[index];
     return segment.start_ns + ticks_to_ns(elapsed - (index << header_->segment_shift), segment.scale);
   }

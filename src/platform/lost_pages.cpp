@@ -72,8 +72,12 @@ void install_handler() {
   if (installed.exchange(true)) return;
   struct sigaction action{};
   action.sa_sigaction = on_bus_error;
+  // The earlier handler runs inside this one, and must find the mask that it asked for.
+  ::sigaction(SIGBUS, nullptr, &earlier_action);
+  action.sa_mask = earlier_action.sa_mask;
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;  // Go's threads have small stacks.
-  ::sigaction(SIGBUS, &action, &earlier_action);
+  action.sa_flags |= earlier_action.sa_flags & SA_NODEFER;
+  ::sigaction(SIGBUS, &action, nullptr);
 }
 
 }  // namespace

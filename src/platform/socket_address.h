@@ -4,10 +4,21 @@
 #include <sys/socket.h>
 #include <sys/un.h>
 
+#include <array>
+#include <charconv>
 #include <optional>
 #include <string_view>
 
 namespace cotime::platform {
+
+// A short path that leads to whatever `descriptor` does, for a name that is too long for an address. It does
+// not allocate.
+[[nodiscard]] inline std::array<char, 32> path_of_descriptor(int descriptor) {
+  constexpr std::string_view kFolder = "/proc/self/fd/";
+  std::array<char, 32> path{};
+  std::to_chars(path.data() + kFolder.copy(path.data(), kFolder.size()), &path.back(), descriptor);
+  return path;
+}
 
 class SocketAddress {
  public:

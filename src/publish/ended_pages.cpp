@@ -3,14 +3,11 @@
 #include <algorithm>
 
 #include "clock/epoch.h"
-#include "transport/prompt_store.h"
+#include "publish/allowance.h"
 
 namespace cotime::clock {
 namespace {
 
-using transport::kFreshFor;
-using transport::kMostAllowed;
-using transport::kTimerOverFreshness;
 using transport::PromptStore;
 
 // Only a handle that cannot follow stays on one, and it stands still once its page is dropped.
@@ -37,13 +34,13 @@ void EndedPages::add(MappedPair& pair, Head head, const Entry& last, const Marke
 
   // Readers that have given up waiting run on until the store, so it is dropped if it comes late.
   const auto stop = [&](std::atomic<std::uint64_t>& word, std::uint64_t value, auto write) {
-    for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
-      const PromptStore attempt(kTimerOverFreshness * allowed);
+    for (Allowance allowed;; allowed.note_failure()) {
+      const PromptStore attempt(allowed.timer());
       const auto [counter, time] = read();
       ended.raise_to(time);
       write();
       PromptStore::watch();
-      if (old.notes.counter.now() - counter <= allowed && PromptStore::commit(word, value)) return;
+      if (old.notes.counter.now() - counter <= allowed.lateness() && PromptStore::commit(word, value)) return;
     }
   };
   stop(old.page.head_word, Head::of(ended.generation, true).word | Head::kMoved,

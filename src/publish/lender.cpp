@@ -1,5 +1,6 @@
 #include "publish/lender.h"
 
+#include <fcntl.h>
 #include <linux/sockios.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
@@ -14,7 +15,7 @@
 #include <vector>
 
 #include "base/blocked_signals.h"
-#include "base/errors.h"
+#include "base/random.h"
 #include "platform/socket_address.h"
 
 namespace cotime::clock {
@@ -22,12 +23,14 @@ namespace {
 
 using platform::Descriptor;
 
-// Nothing can take back descriptors that a client never receives, so each process may leave only a few.
-constexpr std::ptrdiff_t kMostLoansInFlight = 8;
-constexpr std::size_t kMostBorrowers = 256;
+// Nothing can take back descriptors that a client never receives, and they count against the agent's limit.
+// So each process may leave only a few, and each user's processes together a small share of the usual limit.
+constexpr std::ptrdiff_t kMostForAProcess = 8;
+constexpr std::ptrdiff_t kMostForAUser = 64;
 
 struct Borrower {
-  pid_t process = 0;
+  pid_t process = 0;  // 0 for each one outside the agent's pid namespace.
+  uid_t user = 0;
   Descriptor connection;
 
   [[nodiscard]] bool has_received() const {
@@ -56,13 +59,19 @@ void lend(const MarkerDescriptors& files, const Descriptor& client) {
 
 Lender::Lender(const MarkerDescriptors& files, std::filesystem::path socket)
     : files_(files), path_(std::move(socket)) {
-  const auto address = platform::SocketAddress::of(path_.native());
-  if (!address) throw std::system_error(ENAMETOOLONG, std::generic_category());
+  // The path may be too long for an address, so the socket gets its name afterwards.
+  const auto folder = Descriptor::open(path_.parent_path(), O_PATH | O_DIRECTORY);
+  const std::string draft = ".new-" + std::to_string(random_word());
+  auto address = platform::SocketAddress::of((path_.parent_path() / draft).native());
+  if (!address)
+    address = platform::SocketAddress::of(platform::path_of_descriptor(folder.get()).data() + ("/" + draft));
   socket_ = Descriptor{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)};
-  ::unlink(path_.c_str());
-  if (socket_.get() < 0 || ::bind(socket_.get(), address->get(), address->size()) != 0 ||
-      ::chmod(path_.c_str(), 0666) != 0 || ::listen(socket_.get(), SOMAXCONN) != 0) {
-    throw_errno("cannot listen on " + path_.string());
+  if (socket_.get() < 0 || !address || ::bind(socket_.get(), address->get(), address->size()) != 0 ||
+      ::fchmodat(folder.get(), draft.c_str(), 0666, 0) != 0 || ::listen(socket_.get(), SOMAXCONN) != 0 ||
+      ::renameat(folder.get(), draft.c_str(), AT_FDCWD, path_.c_str()) != 0) {
+    const int cause = errno;
+    ::unlinkat(folder.get(), draft.c_str(), 0);
+    throw std::system_error(cause, std::generic_category(), "cannot listen on " + path_.string());
   }
   // A descriptor counts against this limit until it is received, along with those of the user's other agents.
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
@@ -88,12 +97,13 @@ void Lender::serve() const {
       socklen_t size = sizeof peer;
       ::getsockopt(client.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
       std::erase_if(waiting, [](const Borrower& borrower) { return borrower.has_received(); });
-      if (std::ranges::count(waiting, peer.pid, &Borrower::process) >= kMostLoansInFlight) continue;
+      if (std::ranges::count(waiting, peer.uid, &Borrower::user) >= kMostForAUser ||
+          (peer.pid != 0 && std::ranges::count(waiting, peer.pid, &Borrower::process) >= kMostForAProcess))
+        continue;
       lend(files_, client);
-      ::shutdown(client.get(),
-                 SHUT_RDWR);  // Nothing is read, so a client that writes must not be kept waiting.
-      if (waiting.size() == kMostBorrowers) waiting.erase(waiting.begin());
-      waiting.push_back({peer.pid, std::move(client)});
+      // Nothing is read, so a client that writes must not be kept waiting.
+      ::shutdown(client.get(), SHUT_RDWR);
+      waiting.push_back({peer.pid, peer.uid, std::move(client)});
     } else if (errno == EINVAL) {
       return;  // It was shut down.
     } else {

@@ -3,7 +3,9 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <fstream>
+#include <iterator>
 
 #include "base/errors.h"
 #include "base/random.h"
@@ -11,6 +13,7 @@
 #include "clock/epoch.h"
 #include "platform/counter_file.h"
 #include "platform/owner_lock.h"
+#include "publish/read_only.h"
 #include "transport/identity.h"
 
 namespace cotime::clock {
@@ -23,9 +26,6 @@ using platform::facts_of;
 using platform::file_number;
 using platform::is_same_file;
 
-// In the state folder: it names the last boot in which the clock was set.
-constexpr const char* kLastPage = "last-page";
-
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
 Descriptor lock_page(const fs::path& page) {
   const auto lock = beside(page, ".lock");
@@ -34,19 +34,25 @@ Descriptor lock_page(const fs::path& page) {
   return platform::lock_as_owner(lock, "agent");
 }
 
-// Throws unless the path is free, or holds a page of ours or what is left of one.
-void check_place(const fs::path& path) {
-  if (!fs::exists(path)) return;
-  std::array<std::uint64_t, 2> start{};  // The magic and the version.
-  if (!fs::is_regular_file(path) ||
-      ::read(Descriptor::open(path, O_RDONLY).get(), &start, sizeof start) < 0 ||
-      (start[0] != 0 && start[0] != PageHeader::kMagic))
-    throw BadInput(path.string() + " exists and is not a clock page");
-  // Its applications could not be told.
-  if (start[1] != 0 && start[1] != PageHeader::kVersion) {
-    throw BadInput(path.string() + " has layout version " + std::to_string(start[1]) +
-                   "; go back to the release that made it, or stop the applications and delete it");
-  }
+// What a cut leaves of a page that is then lengthened again.
+bool holds_only_zeros(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  return fs::file_size(path) <= sizeof(Page) &&
+         std::all_of(std::istreambuf_iterator<char>(file), {}, [](char each) { return each == 0; });
+}
+
+std::uint64_t name_of_boot(const BootId& kernels, const fs::path& page, const fs::path& counter) {
+  if (kernels == BootId{}) throw_errno("cannot read the boot id");
+  std::string boot = std::string(kernels.data()) + page.string();
+  if (!counter.empty())
+    boot += std::to_string(platform::map_counter_file(counter).as<platform::CounterHeader>().boots);
+  return transport::identity_of(boot);
+}
+
+// False if handles that are open on the page may have another copy, which nobody keeps up to date.
+bool has_own_copy(const Pair& pair) {
+  const std::uint64_t inode = pair.copy.inode;
+  return inode != 0 && inode == pair.notes.copy_file.st_ino;
 }
 
 void check(int failure, const fs::path& path) {
@@ -57,17 +63,14 @@ void check(int failure, const fs::path& path) {
 
 PageOwner::PageOwner(const fs::path& page, Sources sources)
     : path_(fs::absolute(page)),
-      draft_(fs::path{path_} += ".next"),
+      draft_(fs::path{path_} += kDraftSuffix),
       sources_(std::move(sources)),
       lock_(lock_page(page)),
       header_{.boot = this_boot(),
               .counter_file = file_number(facts_of(sources_.counter)),
-              .counter = text_of(sources_.counter)} {
-  if (header_.boot == BootId{}) throw_errno("cannot read the boot id");
-  std::string boot = std::string(header_.boot.data()) + path_.string();
-  if (!sources_.counter.empty())
-    boot += std::to_string(platform::map_counter_file(sources_.counter).as<platform::CounterHeader>().boots);
-  boot_ = transport::identity_of(boot);
+              .counter = text_of(sources_.counter)},
+      boot_(name_of_boot(header_.boot, path_, sources_.counter)),
+      note_(sources_.state, boot_) {
   if (!sources_.vmclock.empty()) {
     const platform::Mapping vmclock(sources_.vmclock, Access::kRead, sizeof(records::VmclockPage));
     if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
@@ -75,9 +78,24 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
   }
 }
 
+// Throws unless the path is free, or holds a page of ours or what is left of one.
+void PageOwner::check_place() const {
+  if (!fs::exists(path_) || is_same_file(facts_of(path_), named_)) return;
+  std::array<std::uint64_t, 2> start{};  // The magic and the version.
+  if (!fs::is_regular_file(path_) ||
+      ::read(Descriptor::open(path_, O_RDONLY).get(), &start, sizeof start) < 0 ||
+      (start[0] != PageHeader::kMagic && !holds_only_zeros(path_)))
+    throw BadInput(path_.string() + " exists and is not a clock page");
+  // Its applications could not be told.
+  if (start[1] != 0 && start[1] != PageHeader::kVersion) {
+    throw BadInput(path_.string() + " has layout version " + std::to_string(start[1]) +
+                   "; go back to the release that made it, or stop the applications and delete it");
+  }
+}
+
 MappedPair PageOwner::take() {
   installed_ = false;
-  check_place(path_);
+  check_place();
   const MarkerFiles files = open_sources().files;
   MappedPair earlier;
   const int failure = Pair::map(path_.c_str(), Access::kWrite, nullptr, earlier);
@@ -86,11 +104,13 @@ MappedPair PageOwner::take() {
   const bool rebooted = failure == ESTALE && !earlier;
   if (failure != 0) earlier.reset();
   const PageHeader header = earlier ? earlier->page.header : PageHeader{};
+  if (earlier) attach_copy(*earlier);
   // The header is whole if the page is still intact after it.
   if (earlier && header.counter_file == header_.counter_file && !earlier->page.head().moved() &&
       earlier->notes.at_opening.files == files && attach(*earlier, earlier->notes.at_opening) == 0 &&
-      earlier->page.intact()) {
+      earlier->vouches_for(earlier->page.head(), earlier->notes.at_opening)) {
     header_ = header;
+    named_ = earlier->notes.page_file;
     files_ = std::move(opened_);
     installed_ = true;
     lend();
@@ -102,11 +122,10 @@ MappedPair PageOwner::take() {
     header_.plain_scale = platform::Counter(header_.tick_scale).plain().scale;
   }
   MappedPair pair = draft();
-  std::uint64_t noted_boot = 0;
-  if (!sources_.state.empty()) std::ifstream{sources_.state / kLastPage} >> noted_boot;
   // What is left of a page, or a copy of one, may have been set for all that can be told.
-  const bool had_time = !rebooted && (noted_boot == boot_ || pair->claim().boot == boot_ ||
-                                      (earlier ? earlier->was_set() : failure != ENOENT));
+  const bool had_time =
+      !rebooted && (pair->claim().boot == boot_ || (earlier ? earlier->was_set() : failure != ENOENT) ||
+                    note_.may_name_this_boot());
   // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
   if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
   pair->page.header.epoch_offset = header_.epoch_offset;
@@ -121,8 +140,8 @@ MappedPair PageOwner::take() {
 }
 
 Entry PageOwner::open_sources() {
-  const auto open = [](const fs::path& path) { return Descriptor::open(path, O_RDONLY | O_NONBLOCK); };
-  opened_ = {sources_.vmclock.empty() ? Descriptor{} : open(sources_.vmclock), open(sources_.region)};
+  opened_ = {sources_.vmclock.empty() ? Descriptor{} : open_for_lending(sources_.vmclock),
+             open_for_lending(sources_.region)};
   return {.files = {file_number(facts_of(opened_[0])), file_number(facts_of(opened_[1]))}};
 }
 
@@ -132,14 +151,20 @@ int PageOwner::attach(Pair& pair, const Entry& entry) const {
   if (const int failure = pair.attach(entry, vmclock.data(), region.data())) return failure;
   pair.page.vmclock.set(vmclock);
   pair.page.region.set(region);
-  const fs::path copy = beside(path_, kCopySuffix);
-  platform::create_whole(copy, {}, sizeof(EntryCopy), 0644);
-  pair.attach_copy(copy.c_str());
+  pair.page.region_device = facts_of(opened_[1]).st_dev;
   return 0;
 }
 
+// A page that has a claim has had its copy from the start, so none is made for it later.
+void PageOwner::attach_copy(Pair& pair) const {
+  const fs::path copy = beside(path_, kCopySuffix);
+  if (pair.notes.at_opening.claim == 0) platform::create_whole(copy, {}, sizeof(EntryCopy), 0644);
+  pair.attach_copy(copy.c_str());
+  if (pair.copy.inode == 0 || pair.notes.at_opening.claim == 0) pair.copy.inode = pair.notes.copy_file.st_ino;
+}
+
 MappedPair PageOwner::draft() {
-  check_place(path_);
+  check_place();
   Entry first = open_sources();
   fs::remove(draft_);
   platform::create_whole(draft_, {reinterpret_cast<const char*>(&header_), sizeof header_}, sizeof(Page),
@@ -148,6 +173,7 @@ MappedPair PageOwner::draft() {
   check(Pair::map(draft_.c_str(), Access::kWrite, nullptr, pair), draft_);
   fs::remove(beside(path_, kCopySuffix));
   check(attach(*pair, first), sources_.region);
+  attach_copy(*pair);
   first.claim = random_word() | 1U;
   // Generations start anywhere, so that no stamp or note of a handle's fits two pages.
   const std::uint64_t generation = (random_word() >> 32U | 1U) << 24U;
@@ -158,7 +184,7 @@ MappedPair PageOwner::draft() {
 
 void PageOwner::commit(const Pair& pair) {
   claim(pair, pair.page.entry());
-  if (installed_) fs::rename(draft_, path_);
+  if (installed_) take_name();
   if (files_[1].get() < 0) {
     files_ = std::move(opened_);
     return;
@@ -169,17 +195,16 @@ void PageOwner::commit(const Pair& pair) {
 }
 
 void PageOwner::install() {
-  check_place(path_);
+  check_place();
   lend();
-  fs::rename(draft_, path_);
+  take_name();
   installed_ = true;
 }
 
-// The calibration store makes the folder, and says what is wrong with the disk if this fails.
-void PageOwner::note_time() {
-  std::error_code ignored;
-  if (sources_.state.empty() || (noted_ && fs::exists(sources_.state / kLastPage, ignored))) return;
-  noted_ = (std::ofstream{sources_.state / kLastPage} << boot_ << '\n').flush().good();
+void PageOwner::take_name() {
+  const struct stat page = facts_of(draft_);
+  fs::rename(draft_, path_);
+  named_ = page;
 }
 
 bool PageOwner::moves_to(const fs::path& region) {
@@ -193,7 +218,9 @@ bool PageOwner::moves_to(const fs::path& region) {
 
 bool PageOwner::has_page(const Pair& pair) const {
   const struct stat named = facts_of(installed_ ? path_ : draft_);
-  return is_same_file(named, pair.notes.page_file) && named.st_size == sizeof(Page) && pair.page.intact();
+  return is_same_file(named, pair.notes.page_file) && named.st_size == sizeof(Page) &&
+         pair.page.header == header_ && has_own_copy(pair) &&
+         is_same_file(facts_of(beside(path_, kCopySuffix)), pair.notes.copy_file);
 }
 
 void PageOwner::claim(const Pair& pair, const Entry& entry) {
@@ -207,7 +234,7 @@ void PageOwner::claim(const Pair& pair, const Entry& entry) {
   if (!entry.terms.is_set()) return;
   keep(claim.boot, boot_);
   if (!entry.terms.model.free_running) keep(claim.serving, entry.claim);
-  note_time();
+  note_.keep();
 }
 
 bool PageOwner::mend() {

@@ -2,9 +2,11 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 
 #include "clock/pair.h"
+#include "publish/boot_note.h"
 #include "publish/lender.h"
 
 namespace cotime::clock {
@@ -14,6 +16,8 @@ struct Sources {
   std::filesystem::path vmclock;  // Empty if there is none.
   std::filesystem::path region;   // The guest's private region, which holds the HostStatus.
   std::filesystem::path state;    // A folder that outlasts the page's and the region's; empty for none.
+  // Reads the reference that a region is served from. Only a guest that is a process of the host has this.
+  std::function<records::Dated(const records::HostStatus&)> reference;
 };
 
 // A call that throws may be made again.
@@ -39,7 +43,10 @@ class PageOwner {
 
   // True if `region` is another file than the pair's. The next draft is then for it.
   [[nodiscard]] bool moves_to(const std::filesystem::path& region);
+  // False if the page or its copy is no longer at its path, or the page's header has changed.
   [[nodiscard]] bool has_page(const Pair& pair) const;
+
+  [[nodiscard]] const Sources& sources() const { return sources_; }
 
   // Writes a page's claim into its region, unless it is there. A VM's region is new after each restore.
   void claim(const Pair& pair, const Entry& entry);
@@ -50,7 +57,9 @@ class PageOwner {
  private:
   [[nodiscard]] Entry open_sources();
   [[nodiscard]] int attach(Pair& pair, const Entry& entry) const;
-  void note_time();
+  void attach_copy(Pair& pair) const;
+  void check_place() const;
+  void take_name();
   void lend();
 
   std::filesystem::path path_;
@@ -58,9 +67,10 @@ class PageOwner {
   Sources sources_;
   platform::Descriptor lock_;
   PageHeader header_;
-  std::uint64_t boot_ = 0;  // Names this boot of this guest.
+  std::uint64_t boot_;  // Names this boot of this guest.
+  BootNote note_;
+  struct stat named_{};  // The last page of this agent's that had the path.
   bool installed_ = false;
-  bool noted_ = false;
   bool took_over_ = false;
   MarkerDescriptors files_;   // Of the pair in use.
   MarkerDescriptors opened_;  // Of the last draft.

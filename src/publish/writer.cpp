@@ -13,7 +13,6 @@ namespace {
 using platform::Point;
 using transport::kFreshFor;
 using transport::kMostAllowed;
-using transport::kTimerOverFreshness;
 using transport::PromptStore;
 
 // A model that cannot add more than this is not worth a timer. Few do while the clock is SYNCED.
@@ -31,6 +30,24 @@ bool lateness_matters(const ClockModel& shown, const ClockModel& next) {
   return false;
 }
 
+// Unbounded terms that go on from an `earlier` page, if the host now has another timescale. A first setting
+// might put the clock back by any amount, and that needs the operator's consent.
+std::optional<Terms> started_elsewhere(const Pair& earlier, const View& view, std::uint64_t epoch_offset) {
+  const Terms& last = earlier.notes.at_opening.terms;
+  if (!last.is_set() || view.host.timescale == 0 || view.host.timescale == last.timescale)
+    return std::nullopt;
+  const Line line{view.counter, held_time(last.model, earlier.notes.counter.now()), {Rate::kOne}};
+  return Terms{.model = {.target = line,
+                         .slew = line,
+                         .ceiling = Status::kHoldover,
+                         .epoch = last.timescale + epoch_offset,
+                         .free_running = true},
+               .markers = view.markers,
+               .timescale = last.timescale,
+               .published_at = view.counter,
+               .disruptions = 1};
+}
+
 }  // namespace
 
 Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
@@ -40,6 +57,9 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     head_ = pair_->page.head();
     before_ = pair_->page.load(head_.generation() - 1).terms;
     entry_ = pair_->page.entry();
+    last_setting_ = pair_->page.last_setting;
+    history_.resize(Page::kEntries);
+    for (std::size_t i = 0; i < Page::kEntries; ++i) history_[i] = pair_->page.load(i);
   } while (entry_.is_blank() || pair_->notes.cut_short);
   counter_ = pair_->notes.counter;
   static_cast<void>(PromptStore(kMostAllowed));  // So that a missing guard is known before it is needed.
@@ -57,6 +77,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     });
   }
   catch_up();
+  calls_for_mending_ |= !owner_.has_page(*pair_);
 }
 
 bool Writer::mend(const std::filesystem::path& region) {
@@ -94,13 +115,16 @@ void Writer::hand_over(bool to_another_region) {
   MappedPair next = owner_.draft();
   const std::lock_guard mending(mending_);
   const View last = look();
-  const Verdict verdict = verdict_on(last);
+  const Verdict verdict = pair_->region_was_cut() ? despite_cut(last, *next) : verdict_on(last);
   Entry first = next->page.entry();
   const auto [terms, found] = handed_over(entry_.terms, last, verdict,
                                           to_another_region ? std::optional{next->look({})} : std::nullopt);
   first.terms = terms;
   // The history comes along, for stamps.
-  for (std::size_t i = 0; i < Page::kEntries; ++i) next->page.entries[i].store(pair_->page.load(i));
+  if (const auto stretch = retract(head_.generation(), entry_.terms, terms, verdict.disruption))
+    retracted_in_mending_ = stretch;
+  for (std::size_t i = 0; i < Page::kEntries; ++i) next->page.entries[i].store(history_[i]);
+  next->page.last_setting = last_setting_;
   next->page.store(head_.generation() + 1, first);
   next->page.head_word = Head::of(head_.generation() + 1, true).word;
   next->page.agent_area = pair_->page.agent_area;
@@ -115,10 +139,24 @@ void Writer::hand_over(bool to_another_region) {
   pair_ = std::move(next);
 
   head_ = pair_->page.head();
-  entry_ = first;
+  entry_ = history_[head_.generation() % Page::kEntries] = first;
   if (unreported_ == Disruption::kNone) unreported_ = found;
   may_publish_ = region_lost_ = wanted_mending_ = false;
   handed_over_ = true;
+}
+
+// The cut may have erased a marker or the host's time, at which readers stood. A marker of this moment would
+// put the clock higher than either.
+Verdict Writer::despite_cut(const View& last, const Pair& next) const {
+  Verdict verdict = verdict_on(last);
+  if (!owner_.sources().reference) return verdict;
+  const records::Signal known = entry_.terms.markers.signal;
+  const View marked{.counter = last.counter,
+                    .markers = {{records::Signal::kFresh | (known.marker() ^ 1U)}, last.markers.vmclock},
+                    .marked = owner_.sources().reference(next.host_status())};
+  verdict.reading.time = std::max(verdict.reading.time, judge(entry_.terms, marked).reading.time);
+  if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
+  return verdict;
 }
 
 const View& Writer::look() {
@@ -154,10 +192,16 @@ void Writer::catch_up() {
 Disruption Writer::check() {
   const std::unique_lock staying(mending_, std::try_to_lock);
   if (!staying) return Disruption::kNone;
+  // An older copy has been written over the page.
+  if (pair_->page.head().generation() < head_.generation()) pair_->notes.cut_short = true;
+  if (retracted_in_mending_) retracted_ = std::exchange(retracted_in_mending_, std::nullopt);
   const Disruption found = account_for_disruption();
   if (const std::uint64_t offset = pair_->page.header.epoch_offset; !entry_.terms.is_set() && offset != 0)
-    flip(true, false,
-         [&](const View& /*without a date*/) { return started_at_marker(pair_->look({}), offset); });
+    flip(true, false, [&](const View& view) {
+      const auto terms =
+          owner_.predecessor() ? started_elsewhere(*owner_.predecessor(), view, offset) : std::nullopt;
+      return terms ? terms : started_at_marker(pair_->look({}), offset);  // `view` has no date.
+    });
   catch_up();
   if (found == Disruption::kNone) current_ = model_in_force(entry_.terms, view_);
   may_publish_ = !region_lost_ && pair_->page.intact();
@@ -176,18 +220,18 @@ Disruption Writer::account_for_disruption() {
     verdict.disruption = found;
     return disrupted(entry_.terms, view, verdict);
   });
-  retract(before_, found);
+  note_retraction(found);
   return found;
 }
 
 // A slew runs from its start whether or not readers can see it yet, so whatever time passes before the flip
 // reaches them as a step. A spare that has waited is therefore written afresh.
 template <class Next>
-bool Writer::flip(bool settled, bool timed, Next next) {
+bool Writer::flip(bool settled, bool timed, Next next, Allowance allowed) {
   const std::uint64_t generation = head_.generation() + 1;
   pair_->copy.ending = 1;
-  for (Nanos allowed = kFreshFor;; allowed = std::min(2 * allowed, kMostAllowed)) {
-    const PromptStore attempt(timed ? std::optional{kTimerOverFreshness * allowed} : std::nullopt);
+  for (;; allowed.note_failure()) {
+    const PromptStore attempt(timed ? std::optional{allowed.timer()} : std::nullopt);
     const View view = look();
     const std::optional<Terms> terms = next(view);
     if (!terms) break;
@@ -196,7 +240,9 @@ bool Writer::flip(bool settled, bool timed, Next next) {
                       .claim = entry_.claim,
                       .witness = sets_clock(entry_.terms, *terms) ? 0 : Entry::kNoWitness};
     pair_->page.store(generation, entry);
-    if (!commit(Head::of(generation, settled), view, allowed)) continue;
+    if (!commit(Head::of(generation, settled), view, allowed.lateness())) continue;
+    pair_->copy.generation.store(generation, std::memory_order_release);
+    history_[generation % Page::kEntries] = entry;
     if (settled && entry.witness != 0) pair_->page.bear_witness(generation, pair_->watched_status());
     before_ = std::exchange(entry_, entry).terms;
     update_copy();
@@ -242,10 +288,17 @@ void Writer::publish(const ClockModel& model) {
   pair_->page.store(head_.generation() + 1, {.terms = *draft, .files = entry_.files});
   faults_.at(Point::kPublishWritten);
   const bool sets = sets_clock(entry_.terms, *draft);
-  if (!flip(sets, !sets && lateness_matters(entry_.terms.model, draft->model), next)) return;
+  const bool timed = !sets && lateness_matters(entry_.terms.model, draft->model);
+  const bool slows = timed && draft->model.slew.rate <
+                                  std::max(entry_.terms.model.slew.rate, entry_.terms.model.target.rate);
+  const bool afresh = sets && entry_.terms.is_set();
+  if (afresh) pair_->page.last_setting = draft->model.epoch;  // A handle that follows must not miss it.
+  const bool flipped = flip(sets, timed, next, Allowance{slows});
+  if (afresh) pair_->page.last_setting = last_setting_ = flipped ? draft->model.epoch : last_setting_;
+  if (!flipped) return;
   faults_.at(Point::kPublishFlipped);
   settle();
-  retract(before_, Disruption::kNone);
+  note_retraction(Disruption::kNone);
   if (!ended_.empty()) ended_.follow(entry_.terms, verdict_on(view_).reading.time);
   catch_up();
   faults_.at(Point::kPublishEnd);
@@ -258,7 +311,7 @@ void Writer::settle() {
     faults_.at(Point::kPublishSettling);
     const Verdict verdict = judge(entry_.terms, view);
     if (verdict.stands && verdict.disruption != Disruption::kNone) return;
-    outwait(before_, entry_.terms, view, counter_, [] { return true; });
+    outwait(highest_shown(before_, entry_.terms, view), entry_.terms, view, counter_, [] { return true; });
     pair_->page.bear_witness(head_.generation(), pair_->watched_status());
     const PromptStore attempt(std::nullopt);
     if (commit(Head::of(head_.generation(), true), {counter_.now(), view.markers}, kMostAllowed)) {
@@ -268,18 +321,26 @@ void Writer::settle() {
   }
 }
 
-// Takes back every entry that rested on the same last exchange as `before`.
-void Writer::retract(const Terms& before, Disruption cause) {
-  const auto stretch = found_wrong(before, entry_.terms, cause);
-  if (!stretch) return;
-  retracted_ = stretch;
-  Page& page = pair_->page;
+// After a flip.
+void Writer::note_retraction(Disruption cause) {
+  if (const auto stretch = retract(head_.generation() - 1, before_, entry_.terms, cause))
+    retracted_ = stretch;
+}
+
+// If `next` shows `before` to be wrong, takes back every entry up to that `generation` that rested on the
+// same last exchange.
+std::optional<Stretch> Writer::retract(std::uint64_t generation, const Terms& before, const Terms& next,
+                                       Disruption cause) {
+  const auto stretch = found_wrong(before, next, cause);
+  if (!stretch) return std::nullopt;
   const RawTime checked = before.model.checked_at;
-  std::uint64_t generation = head_.generation() - 1;
+  const auto kept = [this](std::uint64_t each) -> Entry& { return history_[each % Page::kEntries]; };
   do {
-    page.retract(generation--);
-  } while (checked != RawTime::min() && page.holds(generation) &&
-           page.load(generation).terms.model.checked_at == checked);
+    kept(generation).retracted = 1;
+    pair_->page.retract(generation--);
+  } while (checked != RawTime::min() && head_.generation() - generation < Page::kEntries - 1 &&
+           kept(generation).terms.model.checked_at == checked);
+  return stretch;
 }
 
 }  // namespace cotime::clock

@@ -11,8 +11,10 @@
 #include <optional>
 #include <span>
 #include <utility>
+#include <vector>
 
 #include "platform/fault_points.h"
+#include "publish/allowance.h"
 #include "publish/ended_pages.h"
 #include "publish/page_owner.h"
 
@@ -74,12 +76,15 @@ class Writer {
   // Publishes what `next` makes of a fresh view, unless that is empty, and keeps at it until the flip
   // follows the view at once.
   template <class Next>
-  bool flip(bool settled, bool timed, Next next);
+  bool flip(bool settled, bool timed, Next next, Allowance allowed = Allowance{});
   [[nodiscard]] bool commit(Head head, const View& view, Nanos allowed);
   void settle();
   void update_copy();
-  void retract(const Terms& before, Disruption cause);
+  void note_retraction(Disruption cause);
+  std::optional<Stretch> retract(std::uint64_t generation, const Terms& before, const Terms& next,
+                                 Disruption cause);
   void hand_over(bool to_another_region);
+  [[nodiscard]] Verdict despite_cut(const View& last, const Pair& next) const;
   void end_predecessor();
   void catch_up();
 
@@ -91,11 +96,14 @@ class Writer {
   std::mutex mending_;
   MappedPair pair_;
   EndedPages ended_;
-  Head head_;     // The page's may be lost with its file.
-  Entry entry_;   // The one in force,
-  Terms before_;  // and the one before it.
+  Head head_;                       // The page's may be lost with its file.
+  Entry entry_;                     // The one in force,
+  Terms before_;                    // and the one before it.
+  std::vector<Entry> history_;      // As the page's entries, which a cut would take.
+  std::uint64_t last_setting_ = 0;  // Likewise.
   View view_;
   Disruption unreported_ = Disruption::kNone;
+  std::optional<Stretch> retracted_in_mending_;
   bool may_publish_ = true;  // False from the loss of the region, or a handover, until the next check().
   bool region_lost_ = false;
   bool wanted_mending_ = false;

@@ -18,7 +18,7 @@ struct DeviceAccess : testing::Test {
 
   template <class Call>
   int loads_in(Call call) {
-    const auto* const translations = reinterpret_cast<const std::byte*>(&reader.translations());
+    const auto* const translations = reinterpret_cast<const std::byte*>(&reader.pair().translations());
     auto* const region = const_cast<std::byte*>(translations - transport::kTranslationPageOffset);
     const AccessTrap trap({{region, 8192}}, PROT_READ);
     static_cast<void>(call());

@@ -397,7 +397,7 @@ TEST_F(Loss, AHandleThatCannotFollowTheNextAgentIsKeptMovingByItAndMissesNoJump)
     recover();
     rig.mend();
     EXPECT_NEAR(seen(stranded.ask()).time_ns, ns(rig.truth()), 40'000'000);
-    EXPECT_EQ(stranded.ask().epoch + kNextSetting, now(rig.open()).epoch);
+    EXPECT_TRUE(is_private(stranded.ask().epoch));
   }
 }
 
@@ -434,8 +434,7 @@ TEST_F(Loss, HandlesThatGiveUpWaitingForTheStopAreNotComparedWithThoseThatDoNot)
     }
     return std::pair{rig.counter(), rig.truth() - 1us};
   });
-  EXPECT_EQ(seen(now(patient)).epoch, before.epoch);
-  seen(now(clock));
+  EXPECT_NE(seen(now(patient)).epoch, seen(now(clock)).epoch);
 }
 
 TEST_F(Loss, NorIsOneThatGivesUpWaitingForTheCopy) {
@@ -459,7 +458,7 @@ TEST_F(Loss, APublicationThatACutInterruptsStillReachesTheCopy) {
   rig.advance(1ms);
   const cotime_reading reading = seen(now(clock));
   EXPECT_EQ(reading.time_ns, ns(rig.truth() + 1ms));
-  EXPECT_EQ(reading.epoch, before.epoch);
+  EXPECT_TRUE(is_private(reading.epoch));
 }
 
 TEST_F(Loss, ThreadsThatFollowAtOnceCountOneDisruption) {

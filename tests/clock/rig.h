@@ -165,7 +165,9 @@ class Rig {
 
   ScratchFolder folder;
   std::filesystem::path page = folder / "clock";
-  Sources sources{folder / "counter", folder / "vmclock", folder / "region", folder / "state"};
+  Sources sources{
+      folder / "counter", folder / "vmclock", folder / "region", folder / "state",
+      [this](const records::HostStatus& status) { return records::Dated{status.timescale, truth()}; }};
   Disruption found = Disruption::kNone;  // By the last mend().
   Hook hook;
   std::unique_ptr<Writer> writer;

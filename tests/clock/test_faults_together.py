@@ -203,7 +203,6 @@ def test_exchanges_end_a_wrong_line_after_a_restart(plant, floor_ns):
     assert max((one.time_ns - after for one, after in tries if one.status == SYNCED), default=0) <= 1000
 
 
-@known_bug("handover-keeps-wrong-stamps", race=True)
 def test_a_freeze_that_is_found_at_a_handover_takes_the_bound_from_wrong_stamps(plant):
     plant.start_daemon()
     guests = [Guest(plant, f"press{i}", "--oscillator", "shared", "--sync-hz", 1) for i in range(24)]
@@ -221,5 +220,4 @@ def test_a_freeze_that_is_found_at_a_handover_takes_the_bound_from_wrong_stamps(
     for guest, (before, stamp) in zip(guests, stamps):
         reading = Reading()
         LIBRARY.cotime_convert(guest.handle, ctypes.byref(stamp), ctypes.c_size_t(1), ctypes.byref(reading))
-        with the_bug():
-            assert reading.error_ns == UNBOUNDED or before - reading.time_ns <= reading.error_ns
+        assert reading.error_ns == UNBOUNDED or before - reading.time_ns <= reading.error_ns

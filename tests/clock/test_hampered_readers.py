@@ -9,7 +9,6 @@ import time
 
 import pytest
 from counter_file import CounterFile
-from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from rig import PREFIX, SOURCE, run, wait_for
 
@@ -35,7 +34,10 @@ static long long now(void) {
 
 int main(int count, char** words) {
   struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
-  if (count > 2 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow})) return 2;
+  if (count > 2) {  // As a container does, it sets the filter and then starts the program.
+    if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow})) return 2;
+    return execl(words[0], words[0], words[1], NULL);
+  }
   cotime_clock* clock;
   if (cotime_open(NULL, &clock) || (count > 1 && (setgid(65534) || setuid(65534)))) return 2;
   while (getchar() != EOF) {
@@ -47,13 +49,47 @@ int main(int count, char** words) {
 }
 """
 
+# It guards a mapping of its own with a handler that jumps out, and wants SIGUSR1 blocked meanwhile.
+GUARDED = r"""
+#define _GNU_SOURCE
+#include <cotime.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+static jmp_buf recovery;
+
+static void on_fault(int signal) {
+  sigset_t blocked;
+  sigprocmask(SIG_BLOCK, NULL, &blocked);
+  if (!sigismember(&blocked, SIGUSR1)) _exit(3);
+  longjmp(recovery, signal);
+}
+
+int main(void) {
+  struct sigaction action = {.sa_handler = on_fault, .sa_flags = SA_NODEFER};
+  sigaddset(&action.sa_mask, SIGUSR1);
+  cotime_clock* clock;
+  if (sigaction(SIGBUS, &action, NULL) || cotime_open(NULL, &clock)) return 2;
+  volatile char* empty = mmap(NULL, 1, PROT_READ, MAP_SHARED, memfd_create("empty", 0), 0);
+  for (volatile int fault = 0; fault < 5; ++fault) {
+    if (!setjmp(recovery)) return 4 + *empty;
+  }
+}
+"""
+
+
+def compiled(program, source):
+    if not program.exists():
+        run("cc", "-x", "c", "-", "-o", program, f"-I{SOURCE}/include", f"-L{PREFIX}/lib",
+            f"-Wl,-rpath,{PREFIX}/lib", "-lcotime", input=source)
+    return program
+
 
 class Reader:
     def __init__(self, plant, *words):
-        program = plant.folder / "reader"
-        if not program.exists():
-            run("cc", "-x", "c", "-", "-o", program, f"-I{SOURCE}/include", f"-L{PREFIX}/lib",
-                f"-Wl,-rpath,{PREFIX}/lib", "-lcotime", input=READER)
+        program = compiled(plant.folder / "reader", READER)
         self.process = plant.start(program, *words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0,
                                    env=os.environ | {"COTIME_CLOCK": str(plant.clock("press"))})
         wait_for(self.is_synced, 20, "SYNCED reading")
@@ -76,7 +112,6 @@ def counter(plant):
     return counter
 
 
-@known_bug("handle-that-dropped-root-never-follows")
 def test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page(plant):
     require_root()
     plant.folder.chmod(0o755)
@@ -87,16 +122,21 @@ def test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page(
     wait_for(plant.clock("press").exists, 20, "new page")
     wait_for(lambda: not filtered.is_synced(), 20, "notice of the loss")
     wait_for(free.is_synced, 20, "SYNCED reading")
-    with the_bug():
-        wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
+    wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
 
 
-@known_bug("cut-counter-file-kills-applications")
+def test_a_programs_own_handler_for_sigbus_keeps_its_mask_and_flags(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    program = plant.start(compiled(plant.folder / "guarded", GUARDED),
+                          env=os.environ | {"COTIME_CLOCK": str(plant.clock("press"))})
+    assert program.wait(20) == 0
+
+
 def test_a_program_survives_its_counter_file_being_cut_short(plant, counter):
     reader = Reader(plant)
     os.truncate(counter.path, 0)
-    with the_bug():
-        assert reader.read()
+    assert reader.read()
 
 
 def start_of_slew_back(page):
@@ -110,7 +150,6 @@ def start_of_slew_back(page):
     return min(itertools.takewhile(is_slow, range(newest, newest - HISTORY, -1)), default=None)
 
 
-@known_bug("read-spins-for-as-long-as-the-agent-was-dead", race=True)
 def test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back(plant, counter):
     reader = Reader(plant)
     counter.jump(60 * 10**9)
@@ -121,5 +160,4 @@ def test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back(plant
         struct.pack_into("<Q", page, HEAD, generation << 2 | UNSETTLED)
     time.sleep(1)
     _, took_ns = reader.read()
-    with the_bug():
-        assert took_ns < 100_000_000
+    assert took_ns < 100_000_000

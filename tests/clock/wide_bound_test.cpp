@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "clock/rig.h"
-#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -32,7 +31,7 @@ std::int64_t fall_when_behind_by(Nanos lag) {
 
 TEST(WideBound, QuickAndCarefulReadsKeepOrder) {
   EXPECT_LE(fall_when_behind_by(100ms), 0);
-  known_bug("quick-read-misses-the-lift", fall_when_behind_by(300ms) <= 0);
+  EXPECT_LE(fall_when_behind_by(300ms), 0);
 }
 
 }  // namespace

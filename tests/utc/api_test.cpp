@@ -54,6 +54,37 @@ TEST_F(Api, AGuestThatHasNotFollowedTheHostsEpochGetsNoTranslation) {
   EXPECT_EQ(cotime_from_tai(clock.get(), kOffset.count(), &result), -ESTALE);
 }
 
+TEST_F(Api, AHandleThatOnlyTranslatesFollowsANewRegion) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  rig.replace_region();
+  records::Translation stepped = translation(HostTime{1s});
+  stepped.segment.offset += 500ms;
+  publish(rig.translations(), stepped);
+  rig.mend();
+  rig.resync();
+  const cotime_reading reading = now(rig.open());
+  ASSERT_EQ(cotime_to_utc(clock.get(), &reading, &result), 0);
+  EXPECT_EQ(result.time_ns, reading.time_ns + (kOffset + 500ms).count());
+}
+
+TEST_F(Api, ASteeringLimitBoundsNoDeadlineWhileTheRegionHasNoHostsTime) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  const auto is_bounded = [&] {
+    EXPECT_EQ(cotime_from_utc(clock.get(), (kOffset + 20s).count(), &result), 0);
+    return result.error_ns != COTIME_UNBOUNDED;
+  };
+  rig.publish_host_time();
+  EXPECT_TRUE(is_bounded());
+  rig.host_status().host_time_ns = 0;
+  EXPECT_FALSE(is_bounded());
+  rig.publish_host_time();
+  const records::Signal sound = rig.host_status().signal();
+  for (const std::uint64_t flag : {records::Signal::kHeld, records::Signal::kVoid}) {
+    rig.host_status().signal_word = sound.word | flag;
+    EXPECT_FALSE(is_bounded());
+  }
+}
+
 TEST_F(Api, SyncedMeansOneMicrosecond) {
   publish(rig.translations(), translation(HostTime{1s}));
   cotime_reading reading = now(clock);

@@ -14,9 +14,18 @@ using cotime::clock::Translator;
 
 constexpr cotime_reading kNoReading{0, COTIME_UNBOUNDED, COTIME_UNSYNCED, 0, 0};
 
+// Make a read first, which follows a page that has been replaced.
+Translator translator_of(const cotime_clock* clock, Scale scale) {
+  const cotime::clock::Pair& pair = clock->reader.pair();
+  const auto [signal, host] = pair.signal_and_host_time(0);
+  const bool watched = signal.sound() && host != cotime::HostTime{};
+  return {pair.translations(), scale, watched ? cotime::clock::Watch::kKept : cotime::clock::Watch::kLapsed};
+}
+
 int to_scale(cotime_clock* clock, Scale scale, const cotime_reading* reading, cotime_reading* result) {
   if (clock == nullptr || reading == nullptr || result == nullptr) return -EINVAL;
-  return Translator(clock->reader.translations(), scale).from_reference(*reading, *result);
+  cotime_now(clock);
+  return translator_of(clock, scale).from_reference(*reading, *result);
 }
 
 // Goes on past a failure, and returns the first.
@@ -35,7 +44,8 @@ int translate_each(size_t count, cotime_reading* results, const Translate& trans
 int to_scale(cotime_clock* clock, Scale scale, const cotime_reading* readings, size_t count,
              cotime_reading* results) {
   if (clock == nullptr || (count != 0 && (readings == nullptr || results == nullptr))) return -EINVAL;
-  Translator translator(clock->reader.translations(), scale);
+  cotime_now(clock);
+  Translator translator = translator_of(clock, scale);
   return translate_each(count, results,
                         [&](size_t i) { return translator.from_reference(readings[i], results[i]); });
 }
@@ -44,7 +54,7 @@ int from_scale(cotime_clock* clock, Scale scale, const int64_t* times, size_t co
                cotime_reading* results) {
   if (clock == nullptr || (count != 0 && (times == nullptr || results == nullptr))) return -EINVAL;
   const cotime_reading now = cotime_now(clock);
-  Translator translator(clock->reader.translations(), scale);
+  Translator translator = translator_of(clock, scale);
   return translate_each(count, results,
                         [&](size_t i) { return translator.to_reference(times[i], now, results[i]); });
 }
@@ -88,7 +98,7 @@ int cotime_from_tai_many(cotime_clock* clock, const int64_t* tai_ns, size_t coun
 int cotime_host_standing(cotime_clock* clock, cotime_standing* standing) {
   if (clock == nullptr || standing == nullptr) return -EINVAL;
   const cotime_reading now = cotime_now(clock);
-  const auto translation = clock->reader.translations().latest();
+  const auto translation = clock->reader.pair().translations().latest();
   if (!translation) return -ENODATA;
   const bool dated = now.status != COTIME_UNSYNCED &&
                      cotime::clock::names_timescale(now.epoch, translation->segment.timescale);

@@ -1,0 +1,16 @@
+# After a loss, one handle may read below what another read in the epoch before
+
+**Found by** the audit, and the soak of random faults.
+
+**How it shows.** The clock is ahead, and the page or the region is lost while no agent runs. A new handle then reads below an old one's last reading, in another epoch. A handle that takes a private epoch after a cut may do the same.
+Each handle [keeps its own order](handle-reads-below-itself.md), and so do all the handles of one epoch.
+
+**Cause, and why it stays open.** Take two histories. In one, the counter leaps by a day under a marker with no date, and a handle reads there. In the other nothing happens. In both, the counter is then put where it was, and the files are deleted with no agent running.
+All that a new agent and a new handle can see is now the same, so they give the same time. In the second history they must be SYNCED within 3 s, so in the first they are a day below the old handle.
+Only a record that readers write could tell the two apart. That would let any application move the others' clock, and it could be deleted too.
+
+A cut is the same case for a handle that has not looked yet: the marker at which another stood is gone. It cannot wait for the agent, which may be dead. It says so by its private epoch.
+
+**What was closed.** Each handle's own order, and the next shared epoch under a living agent.
+
+**Test.** `Order.ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent`, expected to fail. Both checkers report this bug by name, for the one epoch that such a loss began.

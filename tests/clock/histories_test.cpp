@@ -1,0 +1,175 @@
+// Drawn histories of lost files, outages and jumps, under a busy handle, an idle one and new ones.
+// --gtest_random_seed=N draws other histories.
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <map>
+#include <random>
+
+#include "clock/rig.h"
+
+namespace cotime::clock {
+namespace {
+
+namespace fs = std::filesystem;
+
+enum class Jumps : bool { kAllDated, kAny };
+
+class DrawnLosses {
+ public:
+  DrawnLosses(std::uint32_t seed, Jumps jumps) : random_(seed), jumps_(jumps) {
+    rig_.set(HostTime{5000s}, Rig::kTimescale);
+    rig_.advance(4ms);
+    busy_.clock = rig_.open();
+    idle_.clock = rig_.open();
+  }
+
+  void run() {
+    for (int step = 0; step < 16; ++step) {
+      act();
+      read(busy_);
+    }
+    // With both programs back, each handle is SYNCED once the clock has paid for its jumps.
+    daemon_ = true;
+    if (!rig_.writer) start_agent();
+    for (int second = 0; second < 60; ++second) {
+      round();
+      pass(second < 5 || second > 55 ? 30ms : 2s);
+      read(busy_);
+      read(idle_);
+    }
+    EXPECT_EQ(busy_.last.status, COTIME_SYNCED) << told_;
+    EXPECT_EQ(idle_.last.status, COTIME_SYNCED) << told_;
+  }
+
+ private:
+  struct Application {
+    Handle clock{nullptr, cotime_close};
+    cotime_reading last{};
+  };
+
+  void act() {
+    const auto told = [this](const char* what) { told_ += std::string(what) + ", "; };
+    const fs::path copy = beside(rig_.page, kCopySuffix);
+    switch (random_() % 14) {
+      case 0:
+      case 1:
+        round();
+        pass(8ms);
+        return told("round");
+      case 2:
+        pass(span());
+        return told("wait");
+      case 3:
+      case 4:
+        disrupt();
+        return told("pause");
+      case 5:
+        rig_.writer ? rig_.writer.reset() : start_agent();
+        return told(rig_.writer ? "agent starts" : "agent dies");
+      case 6:
+        daemon_ = !daemon_;
+        return told(daemon_ ? "daemon starts" : "daemon dies");
+      case 7:
+        lose(rig_.page);
+        return told("page lost");
+      case 8:
+        lose(copy);
+        return told("copy lost");
+      case 9:
+        fs::resize_file(rig_.sources.region, 0);
+        return told("region cut");
+      case 10:
+        if (jumps_ == Jumps::kAny) rig_.replace_region();
+        return told("region replaced");
+      default:
+        read(idle_);
+        if (open_result(rig_.page) == 0) compare(now(rig_.open()));
+        return told("others read");
+    }
+  }
+
+  void disrupt() {
+    if (!region_is_whole()) rig_.regrow_region();
+    rig_.freeze(span());
+    if (random_() % 2 == 0) rig_.jump(random_() % 2 == 0 ? span() : -span());
+    const auto marker = jumps_ == Jumps::kAny ? random_() % 4 : 0;
+    if (marker < 2) rig_.mark();
+    if (marker == 2) rig_.mark_undated();
+    pass(0ns);
+  }
+
+  void lose(const fs::path& file) {
+    if (!fs::exists(file)) return;
+    random_() % 2 == 0 ? static_cast<void>(fs::remove(file)) : fs::resize_file(file, 0);
+  }
+
+  void start_agent() {
+    if (!region_is_whole()) rig_.replace_region();
+    rig_.start_agent();
+  }
+
+  void round() {
+    if (!rig_.writer) return;
+    if (!region_is_whole()) rig_.replace_region();
+    rig_.mend();
+    const ClockModel& model = rig_.writer->current();
+    const bool set = model.ceiling != Status::kUnsynced;
+    if (daemon_) return set ? rig_.resync() : rig_.set(rig_.truth(), Rig::kTimescale);
+    if (set && model.bound.initial == kUnbounded) rig_.run_free();
+  }
+
+  void pass(Nanos time) {
+    rig_.advance(time);
+    if (daemon_ && region_is_whole()) rig_.publish_host_time();
+  }
+
+  void read(Application& application) {
+    const cotime_reading reading = now(application.clock);
+    EXPECT_GE(reading.time_ns, application.last.time_ns) << told_;
+    EXPECT_GE(reading.disruptions, application.last.disruptions) << told_;
+    application.last = reading;
+    compare(reading);
+  }
+
+  // Order among handles, and a true bound, need a date for every jump.
+  void compare(const cotime_reading& reading) {
+    if (jumps_ != Jumps::kAllDated || reading.status == COTIME_UNSYNCED) return;
+    std::int64_t& highest = highest_[reading.epoch];
+    EXPECT_GE(reading.time_ns, highest) << told_;
+    highest = std::max(highest, reading.time_ns);
+    EXPECT_LE(std::abs(reading.time_ns - ns(rig_.truth())), reading.error_ns) << told_;
+  }
+
+  [[nodiscard]] bool region_is_whole() const { return fs::file_size(rig_.sources.region) != 0; }
+
+  // From 1 ms to 3 s.
+  Nanos span() {
+    return Nanos{std::llround(1e6 * std::pow(10.0, static_cast<double>(random_() % 350) / 100))};
+  }
+
+  Rig rig_;
+  std::mt19937 random_;
+  Jumps jumps_;
+  bool daemon_ = true;
+  Application busy_;
+  Application idle_;
+  std::map<std::uint64_t, std::int64_t> highest_;  // By epoch.
+  std::string told_;
+};
+
+void draw(Jumps jumps) {
+  constexpr std::uint32_t kHistories = 250;
+  const auto first = static_cast<std::uint32_t>(GTEST_FLAG_GET(random_seed)) * kHistories;
+  for (std::uint32_t seed = first; seed < first + kHistories && !testing::Test::HasFailure(); ++seed) {
+    SCOPED_TRACE("history " + std::to_string(seed));
+    DrawnLosses(seed, jumps).run();
+  }
+}
+
+TEST(Histories, WithDatedMarkersAllHandlesOfAnEpochAreInOrder) { draw(Jumps::kAllDated); }
+
+TEST(Histories, WithAnyJumpsNoHandleReadsBelowItsOwnLastReading) { draw(Jumps::kAny); }
+
+}  // namespace
+}  // namespace cotime::clock

@@ -1,0 +1,254 @@
+// What one handle may and may not go back for, and what handles can know of each other's readings.
+#include <gtest/gtest.h>
+
+#include <cstring>
+#include <set>
+
+#include "clock/epoch.h"
+#include "clock/rig.h"
+#include "support/known_bug.h"
+
+namespace cotime::clock {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Order : testing::Test {
+  Order() {
+    rig.set(HostTime{5000s}, Rig::kTimescale);
+    rig.advance(4ms);
+    clock = rig.open();
+    before = now(clock);
+  }
+
+  // The counter leaps under a marker with no date, and the handle reads there.
+  std::int64_t leap(Nanos span) {
+    rig.jump(span);
+    rig.mark_undated();
+    static_cast<void>(rig.writer->check());
+    return now(clock).time_ns;
+  }
+
+  void consent() { rig.set(rig.truth(), rig.writer->current().epoch + kNextSetting); }
+
+  void hand_over() {
+    fs::remove(rig.page);
+    rig.mend();
+  }
+
+  void lose_page_between_agents() {
+    rig.writer.reset();
+    fs::remove(rig.page);
+    rig.start_agent();
+    rig.set(rig.truth(), Rig::kTimescale);
+    rig.advance(1s);
+  }
+
+  void expect_synced() {
+    now(clock);  // One that follows is never SYNCED.
+    EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+    EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
+  }
+
+  // As a VM finds its device after a restore: the new launch's region is marked, and nobody has claimed it.
+  void restore_on(std::uint64_t timescale, HostTime date) {
+    std::memset(static_cast<void*>(reinterpret_cast<std::byte*>(&rig.host_status()) - 64), 0,
+                64 + sizeof(records::HostStatus));
+    rig.host_status().serve(timescale, records::HostStatus::kUnknownReference);
+    transport::raise_marker(rig.host_status(), [&] { return records::Dated{timescale, date}; });
+  }
+
+  Rig rig;
+  Handle clock{nullptr, cotime_close};
+  cotime_reading before{};
+};
+
+TEST_F(Order, AJumpBackThatNobodyMarksHoldsTheHandleAndTakesItsBound) {
+  rig.advance(100ms);
+  const cotime_reading last = now(clock);
+  rig.jump(-50ms);
+  const cotime_reading held = now(clock);
+  EXPECT_EQ(held.time_ns, last.time_ns);
+  EXPECT_TRUE(distrusted(held));
+  EXPECT_GT(held.disruptions, last.disruptions);
+  rig.advance(60ms);
+  EXPECT_TRUE(distrusted(now(clock))) << "it is still 50 ms behind";
+}
+
+TEST_F(Order, AHandleThatIsAheadOfANewPageStandsInAPrivateEpochUntilItIsPassed) {
+  const std::int64_t ahead = leap(5s);
+  lose_page_between_agents();
+  const cotime_reading held = now(clock);
+  EXPECT_GE(held.time_ns, ahead);
+  EXPECT_TRUE(distrusted(now(clock)));
+  EXPECT_TRUE(is_private(now(clock).epoch));
+  rig.advance(5s);
+  rig.resync();
+  expect_synced();
+  EXPECT_EQ(now(clock).epoch, now(rig.open()).epoch);
+}
+
+TEST_F(Order, SoDoesOneThatOutlivesEveryTraceOfItsPage) {
+  const std::int64_t ahead = leap(5s);
+  rig.writer.reset();
+  rig.replace_region();
+  fs::remove_all(rig.sources.state);
+  lose_page_between_agents();
+  for (int look = 0; look < 5; ++look, rig.advance(300ms)) EXPECT_GE(now(clock).time_ns, ahead);
+  EXPECT_TRUE(is_private(now(clock).epoch));
+  known_bug("first-epoch-is-used-again", now(rig.open()).epoch != before.epoch);
+}
+
+TEST_F(Order, ConsentSetsBackAHandleThatWasIdleThroughItAndThroughLosses) {
+  for (const auto* steps : {"c", "hc", "ch", "hchh", "cl", "lc", "lhch"}) {
+    SCOPED_TRACE(steps);
+    leap(24h);
+    for (const char step : std::string_view(steps)) {
+      if (step == 'c') consent();
+      if (step == 'h') hand_over();
+      if (step == 'l') lose_page_between_agents();
+    }
+    rig.resync();
+    expect_synced();
+  }
+}
+
+TEST_F(Order, AConsentThatTheHandleHasSeenDoesNotSetItBackLater) {
+  leap(24h);
+  consent();
+  expect_synced();
+  hand_over();
+  now(clock);
+  const std::int64_t ahead = leap(5s);
+  rig.jump(-5s);
+  hand_over();
+  EXPECT_GE(now(clock).time_ns, ahead);
+  lose_page_between_agents();
+  EXPECT_GE(now(clock).time_ns, ahead);
+}
+
+TEST_F(Order, ALivingAgentGoesOnAboveAMarkerThatACutHasErased) {
+  rig.freeze(1s);
+  rig.mark();
+  const std::int64_t stood = now(clock).time_ns;
+  fs::resize_file(rig.sources.region, 0);
+  static_cast<void>(rig.writer->check());
+  rig.replace_region();
+  rig.mend();
+  EXPECT_GE(now(rig.open()).time_ns, stood);
+}
+
+TEST_F(Order, NoHandleReturnsToItsEpochWhileItsRegionIsBeingMadeWhole) {
+  fs::resize_file(rig.sources.region, 0);
+  ASSERT_NE(now(clock).epoch, before.epoch);
+  fs::resize_file(rig.sources.region, transport::kRegionSize);
+  rig.advance(30ms);
+  now(clock);
+  EXPECT_TRUE(is_private(now(clock).epoch));
+}
+
+TEST_F(Order, NoTwoHandlesDrawOnePrivateEpoch) {
+  std::vector<Handle> handles;
+  while (handles.size() < 600) handles.push_back(rig.open());
+  fs::resize_file(rig.sources.region, 0);
+  std::set<std::uint64_t> epochs;
+  for (const Handle& each : handles) epochs.insert(now(each).epoch);
+  EXPECT_EQ(epochs.size(), handles.size());
+}
+
+TEST_F(Order, AHandleRunsOnFromAMarkerThatWasLostWithBothFiles) {
+  rig.writer.reset();
+  rig.mark();
+  const std::int64_t stood = now(clock).time_ns;
+  fs::remove(rig.page);
+  rig.replace_region();
+  rig.start_agent();
+  rig.advance(1s);
+  EXPECT_EQ(now(clock).time_ns, stood);
+  rig.advance(1s);
+  EXPECT_EQ(now(clock).time_ns, stood + 1'000'000'000);
+  EXPECT_TRUE(is_private(now(clock).epoch));
+}
+
+TEST_F(Order, AVmThatIsRestoredWithNoAgentKeepsItsPage) {
+  rig.writer.reset();
+  restore_on(Rig::kTimescale + 1, HostTime{10s});
+  ASSERT_EQ(open_result(rig.page), 0);
+  rig.start_agent();
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
+  ASSERT_EQ(rig.writer->current().epoch, before.epoch) << "or the first exchange would set the clock";
+  EXPECT_GE(now(rig.open()).time_ns, before.time_ns);
+  EXPECT_TRUE(distrusted(now(rig.open())));
+}
+
+TEST_F(Order, OneWhoseRegionIsAnotherFileTooIsNotSetOnAnotherTimescale) {
+  rig.writer.reset();
+  rig.replace_region();
+  restore_on(Rig::kTimescale + 1, HostTime{10s});
+  rig.start_agent();
+  static_cast<void>(rig.writer->check());
+  rig.mend();
+  const cotime_reading first = now(rig.open());
+  EXPECT_GE(first.time_ns, before.time_ns);
+  EXPECT_TRUE(distrusted(first));
+  EXPECT_TRUE(names_timescale(first.epoch, Rig::kTimescale)) << "so leaving it needs consent";
+}
+
+TEST(LongWait, AHandleGivesUpAndStandsAboveTheOldModelInAPrivateEpoch) {
+  Rig rig(Ticking::kRunning);
+  rig.set();
+  const Handle clock = rig.open();
+  const std::uint64_t shared = now(clock).epoch;
+  rig.hook.action = [](platform::Point point) {
+    if (point == platform::Point::kPublishFlipped) throw point;
+  };
+  EXPECT_THROW(rig.steer(-1h, times(0.5)), platform::Point);
+  rig.advance(100s);
+  const HostTime by_old_model = rig.truth();
+  const cotime_reading held = now(clock);
+  EXPECT_LT(rig.truth() - by_old_model, 10s) << "the new model takes 100 s to get there";
+  EXPECT_GE(held.time_ns, ns(by_old_model));
+  EXPECT_TRUE(distrusted(held));
+  EXPECT_TRUE(is_private(held.epoch));
+  rig.advance(200s);
+  EXPECT_GT(now(clock).time_ns, held.time_ns);
+  EXPECT_EQ(now(clock).epoch, shared);
+}
+
+// The open bugs. Each is out of reach of a reader that writes nothing and makes no system call.
+TEST_F(Order, ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent) {
+  const std::int64_t ahead = leap(5s);
+  lose_page_between_agents();
+  known_bug("handles-disagree-after-a-loss", now(rig.open()).time_ns >= ahead);
+}
+
+TEST_F(Order, AHandleIsNotSyncedOnFilesThatNobodyCanMark) {
+  rig.writer.reset();
+  fs::remove(rig.page);
+  rig.replace_region();
+  rig.start_agent();
+  rig.freeze(1s);
+  rig.mark();
+  known_bug("synced-on-lost-files", now(clock).status != COTIME_SYNCED);
+}
+
+TEST_F(Order, StampsAreInOrderAcrossAJumpThatNobodyMarks) {
+  rig.advance(100ms);
+  const cotime_stamp first = cotime_stamp_now(clock.get());
+  rig.jump(-50ms);
+  const cotime_stamp second = cotime_stamp_now(clock.get());
+  known_bug("stamps-out-of-order", converted(clock, second).time_ns >= converted(clock, first).time_ns);
+}
+
+TEST_F(Order, OneThatTheHostsTimeRevealsLiftsAStamp) {
+  rig.advance(100ms);
+  rig.publish_host_time();
+  const cotime_stamp first = cotime_stamp_now(clock.get());
+  rig.jump(-50ms);
+  const cotime_reading second = converted(clock, cotime_stamp_now(clock.get()));
+  EXPECT_GE(second.time_ns, converted(clock, first).time_ns - converted(clock, first).error_ns);
+  EXPECT_TRUE(distrusted(second));
+}
+
+}  // namespace
+}  // namespace cotime::clock

@@ -1,0 +1,184 @@
+// Applications with seccomp filters, small stacks and other users' company, and what the agent lends them.
+#include <gtest/gtest.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "clock/confinement.h"
+#include "clock/loan.h"
+#include "clock/rig.h"
+#include "platform/socket_address.h"
+#include "support/known_bug.h"
+
+namespace cotime::clock {
+namespace {
+
+void kill_for_sockets() { filter_calls({SYS_socket}, SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_ALLOW); }
+
+struct Sandbox : testing::Test {
+  Sandbox() { rig.set(); }
+
+  void SetUp() override {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+    GTEST_SKIP() << "the sanitizer has threads, stacks and handlers of its own";
+#endif
+  }
+
+  // The new page's region can then be had only from the agent.
+  void hand_over_and_hide_the_region() {
+    fs::remove(rig.page);
+    rig.mend();
+    fs::remove(rig.sources.region);
+  }
+
+  // How a child ends that has read on one more time after `prepare`, and the handover.
+  void expect_survival(const std::function<bool()>& prepare, const std::function<cotime_reading()>& read) {
+    const Helper<cotime_reading> application(prepare, [&](char) { return read(); });
+    if (!application.ready()) GTEST_SKIP() << "this system allows no user namespace";
+    hand_over_and_hide_the_region();
+    EXPECT_TRUE(distrusted(application.ask()));
+  }
+
+  // 1 if what an agent with these limits lends can be opened again for writing.
+  int reopening_under(const std::function<bool()>& limits) {
+    rig.writer.reset();
+    const Helper<int> agent([&] { return limits() && (rig.start_agent(), true); }, [](char) { return 0; });
+    if (!agent.ready()) return kCannotIsolate;
+    const Loan loan = borrow(beside(rig.page, kLenderSuffix).c_str(), 10s);
+    EXPECT_EQ(loan.failure, 0);
+    return static_cast<int>(std::ranges::any_of(loan.files, [](const platform::Descriptor& file) {
+      return platform::Descriptor{::open(platform::path_of_descriptor(file.get()).data(), O_RDWR)}.get() >= 0;
+    }));
+  }
+
+  Rig rig;
+  Handle clock{nullptr, cotime_close};
+};
+
+TEST_F(Sandbox, AReadThatCannotCountItsFiltersOpensNoSocket) {
+  expect_survival(
+      [&] {
+        clock = rig.open();
+        return cover("/proc", "") && (kill_for_sockets(), true);
+      },
+      [&] { return now(clock); });
+}
+
+TEST_F(Sandbox, NorDoesOneWhoseThreadHasAnotherFilterThanTheOpeners) {
+  expect_survival(
+      [&] {
+        // The opening has to borrow, and lives.
+        fs::rename(rig.sources.region, rig.folder / "away");
+        std::jthread([&] {
+          filter_calls({SYS_execve}, SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_ALLOW);
+          clock = rig.open();
+        }).join();
+        fs::rename(rig.folder / "away", rig.sources.region);
+        kill_for_sockets();
+        return true;
+      },
+      [&] { return now(clock); });
+}
+
+TEST_F(Sandbox, AReadThatBorrowsANewPagesRegionTakesUnderFourKibibytesOfStack) {
+  constexpr char kUnused = 'u';
+  struct Job {
+    const Handle& clock;
+    const char* top;
+  } job{clock = rig.open(), nullptr};
+  const cotime_reading before = now(clock);
+  hand_over_and_hide_the_region();
+  std::vector<char> stack(1 << 20, kUnused);
+  pthread_attr_t attributes;
+  ::pthread_attr_init(&attributes);
+  ::pthread_attr_setstack(&attributes, stack.data(), stack.size());
+  const auto read = [](void* given) -> void* {
+    Job& own = *static_cast<Job*>(given);
+    own.top = static_cast<const char*>(__builtin_frame_address(0));
+    now(own.clock);
+    return nullptr;
+  };
+  pthread_t thread{};
+  ASSERT_EQ(::pthread_create(&thread, &attributes, read, &job), 0);
+  ::pthread_join(thread, nullptr);
+  EXPECT_NE(now(clock).epoch, before.epoch);
+  EXPECT_LT(job.top - &*std::ranges::find_if(stack, [](char each) { return each != kUnused; }), 4096);
+}
+
+TEST_F(Sandbox, APathThatIsTooLongForASocketsAddressStillLends) {
+  rig.page = rig.folder / std::string(120, 'x') / "clock";
+  rig.start_agent();
+  rig.set();
+  fs::remove(rig.sources.region);
+  EXPECT_EQ(open_result(rig.page), 0);
+}
+
+TEST_F(Sandbox, OneUsersIdleProcessesKeepNoOtherUserFromBorrowing) {
+  if (::geteuid() != 0) GTEST_SKIP() << "it takes root to be two users";
+  fs::permissions(rig.folder.path(), fs::perms::group_exec | fs::perms::others_exec, fs::perm_options::add);
+  rig.writer.reset();
+  const Helper<int> agent(
+      [&] {
+        const rlimit few{256, 256};
+        // In a namespace of its own, even root has that limit on descriptors in flight.
+        return cover("/proc/sys/fs", "") && ::setrlimit(RLIMIT_NOFILE, &few) == 0 &&
+               (rig.start_agent(), true);
+      },
+      [](char) { return 0; });
+  if (!agent.ready()) GTEST_SKIP() << "this system allows no user namespace";
+  const fs::path lender = beside(rig.page, kLenderSuffix);
+  const auto address = platform::SocketAddress::of(lender.filename().native());
+  std::vector<platform::Descriptor> idle;
+  while (idle.size() < 300) {
+    const int socket = idle.emplace_back(::socket(AF_UNIX, SOCK_STREAM, 0)).get();
+    const auto connect_as_nobody = [&] {
+      fs::current_path(rig.folder.path());
+      return ::setuid(65534) == 0 ? ::connect(socket, address->get(), address->size()) : 1;
+    };
+    ASSERT_EQ(in_child(connect_as_nobody), 0);
+  }
+  EXPECT_EQ(borrow(lender.c_str(), 10s).failure, 0);
+}
+
+TEST_F(Sandbox, WhatIsLentCannotBeOpenedAgainForWriting) {
+  if (in_child([] { return ::unshare(CLONE_NEWUSER); }) != 0)
+    GTEST_SKIP() << "this system allows no user namespace";
+  EXPECT_EQ(reopening_under([] { return true; }), 0);
+  // As root with no capability, which is how the packaged agent runs.
+  const auto drop_capabilities = [] {
+    std::array<std::uint32_t, 2> header{0x2008'0522, 0};
+    const std::array<std::uint32_t, 6> none{};
+    return ::syscall(SYS_capset, header.data(), none.data()) == 0;
+  };
+  EXPECT_EQ(reopening_under(drop_capabilities), 0);
+  const auto forbid_mounts = [] {
+    filter_calls({SYS_open_tree}, SECCOMP_RET_ERRNO | EPERM, SECCOMP_RET_ALLOW);
+    return true;
+  };
+  known_bug("lent-region-can-be-reopened", reopening_under(forbid_mounts) == 0);
+}
+
+TEST_F(Sandbox, ACutPageKillsNoApplication) {
+  const auto ends_with = [&](const std::function<void()>& limit) {
+    rig.mend();
+    return in_child([&] {
+      clock = rig.open();
+      limit();
+      fs::resize_file(rig.page, 0);
+      return distrusted(now(clock)) ? 0 : 1;
+    });
+  };
+  const auto block_the_signal = [] {
+    sigset_t all;
+    ::sigfillset(&all);
+    ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  };
+  const auto fail_mmap = [] { filter_calls({SYS_mmap}, SECCOMP_RET_ERRNO | EPERM, SECCOMP_RET_ALLOW); };
+  EXPECT_EQ(ends_with([] {}), 0);
+  known_bug("cut-page-kills-some-applications", ends_with(block_the_signal) != -SIGBUS);
+  known_bug("cut-page-kills-some-applications", ends_with(fail_mmap) != -SIGBUS);
+}
+
+}  // namespace
+}  // namespace cotime::clock
