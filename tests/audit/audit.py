@@ -135,6 +135,7 @@ def run(options, file, folder, hand=False, random_faults=False):
             records.unlink()
     worst = ", ".join(f"{key} {value} (guest {guest})" for key, (value, guest) in result["worst"].items())
     lines = [f"{folder.name}, seed {seed}: {len(result['breaches'])} breaches; worst {worst}"]
+    lines += [f"  known bug {name}: {count} times" for name, count in result["known_bugs"].items()]
     lines += ["  {promise}, guest {guest} at {at} s: {what:.300}".format(**b) for b in result["breaches"][:8]]
     print("\n".join(lines), flush=True)
     return result

@@ -7,7 +7,6 @@
 //   seen FROM UNTIL                           readings with no silence of 0.5 s
 //   disrupted LAST_BEFORE FIRST_AFTER
 //   epoch ID LAST_BEFORE FIRST_AFTER
-//   waited AFTER                              the first reading of an epoch took 50 ms or more
 //   overlooked LAST_BEFORE CALLED             a wait trusted its clock, though a disruption had come since
 //   undisturbed FIRST LAST                    bounded readings of one handle, with no disruption between
 //   stood FIRST LAST                          readings that all had one time, for over 100 ms
@@ -151,7 +150,7 @@ class Inspector {
     if (reading.synced()) synced_.check(reading.after, wrong);
     if (reading.status == COTIME_HOLDOVER) holdover_.check(reading.after, wrong);
     if (reading.synced()) quiet_.check(reading.after, record[kSystemCalls]);
-    check_order(record, reading);
+    check_order(record, reading, opened);
     check_fields(reading);
     if (record[kKind] == kTick) check_tick(record, reading);
     if (record[kKind] == kWait) check_wait(record, reading);
@@ -183,14 +182,21 @@ class Inspector {
     return reading.disruptions != last_.disruptions || new_epoch(reading);
   }
 
-  void check_order(const Record& record, const Reading& reading) {
+  // The last reading was another handle's if this one has just been `opened`.
+  void check_order(const Record& record, const Reading& reading, bool opened) {
+    if (opened) own_time_ = 0;
     const Ns in_epoch = std::max(record[kFloor], new_epoch(reading) ? 0 : last_.time);
     const Ns in_any = std::max({in_epoch, record[kEarlierFloor], last_.time});
-    stays_set_.check(reading.after, !reading.set() && in_any > 0 ? 1 : 0);
+    (own_time_ > 0 ? stays_set_ : starts_set_)
+        .check(reading.after, !reading.set() && std::max(in_any, own_time_) > 0 ? 1 : 0);
     if (!reading.set()) return;
     order_.check(reading.after, in_epoch - reading.time);
-    const Ns before_epoch = std::max(record[kEarlierFloor], new_epoch(reading) ? last_.time : 0);
-    if (before_epoch > 0) order_across_.check(reading.after, before_epoch - reading.time);
+    if (new_epoch(reading)) own_order_.check(reading.after, own_time_ - reading.time);
+    own_time_ = reading.time;
+    const Ns before_epoch = std::max(record[kEarlierFloor], new_epoch(reading) && opened ? last_.time : 0);
+    const bool is_private = static_cast<std::uint64_t>(reading.epoch) >> 48U == 0xFFFF;
+    if (before_epoch > 0)
+      (is_private ? order_on_parting_ : order_across_).check(reading.after, before_epoch - reading.time);
   }
 
   void check_fields(const Reading& reading) {
@@ -372,8 +378,6 @@ class Inspector {
       std::cout << "disrupted " << last_.before << ' ' << reading.after << '\n';
     if (new_epoch(reading))
       std::cout << "epoch " << reading.epoch << ' ' << last_.before << ' ' << reading.after << '\n';
-    if (new_epoch(reading) && reading.after - reading.before >= 50'000'000)
-      std::cout << "waited " << reading.after << '\n';
     if (!reading.set() || reading.time != last_.time) {
       print_stand();
       standing_from_ = reading.after;
@@ -404,6 +408,8 @@ class Inspector {
   Tally fields_{"fields"}, waits_{"waits"}, stamps_{"stamps"}, utc_{"utc"};
   Tally late_utc_{"late_utc"}, from_utc_{"from_utc"}, promise_{"synced_until"}, watch_{"watch"};
   Tally lead_{"no_leap_ahead"}, stays_set_{"stays_set"}, order_across_{"order_across_epochs"};
+  Tally starts_set_{"starts_set"}, own_order_{"own_order"}, order_on_parting_{"order_on_parting"};
+  Ns own_time_ = 0;  // The last that the handle in use gave.
   Tally quiet_{"no_system_call"}, tick_held_{"tick_held"}, tick_result_{"tick_result"};
   Tally tick_early_{"tick_early"}, tick_order_{"tick_order"}, tick_missed_{"tick_missed"};
   std::set<std::int64_t> left_epochs_;

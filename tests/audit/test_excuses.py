@@ -9,6 +9,7 @@ from test_audit import FIELDS, HOLDOVER, NOW, OPENED, PREFIX, SYNCED, TICK, UNBO
 
 START_NS = 10**12
 MS = 10**6
+PRIVATE = -5  # An epoch whose top 16 bits are set.
 UNSET = {"status": 0, "error": UNBOUNDED, "epoch": 0}
 
 
@@ -63,6 +64,8 @@ LOST_PAGE = [event("kill", 4, 5.5, process="agent"), event("delete", 5, what="pa
 @pytest.mark.parametrize("records, promise", [
     ([below_another_thread(5.6)], "never_backwards"),
     ([unbounded(5.6, 2 * MS), opening(5.6005), unbounded(5.601)], "never_backwards"),
+    ([unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8)], "never_backwards"),
+    ([unbounded(5.6, 2 * MS), unbounded(5.601, epoch=PRIVATE)], "never_backwards"),
     ([reading(5.59), opening(5.6), unset(5.61)], "stays_set"),
     ([reading(5.6, disruptions=1), reading(5.601)], "fields"),
     ([reading(5.6), reading(5.601, epoch=8), reading(5.602)], "fields"),
@@ -83,7 +86,7 @@ def test_only_a_lost_file_begins_an_epoch(judge, events, at, caught):
 
 @pytest.mark.parametrize("events, caught", [(NEW_REGION, True), (LOST_PAGE, False)])
 @pytest.mark.parametrize("records", [
-    [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8)],
+    [unbounded(5.6, 2 * MS), opening(5.6005), unbounded(5.601, epoch=8)],
     [reading(5.6, epoch=8, earlier_floor=reading(5.601)["before"])],
 ])
 def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caught):
@@ -93,22 +96,21 @@ def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caug
 
 def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):
     records = [reading(5.6), reading(5.7, epoch=8)]
-    records += [unbounded(30.1, 2 * MS, epoch=8), unbounded(30.101, epoch=9)]
+    records += [unbounded(30.1, 2 * MS, epoch=8), opening(30.1005), unbounded(30.101, epoch=9)]
     assert "order_across_epochs" in judge([*LOST_PAGE, event("delete", 30, what="page")], {"first": records})
 
 
-@pytest.mark.parametrize("events, width, caught", [
-    ([event("mark", 5.4), event("truncate", 5.5, what="region")], 0, False),
-    ([event("mark", 5.3), event("truncate", 5.5, what="region")], 0, True),
-    ([event("mark", 5.4), event("delete", 5.5, what="region")], 0, True),
-    ([event("truncate", 5.4, what="region"), event("mark", 5.5)], 0, True),
-    ([event("truncate", 5.5, what="page")], 50 * MS, False),
-    ([event("truncate", 5.5, what="page")], 49 * MS, True),
-    ([event("delete", 5.5, what="page")], 50 * MS, True),
+@pytest.mark.parametrize("events, epoch, caught", [
+    ([event("mark", 5.4), event("truncate", 5.5, what="region")], 8, True),
+    ([event("mark", 5.4), event("truncate", 5.5, what="region")], PRIVATE, False),
+    ([event("mark", 5.4), event("delete", 5.5, what="region")], PRIVATE, True),
+    ([event("truncate", 5.5, what="page")], 8, True),
+    ([event("truncate", 5.5, what="page")], PRIVATE, False),
+    ([event("delete", 5.5, what="page")], PRIVATE, True),
 ])
-def test_only_two_kinds_of_cut_cost_a_living_agent_the_order(judge, events, width, caught):
-    records = [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8, width=width)]
-    assert ("order_across_epochs" in judge(events, {"first": records})) == caught
+def test_under_a_living_agent_only_a_cut_lets_a_private_epoch_start_low(judge, events, epoch, caught):
+    below = unbounded(5.601, epoch=epoch, width=50 * MS, earlier_floor=reading(5.602)["before"])
+    assert ("order_across_epochs" in judge(events, {"first": [reading(5.6), below]})) == caught
 
 
 TRACES = [event("delete", 5, what="page"), event("delete", 5, what="region")]
@@ -120,6 +122,10 @@ def test_a_new_handle_may_be_unset_only_if_no_trace_of_the_old_page_is_left(judg
     events = [each for n, each in enumerate([*TRACES, LOST_PAGE[0]]) if n != kept]
     records = [reading(5.59), opening(5.6), unset(5.61)]
     assert ("stays_set" in judge(events, {"first": records})) == (kept is not None)
+
+
+def test_a_handle_that_has_had_a_time_keeps_it_though_every_trace_is_lost(judge):
+    assert "stays_set" in judge([*TRACES, LOST_PAGE[0]], {"first": [reading(5.59), unset(5.61)]})
 
 
 def test_an_epoch_from_before_a_reboot_excuses_none_after_it(judge):
@@ -238,7 +244,7 @@ def test_a_wait_may_miss_only_a_disruption_that_was_over_before_the_call(judge, 
 @pytest.mark.parametrize("back_at, caught", [(3.9, True), (4.1, False)])
 def test_an_agent_that_is_still_starting_has_not_lived_through_a_loss(judge, back_at, caught):
     events = [event("kill", 3, back_at, process="agent"), event("delete", 5, what="region")]
-    records = [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8)]
+    records = [unbounded(5.6, 2 * MS), opening(5.6005), unbounded(5.601, epoch=8)]
     assert ("order_across_epochs" in judge(events, {"first": records})) == caught
 
 

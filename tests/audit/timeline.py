@@ -172,12 +172,6 @@ class Timeline:
         starts = {span.at for span in self.spans("truncate", what=file)}
         return [span for span in self.lost_files if span.at in starts]
 
-    def cuts_after_markers(self):
-        """Those of the region that may have erased a marker before the agent's next exchange."""
-        tried = [e for e in self.events if e["kind"] == "mark" or e.get("mark")] + self.markers()
-        unmet = [Span(e["until"], self.after_free(e["until"], SLACK)) for e in tried]
-        return [cut for cut in self.cuts("region") if any(span.touches(cut.at, cut.at) for span in unmet)]
-
     def unserved_page(self, at):
         """A page that a new agent made with no daemon starts from the host's last time. This is its age."""
         daemon_away = merged(span for span in self.outages if span.what == "host")

@@ -37,7 +37,8 @@ class Hearing:
         self.start_ns = scenario["start_ns"]
         self.checked, self.errors = Counter(), Counter()
         self.breaches, self.dropouts, self.recoveries = [], [], []
-        self.gaps, self.disrupted, self.crossings, self.waited = [], [], [], []
+        self.gaps, self.disrupted, self.crossings = [], [], []
+        self.known = Counter()  # Breaches that are open bugs, by their names in journal/bugs.
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
         self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
@@ -105,8 +106,6 @@ class Hearing:
             change = Span(*map(self.time, words[1:]))
             boots = sum(boot.until <= change.until for boot in self.timeline.boots)
             self.epochs[boots, words[0]].append(change)  # An id may come again after a reboot.
-        elif fact == "waited":
-            self.waited.append(self.time(words[0]))
         elif fact == "overlooked":
             self.take_overlooked(*map(self.time, words))
         elif fact == "undisturbed":
@@ -170,17 +169,19 @@ class Hearing:
             if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
                    for leap in leaps for span in merged(timeline.hindrances)):
                 return
-        if promise == "stays_set" and any(s.at <= at and until <= s.until for s in timeline.fresh_starts()):
+        if promise == "starts_set" and any(s.at <= at and until <= s.until for s in timeline.fresh_starts()):
             return
         if promise == "no_overshoot":
             unclean = any(span.touches(at - SLACK, until) for span in timeline.unclean)
             if unclean or worst_ns <= timeline.least_hidden_ns(at) / 2:
                 return
         what = f"{self.thread}: {count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
-        if promise == "order_across_epochs":
-            self.crossings.append((at, what))
+        if promise == "own_order" and not self.thread.startswith("older"):  # An older library keeps no mark.
+            self.check("never_backwards", False, at, what)
+        elif promise in ("own_order", "order_across_epochs", "order_on_parting"):
+            self.crossings.append((at, what, promise == "order_on_parting"))
         else:
-            self.check(promise, False, at, what)
+            self.check("stays_set" if promise == "starts_set" else promise, False, at, what)
 
     def unseen_steps(self):
         """With a declared limit, only a running daemon can tell of a step of the system clock."""
@@ -200,14 +201,16 @@ class Hearing:
         for birth in (birth for birth in births if birth.until < timeline.end):  # Then all is deleted.
             said = "a new epoch, though nothing was lost"
             self.check("epoch_stays", follows(birth, timeline.lost_files), birth.until, said)
-        # Times of different epochs do not compare, unless an agent lived through the loss. Two kinds of cut
-        # leave even that agent helpless.
-        held_up = [cut for cut in timeline.cuts("page") if any(cut.touches(at, at) for at in self.waited)]
-        unordered = timeline.orphaned + timeline.cuts_after_markers() + held_up
-        for at, what in self.crossings:
+        # Only the other handle knew what it had read, if no agent lived through the loss. A cut may also
+        # erase it before this handle has looked, and that one then says so by a private epoch.
+        cuts = timeline.cuts("page") + timeline.cuts("region")
+        for at, what, parted in self.crossings:
             earlier = (birth for birth in births if birth.until <= at)
             birth = max(earlier, key=lambda birth: birth.until, default=Span(at, at))
-            self.check("order_across_epochs", follows(birth, unordered), at, what)
+            if follows(birth, timeline.orphaned + cuts * parted):
+                self.known["handles-disagree-after-a-loss"] += 1
+            else:
+                self.check("order_across_epochs", False, at, what)
 
     def judge_recovery(self):
         """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
@@ -413,6 +416,7 @@ def judge(inspector, folder):
         "checked": dict(sum((guest.checked for guest in guests), looks)),
         "faults": dict(Counter(fault_name(event) for event in occurrences(scenario))),
         "breaches": sorted(breaches, key=lambda breach: breach["at"]),
+        "known_bugs": dict(sum((guest.known for guest in guests), Counter())),
         "worst": {key: max((each[key], n) for n, each in enumerate(figures)) for key in figures[0]},
         "guests": [
             {

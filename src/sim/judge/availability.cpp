@@ -131,10 +131,15 @@ class RecoveryJudge {
 
 }  // namespace
 
-std::vector<Gap> gaps_of(const GuestEvidence& evidence) {
+std::vector<Gap> gaps_of(const Hearing& hearing) {
+  const std::vector<Span>& losses = hearing.timeline.after_losses().spans();
   std::vector<Gap> all;
-  for (const ReaderLog& log : evidence.readers) {
-    if (!log.confined) std::ranges::copy(log.gaps.view(), std::back_inserter(all));
+  for (const ReaderLog& log : hearing.evidence().readers) {
+    const Nanos cut_off = log.confined && !losses.empty() ? losses.front().at : Gap::kNever;
+    for (Gap gap : log.gaps.view()) {
+      gap.span.until = std::min(gap.span.until, cut_off);
+      if (gap.span.at < cut_off) all.push_back(gap);
+    }
   }
   std::ranges::sort(all, {}, [](const Gap& gap) { return gap.span.at; });
   std::vector<Gap> gaps;
@@ -147,7 +152,7 @@ std::vector<Gap> gaps_of(const GuestEvidence& evidence) {
 
 void judge_availability(const Hearing& hearing) {
   if (hearing.evidence().readers.empty()) return;
-  std::vector<Gap> gaps = gaps_of(hearing.evidence());
+  std::vector<Gap> gaps = gaps_of(hearing);
   Nanos last_reading{0};
   for (const ReaderLog& log : hearing.evidence().readers)
     last_reading = std::max(last_reading, log.observed.until);

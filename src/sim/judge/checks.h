@@ -28,7 +28,7 @@ struct Hearing {
 };
 
 // The stretches in which any of the guest's readers was outside SYNCED, in order.
-[[nodiscard]] std::vector<Gap> gaps_of(const GuestEvidence& evidence);
+[[nodiscard]] std::vector<Gap> gaps_of(const Hearing& hearing);
 
 // The longest that the agent leaves between rounds.
 [[nodiscard]] Nanos period_of(const GuestSetup& setup);

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "clock/epoch.h"
 #include "sync/settings.h"
 
 namespace cotime::sim {
@@ -54,7 +55,7 @@ void ReaderLog::observe(const Observation& observation) {
     if (was_set || ns(reading.time) != 0) {
       breach(Check::kOrder, seen, fall);
     } else if (ns(observation.floor) != 0) {
-      breach(Check::kEpochOrder, seen, fall);  // A handle that was never set is in no epoch.
+      breach(Check::kUnset, seen, fall);
     }
   } else {
     seen.least_error = seen.time - seen.after;
@@ -80,13 +81,15 @@ void ReaderLog::observe(const Observation& observation) {
 void ReaderLog::check_order(const Seen& seen, const Observation& observation) {
   const Seen& previous = memory_.previous;
   Nanos floor = observation.floor - start_;
-  Nanos earlier = observation.earlier_epochs_floor - start_;
-  if (previous.status != Status::kUnsynced) {
-    Nanos& own = previous.epoch == seen.epoch ? floor : earlier;
-    own = std::max(own, previous.time);
-  }
+  const Nanos earlier = observation.earlier_epochs_floor - start_;
+  // No scenario gives consent to set the clock back, so a handle's own order knows no epochs.
+  if (previous.status != Status::kUnsynced) floor = std::max(floor, previous.time);
+  if (previous.status == Status::kUnsynced || previous.epoch != seen.epoch)
+    memory_.epoch_entered = seen.after;
   if (seen.time < floor) breach(Check::kOrder, seen, floor - seen.time);
-  if (seen.time < earlier) breach(Check::kEpochOrder, seen, earlier - seen.time);
+  if (seen.time < earlier)
+    breach(clock::is_private(seen.epoch) ? Check::kPartingOrder : Check::kEpochOrder, seen,
+           earlier - seen.time);
 }
 
 void ReaderLog::check_bound(const Seen& seen) {
@@ -241,6 +244,7 @@ void ReaderLog::breach(Check check, const Seen& seen, Nanos by) {
   }
   Episode& episode = list.back();
   episode.span.until = seen.after;
+  episode.epoch_entered = memory_.epoch_entered;
   ++episode.readings;
   episode.worst = std::max(episode.worst, by);
   episode.bounded = episode.bounded || std::min(seen.bound, memory_.previous.bound) != kUnbounded;

@@ -40,17 +40,20 @@ enum class Check : std::uint8_t {
   kOvershoot,
   kHolding,
   kSyncedUntil,
-  kEpochOrder
+  kEpochOrder,    // Against other handles' readings in the epoch before.
+  kPartingOrder,  // The same, for the first reading in a private epoch.
+  kUnset,         // The handle has never had a time, though another has.
 };
-constexpr std::size_t kChecks = 8;
+constexpr std::size_t kChecks = 10;
 
 // Breaches of one check that came close together.
 struct Episode {
   Span span;
   std::uint64_t readings = 0;
-  Nanos worst{};         // By how much the check was missed.
-  Nanos read_before{};   // The reading before its first; in a hold, before the hold.
-  bool bounded = false;  // Whether any of them, or of the readings before them, had a bound.
+  Nanos worst{};          // By how much the check was missed.
+  Nanos read_before{};    // The reading before its first; in a hold, before the hold.
+  Nanos epoch_entered{};  // When the reader came into the epoch of its last reading.
+  bool bounded = false;   // Whether any of them, or of the readings before them, had a bound.
 };
 
 // A stretch outside SYNCED.
@@ -101,8 +104,8 @@ class ReaderLog {
   void begin();
   void observe(const Observation& observation);
 
-  bool confined =
-      false;  // It may be unable to follow the clock to a new page, so its gaps are not the guest's.
+  bool confined = false;  // It may be unable to follow the clock to a new page, so its gaps after a loss are
+                          // not the guest's.
   std::array<std::uint64_t, 3> readings{};  // By status.
   std::uint64_t promises = 0;               // Readings that came with an answer of cotime_synced_until.
   Span observed{.at = Nanos::max()};        // From the first reading to the last.
@@ -134,6 +137,7 @@ class ReaderLog {
   struct Memory {
     bool started = false;
     Seen previous;
+    Nanos epoch_entered{};
     Nanos fastest{};  // See check_rate().
     Nanos slowest{};
     Nanos peak_error{};  // Of the correction that is being watched; zero if none is.

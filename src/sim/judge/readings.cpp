@@ -25,6 +25,8 @@ constexpr std::array<Charge, kChecks> kCharges{{
     {Promise::kSlewing, "after a marker, the clock ran ahead of the host's time by up to {}"},
     {Promise::kSyncedUntil, "SYNCED ended, or its end was brought forward, up to {} before it was promised"},
     {Promise::kOrder, "the clock went back by up to {} from one epoch to the next"},
+    {Promise::kOrder, "a handle went into a private epoch up to {} below what another had read"},
+    {Promise::kOrder, "a handle had no time, though another had read {}"},
 }};
 
 void sum_up(const Hearing& hearing) {
@@ -49,7 +51,7 @@ void sum_up(const Hearing& hearing) {
 }
 
 void note_assumptions(const Hearing& hearing) {
-  const std::vector<Gap> gaps = gaps_of(hearing.evidence());
+  const std::vector<Gap> gaps = gaps_of(hearing);
   std::vector<BrokenAssumption>& assumptions = hearing.findings().assumptions;
   for (const auto& [span, cause] : hearing.timeline.hindrances()) {
     if (cause < Cause::kEnvelope) continue;
@@ -113,7 +115,7 @@ Nanos drift_since_loss(const Hearing& hearing, const Episode& episode) {
   return by_counter + std::min(since.length() * 11 / 1000, markers * kMostForMarker);
 }
 
-bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode) {
+bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
   const Timeline& timeline = hearing.timeline;
   if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
   switch (check) {
@@ -128,18 +130,26 @@ bool is_not_promised(const Hearing& hearing, Check check, const Episode& episode
                  std::max(drift_between_markers(hearing, episode), drift_since_loss(hearing, episode));
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
-    case Check::kEpochOrder:
-      return timeline.orphaned().covers(episode.span);
+    case Check::kEpochOrder:  // Only the other handle knew what it had read.
+      return timeline.orphaned().touches({episode.epoch_entered, episode.epoch_entered});
+    case Check::kPartingOrder:
+      return (timeline.orphaned() | timeline.after_cuts()).covers(episode.span);
+    case Check::kUnset:  // A confined one stays on a page that the next agent cannot reach.
+      return timeline.since_orphaned().covers(episode.span) &&
+             (log.confined || timeline.after_losses().covers(episode.span));
     default:
       return false;
   }
 }
 
-void judge_episode(const Hearing& hearing, Check check, const Episode& episode) {
-  if (is_not_promised(hearing, check, episode)) {
+void judge_episode(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
+  if (is_not_promised(hearing, log, check, episode)) {
     std::optional<Nanos>& worst = hearing.findings().excused_overshoot;
     if (check == Check::kOvershoot)
       worst = std::max(worst.value_or(Nanos{0}), ReaderLog::kOvershootLimit + episode.worst);
+    std::optional<Nanos>& disorder = hearing.findings().disorder_after_loss;
+    if (check >= Check::kEpochOrder && !hearing.timeline.of(Cause::kRogue).covers(episode.span))
+      disorder = std::max(disorder.value_or(Nanos{0}), episode.worst);
     return;
   }
   const Charge& charge = kCharges.at(static_cast<std::size_t>(check));
@@ -170,7 +180,7 @@ void judge_readings(const Hearing& hearing) {
   for (const ReaderLog& log : hearing.evidence().readers) {
     for (std::size_t i = 0; i < kChecks; ++i) {
       for (const Episode& episode : log.episodes.at(i).view())
-        judge_episode(hearing, static_cast<Check>(i), episode);
+        judge_episode(hearing, log, static_cast<Check>(i), episode);
     }
   }
 }

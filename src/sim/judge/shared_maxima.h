@@ -6,6 +6,7 @@
 #include <atomic>
 #include <bitset>
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "clock/epoch.h"
@@ -43,19 +44,26 @@ class SharedMaxima {
       const auto load = [&](std::size_t slot) {
         return host_time(slots_.at(slot).time_ns.load(std::memory_order_acquire));
       };
-      floors_ = {.in_epoch = load(slot_)};
+      floors_ = {};
+      if (parted_) return;
+      floors_.in_epoch = load(slot_);
+      // Each epoch answers to the one before it alone, so that one breach is not charged to them all.
+      std::optional<std::size_t> before;
       for (std::size_t slot = 0; slot < kSlots && epoch_in(slot) != 0; ++slot) {
-        if (reached_[slot] && rank(slot) < rank(slot_))
-          floors_.in_earlier_epochs = std::max(floors_.in_earlier_epochs, load(slot));
+        if (reached_[slot] && rank(slot) < rank(slot_) && (!before || rank(slot) > rank(*before)))
+          before = slot;
       }
+      if (before) floors_.in_earlier_epochs = load(*before);
     }
 
     Floors raise(std::uint64_t epoch, HostTime time) {
       if (ns(time) == 0) return floors_;
+      // Nobody else reads in a private epoch. It answers to the one that its handle has just left.
+      parted_ = clock::is_private(epoch);
+      if (parted_) return {.in_earlier_epochs = reached_[slot_] ? floors_.in_epoch : HostTime{}};
       if (const std::size_t slot = slot_of(epoch); slot != slot_) {
-        floors_ = {.in_earlier_epochs = reached_[slot_] && rank(slot) > rank(slot_)
-                                            ? std::max(floors_.in_epoch, floors_.in_earlier_epochs)
-                                            : HostTime{}};
+        floors_ = {.in_earlier_epochs =
+                       reached_[slot_] && rank(slot) > rank(slot_) ? floors_.in_epoch : HostTime{}};
         slot_ = slot;
       }
       reached_.set(slot_);
@@ -90,6 +98,7 @@ class SharedMaxima {
 
     Slots& slots_;
     std::size_t slot_ = 0;
+    bool parted_ = false;
     std::bitset<kSlots> reached_;
     Floors floors_;
   };

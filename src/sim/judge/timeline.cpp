@@ -184,18 +184,27 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
   }
   const SpanSet agent_dead(std::move(deaths));
   const SpanSet boots = of({Cause::kBoot, Cause::kRogue});
-  for (const LandedFault& fault : evidence.faults) {
-    const Event& event = scenario.events.at(fault.event);
-    if (!event.ends_epoch() || !strikes(fault, scenario, guest)) continue;
-    const Span aftermath{fault.span.at, settled_after(fault.span.until)};
-    // The readers are killed some time after a reboot has begun, and are new only once it is over.
-    Nanos rebooted = next_boot_after(fault.span.until);
-    for (const Span& boot : boots.touching({rebooted, rebooted})) rebooted = boot.until;
-    const SpanSet until_boot({{fault.span.at, rebooted}});
+  std::vector<LandedFault> losses;
+  std::ranges::copy_if(evidence.faults, std::back_inserter(losses), [&](const LandedFault& fault) {
+    return scenario.events.at(fault.event).ends_epoch() && strikes(fault, scenario, guest);
+  });
+  for (const LandedFault& loss : losses) {
+    const Span aftermath{loss.span.at, settled_after(loss.span.until)};
     after_losses_ = after_losses_ | SpanSet({aftermath});
+    const auto* const file = scenario.events.at(loss.event).as<FileLoss>();
+    if (file != nullptr && file->fault == FileLoss::Fault::kTruncated)
+      after_cuts_ = after_cuts_ | SpanSet({aftermath});
     // An agent that is launched at the instant of the loss takes a moment to find its page.
-    if (agent_dead.touches({aftermath.at - kRideThrough, aftermath.until}))
-      orphaned_ = orphaned_ | until_boot;
+    if (!agent_dead.touches({aftermath.at - kRideThrough, aftermath.until})) continue;
+    // The readers are killed some time after a reboot has begun, and are new only once it is over.
+    Nanos rebooted = next_boot_after(loss.span.until);
+    for (const Span& boot : boots.touching({rebooted, rebooted})) rebooted = boot.until;
+    since_orphaned_ = since_orphaned_ | SpanSet({{loss.span.at, rebooted}});
+    Nanos superseded = rebooted;
+    for (const LandedFault& later : losses) {
+      if (later.span.at >= aftermath.until) superseded = std::min(superseded, later.span.at);
+    }
+    orphaned_ = orphaned_ | SpanSet({{loss.span.at, superseded}});
   }
 }
 

@@ -70,7 +70,11 @@ class Timeline {
 
   // From each loss of its page or region until it has had kRecoveryLimit of freedom.
   [[nodiscard]] const SpanSet& after_losses() const { return after_losses_; }
-  // From each such loss that no agent lived through, until the next boot. Nobody then knows what was read.
+  // Those of them that were cuts, which may erase what some handles have already seen.
+  [[nodiscard]] const SpanSet& after_cuts() const { return after_cuts_; }
+  // From each such loss that no agent lived through, until the next boot.
+  [[nodiscard]] const SpanSet& since_orphaned() const { return since_orphaned_; }
+  // The same, but only while a reader may come into the epoch that this loss began.
   [[nodiscard]] const SpanSet& orphaned() const { return orphaned_; }
 
   // When, after `time`, the guest has first had kRecoveryLimit of freedom. Nanos::max() if never.
@@ -97,6 +101,8 @@ class Timeline {
   SpanSet fresh_starts_;
   SpanSet in_doubt_;
   SpanSet after_losses_;
+  SpanSet after_cuts_;
+  SpanSet since_orphaned_;
   SpanSet orphaned_;
 };
 

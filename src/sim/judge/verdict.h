@@ -96,6 +96,9 @@ struct GuestVerdict {
   Nanos worst_holdover_bound{};
   Nanos worst_overshoot{};
   std::optional<Nanos> excused_overshoot;  // The worst of those past the limit that were not promised.
+  // The furthest that a handle read below another after a loss:
+  // journal/bugs/handles-disagree-after-a-loss.md.
+  std::optional<Nanos> disorder_after_loss;
   std::vector<Recovery> recoveries;
   std::optional<Nanos> boot_recovery;   // The slowest.
   std::optional<Nanos> fault_recovery;  // The slowest after a pause or a daemon outage.

@@ -61,6 +61,12 @@ std::string promises(const Json& report) {
         "SYNCED again in 3 s", "not judged",
         fmt::format("{} times for {}: too little could be proved", skipped["value"].dump(), who(skipped)));
   }
+  if (report["worst"].contains("disorder_after_loss_ns")) {
+    const Json& disorder = report["worst"]["disorder_after_loss_ns"];
+    text += row("order among handles after a loss", "KNOWN BUG",
+                fmt::format("handles-disagree-after-a-loss, by {} for {}", span_of(disorder["value"]),
+                            who(disorder)));
+  }
   return text;
 }
 

@@ -317,6 +317,7 @@ TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
   const auto broken = [](const std::string& events, HostTime Observation::* floor) {
     return Trial(events)
         .read([floor](Nanos time, Observation& seen) {
+          seen.epoch = time < 6800ms ? 7 : 8;
           if (time == 7s) seen.*floor = seen.reading.time + 1ns;
         })
         .broken();
@@ -331,13 +332,75 @@ TEST(Epochs, KeepOrderAcrossALostPageUnlessNoAgentLivedThroughIt) {
                   &Observation::earlier_epochs_floor);
   };
   EXPECT_THAT(rebooted_by(7.1), IsEmpty());
-  EXPECT_THAT(rebooted_by(6.9), ElementsAre(Promise::kOrder));
+  EXPECT_THAT(rebooted_by(6.7), ElementsAre(Promise::kOrder));
 
   const std::string paused = loss + event("pause", 3.5, 5.5, "counter = 'running'");
   EXPECT_THAT(broken(paused + event("kill", 3, 4, "process = 'agent'"), &Observation::earlier_epochs_floor),
               IsEmpty());
   EXPECT_THAT(broken(paused + event("kill", 2, 3, "process = 'agent'"), &Observation::earlier_epochs_floor),
               ElementsAre(Promise::kOrder));
+}
+
+const std::string kOrphaning =
+    event("file", 5, 5.001, "file = 'page'\nfault = 'deleted'") + event("kill", 4, 6, "process = 'agent'");
+
+TEST(Epochs, NoLossExcusesAHandleThatReadsBelowItsOwnLastReading) {
+  const auto steps_back = [](Nanos time, Observation& seen) {
+    seen.epoch = time < 6s ? 7 : 8;
+    if (time >= 5s && time < 6s) Trial::hold_over(seen, 2ms, kUnbounded);
+  };
+  EXPECT_THAT(Trial(kOrphaning).read(steps_back).broken(), Contains(Promise::kOrder));
+}
+
+TEST(Epochs, AFallBelowAnotherHandleAfterALossWithNoAgentIsReportedAsTheKnownBug) {
+  Trial trial(kOrphaning);
+  trial.read([](Nanos time, Observation& seen) {
+    seen.epoch = time < 6100ms ? 7 : 8;
+    if (time == 6100ms) seen.earlier_epochs_floor = seen.reading.time + 5ns;
+  });
+  EXPECT_EQ(trial.verdict().guests[0].disorder_after_loss, 5ns);
+}
+
+TEST(Epochs, ALossWithNoAgentExcusesNoLaterEpoch) {
+  const auto below_another = [](Nanos time, Observation& seen) {
+    seen.epoch = time < 6s ? 7 : time < 15100ms ? 8 : 9;
+    if (time == 15100ms) seen.earlier_epochs_floor = seen.reading.time + 1ns;
+  };
+  const std::string later = event("file", 15, 15.001, "file = 'page'\nfault = 'deleted'");
+  EXPECT_THAT(Trial(kOrphaning + later).read(below_another).broken(), ElementsAre(Promise::kOrder));
+}
+
+TEST(Epochs, UnderALivingAgentOnlyACutLetsAPrivateOneStartBelowAnotherHandle) {
+  const auto broken = [](const std::string& fault, std::uint64_t next) {
+    return Trial(event("file", 5, 5.001, "file = 'region'\nfault = '" + fault + "'"))
+        .read([next](Nanos time, Observation& seen) {
+          seen.epoch = time < 5100ms ? 7 : next;
+          if (time == 5100ms) seen.earlier_epochs_floor = seen.reading.time + 1ns;
+        })
+        .broken();
+  };
+  EXPECT_THAT(broken("truncated", clock::kPrivateEpochs), IsEmpty());
+  EXPECT_THAT(broken("truncated", 8), ElementsAre(Promise::kOrder));
+  EXPECT_THAT(broken("deleted", clock::kPrivateEpochs), ElementsAre(Promise::kOrder));
+}
+
+TEST(Epochs, AHandleThatCanFollowMustHaveATimeWithinTheLimitOfRecovery) {
+  const auto unset = [](Nanos time, Observation& seen) {
+    if (time >= 6s) seen.floor = seen.reading.time;
+    if (time < 12s) seen.reading = {HostTime{}, kUnbounded, clock::Status::kUnsynced};
+  };
+  EXPECT_THAT(Trial(kOrphaning).read(unset).broken(), Contains(Promise::kOrder));
+}
+
+TEST(Epochs, AConfinedReadersGapsCountUntilTheFirstLoss) {
+  const auto broken = [](Span gap) {
+    Trial trial(event("file", 10, 10.001, "file = 'page'\nfault = 'deleted'"));
+    trial.exchange({0s, 20s}).lapse({}).lapse({gap});
+    trial.evidence.guests[0].readers.back().confined = true;
+    return trial.broken();
+  };
+  EXPECT_THAT(broken({4s, 9s}), Not(IsEmpty()));
+  EXPECT_THAT(broken({10001ms, 20s}), IsEmpty());
 }
 
 TEST(Epochs, AHandleMayStayUnsetBehindTheOthersOnlyIfNoAgentLivedThroughALoss) {
