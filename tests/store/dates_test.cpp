@@ -1,0 +1,32 @@
+// Known bugs of a record's date.
+#include "store/host_replica.h"
+#include "store/samples.h"
+#include "support/known_bug.h"
+#include "support/scratch_folder.h"
+
+namespace cotime::store {
+namespace {
+
+TEST(Dates, AnUpgradedDaemonTakesTheDateThatItsPredecessorDropped) {
+  const ScratchFolder folder;
+  Record record = sample(1, 2);
+  record.drafted = {};
+  ASSERT_EQ(LocalStore{folder.path()}.sync({&record, 1}).health, Health::kFine);
+
+  record.drafted = Date{1000};
+  Mailboxes mailboxes{};
+  mailboxes.offer().post({.ticket = 1,
+                          .guest = record.guest,
+                          .durable_version = record.version,
+                          .record = record,
+                          .host = record.host});
+  const Tenant tenant{.name = "press", .region = record.region, .mailboxes = &mailboxes};
+  HostReplica{folder.path()}.serve({&tenant, 1}, std::chrono::steady_clock::now());
+
+  const std::vector<Record> held = everything_in(folder.path());
+  ASSERT_EQ(held, std::vector{record});
+  known_bug("upgraded-daemon-never-gets-the-date", held.front().drafted == record.drafted);
+}
+
+}  // namespace
+}  // namespace cotime::store
