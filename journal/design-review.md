@@ -158,7 +158,7 @@ only written found none, and the search for repeated lines found only like shape
 
 | what | why |
 |---|---|
-| One responder at a time updates the translation to UTC, so one that is starved in there holds up the others' updates | Its model has a single history. Readers age the bound, so UTC goes to HOLDOVER and is not wrong. The watchdog does not notice one hung responder among four |
+| One responder at a time updates the translation to UTC, so one that is starved in there holds up the others' updates | Its model has a single history. Readers age the bound, so UTC goes to HOLDOVER and is not wrong. The watchdog did not notice one hung responder among four, until [0.5.0](bugs/one-hung-responder-goes-unnoticed.md) |
 | A daemon that crashes within half a second of a real-time loop's start still waits for the throttle | The starving has not been noticed by then. Keep the daemon off cores whose tasks never yield |
 | Each responder has its own rate limit for a guest, so four may take four times as much | Only one listens at a time, and a shared count would cost each request a cache miss |
 | `Reader` is not split further | Mapping went to `Pair`, following to `Tracker` and sleeping to the waiter. What remains makes readings and stamps, which share one fast path |

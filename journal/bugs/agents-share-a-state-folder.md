@@ -10,8 +10,11 @@ Guests a and b had one folder, which nothing refuses and the manual does not for
 
 The state folder has no lock, and `events.jsonl` and `last-page` name no guest. Each LocalStore loads every region's row and restores any that differs in identity, and writes its own copy of `displaced` over the table (src/store/local_store.cpp, `bring_up_to_date`).
 
-## Open
+## Fix
 
-The suggested fix, which is untried: lock the state folder without waiting for its disk, and report a second user as a shortfall; or give a process guest a subfolder with its name. An agent should restore only its own region's row.
+Sharing now works. A lock was turned down, since a dead agent on a hung disk would keep it, and since guests that leave `state` at its default share a folder today.
 
-The test is marked `agents-share-a-state-folder` in tests/store/test_restore_bugs.py.
+- A sync only adds. Where the disk has every record that an agent knows of a region, the disk says whose the region is.
+- A process guest's events carry its name, and `cotime events` lists only those of the agent that it asks. With `--state` it lists the whole log.
+
+The tests are in tests/store/test_state_folders.py, and `History.TwoAgentsWithOneFolderDoNotWriteOverEachOther`.

@@ -10,8 +10,8 @@ Version 2 was acknowledged. With the daemon dead, a save failed, and `show` righ
 
 `Reconciler::reconcile` calls `prefer` for a newer record on the guest's own disk, and that sets `durable_` as well as `newest_` (src/store/reconciler.cpp). The receipt in the region shows that the host lacks the record.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: on loading, count the guest's record as durable only once the host's receipt has it, and meanwhile show the receipt's record if there is one; or mark the output as held by one copy only.
+A starting agent reads the offer that its predecessor left in the region. That tells a draft from a durable record, and a draft is shown only once both copies have it. With a new region there is no such offer, but then `show` waits for the daemon, which takes the draft.
 
-The test is marked `failed-save-shown-as-durable` in tests/store/test_restore_bugs.py.
+The test is in tests/store/test_state_folders.py.

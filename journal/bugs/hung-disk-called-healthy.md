@@ -10,8 +10,8 @@ The agent's state folder was on a frozen ext4 file system, and the guest was mar
 
 The shortfalls `calibration` and `event_log` are noted only when a write returns (`log_change` in src/store/local_store.cpp, `finish_batch` in src/monitor/event_writer.cpp). Nothing watches how long one has been under way.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: note the shortfall from the service's tick once a write has taken longer than some seconds.
+The main thread of each program notes the shortfall `calibration` or `event_log` once a piece of disk work has taken 5 s, and `show` then calls that copy `failing`.
 
-The test is marked `hung-disk-called-healthy` in tests/store/test_restore_bugs.py.
+The tests are in tests/store/test_state_folders.py and test_ailing_disks.py.

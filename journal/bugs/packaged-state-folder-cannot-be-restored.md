@@ -10,8 +10,8 @@ In an emulated VM with the shipped unit, `mv /var/lib/cotime /var/old; cp -a bac
 
 `StateDirectory` with `ProtectSystem=strict` is a bind mount of that one folder over a read-only `/var/lib`. The mount leaves with the old folder, and the new one is read-only to the program. Nothing makes the program exit, so systemd never sets the mount up again.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: let the program exit, to be restarted, when its state folder has become another inode and is read-only; or keep the store in a subfolder. Say in the doctor's fix and in docs/calibration.md that a restart mends it.
+When `$STATE_DIRECTORY` was writable, and is now gone or another inode in a read-only tree, the program stops and systemd starts it again (src/store/state_mount.cpp). Letting the units write all of /var/lib would have cost the sandbox.
 
-The test is marked `packaged-state-folder-cannot-be-restored` in tests/packaging/test_unit_bugs.py.
+The tests are in tests/store/test_ailing_disks.py, with mounts like systemd's, and tests/packaging/test_unit_bugs.py.

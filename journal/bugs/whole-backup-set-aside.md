@@ -10,8 +10,8 @@ Version 3 was acknowledged, and the host's store was backed up with `VACUUM INTO
 
 Such a backup is not in WAL mode, so the `PRAGMA journal_mode = WAL` of every opening has to write, and fails with SQLITE_READONLY. `DatabaseError::damaged` counts that as damage (src/store/database.cpp), and `LocalStore::read` returns before it has read a row.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: read the rows before changing the journal mode, and count READONLY as damage only if the file is writable.
+An error on a database whose file, log or folder the program may not write is never damage, and the journal mode of such a one is left alone. Its records are read and served. Saves fail, and say why.
 
-The test is marked `whole-backup-set-aside` in tests/store/test_restore_bugs.py.
+The test is in tests/store/test_state_folders.py.

@@ -1,0 +1,30 @@
+# One order for calibration records
+
+An acknowledged record must outrank every record that was drafted before it, whichever disk comes back empty, old or restored.
+
+## Why versions cannot give the order
+
+A save that fails leaves a version on one disk. While that disk is away, nobody knows that the number is taken, so a later, acknowledged save may get a lower one.
+
+| Option | Verdict |
+|---|---|
+| Let a lone copy get only one version ahead, and let the host win ties | Not tried. It covers one host. A guest that moves has a disk on each host, and any of them may hold the lone draft |
+| The guest's own clock | No: it goes back with a snapshot just when the guest's disk does |
+| The date of the draft, by the host's UTC | Chosen. A draft is also dated after every record that its agent knows, in case that clock was set back |
+
+If the later record has the lower version, it is renumbered above the other, so versions still only rise. Releases before 0.5.0 rank by version, and so agree with the result.
+
+What is left: if a host's clock is behind, *and* every disk that knew of a failed draft is away during the next save, that draft outranks the save. Nothing in reach then shows that the draft came first.
+
+## One merge
+
+`Ledger` holds the newest record for each region, guest and host, and both programs use it. A sync merges the disk, memory and the fresh records, and so only adds. The limit of 16 displaced records for each region stays.
+
+## Beside earlier releases
+
+The date takes the seven high bytes of the format field, which no release reads. A mailbox keeps its old form in its old place, and the whole beside it in spare room. A reader believes the whole only if its start matches.
+So going back loses only the dates. tests/store/test_releases.py runs the real programs of two releases through every mix, with either disk lost at each step.
+
+## The property test
+
+`DrawnHistories` in tests/store/histories_test.cpp draws saves, failed saves, kills, moves, changes of identity, and disks that are wiped or put back in mid-run.
