@@ -6,6 +6,6 @@
 
 **Cause.** The hook removed the alias by name, used a draft that could be guessed, and took any file at the alias for its own.
 
-**Fix.** The draft has a random name, and is exchanged with whatever has the alias in one step. Access is granted through the region's own name.
+**Fix.** The draft has a random name, and takes the place of whatever has the alias in one step. Access is granted through the region's own name.
 
 **Tests.** `test_a_users_entry_at_an_alias_changes_nothing_for_a_vm`, in tests/host/test_lesser_users.py.

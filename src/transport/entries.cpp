@@ -6,6 +6,7 @@
 
 #include <array>
 
+#include "base/default_paths.h"
 #include "base/errors.h"
 #include "platform/file_facts.h"
 #include "transport/regions.h"
@@ -35,6 +36,8 @@ void make_missing_folders(const fs::path& folder, std::optional<uid_t> private_t
 }  // namespace
 
 std::optional<uid_t> packaged_user() {
+  // systemd gives that folder to whichever user the unit names.
+  if (const uid_t owner = platform::cached_facts_of(kDefaultHostState).st_uid; owner != 0) return owner;
   passwd entry{};
   passwd* found = nullptr;
   std::array<char, 4096> text{};

@@ -15,7 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// Nobody can guess it, and it is no guest's.
+// Nobody can guess it, and it is no guest's. Only a folder is moved to such a name: /proc shows a file that
+// a QEMU maps under its last name, and `cotime mark` finds a deleted region by that.
 fs::path name_beside(const fs::path& alias) { return fmt::format("{}~{:x}", alias.string(), random_word()); }
 
 // Another user's folder stays under that name if it is not empty, since root deletes nothing inside one.
@@ -32,7 +33,7 @@ void put_in_place(const fs::path& draft, const fs::path& alias) {
   constexpr int kAttempts = 10'000;
   bool placed = false;
   for (int attempt = 0; !placed && attempt < kAttempts; ++attempt) {
-    placed = move(RENAME_NOREPLACE) || move(RENAME_EXCHANGE);
+    placed = move(0) || (errno == EISDIR && move(RENAME_EXCHANGE));
     if (!placed && errno != ENOENT) break;
   }
   const int cause = errno;
@@ -56,6 +57,7 @@ void point_alias(const fs::path& file, const fs::path& alias) {
 }
 
 void clear_alias(const fs::path& alias) {
+  if (::unlink(alias.c_str()) == 0 || errno == ENOENT) return;
   const fs::path aside = name_beside(alias);
   if (::rename(alias.c_str(), aside.c_str()) == 0) return discard(aside);
   if (errno != ENOENT) throw_errno("cannot remove " + alias.string());

@@ -91,6 +91,13 @@ def test_the_sleep_hook_reaches_a_deleted_region(plant, press, what):
     assert press.signal() & (HELD | VOID)
 
 
+def test_a_deleted_region_is_still_found_once_its_alias_has_gone_to_a_new_one(plant, press):
+    press.path.unlink()
+    plant.on_host("provision", "press", "--carrier", "pmem")
+    mark(plant, "press")
+    assert press.has_dated_marker()
+
+
 def test_the_sleep_hook_fails_for_a_guest_that_it_misses_and_tells_the_rest(plant, press):
     (plant.regions / "guest-a").write_text("short")
     assert "guest-a" in sleep_hook(plant, expect=2).stderr

@@ -149,6 +149,25 @@ def test_each_qemu_may_have_a_user_of_its_own(host, carrier):
         assert open_regions(host, f"vm{user}") == [f"vm{user}"]
 
 
+@CARRIERS
+@pytest.mark.parametrize("command", ["cotime mark press", "cotime mark --all",
+                                     "cotime-host --sleep-hook pre"])
+def test_a_running_vms_deleted_region_is_reached_with_no_daemon(host, carrier, command):
+    host.cotime("attach", "press", "--carrier", carrier)
+    host.virsh("start", "press")
+    host.stop_daemon()
+    host.run("rm", "/dev/shm/cotime/guest-press")
+    assert "which is now void" in host.run(*command.split()).stderr
+
+
+def test_the_daemon_can_use_a_folder_that_the_hook_has_made(host):
+    host.stop_daemon()
+    host.run("rm", "-r", "/dev/shm/cotime")
+    host.cotime("attach", "press")
+    host.virsh("start", "press")
+    assert host.run("stat", "-c", "%u", "/dev/shm/cotime").stdout == f"{DAEMON_UID}\n"
+
+
 def test_vms_notices_a_device_that_was_plugged_in_again(host):
     host.cotime("attach", "press", "--carrier", "ivshmem")
     host.virsh("start", "press")
