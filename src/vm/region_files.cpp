@@ -58,13 +58,14 @@ void make_region(const fs::path& region, Carrier carrier) {
   if ((transport::region_offset(region) != 0) != (carrier == Carrier::kPmem)) {
     throw BadInput(fmt::format("{} was made for the other carrier. Remove it first", region.string()));
   }
+  if (carrier != Carrier::kPmem) return;
   // QEMU dies if its guest touches a page that there is no room for, and a guest's kernel may touch any.
   const auto file = open_file(region);
-  if (const int error = ::posix_fallocate(file.get(), 0, platform::facts_of(file).st_size); error != 0) {
+  if (const int error = ::posix_fallocate(file.get(), 0, transport::kPmemFileSize); error != 0) {
     if (created) fs::remove(region);
     throw std::system_error(error, std::generic_category(), "cannot create " + region.string());
   }
-  if (carrier == Carrier::kPmem) describe_namespace(file);
+  describe_namespace(file);
 }
 
 // Its header is not checked, since a neighbour that scribbles must not keep a VM from starting.
@@ -75,8 +76,6 @@ void make_ring(const fs::path& ring) {
       ::ftruncate(open_file(ring).get(), transport::kRingDeviceSize) != 0) {
     throw_errno("cannot extend " + ring.string());
   }
-  static_cast<void>(
-      ::posix_fallocate(open_file(ring).get(), 0, transport::kRingDeviceSize));  // As far as there is room.
 }
 
 void grant(const fs::path& file, uid_t user) { let_read_and_write(file, fmt::format("u:{}:", user)); }
