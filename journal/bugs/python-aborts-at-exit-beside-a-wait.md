@@ -9,7 +9,6 @@ With no flag and a period of 10 ms it is rare: Python 3.12 died of `SIGSEGV` in 
 **Cause.** When the interpreter is finalizing, `PyEval_RestoreThread` ends any other thread with `pthread_exit`, which unwinds the C++ frames.
 The wait now has a `Verdict` on its stack. Its destructor frees two tuples without the interpreter's lock, beside the main thread or after the interpreter has gone.
 
-**Open.** Nothing that owns a Python object may be destroyed by that unwinding. Let `unlocked` catch it and park the thread for good, as Python 3.14 itself does.
-The buffers that the `*_into` methods borrow for 100,000 samples or more are released in the same way.
+**Fix.** `unlocked` catches that unwinding and leaves the thread asleep, as Python 3.14 itself does. That also covers the buffers which the `*_into` methods borrow.
 
 **Test.** `test_a_program_may_end_while_a_daemon_thread_waits`, in tests/python/test_exit.py.

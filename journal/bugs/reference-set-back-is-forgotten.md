@@ -13,7 +13,8 @@
 **Cause.** `TranslationPage::doubtful_until` takes the old segment's last look, plus 20 ms, as the highest time that the reference reached.
 In an outage the reference goes on, and guests go on giving bounded readings. And a new region's page has no old segment, so it gets the open one with no doubt at all.
 
-**Open.** A daemon that starts can work out the highest time from its saved timescale, or take the worst case: a settable reference may have been up to 1 s further on than its first look.
-The daemon should keep that figure itself, for the regions that come later. The page's own note can stay.
+**Fix.** The daemon remembers the stretch that came twice, so a new region gets it too. After an outage, a fall of the reference shows as a rise in its offset to UTC, and that much of the time ahead has no bound.
+That is done only for a reference that can be set. For `raw`, a rise can only be a step of the system clock. The other option, a second with no bound after every start of the daemon, would not cover a larger step.
+If both the daemon and the region are lost after the step, nothing that knew of it is left.
 
 **Test.** `Reference.SetBackLeavesNoWrongBoundAfterAnOutageOrInANewRegion`, in tests/utc/steering_test.cpp.

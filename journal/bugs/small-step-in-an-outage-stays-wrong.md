@@ -10,7 +10,7 @@ With neither none is wrong, and with a step of 1 ms all are unbounded.
 **Cause.** `spans_outage` checks only that the next daemon's first look lies within what the limit allows at the *end* of the outage, which is 15 µs after 10 s.
 It then gives every reading the bound for its own age, which is far narrower near the start. Two steps that cancel would pass too, at any size.
 
-**Open.** Give no bound to a time more than 20 ms from any look, which is what the manual's rule says.
-`SystemClockModel::add` joins the looks on both sides of a daemon's stall on the same grounds, but gives the whole gap one wide bound. With the daemon stopped instead of killed, none was wrong.
+**Fix.** `spans_outage` is deleted: a time at which no daemon ran has no bound. The daemon no longer sets the flag that it went by, so libraries of 0.4.0 gain too. The test that asked for such bounds went with it.
+A stall of a living daemon is still bridged, by one bound that covers the whole gap. With the daemon stopped instead of killed, no reading was wrong.
 
 **Test.** `Declared.ASmallStepInALongOutageLeavesNoWrongBound`, in tests/utc/steering_test.cpp.

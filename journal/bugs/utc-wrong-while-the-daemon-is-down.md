@@ -15,7 +15,6 @@
 | The same 20 ms as with no limit | Taken. It is one rule in place of two |
 
 **Fix.** No reading translates with a bound if it lies more than 20 ms after the daemon's last look. A limit still bounds a deadline further ahead, but only while the last look is that young.
-Once a daemon has looked again and found the clock where the limit says, readings from the outage get their bound.
 
 **Cost.** A restart of the daemon, or a stall of its lookout for over 20 ms, now takes UTC and TAI out of SYNCED for as long as it lasts. Before, they rode out about a second.
 

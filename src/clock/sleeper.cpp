@@ -18,6 +18,8 @@ constexpr Nanos kNotice = 1ms;
 constexpr Nanos kBackupSlice = 10ms;
 // For the way from the wake-up back to the caller, while it is cold.
 constexpr Nanos kWarmUp = 5us;
+// A wait shorter than this is not worth a late end to find out whether it could sleep.
+constexpr Nanos kShortestWait = 45us;
 // Beyond this a thread is being kept off the CPU, which spinning does not cure.
 constexpr Nanos kMostLateness = 700us;
 constexpr Nanos kLeastLateness = 2us;  // Below this the steps would round to nothing.
@@ -61,7 +63,8 @@ Nanos WakeUps::lead(Nanos span, Punctuality punctuality, RawTime now) const {
   if (punctuality == Punctuality::kBackup) return usual;
   // A short wait gives up part of its margin to sleep for a third of its length, but never so much that a
   // usual wake-up would be late.
-  return std::max(std::min(margin_, span - span / 3), usual * 3 / 2) + kWarmUp;
+  const Nanos given_up = span < kShortestWait ? span / 3 : std::max(span / 3, kShortestSleep + kWarmUp);
+  return std::max(std::min(margin_, span - given_up), usual * 3 / 2) + kWarmUp;
 }
 
 Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctuality) {

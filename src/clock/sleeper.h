@@ -13,7 +13,8 @@ namespace cotime::clock {
 
 // Nothing can wake a sleeper when a marker changes. With a usual wake-up, this slice notices within 1 ms.
 constexpr Nanos kSlice = std::chrono::microseconds{600};
-constexpr Nanos kShortestSleep = std::chrono::microseconds{10};  // Less costs more CPU than spinning does.
+// In a VM a shorter timer can expire before the thread has left the CPU, which the kernel counts as no sleep.
+constexpr Nanos kShortestSleep = std::chrono::microseconds{20};
 
 // A backup aims to wake at the deadline, and so is a little late half of the time.
 enum class Punctuality : bool { kExact, kBackup };

@@ -54,18 +54,6 @@ double bound_after(const Segment& segment, double age) {
                   real(segment.edge_error) + (segment.rate_error + segment.drift * age / 2) * age);
 }
 
-// What a steering limit proved while no daemon ran still holds, unless the next daemon found otherwise.
-bool spans_outage(const Segment& past, const Segment& next) {
-  if ((past.flags & next.flags & Segment::kLimited) == 0 || (next.flags & Segment::kFirst) == 0) return false;
-  const double allowed = bound_after(past, real(next.from - past.until)) + real(next.error);
-  return std::ranges::all_of(std::array{Scale::kUtc, Scale::kTai}, [&](Scale scale) {
-    const auto shown = [&](const Segment& by) {
-      return on_scale(scale, by.calendar, even_time(by, next.from));
-    };
-    return std::abs(static_cast<double>(shown(past) - shown(next))) <= allowed;
-  });
-}
-
 // The two nanoseconds cover the roundings of the time and of the bound.
 cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
   reading.time_ns = static_cast<std::int64_t>(time);
@@ -108,8 +96,7 @@ bool Translator::read_older(History& history) const {
     if (!past || past->timescale != next.segment.timescale || past->from >= next.segment.from) continue;
     const bool joined =
         past->unbroken_since == next.segment.unbroken_since && past->until == next.segment.from;
-    const HostTime reach = spans_outage(*past, next.segment) ? next.segment.from : past->until;
-    history.places[history.count++] = {*past, joined ? next.unbroken_until : reach, !joined};
+    history.places[history.count++] = {*past, joined ? next.unbroken_until : past->until, !joined};
     return true;
   }
   return false;

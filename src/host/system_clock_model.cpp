@@ -61,6 +61,12 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
   const Nanos half = (look.after - look.before) / 2;
   const HostTime at = look.before + half;
   if (segment.timescale != timescale || (last_ && at <= last_->at)) last_.reset();
+  // A new region has no history, so the stretch that comes twice must be remembered here as well.
+  if (segment.timescale != timescale) {
+    passed_twice_ = {};
+  } else if (at < segment.until) {
+    passed_twice_ = std::max(passed_twice_, segment.until + records::kLongestUnwatched);
+  }
   segment.timescale = timescale;
   translation_.standing = kernel.standing;
 
@@ -87,12 +93,13 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
   }
 
   if (!joined) {
-    segment.unbroken_since = at;
+    segment.unbroken_since = std::max(at, passed_twice_);
     open_segment(point);
   } else if (segment.calendar != calendar_ || !extend_segment(point)) {
     open_segment(*last_);
     static_cast<void>(extend_segment(point));  // Any two points lie on a line.
   }
+  if (look.settable) segment.flags |= records::Segment::kSettable;
   last_ = point;
   if (translation_.limit == SteeringLimit::kSuspended && at - kept_since_ >= hold_down_)
     translation_.limit = SteeringLimit::kInForce;
@@ -104,7 +111,6 @@ bool SystemClockModel::break_off() {
   if (!last_) return false;
   last_.reset();
   translation_.segment.edge_error = kUnbounded;
-  translation_.segment.flags &= ~records::Segment::kLimited;
   return true;
 }
 
@@ -220,11 +226,6 @@ void SystemClockModel::bound_future(const OffsetAt& point) {
       limit_in_force() ? proved.frequency : sync::Interval{-kKernelSteering, kKernelSteering};
   segment.rate_error = rates.farthest_from(segment.rate);
   segment.drift = limit_in_force() ? proved.drift : 0;
-  if (limit_in_force()) {
-    segment.flags |= records::Segment::kLimited;
-  } else {
-    segment.flags &= ~records::Segment::kLimited;
-  }
 }
 
 }  // namespace cotime::host

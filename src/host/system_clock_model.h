@@ -26,6 +26,7 @@ struct Look {
   HostTime after{};
   Nanos utc{};
   std::chrono::seconds tai_offset{};
+  bool settable = false;  // The reference.
 };
 
 struct KernelReport {
@@ -75,6 +76,7 @@ class SystemClockModel {
   std::optional<double> limit_ppm_;
   records::Translation translation_;
   records::Calendar calendar_;
+  HostTime passed_twice_{};  // Up to here, since the reference was set back.
   bool leap_cancelled_ = false;
   std::optional<OffsetAt> last_;
 

@@ -38,7 +38,7 @@ std::optional<Look> SystemClockWatch::look() const {
     if (ns(before) >= 0 && before <= after && after <= end && end - before < quickest) {
       quickest = end - before;
       // The kernel keeps the two a whole number of seconds apart.
-      best = {before, after, utc, std::chrono::round<std::chrono::seconds>(tai - utc)};
+      best = {before, after, utc, std::chrono::round<std::chrono::seconds>(tai - utc), reference_.settable()};
     }
     before = end;
   }

@@ -52,8 +52,9 @@ struct Segment {
   std::uint64_t flags = 0;
   std::uint64_t spare = 0;
 
-  static constexpr std::uint64_t kLimited = 1;  // A steering limit was in force at `until`.
-  static constexpr std::uint64_t kFirst = 2;    // Of its daemon, which knew nothing of the time before.
+  // Bit 0 stays clear: to a library of release 0.4.0 it would give bounds across an outage.
+  static constexpr std::uint64_t kFirst = 2;     // Of its daemon, which knew nothing of the time before.
+  static constexpr std::uint64_t kSettable = 4;  // Its reference can be set back.
 };
 static_assert(sizeof(Segment) == 120);
 

@@ -73,7 +73,20 @@ class alignas(4096) TranslationPage {
     if (last.timescale != next.timescale) return {};
     const bool afresh = (next.flags & records::Segment::kFirst) != 0 || next.from < last.until;
     const HostTime until = std::min(last.until, HostTime::max() - records::kLongestUnwatched);
-    return afresh ? std::max(last.unbroken_since, until + records::kLongestUnwatched) : last.unbroken_since;
+    if (!afresh) return last.unbroken_since;
+    return std::max({last.unbroken_since, until + records::kLongestUnwatched, reached_unwatched(last, next)});
+  }
+
+  // Guests read on while no daemon looks. If the reference was then set back, its offset to UTC shows how
+  // far.
+  [[nodiscard]] static HostTime reached_unwatched(const records::Segment& last,
+                                                  const records::Segment& next) {
+    constexpr double kMost = 0x1p61;  // The guest may have written `last`.
+    const double span = real(last.until.time_since_epoch()) - real(last.from.time_since_epoch());
+    const double set_back =
+        static_cast<double>(Int128{next.offset.count()} - last.offset.count()) - last.rate * span;
+    const bool shows = (next.flags & records::Segment::kSettable) != 0 && set_back > 0;
+    return shows ? next.from + Nanos{static_cast<std::int64_t>(std::min(set_back, kMost))} : HostTime{};
   }
 
   std::atomic<std::uint64_t> turn_;

@@ -248,6 +248,19 @@ TEST(WakeUps, ALoopWith50UsToSpareSleepsEnoughForTheThrottle) {
   known_bug("loop-with-45us-spare-hardly-sleeps", asleep_in_a_second(50us) >= 50ms);
 }
 
+TEST(WakeUps, AShortWaitTriesThreeSleepsThatAreLongEnoughToBlock) {
+  WakeUps wake_ups;
+  int tries = 0;
+  for (Nanos now{}; now < 50ms; now += 125us) {
+    const Nanos sleep = 45us - wake_ups.lead(45us, Punctuality::kExact, RawTime{now});
+    if (sleep < kShortestSleep) continue;
+    ++tries;
+    EXPECT_GE(sleep, 19us);
+    wake_ups.learn(50us, RawTime{now});
+  }
+  EXPECT_EQ(tries, 3);
+}
+
 TEST(WakeUps, OneLateWakeUpDecidesNothing) {
   WakeUps wake_ups;
   const auto sleeps = [&](Nanos now) {

@@ -4,10 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import WITH_BINDING
-
-ABORTS = known_bug("python-aborts-at-exit-beside-a-wait")
 
 # The last object to go keeps the interpreter finalizing until the thread has woken.
 PROGRAM = """
@@ -31,8 +28,8 @@ sys.slow = Slow()
 
 @pytest.mark.parametrize("call", [
     "time.sleep(0.01)",
-    pytest.param("cycle.wait()", marks=ABORTS),
-    pytest.param("clock.wait_until(clock.now().time_ns + 10_000_000, 0, cotime.UNBOUNDED)", marks=ABORTS),
+    "cycle.wait()",
+    "clock.wait_until(clock.now().time_ns + 10_000_000, 0, cotime.UNBOUNDED)",
 ])
 def test_a_program_may_end_while_a_daemon_thread_waits(plant, call):
     plant.start_daemon()
@@ -41,6 +38,4 @@ def test_a_program_may_end_while_a_daemon_thread_waits(plant, call):
     for _ in range(3):
         ended = subprocess.run([sys.executable, "-B", "-X", "dev", "-c", PROGRAM, plant.clock("press"), call],
                                env=WITH_BINDING, capture_output=True, text=True, timeout=60)
-        assert ended.returncode <= 0, ended.stderr
-        with the_bug():
-            assert ended.returncode == 0, ended.stderr
+        assert ended.returncode == 0, ended.stderr

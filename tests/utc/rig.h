@@ -35,7 +35,8 @@ class Rig {
     const Nanos read = now + Nanos{std::uniform_int_distribution(-10, 10)(random_)};
     const host::Look seen{HostTime{kUptime + now - set_back - half},
                           HostTime{kUptime + now - set_back + half}, truth.utc(read),
-                          std::chrono::round<std::chrono::seconds>(truth.tai(read) - truth.utc(read))};
+                          std::chrono::round<std::chrono::seconds>(truth.tai(read) - truth.utc(read)),
+                          set_back != Nanos::zero()};
     if (model_->add(seen, {{1, 50us, 1us}, truth.calendar(now / 250ms * 250ms)}, timescale)) publish();
   }
 

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "sim/judge/translation_log.h"
-#include "support/known_bug.h"
 #include "utc/rig.h"
 
 namespace cotime::utc {
@@ -55,7 +54,7 @@ TEST(Undeclared, ASilentDaemonLeavesTranslationsUnboundedAfter20Ms) {
   EXPECT_NE(rig.translate(500ms).error_ns, COTIME_UNBOUNDED);
 }
 
-TEST(Declared, ReadingsHaveNoBoundWhileTheDaemonIsSilentAndGetOneWhenItHasLooked) {
+TEST(Declared, ReadingsHaveNoBoundWhileTheDaemonIsSilentAndGetOneIfItOnlyStalled) {
   Rig rig(kDeclared + event("rate_ppm = 54") + event("at = 20.5\nrate_ppm = 1") +
           event("at = 30.6\nrate_ppm = 1"));
   rig.run_until(20s);
@@ -86,7 +85,7 @@ TEST(Declared, ASmallStepInALongOutageLeavesNoWrongBound) {
   rig.now = 30s;
   rig.restart_daemon();
   rig.run_until(31s);
-  known_bug("small-step-in-an-outage-stays-wrong", rig.miss(20'300ms) <= rig.translate(20'300ms).error_ns);
+  EXPECT_LE(rig.miss(20'300ms), rig.translate(20'300ms).error_ns);
 }
 
 TEST(Step, VoidsTheStampsFromItsGapAndNoOthers) {
@@ -136,23 +135,6 @@ TEST(History, OutlastsTheDaemonAndThenRunsOut) {
   EXPECT_LE(rig.miss(500ms), 100);
   rig.run_until(40s);
   EXPECT_EQ(rig.translate(500ms).error_ns, COTIME_UNBOUNDED);
-}
-
-TEST(History, StampsFromAnOutageKeepTheirBoundOnlyIfADeclaredLimitSeemsKept) {
-  const auto error_after_restart = [](const std::string& text) {
-    Rig rig(text + event("rate_ppm = 54"));
-    rig.run_until(5s);
-    rig.now = 5300ms;
-    rig.restart_daemon();
-    rig.run_until(6s);
-    EXPECT_LE(rig.miss(5200ms), rig.translate(5200ms).error_ns);
-    return rig.translate(5200ms).error_ns;
-  };
-  EXPECT_LE(error_after_restart(kDeclared), 1000);
-  EXPECT_LE(error_after_restart(kDeclared + event("at = 5.1\nleap = 'insert'")), 1000);
-  EXPECT_EQ(error_after_restart(kDeclared + event("at = 5.1\nstep_ns = 5000")), COTIME_UNBOUNDED);
-  EXPECT_EQ(error_after_restart(kDeclared + event("at = 5.1\ntai_offset_s = 36")), COTIME_UNBOUNDED);
-  EXPECT_EQ(error_after_restart(""), COTIME_UNBOUNDED);
 }
 
 // A time daemon that changes the rate at random: within the limit if it keeps it, and else with slews and
@@ -205,7 +187,7 @@ TEST(Reference, SetBackLeavesNoWrongBoundAfterAnOutageOrInANewRegion) {
     if (!outage) rig.page = std::make_unique<transport::TranslationPage>();
     rig.run_until(8s);
     ASSERT_EQ(rig.translate(7s).status, COTIME_SYNCED);
-    known_bug("reference-set-back-is-forgotten", rig.miss(4900ms) <= rig.translate(4900ms).error_ns);
+    EXPECT_LE(rig.miss(4900ms), rig.translate(4900ms).error_ns);
   }
 }
 

@@ -3,6 +3,9 @@
 
 #include "values.h"
 
+#include <cxxabi.h>
+#include <unistd.h>
+
 #include <new>
 
 namespace cotime::python {
@@ -52,7 +55,13 @@ template <class Call>
 auto unlocked(const Handle& clock, Call call) {
   PyThreadState* const state = PyEval_SaveThread();
   const auto result = call(clock.get());
-  PyEval_RestoreThread(state);
+  try {
+    PyEval_RestoreThread(state);
+  } catch (abi::__forced_unwind&) {
+    // The interpreter is ending, and would unwind this thread through frames that own its objects. Python
+    // itself leaves such a thread asleep from 3.14 on.
+    for (;;) ::pause();
+  }
   return result;
 }
 
