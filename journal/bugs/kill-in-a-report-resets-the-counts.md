@@ -6,6 +6,7 @@
 
 **Cause.** The region holds one copy of the report, which each round writes over in place. The next agent takes its counts from there alone (`earlier_report`), and a torn one reads as none.
 
-**Open.** Keep the counts in two copies that take turns, for example in the page's agent area beside the evidence.
+**Fix.** A torn report has each word from one of two rounds in a row, so its counts are still good. The next agent takes them if the report names the boot that the clock page has noted. The synchronizer still takes nothing from a torn one.
+A second copy in the page was tried first, and did not fit: the agent's area had 256 bytes left, and the report has 768.
 
 **Test.** `test_the_counts_outlast_an_agent_that_dies_while_it_writes_its_report`, in tests/monitor/test_counts_and_panels.py. It tears the report as such a death does.

@@ -23,6 +23,7 @@ using Copies = std::array<transport::Checksummed<Copy<Value>>, 2>;
 struct Kept {
   Copies<sync::Evidence> evidence;
   Copies<sync::Memory> memory;
+  std::uint64_t boot;
 };
 
 // Each is named after the first release that had it. An agent that finds another layout of the evidence must
@@ -70,5 +71,7 @@ void EvidenceKeeper::keep(Area area, const sync::Evidence& evidence) {
 void EvidenceKeeper::keep(Area area, const sync::Memory& memory) {
   add_to(kept_in(area).memory, kMemoryLayout, memory_serial_, memory);
 }
+
+std::uint64_t& EvidenceKeeper::boot(Area area) { return kept_in(area).boot; }
 
 }  // namespace cotime::guest

@@ -23,6 +23,9 @@ class EvidenceKeeper {
   void keep(Area area, const sync::Evidence& evidence);
   void keep(Area area, const sync::Memory& memory);
 
+  // The `first_agent_id` of the reports that went with this page, or 0.
+  [[nodiscard]] static std::uint64_t& boot(Area area);
+
  private:
   std::uint64_t evidence_serial_ = 0;
   std::uint64_t memory_serial_ = 0;

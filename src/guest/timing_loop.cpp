@@ -1,6 +1,7 @@
 #include "guest/timing_loop.h"
 
 #include <algorithm>
+#include <bit>
 #include <cstdlib>
 #include <utility>
 
@@ -24,6 +25,16 @@ std::optional<records::GuestReport> earlier_report(const Link& link, const clock
   return writer.current().ceiling == Status::kUnsynced ? std::nullopt : link.region().report.read();
 }
 
+// A report that a death has torn has each word from one of the last two rounds, which is good enough for
+// counts.
+std::optional<records::GuestReport> earlier_counts(const Link& link, const clock::Writer& writer) {
+  if (auto whole = earlier_report(link, writer)) return whole;
+  const auto torn = std::bit_cast<records::GuestReport>(link.region().report.load().words);
+  const std::uint64_t boot = EvidenceKeeper::boot(EvidenceKeeper::Area(writer.agent_area()));
+  const bool ours = writer.current().ceiling != Status::kUnsynced && boot != 0 && torn.first_agent_id == boot;
+  return ours ? std::optional{torn} : std::nullopt;
+}
+
 }  // namespace
 
 TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writer& writer,
@@ -35,7 +46,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       faults_(faults),
       pulse_(pulse),
       paths_(options.paths),
-      statistics_(random_word(), earlier_report(*link_, writer), writer.current()),
+      statistics_(random_word(), earlier_counts(*link_, writer), writer.current()),
       machine_(options.sync, statistics_.report().discards),
       exchanger_(writer.counter(), faults, statistics_.report().discards),
       rounds_(backlog_for(options.sync.period)) {
@@ -162,6 +173,7 @@ void TimingLoop::write_report(const records::GuestReport& report) {
       statistics_.note_rival();
   }
   const auto checksummed = transport::Snapshot<records::GuestReport>::of(report);
+  EvidenceKeeper::boot(EvidenceKeeper::Area(writer_.agent_area())) = report.first_agent_id;
   region_->report.store(checksummed);
   report_checksum_ = checksummed.checksum;
 }

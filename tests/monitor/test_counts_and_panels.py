@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from counter_file import CounterFile
-from known_bug import known_bug, the_bug
 from prometheus import dashboard_panels, unpacked
 from rig import SOURCE, cotime, run, wait_for
 from test_metrics import press, scrape, scrape_synced
@@ -66,7 +65,6 @@ def test_the_widest_bound_covers_the_unbounded_reading_at_a_lost_page(plant, add
     assert press(after, "widest_recent_error_bound_seconds") == float("inf")
 
 
-@known_bug("kill-in-a-report-resets-the-counts")
 def test_the_counts_outlast_an_agent_that_dies_while_it_writes_its_report(plant, address):
     plant.boot("press")
     first = scrape_synced(address)
@@ -79,9 +77,8 @@ def test_the_counts_outlast_an_agent_that_dies_while_it_writes_its_report(plant,
         region.write(b"\1" * 16)
     plant.boot("press")
     after = scrape_synced(address)
-    with the_bug():
-        assert press(after, "boot_id") == press(before, "boot_id")
-        assert press(after, "dropouts_total") >= press(before, "dropouts_total")
+    assert press(after, "boot_id") == press(before, "boot_id")
+    assert press(after, "dropouts_total") >= press(before, "dropouts_total")
 
 
 def test_the_dashboard_lists_a_marked_dropout_that_outlasts_its_marker(tmp_path):
