@@ -115,11 +115,20 @@ void Writer::hand_over(bool to_another_region) {
   MappedPair next = owner_.draft();
   const std::lock_guard mending(mending_);
   const View last = look();
-  const Verdict verdict = pair_->region_was_cut() ? despite_cut(last, *next) : verdict_on(last);
+  const auto& reference = owner_.sources().reference;
+  const bool was_cut = pair_->region_was_cut() && reference;
+  const records::Dated date = was_cut ? reference(next->host_status()) : records::Dated{};
+  const RawTime dated_at = counter_.now();
+  const Verdict verdict = was_cut ? despite_cut(last, date) : verdict_on(last);
   Entry first = next->page.entry();
   const auto [terms, found] = handed_over(entry_.terms, last, verdict,
                                           to_another_region ? std::optional{next->look({})} : std::nullopt);
   first.terms = terms;
+  // The old tie does not hold across a jump whose marker the cut erased.
+  if (date.timescale != 0 && date.timescale == terms.tie.timescale) {
+    first.terms.tie = date;
+    first.terms.tied_at = dated_at;
+  }
   // The history comes along, for stamps.
   if (const auto stretch = retract(head_.generation(), entry_.terms, terms, verdict.disruption))
     retracted_in_mending_ = stretch;
@@ -147,13 +156,12 @@ void Writer::hand_over(bool to_another_region) {
 
 // The cut may have erased a marker or the host's time, at which readers stood. A marker of this moment would
 // put the clock higher than either.
-Verdict Writer::despite_cut(const View& last, const Pair& next) const {
+Verdict Writer::despite_cut(const View& last, const records::Dated& date) const {
   Verdict verdict = verdict_on(last);
-  if (!owner_.sources().reference) return verdict;
   const records::Signal known = entry_.terms.markers.signal;
   const View marked{.counter = last.counter,
                     .markers = {{records::Signal::kFresh | (known.marker() ^ 1U)}, last.markers.vmclock},
-                    .marked = owner_.sources().reference(next.host_status())};
+                    .marked = date};
   verdict.reading.time = std::max(verdict.reading.time, judge(entry_.terms, marked).reading.time);
   if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
   return verdict;

@@ -84,7 +84,7 @@ class Writer {
   std::optional<Stretch> retract(std::uint64_t generation, const Terms& before, const Terms& next,
                                  Disruption cause);
   void hand_over(bool to_another_region);
-  [[nodiscard]] Verdict despite_cut(const View& last, const Pair& next) const;
+  [[nodiscard]] Verdict despite_cut(const View& last, const records::Dated& date) const;
   void end_predecessor();
   void catch_up();
 

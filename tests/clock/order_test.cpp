@@ -138,6 +138,22 @@ TEST_F(Order, ALivingAgentGoesOnAboveAMarkerThatACutHasErased) {
   EXPECT_GE(now(rig.open()).time_ns, stood);
 }
 
+TEST_F(Order, AJumpWhoseMarkerACutHasErasedDoesNotMisplaceTheNextMarker) {
+  for (const Nanos jump : {-2s, 2s}) {
+    rig.jump(jump);
+    rig.mark();
+    fs::resize_file(rig.sources.region, 0);
+    rig.replace_region();
+    rig.mend();
+    rig.run_free();
+    rig.advance(8ms);
+    const std::int64_t last = now(rig.open()).time_ns;
+    rig.mark();
+    EXPECT_GE(now(rig.open()).time_ns, last);
+    EXPECT_LT(now(rig.open()).time_ns, last + 1'000'000);
+  }
+}
+
 TEST_F(Order, NoHandleReturnsToItsEpochWhileItsRegionIsBeingMadeWhole) {
   fs::resize_file(rig.sources.region, 0);
   ASSERT_NE(now(clock).epoch, before.epoch);
