@@ -62,3 +62,13 @@ def test_no_pause_of_the_vm_kills_the_agent(image, regions, start, tmp_path):
         vm.process.send_signal(signal.SIGCONT)
         time.sleep(0.3 + 0.05 * pause)
     assert vm.show("cotime-guest", "MainPID") == agent
+
+
+def test_what_the_packaged_agent_lends_cannot_be_opened_again_for_writing(image, regions, start, tmp_path):
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"))
+    vm.sh("systemctl start cotime-guest")
+    folder = f"/proc/{vm.show('cotime-guest', 'MainPID')}/fd"
+    # The agent holds the very descriptors that it lends. A link shows the mode of its opening.
+    outcomes = vm.sh(f"for fd in {folder}/*; do [ $fd -ef /dev/dax0.0 ] && [ $(stat -c %a $fd) = 500 ] &&"
+                     " { (exec 3<>$fd) 2>/dev/null && echo opened || echo refused; }; done; true")
+    assert outcomes.split() == ["refused"]
