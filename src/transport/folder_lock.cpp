@@ -3,7 +3,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include "base/kernel_clocks.h"
 #include "platform/file_facts.h"
 #include "platform/scheduling.h"
 #include "transport/entries.h"
@@ -11,12 +10,12 @@
 namespace cotime::transport {
 
 FolderLock::FolderLock(const std::filesystem::path& folder, Nanos patience) : path_(folder / "turn.lock") {
-  const Nanos give_up = read_clock(CLOCK_MONOTONIC) + patience;
+  constexpr Nanos kPause = std::chrono::milliseconds{1};
   try {
-    while (!try_to_take()) {
-      timed_out_ = read_clock(CLOCK_MONOTONIC) >= give_up;
+    for (Nanos waited{}; !try_to_take(); waited += kPause) {
+      timed_out_ = waited >= patience;
       if (timed_out_) return;
-      platform::sleep_for(std::chrono::milliseconds{1});
+      platform::sleep_for(kPause);
     }
   } catch (const std::runtime_error&) {
     return;  // A guest is better marked out of turn than not at all.
