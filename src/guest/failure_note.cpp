@@ -11,7 +11,10 @@ namespace {
 
 using NotedFailures = transport::Snapshot<sync::FailureRecord>;
 
-constexpr const char* kFailureNote = "failed-assumptions";
+// Guests that are processes may share a state folder.
+std::filesystem::path note_of(const Options& options) {
+  return options.state / ((options.name.empty() ? "" : options.name + ".") + "failed-assumptions");
+}
 
 bool write_failures(const std::filesystem::path& file, const sync::FailureRecord& record) {
   std::error_code error;
@@ -36,7 +39,7 @@ std::optional<sync::FailureRecord> read_failures(const std::filesystem::path& fi
 
 class FailureNote final : public Service {
  public:
-  explicit FailureNote(const std::filesystem::path& state) : file_(state / kFailureNote) {}
+  explicit FailureNote(const Options& options) : file_(note_of(options)) {}
 
   void on_round(const RoundRecord& round) override { latest_ = round.failures; }
 
@@ -59,12 +62,12 @@ class FailureNote final : public Service {
 }  // namespace
 
 std::unique_ptr<Service> start_failure_note(const ServiceContext& context) {
-  return std::make_unique<FailureNote>(context.options.state);
+  return std::make_unique<FailureNote>(context.options);
 }
 
-sync::FailureRecord noted_failures(const std::filesystem::path& state) {
+sync::FailureRecord noted_failures(const Options& options) {
   constexpr sync::Failures kInDoubt{.line_refuted = true};
-  auto answer = monitor::run_detached([file = state / kFailureNote] { return read_failures(file); });
+  auto answer = monitor::run_detached([file = note_of(options)] { return read_failures(file); });
   const bool answered =
       answer.valid() && answer.wait_for(std::chrono::milliseconds{500}) == std::future_status::ready;
   return (answered ? answer.get() : std::nullopt).value_or(sync::FailureRecord{kInDoubt, kInDoubt});

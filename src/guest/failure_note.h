@@ -2,7 +2,6 @@
 // lost. The file is absent while nothing has failed in this boot.
 #pragma once
 
-#include <filesystem>
 #include <memory>
 
 #include "guest/service.h"
@@ -13,6 +12,6 @@ namespace cotime::guest {
 [[nodiscard]] std::unique_ptr<Service> start_failure_note(const ServiceContext& context);
 
 // If the note is damaged, or the disk takes over half a second, a shared oscillator counts as refuted.
-[[nodiscard]] sync::FailureRecord noted_failures(const std::filesystem::path& state);
+[[nodiscard]] sync::FailureRecord noted_failures(const Options& options);
 
 }  // namespace cotime::guest

@@ -55,7 +55,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   const EvidenceKeeper::Area area(writer.agent_area());
   const std::optional<sync::Evidence> kept = keeper_.recall(area);
   std::optional<sync::Memory> memory = keeper_.recall_memory(area);
-  if (!memory && !kept && writer.had_earlier_page()) memory = {.failures = noted_failures(options.state)};
+  if (!memory && !kept && writer.had_earlier_page()) memory = {.failures = noted_failures(options)};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
   if (const auto earlier = earlier_report(*link_, writer);
       earlier && earlier->epoch == writer.current().epoch)
