@@ -28,3 +28,4 @@ So going back loses only the dates. tests/store/test_releases.py runs the real p
 ## The property test
 
 `DrawnHistories` in tests/store/histories_test.cpp draws saves, failed saves, kills, moves, changes of identity, and disks that are wiped or put back in mid-run.
+Built against the store of 0.4.0 (5f774ca), with only its calls adapted, it failed on 123 of its 160 seeds, and all seven chosen histories beside it failed too. It now passes on all.

@@ -16,5 +16,6 @@ Sharing now works. A lock was turned down, since a dead agent on a hung disk wou
 
 - A sync only adds. Where the disk has every record that an agent knows of a region, the disk says whose the region is.
 - A process guest's events carry its name, and `cotime events` lists only those of the agent that it asks. With `--state` it lists the whole log.
+- `last-page` lists the last 256 boots of any guest, and each process guest has its own note of failed assumptions.
 
 The tests are in tests/store/test_state_folders.py, and `History.TwoAgentsWithOneFolderDoNotWriteOverEachOther`.

@@ -1,6 +1,8 @@
 #include "publish/boot_note.h"
 
+#include <algorithm>
 #include <fstream>
+#include <vector>
 
 #include "monitor/detached.h"
 
@@ -13,9 +15,26 @@ using std::chrono::steady_clock;
 // A third of the time in which a guest must be SYNCED.
 constexpr std::chrono::seconds kDiskPatience{1};
 
-bool names(const fs::path& file, std::uint64_t boot) {
-  std::uint64_t noted = 0;
-  return (std::ifstream{file} >> noted) && noted == boot;
+// Guests that are processes may share a state folder, so the note names several boots, newest first.
+constexpr std::size_t kMostBoots = 256;
+
+std::vector<std::uint64_t> boots_in(const fs::path& file) {
+  std::vector<std::uint64_t> boots;
+  std::ifstream note{file};
+  for (std::uint64_t boot = 0; boots.size() < kMostBoots && note >> boot;) boots.push_back(boot);
+  return boots;
+}
+
+bool names(const fs::path& file, std::uint64_t boot) { return std::ranges::count(boots_in(file), boot) > 0; }
+
+// If two agents add at once and one is lost, its next look adds it again.
+bool add(const fs::path& file, std::uint64_t boot) {
+  std::vector<std::uint64_t> boots = boots_in(file);
+  boots.insert(boots.begin(), boot);
+  boots.resize(std::min(boots.size(), kMostBoots));
+  std::ofstream note{file};
+  for (const std::uint64_t each : boots) note << each << '\n';
+  return note.flush().good();
 }
 
 }  // namespace
@@ -39,7 +58,7 @@ void BootNote::keep() {
   if (file_.empty() || writing_.valid() || (written_ && steady_clock::now() < overdue_)) return;
   overdue_ = steady_clock::now() + kDiskPatience;
   writing_ = monitor::run_detached([file = file_, boot = boot_] {
-    return names(file, boot) || (std::ofstream{file} << boot << '\n').flush().good();
+    return names(file, boot) || add(file, boot);
   });
 }
 

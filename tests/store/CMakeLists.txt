@@ -23,4 +23,5 @@ cotime_check(store_skipped_flush unit COMMAND $<TARGET_FILE:store_skipped_flush>
 cotime_pytest(calibration live)
 cotime_pytest(disks long PROCESSORS 4)
 cotime_pytest(state_folders long)
+cotime_pytest(ailing_disks long PROCESSORS 2)
 cotime_pytest(releases long PROCESSORS 2 FIXTURES_REQUIRED old_packages)
