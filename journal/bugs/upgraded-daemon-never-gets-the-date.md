@@ -10,8 +10,10 @@ The guest was upgraded first. With the daemon down three saves failed, and left 
 
 A daemon of 0.4.0 stores a record without its date, so that only its version ranks it. The agent goes on offering the dated record to the new daemon. But equality ignores the date, so `Ledger::lacks` and `HostReplica::news_in` see no news, and `LocalStore::write` would not rewrite the row. The host's copy stays undated until the next save, which comes only when a value moves.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: count a date for an undated record as news, on either disk. A record that an agent of 0.4.0 drafted has no date anywhere, so a new agent would have to save it once more.
+A date for an undated record is news, on either disk and in either mailbox.
 
-The test is marked `upgraded-daemon-never-gets-the-date` in tests/store/dates_test.cpp.
+A record that an agent of 0.4.0 drafted has no date anywhere, and is still ranked by its version. Ranking it below every dated one would lose the saves that are acknowledged after a downgrade.
+
+The test is in tests/store/dates_test.cpp.

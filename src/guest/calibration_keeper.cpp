@@ -94,7 +94,7 @@ class CalibrationKeeper final : public Service {
       reconciler_.observe_own_disk(copy->local.ledger(), std::nullopt);
       exchange();
       const std::vector<Record> wanted = reconciler_.for_own_disk();
-      const bool changed = wanted != tried_;
+      const bool changed = !is_tried(wanted);
       lock.unlock();
 
       const bool done = disk_.run(stop, [copy, wanted, changed] {
@@ -120,6 +120,10 @@ class CalibrationKeeper final : public Service {
     }
   }
 
+  [[nodiscard]] bool is_tried(const std::vector<Record>& records) const {
+    return std::ranges::equal(records, tried_, store::identical);
+  }
+
   // Reads the region, acts on what the reconciler has learned, and renews the offer.
   void exchange() {
     const auto mapping = context_.region();
@@ -141,7 +145,7 @@ class CalibrationKeeper final : public Service {
       reconciler_.observe_host(*receipt, silent_since(host_heard_));
     }
     mailboxes.offer().post(reconciler_.offer());
-    if (reconciler_.for_own_disk() != tried_) disk_.interrupt();
+    if (!is_tried(reconciler_.for_own_disk())) disk_.interrupt();
 
     for (std::string& note : reconciler_.take_notes()) {
       spdlog::warn("calibration: {}", note);

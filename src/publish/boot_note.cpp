@@ -57,9 +57,8 @@ void BootNote::keep() {
   if (monitor::is_ready(writing_)) written_ = writing_.get();
   if (file_.empty() || writing_.valid() || (written_ && steady_clock::now() < overdue_)) return;
   overdue_ = steady_clock::now() + kDiskPatience;
-  writing_ = monitor::run_detached([file = file_, boot = boot_] {
-    return names(file, boot) || add(file, boot);
-  });
+  writing_ =
+      monitor::run_detached([file = file_, boot = boot_] { return names(file, boot) || add(file, boot); });
 }
 
 }  // namespace cotime::clock

@@ -13,7 +13,8 @@ std::vector<Record> HostReplica::news_in(const Offer& offer, std::uint64_t regio
   std::vector news{offer.measured_here, offer.record};
   std::erase_if(news, [&](const Record& record) {
     // The host wins a tie, since only its record can have been acknowledged.
-    const bool ties = record.version == newest.version && later_of(newest, record) == newest;
+    const bool ties =
+        record != newest && record.version == newest.version && later_of(newest, record) == newest;
     return !plausible(record) || record.region != region || record.guest != offer.guest || ties ||
            !local_.ledger().lacks(record);
   });

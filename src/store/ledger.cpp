@@ -73,7 +73,7 @@ Record Ledger::measured_on(std::uint64_t host, std::uint64_t region, std::uint64
 
 bool Ledger::lacks(const Record& record) const {
   const Record held = measured_on(record.host, record.region, record.guest);
-  return later_of(held, record) != held;
+  return !identical(later_of(held, record), held);
 }
 
 Records Ledger::current() const {

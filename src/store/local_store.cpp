@@ -20,7 +20,13 @@ std::uintmax_t max_log_bytes(const Records& records) { return (64 + records.size
 
 bool holds(const Records& records, const Record& record) {
   const auto found = records.find(record.region);
-  return found != records.end() && found->second == record;
+  return found != records.end() && identical(found->second, record);
+}
+
+bool same_displaced(const Displaced& one, const Displaced& other) {
+  return std::ranges::equal(one, other, [](const auto& ours, const auto& theirs) {
+    return std::ranges::equal(ours.second, theirs.second, identical);
+  });
 }
 
 std::string first_value(Database& database, std::string_view query) {
@@ -88,7 +94,7 @@ void LocalStore::write(const Contents& wanted, const Contents& present) const {
     if (!holds(present.records, record))
       replace.with(static_cast<std::int64_t>(region), Blob{encode(record)}).step();
   }
-  if (wanted.displaced != present.displaced) {
+  if (!same_displaced(wanted.displaced, present.displaced)) {
     database.execute("CREATE TABLE IF NOT EXISTS displaced (record BLOB NOT NULL); DELETE FROM displaced");
     Statement insert = database.prepare("INSERT INTO displaced (record) VALUES (?)");
     for (const auto& [region, records] : wanted.displaced) {
@@ -122,7 +128,7 @@ void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& res
   std::set<std::uint64_t> differing;
   for (const Record& record : known) {
     const Record stored = on_disk.measured_on(record.host, record.region, record.guest);
-    if (stored != record || stored.drafted != record.drafted) differing.insert(record.region);
+    if (!identical(stored, record)) differing.insert(record.region);
   }
   std::ranges::copy_if(known, std::back_inserter(all),
                        [&](const Record& record) { return differing.contains(record.region); });
@@ -137,7 +143,7 @@ void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& res
   };
   if (disk.damaged) rebuild();
   const auto is_wanted = [&](const Contents& found) {
-    return found.records == wanted.records && found.displaced == wanted.displaced;
+    return std::ranges::equal(found.all(), wanted.all(), identical);
   };
   if (!wanted.records.empty() && (!settled_ || !is_wanted(disk))) {
     if (disk.records.empty()) disk.displaced.clear();  // The file is made afresh.

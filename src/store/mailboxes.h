@@ -64,7 +64,10 @@ class Mailbox {
 
   // Unless it is there already. No start stands beside another's whole, which would look like an old release.
   void post(const T& value) const {
-    if (read() == value && whole_.load().value() == value) return;
+    const std::optional<T> whole = whole_.load().value();
+    if (read() == value && whole == value && identical(whole->record, value.record) &&
+        identical(whole->measured_here, value.measured_here))
+      return;
     start_.store({});
     whole_.write(value);
     start_.write(start_of(value));

@@ -34,6 +34,11 @@ struct Record {
   }
 };
 
+// Equal in their dates too. A copy that lacks only a date must still be given it.
+[[nodiscard]] inline bool identical(const Record& one, const Record& other) {
+  return one == other && one.drafted == other.drafted;
+}
+
 // False for no record, and for values that no agent would write.
 [[nodiscard]] bool plausible(const Record& record);
 

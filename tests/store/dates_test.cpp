@@ -1,7 +1,8 @@
-// Known bugs of a record's date.
+// A record's date, on its way between releases.
+#include <gtest/gtest.h>
+
 #include "store/host_replica.h"
 #include "store/samples.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::store {
@@ -25,7 +26,7 @@ TEST(Dates, AnUpgradedDaemonTakesTheDateThatItsPredecessorDropped) {
 
   const std::vector<Record> held = everything_in(folder.path());
   ASSERT_EQ(held, std::vector{record});
-  known_bug("upgraded-daemon-never-gets-the-date", held.front().drafted == record.drafted);
+  EXPECT_EQ(held.front().drafted, record.drafted);
 }
 
 }  // namespace

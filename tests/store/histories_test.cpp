@@ -4,6 +4,7 @@
 #include <map>
 
 #include "store/machine.h"
+#include "support/known_bug.h"
 
 namespace cotime::store {
 namespace {
@@ -71,6 +72,21 @@ TEST_F(History, FailedSavesDoNotOutrankOneThatWasAcknowledgedWhileTheirDiskWasAw
   EXPECT_EQ(shown().calibration, saved.calibration);
   EXPECT_EQ(stored_in(machine.guest_state).at(Machine::kRegion), shown());
   EXPECT_EQ(stored_in(machine.host_state).at(Machine::kRegion), shown());
+}
+
+TEST_F(History, NorDoTheyAfterAHostsClockWasOnceInTheFuture) {
+  machine.date = std::chrono::years{1};
+  machine.save();
+  machine.date = {};
+  machine.replica.reset();
+  fail_to_save(3);
+  const fs::path old = machine.back_up(machine.guest_state);
+  disk::wipe(machine.guest_state);
+  machine.boot(kHost);
+  const Record saved = machine.save();
+  disk::clone(machine.guest_state, old);
+  machine.boot(kHost);
+  known_bug("undatable-failed-save-outranks", shown().calibration == saved.calibration);
 }
 
 TEST_F(History, AFailedSaveIsNotShownAfterARestart) {

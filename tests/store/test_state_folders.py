@@ -85,7 +85,7 @@ def test_a_guest_does_not_list_the_dropouts_of_one_with_the_same_state_folder(pl
     cotime("mark", "lathe", "--regions", plant.regions)
     wait_for(lambda: "marker" in causes("lathe"), 20, "event")
     assert "marker" not in causes("press")
-    wait_for(lambda: len((plant.folder / "press/last-page").read_text().split()) == 2, 5, "note of both boots")
+    wait_for(lambda: len((plant.folder / "press/last-page").read_text().split()) == 2, 5, "note of both")
 
 
 def test_a_write_that_hangs_is_a_shortfall(plant):
