@@ -163,7 +163,7 @@ Finding check_marker(const json& guest) {
       {"vcpu_hot_plugged", "a vCPU was added since the guest booted, and its TSC may differ from the others'",
        "Reboot the guest."},
       {"registers_written", "a program in the guest has written a CPU's registers, and may have set its TSC",
-       "Remove that program, or boot with msr.allow_writes=off, and reboot the guest."},
+       "Remove that program, or whatever allows such writes (msr.allow_writes), and reboot the guest."},
   });
   if (!reporting(guest)) return unseen_without_agent("marker");
   const Advice advice = advice_in(kVouching, guest.at("pauses_vouched_by").get<std::string>());

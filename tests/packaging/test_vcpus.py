@@ -5,6 +5,7 @@ import json
 import pytest
 
 from image import Image
+from known_bug import known_bug, the_bug
 from rig import daemon_command, wait_for
 from vm import Judge, Vm, make_post, post_device, provision, start_relay
 
@@ -51,12 +52,35 @@ def test_a_new_vcpu_or_a_written_register_takes_the_bound_away(image, regions, s
     # With two emulated vCPUs the agent meets contradictions, after which it may not be SYNCED again.
     wait_for(lambda: judge.watch(0.1)["bounded"], 10, "bound after the vCPU's removal")
 
-    vm.sh("modprobe msr; udevadm settle")
-    vm.sh("dd if=/dev/cpu/0/msr of=/dev/null bs=8 skip=2 count=1; udevadm settle")
+    vm.sh("/sbin/modprobe msr; udevadm settle")  # The shell's own would skip the packages' options.
+    vm.sh("dd if=/dev/cpu/0/msr of=/dev/null bs=8 skip=2 count=1")
+    vm.sh(f"{WRITE_TSC} 2>&1 | grep 'not permitted' && udevadm settle")
     assert cause(vm) == "operator" and not has_no_bound(judge)
+    vm.sh("echo on >/sys/module/msr/parameters/allow_writes")
     vm.sh(f"systemctl stop cotime-guest; {WRITE_TSC}; sleep 0.5; udevadm settle")
     assert has_no_bound(judge)
     vm.sh("systemctl start cotime-guest")
     assert has_no_bound(judge) and cause(vm) == "registers_written"
     vm.sh("rmmod msr; systemctl restart cotime-guest")
     assert has_no_bound(judge) and cause(vm) == "registers_written"
+
+
+def test_a_hosts_cpu_that_comes_online_marks_its_guests_with_no_daemon(image, start, tmp_path):
+    host = Vm(start, image, tmp_path, "-smp", "2")
+    host.sh("cotime provision press; udevadm settle")
+    host.sh("for state in 0 1; do echo $state >/sys/devices/system/cpu/cpu1/online; done; udevadm settle")
+    assert json.loads(host.sh("cotime mark press --json"))["markers"] == {"press": 2}
+
+
+@known_bug("moved-tsc-is-seen-only-afterwards")
+def test_no_reading_has_a_bound_after_a_write_that_root_has_allowed(image, regions, start, tmp_path):
+    start(daemon_command(regions, tmp_path))
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"))
+    wait_for(lambda: '"error_ns"' in (said := vm.attempt("cotime now --json")[0])
+             and json.loads(said)["error_ns"] < 2**63 - 1, 120, "bound")
+    # These two would see it a moment later. Holding them back makes that moment last.
+    vm.sh("modprobe msr allow_writes=on; udevadm settle")
+    vm.sh("udevadm control --stop-exec-queue; systemctl stop cotime-guest")
+    reading = json.loads(vm.sh(f"{WRITE_TSC} 2>/dev/null; cotime now --json"))
+    with the_bug():
+        assert reading["error_ns"] == 2**63 - 1
