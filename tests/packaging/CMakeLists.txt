@@ -10,13 +10,14 @@ target_include_directories(posting PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 cotime_check(build_packages long PROCESSORS 8
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/package ${PROJECT_BINARY_DIR}/packages
   PROPERTIES FIXTURES_SETUP packages)
-cotime_check(build_packages_0.3.0 long PROCESSORS 6
-  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release f714dd7 ${PROJECT_BINARY_DIR}/packages-0.3.0
+cotime_check(build_packages_0.4.0 long PROCESSORS 6
+  COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release 5f774ca ${PROJECT_BINARY_DIR}/packages-0.4.0
   PROPERTIES FIXTURES_SETUP old_packages SKIP_RETURN_CODE 77)
 
 cotime_pytest(provision system PROCESSORS 1)
 cotime_pytest(attach system PROCESSORS 1)
 cotime_pytest(attach_edits system PROCESSORS 1)
+cotime_pytest(earlier_releases system PROCESSORS 2)
 cotime_pytest(upgrade live)
 
 cotime_pytest(host_boot long PROCESSORS 1 FIXTURES_REQUIRED packages)

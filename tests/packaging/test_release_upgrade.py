@@ -1,21 +1,24 @@
-"""From 0.3.0 to this release and back, with the packages and libvirt, under a running application."""
+"""From 0.4.0 to this release and back, with the packages and libvirt, under a running application."""
 
+import hashlib
 import json
 import shutil
 
 import pytest
 
 from image import PACKAGE_NAMES, Image
-from libvirt_host import LIBVIRT, LibvirtHost
+from libvirt_host import LIBVIRT, LibvirtHost, domain
 from releases import RELEASES, assert_undisturbed, needs_old_packages
-from rig import LIBRARIES, extract_packages, unpack, wait_for
+from rig import LIBRARIES, cotime, extract_packages, unpack, wait_for
+from test_libvirt import open_regions
 from vm import CAN_SYNC, Judge, make_post, note_if_synced_is_not_judged, start_relay
 
 pytestmark = needs_old_packages
 
 APPARMOR_RULES = "/etc/apparmor.d/local/abstractions/libvirt-qemu"
 EDITS = {"guest": 'chrony_socket = "/run/chrony.cotime.sock"', "host": 'metrics = "127.0.0.1:9789"'}
-SLICES = {"old": "system.slice", "new": "cotime.slice"}
+SETTINGS = {"guest": "guest.toml", "host": "host.conf.d/metrics.toml"}
+HASH_SETTINGS = "cd /etc/cotime; md5sum " + " ".join(SETTINGS.values())
 
 
 def image_with_dpkg(folder):
@@ -42,9 +45,11 @@ def install(vm, release):
 
 
 class Plant:
-    """Set up as 0.3.0's guide says. The VM has the host's package too, so that dpkg itself upgrades both."""
+    """Set up as 0.4.0's guide says. The VM has the host's package too, so that dpkg itself upgrades both."""
 
     def __init__(self, start, shared):
+        self.files = {release: extract_packages(shared / release, *PACKAGE_NAMES, packages=packages)
+                      for release, packages in RELEASES.items()}
         self.host = LibvirtHost(start, shared, "one", packages=RELEASES["old"])
         self.host.take_vms_for_kvm()
         self.host.record_pass()
@@ -56,26 +61,29 @@ class Plant:
         self.vm = self.host.boot("press")
         install(self.vm, "old")
         for role, line in EDITS.items():
-            self.vm.sh(f"echo '{line}' >>/etc/cotime/{role}.toml; systemctl restart cotime-{role}")
+            self.vm.sh(f"echo '{line}' >/etc/cotime/{SETTINGS[role]}; systemctl restart cotime-{role}")
         start_relay(self.vm)
         # It spins, and would take half of the one vCPU from dpkg.
         wait_for(lambda: self.vm.attempt("renice -n 10 -p $(pidof witness)")[1] == 0, 60, "application")
         self.judge.recovers(self.vm, "after boot", 60)
 
+    def hash_of(self, program, release):
+        return hashlib.md5((self.files[release] / "usr/bin" / program).read_bytes()).hexdigest()
+
     def in_guest(self, command):
         return json.loads(self.vm.sh(f"cotime {command} --json"))
 
     def install_in_guest(self, release):
-        settings = self.vm.sh("md5sum /etc/cotime/*.toml")
+        settings = self.vm.sh(HASH_SETTINGS)
         saved = self.in_guest("calibration save")
         logged = self.in_guest("events --last 0")
         install(self.vm, release)
-        assert (self.vm.sh("cotime --version") == "cotime 0.3.0") == (release == "old")
         for role in EDITS:
             program = self.vm.show(f"cotime-{role}", "MainPID")
             assert self.vm.sh(f"readlink /proc/{program}/exe") == f"/usr/bin/cotime-{role}"
-            assert self.vm.sh(f"cat /proc/{program}/cgroup") == f"0::/{SLICES[release]}/cotime-{role}.service"
-        assert self.vm.sh("md5sum /etc/cotime/*.toml") == settings
+            assert self.hash_of(f"cotime-{role}", release) in self.vm.sh(f"md5sum /proc/{program}/exe")
+            assert self.vm.sh(f"cat /proc/{program}/cgroup") == f"0::/cotime.slice/cotime-{role}.service"
+        assert self.vm.sh(HASH_SETTINGS) == settings
         self.vm.sh("wget -q -O /dev/null http://127.0.0.1:9789/metrics")
         assert "chrony" in self.in_guest("status")
         assert self.in_guest("calibration show")["started_from"] >= saved["version"]
@@ -84,7 +92,7 @@ class Plant:
 
     def install_on_host(self, release):
         """Does what dpkg does. The old release's files lie beneath the new one's."""
-        files = extract_packages(self.host.folder / release, *PACKAGE_NAMES, packages=RELEASES[release])
+        files = self.files[release]
         layers = f"lowerdir={files}/usr:{unpack(*LIBVIRT)}/usr:/usr"
         self.host.run(*(["umount", "--lazy"] if release == "old" else
                         ["mount", "-t", "overlay", "-o", layers, "overlay"]), "/usr")
@@ -92,7 +100,7 @@ class Plant:
         self.host.take_vms_for_kvm()
         self.host.stop_daemon()
         self.host.start_daemon()
-        assert (self.host.run("cotime", "--version").stdout == "cotime 0.3.0\n") == (release == "old")
+        assert self.host.run("md5sum", "/usr/bin/cotime").stdout.split()[0] == self.hash_of("cotime", release)
 
     def await_margin(self):
         """An emulated restart takes seconds."""
@@ -136,3 +144,16 @@ def test_an_application_notices_neither_the_upgrade_nor_the_way_back(order, star
     install(plant.vm, "new")
     plant.vm.sh(f"grep -q cotime {APPARMOR_RULES}")
     plant.vm.sh(f"/usr/bin/dpkg --force-depends --purge cotime-host && ! grep cotime {APPARMOR_RULES}")
+
+
+def test_the_old_release_starts_and_detaches_a_vm_that_this_one_attached(start, shared):
+    host = LibvirtHost(start, shared, "one", packages=RELEASES["old"])
+    (shared / "press.xml").write_text(domain("press"))
+    cotime("attach", "--xml", shared / "press.xml")
+    host.virsh("define", shared / "press.xml")
+    for command in (None, "attach", "detach"):
+        if command:
+            host.cotime(command, "press")
+        host.virsh("start", "press")
+        assert open_regions(host, "press") == ([] if command == "detach" else ["press"])
+        host.virsh("destroy", "press")

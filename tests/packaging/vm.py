@@ -11,7 +11,6 @@ import struct
 import time
 
 from image import kernel_of
-from prerequisites import go_without
 from rig import Witness, cotime, wait_for
 
 # An emulated TSC is sound, but the kernel's checks of it are upset by the emulator's delays.
@@ -127,6 +126,7 @@ def start_relay(vm, post=None):
 
 def note_if_synced_is_not_judged():
     if not CAN_SYNC:
+        from prerequisites import go_without  # It needs pytest, which a VM that is driven by hand does not.
         go_without("four cores, to judge SYNCED in an emulated VM")
 
 
