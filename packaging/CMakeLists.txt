@@ -25,7 +25,9 @@ add_custom_command(OUTPUT ${region_image}
   DEPENDS realtime/make-image)
 add_custom_target(region_image ALL DEPENDS ${region_image})
 install(FILES ${region_image} DESTINATION share/cotime)
-install(PROGRAMS realtime/mount-region realtime/pmem-was-restored DESTINATION libexec/cotime)
+install(PROGRAMS realtime/mount-region DESTINATION libexec/cotime)
+add_executable(power-off realtime/power_off.cpp)
+install(TARGETS power-off DESTINATION libexec/cotime)
 
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/cotime

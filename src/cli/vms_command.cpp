@@ -33,6 +33,10 @@ int list_vms(const VmsArguments& arguments) {
   }
   fmt::print("{}", vms.empty() ? "No VM is attached. Run `cotime attach NAME`.\n" : table(rows));
   for (const auto& row : vms) {
+    if (row["agent_seen"] == false) {
+      fmt::print("\n{} has no clock yet: no agent has used its region. In the guest, run `cotime doctor`.\n",
+                 row["name"].get<std::string>());
+    }
     if (!row["hazard"].is_null())
       fmt::print("\n{} is at risk: {}.\n", row["name"].get<std::string>(), row["hazard"].get<std::string>());
   }

@@ -1,6 +1,13 @@
 #include "vm/attached_vms.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
+
 #include "base/errors.h"
+#include "platform/descriptor.h"
+#include "transport/regions.h"
 #include "vm/definition.h"
 #include "vm/launch_record.h"
 #include "vm/machine_fit.h"
@@ -24,6 +31,20 @@ LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const P
   if (!record->guest.empty() && !users_of(record->alias).empty() && users_of(record->region).empty())
     return {.trouble = "its device was plugged in again, and is blank. Shut it down and start it"};
   return *record;
+}
+
+// Whether an agent has ever reported in this launch's region. Null if there is none that this user may read.
+nlohmann::json agent_seen(const LaunchRecord& launch) try {
+  using transport::GuestRegion;
+  if (launch.guest.empty()) return nullptr;
+  const auto file = platform::Descriptor::open(launch.region, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  std::array<char, sizeof(GuestRegion::report)> report{};
+  const auto place =
+      static_cast<off_t>(transport::region_offset(launch.region) + offsetof(GuestRegion, report));
+  if (::pread(file.get(), report.data(), report.size(), place) != std::ssize(report)) return nullptr;
+  return report != decltype(report){};
+} catch (const std::system_error&) {
+  return nullptr;
 }
 
 // What would end the VM, or keep it from its next start. Its definition may have been edited since `attach`.
@@ -62,6 +83,7 @@ nlohmann::json attached_vms(Hypervisor& hypervisor, const Places& places) {
                     {"guest", or_null(launch.guest)},
                     {"vouched", launch.vouched},
                     {"trouble", or_null(launch.trouble)},
+                    {"agent_seen", agent_seen(launch)},
                     {"hazard", or_null(hazard_of(domain))}});
   }
   return rows;

@@ -21,7 +21,7 @@ cotime_pytest(earlier_releases system PROCESSORS 2)
 cotime_pytest(upgrade live)
 
 cotime_pytest(host_boot long PROCESSORS 1 FIXTURES_REQUIRED packages)
-foreach(name IN ITEMS packages units unit_bugs libvirt definitions)
+foreach(name IN ITEMS packages units unit_bugs libvirt definitions dead_device real_time_limits)
   cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages)
 endforeach()
 # These judge SYNCED in a VM.

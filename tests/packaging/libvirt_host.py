@@ -169,7 +169,8 @@ class LibvirtHost:
         self.run("virsh", "define", "/dev/stdin", input=domain(name, *shape, **parts))
 
     def define_linux(self, name, image, post, kernel_arguments="", mebibytes=512, devices=""):
-        arguments = "".join(f"<qemu:arg value='{argument}'/>" for argument in post_device(post))
+        arguments = "".join(f"<qemu:arg value='{argument}'/>"
+                            for argument in (post_device(post) if post else ()))
         self.run("qemu-img", "create", "-f", "qcow2", self.shared / "snapshots.qcow2", "1M")
         (self.shared / "snapshots.qcow2").chmod(0o666)
         self.define(

@@ -9,9 +9,8 @@ from moving_guest import Guest
 from rig import PREFIX, wait_for
 from vm import CAN_SYNC
 
-MOUNT_POST = ("for disk in /dev/pmem*p1; do grep -q ^$disk /proc/mounts || "
-              "{ mkdir /post && mount -t ext4 -o dax,nobarrier $disk /post && "
-              "chmod 666 /post/region; }; done")
+MOUNT_POST = ("disk=$(ls /sys/bus/pci/devices/*:10.0/virtio*/ndbus*/region*/*/block | grep ^pmem) && "
+              "mkdir /post && mount -t ext4 -o dax,nobarrier /dev/${disk}p1 /post && chmod 666 /post/region")
 TICKS_RISE = "/fired|missed/ { tick = int($2 / 1e6); if (tick <= last) exit 1; last = tick }"
 FORGET_FILES = "sync; echo 3 >/proc/sys/vm/drop_caches"
 
@@ -91,5 +90,5 @@ def test_the_actuator_goes_safe_at_a_restore_and_fires_again(power_on, shared):
     story = guest.shell.sh("grep -v missed /run/events | cut -d ' ' -f 1 | uniq").split()
     assert story == ["armed", "fired", "safe"] * 2 or not CAN_SYNC
 
-    guest.shell.send("systemctl poweroff")
+    guest.shell.send("systemctl poweroff")  # Lockdown forbids the way round the dead device.
     wait_for(lambda: "virsh destroy" in guest.shell.console.read_text(errors="replace"), 120, "last word")

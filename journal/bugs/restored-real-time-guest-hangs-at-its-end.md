@@ -1,0 +1,15 @@
+# A real-time guest that has been restored hangs at power-off
+
+**Found by** the manual's list of limits.
+
+**How it showed.** After a restore or a migration, the guest ended its programs and then stood still. `reboot -f` did the same.
+
+**Cause.** Linux flushes the pmem disk as it shuts its devices down, and waits for the answer with no limit. QEMU has not saved the device's queue.
+
+**Fixed in part.** When that flush goes unanswered, the last step of systemd's shutdown now runs `power-off`, which writes ACPI's control register itself. A shell cannot: /dev/port writes single bytes, and the register has two.
+A program that cuts the power must be harmless anywhere else. It takes no address from its caller, but reads ACPI's table. It acts only if the host bridge is QEMU's, it is in no container, and process 1 is `systemd-shutdown`. The reset for a reboot has the same guards.
+
+Two cases remain. Lockdown forbids port I/O, and a VM with no ACPI has no such register. `reboot -f` and `poweroff -f` go straight to the kernel, so none of cotime's code runs.
+Both need the queue to live or the flush to fail, and [real-time-kernels.md](../real-time-kernels.md) lists the ways that were weighed. Removing the device and finding it again, which revives it at boot, does not help here: the removal sends the same flush. The cure belongs in QEMU.
+
+**Test.** `test_a_real_time_guest_gets_a_clock_after_a_restore_and_switches_off_after_another`, in tests/packaging/test_dead_device.py. The two open cases are marked `restored-real-time-guest-hangs-at-its-end` in tests/packaging/test_real_time_limits.py.
