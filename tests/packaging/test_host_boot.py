@@ -59,3 +59,8 @@ def test_no_refusal_holds_up_the_boot_and_a_confined_vm_starts_and_is_marked(hos
         assert marks == {"press": 2}, "the hook's was the first"
         host.sh("virsh managedsave press && virsh start press")
     assert "VM press is not vouched for: it is emulated" in host.sh("journalctl -t cotime")
+
+    # As a purge does, to a VM that nobody has detached.
+    host.sh("virsh managedsave press && rm /usr/bin/cotime /etc/libvirt/hooks/qemu.d/cotime "
+            "/etc/apparmor.d/abstractions/libvirt-qemu.d/cotime && /control/postrm purge")
+    host.sh("virsh start press && virsh destroy press && virsh start press")
