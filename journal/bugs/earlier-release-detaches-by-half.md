@@ -12,6 +12,6 @@ A VM was attached, and then detached by 0.4.0, as on a host that has gone back o
 
 ## Open
 
-0.4.0 cannot be changed. The suggested fix, which is untried: have the way back detach each VM before the packages are changed, and attach it again afterwards. Both can be done while it runs. Record it as a cost of the new attachment. A later `detach` by this release does remove the arguments.
+No fix is possible while 0.4.0 stays as it is. It removes one pair of arguments for the device and one for its memory, and the room needs two more pairs. Its own way of making room is what [kept VMs from being resized](attached-vm-cannot-be-resized.md) and [got them ended](plugged-memory-ends-an-attached-vm.md), which is worse. The VM still starts, and a later `detach` by this release removes the arguments. The manual's way back now detaches each VM first, and attaches it again afterwards.
 
-There is no test, since it needs the programs of 0.4.0.
+The test is marked `earlier-release-detaches-by-half` in tests/packaging/test_release_upgrade.py.

@@ -10,8 +10,8 @@ Found by the tester of the operator's tools, on the programs with the pausing pr
 
 libvirt carries the paused state into the saved image and to the other host. `VmPauser::resume` (src/cli/qualify_command.cpp) takes a VM that is shut off or gone for one that needs nothing, and returns without a word.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: fail unless the same launch is seen running afterwards, and say that the VM must be resumed wherever it now is. A managed save can be put right on the spot, with `virDomainManagedSaveDefineXML` and its flag for running.
+If the VM no longer runs here when it is to be resumed, the tool fails, and says that the VM may still be paused and must be resumed. It cannot do that itself: libvirt does not tell it the other host or the saved image's name. Mending a managed save alone would be a second mechanism for one case of three.
 
-The test is marked `qualify-leaves-a-moved-vm-paused` in tests/packaging/test_operator_tool_bugs.py.
+The test is `test_a_vm_that_is_saved_in_the_pause_runs_again_or_the_tool_says_so`, in tests/packaging/test_operator.py.

@@ -18,8 +18,8 @@ The manual promises a failure for a round that is 0.4 s late or unserved, or a w
 
 `GuestWatch::add` (src/qualify/guest_watch.cpp) counts a look that is not SYNCED only after one that was. It also takes the pairing from before the watch into its line. `judge_fitness` takes the doctor's link `scheduling`, which is "unknown" without an agent or a daemon, and drops the doctor's broken links if the clock has stayed SYNCED.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: begin the watch at the first SYNCED look, and fail if that takes over 3 s. Fail if the agent or the daemon is not running at the end.
+The watch begins when the guest is SYNCED, or after 3 s. From then on every look that is not SYNCED fails the check `clock`. So does an agent or a daemon that the doctor finds broken at the end, since the guest was then SYNCED only on its margin.
 
-The tests are marked `qualify-passes-what-it-did-not-see` in tests/qualify/test_verdict_bugs.py.
+The first two tests of tests/qualify/test_verdicts.py show it.

@@ -10,8 +10,8 @@ With /sys/bus hidden, as in a chroot or a container, the check `cpus` said "ok: 
 
 `online_cpus` (src/platform/cpu_history.cpp) returns an empty list if it cannot read /sys/bus/cpu/devices, and `measure_cpus` takes that for a machine with one CPU.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: always add the inherited cores, and give a warning if the list could not be read.
+With no list, the inherited cores are compared, and the check gives a warning. That also keeps the pass from being recorded.
 
-The test is marked `qualify-sees-one-cpu-without-sysfs` in tests/qualify/test_verdict_bugs.py.
+The test is `test_cpus_that_cannot_be_listed_are_not_taken_for_one`, in tests/qualify/test_verdicts.py.

@@ -10,8 +10,8 @@ The manual says that `cotime vms` names a VM as at risk if an edit since `attach
 
 The pmem device is an argument to QEMU, so libvirt takes its slot for free. `hazard_of` (src/vm/attached_vms.cpp) checks the machine type and the memory, but not the slot.
 
-## Open
+## Fix
 
-The suggested fix, which is untried: look whether any other device has that slot, and advise attaching again.
+`cotime vms` looks at the root bus as `attach` does, and names the VM if another device has that slot. Attaching again picks a free one.
 
-The test is marked `taken-slot-is-no-hazard` in tests/packaging/test_operator_tool_bugs.py.
+The test is `test_a_vm_is_at_risk_if_another_device_has_the_slot_of_cotimes`, in tests/packaging/test_definitions.py.

@@ -53,6 +53,10 @@ Finding check_cpus(const json& cpus) {
                         cpus.at("forbidden").dump()),
             "Run it outside its cpuset, as with `systemd-run --scope --slice=machine.slice cotime qualify`."};
   }
+  if (!cpus.value("listed", true)) {
+    return {"cpus", kWarning, "sysfs lists no CPUs, so only those that this process inherited were compared",
+            "Run it outside its container or chroot."};
+  }
   if (cpus.at("compared") == 0) return {"cpus", kOk, "there is only one, so there is nothing to compare"};
   return {"cpus", kOk,
           fmt::format(
@@ -101,6 +105,15 @@ std::vector<Finding> consult_doctor(const json& measured) {
 void check_clock(std::vector<Finding>& findings, const json& measured, const std::vector<Finding>& doctors) {
   const json& guest = measured.at("guest");
   if (guest.at("ever_synced") == true && guest.at("lapses") == 0) {
+    // A margin can outlast the watch, which has then seen nothing since the program stopped.
+    for (const Finding& program : doctors) {
+      if ((program.link != "agent" && program.link != "daemon") || program.grade != kBroken) continue;
+      findings.push_back(
+          {"clock", kBroken,
+           fmt::format("it was SYNCED only on its margin; {}: {}", program.link, program.detail),
+           program.fix});
+      return;
+    }
     findings.push_back(
         {"clock", kOk,
          fmt::format("SYNCED throughout, with a bound of {}, and at most {}",
@@ -108,7 +121,8 @@ void check_clock(std::vector<Finding>& findings, const json& measured, const std
     return;
   }
   Finding clock{"clock", kBroken,
-                guest.at("ever_synced") == true ? "it dropped out of SYNCED" : "it was never SYNCED",
+                guest.at("ever_synced") == true ? "it dropped out of SYNCED, or came to it late"
+                                                : "it was never SYNCED",
                 "See `cotime events`."};
   for (const Finding& cause : doctors) {
     if (cause.grade != kBroken && (cause.link != "dropouts" || cause.grade != kWarning)) continue;

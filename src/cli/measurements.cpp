@@ -44,18 +44,26 @@ void keep_looking(const platform::StopSignal& stop, Nanos span, Look look) {
   for (const auto end = Steady::now() + span; Steady::now() < end && look();) rest(stop, kBetweenLooks);
 }
 
+// A guest that has just started or resumed gets the time that it is promised. The watch begins after that.
+template <class Look>
+void await_synced(const platform::StopSignal& stop, Look look) {
+  keep_looking(stop, kRecovery, [&] {
+    const json guest = look();
+    return !guest.contains("agent_problem") && !(guest.contains("paths") && guest.at("synced") == true);
+  });
+}
+
 json measure_cpus(const platform::StopSignal& stop) {
   constexpr Nanos kMostInAll = 10s;
   // A shell is kept off the isolated CPUs, which is just where vCPUs run.
   const int first = platform::inherited_cores().front();
-  const std::vector<int> cpus = platform::online_cpus();
+  const std::vector<int> online = platform::online_cpus();
+  const std::vector<int> cpus = online.empty() ? platform::inherited_cores() : online;
   const platform::Counter counter(platform::nominal_tick_scale());
   const Nanos patience = std::min<Nanos>(500ms, kMostInAll / (std::ssize(cpus) + 1));
-  json results{{"first", first},
-               {"compared", 0},
-               {"disagreeing", json::array()},
-               {"busy", json::array()},
-               {"forbidden", json::array()}};
+  json results{{"first", first},        {"listed", !online.empty()},
+               {"compared", 0},         {"disagreeing", json::array()},
+               {"busy", json::array()}, {"forbidden", json::array()}};
   const auto keep_most = [&](const char* key, Nanos value) {
     results[key] = std::max(results.value(key, value.count()), value.count());
   };
@@ -172,6 +180,7 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
   auto& shared = mapping.as<GuestRegion>();
   std::optional<qualify::Pause> pause;
   if (pauser.pause) pause.emplace(with_mark(shared, pauser), kPause);
+  await_synced(watch.stop, [&] { return glance_at(shared); });
   qualify::GuestWatch watched;
   keep_looking(watch.stop, watch.span, [&] {
     watched.add(glance_at(shared));
@@ -196,6 +205,7 @@ json measure_named_guest(const fs::path& region, const qualify::Pauser& pauser, 
 }
 
 json measure_this_guest(const fs::path& clock, const Stopwatch& watch) {
+  await_synced(watch.stop, [&] { return survey_guest(clock); });
   qualify::GuestWatch watched;
   json survey;
   keep_looking(watch.stop, watch.span, [&] {

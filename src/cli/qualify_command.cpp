@@ -92,10 +92,13 @@ class VmPauser {
     while (asked_) {
       try {
         const auto hypervisor = vm::connect(uri_);
-        if (hypervisor->domain(uuid_).paused) hypervisor->resume(uuid_);
+        const vm::Domain domain = hypervisor->domain(uuid_);
+        if (!domain.running) throw BadInput("shut off");
+        if (domain.paused) hypervisor->resume(uuid_);
         return;
       } catch (const BadInput&) {
-        return;  // The VM is gone.
+        // libvirt takes the pause along, into a saved image or to another host.
+        throw std::runtime_error("the VM was saved, migrated or ended during the pause");
       } catch (const std::runtime_error&) {
         if (std::chrono::steady_clock::now() > deadline) throw;
       }

@@ -21,7 +21,7 @@ json spread_of(std::vector<std::int64_t> values) {
 void GuestWatch::add(const json& guest) {
   const bool reporting = guest.contains("paths");
   const bool synced = reporting && guest.at("synced") == true;
-  if (synced_ > 0 && (!synced || guest.at("dropouts") != last_.at("dropouts"))) ++lapses_;
+  if (!synced || (synced_ > 0 && guest.at("dropouts") != last_.at("dropouts"))) ++lapses_;
   if (synced) {
     ++synced_;
     errors_.push_back(guest.at("error_ns"));

@@ -25,7 +25,7 @@ class GuestWatch {
   nlohmann::json last_ = nlohmann::json::object();
   nlohmann::json longest_ = nlohmann::json::object();  // Of the waits for a CPU, on either side.
   std::size_t synced_ = 0;
-  // Looks since the first SYNCED that found it otherwise, or found a dropout counted.
+  // Looks that did not find it SYNCED, or found a dropout counted.
   std::size_t lapses_ = 0;
   PerPath<std::vector<std::int64_t>> round_trips_;
   std::vector<std::int64_t> errors_;

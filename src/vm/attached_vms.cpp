@@ -53,6 +53,7 @@ std::string hazard_of(const Domain& domain) try {
   if (const auto devices = next.devices()) {
     require_fit(next, devices->carrier);
     require_sound_room(next);
+    require_own_slot(next);
   }
   if (domain.running) require_sound_room(Definition(domain.xml));
   return "";

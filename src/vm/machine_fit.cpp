@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
+#include <optional>
 #include <regex>
 #include <set>
 
@@ -32,6 +33,35 @@ std::size_t unplaced_devices(const Definition& definition) {
   const bool from_libvirt = !definition.find("devices/controller[@model = 'pci-root']").empty() &&
                             !definition.find("devices/memballoon").empty();
   return definition.root().select_nodes(kOnPci).size() + (from_libvirt ? 0 : kImplied);
+}
+
+struct RootBus {
+  std::optional<long> ours;  // The slot of the pmem device.
+  std::set<long> taken;      // By the others.
+  std::size_t unplaced = 0;
+};
+
+RootBus root_bus_of(const Definition& definition) {
+  RootBus bus{.unplaced = unplaced_devices(definition)};
+  for (const auto& found : definition.root().select_nodes("devices/*/address[@type='pci']")) {
+    const auto number = [&](const char* part) {
+      return std::strtol(found.node().attribute(part).value(), nullptr, 0);
+    };
+    if (number("bus") == 0) bus.taken.insert(number("slot"));
+  }
+  const std::regex address(R"re(\baddr(=|" ?: ?")(0x)?([0-9a-f]{1,2})\b)re", std::regex::icase);
+  const auto arguments = definition.arguments();
+  for (std::size_t i = 1; i < arguments.size(); ++i) {
+    if (!arguments[i - 1].ends_with("-device")) continue;
+    if (std::smatch match; !std::regex_search(arguments[i], match, address)) {
+      ++bus.unplaced;
+    } else if (arguments[i].find(fmt::format(",memdev={},", kRegionBackend)) != std::string::npos) {
+      bus.ours = std::stol(match[3], nullptr, 16);
+    } else {
+      bus.taken.insert(std::stol(match[3], nullptr, 16));
+    }
+  }
+  return bus;
 }
 
 }  // namespace
@@ -64,32 +94,19 @@ void require_fit(const Definition& definition, transport::Carrier carrier) {
 int free_slot(const Definition& definition) {
   constexpr int kHighest = 0x19;
   constexpr int kLowest = 2;
-  std::set<long> taken;
-  for (const auto& found : definition.root().select_nodes("devices/*/address[@type='pci']")) {
-    const auto number = [&](const char* part) {
-      return std::strtol(found.node().attribute(part).value(), nullptr, 0);
-    };
-    if (number("bus") == 0) taken.insert(number("slot"));
-  }
-  std::size_t unplaced = unplaced_devices(definition);
-  const std::regex address(R"re(\baddr(=|" ?: ?")(0x)?([0-9a-f]{1,2})\b)re", std::regex::icase);
-  const auto arguments = definition.arguments();
-  for (std::size_t i = 1; i < arguments.size(); ++i) {
-    if (!arguments[i - 1].ends_with("-device")) continue;
-    if (std::smatch match; std::regex_search(arguments[i], match, address)) {
-      taken.insert(std::stol(match[3], nullptr, 16));
-    } else {
-      ++unplaced;
-    }
-  }
-
+  const RootBus bus = root_bus_of(definition);
   std::vector<int> slots;
   for (int slot = kLowest; slot <= kHighest; ++slot) {
-    if (!taken.contains(slot)) slots.push_back(slot);
+    if (!bus.taken.contains(slot)) slots.push_back(slot);
   }
-  if (slots.size() <= unplaced)
+  if (slots.size() <= bus.unplaced)
     throw BadInput("this VM's root PCI bus may have no free slot. Use --carrier ivshmem");
   return slots.back();
+}
+
+void require_own_slot(const Definition& definition) {
+  if (const RootBus bus = root_bus_of(definition); bus.ours && bus.taken.contains(*bus.ours))
+    throw BadInput("another device has the PCI slot of cotime's, so it cannot start. Attach it again");
 }
 
 }  // namespace cotime::vm

@@ -11,4 +11,7 @@ void require_fit(const Definition& definition, transport::Carrier carrier);
 // A slot of the root PCI bus, for a device that libvirt does not know of. Throws BadInput if there is none.
 [[nodiscard]] int free_slot(const Definition& definition);
 
+// Throws BadInput if the pmem device's slot, which libvirt takes for free, has been given to another.
+void require_own_slot(const Definition& definition);
+
 }  // namespace cotime::vm

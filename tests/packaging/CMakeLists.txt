@@ -25,7 +25,7 @@ foreach(name IN ITEMS packages units unit_bugs libvirt definitions dead_device r
   cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages)
 endforeach()
 # These judge SYNCED in a VM.
-foreach(name IN ITEMS carriers moves real_time vcpus release_upgrade operator operator_tool_bugs)
+foreach(name IN ITEMS carriers moves real_time vcpus release_upgrade operator)
   cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages)
 endforeach()
 set_property(TEST packaging_release_upgrade APPEND PROPERTY FIXTURES_REQUIRED old_packages)

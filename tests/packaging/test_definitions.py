@@ -133,3 +133,15 @@ def test_a_saved_vm_starts_after_the_packages_are_removed(host):
     for name in names:
         host.virsh("start", name)
         assert "restored" in host.virsh("domstate", "--reason", name)
+
+
+def test_a_vm_is_at_risk_if_another_device_has_the_slot_of_cotimes(host):
+    host.define("press")
+    host.cotime("attach", "press")
+    edit(host, "<memballoon model='none'/>",
+         "<memballoon model='virtio'><address type='pci' bus='0' slot='0x19'/></memballoon>")
+    assert "slot 25" in host.virsh("start", "press", expect=1)
+    assert "PCI slot" in vms(host)["press"]["hazard"]
+    host.cotime("attach", "press")
+    assert vms(host)["press"]["hazard"] is None
+    host.virsh("start", "press")

@@ -1,6 +1,7 @@
 """What an operator sees of a real VM under libvirt: status, events and the fitness check, on both sides."""
 
 import json
+import subprocess
 
 from image import Image
 from libvirt_host import LibvirtHost
@@ -68,3 +69,16 @@ def test_an_emulated_vm_is_measured_and_paused_and_earns_no_pass(start, shared):
     if outside["measured"]["guest"]["ever_synced"]:
         wait_for(lambda: "marker" in host.run("cotime", "events", "press").stdout, 10, "lasting log")
     print(host.run("cotime", "events").stdout)
+
+
+def test_a_vm_that_is_saved_in_the_pause_runs_again_or_the_tool_says_so(start, shared):
+    host = LibvirtHost(start, shared, "one")
+    host.start_daemon()
+    boot_press(host, shared)
+    tool = start([*host.enter, "cotime", "qualify", "--vm", "press", "--seconds", "3"], env=host.environment,
+                 stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+    wait_for(lambda: host.virsh("domstate", "press").strip() == "paused", 60, "pause")
+    host.virsh("save", "press", shared / "saved")
+    said = tool.communicate()[0]
+    host.virsh("restore", shared / "saved")
+    assert host.virsh("domstate", "press").strip() == "running" or "still be paused" in said

@@ -7,9 +7,10 @@ import shutil
 import pytest
 
 from image import PACKAGE_NAMES, Image
+from known_bug import known_bug, the_bug
 from libvirt_host import LIBVIRT, LibvirtHost, domain
 from releases import RELEASES, assert_undisturbed, needs_old_packages
-from rig import LIBRARIES, cotime, extract_packages, unpack, wait_for
+from rig import LIBRARIES, cotime, extract_packages, run, unpack, wait_for
 from test_libvirt import open_regions
 from vm import CAN_SYNC, Judge, make_post, note_if_synced_is_not_judged, start_relay
 
@@ -157,3 +158,13 @@ def test_the_old_release_starts_and_detaches_a_vm_that_this_one_attached(start, 
         host.virsh("start", "press")
         assert open_regions(host, "press") == ([] if command == "detach" else ["press"])
         host.virsh("destroy", "press")
+
+
+@known_bug("earlier-release-detaches-by-half")
+def test_and_leaves_nothing_of_it_behind(tmp_path):
+    old = extract_packages(tmp_path / "old", *PACKAGE_NAMES, packages=RELEASES["old"])
+    (file := tmp_path / "press.xml").write_text(domain("press"))
+    cotime("attach", "--xml", file)
+    run(old / "usr/bin/cotime", "detach", "--xml", file, env={"LD_LIBRARY_PATH": old / LIBRARIES})
+    with the_bug():
+        assert "qemu:arg" not in file.read_text()

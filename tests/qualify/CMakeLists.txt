@@ -2,4 +2,4 @@ cotime_test(qualify cotime_cli)
 
 cotime_pytest(qualify live)
 cotime_pytest(pause long)
-cotime_pytest(verdict_bugs long)
+cotime_pytest(verdicts long)

@@ -1,10 +1,9 @@
-"""Known bugs of the verdicts of `cotime qualify`."""
+"""`cotime qualify` passes only what it has seen."""
 
 import json
 import subprocess
 import time
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, run
 from test_qualify import health
 
@@ -14,7 +13,6 @@ def watch(plant, seconds):
                        "--seconds", seconds, "--json", stdout=subprocess.PIPE)
 
 
-@known_bug("qualify-passes-what-it-did-not-see", race=True)
 def test_a_guest_in_holdover_for_seconds_is_not_called_synced_throughout(plant):
     plant.start_daemon()
     plant.boot("press")
@@ -25,11 +23,9 @@ def test_a_guest_in_holdover_for_seconds_is_not_called_synced_throughout(plant):
     time.sleep(4)
     plant.start_daemon()
     report = json.loads(tool.communicate()[0])
-    with the_bug():
-        assert "SYNCED throughout" not in json.dumps(report["checks"])
+    assert "SYNCED throughout" not in json.dumps(report["checks"])
 
 
-@known_bug("qualify-passes-what-it-did-not-see", race=True)
 def test_an_agent_that_dies_in_the_watch_gets_at_least_a_warning(plant):
     plant.start_daemon()
     plant.boot("press")
@@ -38,15 +34,12 @@ def test_an_agent_that_dies_in_the_watch_gets_at_least_a_warning(plant):
     time.sleep(1)
     plant.kill(plant.agents["press"])
     verdicts = health(json.loads(tool.communicate()[0]))
-    with the_bug():
-        assert {verdict for link, verdict in verdicts.items() if link != "cpus"} & {"warning", "BROKEN"}
+    assert {verdict for link, verdict in verdicts.items() if link != "cpus"} & {"warning", "BROKEN"}
 
 
-@known_bug("qualify-sees-one-cpu-without-sysfs")
 def test_cpus_that_cannot_be_listed_are_not_taken_for_one():
     result = run("unshare", "--user", "--map-root-user", "--mount", "sh", "-c",
                  'mount -t tmpfs tmpfs /sys/bus && exec "$@"', "sh",
                  PREFIX / "bin/cotime", "qualify", "--json", "--reference", "sundial", expect=1)
     report = json.loads(result.stdout)
-    with the_bug():
-        assert health(report)["cpus"] != "ok" or report["measured"]["cpus"]["compared"] > 0
+    assert health(report)["cpus"] != "ok" or report["measured"]["cpus"]["compared"] > 0
