@@ -61,6 +61,16 @@ bool lies_under(const fs::path& folder, dev_t wanted, bool only_memory) {
   return false;
 }
 
+// By inode, since some file systems give /proc another device than they give stat().
+std::multimap<ino_t, fs::path> regions_open_in(pid_t process) {
+  std::multimap<ino_t, fs::path> links;
+  for (const platform::OpenFile& open : platform::files_open_in(process)) {
+    if (open.name.native().find(kGuestPrefix) != std::string::npos)
+      links.emplace(platform::cached_facts_of(open.link).st_ino, open.link);
+  }
+  return links;
+}
+
 class Search {
  public:
   Search(const Sought& sought, const Reach& reach)
@@ -130,6 +140,9 @@ class Search {
 
   [[nodiscard]] std::vector<Sighting> mapped_by(pid_t process) const {
     std::vector<Sighting> mapped;
+    // Any user can have thousands of mappings and descriptors, so each is looked at once.
+    std::set<FileId> seen;
+    std::optional<std::multimap<ino_t, fs::path>> descriptors;
     std::ifstream maps{platform::proc_folder(process) / "maps"};
     for (std::string line; std::getline(maps, line);) {
       const std::size_t name = line.find('/');
@@ -140,13 +153,16 @@ class Search {
       FileId id;
       id.first = read_device(fields >> range >> skipped >> skipped >> std::hex);
       fields >> std::dec >> id.second;
-      if (present_.contains(id)) continue;
+      if (present_.contains(id) || !seen.insert(id).second) continue;
       for (Sighting& sighting : sightings_of(line.substr(name, line.rfind(" (deleted)") - name))) {
         sighting.id = id;
         sighting.holder = process;
         // An agent and QEMU each keep a descriptor. Only root can open a file that is merely mapped.
-        for (const platform::OpenFile& open : platform::files_open_in(process)) {
-          if (open.name.string().starts_with(sighting.name.string())) sighting.ways.push_back(open.link);
+        if (!descriptors) descriptors = regions_open_in(process);
+        for (auto [open, end] = descriptors->equal_range(id.second); open != end; ++open) {
+          if (std::error_code closed;
+              fs::read_symlink(open->second, closed).native().starts_with(sighting.name.native()))
+            sighting.ways.push_back(open->second);
         }
         sighting.ways.push_back(platform::proc_folder(process) / "map_files" / range);
         mapped.push_back(std::move(sighting));

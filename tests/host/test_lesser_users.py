@@ -10,6 +10,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug, the_bug
 from prerequisites import require, require_root
 from rig import PREFIX, cotime, daemon_command, run, wait_for
 
@@ -227,3 +228,33 @@ def test_a_daemon_with_no_inotify_still_finds_new_guests(plant):
                 *daemon_command(plant.regions, plant.folder))
     wait_for((plant.regions / "timescale").exists, 10, "daemon")
     plant.boot("press")
+
+
+def test_a_users_many_mappings_do_not_hold_up_a_mark(host):
+    host.on_host("provision", "press")
+    hold(host, STRANGER,
+         f"import ctypes\nfile = os.open('{alias(host, 'guest-x')}', os.O_RDWR | os.O_CREAT)\n"
+         "for _ in range(900): os.dup(file)\n"
+         "for _ in range(20000): ctypes.CDLL(None).mmap(None, 4096, 1, 1, file, None)")
+    run(PREFIX / "bin/cotime", "mark", "--all", "--regions", host.regions, timeout=20)
+
+
+SWAPPER = """
+import ctypes, time
+exchange, end = ctypes.CDLL(None).renameat2, time.monotonic() + 30
+while time.monotonic() < end:
+    exchange(-100, b'folder', -100, b'link', 2)
+"""
+
+
+@known_bug("folder-swapped-for-a-link", race=True)
+def test_root_makes_nothing_behind_a_link_that_takes_the_folders_place(host):
+    roots = host.folder / "roots"
+    roots.mkdir(0o700)
+    run("sh", "-c", f"cd {host.regions} && mkdir folder && ln -s {roots} link", **as_user(DAEMON))
+    host.start(PYTHON, "-c", SWAPPER, **as_user(DAEMON) | {"cwd": host.regions})
+    for _ in range(50):
+        subprocess.run([PREFIX / "bin/cotime", "provision", "press", "--regions", host.regions / "folder"],
+                       capture_output=True, check=False)
+    with the_bug():
+        assert os.listdir(roots) == []

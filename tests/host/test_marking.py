@@ -9,6 +9,7 @@ import subprocess
 import sys
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, run, wait_for
 
 PMEM_OFFSET = 2 << 20
@@ -96,6 +97,17 @@ def test_a_deleted_region_is_still_found_once_its_alias_has_gone_to_a_new_one(pl
     plant.on_host("provision", "press", "--carrier", "pmem")
     mark(plant, "press")
     assert press.has_dated_marker()
+
+
+@known_bug("mark-misses-a-moved-region")
+def test_a_mark_reaches_a_region_that_was_renamed_or_fails(plant, press):
+    press.memory.close()
+    press.alias.unlink()
+    with press.path.open("r+b") as file, mmap.mmap(file.fileno(), 0):
+        press.path.rename(plant.regions / "saved")
+        status = subprocess.call([PREFIX / "bin/cotime", "mark", "--all", "--regions", plant.regions])
+    with the_bug():
+        assert status != 0 or press.has_dated_marker()
 
 
 def test_the_sleep_hook_fails_for_a_guest_that_it_misses_and_tells_the_rest(plant, press):
