@@ -35,10 +35,12 @@ def ask(plant, verb):
 
 
 def start(plant, daemon, agent):
+    libraries = ":".join(str(library.parent) for library in agent.glob("lib/*/libcotime.so.0"))
     plant.start(daemon / "bin/cotime-host", "--regions", plant.regions, "--state", plant.folder / "host",
                 "--metrics", "off")
     plant.start(agent / "bin/cotime-guest", "--regions", plant.regions, "--name", "press",
-                "--clock", plant.clock("press"), "--state", plant.folder / "press")
+                "--clock", plant.clock("press"), "--state", plant.folder / "press",
+                env={**os.environ, "LD_LIBRARY_PATH": libraries})
 
 
 def in_both_copies(plant):
