@@ -8,7 +8,7 @@ A single alarm and a marker within its 200 ms gave a lead of 1 s, where docs/clo
 **Cause.** `retie` in src/clock/terms.cpp moves `tied_at` a second into the future at each alarm, in case the reference has stepped back, and keeps what earlier alarms added. Only the daemon's next published time takes that back.
 One run of the sleep hook raises three alarms with no time published between them.
 
-**Open.** A reference that steps back by over a second in all begins a new timescale only if one step is that long, so the allowance cannot simply be capped.
-The daemon could keep the reference's time with each alarm that it raises or lifts, which would tie the clock with no allowance.
+**Fix.** The time that the daemon leaves as it lifts an alarm ties the clock afresh, with no allowance. So a run of the hook leaves 1 s, for the responder's alarm after it.
+Each further alarm before the daemon publishes again may be a real step back, and order needs a second for it. So the allowance has no cap. The responder cannot leave a time too, since its reference may just have been set to another timescale.
 
 **Test.** `Alarms.DoNotAddUpToALeadAtTheNextMarker` in tests/clock/alarms_test.cpp.

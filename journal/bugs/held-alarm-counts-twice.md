@@ -8,6 +8,6 @@ With the marker a second after the hook there was no lead, and SYNCED took 0.09 
 **Cause.** When the alarm is lifted, `retie` in src/clock/terms.cpp moves `tied_at` to the present, and takes the tie's time back to the host's last time before the alarm, in case the reference stood still.
 If a marker comes before the daemon publishes its time again, which takes 200 ms or more, `reach` counts the whole hold as time that the counter may have run since.
 
-**Open.** Have the daemon leave the reference's time in the region when it lifts the alarm, and tie the clock to that.
+**Fix.** The daemon leaves the reference's time in the region when it lifts the alarm, and the clock is tied to that.
 
 **Test.** `Alarms.OneThatWasHeldLeavesNoLeadAtTheNextMarker` in tests/clock/alarms_test.cpp.

@@ -177,11 +177,14 @@ void retie(Terms& next, const Terms& before, const View& view, Disruption cause)
   const std::uint64_t timescale = next.tie.timescale;
   const HostTime passed =
       std::max(last_date(timescale, view), broke ? on(timescale, view.before_alarm) : HostTime::min());
+  const bool was_held = broke && before.markers.signal.held();
+  // The time that the daemon leaves as it lifts an alarm was read after any step.
+  const bool fresh = was_held && !signal.held() && signal.alarms() == before.markers.signal.alarmed().alarms() &&
+                     passed > next.tie.time;
   // The reference may have stood still under the alarm, while the tie went along with the counter.
-  if (broke && before.markers.signal.held() && passed != HostTime::min())
-    next.tie.time = std::min(next.tie.time, passed);
+  if (was_held && passed != HostTime::min()) next.tie.time = std::min(next.tie.time, passed);
   tighten_tie(next, view.counter, {timescale, passed});
-  if (broke && !view.never_steps_back) next.tied_at += kLongestStep;
+  if (broke && !view.never_steps_back && !fresh) next.tied_at += kLongestStep;
   tighten_tie(next, view.counter, view.host);
 }
 

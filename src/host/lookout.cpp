@@ -93,10 +93,8 @@ void Lookout::tell(const Member& member, ReferenceState trouble) const {
     return;
   }
   // The hook leaves its notice before it holds an alarm, so this order cannot clear one too soon.
-  if (std::error_code error; signal.held() && !std::filesystem::exists(suspend_notice_, error)) {
-    host_status.raise_alarm();
-    host_status.clear_alarm();
-  }
+  if (std::error_code error; signal.held() && !std::filesystem::exists(suspend_notice_, error))
+    host_status.lift_alarm(records::ServedReference(host_status).now());
 }
 
 }  // namespace cotime::host

@@ -144,6 +144,14 @@ struct alignas(64) HostStatus {
     change([](std::uint64_t word) { return word & ~Signal::kHeld; });
   }
 
+  // Ends a held alarm with another, since the reference may have stood still. It leaves the present time, which
+  // ties the guest's clock until the host publishes again.
+  void lift_alarm(const Dated& now) {
+    keep(before_alarm, now);
+    raise_alarm();
+    clear_alarm();
+  }
+
   // Before the region is deleted or replaced. Whoever still maps it has no bound again.
   void make_void() { alarm_with(Signal::kVoid); }
 

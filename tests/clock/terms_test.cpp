@@ -116,8 +116,8 @@ class History {
 
   void alarm() {
     if (host_.signal().held()) {
-      host_.raise_alarm();
-      host_.clear_alarm();
+      // A daemon of release 0.4.0 leaves no time.
+      host_.lift_alarm(ns(truth_) % 2 == 0 ? records::Dated{host_.timescale, truth_} : records::Dated{});
     } else if (any(0, 1) == 0) {
       host_.hold_alarm();
     } else {
