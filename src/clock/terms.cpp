@@ -179,8 +179,8 @@ void retie(Terms& next, const Terms& before, const View& view, Disruption cause)
       std::max(last_date(timescale, view), broke ? on(timescale, view.before_alarm) : HostTime::min());
   const bool was_held = broke && before.markers.signal.held();
   // The time that the daemon leaves as it lifts an alarm was read after any step.
-  const bool fresh = was_held && !signal.held() && signal.alarms() == before.markers.signal.alarmed().alarms() &&
-                     passed > next.tie.time;
+  const bool fresh = was_held && !signal.held() &&
+                     signal.alarms() == before.markers.signal.alarmed().alarms() && passed > next.tie.time;
   // The reference may have stood still under the alarm, while the tie went along with the counter.
   if (was_held && passed != HostTime::min()) next.tie.time = std::min(next.tie.time, passed);
   tighten_tie(next, view.counter, {timescale, passed});

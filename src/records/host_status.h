@@ -69,7 +69,11 @@ struct alignas(64) HostStatus {
     std::atomic<std::uint64_t> timescale;
     std::atomic<std::int64_t> time_ns;
 
-    [[nodiscard]] Dated load() const { return {timescale.load(), host_time(time_ns.load())}; }
+    // The second look finds a time that store() has written for another timescale.
+    [[nodiscard]] Dated load() const {
+      const Dated date{timescale.load(), host_time(time_ns.load())};
+      return date.timescale == timescale.load() ? date : Dated{};
+    }
     void store(const Dated& date) {
       if (timescale.load() != date.timescale) timescale.store(0);
       time_ns.store(ns(date.time));
@@ -144,8 +148,8 @@ struct alignas(64) HostStatus {
     change([](std::uint64_t word) { return word & ~Signal::kHeld; });
   }
 
-  // Ends a held alarm with another, since the reference may have stood still. It leaves the present time, which
-  // ties the guest's clock until the host publishes again.
+  // Ends a held alarm with another, since the reference may have stood still. It leaves the present time,
+  // which ties the guest's clock until the host publishes again.
   void lift_alarm(const Dated& now) {
     keep(before_alarm, now);
     raise_alarm();

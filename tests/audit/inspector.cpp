@@ -285,13 +285,14 @@ class Inspector {
   }
 
   // An unbounded clock leads by no more than its last bound and the drift that markers allow for: 1% of the
-  // time since, and at most 100 ms for each.
+  // time since, and at most 100 ms for each. However wide the bound, they add a second at most.
   void check_lead(const Reading& reading, std::int64_t disruptions) {
     since_bounded_ = reading.bounded() ? 0 : since_bounded_ + disruptions;
     if (reading.set() && !reading.bounded() && last_bounded_.set()) {
       const Ns drift = std::min((reading.after - last_bounded_.before) / 100,
                                 std::max<std::int64_t>(1, since_bounded_) * 100'000'000);
-      lead_.check(reading.after, reading.off() - (last_bounded_.error + 1000 + drift));
+      const Ns most = std::max<Ns>(last_bounded_.off(), 0) + 1'000'000'000;
+      lead_.check(reading.after, reading.off() - std::min(last_bounded_.error + 1000 + drift, most));
     }
     if (reading.bounded()) last_bounded_ = reading;
     bounded_ += reading.bounded() ? 1 : 0;

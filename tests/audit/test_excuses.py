@@ -341,6 +341,12 @@ def test_a_second_marker_may_add_only_drift(judge, after_s, lead_ms, caught):
     assert ("no_leap_ahead" in judge(threads={"first": records})) == caught
 
 
+@pytest.mark.parametrize("lead_ms, caught", [(999, False), (1001, True)])
+def test_markers_add_a_second_at_most_whatever_the_bound(judge, lead_ms, caught):
+    records = [reading(5, status=HOLDOVER, error=2000 * MS), unbounded(30, lead_ms * MS, disruptions=20)]
+    assert ("no_leap_ahead" in judge(threads={"first": records})) == caught
+
+
 @pytest.mark.parametrize("events, lead_us, caught", [
     (NEW_REGION, 2200, False), (NEW_REGION, 2300, True), (NEW_REGION[1:], 1100, True),
     ([*LOST_PAGE, event("kill", 4.1, 9, process="host")], 12200, False),

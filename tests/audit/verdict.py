@@ -163,7 +163,7 @@ class Hearing:
         if promise == "no_leap_ahead":
             # A lost file takes the bound first, so a marker's 1% then counts from the agent's last round.
             lost = any(span.touches(at - SLACK, at) for span in timeline.lost_files)
-            if lost and worst_ns <= (LONGEST_PERIOD + timeline.unserved_page(at)) * 1e9 / 100:
+            if lost and worst_ns <= min((LONGEST_PERIOD + timeline.unserved_page(at)) / 100, 0.1) * 1e9:
                 return
             leaps = [Span(e["at"], e["until"]) for e in timeline.undated() if e.get("jump_ns", 0) > 0]
             if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
@@ -216,6 +216,10 @@ class Hearing:
         """A reader that is silent, or cannot open the clock, is not SYNCED. A SYNCED must last 1 s."""
         silences = [span for name in self.readers for span in outside(self.seen_by[name], self.timeline.end)]
         gaps = merged(self.gaps + silences)
+        waits = [span for span in self.timeline.hindrances if span.what == "forward jump"]
+        for gap in merged(self.gaps):
+            if any(gap.touches(wait.at, wait.until) and gap.until - wait.at > 3 for wait in waits):
+                self.known["undated-leap-takes-twice-its-length"] += 1
         for free in self.timeline.free:
             recovered = free.at
             for gap in (gap for gap in gaps if gap.touches(free.at, free.until)):

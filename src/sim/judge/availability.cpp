@@ -111,7 +111,9 @@ class RecoveryJudge {
       if (span.length() - stopped.overlap(span) <= kRecoveryLimit || accused.touches(span)) continue;
       const Nanos missed = owed.overlap(span);
       if (missed <= kRecoveryLimit) {
-        hearing_.findings().not_judged.push_back(span);
+        GuestVerdict& findings = hearing_.findings();
+        const bool after_leap = timeline.of(Cause::kClockAhead).touches(span);
+        (after_leap ? findings.missed_after_leaps : findings.not_judged).push_back(span);
         continue;
       }
       hearing_.checked(Promise::kRecovery);

@@ -22,6 +22,9 @@ constexpr Nanos kStepTime = 100us;
 // Smaller errors are not recoveries, and may drift across zero as they please.
 constexpr Nanos kCorrection = 10us;
 constexpr Nanos kOvershootWatch = 100ms;
+
+// With the 200 ms that the judge may excuse, markers add a second at most. That takes 2 s to pay back.
+constexpr Nanos kMostLead = 800ms;
 // Keeps the arithmetic within 64 bits whatever a broken clock says.
 constexpr std::int64_t kWildTime = std::int64_t{1} << 61;
 
@@ -151,13 +154,18 @@ void ReaderLog::check_hold(const Seen& seen) {
     return;
   }
   if (seen.disruptions != previous.disruptions) {
-    if (!limit) memory_.read_before_hold = previous.before;
+    if (!limit) {
+      memory_.read_before_hold = previous.before;
+      memory_.most_lead = std::max(previous.most_error, 0ns) + kMostLead;
+    }
     const Nanos lead = limit.value_or(previous.bound);
-    // A young proof allows any frequency, and the clock may run at one end of that range.
+    // With a wide bound a marker takes the whole allowance, and the clock's own drift comes on top.
     const Nanos widest = (seen.after - previous.before) / kSlowestCounter;
-    const bool maybe_young = previous.status == Status::kHoldover && previous.bound > kCorrection && !limit;
-    const Nanos growth = kSyncedLimit + (maybe_young ? widest * 21 / 10 : widest);
-    limit = lead > Nanos{kWildTime} ? kUnbounded : std::max(lead, previous.most_error) + growth;
+    const bool wide = previous.status == Status::kHoldover && previous.bound > kCorrection && !limit;
+    const Nanos growth = kSyncedLimit + (wide ? widest * 11 / 10 : widest);
+    limit = lead > Nanos{kWildTime}
+                ? kUnbounded
+                : std::min(std::max(lead, previous.most_error) + growth, memory_.most_lead);
   }
   if (limit && seen.least_error > *limit) breach(Check::kHolding, seen, seen.least_error - *limit);
 }

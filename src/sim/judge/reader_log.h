@@ -145,6 +145,7 @@ class ReaderLog {
     Nanos largest_error{};  // Since the clock was last nearly right.
     // From a disruption until the next bounded reading: how far ahead of the truth the clock may be.
     std::optional<Nanos> hold_limit;
+    Nanos most_lead{};  // That limit never passes this.
     Nanos read_before_hold{};
     Nanos promised = Nanos::min();  // The latest answer of cotime_synced_until since the last disruption.
   };

@@ -96,6 +96,8 @@ bool overshoot_is_not_promised(const Hearing& hearing, const Episode& episode) {
          episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at);
 }
 
+constexpr Nanos kMostExcusedLead = std::chrono::milliseconds{200};
+
 // Each further marker in one hold lets an earlier reading have been further ahead. A reader cannot allow for
 // that, since markers count as one disruption until the agent has run.
 Nanos drift_between_markers(const Hearing& hearing, const Episode& episode) {
@@ -108,11 +110,10 @@ Nanos drift_between_markers(const Hearing& hearing, const Episode& episode) {
 // puts it ahead by up to 1% of that time for want of an agent, and 0.1% for want of a daemon.
 Nanos drift_since_loss(const Hearing& hearing, const Episode& episode) {
   if (!hearing.timeline.after_losses().touches({episode.read_before, episode.span.at})) return Nanos{0};
-  constexpr Nanos kMostForMarker = std::chrono::milliseconds{200};
   const Span since{episode.read_before, episode.span.until};
-  const auto markers = std::ssize(hearing.timeline.of(Cause::kPause).touching(since));
+  const bool marked = hearing.timeline.of(Cause::kPause).touches(since);
   const Nanos by_counter = since.length() / 2000;  // 500 ppm.
-  return by_counter + std::min(since.length() * 11 / 1000, markers * kMostForMarker);
+  return by_counter + (marked ? since.length() * 11 / 1000 : Nanos{0});
 }
 
 bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
@@ -126,8 +127,9 @@ bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, 
     case Check::kHolding:  // It needs a marker that carries the host's time.
       return timeline.hindered(Cause::kUnvouched, episode.span) ||
              timeline.hindered(Cause::kClockAhead, episode.span) ||
-             episode.worst <=
-                 std::max(drift_between_markers(hearing, episode), drift_since_loss(hearing, episode));
+             episode.worst <= std::min(std::max(drift_between_markers(hearing, episode),
+                                                drift_since_loss(hearing, episode)),
+                                       kMostExcusedLead);
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
     case Check::kEpochOrder:  // Only the other handle knew what it had read.

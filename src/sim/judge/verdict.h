@@ -88,11 +88,12 @@ struct Dropout {
 struct GuestVerdict {
   std::uint64_t readings = 0;
   std::vector<Dropout> dropouts;
-  std::uint64_t unlisted_dropouts = 0;  // Past what a reader's log holds. They count as avoidable.
-  Nanos outside_synced{};               // While the guest was on, and not paused.
-  std::vector<Span> not_judged;         // Over 3 s outside SYNCED, in which too little could be proved.
-  Quantiles error;                      // While SYNCED.
-  Quantiles bound;                      // Likewise.
+  std::uint64_t unlisted_dropouts = 0;   // Past what a reader's log holds. They count as avoidable.
+  Nanos outside_synced{};                // While the guest was on, and not paused.
+  std::vector<Span> not_judged;          // Over 3 s outside SYNCED, in which too little could be proved.
+  std::vector<Span> missed_after_leaps;  // Likewise, while it paid back a leap that had no dated marker.
+  Quantiles error;                       // While SYNCED.
+  Quantiles bound;                       // Likewise.
   Nanos worst_holdover_bound{};
   Nanos worst_overshoot{};
   std::optional<Nanos> excused_overshoot;  // The worst of those past the limit that were not promised.

@@ -121,6 +121,7 @@ Json availability_of(const GuestVerdict& guest) {
           {"avoidable_by_reason", tally<Avoidable>(guest.dropouts, kAvoidableNames, &Dropout::avoidable)},
           {"dropout_spans", listed(spans)},
           {"dropout_list", listed(guest.dropouts)},
+          {"recoveries_missed_after_leaps", guest.missed_after_leaps.size()},
           {"recoveries_not_judged", guest.not_judged.size()},
           {"not_judged_spans", listed(guest.not_judged)}};
 }
@@ -169,6 +170,7 @@ Json worst_of(const Json& guests) {
       {"dropouts", "/dropouts"},
       {"avoidable_dropouts", "/avoidable_dropouts"},
       {"outside_synced_ns", "/outside_synced_ns"},
+      {"recoveries_missed_after_leaps", "/recoveries_missed_after_leaps"},
       {"recoveries_not_judged", "/recoveries_not_judged"},
       {"error_p50_ns", "/error_ns/p50"},
       {"error_p99_ns", "/error_ns/p99"},

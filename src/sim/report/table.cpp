@@ -45,20 +45,27 @@ std::string row(std::string_view title, std::string_view value, std::string_view
   return fmt::format("  {:<32}{:>12}{}{}\n", title, value, note.empty() ? "" : "   ", note);
 }
 
+constexpr std::string_view kRecoveryTitle = "SYNCED again in 3 s";
+
 std::string promises(const Json& report) {
   std::string text = "\nPromises\n";
+  const Json& missed = report["worst"]["recoveries_missed_after_leaps"];
   for (const Json& promise : report["promises"]) {
     const std::string title = promise["title"];
     const std::string checks = promise["checked"].dump() + " checks";
     if (promise["held"] != true) {
       text += row(title, "BROKEN", fmt::format("{} of {}", promise["breaches"].dump(), checks));
+    } else if (title == kRecoveryTitle && missed["value"] != 0) {
+      text += row(
+          title, "known miss",
+          fmt::format("{} times for {}: a leap with no dated marker", missed["value"].dump(), who(missed)));
     } else {
       text += promise["checked"] == 0 ? row(title, "not tested", "") : row(title, "held", checks);
     }
   }
   if (const Json& skipped = report["worst"]["recoveries_not_judged"]; skipped["value"] != 0) {
     text += row(
-        "SYNCED again in 3 s", "not judged",
+        kRecoveryTitle, "not judged",
         fmt::format("{} times for {}: too little could be proved", skipped["value"].dump(), who(skipped)));
   }
   if (report["worst"].contains("disorder_after_loss_ns")) {

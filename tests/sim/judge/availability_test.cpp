@@ -27,6 +27,8 @@ TEST(Recovery, AMarkedJumpOfAnySizeGetsThreeSecondsAndAnUnmarkedOneTwiceItsLead)
   EXPECT_THAT(Trial(leap).lapse({{5s, 7900ms}}).broken(), IsEmpty());
   EXPECT_THAT(Trial(leap).lapse({{5s, 8100ms}}).broken(), ElementsAre(Promise::kRecovery));
   EXPECT_THAT(Trial(leap + "marker = false").lapse({{5s, 11'900ms}}).broken(), IsEmpty());
+  EXPECT_EQ(Trial(leap + "marker = false").lapse({{5s, 9s}}).findings().missed_after_leaps.size(), 1);
+  EXPECT_THAT(Trial(leap + "marker = false").lapse({{5s, 7s}}).findings().missed_after_leaps, IsEmpty());
   EXPECT_THAT(Trial(leap + "marker = false").lapse({{5s, 12'100ms}}).broken(),
               ElementsAre(Promise::kRecovery));
 }

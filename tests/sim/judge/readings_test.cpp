@@ -264,6 +264,27 @@ TEST(Readings, ASecondMarkerInOneHoldAllowsOnePercentOfTheTimeBetweenThem) {
   EXPECT_THAT(broken_by_hold(true, ahead_from_second(500us)), ElementsAre(Promise::kSlewing));
 }
 
+// The clock has this bound from 4 s, and this lead from a marker at 15 s. It is read once a second.
+bool leaps_at_a_late_marker(Nanos bound, Nanos lead) {
+  const auto spoil = [&](Nanos time, Observation& seen) {
+    seen.disruptions = time >= 15s ? 1 : 0;
+    if (time >= 15s) {
+      Trial::hold_over(seen, lead, kUnbounded);
+    } else if (time >= 4s) {
+      Trial::hold_over(seen, 0ns, bound);
+    }
+  };
+  Trial trial(outage(3, 20) + event("pause", 14.99, 15, "counter = 'running'\njump_ns = 1e9"));
+  return trial.read(spoil, 1s, 16500ms).broken().contains(Promise::kSlewing);
+}
+
+TEST(Readings, AWideBoundAllowsLittleMoreThanOnePercentAndNeverASecond) {
+  EXPECT_FALSE(leaps_at_a_late_marker(1ms, 11ms));
+  EXPECT_TRUE(leaps_at_a_late_marker(1ms, 15ms));
+  EXPECT_FALSE(leaps_at_a_late_marker(2s, 700ms));
+  EXPECT_TRUE(leaps_at_a_late_marker(2s, 1001ms));
+}
+
 // Until 5 s the clock promises SYNCED for another second.
 std::set<Promise> broken_by_promise(const std::function<void(Observation&)>& later,
                                     const std::string& events = "") {

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug, the_bug
 
 COTIME = Path(os.environ["COTIME_PREFIX"]) / "bin" / "cotime"
 
@@ -121,3 +122,13 @@ def test_ten_times_the_events_cost_about_ten_times_as_much(tmp_path, keys):
         return resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before
 
     assert cpu_seconds(4000) < 1.6 * sum(cpu_seconds(400) for _ in range(10))
+
+
+@known_bug("lucky-path-enters-late")
+def test_a_path_of_lucky_exchanges_is_synced_within_3_s(tmp_path):
+    scenario = written(tmp_path, "seconds = 25\nguests = 4\n")
+    sim(scenario, "--virtual", "--random-paths", "--seed", 1260881366, "--out", tmp_path)
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert {breach["promise"] for breach in report["breaches"]} <= {"recovery_3s"}
+    with the_bug():
+        assert not report["breaches"]

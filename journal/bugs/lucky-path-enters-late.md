@@ -1,0 +1,21 @@
+# On a path where quick exchanges are rare, SYNCED can take over 3 s
+
+**Found by** the simulator, on 3 of 38,000 drawn hosts. **Open.**
+
+**How it shows.** On drawn path 1260881366, each direction jitters by 2.8 µs above a floor of 0.4 µs or more. One guest is SYNCED 3.54 s after its boot. Its readings are honest HOLDOVER meanwhile.
+
+**Cause.** Only lucky exchanges prove 1 µs there, so the margin is short and must hold for a trial of 1 s. Each time that it runs low, the trial starts again. Ending the trial after 2 s, as on a quick path, brought that boot to 2.03 s.
+
+**What was tried.** Each rule that ends the trial early lets guests in that then drop out, and a dropout can stop a machine. The counts are for 400 drawn hosts, from seed 1260881000.
+
+| the trial ends 2 s after the first samples | recoveries over 3 s | avoidable dropouts | tests against flapping that fail |
+|---|---|---|---|
+| only on a quick path, as now | 1 of 10,182 | 0 | 0 |
+| on any path | 0 | 7 | 5 |
+| unless SYNCED has been lost from a short margin | not run | not run | 1 |
+| the same, and only with 100 ns of room | 0 | 5 | 1 |
+
+**Other late recoveries.** Those of 3.31 s on two cores, and 3.14 s in a boot of 1,024 guests, were live runs that left no seed. The first lost 7.9 s of CPU in 17 s. They are not traced.
+Path 700082 and the faults of seed 3867186335 were listed for a dropout just after the daemon's return. On paths.toml and fleet.toml, neither gives an avoidable dropout now, with 0.4.0 or after it.
+
+**Test.** `test_a_path_of_lucky_exchanges_is_synced_within_3_s`, in tests/sim/virtual/test_fleet.py, is expected to fail.
