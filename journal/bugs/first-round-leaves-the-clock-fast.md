@@ -6,7 +6,12 @@
 
 **Cause.** A clock that was ahead followed the interval's high edge at that edge's own frequency, which one round proves only to 1%.
 
-**Fix.** It keeps to the frequency that was last measured. If there is only a guess, it stays short of the edge by what that could cost in 50 ms.
-We first stayed short in every case. The clock then arrived some rounds later, and overshot on a path that is late in one direction in nine rounds of ten.
+**Fix.** It takes an edge's frequency only within 100 ppm of the last measured one. Until then it keeps that, stays 10 µs short of the edge, and begins to settle only 50 ms later. That lengthens a quick recovery by about 50 ms. With 16 ms it still overshot in 24 hosts of the late path.
+A death in the next few rounds can still leave it up to 100 ppm off, which a marker allows for during 1,000 s.
 
-**Test.** `Holdover.AfterTheFirstRoundOfARecoveryKeepsToTheKnownFrequency`, in tests/sync/recovery_test.cpp.
+| also tried | result |
+|---|---|
+| the measured frequency, right at the edge | It overshot by 2.2 µs when the counter's rate had changed by 26 ppm in a marked pause, and a gap followed |
+| the same, short of the edge by all that the proof allows in 50 ms | It arrived later but settled as early, and overshot by 381 ns on a path that is late in one direction |
+
+**Test.** `Holdover.AfterTheFirstRoundOfARecoveryKeepsToTheKnownFrequency`, in tests/sync/recovery_test.cpp. `test_a_change_of_rate_in_a_pause_causes_no_overshoot`, in tests/sim/virtual/test_fleet.py, has the first of those.

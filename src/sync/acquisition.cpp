@@ -24,6 +24,21 @@ constexpr double kFirstStepNs = 200;
 // Even on a path that cannot be SYNCED, the estimate is a better place than an edge once recovery is overdue.
 constexpr Nanos kLongest = 3s;
 
+// An edge that moves at more than this from the known frequency is not followed. It is also more than a
+// counter's frequency is likely to have changed at a disruption.
+constexpr double kMostOffKnown = 100 * kPpm;
+
+// How a clock follows one edge of the interval.
+struct Edge {
+  double pace = 0;
+  double leeway = 0;  // It stays this far short.
+};
+
+Edge edge_at(double frequency, double known) {
+  if (std::abs(frequency - known) <= kMostOffKnown) return {frequency, 0};
+  return {known, kMostOffKnown * real(kSettling)};
+}
+
 }  // namespace
 
 void Acquisition::restart() {
@@ -55,10 +70,10 @@ StateEstimate Acquisition::first_aim(const Proved& proved, const StateEstimate& 
 
 std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequency, const Round& round) {
   const double nearest = proved.offset.clamp(round.clock);
-  const double known = proved.frequency.clamp(round.known.value);
-  const double ahead = round.known.mature ? 0 : real(kPreemption);
-  const Interval clear{proved.offset.low + (proved.frequency.low - known) * ahead,
-                       proved.offset.high + (proved.frequency.high - known) * ahead};
+  const double known = proved.frequency.clamp(round.known_frequency);
+  const Edge low = edge_at(proved.frequency.low, known);
+  const Edge high = edge_at(proved.frequency.high, known);
+  const Interval clear{proved.offset.low - low.leeway, proved.offset.high + high.leeway};
   const bool far_off = std::abs(round.clock - clear.clamp(round.clock)) > real(kSyncedLimit);
   if (std::abs(round.clock - nearest) > real(kSyncedLimit)) {
     // After a narrow interval, only a young frequency or a long slew can be the cause. The rounds were good.
@@ -69,6 +84,10 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
   if (round.sampled) {
     if (!since_) rounds_ = 1;
     since_ = since_.value_or(proved.at);
+    // A clock that is held short needs some rounds to reach its edge and keep up with it. It settles from
+    // then.
+    if (side_ != Side::kInside && (side_ == Side::kBehind ? low : high).leeway > 0)
+      since_ = proved.at + kPreemption;
     was_wide_ = proved.offset.width() > 2 * real(kSyncedLimit);
     // In an interval that only stalled exchanges have proved, a clock may be far off and not know it.
     const bool near =
@@ -79,9 +98,9 @@ std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequ
   const bool young = proved.frequency.width() > kMatureFrequencyWidth;
   if (done_ && !(young && proved.offset.width() > kVagueNs)) return std::nullopt;
   if (side_ == Side::kBehind)
-    return {{proved.at, std::clamp(round.clock, clear.low, proved.offset.low), known}};
+    return {{proved.at, std::clamp(round.clock, clear.low, proved.offset.low), low.pace}};
   if (side_ == Side::kAhead)
-    return {{proved.at, std::clamp(round.clock, proved.offset.high, clear.high), known}};
+    return {{proved.at, std::clamp(round.clock, proved.offset.high, clear.high), high.pace}};
   return {{proved.at, nearest, young ? proved.frequency.clamp(round.frequency) : frequency}};
 }
 

@@ -4,8 +4,8 @@
 // estimate rests on enough rounds, a clock that was far off keeps to that edge, and any other moves only as
 // the proof forces it to.
 //
-// An edge moves at a frequency that may be 1% off, and any model may be the last for hours. So a clock keeps
-// to its known frequency. If that is a guess, it stays short of the edge by what that could cost in a round.
+// At first an edge moves at a frequency that may be 1% off, and any model may be the last for hours. So until
+// that is near the known frequency, a clock keeps to the known one, and stays a little short of the edge.
 #pragma once
 
 #include <cstdint>
@@ -18,18 +18,12 @@ namespace cotime::sync {
 // While the proved frequency is wider, the estimated one is a guess.
 constexpr double kMatureFrequencyWidth = 10 * kPpm;
 
-// The best guess at the frequency that does not follow the noise of a young estimate.
-struct KnownFrequency {
-  double value = 0;
-  bool mature = false;
-};
-
 class Acquisition {
  public:
   struct Round {
     double clock = 0;      // The clock's own offset.
     double frequency = 0;  // And its own frequency.
-    KnownFrequency known;
+    double known_frequency = 0;
     bool sampled = false;
     bool fit = false;  // The lock detector would allow SYNCED.
   };

@@ -5,7 +5,6 @@
 #include <cstdint>
 #include <type_traits>
 
-#include "sync/acquisition.h"
 #include "sync/assumptions.h"
 #include "sync/epochs.h"
 
@@ -14,7 +13,7 @@ namespace cotime::sync {
 struct Memory {
   FailureRecord failures;
   std::uint64_t measured_on = 0;  // The timescale against which `frequency` was measured, or 0.
-  KnownFrequency frequency;
+  double frequency = 0;
   EpochLedger epochs;
 };
 static_assert(std::is_trivially_copyable_v<Memory>);

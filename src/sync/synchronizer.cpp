@@ -208,21 +208,18 @@ void Synchronizer::measure_frequency() {
   if (proved.frequency.width() > kMeasuredWidth) return;
   const bool mature =
       proved.frequency.width() <= kMatureFrequencyWidth || proved.at - evidence_.since() > kMatureAge;
-  const KnownFrequency best = mature ? KnownFrequency{estimator_.state().frequency, true} : known_frequency();
-  const double allowed = proved.frequency.clamp(best.value);
-  memory_.frequency = {allowed, mature || (best.mature && allowed == best.value)};
+  memory_.frequency = proved.frequency.clamp(mature ? estimator_.state().frequency : known_frequency());
   memory_.measured_on = timescale_.id;
 }
 
-KnownFrequency Synchronizer::known_frequency() const {
-  return memory_.measured_on != 0 ? memory_.frequency : KnownFrequency{estimator_.state().frequency};
+double Synchronizer::known_frequency() const {
+  return memory_.measured_on != 0 ? memory_.frequency : estimator_.state().frequency;
 }
 
 ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   const bool unset = current.ceiling == Status::kUnsynced;
   if (evidence_.empty()) {
-    return unset ? ClockModel{.target{from}, .slew{from}}
-                 : free_running(current, from, known_frequency().value);
+    return unset ? ClockModel{.target{from}, .slew{from}} : free_running(current, from, known_frequency());
   }
 
   const Proved proved = evidence_.at(from);

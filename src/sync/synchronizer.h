@@ -86,7 +86,7 @@ class Synchronizer {
   void start_afresh();
   void heed_contradictions();
   void measure_frequency();
-  [[nodiscard]] KnownFrequency known_frequency() const;
+  [[nodiscard]] double known_frequency() const;
   [[nodiscard]] clock::ClockModel choose_model(const clock::ClockModel& current, RawTime from);
 
   Settings settings_;

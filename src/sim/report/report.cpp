@@ -166,7 +166,7 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
 
 // Each figure comes from whichever guest was worst at it.
 Json worst_of(const Json& guests) {
-  constexpr std::array<std::pair<const char*, const char*>, 22> kFigures{{
+  constexpr std::array<std::pair<const char*, const char*>, 23> kFigures{{
       {"dropouts", "/dropouts"},
       {"avoidable_dropouts", "/avoidable_dropouts"},
       {"outside_synced_ns", "/outside_synced_ns"},

@@ -132,3 +132,12 @@ def test_a_path_of_lucky_exchanges_is_synced_within_3_s(tmp_path):
     assert {breach["promise"] for breach in report["breaches"]} <= {"recovery_3s"}
     with the_bug():
         assert not report["breaches"]
+
+
+def test_a_change_of_rate_in_a_pause_causes_no_overshoot(tmp_path):
+    text = """seconds = 6
+guests = 24
+event = [{kind = "pause", counter = "frozen", step_ppm = 26, at = 3, until = 4},
+         {kind = "gaps", process = "guest", ms = [10, 300], share = 0.5, at = 2}]"""
+    report = run_virtual(written(tmp_path, text), tmp_path, "--hosts", 4, "--seed", 1)
+    assert report["worst"]["overshoot_ns"]["value"] <= 250
