@@ -171,8 +171,8 @@ struct Page {
   std::atomic<std::uint64_t> is_set;  // 1 once the clock has been. Readers move only to such a page.
   std::atomic<std::uint64_t>
       ending;  // 1 from just before the head says "moved" until the clock has been stopped.
-  // The epoch that began when the clock was last set afresh, here or on a page that handed over to this one.
-  // 0 if it has been set only once.
+  // The epoch in which the clock was last set afresh or its handles were released, here or on a page that
+  // handed over to this one. 0 if there is none.
   std::atomic<std::uint64_t> last_setting;
   std::atomic<std::uint64_t> region_device;  // The file system that the region is on, or 0.
   alignas(128) std::atomic<std::uint64_t> head_word;

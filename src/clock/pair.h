@@ -58,6 +58,7 @@ struct Pair {
     struct stat copy_file{};
     BootId boot{};
     std::uint64_t epoch_offset = 0;  // As in the page's header.
+    std::uint64_t last_setting = 0;  // As the page had it then.
     Entry at_opening;
     const Pair* earlier = nullptr;        // Of the same handle.
     mutable std::atomic<bool> cut_short;  // A file was, and zeros have taken its place.
@@ -99,6 +100,12 @@ struct Pair {
   [[nodiscard]] Entry salvage() const;
 
   [[nodiscard]] bool was_set() const { return page.is_set != 0 || salvage().terms.is_set(); }
+
+  // As in the notes, unless the operator has since given consent.
+  [[nodiscard]] std::uint64_t owing_epoch() const {
+    const std::uint64_t setting = page.last_setting;
+    return setting == 0 || setting == notes.last_setting ? notes.owing_epoch.load() : 0;
+  }
 
   // Lets go of the files. Other threads may still be reading here, and find zeros.
   void release() const noexcept;

@@ -119,7 +119,7 @@ bool Reader::try_read(CarefulRead& found) {
   found.mark = high_water_.load();
   found.wary = wary_.load();
   found.pair = &tracker_.pair();
-  found.owing_epoch = found.pair->notes.owing_epoch;
+  found.owing_epoch = found.pair->owing_epoch();
   found.private_epoch = 0;
   const Pair& pair = *found.pair;
   const Page& page = pair.page;

@@ -73,14 +73,18 @@ std::optional<records::GuestReport> await_report(TimingLoop& loop, Wanted wanted
   return std::nullopt;
 }
 
-json start_new_epoch(TimingLoop& loop) {
+json start_new_epoch(TimingLoop& loop, clock::Writer& writer) {
   // Just after a disruption, the guest does not yet know whether it needs one, and only a round that began
   // after this command is sure to have seen the disruption.
   const auto knows = [fresh = loop.report().rounds + 2](const records::GuestReport& report) {
     return report.sync.needs_new_epoch != 0 || (report.rounds >= fresh && report.error != kUnbounded);
   };
   const auto before = await_report(loop, knows);
-  if (before && before->sync.needs_new_epoch == 0) return {{"started", false}, {"epoch", before->epoch}};
+  if (before && before->sync.needs_new_epoch == 0) {
+    json result{{"started", false}, {"epoch", before->epoch}};
+    if (writer.release_handles()) result["released"] = true;
+    return result;
+  }
   loop.start_new_epoch();
   if (!before)
     throw std::runtime_error("the daemon does not answer; if a new epoch is needed, it starts when it does");
@@ -238,8 +242,9 @@ class Agent {
   TimingLoop loop_;
   CounterWatch counter_watch_;
   std::jthread timing_;
-  control::Commands commands_{{{"new-epoch", {[this](const json&) { return start_new_epoch(loop_); }}},
-                               {"suspend", {[this](const json&) { return prepare_for_suspend(loop_); }}}}};
+  control::Commands commands_{
+      {{"new-epoch", {[this](const json&) { return start_new_epoch(loop_, writer_); }}},
+       {"suspend", {[this](const json&) { return prepare_for_suspend(loop_); }}}}};
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;
   control::Server control_;

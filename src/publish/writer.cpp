@@ -98,6 +98,13 @@ bool Writer::mend(const std::filesystem::path& region) {
   return mended || lost;
 }
 
+bool Writer::release_handles() {
+  const std::lock_guard mending(mending_);
+  if (pair_->page.header.epoch_offset == 0) return false;
+  pair_->page.last_setting = last_setting_ = entry_.terms.model.epoch;
+  return true;
+}
+
 // An earlier agent's page may see no marker any more, so it too gets its time in stairs. Nobody knows what
 // its readers have seen, so that is in an epoch just before this page's.
 void Writer::end_predecessor() {

@@ -67,6 +67,10 @@ class Writer {
   // had to do any of that. Throws if it cannot, and may be called again.
   bool mend(const std::filesystem::path& region);
 
+  // With the operator's consent: lets handles go back to a clock that was begun after a loss with no agent.
+  // False if this clock was not.
+  bool release_handles();
+
  private:
   const View& look();
   // The last view with a fresh counter, which costs no access to the region.

@@ -88,6 +88,24 @@ TEST_F(Order, AHandleThatIsAheadOfANewPageStandsInAPrivateEpochUntilItIsPassed) 
   EXPECT_EQ(now(clock).epoch, now(rig.open()).epoch);
 }
 
+TEST_F(Order, ConsentReleasesSuchAHandleWhetherOrNotItHasFollowed) {
+  EXPECT_FALSE(rig.writer->release_handles());
+  const std::int64_t ahead = leap(24h);
+  const Handle idle = rig.open();
+  now(idle);
+  lose_page_between_agents();
+  ASSERT_GE(now(clock).time_ns, ahead);
+  EXPECT_TRUE(rig.writer->release_handles());
+  rig.resync();
+  expect_synced();
+  now(idle);
+  EXPECT_EQ(now(idle).time_ns, ns(rig.truth()));
+
+  const std::int64_t again = leap(5s);
+  lose_page_between_agents();
+  EXPECT_GE(now(clock).time_ns, again) << "that consent is spent";
+}
+
 TEST_F(Order, SoDoesOneThatOutlivesEveryTraceOfItsPage) {
   const std::int64_t ahead = leap(5s);
   rig.writer.reset();
