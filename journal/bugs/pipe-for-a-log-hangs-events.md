@@ -1,0 +1,11 @@
+# The daemon's user can hang root's `cotime events` with a pipe
+
+**Found by** the tester of marking and monitoring, on the programs after 0.4.0.
+
+**How it showed.** The owner of the folder of regions put a pipe in the place of one guest's log. `cotime events` waited until it was ended, and listed no other guest.
+
+**Cause.** `lines_of` in src/monitor/event_files.cpp opens whatever has the log's name, and follows links.
+
+**Open.** Read only plain files, as `transport::open_entry` does, and no more of each than a log can hold.
+
+**Test.** `test_events_waits_for_no_pipe`, in tests/host/test_lesser_users.py.
