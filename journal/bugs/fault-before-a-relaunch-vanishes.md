@@ -6,6 +6,6 @@
 
 **Cause.** `EventLog::look` reads a region once more only if its name has gone. A region that was replaced between two looks is let go unread, and the new boot has new numbers, so no gap shows.
 
-**Open.** Read the old mapping once more whenever the guest has another region, as [the fix for a stop](fault-before-a-stop-vanishes.md) does.
+**Fix.** The old mapping is read once more whenever the guest has another region, as it is [at a stop](fault-before-a-stop-vanishes.md).
 
 **Test.** `test_a_dropout_just_before_a_new_launch_is_logged`, in tests/cli/test_gaps_in_the_record.py.

@@ -6,6 +6,6 @@
 
 **Cause.** Since [an earlier fix](silent-agent-pages-while-synced.md), `cotime_guest_coasting_seconds` holds back `CotimeGuestSilent`. That figure is only an upper limit, so the rule takes the guest to be better off than is known.
 
-**Open.** The host cannot tell this guest from one that still reads SYNCED, so one of the two must be paged wrongly. Let a margin excuse a silence for five minutes at most, as a marker does.
+**Fix.** The host cannot tell this guest from one that still reads SYNCED, so one of the two must be paged wrongly. A margin now excuses a silence for five minutes at most, as a marker does.
 
 **Test.** `test_a_guest_that_comes_back_with_no_agent_pages_whatever_its_margin`, in tests/monitor/test_counts_and_panels.py.

@@ -6,6 +6,6 @@
 
 **Cause.** A daemon of 0.4.0 leaves `last-seen` alone. The next one takes that file for news, and `IncidentWatch::presume` adds a repeat although the log already has that incident with its end.
 
-**Open.** Drop an entry of the roll call if the log has a line for that guest which was written after it.
+**Fix.** An entry of the roll call is dropped if the log already has its next dropout, with an end.
 
 **Test.** `test_a_reboot_that_an_earlier_release_logged_is_not_logged_again`, in tests/cli/test_gaps_in_the_record.py.

@@ -7,6 +7,6 @@ docs/cli.md says that a line starts at the last moment known to be SYNCED.
 
 **Cause.** `IncidentWatch::observe` moves `last_synced_` on at each look while `may_be_synced()` holds. That is only an upper limit, and lasts for the whole margin of a silent agent. So the line starts at the last look before the new agent reports.
 
-**Open.** Date `last_synced_` by the last report, not by the look. The roll call needs that date for each guest too.
+**Fix.** The line starts at the last report, not at the last look. If the daemon is restarted during the reboot too, it starts at that daemon's last look, since the roll call has one date for all.
 
 **Test.** `test_the_line_for_a_reboot_covers_the_time_without_a_clock`, in tests/cli/test_gaps_in_the_record.py.

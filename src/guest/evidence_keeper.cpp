@@ -23,7 +23,7 @@ using Copies = std::array<transport::Checksummed<Copy<Value>>, 2>;
 struct Kept {
   Copies<sync::Evidence> evidence;
   Copies<sync::Memory> memory;
-  std::uint64_t boot;
+  transport::Checksummed<std::uint64_t> boot;
 };
 
 // Each is named after the first release that had it. An agent that finds another layout of the evidence must
@@ -72,6 +72,10 @@ void EvidenceKeeper::keep(Area area, const sync::Memory& memory) {
   add_to(kept_in(area).memory, kMemoryLayout, memory_serial_, memory);
 }
 
-std::uint64_t& EvidenceKeeper::boot(Area area) { return kept_in(area).boot; }
+std::optional<std::uint64_t> EvidenceKeeper::recall_boot(Area area) { return kept_in(area).boot.read(); }
+
+void EvidenceKeeper::keep_boot(Area area, std::uint64_t boot) {
+  if (recall_boot(area) != boot) kept_in(area).boot.write(boot);
+}
 
 }  // namespace cotime::guest

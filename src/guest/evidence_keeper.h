@@ -23,8 +23,9 @@ class EvidenceKeeper {
   void keep(Area area, const sync::Evidence& evidence);
   void keep(Area area, const sync::Memory& memory);
 
-  // The `first_agent_id` of the reports that went with this page, or 0.
-  [[nodiscard]] static std::uint64_t& boot(Area area);
+  // The `first_agent_id` of the reports that went with this page.
+  [[nodiscard]] static std::optional<std::uint64_t> recall_boot(Area area);
+  static void keep_boot(Area area, std::uint64_t boot);
 
  private:
   std::uint64_t evidence_serial_ = 0;

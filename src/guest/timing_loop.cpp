@@ -30,8 +30,8 @@ std::optional<records::GuestReport> earlier_report(const Link& link, const clock
 std::optional<records::GuestReport> earlier_counts(const Link& link, const clock::Writer& writer) {
   if (auto whole = earlier_report(link, writer)) return whole;
   const auto torn = std::bit_cast<records::GuestReport>(link.region().report.load().words);
-  const std::uint64_t boot = EvidenceKeeper::boot(EvidenceKeeper::Area(writer.agent_area()));
-  const bool ours = writer.current().ceiling != Status::kUnsynced && boot != 0 && torn.first_agent_id == boot;
+  const auto boot = EvidenceKeeper::recall_boot(EvidenceKeeper::Area(writer.agent_area()));
+  const bool ours = writer.current().ceiling != Status::kUnsynced && torn.first_agent_id == boot;
   return ours ? std::optional{torn} : std::nullopt;
 }
 
@@ -173,7 +173,7 @@ void TimingLoop::write_report(const records::GuestReport& report) {
       statistics_.note_rival();
   }
   const auto checksummed = transport::Snapshot<records::GuestReport>::of(report);
-  EvidenceKeeper::boot(EvidenceKeeper::Area(writer_.agent_area())) = report.first_agent_id;
+  EvidenceKeeper::keep_boot(EvidenceKeeper::Area(writer_.agent_area()), report.first_agent_id);
   region_->report.store(checksummed);
   report_checksum_ = checksummed.checksum;
 }

@@ -102,8 +102,12 @@ class EventLog final : public Service {
     admit(present);
 
     // A guest may have had a fault since the last look, so its region is read once more before it is let go.
+    std::set<const platform::Mapping*> regions;
+    for (const GuestView& guest : guests) regions.insert(guest.region.get());
     for (const GuestView& left : std::exchange(guests_, guests)) {
-      if (!present.contains(left.name)) look_at(left, &IncidentWatch::region_gone);
+      if (!regions.contains(left.region.get()))
+        look_at(left,
+                present.contains(left.name) ? &IncidentWatch::region_replaced : &IncidentWatch::region_gone);
     }
     for (auto& [name, watch] : watches_) {
       if (seen_before_.erase(name) > 0 && !present.contains(name))

@@ -27,7 +27,12 @@ Incident::Key next_dropout(const GuestReport& report) {
 
 IncidentWatch::IncidentWatch(const std::vector<Incident>& logged, std::optional<LastSynced> last_synced)
     : known_(logged.end() - std::min(std::ssize(logged), kRemembered), logged.end()),
-      last_synced_(last_synced) {}
+      last_synced_(last_synced) {
+  // A daemon that keeps no roll call may have run since, and logged what came next.
+  if (const Incident* next = last_synced ? latest(last_synced->next) : nullptr;
+      next != nullptr && next->length)
+    last_synced_.reset();
+}
 
 std::vector<Incident> IncidentWatch::observe(const Condition& condition, const HostMoment& now) {
   if (!condition.report || condition.report->contested != 0) return {};
@@ -39,21 +44,32 @@ std::vector<Incident> IncidentWatch::observe(const Condition& condition, const H
   follow_report(report, now);
   if (condition.may_be_synced()) {
     end_what_is_open(report, now);
-    last_synced_ = {next_dropout(report), now.utc};
+    last_synced_ = {next_dropout(report), utc_of(report.time, report, now)};
   } else if (static_cast<State>(report.status) == State::kSynced) {
     presume_dropout(condition, report, now);
   }
   return take_news();
 }
 
-std::vector<Incident> IncidentWatch::region_gone(const Condition& last_words, const HostMoment& now) {
-  auto last = std::exchange(last_synced_, std::nullopt);
-  if (const auto& report = last_words.report; report && report->contested == 0) {
-    follow_report(*report, now);
-    if (static_cast<State>(report->status) == State::kSynced) last = {next_dropout(*report)};
-  }
-  if (last) presume(last->next, kGuestStopped, now.utc);
+std::vector<Incident> IncidentWatch::region_replaced(const Condition& last_words, const HostMoment& now) {
+  follow_last_words(last_words, now);
   return take_news();
+}
+
+std::vector<Incident> IncidentWatch::region_gone(const Condition& last_words, const HostMoment& now) {
+  follow_last_words(last_words, now);
+  if (const auto last = std::exchange(last_synced_, std::nullopt))
+    presume(last->next, kGuestStopped, now.utc);
+  return take_news();
+}
+
+// A region that is let go has been made void, so only its report still means anything.
+void IncidentWatch::follow_last_words(const Condition& last_words, const HostMoment& now) {
+  const auto& report = last_words.report;
+  if (!report || report->contested != 0) return;
+  follow_report(*report, now);
+  if (static_cast<State>(report->status) == State::kSynced)
+    last_synced_ = {next_dropout(*report), utc_of(report->time, *report, now)};
 }
 
 void IncidentWatch::follow_report(const GuestReport& report, const HostMoment& now) {

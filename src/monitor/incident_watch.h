@@ -34,11 +34,13 @@ class IncidentWatch {
   // Empty unless the guest was SYNCED at the last look.
   [[nodiscard]] const std::optional<LastSynced>& last_synced() const { return last_synced_; }
 
-  // The lines to append. Both return nothing when there is no news.
+  // The lines to append. Each returns nothing when there is no news.
   [[nodiscard]] std::vector<Incident> observe(const Condition& condition, const HostMoment& now);
+  [[nodiscard]] std::vector<Incident> region_replaced(const Condition& last_words, const HostMoment& now);
   [[nodiscard]] std::vector<Incident> region_gone(const Condition& last_words, const HostMoment& now);
 
  private:
+  void follow_last_words(const Condition& last_words, const HostMoment& now);
   void follow_report(const records::GuestReport& report, const HostMoment& now);
   void presume_dropout(const Condition& condition, const records::GuestReport& report, const HostMoment& now);
   void end_what_is_open(const records::GuestReport& report, const HostMoment& now);

@@ -29,7 +29,6 @@ def daemon(plant):
     plant.start_daemon()
 
 
-@known_bug("reboot-is-logged-as-short")
 def test_the_line_for_a_reboot_covers_the_time_without_a_clock(plant):
     plant.boot("press")
     wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 7e9, 60, "margin")
@@ -39,11 +38,9 @@ def test_the_line_for_a_reboot_covers_the_time_without_a_clock(plant):
     plant.boot("press")
     wait_for(lambda: logged(plant), 20, "line for the reboot")
     [event] = ended(plant)
-    with the_bug():
-        assert event["began_utc_ns"] < off + 1.5e9
+    assert event["began_utc_ns"] < off + 1.5e9
 
 
-@known_bug("fault-before-a-relaunch-vanishes", race=True)
 def test_a_dropout_just_before_a_new_launch_is_logged(plant):
     plant.boot("press")
     time.sleep(2.5)
@@ -53,11 +50,9 @@ def test_a_dropout_just_before_a_new_launch_is_logged(plant):
     (plant.regions / "guest-press").unlink()
     plant.boot("press")
     time.sleep(2.5)
-    with the_bug():
-        assert "marker" in [event["cause"] for event in logged(plant)]
+    assert "marker" in [event["cause"] for event in logged(plant)]
 
 
-@known_bug("old-roll-call-invents-a-dropout")
 def test_a_reboot_that_an_earlier_release_logged_is_not_logged_again(plant):
     """Such a daemon leaves the file `last-seen` as it found it."""
     plant.boot("press")
@@ -74,8 +69,7 @@ def test_a_reboot_that_an_earlier_release_logged_is_not_logged_again(plant):
     shutil.copy2(plant.folder / "roll", roll)
     plant.start_daemon()
     time.sleep(3)
-    with the_bug():
-        assert len(logged(plant)) == 1
+    assert len(logged(plant)) == 1
 
 
 @known_bug("marker-excuses-a-held-agent")

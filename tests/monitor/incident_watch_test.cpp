@@ -92,9 +92,9 @@ TEST_F(IncidentWatchTest, DropoutsThatNoDaemonSawAreCounted) {
 TEST_F(IncidentWatchTest, ARebootWithinTheMarginIsADropoutToo) {
   report.first_agent_id = 2;
   report.status = 0;
-  EXPECT_THAT(look(9s), ElementsAre("guest_rebooted 1+"));
+  EXPECT_THAT(look(9s), ElementsAre("guest_rebooted 0+"));
   report.status = 2;
-  EXPECT_THAT(look(11s), ElementsAre("guest_rebooted 1+10"));
+  EXPECT_THAT(look(11s), ElementsAre("guest_rebooted 0+11"));
 }
 
 TEST_F(IncidentWatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {

@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from counter_file import CounterFile
-from known_bug import known_bug, the_bug
 from prometheus import dashboard_panels, unpacked
 from rig import SOURCE, cotime, run, wait_for
 from test_metrics import press, scrape, scrape_synced
@@ -95,7 +94,6 @@ def test_the_dashboard_lists_a_marked_dropout_that_outlasts_its_marker(tmp_path)
     assert_listed(marker="0x11 1x11")
 
 
-@known_bug("long-margin-delays-the-page")
 def test_a_guest_that_comes_back_with_no_agent_pages_whatever_its_margin(tmp_path):
     """These are the series of a guest that has rebooted and has no clock."""
     def assert_pages(margin):
@@ -103,5 +101,4 @@ def test_a_guest_that_comes_back_with_no_agent_pages_whatever_its_margin(tmp_pat
         assert_is_one(tmp_path, series, 'count(ALERTS{severity="critical",alertstate="firing"})', "390s")
 
     assert_pages("0 30 20 10 0x37")
-    with the_bug():
-        assert_pages("0 3600-10x40")
+    assert_pages("0 3600-10x40")
