@@ -77,6 +77,9 @@ void AllowList::accept(const platform::Mapping& file) {
                      ((size == kRegionSize || size == kPmemFileSize) && cover(name_of(file)));
   if (foreign || !(cover(file.inode()) || known)) check_header<Region>(header, file.path());
   enter(file);
+  if (ring) return;
+  file.as<Region>().header.home_folder = identity_of_folder(file.path().parent_path());
+  file.as<Region>().header.home_file = name_of(file);
 }
 
 void AllowList::enter(const platform::Mapping& file) {

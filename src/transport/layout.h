@@ -26,6 +26,10 @@ constexpr std::size_t kMaxGuests = 4096;
 struct alignas(128) RegionHeader {
   std::atomic<std::uint64_t> magic;
   std::atomic<std::uint64_t> version;
+  // The identities of the folder's path and of the file's name, where it was last served. A rename leaves
+  // them.
+  std::atomic<std::uint64_t> home_folder;
+  std::atomic<std::uint64_t> home_file;
 };
 
 // The queue that all guests share. A sender claims a ticket and fills that ticket's slot. The daemon

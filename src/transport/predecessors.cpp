@@ -9,6 +9,7 @@
 #include <sstream>
 
 #include "platform/procfs.h"
+#include "transport/identity.h"
 #include "transport/ownership.h"
 #include "transport/regions.h"
 
@@ -108,7 +109,13 @@ class Search {
     }
     for (const pid_t process : platform::all_processes()) {
       if (process == daemon_) continue;
-      for (const Sighting& sighting : mapped_by(process)) examine(sighting);
+      for (const Sighting& sighting : mapped_by(process)) {
+        if (sighting.guest.empty()) {
+          examine_if_moved(sighting);
+        } else {
+          examine(sighting);
+        }
+      }
     }
     return std::move(found_);
   }
@@ -138,6 +145,7 @@ class Search {
     return sightings;
   }
 
+  // Those with no guest have no region's name, but are shared memory on the folder's file system.
   [[nodiscard]] std::vector<Sighting> mapped_by(pid_t process) const {
     std::vector<Sighting> mapped;
     // Any user can have thousands of mappings and descriptors, so each is looked at once.
@@ -146,7 +154,9 @@ class Search {
     std::ifstream maps{platform::proc_folder(process) / "maps"};
     for (std::string line; std::getline(maps, line);) {
       const std::size_t name = line.find('/');
-      if (name == std::string::npos || line.find(kGuestPrefix, name) == std::string::npos) continue;
+      if (name == std::string::npos) continue;
+      const bool shared = line[line.find(' ') + 4] == 's';
+      if (!shared && line.find(kGuestPrefix, name) == std::string::npos) continue;
       std::istringstream fields{line};
       std::string range;
       std::string skipped;
@@ -154,7 +164,12 @@ class Search {
       id.first = read_device(fields >> range >> skipped >> skipped >> std::hex);
       fields >> std::dec >> id.second;
       if (present_.contains(id) || !seen.insert(id).second) continue;
-      for (Sighting& sighting : sightings_of(line.substr(name, line.rfind(" (deleted)") - name))) {
+      const std::string shown = line.substr(name, line.rfind(" (deleted)") - name);
+      const fs::path mapping = platform::proc_folder(process) / "map_files" / range;
+      std::vector<Sighting> named = sightings_of(shown);
+      if (named.empty() && shared && id.first == device_)
+        mapped.push_back({.id = id, .name = shown, .holder = process, .ways = {mapping, shown}});
+      for (Sighting& sighting : named) {
         sighting.id = id;
         sighting.holder = process;
         // An agent and QEMU each keep a descriptor. Only root can open a file that is merely mapped.
@@ -164,7 +179,7 @@ class Search {
               fs::read_symlink(open->second, closed).native().starts_with(sighting.name.native()))
             sighting.ways.push_back(open->second);
         }
-        sighting.ways.push_back(platform::proc_folder(process) / "map_files" / range);
+        sighting.ways.push_back(mapping);
         mapped.push_back(std::move(sighting));
       }
     }
@@ -208,6 +223,43 @@ class Search {
       known->holders.push_back(sighting.holder);
   }
 
+  // The region or its folder may have been renamed, which only its header can show.
+  void examine_if_moved(Sighting sighting) try {
+    for (const fs::path& way : sighting.ways) {
+      const Descriptor place{::open(way.c_str(), O_PATH | O_CLOEXEC)};
+      if (place.get() < 0) continue;
+      const fs::path itself = platform::path_of(place);
+      const struct stat facts = platform::cached_facts_of(itself);
+      if (id_of(facts) != sighting.id || !S_ISREG(facts.st_mode) || !may_own(facts.st_uid, sighting)) return;
+      const auto home = home_file_in(Descriptor::open(itself, O_RDONLY | O_NONBLOCK), folder_identity_);
+      if (!home || !shares_our_mounts(sighting.holder)) return;
+      // A container's daemon may know its own folder by our folder's path.
+      if (daemon_of(sighting.name.parent_path()).value_or(daemon_) != daemon_) return;
+      sighting.guest = guest_at_home(*home, sighting.name.filename());
+      sighting.ways = {itself};
+      if (!sighting.guest.empty()) examine(sighting);
+      return;
+    }
+  } catch (const std::system_error&) {
+    return;  // It is another user's.
+  }
+
+  // Empty if that guest is not sought. One whose name is lost goes by its file's.
+  [[nodiscard]] std::string guest_at_home(std::uint64_t home_file, std::string file) const {
+    const auto is_home = [home_file](const std::string& guest) {
+      return identity_of(std::string{kGuestPrefix} + guest) == home_file;
+    };
+    if (sought_.guests) {
+      const auto guest = std::ranges::find_if(*sought_.guests, is_home);
+      return guest == sought_.guests->end() ? "" : *guest;
+    }
+    for (const fs::path& entry : platform::entries_of(folder_)) {
+      if (identity_of(entry.filename().native()) == home_file) file = entry.filename();
+    }
+    if (file.starts_with(kGuestPrefix)) file.erase(0, kGuestPrefix.size());
+    return is_guest_name(file) ? file : "unnamed";
+  }
+
   // Empty if the file is no region of this folder's, or its holder has let go of it.
   [[nodiscard]] std::optional<bool> try_to_reach(const Sighting& sighting) const {
     bool forbidden = false;
@@ -249,6 +301,7 @@ class Search {
   const Reach& reach_;
   fs::path folder_;
   struct stat folder_facts_;
+  std::uint64_t folder_identity_ = identity_of_folder(folder_);
   pid_t daemon_;
   dev_t device_ = 0;
   std::map<std::string, Sighting>

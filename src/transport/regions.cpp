@@ -9,6 +9,7 @@
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "transport/identity.h"
 
 namespace cotime::transport {
 namespace {
@@ -107,6 +108,16 @@ bool is_cut_short(const std::filesystem::path& path) try {
   return is_cut_short<Region>(open_entry(path, platform::Access::kRead));
 } catch (const std::runtime_error&) {
   return false;
+}
+
+std::uint64_t identity_of_folder(const std::filesystem::path& folder) {
+  return identity_of(weakly_canonical(absolute(folder / "entry")).parent_path().native());
+}
+
+std::optional<std::uint64_t> home_file_in(const platform::Descriptor& file, std::uint64_t folder) {
+  if (!has_magic<GuestRegion>(file) || word_at(file, offsetof(RegionHeader, home_folder)) != folder)
+    return std::nullopt;
+  return word_at(file, offsetof(RegionHeader, home_file));
 }
 
 bool is_guest_region(const platform::Descriptor& file) {

@@ -64,6 +64,13 @@ template <class Region>
 // For a file that has a region's name: true if it is one, though it may be cut short or lack its header.
 [[nodiscard]] bool is_guest_region(const platform::Descriptor& file);
 
+// What a region in that folder has as its RegionHeader::home_folder.
+[[nodiscard]] std::uint64_t identity_of_folder(const std::filesystem::path& folder);
+
+// The RegionHeader::home_file of a guest's region that was last served from the folder of that identity.
+[[nodiscard]] std::optional<std::uint64_t> home_file_in(const platform::Descriptor& file,
+                                                        std::uint64_t folder);
+
 // Makes the header this build's again, after a guest wrote over it.
 template <class Region>
 void restore_header(RegionHeader& header) {

@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+import signal
 import shutil
 import time
 
@@ -196,7 +197,7 @@ def test_another_clock_source_ends_the_sharing_of_the_oscillator(plant, kernel):
              2, "news of the clock source")
 
 
-@pytest.mark.parametrize("agent", ["running", "dead"])
+@pytest.mark.parametrize("agent", ["running", "dead", "hung"])
 def test_a_guest_that_suspends_itself_is_unbounded_first_and_disrupted_after(plant, agent):
     def hook(stage):
         run(PREFIX / "bin/cotime-guest", "--regions", plant.regions, "--name", "press",
@@ -207,7 +208,12 @@ def test_a_guest_that_suspends_itself_is_unbounded_first_and_disrupted_after(pla
     before = reading(plant)
     if agent == "dead":
         plant.kill(plant.agents["press"])
+    if agent == "hung":
+        plant.agents["press"].send_signal(signal.SIGSTOP)
     hook("pre")
+    if agent == "hung":
+        assert is_unbounded(plant)
+        plant.agents["press"].send_signal(signal.SIGCONT)
     if agent == "dead":
         plant.start_agent("press")
     assert stays_unbounded(plant)

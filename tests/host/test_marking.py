@@ -9,7 +9,6 @@ import subprocess
 import sys
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, run, wait_for
 
 PMEM_OFFSET = 2 << 20
@@ -99,15 +98,25 @@ def test_a_deleted_region_is_still_found_once_its_alias_has_gone_to_a_new_one(pl
     assert press.has_dated_marker()
 
 
-@known_bug("mark-misses-a-moved-region")
-def test_a_mark_reaches_a_region_that_was_renamed_or_fails(plant, press):
+@pytest.mark.parametrize("what", ["region", "folder"])
+@pytest.mark.parametrize("who", ["--all", "press"])
+def test_a_mark_reaches_a_region_that_was_renamed(plant, press, who, what):
     press.memory.close()
     press.alias.unlink()
+    moved = press.path if what == "region" else plant.regions
     with press.path.open("r+b") as file, mmap.mmap(file.fileno(), 0):
-        press.path.rename(plant.regions / "saved")
-        status = subprocess.call([PREFIX / "bin/cotime", "mark", "--all", "--regions", plant.regions])
-    with the_bug():
-        assert status != 0 or press.has_dated_marker()
+        aside = moved.rename(plant.regions.with_suffix(".aside"))
+        try:
+            mark(plant, who)
+        finally:
+            aside.rename(moved)
+    assert press.has_dated_marker() and press.signal() & VOID
+
+
+def test_a_mark_leaves_the_region_of_another_folder_alone(plant, press):
+    (plant.regions / "other").mkdir()
+    cotime("mark", "--all", "--regions", plant.regions / "other")
+    assert press.signal() % 2**40 == 0 and not press.signal() & VOID
 
 
 def test_the_sleep_hook_fails_for_a_guest_that_it_misses_and_tells_the_rest(plant, press):
