@@ -10,3 +10,5 @@ With a jump the other way, the clock stood 2 s ahead.
 **Fix.** The agent reads the reference at such a handover anyway. That reading is the new tie.
 
 **Test.** `Order.AJumpWhoseMarkerACutHasErasedDoesNotMisplaceTheNextMarker`.
+
+The same handover at first put the clock 27 µs ahead in the `lost-files` scenario. It placed its supposed marker by the terms from after the cut, which have no bound. It now uses those from before: `Order.ACutPutsTheClockNoFurtherAheadThanAMarkerWould`.

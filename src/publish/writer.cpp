@@ -165,11 +165,13 @@ void Writer::hand_over(bool to_another_region) {
 // put the clock higher than either.
 Verdict Writer::despite_cut(const View& last, const records::Dated& date) const {
   Verdict verdict = verdict_on(last);
-  const records::Signal known = entry_.terms.markers.signal;
+  // That marker met the terms from before the cut. Later ones have no bound, and would stand further ahead.
+  const Terms& then = entry_.terms.markers.signal.present() ? entry_.terms : before_cut_;
+  const records::Signal known = then.markers.signal;
   const View marked{.counter = last.counter,
                     .markers = {{records::Signal::kFresh | (known.marker() ^ 1U)}, last.markers.vmclock},
                     .marked = date};
-  verdict.reading.time = std::max(verdict.reading.time, judge(entry_.terms, marked).reading.time);
+  verdict.reading.time = std::max(verdict.reading.time, judge(then, marked).reading.time);
   if (verdict.disruption == Disruption::kNone) verdict.disruption = Disruption::kAlarm;
   return verdict;
 }
@@ -229,6 +231,7 @@ Disruption Writer::account_for_disruption() {
   settle();
   Disruption found = verdict_on(view_).disruption;
   if (found == Disruption::kNone) return found;
+  if (entry_.terms.markers.signal.present()) before_cut_ = entry_.terms;
   flip(true, true, [&](const View& view) {
     Verdict verdict = verdict_on(view);
     if (verdict.disruption != Disruption::kNone) found = verdict.disruption;

@@ -105,6 +105,7 @@ class Writer {
   Terms before_;                    // and the one before it.
   std::vector<Entry> history_;      // As the page's entries, which a cut would take.
   std::uint64_t last_setting_ = 0;  // Likewise.
+  Terms before_cut_;                // The last that a disruption ended while the region had a signal.
   View view_;
   Disruption unreported_ = Disruption::kNone;
   std::optional<Stretch> retracted_in_mending_;

@@ -156,6 +156,15 @@ TEST_F(Order, ALivingAgentGoesOnAboveAMarkerThatACutHasErased) {
   EXPECT_GE(now(rig.open()).time_ns, stood);
 }
 
+TEST_F(Order, ACutPutsTheClockNoFurtherAheadThanAMarkerWould) {
+  fs::resize_file(rig.sources.region, 0);
+  static_cast<void>(rig.writer->check());
+  rig.advance(10ms);
+  rig.replace_region();
+  rig.mend();
+  EXPECT_LT(now(rig.open()).time_ns, ns(rig.truth() + 1us));
+}
+
 TEST_F(Order, AJumpWhoseMarkerACutHasErasedDoesNotMisplaceTheNextMarker) {
   for (const Nanos jump : {-2s, 2s}) {
     rig.jump(jump);

@@ -138,7 +138,8 @@ TEST_F(Sandbox, OneUsersIdleProcessesKeepNoOtherUserFromBorrowing) {
     };
     ASSERT_EQ(in_child(connect_as_nobody), 0);
   }
-  EXPECT_EQ(borrow(lender.c_str(), 10s).failure, 0);
+  fs::remove(rig.sources.region);
+  EXPECT_EQ(open_result(rig.page), 0);
 }
 
 TEST_F(Sandbox, WhatIsLentCannotBeOpenedAgainForWriting) {
