@@ -4,8 +4,8 @@
 
 **How it showed.** The owner of the folder of regions put a pipe in the place of one guest's log. `cotime events` waited until it was ended, and listed no other guest.
 
-**Cause.** `lines_of` in src/monitor/event_files.cpp opens whatever has the log's name, and follows links.
+**Cause.** `lines_of` in src/monitor/event_files.cpp opened whatever had the log's name, and followed links.
 
-**Open.** Read only plain files, as `transport::open_entry` does, and no more of each than a log can hold.
+**Fix.** Only a plain file is read, and no link at the log's name is followed. A log's size is still not limited.
 
 **Test.** `test_events_waits_for_no_pipe`, in tests/host/test_lesser_users.py.

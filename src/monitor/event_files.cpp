@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "platform/file_facts.h"
 
 namespace cotime::monitor {
 namespace {
@@ -21,7 +22,11 @@ std::string newest_file(const std::filesystem::path& folder) { return folder / "
 
 std::vector<std::string> lines_of(const std::string& path) {
   if (!std::filesystem::exists(path)) return {};
-  std::ifstream file(path);
+  // Root reads logs that the daemon's user can replace.
+  const auto place = platform::Descriptor::open(path, O_PATH | O_NOFOLLOW);
+  if (!S_ISREG(platform::facts_of(place).st_mode)) throw std::runtime_error(path + " is not a plain file");
+  std::ifstream file(std::filesystem::exists(platform::path_of(place)) ? platform::path_of(place).native()
+                                                                       : path);
   if (!file) throw_errno("cannot read " + path);
   std::vector<std::string> lines;
   for (std::string line; std::getline(file, line);) lines.push_back(std::move(line));

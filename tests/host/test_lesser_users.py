@@ -260,12 +260,10 @@ def test_root_makes_nothing_behind_a_link_that_takes_the_folders_place(host):
         assert os.listdir(roots) == []
 
 
-@known_bug("pipe-for-a-log-hangs-events")
 def test_events_waits_for_no_pipe(host):
     log = host.regions / "events/guest-press"
     log.mkdir(parents=True)
     cotime("events", "--regions", host.regions)
     os.mkfifo(log / "events.jsonl")
     status = subprocess.call(["timeout", "3", PREFIX / "bin/cotime", "events", "--regions", host.regions])
-    with the_bug():
-        assert status != 124
+    assert status != 124
