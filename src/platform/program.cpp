@@ -14,7 +14,8 @@ namespace {
 // A closed output stays one that cannot be written, whereas a log that nobody wants is dropped.
 void occupy_standard_descriptors() {
   for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
-    if (::fcntl(number, F_GETFD) < 0 && ::open("/dev/null", number == STDERR_FILENO ? O_WRONLY : O_RDONLY) < 0)
+    if (::fcntl(number, F_GETFD) < 0 &&
+        ::open("/dev/null", number == STDERR_FILENO ? O_WRONLY : O_RDONLY) < 0)
       throw_errno("cannot open /dev/null");
   }
 }

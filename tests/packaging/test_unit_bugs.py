@@ -3,7 +3,6 @@
 import pytest
 
 from image import Image
-from known_bug import known_bug, the_bug
 from rig import daemon_command, wait_for
 from vm import Vm, provision
 

@@ -8,8 +8,8 @@
 
 namespace cotime {
 
-// An expected failure: `promise_held` must be false for as long as the bug is open. The test's other assertions
-// count as usual. A fix replaces the call with a plain assertion.
+// An expected failure: `promise_held` must be false for as long as the bug is open. The test's other
+// assertions count as usual. A fix replaces the call with a plain assertion.
 inline void known_bug(std::string_view name, bool promise_held) {
   EXPECT_FALSE(promise_held) << "the known bug " << name << " no longer shows";
   if (!promise_held) std::cout << "XFAIL known bug: " << name << '\n';
