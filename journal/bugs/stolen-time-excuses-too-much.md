@@ -9,7 +9,7 @@ Some of those assertions were about wrong readings or translations. Random fault
 
 **Fix.** `StolenTime` samples the count four times a second. A dropout is excused only by what was stolen in the 2 s before it, and a late recovery by the 3 s on either side.
 The run begins at an unknown moment of the command, so the span is widened by the time that set-up and report took.
-The checks of unmarked pauses and of steps in UTC have no excuse now. Those of a broken envelope and of a freeze in an outage keep one for the wrong stretch's own length, since a frozen agent finds it later.
+The checks of unmarked pauses and of steps in UTC have no excuse now. Those of a broken envelope and of a freeze in an outage keep one for the wrong stretch's own length, since a frozen agent finds it later. So those two can still be skipped, and the first one's excuse grows with its failure.
 
 **Not taken.** `assert_held()` for random faults. It asks that every fault landed, and a stall of one exchange in 10,000 for half a second seldom does.
 

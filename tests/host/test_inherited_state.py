@@ -40,5 +40,6 @@ def test_output_that_cannot_be_written_is_a_failure(plant, redirection):
     plant.boot("press")
     for command in (["now"], ["now", "--json"], ["calibration", "save"], ["doctor"], ["events", "--json"]):
         result = subprocess.run(["sh", "-c", f'"$@" {redirection}', "sh", PREFIX / "bin/cotime", *command,
-                                 "--clock", plant.clock("press")], capture_output=True, text=True, check=False)
+                                 "--clock", plant.clock("press")], capture_output=True, text=True,
+                                check=False)
         assert result.returncode == 3 and "cannot" in result.stderr, (command, result)
