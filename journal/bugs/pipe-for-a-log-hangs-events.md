@@ -6,6 +6,6 @@
 
 **Cause.** `lines_of` in src/monitor/event_files.cpp opened whatever had the log's name, and followed links.
 
-**Fix.** Only a plain file is read, and no link at the log's name is followed. A log's size is still not limited.
+**Fix.** Only a plain file is read, and no link at the log's name is followed. A file of over 64 MiB is refused; the programs write at most 512 KiB to one.
 
 **Test.** `test_events_waits_for_no_pipe`, in tests/host/test_lesser_users.py.

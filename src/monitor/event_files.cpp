@@ -17,16 +17,18 @@ namespace {
 using Sink = spdlog::sinks::rotating_file_sink_st;
 
 constexpr std::size_t kOlderFiles = 3;
+constexpr off_t kLargestFile = off_t{64} << 20;
 
 std::string newest_file(const std::filesystem::path& folder) { return folder / "events.jsonl"; }
 
 std::vector<std::string> lines_of(const std::string& path) {
-  if (!std::filesystem::exists(path)) return {};
+  if (!exists(std::filesystem::symlink_status(path))) return {};
   // Root reads logs that the daemon's user can replace.
   const auto place = platform::Descriptor::open(path, O_PATH | O_NOFOLLOW);
-  if (!S_ISREG(platform::facts_of(place).st_mode)) throw std::runtime_error(path + " is not a plain file");
-  std::ifstream file(std::filesystem::exists(platform::path_of(place)) ? platform::path_of(place).native()
-                                                                       : path);
+  const struct stat facts = platform::facts_of(place);
+  if (!S_ISREG(facts.st_mode)) throw std::runtime_error(path + " is not a plain file");
+  if (facts.st_size > kLargestFile) throw std::runtime_error(path + " is over 64 MiB, so it is no event log");
+  std::ifstream file(platform::path_of(place));
   if (!file) throw_errno("cannot read " + path);
   std::vector<std::string> lines;
   for (std::string line; std::getline(file, line);) lines.push_back(std::move(line));

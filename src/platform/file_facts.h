@@ -40,9 +40,10 @@ namespace cotime::platform {
   return facts;
 }
 
-// A name for an open file, whatever becomes of its others.
+// The calling thread's name for an open file, whatever becomes of its others. Threads that wait for a disk
+// have descriptors of their own.
 [[nodiscard]] inline std::filesystem::path path_of(const Descriptor& file) {
-  return "/proc/self/fd/" + std::to_string(file.get());
+  return "/proc/thread-self/fd/" + std::to_string(file.get());
 }
 
 // Another file system may have the same inode.

@@ -1,8 +1,11 @@
 #include "monitor/event_files.h"
 
+#include <fcntl.h>
 #include <gtest/gtest.h>
 
+#include "monitor/detached.h"
 #include "monitor/incident.h"
+#include "platform/descriptor.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::monitor {
@@ -44,6 +47,22 @@ TEST(EventFiles, ALineThatWasCutShortCostsOnlyItself) {
   ASSERT_EQ(events.size(), 2);
   EXPECT_EQ(events[0].at("n"), 0);
   EXPECT_EQ(events[1].at("n"), 2);
+}
+
+TEST(EventFiles, AreReadByAThreadWithDescriptorsOfItsOwn) {
+  const ScratchFolder state;
+  append_events(state.path(), {event(0)}, kMostBytes);
+  const auto other = platform::Descriptor::open("/dev/null", O_RDONLY);  // Has the number that the log gets.
+
+  EXPECT_EQ(run_detached([&] { return read_events(state.path()); }).get().size(), 1);
+}
+
+TEST(EventFiles, AFileTooLargeToBeALogIsRefused) {
+  const ScratchFolder state;
+  append_events(state.path(), {event(0)}, kMostBytes);
+  fs::resize_file(state / "events.jsonl", (std::size_t{64} << 20) + 1);
+
+  EXPECT_THROW((void)read_events(state.path()), std::runtime_error);
 }
 
 TEST(EventFiles, ABatchThatWasWrittenAgainIsReadOnce) {
