@@ -80,6 +80,10 @@ static __inline__ __attribute__((always_inline)) int cotime_wait_here(cotime_clo
 }
 #define cotime_wait_until(...) cotime_wait_here(__VA_ARGS__)
 
+/* For a language whose runtime takes signals on any thread, and tells of them through a descriptor. While
+ * `fd` can be read, the calling thread's waits end with -EINTR where they would sleep. -1 undoes it. */
+void cotime_interrupt_on(int fd);
+
 /* A periodic schedule. Its ticks fall where the clock's time, modulo period_ns, is phase_ns, so guests agree
  * unaided. -EINVAL unless 0 <= phase_ns < period_ns <= 366 days, and neither limit is negative. Close it when
  * no thread waits on it, and before its clock. */

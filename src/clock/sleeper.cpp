@@ -31,6 +31,7 @@ constexpr int kTrials = 3;
 constexpr std::uint64_t kMostSpins = 200'000;
 
 constinit thread_local WakeUps wake_ups;
+constinit thread_local int interrupter = -1;
 
 // Settles where one sample in `odds` is higher.
 Nanos follow_quantile(Nanos estimate, Nanos sample, int odds) {
@@ -81,11 +82,15 @@ Nanos Approach::next_sleep(const Reader& reader, Nanos left, Punctuality punctua
                                                  const BlockedSignals& blocked) {
   const RawTime due = reader.counter().now() + span;
   const timespec timeout = to_timespec(span);
-  if (::ppoll(nullptr, 0, &timeout, &blocked.usual()) != 0 && errno == EINTR) return false;
+  pollfd signals{interrupter, POLLIN, 0};
+  const int ready = ::ppoll(&signals, interrupter < 0 ? 0 : 1, &timeout, &blocked.usual());
+  if (ready > 0 || (ready < 0 && errno == EINTR)) return false;
   const RawTime woke = reader.counter().now();
   wake_ups.learn(woke - due, woke);
   return true;
 }
+
+void interrupt_on(int descriptor) { interrupter = descriptor; }
 
 // The newest words on the stack point to the code that the callers will return to, and to their data.
 // Prefetching cannot fault, so the other words do no harm; and the stack is read only within this page.

@@ -49,6 +49,9 @@ struct Approach {
 // if one was handled.
 [[nodiscard]] bool sleep_slice(const Reader& reader, Nanos span, const BlockedSignals& blocked);
 
+// The calling thread's slices also end, as by a signal, while `descriptor` can be read. -1 is none.
+void interrupt_on(int descriptor);
+
 void warm_callers();
 
 // Sleeps for `span`, and then for what `next_sleep` gives, until that is zero. False if a signal ended it.

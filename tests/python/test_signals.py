@@ -9,10 +9,8 @@ import time
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug, the_bug
-from rig import WITH_BINDING, wait_for
+from rig import WITH_BINDING, run, wait_for
 
-MISSES_A_SIGNAL = known_bug("python-wait-misses-a-signal", race=True)
 PPOLL = "271 "
 PROGRAM = """
 import cotime, os, signal, sys, threading
@@ -24,9 +22,31 @@ while True:
     outcome, _ = clock.wait_until(2**62, 0, cotime.UNBOUNDED)
     os.write(1, b"i" if outcome is cotime.Outcome.INTERRUPTED else b"?")
 """
+TAKEN_BY_ANOTHER_THREAD = """
+import cotime, os, signal, sys, threading, time
+handled = []
+signal.signal(signal.SIGUSR1, lambda *_: handled.append(True))
+heard, told = os.pipe2(os.O_NONBLOCK)
+signal.set_wakeup_fd(told)
+clock = cotime.Clock(sys.argv[1])
+deadline = clock.now().time_ns + 10 * 10**9
+cycle = clock.cycle(3600 * 10**9, deadline % (3600 * 10**9), 0, cotime.UNBOUNDED)
+def take():
+    while not open(f"/proc/{os.getpid()}/syscall").read().startswith(sys.argv[3]):
+        time.sleep(0.001)
+    signal.pthread_kill(threading.get_ident(), signal.SIGUSR1)
+thread = threading.Thread(target=take)
+thread.start()
+woke = cycle.wait() if sys.argv[2] == "cycle" else clock.wait_until(deadline, 0, cotime.UNBOUNDED)
+thread.join()
+assert woke.outcome is cotime.Outcome.INTERRUPTED, woke
+assert handled == [True]
+assert os.read(heard, 10) == bytes([signal.SIGUSR1])
+assert signal.set_wakeup_fd(-1) == told
+"""
 
 
-@pytest.mark.parametrize("others", [0, pytest.param(1, marks=MISSES_A_SIGNAL)])
+@pytest.mark.parametrize("others", [0, 1])
 def test_every_signal_ends_the_wait(plant, others):
     plant.start_daemon()
     plant.boot("press")
@@ -36,6 +56,13 @@ def test_every_signal_ends_the_wait(plant, others):
         wait_for(lambda: Path(f"/proc/{program.pid}/syscall").read_text().startswith(PPOLL), 20, "wait")
         time.sleep(sent % 100 * 1e-5)
         program.send_signal(signal.SIGUSR1)
-        with the_bug():
-            assert select.select([program.stdout], [], [], 5)[0]
+        assert select.select([program.stdout], [], [], 5)[0]
         assert os.read(program.stdout.fileno(), 1) == b"i"
+
+
+@pytest.mark.parametrize("call", ["wait_until", "cycle"])
+def test_a_signal_that_another_thread_takes_ends_the_wait_and_reaches_the_event_loop(plant, call):
+    plant.start_daemon()
+    plant.boot("press")
+    run(sys.executable, "-B", "-c", TAKEN_BY_ANOTHER_THREAD, plant.clock("press"), call, PPOLL,
+        env=WITH_BINDING, timeout=60)

@@ -1,5 +1,6 @@
 // cotime.Clock: opening, single readings and waits.
 #include "objects.h"
+#include "signal_relay.h"
 
 namespace cotime::python {
 namespace {
@@ -51,7 +52,7 @@ PyObject* wait_until(PyObject* self, PyObject* arguments, PyObject* keywords) {
   };
   int result = COTIME_WAITING;
   while (result == COTIME_WAITING) {
-    result = unlocked(clock, [&](cotime_clock* handle) {
+    result = waiting(clock, [&](cotime_clock* handle) {
       int outcome = COTIME_WAITING;
       while (outcome == COTIME_WAITING) outcome = step(handle);
       return outcome;

@@ -1,5 +1,6 @@
 // cotime.Cycle: a periodic schedule.
 #include "objects.h"
+#include "signal_relay.h"
 
 namespace cotime::python {
 namespace {
@@ -25,7 +26,7 @@ PyObject* wait(PyObject* self, PyObject* /*unused*/) {
   Verdict verdict = Verdict::for_tick();
   if (!verdict.ready()) return nullptr;
   cotime_tick tick{};
-  int result = unlocked(open.clock, [&](cotime_clock* /*clock*/) { return kWait(open.cycle.get(), &tick); });
+  int result = waiting(open.clock, [&](cotime_clock* /*clock*/) { return kWait(open.cycle.get(), &tick); });
   // Getting the interpreter back can take milliseconds, so the verdict is that of a reading after it. The
   // first step only notes the tick's disruptions and epoch.
   if (result == COTIME_ON_TIME || result == COTIME_LATE) {

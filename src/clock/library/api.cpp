@@ -7,6 +7,7 @@
 
 #include "base/default_paths.h"
 #include "clock/library/handle.h"
+#include "clock/sleeper.h"
 #include "clock/waiter.h"
 
 // Programs built on earlier headers have these on their stacks.
@@ -54,6 +55,8 @@ int64_t cotime_synced_until(cotime_clock* clock) { return cotime::ns(clock->read
 int cotime_wait_step(cotime_clock* clock, cotime_wait* wait, cotime_reading* reading) {
   return cotime::clock::wait_step(clock->reader, *wait, *reading);
 }
+
+void cotime_interrupt_on(int fd) { cotime::clock::interrupt_on(fd); }
 
 // For callers that do not compile the header.
 int(cotime_wait_until)(cotime_clock* clock, int64_t deadline_ns, int64_t tolerance_ns, int64_t max_error_ns,
