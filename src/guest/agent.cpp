@@ -94,6 +94,7 @@ json start_new_epoch(TimingLoop& loop, clock::Writer& writer) {
 }
 
 json prepare_for_suspend(TimingLoop& loop) {
+  loop.request_look();
   loop.doorbell().ring();
   if (!await_report(loop, [](const auto& report) {
         return !is_vouched(report.vouching.pauses) && report.error == kUnbounded;
@@ -172,7 +173,8 @@ class Agent {
 
   void watch_counter() {
     const auto link = links_.latest();
-    loop_.set_own_counter(counter_watch_.look(link->plugged_in() ? &link->region().host_status : nullptr));
+    loop_.look_at_own_counter(
+        [&] { return counter_watch_.look(link->plugged_in() ? &link->region().host_status : nullptr); });
   }
 
   void follow_consent(const records::GuestReport& report) {

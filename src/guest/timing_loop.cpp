@@ -1,11 +1,14 @@
 #include "guest/timing_loop.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <bit>
 #include <cstdlib>
 #include <utility>
 
 #include "base/random.h"
+#include "guest/counter_watch.h"
 #include "guest/failure_note.h"
 #include "guest/rescuer.h"
 #include "platform/scheduling.h"
@@ -46,6 +49,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       faults_(faults),
       pulse_(pulse),
       paths_(options.paths),
+      suspend_notice_(suspend_notice(options)),
       statistics_(random_word(), earlier_counts(*link_, writer), writer.current()),
       machine_(options.sync, statistics_.report().discards),
       exchanger_(writer.counter(), faults, statistics_.report().discards),
@@ -186,7 +190,9 @@ rounds::Action TimingLoop::wake() {
     round_.host = host_.value();
   }
   launch_.follow(region_->launch);
-  const Vouched vouched = vouch(own_.value(), launch_.value(), round_.host);
+  OwnCounter own = own_.value();
+  if (own.request != look_requests_.load()) own.suspending = 1;
+  const Vouched vouched = vouch(own, launch_.value(), round_.host);
   statistics_.report().vouching = vouched.causes;
 
   // A guest that has no ring uses its lane, whatever it was told.
@@ -207,7 +213,16 @@ bool TimingLoop::disrupted() {
   const Disruption disruption = writer_.check();
   if (disruption == Disruption::kNone) return false;
   round_.disruption = disruption;
+  if (hook_may_have_run()) request_look();
   return true;
+}
+
+// A hook that gets no answer from the agent raises the guest's own marker. Only the main thread can find its
+// cause. The host may have marked over it since.
+bool TimingLoop::hook_may_have_run() const {
+  const records::HostStatus& status = region_->host_status;
+  return status.signal().marker() != status.dated_marker.load() ||
+         ::access(suspend_notice_.c_str(), F_OK) == 0;
 }
 
 HostTime TimingLoop::published_time() const {

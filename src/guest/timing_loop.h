@@ -36,7 +36,15 @@ class TimingLoop {
     return statistics_.inherited();
   }
   void adopt(const Calibration& calibration) { offer_.write({++offers_, calibration}); }  // One at a time.
-  void set_own_counter(const OwnCounter& counter) { own_counter_.write(counter); }
+  // The counter is not trusted again until a look that begins after this.
+  void request_look() { ++look_requests_; }
+  template <class Look>
+  void look_at_own_counter(Look look) {
+    const std::uint64_t request = look_requests_.load();
+    OwnCounter counter = look();
+    counter.request = request;
+    own_counter_.write(counter);
+  }
   void start_new_epoch() { new_epoch_ = true; }
   void set_page_lost(bool lost) { page_lost_ = lost; }
   // Rung after each disruption, which may have work for the services.
@@ -64,6 +72,7 @@ class TimingLoop {
   void write_report(const records::GuestReport& report);
   [[nodiscard]] rounds::Action wake();
   [[nodiscard]] bool disrupted();
+  [[nodiscard]] bool hook_may_have_run() const;
   [[nodiscard]] HostTime published_time() const;
 
   Handoff<Link>& links_;
@@ -73,6 +82,7 @@ class TimingLoop {
   platform::FaultPoints& faults_;
   Pulse& pulse_;
   PerPath<bool> paths_;
+  std::filesystem::path suspend_notice_;
   EvidenceKeeper keeper_;
   Statistics statistics_;
   Statistics::Circumstances circumstances_;
@@ -92,6 +102,7 @@ class TimingLoop {
   transport::Checksummed<NumberedCalibration> offer_{};
   std::uint64_t offers_ = 0;
   transport::Checksummed<OwnCounter> own_counter_{};
+  std::atomic<std::uint64_t> look_requests_ = 0;
   platform::Doorbell doorbell_;
   std::atomic<bool> new_epoch_ = false;
   std::atomic<bool> page_lost_ = false;

@@ -24,6 +24,7 @@ struct OwnCounter {
   std::uint64_t suspending = 0;  // 1 from the sleep hook's word until the resume has been marked.
   std::uint64_t vcpu_hot_plugged = 0;  // These two are 1 only in a VM. See platform/cpu_history.h.
   std::uint64_t registers_written = 0;
+  std::uint64_t request = 0;  // How many looks had been requested when this one began.
 };
 
 struct Vouched {

@@ -9,6 +9,7 @@ import time
 
 import pytest
 from rig import PREFIX, run, wait_for
+from stopped_thread import stopped
 
 SECOND = 1_000_000_000
 UNBOUNDED = 2**63 - 1
@@ -197,12 +198,13 @@ def test_another_clock_source_ends_the_sharing_of_the_oscillator(plant, kernel):
              2, "news of the clock source")
 
 
+def guests_hook(plant, stage):
+    run(PREFIX / "bin/cotime-guest", "--regions", plant.regions, "--name", "press",
+        "--clock", plant.clock("press"), "--sleep-hook", stage, timeout=10)
+
+
 @pytest.mark.parametrize("agent", ["running", "dead", "hung"])
 def test_a_guest_that_suspends_itself_is_unbounded_first_and_disrupted_after(plant, agent):
-    def hook(stage):
-        run(PREFIX / "bin/cotime-guest", "--regions", plant.regions, "--name", "press",
-            "--clock", plant.clock("press"), "--sleep-hook", stage, timeout=10)
-
     plant.start_daemon()
     plant.boot("press")
     before = reading(plant)
@@ -210,15 +212,32 @@ def test_a_guest_that_suspends_itself_is_unbounded_first_and_disrupted_after(pla
         plant.kill(plant.agents["press"])
     if agent == "hung":
         plant.agents["press"].send_signal(signal.SIGSTOP)
-    hook("pre")
+    guests_hook(plant, "pre")
     if agent == "hung":
         assert is_unbounded(plant)
         plant.agents["press"].send_signal(signal.SIGCONT)
     if agent == "dead":
         plant.start_agent("press")
     assert stays_unbounded(plant)
-    hook("post")
+    guests_hook(plant, "post")
     assert wait_until_synced(plant)["disruptions"] > before["disruptions"]
+
+
+@pytest.mark.parametrize("marked_over", [False, True])
+def test_a_hung_agent_whose_timing_thread_wakes_first_gives_no_bound_before_the_suspend(plant, marked_over):
+    plant.start_daemon()
+    plant.boot("press")
+    agent = plant.agents["press"]
+    with stopped(agent.pid):
+        agent.send_signal(signal.SIGSTOP)
+        guests_hook(plant, "pre")
+        if marked_over:
+            plant.on_host("mark", "press")
+        os.kill(agent.pid, signal.SIGCONT)
+        assert stays_unbounded(plant)
+    assert stays_unbounded(plant)
+    guests_hook(plant, "post")
+    wait_until_synced(plant)
 
 
 class Epochs:

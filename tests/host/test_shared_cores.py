@@ -1,6 +1,5 @@
 """With no core to spare, the daemon and its guests must get out of each other's way unaided."""
 
-import ctypes
 import mmap
 import os
 import signal
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from rig import cotime, wait_for
+from stopped_thread import stopped
 
 
 @contextmanager
@@ -46,19 +46,6 @@ def test_an_unpinned_daemon_serves_a_guest_that_is_tied_to_each_of_its_cores(pla
 def responders_of(daemon):
     threads = Path(f"/proc/{daemon.pid}/task").iterdir()
     return sorted(int(thread.name) for thread in threads if "timing" in (thread / "comm").read_text())
-
-
-@contextmanager
-def stopped(thread):
-    """That one thread, wherever it happens to be."""
-    seize, interrupt, detach, any_thread = 0x4206, 0x4207, 17, 0x40000000
-    libc = ctypes.CDLL(None)
-    assert libc.ptrace(seize, thread, None, None) == 0 and libc.ptrace(interrupt, thread, None, None) == 0
-    os.waitpid(thread, any_thread)
-    try:
-        yield
-    finally:
-        libc.ptrace(detach, thread, None, None)
 
 
 @pytest.mark.parametrize("mode", ["poll", "windows"])
