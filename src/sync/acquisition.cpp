@@ -39,6 +39,11 @@ Edge edge_at(double frequency, double known) {
   return {known, kMostOffKnown * real(kSettling)};
 }
 
+Edge low_edge(const Interval& proved, const KnownFrequency& known) {
+  const bool holds = known.settled && proved.clamp(known.value) == known.value;
+  return edge_at(proved.low, holds ? known.value : proved.low);
+}
+
 }  // namespace
 
 void Acquisition::restart() {
@@ -70,9 +75,8 @@ StateEstimate Acquisition::first_aim(const Proved& proved, const StateEstimate& 
 
 std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequency, const Round& round) {
   const double nearest = proved.offset.clamp(round.clock);
-  const double known = proved.frequency.clamp(round.known_frequency);
-  const Edge low = edge_at(proved.frequency.low, known);
-  const Edge high = edge_at(proved.frequency.high, known);
+  const Edge low = low_edge(proved.frequency, round.known);
+  const Edge high = edge_at(proved.frequency.high, proved.frequency.clamp(round.known.value));
   const Interval clear{proved.offset.low - low.leeway, proved.offset.high + high.leeway};
   const bool far_off = std::abs(round.clock - clear.clamp(round.clock)) > real(kSyncedLimit);
   if (std::abs(round.clock - nearest) > real(kSyncedLimit)) {

@@ -6,6 +6,8 @@
 //
 // At first an edge moves at a frequency that may be 1% off, and any model may be the last for hours. So until
 // that is near the known frequency, a clock keeps to the known one, and stays a little short of the edge.
+// A guess is no such guide. A clock that is behind then takes its edge's frequency, since being slow never
+// costs it its order.
 #pragma once
 
 #include <cstdint>
@@ -18,12 +20,18 @@ namespace cotime::sync {
 // While the proved frequency is wider, the estimated one is a guess.
 constexpr double kMatureFrequencyWidth = 10 * kPpm;
 
+// It does not follow the noise of a young estimate.
+struct KnownFrequency {
+  double value = 0;
+  bool settled = false;  // Otherwise it is a guess, as in a boot.
+};
+
 class Acquisition {
  public:
   struct Round {
     double clock = 0;      // The clock's own offset.
     double frequency = 0;  // And its own frequency.
-    double known_frequency = 0;
+    KnownFrequency known;
     bool sampled = false;
     bool fit = false;  // The lock detector would allow SYNCED.
   };

@@ -14,6 +14,7 @@ struct Memory {
   FailureRecord failures;
   std::uint64_t measured_on = 0;  // The timescale against which `frequency` was measured, or 0.
   double frequency = 0;
+  bool settled = false;  // Otherwise `frequency` is a guess that the proof allows.
   EpochLedger epochs;
 };
 static_assert(std::is_trivially_copyable_v<Memory>);

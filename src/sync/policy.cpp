@@ -135,7 +135,7 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   const StateEstimate target =
       acquisition_
           .aim(round.proved, round.estimate.frequency,
-               {round.clock, frequency_of(current.target), round.known_frequency, round.sampled(), fit})
+               {round.clock, frequency_of(current.target), round.known, round.sampled(), fit})
           .value_or(StateEstimate{now, aim, round.estimate.frequency});
   // A new model starts on a whole nanosecond. Round after round, that would drag a clock that is coasting.
   const bool coasts = !round.sampled() && current.ceiling == Status::kHoldover &&

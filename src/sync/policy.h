@@ -28,8 +28,8 @@ class Policy {
     const Evidence& evidence;
     Proved proved;  // When the next model starts.
     StateEstimate estimate;
-    double known_frequency = 0;  // It does not follow the noise of a young estimate.
-    double clock = 0;            // The clock's own offset.
+    KnownFrequency known;
+    double clock = 0;  // The clock's own offset.
     std::uint64_t epoch = 0;
     std::optional<Delays> excess;  // If it brought samples: see UsefulRounds.
     bool may_sync = true;          // Somebody vouches for the counter.

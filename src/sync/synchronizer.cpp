@@ -87,7 +87,10 @@ void Synchronizer::follow(const Timescale& timescale) {
     wants_calibration_ = true;
   }
   timescale_ = timescale;
-  if (!names_timescale(memory_.measured_on, timescale.id)) memory_.measured_on = 0;
+  if (!names_timescale(memory_.measured_on, timescale.id)) {
+    memory_.measured_on = 0;
+    memory_.settled = false;
+  }
   if (other_limit) evidence_.assume_steering(timescale.steering_limit_ppm);
   if (other_id || other_limit) {
     disrupt();
@@ -208,7 +211,10 @@ void Synchronizer::measure_frequency() {
   if (proved.frequency.width() > kMeasuredWidth) return;
   const bool mature =
       proved.frequency.width() <= kMatureFrequencyWidth || proved.at - evidence_.since() > kMatureAge;
-  memory_.frequency = proved.frequency.clamp(mature ? estimator_.state().frequency : known_frequency());
+  const double best = mature ? estimator_.state().frequency : known_frequency();
+  memory_.frequency = proved.frequency.clamp(best);
+  memory_.settled =
+      (mature && proved.offset.width() <= kVagueNs) || (memory_.settled && memory_.frequency == best);
   memory_.measured_on = timescale_.id;
 }
 
@@ -239,7 +245,13 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   if (choice.move == EpochChoice::Move::kSet) {
     return evidence_.model_along(policy_.set_clock(proved, estimate), proved, choice.epoch);
   }
-  return policy_.steer(current, {evidence_, proved, estimate, known_frequency(), clock, choice.epoch, excess_,
+  return policy_.steer(current, {evidence_,
+                                 proved,
+                                 estimate,
+                                 {known_frequency(), memory_.settled},
+                                 clock,
+                                 choice.epoch,
+                                 excess_,
                                  assurances_.pauses_are_marked});
 }
 

@@ -346,5 +346,24 @@ TEST(Holdover, AfterTheFirstRoundOfARecoveryKeepsToTheKnownFrequency) {
   }
 }
 
+// On a crowded host the first exchanges stall, and the next round may be a long time in coming.
+TEST(Boot, ACatchUpAtAGuessedFrequencyDoesNotOvershoot) {
+  for (const double ppm : {-90.0, 90.0, 400.0}) {
+    for (const double stall_ns : {2e4, 1e5, 2e6}) {
+      Rig rig(1);
+      rig.world.ppm = ppm;
+      const World::Delay usual = rig.world.to_host;
+      rig.world.to_guest = [=](World&, Path) { return stall_ns; };
+      rig.exchanges = 1;
+      rig.run(0.001);
+      rig.run_without_agent(0.2);
+      ASSERT_LT(rig.error(), -1'000'000);
+      rig.world.to_guest = usual;
+      rig.run(0.001);
+      EXPECT_LE(rig.run_without_agent(0.8).most_ahead, 250) << ppm << " ppm, " << stall_ns << " ns";
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cotime::sync::rig
