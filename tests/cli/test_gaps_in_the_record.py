@@ -84,3 +84,17 @@ def test_a_dropout_that_began_before_the_marker_is_not_planned(plant):
     event = ended(plant)[-1]
     with the_bug():
         assert not event["planned"]
+
+
+@known_bug("lost-page-is-logged-as-a-reboot")
+def test_a_page_that_is_lost_while_no_agent_runs_is_no_reboot(plant):
+    plant.boot("press")
+    roll = plant.regions / "last-seen"
+    wait_for(lambda: roll.exists() and "press" in roll.read_text(), 20, "roll call")
+    plant.kill(plant.agents["press"])
+    plant.clock("press").unlink()
+    plant.boot("press")
+    time.sleep(2.5)  # The daemon looks once a second.
+    events = ended(plant)
+    with the_bug():
+        assert "guest_rebooted" not in [event["cause"] for event in events]

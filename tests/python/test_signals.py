@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import WITH_BINDING, run, wait_for
 
 PPOLL = "271 "
@@ -44,6 +45,39 @@ assert handled == [True]
 assert os.read(heard, 10) == bytes([signal.SIGUSR1])
 assert signal.set_wakeup_fd(-1) == told
 """
+OPENS_FILES = """
+import cotime, ctypes, os, signal, sys, threading, time
+os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+signal.signal(signal.SIGUSR1, lambda *_: None)
+def take(send=ctypes.CDLL(None)["raise"]):
+    while True:
+        send(signal.SIGUSR1)
+threading.Thread(target=take, daemon=True).start()
+clock = cotime.Clock(sys.argv[1])
+end, written = time.monotonic() + 8, 0
+while time.monotonic() < end and not written:
+    clock.wait_until(clock.now().time_ns + 200_000, 0, cotime.UNBOUNDED)
+    files = [os.memfd_create("empty") for _ in range(2)]
+    time.sleep(0.0001)
+    for file in files:
+        written += os.fstat(file).st_size
+        os.close(file)
+print(written, flush=True)
+os._exit(0)
+"""
+FORKS = """
+import cotime, os, signal, sys, threading, time
+signal.signal(signal.SIGUSR1, lambda *_: None)
+def fork():
+    while not open(f"/proc/{os.getpid()}/syscall").read().startswith(sys.argv[2]):
+        time.sleep(0.001)
+    if os.fork() == 0:
+        signal.raise_signal(signal.SIGUSR1)
+        os._exit(0)
+clock = cotime.Clock(sys.argv[1])
+threading.Thread(target=fork, daemon=True).start()
+print(clock.wait_until(clock.now().time_ns + 3 * 10**9, 0, cotime.UNBOUNDED).outcome.name)
+"""
 
 
 @pytest.mark.parametrize("others", [0, 1])
@@ -66,3 +100,21 @@ def test_a_signal_that_another_thread_takes_ends_the_wait_and_reaches_the_event_
     plant.boot("press")
     run(sys.executable, "-B", "-c", TAKEN_BY_ANOTHER_THREAD, plant.clock("press"), call, PPOLL,
         env=WITH_BINDING, timeout=60)
+
+
+@known_bug("python-wait-lets-a-signal-into-a-file", race=True)
+def test_a_wait_lets_no_signal_write_into_a_file(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    result = run(sys.executable, "-B", "-c", OPENS_FILES, plant.clock("press"), env=WITH_BINDING, timeout=60)
+    with the_bug():
+        assert int(result.stdout) == 0
+
+
+@known_bug("childs-signal-ends-a-python-wait")
+def test_a_childs_signal_does_not_end_the_wait(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    result = run(sys.executable, "-B", "-c", FORKS, plant.clock("press"), PPOLL, env=WITH_BINDING, timeout=60)
+    with the_bug():
+        assert result.stdout.strip() != "INTERRUPTED"

@@ -1,6 +1,7 @@
 // Leap seconds, the TAI offset, and the kernel's report of both.
 #include <gtest/gtest.h>
 
+#include "support/known_bug.h"
 #include "utc/rig.h"
 
 namespace cotime::utc {
@@ -67,6 +68,18 @@ TEST_P(Leap, IsNotMistakenForACorrectionOfTheTaiOffsetBeforeIt) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Second, Leap, testing::Values(1, -1));
+
+TEST(RepeatedSecond, GivesTheFirstAfterARestartWithinIt) {
+  Rig rig{kDeclared + event("at = 2.003\nleap = 'insert'")};
+  rig.run_until(1900ms);
+  const Nanos utc = rig.truth.utc(1700ms);
+  const auto miss = [&] { return std::abs(rig.back(utc).time_ns - Nanos{1700ms}.count()); };
+  ASSERT_LE(miss(), 300);
+  rig.now = 2300ms;
+  rig.restart_daemon();
+  rig.run_until(6s);
+  known_bug("restart-in-a-leap-second-gives-the-second", miss() <= 300);
+}
 
 TEST(TaiOffset, WhileItIsUnsetThereIsUtcButNoTai) {
   Rig rig(kDeclared + event("tai_offset_s = 0") + event("at = 1\nleap = 'insert'") +
