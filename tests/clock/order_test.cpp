@@ -237,6 +237,21 @@ TEST_F(Order, OneWhoseRegionIsAnotherFileTooIsNotSetOnAnotherTimescale) {
   EXPECT_TRUE(names_timescale(first.epoch, Rig::kTimescale)) << "so leaving it needs consent";
 }
 
+TEST_F(Order, ASlewToAnotherTimescaleThatIsPublishedLateDoesNotStepBack) {
+  const RawTime from = rig.writer->next_switch();
+  const HostTime time = time_at(rig.writer->current(), from);
+  rig.advance(4ms);
+  const cotime_reading last = now(clock);
+  constexpr std::uint64_t kOther = Rig::kTimescale + 1;
+  rig.writer->publish({.target = {from, time - 500ms, ppm(0)},
+                       .slew = {from, time, times(0.5)},
+                       .ceiling = Status::kHoldover,
+                       .epoch = kOther});
+  const cotime_reading next = now(clock);
+  EXPECT_EQ(next.epoch, kOther);
+  known_bug("slew-to-another-timescale-steps-back", next.time_ns >= last.time_ns);
+}
+
 TEST(LongWait, AHandleGivesUpAndStandsAboveTheOldModelInAPrivateEpoch) {
   Rig rig(Ticking::kRunning);
   rig.set();

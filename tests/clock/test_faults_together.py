@@ -8,7 +8,7 @@ import time
 
 import pytest
 from known_bug import known_bug, the_bug
-from rig import PREFIX, wait_for
+from rig import PREFIX, cotime, wait_for
 
 SECOND = 10**9
 SYNCED = 2
@@ -112,6 +112,27 @@ def test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale(plant)
     after = plant.in_guest("press", "now")
     with the_bug():
         assert after["epoch"] != before.epoch or after["time_ns"] >= before.time_ns
+
+
+@pytest.mark.parametrize("restart", [False, pytest.param(True, marks=known_bug("consent-dies-with-the-agent"))])
+def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.jump(1000 * SECOND)
+    wait_for(lambda: guest.status()["needs_new_epoch"], 20, "wait for a new epoch")
+    plant.kill(plant.daemon)
+    guest.mark()  # The evidence goes, so the consent has to wait for the daemon.
+    rounds = guest.status()["rounds"]
+    wait_for(lambda: guest.status()["rounds"] > rounds + 2, 20, "rounds")
+    cotime("new-epoch", "--clock", plant.clock("press"), expect=3)
+    before = guest.now()
+    if restart:
+        guest.kill_agent()
+        guest.start_agent("HOLDOVER")
+    plant.start_daemon()
+    wait_for(lambda: guest.now().error_ns != UNBOUNDED, 20, "bound")
+    with the_bug():
+        assert guest.now().epoch != before.epoch
 
 
 @pytest.mark.parametrize("jump_s", [50, 200])
