@@ -114,7 +114,8 @@ def test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale(plant)
         assert after["epoch"] != before.epoch or after["time_ns"] >= before.time_ns
 
 
-@pytest.mark.parametrize("restart", [False, pytest.param(True, marks=known_bug("consent-dies-with-the-agent"))])
+@pytest.mark.parametrize("restart",
+                         [False, pytest.param(True, marks=known_bug("consent-dies-with-the-agent"))])
 def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -133,6 +134,38 @@ def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart
     wait_for(lambda: guest.now().error_ns != UNBOUNDED, 20, "bound")
     with the_bug():
         assert guest.now().epoch != before.epoch
+
+
+@known_bug("lost-region-blames-the-reference")
+def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.region.write_bytes(b"")
+
+    def dropouts():
+        return [event for event in plant.in_guest("press", "events") if event.get("from") == "SYNCED"]
+
+    wait_for(dropouts, 20, "dropout")
+    with the_bug():
+        assert all(event["cause"] != "reference_broke" for event in dropouts())
+
+
+@known_bug("lost-page-waives-consent")
+def test_a_guest_that_waits_for_consent_is_not_set_back_by_the_loss_of_its_page(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.jump(1000 * SECOND)
+    plant.kill(plant.daemon)
+    begin_another_timescale(plant)
+    wait_for(lambda: guest.status()["needs_new_epoch"], 20, "wait for a new epoch")
+    before = guest.now()
+    guest.kill_agent()
+    plant.clock("press").unlink()
+    plant.start_agent("press", *guest.flags)
+    wait_for(plant.clock("press").exists, 20, "page")
+    wait_for(lambda: guest.now().epoch != before.epoch, 20, "new epoch")
+    with the_bug():
+        assert guest.now().time_ns >= before.time_ns
 
 
 @pytest.mark.parametrize("jump_s", [50, 200])
