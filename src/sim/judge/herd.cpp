@@ -16,7 +16,7 @@ constexpr double kDefaultRate = 128;
 constexpr Nanos kSpreadSpan = 1s;
 constexpr Nanos kHeels = 500us;
 constexpr std::size_t kLeastRounds = 256;
-constexpr std::size_t kLeastHerd = 8;
+constexpr std::size_t kLeastHerd = 4;
 
 std::span<const Nanos> starts_in(const GuestEvidence& guest, const Span& span) {
   return {std::ranges::lower_bound(guest.round_starts, span.at),
@@ -29,7 +29,7 @@ std::optional<double> crowding(const Evidence& evidence, const Span& span) {
   std::vector<Nanos> starts;
   for (const GuestEvidence& guest : evidence.guests)
     std::ranges::copy(starts_in(guest, span), std::back_inserter(starts));
-  if (starts.size() < kLeastRounds) return std::nullopt;
+  if (starts.size() < kLeastRounds || span.length() < kWindow) return std::nullopt;
   std::ranges::sort(starts);
   double followers = 0;
   for (auto start = starts.begin(); start != starts.end(); ++start)
@@ -38,42 +38,56 @@ std::optional<double> crowding(const Evidence& evidence, const Span& span) {
   return followers / count / (count * in_seconds(kHeels) / in_seconds(span.length()));
 }
 
-double rounds_per_s(const Evidence& evidence, const Span& span) {
+std::size_t rounds_in(const Evidence& evidence, const Span& span) {
   std::size_t count = 0;
   for (const GuestEvidence& guest : evidence.guests) count += starts_in(guest, span).size();
-  return static_cast<double>(count) / in_seconds(span.length());
+  return count;
 }
 
-// The median over the seconds before `until`.
+double rounds_per_s(const Evidence& evidence, const Span& span) {
+  return static_cast<double>(rounds_in(evidence, span)) / in_seconds(span.length());
+}
+
+// From `from` toward `limit`, in whole seconds, until it has enough rounds to judge or reaches the limit.
+Span enough_rounds(const Evidence& evidence, Nanos from, Nanos limit) {
+  for (Nanos length = kSpreadSpan;; length += kSpreadSpan) {
+    const Span span = limit < from ? Span{std::max(from - length, limit), from}
+                                   : Span{from, std::min(from + length, limit)};
+    if (span.length() < length || rounds_in(evidence, span) >= kLeastRounds) return span;
+  }
+}
+
+// The median over the time before `until`.
 double resting_crowding(const Evidence& evidence, Nanos until) {
   std::vector<double> each;
-  for (Nanos at = 0ns; at + kSpreadSpan <= until; at += kSpreadSpan) {
-    if (const auto found = crowding(evidence, {at, at + kSpreadSpan})) each.push_back(*found);
+  for (Span span; span.until + kSpreadSpan <= until;) {
+    span = enough_rounds(evidence, span.until, until);
+    if (const auto found = crowding(evidence, span)) each.push_back(*found);
   }
   std::ranges::sort(each);
   return each.empty() ? 0 : each[each.size() / 2];
 }
 
-// Whether most rounds start at the phase that their guest had before. Such guests are spread as they were.
-// Their crowding still rises if they slow down, since fewer rounds would then meet at random.
-bool kept_their_places(const Scenario& scenario, const Evidence& evidence, const Span& before,
-                       const Span& after) {
-  double kept = 0;
-  double guests = 0;
+// How many guests start half or more of their rounds away from the place that they had before.
+std::size_t guests_that_moved(const Scenario& scenario, const Evidence& evidence, const Span& before,
+                              const Span& after) {
+  std::size_t moved = 0;
   for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest) {
     Nanos period = scenario.guests.at(guest).agent_settings().period;
     while (period > sync::kDefaultPeriod) period /= 2;
     const auto earlier = starts_in(evidence.guests[guest], before);
     const auto later = starts_in(evidence.guests[guest], after);
     if (earlier.empty() || later.empty()) continue;
-    ++guests;
-    for (const Nanos start : later) {
-      const auto same = std::ranges::count_if(
-          earlier, [&](Nanos old) { return (start - old + kHeels / 2) % period < kHeels; });
-      kept += static_cast<double>(same) / static_cast<double>(earlier.size() * later.size());
-    }
+    const auto in_phase = [&](std::span<const Nanos> starts, Nanos with) {
+      return std::ranges::count_if(starts, [&](Nanos start) {
+        return (std::chrono::abs(start - with) + kHeels / 2) % period < kHeels;
+      });
+    };
+    // Rounds that were held up start anywhere, so the commonest phase is the guest's place.
+    const Nanos place = std::ranges::max(earlier, {}, [&](Nanos start) { return in_phase(earlier, start); });
+    if (2 * in_phase(later, place) <= std::ssize(later)) ++moved;
   }
-  return kept > guests / 2;
+  return moved;
 }
 
 // The outages and pauses that enough guests come out of together.
@@ -109,17 +123,22 @@ void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verd
     const Span& fault = faults[i];
     const Nanos calm_from = i > 0 ? faults[i - 1].until + kWindow : 0ns;
     const Nanos calm_until = i + 1 < faults.size() ? faults[i + 1].at : scenario.length;
-    const Span before{std::max(fault.at - kSpreadSpan, calm_from), fault.at};
-    const Span after{fault.until + kWindow, std::min(fault.until + kWindow + kSpreadSpan, calm_until)};
-    if (before.length() < kWindow || after.length() < kWindow) continue;
+    const Nanos resumed = fault.until + kWindow;
+    const Span before = enough_rounds(evidence, fault.at, std::min(calm_from, fault.at));
+    const Span after = enough_rounds(evidence, resumed, std::max(calm_until, resumed));
     const auto usual = crowding(evidence, before);
     const auto now = crowding(evidence, after);
-    if (!usual || !now || *now <= 2 * std::max(*usual, 1.0)) continue;
+    if (!usual || !now) {
+      for (GuestVerdict& guest : verdict.guests) ++guest.spreads_not_judged;
+      continue;
+    }
+    if (*now <= 2 * std::max(*usual, 1.0)) continue;
     // Fewer rounds in bunches of the same size are more crowded by that measure, and no herd.
     if (*now * rounds_per_s(evidence, after) <= 2 * *usual * rounds_per_s(evidence, before)) continue;
     // Guests that add rounds fill the gaps between the others', so the second before may be the odd one.
     if (*now <= 2 * resting_crowding(evidence, fault.at)) continue;
-    if (kept_their_places(scenario, evidence, before, after)) continue;
+    // Places lie side by side, so guests that had different rates and now have one meet more often in them.
+    if (guests_that_moved(scenario, evidence, before, after) < kLeastHerd) continue;
     verdict.breaches.push_back(
         {.promise = Promise::kHerd,
          .at = after.at,

@@ -92,6 +92,7 @@ struct GuestVerdict {
   Nanos outside_synced{};                // While the guest was on, and not paused.
   std::vector<Span> not_judged;          // Over 3 s outside SYNCED, in which too little could be proved.
   std::vector<Span> missed_after_leaps;  // Likewise, while it paid back a leap that had no dated marker.
+  std::uint64_t spreads_not_judged = 0;  // Shared faults with too few rounds around them to show a herd.
   Quantiles error;                       // While SYNCED.
   Quantiles bound;                       // Likewise.
   Nanos worst_holdover_bound{};

@@ -123,6 +123,7 @@ Json availability_of(const GuestVerdict& guest) {
           {"dropout_list", listed(guest.dropouts)},
           {"recoveries_missed_after_leaps", guest.missed_after_leaps.size()},
           {"recoveries_not_judged", guest.not_judged.size()},
+          {"spreads_not_judged", guest.spreads_not_judged},
           {"not_judged_spans", listed(guest.not_judged)}};
 }
 
@@ -166,12 +167,13 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
 
 // Each figure comes from whichever guest was worst at it.
 Json worst_of(const Json& guests) {
-  constexpr std::array<std::pair<const char*, const char*>, 23> kFigures{{
+  constexpr std::array<std::pair<const char*, const char*>, 24> kFigures{{
       {"dropouts", "/dropouts"},
       {"avoidable_dropouts", "/avoidable_dropouts"},
       {"outside_synced_ns", "/outside_synced_ns"},
       {"recoveries_missed_after_leaps", "/recoveries_missed_after_leaps"},
       {"recoveries_not_judged", "/recoveries_not_judged"},
+      {"spreads_not_judged", "/spreads_not_judged"},
       {"error_p50_ns", "/error_ns/p50"},
       {"error_p99_ns", "/error_ns/p99"},
       {"error_worst_ns", "/error_ns/worst"},

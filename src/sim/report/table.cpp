@@ -68,6 +68,8 @@ std::string promises(const Json& report) {
         kRecoveryTitle, "not judged",
         fmt::format("{} times for {}: too little could be proved", skipped["value"].dump(), who(skipped)));
   }
+  if (const Json& skipped = report["worst"]["spreads_not_judged"]["value"]; skipped != 0)
+    text += row("the rounds' spread", "not judged", skipped.dump() + " times: too few rounds around a fault");
   if (report["worst"].contains("disorder_after_loss_ns")) {
     const Json& disorder = report["worst"]["disorder_after_loss_ns"];
     text += row("order among handles after a loss", "KNOWN BUG",

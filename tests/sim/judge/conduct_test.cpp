@@ -53,6 +53,31 @@ TEST(Herd, GuestsThatSlowDownInTheirPlacesAreNoneButThoseThatLeaveThemAre) {
   EXPECT_THAT(after_slowing_down(100us, 16us), ElementsAre(Promise::kHerd));
 }
 
+// Each of 24 guests has a place of its own, but for those that fall into step after the outage.
+Trial falling_into_step(int guests, Nanos period, const std::string& events = outage(5, 7)) {
+  Trial trial(events, 24);
+  for (int guest = 0; guest < 24; ++guest) {
+    for (Nanos at = 0s; at < 20s; at += period)
+      trial.evidence.guests[guest].round_starts.push_back(
+          at + guest * (at >= 7s && guest < guests ? 10us : period / 24));
+  }
+  return trial;
+}
+
+TEST(Herd, FewerThanHalfOfTheGuestsCanBeOne) {
+  EXPECT_THAT(falling_into_step(0, 2 * sync::kDefaultPeriod).broken(), IsEmpty());
+  EXPECT_THAT(falling_into_step(11, 2 * sync::kDefaultPeriod).broken(), ElementsAre(Promise::kHerd));
+}
+
+TEST(Herd, GuestsAtTheSlowestRateAreJudgedToo) {
+  EXPECT_THAT(falling_into_step(24, 125ms).broken(), ElementsAre(Promise::kHerd));
+  EXPECT_EQ(falling_into_step(0, 125ms).findings().spreads_not_judged, 0);
+}
+
+TEST(Herd, ASpreadWithTooFewRoundsIsCountedAsNotJudged) {
+  EXPECT_EQ(falling_into_step(24, 125ms, outage(5, 7) + outage(8, 9)).findings().spreads_not_judged, 2);
+}
+
 // On a busy host rounds start when the core comes free, and not at their places.
 TEST(Herd, NorAreGuestsThatSlowDownInBunchesOfTheSameSize) {
   Trial trial(outage(5, 7), 24);
