@@ -70,6 +70,8 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
   segment.timescale = timescale;
   translation_.standing = kernel.standing;
 
+  // A day's last second may come twice, and only an earlier look tells which time this is.
+  if (!last_ && look.utc % 24h >= 24h - 1s) return false;
   // The kernel applies a leap at its next tick. Until then, a look cannot tell whether it will.
   if (leap_is_due(look) && look.utc < calendar_.instant() + kLongestKernelTick) return false;
   const bool tai_is_continuous = follow_calendar(look, kernel.calendar);

@@ -53,6 +53,23 @@ TEST_P(Leap, ARepeatedSecondGivesTheFirstAndADeletedOneItsMoment) {
   });
 }
 
+TEST(InsertedLeap, ARestartOrAnAlarmInItNeverGivesTheSecondMoment) {
+  for (const bool alarm : {false, true}) {
+    for (Nanos at = 900ms; at < 3200ms; at += 100ms) {
+      Rig rig{kDeclared + event("at = 2.003\nleap = 'insert'")};
+      const Nanos midnight = rig.truth.calendar(0s).leap_at;
+      rig.run_until(at);
+      alarm ? rig.raise_alarm() : rig.restart_daemon();
+      rig.run_until(4s);
+      for (const Nanos before : {50ms, 450ms, 950ms}) {
+        const cotime_reading first = rig.back(midnight - before);
+        EXPECT_LE(std::abs(first.time_ns - (2003ms - before).count()), first.error_ns) << at.count();
+      }
+      EXPECT_EQ(rig.translate(3900ms).status, COTIME_SYNCED);
+    }
+  }
+}
+
 TEST_P(Leap, IsNotMistakenForACorrectionOfTheTaiOffsetBeforeIt) {
   for (const std::string at : {"1.003", "4.503"}) {
     Rig early(kDeclared + event(GetParam() > 0 ? "at = 5\nleap = 'insert'" : "at = 5\nleap = 'delete'") +
@@ -82,7 +99,7 @@ TEST(RepeatedSecond, GivesTheFirstAfterARestartWithinIt) {
 }
 
 TEST(TaiOffset, WhileItIsUnsetThereIsUtcButNoTai) {
-  Rig rig(kDeclared + event("tai_offset_s = 0") + event("at = 1\nleap = 'insert'") +
+  Rig rig(kDeclared + event("tai_offset_s = 0") + event("at = 2\nleap = 'insert'") +
           event("at = 5.003\ntai_offset_s = 36"));
   for (const Nanos until : {500ms, 5000ms}) {
     rig.run_until(until);
