@@ -12,12 +12,15 @@ Python's handler there only notes the signal for the main thread, which is insid
 | Do not block signals between slices | One that is handled there leaves no trace, so a program with one thread would lose signals too |
 | Return to Python every 50 ms, and call `PyErr_CheckSignals` | The handler would run. But that call does not say whether it ran one, so a handler that only sets a flag would still not end the wait |
 | Have the wake-up pipe raise a signal at the main thread, with `O_ASYNC` | It needs a signal and a handler of its own, which a library may not take |
-| Leave our pipe installed between waits | Saves the calls after the wake-up. But a forked child would share the pipe, and trio warns when it finds the place taken |
+| Leave our pipe installed between waits | Saves the calls after the wake-up. But trio warns when it finds the place taken |
 | **Sleep on Python's wake-up descriptor as well** | Chosen. It is exact, and needs no constant |
 
 **Fix.** `cotime_interrupt_on` gives a thread's slices a descriptor to watch. For each wait of the main thread, the binding makes a pipe Python's wake-up descriptor. Afterwards it puts the program's own back, and passes the bytes on, which asyncio needs to run its handlers.
 All this happens before the reading that gives the verdict, so ON_TIME stays true.
 
-**Cost.** A program that has never started a thread pays nothing. In the others a wait of the main thread makes about ten more system calls, half of them after the deadline. Python cannot tell us its `warn_on_full_buffer`, so that goes back to its default.
+**What the first version got wrong.** The tester of the clients broke it twice within ten minutes. It made a pipe for each wait and closed it afterwards, so a handler that had been preempted with the number in hand wrote its byte into the program's next file. And a child that another thread forked during the wait kept the pipe, so its own signals ended the parent's wait.
+There is now one pipe, which is never closed, is checked before each use, and is left behind at a fork.
 
-**Test.** tests/python/test_signals.py. One test sends 4,000 signals to the process. The other sends one to the second thread itself, and so fails every time without the fix.
+**Cost.** A program that has never started a thread pays nothing. In the others a wait of the main thread makes about ten more system calls, three of them after the deadline, and the program keeps two more descriptors. Python cannot tell us its `warn_on_full_buffer`, so that goes back to its default.
+
+**Test.** tests/python/test_signals.py. One test sends 4,000 signals to the process. The other sends one to the second thread itself, and so fails every time without the fix. A third covers the fork and the files.

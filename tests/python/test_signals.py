@@ -9,7 +9,6 @@ import time
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import WITH_BINDING, run, wait_for
 
 PPOLL = "271 "
@@ -65,6 +64,25 @@ while time.monotonic() < end and not written:
 print(written, flush=True)
 os._exit(0)
 """
+REUSES_THE_PIPES_NUMBERS = """
+import cotime, os, sys, threading
+clock = cotime.Clock(sys.argv[1])
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+def descriptors():
+    return {number for number in range(64) if os.path.exists(f"/proc/self/fd/{number}")}
+before = descriptors()
+clock.wait_until(0, 0, cotime.UNBOUNDED)
+pipe = descriptors() - before
+assert len(pipe) == 2, "a handler that is held up would write to a number that is free"
+file = os.memfd_create("file")
+os.write(file, b"kept")
+os.lseek(file, 0, os.SEEK_SET)
+for number in pipe:
+    os.dup2(file, number)
+woke = clock.wait_until(clock.now().time_ns + 10**7, 10**10, cotime.UNBOUNDED)
+assert woke.outcome is cotime.Outcome.ON_TIME, woke
+assert os.read(file, 10) == b"kept"
+"""
 FORKS = """
 import cotime, os, signal, sys, threading, time
 signal.signal(signal.SIGUSR1, lambda *_: None)
@@ -102,19 +120,22 @@ def test_a_signal_that_another_thread_takes_ends_the_wait_and_reaches_the_event_
         env=WITH_BINDING, timeout=60)
 
 
-@known_bug("python-wait-lets-a-signal-into-a-file", race=True)
 def test_a_wait_lets_no_signal_write_into_a_file(plant):
     plant.start_daemon()
     plant.boot("press")
     result = run(sys.executable, "-B", "-c", OPENS_FILES, plant.clock("press"), env=WITH_BINDING, timeout=60)
-    with the_bug():
-        assert int(result.stdout) == 0
+    assert int(result.stdout) == 0
 
 
-@known_bug("childs-signal-ends-a-python-wait")
 def test_a_childs_signal_does_not_end_the_wait(plant):
     plant.start_daemon()
     plant.boot("press")
     result = run(sys.executable, "-B", "-c", FORKS, plant.clock("press"), PPOLL, env=WITH_BINDING, timeout=60)
-    with the_bug():
-        assert result.stdout.strip() != "INTERRUPTED"
+    assert result.stdout.strip() != "INTERRUPTED"
+
+
+def test_a_file_that_took_the_number_of_the_pipe_for_signals_is_left_alone(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    run(sys.executable, "-B", "-c", REUSES_THE_PIPES_NUMBERS, plant.clock("press"), env=WITH_BINDING,
+        timeout=60)

@@ -3,8 +3,6 @@
 
 #include "objects.h"
 
-#include <array>
-
 namespace cotime::python {
 
 // The kernel may give a signal to any thread, where Python only notes it, and writes its number to the
@@ -18,10 +16,11 @@ class SignalRelay {
   ~SignalRelay();
 
  private:
-  std::array<int, 2> pipe_{-1, -1};
-  int replaced_ = -1;  // The program's own descriptor, such as asyncio's.
   bool relays_ = false;
 };
+
+// Call it once. False means that Python has an exception set.
+[[nodiscard]] bool end_relays_at_fork();
 
 // `unlocked`, for a call that waits.
 template <class Wait>
