@@ -70,10 +70,7 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
   segment.timescale = timescale;
   translation_.standing = kernel.standing;
 
-  // A day's last second may come twice, and only an earlier look tells which time this is.
-  if (!last_ && look.utc % 24h >= 24h - 1s) return false;
-  // The kernel applies a leap at its next tick. Until then, a look cannot tell whether it will.
-  if (leap_is_due(look) && look.utc < calendar_.instant() + kLongestKernelTick) return false;
+  if (may_be_either_side_of_a_leap(look)) return false;
   const bool tai_is_continuous = follow_calendar(look, kernel.calendar);
   const Nanos even = look.utc + (look.tai_offset - calendar_.tai_offset);
   const OffsetAt point{at, even - at.time_since_epoch(), real(half) * (1 + kKernelSteering) + kResolutionNs};
@@ -127,6 +124,13 @@ bool SystemClockModel::has_leapt(const Look& look) const {
 
 bool SystemClockModel::leap_is_due(const Look& look) const {
   return calendar_.leap != 0s && look.tai_offset == calendar_.tai_offset && look.utc >= calendar_.instant();
+}
+
+bool SystemClockModel::may_be_either_side_of_a_leap(const Look& look) const {
+  // A day's last second may come twice, and only an earlier look tells which time this is.
+  if (!last_ && look.utc % 24h >= 24h - 1s) return true;
+  // The kernel applies a leap at its next tick. Until then, a look cannot tell whether it will.
+  return leap_is_due(look) && look.utc < calendar_.instant() + kLongestKernelTick;
 }
 
 // False if the TAI offset has changed by anything but the announced leap, or that leap has not come.

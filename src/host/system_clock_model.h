@@ -62,6 +62,7 @@ class SystemClockModel {
   };
 
   [[nodiscard]] bool leap_is_due(const Look& look) const;
+  [[nodiscard]] bool may_be_either_side_of_a_leap(const Look& look) const;
   [[nodiscard]] bool has_leapt(const Look& look) const;
   [[nodiscard]] bool follow_calendar(const Look& look, const records::Calendar& announced);
   [[nodiscard]] bool keeps_limit(const OffsetAt& point);
