@@ -9,6 +9,6 @@ With no signal in the child, or with 0.4.0, it was `ON_TIME`.
 
 **Cause.** The child inherits the pipe of `SignalRelay` as its wake-up descriptor. The thread that would put the program's own back does not exist there.
 
-**Suggested fix.** In a forked child, put the replaced descriptor back and drop the pipe, through `os.register_at_fork`.
+**Fix.** In a forked child, put the replaced descriptor back and drop the pipe, through `os.register_at_fork`.
 
-**Open.** The test is `test_a_childs_signal_does_not_end_the_wait`, in tests/python/test_signals.py.
+**Test.** `test_a_childs_signal_does_not_end_the_wait`, in tests/python/test_signals.py.

@@ -10,6 +10,7 @@ After 4 of 21,920 waits, a file held the byte 10, which is that signal's number.
 **Cause.** `SignalRelay` makes a pipe for each wait, and closes it afterwards. Python's handler loads the wake-up descriptor and then writes to it, with no lock.
 If the main thread preempts it between the two, the number is closed and given to another file before the write.
 
-**Suggested fix.** Keep one pipe for the life of the process, and never close it. A late byte then stays in the pipe, and the next wait can pass it on.
+**Fix.** Keep one pipe for the life of the process, and never close it. A late byte then stays in the pipe, and the next wait passes it on.
+A program that closes every descriptor could then give our numbers to its files, so each wait first checks that both ends are still that pipe.
 
-**Open.** The test is `test_a_wait_lets_no_signal_write_into_a_file`, in tests/python/test_signals.py.
+**Test.** `test_a_wait_lets_no_signal_write_into_a_file` and the last test in tests/python/test_signals.py.

@@ -18,9 +18,8 @@ Python's handler there only notes the signal for the main thread, which is insid
 **Fix.** `cotime_interrupt_on` gives a thread's slices a descriptor to watch. For each wait of the main thread, the binding makes a pipe Python's wake-up descriptor. Afterwards it puts the program's own back, and passes the bytes on, which asyncio needs to run its handlers.
 All this happens before the reading that gives the verdict, so ON_TIME stays true.
 
-**What the first version got wrong.** The tester of the clients broke it twice within ten minutes. It made a pipe for each wait and closed it afterwards, so a handler that had been preempted with the number in hand wrote its byte into the program's next file. And a child that another thread forked during the wait kept the pipe, so its own signals ended the parent's wait.
-There is now one pipe, which is never closed, is checked before each use, and is left behind at a fork.
+The first version made a pipe for each wait, and was broken twice within ten minutes: by [a handler that was held up](python-wait-lets-a-signal-into-a-file.md), and by [a fork](childs-signal-ends-a-python-wait.md).
 
 **Cost.** A program that has never started a thread pays nothing. In the others a wait of the main thread makes about ten more system calls, three of them after the deadline, and the program keeps two more descriptors. Python cannot tell us its `warn_on_full_buffer`, so that goes back to its default.
 
-**Test.** tests/python/test_signals.py. One test sends 4,000 signals to the process. The other sends one to the second thread itself, and so fails every time without the fix. A third covers the fork and the files.
+**Test.** tests/python/test_signals.py. One test sends 4,000 signals to the process. The other sends one to the second thread itself, and so fails every time without the fix.

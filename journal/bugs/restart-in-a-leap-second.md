@@ -14,4 +14,4 @@
 
 **Cost.** One start in 86,400 leaves UTC and TAI with no bound for up to a second longer, or two in a leap.
 
-**Test.** `InsertedLeap.ARestartOrAnAlarmInItNeverGivesTheSecondMoment`, in tests/utc/calendar_test.cpp.
+**Test.** `InsertedLeap.ARestartOrAnAlarmInItNeverGivesTheSecondMoment` and `RepeatedSecond.GivesTheFirstAfterARestartWithinIt`, in tests/utc/calendar_test.cpp.

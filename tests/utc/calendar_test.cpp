@@ -1,7 +1,6 @@
 // Leap seconds, the TAI offset, and the kernel's report of both.
 #include <gtest/gtest.h>
 
-#include "support/known_bug.h"
 #include "utc/rig.h"
 
 namespace cotime::utc {
@@ -95,7 +94,7 @@ TEST(RepeatedSecond, GivesTheFirstAfterARestartWithinIt) {
   rig.now = 2300ms;
   rig.restart_daemon();
   rig.run_until(6s);
-  known_bug("restart-in-a-leap-second-gives-the-second", miss() <= 300);
+  EXPECT_LE(miss(), 300);
 }
 
 TEST(TaiOffset, WhileItIsUnsetThereIsUtcButNoTai) {
