@@ -7,6 +7,7 @@ import shutil
 import sqlite3
 import subprocess
 
+from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -95,3 +96,31 @@ def test_a_write_that_hangs_is_a_shortfall(plant):
     plant.start_daemon()
     plant.boot("press")
     wait_for(lambda: "event_log" in plant.in_guest("press", "status").get("shortfalls", []), 15, "shortfall")
+
+
+@known_bug("old-log-overlays-a-backup")
+def test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it(plant):
+    def run_and_save(name, times):
+        plant.start_daemon()
+        plant.boot(name)
+        version = max(save(plant, name) for _ in range(times))
+        plant.kill(plant.agents[name])
+        plant.kill(plant.daemon)
+        return version
+
+    saved = run_and_save("press", 5)
+    store = plant.folder / "host/calibration.db"
+    with contextlib.closing(sqlite3.connect(store)) as database:
+        database.execute("VACUUM INTO ?", [str(plant.folder / "backup")])
+    for file in store.parent.glob("calibration.db*"):
+        file.unlink()
+    shutil.rmtree(plant.folder / "press")
+    shutil.rmtree(plant.regions)  # Its mailboxes hold the record too.
+    run_and_save("lathe", 1)
+    shutil.copy(plant.folder / "backup", store)
+
+    plant.start_daemon()
+    plant.boot("press")
+    next_version = save(plant, "press")
+    with the_bug():
+        assert next_version > saved

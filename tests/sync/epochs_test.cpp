@@ -1,6 +1,7 @@
 // A reference that changes or is stepped, and counters far from it.
 #include <set>
 
+#include "support/known_bug.h"
 #include "sync/fixture.h"
 
 namespace cotime::sync::rig {
@@ -112,6 +113,18 @@ TEST(EpochLedger, GivesNoBareIdAfterAnEarlierPagesLedgerWasLost) {
   EpochLedger ledger;
   ledger.note(7 + 0x5000 * clock::kNextSetting, 7);
   EXPECT_EQ(ledger.unused_on(9), 9 + 0x5000 * clock::kNextSetting);
+}
+
+// 0.4.0 leaves a clock with no ledger, though it may have been on other timescales.
+TEST_F(Epochs, NoIdIsRepeatedAfterAnUpgrade) {
+  const std::uint64_t first = rig.model().epoch;
+  const std::uint64_t home = rig.timescale.id;
+  change_reference(1h, home + 1);
+  rig.upgrade_agent();
+  rig.run(1);
+  change_reference(1h, home);
+  ASSERT_TRUE(clock::names_timescale(rig.model().epoch, home));
+  known_bug("epoch-id-reused-after-an-upgrade", rig.model().epoch != first);
 }
 
 TEST_F(Epochs, ConsentOutlastsAPublicationThatIsDropped) {

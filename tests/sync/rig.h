@@ -63,6 +63,7 @@ class Rig {
 
   void restart_agent() { restart_agent(settings_); }
   void restart_agent(const Settings& settings);
+  void upgrade_agent();  // From a release that kept no Memory.
 
   [[nodiscard]] Synchronizer& synchronizer() { return agent_->machine.synchronizer(); }
   [[nodiscard]] const clock::ClockModel& model() const { return page_.current(); }
