@@ -252,6 +252,13 @@ TEST_F(Order, ASlewToAnotherTimescaleThatIsPublishedLateDoesNotStepBack) {
   known_bug("slew-to-another-timescale-steps-back", next.time_ns >= last.time_ns);
 }
 
+TEST_F(Order, AStampKeepsItsBoundBetweenACutAndTheHandover) {
+  const cotime_stamp stamp = cotime_stamp_now(clock.get());
+  EXPECT_EQ(converted(clock, stamp).status, COTIME_SYNCED);
+  fs::resize_file(rig.page, 0);
+  known_bug("stamps-lose-their-bound-before-a-handover", converted(clock, stamp).status == COTIME_SYNCED);
+}
+
 TEST(LongWait, AHandleGivesUpAndStandsAboveTheOldModelInAPrivateEpoch) {
   Rig rig(Ticking::kRunning);
   rig.set();
