@@ -14,7 +14,12 @@ A save that fails leaves a version on one disk. While that disk is away, nobody 
 
 If the later record has the lower version, it is renumbered above the other, so versions still only rise. Releases before 0.5.0 rank by version, and so agree with the result.
 
-What is left: if a host's clock is behind, *and* every disk that knew of a failed draft is away during the next save, that draft outranks the save. Nothing in reach then shows that the draft came first. The same holds for a failed draft of a release before 0.5.0, which has no date. See [undatable-failed-save-outranks](bugs/undatable-failed-save-outranks.md).
+## Two flushes for a save
+
+Dates alone fail if a host's clock is set back. So a draft is first stored as tentative, and ranks just above the record that it follows. Only when both disks have it is it stored again with its own rank, and only then acknowledged.
+A failed draft is thus either tentative, and below any later confirmed record, or known to both disks, so that the next draft is dated after it. It costs twice the flushes, and the daemon's budget for each guest is doubled to match.
+
+What is left is in [undatable-failed-save-outranks](bugs/undatable-failed-save-outranks.md).
 
 ## One merge
 

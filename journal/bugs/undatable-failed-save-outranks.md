@@ -10,11 +10,15 @@ Only in a test of the store. One save was dated a year ahead, and the host's clo
 
 A draft is dated after every record that its agent knows. While the clock is behind those, dates rise by one at each draft, just as versions do. A failed draft of a release before 0.5.0 has no date, and is ranked by its version too.
 
+## Fix
+
+A save is [flushed twice](../calibration-order.md#two-flushes-for-a-save), which needs no clock while one disk stays. The first save on top of an undated record skips a million versions, and so passes the failed saves that an earlier release may have left.
+
+Two ways were weighed and dropped. Dating a draft `now + k × period` lets a failed draft win once the clock has caught up. Ranking by the last acknowledged version and then the true date fails if the clock is set back between the two saves.
+
+The tests are `FailedSaves` and `History.NorDo*` in tests/store/histories_test.cpp. They compare the values, in both copies.
+
 ## Open
 
-The agent that saves cannot see the draft on the absent disk, so only a clock can order the two. Two ways were weighed, and neither was built:
-
-- Date a draft `now + k × period`, with the least `k` that is past all known dates. That keeps the order while the clock stays behind. But once it has caught up, a failed draft with `k = 1` outranks saves for the rest of the period, which today it does not.
-- Rank by (the last acknowledged version that the drafter knew, the true date). That covers the clock that was once ahead, but needs another field in the record and the mailboxes.
-
-The test is marked `undatable-failed-save-outranks` in tests/store/histories_test.cpp.
+- A release before 0.5.0 made the failed saves, and no disk in reach has a record of that release: it acknowledged none. Its lone record at version 3 looks the same whether it failed before the save of version 1, or was acknowledged after it, on the way back. Only a gap at every agent's first save, even the very first, would tell the two apart. That is not built. The test is marked `undatable-failed-save-outranks`.
+- Both disks are away during a save, and the host's clock is behind their records. Nothing then links the two histories but the clock, so no fix is possible.

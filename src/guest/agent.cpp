@@ -121,7 +121,9 @@ class Agent {
                  .report = [this] { return loop_.report(); },
                  .inherited = loop_.inherited(),
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
-                 .wake = [this] { loop_.doorbell().ring(); }},
+                 .wake = [this] { loop_.doorbell().ring(); },
+                 .boot = writer_.boot(),
+                 .recall = [this](const sync::FailureRecord& noted) { loop_.recall(noted); }},
         services_(start_services(context_)),
         control_(options_.clock, commands_) {}
 

@@ -251,7 +251,7 @@ class CalibrationKeeper final : public Service {
             fmt::format("the guest's disk is {} ({})", reconciler_.own_copy(), result_.error));
       }
       if (const auto failure = reconciler_.host_failure()) throw std::runtime_error(*failure);
-      if (receipt_.record != record && silent_since(begun)) {
+      if ((receipt_.record != record || receipt_.record.tentative()) && silent_since(begun)) {
         throw std::runtime_error("the daemon does not answer, so there is no second copy");
       }
       return false;

@@ -1,5 +1,6 @@
 #include "guest/failure_note.h"
 
+#include <cerrno>
 #include <fstream>
 #include <optional>
 
@@ -9,68 +10,121 @@
 namespace cotime::guest {
 namespace {
 
-using NotedFailures = transport::Snapshot<sync::FailureRecord>;
+struct Note {
+  std::uint64_t boot = 0;
+  sync::FailureRecord failures;
+
+  friend bool operator==(const Note&, const Note&) = default;
+};
+
+transport::Checksummed<Note>& note_in(transport::GuestRegion& region) {
+  static_assert(sizeof(transport::Checksummed<Note>) <= sizeof region.failure_note);
+  return *reinterpret_cast<transport::Checksummed<Note>*>(region.failure_note.data());
+}
 
 // Guests that are processes may share a state folder.
 std::filesystem::path note_of(const Options& options) {
   return options.state / ((options.name.empty() ? "" : options.name + ".") + "failed-assumptions");
 }
 
-bool write_failures(const std::filesystem::path& file, const sync::FailureRecord& record) {
+bool write_note(const std::filesystem::path& file, const Note& note) {
   std::error_code error;
-  if (record.all == sync::Failures{} && !record.floors_failed) {
+  if (note.failures.all == sync::Failures{} && !note.failures.floors_failed) {
     std::filesystem::remove(file, error);
     return !error;
   }
-  const NotedFailures bytes = NotedFailures::of(record);
+  const auto bytes = transport::Snapshot<Note>::of(note);
   const auto draft = std::filesystem::path{file} += ".next";
   if (!std::ofstream{draft}.write(reinterpret_cast<const char*>(&bytes), sizeof bytes).flush()) return false;
   std::filesystem::rename(draft, file, error);
   return !error;
 }
 
-std::optional<sync::FailureRecord> read_failures(const std::filesystem::path& file) {
-  std::error_code error;
-  if (!std::filesystem::exists(file, error)) return sync::FailureRecord{};
-  NotedFailures bytes{};
-  if (!std::ifstream{file}.read(reinterpret_cast<char*>(&bytes), sizeof bytes)) return std::nullopt;
-  return bytes.value();
+struct Answer {
+  bool readable = true;
+  bool damaged = false;
+  std::optional<sync::FailureRecord> failures;  // Of the boot that was asked for.
+};
+
+std::future<Answer> ask_disk(const std::filesystem::path& file, std::uint64_t boot) {
+  return monitor::run_detached([file, boot]() -> Answer {
+    std::ifstream stream{file};
+    if (!stream) return {.readable = errno == ENOENT || errno == ENOTDIR};
+    transport::Snapshot<Note> bytes{};
+    if (stream.read(reinterpret_cast<char*>(&bytes), sizeof bytes).bad()) return {.readable = false};
+    const std::optional<Note> note = bytes.value();
+    if (!note) return {.damaged = true};
+    return note->boot == boot ? Answer{.failures = note->failures} : Answer{};
+  });
 }
 
 class FailureNote final : public Service {
  public:
-  explicit FailureNote(const Options& options) : file_(note_of(options)) {}
+  explicit FailureNote(const ServiceContext& context)
+      : context_(context), file_(note_of(context.options)), reading_(ask_disk(file_, context.boot)) {}
 
-  void on_round(const RoundRecord& round) override { latest_ = round.failures; }
+  void on_round(const RoundRecord& round) override { latest_ = Note{context_.boot, round.failures}; }
 
-  // The calibration store makes the folder, and says what is wrong with the disk if a write fails.
   void tick() override {
-    if (monitor::is_ready(writing_) && !writing_.get()) written_.reset();
-    if (!latest_ || latest_ == written_ || writing_.valid()) return;
-    writing_ =
-        monitor::run_detached([file = file_, record = *latest_] { return write_failures(file, record); });
-    if (writing_.valid()) written_ = latest_;
+    keep_in_region();
+    if (!heard_) hear_disk();
+    if (heard_) keep_on_disk();
   }
 
  private:
+  void keep_in_region() {
+    const auto mapping = context_.region();
+    auto& region = mapping->as<transport::GuestRegion>();
+    // An unplugged device stays mapped, and another may have taken its address.
+    if (!latest_ || region.header.magic != transport::GuestRegion::kMagic) return;
+    if (note_in(region).read() != latest_) note_in(region).write(*latest_);
+  }
+
+  // However late it answers, the file may know more than this agent, and is not written over before.
+  void hear_disk() {
+    if (!reading_.valid()) reading_ = ask_disk(file_, context_.boot);
+    if (!monitor::is_ready(reading_)) return;
+    const Answer answer = reading_.get();
+    heard_ = answer.readable;
+    if (!answer.failures) return;
+    context_.recall(*answer.failures);
+    latest_.reset();
+  }
+
+  // The calibration store makes the folder, and says what is wrong with the disk if a write fails.
+  void keep_on_disk() {
+    if (monitor::is_ready(writing_) && !writing_.get()) written_.reset();
+    if (!latest_ || latest_ == written_ || writing_.valid()) return;
+    writing_ = monitor::run_detached([file = file_, note = *latest_] { return write_note(file, note); });
+    if (writing_.valid()) written_ = latest_;
+  }
+
+  const ServiceContext& context_;
   std::filesystem::path file_;
-  std::optional<sync::FailureRecord> latest_;
-  std::optional<sync::FailureRecord> written_;
+  std::future<Answer> reading_;
+  bool heard_ = false;
+  std::optional<Note> latest_;
+  std::optional<Note> written_;
   std::future<bool> writing_;
 };
 
 }  // namespace
 
 std::unique_ptr<Service> start_failure_note(const ServiceContext& context) {
-  return std::make_unique<FailureNote>(context.options);
+  return std::make_unique<FailureNote>(context);
 }
 
-sync::FailureRecord noted_failures(const Options& options) {
+sync::FailureRecord noted_failures(const Options& options, transport::GuestRegion& region,
+                                   std::uint64_t boot) {
+  if (const auto note = note_in(region).read(); note && note->boot == boot) return note->failures;
+  auto asked = ask_disk(note_of(options), boot);
+  if (!asked.valid() || asked.wait_for(std::chrono::milliseconds{500}) != std::future_status::ready)
+    return {};
+  const Answer answer = asked.get();
+  // Only a failure is ever noted, and this one would cost the most.
   constexpr sync::Failures kInDoubt{.line_refuted = true};
-  auto answer = monitor::run_detached([file = note_of(options)] { return read_failures(file); });
-  const bool answered =
-      answer.valid() && answer.wait_for(std::chrono::milliseconds{500}) == std::future_status::ready;
-  return (answered ? answer.get() : std::nullopt).value_or(sync::FailureRecord{kInDoubt, kInDoubt});
+  return answer.damaged ? sync::FailureRecord{kInDoubt, kInDoubt}
+                        : answer.failures.value_or(sync::FailureRecord{});
 }
 
 }  // namespace cotime::guest

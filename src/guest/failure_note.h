@@ -1,17 +1,20 @@
-// Keeps the record of failed assumptions in the state folder too, for an agent that finds the clock page
-// lost. The file is absent while nothing has failed in this boot.
+// Keeps the record of failed assumptions in the region and in the state folder too, for an agent that finds
+// the clock page lost. The file is absent while nothing has failed in this boot.
 #pragma once
 
 #include <memory>
 
 #include "guest/service.h"
 #include "sync/assumptions.h"
+#include "transport/layout.h"
 
 namespace cotime::guest {
 
 [[nodiscard]] std::unique_ptr<Service> start_failure_note(const ServiceContext& context);
 
-// If the note is damaged, or the disk takes over half a second, a shared oscillator counts as refuted.
-[[nodiscard]] sync::FailureRecord noted_failures(const Options& options);
+// For an agent without a page's record. It waits for the disk only if the region has no note, and for half a
+// second. The service hands over whatever the disk says later.
+[[nodiscard]] sync::FailureRecord noted_failures(const Options& options, transport::GuestRegion& region,
+                                                 std::uint64_t boot);
 
 }  // namespace cotime::guest

@@ -60,6 +60,9 @@ struct ServiceContext {
   std::function<void(const Calibration&)> adopt;
   // Brings the next tick forward to now.
   std::function<void()> wake = [] {};
+  std::uint64_t boot = 0;  // Names this boot of this guest.
+  // Hands the timing thread what an earlier agent had seen fail.
+  std::function<void(const sync::FailureRecord&)> recall = [](const sync::FailureRecord&) {};
 };
 
 // A wake-up costs as much as a round, so an idle agent has few. A lost file is still found within a second.

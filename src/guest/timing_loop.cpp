@@ -59,7 +59,8 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   const EvidenceKeeper::Area area(writer.agent_area());
   const std::optional<sync::Evidence> kept = keeper_.recall(area);
   std::optional<sync::Memory> memory = keeper_.recall_memory(area);
-  if (!memory && !kept && writer.had_earlier_page()) memory = {.failures = noted_failures(options)};
+  if (!memory && !kept && writer.had_earlier_page())
+    memory = {.failures = noted_failures(options, *region_, writer.boot())};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
   if (const auto earlier = earlier_report(*link_, writer);
       earlier && earlier->epoch == writer.current().epoch)
@@ -149,6 +150,7 @@ void TimingLoop::begin_round() {
   offer_is_new_ = offered_.follow(offer_);
   if (new_epoch_.load() && new_epoch_.exchange(false)) machine_.synchronizer().start_new_epoch();
   own_.follow(own_counter_);
+  if (recalled_.follow(noted_)) machine_.synchronizer().recall(recalled_.value());
 }
 
 // The booking comes first, since the daemon is waiting for it.

@@ -45,6 +45,7 @@ class TimingLoop {
     counter.request = request;
     own_counter_.write(counter);
   }
+  void recall(const sync::FailureRecord& noted) { noted_.write(noted); }
   void start_new_epoch() { new_epoch_ = true; }
   void set_page_lost(bool lost) { page_lost_ = lost; }
   // Rung after each disruption, which may have work for the services.
@@ -96,6 +97,7 @@ class TimingLoop {
   transport::Follower<records::Launch> launch_;
   transport::Follower<OwnCounter> own_;
   transport::Follower<NumberedCalibration> offered_;
+  transport::Follower<sync::FailureRecord> recalled_;
   bool offer_is_new_ = false;
 
   transport::Latest<records::GuestReport> report_;
@@ -103,6 +105,7 @@ class TimingLoop {
   std::uint64_t offers_ = 0;
   transport::Checksummed<OwnCounter> own_counter_{};
   std::atomic<std::uint64_t> look_requests_ = 0;
+  transport::Checksummed<sync::FailureRecord> noted_{};
   platform::Doorbell doorbell_;
   std::atomic<bool> new_epoch_ = false;
   std::atomic<bool> page_lost_ = false;

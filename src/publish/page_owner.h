@@ -47,6 +47,7 @@ class PageOwner {
   [[nodiscard]] bool has_page(const Pair& pair) const;
 
   [[nodiscard]] const Sources& sources() const { return sources_; }
+  [[nodiscard]] std::uint64_t boot() const { return boot_; }
 
   // Writes a page's claim into its region, unless it is there. A VM's region is new after each restore.
   void claim(const Pair& pair, const Entry& entry);

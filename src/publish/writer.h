@@ -49,6 +49,9 @@ class Writer {
   // of it.
   [[nodiscard]] std::span<std::byte> agent_area() const { return agent_area_; }
 
+  // Names this boot of this guest.
+  [[nodiscard]] std::uint64_t boot() const { return owner_.boot(); }
+
   // Whether this boot has had another page. Ask before the threads start.
   [[nodiscard]] bool had_earlier_page() const {
     return pair_->page.header.epoch_offset != 0 || entry_.terms.is_set();

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/core.h>
 #include <sqlite3.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -88,17 +89,41 @@ void Statement::bind(int place, Blob blob) {
         sqlite3_bind_blob64(handle_.get(), place, blob.bytes.data(), blob.bytes.size(), SQLITE_TRANSIENT));
 }
 
+void Database::open(const fs::path& file, const std::string& name, int flags) {
+  sqlite3* opened = nullptr;
+  const int code = sqlite3_open_v2(name.c_str(), &opened, flags, nullptr);
+  handle_.reset(opened);
+  if (code != SQLITE_OK) {
+    throw DatabaseError(code, fmt::format("{}: {}", file.string(),
+                                          std::generic_category().message(sqlite3_system_errno(opened))));
+  }
+}
+
+Database::Database(const fs::path& file, WithoutLog /*tag*/) : handle_(nullptr, sqlite3_close_v2) {
+  std::string uri = "file:";
+  for (const char each : fs::absolute(file).string())
+    uri += fmt::format("%{:02x}", static_cast<unsigned char>(each));
+  open(file, uri + "?immutable=1", SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
+  execute("PRAGMA cell_size_check = ON");
+}
+
+platform::Descriptor Database::take_turn(const fs::path& file) {
+  create_durable_folder(fs::absolute(file).parent_path());
+  const fs::path path = fs::path{file}.replace_extension(".lock");
+  platform::Descriptor lock{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600)};
+  while (lock.get() < 0 || ::flock(lock.get(), LOCK_EX) != 0) {
+    if (errno == EINTR && lock.get() >= 0) continue;
+    const int code = errno == ENOSPC || errno == EDQUOT ? SQLITE_FULL : SQLITE_CANTOPEN;
+    throw DatabaseError(code, fmt::format("{}: {}", path.string(), std::generic_category().message(errno)));
+  }
+  return lock;
+}
+
 Database::Database(const fs::path& file) : handle_(nullptr, sqlite3_close_v2) {
   const fs::path path = fs::absolute(file);
   create_durable_folder(path.parent_path());
-  sqlite3* opened = nullptr;
-  const int code =
-      sqlite3_open_v2(path.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, nullptr);
-  handle_.reset(opened);
-  if (code != SQLITE_OK) {
-    throw DatabaseError(code, fmt::format("{}: {}", path.string(),
-                                          std::generic_category().message(sqlite3_system_errno(opened))));
-  }
+  open(path, path.string(), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
+  sqlite3* const opened = handle_.get();
   sqlite3_busy_timeout(opened, 2000);
   sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
 

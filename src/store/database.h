@@ -8,6 +8,8 @@
 #include <string>
 #include <string_view>
 
+#include "platform/descriptor.h"
+
 struct sqlite3;
 struct sqlite3_stmt;
 
@@ -67,6 +69,14 @@ class Database {
   // commits stay in FILE-wal, which is part of the database.
   explicit Database(const std::filesystem::path& file);
 
+  // Only reads, and only the main file, as if there were no log.
+  struct WithoutLog {};
+  Database(const std::filesystem::path& file, WithoutLog /*tag*/);
+
+  // Keeps out all others who call this for the same database, for as long as the result is held. It spans
+  // connections, and the removal of the files. No other user can hold it.
+  [[nodiscard]] static platform::Descriptor take_turn(const std::filesystem::path& file);
+
   void execute(const std::string& statements);
   [[nodiscard]] Statement prepare(std::string_view statement);
 
@@ -79,6 +89,8 @@ class Database {
   [[nodiscard]] static std::filesystem::path log_of(std::filesystem::path file) { return file += "-wal"; }
 
  private:
+  void open(const std::filesystem::path& file, const std::string& name, int flags);
+
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
 };
 

@@ -44,7 +44,9 @@ void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
         account.tried = offer;
         due = true;
       }
-      if (local_.ledger().newest(tenant.region, offer->guest).version < offer->durable_version) {
+      const Record held = local_.ledger().newest(tenant.region, offer->guest);
+      if (held.version < offer->durable_version ||
+          (held.version == offer->durable_version && held.tentative())) {
         account.repaired_version = offer->durable_version;
       }
       fresh.insert(fresh.end(), news.begin(), news.end());

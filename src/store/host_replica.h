@@ -30,9 +30,9 @@ class HostReplica {
   static constexpr std::chrono::milliseconds kPollPeriod{50};
   static constexpr std::chrono::milliseconds kIdlePollPeriod{250};
 
-  // One guest may save kBurst records at once, and then one in each kSpacing.
-  static constexpr int kBurst = 100;
-  static constexpr std::chrono::milliseconds kSpacing{250};
+  // One guest may ask for kBurst flushes at once, and then one in each kSpacing. A save takes two.
+  static constexpr int kBurst = 200;
+  static constexpr std::chrono::milliseconds kSpacing{125};
 
   explicit HostReplica(const std::filesystem::path& folder) : local_(folder) {}
 

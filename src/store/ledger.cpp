@@ -1,13 +1,18 @@
 #include "store/ledger.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace cotime::store {
 namespace {
 
+auto rank_of(const Record& record) {
+  return std::tuple{record.standing(), record.tentative(), record.drafted};
+}
+
 bool outranks(const Record& one, const Record& other) {
-  const bool dated = one.drafted != Date{} && other.drafted != Date{} && one.drafted != other.drafted;
-  return dated ? one.drafted > other.drafted : one.version > other.version;
+  const bool dated = one.drafted != Date{} && other.drafted != Date{} && rank_of(one) != rank_of(other);
+  return dated ? rank_of(one) > rank_of(other) : one.version > other.version;
 }
 
 auto same_origin_as(const Record& record) {
@@ -27,7 +32,7 @@ void enter(std::vector<Record>& records, const Record& record) {
 }  // namespace
 
 Record later_of(const Record& favoured, const Record& other) {
-  if (favoured == other) return favoured.drafted >= other.drafted ? favoured : other;
+  if (favoured == other) return rank_of(favoured) >= rank_of(other) ? favoured : other;
   const bool upset = outranks(other, favoured);
   Record winner = upset ? other : favoured;
   const Record& loser = upset ? favoured : other;

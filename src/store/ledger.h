@@ -23,7 +23,7 @@ using Records = std::map<std::uint64_t, Record>;  // By region.
 // host that the guest has been on. Either may come back.
 using Displaced = std::map<std::uint64_t, std::vector<Record>>;
 
-// Of two records of one guest, the one that was drafted later, or without two dates the higher version. A tie
+// Of two records of one guest, the one that stands later, or without two dates the higher version. A tie
 // goes to `favoured`. If the other has as high a version, the result is numbered above it, so versions only
 // rise.
 [[nodiscard]] Record later_of(const Record& favoured, const Record& other);

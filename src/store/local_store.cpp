@@ -49,11 +49,12 @@ std::vector<Record> LocalStore::Contents::all() const {
   return all;
 }
 
-LocalStore::Contents LocalStore::read() const {
+template <class Open>
+LocalStore::Contents LocalStore::read(Open open) const {
   Contents contents;
   if (!fs::exists(file_) || fs::file_size(file_) == 0) return contents;
   try {
-    Database database{file_};
+    Database database = open();
     if (first_value(database, "SELECT count(*) FROM sqlite_schema") == "0") return contents;
     for (Statement rows = database.prepare("SELECT region, record FROM calibration"); rows.step();) {
       const auto record = decode(rows.bytes(1));
@@ -76,6 +77,17 @@ LocalStore::Contents LocalStore::read() const {
     contents.damaged = true;
   }
   return contents;
+}
+
+LocalStore::Contents LocalStore::read() const {
+  return read([this] { return Database{file_}; });
+}
+
+// SQLite lays any log over any main file, so a backup that is put beside another's log would go unseen.
+std::vector<Record> LocalStore::with_what_the_log_hides(const Contents& shown) const {
+  std::vector<Record> all = read([this] { return Database{file_, Database::WithoutLog{}}; }).all();
+  std::ranges::copy(shown.all(), std::back_inserter(all));
+  return all;
 }
 
 void LocalStore::write(const Contents& wanted, const Contents& present) const {
@@ -106,7 +118,7 @@ void LocalStore::write(const Contents& wanted, const Contents& present) const {
 
 bool LocalStore::load() {
   try {
-    if (!loaded_) ledger_ = Ledger{read().all()};
+    if (!loaded_) ledger_ = Ledger{with_what_the_log_hides(read())};
     loaded_ = true;
   } catch (const std::runtime_error&) {
     return false;  // sync() says why.
@@ -115,8 +127,13 @@ bool LocalStore::load() {
 }
 
 void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& result) {
+  if (fresh.empty() && ledger_.all().empty() && !fs::exists(file_)) {
+    loaded_ = true;
+    return;
+  }
+  const platform::Descriptor turn = Database::take_turn(file_);
   Contents disk = read();
-  std::vector<Record> all = disk.all();
+  std::vector<Record> all = with_what_the_log_hides(disk);
   const Ledger on_disk{all};
   if (!std::exchange(loaded_, true)) ledger_ = on_disk;
   for (const auto& [region, known] : ledger_.current()) {

@@ -62,7 +62,11 @@ class LocalStore {
     [[nodiscard]] std::vector<Record> all() const;
   };
 
+  // `open` gives a Database.
+  template <class Open>
+  [[nodiscard]] Contents read(Open open) const;
   [[nodiscard]] Contents read() const;
+  [[nodiscard]] std::vector<Record> with_what_the_log_hides(const Contents& shown) const;
   void write(const Contents& wanted, const Contents& present) const;
   void bring_up_to_date(std::span<const Record> fresh, SyncResult& result);
 

@@ -8,6 +8,10 @@
 namespace cotime::store {
 namespace {
 
+// An earlier release's records are ranked by version. Those of its saves that failed may be on a disk that is
+// away, each one higher than the last, and it saves by itself 144 times a day at most.
+constexpr std::uint64_t kGapAfterUndated = 1'000'000;
+
 std::string describe(Health health, bool current) {
   if (health == Health::kFine) return current ? "ok" : "behind";
   return health == Health::kFull ? "full" : "failing";
@@ -90,11 +94,16 @@ void Reconciler::reconcile() {
   note_if_from_here(own_->measured_on(place_->host, place_->region, guest_));
 
   // The host wins a tie: it never takes a second record of one rank, so only its own can be acknowledged.
-  if (receipt_ && learn(receipt_->record, true)) {
+  const bool was_tentative = newest_.tentative();
+  if (receipt_ && (learn(receipt_->record, true) || was_tentative != newest_.tentative())) {
     const char* const lack = own_->all().empty() ? "missing" : "another guest's";
     notes_.push_back(fmt::format("the guest's copy was {}; caught up to version {} from the host's",
                                  own.version > 0 ? fmt::format("at version {}", own.version) : lack,
                                  newest_.version));
+  }
+  if (newest_.tentative() && both_hold(newest_)) {
+    newest_.follows = {};
+    ++ticket_;
   }
   if (!in_both(newest_)) return;
   durable_ = newest_;
@@ -105,15 +114,17 @@ void Reconciler::reconcile() {
 Record Reconciler::draft(const Calibration& calibration, Date now) {
   const Place& place = place_.value();
   Record record{.guest = guest_, .region = place.region, .host = place.host, .calibration = calibration};
+  record.follows = Date{1};
   std::vector<Record> known = own_.value().all();  // Versions go on from any region.
   known.insert(known.end(), {newest_, from_here_});
   for (const Record& earlier : known) {
     if (earlier.guest != guest_) continue;
     record.version = std::max(record.version, earlier.version);
+    record.follows = std::max(record.follows, earlier.standing());
     now = std::max(now, earlier.drafted + Date{1});  // The host's clock may have been set back.
   }
-  ++record.version;
-  record.drafted = std::clamp(now, Date{1}, kLastDate);
+  record.version += newest_.version > 0 && newest_.drafted == Date{} ? kGapAfterUndated : 1;
+  record.drafted = std::clamp(now, Date{2}, kLastDate);
   if (!plausible(record)) throw std::runtime_error("the calibration is out of range");
   ++ticket_;
   drafts_.push_back(record);
@@ -145,6 +156,10 @@ std::vector<Record> Reconciler::for_own_disk() const {
 }
 
 bool Reconciler::in_both(const Record& record) const {
+  return both_hold(record) && !own_record().tentative() && !receipt_.value().record.tentative();
+}
+
+bool Reconciler::both_hold(const Record& record) const {
   return own_result_ && own_result_->health == Health::kFine && own_record() == record && receipt_ &&
          receipt_->health == Health::kFine && receipt_->record == record;
 }

@@ -2,6 +2,9 @@
 //
 // An acknowledged record is in both copies, and at most one of them has since lost it. So once both have
 // been heard, the newer of the two is at least as new as anything acknowledged.
+//
+// A draft is flushed twice: as tentative, and once both copies have that, as confirmed. So whoever has read
+// either copy knows the date of any draft that was confirmed, and can outrank it whatever the clock says.
 #pragma once
 
 #include <cstdint>
@@ -38,7 +41,7 @@ class Reconciler {
   [[nodiscard]] const Record& newest() const { return newest_; }
   // Like newest(), but a draft counts only once both copies have it.
   [[nodiscard]] const Record& durable() const;
-  [[nodiscard]] bool in_both(const Record& record) const;
+  [[nodiscard]] bool in_both(const Record& record) const;  // And confirmed there.
 
   // The newest record that was measured on this host. None until the place is known.
   [[nodiscard]] std::optional<Record> starting_guess() const;
@@ -60,6 +63,7 @@ class Reconciler {
   };
 
   [[nodiscard]] Record own_record() const;
+  [[nodiscard]] bool both_hold(const Record& record) const;
   [[nodiscard]] bool is_ours(const Record& record) const;
   [[nodiscard]] Record also_wanted() const;
   void note_if_from_here(const Record& record);

@@ -26,8 +26,13 @@ struct Record {
   std::uint64_t host = 0;     // HostInfo::host_id where it was measured.
   Calibration calibration;
   Date drafted{};  // 0 if a release before 0.5.0 made it or passed it on.
+  // Until both copies are known to have it, a record is tentative, and ranks just above this date. 0 after.
+  Date follows{};
 
-  // A record that has lost its date is still the same record.
+  [[nodiscard]] bool tentative() const { return follows != Date{}; }
+  [[nodiscard]] Date standing() const { return tentative() ? follows : drafted; }
+
+  // A record that has lost its date, or has been confirmed, is still the same record.
   friend bool operator==(const Record& one, const Record& other) {
     return one.version == other.version && one.guest == other.guest && one.region == other.region &&
            one.host == other.host && one.calibration == other.calibration;
@@ -36,7 +41,7 @@ struct Record {
 
 // Equal in their dates too. A copy that lacks only a date must still be given it.
 [[nodiscard]] inline bool identical(const Record& one, const Record& other) {
-  return one == other && one.drafted == other.drafted;
+  return one == other && one.drafted == other.drafted && one.follows == other.follows;
 }
 
 // False for no record, and for values that no agent would write.

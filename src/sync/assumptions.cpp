@@ -27,6 +27,14 @@ Envelope in_force_for(const Envelope& declared) { return wider_of(declared, {kUn
 
 }  // namespace
 
+void add_failures(FailureRecord& record, const FailureRecord& other) {
+  for (const auto part : {&FailureRecord::all, &FailureRecord::without_floors}) {
+    (record.*part).widened = wider_of((record.*part).widened, (other.*part).widened);
+    (record.*part).line_refuted |= (other.*part).line_refuted;
+  }
+  record.floors_failed |= other.floors_failed;
+}
+
 Assumptions::Assumptions(const Settings& settings)
     : declared_(settings.envelope), floors_(settings.floors), envelope_(in_force_for(declared_)) {}
 

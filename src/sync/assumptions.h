@@ -30,6 +30,9 @@ struct FailureRecord {
   }
 };
 
+// Adds what has failed in another record, which has the same floors.
+void add_failures(FailureRecord& record, const FailureRecord& other);
+
 class Assumptions {
  public:
   explicit Assumptions(const Settings& settings);

@@ -71,6 +71,17 @@ void Synchronizer::take_over(const records::SyncReport& earlier) {
   if (!wants_calibration_ && possible) estimator_.take_over(earlier.calibration, earlier.unused_asymmetry_ns);
 }
 
+void Synchronizer::recall(FailureRecord noted) {
+  Assumptions{settings_}.inherit_failures(noted);
+  const FailureRecord known = memory_.failures;
+  add_failures(memory_.failures, noted);
+  if (memory_.failures == known) return;
+  evidence_.resume(nullptr, memory_.failures);
+  has_floors_ = evidence_.assumptions().has_floors();
+  start_afresh();
+  withdrawn_ = true;
+}
+
 void Synchronizer::adopt(const Calibration& calibration) {
   if (wants_calibration_ && std::abs(calibration.frequency_ppb) * kPpb <= settings_.envelope.max_ppm * kPpm) {
     estimator_.adopt(calibration);

@@ -45,6 +45,9 @@ class Synchronizer {
   // After resume: the last report of that agent on the same epoch, for what it had learned.
   void take_over(const records::SyncReport& earlier);
 
+  // After resume, between rounds: what an earlier agent had seen fail. Any news withdraws the bound.
+  void recall(FailureRecord noted);
+
   // For the next agent. Keep these after each steer, before the model is published.
   [[nodiscard]] const Evidence& evidence() const { return evidence_; }
   [[nodiscard]] const Memory& memory() const { return memory_; }

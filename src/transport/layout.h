@@ -82,7 +82,9 @@ struct GuestRegion {
   alignas(4096) EventFrame lane;
   alignas(4096) PerPath<EventFrame> sync;
   // Two mailboxes, which the calibration store lays out. No timing thread touches them.
-  alignas(4096) std::array<std::byte, 4096> calibration;
+  alignas(4096) std::array<std::byte, 3072> calibration;
+  // The agent's note of failed assumptions, for a successor that finds the clock page lost.
+  alignas(128) std::array<std::byte, 1024> failure_note;
 };
 
 static_assert(offsetof(GuestRegion, host_status) == records::kHostStatusOffset);

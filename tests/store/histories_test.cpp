@@ -55,34 +55,59 @@ struct History : testing::Test {
     machine.settle();
     return machine.reconciler->durable();
   }
+  void expect_a_save_to_outlast_the_return_of(const fs::path& state) {
+    const fs::path old = machine.back_up(state);
+    disk::wipe(state);
+    machine.boot(kHost);
+    const Record saved = machine.save();
+    disk::clone(state, old);
+    machine.boot(kHost);
+    EXPECT_EQ(shown().calibration, saved.calibration);
+    EXPECT_EQ(machine.reconciler->starting_guess(), shown());
+    EXPECT_EQ(stored_in(machine.guest_state).at(Machine::kRegion), shown());
+    EXPECT_EQ(stored_in(machine.host_state).at(Machine::kRegion), shown());
+  }
 
   Traveller machine;
 };
 
-TEST_F(History, FailedSavesDoNotOutrankOneThatWasAcknowledgedWhileTheirDiskWasAway) {
+// The first parameter says whose disk has the failed saves.
+enum class Clock : std::uint8_t { kRight, kOnceAhead, kSetBackMeanwhile };
+struct FailedSaves : History, testing::WithParamInterface<std::tuple<bool, Clock>> {};
+
+TEST_P(FailedSaves, DoNotOutrankOneThatWasAcknowledgedWhileTheirDiskWasAway) {
+  const auto [on_host, clock] = GetParam();
+  if (clock != Clock::kRight) machine.date = std::chrono::years{1};
   machine.save();
-  machine.replica.reset();
+  if (clock == Clock::kOnceAhead) machine.date = {};
+  const fs::path state = on_host ? machine.host_state : machine.guest_state;
+  machine.ailing = on_host ? machine.guest_state : machine.host_state;
+  disk::install([this](disk::Operation, const fs::path& file) {
+    return disk::Faults{.full = file.parent_path() == machine.ailing};
+  });
   fail_to_save(3);
-  const fs::path old = machine.back_up(machine.guest_state);
-  disk::wipe(machine.guest_state);
-  machine.boot(kHost);
-  const Record saved = machine.save();
-  disk::clone(machine.guest_state, old);
-  machine.boot(kHost);
-  EXPECT_EQ(shown().calibration, saved.calibration);
-  EXPECT_EQ(stored_in(machine.guest_state).at(Machine::kRegion), shown());
-  EXPECT_EQ(stored_in(machine.host_state).at(Machine::kRegion), shown());
+  set_faults({});
+  if (clock == Clock::kSetBackMeanwhile) machine.date = {};
+  expect_a_save_to_outlast_the_return_of(state);
 }
 
-TEST_F(History, NorDoTheyAfterAHostsClockWasOnceInTheFuture) {
-  machine.date = std::chrono::years{1};
-  machine.save();
-  machine.date = {};
-  machine.replica.reset();
-  fail_to_save(3);
+INSTANTIATE_TEST_SUITE_P(AnyClock, FailedSaves,
+                         testing::Combine(testing::Bool(), testing::Values(Clock::kRight, Clock::kOnceAhead,
+                                                                           Clock::kSetBackMeanwhile)));
+
+TEST_F(History, NorDoTheFailedSavesOfAnEarlierRelease) {
+  for (const fs::path& state : {machine.guest_state, machine.host_state}) {
+    LocalStore earlier{state};
+    put(earlier, sample(Machine::kRegion, state == machine.guest_state ? 4 : 1));
+  }
+  expect_a_save_to_outlast_the_return_of(machine.guest_state);
+}
+
+TEST_F(History, NorDoThoseOfOneThatHasAcknowledgedNothing) {
+  LocalStore earlier{machine.guest_state};
+  put(earlier, sample(Machine::kRegion, 3));
   const fs::path old = machine.back_up(machine.guest_state);
   disk::wipe(machine.guest_state);
-  machine.boot(kHost);
   const Record saved = machine.save();
   disk::clone(machine.guest_state, old);
   machine.boot(kHost);
@@ -218,6 +243,7 @@ class DrawnHistory {
   void save() {
     if (!machine_.reconciler->heard_both()) return;
     pending_ = machine_.draft();
+    drafted_[pending_.drafted] = pending_.calibration;
     if (draw(4) != 0) machine_.settle();
   }
 
@@ -249,16 +275,18 @@ class DrawnHistory {
            (Traveller::holds(machine_.guest_state, record) || Traveller::holds(machine_.host_state, record));
   }
 
-  // Each draft's frequency is higher than the one before.
+  // Each draft's frequency is higher than the one before. Only a later draft may have other values.
   void expect_no_older(const Record& found, const Record& acknowledged) const {
     EXPECT_GE(found.version, acknowledged.version);
     EXPECT_GE(found.calibration.frequency_ppb, acknowledged.calibration.frequency_ppb);
+    EXPECT_EQ(found.calibration, drafted_.at(found.drafted));
     EXPECT_TRUE(Traveller::holds(machine_.guest_state, found));
     EXPECT_TRUE(Traveller::holds(machine_.host_state, found));
   }
 
   Traveller machine_;
   Record pending_;
+  std::map<Date, Calibration> drafted_;
   std::map<std::uint64_t, Record> acknowledged_;                                 // By guest,
   std::map<std::pair<std::uint64_t, std::uint64_t>, Record> acknowledged_here_;  // and by host too.
   std::map<fs::path, std::vector<fs::path>> backups_;

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "sim/disk/platter.h"
+#include "store/database.h"
 #include "store/samples.h"
 #include "support/scratch_folder.h"
 #include "transport/identity.h"
@@ -132,6 +133,40 @@ TEST_F(LocalStoreTest, SaysWhyItsFolderIsUnusable) {
   EXPECT_EQ(result.health, Health::kFailing);
   EXPECT_THAT(result.error, HasSubstr(state.string()));
   EXPECT_THAT(local.records(), IsEmpty());
+}
+
+TEST_F(LocalStoreTest, StoresThatShareAFolderKeepEachOthersRecords) {
+  constexpr std::uint64_t kGuests = 4;
+  for (int attempt = 0; attempt < 50 && !HasFailure(); ++attempt) {
+    const fs::path shared = folder / std::to_string(attempt);
+    {
+      std::vector<std::jthread> agents;
+      for (std::uint64_t region = 1; region <= kGuests; ++region) {
+        agents.emplace_back([&, region] {
+          LocalStore own{shared};
+          Record moved = sample(region, 2);
+          ++moved.host;
+          for (const Record& record : {sample(region, 1), moved}) EXPECT_EQ(put(own, record).error, "");
+        });
+      }
+    }
+    EXPECT_EQ(everything_in(shared).size(), 2 * kGuests);
+  }
+}
+
+TEST_F(LocalStoreTest, ABackupThatIsPutBesideAnotherLogIsMerged) {
+  LocalStore other{folder / "backup"};
+  put(other, sample(1, 7));
+  put(other, sample(2, 1));
+  Database{folder / "backup" / kStoreFile}.checkpoint();
+  put(local, sample(1, 1));
+  put(local, sample(3, 1));
+
+  disk::write_file(state / kStoreFile, disk::read_file(folder / "backup" / kStoreFile).value());
+  EXPECT_EQ(local.sync().error, "");
+  disk::lose_power(state);
+  EXPECT_THAT(stored_in(state),
+              ElementsAre(Pair(1, sample(1, 7)), Pair(2, sample(2, 1)), Pair(3, sample(3, 1))));
 }
 
 // Both files hold records: versions 1 and 2 are in the main file, and 3 is in the log.

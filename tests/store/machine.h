@@ -72,7 +72,11 @@ struct Machine {
       step_mailbox();
     }
   }
-  Record draft() { return reconciler->draft({.frequency_ppb = ++drafts}, date += std::chrono::seconds{1}); }
+  Record draft() {
+    ++drafts;
+    return reconciler->draft({.frequency_ppb = static_cast<double>(drafts), .asymmetry_ns = -drafts},
+                             date += std::chrono::seconds{1});
+  }
   Record save() {
     settle();
     const Record record = draft();
@@ -128,7 +132,7 @@ struct Machine {
   std::optional<Reconciler> reconciler;
   HostReplica::Time now;
   Date date{};
-  double drafts = 0;
+  std::int64_t drafts = 0;
 };
 
 }  // namespace cotime::store

@@ -45,6 +45,35 @@ def test_both_programs_start_are_killed_and_start_again(plant, ailment):
             plant.wait_until_readers_hold_over("press")
 
 
+def test_a_disk_that_hangs_at_boot_refutes_nothing(plant):
+    with hung(plant.folder / "press"):
+        start_both(plant)
+        wait_for(lambda: is_synced(plant), RECOVERY_S, "SYNCED")
+        wait_for(lambda: ask(plant, "status").get("oscillator") == "shared", 10, "a shared oscillator")
+
+
+@pytest.mark.parametrize("region_is_lost", [False, True])
+def test_failed_floors_outlast_a_lost_page_beside_a_hung_disk(plant, region_is_lost):
+    def floors_are_dropped():
+        return ask(plant, "status").get("floors_dropped")
+
+    floors = ("--transport", "lane", "--lane-floor-to-host-ns", 1_000_000)
+    plant.start_daemon()
+    plant.boot("press", *floors)
+    wait_for((plant.folder / "press/press.failed-assumptions").exists, 20, "note")
+    plant.kill(plant.daemon)  # So that no exchange shows the failure again.
+    plant.kill(plant.agents["press"])
+    plant.clock("press").unlink()
+    if region_is_lost:
+        (plant.regions / "guest-press").unlink()
+    with hung(plant.folder / "press"):
+        plant.start_agent("press", *floors)
+        wait_for(lambda: ask(plant, "status").get("rounds"), 20, "a round")
+        assert floors_are_dropped() or region_is_lost
+    wait_for(floors_are_dropped, 10, "word from the disk")
+    assert (plant.folder / "press/press.failed-assumptions").exists()
+
+
 @pytest.mark.parametrize("side, key", [("press", "guest_copy"), ("host", "host_copy")])
 def test_a_disk_that_stops_answering_is_called_failing_until_it_answers(plant, side, key):
     start_both(plant)
