@@ -10,8 +10,16 @@ An agent had a write waiting on a frozen ext4 file system, and was killed. One t
 
 Linux reports a process's end once its last thread has gone, and no signal ends a wait for a frozen file system.
 
-## Open
+The units had three more waits. systemd waits for a unit's last process before a restart. `StateDirectory=` calls `mkdir`, which waits for a frozen file system even if the folder is there. `PrivateTmp=` makes a folder in /var/tmp.
 
-Giving the disk threads descriptors of their own frees the locks, but not the exit status. The fix that is left is untried: do all disk work in a child process, with the records and events passed over a socket, and let the units start again while that child is still there.
+## Fix
 
-The test is marked `frozen-disk-hides-a-crash-from-systemd` in tests/store/test_ailing_disks.py.
+Under systemd each program forks a herald, which waits on a pipe. Disk threads hold no descriptors, so the pipe closes when all other threads have ended. If the program is still unreported 0.2 s later, the herald names itself the unit's main process and has systemd kill it. Each sign of life names the main process again, in case a herald spoke just too late.
+
+The units have `KillMode=process`, a `ReadWritePaths=` for the folder, a command that makes it only if it is missing or another user's, and no temporary folders. `TemporaryFileSystem=` was tried for those, and waited in `mkdir` as well.
+
+Two other ways were weighed and not built. Disk work in a child process needs a protocol for every file. A thin parent as the main process changes the pid that operators signal and tune.
+
+It costs one sleeping process for each program, and one shell command at each start.
+
+The tests are in tests/store/test_ailing_disks.py, and with the real units in tests/packaging/test_unit_bugs.py.

@@ -1,13 +1,27 @@
+#include <sys/socket.h>
+
+#include <cerrno>
+
 #include "control/control.h"
 #include "control/wire.h"
 
 namespace cotime::control {
 namespace {
 
-std::error_code dial(Protocol::iostream& stream, const std::filesystem::path& path) try {
-  stream.clear();
-  stream.connect(Protocol::endpoint{ShortName{path}.str()});
-  return stream ? std::error_code{} : std::error_code{stream.error()};
+// Only a connect() that blocks waits its turn at a full queue.
+std::error_code dial(Protocol::iostream& stream, const std::filesystem::path& path,
+                     std::chrono::milliseconds timeout) try {
+  const ShortName name{path};
+  const Protocol::endpoint endpoint{name.str()};
+  boost::system::error_code error;
+  if (stream.socket().close(error) || stream.socket().open(Protocol{}, error)) return error;
+  const int socket = stream.socket().native_handle();
+  const timeval limit{.tv_sec = timeout.count() / 1000, .tv_usec = timeout.count() % 1000 * 1000};
+  ::setsockopt(socket, SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
+  while (::connect(socket, endpoint.data(), static_cast<socklen_t>(endpoint.size())) != 0) {
+    if (errno != EINTR) return {errno == EAGAIN ? ETIMEDOUT : errno, std::generic_category()};
+  }
+  return {};
 } catch (const std::system_error& error) {
   return error.code();
 }
@@ -24,8 +38,9 @@ nlohmann::json call(const std::filesystem::path& clock, const nlohmann::json& re
   Protocol::iostream stream;
   stream.expires_after(timeout);
   // Root must not miss that everybody else's socket is gone.
-  if (std::error_code ignored; !is_socket(path, ignored) || dial(stream, owners_socket_path(clock))) {
-    if (const std::error_code error = dial(stream, path)) throw unreachable(error.message());
+  if (std::error_code ignored;
+      !is_socket(path, ignored) || dial(stream, owners_socket_path(clock), timeout)) {
+    if (const std::error_code error = dial(stream, path, timeout)) throw unreachable(error.message());
   }
 
   send(stream, request);

@@ -1,11 +1,14 @@
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
 #include <atomic>
+#include <deque>
 #include <future>
 #include <list>
+#include <map>
 #include <optional>
 #include <thread>
 
@@ -18,19 +21,62 @@ namespace {
 using nlohmann::json;
 namespace fs = std::filesystem;
 
-// Counted apart for owners and for others, so that others cannot lock an owner out.
+// Counted apart for owners and for others, so that others cannot lock an owner out. One of the others
+// may have half.
 constexpr std::ptrdiff_t kMaxConnections = 64;
 constexpr std::chrono::seconds kPatience{5};  // For a client to send its request, or to take its reply.
 // Between two connections of other users. It caps the work that they can ask of the agent, whose weight is
 // far above theirs, and which may be running at a real-time priority.
 constexpr std::chrono::milliseconds kOthersSpacing{4};
+// Other users take turns, so their connections are fetched from the kernel's one queue and sorted. Past
+// kMaxWaiting, the user with the most loses the newest.
+constexpr int kFetchedPerTurn = 16;
+constexpr std::size_t kMaxWaiting = 128;
 
-bool is_owner(int socket) {
+uid_t user_of(int socket) {
   ucred peer{};
   socklen_t size = sizeof peer;
-  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         (peer.uid == 0 || peer.uid == ::geteuid());
+  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.uid : ~uid_t{0};
 }
+
+bool is_owner(uid_t user) { return user == 0 || user == ::geteuid(); }
+
+class WaitingRoom {
+ public:
+  [[nodiscard]] bool empty() const { return by_user_.empty(); }
+
+  void add(uid_t user, Protocol::socket socket) {
+    by_user_[user].push_back(std::move(socket));
+    if (++count_ <= kMaxWaiting) return;
+    const auto most =
+        std::ranges::max_element(by_user_, {}, [](const auto& each) { return each.second.size(); });
+    most->second.pop_back();
+    leave(most);
+  }
+
+  // The oldest connection of the user after the last one.
+  std::pair<uid_t, Protocol::socket> next() {
+    auto found = by_user_.upper_bound(last_);
+    if (found == by_user_.end()) found = by_user_.begin();
+    last_ = found->first;
+    Protocol::socket socket = std::move(found->second.front());
+    found->second.pop_front();
+    leave(found);
+    return {last_, std::move(socket)};
+  }
+
+ private:
+  using Queues = std::map<uid_t, std::deque<Protocol::socket>>;
+
+  void leave(Queues::iterator queue) {
+    --count_;
+    if (queue->second.empty()) by_user_.erase(queue);
+  }
+
+  Queues by_user_;
+  std::size_t count_ = 0;
+  uid_t last_ = 0;
+};
 
 ino_t inode_of(const fs::path& path) {
   struct stat facts{};
@@ -87,6 +133,7 @@ class Server::State {
     stop_listening();
     try {
       acceptor_ = Protocol::acceptor{io_, Protocol::endpoint{draft}};
+      acceptor_.listen(kMaxWaiting);  // So that a flood is soon got through.
     } catch (const boost::system::system_error& error) {
       inode_.reset();
       throw std::runtime_error("cannot listen at " + path_.string() + ": " + error.code().message());
@@ -101,6 +148,7 @@ class Server::State {
   struct Connection {
     Protocol::iostream stream;
     int socket = -1;
+    uid_t user = 0;
     bool owner = false;
     std::atomic<bool> has_asked = false;
     bool evicted = false;
@@ -115,9 +163,10 @@ class Server::State {
   }
 
   // The client that has been silent the longest makes way. False if all are being answered.
-  bool make_room(bool owner) {
-    const auto counts = [owner](const Connection& other) { return other.owner == owner && !other.evicted; };
-    if (std::ranges::count_if(connections_, counts) < kMaxConnections) return true;
+  template <class Counts>
+  bool make_room(std::ptrdiff_t limit, Counts is_alike) {
+    const auto counts = [&](const Connection& other) { return is_alike(other) && !other.evicted; };
+    if (std::ranges::count_if(connections_, counts) < limit) return true;
     const auto idle = std::ranges::find_if(
         connections_, [&](const Connection& other) { return counts(other) && !other.has_asked; });
     if (idle == connections_.end()) return false;
@@ -126,32 +175,53 @@ class Server::State {
     return true;
   }
 
+  [[nodiscard]] bool is_called() {
+    pollfd acceptor{.fd = acceptor_.native_handle(), .events = POLLIN, .revents = 0};
+    return ::poll(&acceptor, 1, 0) > 0;
+  }
+
+  void take_a_turn(WaitingRoom& waiting) {
+    int fetched = 0;
+    for (; waiting.empty() || (fetched < kFetchedPerTurn && is_called()); ++fetched) {
+      Protocol::socket socket = acceptor_.accept();
+      const uid_t user = user_of(socket.native_handle());
+      if (is_owner(user)) return admit(user, std::move(socket));
+      waiting.add(user, std::move(socket));
+    }
+    std::this_thread::sleep_until(others_turn_);
+    // Fetching is work too.
+    others_turn_ = std::chrono::steady_clock::now() + kOthersSpacing * (fetched < kFetchedPerTurn ? 1 : 3);
+    auto [user, socket] = waiting.next();
+    admit(user, std::move(socket));
+  }
+
   void listen(const std::stop_token& stop) {
-    while (!stop.stop_requested()) {
+    for (WaitingRoom waiting; !stop.stop_requested();) {
       try {
-        admit(acceptor_.accept());
+        take_a_turn(waiting);
       } catch (const std::exception&) {
         // Out of descriptors or threads, unless this is the stop.
+        waiting = {};
         if (!stop.stop_requested()) std::this_thread::sleep_for(std::chrono::milliseconds{100});
       }
     }
   }
 
-  void admit(Protocol::socket socket) {
+  void admit(uid_t user, Protocol::socket socket) {
     connections_.remove_if([](const Connection& connection) {
       return !connection.served.valid() ||
              connection.served.wait_for(std::chrono::seconds{0}) == std::future_status::ready;
     });
     const int descriptor = socket.native_handle();
-    const bool owner = is_owner(descriptor);
-    if (!owner) {
-      std::this_thread::sleep_until(others_turn_);
-      others_turn_ = std::chrono::steady_clock::now() + kOthersSpacing;
-    }
-    if (!make_room(owner)) return;
+    const bool owner = is_owner(user);
+    if (!owner &&
+        !make_room(kMaxConnections / 2, [&](const Connection& other) { return other.user == user; }))
+      return;
+    if (!make_room(kMaxConnections, [&](const Connection& other) { return other.owner == owner; })) return;
     Connection& connection = connections_.emplace_back();
     connection.stream.socket() = std::move(socket);
     connection.socket = descriptor;
+    connection.user = user;
     connection.owner = owner;
     connection.served = std::async(std::launch::async, [this, &connection] { serve(connection); });
   }

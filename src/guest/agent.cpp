@@ -143,7 +143,7 @@ class Agent {
       for (const auto& service : services_) service->tick();
       const records::GuestReport report = loop_.report();
       follow_consent(report);
-      if (report.rounds != rounds) platform::notify_supervisor("WATCHDOG=1");
+      if (report.rounds != rounds) platform::send_sign_of_life();
       rounds = report.rounds;
     }
     timing_.request_stop();

@@ -8,6 +8,7 @@
 #include "guest/watchdog.h"
 #include "platform/program.h"
 #include "platform/socket_address.h"
+#include "platform/supervisor.h"
 #include "transport/regions.h"
 
 namespace cotime::guest {
@@ -154,6 +155,7 @@ int run(int argc, const char* const* argv) {
   // It forks, so it comes before any thread.
   std::optional<Watchdog> watchdog;
   if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::seconds{1});
+  platform::start_herald();
   const config::Logging logging("cotime-guest", 64);
   Pulses unwatched;
   run_agent(options, watchdog ? watchdog->pulses() : unwatched);

@@ -144,7 +144,7 @@ void run_daemon(const Options& options) {
     announce(*responders.port_table(), info);
     ++reference.news().looks;
     const std::uint64_t beats = responders.heartbeats();
-    if (beats != heartbeats && !responders.one_has_hung()) platform::notify_supervisor("WATCHDOG=1");
+    if (beats != heartbeats && !responders.one_has_hung()) platform::send_sign_of_life();
     heartbeats = beats;
   }
 }

@@ -9,6 +9,7 @@
 #include "host/sleep_hook.h"
 #include "platform/program.h"
 #include "platform/scheduling.h"
+#include "platform/supervisor.h"
 
 namespace cotime::host {
 namespace {
@@ -65,6 +66,7 @@ int run(int argc, const char* const* argv) {
     return std::max(code, origins->report_faults("cotime-host"));
   }
   check(*origins, options);
+  platform::start_herald();
   const config::Logging logging("cotime-host", 1024);  // A line for each guest.
   run_daemon(options);
   return kExitFine;

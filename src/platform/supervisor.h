@@ -12,8 +12,16 @@ namespace cotime::platform {
 // How often systemd's watchdog must hear from this process, if at all.
 [[nodiscard]] std::optional<Nanos> supervisor_period();
 
-// Sends a state such as "READY=1" or "WATCHDOG=1" to systemd, if that started this process.
+// Sends a state such as "READY=1" to systemd, if that started this process.
 void notify_supervisor(std::string_view state);
+
+// For systemd's watchdog.
+void send_sign_of_life();
+
+// Linux reports a process's end only when its last thread has gone, and one that waits for a disk may stay
+// for good. Under systemd this starts a herald: a process that then becomes the unit's main one and is
+// killed, so that the unit is restarted. Call it after any other fork, and before any thread.
+void start_herald();
 
 // True if systemd made the folder for this process, and it has been deleted or replaced since. The sandbox
 // then allows no writing there until the next start.

@@ -6,6 +6,13 @@
 #include <vector>
 
 namespace cotime::store {
+namespace {
+
+bool falls_short(const Record& held, std::uint64_t durable_version) {
+  return held.version < durable_version || (held.version == durable_version && held.tentative());
+}
+
+}  // namespace
 
 // A newcomer to a region holds nothing, so its first record displaces its predecessor's.
 std::vector<Record> HostReplica::news_in(const Offer& offer, std::uint64_t region) const {
@@ -44,11 +51,8 @@ void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
         account.tried = offer;
         due = true;
       }
-      const Record held = local_.ledger().newest(tenant.region, offer->guest);
-      if (held.version < offer->durable_version ||
-          (held.version == offer->durable_version && held.tentative())) {
+      if (falls_short(local_.ledger().newest(tenant.region, offer->guest), offer->durable_version))
         account.repaired_version = offer->durable_version;
-      }
       fresh.insert(fresh.end(), news.begin(), news.end());
     }
     offers.emplace_back(&tenant, *offer);

@@ -4,15 +4,16 @@ import contextlib
 import json
 import os
 import random
-import re
+import shutil
 import socket
 import sys
 import time
 from pathlib import Path
 
 import pytest
+from fuzzing import peak_kib, reply_on
 from prerequisites import require_root
-from rig import cotime
+from rig import PREFIX, cotime, run
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
 
@@ -43,10 +44,6 @@ def agent(plant):
     return plant.agents["press"]
 
 
-def peak_kib(process):
-    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1])
-
-
 def cpu_seconds(process):
     user, system = Path(f"/proc/{process.pid}/stat").read_text().rsplit(") ")[-1].split()[11:13]
     return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
@@ -57,19 +54,6 @@ def connect(path):
     line.settimeout(4)
     line.connect(str(path))
     return line
-
-
-def reply_to(path, request):
-    """The agent may hang up at any point, but it may not keep us waiting."""
-    reply = b""
-    with connect(path) as line:
-        with contextlib.suppress(ConnectionError):
-            line.sendall(request)
-            line.shutdown(socket.SHUT_WR)
-        with contextlib.suppress(ConnectionError):
-            while more := line.recv(65536):
-                reply += more
-    return reply
 
 
 def mutated(draw):
@@ -90,7 +74,7 @@ def test_a_guest_stays_synced_beside_drawn_requests_and_idle_connections(plant, 
     with contextlib.ExitStack() as idle:
         for count in range(3000):
             path = draw.choice(paths)
-            reply = reply_to(path, mutated(draw) if count % 500 else b"[" * (64 << 20))
+            reply = reply_on(connect(path), mutated(draw) if count % 500 else b"[" * (64 << 20))
             if path.suffix == ".sock" and reply:
                 answers.add(next(iter(json.loads(reply))))
             if count % 10 == 0 and path.suffix == ".sock":
@@ -124,3 +108,18 @@ def test_a_user_that_asks_in_a_loop_neither_crowds_out_root_nor_keeps_the_agent_
         time.sleep(0.1)
     assert all(process.poll() is None for process in plant.processes)
     assert cpu_seconds(agent) - used < 0.25 * (time.monotonic() - began)
+
+
+def test_nor_does_it_crowd_out_another_user(plant, agent):
+    require_root()
+    tool = Path(shutil.copy(PREFIX / "bin/cotime", plant.folder))
+    for library in PREFIX.glob("lib/libcotime.so.0"):
+        shutil.copy(library, tool.parent)
+    plant.start(sys.executable, "-c", PESTER, plant.folder / "press.clock.sock", user=NOBODY,
+                preexec_fn=lambda: os.nice(19))
+    time.sleep(1)
+    for _ in range(5):
+        shown = run(tool, "status", "--json", "--clock", plant.clock("press"), user=NOBODY - 1,
+                    env={"LD_LIBRARY_PATH": str(tool.parent)})
+        assert json.loads(shown.stdout)["pid"] == agent.pid
+    assert all(process.poll() is None for process in plant.processes)

@@ -29,7 +29,7 @@ def test_one_hung_responder_among_four_silences_the_watchdog(plant):
         supervisor.bind(str(plant.folder / "notify"))
         supervisor.settimeout(20)
         plant.start_daemon(env={**os.environ, "NOTIFY_SOCKET": str(plant.folder / "notify")})
-        wait_for(lambda: supervisor.recv(64) == b"WATCHDOG=1", 20, "sign of life")
+        wait_for(lambda: supervisor.recv(64).startswith(b"WATCHDOG=1\n"), 20, "sign of life")
         supervisor.settimeout(2)
         assert not falls_silent(supervisor, 4)
 

@@ -2,12 +2,11 @@
 
 import contextlib
 import random
-import re
 import socket
 import time
-from pathlib import Path
 
 import pytest
+from fuzzing import peak_kib, reply_on
 from test_metrics import press, scrape, scrape_synced
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
@@ -29,27 +28,13 @@ def address(plant):
     return address
 
 
-def peak_kib(process):
-    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{process.pid}/status").read_text())[1])
-
-
 def connect(address):
     host, port = address.split(":")
     return socket.create_connection((host, int(port)), timeout=5)
 
 
 def reply_to(address, request):
-    """The daemon may hang up at any point, but it may not keep us waiting."""
-    reply = b""
-    with connect(address) as line:
-        with contextlib.suppress(ConnectionError):
-            line.sendall(request)
-        with contextlib.suppress(OSError):
-            line.shutdown(socket.SHUT_WR)
-        with contextlib.suppress(ConnectionError):
-            while more := line.recv(65536):
-                reply += more
-    return reply
+    return reply_on(connect(address), request)
 
 
 def mutated(draw):

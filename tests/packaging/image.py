@@ -12,7 +12,7 @@ PACKAGE_NAMES = ("cotime-host", "cotime-guest", "cotime-tools", "libcotime0")
 STOCK_KERNEL = "linux-image-cloud-amd64"
 REAL_TIME_KERNEL = "linux-image-rt-amd64"
 MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/virtio_blk.ko",
-           "arch/x86/kernel/msr.ko", "fs/ext4", "fs/overlayfs", "fs/jbd2",
+           "arch/x86/kernel/msr.ko", "fs/ext4", "fs/fuse", "fs/overlayfs", "fs/jbd2",
            "fs/mbcache.ko", "lib/crc16.ko",
            "crypto/crc32c_generic.ko")
 FILES = {

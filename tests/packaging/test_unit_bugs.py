@@ -1,10 +1,14 @@
-"""Known bugs of the agent's packaged unit, under Debian's systemd in an emulated VM."""
+"""The packaged units' sandboxes and state folders, under Debian's systemd in an emulated VM."""
 
 import pytest
 
 from image import Image
-from rig import daemon_command, wait_for
+from known_bug import known_bug, the_bug
+from rig import daemon_command, run, wait_for
 from vm import Vm, provision
+
+REPAIR_S = 15
+COUNTED = ("-icount", "shift=0,sleep=off")
 
 
 @pytest.fixture(scope="module")
@@ -39,6 +43,46 @@ def test_the_agent_writes_to_a_state_folder_that_was_replaced(vm):
     vm.sh("systemctl start cotime-guest")
     wait_for(lambda: vm.attempt("cotime calibration save")[1] == 0, 120, "save")
     vm.sh("rm /var/lib/cotime/calibration.db*")
-    wait_for(has_store, 120, "repair")
-    vm.sh("mv /var/lib/cotime /var/old; mkdir -p /var/lib/cotime")
-    wait_for(has_store, 120, "repair")
+    wait_for(has_store, REPAIR_S, "repair")
+    vm.sh("touch /var/lib/cotime/restored; cp -a /var/lib/cotime /var/backup")
+    vm.sh("mv /var/lib/cotime /var/old; sleep 6; cp -a /var/backup /var/lib/cotime")
+    vm.sh("test -e /var/lib/cotime/restored && rm /var/lib/cotime/calibration.db*")
+    wait_for(has_store, REPAIR_S, "repair")
+    vm.sh("rm -r /var/lib/cotime")
+    wait_for(has_store, REPAIR_S, "repair")
+
+
+def restarts(vm, unit, seconds):
+    """Whether the unit is active again that long after a crash, by the VM's count of instructions."""
+    pid = vm.show(unit, "MainPID")
+    vm.sh(f"kill -KILL {pid}; sleep {seconds}")
+    return vm.show(unit, "ActiveState") == "active" and vm.show(unit, "MainPID") != pid
+
+
+def test_both_units_restart_their_programs_while_the_disk_is_frozen(image, regions, start, tmp_path):
+    run("mkfs.ext4", "-q", tmp_path / "disk", "32M")
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *COUNTED,
+            "-drive", f"file={tmp_path}/disk,format=raw,if=virtio")
+    vm.sh("systemctl stop cotime-guest cotime-host; modprobe -a virtio_blk crc32c_generic ext4; sleep 1")
+    vm.sh("mount -t ext4 /dev/vda /var && mkdir /var/lib /var/tmp")
+    vm.sh("systemctl start cotime-guest cotime-host && cotime provision lathe && sleep 3")
+    assert vm.sh("stat -c '%U %a' /var/lib/cotime /var/lib/cotime-host").split() == [
+        "root", "755", "cotime", "700"]
+    # With nothing stored, each program has something to write.
+    vm.sh("systemctl stop cotime-guest cotime-host; rm -rf /var/lib/cotime*/* /dev/shm/cotime/*;"
+          "touch /var/lib/cotime/calibration.db; fsfreeze --freeze /var")
+    for unit in "cotime-guest", "cotime-host":
+        vm.sh(f"timeout 5 systemctl start {unit} && sleep 3")
+        vm.sh(f"grep -q '^State:.D' /proc/{vm.show(unit, 'MainPID')}/task/*/status")
+        for _ in range(2):
+            assert restarts(vm, unit, 2.5), vm.sh(f"journalctl -u {unit} -n 20")
+
+
+@known_bug("hung-mount-blocks-a-start-under-systemd")
+def test_the_agents_unit_restarts_it_while_its_folders_server_is_gone(image, regions, start, tmp_path):
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *COUNTED)
+    vm.sh("systemctl start cotime-guest && modprobe fuse && sleep 1")
+    vm.sh("exec 3<>/dev/fuse && mount -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 hung "
+          "/var/lib/cotime && { sleep 1000 & }")
+    with the_bug():
+        assert restarts(vm, "cotime-guest", 3)

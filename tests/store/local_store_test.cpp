@@ -162,7 +162,7 @@ TEST_F(LocalStoreTest, ABackupThatIsPutBesideAnotherLogIsMerged) {
   put(local, sample(1, 1));
   put(local, sample(3, 1));
 
-  disk::write_file(state / kStoreFile, disk::read_file(folder / "backup" / kStoreFile).value());
+  disk::write_file(state / kStoreFile, disk::read_file(folder / "backup" / kStoreFile));
   EXPECT_EQ(local.sync().error, "");
   disk::lose_power(state);
   EXPECT_THAT(stored_in(state),

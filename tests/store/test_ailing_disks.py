@@ -1,19 +1,22 @@
 """Time is served whatever the state disks do, and the operator is told what they do."""
 
+import contextlib
 import json
 import os
+import shutil
+import socket
 import subprocess
 import time
 
 import pytest
-from ailing_disk import frozen, full, hung, mounted, own_mounts  # noqa: F401
-from known_bug import known_bug, the_bug
+from ailing_disk import broken, frozen, full, hung, mounted, own_mounts  # noqa: F401
 from rig import PREFIX, wait_for
 
 pytestmark = pytest.mark.usefixtures("own_mounts", "short_holdover")
 
 WATCHED = {**os.environ, "COTIME_WATCHDOG": "1"}
 RECOVERY_S = 3
+LOOKS_S = 6  # A program looks at its folder at least twice.
 
 
 def ask(plant, *words):
@@ -84,9 +87,10 @@ def test_a_disk_that_stops_answering_is_called_failing_until_it_answers(plant, s
     wait_for(lambda: ask(plant, "calibration", "show").get(key) == "ok", 15, "recovery")
 
 
-@pytest.mark.parametrize("side", ["press", "host"])
-def test_a_program_ends_for_a_restart_once_systemds_mount_of_its_folder_is_gone(plant, side):
-    """StateDirectory is a writable mount in a read-only tree, and leaves with the folder that is moved."""
+@contextlib.contextmanager
+def as_units(plant, side):
+    """systemd gives a writable mount in a read-only tree. Yields the program, and its folder as it sees it
+    and as others do."""
     outside, inside = plant.folder / "outside", plant.folder / "inside"
     (outside / side).mkdir(parents=True)
     with mounted(inside, "--bind", "-o", "ro", outside), mounted(inside / side, "--bind", outside / side):
@@ -96,17 +100,51 @@ def test_a_program_ends_for_a_restart_once_systemds_mount_of_its_folder_is_gone(
         plant.boot("press", env=units["press"])
         wait_for(lambda: ask(plant, "calibration", "save"), 20, "save")
         programs = {"press": plant.agents["press"], "host": plant.daemon}
-        move = 'umount -l "$0" && mv "$1" "$1.old" && mkdir "$1"'
-        subprocess.run(["unshare", "--mount", "sh", "-c", move, inside / side, outside / side], check=True)
-        assert programs.pop(side).wait(10) == 0
+        yield programs.pop(side), inside / side, outside / side
         assert [program.poll() for program in programs.values()] == [None]
 
 
-@known_bug("frozen-disk-hides-a-crash-from-systemd")
-def test_the_parent_learns_of_a_crash_while_the_disk_is_frozen(plant):
-    with frozen(plant.folder / "press"):
-        start_both(plant)
-        wait_for(lambda: "calibration" in ask(plant, "status").get("shortfalls", []), 20, "hung write")
-        plant.agents["press"].kill()
-        with the_bug():
-            wait_for(lambda: plant.agents["press"].poll() is not None, RECOVERY_S, "exit")
+def from_outside(script, inside, outside):
+    subprocess.run(["unshare", "--mount", "sh", "-c", f'umount -l "$0" && {script}', inside, outside],
+                   check=True)
+
+
+@pytest.mark.parametrize("side, loss", [("press", 'mv "$1" "$1.old" && mkdir "$1"'), ("host", 'rm -r "$1"')],
+                         ids=["replaced", "deleted"])
+def test_a_program_ends_for_a_restart_once_systemds_mount_of_its_folder_is_gone(plant, side, loss):
+    with as_units(plant, side) as (program, inside, outside):
+        from_outside(loss, inside, outside)
+        assert program.wait(10) == 0
+
+
+@pytest.mark.parametrize("side", ["press", "host"])
+def test_a_program_whose_folder_is_moved_aside_waits_for_the_next(plant, side):
+    with as_units(plant, side) as (program, inside, outside):
+        from_outside('mv "$1" "$1.old"', inside, outside)
+        time.sleep(LOOKS_S)
+        assert program.poll() is None
+        shutil.copytree(f"{outside}.old", outside)
+        assert program.wait(10) == 0
+
+
+def test_a_disk_that_gives_errors_stops_no_program(plant):
+    with as_units(plant, "press") as (program, inside, _), broken(inside):
+        time.sleep(LOOKS_S)
+        assert program.poll() is None and is_synced(plant)
+
+
+def test_systemd_is_told_of_a_crash_while_the_disk_is_frozen(plant):
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as supervisor, frozen(plant.folder / "press"):
+        supervisor.bind(str(plant.folder / "notify"))
+        supervisor.settimeout(RECOVERY_S)
+        plant.start_daemon()
+        plant.start_agent("press", env={**WATCHED, "NOTIFY_SOCKET": supervisor.getsockname()})
+        agent = plant.agents["press"]
+        wait_for(lambda: supervisor.recv(64) and "calibration" in ask(plant, "status").get("shortfalls", []),
+                 20, "hung write")
+        agent.kill()
+        while (said := supervisor.recv(64).decode()).startswith(("READY=", "WATCHDOG=1")):
+            pass
+        assert said.startswith("MAINPID=") and said != f"MAINPID={agent.pid}"
+        assert supervisor.recv(64) == b"WATCHDOG=trigger"
+        assert agent.poll() is None

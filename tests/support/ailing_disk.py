@@ -1,4 +1,4 @@
-"""A file system of the test's own that hangs, is frozen or is full. It needs root."""
+"""A file system of the test's own that hangs, fails, is frozen or is full. It needs root."""
 
 import contextlib
 import ctypes
@@ -43,9 +43,17 @@ def hung(folder):
         options = f"fd={device.fileno()},rootmode=40000,user_id=0,group_id=0"
         assert LIBC.mount(b"hung", bytes(folder), b"fuse", 0, options.encode()) == 0
         try:
-            yield
+            yield device
         finally:
             LIBC.umount2(bytes(folder), MNT_DETACH)
+
+
+@contextlib.contextmanager
+def broken(folder):
+    """Every call on it fails at once."""
+    with hung(folder) as device:
+        device.close()
+        yield
 
 
 @contextlib.contextmanager
