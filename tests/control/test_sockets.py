@@ -49,10 +49,15 @@ def cpu_seconds(process):
     return (int(user) + int(system)) / os.sysconf("SC_CLK_TCK")
 
 
-def connect(path):
+def connect(path, user=None):
     line = socket.socket(socket.AF_UNIX)
     line.settimeout(4)
-    line.connect(str(path))
+    own = os.geteuid()
+    os.seteuid(own if user is None else user)
+    try:
+        line.connect(str(path))
+    finally:
+        os.seteuid(own)
     return line
 
 
@@ -65,20 +70,24 @@ def mutated(draw):
     return bytes(request)
 
 
-def test_a_guest_stays_synced_beside_drawn_requests_and_idle_connections(plant, agent):
+@pytest.mark.parametrize("user", [None, NOBODY], ids=["owner", "other"])
+def test_a_guest_stays_synced_beside_drawn_requests_and_idle_connections(plant, agent, user):
     draw = random.Random(1)
     paths = sorted(path for path in plant.folder.iterdir() if path.is_socket())
     assert len(paths) == 3  # For anyone's commands, for the owner's, and for readers.
+    if user:
+        require_root()
+        paths.remove(plant.folder / "press.clock.own.sock")
     before, peak = plant.in_guest("press", "status"), peak_kib(agent)
     answers = set()
     with contextlib.ExitStack() as idle:
         for count in range(3000):
             path = draw.choice(paths)
-            reply = reply_on(connect(path), mutated(draw) if count % 500 else b"[" * (64 << 20))
+            reply = reply_on(connect(path, user), mutated(draw) if count % 500 else b"[" * (64 << 20))
             if path.suffix == ".sock" and reply:
                 answers.add(next(iter(json.loads(reply))))
             if count % 10 == 0 and path.suffix == ".sock":
-                idle.enter_context(connect(path)).sendall(b'{"command":')
+                idle.enter_context(connect(path, user)).sendall(b'{"command":')
         after = plant.in_guest("press", "status")
     assert answers == {"result", "bad_input"}
     assert after["status"] == "SYNCED" and after["dropouts"] == before["dropouts"]
@@ -87,11 +96,7 @@ def test_a_guest_stays_synced_beside_drawn_requests_and_idle_connections(plant, 
 
 def test_another_users_endless_line_is_cut_off_at_once(plant, agent):
     require_root()
-    os.seteuid(NOBODY)
-    try:
-        line = connect(plant.folder / "press.clock.sock")
-    finally:
-        os.seteuid(0)
+    line = connect(plant.folder / "press.clock.sock", NOBODY)
     with line, pytest.raises(ConnectionError):
         line.sendall(bytes(4 << 20))
 

@@ -65,6 +65,28 @@ TEST_F(LocalStoreTest, OpensFormatOne) {
   EXPECT_THAT(local.records(), ElementsAre(Pair(5, in_log), Pair(in_main.region, in_main)));
 }
 
+// Each release's own programs wrote these, and were killed. Two identities saved in turn under one name.
+TEST_F(LocalStoreTest, OpensWhatEarlierReleasesStored) {
+  const auto saved = [](std::string_view guest, std::uint64_t version, double frequency_ppb) {
+    return Record{.version = version,
+                  .guest = transport::identity_of(guest),
+                  .region = transport::identity_of("press"),
+                  .host = transport::identity_of("hall"),
+                  .calibration = {.frequency_ppb = frequency_ppb}};
+  };
+  for (const auto& [release, first, second] : {std::tuple{"0.3.0", 48.579425766533234, 48.227989604000925},
+                                               std::tuple{"0.4.0", 54.36445549784321, 51.23695038832604}}) {
+    for (const char* side : {"guest", "host"}) {
+      SCOPED_TRACE(testing::Message() << release << ", " << side);
+      disk::clone(state, fs::path{FIXTURES} / release / side);
+      const SyncResult result = LocalStore{state}.sync();
+      EXPECT_EQ(result.error, "");
+      EXPECT_FALSE(result.rebuilt);
+      EXPECT_THAT(everything_in(state), ElementsAre(saved("first", 2, first), saved("second", 3, second)));
+    }
+  }
+}
+
 TEST_F(LocalStoreTest, WritesNothingWhileNothingChanges) {
   local.sync();
   EXPECT_FALSE(fs::exists(state));
