@@ -9,6 +9,6 @@ docs/calibration.md says to copy or restore both files. But such a backup has on
 
 **Cause.** Nothing ties an SQLite log to its database. The store never empties its log on closing, so the log's pages replace the backup's, and the result is a sound database.
 
-**Open.** `LocalStore::read` could also read the main file without its log, and merge the two, since a merge only adds. At the least, the manual must say to delete the log.
+**Fix.** Each sync also reads the main file alone, and merges what it finds. That is safe since every record has a checksum and a merge only adds. It costs one more opening. It also covers a restore of both files, between its two copies.
 
-**Test.** `test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it`, in tests/store/test_state_folders.py.
+**Test.** `test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it`, in tests/store/test_state_folders.py, and `ABackupThatIsPutBesideAnotherLogIsMerged` in local_store_test.cpp.

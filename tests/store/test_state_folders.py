@@ -7,7 +7,6 @@ import shutil
 import sqlite3
 import subprocess
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -98,7 +97,6 @@ def test_a_write_that_hangs_is_a_shortfall(plant):
     wait_for(lambda: "event_log" in plant.in_guest("press", "status").get("shortfalls", []), 15, "shortfall")
 
 
-@known_bug("old-log-overlays-a-backup")
 def test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it(plant):
     def run_and_save(name, times):
         plant.start_daemon()
@@ -121,6 +119,4 @@ def test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it(plant):
 
     plant.start_daemon()
     plant.boot("press")
-    next_version = save(plant, "press")
-    with the_bug():
-        assert next_version > saved
+    assert save(plant, "press") > saved
