@@ -1,0 +1,31 @@
+# What the fixes since 0.4.0 cost
+
+The two commits ran in turn, three times each, on a fresh VM with 32 vCPUs that ran nothing else: 5f774ca, which is 0.4.0, and eca9d15. Nothing was tuned.
+
+    taskset -c 0-7 scripts/bench --seconds 10 full-host/24-on-8 &
+    taskset -c 8-15 scripts/bench recovery &
+    taskset -c 16-31 scripts/bench reads
+
+The three rows ran side by side, each on its own cores. Every run is listed, in order.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| a read in one thread, ns | 31.5, 31.6, 31.5 | 37.3, 37.7, 37.2 |
+| a read in each of 16 threads on one handle, ns | 32.6, 32.7, 32.5 | 911, 851, 900 |
+| ... its p99.99, µs | 0.38, 0.39, 0.45 | 41, 56, 44 |
+| a stamp, ns | 11.4, 11.3, 11.3 | 11.3, 12.5, 11.3 |
+| full host of 24 on 8 cores: dropouts, and time outside SYNCED while they work | none | none |
+| ... SYNCED after a pause, shared oscillators, s | 0.149, 0.156, 0.149 | 0.207, 0.213, 0.196 |
+| ... the same, own oscillators | 0.156, 0.153, 0.154 | 0.200, 0.215, 0.203 |
+| ... after a daemon's restart, shared | 0.269, 0.261, 0.268 | 0.295, 0.376, 0.299 |
+| ... the same, own | 0.281, 0.288, 0.267 | 0.289, 0.306, 0.297 |
+| ... after a boot, shared | 0.333, 0.297, 0.403 | 0.295, 0.325, 0.386 |
+| ... CPU, shared, % of a core | 7.41, 7.33, 6.89 | 6.74, 8.17, 7.30 |
+| ... CPU, own | 23.2, 25.0, 23.7 | 23.4, 26.2, 24.0 |
+| idle host: SYNCED after an outage or a pause, own at 128 Hz, ms | 156, 158, 151 | 201, 191, 194 |
+| ... the same, shared at `auto` | 151, 160, 180 | 230, 263, 233 |
+
+In the second run with the fixes, the VM's CPUs waited 5.2 s in all for the cloud's. In the other five they waited under 1 s.
+
+The reads pay for [each handle's mark](../docs/clock-page.md#a-handles-mark), which is one compare-and-swap on a line that all the handle's threads share. We had guessed "much more" for 16 threads, and it is 28 times. They read without a pause, which no sampler does, but a real-time thread should not share its handle with such a loop.
+Boots and CPU did not change by more than the runs differ.
