@@ -153,7 +153,7 @@ enum {
 };
 int cotime_watch_check(cotime_watch* watch, cotime_reading* reading, int64_t* synced_until_ns);
 
-/* For sensor streams: note the raw counter now, and turn many stamps into readings later. */
+/* For sensor streams: note the moment now, and turn many stamps into readings later. */
 typedef struct {
   uint64_t opaque[4];
 } cotime_stamp;

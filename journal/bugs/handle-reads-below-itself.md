@@ -15,8 +15,8 @@ After the first of these, a handle that could not follow also fell by up to 2.6 
 
 **Fix.**
 
-- Every read raises the handle's *mark*: its highest time and that time's epoch, in one 16-byte compare-and-swap. The mark is loaded before the counter, so another thread's later reading is not taken for a fall.
-- The mark goes with the handle to the next page. Below it the handle stands, unbounded, in a private epoch. Only consent or another timescale lets it go. The page notes the epoch of its last consent, for handles that were idle through it.
+- Every read raises the handle's *mark*: its highest time and the last consent that it has met, in one 16-byte compare-and-swap. The mark is loaded before the counter, so another thread's later reading is not taken for a fall.
+- The mark goes with the handle to the next page. Below it the handle stands, unbounded, in a private epoch. Only [consent](../consent.md) lets it go.
 - Every handle that stays behind on an ended page takes a private epoch.
 - An agent that is a process of the host reads the reference itself after a cut of the region, and goes on as if it had been marked at that moment. That is above any marker that the cut erased.
 

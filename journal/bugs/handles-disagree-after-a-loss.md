@@ -2,15 +2,19 @@
 
 **Found by** the audit, and the soak of random faults.
 
-**How it shows.** The clock is ahead, and the page or the region is lost while no agent runs. A new handle then reads below an old one's last reading, in another epoch. A handle that takes a private epoch after a cut may do the same.
+**How it shows.** The clock is ahead, and while no agent runs the region is lost, or the page and `PATH.last`. A new handle then reads below an old one's last reading, in another epoch. A handle that takes a private epoch after a cut may do the same.
 Each handle [keeps its own order](handle-reads-below-itself.md), and so do all the handles of one epoch.
 
-**Cause, and why it stays open.** Take two histories. In one, the counter leaps by a day under a marker with no date, and a handle reads there. In the other nothing happens. In both, the counter is then put where it was, and the files are deleted with no agent running.
+**Cause, and why it stays open.** Take two histories. In one, the counter leaps by a day under a marker with no date, and a handle reads there. In the other nothing happens. In both, the counter is then put where it was, and the page, `PATH.last` and the region are deleted with no agent running.
 All that a new agent and a new handle can see is now the same, so they give the same time. In the second history they must be SYNCED within 3 s, so in the first they are a day below the old handle.
 Only a record that readers write could tell the two apart. That would let any application move the others' clock, and it could be deleted too.
 
 A cut is the same case for a handle that has not looked yet: the marker at which another stood is gone. It cannot wait for the agent, which may be dead. It says so by its private epoch.
 
 **What was closed.** Each handle's own order, and the next shared epoch under a living agent.
+Our first proof claimed every loss, but holds only once the files that tell the histories apart are gone. A new clock now [starts no lower than `PATH.last`](lost-page-needs-no-consent.md).
+If the region is lost and the copy is not, take a leap under a dated marker, at which handles stood, and one under none, which they followed. The two look alike afterwards, and the first must be SYNCED within 3 s. So only the last entry's start is a floor.
+
+One case is left that this does not cover. The page alone is deleted while the clock is ahead, and the new clock starts level and is slewed back. A handle on the old page runs on at full speed until it follows, since no agent can reach that page. It then stands until it is passed.
 
 **Test.** `Order.ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent`, expected to fail. Both checkers report this bug by name, for the one epoch that such a loss began.

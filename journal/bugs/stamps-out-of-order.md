@@ -4,9 +4,12 @@
 
 **How it shows.** The counter jumps back with no marker, or the agent stalls in a publication, and a later stamp converts to an earlier time than the one before it.
 
-**Cause, and why it stays open.** A stamp is a value of the counter, taken with no fence and no write. It may be converted in any order, by any handle, and must give the same time each way. After an unmarked jump back, a stamp can equal an earlier one word for word, and so must convert to that one's time.
-A stamp that kept a mark would be a reading. Where order matters, use `cotime_now`.
+**Cause.** A stamp was a value of the counter, taken with no fence and no write. It passed neither the handle's mark nor the wait for an unsettled entry. One that was older than the page's history was converted by the newest model, which may have been slewed since.
 
-**What was closed.** A stamp that the host's time shows to be behind is lifted to just below that time. An unbounded stamp holds the handle's own reading, which is in order.
+**A wrong proof.** We first argued that a stamp after an unmarked jump back can equal an earlier one word for word, and that a stamp with a mark would be a reading. That shows only that the fix has a cost.
 
-**Tests.** `Order.StampsAreInOrderAcrossAJumpThatNobodyMarks`, expected to fail, and `Order.OneThatTheHostsTimeRevealsLiftsAStamp`.
+**Fix.** A stamp is a reading, with the entry that gave it. It converts to that time, however old it is. The layout is unchanged, so the libraries of both releases convert each other's stamps.
+
+**Cost.** A stamp takes as long as a read, about 37 ns. At 50 kHz that is 0.2% of a core.
+
+**Tests.** `Order.StampsAreInOrderAcrossAJumpThatNobodyMarks`, `Order.StampsAreInOrderAcrossAStallOfTheAgent` and `Order.OneThatTheHostsTimeRevealsLiftsAStamp`.

@@ -51,8 +51,7 @@ struct ClockModel {
   Bound bound;
   // The best status that this model may give. Readers lower kSynced as the bound ages.
   Status ceiling = Status::kUnsynced;
-  // Names the timescale. The clock is continuous from one model to the next, except at its first setting
-  // and when the operator starts a new epoch.
+  // Names the timescale. The first model of an epoch may step ahead, but back only `by_consent`.
   std::uint64_t epoch = 0;
   // A shared oscillator is trusted only so long after its last exchange. From then on the clock is not
   // SYNCED, and its bound is `unchecked`, which is never narrower.
@@ -68,6 +67,8 @@ struct ClockModel {
   bool free_running = false;
   // An assumption of the model before was withdrawn. If SYNCED now ends sooner, that counts as a disruption.
   std::uint8_t withdraws = 0;
+  // The operator lets it set the clock back. It counts only in the first model of an epoch.
+  std::uint8_t by_consent = 0;
 };
 
 struct Reading {

@@ -54,7 +54,20 @@ bool Page::leans_on_earlier(Head at) const {
   return entry.witness == 0 ? !at.settled() : entry.witness != entry.terms.markers.signal.word;
 }
 
-void Page::store(std::uint64_t generation, const Entry& entry) {
+std::uint64_t Page::consent_word() const {
+  for (;;) {
+    const Head seen = head();
+    const auto word = summary(seen.generation()).load<std::uint64_t>(offsetof(Summary, consent));
+    if (head() == seen) return word;
+  }
+}
+
+void Page::store_in_place(std::uint64_t generation, Consent consent) {
+  for (const std::size_t each : {generation % 2, generation % 2 + kToLapsed})
+    summaries[each].words[offsetof(Summary, consent) / 8].store(consent.id);
+}
+
+void Page::store(std::uint64_t generation, const Entry& entry, Consent consent) {
   const ClockModel& model = entry.terms.model;
   const auto summary_of = [&](const ClockModel& part) {
     const Shortcut shortcut = shortcut_of(part);
@@ -62,7 +75,8 @@ void Page::store(std::uint64_t generation, const Entry& entry) {
                    .fresh = std::min(shortcut.span, kSilence),
                    .digest = entry.digest(),
                    .epoch = part.epoch,
-                   .caveats = {entry.terms.disruptions, part.ceiling}};
+                   .caveats = {entry.terms.disruptions, part.ceiling},
+                   .consent = {std::max(consent.id, Consent::kNone)}};
   };
   const Summary first = summary_of(model.trusted_until > model.slew.anchor ? model : lapsed(model));
   const bool hands_over = first.shortcut.span > Nanos::zero() &&

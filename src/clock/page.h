@@ -15,6 +15,7 @@
 #include <cstring>
 #include <filesystem>
 
+#include "clock/consent.h"
 #include "clock/shortcut.h"
 #include "clock/terms.h"
 
@@ -70,7 +71,7 @@ struct Summary {
   std::uint64_t digest = 0;
   std::uint64_t epoch = 0;
   Caveats caveats;
-  std::uint64_t spare = 0;
+  Consent consent{Consent::kUnstated};  // The latest. A careful read takes it from here too.
 };
 
 // Longer than the slowest guest's period, as a rule. Past it, readers look now and then for a newer page.
@@ -171,9 +172,7 @@ struct Page {
   std::atomic<std::uint64_t> is_set;  // 1 once the clock has been. Readers move only to such a page.
   std::atomic<std::uint64_t>
       ending;  // 1 from just before the head says "moved" until the clock has been stopped.
-  // The epoch in which the clock was last set afresh or its handles were released, here or on a page that
-  // handed over to this one. 0 if there is none.
-  std::atomic<std::uint64_t> last_setting;
+  std::uint64_t spare;
   std::atomic<std::uint64_t> region_device;  // The file system that the region is on, or 0.
   alignas(128) std::atomic<std::uint64_t> head_word;
   alignas(128) std::array<Slot<Summary>, 2 + kToLapsed> summaries;
@@ -204,7 +203,13 @@ struct Page {
     return std::atomic_ref(const_cast<std::uint64_t&>(header.magic)) == PageHeader::kMagic;
   }
 
-  void store(std::uint64_t generation, const Entry& entry);
+  // The word in the summary in force. An entry that is loaded afterwards is no older.
+  [[nodiscard]] std::uint64_t consent_word() const;
+
+  void store(std::uint64_t generation, const Entry& entry, Consent consent = {});
+
+  // For one that leaves the clock as it is.
+  void store_in_place(std::uint64_t generation, Consent consent);
 
   // Readers that meet a marker stand by the entry before as well, until this. It copies the signal in one
   // instruction, which no pause can split. So if any reader has met a marker, the copy shows that marker.
@@ -224,7 +229,11 @@ struct EntryCopy {
   std::atomic<std::uint64_t> ending;  // As the page's, and also 1 while another entry is on its way.
   // One that the page's head has reached. A page that shows less is an older copy of itself.
   std::atomic<std::uint64_t> generation;
-  std::atomic<std::uint64_t> inode;  // This file's own, or 0.
+  std::atomic<std::uint64_t> inode;    // This file's own, or 0.
+  std::atomic<std::uint64_t> consent;  // As the page's summary. It is stored after the entry.
+  // For an agent that finds no page: a name for the boot and the counter, and the header's scale.
+  std::atomic<std::uint64_t> boot;
+  std::atomic<std::uint64_t> tick_scale;
   std::array<Slot<Entry>, 2> slots;
 
   void store(const Entry& entry);
@@ -232,11 +241,13 @@ struct EntryCopy {
 };
 
 constexpr const char* kCopySuffix = ".last";
+constexpr const char* kLostSuffix = ".lost";  // The copy of a lost page, until the next page is set.
 constexpr const char* kDraftSuffix = ".next";
 
 // The file beside the page whose name ends in `suffix`.
 [[nodiscard]] std::filesystem::path beside(const std::filesystem::path& page, const char* suffix);
 
+static_assert(offsetof(EntryCopy, slots) == 64);
 static_assert(sizeof(Entry) == 256 && sizeof(Summary) == 128 && sizeof(PageHeader) == 1152);
 static_assert(offsetof(Page, head_word) == 3328 && offsetof(Page, summaries) == 3456 &&
               offsetof(Page, agent_area) == 4096 && offsetof(Page, entries) == 12288);

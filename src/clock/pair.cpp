@@ -132,8 +132,7 @@ int Pair::map(const char* path, Access access, const Pair* earlier, MappedPair& 
   }
   result->notes.access = access;
   result->notes.boot = header.boot;
-  result->notes.epoch_offset = header.epoch_offset;
-  result->notes.last_setting = result->page.last_setting;
+  result->notes.consent_word = result->page.consent_word();
   result->notes.at_opening = result->page.entry();
   header.counter.back() = '\0';
   return map_counter(result->notes, header);

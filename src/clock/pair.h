@@ -57,8 +57,7 @@ struct Pair {
     struct stat page_file{};
     struct stat copy_file{};
     BootId boot{};
-    std::uint64_t epoch_offset = 0;  // As in the page's header.
-    std::uint64_t last_setting = 0;  // As the page had it then.
+    std::uint64_t consent_word = 0;  // As the page had it just before `at_opening`.
     Entry at_opening;
     const Pair* earlier = nullptr;        // Of the same handle.
     mutable std::atomic<bool> cut_short;  // A file was, and zeros have taken its place.
@@ -68,8 +67,8 @@ struct Pair {
     mutable std::atomic<bool> superseded;  // A later agent has begun a page without finding this one.
     // A private epoch, from when the page is lost and this handle has had to stay on it.
     mutable std::atomic<std::uint64_t> own_epoch;
-    // The epoch here that owes order to the handle's readings on earlier pages. 0 once it has passed them.
-    mutable std::atomic<std::uint64_t> owing_epoch;
+    // The clock here has yet to pass the handle's readings on earlier pages.
+    mutable std::atomic<bool> behind_mark;
     std::uint64_t waiting_epoch = draw_private_epoch();   // For while the handle stands ahead of the others.
     mutable std::atomic<std::uint32_t> count_on_leaving;  // The handle's disruptions once it has followed.
   };
@@ -101,10 +100,9 @@ struct Pair {
 
   [[nodiscard]] bool was_set() const { return page.is_set != 0 || salvage().terms.is_set(); }
 
-  // As in the notes, unless the operator has since given consent.
-  [[nodiscard]] std::uint64_t owing_epoch() const {
-    const std::uint64_t setting = page.last_setting;
-    return setting == 0 || setting == notes.last_setting ? notes.owing_epoch.load() : 0;
+  // What a summary's `word` says, beside an entry in `epoch`.
+  [[nodiscard, gnu::always_inline]] Consent consent(std::uint64_t word, std::uint64_t epoch) const {
+    return Consent::stated(word, epoch, notes.at_opening.terms.model.epoch);
   }
 
   // Lets go of the files. Other threads may still be reading here, and find zeros.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "clock/epoch.h"
 #include "clock/margin.h"
 #include "clock/settling.h"
 
@@ -24,46 +23,29 @@ cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept
   const Terms& terms = then.terms;
   const ClockModel& model = terms.model;
   if (!terms.is_set()) return to_c({}, terms, terms.disruptions + extra);
-  Reading reading{stamp.host, kUnbounded, Status::kHoldover};
+  Reading reading{stamp.time, kUnbounded, Status::kHoldover};
   bool disrupted = stamp.kind == Stamp::Kind::kDisrupted;
   if (stamp.kind == Stamp::Kind::kBounded && kept) {
     reading = reading_at(model, stamp.counter);
-    disrupted = host_is_ahead(stamp.host, reading);
-    if (disrupted) reading.time = stamp.host - reading.error;
+    disrupted = host_is_ahead(stamp.time, reading);
+    if (disrupted) reading.time = stamp.time - reading.error;
     if (disrupted || then.retracted != 0) distrust(reading);
-  } else if (stamp.kind == Stamp::Kind::kBounded && !then.is_stopped()) {
-    reading.time = host_time(static_cast<std::int64_t>(model.target.at(stamp.counter)));
   }
   cotime_reading result = to_c(reading, terms, terms.disruptions + extra + (disrupted ? 1 : 0));
   if (stamp.kind != Stamp::Kind::kBounded) result.epoch = std::bit_cast<std::uint64_t>(stamp.counter);
   return result;
 }
 
-// Whether the clock has been, on this page or those that handed over to it. Their epochs count up.
-bool set_afresh_since(const Pair& pair, std::uint64_t epoch) {
-  const std::uint64_t setting = pair.page.last_setting;
-  return setting != 0 && (!names_timescale(setting, epoch) || static_cast<std::int64_t>(epoch - setting) < 0);
-}
-
-// Whether the clock of `next` owes order to readings that were taken in `epoch` on `from`. It does not if it
-// is on another timescale, or has been set afresh since.
-bool continues(const Pair& next, const Pair& from, std::uint64_t epoch) {
-  if (!names_timescale(next.notes.at_opening.terms.model.epoch, epoch)) return false;
-  // Pages that hand over to each other have one offset.
-  return next.page.last_setting == 0 ||
-         (next.notes.epoch_offset == from.notes.epoch_offset && !set_afresh_since(next, epoch));
-}
-
 // The clock has shown at least its model's first time.
-HighWater::Mark first_mark(const Entry& entry) {
-  const ClockModel& model = entry.terms.model;
-  return entry.terms.is_set() ? HighWater::Mark{model.epoch, model.slew.time} : HighWater::Mark{};
+HighWater::Mark first_mark(const Pair& pair) {
+  const Terms& terms = pair.notes.at_opening.terms;
+  return {pair.notes.consent_word, terms.is_set() ? terms.model.slew.time : HostTime::min()};
 }
 
 }  // namespace
 
 Reader::Reader(const std::filesystem::path& page)
-    : tracker_(page), high_water_(first_mark(tracker_.pair().notes.at_opening)) {}
+    : tracker_(page), high_water_(first_mark(tracker_.pair())) {}
 
 Entry Reader::entry() const noexcept {
   for (;;) {
@@ -75,7 +57,9 @@ Entry Reader::entry() const noexcept {
 }
 
 void Reader::read_otherwise(cotime_reading& result) noexcept {
-  if (const Pair& pair = tracker_.pair(); read_quickly(pair, pair.notes.counter, result)) return;
+  if (const Pair& pair = tracker_.pair();
+      read_quickly(pair, pair.notes.counter, result, [](Head, RawTime) {}))
+    return;
   const CarefulRead found = read_carefully();
   result = to_c(found.verdict.reading, found.entry.terms, found.disruptions);
 }
@@ -84,9 +68,8 @@ void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
   if (const Pair& pair = tracker_.pair(); stamp_quickly(pair, pair.notes.counter, result)) return;
   const CarefulRead found = read_carefully();
   const Reading& reading = found.verdict.reading;
-  Stamp stamp{found.head, found.view.host.time, found.view.counter, Stamp::Kind::kBounded};
+  Stamp stamp{found.head, reading.time, found.view.counter, Stamp::Kind::kBounded};
   if (reading.error == kUnbounded) {
-    stamp.host = reading.time;
     stamp.counter = std::bit_cast<RawTime>(found.entry.terms.model.epoch);
     stamp.kind =
         found.verdict.disruption == Disruption::kNone ? Stamp::Kind::kUnbounded : Stamp::Kind::kDisrupted;
@@ -119,18 +102,23 @@ bool Reader::try_read(CarefulRead& found) {
   found.mark = high_water_.load();
   found.wary = wary_.load();
   found.pair = &tracker_.pair();
-  found.owing_epoch = found.pair->owing_epoch();
+  found.behind_mark = found.pair->notes.behind_mark;
   found.private_epoch = 0;
   const Pair& pair = *found.pair;
   const Page& page = pair.page;
   const Head head = found.head = page.head();
   Entry& entry = found.entry;
   page.load_into(head.generation(), entry);
+  found.consent =
+      pair.consent(page.summary(head.generation()).load<std::uint64_t>(offsetof(Summary, consent)),
+                   entry.terms.model.epoch);
   if (page.head() != head) return false;
   found.salvaged = !pair.vouches_for(head, entry);
   if (found.salvaged) {
     found.copy_turn = pair.copy.turn;
+    const std::uint64_t consent = pair.copy.consent;
     entry = pair.salvage();
+    found.consent = entry.is_stopped() ? Consent{} : pair.consent(consent, entry.terms.model.epoch);
   }
   const bool outwaited = outwaited_in == head.generation();
   // Another region's markers would say nothing of this entry.
@@ -164,8 +152,8 @@ void Reader::wait_for_model(const CarefulRead& found, HostTime highest) {
   if (!patient && held_time(terms.model, pair.notes.counter.now()) < highest) {
     gave_up_in_.store(found.head.generation());
     wary_.store(true);
-    const bool is_higher = !found.owes_order() || highest > found.mark.time;
-    if (is_higher && !high_water_.raise(found.mark, {terms.model.epoch, highest})) return;
+    const bool is_higher = found.is_released() || highest > found.mark.time;
+    if (is_higher && !high_water_.raise(found.mark, found.mark_at(highest))) return;
   }
   outwaited_.store(found.head.generation());
 }
@@ -197,9 +185,11 @@ bool Reader::stays_on_page(CarefulRead& found) {
 
 void Reader::leave(const CarefulRead& found, Pair& next) {
   const Pair& pair = *found.pair;
-  const std::uint64_t epoch = found.owing_epoch != 0 ? found.owing_epoch : found.mark.epoch;
-  if (found.owes_order() && !set_afresh_since(pair, epoch) && continues(next, pair, epoch))
-    next.notes.owing_epoch = next.notes.at_opening.terms.model.epoch;
+  // The next page may know nothing of a consent that this handle has slept through.
+  for (HighWater::Mark mark = high_water_.load();
+       found.consent.is_news_after({mark.key}) && &tracker_.pair() == &pair; mark = high_water_.load())
+    high_water_.raise(mark, {found.consent.id, found.entry.terms.model.slew.time});
+  next.notes.behind_mark = true;
   wary_.store(true);
   // Threads that leave together agree on one count, so that it rises once.
   std::uint32_t none = 0;
@@ -254,7 +244,7 @@ void Reader::run_on(CarefulRead& found) {
 
 // Of a handle that stands at its mark: true if that is because a new page or model has yet to pass it.
 bool Reader::is_ahead_of_others(const CarefulRead& found) const {
-  return (found.owing_epoch != 0 && found.entry.claim != 0) || gave_up_in_.load() == found.head.generation();
+  return (found.behind_mark && found.entry.claim != 0) || gave_up_in_.load() == found.head.generation();
 }
 
 // Makes doubt last until the agent has published again.
@@ -265,8 +255,7 @@ void Reader::keep_doubt(CarefulRead& found) {
   if (disruption == Disruption::kNone && doubted) disruption = Disruption::kHostAhead;
 }
 
-// Holds the reading up at this handle's highest. False if another thread has meanwhile taken the handle into
-// another epoch.
+// Holds the reading up at this handle's highest. False if another thread has meanwhile met a consent.
 bool Reader::keep_order(CarefulRead& found) {
   const Pair& pair = *found.pair;
   Verdict& verdict = found.verdict;
@@ -274,7 +263,12 @@ bool Reader::keep_order(CarefulRead& found) {
   const HighWater::Mark mark = found.mark;
   const bool unset = reading.status == Status::kUnsynced;
   if (unset && mark.time == HostTime::min()) return true;
-  const bool below = found.owes_order() && (unset || reading.time < mark.time);
+  const bool below = unset || (reading.time < mark.time && !found.is_released());
+  // Applications know a step back by a change of epoch, so one reading is in a private one.
+  if (!below && reading.time < mark.time && found.consent.kept_epoch() && !found.behind_mark) {
+    found.private_epoch = draw_private_epoch();
+    distrust(reading);
+  }
   // The counter has gone back, and nothing but the mark shows it.
   if (below && !found.wary && verdict.disruption == Disruption::kNone)
     verdict.disruption = Disruption::kWentBack;
@@ -289,10 +283,8 @@ bool Reader::keep_order(CarefulRead& found) {
     if (unset) found.private_epoch = pair.notes.own_epoch;
     return true;
   }
-  const bool moves_on = found.is_running() || mark.time == HostTime::min();
-  if (!high_water_.raise(mark, {moves_on ? found.entry.terms.model.epoch : mark.epoch, reading.time}))
-    return false;
-  if (found.owing_epoch != 0 && found.is_running()) pair.notes.owing_epoch = 0;
+  if (!high_water_.raise(mark, found.mark_at(reading.time))) return false;
+  if (found.behind_mark && !found.entry.is_stopped()) pair.notes.behind_mark = false;
   if (bounded && wary_.load()) {
     wary_.store(false);
     if (doubted_.load() == pair.page.head().generation()) wary_.store(true);

@@ -15,12 +15,12 @@
 
 namespace cotime::clock {
 
-// What a cotime_stamp holds: all that a read takes from outside the entry.
+// What a cotime_stamp holds: a reading, and the entry that gave it, which may later be found wrong.
 struct Stamp {
   enum class Kind : std::uint64_t { kUnbounded, kDisrupted, kBounded };
 
   Head head;
-  HostTime host;    // The host's published time; or, in a stamp without a bound, the clock's own.
+  HostTime time;    // The reading. In a bounded stamp of release 0.4.0, the host's published time.
   RawTime counter;  // Or, in a stamp without a bound, its epoch.
   Kind kind;
 };
@@ -42,7 +42,7 @@ class Reader {
     cotime_reading reading;
     const Pair& pair = tracker_.pair();
     const platform::PlainCounter counter{pair.notes.plain_scale};
-    if (counter.scale == 0 || !read_quickly(pair, counter, reading)) [[unlikely]]
+    if (counter.scale == 0 || !read_quickly(pair, counter, reading, [](Head, RawTime) {})) [[unlikely]]
       read_otherwise(reading);
     return reading;
   }
@@ -79,7 +79,8 @@ class Reader {
     HighWater::Mark mark;
     bool wary = false;
     const Pair* pair = nullptr;
-    std::uint64_t owing_epoch = 0;
+    bool behind_mark = false;
+    Consent consent;
     Head head;
     Entry entry;
     View view;
@@ -90,11 +91,10 @@ class Reader {
     bool called_kernel = false;
     std::uint64_t private_epoch = 0;  // Takes the place of the entry's, unless it is 0.
 
-    // The entry is one in which the agent may have set the clock afresh.
-    [[nodiscard]] bool is_running() const { return entry.terms.is_set() && !entry.is_stopped(); }
-    [[nodiscard]] bool owes_order() const {
-      const std::uint64_t epoch = entry.terms.model.epoch;
-      return !is_running() || epoch == mark.epoch || epoch == owing_epoch;
+    // The one case in which the mark does not hold.
+    [[nodiscard]] bool is_released() const { return consent.is_news_after({mark.key}); }
+    [[nodiscard]] HighWater::Mark mark_at(HostTime time) const {
+      return {is_released() ? consent.id : mark.key, time};
     }
   };
 
@@ -114,14 +114,15 @@ class Reader {
 
   // The usual case of read_carefully(): a settled, bounded entry, and nothing amiss. Threads that share a
   // physical core pay for each instruction, so each word is loaded where it is used, and none is spilled.
-  template <class Counter>
+  template <class Counter, class Note>
   [[nodiscard, gnu::always_inline]] bool read_quickly(const Pair& pair, const Counter& source,
-                                                      cotime_reading& result) {
+                                                      cotime_reading& result, Note note) {
     // The fence in the counter's read waits for all before it, so all that can comes after.
     const Page& page = pair.page;
     const Head head = page.head();
     const HighWater::Mark mark = high_water_.load();
     const RawTime counter = source.now();
+    note(head, counter);
     const Slot<Summary>* summary = &page.summary(head.generation());
     const auto word = [&](std::size_t offset) { return summary->load<std::uint64_t>(offset); };
 
@@ -140,35 +141,26 @@ class Reader {
     const Count count = count_.load(std::memory_order_relaxed);
     result.disruptions = disruptions + count.extra;
     result.epoch = word(offsetof(Summary, epoch));
+    const Consent consent = pair.consent(word(offsetof(Summary, consent)), result.epoch);
     return !rarely(result.disruptions != count.reported) && !rarely(wary_.load(std::memory_order_relaxed)) &&
-           !rarely(result.epoch != mark.epoch && mark.time != HostTime::min()) && !rarely(time < mark.time) &&
+           !rarely(consent.is_news_after({mark.key})) && !rarely(time < mark.time) &&
            !rarely(platform::after(elapsed, page).head() != head) &&
-           high_water_.raise(mark, {result.epoch, time});
+           high_water_.raise(mark, {mark.key, time});
   }
 
-  // Word by word: a copy in wider pieces would wait for these stores to reach the cache.
   template <class Counter>
   [[nodiscard, gnu::always_inline]] bool stamp_quickly(const Pair& pair, const Counter& source,
                                                        cotime_stamp& result) {
-    const auto note = [&](std::size_t offset, auto value) {
-      result.opaque[offset / 8] = std::bit_cast<std::uint64_t>(value);
-    };
-    const Page& page = pair.page;
-    const Head head = page.head();
-    const HostTime host = host_time(pair.host_status().host_time_ns.load(std::memory_order_acquire));
-    const RawTime counter = source.now_unordered();
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    const std::uint64_t digest = digest_of(pair.markers(pair.host_status()), pair.notes.files_digest);
-    note(offsetof(Stamp, kind), Stamp::Kind::kBounded);
-    note(offsetof(Stamp, head), head);
-    note(offsetof(Stamp, host), host);
-    note(offsetof(Stamp, counter), counter);
-    const Slot<Summary>* summary = &page.summary(head.generation());
-    const auto word = [&](std::size_t offset) { return summary->load<std::uint64_t>(offset); };
-    return !rarely(digest != word(offsetof(Summary, digest))) && !rarely(!head.ordinary()) &&
-           find_cover(summary, counter,
-                      static_cast<std::uint64_t>(ns(counter)) - word(offsetof(Summary, shortcut.start))) &&
-           !rarely(wary_.load(std::memory_order_relaxed)) && !rarely(page.head() != head);
+    cotime_reading reading;
+    Stamp stamp{.kind = Stamp::Kind::kBounded};
+    if (!read_quickly(pair, source, reading, [&](Head head, RawTime counter) {
+          stamp.head = head;
+          stamp.counter = counter;
+        }))
+      return false;
+    stamp.time = host_time(reading.time_ns);
+    result = std::bit_cast<cotime_stamp>(stamp);
+    return true;
   }
 
   void read_otherwise(cotime_reading& result) noexcept;
@@ -198,7 +190,7 @@ class Reader {
   // The time less the counter when this handle last stood at a marker, and the generation then.
   std::atomic<HostTime> stood_{};
   std::atomic<std::uint64_t> stood_in_{UINT64_MAX};
-  HighWater high_water_;  // No reading is below it, unless the agent has set the clock afresh.
+  HighWater high_water_;  // No reading is below it, but by a consent that it has not yet met.
   HighWater running_on_{
       {}};  // The time less the counter, since a marker that no agent will take into account.
 };

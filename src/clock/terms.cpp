@@ -201,6 +201,12 @@ bool has_passed(const ClockModel& model, HostTime aim, HostTime clock) {
   return ns(model.slew.time) > model.target.at(model.slew.anchor) && clock < aim;
 }
 
+// Only the first model of an epoch may step ahead of the one before.
+HostTime least_start(const ClockModel& before, const ClockModel& next, RawTime now) {
+  const HostTime shown = held_time(before, now);
+  return next.epoch == before.epoch ? shown : std::max(shown, time_at(next, now));
+}
+
 // Two models part as the flip grows late, and their gap counts as error. It must not end SYNCED early.
 bool is_too_late(const ClockModel& next, const ClockModel& before, RawTime now) {
   return reading_at(next, now).status != Status::kSynced && next.contradictions == before.contradictions &&
@@ -358,7 +364,7 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
   if (steered && view.host.timescale != 0) next.timescale = view.host.timescale;
 
   if (!sets_clock(before, next)) {
-    HostTime present = std::max(verdict.reading.time, held_time(before.model, now));
+    HostTime present = std::max(verdict.reading.time, least_start(before.model, model, now));
     // The last stair, which leaves the host's published time behind for good.
     const bool last = before.follows_host && steered;
     const HostTime aim = aim_at(model, now);
@@ -385,7 +391,7 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
 }
 
 bool sets_clock(const Terms& before, const Terms& next) {
-  return !before.is_set() || next.model.epoch != before.model.epoch;
+  return !before.is_set() || (next.model.epoch != before.model.epoch && next.model.by_consent != 0);
 }
 
 std::optional<Stretch> found_wrong(const Terms& before, const Terms& next, Disruption cause) {

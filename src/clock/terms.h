@@ -121,7 +121,7 @@ struct Handover {
 // a clock that stood ahead of it and has since been passed.
 [[nodiscard]] std::optional<Terms> continued(const Terms& before, const View& view, const ClockModel& model);
 
-// Whether `next` sets the clock, so that it owes no order to `before`.
+// Whether `next` owes no order to `before`: it is the first setting, or begins an epoch by consent.
 [[nodiscard]] bool sets_clock(const Terms& before, const Terms& next);
 
 // The stretch since the last exchange that agreed, if `next` or its cause shows that it was wrong.

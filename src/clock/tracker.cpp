@@ -99,7 +99,10 @@ Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry&
   // An agent that starts after the page was lost cannot reach it, but says so in the region.
   if (const std::uint64_t claimed = pair.claim().page;
       entry.claim != 0 && claimed != entry.claim && claimed != 0 && view.markers.signal.present()) {
-    if (claimed == pair.claim().serving) return Liveness::kLost;
+    // Nothing keeps this clock's dates in a region that was cut, or whose agent has seen another timescale.
+    if (claimed == pair.claim().serving || claimed == records::Claim::kCutShort ||
+        view.host.timescale != entry.terms.timescale)
+      return Liveness::kLost;
     if (due) return Liveness::kDoubtful;
   }
   if (!due || !silent) return Liveness::kSound;

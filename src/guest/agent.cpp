@@ -81,9 +81,8 @@ json start_new_epoch(TimingLoop& loop, clock::Writer& writer) {
   };
   const auto before = await_report(loop, knows);
   if (before && before->sync.needs_new_epoch == 0) {
-    json result{{"started", false}, {"epoch", before->epoch}};
-    if (writer.release_handles()) result["released"] = true;
-    return result;
+    writer.release_handles();
+    return {{"started", false}, {"epoch", before->epoch}, {"released", true}};
   }
   loop.start_new_epoch();
   if (!before)

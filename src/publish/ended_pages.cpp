@@ -25,7 +25,7 @@ void EndedPages::add(MappedPair& pair, Head head, const Entry& last, const Marke
   old.page.ending = old.copy.ending = 1;
   old.page.head_word = head.word | Head::kMoved;
   // The next slot, since readers still use the one in force.
-  Ended ended{nullptr, head.generation() + 1 + kToEnded, last};
+  Ended ended{nullptr, head.generation() + 1 + kToEnded, last, {old.page.consent_word()}};
   ended.entry.witness = 0;
   ended.entry.terms = {
       .model = unbounded({.ceiling = last.terms.model.ceiling, .epoch = last.terms.model.epoch}),
@@ -44,7 +44,7 @@ void EndedPages::add(MappedPair& pair, Head head, const Entry& last, const Marke
     }
   };
   stop(old.page.head_word, Head::of(ended.generation, true).word | Head::kMoved,
-       [&] { old.page.store(ended.generation, ended.entry); });
+       [&] { old.page.store(ended.generation, ended.entry, ended.consent); });
   const std::uint64_t turn = old.copy.turn + 1;
   stop(old.copy.turn, turn, [&] { old.copy.slots[turn % 2].store(ended.entry); });
 
@@ -71,7 +71,7 @@ void EndedPages::Ended::raise_to(HostTime time) {
 
 void EndedPages::Ended::stand_at(HostTime time) {
   raise_to(time);
-  pair->page.store(++generation, entry);
+  pair->page.store(++generation, entry, consent);
   pair->copy.store(entry);
   pair->page.head_word = Head::of(generation, true).word | Head::kMoved;
 }

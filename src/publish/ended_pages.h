@@ -29,6 +29,7 @@ class EndedPages {
     MappedPair pair;
     std::uint64_t generation = 0;
     Entry entry;
+    Consent consent;
 
     void raise_to(HostTime time);  // In `entry` alone.
     void stand_at(HostTime time);

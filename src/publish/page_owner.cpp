@@ -110,6 +110,7 @@ MappedPair PageOwner::take() {
       earlier->notes.at_opening.files == files && attach(*earlier, earlier->notes.at_opening) == 0 &&
       earlier->vouches_for(earlier->page.head(), earlier->notes.at_opening)) {
     header_ = header;
+    label_copy(*earlier);
     named_ = earlier->notes.page_file;
     files_ = std::move(opened_);
     installed_ = true;
@@ -121,11 +122,19 @@ MappedPair PageOwner::take() {
     header_.tick_scale = platform::nominal_tick_scale();
     header_.plain_scale = platform::Counter(header_.tick_scale).plain().scale;
   }
+  if (!rebooted) recall_lost_clock(header.counter_file == header_.counter_file ? earlier.get() : nullptr);
   MappedPair pair = draft();
+  if (lost_clock_) {
+    // A restored VM finds a marked, unclaimed region behind the same device.
+    const records::Claim& claim = pair->claim();
+    lost_clock_->region_kept =
+        lost_clock_->last.files == files &&
+        (claim.boot == boot_ || (claim.page == 0 && pair->host_status().signal().marker() != 0));
+  }
   // What is left of a page, or a copy of one, may have been set for all that can be told.
   const bool had_time =
-      !rebooted && (pair->claim().boot == boot_ || (earlier ? earlier->was_set() : failure != ENOENT) ||
-                    note_.may_name_this_boot());
+      !rebooted && (lost_clock_ || pair->claim().boot == boot_ ||
+                    (earlier ? earlier->was_set() : failure != ENOENT) || note_.may_name_this_boot());
   // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
   if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
   pair->page.header.epoch_offset = header_.epoch_offset;
@@ -163,6 +172,22 @@ void PageOwner::attach_copy(Pair& pair) const {
   if (pair.copy.inode == 0 || pair.notes.at_opening.claim == 0) pair.copy.inode = pair.notes.copy_file.st_ino;
 }
 
+void PageOwner::label_copy(Pair& pair) const {
+  pair.copy.tick_scale = header_.tick_scale;
+  pair.copy.boot = boot_ + header_.counter_file;
+}
+
+// The copy gives way to the draft's, but must outlast this agent too until the new clock is set.
+void PageOwner::recall_lost_clock(const Pair* earlier) {
+  const std::uint64_t boot = boot_ + header_.counter_file;
+  const fs::path kept = beside(path_, kLostSuffix);
+  if (const fs::path copy = beside(path_, kCopySuffix); LostClock::in_copy(copy, boot))
+    fs::rename(copy, kept);
+  lost_clock_ = LostClock::in_copy(kept, boot);
+  if (!lost_clock_ && earlier != nullptr && earlier->notes.at_opening.terms.is_set())
+    lost_clock_ = {earlier->notes.at_opening, earlier->page.header.tick_scale};
+}
+
 MappedPair PageOwner::draft() {
   check_place();
   Entry first = open_sources();
@@ -174,6 +199,7 @@ MappedPair PageOwner::draft() {
   fs::remove(beside(path_, kCopySuffix));
   check(attach(*pair, first), sources_.region);
   attach_copy(*pair);
+  label_copy(*pair);
   first.claim = random_word() | 1U;
   // Generations start anywhere, so that no stamp or note of a handle's fits two pages.
   const std::uint64_t generation = (random_word() >> 32U | 1U) << 24U;
@@ -199,6 +225,7 @@ void PageOwner::install() {
   lend();
   take_name();
   installed_ = true;
+  fs::remove(beside(path_, kLostSuffix));
 }
 
 void PageOwner::take_name() {

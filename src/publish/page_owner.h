@@ -8,6 +8,7 @@
 #include "clock/pair.h"
 #include "publish/boot_note.h"
 #include "publish/lender.h"
+#include "publish/lost_clock.h"
 
 namespace cotime::clock {
 
@@ -32,6 +33,9 @@ class PageOwner {
 
   // The page that take() replaced, if it could be mapped. Handles that cannot follow are still on it.
   [[nodiscard]] MappedPair& predecessor() { return predecessor_; }
+
+  // The clock that take() could not continue, if anything is left of it.
+  [[nodiscard]] const std::optional<LostClock>& lost_clock() const { return lost_clock_; }
 
   // A new page for the same counter, with an unset entry. It takes the place of the last one at commit().
   [[nodiscard]] MappedPair draft();
@@ -59,6 +63,8 @@ class PageOwner {
   [[nodiscard]] Entry open_sources();
   [[nodiscard]] int attach(Pair& pair, const Entry& entry) const;
   void attach_copy(Pair& pair) const;
+  void label_copy(Pair& pair) const;
+  void recall_lost_clock(const Pair* earlier);
   void check_place() const;
   void take_name();
   void lend();
@@ -76,6 +82,7 @@ class PageOwner {
   MarkerDescriptors files_;   // Of the pair in use.
   MarkerDescriptors opened_;  // Of the last draft.
   MappedPair predecessor_;
+  std::optional<LostClock> lost_clock_;
   std::unique_ptr<Lender> lender_;
 };
 

@@ -30,24 +30,6 @@ bool lateness_matters(const ClockModel& shown, const ClockModel& next) {
   return false;
 }
 
-// Unbounded terms that go on from an `earlier` page, if the host now has another timescale. A first setting
-// might put the clock back by any amount, and that needs the operator's consent.
-std::optional<Terms> started_elsewhere(const Pair& earlier, const View& view, std::uint64_t epoch_offset) {
-  const Terms& last = earlier.notes.at_opening.terms;
-  if (!last.is_set() || view.host.timescale == 0 || view.host.timescale == last.timescale)
-    return std::nullopt;
-  const Line line{view.counter, held_time(last.model, earlier.notes.counter.now()), {Rate::kOne}};
-  return Terms{.model = {.target = line,
-                         .slew = line,
-                         .ceiling = Status::kHoldover,
-                         .epoch = last.timescale + epoch_offset,
-                         .free_running = true},
-               .markers = view.markers,
-               .timescale = last.timescale,
-               .published_at = view.counter,
-               .disruptions = 1};
-}
-
 }  // namespace
 
 Writer::Writer(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
@@ -57,7 +39,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
     head_ = pair_->page.head();
     before_ = pair_->page.load(head_.generation() - 1).terms;
     entry_ = pair_->page.entry();
-    last_setting_ = pair_->page.last_setting;
+    consent_ = {std::max(pair_->page.consent_word(), Consent::kNone)};
     history_.resize(Page::kEntries);
     for (std::size_t i = 0; i < Page::kEntries; ++i) history_[i] = pair_->page.load(i);
   } while (entry_.is_blank() || pair_->notes.cut_short);
@@ -98,11 +80,11 @@ bool Writer::mend(const std::filesystem::path& region) {
   return mended || lost;
 }
 
-bool Writer::release_handles() {
+void Writer::release_handles() {
   const std::lock_guard mending(mending_);
-  if (pair_->page.header.epoch_offset == 0) return false;
-  pair_->page.last_setting = last_setting_ = entry_.terms.model.epoch;
-  return true;
+  consent_ = consent_.next(true, random_word());
+  pair_->page.store_in_place(head_.generation(), consent_);
+  update_copy();
 }
 
 // An earlier agent's page may see no marker any more, so it too gets its time in stairs. Nobody knows what
@@ -140,12 +122,12 @@ void Writer::hand_over(bool to_another_region) {
   if (const auto stretch = retract(head_.generation(), entry_.terms, terms, verdict.disruption))
     retracted_in_mending_ = stretch;
   for (std::size_t i = 0; i < Page::kEntries; ++i) next->page.entries[i].store(history_[i]);
-  next->page.last_setting = last_setting_;
-  next->page.store(head_.generation() + 1, first);
+  next->page.store(head_.generation() + 1, first, consent_);
   next->page.head_word = Head::of(head_.generation() + 1, true).word;
   next->page.agent_area = pair_->page.agent_area;
   next->page.is_set = terms.is_set() ? 1 : 0;
   next->copy.store(first);
+  next->copy.consent = consent_.id;
   owner_.commit(*next);
 
   ended_.add(pair_, head_, entry_, last.markers, [this] {
@@ -213,17 +195,27 @@ Disruption Writer::check() {
   if (pair_->page.head().generation() < head_.generation()) pair_->notes.cut_short = true;
   if (retracted_in_mending_) retracted_ = std::exchange(retracted_in_mending_, std::nullopt);
   const Disruption found = account_for_disruption();
-  if (const std::uint64_t offset = pair_->page.header.epoch_offset; !entry_.terms.is_set() && offset != 0)
-    flip(true, false, [&](const View& view) {
-      const auto terms =
-          owner_.predecessor() ? started_elsewhere(*owner_.predecessor(), view, offset) : std::nullopt;
-      return terms ? terms : started_at_marker(pair_->look({}), offset);  // `view` has no date.
-    });
+  if (!entry_.terms.is_set() && pair_->page.header.epoch_offset != 0)
+    flip(true, false, [&](const View& view) { return started_without_evidence(view); });
   catch_up();
   if (found == Disruption::kNone) current_ = model_in_force(entry_.terms, view_);
   may_publish_ = !region_lost_ && pair_->page.intact();
   const Disruption earlier = std::exchange(unreported_, Disruption::kNone);
   return earlier == Disruption::kNone ? found : earlier;
+}
+
+// The first terms after a loss with no agent, where they must not wait for an exchange.
+std::optional<Terms> Writer::started_without_evidence(const View& view) const {
+  if (const auto& lost = owner_.lost_clock(); lost && lost->is_left_behind(view))
+    return lost->not_below({.markers = view.markers, .published_at = view.counter}, *pair_, view);
+  // `view` has no date.
+  return above_lost_clock(started_at_marker(pair_->look({}), pair_->page.header.epoch_offset), view);
+}
+
+std::optional<Terms> Writer::above_lost_clock(const std::optional<Terms>& terms, const View& view) const {
+  const auto& lost = owner_.lost_clock();
+  const bool first = terms && terms->is_set() && !entry_.terms.is_set();
+  return lost && first ? lost->not_below(*terms, *pair_, view) : terms;
 }
 
 Disruption Writer::account_for_disruption() {
@@ -253,14 +245,17 @@ bool Writer::flip(bool settled, bool timed, Next next, Allowance allowed) {
     const View view = look();
     const std::optional<Terms> terms = next(view);
     if (!terms) break;
+    const bool sets = sets_clock(entry_.terms, *terms);
+    const Consent consent = sets && entry_.terms.is_set() ? consent_.next(false, random_word()) : consent_;
     const Entry entry{.terms = *terms,
                       .files = entry_.files,
                       .claim = entry_.claim,
-                      .witness = sets_clock(entry_.terms, *terms) ? 0 : Entry::kNoWitness};
-    pair_->page.store(generation, entry);
+                      .witness = sets ? 0 : Entry::kNoWitness};
+    pair_->page.store(generation, entry, consent);
     if (!commit(Head::of(generation, settled), view, allowed.lateness())) continue;
     pair_->copy.generation.store(generation, std::memory_order_release);
     history_[generation % Page::kEntries] = entry;
+    consent_ = consent;
     if (settled && entry.witness != 0) pair_->page.bear_witness(generation, pair_->watched_status());
     before_ = std::exchange(entry_, entry).terms;
     update_copy();
@@ -275,6 +270,7 @@ void Writer::update_copy() {
   // What is left of an entry after a cut says nothing of its witness.
   if (!head_.settled() || (pair_->page.leans_on_earlier(head_) && !pair_->notes.cut_short)) return;
   pair_->copy.store(entry_);
+  pair_->copy.consent.store(consent_.id, std::memory_order_release);
   pair_->copy.ending.store(0, std::memory_order_release);
 }
 
@@ -299,7 +295,9 @@ void Writer::publish(const ClockModel& model) {
   if (!staying || !may_publish_ || !head_.settled()) return;
   ClockModel offered = model;
   if (!entry_.terms.is_set()) offered.epoch += pair_->page.header.epoch_offset;
-  const auto next = [&](const View& view) { return continued(entry_.terms, view, offered); };
+  const auto next = [&](const View& view) {
+    return above_lost_clock(continued(entry_.terms, view, offered), view);
+  };
   const auto draft = next(recall());
   if (!draft) return;
   // Fetches the spare's cache lines, so that the write that counts is quick.
@@ -309,11 +307,7 @@ void Writer::publish(const ClockModel& model) {
   const bool timed = !sets && lateness_matters(entry_.terms.model, draft->model);
   const bool slows = timed && draft->model.slew.rate <
                                   std::max(entry_.terms.model.slew.rate, entry_.terms.model.target.rate);
-  const bool afresh = sets && entry_.terms.is_set();
-  if (afresh) pair_->page.last_setting = draft->model.epoch;  // A handle that follows must not miss it.
-  const bool flipped = flip(sets, timed, next, Allowance{slows});
-  if (afresh) pair_->page.last_setting = last_setting_ = flipped ? draft->model.epoch : last_setting_;
-  if (!flipped) return;
+  if (!flip(sets, timed, next, Allowance{slows})) return;
   faults_.at(Point::kPublishFlipped);
   settle();
   note_retraction(Disruption::kNone);

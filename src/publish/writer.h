@@ -70,9 +70,8 @@ class Writer {
   // had to do any of that. Throws if it cannot, and may be called again.
   bool mend(const std::filesystem::path& region);
 
-  // With the operator's consent: lets handles go back to a clock that was begun after a loss with no agent.
-  // False if this clock was not.
-  bool release_handles();
+  // With the operator's consent: lets any handle that stands ahead of the clock go back to it.
+  void release_handles();
 
  private:
   const View& look();
@@ -92,6 +91,9 @@ class Writer {
                                  Disruption cause);
   void hand_over(bool to_another_region);
   [[nodiscard]] Verdict despite_cut(const View& last, const records::Dated& date) const;
+  [[nodiscard]] std::optional<Terms> started_without_evidence(const View& view) const;
+  [[nodiscard]] std::optional<Terms> above_lost_clock(const std::optional<Terms>& terms,
+                                                      const View& view) const;
   void end_predecessor();
   void catch_up();
 
@@ -103,12 +105,12 @@ class Writer {
   std::mutex mending_;
   MappedPair pair_;
   EndedPages ended_;
-  Head head_;                       // The page's may be lost with its file.
-  Entry entry_;                     // The one in force,
-  Terms before_;                    // and the one before it.
-  std::vector<Entry> history_;      // As the page's entries, which a cut would take.
-  std::uint64_t last_setting_ = 0;  // Likewise.
-  Terms before_cut_;                // The last that a disruption ended while the region had a signal.
+  Head head_;                   // The page's may be lost with its file.
+  Entry entry_;                 // The one in force,
+  Terms before_;                // and the one before it.
+  std::vector<Entry> history_;  // As the page's entries, which a cut would take.
+  Consent consent_;             // Likewise.
+  Terms before_cut_;            // The last that a disruption ended while the region had a signal.
   View view_;
   Disruption unreported_ = Disruption::kNone;
   std::optional<Stretch> retracted_in_mending_;

@@ -254,7 +254,9 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   needs_new_epoch_ = choice.needs_consent;
   if (choice.move == EpochChoice::Move::kRunFree) return free_running(current, from, estimate.frequency);
   if (choice.move == EpochChoice::Move::kSet) {
-    return evidence_.model_along(policy_.set_clock(proved, estimate), proved, choice.epoch);
+    ClockModel model = evidence_.model_along(policy_.set_clock(proved, estimate), proved, choice.epoch);
+    model.by_consent = !unset && clock > proved.offset.high ? 1 : 0;
+    return model;
   }
   return policy_.steer(current, {evidence_,
                                  proved,

@@ -123,7 +123,8 @@ def test_watch_follows_a_change(two_guests):
 
 def test_new_epoch_leaves_a_healthy_guest_alone(two_guests):
     epoch = two_guests.in_guest("press", "now")["epoch"]
-    assert two_guests.in_guest("press", "new-epoch", expect=1) == {"started": False, "epoch": epoch}
+    assert two_guests.in_guest("press", "new-epoch", expect=1) == {
+        "started": False, "epoch": epoch, "released": True}
 
 
 def test_consent_that_is_given_while_the_daemon_is_down_stands(plant):

@@ -30,9 +30,9 @@ struct DeviceAccess : testing::Test {
   Reader reader{rig.page};
 };
 
-TEST_F(DeviceAccess, AReadMakesOneAndAStampTwo) {
+TEST_F(DeviceAccess, AReadOrAStampMakesOne) {
   EXPECT_EQ(loads_in([&] { return reader.now(); }), 1);
-  EXPECT_EQ(loads_in([&] { return reader.stamp(); }), 2);
+  EXPECT_EQ(loads_in([&] { return reader.stamp(); }), 1);
   rig.steer(1ms, times(1.5));
   EXPECT_EQ(loads_in([&] { return reader.now(); }), 1) << "in a slew";
 }
@@ -45,7 +45,7 @@ TEST_F(DeviceAccess, SoItStaysForAnHourWithoutTheAgent) {
     EXPECT_EQ(loads_in([&] { return reader.now(); }), 4) << "it looks at the region's claim too";
     rig.advance(100ms);
     EXPECT_EQ(loads_in([&] { return reader.now(); }), 1);
-    EXPECT_EQ(loads_in([&] { return reader.stamp(); }), 2);
+    EXPECT_EQ(loads_in([&] { return reader.stamp(); }), 1);
   }
 }
 

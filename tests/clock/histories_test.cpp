@@ -1,4 +1,5 @@
-// Drawn histories of lost files, outages and jumps, under a busy handle, an idle one and new ones.
+// Drawn histories of lost files, outages, jumps, timescales and consent, under a busy handle, an idle one and
+// new ones.
 // --gtest_random_seed=N draws other histories.
 #include <gtest/gtest.h>
 
@@ -7,6 +8,7 @@
 #include <random>
 
 #include "clock/rig.h"
+#include "sync/epochs.h"
 
 namespace cotime::clock {
 namespace {
@@ -19,9 +21,16 @@ class DrawnLosses {
  public:
   DrawnLosses(std::uint32_t seed, Jumps jumps) : random_(seed), jumps_(jumps) {
     rig_.set(HostTime{5000s}, Rig::kTimescale);
+    rig_.host_status().followed_timescale = rig_.timescale;
     rig_.advance(4ms);
     busy_.clock = rig_.open();
     idle_.clock = rig_.open();
+    // Applications read on while the agent is on its way to a publication.
+    rig_.hook.action = [this](platform::Point point) {
+      if (point != platform::Point::kPublishBegin || !changed_timescale_) return;
+      pass(30us);
+      read(busy_);
+    };
   }
 
   void run() {
@@ -33,6 +42,7 @@ class DrawnLosses {
     daemon_ = true;
     if (!rig_.writer) start_agent();
     for (int second = 0; second < 60; ++second) {
+      if (second == 3 && changed_timescale_) consent();
       round();
       pass(second < 5 || second > 55 ? 30ms : 2s);
       read(busy_);
@@ -46,12 +56,13 @@ class DrawnLosses {
   struct Application {
     Handle clock{nullptr, cotime_close};
     cotime_reading last{};
+    bool may_fall = false;  // Once, for a consent that it has yet to meet.
   };
 
   void act() {
     const auto told = [this](const char* what) { told_ += std::string(what) + ", "; };
     const fs::path copy = beside(rig_.page, kCopySuffix);
-    switch (random_() % 14) {
+    switch (random_() % 17) {
       case 0:
       case 1:
         round();
@@ -82,6 +93,17 @@ class DrawnLosses {
       case 10:
         if (jumps_ == Jumps::kAny) rig_.replace_region();
         return told("region replaced");
+      case 11:
+        return told(change_timescale());
+      case 12:
+        consent();
+        return told("consent");
+      case 13:
+        if (rig_.writer) rig_.writer.reset();
+        lose(rig_.page);
+        start_agent();
+        round();
+        return told("page lost between agents");
       default:
         read(idle_);
         if (open_result(rig_.page) == 0) compare(now(rig_.open()));
@@ -89,10 +111,34 @@ class DrawnLosses {
     }
   }
 
+  const char* change_timescale() {
+    if (!region_is_whole()) rig_.replace_region();
+    rig_.host_status().serve(++rig_.timescale, records::HostStatus::kUnknownReference);
+    const auto kind = random_() % 3;
+    rig_.freeze(kind == 0 ? span() : kind == 1 ? -span() / 4 : -200s);
+    daemon_ = changed_timescale_ = true;
+    pass(0ns);
+    return kind == 0 ? "timescale ahead" : kind == 1 ? "timescale just behind" : "timescale far behind";
+  }
+
+  // As `cotime new-epoch` does.
+  void consent() {
+    if (!rig_.writer || !daemon_) return;
+    round();
+    if (needs_consent_) {
+      round(true);
+    } else {
+      rig_.writer->release_handles();
+    }
+    busy_.may_fall = idle_.may_fall = true;
+  }
+
   void disrupt() {
     if (!region_is_whole()) rig_.regrow_region();
     rig_.freeze(span());
-    if (random_() % 2 == 0) rig_.jump(random_() % 2 == 0 ? span() : -span());
+    // A date on another timescale than the clock's cannot place a jump.
+    const bool placed = jumps_ == Jumps::kAny || steered_to_ == rig_.timescale;
+    if (random_() % 2 == 0 && placed) rig_.jump(random_() % 2 == 0 ? span() : -span());
     const auto marker = jumps_ == Jumps::kAny ? random_() % 4 : 0;
     if (marker < 2) rig_.mark();
     if (marker == 2) rig_.mark_undated();
@@ -109,14 +155,37 @@ class DrawnLosses {
     rig_.start_agent();
   }
 
-  void round() {
+  void round(bool consent = false) {
     if (!rig_.writer) return;
     if (!region_is_whole()) rig_.replace_region();
     rig_.mend();
     const ClockModel& model = rig_.writer->current();
     const bool set = model.ceiling != Status::kUnsynced;
-    if (daemon_) return set ? rig_.resync() : rig_.set(rig_.truth(), Rig::kTimescale);
-    if (set && model.bound.initial == kUnbounded) rig_.run_free();
+    if (daemon_) set ? steer(consent) : rig_.set(rig_.truth(), rig_.timescale);
+    if (!daemon_ && set && model.bound.initial == kUnbounded) rig_.run_free();
+    const ClockModel& published = rig_.writer->current();
+    if (daemon_ && names_timescale(published.epoch, rig_.timescale)) steered_to_ = rig_.timescale;
+    rig_.host_status().followed_timescale = rig_.timescale;
+    if (rig_.writer->take_call_for_mending()) rig_.mend();
+  }
+
+  // As the synchronizer does, with an exchange that has no error.
+  void steer(bool consent) {
+    using Move = sync::EpochChoice::Move;
+    const ClockModel model = rig_.writer->current();
+    const RawTime from = rig_.writer->next_switch();
+    const HostTime time = time_at(model, from);
+    ledger_.note(model.epoch, rig_.timescale);
+    const auto choice = sync::choose_epoch(model.epoch, ledger_.unused_on(rig_.timescale),
+                                           real(time - rig_.truth()), {.now = consent});
+    needs_consent_ = choice.needs_consent;
+    if (choice.move == Move::kRunFree) return rig_.run_free();
+    if (choice.move == Move::kSet) return rig_.set(rig_.truth(), choice.epoch);
+    rig_.writer->publish({{from, rig_.truth(), ppm(0)},
+                          {from, time, times(time > rig_.truth() ? 0.5 : 2)},
+                          {100ns, {Rate::kOne / 1'000'000}},
+                          Status::kSynced,
+                          choice.epoch});
   }
 
   void pass(Nanos time) {
@@ -126,7 +195,12 @@ class DrawnLosses {
 
   void read(Application& application) {
     const cotime_reading reading = now(application.clock);
-    EXPECT_GE(reading.time_ns, application.last.time_ns) << told_;
+    if (reading.time_ns < application.last.time_ns) {
+      EXPECT_TRUE(std::exchange(application.may_fall, false)) << told_;
+      EXPECT_NE(reading.epoch, application.last.epoch) << told_;
+    }
+    if (reading.status == COTIME_SYNCED && rig_.writer && reading.epoch == rig_.writer->current().epoch)
+      application.may_fall = false;
     EXPECT_GE(reading.disruptions, application.last.disruptions) << told_;
     application.last = reading;
     compare(reading);
@@ -152,6 +226,10 @@ class DrawnLosses {
   std::mt19937 random_;
   Jumps jumps_;
   bool daemon_ = true;
+  bool changed_timescale_ = false;
+  bool needs_consent_ = false;
+  std::uint64_t steered_to_ = Rig::kTimescale;
+  sync::EpochLedger ledger_;
   Application busy_;
   Application idle_;
   std::map<std::uint64_t, std::int64_t> highest_;  // By epoch.

@@ -36,9 +36,12 @@ struct Order : testing::Test {
     rig.mend();
   }
 
-  void lose_page_between_agents() {
+  enum class Copy : bool { kLost, kKept };
+
+  void lose_page_between_agents(Copy copy = Copy::kLost) {
     rig.writer.reset();
     fs::remove(rig.page);
+    if (copy == Copy::kLost) fs::remove(beside(rig.page, kCopySuffix));
     rig.start_agent();
     rig.set(rig.truth(), Rig::kTimescale);
     rig.advance(1s);
@@ -89,13 +92,12 @@ TEST_F(Order, AHandleThatIsAheadOfANewPageStandsInAPrivateEpochUntilItIsPassed) 
 }
 
 TEST_F(Order, ConsentReleasesSuchAHandleWhetherOrNotItHasFollowed) {
-  EXPECT_FALSE(rig.writer->release_handles());
   const std::int64_t ahead = leap(24h);
   const Handle idle = rig.open();
   now(idle);
   lose_page_between_agents();
   ASSERT_GE(now(clock).time_ns, ahead);
-  EXPECT_TRUE(rig.writer->release_handles());
+  rig.writer->release_handles();
   rig.resync();
   expect_synced();
   now(idle);
@@ -190,6 +192,22 @@ TEST_F(Order, NoHandleReturnsToItsEpochWhileItsRegionIsBeingMadeWhole) {
   EXPECT_TRUE(is_private(now(clock).epoch));
 }
 
+TEST_F(Order, AHandleThatSleptThroughACutOfItsRegionLeavesTheSharedEpoch) {
+  rig.writer.reset();
+  fs::resize_file(rig.sources.region, 0);
+  rig.regrow_region();
+  rig.mark();
+  EXPECT_TRUE(is_private(now(clock).epoch));
+}
+
+TEST_F(Order, SoDoesOneWhoseSuccessorHasSeenAnotherTimescale) {
+  rig.writer.reset();
+  fs::remove(rig.page);
+  rig.host_status().serve(++rig.timescale, records::HostStatus::kUnknownReference);
+  rig.start_agent();
+  EXPECT_TRUE(is_private(now(clock).epoch));
+}
+
 TEST_F(Order, NoTwoHandlesDrawOnePrivateEpoch) {
   std::vector<Handle> handles;
   while (handles.size() < 600) handles.push_back(rig.open());
@@ -249,7 +267,7 @@ TEST_F(Order, ASlewToAnotherTimescaleThatIsPublishedLateDoesNotStepBack) {
                        .epoch = kOther});
   const cotime_reading next = now(clock);
   EXPECT_EQ(next.epoch, kOther);
-  known_bug("slew-to-another-timescale-steps-back", next.time_ns >= last.time_ns);
+  EXPECT_GE(next.time_ns, last.time_ns);
 }
 
 TEST_F(Order, AStampKeepsItsBoundBetweenACutAndTheHandover) {
@@ -280,7 +298,102 @@ TEST(LongWait, AHandleGivesUpAndStandsAboveTheOldModelInAPrivateEpoch) {
   EXPECT_EQ(now(clock).epoch, shared);
 }
 
-// The open bugs. Each is out of reach of a reader that writes nothing and makes no system call.
+TEST_F(Order, ALostPageIsNoConsentToAnotherTimescale) {
+  rig.writer.reset();
+  fs::remove(rig.page);
+  restore_on(Rig::kTimescale + 1, HostTime{10s});
+  rig.start_agent();
+  rig.set(HostTime{10s}, Rig::kTimescale + 1);
+  rig.advance(1s);
+  now(clock);
+  EXPECT_GE(now(clock).time_ns, before.time_ns);
+  EXPECT_GE(now(rig.open()).time_ns, before.time_ns);
+  EXPECT_TRUE(names_timescale(now(rig.open()).epoch, Rig::kTimescale)) << "so leaving it needs consent";
+}
+
+TEST_F(Order, NorIsOneThatIsLostWithItsCopy) {
+  rig.writer.reset();
+  restore_on(Rig::kTimescale + 1, HostTime{10s});
+  rig.freeze(-4990s);
+  fs::remove(rig.page);
+  fs::remove(beside(rig.page, kCopySuffix));
+  rig.start_agent();
+  rig.set(rig.truth(), Rig::kTimescale + 1);
+  rig.advance(1s);
+  now(clock);
+  EXPECT_GE(now(clock).time_ns, before.time_ns);
+  rig.writer->release_handles();
+  rig.resync();
+  expect_synced();
+}
+
+TEST_F(Order, AClockGoesOnFromTheCopyOfALostPageThoughAnotherAgentDiesBeforeItIsSet) {
+  const std::int64_t ahead = leap(5s);
+  rig.writer.reset();
+  fs::remove(rig.page);
+  rig.start_agent();
+  lose_page_between_agents(Copy::kKept);
+  EXPECT_GE(now(rig.open()).time_ns, ahead + 1'000'000'000);
+  EXPECT_TRUE(distrusted(now(rig.open())));
+  rig.resync();
+  rig.advance(11s);
+  rig.resync();
+  expect_synced();
+}
+
+TEST_F(Order, TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain) {
+  rig.writer.reset();
+  rig.replace_region();
+  fs::remove_all(rig.sources.state);
+  lose_page_between_agents(Copy::kKept);
+  EXPECT_NE(now(rig.open()).epoch, before.epoch);
+}
+
+TEST_F(Order, OldCopiesOfBothFilesDoNotBringAConsentBack) {
+  const fs::path copy = beside(rig.page, kCopySuffix);
+  rig.writer->release_handles();
+  for (const fs::path& file : {rig.page, copy}) fs::copy_file(file, file.string() + ".old");
+  rig.writer->release_handles();
+  rig.steer(1s, times(2));
+  rig.advance(2s);
+  const std::int64_t last = now(clock).time_ns;
+  rig.writer.reset();
+  for (const fs::path& file : {rig.page, copy})
+    fs::copy_file(file.string() + ".old", file, fs::copy_options::overwrite_existing);
+  EXPECT_GE(now(clock).time_ns, last);
+}
+
+TEST_F(Order, ASlewToAnotherTimescaleDoesNotStepBack) {
+  const RawTime from = rig.writer->next_switch();
+  const HostTime time = time_at(rig.writer->current(), from);
+  rig.advance(30us);
+  const cotime_reading last = now(clock);
+  rig.writer->publish({{from, time - 200ms, ppm(0)},
+                       {from, time, times(0.5)},
+                       {100ns},
+                       Status::kHoldover,
+                       Rig::kTimescale + 1});
+  EXPECT_GE(now(rig.open()).time_ns, last.time_ns);
+  ASSERT_NE(now(clock).epoch, last.epoch);
+  EXPECT_GE(now(clock).time_ns, last.time_ns);
+}
+
+TEST_F(Order, ConsentReleasesAHandleFromALeapThatTheAgentNeverSaw) {
+  rig.jump(100s);
+  now(clock);
+  rig.mark();
+  rig.jump(-100s);
+  for (int round = 0; round < 2; ++round, rig.advance(30ms)) {
+    static_cast<void>(rig.writer->check());
+    rig.resync();
+  }
+  ASSERT_EQ(now(rig.open()).status, COTIME_SYNCED);
+  rig.writer->release_handles();
+  rig.resync();
+  EXPECT_TRUE(is_private(now(clock).epoch)) << "or it would go back within one epoch";
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+}
+
 TEST_F(Order, ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent) {
   const std::int64_t ahead = leap(5s);
   lose_page_between_agents();
@@ -302,7 +415,24 @@ TEST_F(Order, StampsAreInOrderAcrossAJumpThatNobodyMarks) {
   const cotime_stamp first = cotime_stamp_now(clock.get());
   rig.jump(-50ms);
   const cotime_stamp second = cotime_stamp_now(clock.get());
-  known_bug("stamps-out-of-order", converted(clock, second).time_ns >= converted(clock, first).time_ns);
+  EXPECT_GE(converted(clock, second).time_ns, converted(clock, first).time_ns);
+}
+
+TEST_F(Order, StampsAreInOrderAcrossAStallOfTheAgent) {
+  std::vector<cotime_stamp> stamps;
+  Rig running(Ticking::kRunning);
+  running.set();
+  const Handle handle = running.open();
+  running.hook.action = [&](platform::Point point) {
+    if (point == platform::Point::kPublishFlipped) running.advance(1ms);
+    stamps.push_back(cotime_stamp_now(handle.get()));
+  };
+  running.steer(-1s, times(0.5));
+  // Far enough for those stamps to leave the history.
+  running.hook.action = [&](platform::Point) { stamps.push_back(cotime_stamp_now(handle.get())); };
+  for (std::size_t i = 0; i < Page::kEntries; ++i) running.steer();
+  EXPECT_TRUE(std::ranges::is_sorted(
+      stamps, {}, [&](const cotime_stamp& stamp) { return converted(handle, stamp).time_ns; }));
 }
 
 TEST_F(Order, OneThatTheHostsTimeRevealsLiftsAStamp) {

@@ -67,14 +67,14 @@ class Rig {
   void replace_region() {
     std::filesystem::remove(sources.region);
     region_ = make(sources.region, "");
-    host_status().serve(kTimescale, records::HostStatus::kUnknownReference);
+    host_status().serve(timescale, records::HostStatus::kUnknownReference);
   }
 
   // As `cotime mark` does first, where a daemon has run.
   void regrow_region() const {
     const auto lock =
         platform::Descriptor::open(make(transport::daemon_lock_path(folder.path()), "").path(), O_RDWR);
-    transport::note_reference(lock, kTimescale, records::HostStatus::kUnknownReference);
+    transport::note_reference(lock, timescale, records::HostStatus::kUnknownReference);
     transport::regrow_region(sources.region, folder.path());
   }
 
@@ -115,7 +115,7 @@ class Rig {
   void mark() const { mark(truth()); }
   // `date` is the host's time.
   void mark(HostTime date) const {
-    transport::raise_marker(host_status(), [&] { return records::Dated{kTimescale, date}; });
+    transport::raise_marker(host_status(), [&] { return records::Dated{timescale, date}; });
   }
   void mark_undated() const {
     transport::raise_marker(host_status(), [] { return records::Dated{}; });
@@ -129,11 +129,13 @@ class Rig {
     return region_->as<transport::TranslationPage>(transport::kTranslationPageOffset);
   }
 
-  // Sets the clock to `time`, good to 100 ns and ageing by 1 ppm.
+  // Sets the clock to `time`, good to 100 ns and ageing by 1 ppm. A new epoch that is not ahead has consent.
   void set(HostTime time = HostTime{5000s}, std::uint64_t epoch = kEpoch) {
     const Line line{writer->next_switch(), time, ppm(0)};
     truth_less_counter_ = time.time_since_epoch() - line.anchor.time_since_epoch();
-    writer->publish({line, line, kBound, Status::kSynced, epoch});
+    ClockModel model{line, line, kBound, Status::kSynced, epoch};
+    model.by_consent = time <= held_time(writer->current(), line.anchor) ? 1 : 0;
+    writer->publish(model);
     if (writer->take_call_for_mending()) mend();
   }
 
@@ -163,6 +165,7 @@ class Rig {
         {{from, time + offset, ppm(0)}, {from, time, rate}, kBound, ceiling, writer->current().epoch});
   }
 
+  std::uint64_t timescale = kTimescale;  // The host's.
   ScratchFolder folder;
   std::filesystem::path page = folder / "clock";
   Sources sources{

@@ -150,7 +150,6 @@ def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
         assert all(event["cause"] != "reference_broke" for event in dropouts())
 
 
-@known_bug("lost-page-waives-consent")
 def test_a_guest_that_waits_for_consent_is_not_set_back_by_the_loss_of_its_page(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -164,8 +163,7 @@ def test_a_guest_that_waits_for_consent_is_not_set_back_by_the_loss_of_its_page(
     plant.start_agent("press", *guest.flags)
     wait_for(plant.clock("press").exists, 20, "page")
     wait_for(lambda: guest.now().epoch != before.epoch, 20, "new epoch")
-    with the_bug():
-        assert guest.now().time_ns >= before.time_ns
+    assert guest.now().time_ns >= before.time_ns
 
 
 @pytest.mark.parametrize("jump_s", [50, 200])

@@ -1,0 +1,15 @@
+# Consent does not release a handle that stands ahead in the clock's own epoch
+
+**Found by** the tester of the clock's fixes, on the programs after 0.4.0.
+
+**How it showed.** The counter leapt 100 s ahead, and one handle read there. The counter was put right under a dated marker before the agent ran. The guest was SYNCED again at once, but that handle stood unbounded, still 95 s ahead when the run ended. A handle that had not read was SYNCED.
+`cotime doctor` exited 0, and `cotime new-epoch` said that nothing was to be done. After an earlier loss of the page with no agent, it said that it had set such applications back, and had not.
+The promises are that consent releases a handle's mark, and that `cotime new-epoch` ends the wait after a leap.
+
+**Cause.** The agent never saw the leap, so it begins no epoch. `Writer::release_handles` reaches only marks from an earlier page: `CarefulRead::owes_order` holds for any mark in the present epoch.
+
+**Fix.** `cotime new-epoch` in a guest always gives a [consent](../consent.md), which releases any mark, in any epoch. It no longer claims that an application was set back, since it cannot know.
+
+We did not let every consent begin an epoch. A healthy guest would then lose the id that it shares with its host's other guests. The handle that goes back gives one reading in a private epoch instead.
+
+**Test.** `Order.ConsentReleasesAHandleFromALeapThatTheAgentNeverSaw`.

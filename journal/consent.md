@@ -1,0 +1,20 @@
+# Only consent lowers a mark
+
+A handle's mark first held an epoch, and the handle guessed from ids whether the clock had been set: any new epoch within a page, and across pages a change of timescale, a change of offset, or the page's `last_setting`.
+Each guess was wrong somewhere. A [slew](bugs/slew-to-a-timescale-steps-back.md) and a [lost page](bugs/lost-page-needs-no-consent.md) passed for consent, and [one consent](bugs/consent-leaves-a-handle-standing.md) did not.
+
+Consent is now stated. The synchronizer flags the one model that may go back. The writer gives it an id, and the mark holds the last id that its handle has met. Epochs play no part.
+
+| where the id could go | outcome |
+|---|---|
+| A word of the page | It cannot change together with the entry. A handle would spend it too early, or a death between the two would lose it |
+| The entry | It is full. Release 0.3.0 reads `reserved`, and earlier agents leave rubbish in the padding |
+| The summary's spare word | Taken. It changes with the head, the quick read has that line anyway, and earlier agents write 0 there |
+
+Random ids would let an old copy of the page pass for a new consent, so they count up from a random start. A page that is begun after a loss with no agent does not inherit the id.
+A handle that slept through a handover, a consent and then such a loss therefore stands until a second consent. That errs on the side of order.
+
+## Drawn histories
+
+`Histories.*` now also draw a timescale that is ahead, just behind or far behind, consent, and a page lost between two agents. Rounds choose their epoch by the synchronizer's own rule, and a handle reads during each publication.
+They found [one more bug](bugs/handle-stays-in-an-epoch-whose-dates-are-gone.md). Two other failures were the rig's: it did not write the followed timescale, as the agent does.

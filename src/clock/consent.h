@@ -1,0 +1,36 @@
+// Names an operator's consent to set the clock back, which is all that lowers a handle's mark.
+#pragma once
+
+#include <cstdint>
+
+namespace cotime::clock {
+
+// The ids on one page, and on those that it hands over to, count up from a random start.
+struct Consent {
+  static constexpr std::uint64_t kNone = 1;
+  static constexpr std::uint64_t kUnstated = 0;  // By an agent of release 0.4.0.
+
+  std::uint64_t id = kNone;  // Odd if the clock kept its epoch.
+
+  // Such an agent gives no sign of a consent but a new epoch.
+  [[nodiscard]] static constexpr Consent stated(std::uint64_t word, std::uint64_t epoch,
+                                                std::uint64_t epoch_at_opening) {
+    if (word != kUnstated) return {word};
+    return {epoch == epoch_at_opening ? kNone : epoch << 1U};
+  }
+
+  [[nodiscard]] constexpr Consent next(bool keeps_epoch, std::uint64_t random) const {
+    const std::uint64_t last = id <= kNone ? random >> 2U | std::uint64_t{1} << 62 : id;
+    return {(last | 1U) + (keeps_epoch ? 2 : 1)};
+  }
+
+  [[nodiscard]] constexpr bool kept_epoch() const { return id % 2 != 0; }
+
+  // False also for one that came before `seen`, as on an old copy of the page.
+  [[nodiscard]] constexpr bool is_news_after(Consent seen) const {
+    constexpr std::uint64_t kMostInARow = std::uint64_t{1} << 24;
+    return id > kNone && (seen.id <= kNone || seen.id - id > kMostInARow);
+  }
+};
+
+}  // namespace cotime::clock
