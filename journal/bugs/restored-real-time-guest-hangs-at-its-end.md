@@ -12,4 +12,13 @@ A program that cuts the power must be harmless anywhere else. It takes no addres
 Two cases remain. Lockdown forbids port I/O, and a VM with no ACPI has no such register. `reboot -f` and `poweroff -f` go straight to the kernel, so none of cotime's code runs.
 Both need the queue to live or the flush to fail, and [real-time-kernels.md](../real-time-kernels.md) lists the ways that were weighed. Removing the device and finding it again, which revives it at boot, does not help here: the removal sends the same flush. The cure belongs in QEMU.
 
+A second attempt ran these on Linux 6.1, after a restore but for the last.
+
+| option | outcome |
+|---|---|
+| Declare the disk's cache write-through, and that of its DAX device | `poweroff -f` still hangs. The driver's shutdown flushes whatever those say |
+| Reset the PCI function, or disable and enable it, so that Linux writes its registers again | The device has no reset, and cannot be disabled while it has a driver |
+| SysRq's `o` | It hangs too. Only `b` skips the devices |
+| Unbind the disk's driver just after the mount, while the queue lives | Nothing is left to flush, but the region can no longer be mapped, and the guest has no clock |
+
 **Test.** `test_a_real_time_guest_gets_a_clock_after_a_restore_and_switches_off_after_another`, in tests/packaging/test_dead_device.py. The two open cases are marked `restored-real-time-guest-hangs-at-its-end` in tests/packaging/test_real_time_limits.py.

@@ -7,6 +7,8 @@ cotime_test_module(posting posting.cpp)
 target_link_libraries(posting PRIVATE cotime::cotime)
 target_include_directories(posting PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
+cotime_test_module(held_flush held_flush.cpp)
+
 cotime_check(build_packages long PROCESSORS 8
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/package ${PROJECT_BINARY_DIR}/packages
   PROPERTIES FIXTURES_SETUP packages)
@@ -21,7 +23,8 @@ cotime_pytest(earlier_releases system PROCESSORS 2)
 cotime_pytest(upgrade live)
 
 cotime_pytest(host_boot long PROCESSORS 1 FIXTURES_REQUIRED packages)
-foreach(name IN ITEMS packages units unit_bugs libvirt definitions dead_device real_time_limits)
+foreach(name IN ITEMS packages units unit_bugs libvirt definitions dead_device other_devices
+    real_time_limits)
   cotime_pytest(${name} long PROCESSORS 2 FIXTURES_REQUIRED packages)
 endforeach()
 # These judge SYNCED in a VM.
