@@ -14,7 +14,7 @@
 #include "platform/namesakes.h"
 #include "transport/identity.h"
 #include "transport/regions.h"
-#include "transport/regrowth.h"
+#include "transport/telling.h"
 
 namespace cotime::guest {
 namespace {
@@ -27,8 +27,14 @@ void raise_own_marker(const Options& options) {
         transport::map_region<transport::GuestRegion>(claim_devices().region, platform::Access::kWrite);
     return mark(device.as<transport::GuestRegion>());
   }
-  const auto path = transport::guest_path(options.regions, options.name);
-  transport::change_region(transport::open_entry(path, platform::Access::kWrite), path, mark);
+  // With no agent to lead them on, readers may still be on a file that has been deleted or replaced.
+  const transport::Told told =
+      transport::tell_guests({.folder = options.regions, .guests = std::set{options.name}},
+                             [&](const std::string& /*guest*/, transport::GuestRegion& region) {
+                               mark(region);
+                               return std::string{};
+                             });
+  if (told.report("cotime-guest") != kExitFine) throw std::runtime_error("readers may still have a bound");
 }
 
 // Requires a cause that the agent will find when it looks.

@@ -1,9 +1,11 @@
 """Mistakes in the settings files, and the hooks that must work despite them."""
 
 import os
+import subprocess
+import sys
 
 import pytest
-from rig import PREFIX, daemon_command, run, wait_for
+from rig import PREFIX, WITH_BINDING, daemon_command, run, wait_for
 
 UNBOUNDED = 2**63 - 1
 PROGRAMS = pytest.mark.parametrize("program", ["cotime-host", "cotime-guest"])
@@ -77,3 +79,23 @@ def test_a_fifo_among_the_drop_ins_is_refused_but_not_a_link_to_dev_null(plant):
     refusal = run(*daemon_command(plant.regions, plant.folder), "--config", plant.folder / "settings.toml",
                   expect=2, timeout=20)
     assert "pipe.toml: is not a plain file" in refusal.stderr
+
+
+def test_the_guests_sleep_hook_reaches_a_region_that_only_readers_still_have(plant):
+    hook = hook_for(plant, "cotime-guest")
+    plant.start_daemon()
+    plant.boot("press")
+    script = ("import cotime, sys\nclock = cotime.Clock(sys.argv[1])\n"
+              "while True: print(clock.now().error_ns, flush=True); sys.stdin.readline()")
+    reader = plant.start(sys.executable, "-c", script, plant.clock("press"), env=WITH_BINDING,
+                         stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+    reader.stdout.readline()
+    for program in (plant.agents["press"], plant.daemon):
+        plant.kill(program)
+    (plant.regions / "guest-press").unlink()
+    if os.geteuid() != 0:  # Only root can reach a file that is merely mapped.
+        assert "no marker can reach" in hook("pre", 3).stderr
+        return
+    hook("pre", 0)
+    reader.stdin.write(b"\n")
+    assert int(reader.stdout.readline()) == UNBOUNDED
