@@ -6,6 +6,6 @@
 
 **Cause.** dpkg still lists the file as an obsolete conffile, and takes its absence for the user's wish.
 
-**Fix.** The manual's command has `--force-confmiss`. The fault lies between two releases that cannot be changed, so that command is the place for it.
+**Fix.** The manual's command has `--force-confmiss`. That is the only cure from 0.4.0, since neither release can be changed. This release's packages need no option: `prerm` leaves an empty file when it gives way to a release before 0.4.0.
 
-**Test.** `test_the_manuals_way_back_restores_a_deleted_file_of_settings`, in tests/packaging/test_earlier_releases.py. It gives dpkg the options that the manual has.
+**Test.** `test_the_way_back_restores_a_deleted_file_of_settings`, in tests/packaging/test_earlier_releases.py. It tries the manual's options, and each `prerm` without them.

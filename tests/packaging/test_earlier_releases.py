@@ -42,9 +42,11 @@ def test_its_event_logs_are_read_whole(machine, causes, tmp_path):
     assert [event["cause"] for event in listed] == causes
 
 
-def test_the_manuals_way_back_restores_a_deleted_file_of_settings(tmp_path):
+@pytest.mark.parametrize("machine", ["host", "guest"])
+@pytest.mark.parametrize("by", ["the_manual", "the_package"])
+def test_the_way_back_restores_a_deleted_file_of_settings(tmp_path, machine, by):
     """0.3.0 does not start without it. Later packages lack it, but dpkg goes on listing it as theirs."""
-    settings = "etc/cotime/host.toml"
+    settings = f"etc/cotime/{machine}.toml"
     root = tmp_path / "root"
 
     def install(version, *options):
@@ -57,14 +59,17 @@ def test_the_manuals_way_back_restores_a_deleted_file_of_settings(tmp_path):
         if version == "0.3.0":
             (tree / settings).touch()
             (tree / "DEBIAN/conffiles").write_text(f"/{settings}\n")
+        elif by == "the_package":
+            shutil.copy(SOURCE / f"debian/cotime-{machine}.prerm", tree / "DEBIAN/prerm")
         run("dpkg-deb", "-Znone", "--build", tree, tmp_path / "package.deb")
         run("dpkg", f"--root={root}", "--log=/dev/null", "--force-not-root", "--force-bad-path", *options,
-            "--install", tmp_path / "package.deb")
+            "--force-script-chrootless", "--install", tmp_path / "package.deb")
 
     (root / "var/lib/dpkg").mkdir(parents=True)
     install("0.3.0")
     install("0.4.0")
     (root / settings).unlink()
     [command] = re.findall(r"apt install .*0\.3\.0.*", (SOURCE / "docs/rollout.md").read_text())
-    install("0.3.0", *re.findall(r"Dpkg::Options::=(\S+)", command))
+    options = re.findall(r"Dpkg::Options::=(\S+)", command) if by == "the_manual" else ["--force-confold"]
+    install("0.3.0", *options)
     assert (root / settings).exists()
