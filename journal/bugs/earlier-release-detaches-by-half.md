@@ -10,8 +10,19 @@ A VM was attached, and then detached by 0.4.0, as on a host that has gone back o
 
 0.4.0 knows only the device's arguments, and takes any pmem attachment to have enlarged `<maxMemory>`. The manual's way back has no step for attached VMs.
 
-## Open
+## Fixed: the arguments
 
-No fix is possible while 0.4.0 stays as it is. It removes one pair of arguments for the device and one for its memory, and the room needs two more pairs. Its own way of making room is what [kept VMs from being resized](attached-vm-cannot-be-resized.md) and [got them ended](plugged-memory-ends-an-attached-vm.md), which is worse. The VM still starts, and a later `detach` by this release removes the arguments. The manual's way back now detaches each VM first, and attaches it again afterwards.
+We first held that no fix was possible. But 0.4.0's `detach` removes whatever the XPaths under `added` in the metadata select. `attach` now lists the four arguments there.
 
-The test is marked `earlier-release-detaches-by-half` in tests/packaging/test_release_upgrade.py.
+## Open: `<maxMemory>`
+
+0.4.0 takes 32 MiB off it whenever it sees the pmem device and the metadata.
+
+| option | outcome |
+|---|---|
+| Hide the device or the metadata from it | Its hook reads them by the same functions, so the VM would get no region on a host that has gone back |
+| Add 32 MiB at `attach`, as 0.4.0 did | That rewrites a line of the user's, [which was a bug](attach-drops-later-edits.md), and does nothing for a `<maxMemory>` that comes or changes later |
+
+The VM still starts. The changelog and the manual's way back detach such a VM first.
+
+The tests are `test_and_leaves_nothing_of_it_behind` and, marked `earlier-release-detaches-by-half`, `test_and_leaves_the_users_own_room_as_it_was`, in tests/packaging/test_release_upgrade.py.

@@ -67,8 +67,13 @@ json edit_domain(Libvirt& libvirt, const vm::Domain& domain, const Edit& edit) {
                     domain.name));
   }
   vm::Definition definition(domain.next_xml);
-  if (edit.make(definition)) libvirt->define(definition.xml());
-  const bool restart = domain.running && !vm::attached_alike(vm::Definition(domain.xml), definition);
+  if (edit.make(definition)) {
+    libvirt->define(definition.xml());
+    vm::Definition kept(libvirt->domain(domain.uuid).next_xml);
+    if (vm::claim_controllers(kept, definition)) libvirt->define(kept.xml());
+  }
+  const bool restart =
+      (domain.running || domain.saved) && !vm::attached_alike(vm::Definition(domain.xml), definition);
   return {{"name", domain.name}, {"uuid", domain.uuid}, {"state", edit.state}, {"restart_needed", restart}};
 }
 

@@ -16,7 +16,8 @@ struct VmsArguments {
 };
 
 std::string launch_text(const nlohmann::json& row) {
-  if (!row["running"]) return "shut off";
+  if (!row["running"])
+    return row["trouble"].is_null() ? "shut off" : "shut off: " + row["trouble"].get<std::string>();
   return row["vouched"] ? "vouched for" : "not vouched for: " + row["trouble"].get<std::string>();
 }
 

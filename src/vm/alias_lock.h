@@ -8,6 +8,7 @@
 #include <filesystem>
 #include <string>
 
+#include "platform/file_facts.h"
 #include "vm/places.h"
 
 namespace cotime::vm {
@@ -16,7 +17,13 @@ namespace cotime::vm {
 void lock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid,
                 std::int64_t daemon);
 
-// If this VM has the lock: deletes the alias, and lets go.
-void unlock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid);
+enum class Alias : bool { kDelete, kKeep };
+
+// If this VM has the lock: does that with the alias, and lets go.
+void unlock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid,
+                  Alias fate);
+
+// Deletes the alias if it is still a name of that file.
+void clear_kept_alias(const Places& places, const std::filesystem::path& alias, const platform::FileId& file);
 
 }  // namespace cotime::vm

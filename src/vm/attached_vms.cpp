@@ -55,7 +55,7 @@ std::string hazard_of(const Domain& domain) try {
     require_sound_room(next);
     require_own_slot(next);
   }
-  if (domain.running) require_sound_room(Definition(domain.xml));
+  if (domain.running || domain.saved) require_sound_room(Definition(domain.xml));
   return "";
 } catch (const BadInput& error) {
   return error.what();
@@ -74,7 +74,9 @@ nlohmann::json attached_vms(Hypervisor& hypervisor, const Places& places) {
     const Definition definition(attached_now ? domain.xml : domain.next_xml);
     const auto devices = definition.devices();
     if (!devices) continue;
-    const LaunchRecord launch = domain.running ? launch_now(domain, attached_now, places) : LaunchRecord{};
+    LaunchRecord launch = domain.running ? launch_now(domain, attached_now, places) : LaunchRecord{};
+    if (domain.saved && !attached_now)
+      launch.trouble = "it was attached after it was saved. Start it, shut it down and start it again";
     rows.push_back({{"name", domain.name},
                     {"uuid", domain.uuid},
                     {"running", domain.running},

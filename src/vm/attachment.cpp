@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
+#include <set>
 
 #include "base/errors.h"
 #include "vm/amounts.h"
@@ -49,6 +51,8 @@ class Attacher {
     if (devices.carrier == Carrier::kIvshmem)
       return definition_.append(provide(plain_container("devices")), shmem_lines(devices));
     auto lines = room_arguments(definition_);
+    // 0.4.0's `detach` knows nothing of these, but removes whatever the metadata lists.
+    for (const std::string& path : paths_to_room_arguments()) note("added", path);
     std::ranges::copy(qemu_arguments(devices), std::back_inserter(lines));
     lines.back() += fmt::format(",addr={:#x}", free_slot(definition_));
     const auto parent = provide(command_line());
@@ -135,6 +139,13 @@ class Notes {
   std::vector<std::pair<std::string, std::string>> notes_;
 };
 
+std::set<long> pci_controllers(const Definition& definition) {
+  std::set<long> indices;
+  for (const auto& index : definition.root().select_nodes("devices/controller[@type='pci']/@index"))
+    indices.insert(index.attribute().as_int());
+  return indices;
+}
+
 // Each is taken back only if it is still as it was written. Otherwise it has become the user's.
 void release_tsc(Definition& definition, const Notes& notes) {
   const auto remove_if_bare = [&](const std::string& path) {
@@ -147,6 +158,25 @@ void release_tsc(Definition& definition, const Notes& notes) {
     return;
   definition.remove_attribute(definition.find(kTimer), "frequency");
   if (notes.say("added", kTimer)) remove_if_bare(fmt::format("{}[count(@*)=1]", kTimer));
+}
+
+// From the last one down, since libvirt would fill a gap in their numbers.
+void remove_controllers(Definition& definition, const Notes& notes) {
+  for (auto indices = pci_controllers(definition); !indices.empty(); indices.erase(*indices.rbegin())) {
+    const long last = *indices.rbegin();
+    const auto is_on_it = [last](const pugi::xpath_node& bus) {
+      return std::strtol(bus.attribute().value(), nullptr, 0) == last;
+    };
+    const auto is_named = [name = fmt::format("pci.{}", last)](const std::string& argument) {
+      return argument.find(name) != std::string::npos;
+    };
+    if (!notes.say("controller", std::to_string(last)) ||
+        std::ranges::any_of(definition.root().select_nodes("devices/*/address[@type='pci']/@bus"),
+                            is_on_it) ||
+        std::ranges::any_of(definition.arguments(), is_named))
+      return;
+    definition.remove(definition.find(fmt::format("devices/controller[@type='pci' and @index={}]", last)));
+  }
 }
 
 void remove_containers(Definition& definition, const Notes& notes) {
@@ -165,7 +195,9 @@ void remove_containers(Definition& definition, const Notes& notes) {
 }  // namespace
 
 void attach(Definition& definition, const Attachment& attachment) {
-  const auto region = libvirt_alias(transport::guest_path(attachment.regions, definition.uuid_or_stand_in()));
+  const std::string name = definition.uuid_or_stand_in() +
+                           std::string{attachment.carrier == Carrier::kIvshmem ? kPluggableSuffix : ""};
+  const auto region = libvirt_alias(transport::guest_path(attachment.regions, name));
   const auto ring = libvirt_alias(transport::ring_path(attachment.regions));
   if (!region || !ring) {
     throw BadInput("libvirt can use regions only from a plainly named folder directly in /dev/shm");
@@ -188,10 +220,23 @@ bool detach(Definition& definition) {
     remove_room_in_elements(definition, notes.say("added", "maxMemory"), notes.say("added", "cpu/numa"));
   remove_room_arguments(definition);
   definition.remove_devices();
+  remove_controllers(definition, notes);
   release_tsc(definition, notes);
   definition.remove(definition.metadata());
   if (definition.xml() == before) return false;
   remove_containers(definition, notes);
+  return true;
+}
+
+bool claim_controllers(Definition& kept, const Definition& given) {
+  const std::set<long> before = pci_controllers(given);
+  std::vector<std::string> notes;
+  for (const long index : pci_controllers(kept)) {
+    if (!before.contains(index))
+      notes.push_back(fmt::format("<cotime:controller>{}</cotime:controller>", index));
+  }
+  if (notes.empty() || kept.metadata().empty()) return false;
+  kept.append(kept.metadata(), notes);
   return true;
 }
 

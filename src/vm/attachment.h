@@ -23,6 +23,10 @@ void attach(Definition& definition, const Attachment& attachment);
 // nothing to remove.
 bool detach(Definition& definition);
 
+// libvirt adds PCI controllers for devices that need them. This notes in the definition that it has `kept`
+// those that it was not `given`, so that `detach` removes them too. False if there are none.
+bool claim_controllers(Definition& kept, const Definition& given);
+
 // True if `attach` would need Attachment::tsc_hz.
 [[nodiscard]] bool lacks_tsc_hz(const Definition& definition);
 

@@ -2,10 +2,13 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/limits.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
 #include <cstdio>
+#include <cstring>
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
@@ -16,6 +19,24 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t kMostBytes = std::size_t{10} << 20;  // As for virsh.
+
+// Its access control list and its SELinux label are among them. False, with errno set, if one is not kept.
+bool copy_attributes(const fs::path& from, int to) {
+  std::string names(XATTR_LIST_MAX, '\0');
+  const ssize_t length = ::listxattr(from.c_str(), names.data(), names.size());
+  if (length < 0) return errno == ENOTSUP;
+  // A new file gets its folder's default list.
+  if (::fremovexattr(to, "system.posix_acl_access") != 0 && errno != ENODATA && errno != ENOTSUP)
+    return false;
+  std::string value(XATTR_SIZE_MAX, '\0');
+  for (const char* name = names.data(); name < names.data() + length; name += std::strlen(name) + 1) {
+    if (const std::string_view key = name; key == "security.ima" || key == "security.evm")
+      continue;  // They are hashes of the old text.
+    const ssize_t size = ::getxattr(from.c_str(), name, value.data(), value.size());
+    if (size < 0 || ::fsetxattr(to, name, value.data(), static_cast<std::size_t>(size), 0) != 0) return false;
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -47,8 +68,9 @@ void write_definition(const fs::path& file, const Definition& definition) {
   std::string draft = target.string() + ".XXXXXX";
   const platform::Descriptor output{::mkostemp(draft.data(), O_CLOEXEC)};
   if (output.get() >= 0 && ::write(output.get(), text.data(), text.size()) == std::ssize(text) &&
-      ::fchown(output.get(), facts.st_uid, facts.st_gid) == 0 && ::fchmod(output.get(), facts.st_mode) == 0 &&
-      ::fsync(output.get()) == 0 && ::rename(draft.c_str(), target.c_str()) == 0)
+      ::fchown(output.get(), facts.st_uid, facts.st_gid) == 0 && copy_attributes(target, output.get()) &&
+      ::fchmod(output.get(), facts.st_mode) == 0 && ::fsync(output.get()) == 0 &&
+      ::rename(draft.c_str(), target.c_str()) == 0)
     return;
   const int cause = errno;
   if (output.get() >= 0) ::unlink(draft.c_str());

@@ -12,9 +12,10 @@ struct Domain {
   std::string uuid;
   bool running = false;  // It has a QEMU, which may be paused.
   bool paused = false;
+  bool saved = false;       // Its next start resumes it, with the devices that it had.
   bool persistent = false;  // It outlasts its shutdown.
-  std::string xml;          // As it runs now, or else as it will start.
-  std::string next_xml;     // As it will start next time, secrets included.
+  std::string xml;          // As it runs now or was saved, or else as it will start.
+  std::string next_xml;     // As it will next start cold, secrets included.
 };
 
 // A name may also be a UUID. An unknown one throws BadInput, and any other failure std::runtime_error.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <optional>
 
@@ -22,6 +23,8 @@ constexpr std::int64_t kDevice = transport::kPmemFileSize >> 10U;
 constexpr std::string_view kNoSlots = "slots=0,maxmem=";
 constexpr std::string_view kNoVirtioMem = "virtio-mem.memaddr=1";
 constexpr std::size_t kRoomArguments = 4;
+
+constexpr const char* kOwnHole = "devices/controller/pcihole64";
 
 std::int64_t amount_in(pugi::xml_node element) {
   return element.empty() ? 0 : kibibytes(element, element.text().get());
@@ -56,14 +59,37 @@ void require_no_memory_device(const Definition& definition) {
   }
 }
 
+// Whether QEMU surely finds addresses for that much room, given that it starts the VM without any.
+bool has_addresses(const Definition& definition, std::int64_t memory, std::int64_t room) {
+  constexpr std::int64_t kUsualHole = 32 * kGibibyte;  // For PCI devices. It comes last.
+  constexpr std::int64_t kGaps = 4 * kGibibyte;        // Below 4 GiB, and for alignment.
+  constexpr int kFewestBits = 39;                      // Of a processor's physical addresses.
+  const auto own_hole = definition.find(kOwnHole);
+  const std::int64_t used = memory + (own_hole.empty() ? kUsualHole : amount_in(own_hole));
+  const int bits = definition.find("cpu/maxphysaddr").attribute("bits").as_int(kFewestBits);
+  const double limit = std::max(std::ldexp(1.0 / 1024, bits),
+                                static_cast<double>(std::bit_ceil(static_cast<std::uint64_t>(used))));
+  // AMD reserves the addresses from there to 1 TiB, so QEMU moves a VM that reaches them above that.
+  constexpr std::int64_t kReserved = 1012 * kGibibyte;
+  const std::int64_t end = used + room + kGaps;
+  const bool is_moved = used < kReserved && end > kReserved;
+  return static_cast<double>(is_moved ? end + 1024 * kGibibyte : end) <= limit;
+}
+
+void require_addresses(const Definition& definition, std::int64_t memory, std::int64_t room) {
+  if (!definition.find(kOwnHole).empty() && !has_addresses(definition, memory, room)) {
+    throw BadInput(
+        "the VM's <pcihole64> may leave no addresses for the pmem device, so that it cannot start. Make that "
+        "smaller and attach it, or use --carrier ivshmem");
+  }
+}
+
 // Room costs only addresses, so there is enough for the VM to grow into, unless it is short of those.
 std::int64_t room_above(const Definition& definition, std::int64_t memory) {
   constexpr std::int64_t kToGrowInto = 16 * kGibibyte;
-  constexpr std::int64_t kForPci = 36 * kGibibyte;
-  constexpr int kFewestBits = 39;  // Of a processor's physical addresses.
-  const int bits = definition.find("cpu/maxphysaddr").attribute("bits").as_int(kFewestBits);
-  const bool fits = static_cast<double>(memory + kToGrowInto + kForPci) <= std::ldexp(1.0 / 1024, bits);
-  return fits && definition.find("os/type[@arch = 'i686']").empty() ? kToGrowInto : kGibibyte;
+  require_addresses(definition, memory, kGibibyte);
+  const bool is_narrow = !definition.find("os/type[@arch = 'i686'] | cpu/maxphysaddr[@bits < 36]").empty();
+  return !is_narrow && has_addresses(definition, memory, kToGrowInto) ? kToGrowInto : kGibibyte;
 }
 
 bool cell_is_as_added(const Definition& definition) {
@@ -101,6 +127,13 @@ std::vector<std::string> room_arguments(const Definition& definition) {
           "-global", std::string{kNoVirtioMem}};
 }
 
+std::vector<std::string> paths_to_room_arguments() {
+  const std::string last = fmt::format("*/*[@value='{}']", kNoVirtioMem);
+  std::vector<std::string> paths(kRoomArguments - 1, last + "/preceding-sibling::*[@value][1]");
+  paths.push_back(last);
+  return paths;
+}
+
 void remove_room_arguments(Definition& definition) {
   if (const auto first = find_room(definition.arguments()))
     definition.remove_arguments(*first, kRoomArguments);
@@ -130,10 +163,12 @@ void require_sound_room(const Definition& definition) {
   const auto arguments = definition.arguments();
   const std::int64_t needed = memory_of(definition) + kDevice;
   if (const auto first = find_room(arguments)) {
-    const char* most = &arguments[*first + 1][kNoSlots.size()];
-    if (std::strtoll(most, nullptr, 10) < (needed + kMebibyte - 1) / kMebibyte)
+    const std::int64_t most = std::strtol(&arguments[*first + 1][kNoSlots.size()], nullptr, 10);
+    if (most < (needed + kMebibyte - 1) / kMebibyte)
       throw BadInput(
           "its memory has outgrown the room for cotime's device, so it cannot start. Attach it again");
+    const std::int64_t room = std::min(most, INT64_MAX / kGibibyte) * kMebibyte - memory_of(definition);
+    require_addresses(definition, memory_of(definition), room);
   } else if (amount_in(definition.find("maxMemory")) > needed) {
     throw BadInput(
         "if memory is plugged into it, libvirt 9.0 ends it when libvirtd next starts. Attach it again, then "

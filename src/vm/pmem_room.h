@@ -17,6 +17,8 @@ namespace cotime::vm {
 // virtio-pmem, when libvirtd next starts. Throws BadInput if the VM needs such a device.
 [[nodiscard]] std::vector<std::string> room_arguments(const Definition& definition);
 void remove_room_arguments(Definition& definition);
+// XPaths that select those arguments, if what each selects is removed before the next is tried.
+[[nodiscard]] std::vector<std::string> paths_to_room_arguments();
 
 // Undoes what 0.4.0 and earlier did instead: they raised or added <maxMemory>, and added a cell if need be.
 void remove_room_in_elements(Definition& definition, bool added_most, bool added_cell);

@@ -1,7 +1,9 @@
 """`cotime attach` on files as people write them, and on every VM of libvirt's test driver."""
 
 import json
+import os
 import stat
+import struct
 import xml.etree.ElementTree as ElementTree
 
 import pytest
@@ -68,6 +70,21 @@ def test_a_file_is_rewritten_in_place_and_libvirt_takes_it(file, tmp_path):
     assert file.read_text() == once == attached(PRESS)
     cotime("detach", "--xml", file)
     assert file.read_text() == PRESS
+
+
+@pytest.mark.parametrize("whose", ["access", "default"], ids=["the_files", "the_folders"])
+def test_an_access_control_list_gives_the_same_rights_afterwards(regions, whose):
+    """/dev/shm has such lists on every machine that can be a host."""
+    def rights():
+        return file.stat().st_mode, {name: os.getxattr(file, name) for name in os.listxattr(file)}
+
+    (file := regions / "press.xml").write_text(PRESS)
+    entries = [(1, 6, -1), (2, 6, os.geteuid()), (4, 0, -1), (16, 6, -1), (32, 0, -1)]  # Kind, rights, user.
+    os.setxattr(file if whose == "access" else regions, f"system.posix_acl_{whose}",
+                struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries))
+    before = rights()
+    cotime("attach", "--xml", file, *TSC)
+    assert rights() == before
 
 
 @pytest.mark.parametrize("encoding, newline", [

@@ -1,5 +1,6 @@
 """After `attach` has exited 0, real libvirt starts the VM, and no ordinary command ends it."""
 
+import random
 import re
 import time
 
@@ -31,6 +32,12 @@ def with_arguments(*arguments):
     return f"<qemu:commandline>{elements}</qemu:commandline>"
 
 
+def with_hole(gibibytes):
+    """The emulator has 1,012 GiB of addresses."""
+    hole = f"<pcihole64 unit='GiB'>{gibibytes}</pcihole64>"
+    return f"<controller type='pci' model='pcie-root'>{hole}</controller>"
+
+
 def edit(host, old, new):
     text, count = re.subn(old, new, host.virsh("dumpxml", "--inactive", "press"))
     assert count > 0
@@ -50,6 +57,8 @@ def test_a_definition_either_starts_or_is_refused_with_the_cause(host):
         (on_machine("q35", devices=RNG * 30), None), (on_machine("pc", devices=RNG * 24), "no free slot"),
         (on_machine("pc-i440fx-2.0"), "too old"), (on_machine("microvm"), "no PCI bus"),
         (on_machine("isapc"), "no PCI bus"),
+        *((domain("press", devices=with_hole(size)), None) for size in (64, 500, 1000, 1006)),
+        (domain("press", devices=with_hole(1008)), "pcihole64"),
         (domain("press", extra=with_arguments("-m", "1G")), "its memory"),
         (domain("press", extra="<seclabel type='none' model='dac'/>"), "whom QEMU runs as"),
     ]:
@@ -145,3 +154,62 @@ def test_a_vm_is_at_risk_if_another_device_has_the_slot_of_cotimes(host):
     host.cotime("attach", "press")
     assert vms(host)["press"]["hazard"] is None
     host.virsh("start", "press")
+
+
+def test_a_vm_is_at_risk_if_its_hole_for_pci_has_grown_over_the_room(host):
+    host.define("press", devices=with_hole(64))
+    host.cotime("attach", "press")
+    edit(host, r"<pcihole64 unit='KiB'>\d+", "<pcihole64 unit='GiB'>1000")
+    host.virsh("start", "press", expect=1)
+    assert "pcihole64" in vms(host)["press"]["hazard"]
+    host.cotime("attach", "press")
+    host.virsh("start", "press")
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_libvirt_keeps_a_drawn_definition_and_its_edit_through_attach_and_detach(host, seed):
+    """A twin that is never attached gets the same edit."""
+    def kept(name):
+        return re.sub("<(name|uuid)>.*", "", host.virsh("dumpxml", name))
+
+    draw = random.Random(seed)
+    text = on_machine(draw.choice(["q35", "q35", "pc"]), mebibytes=128, devices=RNG * draw.randint(0, 3),
+                      extra=draw.choice(["", CELL, CELL + ROOM]))
+    old, new = draw.choice([("<on_crash>destroy", "<on_crash>restart"), ("<acpi/>", "<acpi/><apic/>"),
+                            ("</vcpu>", "</vcpu><title>a</title>")])
+    host.run("virsh", "define", "/dev/stdin", input=text.replace("press", "twin"))
+    host.run("virsh", "define", "/dev/stdin", input=host.virsh("dumpxml", "twin").replace(old, new))
+    host.run("virsh", "define", "/dev/stdin", input=text)
+    host.cotime("attach", "press", "--carrier", ["ivshmem", "pmem"][seed % 2])
+    edit(host, old, new)
+    host.cotime("attach", "press", "--carrier", draw.choice(["ivshmem", "pmem"]))
+    host.virsh("start", "press")
+    assert open_regions(host, "press") == ["press"]
+    host.virsh("destroy", "press")
+    host.cotime("detach", "press")
+    assert kept("press") == kept("twin")
+
+
+def test_a_controller_that_came_for_cotime_stays_once_the_user_has_a_device_on_it(host):
+    host.define("press")
+    host.cotime("attach", "press", "--carrier", "ivshmem")
+    edit(host, "</devices>", "<watchdog model='i6300esb'/></devices>")
+    [place] = re.findall("(?s)<watchdog.*</watchdog>", host.virsh("dumpxml", "press"))
+    host.cotime("detach", "press")
+    assert place in host.virsh("dumpxml", "press")
+    host.virsh("start", "press")
+
+
+def test_a_saved_vm_is_said_to_resume_as_it_was(host):
+    host.define("press")
+    host.virsh("start", "press")
+    for command, regions in (("attach", []), ("detach", ["press"])):
+        host.virsh("managedsave", "press")
+        assert host.cotime(command, "press")["restart_needed"]
+        assert ("after it was saved" in host.run("cotime", "vms").stdout) == (command == "attach")
+        assert "press" in vms(host)
+        host.virsh("start", "press")
+        assert "restored" in host.virsh("domstate", "--reason", "press")
+        assert open_regions(host, "press") == regions
+        host.virsh("destroy", "press")
+        host.virsh("start", "press")

@@ -57,7 +57,9 @@ def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, c
 
     host.virsh("start", "press")
     assert open_regions(host, "press") == ["press"]
-    assert not list(host.root.glob("dev/shm/cotime-guest-*")), "no other QEMU can open it now"
+    # No other QEMU can open it now. AppArmor sees to that for the name which an ivshmem device keeps.
+    names = [file.suffix for file in host.root.glob("dev/shm/cotime-guest-*")]
+    assert names == ([".shm"] if carrier == "ivshmem" else [])
     assert not vms(host)["press"]["vouched"] and "emulated" in vms(host)["press"]["trouble"]
     assert "in use" in host.run("cotime", "provision", "press", "--remove", expect=2).stderr
     assert host.run("stat", "-c", "%u", "/dev/shm/cotime/guest-press").stdout == f"{DAEMON_UID}\n"

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import re
 import shutil
 
 import pytest
@@ -12,6 +13,7 @@ from libvirt_host import LIBVIRT, LibvirtHost, domain
 from releases import RELEASES, assert_undisturbed, needs_old_packages
 from rig import LIBRARIES, cotime, extract_packages, run, unpack, wait_for
 from test_libvirt import open_regions
+from test_definitions import with_arguments
 from vm import CAN_SYNC, Judge, make_post, note_if_synced_is_not_judged, start_relay
 
 pytestmark = needs_old_packages
@@ -160,11 +162,23 @@ def test_the_old_release_starts_and_detaches_a_vm_that_this_one_attached(start, 
         host.virsh("destroy", "press")
 
 
-@known_bug("earlier-release-detaches-by-half")
-def test_and_leaves_nothing_of_it_behind(tmp_path):
-    old = extract_packages(tmp_path / "old", *PACKAGE_NAMES, packages=RELEASES["old"])
-    (file := tmp_path / "press.xml").write_text(domain("press"))
-    cotime("attach", "--xml", file)
+def detached_by_0_4_0(folder, extra, carrier="pmem"):
+    old = extract_packages(folder / "old", *PACKAGE_NAMES, packages=RELEASES["old"])
+    (file := folder / "press.xml").write_text(domain("press", extra=extra))
+    cotime("attach", "--xml", file, "--carrier", carrier)
     run(old / "usr/bin/cotime", "detach", "--xml", file, env={"LD_LIBRARY_PATH": old / LIBRARIES})
+    return file.read_text()
+
+
+@pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
+@pytest.mark.parametrize("own", [[], ["-global", "a.b=1"]], ids=["alone", "beside_the_users"])
+def test_and_leaves_nothing_of_it_behind(tmp_path, own, carrier):
+    text = detached_by_0_4_0(tmp_path, with_arguments(*own) if own else "", carrier)
+    assert re.findall("<qemu:arg value='(.*?)'", text) == own and "cotime" not in text
+
+
+@known_bug("earlier-release-detaches-by-half")
+def test_and_leaves_the_users_own_room_as_it_was(tmp_path):
+    text = detached_by_0_4_0(tmp_path, "<maxMemory slots='4'>8388608</maxMemory>")
     with the_bug():
-        assert "qemu:arg" not in file.read_text()
+        assert ">8388608<" in text

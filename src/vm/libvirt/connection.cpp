@@ -43,12 +43,18 @@ Domain describe(virDomain* handle) {
   };
   const bool running = state != VIR_DOMAIN_SHUTOFF;
   const std::string next_xml = xml(VIR_DOMAIN_XML_INACTIVE | VIR_DOMAIN_XML_SECURE);
+  // libvirt deletes a save that it cannot read, and starts the VM cold.
+  char* const saved = !running && virDomainHasManagedSaveImage(handle, 0) == 1
+                          ? virDomainManagedSaveGetXMLDesc(handle, 0)
+                          : nullptr;
+  const std::string stopped_xml = saved == nullptr ? next_xml : take_text(saved, "read a VM's save");
   return {.name = virDomainGetName(handle),
           .uuid = uuid.data(),
           .running = running,
           .paused = state == VIR_DOMAIN_PAUSED,
+          .saved = saved != nullptr,
           .persistent = virDomainIsPersistent(handle) == 1,
-          .xml = running ? xml(0) : next_xml,
+          .xml = running ? xml(0) : stopped_xml,
           .next_xml = next_xml};
 }
 

@@ -1,0 +1,12 @@
+# `detach` leaves PCI controllers behind
+
+**Found by** the tester of the VMs, by reading.
+
+**How it showed.** A q35 VM was attached with ivshmem through libvirt, and detached. It kept a bridge and root ports that it had not had. The pmem carrier and `--xml` add none.
+
+**Cause.** libvirt adds them as it takes the definition, after `attach` has noted its own additions.
+
+**Fix.** `attach` reads the definition back, and notes the new controllers in the metadata. `detach` removes them from the last one down, and stops at one that is the user's or is in use.
+Putting the devices on the root bus would need no controller, but there they cannot be unplugged.
+
+**Tests.** `test_libvirt_keeps_a_drawn_definition_and_its_edit_through_attach_and_detach` and `test_a_controller_that_came_for_cotime_stays_once_the_user_has_a_device_on_it`, in tests/packaging/test_definitions.py.
