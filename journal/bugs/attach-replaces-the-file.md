@@ -1,12 +1,12 @@
-# `attach --xml` drops a file's ACL, and parts it from its other names
+# `attach --xml` drops a file's access control list, and parts it from its other names
 
-**Found by** the second tester of the operator's tools, on the programs after 0.4.0.
+**Found by** the second tester of the operator's tools.
 
-**How it showed.** A definition had mode 0600 and an ACL that let one more user read and write it. After `cotime attach --xml` that user could not read it, and the file's group, which had had no rights, could write it.
-A hard link was parted from it. docs/virtual-machines.md says that the file is rewritten in place.
+**How it showed.** A file of mode 0600 had one more user in its list. After `attach` that user could not read it, and the owning group could write it. A hard link kept the old text.
 
-**Cause.** `write_definition` renames a new file over the old, and copies only the owner and the mode. With an ACL, the mode's group bits are the mask.
+**Cause.** The file is replaced by a draft, which got only its owner and mode. With a list, the mode's group bits are the list's mask.
 
-**Open.** Copy the extended attributes to the draft. Write a file that has several names in place, or refuse it.
+**Fix.** The draft gets every extended attribute, and loses any list that it inherited from the folder. If that fails, the file stays as it was.
+A file with several names is written over instead, once the room is reserved. A crash could then leave half a definition, so the draft stays beside it until that is done.
 
-**Test.** `test_a_file_is_rewritten_in_place`, in tests/packaging/test_attach_edits.py. It shows the link alone.
+**Test.** `test_an_access_control_list_gives_the_same_rights_afterwards`, in tests/packaging/test_attach.py, and `test_a_file_is_rewritten_in_place` in test_attach_edits.py.

@@ -7,7 +7,6 @@ from pathlib import Path
 
 import pytest
 
-from known_bug import known_bug, the_bug
 from rig import cotime
 from test_attach import QEMU, TSC
 
@@ -159,12 +158,11 @@ def test_the_room_that_0_4_0_added_to_the_users_own_is_taken_back(file):
     assert f"<maxMemory slots='4'>{8 << 20}</maxMemory>" in after("detach", file, text)
 
 
-@known_bug("attach-replaces-the-file")
 def test_a_file_is_rewritten_in_place(file):
-    """A second name stands in for an ACL, which not every file system has. Both belong to the inode."""
     file.touch()
     other_name = file.with_name("link.xml")
     other_name.hardlink_to(file)
     attached = after("attach", file, BEFORE_OLD)
-    with the_bug():
-        assert other_name.read_text() == attached
+    assert other_name.read_text() == attached
+    assert after("detach", file, attached) == other_name.read_text() == BEFORE_OLD
+    assert len(list(file.parent.iterdir())) == 2
