@@ -57,7 +57,7 @@ class Vm:
                f"<label>+{QEMU}:+{QEMU}</label></seclabel><devices/></domain>")
         self.xml = run(PREFIX / "bin/cotime", "attach", "--xml", "-", "--tsc-hz", 2 * 10**9,
                        "--carrier", carrier, "--regions", host.regions, input=xml).stdout
-        self.alias = Path("/dev/shm") / re.search(rf"{host.regions.name}-guest-[\w-]+", self.xml)[0]
+        self.alias = Path("/dev/shm") / re.search(rf"{host.regions.name}-guest-[\w.-]+", self.xml)[0]
 
     def hook(self, *steps, daemon=None, **options):
         for step in steps:
