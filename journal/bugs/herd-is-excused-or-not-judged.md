@@ -14,6 +14,6 @@
 
 The first guess was wrong because the places of up to 32 guests lie side by side, within the 500 µs that the measure looks at. Guests that had been scattered, or had run at different rates, seem to bunch when they merely return to them. The second failed where `gaps` had held up half of the earlier rounds.
 
-**What it cannot see.** For the same reason it does not notice guests of one group that close up from 16 µs apart to none. A live wake-up is not exact enough to tell. The tests of the timetable cover the places themselves.
+**What it cannot see.** For the same reason it does not notice guests of one group that close up from 16 µs apart to none. Nor does it notice 10 of 24 evenly spread guests in step at 128 Hz, which are 1.84 times as crowded as random phases. A live wake-up is not exact enough to tell. The tests of the timetable cover the places themselves.
 
 **Test.** The `Herd` tests in tests/sim/judge/conduct_test.cpp, with a planted herd of 11 guests and one at 8 Hz.

@@ -11,6 +11,6 @@ With neither none is wrong, and with a step of 1 ms all are unbounded.
 It then gives every reading the bound for its own age, which is far narrower near the start. Two steps that cancel would pass too, at any size.
 
 **Fix.** `spans_outage` is deleted: a time at which no daemon ran has no bound. The daemon no longer sets the flag that it went by, so libraries of 0.4.0 gain too. The test that asked for such bounds went with it.
-A stall of a living daemon is still bridged, by one bound that covers the whole gap. With the daemon stopped instead of killed, no reading was wrong.
+A stall of a living daemon had [the same hole](steps-that-cancel-in-a-stall.md).
 
 **Test.** `Declared.ASmallStepInALongOutageLeavesNoWrongBound`, in tests/utc/steering_test.cpp.

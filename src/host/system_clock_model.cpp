@@ -88,7 +88,7 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
     if (broken) note_breach(at);
     translation_.steps += stepped ? 1 : 0;
     translation_.breaches += broken && !stepped ? 1 : 0;
-    joined = tai_is_continuous && !stepped && !broken && (relied_on || gap <= records::kLongestUnwatched);
+    joined = tai_is_continuous && !stepped && !broken && gap <= records::kLongestUnwatched;
   }
 
   if (!joined) {

@@ -85,6 +85,15 @@ TEST_P(Leap, IsNotMistakenForACorrectionOfTheTaiOffsetBeforeIt) {
 
 INSTANTIATE_TEST_SUITE_P(Second, Leap, testing::Values(1, -1));
 
+TEST(LastSecondOfADay, ADaemonThatStartsInItGivesABoundFromMidnight) {
+  Rig rig{kDeclared + event("at = 0.503\nleap = 'insert'")};
+  rig.run_until(1400ms);
+  EXPECT_EQ(rig.translate(rig.now).error_ns, COTIME_UNBOUNDED);
+  rig.run_until(1600ms);
+  EXPECT_LE(rig.miss(rig.now), 100);
+  EXPECT_EQ(rig.translate(rig.now).status, COTIME_SYNCED);
+}
+
 TEST(RepeatedSecond, GivesTheFirstAfterARestartWithinIt) {
   Rig rig{kDeclared + event("at = 2.003\nleap = 'insert'")};
   rig.run_until(1900ms);

@@ -54,7 +54,7 @@ TEST(Undeclared, ASilentDaemonLeavesTranslationsUnboundedAfter20Ms) {
   EXPECT_NE(rig.translate(500ms).error_ns, COTIME_UNBOUNDED);
 }
 
-TEST(Declared, ReadingsHaveNoBoundWhileTheDaemonIsSilentAndGetOneIfItOnlyStalled) {
+TEST(Declared, ReadingsHaveNoBoundWhileTheDaemonIsSilentNorGetOneAfterwards) {
   Rig rig(kDeclared + event("rate_ppm = 54") + event("at = 20.5\nrate_ppm = 1") +
           event("at = 30.6\nrate_ppm = 1"));
   rig.run_until(20s);
@@ -63,10 +63,30 @@ TEST(Declared, ReadingsHaveNoBoundWhileTheDaemonIsSilentAndGetOneIfItOnlyStalled
   EXPECT_LT(rig.miss(40s), 60'000);
   rig.now = 40s;
   rig.run_until(41s);
-  EXPECT_LE(rig.miss(30s), rig.translate(30s).error_ns);
-  EXPECT_LT(rig.translate(30s).error_ns, 60'000);
+  EXPECT_EQ(rig.translate(30s).error_ns, COTIME_UNBOUNDED);
   EXPECT_EQ(rig.translate(19s).status, COTIME_SYNCED);
   EXPECT_EQ(rig.translate(41s).status, COTIME_SYNCED);
+}
+
+TEST(Declared, StepsThatCancelWhileTheDaemonIsStalledLeaveNoWrongBound) {
+  Rig rig(kDeclared + event("at = 5.1\nstep_ns = 5e8") + event("at = 5.9\nstep_ns = -5e8"));
+  rig.run_until(5s);
+  rig.now = 6s;
+  rig.run_until(7s);
+  EXPECT_LE(rig.miss(5500ms), rig.translate(5500ms).error_ns);
+}
+
+TEST(Declared, StampsFromAnOutageHaveNoBoundWhateverTheClockDid) {
+  for (const std::string& text : {kDeclared, kDeclared + event("at = 5.1\nleap = 'insert'"),
+                                  kDeclared + event("at = 5.1\nstep_ns = 5000"),
+                                  kDeclared + event("at = 5.1\ntai_offset_s = 36"), std::string()}) {
+    Rig rig(text + event("rate_ppm = 54"));
+    rig.run_until(5s);
+    rig.now = 5300ms;
+    rig.restart_daemon();
+    rig.run_until(7s);
+    EXPECT_EQ(rig.translate(5200ms).error_ns, COTIME_UNBOUNDED) << text;
+  }
 }
 
 TEST(Declared, AStepWhileTheDaemonIsSilentMisleadsForNoLongerThanAnyOther) {
