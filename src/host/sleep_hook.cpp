@@ -7,6 +7,7 @@
 #include "platform/lost_pages.h"
 #include "platform/machine_watch.h"
 #include "platform/namesakes.h"
+#include "transport/held_folder.h"
 #include "transport/regions.h"
 #include "transport/telling.h"
 
@@ -29,8 +30,9 @@ int run_sleep_hook(bool before, const std::filesystem::path& regions, const std:
   const auto tell = [&](const std::filesystem::path& folder) {
     attempt([&] {
       transport::require_honest_path(folder);
-      if (!before) std::filesystem::remove(suspend_notice(folder));
-      if (before && std::filesystem::is_directory(folder)) platform::announce_suspend(suspend_notice(folder));
+      if (!before) transport::remove_entry(suspend_notice(folder));
+      if (before && std::filesystem::is_directory(folder))
+        transport::in_held_folder(suspend_notice(folder), platform::announce_suspend);
       return kExitFine;
     });
     if (before) attempt([&] { return hold_alarms(folder); });

@@ -9,6 +9,7 @@
 #include "base/default_paths.h"
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "transport/held_folder.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -23,14 +24,31 @@ uid_t owner_of_folder(const fs::path& entry) { return facts_of(entry.parent_path
 void make_missing_folders(const fs::path& folder, std::optional<uid_t> private_to) {
   if (std::error_code error; folder.empty() || fs::exists(folder, error)) return;
   make_missing_folders(folder.parent_path(), std::nullopt);
-  if (::mkdir(folder.c_str(), 0700) != 0) {
-    if (errno == EEXIST) return;
-    if (errno == ENOTDIR) throw BadInput(folder.string() + " is not a folder");
-    throw_errno("cannot create " + folder.string());
-  }
-  const auto made = Descriptor::open(folder, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
-  if (private_to) return platform::give_if_root(made, *private_to);
-  ::fchmod(made.get(), 0755);
+  if (!fs::is_directory(folder.parent_path())) throw BadInput(folder.string() + " is not a folder");
+  in_held_folder(folder, [&](const fs::path& held) {
+    if (::mkdir(held.c_str(), 0700) != 0) {
+      if (errno == EEXIST) return;
+      throw_errno("cannot create " + folder.string());
+    }
+    const auto made = Descriptor::open(held, O_RDONLY | O_DIRECTORY | O_NOFOLLOW);
+    if (private_to) return platform::give_if_root(made, *private_to);
+    ::fchmod(made.get(), 0755);
+  });
+}
+
+Descriptor open_plain(const fs::path& held, const fs::path& path, platform::Access access) {
+  const auto place = Descriptor::open(held, O_PATH | O_NOFOLLOW);
+  const struct stat facts = facts_of(place);
+  if (!S_ISREG(facts.st_mode)) throw BadInput(path.string() + " is not a plain file");
+  const bool writes = access == platform::Access::kWrite;
+  // Only a plain file gets this far, unless the name has just gone to another.
+  auto file = Descriptor::open(held, (writes ? O_RDWR : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY);
+  if (!platform::is_same_file(facts, facts_of(file)))
+    throw std::system_error(ENOENT, std::generic_category(), "cannot open " + path.string());
+  if (writes && facts.st_nlink > 1 && facts.st_uid != owner_of_folder(held) &&
+      !has_magic<GuestRegion>(file) && !has_magic<RingRegion>(file))
+    throw BadInput(path.string() + " is a second name of a file that is not cotime's");
+  return file;
 }
 
 }  // namespace
@@ -46,15 +64,7 @@ std::optional<uid_t> packaged_user() {
 }
 
 void require_honest_path(const fs::path& folder) {
-  if (::geteuid() != 0) return;
-  fs::path step;
-  for (const fs::path& part : folder) {
-    struct stat link{};
-    step /= part;
-    if (::lstat(step.c_str(), &link) != 0) return;
-    if (S_ISLNK(link.st_mode) && link.st_uid != 0 && link.st_uid != facts_of(step).st_uid)
-      throw BadInput(step.string() + " is another user's link to a folder that is not that user's");
-  }
+  if (::geteuid() == 0 && !folder.empty()) static_cast<void>(honest_path(folder));
 }
 
 void create_folder(const fs::path& folder, bool for_packaged_daemon) {
@@ -69,22 +79,26 @@ void create_folder(const fs::path& folder, bool for_packaged_daemon) {
 
 bool create_entry(const fs::path& path, std::string_view head, std::size_t size, mode_t mode,
                   const platform::BeforeLinking& before_linking, platform::Extent used) {
-  return platform::create_whole(path, head, size, mode, before_linking, used, owner_of_folder(path));
+  bool created = false;
+  in_held_folder(path, [&](const fs::path& held) {
+    created = platform::create_whole(held, head, size, mode, before_linking, used, owner_of_folder(held));
+  });
+  return created;
 }
 
 Descriptor open_entry(const fs::path& path, platform::Access access) {
-  const auto place = Descriptor::open(path, O_PATH | O_NOFOLLOW);
-  const struct stat facts = facts_of(place);
-  if (!S_ISREG(facts.st_mode)) throw BadInput(path.string() + " is not a plain file");
-  const bool writes = access == platform::Access::kWrite;
-  // Only a plain file gets this far, unless the name has just gone to another.
-  auto file = Descriptor::open(path, (writes ? O_RDWR : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY);
-  if (!platform::is_same_file(facts, facts_of(file)))
-    throw std::system_error(ENOENT, std::generic_category(), "cannot open " + path.string());
-  if (writes && facts.st_nlink > 1 && facts.st_uid != owner_of_folder(path) &&
-      !has_magic<GuestRegion>(file) && !has_magic<RingRegion>(file))
-    throw BadInput(path.string() + " is a second name of a file that is not cotime's");
+  Descriptor file;
+  in_held_folder(path, [&](const fs::path& held) { file = open_plain(held, path, access); });
   return file;
+}
+
+bool remove_entry(const fs::path& path) try {
+  bool removed = false;
+  in_held_folder(path, [&](const fs::path& held) { removed = fs::remove(held); });
+  return removed;
+} catch (const std::system_error& error) {
+  if (error.code() != std::errc::no_such_file_or_directory) throw;
+  return false;
 }
 
 }  // namespace cotime::transport

@@ -34,4 +34,7 @@ bool create_entry(const std::filesystem::path& path, std::string_view head, std:
 // that is neither the folder's owner's nor cotime's.
 [[nodiscard]] platform::Descriptor open_entry(const std::filesystem::path& path, platform::Access access);
 
+// False if there was none.
+bool remove_entry(const std::filesystem::path& path);
+
 }  // namespace cotime::transport

@@ -1,7 +1,6 @@
 #include "transport/folder_lock.h"
 
 #include <sys/file.h>
-#include <unistd.h>
 
 #include "platform/file_facts.h"
 #include "platform/scheduling.h"
@@ -23,7 +22,11 @@ FolderLock::FolderLock(const std::filesystem::path& folder, Nanos patience) : pa
 }
 
 FolderLock::~FolderLock() {
-  if (file_.get() >= 0) ::unlink(path_.c_str());
+  try {
+    if (file_.get() >= 0) remove_entry(path_);
+  } catch (const std::exception&) {
+    return;  // The next holder takes the same file.
+  }
 }
 
 bool FolderLock::try_to_take() {

@@ -21,7 +21,7 @@ void void_region(GuestRegion& region) {
 
 bool remove_region(const std::filesystem::path& path) {
   void_if_region(path);
-  return std::filesystem::remove(path);
+  return remove_entry(path);
 }
 
 }  // namespace cotime::transport

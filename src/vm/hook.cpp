@@ -56,15 +56,15 @@ class Launcher {
   void rehearse() const {
     const fs::path trial = definition_.regions() / ("trial-" + uuid_);
     transport::require_honest_path(definition_.regions());
-    fs::remove(trial);
+    transport::remove_entry(trial);
     try {
       make_region(trial, devices_.carrier);
     } catch (const std::exception& error) {
-      fs::remove(trial);
+      transport::remove_entry(trial);
       throw std::runtime_error(fmt::format("{} is not resumed here, since its clock could not be told: {}",
                                            definition_.name(), error.what()));
     }
-    fs::remove(trial);
+    transport::remove_entry(trial);
   }
 
   void prepare(std::int64_t daemon) const {

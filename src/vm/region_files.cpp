@@ -62,7 +62,7 @@ void make_region(const fs::path& region, Carrier carrier) {
   // QEMU dies if its guest touches a page that there is no room for, and a guest's kernel may touch any.
   const auto file = open_file(region);
   if (const int error = ::posix_fallocate(file.get(), 0, transport::kPmemFileSize); error != 0) {
-    if (created) fs::remove(region);
+    if (created) transport::remove_entry(region);
     throw std::system_error(error, std::generic_category(), "cannot create " + region.string());
   }
   describe_namespace(file);

@@ -10,7 +10,6 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug, the_bug
 from prerequisites import require, require_root
 from rig import PREFIX, cotime, daemon_command, run, wait_for
 
@@ -247,7 +246,6 @@ while time.monotonic() < end:
 """
 
 
-@known_bug("folder-swapped-for-a-link", race=True)
 def test_root_makes_nothing_behind_a_link_that_takes_the_folders_place(host):
     roots = host.folder / "roots"
     roots.mkdir(0o700)
@@ -256,8 +254,7 @@ def test_root_makes_nothing_behind_a_link_that_takes_the_folders_place(host):
     for _ in range(50):
         subprocess.run([PREFIX / "bin/cotime", "provision", "press", "--regions", host.regions / "folder"],
                        capture_output=True, check=False)
-    with the_bug():
-        assert os.listdir(roots) == []
+    assert os.listdir(roots) == []
 
 
 def test_events_waits_for_no_pipe(host):

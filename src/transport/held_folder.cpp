@@ -1,0 +1,105 @@
+#include "transport/held_folder.h"
+
+#include <fcntl.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "base/errors.h"
+#include "platform/file_facts.h"
+
+namespace cotime::transport {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::Descriptor;
+using platform::facts_of;
+
+bool needs_holding() { return ::geteuid() == 0 && ::access("/proc/self/fd", X_OK) == 0; }
+
+// Such a link leads to a thing, whatever its text says.
+bool is_in_proc(const Descriptor& link) {
+  struct statfs system{};
+  return ::fstatfs(link.get(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC;
+}
+
+class Walk {
+ public:
+  explicit Walk(fs::path goal) : goal_(std::move(goal)) { follow(fs::absolute(goal_ / ".")); }
+
+  [[nodiscard]] fs::path end() const { return platform::path_of(place_); }
+
+ private:
+  [[nodiscard]] Descriptor open(const fs::path& name, int flags) const {
+    Descriptor next{::openat(place_.get(), name.c_str(), O_PATH | O_CLOEXEC | flags)};
+    if (next.get() < 0) throw_errno("cannot open " + goal_.string());
+    return next;
+  }
+
+  void follow(const fs::path& path) {
+    for (const fs::path& name : path) {
+      if (!name.empty()) step(name);
+    }
+  }
+
+  void step(const fs::path& name) {
+    Descriptor next = open(name, O_NOFOLLOW);
+    const struct stat facts = facts_of(next);
+    if (!S_ISLNK(facts.st_mode)) {
+      place_ = std::move(next);
+    } else if (is_in_proc(next)) {
+      place_ = open(name, 0);
+    } else if (facts.st_uid == 0) {
+      follow(text_of(next));
+    } else {
+      place_ = open(name, 0);
+      if (facts_of(place_).st_uid != facts.st_uid)
+        throw BadInput(goal_.string() + " goes by another user's link to a folder that is not that user's");
+    }
+  }
+
+  [[nodiscard]] fs::path text_of(const Descriptor& link) {
+    constexpr int kMostLinks = 40;  // As in the kernel.
+    std::array<char, PATH_MAX> text{};
+    errno = ELOOP;
+    if (++links_ > kMostLinks || ::readlinkat(link.get(), "", text.data(), text.size() - 1) < 0)
+      throw_errno("cannot open " + goal_.string());
+    return text.data();
+  }
+
+  fs::path goal_;
+  Descriptor place_;
+  int links_ = 0;
+};
+
+}  // namespace
+
+void in_held_folder(const fs::path& entry, const std::function<void(const fs::path&)>& work) {
+  if (!needs_holding()) return work(entry);
+  const Walk walk(entry.parent_path());
+  try {
+    work(walk.end() / entry.filename());
+  } catch (const std::system_error& error) {
+    // The message should have the name that the user knows.
+    std::string what = error.what();
+    const std::size_t name = what.find(walk.end().native());
+    if (name == std::string::npos) throw;
+    throw std::system_error(error.code(), what.substr(0, name) + entry.string());
+  }
+}
+
+fs::path honest_path(const fs::path& folder) {
+  const fs::path whole = (fs::absolute(folder) / "entry").parent_path();
+  if (!needs_holding()) return weakly_canonical(whole / "entry").parent_path();
+  try {
+    return fs::read_symlink(Walk(whole).end());
+  } catch (const std::system_error&) {
+    if (!whole.has_relative_path()) throw;
+    return ((honest_path(whole.parent_path()) / whole.filename() / "entry").lexically_normal()).parent_path();
+  }
+}
+
+}  // namespace cotime::transport
