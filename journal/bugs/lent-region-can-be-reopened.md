@@ -11,3 +11,6 @@
 **Still open** for an agent that may make no such mount. The kernel has no other way to keep a file's owner from it: the owner can change its mode through the descriptor. Applications must then run as another user.
 
 **Tests.** `Sandbox.WhatIsLentCannotBeOpenedAgainForWriting`, whose last case is expected to fail, and `test_what_the_packaged_agent_lends_cannot_be_opened_again_for_writing` in tests/packaging/test_units.py.
+
+**Why nothing else closes that case.** Readers must see the host's marker in the very page that the host writes, so a sealed copy will not do, and a file in /dev/shm takes no seals. The flag "immutable" would shut out the host too.
+Giving the file to another user needs a privilege, and an agent with none has only its own id to give. That leaves lending nothing to the agent's own user. It would stop every application in a container that runs as root beside such an agent, and protect nobody where that user can reach the region by its path or by the agent's /proc.

@@ -42,7 +42,7 @@ std::optional<gid_t> group_named(const std::string& name) {
 fs::path share(const fs::path& file, std::optional<gid_t> qemu_group) {
   if (qemu_group) vm::grant_group(file, *qemu_group);
   const auto alias = transport::libvirt_alias(file);
-  if (alias) vm::link_alias(transport::open_entry(file, platform::Access::kWrite), *alias);
+  if (alias) vm::give_alias(transport::open_entry(file, platform::Access::kWrite), file, *alias);
   return alias.value_or(file);
 }
 

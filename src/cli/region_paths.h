@@ -5,14 +5,14 @@
 #include <string>
 
 #include "base/errors.h"
-#include "transport/held_folder.h"
+#include "platform/held_folder.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
 
 // The one spelling of a folder, with no slash at its end. libvirt's names for regions are made from it.
 [[nodiscard]] inline std::filesystem::path canonical_folder(const std::filesystem::path& folder) {
-  return transport::honest_path(folder);
+  return platform::honest_path(folder);
 }
 
 // Throws BadInput unless the guest has one.

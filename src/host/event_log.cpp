@@ -15,6 +15,8 @@
 #include "monitor/detached.h"
 #include "monitor/event_writer.h"
 #include "monitor/incident_watch.h"
+#include "platform/held_folder.h"
+#include "transport/entries.h"
 
 namespace cotime::host {
 namespace {
@@ -38,7 +40,8 @@ void forget_oldest_departed(const fs::path& logs, const std::set<std::string>& p
   }
   std::ranges::sort(departed);
   for (std::ptrdiff_t i = 0; i < std::ssize(departed) - kMostDepartedGuests; ++i)
-    fs::remove_all(departed[static_cast<std::size_t>(i)].second);
+    platform::in_held_folder(departed[static_cast<std::size_t>(i)].second,
+                             [](const fs::path& held) { fs::remove_all(held); });
 }
 
 // Whatever the disk does, each newcomer gets a watch. At worst it logs again what is logged already.
@@ -51,7 +54,7 @@ Watches resume_watches(const fs::path& logs, const std::vector<std::string>& new
         IncidentWatch({}, seen == seen_before.end() ? std::nullopt : std::optional{seen->second});
   }
   try {
-    fs::create_directories(logs);
+    transport::create_folder(logs);
     forget_oldest_departed(logs, present);
     for (auto& [guest, watch] : watches)
       watch =
@@ -86,13 +89,17 @@ class EventLog final : public Service {
   }
 
   // The tool names a host by its regions, and has to find the logs from there, with or without a daemon.
-  void point_to_logs() const {
+  void point_to_logs() const try {
     const fs::path link = monitor::logs_folder(context_.options.regions);
-    std::error_code ignored;  // The tool can still be given the state folder.
-    const fs::path target = fs::read_symlink(link, ignored);
+    std::error_code none;
+    const fs::path target = fs::read_symlink(link, none);
     if (target == logs_ || fs::absolute(link) == logs_) return;
-    if (!target.empty()) fs::remove(link, ignored);
-    fs::create_directory_symlink(logs_, link, ignored);
+    platform::in_held_folder(link, [&](const fs::path& held) {
+      if (!target.empty()) fs::remove(held);
+      fs::create_directory_symlink(logs_, held);
+    });
+  } catch (const std::runtime_error&) {
+    return;  // The tool can still be given the state folder.
   }
 
   void look() {

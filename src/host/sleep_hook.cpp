@@ -4,10 +4,10 @@
 #include <set>
 
 #include "base/errors.h"
+#include "platform/held_folder.h"
 #include "platform/lost_pages.h"
 #include "platform/machine_watch.h"
 #include "platform/namesakes.h"
-#include "transport/held_folder.h"
 #include "transport/regions.h"
 #include "transport/telling.h"
 
@@ -32,7 +32,7 @@ int run_sleep_hook(bool before, const std::filesystem::path& regions, const std:
       transport::require_honest_path(folder);
       if (!before) transport::remove_entry(suspend_notice(folder));
       if (before && std::filesystem::is_directory(folder))
-        transport::in_held_folder(suspend_notice(folder), platform::announce_suspend);
+        platform::in_held_folder(suspend_notice(folder), platform::announce_suspend);
       return kExitFine;
     });
     if (before) attempt([&] { return hold_alarms(folder); });

@@ -10,6 +10,7 @@
 #include "monitor/detached.h"
 #include "platform/machine.h"
 #include "store/database.h"
+#include "transport/entries.h"
 #include "transport/identity.h"
 
 namespace cotime::host {
@@ -35,8 +36,12 @@ std::uint64_t boot_of(std::uint64_t host_id) {
   return transport::identity_of(fmt::format("{}/{}/{}", platform::boot_id(), host_id, offsets.str()));
 }
 
+platform::Mapping map_in(const fs::path& folder, Access access) {
+  return {transport::open_entry(folder / kFile, access), folder / kFile, access, sizeof(TimescaleFile)};
+}
+
 std::optional<TimescaleRecord> read_from(const fs::path& folder) try {
-  return platform::Mapping(folder / kFile, Access::kRead, sizeof(TimescaleFile)).as<TimescaleFile>().read();
+  return map_in(folder, Access::kRead).as<TimescaleFile>().read();
 } catch (const std::runtime_error&) {
   return std::nullopt;
 }
@@ -50,9 +55,9 @@ std::optional<TimescaleRecord> read_from_disk(const fs::path& folder) {
 }
 
 platform::Mapping create_in(const fs::path& folder) {
-  fs::remove(folder / kFile);
-  platform::create_whole(folder / kFile, {}, sizeof(TimescaleFile), 0644);
-  return {folder / kFile, Access::kWrite, sizeof(TimescaleFile)};
+  transport::remove_entry(folder / kFile);
+  transport::create_entry(folder / kFile, {}, sizeof(TimescaleFile), 0644);
+  return map_in(folder, Access::kWrite);
 }
 
 // It needs no flush, since it is of no use after a reboot.

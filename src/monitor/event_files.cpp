@@ -1,7 +1,7 @@
 #include "monitor/event_files.h"
 
-#include <spdlog/pattern_formatter.h>
-#include <spdlog/sinks/rotating_file_sink.h>
+#include <fcntl.h>
+#include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -10,16 +10,58 @@
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
+#include "platform/held_folder.h"
+#include "transport/entries.h"
 
 namespace cotime::monitor {
 namespace {
 
-using Sink = spdlog::sinks::rotating_file_sink_st;
+namespace fs = std::filesystem;
 
 constexpr std::size_t kOlderFiles = 3;
 constexpr off_t kLargestFile = off_t{64} << 20;
 
-std::string newest_file(const std::filesystem::path& folder) { return folder / "events.jsonl"; }
+fs::path file_of(const fs::path& folder, std::size_t age) {
+  return folder / (age == 0 ? "events.jsonl" : fmt::format("events.{}.jsonl", age));
+}
+
+// Root may write in a folder that another user owns, so no link is followed there.
+platform::Descriptor open_to_append(const fs::path& path) {
+  platform::Descriptor file{
+      ::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_NOCTTY | O_CLOEXEC, 0644)};
+  if (file.get() < 0) throw_errno("cannot open " + path.string());
+  const struct stat facts = platform::facts_of(file);
+  errno = EMLINK;
+  if (facts.st_nlink > 1 && facts.st_uid != platform::facts_of(path.parent_path() / ".").st_uid)
+    throw_errno("cannot trust " + path.string());
+  return file;
+}
+
+void append_to(const fs::path& newest, const std::vector<std::string>& lines, std::size_t most_bytes) {
+  platform::Descriptor file = open_to_append(newest);
+  const auto flush = [&] {
+    if (::fdatasync(file.get()) != 0) throw_errno("cannot flush " + newest.string());
+  };
+  for (const std::string& line : lines) {
+    // The line break comes first, so that a line that was cut short cannot swallow the next one.
+    const std::string text = "\n" + line;
+    if (const auto size = static_cast<std::size_t>(platform::facts_of(file).st_size);
+        size > 0 && size + text.size() > most_bytes) {
+      flush();
+      for (std::size_t age = kOlderFiles; age > 0; --age) {
+        if (::rename(file_of(newest.parent_path(), age - 1).c_str(),
+                     file_of(newest.parent_path(), age).c_str()) != 0 &&
+            errno != ENOENT)
+          throw_errno("cannot rotate " + newest.string());
+      }
+      file = open_to_append(newest);
+    }
+    errno = ENOSPC;  // For a short write.
+    if (::write(file.get(), text.data(), text.size()) != std::ssize(text))
+      throw_errno("cannot write " + newest.string());
+  }
+  flush();
+}
 
 std::vector<std::string> lines_of(const std::string& path) {
   if (!exists(std::filesystem::symlink_status(path))) return {};
@@ -39,27 +81,18 @@ std::vector<std::string> lines_of(const std::string& path) {
 
 void append_events(const std::filesystem::path& folder, const std::vector<std::string>& lines,
                    std::size_t most_bytes) {
-  bool flushed = true;
-  spdlog::file_event_handlers handlers;
-  handlers.before_close = [&](const std::string&, std::FILE* file) {
-    if (std::fflush(file) != 0 || ::fdatasync(::fileno(file)) != 0) flushed = false;
-  };
-  {
-    // Opened afresh each time, so that the log comes back by itself on a disk that was wiped or replaced.
-    Sink sink(newest_file(folder), most_bytes / (kOlderFiles + 1), kOlderFiles, false, handlers);
-    // The line break comes first, so that a line that was cut short cannot swallow the next one.
-    sink.set_formatter(
-        std::make_unique<spdlog::pattern_formatter>("\n%v", spdlog::pattern_time_type::utc, ""));
-    for (const std::string& line : lines) sink.log({"events", spdlog::level::info, line});
-  }
-  if (!flushed) throw std::runtime_error("cannot flush " + newest_file(folder));
+  // Opened afresh each time, so that the log comes back by itself on a disk that was wiped or replaced.
+  transport::create_folder(folder);
+  platform::in_held_folder(file_of(folder, 0), [&](const fs::path& held) {
+    append_to(held, lines, most_bytes / (kOlderFiles + 1));
+  });
 }
 
 std::vector<nlohmann::json> read_events(const std::filesystem::path& folder, const Enough& enough) {
   std::vector<nlohmann::json> events;
   bool done = false;
   for (std::size_t age = 0; age <= kOlderFiles && !done; ++age) {
-    const std::vector<std::string> lines = lines_of(Sink::calc_filename(newest_file(folder), age));
+    const std::vector<std::string> lines = lines_of(file_of(folder, age));
     for (auto line = lines.rbegin(); line != lines.rend() && !done; ++line) {
       auto event = nlohmann::json::parse(*line, nullptr, false);
       if (!event.is_object()) continue;

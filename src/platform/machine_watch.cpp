@@ -4,6 +4,7 @@
 
 #include "base/kernel_clocks.h"
 #include "platform/cpu_history.h"
+#include "platform/held_folder.h"
 #include "platform/mapping.h"
 
 namespace cotime::platform {
@@ -19,6 +20,12 @@ Nanos most_slept() {
 Nanos least_slept() {
   const Nanos since_boot = read_clock(CLOCK_BOOTTIME);
   return since_boot - read_clock(CLOCK_MONOTONIC);
+}
+
+void withdraw(const std::filesystem::path& notice) try {
+  in_held_folder(notice, [](const std::filesystem::path& held) { std::filesystem::remove(held); });
+} catch (const std::runtime_error&) {
+  return;  // The hook tries too.
 }
 
 }  // namespace
@@ -44,7 +51,7 @@ MachineNews MachineWatch::look() {
   const bool slept = least_slept() > most_slept_;
   most_slept_ = slept ? most_slept() : most;
   std::error_code ignored;
-  if (slept) std::filesystem::remove(suspend_notice_, ignored);
+  if (slept) withdraw(suspend_notice_);
 
   MachineNews news{.sources = source_files_.read(),
                    .suspending = std::filesystem::exists(suspend_notice_, ignored)};

@@ -3,24 +3,16 @@
 #include <unistd.h>
 
 #include <fstream>
+#include <stdexcept>
 #include <string>
 
 #include "platform/machine.h"
-#include "platform/procfs.h"
+#include "platform/process_search.h"
 
 namespace cotime::platform {
 namespace {
 
 namespace fs = std::filesystem;
-
-// The folder's own owner will not do: any process can make that root.
-std::optional<uid_t> real_user_of(pid_t process) {
-  std::ifstream status{proc_folder(process) / "status"};
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("Uid:")) return static_cast<uid_t>(std::stoul(line.substr(4)));
-  }
-  return std::nullopt;
-}
 
 fs::path settings_of(pid_t process) {
   constexpr std::string_view kJoined = "--config=";
@@ -39,18 +31,27 @@ fs::path settings_of(pid_t process) {
 
 std::vector<std::vector<fs::path>> files_of_namesakes(std::string_view program, const fs::path& settings,
                                                       std::optional<uid_t> also) {
-  std::vector<std::vector<fs::path>> found;
-  if (settings.empty()) return found;
-  for (const pid_t process : all_processes()) {
-    if (process == ::getpid() || first_word_of(proc_folder(process) / "comm") != program) continue;
-    const std::optional<uid_t> user = real_user_of(process);
-    if (!user || (*user != 0 && *user != ::geteuid() && user != also)) continue;
-    if (settings_of(process) != fs::absolute(settings).lexically_normal()) continue;
+  if (settings.empty()) return {};
+  auto processes = processes_by_real_user();
+  std::erase_if(processes, [also](const auto& of) {
+    return of.first != 0 && of.first != ::geteuid() && of.first != also;
+  });
+  const auto look = [name = std::string(program),
+                     wanted = fs::absolute(settings).lexically_normal()](pid_t process) {
+    std::vector<std::vector<fs::path>> found;
+    if (process == ::getpid() || first_word_of(proc_folder(process) / "comm") != name ||
+        settings_of(process) != wanted)
+      return found;
     auto& names = found.emplace_back();
     for (const OpenFile& open : files_open_in(process))
       names.emplace_back(open.name.native().substr(0, open.name.native().rfind(" (deleted)")));
-  }
-  return found;
+    return found;
+  };
+  auto search = search_processes<std::vector<fs::path>>(processes, SIZE_MAX, look);
+  if (!search.unseen.empty())
+    throw std::runtime_error("cannot look through the processes of " + std::string(program) +
+                             "'s user in time");
+  return std::move(search.found);
 }
 
 }  // namespace cotime::platform

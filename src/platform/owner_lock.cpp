@@ -16,21 +16,27 @@ constexpr int kPlainly = O_NOFOLLOW | O_NONBLOCK;
 
 }  // namespace
 
+Descriptor lock_as_owner(const std::filesystem::path& path, std::string_view role) {
+  return lock_as_owner(Descriptor::open(path, O_RDWR | kPlainly), path, role);
+}
+
 // A lock on an open file description survives the closing of the process's other descriptors, but records
 // no pid. So the pid is the length of the locked range.
-Descriptor lock_as_owner(const std::filesystem::path& path, std::string_view role) {
-  auto file = Descriptor::open(path, O_RDWR | kPlainly);
+Descriptor lock_as_owner(Descriptor file, const std::filesystem::path& path, std::string_view role) {
   struct flock range{};
   range.l_type = F_WRLCK;
   range.l_len = ::getpid();
   if (::fcntl(file.get(), F_OFD_SETLK, &range) == 0) return file;
   if (errno != EAGAIN && errno != EACCES) throw_errno("cannot lock " + path.string());
   throw std::runtime_error(path.string() + " is owned by another " + std::string(role) + ", pid " +
-                           std::to_string(owner_of(path).value_or(0)));
+                           std::to_string(owner_of(file, path).value_or(0)));
 }
 
 std::optional<pid_t> owner_of(const std::filesystem::path& path) {
-  const auto file = Descriptor::open(path, O_RDONLY | kPlainly);
+  return owner_of(Descriptor::open(path, O_RDONLY | kPlainly), path);
+}
+
+std::optional<pid_t> owner_of(const Descriptor& file, const std::filesystem::path& path) {
   struct flock range{};
   range.l_type = F_RDLCK;
   range.l_len = 1;

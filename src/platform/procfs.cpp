@@ -30,6 +30,20 @@ std::vector<pid_t> all_processes() {
   return processes;
 }
 
+// The owner of a process's folder will not do: any process can make that root.
+std::map<uid_t, std::vector<pid_t>> processes_by_real_user() {
+  std::map<uid_t, std::vector<pid_t>> processes;
+  for (const pid_t process : all_processes()) {
+    std::ifstream status{proc_folder(process) / "status"};
+    for (std::string line; std::getline(status, line);) {
+      if (!line.starts_with("Uid:")) continue;
+      processes[static_cast<uid_t>(std::stoul(line.substr(4)))].push_back(process);
+      break;
+    }
+  }
+  return processes;
+}
+
 fs::path proc_folder(pid_t process) { return fs::path{"/proc"} / std::to_string(process); }
 
 std::vector<OpenFile> files_open_in(pid_t process) {

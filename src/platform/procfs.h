@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -13,6 +14,7 @@ namespace cotime::platform {
 [[nodiscard]] std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder);
 
 [[nodiscard]] std::vector<pid_t> all_processes();
+[[nodiscard]] std::map<uid_t, std::vector<pid_t>> processes_by_real_user();
 [[nodiscard]] std::filesystem::path proc_folder(pid_t process);
 
 struct OpenFile {

@@ -55,7 +55,7 @@ AllowList::AllowList(const std::filesystem::path& folder)
 
 template <class Region>
 void AllowList::create(const std::filesystem::path& path) {
-  if (is_cut_short<Region>(path)) std::filesystem::remove(path);
+  if (is_cut_short<Region>(path)) remove_entry(path);
   ino_t draft = 0;
   const bool created = create_region<Region>(path, [&](ino_t inode) {
     draft = inode;

@@ -1,15 +1,21 @@
 #include "transport/entries.h"
 
 #include <fcntl.h>
+#include <linux/posix_acl.h>
+#include <linux/posix_acl_xattr.h>
 #include <pwd.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <memory>
 
 #include "base/default_paths.h"
 #include "base/errors.h"
+#include "platform/errands.h"
 #include "platform/file_facts.h"
-#include "transport/held_folder.h"
+#include "platform/held_folder.h"
 #include "transport/regions.h"
 
 namespace cotime::transport {
@@ -18,6 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 using platform::Descriptor;
 using platform::facts_of;
+using platform::in_held_folder;
 
 uid_t owner_of_folder(const fs::path& entry) { return facts_of(entry.parent_path() / ".").st_uid; }
 
@@ -36,6 +43,20 @@ void make_missing_folders(const fs::path& folder, std::optional<uid_t> private_t
   });
 }
 
+// As its owner, or by its access control list.
+bool is_writable_by(const Descriptor& file, uid_t user) {
+  if (facts_of(file).st_uid == user) return true;
+  struct {
+    posix_acl_xattr_header header;
+    std::array<posix_acl_xattr_entry, kMaxGuests + 8> entries;  // Each VM may have a user of its own.
+  } list{};
+  ::fgetxattr(file.get(), "system.posix_acl_access", &list, sizeof list);
+  return (facts_of(file).st_mode & S_IWGRP) != 0 &&
+         std::ranges::any_of(list.entries, [user](const auto& entry) {
+           return entry.e_tag == ACL_USER && entry.e_id == user && (entry.e_perm & ACL_WRITE) != 0;
+         });
+}
+
 Descriptor open_plain(const fs::path& held, const fs::path& path, platform::Access access) {
   const auto place = Descriptor::open(held, O_PATH | O_NOFOLLOW);
   const struct stat facts = facts_of(place);
@@ -45,7 +66,7 @@ Descriptor open_plain(const fs::path& held, const fs::path& path, platform::Acce
   auto file = Descriptor::open(held, (writes ? O_RDWR : O_RDONLY) | O_NOFOLLOW | O_NONBLOCK | O_NOCTTY);
   if (!platform::is_same_file(facts, facts_of(file)))
     throw std::system_error(ENOENT, std::generic_category(), "cannot open " + path.string());
-  if (writes && facts.st_nlink > 1 && facts.st_uid != owner_of_folder(held) &&
+  if (writes && facts.st_nlink > 1 && !is_writable_by(file, owner_of_folder(held)) &&
       !has_magic<GuestRegion>(file) && !has_magic<RingRegion>(file))
     throw BadInput(path.string() + " is a second name of a file that is not cotime's");
   return file;
@@ -55,7 +76,10 @@ Descriptor open_plain(const fs::path& held, const fs::path& path, platform::Acce
 
 std::optional<uid_t> packaged_user() {
   // systemd gives that folder to whichever user the unit names.
-  if (const uid_t owner = platform::cached_facts_of(kDefaultHostState).st_uid; owner != 0) return owner;
+  const auto owner = std::make_shared<uid_t>();
+  const auto look = [owner] { *owner = platform::cached_facts_of(kDefaultHostState).st_uid; };
+  constexpr Nanos kDiskPatience = std::chrono::milliseconds{200};
+  if (platform::run_errands({look}, kDiskPatience).front() && *owner != 0) return *owner;
   passwd entry{};
   passwd* found = nullptr;
   std::array<char, 4096> text{};
@@ -64,7 +88,7 @@ std::optional<uid_t> packaged_user() {
 }
 
 void require_honest_path(const fs::path& folder) {
-  if (::geteuid() == 0 && !folder.empty()) static_cast<void>(honest_path(folder));
+  if (::geteuid() == 0 && !folder.empty()) static_cast<void>(platform::honest_path(folder));
 }
 
 void create_folder(const fs::path& folder, bool for_packaged_daemon) {

@@ -16,7 +16,7 @@ namespace cotime::transport {
 
 constexpr std::string_view kDefaultRegionFolder = "/dev/shm/cotime";
 
-// The user that the packaged daemon runs as, if this host has one.
+// The user that the packaged daemon runs as, if this host has one. It does not wait for a hung disk.
 [[nodiscard]] std::optional<uid_t> packaged_user();
 
 // Throws BadInput if root would get to the folder by a link of a user who does not own the folder.
@@ -31,7 +31,7 @@ bool create_entry(const std::filesystem::path& path, std::string_view head, std:
                   const platform::BeforeLinking& before_linking = {}, platform::Extent used = {});
 
 // Throws BadInput unless it is a plain file. Nor is it opened for writing if it may be a hard link to a file
-// that is neither the folder's owner's nor cotime's.
+// that is not cotime's, and that the folder's owner could not write.
 [[nodiscard]] platform::Descriptor open_entry(const std::filesystem::path& path, platform::Access access);
 
 // False if there was none.

@@ -1,6 +1,8 @@
 #include "transport/folder_lock.h"
 
+#include <fmt/format.h>
 #include <sys/file.h>
+#include <unistd.h>
 
 #include "platform/file_facts.h"
 #include "platform/scheduling.h"
@@ -8,12 +10,23 @@
 
 namespace cotime::transport {
 
-FolderLock::FolderLock(const std::filesystem::path& folder, Nanos patience) : path_(folder / "turn.lock") {
+FolderLock::FolderLock(const std::filesystem::path& folder, Nanos patience)
+    : roots_(roots_lock(folder, patience)), own_(folder / "turn.lock", roots_ ? Nanos{} : patience) {}
+
+std::optional<FolderLock::File> FolderLock::roots_lock(const std::filesystem::path& folder, Nanos patience) {
+  const struct stat facts = platform::facts_of(folder);
+  if (::geteuid() != 0 || (facts.st_uid == 0 && (facts.st_mode & (S_IWGRP | S_IWOTH)) == 0))
+    return std::nullopt;
+  return std::optional<File>{
+      std::in_place, fmt::format("/run/cotime-turn-{}-{}.lock", facts.st_dev, facts.st_ino), patience};
+}
+
+FolderLock::File::File(std::filesystem::path path, Nanos patience) : path_(std::move(path)) {
   constexpr Nanos kPause = std::chrono::milliseconds{1};
   try {
     for (Nanos waited{}; !try_to_take(); waited += kPause) {
-      timed_out_ = waited >= patience;
-      if (timed_out_) return;
+      refused_ = waited >= patience;
+      if (refused_) return;
       platform::sleep_for(kPause);
     }
   } catch (const std::runtime_error&) {
@@ -21,7 +34,7 @@ FolderLock::FolderLock(const std::filesystem::path& folder, Nanos patience) : pa
   }
 }
 
-FolderLock::~FolderLock() {
+FolderLock::File::~File() {
   try {
     if (file_.get() >= 0) remove_entry(path_);
   } catch (const std::exception&) {
@@ -29,7 +42,7 @@ FolderLock::~FolderLock() {
   }
 }
 
-bool FolderLock::try_to_take() {
+bool FolderLock::File::try_to_take() {
   create_entry(path_, {}, 0, 0600);
   try {
     auto file = open_entry(path_, platform::Access::kRead);
@@ -46,7 +59,8 @@ bool FolderLock::try_to_take() {
 }
 
 void FolderLock::require_turn() const {
-  if (timed_out_) throw std::runtime_error("another process keeps " + path_.string() + " locked");
+  if (timed_out())
+    throw std::runtime_error("another process keeps " + waited_for().path().string() + " locked");
 }
 
 }  // namespace cotime::transport

@@ -18,7 +18,7 @@ fs::path stand_in_for(const fs::path& path) {
 
 std::optional<pid_t> holder_of(const fs::path& path) try {
   if (std::error_code error; !fs::is_regular_file(fs::symlink_status(path, error))) return std::nullopt;
-  return platform::owner_of(path);
+  return platform::owner_of(open_entry(path, platform::Access::kRead), path);
 } catch (const std::system_error& error) {
   if (error.code() != std::errc::no_such_file_or_directory) throw;
   return std::nullopt;
@@ -28,17 +28,18 @@ std::optional<pid_t> holder_of(const fs::path& path) try {
 
 // Each claimant locks one file and then looks at the other, so two cannot both miss each other.
 platform::Descriptor own_entry(const fs::path& path, std::string_view role) {
-  static_cast<void>(open_entry(path, platform::Access::kWrite));
+  platform::Descriptor file = open_entry(path, platform::Access::kWrite);
   platform::Descriptor lock;
   fs::path other = stand_in_for(path);
   try {
-    lock = platform::lock_as_owner(path, role);
+    lock = platform::lock_as_owner(std::move(file), path, role);
   } catch (const std::system_error&) {
     throw;
   } catch (const std::runtime_error&) {
     if (holder_of(path)) throw;
     create_entry(other, {}, 0, 0600);
-    lock = platform::lock_as_owner(std::exchange(other, path), role);
+    lock = platform::lock_as_owner(open_entry(other, platform::Access::kWrite), other, role);
+    other = path;
   }
   if (const auto rival = holder_of(other))
     throw std::runtime_error(fmt::format("{} is owned by another {}, pid {}", path.string(), role, *rival));
@@ -52,7 +53,7 @@ std::optional<pid_t> owner_of_entry(const fs::path& path) {
 
 std::optional<pid_t> daemon_of(const fs::path& folder) try {
   return owner_of_entry(daemon_lock_path(folder));
-} catch (const std::system_error&) {
+} catch (const std::runtime_error&) {
   return std::nullopt;
 }
 

@@ -37,6 +37,11 @@ struct Predecessor {
 // Given each earlier file once, open for writing. It throws std::runtime_error if it cannot use the file.
 using Reach = std::function<void(const std::string& guest, const platform::Descriptor& file)>;
 
-[[nodiscard]] std::vector<Predecessor> reach_predecessors(const Sought& sought, const Reach& reach);
+struct Predecessors {
+  std::vector<Predecessor> found;
+  std::vector<std::string> unsearched;  // In words: what other users have made too slow to look through.
+};
+
+[[nodiscard]] Predecessors reach_predecessors(const Sought& sought, const Reach& reach);
 
 }  // namespace cotime::transport

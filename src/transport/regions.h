@@ -13,6 +13,9 @@
 
 namespace cotime::transport {
 
+// More files of regions than the processes of one user have any reason to hold.
+constexpr std::size_t kMostFilesOfAUser = 4 * kMaxGuests;
+
 constexpr std::string_view kGuestPrefix = "guest-";
 
 [[nodiscard]] std::filesystem::path ring_path(const std::filesystem::path& folder);

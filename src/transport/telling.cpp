@@ -44,7 +44,7 @@ class Round {
     for (const std::string& guest : guests) {
       const fs::path path = guest_path(sought_.folder, guest);
       try {
-        const std::string shortfall = tell_file(guest, open_entry(path, Access::kWrite), false);
+        const std::string shortfall = tell_file(guest, open_entry(path, Access::kWrite), turn, false);
         if (!shortfall.empty()) told.fail(kExitCheckFailed, fmt::format("{}: {}", guest, shortfall));
       } catch (const std::system_error& error) {
         if (error.code() == std::errc::no_such_file_or_directory) {
@@ -65,10 +65,18 @@ class Round {
     const auto reach = [&](const std::string& guest, const Descriptor& file) {
       const FolderLock turn(sought_.folder, patience_);
       note(turn);
-      shortfalls[platform::id_of(platform::facts_of(file))] = tell_file(guest, file, true);
+      shortfalls[platform::id_of(platform::facts_of(file))] = tell_file(guest, file, turn, true);
     };
     std::set<std::string> guests;
-    for (const Predecessor& earlier : reach_predecessors(sought_, reach)) {
+    const Predecessors predecessors = reach_predecessors(sought_, reach);
+    for (const std::string& place : predecessors.unsearched) {
+      told.fail(
+          kExitCheckFailed,
+          fmt::format(
+              "cannot look through {} in time. A guest there whose region has been deleted is not reached",
+              place));
+    }
+    for (const Predecessor& earlier : predecessors.found) {
       guests.insert(earlier.guest);
       if (earlier.reached) told.earlier_files.insert(earlier.id);
       if (!earlier.holders.empty()) remark_on(earlier, shortfalls[earlier.id]);
@@ -83,11 +91,15 @@ class Round {
                                             sought_.folder.string()));
   }
 
-  std::string tell_file(const std::string& guest, const Descriptor& file, bool earlier) {
+  std::string tell_file(const std::string& guest, const Descriptor& file, const FolderLock& turn,
+                        bool earlier) {
     std::string shortfall;
     change_region(file, guest_path(sought_.folder, guest), [&](GuestRegion& region) {
+      const bool overtakes = turn.shared() && region.host_status.signal().marking();
       // Voiding takes the bound away, but only a marker keeps order across a jump of the counter.
       if (tell_) shortfall = tell_(guest, region);
+      if (tell_ && overtakes && shortfall.empty())
+        shortfall = "another user's command is in the middle of marking it, and may yet undo this one's work";
       if (earlier) void_region(region);
     });
     return shortfall;

@@ -37,13 +37,13 @@ LaunchRecord launch_now(const Domain& domain, bool started_with_devices, const P
 nlohmann::json agent_seen(const LaunchRecord& launch) try {
   using transport::GuestRegion;
   if (launch.guest.empty()) return nullptr;
-  const auto file = platform::Descriptor::open(launch.region, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+  const auto file = transport::open_entry(launch.region, platform::Access::kRead);
   std::array<char, sizeof(GuestRegion::report)> report{};
   const auto place =
       static_cast<off_t>(transport::region_offset(launch.region) + offsetof(GuestRegion, report));
   if (::pread(file.get(), report.data(), report.size(), place) != std::ssize(report)) return nullptr;
   return report != decltype(report){};
-} catch (const std::system_error&) {
+} catch (const std::runtime_error&) {
   return nullptr;
 }
 

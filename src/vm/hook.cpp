@@ -217,7 +217,7 @@ class Launcher {
     bool vouched = false;
     transport::change_region(file, record.region,
                              [&](transport::GuestRegion& region) { vouched = mark_and_vouch(region); });
-    link_alias(file, devices_.region);
+    give_alias(file, record.region, devices_.region);
     record.guest = guest;
     record.vouched = vouched;
   }
@@ -227,7 +227,7 @@ class Launcher {
     const fs::path ring = transport::ring_path(definition_.regions());
     const auto link = [&] {
       make_ring(ring);
-      link_alias(transport::open_entry(ring, platform::Access::kWrite), devices_.ring);
+      give_alias(transport::open_entry(ring, platform::Access::kWrite), ring, devices_.ring);
     };
     if (!attempt(link).empty()) attempt([&] { clear_alias(devices_.ring); });
   }
@@ -254,13 +254,14 @@ class Launcher {
     auto orphans = launches_by_uuid(places_);
     std::erase_if(orphans, [](const auto& launch) { return is_alive(launch.second.starter); });
     if (orphans.empty()) return;
-    const auto users = users_of_regions();
+    const RegionUsers users = users_of_regions();
+    if (!users.unseen.empty()) return;
     for (const auto& [uuid, record] : orphans) {
       // An earlier release's record has no device, and a VM with a blank one has no region to keep open.
       const auto is_its_region = [&record](const auto& used) { return used.first.second == record.inode; };
       const bool blank = record.guest.empty() && !record.trouble.empty();
       const bool unknown = record.inode == 0 && !users_of(record.region).empty();
-      if (blank || unknown || std::ranges::any_of(users, is_its_region)) continue;
+      if (blank || unknown || std::ranges::any_of(users.known, is_its_region)) continue;
       unlock_alias(places_, record.alias, uuid, Alias::kDelete);
       end_launch(uuid);
     }

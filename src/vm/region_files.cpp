@@ -11,12 +11,14 @@
 #include <algorithm>
 #include <memory>
 #include <regex>
+#include <set>
 
 #include "base/errors.h"
-#include "platform/procfs.h"
+#include "platform/process_search.h"
 #include "transport/device.h"
 #include "transport/folder_lock.h"
 #include "transport/regrowth.h"
+#include "vm/alias.h"
 #include "vm/namespace_description.h"
 
 namespace cotime::vm {
@@ -30,9 +32,8 @@ platform::Descriptor open_file(const fs::path& file) {
 }
 
 // `who` is how an entry begins in the list's short text, such as "u:1000:".
-void let_read_and_write(const fs::path& file, const std::string& who) {
+void let_read_and_write(const platform::Descriptor& opened, const fs::path& file, const std::string& who) {
   using Allocated = std::unique_ptr<void, decltype(&::acl_free)>;
-  const auto opened = open_file(file);
   // The hooks of several VMs may edit the ring's list at once.
   const transport::FolderLock turn(file.parent_path());
   acl_t list = ::acl_get_fd(opened.get());
@@ -78,26 +79,56 @@ void make_ring(const fs::path& ring) {
   }
 }
 
-void grant(const fs::path& file, uid_t user) { let_read_and_write(file, fmt::format("u:{}:", user)); }
+void grant(const fs::path& file, uid_t user) {
+  let_read_and_write(open_file(file), file, fmt::format("u:{}:", user));
+}
 
-void grant_group(const fs::path& file, gid_t group) { let_read_and_write(file, fmt::format("g:{}:", group)); }
+void grant_group(const fs::path& file, gid_t group) {
+  let_read_and_write(open_file(file), file, fmt::format("g:{}:", group));
+}
 
-std::map<platform::FileId, std::vector<pid_t>> users_of_regions() {
-  std::map<platform::FileId, std::vector<pid_t>> users;
-  for (const pid_t process : platform::all_processes()) {
-    for (const platform::OpenFile& open : platform::files_open_in(process)) {
-      if (open.name.string().find(transport::kGuestPrefix) == std::string::npos) continue;
-      auto& known = users[platform::id_of(platform::cached_facts_of(open.link))];
-      if (known.empty() || known.back() != process) known.push_back(process);
+void give_alias(const platform::Descriptor& opened, const fs::path& file, const fs::path& alias) {
+  if (const uid_t owner = platform::facts_of(opened).st_uid; ::geteuid() == 0 && owner != 0) {
+    try {
+      let_read_and_write(opened, file, fmt::format("u:{}:", owner));
+      if (::fchown(opened.get(), 0, static_cast<gid_t>(-1)) != 0)
+        throw_errno("cannot take over " + file.string());
+      // Until now its owner could give it any mode.
+      ::fchmod(opened.get(), platform::facts_of(opened).st_mode & (S_ISVTX | 0666));
+    } catch (const std::system_error& error) {
+      // With no such lists, QEMU has to run as root or as that user.
+      if (error.code() != std::errc::operation_not_supported) throw;
     }
   }
-  users.erase(platform::FileId{});  // Those that were closed meanwhile.
+  link_alias(opened, alias);
+}
+
+RegionUsers users_of_regions() {
+  using Use = std::pair<platform::FileId, pid_t>;
+  const auto look = [](pid_t process) {
+    std::set<Use> uses;
+    for (const platform::OpenFile& open : platform::files_open_in(process)) {
+      if (open.name.string().find(transport::kGuestPrefix) != std::string::npos)
+        uses.emplace(platform::id_of(platform::cached_facts_of(open.link)), process);
+    }
+    return uses;
+  };
+  const auto search =
+      platform::search_processes<Use>(platform::processes_by_real_user(), transport::kMostFilesOfAUser, look);
+  RegionUsers users;
+  for (const auto& [file, process] : search.found) users.known[file].push_back(process);
+  users.known.erase(platform::FileId{});  // Those that were closed meanwhile.
+  for (const auto& [user, processes] : search.unseen)
+    std::ranges::copy(processes, std::back_inserter(users.unseen));
   return users;
 }
 
 std::vector<pid_t> users_of(const fs::path& file) {
   const struct stat facts = platform::cached_facts_of(file, AT_SYMLINK_NOFOLLOW);
-  return S_ISREG(facts.st_mode) ? users_of_regions()[platform::id_of(facts)] : std::vector<pid_t>{};
+  if (!S_ISREG(facts.st_mode)) return {};
+  RegionUsers users = users_of_regions();
+  const std::vector<pid_t>& known = users.known[platform::id_of(facts)];
+  return known.empty() ? users.unseen : known;
 }
 
 }  // namespace cotime::vm

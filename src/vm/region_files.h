@@ -23,9 +23,19 @@ void make_ring(const std::filesystem::path& ring);
 void grant(const std::filesystem::path& file, uid_t user);
 void grant_group(const std::filesystem::path& file, gid_t group);
 
+// Links the file at the name by which QEMU opens it. In /dev/shm a file's owner can replace that name, so
+// root takes the file over, and grants it to its owner instead.
+void give_alias(const platform::Descriptor& opened, const std::filesystem::path& file,
+                const std::filesystem::path& alias);
+
+struct RegionUsers {
+  std::map<platform::FileId, std::vector<pid_t>> known;
+  std::vector<pid_t> unseen;  // They could not be looked through in time, and so may use any.
+};
+
 // The processes that keep the file open, as a QEMU or an agent does. The daemon and readers only map it.
 // These see only this user's processes, unless they run as root.
-[[nodiscard]] std::map<platform::FileId, std::vector<pid_t>> users_of_regions();
+[[nodiscard]] RegionUsers users_of_regions();
 [[nodiscard]] std::vector<pid_t> users_of(const std::filesystem::path& file);
 
 }  // namespace cotime::vm

@@ -264,3 +264,92 @@ def test_events_waits_for_no_pipe(host):
     os.mkfifo(log / "events.jsonl")
     status = subprocess.call(["timeout", "3", PREFIX / "bin/cotime", "events", "--regions", host.regions])
     assert status != 124
+
+
+def test_root_waits_for_no_turn_of_the_daemons_user(host):
+    host.on_host("provision", "press")
+    hold(host, DAEMON, f"turn = open('{host.regions}/turn.lock', 'w'); fcntl.flock(turn, fcntl.LOCK_EX)")
+    assert cotime("mark", "press", "--regions", host.regions).stderr == ""
+    with (host.regions / "guest-press").open("r+b") as region, mmap.mmap(region.fileno(), 0) as memory:
+        memory[128 + 7] |= 1  # As if that user's command had stopped in the middle of a marker.
+    assert "may yet undo" in cotime("mark", "press", "--regions", host.regions, expect=1).stderr
+
+
+def test_roots_commands_still_take_turns_in_another_users_folder(host):
+    host.on_host("provision", "press")
+    lock = Path(f"/run/cotime-turn-{host.regions.stat().st_dev}-{host.regions.stat().st_ino}.lock")
+    holder = hold(host, 0, f"turn = open('{lock}', 'w'); fcntl.flock(turn, fcntl.LOCK_EX)")
+    assert "stuck" in cotime("mark", "press", "--regions", host.regions, expect=1).stderr
+    host.kill(holder)
+    cotime("mark", "press", "--regions", host.regions)
+    assert not lock.exists()
+
+
+def test_a_process_that_cannot_be_read_holds_up_no_mark_and_hides_no_other_users(host):
+    """A pipe stands in for the maps of a process that keeps its memory locked, and only this mark sees it."""
+    Vm(host, "lathe", 1).hook("prepare", "start", "started")
+    host.on_host("provision", "press")
+    region = host.regions / "guest-press"
+    region.chmod(0o666)
+    name = alias(host, "guest-press")
+    hold(host, QEMU, f"file = open('{name}', 'r+b'); kept = mmap.mmap(file.fileno(), 0)")
+    name.unlink()
+    region.unlink()
+    os.mkfifo(host.folder / "pipe")
+    mounts = (f"mount --bind {host.folder}/pipe /proc/{hold(host, STRANGER, '').pid}/maps && "
+              f'mount --bind {host.folder}/run /run && exec "$@"')
+
+    def mark(guest):
+        command = [PREFIX / "bin/cotime", "mark", guest, "--regions", host.regions]
+        return subprocess.run(["unshare", "--mount", "sh", "-c", mounts, "sh", *command],
+                              capture_output=True, text=True, timeout=20, check=False)
+
+    result = mark("press")
+    assert result.returncode == 1 and f"processes of user {STRANGER}" in result.stderr
+    assert "press: marker 1" in result.stdout
+    assert mark("lathe").returncode == 0
+
+
+@pytest.mark.parametrize("name", ["guest-press", "ring"])
+def test_the_daemons_user_can_write_a_vms_files_but_not_replace_their_aliases(host, name):
+    vm = Vm(host, "press", 1, "ivshmem")
+    vm.hook("prepare")
+    target = alias(host, "ring") if name == "ring" else vm.alias
+    assert subprocess.call(["ln", "-sf", "/etc/passwd", target], **as_user(DAEMON)) != 0
+    assert target.samefile(host.regions / name)
+    run("truncate", "-s", 0, host.regions / name, **as_user(DAEMON))
+    host.on_host("provision", "press", "--group", "daemon")
+    assert target.stat().st_size > 0
+
+
+@pytest.mark.parametrize("command", [["new-epoch", "press"], ["new-epoch", "--all"]])
+def test_new_epoch_follows_no_link_that_stands_for_the_folder(host, command):
+    host.on_host("provision", "press")
+    os.chown(host.regions, 0, 0)
+    (host.folder / "link").symlink_to(host.regions)
+    os.chown(host.folder / "link", DAEMON, DAEMON, follow_symlinks=False)
+    assert "another user's link" in cotime(*command, "--regions", host.folder / "link", expect=2).stderr
+
+
+def test_roots_daemon_takes_no_timescale_from_behind_a_link(host):
+    def epoch_of_a_run(guest):
+        host.start_daemon()
+        host.boot(guest)
+        host.kill(host.daemon)
+        return host.in_guest(guest, "now")["epoch"]
+
+    first = epoch_of_a_run("press")
+    shutil.move(host.regions / "timescale", host.folder / "elsewhere")
+    (host.regions / "timescale").symlink_to(host.folder / "elsewhere")
+    shutil.rmtree(host.folder / "host")
+    assert epoch_of_a_run("lathe") != first
+
+
+def test_a_hung_disk_under_the_packaged_state_folder_holds_up_no_command(host):
+    require(os.path.exists("/dev/fuse"), "FUSE")
+    disk = hold(host, 0, "import ctypes\nserver = os.open('/dev/fuse', os.O_RDWR)\n"
+                         "options = b'fd=%d,rootmode=40755,user_id=0,group_id=0' % server\n"
+                         "assert ctypes.CDLL(None).mount(b'hung', b'/var/lib', b'fuse', 0, options) == 0",
+                "unshare", "--mount")
+    run("nsenter", "--mount", "--target", disk.pid, PREFIX / "bin/cotime", "provision", "press",
+        "--regions", host.regions / "new", timeout=20)

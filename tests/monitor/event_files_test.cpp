@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include "monitor/detached.h"
 #include "monitor/incident.h"
@@ -100,8 +101,25 @@ TEST(EventFiles, TheEndOfALogOfIncidentsIsTheSameAsIfAllWereRead) {
 
 TEST(EventFiles, AFullDiskIsAnError) {
   const ScratchFolder state;
-  fs::create_symlink("/dev/full", state / "events.jsonl");
+  rlimit before{};
+  ::getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit little{100, before.rlim_max};
+  ::setrlimit(RLIMIT_FSIZE, &little);
+  bool failed = false;
+  try {
+    append_events(state.path(), {event(0)}, kMostBytes);
+  } catch (const std::system_error&) {
+    failed = true;
+  }
+  ::setrlimit(RLIMIT_FSIZE, &before);
+  EXPECT_TRUE(failed);
+}
+
+TEST(EventFiles, NoLinkIsWrittenThrough) {
+  const ScratchFolder state;
+  fs::create_symlink(state / "victim", state / "events.jsonl");
   EXPECT_ANY_THROW(append_events(state.path(), {"{}"}, kMostBytes));
+  EXPECT_FALSE(fs::exists(state / "victim"));
 }
 
 }  // namespace

@@ -44,8 +44,8 @@ def test_regions_are_private_until_a_group_is_named(regions):
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give files away")
 def test_root_gives_the_regions_to_the_daemons_user_and_each_qemus_group(regions):
-    def may_open(group, *files):
-        return [subprocess.run(["sh", "-c", f": >>{alias(regions / file)}"], user=4321, group=group,
+    def may_open(group, *files, user=4321):
+        return [subprocess.run(["sh", "-c", f": >>{alias(regions / file)}"], user=user, group=group,
                                extra_groups=[], capture_output=True).returncode == 0 for file in files]
 
     os.chown(regions, 1234, 1234)
@@ -53,7 +53,8 @@ def test_root_gives_the_regions_to_the_daemons_user_and_each_qemus_group(regions
     provision(regions, "lathe", "--group", "daemon")
     provision(regions, "mill", "--group", "bin", "--ring-group", "sys")
     files = ("ring", "guest-press", "guest-lathe", "guest-mill")
-    assert {(regions / file).stat().st_uid for file in files} == {1234}
+    assert {(regions / file).stat().st_uid for file in files} == {0}
+    assert may_open(4321, *files, user=1234) == [True] * 4
     assert may_open("nogroup", *files) == [True, True, False, False]
     assert may_open("daemon", *files) == [True, False, True, False]
     assert may_open("bin", *files) == [False, False, False, True]

@@ -1,4 +1,4 @@
-#include "transport/held_folder.h"
+#include "platform/held_folder.h"
 
 #include <fcntl.h>
 #include <linux/magic.h>
@@ -11,12 +11,10 @@
 #include "base/errors.h"
 #include "platform/file_facts.h"
 
-namespace cotime::transport {
+namespace cotime::platform {
 namespace {
 
 namespace fs = std::filesystem;
-using platform::Descriptor;
-using platform::facts_of;
 
 bool needs_holding() { return ::geteuid() == 0 && ::access("/proc/self/fd", X_OK) == 0; }
 
@@ -30,7 +28,7 @@ class Walk {
  public:
   explicit Walk(fs::path goal) : goal_(std::move(goal)) { follow(fs::absolute(goal_ / ".")); }
 
-  [[nodiscard]] fs::path end() const { return platform::path_of(place_); }
+  [[nodiscard]] fs::path end() const { return path_of(place_); }
 
  private:
   [[nodiscard]] Descriptor open(const fs::path& name, int flags) const {
@@ -83,7 +81,7 @@ void in_held_folder(const fs::path& entry, const std::function<void(const fs::pa
   try {
     work(walk.end() / entry.filename());
   } catch (const std::system_error& error) {
-    // The message should have the name that the user knows.
+    // The message should have the name that the user knows. The error's own text is added again.
     std::string what = error.what();
     const std::size_t name = what.find(walk.end().native());
     if (name == std::string::npos) throw;
@@ -102,4 +100,4 @@ fs::path honest_path(const fs::path& folder) {
   }
 }
 
-}  // namespace cotime::transport
+}  // namespace cotime::platform

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <functional>
 
-namespace cotime::transport {
+namespace cotime::platform {
 
 // Gives `work` another name for the entry, which stays in the same folder. Throws BadInput if root would get
 // there by a link of a user who does not own what it leads to. Other users get the path as it is.
@@ -17,4 +17,4 @@ void in_held_folder(const std::filesystem::path& entry,
 // The folder's one spelling, with no link in it and no slash at its end. It need not exist. Throws the same.
 [[nodiscard]] std::filesystem::path honest_path(const std::filesystem::path& folder);
 
-}  // namespace cotime::transport
+}  // namespace cotime::platform
