@@ -83,7 +83,7 @@ class Host {
   std::vector<records::GuestReport> reports_;
   std::vector<host::GuestView> views_;
   host::ServiceContext context_{
-      options_, [this] { return views_; }, [] { return host::DaemonReport{}; },
+      options_, [this] { return views_; }, [this] { return views_; }, [] { return host::DaemonReport{}; },
       [] { return records::Translation{.standing = {.synchronized = 1, .max_error = Nanos{20'000}}}; }};
   std::unique_ptr<host::Service> metrics_;
 };

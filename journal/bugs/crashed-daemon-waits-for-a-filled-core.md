@@ -1,4 +1,4 @@
-# A crashed daemon with a thread on a core that a real-time task fills is slow to end
+# A crashed daemon with a thread on a core that a real-time task fills was slow to end
 
 Found in the review of the design of 0.4.0 (design-review.md).
 
@@ -10,8 +10,9 @@ A daemon was pinned to a core, a task of priority 10 began to spin there, and th
 
 A killed thread has to run to end. The daemon moves a starved responder to another core after 200 ms, but a dead daemon moves nothing.
 
-## Open
+## Fix
 
-Untried: a successor that finds the lock held by a dying process could move that process's threads to its own core. Under systemd no successor is started that early, so it would take a second process that watches the daemon.
+The daemon has a second process, `cotime-mover`. The kernel wakes it when the daemon's main thread has ended, and it moves the threads that are left to its own core. It holds no descriptor and uses no CPU until then.
+A successor could do the same, but systemd starts none until the daemon has ended. If real-time tasks fill every core that the daemon may use, no successor could run either.
 
-The test is marked `crashed-daemon-waits-for-a-filled-core` in tests/guest/test_scheduling.py.
+The test is `test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_guests_margin`, in tests/guest/test_scheduling.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `show_hosts_log` takes the logs for found if the link exists, since the folder behind it comes only with the first guest (src/cli/events_command.cpp).
 
-**Suggested fix.** If the link dangles, require that the parent of its target, the state folder, exists. Better still, have the daemon make the folder at its start: an empty mount point then shows too.
+**Fix.** The daemon makes the folder at its start, and the command requires it. An empty mount point shows too. Beside a daemon of 0.4.0 that has never had a guest, the command now exits 3.
 
-**Open.** The test is `test_events_does_not_deny_dropouts_when_the_state_folder_is_away`, in tests/cli/test_operator_bugs.py.
+**Tests.** `test_events_does_not_deny_dropouts_when_the_state_folder_is_away` in tests/cli/test_operator_bugs.py, and `test_logs_that_have_gone_are_not_taken_for_no_dropouts` in test_gaps_in_the_record.py.

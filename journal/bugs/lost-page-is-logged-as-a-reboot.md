@@ -9,6 +9,8 @@ The host logged `guest_rebooted` for 2.3 s, the guest's count of dropouts went f
 
 **Cause.** `earlier_report` and `earlier_counts` take a page that is not set for a fresh boot (src/guest/timing_loop.cpp). But the page that follows a lost one starts unset too, though `PageOwner::take` knows that this boot had a time.
 
-**Suggested fix.** Go on from the region's report if the region's claim names this boot, and count a dropout with the cause `lost_page`.
+**Fix.** A new agent goes on from the region's report if this boot has had another page, and the last agent's lock is still beside the page. It counts the loss as a dropout: `lost_page`, or `agent_down` if the margin had run out.
 
-**Open.** The test is `test_a_page_that_is_lost_while_no_agent_runs_is_no_reboot`, in tests/cli/test_gaps_in_the_record.py.
+The boot alone was tried first. But a guest that is a process shares its host's boot, so its own restart with an empty folder then hid seconds without a clock.
+
+**Tests.** `test_a_page_that_is_lost_while_no_agent_runs_is_no_reboot` and `test_the_counts_outlast_a_page_that_is_lost_with_no_agent`, in tests/cli/test_gaps_in_the_record.py.

@@ -107,7 +107,7 @@ void show_hosts_log(const Command& command, const EventsArguments& arguments, co
   if (!fs::exists(logs) && arguments.state.empty() && !command.given("--regions"))
     logs = monitor::logs_folder(kDefaultHostState);
   const std::vector<json> events = host_events(logs, regions, arguments.guest, period, most);
-  const bool whole = exists(fs::symlink_status(logs));  // The folder itself comes with the first guest.
+  const bool whole = fs::is_directory(logs);
   if (arguments.json) {
     print_json(events);
   } else if (whole || !events.empty()) {

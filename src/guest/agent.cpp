@@ -107,11 +107,12 @@ class Agent {
  public:
   Agent(Options options, platform::FaultPoints& faults, Pulses& pulses)
       : options_(std::move(options)),
+        follows_an_agent_(has_had_agent(options_)),
         faults_(faults),
         devices_(options_.regions.empty() ? await_devices() : DevicePaths{}),
         links_(connect()),
         writer_(options_.clock, sources_of(options_, *links_.latest()), faults_),
-        loop_(options_, links_, writer_, faults_, pulses.timing),
+        loop_(options_, links_, writer_, faults_, pulses.timing, follows_an_agent_),
         counter_watch_(options_),
         timing_(start_timing()),  // The clock is kept first: after a restart, its bound is growing.
         context_{.options = options_,
@@ -238,6 +239,7 @@ class Agent {
   }
 
   Options options_;
+  bool follows_an_agent_;
   platform::FaultPoints& faults_;
   DevicePaths devices_;
   Handoff<Link> links_;

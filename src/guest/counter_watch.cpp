@@ -47,11 +47,6 @@ void withdraw_bound(const Options& options) try {
   throw;
 }
 
-// Readers may have a page that has been deleted, but the agent's lock shows that there was one.
-bool has_had_agent(const Options& options) {
-  return std::filesystem::exists(options.clock) || std::filesystem::exists(options.clock.native() + ".lock");
-}
-
 // Its paths, by the files that it has open. Empty if it has no page yet.
 std::optional<Options> agent_with(const std::vector<std::filesystem::path>& files) {
   Options agent{.clock = {}};
@@ -68,6 +63,10 @@ std::optional<Options> agent_with(const std::vector<std::filesystem::path>& file
 }
 
 }  // namespace
+
+bool has_had_agent(const Options& options) {
+  return std::filesystem::exists(options.clock) || std::filesystem::exists(options.clock.native() + ".lock");
+}
 
 std::filesystem::path suspend_notice(const Options& options) {
   return std::filesystem::path{options.clock} += ".suspending";

@@ -12,6 +12,9 @@
 
 namespace cotime::guest {
 
+// Readers may have a page that has been deleted, but the agent's lock shows that there was one.
+[[nodiscard]] bool has_had_agent(const Options& options);
+
 [[nodiscard]] std::filesystem::path suspend_notice(const Options& options);
 
 // Runs a hook for the agent of these options. The `settings` may have been edited since an agent read them,

@@ -30,6 +30,8 @@ Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::Gues
       earlier_contradictions_(report_.sync.contradictions),
       published_(model),
       ever_synced_(model.ceiling == Status::kSynced || report_.dropouts > 0),
+      owes_dropout_(model.ceiling == Status::kUnsynced && earlier &&
+                    earlier->status == static_cast<std::int64_t>(Status::kSynced)),
       discards_before_(report_.discards),
       widest_before_(report_.widest_recent_error) {
   report_.agent_id = agent_id;
@@ -70,13 +72,21 @@ bool Statistics::outlasts_any_marker(RawTime now) const {
          (now - start > kRecovery || (synced_at(published_, start) && !synced_at(published_, now)));
 }
 
+// A counter that has run on until the marker was not frozen, so readers met the end of their margin first.
+bool Statistics::had_left_before(const records::Dated& marked, RawTime now) const {
+  if (marked.timescale == 0 || !clock::names_timescale(published_.epoch, marked.timescale)) return false;
+  const clock::Reading by_counter = clock::reading_at(published_, now);
+  return synced_at(published_, published_.slew.anchor) && by_counter.status != Status::kSynced &&
+         marked.time > clock::synced_until(published_) && marked.time - by_counter.time <= by_counter.error;
+}
+
 void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, Cause cause,
                                  const Circumstances& circumstances) {
   const RawTime start = published_.slew.anchor;
   const bool was_synced = synced_at(published_, start);
   if (was_synced && (aged.status != Status::kSynced || !is_synced)) {
     // A disruption came at some moment since the last round, which the counter cannot tell.
-    const bool disrupted = circumstances.disruption != Disruption::kNone;
+    const bool disrupted = circumstances.disruption != Disruption::kNone && cause != Cause::kAgentHeldUp;
     const RawTime left =
         disrupted ? start : std::clamp(clock::synced_end(published_), start, start + elapsed);
     report_.outside_synced += start + elapsed - left;
@@ -100,9 +110,17 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   const bool is_synced = fresh.status == Status::kSynced;
   Cause cause = cause_of_dropout(diagnostics, circumstances, elapsed);
   if (cause == Cause::kMarker && outlasts_any_marker(now)) cause = Cause::kAgentDown;
+  if (cause == Cause::kMarker && had_left_before(circumstances.marked, now)) cause = Cause::kAgentHeldUp;
 
   follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
-  if (ever_synced_ && next.epoch != before.epoch) follow_epoch(fresh.time - aged.time);
+  if (owes_dropout_ && fresh.status != Status::kUnsynced) {
+    owes_dropout_ = false;
+    const HostTime left = std::min(inherited_.value_or(report_).synced_until, fresh.time);
+    report_.outside_synced += fresh.time - left;
+    begin_dropout(left < fresh.time ? Cause::kAgentDown : Cause::kLostPage, left);
+  }
+  if (ever_synced_ && next.epoch != before.epoch && before.ceiling != Status::kUnsynced)
+    follow_epoch(fresh.time - aged.time);
   if (is_synced) end_dropout(fresh.time);
   if (ever_synced_)
     note_error(circumstances.handed_over ? kUnbounded : std::max(aged.error, fresh.error), elapsed);
@@ -161,6 +179,9 @@ Cause Statistics::cause_of_dropout(const records::SyncReport& diagnostics, const
   if (circumstances.disruption == Disruption::kMarker) return Cause::kMarker;
   if (circumstances.disruption == Disruption::kHostAhead) return Cause::kUnmarkedPause;
   if (circumstances.disruption == Disruption::kWentBack) return Cause::kCounterWentBack;
+  if (circumstances.disruption == Disruption::kAlarm && circumstances.reference_is_fine &&
+      (circumstances.region_lost || circumstances.handed_over))
+    return Cause::kLostPage;
   if (circumstances.disruption != Disruption::kNone || !circumstances.reference_is_fine)
     return Cause::kReferenceBroke;
   if (diagnostics.needs_new_epoch != 0) return Cause::kHostBehind;

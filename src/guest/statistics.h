@@ -10,6 +10,7 @@
 #include "ptp/sample.h"
 #include "publish/writer.h"
 #include "records/guest_report.h"
+#include "records/host_status.h"
 
 namespace cotime::guest {
 
@@ -19,10 +20,13 @@ class Statistics {
   struct Circumstances {
     clock::Disruption disruption = clock::Disruption::kNone;
     bool reference_is_fine = true;
+    bool region_lost = false;  // At the disruption, its signal was void or absent.
     bool handed_over = false;  // To a new page. Following it costs each handle a reading that is not SYNCED.
     // The HostStatus's words, loaded before the round's last check for a disruption.
     std::uint64_t marker = 0;
     std::uint64_t alarm = 0;
+    records::Dated
+        marked;  // After a marker: the date of the first since the last round, as far as it is kept.
   };
 
   // The host's UTC less its reference.
@@ -62,6 +66,7 @@ class Statistics {
                                                 const Circumstances& circumstances, Nanos elapsed) const;
   [[nodiscard]] Nanos time_passed(RawTime now, HostTime time, clock::Disruption disruption) const;
   [[nodiscard]] bool outlasts_any_marker(RawTime now) const;
+  [[nodiscard]] bool had_left_before(const records::Dated& marked, RawTime now) const;
   void follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, records::Cause cause,
                        const Circumstances& circumstances);
   void begin_dropout(records::Cause cause, HostTime began);
@@ -77,6 +82,7 @@ class Statistics {
   clock::ClockModel published_;
   bool ever_synced_ = false;
   bool first_round_ = true;
+  bool owes_dropout_ = false;  // The last agent was SYNCED on a page that has been lost since.
   std::optional<RawTime> last_sample_;
   PerPath<Nanos> quickest_in_round_{kUnbounded, kUnbounded};
   std::uint64_t contested_until_ = 0;    // A count of rounds.

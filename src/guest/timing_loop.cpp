@@ -30,8 +30,11 @@ std::optional<records::GuestReport> earlier_report(const Link& link, const clock
 
 // A report that a death has torn has each word from one of the last two rounds, which is good enough for
 // counts.
-std::optional<records::GuestReport> earlier_counts(const Link& link, const clock::Writer& writer) {
+std::optional<records::GuestReport> earlier_counts(const Link& link, const clock::Writer& writer,
+                                                   bool follows_an_agent) {
   if (auto whole = earlier_report(link, writer)) return whole;
+  if (follows_an_agent && writer.current().ceiling == Status::kUnsynced && writer.had_earlier_page())
+    return link.region().report.read();
   const auto torn = std::bit_cast<records::GuestReport>(link.region().report.load().words);
   const auto boot = EvidenceKeeper::recall_boot(EvidenceKeeper::Area(writer.agent_area()));
   const bool ours = writer.current().ceiling != Status::kUnsynced && torn.first_agent_id == boot;
@@ -41,7 +44,7 @@ std::optional<records::GuestReport> earlier_counts(const Link& link, const clock
 }  // namespace
 
 TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writer& writer,
-                       platform::FaultPoints& faults, Pulse& pulse)
+                       platform::FaultPoints& faults, Pulse& pulse, bool follows_an_agent)
     : links_(links),
       link_(&links.acquire()),
       region_(&link_->region()),
@@ -50,7 +53,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       pulse_(pulse),
       paths_(options.paths),
       suspend_notice_(suspend_notice(options)),
-      statistics_(random_word(), earlier_counts(*link_, writer), writer.current()),
+      statistics_(random_word(), earlier_counts(*link_, writer, follows_an_agent), writer.current()),
       machine_(options.sync, statistics_.report().discards),
       exchanger_(writer.counter(), faults, statistics_.report().discards),
       rounds_(backlog_for(options.sync.period)) {
@@ -215,6 +218,12 @@ bool TimingLoop::disrupted() {
   const Disruption disruption = writer_.check();
   if (disruption == Disruption::kNone) return false;
   round_.disruption = disruption;
+  const records::HostStatus& status = region_->host_status;
+  circumstances_.region_lost = !status.signal().present() || status.signal().voided();
+  const bool several = circumstances_.marker - statistics_.report().marker > 1;
+  circumstances_.marked = status.signal().marker() != status.dated_marker.load()
+                              ? records::Dated{}
+                              : (several ? status.marked_before : status.marked).load();
   if (hook_may_have_run()) request_look();
   return true;
 }

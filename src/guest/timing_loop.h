@@ -25,8 +25,9 @@ namespace cotime::guest {
 
 class TimingLoop {
  public:
+  // `follows_an_agent`: an earlier one had left files at the clock's path.
   TimingLoop(const Options& options, Handoff<Link>& links, clock::Writer& writer,
-             platform::FaultPoints& faults, Pulse& pulse);
+             platform::FaultPoints& faults, Pulse& pulse, bool follows_an_agent = false);
 
   void run(const std::stop_token& stop);
 

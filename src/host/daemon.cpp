@@ -10,6 +10,7 @@
 #include "host/responders.h"
 #include "host/service.h"
 #include "host/sleep_hook.h"
+#include "host/strays.h"
 #include "monitor/shortfalls.h"
 #include "monitor/trouble.h"
 #include "platform/lost_pages.h"
@@ -116,10 +117,14 @@ void run_daemon(const Options& options) {
   announce(folder.port_table(), info);
   Responders responders(options, reference, folder.port_table(), faults);
 
-  const ServiceContext context{.options = options,
-                               .guests = [&] { return views_of(*responders.port_table()); },
-                               .report = [&] { return responders.report(); },
-                               .translation = [&] { return responders.system_clock().translation(); }};
+  Strays strays;
+  strays.follow(views_of(folder.port_table()));
+  const ServiceContext context{
+      .options = options,
+      .guests = [&] { return views_of(*responders.port_table()); },
+      .monitored = [&] { return strays.added_to(views_of(*responders.port_table())); },
+      .report = [&] { return responders.report(); },
+      .translation = [&] { return responders.system_clock().translation(); }};
   const auto services = start_services(context);
   spdlog::info("serving {} in {}", options.reference, options.regions.string());
   platform::notify_supervisor("READY=1");
@@ -132,6 +137,7 @@ void run_daemon(const Options& options) {
     if (follow_folder(folder, responders, folder_trouble)) {
       for (const auto& service : services) service->guests_changed();
     }
+    strays.follow(views_of(*responders.port_table()));
     const ReferenceState state = responders.report().reference;
     if (info.reference != state) log_reference(state);
     info.reference = state;

@@ -80,8 +80,8 @@ class EventLog final : public Service {
     std::unique_lock lock(mutex);
     std::condition_variable_any stopped;
     while (!stop.stop_requested()) {
-      point_to_logs();
       look();
+      point_to_logs();
       writer_.tick();
       stopped.wait_for(lock, stop, kPeriod, [] { return false; });
     }
@@ -103,7 +103,7 @@ class EventLog final : public Service {
   }
 
   void look() {
-    const std::vector<GuestView> guests = context_.guests();
+    const std::vector<GuestView> guests = context_.monitored();
     std::set<std::string> present;
     for (const GuestView& guest : guests) present.insert(guest.name);
     admit(present);
@@ -121,7 +121,8 @@ class EventLog final : public Service {
         log(name, watch.region_gone({}, {watch.last_synced().value_or(IncidentWatch::LastSynced{}).utc}));
     }
     std::erase_if(watches_, [&](const auto& watch) { return !present.contains(watch.first); });
-    for (const GuestView& guest : guests) look_at(guest, &IncidentWatch::observe);
+    for (const GuestView& guest : guests)
+      look_at(guest, guest.deleted ? &IncidentWatch::observe_deleted : &IncidentWatch::observe);
 
     RollCall::Guests synced;
     for (const auto& [name, watch] : watches_) {
@@ -150,7 +151,8 @@ class EventLog final : public Service {
     for (const auto& seen : seen_before_) {
       if (!present.contains(seen.first)) newcomers.push_back(seen.first);
     }
-    if (!resuming_.valid() && !newcomers.empty()) {
+    if (!resuming_.valid() && (!newcomers.empty() || !has_made_folder_)) {
+      has_made_folder_ = true;
       resuming_ = monitor::run_detached([logs = logs_, newcomers, present, seen = seen_before_] {
         return resume_watches(logs, newcomers, present, seen);
       });
@@ -166,6 +168,7 @@ class EventLog final : public Service {
   RollCall::Guests seen_before_;   // By the last daemon, and not yet by this one.
   std::vector<GuestView> guests_;  // At the last look.
   Watches watches_;
+  bool has_made_folder_ = false;  // The tool takes a missing one for lost logs.
   std::future<Watches> resuming_;
   monitor::EventWriter writer_{kMostBytesForAGuest};
   std::jthread thread_;

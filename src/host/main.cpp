@@ -5,6 +5,7 @@
 #include "config/logging.h"
 #include "host/daemon.h"
 #include "host/metrics.h"
+#include "host/mover.h"
 #include "host/reference.h"
 #include "host/sleep_hook.h"
 #include "platform/program.h"
@@ -66,6 +67,7 @@ int run(int argc, const char* const* argv) {
     return std::max(code, origins->report_faults("cotime-host"));
   }
   check(*origins, options);
+  const Mover mover;
   platform::start_herald();
   const config::Logging logging("cotime-host", 1024);  // A line for each guest.
   run_daemon(options);

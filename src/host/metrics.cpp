@@ -24,7 +24,7 @@ class Collector {
   std::vector<prometheus::MetricFamily> collect() {
     std::unique_lock context_lock(context_mutex_);
     if (context_ == nullptr) return {};
-    const std::vector<GuestView> views = context_->guests();
+    const std::vector<GuestView> views = context_->monitored();
     const DaemonReport daemon = context_->report();
     const auto translation = context_->translation();
     context_lock.unlock();

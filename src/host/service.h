@@ -22,6 +22,7 @@ struct GuestView {
   std::string name;
   std::uint64_t id = 0;                             // HostInfo::guest_id, from the daemon's own record.
   std::shared_ptr<const platform::Mapping> region;  // A transport::GuestRegion.
+  bool deleted = false;                             // The region has left the folder, but its guest runs on.
 };
 
 // Counts start with the daemon.
@@ -39,6 +40,7 @@ struct DaemonReport {
 struct ServiceContext {
   const Options& options;
   std::function<std::vector<GuestView>()> guests;
+  std::function<std::vector<GuestView>()> monitored;  // Those, and the ones whose regions were deleted.
   std::function<DaemonReport()> report;
   std::function<std::optional<records::Translation>()> translation;
 };

@@ -17,10 +17,11 @@
 
 namespace cotime::monitor {
 
-// Besides records::kCauseNames. The host gives the first three where no agent could speak.
+// Besides records::kCauseNames. The host gives the first four where no agent could speak.
 constexpr std::string_view kAgentSilent = "agent_silent";
 constexpr std::string_view kGuestStopped = "guest_stopped";
 constexpr std::string_view kGuestRebooted = "guest_rebooted";
+constexpr std::string_view kRegionDeleted = "region_deleted";
 constexpr std::string_view kFoundWrong = "found_wrong";
 constexpr std::string_view kWithdrawn = "withdrawn";  // The host presumed a dropout, and there was none.
 

@@ -51,6 +51,18 @@ std::vector<Incident> IncidentWatch::observe(const Condition& condition, const H
   return take_news();
 }
 
+// The agent cannot tell a lost region from a lost page.
+std::vector<Incident> IncidentWatch::observe_deleted(const Condition& condition, const HostMoment& now) {
+  const auto& report = condition.report;
+  if (report && report->contested == 0 && report->dropouts > 0) {
+    if (const records::Dropout& last = report->history.numbered(report->dropouts); last.length == kUnbounded)
+      note({{report->first_agent_id, true, report->dropouts},
+            std::string(kRegionDeleted),
+            utc_of(last.began, *report, now)});
+  }
+  return observe(condition, now);
+}
+
 std::vector<Incident> IncidentWatch::region_replaced(const Condition& last_words, const HostMoment& now) {
   follow_last_words(last_words, now);
   return take_news();
@@ -134,7 +146,9 @@ void IncidentWatch::presume(const Incident::Key& key, std::string_view cause, Na
 // differently in any other way, it is another incident with the same number.
 void IncidentWatch::note(Incident incident) {
   Incident* const known = latest(incident.key);
-  if (known != nullptr && known->cause == incident.cause && known->length == incident.length) return;
+  if (known != nullptr && (known->cause == incident.cause || known->cause == kRegionDeleted) &&
+      known->length == incident.length)
+    return;
   if (known != nullptr &&
       (!known->length || (known->cause == records::kUnseen && known->length == incident.length))) {
     incident.key = known->key;

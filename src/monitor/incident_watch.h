@@ -36,6 +36,7 @@ class IncidentWatch {
 
   // The lines to append. Each returns nothing when there is no news.
   [[nodiscard]] std::vector<Incident> observe(const Condition& condition, const HostMoment& now);
+  [[nodiscard]] std::vector<Incident> observe_deleted(const Condition& condition, const HostMoment& now);
   [[nodiscard]] std::vector<Incident> region_replaced(const Condition& last_words, const HostMoment& now);
   [[nodiscard]] std::vector<Incident> region_gone(const Condition& last_words, const HostMoment& now);
 

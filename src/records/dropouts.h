@@ -22,7 +22,7 @@ enum class Cause : std::uint64_t {
   kAgentHeldUp,      // It aged out between two rounds of one agent.
   kDaemonSilent,     // It aged out in rounds that had no answer.
   kNoCleanSample,    // It aged out in spite of answers.
-  kLostPage,         // Each handle had to open a new page.
+  kLostPage,         // The page or the region was lost.
 };
 
 constexpr std::array<std::string_view, 12> kCauseNames{

@@ -3,10 +3,11 @@
 import shutil
 import signal
 import time
+import urllib.request
 
 import pytest
 from known_bug import known_bug, the_bug
-from rig import wait_for
+from rig import PREFIX, cotime, wait_for
 
 
 def logged(plant):
@@ -26,7 +27,8 @@ def switch_off(plant):
 
 @pytest.fixture(autouse=True)
 def daemon(plant):
-    plant.start_daemon()
+    plant.address = plant.free_address()
+    plant.start_daemon(plant.address)
 
 
 def test_the_line_for_a_reboot_covers_the_time_without_a_clock(plant):
@@ -72,7 +74,6 @@ def test_a_reboot_that_an_earlier_release_logged_is_not_logged_again(plant):
     assert len(logged(plant)) == 1
 
 
-@known_bug("marker-excuses-a-held-agent")
 def test_a_dropout_that_began_before_the_marker_is_not_planned(plant):
     plant.boot("press", "--max-unchecked-s", 1)
     plant.agents["press"].send_signal(signal.SIGSTOP)
@@ -82,11 +83,81 @@ def test_a_dropout_that_began_before_the_marker_is_not_planned(plant):
     plant.on_host("mark", "press")
     plant.agents["press"].send_signal(signal.SIGCONT)
     event = ended(plant)[-1]
+    assert event["cause"] == "agent_held_up" and not event["planned"]
+
+
+def test_a_pause_that_is_marked_at_its_start_and_at_its_end_is_planned(plant):
+    plant.boot("press", "--max-unchecked-s", 5)
+    wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 3e9, 60, "margin")
+    plant.agents["press"].send_signal(signal.SIGSTOP)
+    plant.on_host("mark", "press")
+    time.sleep(5.5)
+    plant.on_host("mark", "press")
+    plant.agents["press"].send_signal(signal.SIGCONT)
+    assert ended(plant)[-1]["cause"] == "marker"
+
+
+def test_the_counts_outlast_a_page_that_is_lost_with_no_agent(plant):
+    plant.boot("press")
+    plant.on_host("mark", "press")
+    ended(plant)
+    wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 3e9, 60, "margin")
+    plant.kill(plant.agents["press"])
+    plant.clock("press").unlink()
+    plant.boot("press")
+    time.sleep(2)
+    first, second = ended(plant)
+    assert first["boot"] == second["boot"] and second["cause"] in ("lost_page", "agent_down")
+    assert plant.on_host("status")["guests"][0]["dropouts"] == 2
+
+
+def boot_as_a_vm(plant):
+    """It keeps its region whatever becomes of the daemon's name for it."""
+    plant.on_host("provision", "press")
+    view = plant.regions / "view"
+    view.mkdir()
+    for file in "ring", "guest-press":
+        (view / file).hardlink_to(plant.regions / file)
+    plant.agents["press"] = plant.start(PREFIX / "bin/cotime-guest", "--regions", view, "--name", "press",
+                                        "--clock", plant.clock("press"), "--state", plant.folder / "press")
+    plant.wait_until("press", "SYNCED")
+    roll = plant.regions / "last-seen"
+    wait_for(lambda: roll.exists() and "press" in roll.read_text(), 20, "roll")
+
+
+def test_a_region_that_is_deleted_under_a_running_guest_is_no_shutdown(plant):
+    boot_as_a_vm(plant)
+    (plant.regions / "guest-press").unlink()
+    wait_for(lambda: [event["cause"] for event in logged(plant) if event["goes_on"]] == ["region_deleted"],
+             20, "line for the region")
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{plant.address}/metrics", timeout=10) as reply:
+        metrics = reply.read().decode()
+    assert 'cotime_guest_status{guest="press"} 1' in metrics
+    assert 'cotime_guest_since_dropout_seconds{guest="press",cause="lost_page"}' in metrics
+
+
+@known_bug("deleted-region-passes-for-a-shutdown")
+def test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown(plant):
+    boot_as_a_vm(plant)
+    plant.kill(plant.daemon)
+    (plant.regions / "guest-press").unlink()
+    plant.start_daemon()
+    wait_for(lambda: (plant.folder / "host/events/guest-press/events.jsonl").exists(), 20, "log")
+    time.sleep(2)
     with the_bug():
-        assert not event["planned"]
+        assert not logged(plant)[-1]["planned"]
 
 
-@known_bug("lost-page-is-logged-as-a-reboot")
+def test_logs_that_have_gone_are_not_taken_for_no_dropouts(plant):
+    wait_for((plant.regions / "events").exists, 20, "folder of logs")
+    assert logged(plant) == []
+    plant.kill(plant.daemon)
+    shutil.rmtree(plant.folder / "host")
+    refusal = cotime("events", "--regions", plant.regions, expect=3)
+    assert refusal.stdout == "" and "may be missing" in refusal.stderr
+
+
 def test_a_page_that_is_lost_while_no_agent_runs_is_no_reboot(plant):
     plant.boot("press")
     roll = plant.regions / "last-seen"
@@ -96,5 +167,4 @@ def test_a_page_that_is_lost_while_no_agent_runs_is_no_reboot(plant):
     plant.boot("press")
     time.sleep(2.5)  # The daemon looks once a second.
     events = ended(plant)
-    with the_bug():
-        assert "guest_rebooted" not in [event["cause"] for event in events]
+    assert "guest_rebooted" not in [event["cause"] for event in events]

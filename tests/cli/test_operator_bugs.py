@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 
@@ -40,13 +39,11 @@ def test_events_does_not_deny_dropouts_when_it_has_found_no_log(plant):
     assert (result.returncode, result.stdout, result.stderr) != (0, "No dropouts.\n", "")
 
 
-@known_bug("events-says-none-behind-a-dangling-link")
 def test_events_does_not_deny_dropouts_when_the_state_folder_is_away(plant):
     write_dropout(plant)
     (plant.folder / "host").rename(plant.folder / "moved")
     result = attempt(plant, "events")
-    with the_bug():
-        assert (result.returncode, result.stdout, result.stderr) != (0, "No dropouts.\n", "")
+    assert (result.returncode, result.stdout, result.stderr) != (0, "No dropouts.\n", "")
 
 
 def test_a_link_to_itself_spoils_only_its_own_row(plant):

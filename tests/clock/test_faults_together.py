@@ -136,7 +136,6 @@ def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart
         assert guest.now().epoch != before.epoch
 
 
-@known_bug("lost-region-blames-the-reference")
 def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -146,8 +145,7 @@ def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
         return [event for event in plant.in_guest("press", "events") if event.get("from") == "SYNCED"]
 
     wait_for(dropouts, 20, "dropout")
-    with the_bug():
-        assert all(event["cause"] != "reference_broke" for event in dropouts())
+    assert all(event["cause"] != "reference_broke" for event in dropouts())
 
 
 def test_a_guest_that_waits_for_consent_is_not_set_back_by_the_loss_of_its_page(plant):

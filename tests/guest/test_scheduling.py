@@ -151,7 +151,6 @@ def fill(plant, core):
 
 
 @needs_real_time
-@known_bug("crashed-daemon-waits-for-a-filled-core", race=True)
 def test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_guests_margin(plant):
     plant.start_daemon("off", "--cpu", CORES[-1])
     plant.boot("press")
@@ -159,8 +158,7 @@ def test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_gu
     try:
         fill(plant, CORES[-1])
         plant.daemon.kill()
-        with the_bug():
-            wait_for(lambda: plant.daemon.poll() is not None, 0.4, "exit")
+        wait_for(lambda: plant.daemon.poll() is not None, 0.4, "exit")
     finally:
         os.sched_setaffinity(0, CORES)
 

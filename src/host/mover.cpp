@@ -1,0 +1,51 @@
+#include "host/mover.h"
+
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "platform/procfs.h"
+
+namespace cotime::host {
+namespace {
+
+[[noreturn]] void attend(pid_t daemon) {
+  ::prctl(PR_SET_NAME, "cotime-mover");
+  ::close_range(0, ~0U, 0);
+  sigset_t death;
+  ::sigemptyset(&death);
+  ::sigaddset(&death, SIGUSR1);
+  ::pthread_sigmask(SIG_BLOCK, &death, nullptr);
+  // The kernel sends it when the thread that forked has ended, even while others are left.
+  ::prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  for (siginfo_t sender{}; ::getppid() == daemon && sender.si_pid != daemon;) ::sigwaitinfo(&death, &sender);
+  cpu_set_t here;
+  CPU_ZERO(&here);
+  CPU_SET(static_cast<std::size_t>(::sched_getcpu()), &here);
+  for (const auto& thread : platform::entries_of(platform::proc_folder(daemon) / "task")) {
+    if (::getppid() != daemon) break;  // It has ended, and its number may be another's.
+    ::sched_setaffinity(static_cast<pid_t>(std::strtol(thread.filename().c_str(), nullptr, 10)), sizeof here,
+                        &here);
+  }
+  ::_exit(0);
+}
+
+}  // namespace
+
+Mover::Mover() {
+  const pid_t daemon = ::getpid();
+  process_ = ::fork();
+  if (process_ == 0) attend(daemon);
+}
+
+Mover::~Mover() {
+  if (process_ < 0) return;
+  ::kill(process_, SIGKILL);
+  ::waitpid(process_, nullptr, 0);
+}
+
+}  // namespace cotime::host

@@ -1,0 +1,24 @@
+// Lets a daemon that has crashed end at once, so that its successor can start.
+//
+// A killed thread has to run to end, and a responder may be pinned to a core that a real-time task fills. The
+// dead daemon cannot move it. So a second process sleeps until the daemon's main thread has gone, and then
+// moves the others to its own core, which is known to give turns.
+#pragma once
+
+#include <sys/types.h>
+
+namespace cotime::host {
+
+class Mover {
+ public:
+  // Construct it on the main thread, before any other. If no process can be had, the daemon does without.
+  Mover();
+  Mover(const Mover&) = delete;
+  Mover& operator=(const Mover&) = delete;
+  ~Mover();
+
+ private:
+  pid_t process_ = -1;
+};
+
+}  // namespace cotime::host
