@@ -62,7 +62,9 @@ def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, c
     assert names == ([".shm"] if carrier == "ivshmem" else [])
     assert not vms(host)["press"]["vouched"] and "emulated" in vms(host)["press"]["trouble"]
     assert "in use" in host.run("cotime", "provision", "press", "--remove", expect=2).stderr
-    assert host.run("stat", "-c", "%u", "/dev/shm/cotime/guest-press").stdout == f"{DAEMON_UID}\n"
+    assert host.run("stat", "-c", "%u", "/dev/shm/cotime/guest-press").stdout == "0\n"
+    host.run("setpriv", f"--reuid={DAEMON_UID}", f"--regid={DAEMON_UID}", "--clear-groups",
+             "sh", "-c", ": <>/dev/shm/cotime/guest-press")
 
     assert host.cotime("detach", "press")["restart_needed"]
     host.virsh("destroy", "press")
