@@ -1,4 +1,4 @@
-# A program that drops root under a container's filter never follows a new page
+# A program that drops root under a filter never follows a new page
 
 **Found by** the tester of the clients and connectors.
 
@@ -8,7 +8,10 @@
 
 **Fix.** A read that is refused the region for want of permission asks the agent if its thread has only the filters that the program was started with. The manual already requires a sandbox to allow Unix sockets.
 
-We did not extend that to a filter that the program set itself before opening, nor try the socket at every opening. Either would kill a program that runs well today, where this bug only leaves it in HOLDOVER. Such a program must drop root before it opens the clock.
-The test first set its filter in `main`. It now sets it and then starts the program, as a container does.
+**Open** for a filter that the program set itself before opening. Only a descriptor from the agent can give it the new region, and only a socket can carry one.
+Take two such programs, whose filters differ only in whether they kill for a socket. A thread cannot read its own filter, so the library must treat them alike. If it ever opens a socket, at the opening or later, it kills the second, which runs well today. If it never does, the first cannot follow.
+Trying in a child only moves the question to `clone`. We chose unbounded HOLDOVER over death. Such a program must drop root before it opens the clock.
 
-**Test.** `test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page`, in tests/clock/test_hampered_readers.py.
+The first fix changed its test to set the filter before an `exec`, which left this case with none.
+
+**Tests.** `test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page`, and `test_so_does_one_under_its_own_filter`, which is expected to fail, in tests/clock/test_hampered_readers.py.

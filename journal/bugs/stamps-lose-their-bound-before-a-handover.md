@@ -13,4 +13,6 @@ With the page deleted instead, it had its bound both times. In the soak, one bat
 
 **Test.** `Order.AStampKeepsItsBoundBetweenACutAndTheHandover`.
 
+**Weighed.** A stamp could carry its own bound. But its four words are taken, in a layout that 0.4.0 reads, and it could not then learn that its stretch was found wrong. The suggested fix is left to try.
+
 Open.

@@ -2,10 +2,23 @@
 
 **Found by** the audit.
 
-**How it shows.** The page and the region are deleted with neither program running. A handle stays SYNCED on the old ones until its bound lapses, 30 s at most. That is true unless the counter is disrupted meanwhile, under a marker that reaches only the new region.
+**How it shows.** The page and the region are deleted with neither program running. A handle stays SYNCED on the old ones, in 0.4.0 until its bound lapsed, 30 s at most. That is true unless the counter is disrupted meanwhile, under a marker that reaches only the new region.
 `cotime mark` reaches the old one as root, and otherwise exits 1.
 
-**Cause, and why it stays open.** A SYNCED read makes no system call, so it sees only what is mapped. Nobody without privilege can write to a file that has no name and no open descriptor. So the read sees just what it sees in a plain outage of both programs, through which it must stay SYNCED.
-A thread in the library could look at the path, but only now and then, and it would not outlast a fork.
+**Cause.** Nobody without privilege can write to a file that has no name and no open descriptor. So memory shows just what it shows in a plain outage of both programs, through which a handle must stay SYNCED.
+We first gave up there, because a SYNCED read made no system call. That was a cost, not a proof.
 
-**Test.** `Order.AHandleIsNotSyncedOnFilesThatNobodyCanMark`, expected to fail.
+**What was closed.** Once both programs have been silent for half a second, a handle asks four times a second whether its region still has its name. If not, it drops its bound. So 30 s became 0.75 s.
+A handle that cannot see the region asks about the page. One that has changed its root, or whose filter refuses `stat`, learns nothing, and keeps its bound as before.
+
+**Cost.** Those four calls a second. The test and the audit that forbade every system call now allow them.
+
+**Open.** The files may be deleted, and the guest paused and marked in vain, between any two reads. Only a look in every read would see that, and none that comes by the counter, which a pause freezes.
+
+| option | outcome |
+|---|---|
+| `stat` in every read | Not built. It would close this for a handle that can see its region. But a filter that kills for it, which 0.4.0 allows for a SYNCED program, would end healthy programs at once |
+| A thread in the library | Not built. It is no sooner, and does not outlast a fork |
+| inotify, with its news in a ring of io_uring or AIO that the read can see | Not tried. It needs no call in a read. But containers often forbid io_uring, a user has 128 inotify instances by default, and neither ring is a forked child's own |
+
+**Tests.** `Order.ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond`, and `Order.AHandleIsNotSyncedOnFilesThatNobodyCanMark`, which is expected to fail.

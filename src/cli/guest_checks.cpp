@@ -88,6 +88,14 @@ Problem why_not_synced(const json& guest) {
           "counter allows."};
 }
 
+// To the agent, a leap of the counter looks like a long wait for a CPU, until an exchange shows the lead.
+std::string cause_of(const json& dropout, const json& guest) {
+  const std::string cause = dropout.at("cause");
+  const bool leapt =
+      cause == "agent_held_up" && dropout.value("goes_on", false) && guest.at("needs_new_epoch") == true;
+  return leapt ? "host_behind" : cause;
+}
+
 // No figure is in the detail, so that the guests of a full host share one finding.
 Finding check_scheduling(const json& guest, bool excused) {
   const Problem starved{"the agent does not get a CPU when its rounds are due",
@@ -101,7 +109,7 @@ Finding check_scheduling(const json& guest, bool excused) {
   const Grade grade = guest.at("synced") == true ? kWarning : kBroken;
   const json dropout = guest.value("last_unplanned_dropout", json::object());
   if (time_of(guest, "overdue_ns") > monitor::kRiddenOut ||
-      (dropout.value("goes_on", false) && dropout.at("cause") == "agent_held_up"))
+      (dropout.value("goes_on", false) && cause_of(dropout, guest) == "agent_held_up"))
     return {"scheduling", grade, starved.detail, starved.fix};
   if (time_of(guest, "unserved_ns") > monitor::kRiddenOut && !check_replies(guest)) {
     return {"scheduling", grade,
@@ -210,8 +218,12 @@ Finding check_application(const json& guest, bool excused) {
             excused ? "" : "Read the agent's log for why it cannot renew the page."};
   }
   if (guest.at("synced") == true) {
+    if (!reporting(guest)) return {"application", kOk, "reads SYNCED until its holdover margin runs out"};
+    // Only the application itself can see that its handle is ahead.
+    const bool ours = guest.contains("reading");
     return {"application", kOk,
-            reporting(guest) ? "reads SYNCED" : "reads SYNCED until its holdover margin runs out"};
+            ours ? "reads SYNCED; if another's time stands still in HOLDOVER, `cotime new-epoch` sets it back"
+                 : "reads SYNCED"};
   }
   if (!reporting(guest) && !guest.contains("reading"))
     return {"application", kAffected, "not known to read SYNCED"};
@@ -227,7 +239,7 @@ Finding check_dropouts(const json& guest) {
   if (!guest.contains("last_unplanned_dropout") ||
       time_of(guest.at("last_unplanned_dropout"), "age_ns") > kLately)
     return {"dropouts", kOk, "none unplanned lately"};
-  const std::string cause = guest.at("last_unplanned_dropout").at("cause");
+  const std::string cause = cause_of(guest.at("last_unplanned_dropout"), guest);
   return {"dropouts", kWarning, fmt::format("in the last hour, {}: {}", cause, advice_for(cause).meaning),
           fix_for(cause)};
 }

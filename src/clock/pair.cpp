@@ -161,6 +161,8 @@ int Pair::attach(const Entry& entry, const char* vmclock_path, const char* regio
     platform::map_zeros_over(&region, offsetof(Pair, copy) - offsetof(Pair, region));
     return failure;
   }
+  if (::stat(region_path, &notes.region_file) != 0 || !platform::is_same_file(notes.region_file, facts))
+    notes.region_file = {};
   notes.files = entry.files;
   notes.files_digest = entry.files.digest();
   // Locking memory does not map a device's pages.

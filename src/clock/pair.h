@@ -56,6 +56,7 @@ struct Pair {
     std::span<const std::byte> counter_file;
     struct stat page_file{};
     struct stat copy_file{};
+    struct stat region_file{};  // Zeros if its path did not lead to it.
     BootId boot{};
     std::uint64_t consent_word = 0;  // As the page had it just before `at_opening`.
     Entry at_opening;

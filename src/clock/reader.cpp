@@ -77,11 +77,28 @@ void Reader::stamp_otherwise(cotime_stamp& result) noexcept {
   result = std::bit_cast<cotime_stamp>(stamp);
 }
 
+cotime_reading Reader::at_mark() noexcept {
+  wary_.store(true);
+  const HostTime time = high_water_.load().time;
+  if (time == HostTime::min()) return to_c({}, {}, count_.load().reported);
+  return {ns(time), COTIME_UNBOUNDED, COTIME_HOLDOVER, count_.load().reported + 1,
+          tracker_.pair().notes.waiting_epoch};
+}
+
+cotime_stamp Reader::stamp_at_mark() noexcept {
+  const cotime_reading reading = at_mark();
+  return std::bit_cast<cotime_stamp>(
+      Stamp{{}, host_time(reading.time_ns), std::bit_cast<RawTime>(reading.epoch), Stamp::Kind::kDisrupted});
+}
+
 Outlook Reader::outlook() noexcept {
-  const CarefulRead found = read_carefully();
-  const bool synced = found.verdict.reading.status == Status::kSynced;
-  return {to_c(found.verdict.reading, found.entry.terms, found.disruptions),
-          synced ? synced_until(found.entry.terms.model) : HostTime{}, found.verdict.stands};
+  const auto look = [this]() -> Outlook {
+    const CarefulRead found = read_carefully();
+    const bool synced = found.verdict.reading.status == Status::kSynced;
+    return {to_c(found.verdict.reading, found.entry.terms, found.disruptions),
+            synced ? synced_until(found.entry.terms.model) : HostTime{}, found.verdict.stands};
+  };
+  return platform::unless_unmendable(look, [this] { return Outlook{at_mark(), HostTime{}, true}; });
 }
 
 Reader::CarefulRead Reader::read_carefully() noexcept {
@@ -166,11 +183,14 @@ bool Reader::stays_on_page(CarefulRead& found) {
     stood_ = verdict.reading.time - found.view.counter.time_since_epoch();
     stood_in_ = found.head.generation();
   }
-  const Tracker::Liveness liveness = found.salvaged
-                                         ? Tracker::Liveness::kLost
-                                         : tracker_.liveness_of(pair, found.head, found.entry, found.view);
+  Tracker::Liveness liveness = found.salvaged
+                                   ? Tracker::Liveness::kLost
+                                   : tracker_.liveness_of(pair, found.head, found.entry, found.view);
   if (liveness == Tracker::Liveness::kSound) return true;
-  if (liveness == Tracker::Liveness::kDoubtful && verdict.reading.status == Status::kSynced) return true;
+  if (liveness != Tracker::Liveness::kLost && verdict.reading.status == Status::kSynced) {
+    if (liveness == Tracker::Liveness::kDoubtful || !tracker_.has_lost_its_name(pair)) return true;
+    liveness = Tracker::Liveness::kLost;
+  }
   found.called_kernel = true;
   const bool goes_on = found.entry.claim != 0 && !found.entry.is_stopped();
   if (goes_on) run_on(found);
@@ -318,8 +338,20 @@ bool Reader::count_disruptions(CarefulRead& found) {
   }
 }
 
-// Stamps in a row mostly share an entry, so it is fetched once for them.
 void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readings) noexcept {
+  const auto without_entries = [&] {
+    const cotime_reading last = at_mark();
+    for (std::size_t i = 0; i < stamps.size(); ++i) {
+      readings[i] = last;
+      readings[i].time_ns = ns(std::bit_cast<Stamp>(stamps[i]).time);
+    }
+    return true;
+  };
+  platform::unless_unmendable([&] { return convert_by_entries(stamps, readings), true; }, without_entries);
+}
+
+// Stamps in a row mostly share an entry, so it is fetched once for them.
+void Reader::convert_by_entries(std::span<const cotime_stamp> stamps, cotime_reading* readings) {
   const std::uint32_t extra = count_.load(std::memory_order_relaxed).extra;
   bool has_read = false;
   for (auto next = stamps.begin(); next != stamps.end();) {

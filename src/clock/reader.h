@@ -12,6 +12,7 @@
 
 #include "clock/high_water.h"
 #include "clock/tracker.h"
+#include "platform/lost_pages.h"
 
 namespace cotime::clock {
 
@@ -37,23 +38,12 @@ class Reader {
   // Throws std::system_error, with the errors of cotime_open().
   explicit Reader(const std::filesystem::path& page);
 
-  // Other counters are read out of line, so that their arithmetic costs the plain one no registers.
-  [[nodiscard, gnu::always_inline]] cotime_reading now() noexcept {
-    cotime_reading reading;
-    const Pair& pair = tracker_.pair();
-    const platform::PlainCounter counter{pair.notes.plain_scale};
-    if (counter.scale == 0 || !read_quickly(pair, counter, reading, [](Head, RawTime) {})) [[unlikely]]
-      read_otherwise(reading);
-    return reading;
+  [[nodiscard]] cotime_reading now() noexcept {
+    return platform::unless_unmendable([this] { return read(); }, [this] { return at_mark(); });
   }
 
-  [[nodiscard, gnu::always_inline]] cotime_stamp stamp() noexcept {
-    cotime_stamp stamp;
-    const Pair& pair = tracker_.pair();
-    const platform::PlainCounter counter{pair.notes.plain_scale};
-    if (counter.scale == 0 || !stamp_quickly(pair, counter, stamp)) [[unlikely]]
-      stamp_otherwise(stamp);
-    return stamp;
+  [[nodiscard]] cotime_stamp stamp() noexcept {
+    return platform::unless_unmendable([this] { return take_stamp(); }, [this] { return stamp_at_mark(); });
   }
 
   [[nodiscard]] Outlook outlook() noexcept;
@@ -163,6 +153,30 @@ class Reader {
     return true;
   }
 
+  // Other counters are read out of line, so that their arithmetic costs the plain one no registers.
+  [[nodiscard, gnu::always_inline]] cotime_reading read() {
+    cotime_reading reading;
+    const Pair& pair = tracker_.pair();
+    const platform::PlainCounter counter{pair.notes.plain_scale};
+    if (counter.scale == 0 || !read_quickly(pair, counter, reading, [](Head, RawTime) {})) [[unlikely]]
+      read_otherwise(reading);
+    return reading;
+  }
+
+  [[nodiscard, gnu::always_inline]] cotime_stamp take_stamp() {
+    cotime_stamp stamp;
+    const Pair& pair = tracker_.pair();
+    const platform::PlainCounter counter{pair.notes.plain_scale};
+    if (counter.scale == 0 || !stamp_quickly(pair, counter, stamp)) [[unlikely]]
+      stamp_otherwise(stamp);
+    return stamp;
+  }
+
+  // For a handle that cannot touch its files at all.
+  [[nodiscard]] cotime_reading at_mark() noexcept;
+  [[nodiscard]] cotime_stamp stamp_at_mark() noexcept;
+
+  void convert_by_entries(std::span<const cotime_stamp> stamps, cotime_reading* readings);
   void read_otherwise(cotime_reading& result) noexcept;
   void stamp_otherwise(cotime_stamp& result) noexcept;
   [[nodiscard]] CarefulRead read_carefully() noexcept;

@@ -109,9 +109,19 @@ Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry&
   if (host_seen_.exchange(view.host.time) != view.host.time) host_since_.store(now);
   const RawTime since =
       view.host.time == entry.terms.host_seen ? entry.terms.published_at : host_since_.load();
-  // An agent of release 0.3.0 leaves no claim.
-  return std::chrono::abs(now - since) >= kSilence || entry.claim == 0 ? Liveness::kDoubtful
-                                                                       : Liveness::kSound;
+  if (std::chrono::abs(now - since) >= kSilence) return Liveness::kUnattended;
+  return entry.claim == 0 ? Liveness::kDoubtful : Liveness::kSound;  // An agent of release 0.3.0 leaves none.
+}
+
+bool Tracker::has_lost_its_name(const Pair& pair) const noexcept {
+  const Unobtrusive unobtrusive;
+  const bool hidden = pair.notes.region_file.st_nlink == 0;
+  struct stat named{};
+  if (::stat(hidden ? path_.c_str() : pair.page.region.c_str(), &named) == 0
+          ? platform::is_same_file(named, hidden ? pair.notes.page_file : pair.notes.region_file)
+          : errno != ENOENT)
+    return false;
+  return ::stat("/", &named) == 0 && platform::id_of(named) == root_;
 }
 
 MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept {

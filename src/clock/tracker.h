@@ -29,7 +29,8 @@ class Tracker {
 
   enum class Liveness : std::uint8_t {
     kSound,
-    kDoubtful,  // There may be a better page, but this one still holds.
+    kDoubtful,    // There may be a better page, but this one still holds.
+    kUnattended,  // Likewise, but neither agent nor daemon is there to say if the files are lost.
     kLost,
   };
 
@@ -47,6 +48,10 @@ class Tracker {
     }
     return &pair() != &from;
   }
+
+  // True if the region has lost its name, so that no marker may reach it. Where that is hidden, the page's
+  // stands in for it.
+  [[nodiscard]] bool has_lost_its_name(const Pair& pair) const noexcept;
 
   // True if the page has lost its name, and a later agent has a new one that is not yet set.
   [[nodiscard]] bool is_superseded() const noexcept;
@@ -66,6 +71,7 @@ class Tracker {
   std::string copy_;
   std::string draft_;
   std::string lender_;
+  platform::FileId root_ = platform::id_of("/");  // Under which those paths hold.
   SocketLeave socket_leave_;
 };
 

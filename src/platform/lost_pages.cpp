@@ -1,6 +1,7 @@
 #include "platform/lost_pages.h"
 
 #include <sys/syscall.h>
+#include <ucontext.h>
 #include <unistd.h>
 
 #include <array>
@@ -40,18 +41,31 @@ Range* find_range(Wanted wanted) {
   return nullptr;
 }
 
-bool replace_page(std::byte* address) {
+[[noreturn]] void recover() { __builtin_longjmp(recovery_point->data(), 1); }
+
+// The handler returns into recover(), so that the kernel puts the thread's signal mask back.
+bool abandon_attempt(ucontext_t& context) {
+  if (recovery_point == nullptr) return false;
+  constexpr greg_t kRedZone = 128;
+  greg_t* const registers = context.uc_mcontext.gregs;
+  registers[REG_RSP] = ((registers[REG_RSP] - kRedZone) & ~greg_t{15}) - 8;  // As after a call.
+  registers[REG_RIP] = reinterpret_cast<greg_t>(&recover);
+  return true;
+}
+
+bool replace_page(std::byte* address, ucontext_t& context) {
   const auto number = reinterpret_cast<std::uintptr_t>(address);
   const Range* const range = find_range([&](const Range& each) { return number - each.start < each.size; });
   if (range == nullptr && !guards_everything) return false;
   if (range != nullptr) range->lost.load()->store(true);
   ++losses;
-  return map_zeros_over(address - number % kPageSize, kPageSize);
+  return map_zeros_over(address - number % kPageSize, kPageSize) || abandon_attempt(context);
 }
 
 void on_bus_error(int signal, siginfo_t* fault, void* context) {
   const int interrupted_errno = errno;
-  const bool mended = fault->si_code == BUS_ADRERR && replace_page(static_cast<std::byte*>(fault->si_addr));
+  const bool mended = fault->si_code == BUS_ADRERR && replace_page(static_cast<std::byte*>(fault->si_addr),
+                                                                   *static_cast<ucontext_t*>(context));
   errno = interrupted_errno;
   if (mended || (earlier_action.sa_handler == SIG_IGN && fault->si_code <= 0)) return;
   if (earlier_action.sa_handler == SIG_DFL || earlier_action.sa_handler == SIG_IGN) {

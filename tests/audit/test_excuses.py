@@ -94,6 +94,22 @@ def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caug
     assert "never_backwards" not in broken and ("order_across_epochs" in broken) == caught
 
 
+def test_the_fall_of_an_older_librarys_handle_is_counted_as_its_own(judge, tmp_path):
+    assert not {"never_backwards", "order_across_epochs"} & judge(
+        LOST_PAGE, {"older": [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8)]})
+    known = verdict.judge(PREFIX / "tests/audit-inspector", tmp_path)["known_bugs"]
+    assert known.get("older-library-reads-below-itself") == 1
+
+
+@pytest.mark.parametrize("dead, calls, caught", [
+    (["host", "agent"], 2, False), (["host", "agent"], 9, True), (["agent"], 2, True), (["host"], 2, True),
+])
+def test_a_synced_read_calls_the_kernel_only_seldom_and_with_both_programs_away(judge, dead, calls, caught):
+    records = [reading(5.6 + call / 1000, system_calls=1) for call in range(calls)]
+    events = [event("kill", 4, 7, process=process) for process in dead]
+    assert ("no_system_call" in judge(events, {"first": records})) == caught
+
+
 def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):
     records = [reading(5.6), reading(5.7, epoch=8)]
     records += [unbounded(30.1, 2 * MS, epoch=8), opening(30.1005), unbounded(30.101, epoch=9)]

@@ -169,6 +169,8 @@ class Hearing:
             if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
                    for leap in leaps for span in merged(timeline.hindrances)):
                 return
+        if promise == "no_system_call" and self.looked_for_its_files(at, until, count):
+            return
         if promise == "starts_set" and any(s.at <= at and until <= s.until for s in timeline.fresh_starts()):
             return
         if promise == "no_overshoot":
@@ -179,9 +181,26 @@ class Hearing:
         if promise == "own_order" and not self.thread.startswith("older"):  # An older library keeps no mark.
             self.check("never_backwards", False, at, what)
         elif promise in ("own_order", "order_across_epochs", "order_on_parting"):
-            self.crossings.append((at, what, promise == "order_on_parting"))
+            self.crossings.append((at, what, promise))
         else:
             self.check("stays_set" if promise == "starts_set" else promise, False, at, what)
+
+    def looked_for_its_files(self, at, until, count):
+        """A handle does so four times a second, once neither agent nor daemon writes to them."""
+        timeline = self.timeline
+
+        def covers(spans):
+            longer = merged(Span(span.at, timeline.after_free(span.until, 1)) for span in spans)
+            return any(span.at <= at and until <= span.until for span in longer)
+
+        host, agent = ([span for span in timeline.outages if span.what == who] for who in ("host", "agent"))
+        # One that may not look stays on a region that was lost while both were away.
+        left = any(lost.at <= at and lost.touches(span.at, span.until) and lost.touches(gone.at, gone.until)
+                   for lost in timeline.lost_regions for span in host for gone in agent)
+        silent = left or (covers(host) and covers(agent + timeline.pauses))
+        # A page that was lost with no agent is silent too, whatever the next agent does.
+        orphaned = covers(host) and any(span.at <= at for span in timeline.orphaned)
+        return (silent or orphaned) and count <= 4 * (until - at) + 2
 
     def unseen_steps(self):
         """With a declared limit, only a running daemon can tell of a step of the system clock."""
@@ -204,11 +223,13 @@ class Hearing:
         # Only the other handle knew what it had read, if no agent lived through the loss. A cut may also
         # erase it before this handle has looked, and that one then says so by a private epoch.
         cuts = timeline.cuts("page") + timeline.cuts("region")
-        for at, what, parted in self.crossings:
+        for at, what, promise in self.crossings:
             earlier = (birth for birth in births if birth.until <= at)
             birth = max(earlier, key=lambda birth: birth.until, default=Span(at, at))
-            if follows(birth, timeline.orphaned + cuts * parted):
-                self.known["handles-disagree-after-a-loss"] += 1
+            if follows(birth, timeline.orphaned + cuts * (promise == "order_on_parting")):
+                own = promise == "own_order"  # That bug is closed, but not in an older library.
+                name = "older-library-reads-below-itself" if own else "handles-disagree-after-a-loss"
+                self.known[name] += 1
             else:
                 self.check("order_across_epochs", False, at, what)
 

@@ -7,6 +7,7 @@ import socket
 import subprocess
 
 import pytest
+from counter_file import CounterFile
 from rig import PREFIX, cotime, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
@@ -41,6 +42,25 @@ def test_a_process_on_the_hosts_tsc_needs_no_marker(healthy):
     for report in healthy.on_host("doctor"), healthy.in_guest("press", "doctor"):
         assert {link["link"] for link in report["links"] if link["health"] != "ok"} <= {"utc", "dropouts"}
         assert any("steering_limit_ppm" in link["detail"] for link in report["links"])
+
+
+def test_a_leap_that_is_marked_late_is_not_blamed_on_scheduling(plant):
+    plant.start_daemon()
+    plant.boot("lathe")
+    counter = CounterFile(plant.folder / "counter", plant.clock("lathe"))
+    plant.boot("press", *counter.flags)
+    assert "new-epoch" in cotime("doctor", "--clock", plant.clock("press")).stdout, "for a handle that leads"
+    plant.daemon.send_signal(signal.SIGSTOP)
+    counter.jump(236 * 10**9)
+    wait_for(lambda: "last_unplanned_dropout" in plant.in_guest("press", "status"), 10, "dropout")
+    cotime("mark", "press", "--regions", plant.regions)
+    counter.jump(-236 * 10**9)
+    plant.daemon.send_signal(signal.SIGCONT)
+    wait_for(lambda: plant.in_guest("press", "status")["needs_new_epoch"], 10, "wait for consent")
+    report = plant.in_guest("press", "doctor", expect=1)
+    assert links(report, "BROKEN") == [("application",)]
+    fixes = [link["fix"] for link in report["links"] if link["link"] in ("application", "dropouts")]
+    assert all("new-epoch" in fix for fix in fixes)
 
 
 def test_a_healthy_host_gets_a_verdict_one_line_on_utc_and_no_fix(plant):

@@ -62,8 +62,13 @@ TEST_F(Alone, AHandleThatOpensBeforeTheClockIsSetHasTheFiles) {
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
 }
 
+// Whether the daemon is away too, for the first 20 s. A handle may then ask whether its files are still
+// there.
+struct InAnOutage : Alone, testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Alone, InAnOutage, testing::Bool());
+
 // The bound lasts for 25 s, and the last 5 s are in HOLDOVER.
-TEST_F(Alone, ReadsAndStampsMakeNoSystemCallAndNoPageFaultThroughAnOutageOfTheAgent) {
+TEST_P(InAnOutage, ReadsAndStampsMakeNoOtherSystemCallAndNoPageFault) {
 #if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
   GTEST_SKIP() << "the sanitizer makes both";
 #endif
@@ -76,7 +81,9 @@ TEST_F(Alone, ReadsAndStampsMakeNoSystemCallAndNoPageFaultThroughAnOutageOfTheAg
     // Locking does not make the test's own shared pages writable.
     rig.advance(0ns);
     rig.publish_host_time();
-    filter_calls({SYS_exit_group, SYS_getrusage}, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS);
+    std::vector<unsigned> allowed{SYS_exit_group, SYS_getrusage};
+    if (GetParam()) allowed.push_back(SYS_newfstatat);
+    filter_calls(allowed, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS);
     const auto faults = [] {
       rusage usage{};
       ::getrusage(RUSAGE_THREAD, &usage);
@@ -84,7 +91,7 @@ TEST_F(Alone, ReadsAndStampsMakeNoSystemCallAndNoPageFaultThroughAnOutageOfTheAg
     };
     const long before = faults();
     for (Nanos outage{}; outage < 30s; outage += 1ms, rig.advance(1ms)) {
-      if (outage > 20s) rig.publish_host_time();  // Until then the daemon is away too.
+      if (!GetParam() || outage > 20s) rig.publish_host_time();
       const bool synced = now(clock).status == COTIME_SYNCED && cotime_synced_until(clock.get()) != 0 &&
                           converted(clock, cotime_stamp_now(clock.get())).status == COTIME_SYNCED;
       if (synced != (outage < 25s) && std::chrono::abs(outage - 25s) > 500ms) ::_exit(1);

@@ -410,6 +410,18 @@ TEST_F(Order, AHandleIsNotSyncedOnFilesThatNobodyCanMark) {
   known_bug("synced-on-lost-files", now(clock).status != COTIME_SYNCED);
 }
 
+TEST_F(Order, ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond) {
+  rig.writer.reset();
+  rig.advance(600ms);
+  ASSERT_EQ(now(clock).status, COTIME_SYNCED);
+  fs::remove(rig.page);
+  rig.replace_region();
+  rig.advance(250ms);
+  ASSERT_LT(rig.truth() - HostTime{5000s}, 890ms) << "or the bound would have lapsed anyway";
+  EXPECT_TRUE(distrusted(now(clock)));
+  EXPECT_TRUE(distrusted(now(clock)));
+}
+
 TEST_F(Order, StampsAreInOrderAcrossAJumpThatNobodyMarks) {
   rig.advance(100ms);
   const cotime_stamp first = cotime_stamp_now(clock.get());

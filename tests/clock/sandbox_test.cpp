@@ -175,10 +175,39 @@ TEST_F(Sandbox, ACutPageKillsNoApplication) {
     ::sigfillset(&all);
     ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
   };
-  const auto fail_mmap = [] { filter_calls({SYS_mmap}, SECCOMP_RET_ERRNO | EPERM, SECCOMP_RET_ALLOW); };
   EXPECT_EQ(ends_with([] {}), 0);
   known_bug("cut-page-kills-some-applications", ends_with(block_the_signal) != -SIGBUS);
-  known_bug("cut-page-kills-some-applications", ends_with(fail_mmap) != -SIGBUS);
+}
+
+TEST_F(Sandbox, NoCallDiesOfACutUnderAFilterThatFailsMmap) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizer needs mmap";
+#endif
+  const int result = in_child([&] {
+    clock = rig.open();
+    cotime_cycle* cycle = nullptr;
+    if (cotime_cycle_open(clock.get(), 1'000'000, 0, 1000, 1000, &cycle) != 0) return 1;
+    const cotime_stamp early = cotime_stamp_now(clock.get());
+    const cotime_reading before = now(clock);
+    filter_calls({SYS_mmap}, SECCOMP_RET_ERRNO | EPERM, SECCOMP_RET_ALLOW);
+    fs::resize_file(rig.page, 0);
+    fs::resize_file(rig.sources.region, 0);
+    for (const cotime_reading& each :
+         {now(clock), converted(clock, early), converted(clock, cotime_stamp_now(clock.get()))}) {
+      if (!distrusted(each) || each.time_ns != before.time_ns) return 2;
+    }
+    cotime_reading reading{};
+    cotime_standing standing{};
+    cotime_tick tick{};
+    const bool says_so =
+        cotime_synced_until(clock.get()) == 0 && cotime_to_utc(clock.get(), &before, &reading) == -ENODATA &&
+        cotime_from_utc(clock.get(), 1, &reading) == -ENODATA &&
+        cotime_host_standing(clock.get(), &standing) == -ENODATA &&
+        cotime_wait_until(clock.get(), before.time_ns + 1, 1000, 1000, &reading) == COTIME_UNTRUSTED &&
+        cotime_cycle_wait(cycle, &tick) == COTIME_UNTRUSTED;
+    return says_so ? 0 : 3;
+  });
+  EXPECT_EQ(result, 0);
 }
 
 }  // namespace

@@ -9,6 +9,7 @@ import time
 
 import pytest
 from counter_file import CounterFile
+from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from rig import PREFIX, SOURCE, run, wait_for
 
@@ -22,6 +23,7 @@ READER = r"""
 #include <linux/filter.h>
 #include <linux/seccomp.h>
 #include <stdio.h>
+#include <string.h>
 #include <sys/prctl.h>
 #include <time.h>
 #include <unistd.h>
@@ -34,10 +36,9 @@ static long long now(void) {
 
 int main(int count, char** words) {
   struct sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
-  if (count > 2) {  // As a container does, it sets the filter and then starts the program.
-    if (prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow})) return 2;
-    return execl(words[0], words[0], words[1], NULL);
-  }
+  if (count > 2 && prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){1, &allow})) return 2;
+  // A container sets the filter and then starts the program.
+  if (count > 2 && !strcmp(words[2], "container")) return execl(words[0], words[0], words[1], NULL);
   cotime_clock* clock;
   if (cotime_open(NULL, &clock) || (count > 1 && (setgid(65534) || setuid(65534)))) return 2;
   while (getchar() != EOF) {
@@ -112,17 +113,29 @@ def counter(plant):
     return counter
 
 
-def test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page(plant):
+def lose_the_page_of_a_program_that_dropped_root(plant, whose_filter):
     require_root()
     plant.folder.chmod(0o755)
     plant.start_daemon()
     plant.boot("press")
-    free, filtered = Reader(plant, "drop-root"), Reader(plant, "drop-root", "filter")
+    free, filtered = Reader(plant, "drop-root"), Reader(plant, "drop-root", whose_filter)
     plant.clock("press").unlink()
     wait_for(plant.clock("press").exists, 20, "new page")
     wait_for(lambda: not filtered.is_synced(), 20, "notice of the loss")
     wait_for(free.is_synced, 20, "SYNCED reading")
+    return filtered
+
+
+def test_a_program_that_drops_root_under_a_containers_filter_follows_a_new_page(plant):
+    filtered = lose_the_page_of_a_program_that_dropped_root(plant, "container")
     wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
+
+
+@known_bug("handle-that-dropped-root-never-follows")
+def test_so_does_one_under_its_own_filter(plant):
+    filtered = lose_the_page_of_a_program_that_dropped_root(plant, "own")
+    with the_bug():
+        wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
 
 
 def test_a_programs_own_handler_for_sigbus_keeps_its_mask_and_flags(plant):

@@ -1,6 +1,7 @@
 // The C API's calls for UTC and TAI.
 #include <cotime.h>
 
+#include <algorithm>
 #include <cerrno>
 
 #include "clock/epoch.h"
@@ -25,38 +26,45 @@ Translator translator_of(const cotime_clock* clock, Scale scale) {
 int to_scale(cotime_clock* clock, Scale scale, const cotime_reading* reading, cotime_reading* result) {
   if (clock == nullptr || reading == nullptr || result == nullptr) return -EINVAL;
   cotime_now(clock);
-  return translator_of(clock, scale).from_reference(*reading, *result);
+  return cotime::platform::unless_unmendable(
+      [&] { return translator_of(clock, scale).from_reference(*reading, *result); }, [] { return -ENODATA; });
 }
 
 // Goes on past a failure, and returns the first.
 template <class Translate>
-int translate_each(size_t count, cotime_reading* results, const Translate& translate) {
-  int first_failure = 0;
-  for (size_t i = 0; i < count; ++i) {
-    const int failure = translate(i);
-    if (failure == 0) continue;
-    results[i] = kNoReading;
-    if (first_failure == 0) first_failure = failure;
-  }
-  return first_failure;
+int translate_each(const cotime_clock* clock, Scale scale, size_t count, cotime_reading* results,
+                   const Translate& translate) {
+  const auto all = [&] {
+    Translator translator = translator_of(clock, scale);
+    int first_failure = 0;
+    for (size_t i = 0; i < count; ++i) {
+      const int failure = translate(translator, i);
+      if (failure == 0) continue;
+      results[i] = kNoReading;
+      if (first_failure == 0) first_failure = failure;
+    }
+    return first_failure;
+  };
+  return cotime::platform::unless_unmendable(
+      all, [&] { return std::fill_n(results, count, kNoReading), -ENODATA; });
 }
 
 int to_scale(cotime_clock* clock, Scale scale, const cotime_reading* readings, size_t count,
              cotime_reading* results) {
   if (clock == nullptr || (count != 0 && (readings == nullptr || results == nullptr))) return -EINVAL;
   cotime_now(clock);
-  Translator translator = translator_of(clock, scale);
-  return translate_each(count, results,
-                        [&](size_t i) { return translator.from_reference(readings[i], results[i]); });
+  return translate_each(clock, scale, count, results, [&](Translator& translator, size_t i) {
+    return translator.from_reference(readings[i], results[i]);
+  });
 }
 
 int from_scale(cotime_clock* clock, Scale scale, const int64_t* times, size_t count,
                cotime_reading* results) {
   if (clock == nullptr || (count != 0 && (times == nullptr || results == nullptr))) return -EINVAL;
   const cotime_reading now = cotime_now(clock);
-  Translator translator = translator_of(clock, scale);
-  return translate_each(count, results,
-                        [&](size_t i) { return translator.to_reference(times[i], now, results[i]); });
+  return translate_each(clock, scale, count, results, [&](Translator& translator, size_t i) {
+    return translator.to_reference(times[i], now, results[i]);
+  });
 }
 
 }  // namespace
@@ -98,7 +106,9 @@ int cotime_from_tai_many(cotime_clock* clock, const int64_t* tai_ns, size_t coun
 int cotime_host_standing(cotime_clock* clock, cotime_standing* standing) {
   if (clock == nullptr || standing == nullptr) return -EINVAL;
   const cotime_reading now = cotime_now(clock);
-  const auto translation = clock->reader.pair().translations().latest();
+  const auto translation =
+      cotime::platform::unless_unmendable([&] { return clock->reader.pair().translations().latest(); },
+                                          [] { return std::optional<cotime::records::Translation>{}; });
   if (!translation) return -ENODATA;
   const bool dated = now.status != COTIME_UNSYNCED &&
                      cotime::clock::names_timescale(now.epoch, translation->segment.timescale);

@@ -7,6 +7,7 @@
 #include <bitset>
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "base/time.h"
 #include "clock/epoch.h"
@@ -22,6 +23,8 @@ class SharedMaxima {
   };
   static constexpr std::size_t kSlots = 64;
   using Slots = std::array<Slot, kSlots>;
+  // Each should be one handle's own, which only a comparison can show.
+  using PrivateSlots = std::array<Slot, 2 * kSlots>;
 
  public:
   // What had been read before one reading began. Zero if nothing is known.
@@ -35,7 +38,8 @@ class SharedMaxima {
    public:
     // A confined reader cannot follow to a new page. It may take an epoch of its own after the others have,
     // so it is held only to epochs that it has been in.
-    explicit View(SharedMaxima& maxima, bool confined = false) : slots_(maxima.slots_) {
+    explicit View(SharedMaxima& maxima, bool confined = false)
+        : slots_(maxima.slots_), private_slots_(maxima.private_slots_) {
       if (!confined) reached_.set();
     }
 
@@ -45,7 +49,7 @@ class SharedMaxima {
         return host_time(slots_.at(slot).time_ns.load(std::memory_order_acquire));
       };
       floors_ = {};
-      if (parted_) return;
+      if (parted_ != nullptr) private_floor_ = host_time(parted_->time_ns.load(std::memory_order_acquire));
       floors_.in_epoch = load(slot_);
       // Each epoch answers to the one before it alone, so that one breach is not charged to them all.
       std::optional<std::size_t> before;
@@ -58,23 +62,49 @@ class SharedMaxima {
 
     Floors raise(std::uint64_t epoch, HostTime time) {
       if (ns(time) == 0) return floors_;
-      // Nobody else reads in a private epoch. It answers to the one that its handle has just left.
-      parted_ = clock::is_private(epoch);
-      if (parted_) return {.in_earlier_epochs = reached_[slot_] ? floors_.in_epoch : HostTime{}};
+      if (clock::is_private(epoch)) return raise_private(epoch, time);
+      parted_ = nullptr;
       if (const std::size_t slot = slot_of(epoch); slot != slot_) {
         floors_ = {.in_earlier_epochs =
                        reached_[slot_] && rank(slot) > rank(slot_) ? floors_.in_epoch : HostTime{}};
         slot_ = slot;
       }
       reached_.set(slot_);
-      std::atomic<std::int64_t>& latest = slots_.at(slot_).time_ns;
-      std::int64_t seen = latest.load(std::memory_order_relaxed);
-      while (seen < ns(time) && !latest.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
-      }
+      lift(slots_.at(slot_), time);
       return floors_;
     }
 
    private:
+    static void lift(Slot& slot, HostTime time) {
+      std::int64_t seen = slot.time_ns.load(std::memory_order_relaxed);
+      while (seen < ns(time) &&
+             !slot.time_ns.compare_exchange_weak(seen, ns(time), std::memory_order_release)) {
+      }
+    }
+
+    // The last slot takes every epoch for which there is no other.
+    static std::size_t take(std::span<Slot> slots, std::uint64_t epoch) {
+      std::size_t slot = 0;
+      for (; slot + 1 < slots.size(); ++slot) {
+        std::uint64_t found = 0;
+        if (slots[slot].epoch.compare_exchange_strong(found, epoch) || found == epoch) break;
+      }
+      return slot;
+    }
+
+    // Its first reading answers to the shared epoch that the handle has just left.
+    Floors raise_private(std::uint64_t epoch, HostTime time) {
+      Floors floors;
+      if (parted_ == nullptr && reached_[slot_]) floors.in_earlier_epochs = floors_.in_epoch;
+      if (parted_ != nullptr && parted_->epoch == epoch) {
+        floors.in_epoch = private_floor_;
+      } else {
+        parted_ = &private_slots_.at(take(private_slots_, epoch));
+      }
+      lift(*parted_, time);
+      return floors;
+    }
+
     [[nodiscard]] std::uint64_t epoch_in(std::size_t slot) const { return slots_.at(slot).epoch.load(); }
 
     // Epochs follow each other as they were first read, with one exception. A page that ends before its clock
@@ -85,34 +115,32 @@ class SharedMaxima {
       return 2 * slot + 1;
     }
 
-    // The last slot takes every epoch for which there is no other.
     std::size_t slot_of(std::uint64_t epoch) {
-      if (epoch_in(slot_) == epoch) return slot_;
-      std::size_t slot = 0;
-      for (; slot + 1 < kSlots; ++slot) {
-        std::uint64_t found = 0;
-        if (slots_.at(slot).epoch.compare_exchange_strong(found, epoch) || found == epoch) break;
-      }
-      return slot;
+      return epoch_in(slot_) == epoch ? slot_ : take(slots_, epoch);
     }
 
     Slots& slots_;
+    PrivateSlots& private_slots_;
     std::size_t slot_ = 0;
-    bool parted_ = false;
+    Slot* parted_ = nullptr;  // Of the private epoch that it is in.
+    HostTime private_floor_{};
     std::bitset<kSlots> reached_;
     Floors floors_;
   };
 
   // At a boot.
   void clear() {
-    for (Slot& slot : slots_) {
-      slot.epoch = 0;
-      slot.time_ns = 0;
+    for (const std::span<Slot> slots : {std::span<Slot>(slots_), std::span<Slot>(private_slots_)}) {
+      for (Slot& slot : slots) {
+        slot.epoch = 0;
+        slot.time_ns = 0;
+      }
     }
   }
 
  private:
   Slots slots_;
+  PrivateSlots private_slots_;
 };
 
 }  // namespace cotime::sim

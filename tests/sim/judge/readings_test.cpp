@@ -481,6 +481,21 @@ TEST(Epochs, AConfinedReaderIsHeldOnlyToThoseThatItHasBeenIn) {
   EXPECT_EQ(read(stays, 9, 40), std::pair(30L, 20L));
 }
 
+TEST(Epochs, TwoReadersInOnePrivateOneAreComparedAndSoIsOneThatComesBack) {
+  constexpr std::uint64_t kPrivate = clock::kPrivateEpochs + 1;
+  SharedMaxima maxima{};
+  SharedMaxima::View one(maxima);
+  SharedMaxima::View other(maxima);
+  EXPECT_EQ(read(one, 7, 10), std::pair(0L, 0L));
+  EXPECT_EQ(read(other, 7, 15), std::pair(10L, 0L));
+  EXPECT_EQ(read(one, kPrivate, 20), std::pair(0L, 15L));
+  EXPECT_EQ(read(other, kPrivate, 50), std::pair(0L, 15L));
+  EXPECT_EQ(read(one, kPrivate, 30), std::pair(50L, 0L));
+  EXPECT_EQ(read(one, kPrivate + 1, 35), std::pair(0L, 0L));
+  EXPECT_EQ(read(other, 7, 60), std::pair(15L, 0L));
+  EXPECT_EQ(read(one, 7, 40), std::pair(60L, 0L));
+}
+
 TEST(Epochs, TheOldOneComesFirstThoughItIsReadSecond) {
   SharedMaxima maxima{};
   SharedMaxima::View stays(maxima);
