@@ -7,13 +7,11 @@ import subprocess
 import sys
 import time
 
-import pytest
-from rig import PREFIX, cotime, run
+from rig import PREFIX, cotime, run, wait_for
 from test_metrics import press, scrape
 
-pytestmark = pytest.mark.usefixtures("short_holdover")
-
 FAULTS = 40
+MARGIN_S = 2
 
 
 class Faults:
@@ -23,6 +21,7 @@ class Faults:
         self.plant = plant
         self.address = plant.free_address()
         self.start_daemon()
+        plant.agent_flags += ["--max-unchecked-s", MARGIN_S]
         plant.boot("press")
 
     def start_daemon(self):
@@ -35,6 +34,17 @@ class Faults:
     def stop_agent(self):
         self.plant.agents["press"].send_signal(signal.SIGSTOP)
         return lambda: self.plant.agents["press"].send_signal(signal.SIGCONT)
+
+    def lose_page_with_no_agent(self):
+        """As in a reboot, the last report then promises more than applications get."""
+        undo = self.kill_agent()
+        self.cut_page()
+        return undo
+
+    def pause(self):
+        undo = self.stop_agent()
+        self.mark()
+        return undo
 
     def kill_daemon(self):
         self.plant.kill(self.plant.daemon)
@@ -97,12 +107,13 @@ def test_no_scrape_and_no_status_shows_synced_after_applications_have_left_it(pl
     faults = Faults(plant)
     application = Application(plant)
     assert application.synced_readings() > 0 and len(what_shows_synced(plant, faults.address)) == 3
-    kinds = [(faults.kill_agent, faults.stop_agent), (faults.kill_daemon,), (faults.suspend_host,),
+    kinds = [(faults.kill_agent, faults.stop_agent, faults.lose_page_with_no_agent, faults.pause),
+             (faults.kill_daemon,), (faults.suspend_host,),
              (faults.mark, faults.delete_region, faults.delete_page, faults.cut_page)]
     standing, history, judged = {}, [], 0
     while len(history) < FAULTS or judged < FAULTS / 4:
         assert len(history) < 5 * FAULTS, f"seed {seed}: too few looks could be judged"
-        kind = draw.choice(kinds)
+        [kind] = draw.choices(kinds, [len(kind) for kind in kinds])
         if undo := standing.pop(kind, None):
             history.append("undo " + kind[0].__name__)
             undo()
@@ -116,8 +127,10 @@ def test_no_scrape_and_no_status_shows_synced_after_applications_have_left_it(pl
             standing.clear()
             history.append("undo all")
             plant.wait_until("press", "SYNCED")
+            wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > MARGIN_S * 0.75e9, 30,
+                     "margin")
             continue
-        time.sleep(draw.choice([0, 0, 0.3, 1.1]))
+        time.sleep(draw.choice([0, 0, 0, 0.3, MARGIN_S]))
         before = application.synced_readings()
         plant.let_a_round_fall_due()
         shown = what_shows_synced(plant, faults.address)
