@@ -9,6 +9,11 @@ A single alarm and a marker within its 200 ms gave a lead of 1 s, where docs/clo
 One run of the sleep hook raises three alarms with no time published between them.
 
 **Fix.** The time that the daemon leaves as it lifts an alarm ties the clock afresh, with no allowance. So a run of the hook leaves 1 s, for the responder's alarm after it.
-Each further alarm before the daemon publishes again may be a real step back, and order needs a second for it. So the allowance has no cap. The responder cannot leave a time too, since its reference may just have been set to another timescale.
+The responder cannot leave a time too, since its reference may just have been set to another timescale.
 
-**Test.** `Alarms.DoNotAddUpToALeadAtTheNextMarker` in tests/clock/alarms_test.cpp.
+That left a second for each further alarm, on the argument that each might be a real step back. But alarms never counted steps: the daemon raises only one for all the steps in its hold-down, so two of 0.9 s were allowed too little.
+Now the daemon adds up steps back that come within a second of each other, and begins a new timescale if they pass 1 s in all. So the agent allows 1 s once for alarms that follow within half a second, with no time published between them. Three alarms leave a lead of 1.1 s, where they left 3.1 s.
+
+**Cost.** Two steps back of 0.6 s within a second now need consent, as one of 1.2 s does. A daemon of release 0.4.0 does not add them up.
+
+**Test.** `Alarms.DoNotAddUpToALeadAtTheNextMarker` in tests/clock/alarms_test.cpp, and `Continuity.*` in tests/host/timescale_test.cpp.

@@ -9,6 +9,7 @@ A daemon that was stopped for 4 s and then raised an alarm, with a marker 50 ms 
 **Cause.** `tie_by_bound` in src/clock/terms.cpp does not renew the tie while the clock coasts in HOLDOVER, so it dates from the end of SYNCED. `retie` then moves `tied_at` to the present and keeps that old time.
 The next marker's `reach` counts the time since then once more.
 
-**Open.** In `retie`, first carry the tie forward to `before.published_at`, the last value of the counter that is known to precede the disruption.
+**Fix.** `retie` first carries the tie forward to the agent's last round, which is known to precede the disruption. It takes the near edge of the bound there, or the old tie aged by the rate if that is later.
+The test was once deleted with the bug still open, and is back. It shows a lead of 5.05 s without the fix, and under 5 ms with it.
 
-**Test.** `Alarms.AnUndatedMarkerInAnOutageLeavesNoLeadAtTheNext` in tests/clock/alarms_test.cpp.
+**Test.** `Alarms.AnUndatedMarkerInAnOutageLeavesNoLeadAtTheNext` and `Alarms.OneInAnOutageLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp.

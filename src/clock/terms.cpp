@@ -164,14 +164,30 @@ void tie(Terms& next, const Terms& before, const View& view) {
   tighten_tie(next, start, view.host);
 }
 
-// The tie after a disruption. It keeps its time, and gives up what the counter said of the time since.
+// The latest time that the host had passed when the terms were published, and so before the disruption.
+HostTime passed_when_published(const Terms& terms) {
+  const RawTime then = terms.published_at;
+  if (terms.tie.timescale == 0 || then <= terms.tied_at) return terms.tie.time;
+  const HostTime passed = std::max(terms.tie.time, carried(terms, then));
+  if (!terms.is_bounded() || terms.tie.timescale != terms.timescale) return passed;
+  return std::max(passed, aim_at(terms.model, then) - bound_at(terms.model, then));
+}
+
+// The host counts steps back that follow each other within a second as one, so one allowance covers them.
+bool allows_for_a_step(const Terms& terms) {
+  return ns(terms.host_seen) == 0 && terms.tied_at - terms.published_at > kLongestStep / 2;
+}
+
+// The tie after a disruption. It gives up what the counter said of the time since the agent's last round.
 void retie(Terms& next, const Terms& before, const View& view, Disruption cause) {
   const records::Signal signal = view.markers.signal;
   const bool broke =
       signal.present() && !signal.voided() && before.markers.signal.present() && alarmed(before, view);
   // It lies ahead while a reference that stepped back has yet to pass it again.
-  if (broke || cause == Disruption::kMarker || cause == Disruption::kWentBack)
+  if (broke || cause == Disruption::kMarker || cause == Disruption::kWentBack) {
     next.tied_at = view.counter + std::max(before.tied_at - before.published_at, Nanos::zero());
+    next.tie.time = passed_when_published(before);
+  }
   if (const std::uint64_t served = view.host.timescale; served != next.tie.timescale)
     tighten_tie(next, view.counter, {served, std::max(view.host.time, last_date(served, view))});
   const std::uint64_t timescale = next.tie.timescale;
@@ -184,7 +200,8 @@ void retie(Terms& next, const Terms& before, const View& view, Disruption cause)
   // The reference may have stood still under the alarm, while the tie went along with the counter.
   if (was_held && passed != HostTime::min()) next.tie.time = std::min(next.tie.time, passed);
   tighten_tie(next, view.counter, {timescale, passed});
-  if (broke && !view.never_steps_back && !fresh) next.tied_at += kLongestStep;
+  const bool allowed = allows_for_a_step(before) && next.tied_at > view.counter;
+  if (broke && !view.never_steps_back && !fresh && !allowed) next.tied_at += kLongestStep;
   tighten_tie(next, view.counter, view.host);
 }
 

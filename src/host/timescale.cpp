@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <cmath>
 #include <fstream>
 #include <sstream>
 
@@ -24,6 +26,7 @@ constexpr const char* kFile = "timescale";
 
 // A guest slews over a step of up to this much.
 constexpr double kLongestStepNs = 1e9;
+constexpr Nanos kRunOfSteps = std::chrono::seconds{1};
 // The kernel's limit on the steering of CLOCK_BOOTTIME.
 constexpr double kWitnessPpm = 500;
 
@@ -69,21 +72,37 @@ bool write_to_disk(const fs::path& folder, const TimescaleRecord& record) try {
   return false;  // The calibration store says what is wrong with the disk.
 }
 
+// How far the reference has advanced beyond what steering explains. It is negative for a step back.
+double step_between(const TimescaleRecord& earlier, const TimescaleRecord& present,
+                    double steering_limit_ppm) {
+  const double advance = real(present.reference - earlier.reference);
+  const double least = real(present.before - earlier.after);
+  const double most = real(present.after - earlier.before);
+  const double steering = most * (steering_limit_ppm + kWitnessPpm) * 1e-6;
+  return std::min(advance - (least - steering), 0.0) + std::max(advance - (most + steering), 0.0);
+}
+
 }  // namespace
 
 bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present, double steering_limit_ppm) {
   if (earlier.boot != present.boot || earlier.choice != present.choice) return false;
-  const double advance = real(present.reference - earlier.reference);
-  const double least = real(present.before - earlier.after);
-  const double most = real(present.after - earlier.before);
-  const double allowance = kLongestStepNs + most * (steering_limit_ppm + kWitnessPpm) * 1e-6;
-  return advance >= least - allowance && advance <= most + allowance;
+  return std::abs(step_between(earlier, present, steering_limit_ppm)) <= kLongestStepNs;
+}
+
+bool Continuity::goes_on_at(const TimescaleRecord& present) {
+  const TimescaleRecord last = std::exchange(last_, present);
+  if (step_between(last, present, steering_limit_ppm_) < 0) steady_from_ = present.after + kRunOfSteps;
+  const bool goes_on = continues(last, present, steering_limit_ppm_) &&
+                       step_between(base_, present, steering_limit_ppm_) >= -kLongestStepNs;
+  if (!goes_on || present.after >= steady_from_) base_ = present;
+  return goes_on;
 }
 
 TimescaleKeeper::TimescaleKeeper(const Options& options, const Reference& reference, std::uint64_t host_id)
     : options_(options),
       reference_(reference),
-      record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})) {
+      record_(sighted({.boot = boot_of(host_id), .choice = transport::identity_of(options.reference)})),
+      continuity_(record_, options.steering_limit_ppm) {
   // The disk's copy is written later, and so may be of a timescale that has ended.
   auto earlier = read_from(options.regions);
   if (!earlier) earlier = read_from_disk(options.state);
@@ -104,9 +123,10 @@ TimescaleRecord TimescaleKeeper::sighted(TimescaleRecord record) const {
 }
 
 bool TimescaleKeeper::update() {
-  const TimescaleRecord earlier = std::exchange(record_, sighted(record_));
-  const bool begins = !continues(earlier, record_, options_.steering_limit_ppm);
-  if (begins) record_.id = drawn_id();
+  const bool begins = !continuity_.goes_on_at(sighted(continuity_.last()));
+  const std::uint64_t id = begins ? drawn_id() : record_.id;
+  record_ = continuity_.base();
+  record_.id = id;
   keep();
   return begins;
 }

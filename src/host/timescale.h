@@ -31,6 +31,27 @@ struct TimescaleRecord {
 [[nodiscard]] bool continues(const TimescaleRecord& earlier, const TimescaleRecord& present,
                              double steering_limit_ppm);
 
+// Follows the sightings of a reference. Steps back that come within a second of each other count as one,
+// because a guest allows for them only once.
+class Continuity {
+ public:
+  Continuity(const TimescaleRecord& first, double steering_limit_ppm)
+      : base_(first), last_(first), steering_limit_ppm_(steering_limit_ppm) {}
+
+  // False if the timescale has ended. `present` then begins the next.
+  [[nodiscard]] bool goes_on_at(const TimescaleRecord& present);
+
+  [[nodiscard]] const TimescaleRecord& last() const { return last_; }
+  // The last sighting that was not in a run of steps back.
+  [[nodiscard]] const TimescaleRecord& base() const { return base_; }
+
+ private:
+  TimescaleRecord base_;
+  TimescaleRecord last_;
+  Nanos steady_from_{};
+  double steering_limit_ppm_;
+};
+
 class TimescaleKeeper {
  public:
   // Construct it only while owning the folder of regions.
@@ -48,6 +69,7 @@ class TimescaleKeeper {
   const Options& options_;
   const Reference& reference_;
   TimescaleRecord record_;
+  Continuity continuity_;
   std::optional<platform::Mapping> in_folder_;
   std::uint64_t id_on_disk_ = 0;
   std::future<bool> writing_;  // To the disk, which may be slow.

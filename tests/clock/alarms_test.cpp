@@ -1,4 +1,4 @@
-// A marker that comes after alarms, before the daemon has published its time again.
+// A marker that comes after alarms or an undated marker, before the daemon has published its time again.
 #include <gtest/gtest.h>
 
 #include "clock/rig.h"
@@ -28,14 +28,70 @@ Nanos lead_at_a_marker_after_the_sleep_hook(clockid_t reference, Nanos held) {
   return host_time(now(clock).time_ns) - rig.truth();
 }
 
+Nanos lead_at_a_marker_after(int alarms, bool published_between = false) {
+  Rig rig;
+  rig.host_status().serve(Rig::kTimescale, CLOCK_TAI);
+  rig.set();
+  const Handle clock = rig.open();
+  for (int raised = 0; raised < alarms; ++raised) {
+    if (published_between) {
+      rig.publish_host_time();
+      rig.run_free();
+      rig.freeze(-900ms);
+    }
+    rig.host_status().raise_alarm();
+    EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+    rig.run_free();
+    rig.advance(50ms);
+  }
+  const std::int64_t last = now(clock).time_ns;
+  rig.jump(-1h);
+  rig.mark();
+  const cotime_reading marked = now(rig.open());
+  EXPECT_GE(marked.time_ns, last);
+  return host_time(marked.time_ns) - rig.truth();
+}
+
+template <class Disrupt>
+Nanos lead_at_a_marker_in_an_outage_of(Nanos outage, Disrupt disrupt) {
+  Rig rig;
+  rig.host_status().serve(Rig::kTimescale, CLOCK_MONOTONIC_RAW);
+  rig.set();
+  const Handle clock = rig.open();
+  rig.advance(outage);
+  const RawTime from = rig.writer->next_switch();
+  rig.writer->publish(restarted(rig.writer->current(), from, time_at(rig.writer->current(), from)));
+  disrupt(rig);
+  EXPECT_NE(rig.writer->check(), Disruption::kNone);
+  rig.run_free();
+  rig.mark();
+  return host_time(now(clock).time_ns) - rig.truth();
+}
+
 // A lead is paid back at half speed, and SYNCED must return within 3 s.
 TEST(Alarms, DoNotAddUpToALeadAtTheNextMarker) {
+  EXPECT_LT(lead_at_a_marker_after(0), 1ms);
+  EXPECT_LT(lead_at_a_marker_after(3), 1400ms);
   EXPECT_LT(lead_at_a_marker_after_the_sleep_hook(CLOCK_TAI, 50ms), 1400ms);
   EXPECT_LT(lead_at_a_marker_after_the_sleep_hook(CLOCK_TAI, 3s), 1400ms);
 }
 
 TEST(Alarms, OneThatWasHeldLeavesNoLeadAtTheNextMarker) {
   EXPECT_LT(lead_at_a_marker_after_the_sleep_hook(CLOCK_MONOTONIC_RAW, 3s), 200ms);
+}
+
+TEST(Alarms, EachAllowsForAStepBackIfTheHostHasPublishedBetweenThem) {
+  EXPECT_GT(lead_at_a_marker_after(3, true), 2700ms);
+}
+
+TEST(Alarms, AnUndatedMarkerInAnOutageLeavesNoLeadAtTheNext) {
+  const auto mark = [](Rig& rig) { rig.mark_by_vmclock(); };
+  EXPECT_LT(lead_at_a_marker_in_an_outage_of(0s, mark), 1ms);
+  EXPECT_LT(lead_at_a_marker_in_an_outage_of(5s, mark), 5ms);
+}
+
+TEST(Alarms, OneInAnOutageLeavesNoLeadAtTheNextMarker) {
+  EXPECT_LT(lead_at_a_marker_in_an_outage_of(5s, [](Rig& rig) { rig.host_status().raise_alarm(); }), 5ms);
 }
 
 }  // namespace
