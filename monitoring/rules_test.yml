@@ -451,13 +451,21 @@ tests:
             exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
       - {eval_time: 12m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
 
-  - name: scrapes fail for twenty minutes, in which one guest drops out
+  - name: scrapes fail for twenty minutes, in which one guest drops out and is found wrong
     interval: 10s
     input_series:
       - {series: 'up{job="cotime",instance="north"}', values: 1x5 0x119 1x60}
       - {series: 'cotime_guest_since_dropout_seconds{job="cotime",instance="north",guest="press",cause="agent_down"}', values: _x126 900+10x60}
       - {series: 'cotime_guest_since_dropout_seconds{job="cotime",instance="north",guest="lathe",cause="agent_down"}', values: 0+10x5 stale _x119 1260+10x60}
+      - {series: 'cotime_guest_since_wrong_stretch_seconds{job="cotime",instance="north",guest="press"}', values: _x126 900+10x60}
+      - {series: 'cotime_guest_since_wrong_stretch_seconds{job="cotime",instance="north",guest="lathe"}', values: 0+10x5 stale _x119 1260+10x60}
     alert_rule_test:
+      - eval_time: 22m
+        alertname: CotimeGuestFoundWrong
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, severity: critical}
+            exp_annotations: {summary: "press on north gave readings that it later took back; `cotime events` says when", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestfoundwrong"}
+      - {eval_time: 27m, alertname: CotimeGuestFoundWrong, exp_alerts: []}
       - eval_time: 22m
         alertname: CotimeGuestDroppedOut
         exp_alerts:

@@ -65,6 +65,8 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   if (!memory && !kept && writer.had_earlier_page())
     memory = {.failures = noted_failures(options, *region_, writer.boot())};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
+  if (!memory && writer.current().ceiling != Status::kUnsynced && writer.disruptions() != 0)
+    machine_.synchronizer().allow_for_unlisted_stays();
   if (const auto earlier = earlier_report(*link_, writer);
       earlier && earlier->epoch == writer.current().epoch)
     machine_.synchronizer().take_over(earlier->sync);
@@ -111,6 +113,7 @@ rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   // of.
   const RawTime now = writer_.next_switch();
   const bool found = disrupted();
+  faults_.looked(platform::Look::kBeforeSteering);
   const clock::ClockModel& current = writer_.current();
   const RawTime from = found ? writer_.next_switch() : std::max(now, current.slew.anchor);
   return machine_.on(rounds::Checked{found, current, from});

@@ -43,6 +43,8 @@ enum class Point : std::uint8_t {
   kTrafficServed,  // A ring message that is not a time request was served.
 };
 
+enum class Look : std::uint8_t { kBeforeSteering, kBeforeFlip };
+
 // The daemon's two queues. Time spent in either is residence, which it measures.
 enum class Queue : std::uint8_t { kToHost, kToGuest };
 
@@ -97,6 +99,9 @@ class FaultPoints {
     static const SystemClock kernels;
     return kernels;
   }
+
+  // The agent has just looked at its markers, and will act on what it saw.
+  virtual void looked(Look /*look*/) {}
 };
 
 // A module exports this function under the name kFaultModuleEntry. The result lives as long as the process.

@@ -243,6 +243,7 @@ bool Writer::flip(bool settled, bool timed, Next next, Allowance allowed) {
   for (;; allowed.note_failure()) {
     const PromptStore attempt(timed ? std::optional{allowed.timer()} : std::nullopt);
     const View view = look();
+    faults_.looked(platform::Look::kBeforeFlip);
     const std::optional<Terms> terms = next(view);
     if (!terms) break;
     const bool sets = sets_clock(entry_.terms, *terms);

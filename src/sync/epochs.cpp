@@ -26,11 +26,16 @@ void EpochLedger::note(std::uint64_t epoch, std::uint64_t timescale) {
     return;
   }
   // A first id that is not the timescale's own tells of an earlier page, whose ledger was lost with it.
-  if (count_ == 0) first_offset_ = epoch - timescale;
+  if (count_ == 0) first_offset_ = std::max(first_offset_, epoch - timescale);
   Stay& oldest = stays_[count_++ % stays_.size()];
   if (oldest.timescale != 0)
     first_offset_ = std::max(first_offset_, oldest.last_epoch - oldest.timescale + kNextSetting);
   oldest = {timescale, epoch};
+}
+
+// Without a ledger, ids counted up from each timescale's own. Those after a lost page begin twice as high.
+void EpochLedger::allow_for_unlisted_stays() {
+  first_offset_ = std::max(first_offset_, 0x2000 * kNextSetting);
 }
 
 std::uint64_t EpochLedger::unused_on(std::uint64_t timescale) const {

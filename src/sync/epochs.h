@@ -39,6 +39,9 @@ class EpochLedger {
   // The clock is in `epoch`, while the host serves `timescale`.
   void note(std::uint64_t epoch, std::uint64_t timescale);
 
+  // The clock may have been on other timescales under an agent that kept no ledger.
+  void allow_for_unlisted_stays();
+
   // An id on that timescale that the clock has not had.
   [[nodiscard]] std::uint64_t unused_on(std::uint64_t timescale) const;
 

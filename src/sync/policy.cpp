@@ -79,6 +79,8 @@ ClockModel Policy::steer(const ClockModel& current, const Round& round) {
     synced_since_.reset();
   }
   heed_gap(gap, round.sampled());
+  shared_ = rests_on_shared(current);
+  if (shared_) last_shared_ = current.target;
   if (round.sampled()) last_sampled_ = now;
   if (jitter_ > kBusyJitter) busy_until_ = now + kBusyFor;
 

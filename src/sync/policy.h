@@ -52,8 +52,10 @@ class Policy {
 
   [[nodiscard]] Nanos period() const { return period_; }
 
-  // Whether the present model counts on a shared oscillator.
-  [[nodiscard]] bool rests_on_shared() const { return shared_; }
+  // Whether the page's model counts on a shared oscillator. The page may have dropped the last one offered.
+  [[nodiscard]] bool rests_on_shared(const clock::ClockModel& current) const {
+    return shared_ || current.target == last_shared_;
+  }
 
  private:
   void heed_gap(Nanos gap, bool sampled);
@@ -66,7 +68,8 @@ class Policy {
   Nanos usual_period_;
   bool auto_rate_;
   Nanos period_;
-  bool shared_ = false;  // What the present model rests on.
+  bool shared_ = false;                     // What the last model offered rests on.
+  std::optional<clock::Line> last_shared_;  // The target of the page's last model that did.
   std::optional<RawTime> synced_since_;
   std::optional<RawTime> last_sampled_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.

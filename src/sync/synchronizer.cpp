@@ -160,7 +160,7 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
   }
   round_by_path_ = {};
-  const bool unshared = policy_.rests_on_shared() && !evidence_.shared() && !contradicted_;
+  const bool unshared = policy_.rests_on_shared(current) && !evidence_.shared() && !contradicted_;
   ClockModel next = choose_model(current, from);
   // The page may drop a model, and would then still hold the promise that it withdrew.
   const bool dropped = offered_withdrawal_ && current.withdraws == 0 && current.ceiling == Status::kSynced;

@@ -25,7 +25,11 @@ struct Hook : platform::FaultPoints {
   void at(platform::Point point, Path /*path*/, std::uint16_t /*port*/) override {
     if (action) action(point);
   }
+  void looked(platform::Look /*look*/) override {
+    if (after_look) after_look();
+  }
   std::function<void(platform::Point)> action;
+  std::function<void()> after_look;
 };
 
 constexpr Rate ppm(double value) {

@@ -12,6 +12,10 @@ model_test(page_naive breaks page NAIVE)
 model_test(page_undated breaks page TICKS=1 ROUNDS=0 MARKS=1 UNDATED)
 model_test(handover holds handover)
 model_test(handover_same_epoch breaks handover SAME_EPOCH)
+model_test(dates holds dates)
+model_test(dates_no_keep breaks dates NO_KEEP)
+model_test(dates_keep_late breaks dates KEEP_LATE)
+model_test(dates_keep_blank breaks dates KEEP_BLANK)
 
 # The wider searches, and the other planted faults.
 function(long_model_test name)

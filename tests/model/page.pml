@@ -20,7 +20,7 @@
  *   NO_TIE         a clock that runs on after a marker cannot place the next marker's date
  * RUN_ON adds rounds without an exchange, after which the clock runs on the counter, and still follows the host.
  * GIVE_UP lets the host be held up for so long that readers stop waiting for the date.
- * handover.pml has the change from one page to another.
+ * handover.pml has the change from one page to another, and dates.pml has markers with no date.
  * Not modelled: weak memory ordering, the ring of entries wrapping round, error bounds, and the dropping of a
  * late flip. That only takes schedules away, and order must hold without it. */
 

@@ -109,6 +109,13 @@ TEST_F(Epochs, AGuestThatReturnsToATimescaleNeverRepeatsAnId) {
   }
 }
 
+TEST(EpochLedger, GivesNoIdThatAnAgentWithoutALedgerMayHaveUsed) {
+  EpochLedger ledger;
+  ledger.allow_for_unlisted_stays();
+  ledger.note(7, 7);
+  EXPECT_GT(ledger.unused_on(9), 9 + 1000 * clock::kNextSetting);
+}
+
 TEST(EpochLedger, GivesNoBareIdAfterAnEarlierPagesLedgerWasLost) {
   EpochLedger ledger;
   ledger.note(7 + 0x5000 * clock::kNextSetting, 7);

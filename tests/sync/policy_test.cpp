@@ -156,6 +156,32 @@ TEST(Promise, OneMadeOnASharedOscillatorLapsesWhenThatIsNoLongerVouchedFor) {
   }
 }
 
+// Two bits of `history` for each of four rounds: whether it is vouched for, and whether it is dropped.
+void expect_withdrawal(unsigned history, double outage_s) {
+  SCOPED_TRACE(testing::Message() << "history " << history << ", outage " << outage_s);
+  Rig rig(1);
+  rig.world.walk_ppb = 0;
+  rig.assurances.shared_oscillator = true;
+  rig.run(8);
+  rig.run_without_daemon(outage_s);
+  ASSERT_GT(margin_of(rig), 3s);
+  for (int round = 0; round < 4; ++round, history >>= 2U) {
+    rig.assurances.shared_oscillator = (history & 1U) != 0;
+    rig.drops_publications = (history & 2U) != 0;
+    EXPECT_EQ(rig.run_without_daemon(0.001).shortened, 0);
+  }
+  rig.assurances.shared_oscillator = rig.drops_publications = false;
+  EXPECT_EQ(rig.run_without_daemon(0.1).shortened, 0);
+  EXPECT_LT(margin_of(rig), 2s);
+}
+
+// A new region says nothing of the oscillator until the daemon has found it.
+TEST(Promise, AWithdrawalIsCountedAndTakesEffectWhicheverPublicationsAreDropped) {
+  for (unsigned history = 0; history < 256 && !HasFailure(); ++history) {
+    for (const double outage_s : {0, 3}) expect_withdrawal(history, outage_s);
+  }
+}
+
 TEST(Promise, WithdrawingAnyOtherAssuranceCountsAsADisruptionToo) {
   const std::vector<std::function<void(Rig&)>> withdrawals{
       [](Rig& rig) { rig.assurances.pauses_are_marked = false; },

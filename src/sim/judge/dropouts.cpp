@@ -69,6 +69,13 @@ std::optional<Nanos> quick_round_trip(const ExchangeLog& exchanges, const Span& 
   return trips.empty() ? std::nullopt : std::optional(trips[trips.size() / 4]);
 }
 
+Span silence_around(const Hearing& hearing, Nanos moment) {
+  const std::vector<Burst>& bursts = hearing.evidence().exchanges.bursts;
+  const auto next = std::ranges::upper_bound(bursts, moment, {}, &Burst::at);
+  return {next == bursts.begin() ? 0ns : std::prev(next)->at,
+          next == bursts.end() ? hearing.scenario.length : next->at};
+}
+
 class Inquest {
  public:
   Inquest(const Hearing& hearing, const Provable& provable)
@@ -181,8 +188,11 @@ void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const 
     if (span.length() < 0ns) continue;
     findings.outside_synced += span.length() - not_running.overlap(span);
     const Span leaving{gap.last_synced, gap.span.at};
-    if (gap.last_synced != Gap::kNever && !inquest.sets_aside(leaving))
-      findings.dropouts.push_back({span, inquest.cause_of(leaving), inquest.avoidable(leaving, entered)});
+    if (gap.last_synced != Gap::kNever && !inquest.sets_aside(leaving)) {
+      const Span silence = silence_around(hearing, span.at);
+      findings.dropouts.push_back({span, inquest.cause_of(leaving), inquest.avoidable(leaving, entered),
+                                   silence.length(), span.at - silence.at});
+    }
     entered = span.until;
   }
   for (const ReaderLog& log : hearing.evidence().readers)

@@ -83,6 +83,8 @@ struct Dropout {
   Span span;
   DropoutCause cause = DropoutCause::kOther;
   std::optional<Avoidable> avoidable;
+  Nanos gap{};     // Between the exchanges before and after it began.
+  Nanos margin{};  // For which SYNCED outlasted the first of those.
 };
 
 struct GuestVerdict {

@@ -60,6 +60,8 @@ Json json_of(const Dropout& dropout) {
   return {
       {"at", in_seconds(dropout.span.at)},
       {"until", in_seconds(dropout.span.until)},
+      {"gap_ns", dropout.gap.count()},
+      {"margin_ns", dropout.margin.count()},
       {"cause", kDropoutCauseNames.at(static_cast<std::size_t>(dropout.cause))},
       {"avoidable",
        dropout.avoidable ? Json(kAvoidableNames.at(static_cast<std::size_t>(*dropout.avoidable))) : Json()}};

@@ -41,6 +41,10 @@ def test_every_guest_is_synced_within_3_s_and_stays(loaded_runs, case):
 @pytest.mark.parametrize("case", BESIDE_REAL_TIME_LOOPS)
 def test_no_guest_drops_out_beside_real_time_loops(loaded_runs, case):
     run = loaded_runs[case].result()
+    for number, guest in enumerate(run.report["guests"]):
+        for dropout in guest["dropout_list"]:
+            print(f"guest {number} at {dropout['at']:.3f} s: a gap of {dropout['gap_ns'] / 1e6:.1f} ms,",
+                  f"a margin of {dropout['margin_ns'] / 1e6:.1f} ms")
     with the_bug():
         assert run.report["worst"]["dropouts"]["value"] == 0, run.output
 
