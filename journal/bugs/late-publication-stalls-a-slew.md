@@ -6,6 +6,7 @@
 
 **Cause.** Probably a late publication, which readers wait out. Each dropped attempt doubled the lateness that the next might have, so six failures in a row allowed 128 µs.
 
-**Fix.** For an entry that slows the clock, the allowance doubles only at every eighth failure once it is 8 µs. A very slow machine still publishes in the end. That this was the cause is not confirmed.
+**Fix.** For an entry that slows the clock, the allowance doubles only at every eighth failure once it is 8 µs. A very slow machine still publishes in the end.
 
-**Tests.** tests/clock/allowance_test.cpp checks the rule. No test shows the stall itself.
+**Tests.** tests/clock/allowance_test.cpp checks the rule, and makes seven attempts 100 µs late each. Without the fix the last is published, and the clock stands until it has made up 50 µs. With it nothing is lost.
+So the mechanism is real, and has the size that was seen. The one run that showed it left no trace, so that it had this cause is still an inference.

@@ -116,6 +116,13 @@ int start_in_all(const NewEpochArguments& arguments) {
              : kExitCheckFailed;
 }
 
+// Scripts take the exit code of any other failure to mean that the consent stands.
+json ask_agent(const std::filesystem::path& clock) try {
+  return control::call(clock, {{"command", "new-epoch"}}, kPatience);
+} catch (const control::Unreachable& error) {
+  throw BadInput(fmt::format("{}; no consent stands, so run this again once the agent runs", error.what()));
+}
+
 int start_new_epoch(const Command& command, const NewEpochArguments& arguments) {
   const bool named = !arguments.name.empty();
   if ((named && arguments.all) || command.given(named || arguments.all ? "--clock" : "--regions"))
@@ -124,7 +131,7 @@ int start_new_epoch(const Command& command, const NewEpochArguments& arguments) 
   Consents consents;
   if (named) consents.give(arguments.regions, arguments.name);
   const json result = named ? consents.await().at(arguments.name)
-                            : control::call(arguments.clock, {{"command", "new-epoch"}}, kPatience);
+                            : ask_agent(arguments.clock);
   if (result.is_null()) throw std::runtime_error(result_text(result));
   arguments.json ? print_json(result) : fmt::print("{}\n", result_text(result));
   return result.at("started") == true ? kExitFine : kExitCheckFailed;

@@ -85,8 +85,12 @@ json start_new_epoch(TimingLoop& loop, clock::Writer& writer) {
     return {{"started", false}, {"epoch", before->epoch}, {"released", true}};
   }
   loop.start_new_epoch();
-  if (!before)
+  if (!before) {
+    // A whole round puts the consent on the page, where a successor finds it.
+    const auto is_kept = [kept = loop.report().rounds + 2](const auto& report) { return report.rounds >= kept; };
+    if (!await_report(loop, is_kept)) throw BadInput("the agent makes no rounds, so no consent stands");
     throw std::runtime_error("the daemon does not answer; if a new epoch is needed, it starts when it does");
+  }
   const auto after = await_report(loop, [&](const auto& report) { return report.epoch != before->epoch; });
   if (!after) throw std::runtime_error("the daemon does not answer; the new epoch starts when it does");
   return {{"started", true}, {"epoch", after->epoch}};

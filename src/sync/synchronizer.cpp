@@ -154,7 +154,7 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   }
   if (following_ && current.ceiling != Status::kUnsynced) memory_.epochs.note(current.epoch, timescale_.id);
   // Consent is spent only once the page shows what it was used for.
-  if (epoch_by_consent_ == current.epoch) new_epoch_asked_ = false;
+  if (epoch_by_consent_ == current.epoch) memory_.new_epoch_asked = false;
   epoch_by_consent_.reset();
   for (const Path path : kPaths) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
@@ -247,10 +247,10 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   if (!unset) {
     choice = choose_epoch(current.epoch, memory_.epochs.unused_on(timescale_.id),
                           clock - proved.offset.clamp(clock),
-                          {.now = new_epoch_asked_, .in_advance = assurances_.may_change_epoch});
+                          {.now = memory_.new_epoch_asked, .in_advance = assurances_.may_change_epoch});
   }
-  new_epoch_asked_ = new_epoch_asked_ && choice.move == EpochChoice::Move::kSet;
-  if (new_epoch_asked_) epoch_by_consent_ = choice.epoch;
+  memory_.new_epoch_asked = memory_.new_epoch_asked && choice.move == EpochChoice::Move::kSet;
+  if (memory_.new_epoch_asked) epoch_by_consent_ = choice.epoch;
   needs_new_epoch_ = choice.needs_consent;
   if (choice.move == EpochChoice::Move::kRunFree) return free_running(current, from, estimate.frequency);
   if (choice.move == EpochChoice::Move::kSet) {

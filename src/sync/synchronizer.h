@@ -70,7 +70,7 @@ class Synchronizer {
   void disrupt();
 
   // Lets the clock be set afresh, once, if the next round that has evidence finds it too far ahead to slew.
-  void start_new_epoch() { new_epoch_asked_ = true; }
+  void start_new_epoch() { memory_.new_epoch_asked = true; }
 
   // Says why, if the sample was of no use.
   std::optional<ptp::Discard> observe(const ptp::Sample& sample);
@@ -105,7 +105,6 @@ class Synchronizer {
   Policy policy_;
   Memory memory_;
   bool has_floors_;  // As of the last contradiction.
-  bool new_epoch_asked_ = false;
   std::optional<std::uint64_t> epoch_by_consent_;  // In the last model.
   bool needs_new_epoch_ = false;
 

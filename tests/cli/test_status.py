@@ -139,6 +139,13 @@ def test_consent_that_is_given_while_the_daemon_is_down_stands(plant):
     plant.wait_until("press", "SYNCED")
 
 
+def test_new_epoch_without_an_agent_does_not_claim_that_consent_stands(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    plant.kill(plant.agents["press"])
+    assert "no consent stands" in cotime("new-epoch", "--clock", plant.clock("press"), expect=2).stderr
+
+
 def test_new_epoch_frees_a_guest_whose_host_is_far_behind(plant):
     """TAI is decades ahead of the raw clock, so the change of reference is like a reboot of the host."""
     plant.start_daemon("off", "--reference", "tai", "--steering-limit-ppm", 500)

@@ -70,6 +70,13 @@ TEST_F(Epochs, ConsentWaitsForTheDaemon) {
   expect_synced_within(250ms);
 }
 
+TEST_F(Epochs, ConsentOutlastsARestartOfTheAgent) {
+  change_reference(-1h, 2);
+  rig.synchronizer().start_new_epoch();
+  rig.restart_agent();
+  expect_synced_within(250ms);
+}
+
 TEST_F(Epochs, ConsentMayBeGivenInAdvanceButOnlyForAnotherTimescale) {
   rig.assurances = {.may_change_epoch = true};
   change_reference(-1h, 2);
