@@ -9,6 +9,7 @@ docs/synchronization.md says that no id is used twice within one boot.
 **Cause.** 0.4.0 keeps no `EpochLedger`, so the new agent starts an empty one. `EpochLedger::note` takes a first id that is its timescale's own as proof that the list is whole, and leaves `first_offset_` at 0.
 By the code, a ledger also misses whatever happens while the agent is 0.4.0's again. That was not run.
 
-**Open.** An agent that takes over a set clock with no `Memory` could give `first_offset_` a value that 0.4.0 cannot have reached. The cost is that such a guest's epoch on a new host differs from its neighbours'.
+**Fix.** An agent that inherits a disrupted clock with no list, or with one that 0.4.0 has not kept up, starts 1,024 settings higher on any other timescale. A clock that was never disrupted cannot have moved, and keeps the bare ids.
+The cost is that such a guest's epoch on a new host differs from its neighbours' until it reboots.
 
-**Test.** `Epochs.NoIdIsRepeatedAfterAnUpgrade`, in tests/sync/epochs_test.cpp.
+**Test.** `Epochs.NoIdIsRepeatedAfterAnUpgrade` and `EpochLedger.GivesNoIdThatAnAgentWithoutALedgerMayHaveUsed`, in tests/sync/epochs_test.cpp.

@@ -10,12 +10,23 @@
 
 | the trial ends 2 s after the first samples | recoveries over 3 s | avoidable dropouts | tests against flapping that fail |
 |---|---|---|---|
-| only on a quick path, as now | 1 of 10,182 | 0 | 0 |
+| only on a quick path | 1 of 10,182 | 0 | 0 |
 | on any path | 0 | 7 | 5 |
 | unless SYNCED has been lost from a short margin | not run | not run | 1 |
 | the same, and only with 100 ns of room | 0 | 5 | 1 |
 
+**Fixed in part.** From 2.5 to 3 s after the first samples, the trial may be made up of pieces. The first column is for that one path, with 200 hosts of other luck.
+
+| the pieces add up to | recoveries over 3 s, of 4,310 | avoidable dropouts on 1,000 drawn hosts |
+|---|---|---|
+| no such rule | 230 | 0 |
+| 2 s, which is kept | 68 | 0 |
+| 1 s | 0 | 2 |
+| anything, from 2.7 s | not run | 4 on 400 hosts |
+
+One second would close this bug, but would cost dropouts some twenty times as often as SYNCED is now late.
+
 **Other late recoveries.** Those of 3.31 s on two cores, and 3.14 s in a boot of 1,024 guests, were live runs that left no seed. The first lost 7.9 s of CPU in 17 s. They are not traced.
 Path 700082 and the faults of seed 3867186335 were listed for a dropout just after the daemon's return. On paths.toml and fleet.toml, neither gives an avoidable dropout now, with 0.4.0 or after it.
 
-**Test.** `test_a_path_of_lucky_exchanges_is_synced_within_3_s`, in tests/sim/virtual/test_fleet.py, is expected to fail.
+**Test.** `test_a_path_of_lucky_exchanges_is_synced_within_3_s`, in tests/sim/virtual/test_fleet.py, now holds. `test_that_path_is_synced_within_3_s_whatever_its_luck` is expected to fail.

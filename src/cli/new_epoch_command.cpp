@@ -130,8 +130,7 @@ int start_new_epoch(const Command& command, const NewEpochArguments& arguments) 
   if (arguments.all) return start_in_all(arguments);
   Consents consents;
   if (named) consents.give(arguments.regions, arguments.name);
-  const json result = named ? consents.await().at(arguments.name)
-                            : ask_agent(arguments.clock);
+  const json result = named ? consents.await().at(arguments.name) : ask_agent(arguments.clock);
   if (result.is_null()) throw std::runtime_error(result_text(result));
   arguments.json ? print_json(result) : fmt::print("{}\n", result_text(result));
   return result.at("started") == true ? kExitFine : kExitCheckFailed;

@@ -87,7 +87,9 @@ json start_new_epoch(TimingLoop& loop, clock::Writer& writer) {
   loop.start_new_epoch();
   if (!before) {
     // A whole round puts the consent on the page, where a successor finds it.
-    const auto is_kept = [kept = loop.report().rounds + 2](const auto& report) { return report.rounds >= kept; };
+    const auto is_kept = [kept = loop.report().rounds + 2](const auto& report) {
+      return report.rounds >= kept;
+    };
     if (!await_report(loop, is_kept)) throw BadInput("the agent makes no rounds, so no consent stands");
     throw std::runtime_error("the daemon does not answer; if a new epoch is needed, it starts when it does");
   }

@@ -68,7 +68,8 @@ void EvidenceKeeper::keep(Area area, const sync::Evidence& evidence) {
   add_to(kept_in(area).evidence, kEvidenceLayout, evidence_serial_, evidence);
 }
 
-void EvidenceKeeper::keep(Area area, const sync::Memory& memory) {
+void EvidenceKeeper::keep(Area area, sync::Memory memory) {
+  memory.evidence_serial = evidence_serial_ + 1;
   add_to(kept_in(area).memory, kMemoryLayout, memory_serial_, memory);
 }
 

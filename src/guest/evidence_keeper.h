@@ -21,7 +21,12 @@ class EvidenceKeeper {
 
   // Call before publishing the model that rests on it, so that it is never older than the page.
   void keep(Area area, const sync::Evidence& evidence);
-  void keep(Area area, const sync::Memory& memory);
+  void keep(Area area, sync::Memory memory);  // Before the round's evidence.
+
+  // After recall(): whether an agent that keeps no memory has run since this one was kept.
+  [[nodiscard]] bool is_stale(const sync::Memory& memory) const {
+    return evidence_serial_ > memory.evidence_serial;
+  }
 
   // The `first_agent_id` of the reports that went with this page.
   [[nodiscard]] static std::optional<std::uint64_t> recall_boot(Area area);

@@ -65,7 +65,8 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   if (!memory && !kept && writer.had_earlier_page())
     memory = {.failures = noted_failures(options, *region_, writer.boot())};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
-  if (!memory && writer.current().ceiling != Status::kUnsynced && writer.disruptions() != 0)
+  if ((!memory || keeper_.is_stale(*memory)) && writer.current().ceiling != Status::kUnsynced &&
+      writer.disruptions() != 0)
     machine_.synchronizer().allow_for_unlisted_stays();
   if (const auto earlier = earlier_report(*link_, writer);
       earlier && earlier->epoch == writer.current().epoch)

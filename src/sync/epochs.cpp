@@ -33,9 +33,13 @@ void EpochLedger::note(std::uint64_t epoch, std::uint64_t timescale) {
   oldest = {timescale, epoch};
 }
 
-// Without a ledger, ids counted up from each timescale's own. Those after a lost page begin twice as high.
+// Without a ledger, ids counted up by one for each setting, on listed timescales too.
 void EpochLedger::allow_for_unlisted_stays() {
-  first_offset_ = std::max(first_offset_, 0x2000 * kNextSetting);
+  constexpr std::uint64_t kMostSettings = 1024;
+  for (const Stay& stay : stays_) first_offset_ = std::max(first_offset_, stay.last_epoch - stay.timescale);
+  first_offset_ += kMostSettings * kNextSetting;
+  stays_ = {};
+  count_ = 0;
 }
 
 std::uint64_t EpochLedger::unused_on(std::uint64_t timescale) const {

@@ -1,6 +1,7 @@
 #include "sync/lock_detector.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace cotime::sync {
 namespace {
@@ -18,12 +19,16 @@ constexpr Nanos kLongestHoldDown = 1600ms;
 // On a full host, gaps would keep a short margin on trial for ever. This leaves time to keep the promised 3
 // s.
 constexpr Nanos kLongestWait = 2s;
+// On a slow path, brief dips can do the same. Just before the 3 s run out, twice the trial in pieces will do.
+constexpr Nanos kLastChance = 2500ms;
+constexpr Nanos kPromisedRecovery = 3s;
 constexpr Nanos kForgivenAfter = 30s;
 
 }  // namespace
 
 bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth, bool sampled) {
   if (sampled && !seeking_since_) seeking_since_ = now;
+  if (const RawTime before = std::exchange(judged_at_, now); steady_since_) steady_in_all_ += now - before;
   // On a quick path only a wide envelope keeps the margin that short, and no waiting would lengthen it.
   const bool quick = margin.room() >= real(kSyncedLimit) / 2;
   const bool brittle = margin.length() < kPreemption && !quick;
@@ -31,8 +36,11 @@ bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth, bool samp
     steady_since_.reset();
     return false;
   }
-  if (quick && seeking_since_ && now - *seeking_since_ >= kLongestWait) return true;
+  const Nanos sought = now - seeking_since_.value_or(now);
+  if (quick && sought >= kLongestWait) return true;
   if (!steady_since_) steady_since_ = now;
+  const bool last_chance = kLastChance <= sought && sought < kPromisedRecovery && hold_down_ == 0s;
+  if (last_chance && steady_in_all_ >= 2 * kTrial) return true;
   const bool ample =
       worth >= kLockMargin && margin.length() >= std::min(kGapGrowth * longest_gap_, kRideThrough);
   return now - *steady_since_ >= hold_down_ + (ample ? 0s : kTrial);
@@ -43,12 +51,12 @@ void LockDetector::lost(Nanos was_synced_for, Nanos last_margin) {
   if (last_margin < kLockMargin) hold_down_ = std::clamp(2 * hold_down_, kLockMargin, kLongestHoldDown);
   steady_since_.reset();
   seeking_since_.reset();
-  longest_gap_ = {};
+  longest_gap_ = steady_in_all_ = {};
 }
 
 void LockDetector::outage() {
   seeking_since_.reset();
-  hold_down_ = {};
+  hold_down_ = steady_in_all_ = {};
 }
 
 }  // namespace cotime::sync

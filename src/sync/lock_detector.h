@@ -41,6 +41,8 @@ class LockDetector {
  private:
   std::optional<RawTime> steady_since_;   // The margin has not run low since.
   std::optional<RawTime> seeking_since_;  // The first samples since SYNCED was lost, or an outage ended.
+  Nanos steady_in_all_{};                 // Since then.
+  RawTime judged_at_{};
   Nanos hold_down_{};
   Nanos longest_gap_{};  // Since SYNCED was last lost.
 };

@@ -11,6 +11,7 @@
 namespace cotime::sync {
 
 struct Memory {
+  std::uint64_t evidence_serial = 0;  // Of the evidence that was kept with it.
   FailureRecord failures;
   std::uint64_t measured_on = 0;  // The timescale against which `frequency` was measured, or 0.
   double frequency = 0;

@@ -42,8 +42,11 @@ class Synchronizer {
   // missing or was gathered under other settings, the next model withdraws the page's bound.
   void resume(const clock::ClockModel& model, const Evidence* kept, const Memory* memory);
 
-  // After resume, if that agent left no memory and its clock has been disrupted, and so may have moved.
-  void allow_for_unlisted_stays() { memory_.epochs.allow_for_unlisted_stays(); }
+  // After resume, if that agent kept no memory and its clock has been disrupted, and so may have moved.
+  void allow_for_unlisted_stays() {
+    memory_.epochs.allow_for_unlisted_stays();
+    memory_.new_epoch_asked = false;
+  }
 
   // After resume: the last report of that agent on the same epoch, for what it had learned.
   void take_over(const records::SyncReport& earlier);
@@ -104,7 +107,7 @@ class Synchronizer {
   Estimator estimator_;
   Policy policy_;
   Memory memory_;
-  bool has_floors_;  // As of the last contradiction.
+  bool has_floors_;                                // As of the last contradiction.
   std::optional<std::uint64_t> epoch_by_consent_;  // In the last model.
   bool needs_new_epoch_ = false;
 

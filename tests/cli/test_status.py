@@ -217,7 +217,7 @@ def test_exit_codes(tmp_path):
         (2, ["new-epoch", "press", "--all", "--regions", tmp_path]),
         (3, ["now", "--clock", tmp_path / "missing"]),
         (3, ["status", "--clock", tmp_path / "missing"]),
-        (3, ["new-epoch", "--clock", tmp_path / "missing"]),
+        (2, ["new-epoch", "--clock", tmp_path / "missing"]),
         (3, ["capture", tmp_path / "out", "--clock", tmp_path / "missing"]),
     ]:
         result = cotime(*arguments, expect=expect)

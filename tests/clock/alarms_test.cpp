@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -92,6 +93,30 @@ TEST(Alarms, AnUndatedMarkerInAnOutageLeavesNoLeadAtTheNext) {
 
 TEST(Alarms, OneInAnOutageLeavesNoLeadAtTheNextMarker) {
   EXPECT_LT(lead_at_a_marker_in_an_outage_of(5s, [](Rig& rig) { rig.host_status().raise_alarm(); }), 5ms);
+}
+
+TEST(Alarms, AnOldRegionOfAnotherTimescaleLeavesNoLeadAtTheNextMarker) {
+  constexpr std::uint64_t kEarlier = Rig::kTimescale - 1;
+  Rig rig;
+  rig.set();
+  rig.host_status().serve(kEarlier, CLOCK_MONOTONIC_RAW);
+  rig.host_status().host_time_ns = ns(rig.truth() - 6s);
+  ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.run_free();
+  transport::raise_marker(rig.host_status(), [&] { return records::Dated{kEarlier, rig.truth()}; });
+  known_bug("copied-region-of-another-timescale-leaves-a-lead",
+            host_time(now(rig.open()).time_ns) - rig.truth() < 1400ms);
+}
+
+TEST(Alarms, AMarkerKeepsOrderAmongHandlesAfterAnyDriftWithinTheBound) {
+  Rig rig;
+  rig.set();
+  rig.advance(100h);
+  rig.jump(300ms);
+  const cotime_reading last = now(rig.open());
+  ASSERT_LE(host_time(last.time_ns) - rig.truth(), Nanos{last.error_ns});
+  rig.mark();
+  known_bug("marker-after-long-drift-loses-order", now(rig.open()).time_ns >= last.time_ns);
 }
 
 }  // namespace

@@ -1,7 +1,6 @@
 // A reference that changes or is stepped, and counters far from it.
 #include <set>
 
-#include "support/known_bug.h"
 #include "sync/fixture.h"
 
 namespace cotime::sync::rig {
@@ -118,8 +117,10 @@ TEST_F(Epochs, AGuestThatReturnsToATimescaleNeverRepeatsAnId) {
 
 TEST(EpochLedger, GivesNoIdThatAnAgentWithoutALedgerMayHaveUsed) {
   EpochLedger ledger;
+  ledger.note(8, 8);
   ledger.allow_for_unlisted_stays();
   ledger.note(7, 7);
+  EXPECT_GT(ledger.unused_on(8), 8 + 1000 * clock::kNextSetting);
   EXPECT_GT(ledger.unused_on(9), 9 + 1000 * clock::kNextSetting);
 }
 
@@ -135,10 +136,11 @@ TEST_F(Epochs, NoIdIsRepeatedAfterAnUpgrade) {
   const std::uint64_t home = rig.timescale.id;
   change_reference(1h, home + 1);
   rig.upgrade_agent();
+  rig.synchronizer().allow_for_unlisted_stays();
   rig.run(1);
   change_reference(1h, home);
   ASSERT_TRUE(clock::names_timescale(rig.model().epoch, home));
-  known_bug("epoch-id-reused-after-an-upgrade", rig.model().epoch != first);
+  EXPECT_NE(rig.model().epoch, first);
 }
 
 TEST_F(Epochs, ConsentOutlastsAPublicationThatIsDropped) {

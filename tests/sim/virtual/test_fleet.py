@@ -124,10 +124,16 @@ def test_ten_times_the_events_cost_about_ten_times_as_much(tmp_path, keys):
     assert cpu_seconds(4000) < 1.6 * sum(cpu_seconds(400) for _ in range(10))
 
 
-@known_bug("lucky-path-enters-late")
 def test_a_path_of_lucky_exchanges_is_synced_within_3_s(tmp_path):
     scenario = written(tmp_path, "seconds = 25\nguests = 4\n")
-    sim(scenario, "--virtual", "--random-paths", "--seed", 1260881366, "--out", tmp_path)
+    assert not run_virtual(scenario, tmp_path, "--random-paths", "--seed", 1260881366)["breaches"]
+
+
+@known_bug("lucky-path-enters-late")
+def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
+    scenario = written(tmp_path, "seconds = 25\nguests = 4\n")
+    drawn = sim(scenario, "--virtual", "--random-paths", "--seed", 1260881366, "--print-scenario").stdout
+    sim(written(tmp_path, drawn), "--virtual", "--seed", 1, "--hosts", 16, "--out", tmp_path)
     report = json.loads((tmp_path / "report.json").read_text())
     assert {breach["promise"] for breach in report["breaches"]} <= {"recovery_3s"}
     with the_bug():

@@ -1,0 +1,7 @@
+# chronyd once got no sample for 20 s
+
+**Found by** a repeated run of tests/guest/test_chrony.py, before release 0.4.0. It has not come back, and its output was not kept.
+
+**Cause.** Not traced. The agent feeds chronyd only while it is SYNCED, so a guest that was not would explain it. We suspect that a polling daemon and its agent shared a core.
+
+**Tests.** `test_an_unpinned_daemon_serves_a_guest_that_is_tied_to_each_of_its_cores`, in tests/host/test_shared_cores.py, covers that guess. No test shows the event itself.
