@@ -96,5 +96,5 @@ Each was run once on 0.4.0 and once with [a mark in each handle](bugs/handle-rea
 | seed | likely cause |
 |---|---|
 | 394405850 | The daemon was dead from 15.7 s, the regions were remounted at 19.0 s, and counters jumped back by 115 ms at 21.1 s. That marker has a date only if the agent copied the reference into its new region, which 0.4.0 does. Without one, each handle now stands at its mark |
-| 818062148 | Guests 0 and 1 lost their region inside a pause, with the daemon dead, and their page inside the next. The second marker met a clock with no bound, which stands ahead by its tie's allowance. A like history did show [a wrong tie](bugs/cut-region-spoils-the-tie.md), but after a cut. Not confirmed |
+| 818062148 | Guests 0 and 1 lost their region inside a pause, with the daemon dead, and their page inside the next. The second marker met a clock with no bound, which stands ahead by its tie's allowance. A like history did show [a wrong tie](bugs/cut-region-spoils-the-tie.md), but after a cut. It has [since been reproduced](bugs/lead-after-two-pauses-and-lost-files.md) |
 | 3513871168 | Guest 3 lost its region inside a pause, and again at 24.4 s, and guest 4 at 20.2 s, just before the daemon's return. [A test has since confirmed](bugs/dropped-withdrawal-is-forgotten.md) the guess above |

@@ -4,6 +4,7 @@ import secrets
 import subprocess
 
 import pytest
+from known_bug import known_bug, the_bug
 from lab import PREFIX, Lab
 
 HOST = """
@@ -46,3 +47,20 @@ def test_every_promise_holds(drawn_runs, draw):
 
 def test_files_were_among_the_faults(drawn_runs):
     assert any(fault["landed"] for run in drawn_runs for fault in run.result().faults("file"))
+
+
+@known_bug("lead-after-two-pauses-and-lost-files", race=True)
+def test_two_pauses_with_lost_files_leave_no_more_than_the_allowed_lead(tmp_path):
+    (tmp_path / "in.toml").write_text("""seconds = 8
+guests = 2
+group = [{reads_per_s = 20000}]
+event = [{kind = "pause", counter = "frozen", at = 3.5754, until = 3.9685},
+         {kind = "kill", process = "host", at = 3.8086, until = 4.626},
+         {kind = "file", file = "region", fault = "remounted", at = 3.8681, until = 3.8781},
+         {kind = "pause", counter = "frozen", at = 4.1909, until = 4.3782},
+         {kind = "file", file = "page", fault = "truncated", at = 4.2448, until = 4.2548}]""")
+    with Lab(tmp_path, cores_for_a_run=2) as lab:
+        run = lab.start("out", tmp_path / "in.toml").result()
+    assert all("ran ahead of the host's time" in each["what"] for each in run.report["breaches"]), run.output
+    with the_bug():
+        assert run.code == 0, run.output
