@@ -188,11 +188,17 @@ void Writer::catch_up() {
   calls_for_mending_ |= !std::exchange(wanted_mending_, wanted) && wanted;
 }
 
+// One that has been written over the page. A publication would make it look whole again, so it is flagged.
+void Writer::end_older_copy() {
+  if (pair_->page.head().generation() >= head_.generation()) return;
+  pair_->notes.cut_short = true;
+  pair_->page.head_word |= Head::kMoved;
+}
+
 Disruption Writer::check() {
   const std::unique_lock staying(mending_, std::try_to_lock);
   if (!staying) return Disruption::kNone;
-  // An older copy has been written over the page.
-  if (pair_->page.head().generation() < head_.generation()) pair_->notes.cut_short = true;
+  end_older_copy();
   if (retracted_in_mending_) retracted_ = std::exchange(retracted_in_mending_, std::nullopt);
   const Disruption found = account_for_disruption();
   if (!entry_.terms.is_set() && pair_->page.header.epoch_offset != 0)
@@ -277,10 +283,12 @@ void Writer::update_copy() {
 
 // Readers that have seen a marker stand where the entry in force puts them, so no other may slip in after it.
 bool Writer::commit(Head head, const View& view, Nanos allowed) {
+  end_older_copy();
+  const std::uint64_t word = head.word | (pair_->page.head().word & Head::kMoved);
   PromptStore::watch();
   const Nanos late = counter_.now() - view.counter;
   const bool done = pair_->markers(pair_->watched_status()) == view.markers && late >= Nanos::zero() &&
-                    late <= allowed && PromptStore::commit(pair_->page.head_word, head.word);
+                    late <= allowed && PromptStore::commit(pair_->page.head_word, word);
   if (done) head_ = head;
   return done;
 }

@@ -84,6 +84,7 @@ class Writer {
   template <class Next>
   bool flip(bool settled, bool timed, Next next, Allowance allowed = Allowance{});
   [[nodiscard]] bool commit(Head head, const View& view, Nanos allowed);
+  void end_older_copy();
   void settle();
   void update_copy();
   void note_retraction(Disruption cause);

@@ -54,6 +54,25 @@ TEST_F(Damage, AnOlderCopyThatIsWrittenOverThePageIsALoss) {
   EXPECT_EQ(open_result(rig.page), -ESTALE);
 }
 
+TEST_F(Damage, NoPublicationMakesSuchACopyLookWholeAgain) {
+  for (const bool checks : {true, false}) {
+    const std::string older = content_of(rig.page);
+    const cotime_reading last = read_after_a_marker();
+    write_over(rig.page, older);
+    ASSERT_NE(now(clock).epoch, last.epoch);
+    if (checks) static_cast<void>(rig.writer->check());
+    rig.resync();
+    rig.advance(30ms);
+    now(clock);
+    EXPECT_NE(now(clock).epoch, last.epoch);
+    EXPECT_NE(now(rig.open()).epoch, last.epoch);
+    EXPECT_TRUE(rig.mend());
+    rig.resync();
+    now(clock);
+    EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+  }
+}
+
 TEST_F(Damage, NoHandleGoesOnInItsEpochFromACopyOfTheLastEntryThatIsOutOfDate) {
   rig.writer.reset();
   fs::remove(beside(rig.page, kCopySuffix));
