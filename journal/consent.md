@@ -17,5 +17,5 @@ A handle that slept through a handover, a consent and then such a loss therefore
 ## Drawn histories
 
 `Histories.*` now also draw a timescale that is ahead, just behind or far behind, consent, and a page lost between two agents. Rounds choose their epoch by the synchronizer's own rule, and a handle reads during each publication.
-Over 20,000 fresh histories, no handle read below itself without consent, and no two were out of order in one epoch where every jump had a usable date.
+Both kinds fail without the fix, within their first second. Over 20,000 fresh histories, no handle read below itself without consent, and no two were out of order in one epoch where every jump had a usable date.
 They found [one more bug](bugs/handle-stays-in-an-epoch-whose-dates-are-gone.md). Two other failures were the rig's: it did not write the followed timescale, as the agent does.

@@ -183,13 +183,13 @@ bool Reader::stays_on_page(CarefulRead& found) {
     stood_ = verdict.reading.time - found.view.counter.time_since_epoch();
     stood_in_ = found.head.generation();
   }
-  Tracker::Liveness liveness = found.salvaged
-                                   ? Tracker::Liveness::kLost
-                                   : tracker_.liveness_of(pair, found.head, found.entry, found.view);
+  const Tracker::Liveness liveness = found.salvaged
+                                         ? Tracker::Liveness::kLost
+                                         : tracker_.liveness_of(pair, found.head, found.entry, found.view);
   if (liveness == Tracker::Liveness::kSound) return true;
   if (liveness != Tracker::Liveness::kLost && verdict.reading.status == Status::kSynced) {
     if (liveness == Tracker::Liveness::kDoubtful || !tracker_.has_lost_its_name(pair)) return true;
-    liveness = Tracker::Liveness::kLost;
+    verdict.disruption = Disruption::kAlarm;  // Until an agent shows that it still holds these files.
   }
   found.called_kernel = true;
   const bool goes_on = found.entry.claim != 0 && !found.entry.is_stopped();

@@ -193,13 +193,16 @@ class Hearing:
             longer = merged(Span(span.at, timeline.after_free(span.until, 1)) for span in spans)
             return any(span.at <= at and until <= span.until for span in longer)
 
+        def in_this_boot(spans):
+            return any(span.at <= at < span.until for span in timeline.since_boot(spans))
+
         host, agent = ([span for span in timeline.outages if span.what == who] for who in ("host", "agent"))
         # One that may not look stays on a region that was lost while both were away.
-        left = any(lost.at <= at and lost.touches(span.at, span.until) and lost.touches(gone.at, gone.until)
-                   for lost in timeline.lost_regions for span in host for gone in agent)
-        silent = left or (covers(host) and covers(agent + timeline.pauses))
+        left = [lost for lost in timeline.lost_regions
+                if all(any(lost.touches(span.at, span.until) for span in away) for away in (host, agent))]
+        silent = in_this_boot(left) or (covers(host) and covers(agent + timeline.pauses))
         # A page that was lost with no agent is silent too, whatever the next agent does.
-        orphaned = covers(host) and any(span.at <= at for span in timeline.orphaned)
+        orphaned = covers(host) and in_this_boot(timeline.orphaned)
         return (silent or orphaned) and count <= 4 * (until - at) + 2
 
     def unseen_steps(self):

@@ -422,6 +422,18 @@ TEST_F(Order, ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond) {
   EXPECT_TRUE(distrusted(now(clock)));
 }
 
+TEST_F(Order, ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp) {
+  fs::remove(rig.sources.region);
+  rig.advance(600ms);
+  for (const cotime_reading& each : {now(clock), now(clock)}) {
+    EXPECT_TRUE(distrusted(each));
+    EXPECT_GT(each.disruptions, before.disruptions);
+    EXPECT_EQ(each.epoch, before.epoch);
+  }
+  rig.resync();
+  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+}
+
 TEST_F(Order, StampsAreInOrderAcrossAJumpThatNobodyMarks) {
   rig.advance(100ms);
   const cotime_stamp first = cotime_stamp_now(clock.get());
