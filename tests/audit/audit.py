@@ -103,10 +103,12 @@ def run_by_hand(options, file, seed, random_faults, folder):
     events += draws.rollouts(*size) if mixed else []
     if random_faults:
         shifts_s = draws.SHIFTS_S if is_root and not mixed else [0]
-        events += draws.random_faults(*size, draws.menu(options.may_fill, is_root, mixed), shifts_s)
+        kinds = draws.menu(options.may_fill, is_root, mixed)
+        events += draws.random_faults(*size, kinds, shifts_s, scenario.get("faults_every_s", 4))
+    mounts = any(event["kind"] == "remount" or event.get("fault") == "hung" for event in events)
     needs = {
         "--may-fill": not options.may_fill and any(event["kind"] == "full" for event in events),
-        "root": not is_root and any(event["kind"] == "remount" or event.get("shift_s") for event in events),
+        "root": not is_root and (mounts or any(event.get("shift_s") for event in events)),
         "--older": mixed and not options.older,
     }
     if any(needs.values()):
@@ -169,8 +171,10 @@ def whole_check(options):
 def print_totals(results):
     checked = sum((Counter(result["checked"]) for result in results), Counter())
     broken = Counter(breach["promise"] for result in results for breach in result["breaches"])
-    for promise in sorted(checked | broken):
-        print(f"{promise:20} {checked[promise]:15,} checked {broken[promise]:6} broken")
+    not_judged = sum((Counter(result["not_judged"]) for result in results), Counter())
+    for promise in sorted(checked | broken | not_judged):
+        left = f" {not_judged[promise]:6} not judged" * (promise in not_judged)
+        print(f"{promise:20} {checked[promise]:15,} checked {broken[promise]:6} broken{left}")
 
 
 def parse(arguments):

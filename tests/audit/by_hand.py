@@ -16,10 +16,15 @@ from programs import UNPRIVILEGED, Program, Session, follow, now_ns, restart
 from timeline import LOSSES, selects
 
 REFUSED = (2, 3)
+AGENT_KEYS = ("sync_hz", "max_unchecked_s", "envelope_step_ppm", "lane_floor_to_host_ns")
 
 
 def flags(table, *keys):
     return [word for key in keys if key in table for word in ("--" + key.replace("_", "-"), table[key])]
+
+
+def agent_flags(setup):
+    return ["--oscillator", "own"] * (setup.get("oscillator") == "own") + flags(setup, *AGENT_KEYS)
 
 
 class Machine:
@@ -37,6 +42,7 @@ class Machine:
         log = places.records / "host.log"
         self.host = Program(self.sessions[-1], [*UNPRIVILEGED, "cotime-host", *words], cores, log)
         self.agents, self.applications, self.loops = [], [], []
+        self.setups = []  # For each agent: how many words of its command are fixed, and its group's keys.
         groups = scenario.get("group", [])
         for guest, session in enumerate(self.sessions[:-1]):
             home, clock = places.records / f"guest-{guest}", places.file("page", guest)
@@ -44,11 +50,11 @@ class Machine:
             setup = {key: value for group in groups if selects(group, guest) for key, value in group.items()}
             words = ["--regions", places.regions, "--name", guest, "--identity", guest, "--clock", clock]
             words += ["--state", places.file("guest", guest), *flags(scenario, "transport")]
-            words += ["--oscillator", "own"] if setup.get("oscillator") == "own" else []
-            words += flags(setup, "sync_hz", "max_unchecked_s")
+            words += ["--vmclock", places.file("vmclock", guest)] * setup.get("vmclock", False)
             mine = {"own": others, "shared": cores}.get(placement, [cores[guest % len(cores)]])
             agent = [*UNPRIVILEGED, "cotime-guest", *words]
-            self.agents.append(Program(session, agent, mine, home / "agent.log", guest))
+            self.setups.append((len(agent), setup))
+            self.agents.append(Program(session, agent + agent_flags(setup), mine, home / "agent.log", guest))
             application = ["env", f"COTIME_CLOCK={clock}", *recorder(home)]
             self.applications.append(Program(session, application, mine, home / "recorder.log"))
             if placement == "full":
@@ -57,6 +63,7 @@ class Machine:
         self.programs = [self.host, *self.agents, *self.applications]
         self.install([self.host, *self.agents], "older" if "older" in releases else "new")
         self.full, self.freezes = [], []
+        self.disks, self.hung, self.alarms = files.HungDisks(), [], 0
         self.log = {**scenario, "group": [{"oscillator": "shared"}, *groups], "start_ns": now_ns()}
         self.log |= {"event": [], "crashes": [], "refusals": [], "strays": {}}
         self.log |= {"alive": 0, "looks_at_cores": 0, "older_agents": {}}
@@ -82,18 +89,44 @@ class Machine:
 
     def wipe_memory(self, guest):
         """The machine's boot id stays, so the agent's note of the last boot that had a page must go too."""
-        (self.places.file("guest", guest) / "last-page").unlink(missing_ok=True)
+        with self.disks.lifted(state := self.places.file("guest", guest)):
+            (state / "last-page").unlink(missing_ok=True)
         files.delete(self.places.file("page_folder", guest))
         self.places.file("page_folder", guest).mkdir(parents=True, exist_ok=True)
 
-    def mark(self, guests, shift_s):
+    def mark(self, event, guests):
         """The guests whose marks were acknowledged. The tool is of the daemon's release."""
+        shift_s, marked = event.get("shift_s"), guests * event.get("tools", 1)
         tool = ["unshare", "--time", f"--monotonic={shift_s}", f"--boottime={shift_s}"] if shift_s else []
         tool.append(self.host.command[len(UNPRIVILEGED)].with_name("cotime"))
-        marks = [[*tool, "mark", str(guest), "--regions", self.places.regions] for guest in guests]
+        marks = [[*tool, "mark", str(guest), "--regions", self.places.regions] for guest in marked]
         with open(self.places.records / "marks.log", "a") as log:
             marking = [subprocess.Popen(mark, stdout=log, stderr=log) for mark in marks]
-        return [guest for guest, process in zip(guests, marking) if process.wait() == 0]
+        undated = [guest for guest in guests if event.get("vmclock") and self.setups[guest][1].get("vmclock")]
+        for guest in undated:
+            files.raise_vmclock(self.places.file("vmclock", guest))
+        return sorted({*undated, *(guest for guest, process in zip(marked, marking) if process.wait() == 0)})
+
+    def alarm(self, event, change):
+        """The daemon's sleep hook, with no suspend. Settings of its own keep it from any other daemon."""
+        self.alarms += change
+        settings = self.places.records / "hook.toml"
+        settings.write_text(f"regions = {json.dumps(str(self.places.regions))}\n")
+        if change > 0 or not self.alarms:
+            hook = [self.host.command[len(UNPRIVILEGED)], "--config", settings, "--sleep-hook"]
+            with open(self.places.records / "marks.log", "a") as log:
+                code = subprocess.call([*hook, "pre" if change > 0 else "post"], stdout=log, stderr=log)
+            event["landed"] |= {"held": self.now()} if change > 0 and code == 0 else {}
+
+    def prepare_launch(self, event, guests):
+        """What a killed program finds changed at its next launch."""
+        for guest in guests if "settings" in event else []:
+            fixed, setup = self.setups[guest]
+            self.agents[guest].command[fixed:] = agent_flags(setup | event["settings"])
+        if event.get("new_timescale"):
+            with self.disks.lifted(state := self.places.file("host", None)):
+                for folder in (state, self.places.regions):
+                    files.delete(folder / "timescale")
 
     def guests_of(self, event):
         return [guest for guest in range(len(self.agents)) if selects(event, guest)]
@@ -110,6 +143,8 @@ class Machine:
             program.off += change * (event["kind"] == "kill")
             program.stopped += change * (event["kind"] != "kill")
         follow(targets)
+        if change > 0:
+            self.prepare_launch(event, guests)
         for guest in guests if change > 0 and (event["kind"], event["process"]) == ("kill", "guest") else []:
             self.wipe_memory(guest)
 
@@ -122,27 +157,47 @@ class Machine:
         else:
             restart(targets, signal.SIGTERM)
 
-    def harm(self, event, guests):
-        for path in {self.places.file(event.get("what") or event["side"], guest) for guest in guests}:
-            if event["kind"] == "truncate":
-                files.truncate(path, event.get("share", 0))
-            else:
-                {"replace": files.replace, "remount": files.remount}.get(event["kind"], files.delete)(path)
+    def paths_of(self, event):
+        what = event.get("what") or event["side"]
+        return {self.places.file(what, guest) for guest in self.guests_of(event)}
+
+    def take_copies(self, event):
+        event["copies"] = {}
+        for path in self.paths_of(event):
+            with self.disks.lifted(path):
+                event["copies"][path] = files.contents(path)
+
+    def harm(self, event, copies):
+        ways = {"replace": files.replace, "remount": files.remount}
+        for path in self.paths_of(event):
+            with self.disks.lifted(path):
+                if copies.get(path):
+                    files.put_back(path, copies[path], in_place=event["kind"] == "truncate")
+                elif event["kind"] == "truncate":
+                    files.truncate(path, event.get("share", 0))
+                else:
+                    ways.get(event["kind"], files.delete)(path)
 
     def deal(self, event, change):
-        kind, guests = event["kind"], self.guests_of(event)
+        kind, guests, copies = event["kind"], self.guests_of(event), event.pop("copies", {})
         if change > 0:
             event["landed"] = {**event, "at": self.now(), "until": self.log["seconds"]}
             self.log["event"].append(event["landed"])
             self.write_log()
         elif event.get("mark") or kind == "mark":
-            event["landed"]["marked"] = self.mark(guests, event.get("shift_s"))
+            event["landed"]["marked"] = self.mark(event, guests)
         if kind in ("kill", "hang", "pause"):
             self.signal(event, guests, change)
         elif kind == "swap" and change > 0:
             self.swap(event, guests)
+        elif kind == "alarm":
+            event["landed"] |= {"lifting": self.now()} if change < 0 else {}
+            self.alarm(event, change)
+        elif event.get("fault") == "hung":
+            (self.hung.append if change > 0 else self.hung.remove)(self.paths_of(event))
+            self.disks.keep(set().union(*self.hung))
         elif kind in ("disk", *LOSSES) and change > 0:
-            self.harm(event, guests)
+            self.harm(event, copies)
         elif kind == "full":
             (self.full.append if change > 0 else self.full.remove)(event["what"])
             (files.fill if event["what"] in self.full else files.delete)(self.places.filler(event["what"]))
@@ -199,6 +254,7 @@ class Machine:
         files.delete(self.places.filler("disks"))
         for guest in range(len(self.agents)):
             self.wipe_memory(guest)
+            files.make_vmclock(self.places.file("vmclock", guest))
         self.places.regions.parent.mkdir()
         follow(self.programs + self.loops)
         self.log["event"].append({**outage, "until": self.now()})
@@ -213,13 +269,18 @@ class Machine:
             events = [dict(event) for event in events if event["at"] > self.now()]
             edges = [(event["at"], 1, event) for event in events]
             edges += [(event["until"], -1, event) for event in events]
+            edges += [(event["at"] - event["stale_s"], 0, event) for event in events if "stale_s" in event]
             for moment, change, event in sorted(edges, key=lambda edge: edge[0]):
                 self.wait_until(moment)
-                self.deal(event, change)
+                if change:
+                    self.deal(event, change)
+                else:
+                    self.take_copies(event)
             self.wait_until(self.scenario["seconds"])
             self.write_log()
         finally:
             ended.set()
+            self.disks.keep(set())
             for programs in (self.loops + self.applications, [*self.agents, self.host]):
                 for program in programs:
                     program.off += 1

@@ -14,7 +14,7 @@
 //   certain NS                                the most by which a SYNCED reading lay outside its bracket
 //   leap NS                                   the largest advance that no slew explains
 //   bounded COUNT                             readings that had a bound
-//   rebounded FIRST                           the first reading that had a bound in a later epoch; 0 for none
+//   rebounded FIRST                           the first reading that had a bound in a later epoch, for each
 //
 // Given two times as well, it lists the records between them instead.
 #include <cotime.h>
@@ -57,6 +57,8 @@ struct Reading {
   Ns before = 0, after = 0, time = 0, error = 0;
   std::int64_t status = 0, disruptions = 0, epoch = 0;
 };
+
+bool is_private(const Reading& reading) { return static_cast<std::uint64_t>(reading.epoch) >> 48U == 0xFFFF; }
 
 // From one reading to the next. All 0 if they are far apart.
 struct Stride {
@@ -134,8 +136,7 @@ class Inspector {
       if (errors_[ns] > 0) std::cout << "error " << ns << ' ' << errors_[ns] << '\n';
     }
     std::cout << "certain " << certain_ << "\nleap " << largest_leap_ << "\nbounded " << bounded_
-              << "\nrebounded " << rebounded_ << "\nchecked translations_synced " << synced_translations_
-              << '\n';
+              << "\nchecked translations_synced " << synced_translations_ << '\n';
   }
 
  private:
@@ -194,18 +195,25 @@ class Inspector {
     if (new_epoch(reading)) own_order_.check(reading.after, own_time_ - reading.time);
     own_time_ = reading.time;
     const Ns before_epoch = std::max(record[kEarlierFloor], new_epoch(reading) && opened ? last_.time : 0);
-    const bool is_private = static_cast<std::uint64_t>(reading.epoch) >> 48U == 0xFFFF;
     if (before_epoch > 0)
-      (is_private ? order_on_parting_ : order_across_).check(reading.after, before_epoch - reading.time);
+      (is_private(reading) ? order_on_parting_ : order_across_)
+          .check(reading.after, before_epoch - reading.time);
   }
 
   void check_fields(const Reading& reading) {
-    if (new_epoch(reading)) left_epochs_.insert(last_.epoch);
+    if (new_epoch(reading)) {
+      const bool back = is_private(last_) && reading.epoch == parted_from_;
+      comes_back_.check(reading.after, back ? 1 : 0);
+      if (back) left_epochs_.erase(reading.epoch);
+      if (!is_private(last_)) parted_from_ = last_.epoch;
+      left_epochs_.insert(last_.epoch);
+    }
     const bool right = reading.status >= COTIME_UNSYNCED && reading.status <= COTIME_SYNCED &&
                        reading.error >= 0 && (reading.set() || reading.time == 0) &&
                        reading.disruptions >= last_.disruptions && !left_epochs_.contains(reading.epoch);
     fields_.check(reading.after, right ? 0 : 1);
-    if (rebounded_ == 0 && reading.bounded() && !left_epochs_.empty()) rebounded_ = reading.after;
+    if (reading.bounded() && std::exchange(left_before_bound_, left_epochs_.size()) < left_epochs_.size())
+      std::cout << "rebounded " << reading.after << '\n';
   }
 
   void check_tick(const Record& tick, const Reading& woke) {
@@ -414,9 +422,12 @@ class Inspector {
   Tally quiet_{"no_system_call"}, tick_held_{"tick_held"}, tick_result_{"tick_result"};
   Tally tick_early_{"tick_early"}, tick_order_{"tick_order"}, tick_missed_{"tick_missed"};
   std::set<std::int64_t> left_epochs_;
+  std::int64_t parted_from_ = 0;  // The last epoch that it left, but for private ones.
+  std::size_t left_before_bound_ = 0;
+  Tally comes_back_{"comes_back"};
   Reading last_, lowest_, highest_, last_bounded_;
   bool opened_ = false, stairs_ = false;
-  Ns promised_ = 0, ring_within_ = 0, standing_from_ = 0, undisturbed_from_ = 0, rebounded_ = 0;
+  Ns promised_ = 0, ring_within_ = 0, standing_from_ = 0, undisturbed_from_ = 0;
   std::int64_t bounded_ = 0, since_bounded_ = 0, synced_translations_ = 0;
   std::pair<Stride, Stride> strides_;
   Ns largest_leap_ = 0, side_ = 0, arrived_ = 0;

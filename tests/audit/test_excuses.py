@@ -420,3 +420,108 @@ def test_an_old_agent_may_answer_only_while_its_kill_lands(judge, back_at, asked
     text = "".join(f"{verb} {ns} {ns} 0 {record}\n" for verb, ns in calls)
     broken = judge([event("kill", 5, back_at, process="agent")], files={"calibration": text})
     assert ("calibration_used" in broken) == caught
+
+
+@pytest.mark.parametrize("lead_ms, caught", [(2900, False), (3100, True)])
+def test_an_undated_leap_excuses_no_more_than_itself_and_a_second(judge, lead_ms, caught):
+    records = [reading(5), unbounded(5.2, lead_ms * MS, disruptions=1)]
+    broken = judge([event("pause", 5.1, 5.2, jump_ns=2e9)], {"first": records}, marker="vmclock")
+    assert ("no_leap_ahead" in broken) == caught
+
+
+@pytest.mark.parametrize("kind, lead_ms, caught", [
+    ("truncate", 42, False), ("truncate", 43, True), ("replace", 3, True),
+])
+def test_a_copy_that_is_written_over_the_page_adds_the_drift_of_its_age(judge, kind, lead_ms, caught):
+    records = [reading(5), unbounded(5.1, lead_ms * MS, disruptions=1)]
+    assert ("no_leap_ahead" in judge([event(kind, 5, what="page", stale_s=4)], {"first": records})) == caught
+
+
+ALARM = event("alarm", 5, 6, held=5.1, lifting=5.9)
+NEW_TIMESCALE = event("kill", 5, 5.2, process="host", new_timescale=True)
+
+
+def restart(**settings):
+    return event("kill", 5, 5.2, process="agent", settings=settings)
+
+
+@pytest.mark.parametrize("fault", [
+    ALARM, NEW_TIMESCALE, restart(oscillator="own"), event("disk", 5, 9, side="guest", fault="hung"),
+    event("mark", 5, vmclock=True, marked=[0]), event("truncate", 5, what="last", stale_s=2),
+])
+@pytest.mark.parametrize("records, promise", [
+    ([below_another_thread(5.3)], "never_backwards"),
+    ([reading(5.3), unbounded(5.30001, -MS, epoch=8)], "never_backwards"),
+    ([reading(5.3, 501)], "synced_within_1us"),
+    ([reading(5.3, 501, status=HOLDOVER)], "holdover_honest"),
+])
+def test_no_upset_excuses_a_wrong_or_backward_reading(judge, fault, records, promise):
+    assert promise in judge([fault], {"first": records})
+
+
+@pytest.mark.parametrize("events, since, caught", [
+    ([], 5.5, True), ([], 5.95, False), ([event("delete", 5.4, what="regions")], 5.5, False),
+    ([event("delete", 5.4, what="region")], 5.5, True),
+])
+def test_no_reading_has_a_bound_while_an_alarm_is_held(judge, events, since, caught):
+    records = [reading(since), reading(since + 0.01)]
+    assert ("alarm_holds" in judge([ALARM, *events], {"first": records})) == caught
+
+
+@pytest.mark.parametrize("fault, promise", [
+    (restart(oscillator="own"), None), (NEW_TIMESCALE, None), (ALARM, None),
+    (restart(sync_hz=64), "ride_through"), (restart(oscillator="shared"), "ride_through"),
+    (event("disk", 5, 9, side="host", fault="hung"), "stays_synced"),
+    (event("disk", 5, side="guest", fault="rolled_back"), "stays_synced"),
+])
+def test_only_an_upset_of_what_the_bound_rests_on_may_cost_a_dropout(judge, fault, promise):
+    broken = judge([fault], {"first": steady(5.25, 5.4)}, alive=60, group=[{"oscillator": "shared"}])
+    assert promise in broken if promise else not broken & {"ride_through", "stays_synced"}
+
+
+@pytest.mark.parametrize("fault", [restart(oscillator="own"), NEW_TIMESCALE])
+@pytest.mark.parametrize("until, caught", [(8.1, False), (8.4, True)])
+def test_such_an_upset_does_not_put_off_the_recovery(judge, fault, until, caught):
+    assert ("recovery_3s" in judge([fault], dict.fromkeys(verdict.READERS, steady(5.25, until)))) == caught
+
+
+@pytest.mark.parametrize("events, caught", [
+    ([NEW_TIMESCALE], False), ([ALARM], True), ([event("delete", 2, what="page"), NEW_TIMESCALE], True),
+])
+def test_only_a_new_timescale_begins_an_epoch_on_the_same_page(judge, events, caught):
+    assert ("left_behind" in judge(events, {"sealed": [reading(4.9), reading(5.6, epoch=8)]})) == caught
+
+
+@pytest.mark.parametrize("orphaned, back_at, caught", [(True, 9, False), (True, 6, True), (False, 9, True)])
+def test_a_handle_that_is_stranded_may_stand_until_the_daemon_is_back(judge, orphaned, back_at, caught):
+    events = [event("delete", 4.9, what="page"), event("kill", 5, 5.2, process="agent")]
+    events += [event("kill", 5, back_at, process="host"), *[event("delete", 5.1, what="page")] * orphaned]
+    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(35)]
+    assert ("runs_on" in judge(events, {"first": records})) == caught
+
+
+def test_what_a_run_could_not_judge_is_counted(judge, tmp_path):
+    judge([event("kill", 5, 6, process="host"), event("pause", 8, 9)])
+    result = verdict.judge(PREFIX / "tests/audit-inspector", tmp_path)
+    assert result["not_judged"] == {"no_herd": 1, "rounds_spread": 2}
+
+
+UNDATED = event("pause", 5, 6, mark=True, vmclock=True, tools=0, marked=[0])
+DATED, OUTAGE = event("mark", 6.5, marked=[0]), event("kill", 4, 8, process="host")
+
+
+@pytest.mark.parametrize("events, lead_ms, caught", [
+    ([OUTAGE, UNDATED, DATED], 1100, False), ([OUTAGE, UNDATED, DATED], 1200, True),
+    ([UNDATED, DATED], 100, True), ([OUTAGE, UNDATED], 100, True), ([OUTAGE, DATED], 100, True),
+])
+def test_only_an_undated_and_a_dated_marker_in_one_outage_make_the_known_lead(judge, events, lead_ms, caught):
+    records = [reading(4.9), unbounded(6.6, lead_ms * MS, disruptions=1)]
+    assert ("no_leap_ahead" in judge(events, {"first": records}, group=[{"vmclock": True}])) == caught
+
+
+@pytest.mark.parametrize("kind, away, caught", [
+    ("truncate", PRIVATE, False), ("truncate", 8, True), ("delete", PRIVATE, True),
+])
+def test_a_handle_comes_back_only_from_a_private_epoch_after_a_cut(judge, kind, away, caught):
+    records = [reading(4.9), unbounded(5.01, epoch=away), reading(5.02), reading(5.03)]
+    assert ("fields" in judge([event(kind, 5, what="region")], {"first": records})) == caught

@@ -11,6 +11,7 @@ CLEAN_NS = 1300
 MENDED = 1
 # A program starts, or refuses to, within this.
 STARTED = 1
+PREMISES = ("oscillator", "envelope_step_ppm", "lane_floor_to_host_ns")
 DAMAGE = {"wiped", "truncated", "bit_flip", "cloned", "rolled_back"}
 # The ways to lose a file of shared memory.
 LOSSES = ("delete", "replace", "truncate", "remount")
@@ -79,7 +80,9 @@ class Timeline:
         transport = scenario.get("transport", "both")
         self.paths = ["ring", "lane"] if transport == "both" else [transport]
         self.all_events = list(occurrences(scenario))
-        self.events = [event for event in self.all_events if selects(event, guest)]
+        # The page is lost with PATH.last.
+        mine = (event for event in self.all_events if selects(event, guest))
+        self.events = [event | {"what": "page"} if event.get("what") == "last" else event for event in mine]
         self._hidden = [e for e in self.events if e["kind"] == "delay" and e["where"] == "hidden"]
 
         lives = scenario.get("older_agents", {}).values()
@@ -95,6 +98,7 @@ class Timeline:
         self.outages = [span for span in stops if span.what in ("host", "agent")]
         self.unclean = self._unclean()
         self.refusals = self._refusals()
+        self.lost_folders = self._losses("regions")
         self.lost_regions = self._until_mended("region", "regions") + self._recreated()
         self.agent_ends = self.spans("kill", process="agent") + self.spans("swap", process="agent")
         dead = self.agent_ends + self.boots + self.refusals
@@ -110,8 +114,13 @@ class Timeline:
         ]
         self.orphaned = [loss for loss in self.lost_files if any(s.touches(*loss[:2]) for s in unwatched)]
         # Only these may end SYNCED before its time.
-        self.disruptions = self.boots + self.pauses + self.lost_files
-        self.hindrances = self.disruptions + self.outages + self.unclean + self.refusals
+        self.alarms = self.spans("alarm")
+        self.hindrances = self.boots + self.pauses + self.lost_files + self.alarms
+        # These cost a dropout as a program starts, but do not put off the 3 s.
+        self.new_timescales = self._launches(self.spans("kill", new_timescale=True), stops + self.outages)
+        self.withdrawals = self.new_timescales + self._launches(self._new_premises(), stops)
+        self.disruptions = self.hindrances + self.withdrawals
+        self.hindrances += self.outages + self.unclean + self.refusals
         self.hindrances += self._until_mended("ring") if transport == "ring" else []
         self.hindrances += self._waits_after_jumps()
         self.free = outside(self.hindrances, self.end)
@@ -122,6 +131,11 @@ class Timeline:
             for event in self.events
             if event["kind"] == kind and keys.items() <= event.items()
         ]
+
+    def setup_at(self, time):
+        """As the last restart with other settings left it."""
+        restarts = [event for event in self.events if "settings" in event and event["at"] < time]
+        return self.setup | (max(restarts, key=lambda event: event["at"])["settings"] if restarts else {})
 
     def hidden_ns(self, time, path):
         """The hidden delay that no exchange on the path escapes, beyond the declared floors."""
@@ -153,7 +167,9 @@ class Timeline:
             event
             for event in self.events
             if event["kind"] in ("pause", "mark")
-            and (self.marker == "vmclock" or any(s.touches(event["at"], event["until"]) for s in unserved))
+            if self.marker == "vmclock"
+            or event.get("vmclock")
+            or any(span.touches(event["at"], event["until"]) for span in unserved)
         ]
 
     def markers(self):
@@ -179,6 +195,27 @@ class Timeline:
         away = (span for span in daemon_away for loss in losses if span.touches(loss.at, loss.until))
         return max((min(at, span.until) - span.at for span in away), default=0)
 
+    def stale_page(self, at):
+        """The age of a copy that was written over the page. Its last round is all that readers know."""
+        ages = {e["at"]: e.get("stale_s", 0) for e in self.events if e["kind"] == "truncate"}
+        return max((ages[cut.at] for cut in self.cuts("page") if cut.touches(at - SLACK, at)), default=0)
+
+    def silence_before_undated(self, at):
+        """If a dated marker has followed an undated one in an outage of the daemon that has only just ended,
+        how long the agent may have been silent before the first. Otherwise None."""
+        raised = [event for event in self.events if event["kind"] == "mark" or event.get("mark")]
+        away = merged(span for span in self.outages if span.what == "host")
+        stops = merged(self._agent_stops())
+        silences = [
+            first["until"] - min(span.at for span in stops if span.touches(first["at"], first["until"]))
+            for first in raised
+            if first.get("vmclock") and self.setup.get("vmclock")
+            if any(span.touches(first["at"] - SLACK, first["until"]) for span in away + self.alarms)
+            if first["at"] <= at <= self.after_free(first["until"], MENDED)
+            if any(e.get("tools", 1) and first["at"] <= e["until"] and e["at"] <= at for e in raised)
+        ]
+        return sum(silences) if silences else None
+
     def fresh_starts(self):
         """An agent that finds no page, no region and no state folder cannot tell that from a boot."""
         traces = [self._losses("page", "page_folder"), self._losses("region", "regions")]
@@ -197,7 +234,7 @@ class Timeline:
 
     def raises_old_page_until(self, at):
         """The agent that lived through a boot's first loss keeps the old page rising, until it ends."""
-        lost = min((span.at for span in self.since_boot(self.lost_files) if span.until >= at), default=at)
+        lost = min((span.at for span in self.since_boot(self.lost_files) if span.until >= at), default=inf)
         if any(span.at == lost for span in self.orphaned):
             return lost
         return min((span.at for span in self.agent_ends + self.boots if span.until >= lost), default=inf)
@@ -207,10 +244,11 @@ class Timeline:
         boots = [boot.until for boot in self.boots]
         return [Span(at, min((b for b in boots if b > until), default=inf)) for at, until, _ in spans]
 
-    def agent_ran(self, at, until):
+    def agent_ran(self, at, until, with_daemon):
         """The longest that an agent of this release ran between the two, with no break or file to mend."""
         stops = self._agent_stops()
         stops += [Span(at, self._after_running(until, STARTED, stops)) for at, until, _ in self.agent_ends]
+        stops += self.outages * with_daemon
         frees = outside(stops + self.refusals + self.older_agents + self.lost_files, self.end)
         return max((min(until, free.until) - max(at, free.at) for free in frees), default=0)
 
@@ -223,6 +261,18 @@ class Timeline:
             if free.until - max(free.at, at) >= seconds:
                 return max(free.at, at) + seconds
         return self.end
+
+    def _launches(self, kills, stops):
+        return [Span(at, self._after_running(until, STARTED, stops), "launch") for at, until, _ in kills]
+
+    def _new_premises(self):
+        """The restarts that change what the bound rests on."""
+
+        def premises(time):
+            return [self.setup_at(time).get(key) for key in PREMISES]
+
+        restarts = [Span(event["at"], event["until"]) for event in self.events if "settings" in event]
+        return [span for span in restarts if premises(span.at) != premises(span.at + 1e-9)]
 
     def _agent_stops(self):
         return self.boots + self.pauses + [span for span in self.outages if span.what == "agent"]

@@ -15,6 +15,7 @@ SHARED_RIDE = 0.6
 MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
 LONGEST_PERIOD = 0.125
+MOST_LEAD_NS = 10**9  # That markers may add to a leap.
 # A running agent has this long to set a clock going that stands at a marker.
 STANDS = 0.5
 # An ended page moves only in the agent's rounds, and a full host can keep a guest waiting for a second.
@@ -37,8 +38,9 @@ class Hearing:
         self.start_ns = scenario["start_ns"]
         self.checked, self.errors = Counter(), Counter()
         self.breaches, self.dropouts, self.recoveries = [], [], []
-        self.gaps, self.disrupted, self.crossings = [], [], []
+        self.gaps, self.disrupted, self.crossings, self.bounded = [], [], [], []
         self.known = Counter()  # Breaches that are open bugs, by their names in journal/bugs.
+        self.not_judged, self.known_leads = Counter(), []
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
         self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
@@ -48,6 +50,7 @@ class Hearing:
         self.largest = Counter()
         self.steering_limit = scenario.get("steering_limit_ppm")
         self.checked.update(self.lines("confined"))
+        self.checked["left_behind"] += self.checked["sealed"]
         for file in self.folder.glob("*.rec"):
             self.thread = file.stem.partition("-")[2]
             self.reader = "cycle" if self.thread.startswith("cycle") else self.thread
@@ -72,11 +75,14 @@ class Hearing:
         self.judge_swaps()
         self.judge_long_outages()
         self.judge_disruptions()
+        self.judge_alarms()
         self.judge_calibration()
         self.rounds = herd.rounds_in(self.folder)
         if self.rounds:
             count, at = herd.busiest(self.rounds, 10**8)
             self.check("no_herd", count <= herd.MOST_IN_100_MS, self.time(at), f"{count} rounds in 100 ms")
+        else:
+            self.not_judged["no_herd"] += 1
 
     def lines(self, name):
         file = self.folder / name
@@ -113,8 +119,7 @@ class Hearing:
         elif fact == "stood":
             self.take_stand(*map(self.time, words))
         elif fact == "rebounded" and self.thread == "sealed":
-            said = "sealed: a bound in a later epoch, though it cannot have opened a new page"
-            self.check("left_behind", words[0] == "0", self.time(words[0]), said)
+            self.take_rebound(self.time(words[0]))
         elif fact == "error":
             self.errors[int(words[0])] += int(words[1])
         elif fact in ("certain", "leap", "bounded"):
@@ -140,19 +145,44 @@ class Hearing:
 
     def take_undisturbed(self, first, last):
         """The real counter runs on, so a handle that is blind to markers would give no wrong reading here."""
+        self.bounded.append((self.thread, Span(first, last)))
         for event in self.markers:
             if first < event["at"] < last + 1:
                 missed = event["until"] + SLACK * (not self.by_hand) < last
                 self.check("marker_seen", not missed, event["until"], f"{self.thread}: it kept its bound")
+
+    def take_rebound(self, at):
+        """Only a new timescale begins an epoch on the same page."""
+        timeline = self.timeline
+        booted = max(boot.until for boot in timeline.boots if boot.until <= at)
+        cuts = timeline.cuts("page") + timeline.cuts("region")  # Such a file may live on.
+        same_page = not any(booted < s.at and s.until < at and s not in cuts for s in timeline.lost_files)
+        moved = any(span.at <= at <= timeline.after_free(span.until, 3) for span in timeline.new_timescales)
+        said = "sealed: a bound in a later epoch, though it cannot have opened a new page"
+        self.check("left_behind", same_page and moved, at, said)
+
+    def judge_alarms(self):
+        """Its notice is in the folder of regions, and is lost with that."""
+        for event in (event for event in self.timeline.events if "held" in event and "lifting" in event):
+            losses = [span.at for span in self.timeline.lost_folders if span.until >= event["at"]]
+            at, until = event["held"], min([event["lifting"], *losses])
+            if at < until:
+                bounded = [(thread, span) for thread, span in self.bounded if span.touches(at, until)]
+                self.check("alarm_holds", not bounded, at, f"a bound while the alarm was held: {bounded[:1]}")
 
     def take_overlooked(self, last_before, called):
         before_call = any(span.touches(last_before - SLACK, called) for span in self.timeline.disruptions)
         self.check("waits", before_call, called, f"{self.thread}: a disruption during the wait was trusted")
 
     def take_stand(self, at, until):
-        raised_until = self.timeline.raises_old_page_until(at) if self.thread == "sealed" else at
+        timeline, sealed = self.timeline, self.thread == "sealed"
+        raised_until = timeline.raises_old_page_until(at) if sealed else at
         end, most = (min(until, raised_until), STANDS_BEHIND) if self.cut_off(at) else (until, STANDS)
-        ran = self.timeline.agent_ran(at + SLACK, end)
+        end = min(end, raised_until) if sealed else end  # It may be cut off while it stands.
+        # A handle that had yet to follow as the agent died has nowhere to go until the next page is set.
+        stranded = any(lost.touches(at, at) and lost.touches(*other[:2]) and other.at > lost.at
+                       for lost in timeline.lost_files for other in timeline.orphaned)
+        ran = timeline.agent_ran(at + SLACK, end, with_daemon=stranded)
         self.check("runs_on", ran <= most, at, f"{self.thread}: one time for {until - at:.2f} s")
 
     def take_breach(self, promise, at, until, count, worst_ns):
@@ -163,14 +193,26 @@ class Hearing:
         if promise == "no_leap_ahead":
             # A lost file takes the bound first, so a marker's 1% then counts from the agent's last round.
             lost = any(span.touches(at - SLACK, at) for span in timeline.lost_files)
-            if lost and worst_ns <= min((LONGEST_PERIOD + timeline.unserved_page(at)) / 100, 0.1) * 1e9:
+            age = LONGEST_PERIOD + timeline.unserved_page(at) + timeline.stale_page(at)
+            if lost and worst_ns <= min(age / 100, 0.1) * 1e9:
                 return
-            leaps = [Span(e["at"], e["until"]) for e in timeline.undated() if e.get("jump_ns", 0) > 0]
-            if any(span.touches(leap.at, leap.until) and span.touches(at - SLACK, at)
-                   for leap in leaps for span in merged(timeline.hindrances)):
+            silence = timeline.silence_before_undated(at)
+            if silence is not None and worst_ns <= (silence + LONGEST_PERIOD) * 1e9:
+                self.known["undated-pause-becomes-a-lead"] += 1
+                self.known_leads.append((at, worst_ns / 1e9))
+                return
+            now = [span for span in merged(timeline.hindrances) if span.touches(at - SLACK, at)]
+            leaps = [e for e in timeline.undated() if any(span.touches(e["at"], e["until"]) for span in now)]
+            leapt_ns = sum(max(event.get("jump_ns", 0), 0) for event in leaps)
+            if leapt_ns and worst_ns <= leapt_ns + MOST_LEAD_NS:
                 return
         if promise == "no_system_call" and self.looked_for_its_files(at, until, count):
             return
+        if promise == "comes_back":  # From a private epoch, to a file that was made whole again.
+            cuts = timeline.cuts("page") + timeline.cuts("region")
+            if any(cut.at <= at and until <= timeline.after_free(cut.until, 3) for cut in cuts):
+                return
+            promise = "fields"
         if promise == "starts_set" and any(s.at <= at and until <= s.until for s in timeline.fresh_starts()):
             return
         if promise == "no_overshoot":
@@ -213,7 +255,7 @@ class Hearing:
             yield Span(step.at, next(span.until for span in spans if span.touches(step.at, step.at)))
 
     def judge_epochs(self):
-        """Only a lost page or region begins one, since the host's timescale outlasts these faults."""
+        """Only a lost page or region begins one, or a new timescale."""
         timeline = self.timeline
 
         def follows(change, losses):
@@ -222,7 +264,8 @@ class Hearing:
         births = [min(changes, key=lambda change: change.until) for changes in self.epochs.values()]
         for birth in (birth for birth in births if birth.until < timeline.end):  # Then all is deleted.
             said = "a new epoch, though nothing was lost"
-            self.check("epoch_stays", follows(birth, timeline.lost_files), birth.until, said)
+            causes = timeline.lost_files + timeline.new_timescales
+            self.check("epoch_stays", follows(birth, causes), birth.until, said)
         # Only the other handle knew what it had read, if no agent lived through the loss. A cut may also
         # erase it before this handle has looked, and that one then says so by a private epoch.
         cuts = timeline.cuts("page") + timeline.cuts("region")
@@ -254,14 +297,17 @@ class Hearing:
                     self.check("recovery_3s", False, gap.at, f"not SYNCED for {until - gap.at:.2f} s")
             took = recovered - free.at
             if recovered < free.until or took > 3:
-                self.check("recovery_3s", took <= 3, free.at, f"no lasting SYNCED for {took:.2f} s")
+                since = max((each.at for each in gaps if each.touches(free.at, free.at)), default=free.at)
+                lead = max((s for at, s in self.known_leads if since - SLACK <= at <= recovered), default=0)
+                said = f"no lasting SYNCED for {took:.2f} s"
+                self.check("recovery_3s", took <= 3 + 2 * lead, free.at, said)
                 self.recoveries.append((round(took, 3), round(free.at, 2)))
 
     def judge_dropouts(self):
         """Leavings of SYNCED that no boot, pause, long outage or lack of clean samples accounts for."""
         timeline = self.timeline
         owed = self.owed_outages()
-        causes = [span for span in timeline.hindrances if span not in owed]
+        causes = [span for span in timeline.hindrances + timeline.withdrawals if span not in owed]
         for leavings in self.leavings.values():
             unexplained = [
                 (round(gap.at, 3), round(gap.until - gap.at, 3))
@@ -283,14 +329,15 @@ class Hearing:
 
     def owed_outages(self):
         """Those of at most 400 ms that come alone, after a whole second of SYNCED with nothing in the way."""
+        timeline = self.timeline
         return [
             outage
-            for outage in self.timeline.outages
+            for outage in timeline.outages
             if outage.until - outage.at <= RIDE_THROUGH + 1e-6
             and not any(gap.touches(outage.at - 1, outage.at) for gap in self.gaps)
             and not any(
                 other is not outage and other.touches(outage.at - 1 - SLACK, outage.until + SLACK)
-                for other in self.timeline.hindrances + self.timeline.spans("gaps")
+                for other in timeline.hindrances + timeline.withdrawals + timeline.spans("gaps")
             )
         ]
 
@@ -314,15 +361,16 @@ class Hearing:
     def judge_long_outages(self):
         """A shared oscillator lasts in step with its evidence, and never past `max_unchecked_s`."""
         timeline = self.timeline
-        longest = timeline.setup.get("max_unchecked_s", MAX_UNCHECKED)
-        voiding = [span for span in timeline.hindrances if span not in timeline.outages]
+        voiding = [s for s in timeline.hindrances + timeline.withdrawals if s not in timeline.outages]
         for at, until, _ in merged(timeline.outages):
+            setup = timeline.setup_at(at)
+            longest = setup.get("max_unchecked_s", MAX_UNCHECKED)
             if until - at > longest + 1 and any(span.touches(until - 0.5, until) for span in self.seen):
                 due = at + longest + 2 * SLACK
                 left = any(gap.at <= due and gap.until > until - SLACK for gap in self.gaps)
                 stopped = any(span.touches(at + longest - SLACK, until) for span in timeline.disruptions)
                 self.check("max_unchecked", left or stopped, at, f"SYNCED for over {longest} s with no help")
-            if timeline.setup.get("oscillator") != "shared" or timeline.has_delays:
+            if setup.get("oscillator") != "shared" or "envelope_step_ppm" in setup or timeline.has_delays:
                 continue
             # Evidence runs from the first SYNCED after the last thing that voided it.
             since = max(span.until for span in voiding + self.gaps if span.at < at)
@@ -401,20 +449,25 @@ class Hearing:
         }
 
 
-def judge_spread(guests):
-    """From 100 ms after each pause or outage, no part of the period may have twice its share of rounds."""
+def judge_spread(guests, polls):
+    """From 100 ms after each pause or outage, no part of the period may have twice its share of rounds. A
+    daemon that does not poll gathers the rounds into its windows on purpose."""
     rounds = sorted(time for guest in guests for time in guest.rounds)
     ends = {span.until: guest for guest in guests for span in guest.timeline.pauses + guest.timeline.outages}
     for end, guest in ends.items():
         at_ns = guest.start_ns + round((end + 0.1) * 1e9)
-        if crowding := herd.crowding(rounds, at_ns, at_ns + 10**8):
+        if polls and (crowding := herd.crowding(rounds, at_ns, at_ns + 10**8)):
             guest.check("rounds_spread", crowding <= 2, end, f"{crowding:.1f} times as crowded as even")
+        else:
+            guest.not_judged["rounds_spread"] += 1
 
 
 def fault_name(event):
     keys = ("what", "side", "fault", "does", "counter")
     keys += ("process",) * (event["kind"] in ("kill", "hang", "swap"))
-    return " ".join([event["kind"], *(event[key] for key in keys if key in event)])
+    ways = [key for key in ("settings", "new_timescale", "stale_s", "vmclock") if key in event]
+    ways += ["tools"] * (event.get("tools", 1) > 1)
+    return " ".join([event["kind"], *(event[key] for key in keys if key in event), *ways])
 
 
 def judge(inspector, folder):
@@ -422,8 +475,7 @@ def judge(inspector, folder):
     scenario = json.loads((folder / "faults.json").read_text())
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         guests = list(pool.map(lambda n: Hearing(inspector, folder, scenario, n), range(scenario["guests"])))
-    if scenario.get("host_mode") == "poll":
-        judge_spread(guests)
+    judge_spread(guests, polls=scenario.get("host_mode") == "poll")
     figures = [guest.figures() for guest in guests]
     breaches = [breach for guest in guests for breach in guest.breaches] + [
         {"promise": "no_crash", "guest": None, "at": at, "what": what}
@@ -442,6 +494,7 @@ def judge(inspector, folder):
     looks = Counter(keeps_to_cores=scenario.get("looks_at_cores", 0))
     return {
         "checked": dict(sum((guest.checked for guest in guests), looks)),
+        "not_judged": dict(sum((guest.not_judged for guest in guests), Counter())),
         "faults": dict(Counter(fault_name(event) for event in occurrences(scenario))),
         "breaches": sorted(breaches, key=lambda breach: breach["at"]),
         "known_bugs": dict(sum((guest.known for guest in guests), Counter())),
