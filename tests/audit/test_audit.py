@@ -32,8 +32,8 @@ def run(scenario, out, *more):
     options = audit.parse([*map(str, arguments), "--keep", "--capture"])
     with StolenTime(os.sched_getaffinity(0)) as stolen:
         result = audit.run(options, scenario, out, *more)
-    run_s = json.loads((out / "faults.json").read_text())["seconds"]
-    spans = [stolen.during(breach["at"] - 3, breach["at"] + 3, run_s) for breach in result["breaches"]]
+    start_ns = json.loads((out / "faults.json").read_text())["start_ns"]
+    spans = [stolen.during(breach["at"] - 3, breach["at"] + 3, start_ns) for breach in result["breaches"]]
     return {**result, "stolen_s": min(spans, default=0)}
 
 

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from stolen_time import StolenTime, unless_time_was_stolen
+from stolen_time import MOST_STOLEN_S, StolenTime, unless_time_was_stolen
 
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
@@ -24,16 +24,25 @@ class Run:
     stolen: StolenTime
 
     def broken(self):
-        return {name for name, promise in self.report["promises"].items() if not promise["held"]}
+        return {name for name, promise in self.report["promises"].items() if promise["breaches"]}
 
-    def unless_time_was_stolen(self, at=0, until=math.inf):
-        return unless_time_was_stolen(self.stolen.during(at, until, self.report["seconds"]))
+    def stolen_s(self, at, until):
+        return self.stolen.during(at, until, self.report["host"]["start_ns"])
+
+    def unless_time_was_stolen(self, at, until):
+        """Never for a claim about a wrong reading: see frozen_ns()."""
+        return unless_time_was_stolen(self.stolen_s(at, until))
+
+    def frozen_ns(self, wrong):
+        """A wrong stretch lasts until the next exchanges, so frozen cores prolong it by no more than this."""
+        stolen_s = self.stolen_s(wrong["at"], wrong["at"] + wrong["wrong_for_ns"] / 1e9)
+        return stolen_s * 1e9 if stolen_s > MOST_STOLEN_S else 0
 
     def assert_none(self, figure):
         """Stolen time excuses a dropout only if it came in the 2 s before."""
         starts = [dropout["at"] for guest in self.report["guests"] for dropout in guest["dropout_list"]
                   if figure == "dropouts" or dropout["avoidable"]]
-        stolen_s = [self.stolen.during(at - 2, at, self.report["seconds"]) for at in starts]
+        stolen_s = [self.stolen_s(at - 2, at) for at in starts]
         with unless_time_was_stolen(min(stolen_s, default=0)):
             assert self.report["worst"][figure]["value"] == 0, self.output
 

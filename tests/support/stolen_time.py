@@ -16,6 +16,10 @@ def stolen_seconds(cores):
     return sum(int(rows[f"cpu{core}"][8]) for core in cores) / os.sysconf("SC_CLK_TCK")
 
 
+def raw_seconds():
+    return time.clock_gettime(time.CLOCK_MONOTONIC_RAW)
+
+
 class StolenTime:
     """Notes when time is stolen during a `with` block, so that it excuses only what failed just then."""
 
@@ -24,7 +28,7 @@ class StolenTime:
         self.sampler = threading.Thread(target=self.sample)
 
     def __enter__(self):
-        self.began = time.monotonic()
+        self.began = raw_seconds()
         self.sampler.start()
         return self
 
@@ -35,16 +39,16 @@ class StolenTime:
     def sample(self):
         while True:
             last = self.over.is_set()
-            self.samples.append((time.monotonic() - self.began, stolen_seconds(self.cores)))
+            self.samples.append((raw_seconds() - self.began, stolen_seconds(self.cores)))
             if last:
                 return
-            self.over.wait(0.25)
+            self.over.wait(0.05)
 
-    def during(self, at, until, run_s):
-        """In a span of a run that took `run_s` seconds, and began at some moment of the block."""
-        latest = until + max(self.samples[-1][0] - run_s, 0)
+    def during(self, at, until, start_ns):
+        """In a span of a run whose second 0 was `start_ns` on CLOCK_MONOTONIC_RAW."""
+        at, until = (second + start_ns / 1e9 - self.began for second in (at, until))
         before = [stolen for second, stolen in self.samples if second <= at] or [self.samples[0][1]]
-        after = [stolen for second, stolen in self.samples if second >= latest] or [self.samples[-1][1]]
+        after = [stolen for second, stolen in self.samples if second >= until] or [self.samples[-1][1]]
         return after[0] - before[-1]
 
 

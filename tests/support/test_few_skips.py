@@ -5,6 +5,7 @@ import sys
 from pathlib import Path
 
 import pytest
+from lab import Run
 from stolen_time import StolenTime
 
 FEW_SKIPS = Path(__file__).with_name("few-skips")
@@ -57,4 +58,16 @@ def test_skips_are_not_forgotten_if_their_test_cannot_be_found_again(tmp_path):
 def test_stolen_time_counts_only_in_the_span_that_failed():
     stolen = StolenTime([])
     stolen.samples = [(second, 0 if second < 10 else 5) for second in range(32)]
-    assert [stolen.during(at, at + 2, run_s=30) for at in (2, 7, 9, 20)] == [0, 5, 5, 0]
+    stolen.began = 100
+    assert [stolen.during(at, at + 2, start_ns=101e9) for at in (2, 6, 7, 8, 9, 20)] == [0, 0, 5, 5, 0, 0]
+
+
+@pytest.mark.parametrize("stolen_at, stolen_s, frozen_ns", [
+    (5.2, 0.5, 0.5e9), (5.2, 0.1, 0), (4.8, 5, 0), (6.2, 5, 0),
+])
+def test_a_wrong_stretch_may_be_longer_only_by_what_was_stolen_within_it(stolen_at, stolen_s, frozen_ns):
+    stolen = StolenTime([])
+    stolen.began = 100
+    stolen.samples = [(step / 20, stolen_s * (step / 20 >= stolen_at)) for step in range(200)]
+    run = Run(1, "", {"host": {"start_ns": 100e9}}, None, stolen)
+    assert run.frozen_ns({"at": 5, "wrong_for_ns": 1e9}) == frozen_ns

@@ -148,6 +148,7 @@ std::vector<Gap> gaps_of(const Hearing& hearing) {
   for (const Gap& gap : all) {
     if (gaps.empty() || gap.span.at > gaps.back().span.until) gaps.push_back(gap);
     gaps.back().span.until = std::max(gaps.back().span.until, gap.span.until);
+    gaps.back().margin_after = std::min(gaps.back().margin_after, gap.margin_after);
   }
   return gaps;
 }

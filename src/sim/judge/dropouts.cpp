@@ -104,28 +104,30 @@ class Inquest {
 
   // After a broken assumption the agent must leave SYNCED, and the envelope in force is no longer known.
   // So must a handle that has to map a new page.
-  [[nodiscard]] std::optional<Avoidable> avoidable(const Span& leaving, std::optional<Nanos> entered) const {
+  [[nodiscard]] std::optional<Avoidable> avoidable(const Span& leaving, const Gap* earlier) const {
     if (timeline_.in_doubt().touches(leaving) || timeline_.after_losses().touches(leaving))
       return std::nullopt;
     if (provable_.holds(leaving.at, leaving.until)) return Avoidable::kStillProved;
-    if (entered && entered_too_soon(*entered, leaving)) return Avoidable::kEnteredTooSoon;
+    if (earlier != nullptr && entered_too_soon(*earlier, leaving)) return Avoidable::kEnteredTooSoon;
     if (in_short_outage(leaving)) return Avoidable::kShortOutage;
     return std::nullopt;
   }
 
  private:
   // What began since the agent's last round before a reader saw it enter is news to it, too.
-  [[nodiscard]] bool entered_too_soon(Nanos entered, const Span& leaving) const {
+  [[nodiscard]] bool entered_too_soon(const Gap& earlier, const Span& leaving) const {
+    const Nanos entered = earlier.span.until;
     const Nanos decided = entered - kFirstRound - period_;
     const auto is_news = [&](const Span& span) { return span.at >= decided || span.until > entered; };
     return leaving.until - entered < kPremature &&
            std::ranges::none_of(worsenings_.touching({decided, leaving.until}), is_news) &&
-           !machine_slowed(entered, leaving.until);
+           !machine_slowed(entered, earlier.margin_after, leaving.until);
   }
 
   // A real machine's own round trip moves with its load, and its cores stall, which no scenario knows of. One
-  // guest's few rounds may not show what most guests' do.
-  [[nodiscard]] bool machine_slowed(Nanos entered, Nanos left) const {
+  // guest's few rounds may not show what most guests' do. A silence counts only if it would have used up
+  // the `margin` with which the guest entered.
+  [[nodiscard]] bool machine_slowed(Nanos entered, Nanos margin, Nanos left) const {
     if (hearing_.all.is_virtual) return false;
     const auto slowed = [&](const GuestEvidence& guest) {
       const auto before = quick_round_trip(guest.exchanges, {entered - 1s, entered});
@@ -133,8 +135,8 @@ class Inquest {
           quick_round_trip(guest.exchanges, {left - std::max(kThinMargin, 2 * period_), left});
       return before && lately && *lately > *before + kSyncedLimit - kProvableLimit;
     };
-    const bool overdue =
-        !quick_round_trip(hearing_.evidence().exchanges, {left - period_ - kFirstRound, left});
+    const Nanos silence = std::max(std::min(margin, kPremature), period_ + kFirstRound);
+    const bool overdue = !quick_round_trip(hearing_.evidence().exchanges, {left - silence, left});
     const auto& guests = hearing_.all.guests;
     return overdue || slowed(hearing_.evidence()) ||
            2 * std::ranges::count_if(guests, slowed) > std::ssize(guests);
@@ -182,7 +184,7 @@ void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const 
   GuestVerdict& findings = hearing.findings();
   const Inquest inquest(hearing, provable);
   const SpanSet not_running = hearing.timeline.of({Cause::kBoot, Cause::kRogue, Cause::kPause});
-  std::optional<Nanos> entered;
+  const Gap* earlier = nullptr;
   for (const Gap& gap : gaps) {
     const Span span{gap.span.at, std::min(gap.span.until, hearing.scenario.length)};
     if (span.length() < 0ns) continue;
@@ -190,10 +192,10 @@ void judge_dropouts(const Hearing& hearing, const std::vector<Gap>& gaps, const 
     const Span leaving{gap.last_synced, gap.span.at};
     if (gap.last_synced != Gap::kNever && !inquest.sets_aside(leaving)) {
       const Span silence = silence_around(hearing, span.at);
-      findings.dropouts.push_back({span, inquest.cause_of(leaving), inquest.avoidable(leaving, entered),
+      findings.dropouts.push_back({span, inquest.cause_of(leaving), inquest.avoidable(leaving, earlier),
                                    silence.length(), span.at - silence.at});
     }
-    entered = span.until;
+    earlier = &gap;
   }
   for (const ReaderLog& log : hearing.evidence().readers)
     findings.unlisted_dropouts = std::max(findings.unlisted_dropouts, log.unlisted_gaps);

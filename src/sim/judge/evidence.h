@@ -76,6 +76,7 @@ struct HostFacts {
   std::size_t spare_cores = 0;  // Beside those, for the readers and the simulator.
   bool scheduling_groups = false;
   bool real_time = false;  // Otherwise real-time loads are emulated.
+  HostTime start{};        // Second 0, on CLOCK_MONOTONIC_RAW.
 };
 
 struct GuestEvidence {

@@ -71,11 +71,13 @@ void ReaderLog::observe(const Observation& observation) {
     if (was_set) check_slew(seen);
     if (was_set) check_hold(seen);
     // It began to read in the middle of a hold, so it knows no bound from before.
-    if (!was_set && seen.bound == kUnbounded && seen.disruptions != 0) memory_.hold_limit = kUnbounded;
+    if (!was_set && seen.bound == kUnbounded && seen.disruptions != 0)
+      memory_.hold_limit = memory_.most_lead = std::max(seen.most_error, 0ns) + kMostLead;
     check_promise(seen, observation.synced_until);
     check_overshoot(seen);
   }
   track_gaps(seen);
+  note_margin(seen, observation.synced_until);
   measure(seen);
   memory_.previous = seen;
   memory_.started = true;
@@ -164,7 +166,7 @@ void ReaderLog::check_hold(const Seen& seen) {
     const bool wide = previous.status == Status::kHoldover && previous.bound > kCorrection && !limit;
     const Nanos growth = kSyncedLimit + (wide ? widest * 11 / 10 : widest);
     limit = lead > Nanos{kWildTime}
-                ? kUnbounded
+                ? memory_.most_lead
                 : std::min(std::max(lead, previous.most_error) + growth, memory_.most_lead);
   }
   if (limit && seen.least_error > *limit) breach(Check::kHolding, seen, seen.least_error - *limit);
@@ -218,6 +220,11 @@ void ReaderLog::track_gaps(const Seen& seen) {
     }
   }
   if (synced && in_gap()) gaps.back().span.until = seen.after;
+}
+
+void ReaderLog::note_margin(const Seen& seen, HostTime synced_until) {
+  if (seen.status != Status::kSynced || ns(synced_until) == 0 || gaps.size == 0) return;
+  if (Nanos& margin = gaps.back().margin_after; margin == Gap::kNever) margin = memory_.promised - seen.time;
 }
 
 void ReaderLog::measure(const Seen& seen) {

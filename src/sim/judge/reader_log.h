@@ -60,8 +60,9 @@ struct Episode {
 struct Gap {
   static constexpr Nanos kNever = Nanos::max();
 
-  Nanos last_synced = kNever;  // kNever if the gap began with the reader.
-  Span span{.until = kNever};  // From its first reading to the next SYNCED one.
+  Nanos last_synced = kNever;   // kNever if the gap began with the reader.
+  Span span{.until = kNever};   // From its first reading to the next SYNCED one.
+  Nanos margin_after = kNever;  // What cotime_synced_until first promised after it; kNever if nobody asked.
 };
 
 // A slice of the run, for plots. Errors are the middles of narrow brackets. A wide one counts, by its near
@@ -158,6 +159,7 @@ class ReaderLog {
   void check_promise(const Seen& seen, HostTime synced_until);
   void check_overshoot(const Seen& seen);
   void track_gaps(const Seen& seen);
+  void note_margin(const Seen& seen, HostTime synced_until);
   void measure(const Seen& seen);
   void breach(Check check, const Seen& seen, Nanos by);
 

@@ -126,7 +126,9 @@ bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, 
       return !episode.bounded && episode.readings <= disruptions_in(hearing, episode);
     case Check::kHolding:  // It needs a marker that carries the host's time.
       return timeline.hindered(Cause::kUnvouched, episode.span) ||
-             timeline.hindered(Cause::kClockAhead, episode.span) ||
+             (timeline.hindered(Cause::kClockAhead, episode.span) &&
+              episode.worst <=
+                  timeline.leapt({episode.read_before, episode.span.until}) + kMostExcusedLead) ||
              episode.worst <= std::min(std::max(drift_between_markers(hearing, episode),
                                                 drift_since_loss(hearing, episode)),
                                        kMostExcusedLead);

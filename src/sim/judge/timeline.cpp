@@ -116,7 +116,15 @@ void Timeline::add_clocks_ahead(std::vector<std::pair<Nanos, Nanos>> leaps) {
     for (const Span& span : busy.touching({from, from})) from = span.until;
     paid = from + 2 * ahead;
     add({{resume, paid}}, Cause::kClockAhead);
+    debts_.emplace_back(Span{resume, paid}, ahead);
   }
+}
+
+Nanos Timeline::leapt(const Span& during) const {
+  Nanos sum{0};
+  for (const auto& [span, ahead] : debts_)
+    sum += span.at <= during.until && during.at <= span.until ? ahead : 0ns;
+  return sum;
 }
 
 void Timeline::add_excursions(const Scenario& scenario, std::size_t guest) {

@@ -77,6 +77,9 @@ class Timeline {
   // The same, but only while a reader may come into the epoch that this loss began.
   [[nodiscard]] const SpanSet& orphaned() const { return orphaned_; }
 
+  // The sum of the leaps with no dated marker that are being paid back at some time of the span.
+  [[nodiscard]] Nanos leapt(const Span& during) const;
+
   // When, after `time`, the guest has first had kRecoveryLimit of freedom. Nanos::max() if never.
   [[nodiscard]] Nanos settled_after(Nanos time) const;
 
@@ -95,7 +98,8 @@ class Timeline {
   std::vector<Hindrance> hindrances_;
   std::array<SpanSet, kCauses> by_cause_;
   std::vector<FreeStretch> free_;
-  std::vector<Span> long_free_;  // Those of at least kRecoveryLimit.
+  std::vector<Span> long_free_;                // Those of at least kRecoveryLimit.
+  std::vector<std::pair<Span, Nanos>> debts_;  // Each leap, and the time for paying it back.
   SpanSet busy_;
   SpanSet disruptions_;
   SpanSet fresh_starts_;

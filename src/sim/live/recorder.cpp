@@ -29,6 +29,7 @@ Recorder::Recorder(const Setting& setting, Cast& cast, Evidence& evidence)
       inquiries_(cast.guests.size()) {
   evidence.guests.resize(cast.guests.size());
   evidence.host = setting.placement.facts();
+  evidence.host->start = setting.board.start;
   evidence.hits.resize(setting.scenario.events.size());
 }
 

@@ -34,7 +34,8 @@ void merge(const Json& host, Json& fleet) {
     sum["title"] = promise["title"];
     add_to(sum["checked"], promise["checked"]);
     add_to(sum["breaches"], promise["breaches"]);
-    sum["held"] = sum["breaches"] == 0;
+    add_to(sum["known_misses"], promise["known_misses"]);
+    sum["held"] = sum["breaches"] == 0 && sum["known_misses"] == 0;
   }
   for (const auto& [name, figure] : host["worst"].items()) {
     Json& worst = fleet["worst"][name];

@@ -200,7 +200,9 @@ function who({seed, guest}) {
 
 function writeVerdict() {
   const read = report.promises.never_backwards.checked > 0;
-  byId('verdict').textContent = !report.held ? 'A promise or a check was broken' : read ? 'Every promise held' : 'No reading was checked';
+  const known = Object.values(report.promises).some(promise => !promise.held);
+  const passed = known ? 'A known bug showed' : read ? 'Every promise held' : 'No reading was checked';
+  byId('verdict').textContent = report.held ? passed : 'A promise or a check was broken';
   byId('verdict').className = report.held ? '' : 'broken';
   const dropouts = Object.values(report.dropouts_by_cause).reduce((sum, count) => sum + count, 0);
   if (dropouts > 0) {

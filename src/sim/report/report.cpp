@@ -51,7 +51,8 @@ Json json_of(const std::optional<HostFacts>& host) {
   return {{"cores", host->cores},
           {"spare_cores", host->spare_cores},
           {"scheduling_groups", host->scheduling_groups},
-          {"real_time", host->real_time}};
+          {"real_time", host->real_time},
+          {"start_ns", ns(host->start)}};
 }
 
 Json json_of(const Span& span) { return {in_seconds(span.at), in_seconds(span.until)}; }
@@ -87,16 +88,26 @@ Json listed(const std::vector<Item>& items) {
   return list;
 }
 
+// For how many guests an open bug broke the promise. That fails no run, but the promise has not held.
+std::ptrdiff_t known_misses_of(Promise promise, const Verdict& verdict) {
+  return std::ranges::count_if(verdict.guests, [promise](const GuestVerdict& guest) {
+    return (promise == Promise::kRecovery && !guest.missed_after_leaps.empty()) ||
+           (promise == Promise::kOrder && guest.disorder_after_loss);
+  });
+}
+
 Json promises_of(const Verdict& verdict) {
   Json promises;
   for (std::size_t i = 0; i < kPromiseNames.size(); ++i) {
     std::uint64_t breaches = 0;
     for (const Breach& breach : verdict.breaches)
       breaches += static_cast<std::size_t>(breach.promise) == i ? breach.count : 0;
+    const std::ptrdiff_t known_misses = known_misses_of(static_cast<Promise>(i), verdict);
     promises[kPromiseNames.at(i)] = {{"title", kPromiseTitles.at(i)},
-                                     {"held", breaches == 0},
+                                     {"held", breaches == 0 && known_misses == 0},
                                      {"checked", verdict.checked.at(i)},
-                                     {"breaches", breaches}};
+                                     {"breaches", breaches},
+                                     {"known_misses", known_misses}};
   }
   return promises;
 }

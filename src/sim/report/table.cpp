@@ -53,12 +53,14 @@ std::string promises(const Json& report) {
   for (const Json& promise : report["promises"]) {
     const std::string title = promise["title"];
     const std::string checks = promise["checked"].dump() + " checks";
-    if (promise["held"] != true) {
+    if (promise["breaches"] != 0) {
       text += row(title, "BROKEN", fmt::format("{} of {}", promise["breaches"].dump(), checks));
     } else if (title == kRecoveryTitle && missed["value"] != 0) {
       text += row(
           title, "known miss",
           fmt::format("{} times for {}: a leap with no dated marker", missed["value"].dump(), who(missed)));
+    } else if (promise["held"] != true) {
+      text += row(title, "known miss", checks);
     } else {
       text += promise["checked"] == 0 ? row(title, "not tested", "") : row(title, "held", checks);
     }
@@ -221,6 +223,9 @@ std::string last_word(const Json& report) {
   if (report["held"] != true) return "FAILED: a promise or a check was broken.";
   if (report["promises"]["never_backwards"]["checked"] == 0)
     return "No reading was checked, and nothing else failed.";
+  for (const Json& promise : report["promises"]) {
+    if (promise["held"] != true) return "A known bug showed, and nothing else failed.";
+  }
   return "Every promise held.";
 }
 

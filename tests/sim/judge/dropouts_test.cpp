@@ -120,15 +120,20 @@ TEST(Avoidable, NotIfARealMachinesQuickRoundsStoppedComing) {
   EXPECT_EQ(with(6800ms), std::nullopt);
 }
 
-TEST(Avoidable, NotIfARealMachineHeldUpTheLastRounds) {
-  const auto after = [](Nanos silence, bool is_virtual) {
+TEST(Avoidable, NotIfARealMachineHeldUpTheRoundsForLongerThanTheMarginAtEntry) {
+  const auto after = [](Nanos silence, bool is_virtual, Nanos margin = 60ms) {
     Trial trial;
     trial.evidence.is_virtual = is_virtual;
-    return reason(trial.exchange({0s, 6s}, 1900ns).lapse({{0s, 5s}, {6s + silence, 20s}}));
+    return reason(trial.exchange({0s, 6s}, 1900ns).read([&](Nanos time, Observation& seen) {
+      if (time < 5s || time >= 6s + silence) Trial::hold_over(seen, 0ns, 5us);
+      if (time == 5001ms) seen.synced_until = seen.reading.time + margin;
+    }));
   };
   EXPECT_EQ(after(20ms, false), Avoidable::kEnteredTooSoon);
   EXPECT_EQ(after(70ms, false), std::nullopt);
   EXPECT_EQ(after(70ms, true), Avoidable::kEnteredTooSoon);
+  EXPECT_EQ(after(70ms, false, 80ms), Avoidable::kEnteredTooSoon);
+  EXPECT_EQ(after(20ms, false, 10ms), Avoidable::kEnteredTooSoon);
 }
 
 TEST(Avoidable, NotIfARealMachineSlowedDownForMostGuests) {

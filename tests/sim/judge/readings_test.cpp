@@ -252,6 +252,7 @@ TEST(Readings, AfterADatedMarkerTheClockDoesNotRunAheadOfTheHost) {
   EXPECT_THAT(broken_by_hold(true, ahead_by(1us)), IsEmpty());
   EXPECT_THAT(broken_by_hold(true, ahead_by(2us)), ElementsAre(Promise::kSlewing));
   EXPECT_THAT(broken_by_hold(true, ahead_by(1s), "marker = 'vmclock'\n"), IsEmpty());
+  EXPECT_THAT(broken_by_hold(true, ahead_by(1201ms), "marker = 'vmclock'\n"), ElementsAre(Promise::kSlewing));
 }
 
 TEST(Readings, ASecondMarkerInOneHoldAllowsOnePercentOfTheTimeBetweenThem) {
@@ -283,6 +284,8 @@ TEST(Readings, AWideBoundAllowsLittleMoreThanOnePercentAndNeverASecond) {
   EXPECT_TRUE(leaps_at_a_late_marker(1ms, 15ms));
   EXPECT_FALSE(leaps_at_a_late_marker(2s, 700ms));
   EXPECT_TRUE(leaps_at_a_late_marker(2s, 1001ms));
+  EXPECT_FALSE(leaps_at_a_late_marker(kUnbounded, 700ms));
+  EXPECT_TRUE(leaps_at_a_late_marker(kUnbounded, 1001ms));
 }
 
 // Until 5 s the clock promises SYNCED for another second.

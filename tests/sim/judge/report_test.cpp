@@ -32,6 +32,15 @@ TEST(Report, NamesABreach) {
   EXPECT_THAT(table_of(report), HasSubstr("guest 1: a SYNCED reading missed its bound"));
 }
 
+TEST(Report, AKnownMissFailsNoRunButHasNotHeld) {
+  Trial trial(event("pause", 4, 5, "counter = 'running'\njump_ns = 2e9\nmarker = false"));
+  const Json report = report_on(trial.lapse({{5s, 9s}}));
+  EXPECT_EQ(report["held"], true);
+  EXPECT_EQ(report["promises"]["recovery_3s"]["held"], false);
+  EXPECT_EQ(report["promises"]["recovery_3s"]["known_misses"], 1);
+  EXPECT_THAT(table_of(report), HasSubstr("A known bug showed"));
+}
+
 TEST(Report, SaysHowLongAPauseReallyLasted) {
   Trial trial(event("pause", 5, 5.0002, "counter = 'frozen'"));
   trial.evidence.faults[0].span.until += 3ms;

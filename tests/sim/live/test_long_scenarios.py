@@ -44,8 +44,9 @@ def test_no_dropout_was_avoidable(run):
 
 @pytest.mark.parametrize("name", ["ferrowind"])
 def test_the_neighbours_really_cost_about_4_us(run):
-    with run.unless_time_was_stolen():
-        assert 3500 <= run.faults("neighbours")[-1]["ring_residence_ns"]["p50"] <= 5000, run.output
+    peak = run.faults("neighbours")[-1]
+    with run.unless_time_was_stolen(peak["at"], peak["until"]):
+        assert 3500 <= peak["ring_residence_ns"]["p50"] <= 5000, run.output
 
 
 @pytest.mark.parametrize("name", ["hidden-asymmetry"])
@@ -62,14 +63,17 @@ def test_with_no_clean_sample_the_bound_stays_under_5_us_and_the_error_under_1(r
 
 @pytest.mark.parametrize("name", ["cases/learned-ramp"])
 def test_a_one_way_ramp_is_learned_saved_and_used_after_a_reboot(run):
-    with run.unless_time_was_stolen(until=18):
-        for guest in (0, 1):
-            assert min(run.plotted(guest, "least", 16, 18)) > -200, run.output
-            assert max(run.plotted(guest, "most", 16, 18)) < 200, run.output
-        # At 8 rounds a second, a line that is two seconds old strays past that now and then.
-        for guest in (2, 3):
-            assert statistics.median(run.plotted(guest, "least", 16, 18)) > -200, run.output
-            assert statistics.median(run.plotted(guest, "most", 16, 18)) < 200, run.output
+    def is_close(guest, at, until):
+        # At 8 rounds a second, a line that is two seconds old strays past the limit now and then.
+        low, high = (min, max) if guest < 2 else (statistics.median, statistics.median)
+        least, most = (run.plotted(guest, series, at, until) for series in ("least", "most"))
+        return low(least) > -200 and high(most) < 200
+
+    # A guest that was close before its reboot can have been hindered only from its save on.
+    ramp, later = (5, 8), (11, 18)
+    failed = [later if is_close(guest, 12, 14) else ramp for guest in range(4) if not is_close(guest, 16, 18)]
+    with run.unless_time_was_stolen(*min(failed, key=lambda span: run.stolen_s(*span), default=later)):
+        assert not failed, run.output
 
 
 @pytest.mark.parametrize("name", [name for name in EVERY if "disk" in name])
@@ -91,5 +95,5 @@ def test_a_broken_envelope_is_wrong_briefly_and_by_little(run):
     assert not run.broken() & {"never_backwards", "recovery_3s"}, run.output
     assert all(breach["assumption"] for breach in run.report["breaches"]), run.output
     for each in assumptions:
-        with run.unless_time_was_stolen(each["at"], each["at"] + each["wrong_for_ns"] / 1e9):
-            assert each["wrong_for_ns"] < 100e6 and each["worst_excess_ns"] < 20e3
+        most_ns = 100e6 + run.frozen_ns(each)
+        assert each["wrong_for_ns"] < most_ns and each["worst_excess_ns"] < 200e-6 * most_ns, run.output

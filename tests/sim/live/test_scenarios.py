@@ -53,5 +53,6 @@ def test_an_unmarked_freeze_in_an_outage_fails_the_run_for_the_guest_that_was_vo
     wrong, = run.report["broken_assumptions"]
     pause, = run.faults("pause")
     assert wrong["worst_excess_ns"] == pytest.approx(pause["lasted_ns"]["longest"], abs=50e6)
-    with run.unless_time_was_stolen(wrong["at"], wrong["at"] + 1):
-        assert 0.4e9 < wrong["wrong_for_ns"] < 0.7e9  # Until the daemon is back.
+    assert wrong["wrong_for_ns"] < 0.7e9 + run.frozen_ns(wrong), run.output  # Until the daemon is back.
+    with run.unless_time_was_stolen(pause["at"], wrong["at"]):  # The pause may then have ended late.
+        assert wrong["wrong_for_ns"] > 0.4e9, run.output

@@ -15,5 +15,8 @@ def test_two_threads_are_apart_at_most_a_tenth_as_often_as_one(tmp_path):
     assert one["share"] > 0.015, run.output  # Each of the two vCPUs is away for 1% of the time.
     if not run.report["host"]["real_time"] and run.report["host"]["cores"] < 8:
         pytest.skip("the ratio needs real-time priority, or a core for each thread")
-    with run.unless_time_was_stolen():
-        assert two["share"] <= one["share"] / 10, run.output
+    # The span is the whole run. But a stolen millisecond can part the guests on one tick at most.
+    excess = two["apart"] - two["ticks"] * one["share"] / 10
+    assert excess <= 1000 * run.stolen_s(0, run.report["seconds"]), run.output
+    with run.unless_time_was_stolen(0, run.report["seconds"]):
+        assert excess <= 0, run.output
