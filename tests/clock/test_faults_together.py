@@ -114,8 +114,7 @@ def test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale(plant)
         assert after["epoch"] != before.epoch or after["time_ns"] >= before.time_ns
 
 
-@pytest.mark.parametrize("restart",
-                         [False, pytest.param(True, marks=known_bug("consent-dies-with-the-agent"))])
+@pytest.mark.parametrize("restart", [False, True])
 def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -132,8 +131,7 @@ def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart
         guest.start_agent("HOLDOVER")
     plant.start_daemon()
     wait_for(lambda: guest.now().error_ns != UNBOUNDED, 20, "bound")
-    with the_bug():
-        assert guest.now().epoch != before.epoch
+    assert guest.now().epoch != before.epoch
 
 
 def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
