@@ -15,6 +15,13 @@ struct Post {
   cotime_reading reading;
 
   [[nodiscard]] bool is_free() const { return judged == posted; }
+  // For the VM. The emulator drops LFENCE, so the host's CPU could read the TSC before it has this answer.
+  // PAUSE makes the emulator run more instructions than a CPU can have in flight.
+  [[nodiscard]] bool may_read() const {
+    if (!is_free()) return false;
+    __builtin_ia32_pause();
+    return true;
+  }
   void send(const cotime_reading& taken) {
     reading = taken;
     ++posted;

@@ -16,7 +16,7 @@ using cotime::Post;
 
 // A real-time thread that only spun would starve the guest while the judge is stopped.
 void await_judge(const Post& post) {
-  for (int looks = 0; !post.is_free(); ++looks) {
+  for (int looks = 0; !post.may_read(); ++looks) {
     if (looks > 10'000) std::this_thread::sleep_for(std::chrono::microseconds{100});
   }
 }

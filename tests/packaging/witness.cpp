@@ -106,7 +106,7 @@ cotime_clock* open_clock(const char* page) {
 [[noreturn]] void relay(Post& post) {
   cotime_clock* const clock = open_clock(nullptr);
   for (;;) {
-    if (post.is_free()) post.send(cotime_now(clock));
+    if (post.may_read()) post.send(cotime_now(clock));
   }
 }
 
