@@ -548,3 +548,24 @@ Only the model that changed them has judged them. Each has cases in `test_excuse
 | `order_across_epochs` | The manual's two exceptions are excused | **Weaker,** as the manual is |
 | `stays_set` | Losing every trace of the page is a boot | **Weaker,** likewise. The order and the epoch's id are still checked there |
 | `no_leap_ahead` | After a lost file, the 1% counts from the agent's last round, or from the daemon's last time | **Weaker,** likewise |
+
+## Drawn settings, alarms, timescales, stale copies and hung disks
+
+The last round's bugs came from kinds of fault that no live schedule drew. Runs by hand now draw them, since only those have real files and programs.
+The simulator's own `--random-faults` does not. `drawn.toml` ran on 72 fresh seeds, with 2,276 faults and 366 million readings, while both the product and the check changed.
+No reading was outside its bound, and none ran backwards but by `handles-disagree-after-a-loss`.
+
+| what the check said | runs | what it was |
+|---|---|---|
+| `no_leap_ahead` by 7 s, and `recovery_3s` | 1 | [A bug, still open](bugs/copied-region-of-another-timescale-leaves-a-lead.md) |
+| `fields`, after a copy was written over the page | 4 | A bug, now fixed: handles followed to the stale file, and the agent could miss the copy |
+| `fields`, after a copy was written over the region | 2 | Intended, and now in the manual: a handle comes back from its private epoch. The check allows just that |
+| `synced_until` and `fields`, after a pause with no daemon and no region | 1 | A new bug of that day, now fixed |
+| `no_leap_ahead` by up to 29 ms, after an undated and a dated marker | 2 | `undated-pause-becomes-a-lead`, now counted by name |
+| `no_leap_ahead` by 60 ms, on a page that a copy 11 s old was written over | 1 | Readers allow 1% from the last round that they know of. The check now does too, up to 100 ms |
+| `no_leap_ahead` by 84 ms, for a sealed reader on a page that no agent could reach | 1 | **Not traced.** It stood 209 ms ahead, with no bound. Seed 613361618 |
+| `left_behind` | 7 | The check: a new timescale begins an epoch on the same page, and a cut file may live on |
+| `runs_on` | 2 | The check: a handle that was cut off while it stood, and one that had yet to follow as the agent died |
+
+**No test runs a drawn schedule.** One of those bugs is open and one breach is untraced, so such a test would fail now and then. Only 13 seeds ran on the final check.
+`audit_upsets` deals each kind once instead, on a fixed schedule. It leaves out the copies that are written over a file in place.
