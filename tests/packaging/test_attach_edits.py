@@ -1,13 +1,18 @@
 """`attach` and `detach` change only what is cotime's, whatever else a file holds or is given later."""
 
+import ctypes
 import random
 import re
+import resource
+import struct
+import subprocess
 import xml.etree.ElementTree as ElementTree
 from pathlib import Path
 
 import pytest
 
-from rig import cotime
+from known_bug import known_bug, the_bug
+from rig import PREFIX, cotime
 from test_attach import QEMU, TSC
 
 OLD = (Path(__file__).parent / "fixtures/attached-by-0.4.0.xml").read_text()
@@ -166,3 +171,24 @@ def test_a_file_is_rewritten_in_place(file):
     assert other_name.read_text() == attached
     assert after("detach", file, attached) == other_name.read_text() == BEFORE_OLD
     assert len(list(file.parent.iterdir())) == 2
+
+
+def die_at_ftruncate():
+    load_number, jump_if_equal, give, ftruncate, kill, allow = 0x20, 0x15, 0x06, 77, 0x80000000, 0x7FFF0000
+    set_no_new_privileges, set_seccomp, with_filter = 38, 22, 2
+    steps = [(load_number, 0, 0, 0), (jump_if_equal, 0, 1, ftruncate),
+             (give, 0, 0, kill), (give, 0, 0, allow)]
+    code = ctypes.create_string_buffer(b"".join(struct.pack("HBBI", *step) for step in steps))
+    prctl = ctypes.CDLL(None).prctl
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    assert prctl(set_no_new_privileges, 1, 0, 0, 0) == 0
+    assert prctl(set_seccomp, with_filter, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
+
+
+@known_bug("killed-detach-tears-a-linked-file")
+def test_a_killed_detach_leaves_a_whole_definition_in_a_file_with_two_names(file):
+    attached = after("attach", file, BEFORE_OLD)
+    file.with_name("link.xml").hardlink_to(file)
+    subprocess.run([PREFIX / "bin/cotime", "detach", "--xml", file], preexec_fn=die_at_ftruncate, timeout=60)
+    with the_bug():
+        assert file.read_text().rstrip() in (attached, BEFORE_OLD)

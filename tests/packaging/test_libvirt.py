@@ -5,6 +5,7 @@ import threading
 
 import pytest
 
+from known_bug import known_bug, the_bug
 from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost, domain
 
 CARRIERS = pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
@@ -254,3 +255,20 @@ def test_there_is_room_for_pmem_in_a_vm_of_any_shape(host, mebibytes, extra):
     host.virsh("destroy", "lathe")
     host.cotime("detach", "lathe")
     assert host.virsh("dumpxml", "lathe") == before
+
+
+@known_bug("clone-plugs-in-its-originals-region")
+def test_a_clone_that_was_launched_unplugged_cannot_plug_in_its_originals_region(host, shared):
+    host.run("virsh", "define", "/dev/stdin", input=domain("lathe").replace("q35", "pc"))
+    host.cotime("attach", "lathe", "--carrier", "ivshmem")
+    clone(host, "lathe", "copy")
+    [device] = re.findall("<shmem name='cotime-guest-.*?</shmem>", host.virsh("dumpxml", "copy"), re.S)
+    (shared / "device.xml").write_text(device)
+    # A VM with no system lets go of no device. This launch is like the restore of one that has.
+    host.virsh("detach-device", "copy", shared / "device.xml", "--config")
+    host.virsh("start", "copy")
+    host.virsh("start", "lathe")
+    host.virsh("attach-device", "copy", shared / "device.xml", "--live")
+    assert open_regions(host, "lathe") == ["lathe"]
+    with the_bug():
+        assert "lathe" not in open_regions(host, "copy")

@@ -21,3 +21,29 @@ def test_a_restored_guest_ends(power_on, shared, command, last_words):
              "last words")
     with the_bug():
         wait_for(guest.is_off, 10, "end")
+
+
+@known_bug("restore-during-the-mount-hangs", race=True)
+def test_a_guest_that_is_restored_while_it_mounts_its_region_gets_a_clock(power_on, shared):
+    guest = Guest(power_on, shared, REAL_TIME_KERNEL)
+    guest.shell.sh("udevadm settle; systemctl start --no-block cotime-guest; "
+                   "until set -- /run/cotime-region.*; [ -e $1 ] || [ -s /dev/cotime-region ]; "
+                   "do usleep 10000; done")
+    guest.save_and_restore()
+    with the_bug():
+        wait_for(guest.has_bound, 30, "bound")
+
+
+@known_bug("rescan-removes-a-plugged-device", race=True)
+def test_a_disk_that_is_plugged_in_during_the_rescan_stays(power_on, shared):
+    guest = Guest(power_on, shared, REAL_TIME_KERNEL)
+    (disk := shared / "disk").write_bytes(bytes(1 << 20))
+    disk.chmod(0o666)
+    guest.shell.sh("udevadm settle")
+    guest.save_and_restore()
+    guest.shell.sh("bus=$(readlink -f /sys/bus/nd/devices/ndbus0); systemctl start --no-block cotime-region; "
+                   "while [ -e $bus ] && [ ! -s /dev/cotime-region ]; do :; done")
+    guest.host.virsh("attach-disk", "press", disk, "vdb", "--live")
+    guest.shell.sh("systemctl start cotime-region")
+    with the_bug():
+        wait_for(lambda: guest.shell.attempt("test -e /sys/block/vdb")[1] == 0, 15, "disk")
