@@ -5,7 +5,7 @@
 **The promise.** A VM may be saved or moved while it boots.
 
 **How it showed.** The VM was saved and restored just after `mount-region` had made its working folder. In 3 runs of 3 the guest had no clock, and `cotime vms` said that no agent had used the region.
-`dd` was stuck in `virtio_pmem_flush`, where no signal ends it, and `cotime-guest.service` waited for the unit. A guest that was saved just after the mount had a bound. The window is about 3 s of each boot under emulation.
+`dd` was stuck in `virtio_pmem_flush`, where no signal ends it, and `cotime-guest.service` waited for the unit. A reboot then took about three minutes. A guest that was saved just after the mount had a bound. The window is about 3 s of each boot under emulation.
 
 **Cause.** `mount-region` looks for [a restore](restore-during-boot-leaves-no-clock.md) once, and then writes to the device with `conv=fsync`. A restore after that look kills the queue, so the flush is never answered. It also brings a device without what has been written so far.
 

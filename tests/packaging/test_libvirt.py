@@ -7,6 +7,7 @@ import pytest
 
 from known_bug import known_bug, the_bug
 from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost, domain
+from rig import wait_for
 
 CARRIERS = pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
 
@@ -272,3 +273,19 @@ def test_a_clone_that_was_launched_unplugged_cannot_plug_in_its_originals_region
     assert open_regions(host, "lathe") == ["lathe"]
     with the_bug():
         assert "lathe" not in open_regions(host, "copy")
+
+
+@known_bug("unplugged-vm-passes-for-abandoned")
+def test_a_vm_keeps_its_region_while_its_device_is_unplugged(host):
+    host.cotime("attach", "press")
+    host.run("virsh", "define", "/dev/stdin", input=domain("lathe").replace("q35", "pc"))
+    host.cotime("attach", "lathe", "--carrier", "ivshmem")
+    host.virsh("start", "lathe")
+    host.virsh("detach-device-alias", "lathe", "shmem1", "--live")
+    host.virsh("reset", "lathe")  # A VM with no system lets go of a device only then.
+    wait_for(lambda: "cotime-guest-" not in host.virsh("dumpxml", "lathe"), 30, "unplugging")
+    host.restart_libvirtd()
+    assert guests(host) == ["lathe"]
+    host.virsh("start", "press")
+    with the_bug():
+        assert guests(host) == ["lathe", "press"]

@@ -1,0 +1,14 @@
+# A running VM whose ivshmem devices are unplugged loses its region to another VM's start
+
+**Found by** the second tester of the VMs.
+
+**The promise.** The hook deletes a region when its QEMU has ended, and the guest recovers by itself when its devices are plugged in again.
+
+**How it showed.** The devices were unplugged, libvirtd was restarted, and another attached VM was started. The first VM's region was then gone, and its devices were blank when they were plugged in again, in 2 runs of 2.
+`cotime vms` said that the hook had not seen it start. With only the restart, or only the other start, the guest had its bound back.
+
+**Cause.** `end_abandoned_launches` takes a launch for abandoned if the libvirtd that began it is dead and no process has its region open. Both are true of such a VM. With its record gone, it also [no longer counts as a clone](clone-plugs-in-its-originals-region.md).
+
+**Open.** Only a launch that never reached `started` can have been abandoned in that way, so the hook could note that step in the record.
+
+**Test.** `test_a_vm_keeps_its_region_while_its_device_is_unplugged`, in tests/packaging/test_libvirt.py.
