@@ -10,7 +10,7 @@ In the original, a third of the calls of `cotime now` could not open the clock. 
 
 With the original shut off, the clone's device is blank, as is that of any VM after those steps. The manual says that the guest recovers by itself.
 
-**Cause.** The hook does nothing for a launch without the devices, so that launch has no record. `keeps_alias` counts records, finds no clone, and keeps the name. The clone's definition lets it open that name, so AppArmor would not stop it either.
+**Cause.** The hook does nothing for a launch without the devices, so that launch has no record. `keeps_alias` counts records, finds no clone, and keeps the name. These runs had no AppArmor.
 
 **Open.** The hook could record a launch that has `<cotime:vm>` but no device, and give it a region. It could also keep a name only if the name holds the VM's own UUID and no other launch's metadata claims it. The first would mend the blank device too.
 
