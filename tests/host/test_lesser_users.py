@@ -10,8 +10,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from known_bug import known_bug, the_bug
 from prerequisites import require, require_root
-from rig import PREFIX, cotime, daemon_command, run, wait_for
+from rig import PREFIX, agent_command, cotime, daemon_command, run, wait_for
 
 DAEMON, STRANGER, QEMU = 64001, 64002, 64003
 PYTHON = "/usr/bin/python3"
@@ -353,3 +354,46 @@ def test_a_hung_disk_under_the_packaged_state_folder_holds_up_no_command(host):
                 "unshare", "--mount")
     run("nsenter", "--mount", "--target", disk.pid, PREFIX / "bin/cotime", "provision", "press",
         "--regions", host.regions / "new", timeout=20)
+
+
+@known_bug("no-alias-without-access-lists")
+def test_root_provisions_where_there_are_no_access_lists():
+    require_root()
+
+    def provision(file_system):
+        steps = (f"mount -t {file_system} none /dev/shm && install -d -o {DAEMON} /dev/shm/cotime && "
+                 '"$0" provision press && test -f /dev/shm/cotime-guest-press')
+        return subprocess.call(["unshare", "--mount", "sh", "-c", steps, PREFIX / "bin/cotime"])
+
+    assert provision("tmpfs") == 0
+    with the_bug():
+        assert provision("ramfs") == 0
+
+
+@known_bug("daemons-user-cannot-provision-after-root")
+def test_the_daemons_user_provisions_for_the_same_group_after_root(host):
+    tool = shutil.copy(PREFIX / "bin/cotime", host.folder)  # The build may be out of its reach.
+
+    def provision(guest, user):
+        return subprocess.call([tool, "provision", guest, "--group", "daemon", "--regions", host.regions],
+                               **as_user(user))
+
+    assert provision("press", DAEMON) == provision("lathe", 0) == 0
+    with the_bug():
+        assert provision("mill", DAEMON) == 0
+
+
+@known_bug("root-follows-links-in-a-state-folder")
+def test_roots_agent_writes_through_no_link_in_its_state_folder(host):
+    state, victim = host.folder / "guest", host.folder / "victim"
+    victim.write_text("root's")
+    state.mkdir()
+    os.chown(state, DAEMON, DAEMON)
+    run("ln", "-s", victim, state / "last-page", **as_user(DAEMON))
+    host.start_daemon()
+    agent = host.start(*agent_command(host.regions, host.folder))
+    wait_for((state / "calibration.db").exists, 20, "calibration")
+    agent.terminate()
+    agent.wait(20)
+    with the_bug():
+        assert victim.read_text() == "root's"
