@@ -397,3 +397,24 @@ def test_roots_agent_writes_through_no_link_in_its_state_folder(host):
     agent.wait(20)
     with the_bug():
         assert victim.read_text() == "root's"
+
+
+@known_bug("roots-run-locks-the-daemon-out-of-its-store")
+def test_the_daemons_user_saves_after_a_run_as_root(host):
+    state = host.folder / "host"
+    state.mkdir()
+    os.chown(state, DAEMON, DAEMON)
+    program = shutil.copy(PREFIX / "bin/cotime-host", host.folder)  # The build may be out of its reach.
+
+    def saves(user, guest):
+        daemon = host.start(program, *daemon_command(host.regions, host.folder)[1:], **as_user(user))
+        host.boot(guest)
+        status = subprocess.call([PREFIX / "bin/cotime", "calibration", "save", "--clock", host.clock(guest)])
+        host.kill(daemon)
+        return status == 0
+
+    assert saves(DAEMON, "press")
+    (state / "calibration.lock").unlink()  # 0.4.0 has none.
+    assert saves(0, "lathe")
+    with the_bug():
+        assert saves(DAEMON, "mill")
