@@ -11,6 +11,7 @@ In the original, a third of the calls of `cotime now` could not open the clock. 
 With the original shut off, the clone's device is blank, as is that of any VM after those steps. The manual says that the guest recovers by itself.
 
 **Cause.** The hook does nothing for a launch without the devices, so that launch has no record. `keeps_alias` counts records, finds no clone, and keeps the name. These runs had no AppArmor.
+With it, in one run on an emulated host, the clone's `attach-device` was denied, since libvirt's profile lists only the devices that the VM has. For that reason a VM was also denied its own device, once a disk had been plugged in or out while that device was away.
 
 **Open.** The hook could record a launch that has `<cotime:vm>` but no device, and give it a region. It could also keep a name only if the name holds the VM's own UUID and no other launch's metadata claims it. The first would mend the blank device too.
 
