@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sqlite3.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <mutex>
@@ -149,6 +150,31 @@ Statement Database::prepare(std::string_view statement) {
 void Database::checkpoint() {
   check(handle_.get(),
         sqlite3_wal_checkpoint_v2(handle_.get(), nullptr, SQLITE_CHECKPOINT_TRUNCATE, nullptr, nullptr));
+}
+
+Database::Imprint Database::imprint(const fs::path& file) {
+  const auto facts_of = [](const fs::path& path) {
+    struct stat facts{};
+    ::stat(path.c_str(), &facts);
+    return facts;
+  };
+  const struct stat main = facts_of(file);
+  return {main.st_ino, static_cast<std::uint64_t>(main.st_ctim.tv_sec),
+          static_cast<std::uint64_t>(main.st_ctim.tv_nsec), facts_of(log_of(file)).st_ino,
+          facts_of(fs::absolute(file).parent_path()).st_ino};
+}
+
+void Database::flush_whole(const fs::path& file) {
+  for (const fs::path& each : {file, log_of(file)}) {
+    if (fs::exists(each) && ::fsync(platform::Descriptor::open(each, O_RDONLY).get()) != 0)
+      throw_errno(each.string());
+  }
+  const fs::path folder = fs::absolute(file).parent_path();
+  flush_folder(folder);
+  // The folder above may be closed to this user, or on a file system that has nothing to flush.
+  const platform::Descriptor above{::open((folder / "..").c_str(), O_RDONLY | O_CLOEXEC)};
+  if (above.get() >= 0 && ::fsync(above.get()) != 0 && errno != EINVAL && errno != EROFS)
+    throw_errno(folder.parent_path().string());
 }
 
 void Database::set_aside(const fs::path& file) {

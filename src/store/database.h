@@ -1,6 +1,7 @@
 // A SQLite database whose commits are flushed before they return. One connection has it at a time.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -85,6 +86,13 @@ class Database {
 
   // Renames a closed database to FILE.damaged, in place of any earlier one.
   static void set_aside(const std::filesystem::path& file);
+
+  // Changes when the main file does, or when the log or the folder is replaced. A commit leaves it as it is.
+  using Imprint = std::array<std::uint64_t, 5>;
+  [[nodiscard]] static Imprint imprint(const std::filesystem::path& file);
+
+  // Flushes a closed database's files and their names. A commit flushes only the log, and `cp` nothing.
+  static void flush_whole(const std::filesystem::path& file);
 
   [[nodiscard]] static std::filesystem::path log_of(std::filesystem::path file) { return file += "-wal"; }
 

@@ -175,6 +175,10 @@ void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& res
     if (std::ranges::any_of(merged.all(), [&](const Record& record) { return back.lacks(record); }))
       throw std::runtime_error(file_.string() + ": it lost what was just written");
   }
+  if (const auto imprint = Database::imprint(file_); !wanted.records.empty() && imprint != flushed_) {
+    Database::flush_whole(file_);
+    flushed_ = imprint;
+  }
   ledger_ = std::move(merged);
 }
 

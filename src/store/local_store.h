@@ -13,6 +13,7 @@
 #include <string_view>
 #include <vector>
 
+#include "store/database.h"
 #include "store/freshness.h"
 #include "store/ledger.h"
 
@@ -73,6 +74,7 @@ class LocalStore {
   std::filesystem::path file_;
   Ledger ledger_;
   Freshness freshness_;
+  Database::Imprint flushed_{};
   bool loaded_ = false;
   // False at first and after a failure: what can be read may then be only in the kernel's cache.
   bool settled_ = false;

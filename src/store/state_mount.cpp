@@ -1,5 +1,6 @@
 #include "store/state_mount.h"
 
+#include <fcntl.h>
 #include <spdlog/spdlog.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
@@ -8,6 +9,8 @@
 #include <csignal>
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
+#include <string>
 
 #include "platform/file_facts.h"
 
@@ -22,7 +25,25 @@ bool is_read_only(const std::filesystem::path& path) {
   return ::statvfs(path.c_str(), &facts) == 0 && (facts.f_flag & ST_RDONLY) != 0;
 }
 
+// The file system itself, whatever this process's mount of it allows. Its options come last in its line.
+bool is_on_read_only_disk(const std::filesystem::path& path) {
+  struct statx facts{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_MNT_ID, &facts) != 0) return false;
+  std::ifstream mounts{"/proc/self/mountinfo"};
+  for (std::string line; std::getline(mounts, line);) {
+    if (line.starts_with(std::to_string(facts.stx_mnt_id) + ' '))
+      return line.substr(line.rfind(' ') + 1).starts_with("ro");
+  }
+  return false;
+}
+
 }  // namespace
+
+// Only a change counts, so a folder that stays read-only for another reason costs one restart at most.
+bool StateMount::has_been_mended(Obstacle found) {
+  if (!first_obstacle_) first_obstacle_ = found;
+  return found < *first_obstacle_ && found <= Obstacle::kMissing;
+}
 
 bool StateMount::has_come_to_rest(const struct stat& found) {
   const auto now = std::chrono::steady_clock::now();
@@ -38,19 +59,31 @@ void StateMount::restart_if_lost() {
   const std::filesystem::path folder = variable;
   struct stat found{};
   const bool exists = ::stat(variable, &found) == 0;
-  if (!exists && errno != ENOENT) return;  // A restart mends no disk.
+  if (!exists && errno != ENOENT) {  // A restart mends no disk.
+    if (!first_obstacle_) first_obstacle_ = Obstacle::kErrors;
+    return;
+  }
   if (exists && !is_read_only(folder)) {
     given_ = platform::Descriptor{::open(variable, O_PATH | O_CLOEXEC)};
+    first_obstacle_ = Obstacle::kNone;
     last_found_.reset();
     return;
   }
-  struct stat given{};
-  if (::fstat(given_.get(), &given) != 0 || !is_read_only(folder.parent_path())) return;
-  // Whoever moved it aside will bring another, which `cp` or `mv` would put inside any that a start had made.
-  if (exists ? platform::is_same_file(found, given) : given.st_nlink > 0) return last_found_.reset();
+  if (struct stat given{}; ::fstat(given_.get(), &given) == 0) {
+    if (!is_read_only(folder.parent_path())) return;
+    // Whoever moved it aside will bring another, which `cp` or `mv` would put inside any that a start had
+    // made.
+    if (exists ? platform::is_same_file(found, given) : given.st_nlink > 0) return last_found_.reset();
+  } else {
+    Obstacle obstacle = exists ? Obstacle::kNone : Obstacle::kMissing;
+    if (is_on_read_only_disk(exists ? folder : folder.parent_path())) obstacle = Obstacle::kReadOnly;
+    if (!has_been_mended(obstacle) || !is_read_only(folder.parent_path())) return last_found_.reset();
+  }
   if (!has_come_to_rest(found)) return;
   given_ = {};
-  spdlog::warn("{} was replaced or deleted; stopping, so that systemd mounts it afresh", folder.string());
+  first_obstacle_ = Obstacle::kNone;
+  spdlog::warn("{} was replaced, deleted or mended; stopping, so that systemd mounts it afresh",
+               folder.string());
   ::kill(::getpid(), SIGTERM);
 }
 

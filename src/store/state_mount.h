@@ -1,5 +1,5 @@
 // systemd lets a unit write its state folder through a mount, which leaves with that folder if it is moved or
-// deleted. Only a restart brings the mount to the new one.
+// deleted, and is missing or read-only if the disk was ailing at the start. Only a restart makes a new mount.
 #pragma once
 
 #include <sys/stat.h>
@@ -13,14 +13,18 @@ namespace cotime::store {
 
 class StateMount {
  public:
-  // Asks this process to stop, if systemd gave it the folder, that has been replaced or deleted, and nobody
-  // is still at work on it. It may wait for the disk. Call it from one thread.
+  // Asks this process to stop, if systemd gave it the folder, that has been replaced, deleted or mended, and
+  // nobody is still at work on it. It may wait for the disk. Call it from one thread.
   void restart_if_lost();
 
  private:
+  enum class Obstacle { kNone, kMissing, kReadOnly, kErrors };  // To writing, from the least.
+
+  [[nodiscard]] bool has_been_mended(Obstacle found);
   [[nodiscard]] bool has_come_to_rest(const struct stat& found);
 
   platform::Descriptor given_;
+  std::optional<Obstacle> first_obstacle_;
   std::optional<struct stat> last_found_;
   std::chrono::steady_clock::time_point found_since_;
 };

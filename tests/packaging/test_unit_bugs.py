@@ -86,3 +86,62 @@ def test_the_agents_unit_restarts_it_while_its_folders_server_is_gone(image, reg
           "/var/lib/cotime && { sleep 1000 & }")
     with the_bug():
         assert restarts(vm, "cotime-guest", 3)
+
+
+@pytest.fixture
+def vm_with_disk(image, regions, start, tmp_path):
+    """Its /var is on ext4, and both units are stopped."""
+    run("mkfs.ext4", "-q", tmp_path / "disk", "32M")
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *COUNTED,
+            "-drive", f"file={tmp_path}/disk,format=raw,if=virtio")
+    vm.sh("systemctl stop cotime-guest cotime-host; modprobe -a virtio_blk crc32c_generic ext4; sleep 1")
+    vm.sh("mount -t ext4 /dev/vda /var && mkdir /var/lib /var/tmp")
+    return vm
+
+
+@known_bug("frozen-disk-delays-a-stop")
+def test_a_hung_daemon_is_restarted_in_time_while_the_disk_is_frozen(vm_with_disk):
+    def comes_back(fault):
+        pid = vm.show("cotime-host", "MainPID")
+        vm.sh(f"{fault}; sleep 3")
+        return vm.show("cotime-host", "ActiveState") == "active" and vm.show("cotime-host", "MainPID") != pid
+
+    vm = vm_with_disk
+    faults = ("kill -STOP $(systemctl show --value -p MainPID cotime-host)",
+              "systemctl restart --no-block cotime-host")
+    vm.sh("systemctl start cotime-host")
+    assert all(map(comes_back, faults))
+    vm.sh("systemctl stop cotime-host; rm -rf /var/lib/cotime-host/*; fsfreeze --freeze /var")
+    vm.sh("systemctl start cotime-host && cotime provision lathe && sleep 3")
+    vm.sh(f"grep -q '^State:.D' /proc/{vm.show('cotime-host', 'MainPID')}/task/*/status")
+    with the_bug():
+        assert all(map(comes_back, faults))
+
+
+def test_the_agents_unit_starts_beside_a_disk_that_fails_or_is_missing(vm_with_disk):
+    def starts():
+        vm.attempt("systemctl stop cotime-guest; timeout 3 systemctl start cotime-guest")
+        return vm.show("cotime-guest", "ActiveState") == "active"
+
+    vm = vm_with_disk
+    assert starts()
+    vm.sh("modprobe fuse && sleep 1 && exec 3<>/dev/fuse && "
+          "mount -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 broken /var/lib/cotime")
+    beside_errors = starts()
+    vm.sh("umount /var/lib/cotime && echo '/dev/vdz /var/lib/cotime ext4 nofail,x-systemd.device-timeout=1' "
+          ">/etc/fstab && systemctl daemon-reload")
+    without_device = starts()
+    assert beside_errors and without_device
+
+
+def test_the_agent_writes_to_a_disk_that_was_read_only_at_its_start(vm_with_disk):
+    def writes(mode):
+        vm.sh(f"systemctl stop cotime-guest; rm -f /var/lib/cotime/*; mount -o remount,{mode} /var")
+        vm.sh("systemctl start cotime-guest && sleep 1 && mount -o remount,rw /var")
+        return vm.attempt(f"for _ in $(seq {REPAIR_S}); do test -e /var/lib/cotime/events.jsonl && exit; "
+                          "sleep 1; done; false")[1] == 0
+
+    vm = vm_with_disk
+    assert writes("rw")
+    after_read_only = writes("ro")
+    assert after_read_only

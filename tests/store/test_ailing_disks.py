@@ -10,7 +10,8 @@ import time
 
 import pytest
 from ailing_disk import broken, frozen, full, hung, mounted, own_mounts  # noqa: F401
-from rig import PREFIX, wait_for
+from known_bug import known_bug, the_bug
+from rig import PREFIX, cotime, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("own_mounts", "short_holdover")
 
@@ -148,3 +149,46 @@ def test_systemd_is_told_of_a_crash_while_the_disk_is_frozen(plant):
         assert said.startswith("MAINPID=") and said != f"MAINPID={agent.pid}"
         assert supervisor.recv(64) == b"WATCHDOG=trigger"
         assert agent.poll() is None
+
+
+@known_bug("guest-is-unlogged-beside-a-hung-disk")
+def test_a_guest_that_comes_and_goes_while_the_hosts_disk_hangs_is_logged(plant):
+    def come_and_go(name):
+        plant.boot(name)
+        time.sleep(2.5)  # The daemon looks once a second.
+        cotime("mark", name, "--regions", plant.regions)
+        time.sleep(2.5)
+        plant.kill(plant.agents[name])
+        (plant.regions / f"guest-{name}").unlink()
+        time.sleep(2.5)
+
+    def wait_for_log(name):
+        wait_for(lambda: any(event["guest"] == name for event in plant.on_host("events")), 10, "event")
+
+    plant.start_daemon()
+    come_and_go("press")
+    wait_for_log("press")
+    with hung(plant.folder / "host"):
+        come_and_go("lathe")
+    with the_bug():
+        wait_for_log("lathe")
+
+
+def test_a_save_after_a_restore_outlasts_a_power_cut(plant):
+    def save_outlasts_a_cut():
+        wait_for(lambda: ask(plant, "calibration", "save"), 20, "save")
+        run("cp", "--sparse=always", image, plant.folder / "cut.image")
+        with mounted(plant.folder / "cut", "-o", "loop", plant.folder / "cut.image"):
+            return (plant.folder / "cut/press/calibration.db").stat().st_size > 0
+
+    image, disk = plant.folder / "disk.image", plant.folder / "disk"
+    run("mkfs.ext4", "-q", image, "1G")  # On a small disk, ext4 delays no allocation.
+    with mounted(disk, "-o", "loop", image):
+        (disk / "press").mkdir()
+        (plant.folder / "press").symlink_to(disk / "press")
+        start_both(plant)
+        assert save_outlasts_a_cut()
+        run("sh", "-c", "cp -a press backup && mv press old && cp -aT backup press", cwd=disk)
+        time.sleep(LOOKS_S)
+        outlasts = save_outlasts_a_cut()
+    assert outlasts

@@ -4,9 +4,13 @@ import contextlib
 import ctypes
 import os
 import shutil
+import signal
 import sqlite3
 import subprocess
+import time
+from pathlib import Path
 
+from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -120,3 +124,35 @@ def test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it(plant):
     plant.start_daemon()
     plant.boot("press")
     assert save(plant, "press") > saved
+
+
+@known_bug("paused-guest-holds-up-a-shared-folder", race=True)
+def test_a_guest_that_is_paused_in_a_save_holds_up_no_other(plant):
+    def start_save(name):
+        return plant.start(PREFIX / "bin/cotime", "calibration", "save", "--clock", plant.clock(name),
+                           stdout=subprocess.DEVNULL)
+
+    def has_its_turn():
+        inodes = [file.stat().st_ino for file in (plant.folder / "press").glob("calibration.lock")]
+        return any(f" {paused.pid} " in line and f":{inode} " in line and "->" not in line
+                   for line in Path("/proc/locks").read_text().splitlines() for inode in inodes)
+
+    plant.start_daemon()
+    plant.boot("press")
+    (plant.folder / "lathe").symlink_to("press")
+    save(plant, "press")
+    plant.boot("lathe")
+    save(plant, "lathe")
+    paused = plant.agents["press"]
+    for trial in range(60):
+        saving = start_save("press")
+        time.sleep(0.002 * (trial % 20))
+        paused.send_signal(signal.SIGSTOP)
+        os.waitpid(paused.pid, os.WUNTRACED)
+        if has_its_turn():
+            break
+        paused.send_signal(signal.SIGCONT)
+        saving.wait()
+    saving = start_save("lathe")
+    with the_bug():
+        wait_for(lambda: saving.poll() == 0, 10, "save")

@@ -1,0 +1,26 @@
+# A frozen disk makes the restart of a hung daemon, and `systemctl restart`, take 9 s
+
+Found by the tester of the disks, on the fix of [frozen-disk-hides-a-crash-from-systemd](frozen-disk-hides-a-crash-from-systemd.md).
+
+## How it showed
+
+In an emulated VM, each program had a write waiting on a frozen /var. These are the times until the unit was active again.
+
+| | thawed | frozen |
+|---|---|---|
+| the daemon is killed | 0.3 s | 0.5 s |
+| the daemon hangs (`SIGSTOP`) | 1.2 s | 9.4 s |
+| the agent hangs | 1.4 s | 1.6 s |
+| `systemctl restart` of either, as at an upgrade | 0.4 s | 8.6 to 9.9 s |
+
+docs/rollout.md promises SYNCED within 3 s of a hang, and an upgrade with no dropout. No time is served meanwhile.
+
+## Cause
+
+systemd 252 takes `MAINPID=` only from a unit that is starting, running or reloading. When systemd itself sent the signal, the unit is stopping by the time the herald speaks. So it waits for the old process through four states, for `TimeoutStopSec` in each. The agent's own watchdog kills it from inside the unit, which is why a hung agent is not affected.
+
+## Open
+
+The daemon could have the agent's watchdog in place of `WatchdogSec=`. A stop needs the herald to be the main process before it begins, or an `ExecStop=` that waits for the herald with a much shorter `TimeoutStopSec=`.
+
+The test is marked `frozen-disk-delays-a-stop` in tests/packaging/test_unit_bugs.py.
