@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <thread>
 
 #include "base/errors.h"
 #include "platform/descriptor.h"
@@ -33,12 +34,6 @@ void check(sqlite3* database, int code) {
                       fmt::format("{}: {}", sqlite3_db_filename(database, "main"), sqlite3_errmsg(database)));
 }
 
-void flush_folder(const fs::path& folder) {
-  if (::fsync(platform::Descriptor::open(folder, O_RDONLY | O_DIRECTORY).get()) != 0) {
-    throw_errno(folder.string());
-  }
-}
-
 void create_folder(const fs::path& folder) {
   if (fs::exists(folder)) return;
   create_folder(folder.parent_path());
@@ -48,6 +43,12 @@ void create_folder(const fs::path& folder) {
 
 }  // namespace
 
+void flush_folder(const fs::path& folder) {
+  if (::fsync(platform::Descriptor::open(folder, O_RDONLY | O_DIRECTORY).get()) != 0) {
+    throw_errno(folder.string());
+  }
+}
+
 // A second thread must not find the folder there, and use it, before the first has flushed its parent.
 void create_durable_folder(const fs::path& folder) {
   static std::mutex mutex;
@@ -56,6 +57,8 @@ void create_durable_folder(const fs::path& folder) {
 }
 
 bool DatabaseError::full() const { return code_ == SQLITE_FULL; }
+
+bool DatabaseError::busy() const { return code_ == SQLITE_BUSY; }
 
 // A flipped bit can also make the schema another one (ERROR) or the header forbid writing (READONLY).
 bool DatabaseError::damaged() const {
@@ -100,20 +103,35 @@ void Database::open(const fs::path& file, const std::string& name, int flags) {
   }
 }
 
-Database::Database(const fs::path& file, WithoutLog /*tag*/) : handle_(nullptr, sqlite3_close_v2) {
+void Database::open_to_read(const fs::path& file, const std::string& parameter) {
   std::string uri = "file:";
   for (const char each : fs::absolute(file).string())
     uri += fmt::format("%{:02x}", static_cast<unsigned char>(each));
-  open(file, uri + "?immutable=1", SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
-  execute("PRAGMA cell_size_check = ON");
+  open(file, uri + "?" + parameter, SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
+  sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
+  execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON");
 }
 
-platform::Descriptor Database::take_turn(const fs::path& file) {
+Database::Database(const fs::path& file, WithoutLog /*tag*/) : handle_(nullptr, sqlite3_close_v2) {
+  open_to_read(file, "immutable=1");
+}
+
+Database::Database(const fs::path& file, WithoutLocks /*tag*/) : handle_(nullptr, sqlite3_close_v2) {
+  open_to_read(file, "vfs=unix-none");
+}
+
+platform::Descriptor Database::take_turn(const fs::path& file, std::chrono::milliseconds patience) {
   create_durable_folder(fs::absolute(file).parent_path());
   const fs::path path = fs::path{file}.replace_extension(".lock");
   platform::Descriptor lock{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600)};
-  while (lock.get() < 0 || ::flock(lock.get(), LOCK_EX) != 0) {
-    if (errno == EINTR && lock.get() >= 0) continue;
+  const auto deadline = std::chrono::steady_clock::now() + patience;
+  while (lock.get() < 0 || ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno == EWOULDBLOCK && lock.get() >= 0) {
+      if (std::chrono::steady_clock::now() >= deadline)
+        throw DatabaseError(SQLITE_BUSY, path.string() + ": another program holds it");
+      std::this_thread::sleep_for(std::chrono::milliseconds{5});
+      continue;
+    }
     const int code = errno == ENOSPC || errno == EDQUOT ? SQLITE_FULL : SQLITE_CANTOPEN;
     throw DatabaseError(code, fmt::format("{}: {}", path.string(), std::generic_category().message(errno)));
   }
@@ -125,7 +143,7 @@ Database::Database(const fs::path& file) : handle_(nullptr, sqlite3_close_v2) {
   create_durable_folder(path.parent_path());
   open(path, path.string(), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
   sqlite3* const opened = handle_.get();
-  sqlite3_busy_timeout(opened, 2000);
+  sqlite3_busy_timeout(opened, static_cast<int>(kPatience.count()));
   sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
 
   // An exclusive connection maps no index file, whose truncation would kill the process with SIGBUS.

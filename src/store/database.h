@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <chrono>
 #include <cstdint>
 #include <filesystem>
 #include <memory>
@@ -21,12 +22,15 @@ class DatabaseError : public std::runtime_error {
   DatabaseError(int code, const std::string& what) : std::runtime_error(what), code_(code) {}
 
   [[nodiscard]] bool full() const;
+  [[nodiscard]] bool busy() const;  // Another program holds the database.
   // The file's contents are at fault, so trying again cannot help.
   [[nodiscard]] bool damaged() const;
 
  private:
   int code_;
 };
+
+void flush_folder(const std::filesystem::path& folder);
 
 // Unless it exists. A new folder lasts through a power cut only once its parent is flushed, which this does.
 void create_durable_folder(const std::filesystem::path& folder);
@@ -66,6 +70,8 @@ class Statement {
 // Everything here throws DatabaseError, or std::system_error for the folder.
 class Database {
  public:
+  static constexpr std::chrono::milliseconds kPatience{2000};  // With another connection.
+
   // Creates the file and its folder if they are missing. Closing never waits for the disk, so the newest
   // commits stay in FILE-wal, which is part of the database.
   explicit Database(const std::filesystem::path& file);
@@ -74,9 +80,13 @@ class Database {
   struct WithoutLog {};
   Database(const std::filesystem::path& file, WithoutLog /*tag*/);
 
+  // Only reads, beside whoever holds it. If that is writing, it may look older than it is, or damaged.
+  struct WithoutLocks {};
+  Database(const std::filesystem::path& file, WithoutLocks /*tag*/);
+
   // Keeps out all others who call this for the same database, for as long as the result is held. It spans
   // connections, and the removal of the files. No other user can hold it.
-  [[nodiscard]] static platform::Descriptor take_turn(const std::filesystem::path& file);
+  [[nodiscard]] static platform::Descriptor take_turn(const std::filesystem::path& file, std::chrono::milliseconds patience);
 
   void execute(const std::string& statements);
   [[nodiscard]] Statement prepare(std::string_view statement);
@@ -98,6 +108,7 @@ class Database {
 
  private:
   void open(const std::filesystem::path& file, const std::string& name, int flags);
+  void open_to_read(const std::filesystem::path& file, const std::string& parameter);
 
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
 };

@@ -1,6 +1,7 @@
 #include "store/local_store.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <set>
@@ -8,6 +9,7 @@
 
 #include "base/shortfalls.h"
 #include "store/database.h"
+#include "store/deposits.h"
 
 namespace cotime::store {
 namespace {
@@ -84,8 +86,9 @@ LocalStore::Contents LocalStore::read() const {
 }
 
 // SQLite lays any log over any main file, so a backup that is put beside another's log would go unseen.
-std::vector<Record> LocalStore::with_what_the_log_hides(const Contents& shown) const {
-  std::vector<Record> all = read([this] { return Database{file_, Database::WithoutLog{}}; }).all();
+std::vector<Record> LocalStore::whole_folder(const Deposits& deposits, const Contents& shown) const {
+  std::vector<Record> all = deposits.records;
+  std::ranges::copy(read([this] { return Database{file_, Database::WithoutLog{}}; }).all(), std::back_inserter(all));
   std::ranges::copy(shown.all(), std::back_inserter(all));
   return all;
 }
@@ -118,7 +121,9 @@ void LocalStore::write(const Contents& wanted, const Contents& present) const {
 
 bool LocalStore::load() {
   try {
-    if (!loaded_) ledger_ = Ledger{with_what_the_log_hides(read())};
+    if (loaded_) return true;
+    const Deposits deposits = find_deposits(file_.parent_path());
+    ledger_ = Ledger{whole_folder(deposits, read())};
     loaded_ = true;
   } catch (const std::runtime_error&) {
     return false;  // sync() says why.
@@ -127,13 +132,14 @@ bool LocalStore::load() {
 }
 
 void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& result) {
-  if (fresh.empty() && ledger_.all().empty() && !fs::exists(file_)) {
+  if (fresh.empty() && ledger_.all().empty() && !fs::exists(file_) && find_deposits(file_.parent_path()).files.empty()) {
     loaded_ = true;
     return;
   }
-  const platform::Descriptor turn = Database::take_turn(file_);
+  const platform::Descriptor turn = Database::take_turn(file_, turned_away_ ? std::chrono::milliseconds{} : Database::kPatience);
+  const Deposits deposits = find_deposits(file_.parent_path());
   Contents disk = read();
-  std::vector<Record> all = with_what_the_log_hides(disk);
+  std::vector<Record> all = whole_folder(deposits, disk);
   const Ledger on_disk{all};
   if (!std::exchange(loaded_, true)) ledger_ = on_disk;
   for (const auto& [region, known] : ledger_.current()) {
@@ -175,25 +181,54 @@ void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& res
     if (std::ranges::any_of(merged.all(), [&](const Record& record) { return back.lacks(record); }))
       throw std::runtime_error(file_.string() + ": it lost what was just written");
   }
+  if (!deposits.files.empty()) flushed_ = {};  // Another may have taken them in, and died before its flush.
   if (const auto imprint = Database::imprint(file_); !wanted.records.empty() && imprint != flushed_) {
     Database::flush_whole(file_);
     flushed_ = imprint;
   }
+  for (const fs::path& deposit : deposits.files) fs::remove(deposit);
   ledger_ = std::move(merged);
+}
+
+void LocalStore::deposit(std::span<const Record> fresh) {
+  const fs::path folder = file_.parent_path();
+  if (!loaded_) {
+    const Deposits deposits = find_deposits(folder);
+    const Contents seen = read([this] { return Database{file_, Database::WithoutLocks{}}; });
+    if (seen.damaged) throw std::runtime_error(file_.string() + ": another program holds it");
+    ledger_ = Ledger{whole_folder(deposits, seen)};
+    loaded_ = true;
+  }
+  // It holds all that this store knows, since nothing can be said of the database now.
+  std::vector<Record> all = ledger_.all();
+  std::ranges::copy(fresh, std::back_inserter(all));
+  Ledger merged{all};
+  if (!std::ranges::equal(merged.all(), ledger_.all(), identical) || !fs::exists(deposit_))
+    ::unlink(std::exchange(deposit_, make_deposit(folder, merged.all())).c_str());
+  ledger_ = std::move(merged);
+}
+
+void LocalStore::flush(std::span<const Record> fresh, SyncResult& result) try {
+  bring_up_to_date(fresh, result);
+  turned_away_ = false;
+} catch (const DatabaseError& error) {
+  if (!error.busy()) throw;
+  turned_away_ = true;
+  deposit(fresh);
 }
 
 SyncResult LocalStore::sync(std::span<const Record> fresh) {
   SyncResult result;
   const Freshness before{file_};
   try {
-    bring_up_to_date(fresh, result);
+    flush(fresh, result);
   } catch (const std::runtime_error& error) {
     const auto* from_database = dynamic_cast<const DatabaseError*>(&error);
     result.health = from_database != nullptr && from_database->full() ? Health::kFull : Health::kFailing;
     result.error = error.what();
     result.restored.clear();
   }
-  settled_ = result.health == Health::kFine;
+  settled_ = result.health == Health::kFine && !turned_away_;
   // Whatever has just been written is read once more, by which time the files' times can be trusted.
   freshness_ = settled_ && !before.stale() ? before : Freshness{};
   return result;

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "store/database.h"
+#include "store/deposits.h"
 #include "store/freshness.h"
 #include "store/ledger.h"
 
@@ -67,14 +68,18 @@ class LocalStore {
   template <class Open>
   [[nodiscard]] Contents read(Open open) const;
   [[nodiscard]] Contents read() const;
-  [[nodiscard]] std::vector<Record> with_what_the_log_hides(const Contents& shown) const;
+  [[nodiscard]] std::vector<Record> whole_folder(const Deposits& deposits, const Contents& shown) const;
   void write(const Contents& wanted, const Contents& present) const;
   void bring_up_to_date(std::span<const Record> fresh, SyncResult& result);
+  void deposit(std::span<const Record> fresh);
+  void flush(std::span<const Record> fresh, SyncResult& result);
 
   std::filesystem::path file_;
   Ledger ledger_;
   Freshness freshness_;
   Database::Imprint flushed_{};
+  std::filesystem::path deposit_;  // The last that this store made.
+  bool turned_away_ = false;  // Another program held the database at the last sync.
   bool loaded_ = false;
   // False at first and after a failure: what can be read may then be only in the kernel's cache.
   bool settled_ = false;

@@ -176,6 +176,24 @@ TEST_F(LocalStoreTest, StoresThatShareAFolderKeepEachOthersRecords) {
   }
 }
 
+TEST_F(LocalStoreTest, SavesGoOnWhileAnotherHoldsTheDatabase) {
+  put(local, sample(1, 1));
+  {
+    const platform::Descriptor turn = Database::take_turn(state / kStoreFile, {});
+    Database held{state / kStoreFile};
+    held.execute("BEGIN; DELETE FROM calibration");
+    LocalStore newcomer{state};
+    EXPECT_EQ(put(newcomer, sample(2, 1)).error, "");
+    EXPECT_EQ(put(newcomer, sample(2, 2)).error, "");
+    EXPECT_THAT(newcomer.records(), ElementsAre(Pair(1, sample(1, 1)), Pair(2, sample(2, 2))));
+    EXPECT_EQ(find_deposits(state).files.size(), 1);
+  }
+  EXPECT_THAT(everything_in(state), ElementsAre(sample(1, 1), sample(2, 2)));
+  EXPECT_EQ(local.sync().error, "");
+  EXPECT_THAT(find_deposits(state).files, IsEmpty());
+  EXPECT_THAT(everything_in(state), ElementsAre(sample(1, 1), sample(2, 2)));
+}
+
 TEST_F(LocalStoreTest, ABackupThatIsPutBesideAnotherLogIsMerged) {
   LocalStore other{folder / "backup"};
   put(other, sample(1, 7));

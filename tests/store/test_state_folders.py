@@ -10,7 +10,6 @@ import subprocess
 import time
 from pathlib import Path
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -126,7 +125,6 @@ def test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it(plant):
     assert save(plant, "press") > saved
 
 
-@known_bug("paused-guest-holds-up-a-shared-folder", race=True)
 def test_a_guest_that_is_paused_in_a_save_holds_up_no_other(plant):
     def start_save(name):
         return plant.start(PREFIX / "bin/cotime", "calibration", "save", "--clock", plant.clock(name),
@@ -154,5 +152,4 @@ def test_a_guest_that_is_paused_in_a_save_holds_up_no_other(plant):
         paused.send_signal(signal.SIGCONT)
         saving.wait()
     saving = start_save("lathe")
-    with the_bug():
-        wait_for(lambda: saving.poll() == 0, 10, "save")
+    wait_for(lambda: saving.poll() == 0, 10, "save")
