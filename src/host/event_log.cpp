@@ -14,6 +14,7 @@
 #include "host/roll_call.h"
 #include "monitor/detached.h"
 #include "monitor/event_writer.h"
+#include "monitor/held_looks.h"
 #include "monitor/incident_watch.h"
 #include "platform/held_folder.h"
 #include "transport/entries.h"
@@ -136,12 +137,13 @@ class EventLog final : public Service {
   }
 
   void look_at(const GuestView& guest, decltype(&IncidentWatch::observe) way) {
-    const auto watch = watches_.find(guest.name);
-    if (watch == watches_.end()) return;
     // The report's own dates say all that is needed here, so no heartbeat is waited for.
     const auto& region = guest.region->as<transport::GuestRegion>();
     const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
-    log(guest.name, (watch->second.*way)(monitor::condition_of(region, false, now.reference), now));
+    const monitor::Look look{way, monitor::condition_of(region, false, now.reference), now};
+    const auto watch = watches_.find(guest.name);
+    if (watch == watches_.end()) return held_[guest.name].add(look);
+    log(guest.name, look.show_to(watch->second));
   }
 
   void admit(const std::set<std::string>& present) {
@@ -150,6 +152,9 @@ class EventLog final : public Service {
                          [&](const std::string& name) { return !watches_.contains(name); });
     for (const auto& seen : seen_before_) {
       if (!present.contains(seen.first)) newcomers.push_back(seen.first);
+    }
+    for (const auto& held : held_) {
+      if (!present.contains(held.first)) newcomers.push_back(held.first);
     }
     if (!resuming_.valid() && (!newcomers.empty() || !has_made_folder_)) {
       has_made_folder_ = true;
@@ -160,6 +165,11 @@ class EventLog final : public Service {
       if (resuming_.valid()) resuming_.wait_for(kUsualDisk);
     }
     if (monitor::is_ready(resuming_)) watches_.merge(resuming_.get());
+    for (auto& [name, watch] : watches_) {
+      if (const auto held = held_.extract(name)) {
+        for (const monitor::Look& look : held.mapped().all()) log(name, look.show_to(watch));
+      }
+    }
   }
 
   const ServiceContext& context_;
@@ -168,6 +178,7 @@ class EventLog final : public Service {
   RollCall::Guests seen_before_;   // By the last daemon, and not yet by this one.
   std::vector<GuestView> guests_;  // At the last look.
   Watches watches_;
+  std::map<std::string, monitor::HeldLooks> held_;  // For guests that have no watch yet.
   bool has_made_folder_ = false;  // The tool takes a missing one for lost logs.
   std::future<Watches> resuming_;
   monitor::EventWriter writer_{kMostBytesForAGuest};

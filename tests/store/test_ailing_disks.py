@@ -10,7 +10,6 @@ import time
 
 import pytest
 from ailing_disk import broken, frozen, full, hung, mounted, own_mounts  # noqa: F401
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("own_mounts", "short_holdover")
@@ -151,7 +150,6 @@ def test_systemd_is_told_of_a_crash_while_the_disk_is_frozen(plant):
         assert agent.poll() is None
 
 
-@known_bug("guest-is-unlogged-beside-a-hung-disk")
 def test_a_guest_that_comes_and_goes_while_the_hosts_disk_hangs_is_logged(plant):
     def come_and_go(name):
         plant.boot(name)
@@ -170,8 +168,7 @@ def test_a_guest_that_comes_and_goes_while_the_hosts_disk_hangs_is_logged(plant)
     wait_for_log("press")
     with hung(plant.folder / "host"):
         come_and_go("lathe")
-    with the_bug():
-        wait_for_log("lathe")
+    wait_for_log("lathe")
 
 
 def test_a_save_after_a_restore_outlasts_a_power_cut(plant):
