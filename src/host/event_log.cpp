@@ -179,7 +179,7 @@ class EventLog final : public Service {
   std::vector<GuestView> guests_;  // At the last look.
   Watches watches_;
   std::map<std::string, monitor::HeldLooks> held_;  // For guests that have no watch yet.
-  bool has_made_folder_ = false;  // The tool takes a missing one for lost logs.
+  bool has_made_folder_ = false;                    // The tool takes a missing one for lost logs.
   std::future<Watches> resuming_;
   monitor::EventWriter writer_{kMostBytesForAGuest};
   std::jthread thread_;

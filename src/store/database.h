@@ -86,7 +86,8 @@ class Database {
 
   // Keeps out all others who call this for the same database, for as long as the result is held. It spans
   // connections, and the removal of the files. No other user can hold it.
-  [[nodiscard]] static platform::Descriptor take_turn(const std::filesystem::path& file, std::chrono::milliseconds patience);
+  [[nodiscard]] static platform::Descriptor take_turn(const std::filesystem::path& file,
+                                                      std::chrono::milliseconds patience);
 
   void execute(const std::string& statements);
   [[nodiscard]] Statement prepare(std::string_view statement);

@@ -46,7 +46,7 @@ fs::path make_deposit(const fs::path& folder, std::span<const Record> records) {
     bytes += encoded;
   }
   fs::path path = folder / fmt::format("{}{:016x}", kPrefix, random_word());
-  const fs::path draft = folder / ("." + path.filename().string());
+  const fs::path draft = folder / fmt::format(".{}", path.filename().string());
   const auto file = platform::Descriptor::open(draft, O_WRONLY | O_CREAT | O_EXCL, 0644);
   errno = ENOSPC;  // What a short write means.
   if (::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) || ::fsync(file.get()) != 0) {

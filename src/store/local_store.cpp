@@ -88,7 +88,8 @@ LocalStore::Contents LocalStore::read() const {
 // SQLite lays any log over any main file, so a backup that is put beside another's log would go unseen.
 std::vector<Record> LocalStore::whole_folder(const Deposits& deposits, const Contents& shown) const {
   std::vector<Record> all = deposits.records;
-  std::ranges::copy(read([this] { return Database{file_, Database::WithoutLog{}}; }).all(), std::back_inserter(all));
+  std::ranges::copy(read([this] { return Database{file_, Database::WithoutLog{}}; }).all(),
+                    std::back_inserter(all));
   std::ranges::copy(shown.all(), std::back_inserter(all));
   return all;
 }
@@ -131,12 +132,22 @@ bool LocalStore::load() {
   return true;
 }
 
+// That is a restored copy, or deposits, which another may have taken in and died before its flush.
+void LocalStore::flush_what_others_wrote(const Deposits& deposits) {
+  const Database::Imprint imprint = Database::imprint(file_);
+  if (imprint != flushed_ || !deposits.files.empty()) Database::flush_whole(file_);
+  flushed_ = imprint;
+  for (const fs::path& deposit : deposits.files) fs::remove(deposit);
+}
+
 void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& result) {
-  if (fresh.empty() && ledger_.all().empty() && !fs::exists(file_) && find_deposits(file_.parent_path()).files.empty()) {
+  if (fresh.empty() && ledger_.all().empty() && !fs::exists(file_) &&
+      find_deposits(file_.parent_path()).files.empty()) {
     loaded_ = true;
     return;
   }
-  const platform::Descriptor turn = Database::take_turn(file_, turned_away_ ? std::chrono::milliseconds{} : Database::kPatience);
+  const platform::Descriptor turn =
+      Database::take_turn(file_, turned_away_ ? std::chrono::milliseconds{} : Database::kPatience);
   const Deposits deposits = find_deposits(file_.parent_path());
   Contents disk = read();
   std::vector<Record> all = whole_folder(deposits, disk);
@@ -181,12 +192,7 @@ void LocalStore::bring_up_to_date(std::span<const Record> fresh, SyncResult& res
     if (std::ranges::any_of(merged.all(), [&](const Record& record) { return back.lacks(record); }))
       throw std::runtime_error(file_.string() + ": it lost what was just written");
   }
-  if (!deposits.files.empty()) flushed_ = {};  // Another may have taken them in, and died before its flush.
-  if (const auto imprint = Database::imprint(file_); !wanted.records.empty() && imprint != flushed_) {
-    Database::flush_whole(file_);
-    flushed_ = imprint;
-  }
-  for (const fs::path& deposit : deposits.files) fs::remove(deposit);
+  if (!wanted.records.empty()) flush_what_others_wrote(deposits);
   ledger_ = std::move(merged);
 }
 

@@ -70,6 +70,7 @@ class LocalStore {
   [[nodiscard]] Contents read() const;
   [[nodiscard]] std::vector<Record> whole_folder(const Deposits& deposits, const Contents& shown) const;
   void write(const Contents& wanted, const Contents& present) const;
+  void flush_what_others_wrote(const Deposits& deposits);
   void bring_up_to_date(std::span<const Record> fresh, SyncResult& result);
   void deposit(std::span<const Record> fresh);
   void flush(std::span<const Record> fresh, SyncResult& result);
@@ -79,7 +80,7 @@ class LocalStore {
   Freshness freshness_;
   Database::Imprint flushed_{};
   std::filesystem::path deposit_;  // The last that this store made.
-  bool turned_away_ = false;  // Another program held the database at the last sync.
+  bool turned_away_ = false;       // Another program held the database at the last sync.
   bool loaded_ = false;
   // False at first and after a failure: what can be read may then be only in the kernel's cache.
   bool settled_ = false;
