@@ -145,3 +145,18 @@ def test_the_agent_writes_to_a_disk_that_was_read_only_at_its_start(vm_with_disk
     assert writes("rw")
     after_read_only = writes("ro")
     assert after_read_only
+
+
+@known_bug("missing-disk-delays-a-boot")
+def test_the_agents_unit_waits_for_no_device(vm_with_disk):
+    def starts(*others):
+        vm.sh("systemctl stop cotime-guest")
+        vm.sh(f"systemctl start --no-block {' '.join(others)} cotime-guest; sleep 3")
+        return vm.show("cotime-guest", "ActiveState") == "active"
+
+    vm = vm_with_disk
+    vm.sh("echo '/dev/vdz /var/lib/cotime ext4 nofail' >/etc/fstab && systemctl daemon-reload")
+    assert starts()
+    beside_mount = starts("var-lib-cotime.mount")
+    with the_bug():
+        assert beside_mount
