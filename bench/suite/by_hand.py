@@ -105,7 +105,7 @@ class Host:
         return [self.rig.prefix / "bin" / program, "--regions", self.shared / "regions", *options]
 
     def launch_daemon(self, wrapper: Sequence[str] = TIED) -> Process:
-        watched = {"NOTIFY_SOCKET": str(self.shared / "notify"), "WATCHDOG_USEC": "1000000"}
+        watched = {"NOTIFY_SOCKET": str(self.shared / "notify")}
         return self.launch([*wrapper, *self.command("cotime-host", "--state", self.disk / "host",
                                                     "--metrics", self.metrics)], watched)
 

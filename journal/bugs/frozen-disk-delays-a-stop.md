@@ -19,8 +19,12 @@ docs/rollout.md promises SYNCED within 3 s of a hang, and an upgrade with no dro
 
 systemd 252 takes `MAINPID=` only from a unit that is starting, running or reloading. When systemd itself sent the signal, the unit is stopping by the time the herald speaks. So it waits for the old process through four states, for `TimeoutStopSec` in each. The agent's own watchdog kills it from inside the unit, which is why a hung agent is not affected.
 
+## Fix, for a hang
+
+The daemon's herald hears its signs of life too. After three quarters of `WatchdogSec` in silence it holds systemd's watchdog off, and at the whole it kills the daemon, while the unit still counts as running. systemd's watchdog remains for a herald that is held up as well, and then acts up to 0.75 s later.
+
 ## Open
 
-The daemon could have the agent's watchdog in place of `WatchdogSec=`. A stop needs the herald to be the main process before it begins, or an `ExecStop=` that waits for the herald with a much shorter `TimeoutStopSec=`.
+A stop needs the herald to be the main process before it begins, or an `ExecStop=` that waits for the herald with a much shorter `TimeoutStopSec=`.
 
 The test is marked `frozen-disk-delays-a-stop` in tests/packaging/test_unit_bugs.py.

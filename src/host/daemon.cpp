@@ -153,6 +153,7 @@ void run_daemon(const Options& options) {
     if (beats != heartbeats && !responders.one_has_hung()) platform::send_sign_of_life();
     heartbeats = beats;
   }
+  platform::end_signs_of_life();
 }
 
 }  // namespace cotime::host

@@ -68,7 +68,7 @@ int run(int argc, const char* const* argv) {
   }
   check(*origins, options);
   const Mover mover;
-  platform::start_herald();
+  platform::start_herald(platform::supervisor_period());
   const config::Logging logging("cotime-host", 1024);  // A line for each guest.
   run_daemon(options);
   return kExitFine;

@@ -1,6 +1,6 @@
 #include "platform/supervisor.h"
 
-#include <fcntl.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/wait.h>
@@ -25,10 +25,37 @@ using namespace std::chrono_literals;
 
 std::string as_main_process() { return "MAINPID=" + std::to_string(::getpid()); }
 
-// Threads that wait for a disk hold no descriptors, so the pipe is closed when all the others have ended.
-[[noreturn]] void herald(pid_t program, int pipe) {
+enum class Word : char { kAlive, kStopping };
+
+int line_to_herald = -1;  // It is this process's until it ends.
+
+void tell_herald(Word word) {
+  if (line_to_herald >= 0) ::send(line_to_herald, &word, 1, MSG_DONTWAIT | MSG_NOSIGNAL);
+}
+
+bool stays_silent(int line, Nanos time) {
+  pollfd wanted{.fd = line, .events = POLLIN, .revents = 0};
+  return ::poll(&wanted, 1, static_cast<int>(time / 1ms)) == 0;
+}
+
+// systemd listens to no herald once it has begun to kill, so the herald buys time and kills first.
+void kill_if_hung(pid_t program, int line, Nanos patience) {
+  if (!stays_silent(line, patience * 3 / 4)) return;
+  notify_supervisor("WATCHDOG=1");
+  if (!stays_silent(line, patience / 4)) return;
+  ::kill(program, SIGKILL);
+  constexpr std::string_view kReason = "cotime-herald: the program hung, and was killed\n";
+  static_cast<void>(!::write(STDERR_FILENO, kReason.data(), kReason.size()));
+}
+
+// Threads that wait for a disk hold no descriptors, so the line is closed when all the others have ended.
+[[noreturn]] void herald(pid_t program, int line, std::optional<Nanos> period) {
   ::prctl(PR_SET_NAME, "cotime-herald");
-  for (char nothing = 0; ::read(pipe, &nothing, 1) < 0 && errno == EINTR;) continue;
+  for (Word word{};;) {
+    const ssize_t count = ::read(line, &word, 1);
+    if (count == 0 || (count < 0 && errno != EINTR)) break;
+    if (period && word == Word::kAlive) kill_if_hung(program, line, 2 * *period);
+  }
   const auto is_unreported = [program] { return ::kill(program, 0) == 0; };
   for (int look = 0; look < 100; ++look) {
     if (!is_unreported()) ::_exit(0);
@@ -43,22 +70,29 @@ std::string as_main_process() { return "MAINPID=" + std::to_string(::getpid()); 
 
 }  // namespace
 
-void start_herald() {
+void start_herald(std::optional<Nanos> period) {
   if (std::getenv("NOTIFY_SOCKET") == nullptr) return;
   const pid_t program = ::getpid();
   std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC) != 0) throw_errno("cannot start the herald");
-  const Descriptor read_end{ends[0]};  // The other is this process's until it ends.
+  if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
+    throw_errno("cannot start the herald");
+  const Descriptor read_end{ends[0]};
+  line_to_herald = ends[1];
   // systemd hears only of the ends of its own children, as orphans are.
   const pid_t middle = ::fork();
   if (middle < 0) throw_errno("cannot start the herald");
   if (middle > 0) return static_cast<void>(::waitpid(middle, nullptr, 0));
   ::close(ends[1]);
-  if (::fork() == 0) herald(program, read_end.get());
+  if (::fork() == 0) herald(program, read_end.get(), period);
   ::_exit(0);
 }
 
-void send_sign_of_life() { notify_supervisor("WATCHDOG=1\n" + as_main_process()); }
+void send_sign_of_life() {
+  tell_herald(Word::kAlive);
+  notify_supervisor("WATCHDOG=1\n" + as_main_process());
+}
+
+void end_signs_of_life() { tell_herald(Word::kStopping); }
 
 std::optional<Nanos> supervisor_period() {
   const char* const variable = std::getenv("WATCHDOG_USEC");

@@ -100,7 +100,7 @@ def vm_with_disk(image, regions, start, tmp_path):
 
 
 @known_bug("frozen-disk-delays-a-stop")
-def test_a_hung_daemon_is_restarted_in_time_while_the_disk_is_frozen(vm_with_disk):
+def test_the_daemon_is_back_in_time_after_a_hang_or_a_restart_beside_a_frozen_disk(vm_with_disk):
     def comes_back(fault):
         pid = vm.show("cotime-host", "MainPID")
         vm.sh(f"{fault}; sleep 3")
@@ -112,10 +112,15 @@ def test_a_hung_daemon_is_restarted_in_time_while_the_disk_is_frozen(vm_with_dis
     vm.sh("systemctl start cotime-host")
     assert all(map(comes_back, faults))
     vm.sh("systemctl stop cotime-host; rm -rf /var/lib/cotime-host/*; fsfreeze --freeze /var")
-    vm.sh("systemctl start cotime-host && cotime provision lathe && sleep 3")
-    vm.sh(f"grep -q '^State:.D' /proc/{vm.show('cotime-host', 'MainPID')}/task/*/status")
+    vm.sh("systemctl start cotime-host && cotime provision lathe")
+    came_back = []
+    for fault in faults:
+        vm.sh(f"sleep 3; grep -q '^State:.D' /proc/{vm.show('cotime-host', 'MainPID')}/task/*/status")
+        came_back.append(comes_back(fault))
+    after_hang, after_restart = came_back
+    assert after_hang
     with the_bug():
-        assert all(map(comes_back, faults))
+        assert after_restart
 
 
 def test_the_agents_unit_starts_beside_a_disk_that_fails_or_is_missing(vm_with_disk):
