@@ -120,6 +120,7 @@ Record Reconciler::draft(const Calibration& calibration, Date now) {
   for (const Record& earlier : known) {
     if (earlier.guest != guest_) continue;
     record.version = std::max(record.version, earlier.version);
+    if (earlier.region != place.region) continue;  // Its date would lift a failed draft above later ones.
     record.follows = std::max(record.follows, earlier.standing());
     now = std::max(now, earlier.drafted + Date{1});  // The host's clock may have been set back.
   }

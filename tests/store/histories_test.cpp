@@ -103,6 +103,20 @@ TEST_F(History, NorDoTheFailedSavesOfAnEarlierRelease) {
   expect_a_save_to_outlast_the_return_of(machine.guest_state);
 }
 
+TEST_F(History, NorDoThoseBesideANeighbourWhoseDateIsAhead) {
+  Record neighbours = machine.save();
+  ++neighbours.region;
+  neighbours.follows = {};
+  neighbours.drafted += std::chrono::years{1};
+  LocalStore shared{machine.guest_state};
+  put(shared, neighbours);
+  machine.boot(kHost);
+  machine.settle();
+  machine.replica.reset();
+  fail_to_save(1);
+  expect_a_save_to_outlast_the_return_of(machine.guest_state);
+}
+
 TEST_F(History, NorDoThoseOfOneThatHasAcknowledgedNothing) {
   LocalStore earlier{machine.guest_state};
   put(earlier, sample(Machine::kRegion, 3));
