@@ -2,8 +2,10 @@
 #include <gtest/gtest.h>
 
 #include <cstring>
+#include <fstream>
 #include <set>
 
+#include "clock/confinement.h"
 #include "clock/epoch.h"
 #include "clock/rig.h"
 #include "support/known_bug.h"
@@ -27,6 +29,20 @@ struct Order : testing::Test {
     rig.mark_undated();
     static_cast<void>(rig.writer->check());
     return now(clock).time_ns;
+  }
+
+  // The counter leaps, and is put right under a dated marker before the agent looks.
+  template <class Use>
+  void leap_unseen(Use meanwhile) {
+    rig.jump(100s);
+    meanwhile();
+    rig.mark();
+    rig.jump(-100s);
+    for (int round = 0; round < 2; ++round, rig.advance(30ms)) {
+      static_cast<void>(rig.writer->check());
+      rig.resync();
+    }
+    ASSERT_EQ(now(rig.open()).status, COTIME_SYNCED);
   }
 
   void consent() { rig.set(rig.truth(), rig.writer->current().epoch + kNextSetting); }
@@ -379,19 +395,49 @@ TEST_F(Order, ASlewToAnotherTimescaleDoesNotStepBack) {
 }
 
 TEST_F(Order, ConsentReleasesAHandleFromALeapThatTheAgentNeverSaw) {
-  rig.jump(100s);
-  now(clock);
-  rig.mark();
-  rig.jump(-100s);
-  for (int round = 0; round < 2; ++round, rig.advance(30ms)) {
-    static_cast<void>(rig.writer->check());
-    rig.resync();
-  }
-  ASSERT_EQ(now(rig.open()).status, COTIME_SYNCED);
+  leap_unseen([&] { now(clock); });
   rig.writer->release_handles();
   rig.resync();
   EXPECT_TRUE(is_private(now(clock).epoch)) << "or it would go back within one epoch";
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+}
+
+TEST_F(Order, TheEpochChangesWithThatStepBackWhicheverCallComesFirst) {
+  leap_unseen([&] { now(clock); });
+  const cotime_reading held = now(clock);
+  rig.writer->release_handles();
+  rig.resync();
+  cotime_synced_until(clock.get());
+  const cotime_reading next = now(clock);
+  ASSERT_LT(next.time_ns, held.time_ns);
+  known_bug("release-steps-back-within-an-epoch", next.epoch != held.epoch);
+}
+
+TEST_F(Order, AnAgentThatStatesNoConsentReleasesNoHandleByTakingOver) {
+  consent();
+  now(clock);
+  leap_unseen([&] { now(clock); });
+  const cotime_reading held = now(clock);
+  ASSERT_GT(held.time_ns, ns(rig.truth() + 99s));
+  // The summaries as release 0.4.0 writes them.
+  std::fstream page(rig.page, std::ios::in | std::ios::out | std::ios::binary);
+  for (std::size_t i = 0; i < 2 + Page::kToLapsed; ++i) {
+    const std::size_t at = offsetof(Page, summaries) + i * sizeof(Summary) + offsetof(Summary, consent);
+    page.seekp(static_cast<std::streamoff>(at)) << std::string(sizeof(Consent), '\0');
+  }
+  ASSERT_TRUE(page.flush());
+  known_bug("downgrade-passes-for-consent", now(clock).time_ns >= held.time_ns);
+}
+
+TEST_F(Order, AnOldStampIsNotAheadOfLaterReadingsInItsEpoch) {
+  const cotime_stamp stamp = cotime_stamp_now(clock.get());
+  rig.freeze(-100s);
+  consent();
+  ASSERT_EQ(converted(clock, stamp).epoch, before.epoch);
+  for (std::size_t i = 0; i < Page::kEntries; ++i, rig.advance(1ms)) rig.resync();
+  const cotime_reading then = converted(clock, stamp);
+  const cotime_reading later = now(clock);
+  known_bug("old-stamp-takes-a-later-epoch", then.epoch != later.epoch || then.time_ns <= later.time_ns);
 }
 
 TEST_F(Order, ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent) {
@@ -420,6 +466,19 @@ TEST_F(Order, ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond) {
   ASSERT_LT(rig.truth() - HostTime{5000s}, 890ms) << "or the bound would have lapsed anyway";
   EXPECT_TRUE(distrusted(now(clock)));
   EXPECT_TRUE(distrusted(now(clock)));
+}
+
+TEST_F(Order, AHandleThatHidesItsRegionStaysSyncedInADoubleOutage) {
+  rig.writer.reset();
+  rig.advance(600ms);
+  ASSERT_EQ(now(clock).status, COTIME_SYNCED);
+  rig.advance(250ms);
+  constexpr int kNoNamespace = 9;
+  const int status = in_child(
+      [&] { return cover(rig.sources.region.parent_path(), "") ? now(clock).status : kNoNamespace; });
+  if (status == kNoNamespace) GTEST_SKIP() << "this system allows no user namespace";
+  ASSERT_EQ(now(clock).status, COTIME_SYNCED);
+  known_bug("hidden-region-passes-for-lost", status == COTIME_SYNCED);
 }
 
 TEST_F(Order, ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp) {
