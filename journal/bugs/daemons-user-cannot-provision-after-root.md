@@ -14,6 +14,8 @@
 
 **Cause.** Root now takes over each file that it gives an alias, and the ring is shared by all guests. Only a file's owner may change its list, or delete its name in a sticky folder.
 
-**Open.** Suggested: leave alone a list that has the entry and an alias that is right, and refuse the rest before changing anything.
+**Fix.** A list that has the entry, and an alias that is right, are left alone. What needs root is refused before the region is touched: `--remove` goes for the alias first, and no draft is linked that its maker could not delete.
 
-**Test.** `test_the_daemons_user_provisions_for_the_same_group_after_root`, in tests/host/test_lesser_users.py.
+**Cost.** Only root can remove a guest that root provisioned, or let a new group use a ring that root has taken over.
+
+**Test.** `test_the_daemons_user_provisions_for_the_same_group_after_root` and the one after it, in tests/host/test_lesser_users.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `acl_get_fd` fails with `ENOTSUP`. `let_read_and_write` passes its null on to `acl_to_any_text`, which sets `EINVAL`, and `give_alias` forgives only the first.
 
-**Open.** Suggested: throw as soon as `acl_get_fd` fails.
+**Fix.** The null is not passed on, so the error stays `ENOTSUP`.
 
 **Test.** `test_root_provisions_where_there_are_no_access_lists`, in tests/host/test_lesser_users.py.

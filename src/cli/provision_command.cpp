@@ -51,8 +51,9 @@ int remove_guest(const ProvisionArguments& arguments, const fs::path& region) {
     throw BadInput(fmt::format("{} is in use by process {}. Shut that guest down first", region.string(),
                                fmt::join(users, ", ")));
   }
-  transport::remove_region(region);
+  // First, since it may be root's.
   if (const auto alias = transport::libvirt_alias(region)) vm::clear_alias(*alias);
+  transport::remove_region(region);
   if (arguments.json) {
     print_json({{"removed", arguments.name}});
   } else {

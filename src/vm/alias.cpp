@@ -44,6 +44,12 @@ void put_in_place(const fs::path& draft, const fs::path& alias) {
 }  // namespace
 
 void link_alias(const platform::Descriptor& file, const fs::path& alias) {
+  const struct stat facts = platform::facts_of(file);
+  if (platform::id_of(platform::cached_facts_of(alias, AT_SYMLINK_NOFOLLOW)) == platform::id_of(facts))
+    return;
+  // In a sticky folder, nobody else could move the draft or delete it.
+  if (::geteuid() != 0 && ::geteuid() != facts.st_uid)
+    throw std::system_error(EPERM, std::generic_category(), "only root can make " + alias.string());
   const fs::path draft = name_beside(alias);
   if (::linkat(AT_FDCWD, platform::path_of(file).c_str(), AT_FDCWD, draft.c_str(), AT_SYMLINK_FOLLOW) != 0)
     throw_errno("cannot make " + alias.string());

@@ -38,14 +38,17 @@ void let_read_and_write(const platform::Descriptor& opened, const fs::path& file
   const transport::FolderLock turn(file.parent_path());
   acl_t list = ::acl_get_fd(opened.get());
   const Allocated old_list(list, &::acl_free);
-  char* text = ::acl_to_any_text(list, nullptr, ',', TEXT_NUMERIC_IDS | TEXT_ABBREVIATE);
+  char* text =
+      list == nullptr ? nullptr : ::acl_to_any_text(list, nullptr, ',', TEXT_NUMERIC_IDS | TEXT_ABBREVIATE);
   const Allocated old_text(text, &::acl_free);
   if (text == nullptr) throw_errno("cannot read the access control list of " + file.string());
 
   const std::string others = std::regex_replace(text, std::regex(who + "...,"), "");
-  list = ::acl_from_text(fmt::format("{},{}rw-", others, who).c_str());
-  const bool set = ::acl_calc_mask(&list) == 0 && ::acl_set_fd(opened.get(), list) == 0;
-  const Allocated new_list(list, &::acl_free);
+  acl_t wanted = ::acl_from_text(fmt::format("{},{}rw-", others, who).c_str());
+  // Only the file's owner may set a list, even the one that it has.
+  const bool set = ::acl_calc_mask(&wanted) == 0 &&
+                   (::acl_cmp(wanted, list) == 0 || ::acl_set_fd(opened.get(), wanted) == 0);
+  const Allocated new_list(wanted, &::acl_free);
   if (!set) throw_errno("cannot change the access control list of " + file.string());
 }
 

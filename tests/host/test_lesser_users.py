@@ -356,7 +356,6 @@ def test_a_hung_disk_under_the_packaged_state_folder_holds_up_no_command(host):
         "--regions", host.regions / "new", timeout=20)
 
 
-@known_bug("no-alias-without-access-lists")
 def test_root_provisions_where_there_are_no_access_lists():
     require_root()
 
@@ -366,11 +365,9 @@ def test_root_provisions_where_there_are_no_access_lists():
         return subprocess.call(["unshare", "--mount", "sh", "-c", steps, PREFIX / "bin/cotime"])
 
     assert provision("tmpfs") == 0
-    with the_bug():
-        assert provision("ramfs") == 0
+    assert provision("ramfs") == 0
 
 
-@known_bug("daemons-user-cannot-provision-after-root")
 def test_the_daemons_user_provisions_for_the_same_group_after_root(host):
     tool = shutil.copy(PREFIX / "bin/cotime", host.folder)  # The build may be out of its reach.
 
@@ -379,8 +376,19 @@ def test_the_daemons_user_provisions_for_the_same_group_after_root(host):
                                **as_user(user))
 
     assert provision("press", DAEMON) == provision("lathe", 0) == 0
-    with the_bug():
-        assert provision("mill", DAEMON) == 0
+    assert provision("mill", DAEMON) == 0
+
+
+def test_the_daemons_user_leaves_roots_aliases_as_they_are(host):
+    tool = shutil.copy(PREFIX / "bin/cotime", host.folder)
+    steps = f"""mount -t tmpfs -o mode=1777 none /dev/shm && install -d -o {DAEMON} /dev/shm/cotime || exit
+        lesser="setpriv --reuid {DAEMON} --regid {DAEMON} --clear-groups"
+        "$0" provision press >&2 && $lesser "$0" provision mill >&2 || exit
+        $lesser "$0" provision press --remove && exit 1
+        ls /dev/shm /dev/shm/cotime"""
+    names = run("unshare", "--mount", "sh", "-c", steps, tool).stdout.split()
+    assert {"guest-press", "cotime-guest-press", "cotime-guest-mill"} <= set(names)
+    assert not [name for name in names if "~" in name]
 
 
 @known_bug("root-follows-links-in-a-state-folder")
