@@ -13,6 +13,7 @@ With the original shut off, the clone's device is blank, as is that of any VM af
 **Cause.** The hook does nothing for a launch without the devices, so that launch has no record. `keeps_alias` counts records, finds no clone, and keeps the name. These runs had no AppArmor.
 With it, in one run on an emulated host, the clone's `attach-device` was denied, since libvirt's profile lists only the devices that the VM has. For that reason a VM was also denied its own device, once a disk had been plugged in or out while that device was away.
 
-**Open.** The hook could record a launch that has `<cotime:vm>` but no device, and give it a region. It could also keep a name only if the name holds the VM's own UUID and no other launch's metadata claims it. The first would mend the blank device too.
+**Fix.** The name that lasts is undone: the hook deletes every device's name once QEMU has started, as 0.4.0 does. So [the blank device](replugged-device-is-blank.md) is open again.
+Not tried: to record a launch that has `<cotime:vm>` but no device, and to keep a name only if it holds the VM's own UUID and no other launch claims it.
 
 **Test.** `test_a_clone_that_was_launched_unplugged_cannot_plug_in_its_originals_region`, in tests/packaging/test_libvirt.py.

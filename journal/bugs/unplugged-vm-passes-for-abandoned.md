@@ -7,7 +7,8 @@
 **How it showed.** The devices were unplugged, libvirtd was restarted, and another attached VM was started. The first VM's region was then gone, and its devices were blank when they were plugged in again, in 2 runs of 2.
 `cotime vms` said that the hook had not seen it start. With only the restart, or only the other start, the guest had its bound back.
 
-**Cause.** `end_abandoned_launches` takes a launch for abandoned if the libvirtd that began it is dead and no process has its region open. Both are true of such a VM. With its record gone, it also [no longer counts as a clone](clone-plugs-in-its-originals-region.md).
+**Cause.** `end_abandoned_launches` takes a launch for abandoned if the libvirtd that began it is dead and no process has its region open. Both are true of such a VM.
+It was found while a device's name [still lasted](replugged-device-is-blank.md). The region is deleted all the same now.
 
 **Open.** Only a launch that never reached `started` can have been abandoned in that way, so the hook could note that step in the record.
 

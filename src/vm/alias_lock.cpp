@@ -1,7 +1,6 @@
 #include "vm/alias_lock.h"
 
 #include <fmt/format.h>
-#include <sys/stat.h>
 
 #include <fstream>
 
@@ -39,18 +38,10 @@ void lock_alias(const Places& places, const fs::path& alias, const std::string& 
     platform::sleep_for(std::chrono::milliseconds{20});
 }
 
-void unlock_alias(const Places& places, const fs::path& alias, const std::string& uuid, Alias fate) {
+void unlock_alias(const Places& places, const fs::path& alias, const std::string& uuid) {
   if (platform::first_word_of(lock_path(places, alias)) != uuid) return;
-  if (fate == Alias::kDelete) clear_alias(alias);
+  clear_alias(alias);
   fs::remove(lock_path(places, alias));
-}
-
-void clear_kept_alias(const Places& places, const fs::path& alias, const platform::FileId& file) {
-  // While the lock is held, the name is its holder's to replace or delete.
-  struct stat facts{};
-  if (!fs::exists(lock_path(places, alias)) && ::lstat(alias.c_str(), &facts) == 0 &&
-      platform::id_of(facts) == file)
-    clear_alias(alias);
 }
 
 }  // namespace cotime::vm

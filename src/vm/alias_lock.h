@@ -8,7 +8,6 @@
 #include <filesystem>
 #include <string>
 
-#include "platform/file_facts.h"
 #include "vm/places.h"
 
 namespace cotime::vm {
@@ -17,13 +16,7 @@ namespace cotime::vm {
 void lock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid,
                 std::int64_t daemon);
 
-enum class Alias : bool { kDelete, kKeep };
-
-// If this VM has the lock: does that with the alias, and lets go.
-void unlock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid,
-                  Alias fate);
-
-// Deletes the alias if it is still a name of that file.
-void clear_kept_alias(const Places& places, const std::filesystem::path& alias, const platform::FileId& file);
+// If this VM has the lock: deletes the alias, and lets go.
+void unlock_alias(const Places& places, const std::filesystem::path& alias, const std::string& uuid);
 
 }  // namespace cotime::vm

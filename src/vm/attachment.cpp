@@ -195,9 +195,7 @@ void remove_containers(Definition& definition, const Notes& notes) {
 }  // namespace
 
 void attach(Definition& definition, const Attachment& attachment) {
-  const std::string name = definition.uuid_or_stand_in() +
-                           std::string{attachment.carrier == Carrier::kIvshmem ? kPluggableSuffix : ""};
-  const auto region = libvirt_alias(transport::guest_path(attachment.regions, name));
+  const auto region = libvirt_alias(transport::guest_path(attachment.regions, definition.uuid_or_stand_in()));
   const auto ring = libvirt_alias(transport::ring_path(attachment.regions));
   if (!region || !ring) {
     throw BadInput("libvirt can use regions only from a plainly named folder directly in /dev/shm");

@@ -28,10 +28,6 @@ using transport::libvirt_alias;
 // QEMU's name for the private region's memory.
 constexpr std::string_view kRegionBackend = "cotime-region";
 
-// Ends the name of a device that can be plugged in again, and so keeps that name while its VM runs. The
-// package's AppArmor rule leaves such names out, and libvirt lets only the VM itself open one.
-constexpr std::string_view kPluggableSuffix = ".shm";
-
 // Options and their values, in pairs. The private region's device comes last.
 [[nodiscard]] std::vector<std::string> qemu_arguments(const Devices& devices);
 

@@ -96,10 +96,10 @@ class Launcher {
     }
   }
 
-  // QEMU has the file open. Without the name, no other QEMU can open it, and nor can this one again.
+  // QEMU has the file open. Without the name, no other QEMU can open it.
   void started() const {
     attempt([&] {
-      unlock_alias(places_, devices_.region, uuid_, keeps_alias() ? Alias::kKeep : Alias::kDelete);
+      unlock_alias(places_, devices_.region, uuid_);
       fs::remove(blank());
     });
   }
@@ -130,13 +130,6 @@ class Launcher {
 
   [[nodiscard]] bool is_launched(const fs::path& region) const {
     return std::ranges::count(launches(places_), region, &LaunchRecord::region) != 0;
-  }
-
-  // libvirt runs no hook when a device is plugged in again. But a clone that runs too would open it as well.
-  [[nodiscard]] bool keeps_alias() const {
-    const auto record = launch_of(uuid_, places_);
-    return devices_.region.native().ends_with(kPluggableSuffix) && record && !record->guest.empty() &&
-           std::ranges::count(launches(places_), devices_.region, &LaunchRecord::alias) == 1;
   }
 
   // No process has it open, and no other VM is about to.
@@ -244,7 +237,6 @@ class Launcher {
   void end_launch(const std::string& uuid) const {
     const auto record = launch_of(uuid, places_);
     forget_launch(places_, uuid);
-    if (record) clear_kept_alias(places_, record->alias, record->file());
     if (record && !record->has_lost_region() && !is_launched(record->region))
       transport::remove_region(record->region);
   }
@@ -262,7 +254,7 @@ class Launcher {
       const bool blank = record.guest.empty() && !record.trouble.empty();
       const bool unknown = record.inode == 0 && !users_of(record.region).empty();
       if (blank || unknown || std::ranges::any_of(users.known, is_its_region)) continue;
-      unlock_alias(places_, record.alias, uuid, Alias::kDelete);
+      unlock_alias(places_, record.alias, uuid);
       end_launch(uuid);
     }
   }

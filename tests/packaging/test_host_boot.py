@@ -60,15 +60,6 @@ def test_no_refusal_holds_up_the_boot_and_a_confined_vm_starts_and_is_marked(hos
         host.sh("virsh managedsave press && virsh start press")
     assert "VM press is not vouched for: it is emulated" in host.sh("journalctl -t cotime")
 
-    # An ivshmem device keeps its name while the VM runs, so only libvirt's own rule may let a QEMU open it.
-    host.sh("sed s/press/other/ /etc/press.xml | virsh define /dev/stdin")
-    host.sh("cotime attach other --carrier ivshmem && virsh start other && ls /dev/shm/cotime-guest-*.shm")
-    host.sh("virsh destroy other && virsh undefine other")
-    host.sh("touch /dev/shm/cotime-guest-x.shm /dev/shm/cotime-guest-x && chmod 666 /dev/shm/cotime-guest-x*")
-    add = "virsh qemu-monitor-command --hmp press object_add memory-backend-file,share=on,size=1M"
-    assert "denied" in host.attempt(f"{add},id=a,mem-path=/dev/shm/cotime-guest-x.shm")[0]
-    assert "Error" not in host.sh(f"{add},id=b,mem-path=/dev/shm/cotime-guest-x")
-
     # As a purge does, to a VM that nobody has detached.
     host.sh("virsh managedsave press && rm /usr/bin/cotime /etc/libvirt/hooks/qemu.d/cotime "
             "/etc/apparmor.d/abstractions/libvirt-qemu.d/cotime && /control/postrm purge")

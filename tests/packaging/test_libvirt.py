@@ -59,9 +59,7 @@ def test_a_region_lasts_as_long_as_its_launch_and_detach_leaves_no_trace(host, c
 
     host.virsh("start", "press")
     assert open_regions(host, "press") == ["press"]
-    # No other QEMU can open it now. AppArmor sees to that for the name which an ivshmem device keeps.
-    names = [file.suffix for file in host.root.glob("dev/shm/cotime-guest-*")]
-    assert names == ([".shm"] if carrier == "ivshmem" else [])
+    assert not list(host.root.glob("dev/shm/cotime-guest-*")), "no other QEMU can open it now"
     assert not vms(host)["press"]["vouched"] and "emulated" in vms(host)["press"]["trouble"]
     assert "in use" in host.run("cotime", "provision", "press", "--remove", expect=2).stderr
     assert host.run("stat", "-c", "%u", "/dev/shm/cotime/guest-press").stdout == "0\n"
@@ -258,7 +256,6 @@ def test_there_is_room_for_pmem_in_a_vm_of_any_shape(host, mebibytes, extra):
     assert host.virsh("dumpxml", "lathe") == before
 
 
-@known_bug("clone-plugs-in-its-originals-region")
 def test_a_clone_that_was_launched_unplugged_cannot_plug_in_its_originals_region(host, shared):
     host.run("virsh", "define", "/dev/stdin", input=domain("lathe").replace("q35", "pc"))
     host.cotime("attach", "lathe", "--carrier", "ivshmem")
@@ -271,8 +268,7 @@ def test_a_clone_that_was_launched_unplugged_cannot_plug_in_its_originals_region
     host.virsh("start", "lathe")
     host.virsh("attach-device", "copy", shared / "device.xml", "--live")
     assert open_regions(host, "lathe") == ["lathe"]
-    with the_bug():
-        assert "lathe" not in open_regions(host, "copy")
+    assert "lathe" not in open_regions(host, "copy")
 
 
 @known_bug("unplugged-vm-passes-for-abandoned")
