@@ -9,6 +9,6 @@ With no restore, or with the disks plugged in beforehand, the guest had all twel
 
 **Cause.** `find_again` lists the PCI devices, removes cotime's, rescans, and removes whatever was not on the list. It cannot tell a device that the user had removed from one that has just been plugged in.
 
-**Open.** Leaving them all, as before, loses nothing: a device that comes back is less harm than a disk that goes. Listing the devices after the removal, and not before, would only shorten the window.
+**Fix.** It leaves whatever the rescan finds. [A device that comes back](rescan-brings-back-removed-devices.md) is less harm than a disk that goes. Listing the devices after the removal, and not before, would only shorten the window.
 
 **Test.** `test_a_disk_that_is_plugged_in_during_the_rescan_stays`, in tests/packaging/test_real_time_limits.py.

@@ -53,13 +53,10 @@ class Guest:
 
 def test_a_guest_that_is_restored_before_its_driver_is_loaded_gets_a_clock(power_on, shared):
     guest = Guest(power_on, shared, STOCK_KERNEL, "modprobe.blacklist=virtio_pmem")
-    removed = "/sys/bus/pci/devices/0000:00:1f.3"  # The rescan finds it too.
-    guest.shell.sh(f"echo 1 >{removed}/remove")
     guest.save_and_restore()
     guest.shell.sh("modprobe virtio_pmem")
     assert "no agent has used its region" in guest.host.run("cotime", "vms").stdout
     guest.start_agent()
-    assert guest.shell.attempt(f"test -e {removed}")[1] == 1
     wait_for(lambda: guest.host.cotime("vms")["vms"][0]["agent_seen"], 10, "sign of the agent")
 
 

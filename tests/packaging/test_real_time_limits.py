@@ -34,7 +34,6 @@ def test_a_guest_that_is_restored_while_it_mounts_its_region_gets_a_clock(power_
         wait_for(guest.has_bound, 30, "bound")
 
 
-@known_bug("rescan-removes-a-plugged-device", race=True)
 def test_a_disk_that_is_plugged_in_during_the_rescan_stays(power_on, shared):
     guest = Guest(power_on, shared, REAL_TIME_KERNEL)
     (disk := shared / "disk").write_bytes(bytes(1 << 20))
@@ -45,5 +44,15 @@ def test_a_disk_that_is_plugged_in_during_the_rescan_stays(power_on, shared):
                    "while [ -e $bus ] && [ ! -s /dev/cotime-region ]; do :; done")
     guest.host.virsh("attach-disk", "press", disk, "vdb", "--live")
     guest.shell.sh("systemctl start cotime-region")
+    wait_for(lambda: guest.shell.attempt("test -e /sys/block/vdb")[1] == 0, 15, "disk")
+
+
+@known_bug("rescan-brings-back-removed-devices")
+def test_a_removed_device_stays_away_after_a_restore(power_on, shared):
+    guest = Guest(power_on, shared, REAL_TIME_KERNEL)
+    removed = "/sys/bus/pci/devices/0000:00:1f.3"
+    guest.shell.sh(f"udevadm settle; echo 1 >{removed}/remove")
+    guest.save_and_restore()
+    guest.shell.sh(f"test ! -e {removed} && systemctl start cotime-region")
     with the_bug():
-        wait_for(lambda: guest.shell.attempt("test -e /sys/block/vdb")[1] == 0, 15, "disk")
+        assert guest.shell.attempt(f"test -e {removed}")[1] == 1
