@@ -9,6 +9,6 @@ A second `detach` then exits 2, since that is not XML. The new text is in a draf
 
 **Cause.** `write_over` writes the shorter text, and only then truncates the file.
 
-**Open.** Pad the text with spaces to the old length, so that the file is whole before it is truncated, and block signals meanwhile. A power cut can still tear a file of several blocks.
+**Fix.** `write_over` is gone, and a file with another hard link is refused with the cause. Padding the text to the old length, with signals blocked, was not tried: a power cut could still tear a file of several blocks.
 
 **Test.** `test_a_killed_detach_leaves_a_whole_definition_in_a_file_with_two_names`, in tests/packaging/test_attach_edits.py.

@@ -38,19 +38,6 @@ bool copy_attributes(const fs::path& from, int to) {
   return true;
 }
 
-// A rename would part the file from its other names. False, with errno set, if it is as it was.
-bool write_over(const fs::path& file, const std::string& text, const std::string& draft) {
-  const platform::Descriptor output{::open(file.c_str(), O_WRONLY | O_CLOEXEC)};
-  if (output.get() < 0) return false;
-  if (::fallocate(output.get(), FALLOC_FL_KEEP_SIZE, 0, std::ssize(text)) != 0 && errno != EOPNOTSUPP)
-    return false;
-  if (::write(output.get(), text.data(), text.size()) != std::ssize(text) ||
-      ::ftruncate(output.get(), std::ssize(text)) != 0 || ::fsync(output.get()) != 0)
-    throw_errno(fmt::format("cannot finish {}, whose new text is in {}", file.string(), draft));
-  ::unlink(draft.c_str());
-  return true;
-}
-
 }  // namespace
 
 Definition read_definition(const fs::path& file) {
@@ -77,13 +64,19 @@ void write_definition(const fs::path& file, const Definition& definition) {
   const struct stat facts = platform::facts_of(file);
   if (!S_ISREG(facts.st_mode))
     throw BadInput("it is not a file that can be rewritten. Give - for standard input and output");
+  // A rename would part it from its other names, and writing over it could be cut off halfway.
+  if (facts.st_nlink > 1) {
+    throw BadInput(
+        "it has another hard link, so it cannot be replaced in one step. Use a copy, or give - for standard "
+        "input and output");
+  }
   const fs::path target = fs::canonical(file);
   std::string draft = target.string() + ".XXXXXX";
   const platform::Descriptor output{::mkostemp(draft.data(), O_CLOEXEC)};
   if (output.get() >= 0 && ::write(output.get(), text.data(), text.size()) == std::ssize(text) &&
       ::fchown(output.get(), facts.st_uid, facts.st_gid) == 0 && copy_attributes(target, output.get()) &&
       ::fchmod(output.get(), facts.st_mode) == 0 && ::fsync(output.get()) == 0 &&
-      (facts.st_nlink > 1 ? write_over(target, text, draft) : ::rename(draft.c_str(), target.c_str()) == 0))
+      ::rename(draft.c_str(), target.c_str()) == 0)
     return;
   const int cause = errno;
   if (output.get() >= 0) ::unlink(draft.c_str());

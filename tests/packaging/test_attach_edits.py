@@ -11,7 +11,6 @@ from pathlib import Path
 
 import pytest
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime
 from test_attach import QEMU, TSC
 
@@ -163,13 +162,14 @@ def test_the_room_that_0_4_0_added_to_the_users_own_is_taken_back(file):
     assert f"<maxMemory slots='4'>{8 << 20}</maxMemory>" in after("detach", file, text)
 
 
-def test_a_file_is_rewritten_in_place(file):
-    file.touch()
+@pytest.mark.parametrize("command, text", [(("attach", *TSC), BEFORE_OLD), (("detach",), OLD)],
+                         ids=["attach", "detach"])
+def test_a_file_with_two_names_is_refused_and_stays_as_it_was(file, command, text):
+    file.write_text(text)
     other_name = file.with_name("link.xml")
     other_name.hardlink_to(file)
-    attached = after("attach", file, BEFORE_OLD)
-    assert other_name.read_text() == attached
-    assert after("detach", file, attached) == other_name.read_text() == BEFORE_OLD
+    assert "hard link" in cotime(*command, "--xml", file, expect=2).stderr
+    assert file.read_text() == text and other_name.samefile(file)
     assert len(list(file.parent.iterdir())) == 2
 
 
@@ -185,10 +185,8 @@ def die_at_ftruncate():
     assert prctl(set_seccomp, with_filter, struct.pack("HP", len(steps), ctypes.addressof(code))) == 0
 
 
-@known_bug("killed-detach-tears-a-linked-file")
 def test_a_killed_detach_leaves_a_whole_definition_in_a_file_with_two_names(file):
     attached = after("attach", file, BEFORE_OLD)
     file.with_name("link.xml").hardlink_to(file)
     subprocess.run([PREFIX / "bin/cotime", "detach", "--xml", file], preexec_fn=die_at_ftruncate, timeout=60)
-    with the_bug():
-        assert file.read_text().rstrip() in (attached, BEFORE_OLD)
+    assert file.read_text().rstrip() in (attached, BEFORE_OLD)
