@@ -6,6 +6,7 @@
 #include <bit>
 #include <cmath>
 #include <optional>
+#include <utility>
 
 #include "base/errors.h"
 #include "transport/device.h"
@@ -65,15 +66,18 @@ bool has_addresses(const Definition& definition, std::int64_t memory, std::int64
   constexpr std::int64_t kGaps = 4 * kGibibyte;        // Below 4 GiB, and for alignment.
   constexpr int kFewestBits = 39;                      // Of a processor's physical addresses.
   const auto own_hole = definition.find(kOwnHole);
-  const std::int64_t used = memory + (own_hole.empty() ? kUsualHole : amount_in(own_hole));
+  const bool is_off = !own_hole.select_node("self::*[. = 0]").node().empty();
+  const std::int64_t own_size = is_off ? 0 : amount_in(own_hole);
+  const std::int64_t used = memory + (own_hole.empty() ? kUsualHole : own_size);
   const int bits = definition.find("cpu/maxphysaddr").attribute("bits").as_int(kFewestBits);
-  const double limit = std::max(std::ldexp(1.0 / 1024, bits),
-                                static_cast<double>(std::bit_ceil(static_cast<std::uint64_t>(used))));
+  const auto fits = [bits](std::int64_t end_with, std::int64_t end_without) {
+    return static_cast<double>(end_with) <= std::ldexp(1.0 / 1024, bits) ||
+           std::cmp_less_equal(end_with, std::bit_ceil(static_cast<std::uint64_t>(end_without)));
+  };
   // AMD reserves the addresses from there to 1 TiB, so QEMU moves a VM that reaches them above that.
-  constexpr std::int64_t kReserved = 1012 * kGibibyte;
+  const auto on_amd = [](std::int64_t end) { return end > 1012 * kGibibyte ? end + 1024 * kGibibyte : end; };
   const std::int64_t end = used + room + kGaps;
-  const bool is_moved = used < kReserved && end > kReserved;
-  return static_cast<double>(is_moved ? end + 1024 * kGibibyte : end) <= limit;
+  return fits(end, used) && fits(on_amd(end), on_amd(used));
 }
 
 void require_addresses(const Definition& definition, std::int64_t memory, std::int64_t room) {

@@ -6,7 +6,6 @@ import time
 
 import pytest
 
-from known_bug import known_bug, the_bug
 from libvirt_host import HOOK, LibvirtHost, domain
 from test_libvirt import open_regions, vms
 
@@ -216,19 +215,16 @@ def test_a_saved_vm_is_said_to_resume_as_it_was(host):
         host.virsh("start", "press")
 
 
-@known_bug("pci-hole-is-misjudged")
 def test_a_vm_whose_hole_for_pci_is_switched_off_can_be_attached(host):
     host.define("press", devices=with_hole(0))
+    host.cotime("attach", "press")
     host.virsh("start", "press")
-    with the_bug():
-        host.cotime("attach", "press")
+    assert open_regions(host, "press") == ["press"]
 
 
-@known_bug("pci-hole-is-misjudged")
 def test_a_vm_that_qemu_has_moved_above_a_tebibyte_starts_or_is_refused(host):
     host.define("press", extra="<cpu><maxphysaddr mode='emulate' bits='42'/></cpu>", devices=with_hole(3066))
     host.virsh("start", "press")
     host.virsh("destroy", "press")
     host.run("sh", "-c", "cotime attach press || true")
-    with the_bug():
-        host.virsh("start", "press")
+    host.virsh("start", "press")
