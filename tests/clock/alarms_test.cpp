@@ -77,6 +77,25 @@ TEST(Alarms, DoNotAddUpToALeadAtTheNextMarker) {
   EXPECT_LT(lead_at_a_marker_after_the_sleep_hook(CLOCK_TAI, 3s), 1400ms);
 }
 
+TEST(Alarms, DoNotAddUpWithAMarkerAfterEach) {
+  Rig rig;
+  rig.host_status().serve(Rig::kTimescale, CLOCK_TAI);
+  rig.set();
+  for (int raised = 0; raised < 4; ++raised) {
+    rig.advance(350ms);
+    rig.publish_host_time();
+    rig.run_free();
+    rig.host_status().raise_alarm();
+    ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
+    rig.run_free();
+    rig.mark();
+    ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+    rig.run_free();
+  }
+  const Nanos lead = host_time(now(rig.open()).time_ns) - rig.truth();
+  known_bug("markers-between-alarms-pile-up-a-lead", lead < 1400ms);
+}
+
 TEST(Alarms, OneThatWasHeldLeavesNoLeadAtTheNextMarker) {
   EXPECT_LT(lead_at_a_marker_after_the_sleep_hook(CLOCK_MONOTONIC_RAW, 3s), 200ms);
 }
