@@ -8,6 +8,8 @@
 
 **Cause.** `BootNote` writes with `std::ofstream`, and the store goes by plain paths. By reading, the same holds for `failed-assumptions.next`, and the store waits for `calibration.lock`, which the folder's owner can hold.
 
-**Open.** Suggested: go through `in_held_folder` with `O_NOFOLLOW`, as the event log does, and give SQLite `SQLITE_OPEN_NOFOLLOW`.
+**Fixed in part.** `last-page` and `failed-assumptions` are written in a held folder, through no link, and only if the file has one name.
 
-**Test.** `test_roots_agent_writes_through_no_link_in_its_state_folder`, in tests/host/test_lesser_users.py.
+**Open.** The store still goes by plain paths, and nothing has been tried there. `SQLITE_OPEN_NOFOLLOW` would also refuse root's own links on the way to the folder, so its thread should work in a held folder instead.
+
+**Test.** `test_roots_agent_writes_through_no_link_in_its_state_folder`, in tests/host/test_lesser_users.py, shows the fix. The one after it is expected to fail.

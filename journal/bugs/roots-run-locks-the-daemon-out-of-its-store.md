@@ -8,6 +8,6 @@
 
 **Cause.** `Database::take_turn` makes `calibration.lock` as the caller's, with mode 0600, and the file stays. The unit mends ownership only if the folder itself is another user's. If root's run is the first to save, the database is root's too, in 0.4.0 as well.
 
-**Open.** Suggested: give the lock, the database and `events` to the folder's owner, as in the folder of regions.
+**Fix.** A lock that root makes goes to the folder's owner. One that was there is never given away, since it could be a hard link to a file of root's. A database that root made stays root's, and a save's error then names the file and the cause.
 
 **Test.** `test_the_daemons_user_saves_after_a_run_as_root`, in tests/host/test_lesser_users.py.

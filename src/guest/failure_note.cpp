@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "monitor/detached.h"
+#include "platform/held_folder.h"
 #include "transport/checksummed.h"
 
 namespace cotime::guest {
@@ -35,7 +36,8 @@ bool write_note(const std::filesystem::path& file, const Note& note) {
   }
   const auto bytes = transport::Snapshot<Note>::of(note);
   const auto draft = std::filesystem::path{file} += ".next";
-  if (!std::ofstream{draft}.write(reinterpret_cast<const char*>(&bytes), sizeof bytes).flush()) return false;
+  if (!platform::write_in_held_folder(draft, {reinterpret_cast<const char*>(&bytes), sizeof bytes}))
+    return false;
   std::filesystem::rename(draft, file, error);
   return !error;
 }

@@ -6,6 +6,7 @@
 
 #include <filesystem>
 #include <functional>
+#include <string_view>
 
 namespace cotime::platform {
 
@@ -13,6 +14,9 @@ namespace cotime::platform {
 // there by a link of a user who does not own what it leads to. Other users get the path as it is.
 void in_held_folder(const std::filesystem::path& entry,
                     const std::function<void(const std::filesystem::path&)>& work);
+
+// Makes that plain file hold `bytes`, in a held folder and through no link. False if it cannot.
+[[nodiscard]] bool write_in_held_folder(const std::filesystem::path& file, std::string_view bytes) noexcept;
 
 // The folder's one spelling, with no link in it and no slash at its end. It need not exist. Throws the same.
 [[nodiscard]] std::filesystem::path honest_path(const std::filesystem::path& folder);

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <fstream>
+#include <string>
 #include <vector>
 
 #include "monitor/detached.h"
+#include "platform/held_folder.h"
 
 namespace cotime::clock {
 namespace {
@@ -32,9 +34,9 @@ bool add(const fs::path& file, std::uint64_t boot) {
   std::vector<std::uint64_t> boots = boots_in(file);
   boots.insert(boots.begin(), boot);
   boots.resize(std::min(boots.size(), kMostBoots));
-  std::ofstream note{file};
-  for (const std::uint64_t each : boots) note << each << '\n';
-  return note.flush().good();
+  std::string note;
+  for (const std::uint64_t each : boots) note += std::to_string(each) + '\n';
+  return platform::write_in_held_folder(file, note);
 }
 
 }  // namespace

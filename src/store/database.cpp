@@ -12,6 +12,8 @@
 
 #include "base/errors.h"
 #include "platform/descriptor.h"
+#include "platform/file_facts.h"
+#include "platform/mapping.h"
 
 namespace cotime::store {
 namespace {
@@ -39,6 +41,15 @@ void create_folder(const fs::path& folder) {
   create_folder(folder.parent_path());
   fs::create_directory(folder);
   flush_folder(folder.parent_path());
+}
+
+// One that root makes goes to the folder's owner, who could not open it otherwise. Sets errno if it fails.
+platform::Descriptor open_lock(const fs::path& path) {
+  constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW;
+  platform::Descriptor made{::open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0600)};
+  if (made.get() < 0) return platform::Descriptor{errno == EEXIST ? ::open(path.c_str(), kFlags) : -1};
+  platform::give_if_root(made, platform::facts_of(fs::absolute(path).parent_path()).st_uid);
+  return made;
 }
 
 }  // namespace
@@ -123,7 +134,7 @@ Database::Database(const fs::path& file, WithoutLocks /*tag*/) : handle_(nullptr
 platform::Descriptor Database::take_turn(const fs::path& file, std::chrono::milliseconds patience) {
   create_durable_folder(fs::absolute(file).parent_path());
   const fs::path path = fs::path{file}.replace_extension(".lock");
-  platform::Descriptor lock{::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC | O_NOFOLLOW, 0600)};
+  platform::Descriptor lock = open_lock(path);
   const auto deadline = std::chrono::steady_clock::now() + patience;
   while (lock.get() < 0 || ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK && lock.get() >= 0) {

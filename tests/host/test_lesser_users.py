@@ -391,7 +391,6 @@ def test_the_daemons_user_leaves_roots_aliases_as_they_are(host):
     assert not [name for name in names if "~" in name]
 
 
-@known_bug("root-follows-links-in-a-state-folder")
 def test_roots_agent_writes_through_no_link_in_its_state_folder(host):
     state, victim = host.folder / "guest", host.folder / "victim"
     victim.write_text("root's")
@@ -403,11 +402,24 @@ def test_roots_agent_writes_through_no_link_in_its_state_folder(host):
     wait_for((state / "calibration.db").exists, 20, "calibration")
     agent.terminate()
     agent.wait(20)
+    assert victim.read_text() == "root's"
+
+
+@known_bug("root-follows-links-in-a-state-folder")
+def test_roots_agent_makes_no_store_behind_a_lesser_users_link(host):
+    home, victim = host.folder / "home", host.folder / "victim"
+    victim.mkdir(mode=0o700)
+    home.mkdir()
+    os.chown(home, DAEMON, DAEMON)
+    run("ln", "-s", victim, home / "guest", **as_user(DAEMON))
+    host.start_daemon()
+    host.start(*agent_command(host.regions, home))
+    wait_for(lambda: any(guest["synced"] for guest in host.on_host("status")["guests"]), 20, "SYNCED")
+    subprocess.call([PREFIX / "bin/cotime", "calibration", "save", "--clock", home / "clock"])
     with the_bug():
-        assert victim.read_text() == "root's"
+        assert not (victim / "calibration.db").exists()
 
 
-@known_bug("roots-run-locks-the-daemon-out-of-its-store")
 def test_the_daemons_user_saves_after_a_run_as_root(host):
     state = host.folder / "host"
     state.mkdir()
@@ -424,5 +436,4 @@ def test_the_daemons_user_saves_after_a_run_as_root(host):
     assert saves(DAEMON, "press")
     (state / "calibration.lock").unlink()  # 0.4.0 has none.
     assert saves(0, "lathe")
-    with the_bug():
-        assert saves(DAEMON, "mill")
+    assert saves(DAEMON, "mill")
