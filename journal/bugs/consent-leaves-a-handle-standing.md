@@ -10,6 +10,6 @@ The promises are that consent releases a handle's mark, and that `cotime new-epo
 
 **Fix.** `cotime new-epoch` in a guest always gives a [consent](../consent.md), which releases any mark, in any epoch. It no longer claims that an application was set back, since it cannot know.
 
-We did not let every consent begin an epoch. A healthy guest would then lose the id that it shares with its host's other guests. The handle that goes back gives one reading in a private epoch instead.
+At first such a consent began no epoch, so that a healthy guest kept the id that it shares with its host's other guests. That was [a mistake](release-steps-back-within-an-epoch.md).
 
 **Test.** `Order.ConsentReleasesAHandleFromALeapThatTheAgentNeverSaw`.

@@ -14,6 +14,14 @@ A cycle of 10 ms on such a handle returned `COTIME_UNTRUSTED` once a period unti
 
 **Cause.** `Reader::keep_order` shows the step in one reading alone, and any call or thread may take that one. A cycle reads many times for each tick. It has given out a tick 100 s ahead, sees the same epoch, and so waits for the tick after that.
 
-**Suggested fix.** The change of epoch must last. Begin an epoch at every release, or let a handle that went back keep an id of its own. Either costs an id that is shared with others.
+**Fix.** Every consent begins an epoch. If the clock is sound, the writer puts its next model in the next epoch, and states the consent with it. The one private reading is gone, and so is the consent that was stored in place.
 
-**Test.** `Order.TheEpochChangesWithThatStepBackWhicheverCallComesFirst`. Open.
+| option | outcome |
+|---|---|
+| A new epoch at every release | Taken. It lasts, every thread and cycle sees it, and no reader has a case for it |
+| An id that only the released handle keeps | Not built. That handle would be SYNCED in an epoch that no other shares, for good |
+| A new epoch only after a disruption | Not built. The agent may have seen neither the leap nor its end |
+
+**Cost.** `cotime new-epoch` in a healthy guest is no longer idle. It exits 0, each wait and cycle there returns `COTIME_UNTRUSTED` once, and the guest loses the id that it shared with its host's other guests. The clock keeps its bound.
+
+**Tests.** `Order.TheEpochChangesWithThatStepBackWhicheverCallComesFirst`, and `test_new_epoch_in_a_healthy_guest_changes_only_its_epoch`.

@@ -88,8 +88,6 @@ json Consents::await() {
 std::string result_text(const json& result) {
   if (result.is_null())
     return "the guest or the daemon does not answer; the guest has consent for when they do";
-  if (result.contains("released"))
-    return "The clock needs no new epoch. Any application that stands ahead of it is set back to it.";
   if (result.at("started") == false) return "Nothing was done: this guest is not waiting for a new epoch.";
   return fmt::format("Epoch {} has begun. Earlier times do not compare with later ones.",
                      result.at("epoch").dump());

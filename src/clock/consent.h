@@ -10,7 +10,7 @@ struct Consent {
   static constexpr std::uint64_t kNone = 1;
   static constexpr std::uint64_t kUnstated = 0;  // By an agent of release 0.4.0.
 
-  std::uint64_t id = kNone;  // Odd if the clock kept its epoch.
+  std::uint64_t id = kNone;
 
   // Such an agent gives no sign of a consent but a new epoch.
   [[nodiscard]] static constexpr Consent stated(std::uint64_t word, std::uint64_t epoch,
@@ -19,12 +19,9 @@ struct Consent {
     return {epoch == epoch_at_opening ? kNone : epoch << 1U};
   }
 
-  [[nodiscard]] constexpr Consent next(bool keeps_epoch, std::uint64_t random) const {
-    const std::uint64_t last = id <= kNone ? random >> 2U | std::uint64_t{1} << 62 : id;
-    return {(last | 1U) + (keeps_epoch ? 2 : 1)};
+  [[nodiscard]] constexpr Consent next(std::uint64_t random) const {
+    return {id <= kNone ? random >> 2U | std::uint64_t{1} << 62 : id + 1};
   }
-
-  [[nodiscard]] constexpr bool kept_epoch() const { return id % 2 != 0; }
 
   // False also for one that came before `seen`, as on an old copy of the page.
   [[nodiscard]] constexpr bool is_news_after(Consent seen) const {

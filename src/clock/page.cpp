@@ -62,11 +62,6 @@ std::uint64_t Page::consent_word() const {
   }
 }
 
-void Page::store_in_place(std::uint64_t generation, Consent consent) {
-  for (const std::size_t each : {generation % 2, generation % 2 + kToLapsed})
-    summaries[each].words[offsetof(Summary, consent) / 8].store(consent.id);
-}
-
 void Page::store(std::uint64_t generation, const Entry& entry, Consent consent) {
   const ClockModel& model = entry.terms.model;
   const auto summary_of = [&](const ClockModel& part) {

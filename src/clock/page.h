@@ -208,9 +208,6 @@ struct Page {
 
   void store(std::uint64_t generation, const Entry& entry, Consent consent = {});
 
-  // For one that leaves the clock as it is.
-  void store_in_place(std::uint64_t generation, Consent consent);
-
   // Readers that meet a marker stand by the entry before as well, until this. It copies the signal in one
   // instruction, which no pause can split. So if any reader has met a marker, the copy shows that marker.
   void bear_witness(std::uint64_t generation, const records::HostStatus& status);

@@ -284,11 +284,6 @@ bool Reader::keep_order(CarefulRead& found) {
   const bool unset = reading.status == Status::kUnsynced;
   if (unset && mark.time == HostTime::min()) return true;
   const bool below = unset || (reading.time < mark.time && !found.is_released());
-  // Applications know a step back by a change of epoch, so one reading is in a private one.
-  if (!below && reading.time < mark.time && found.consent.kept_epoch() && !found.behind_mark) {
-    found.private_epoch = draw_private_epoch();
-    distrust(reading);
-  }
   // The counter has gone back, and nothing but the mark shows it.
   if (below && !found.wary && verdict.disruption == Disruption::kNone)
     verdict.disruption = Disruption::kWentBack;

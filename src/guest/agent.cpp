@@ -82,9 +82,9 @@ json start_new_epoch(TimingLoop& loop, clock::Writer& writer) {
   const auto before = await_report(loop, knows);
   if (before && before->sync.needs_new_epoch == 0) {
     writer.release_handles();
-    return {{"started", false}, {"epoch", before->epoch}, {"released", true}};
+  } else {
+    loop.start_new_epoch();
   }
-  loop.start_new_epoch();
   if (!before) {
     // A whole round puts the consent on the page, where a successor finds it.
     const auto is_kept = [kept = loop.report().rounds + 2](const auto& report) {

@@ -82,9 +82,7 @@ bool Writer::mend(const std::filesystem::path& region) {
 
 void Writer::release_handles() {
   const std::lock_guard mending(mending_);
-  consent_ = consent_.next(true, random_word());
-  pair_->page.store_in_place(head_.generation(), consent_);
-  update_copy();
+  release_asked_ = true;
 }
 
 // An earlier agent's page may see no marker any more, so it too gets its time in stairs. Nobody knows what
@@ -253,7 +251,9 @@ bool Writer::flip(bool settled, bool timed, Next next, Allowance allowed) {
     const std::optional<Terms> terms = next(view);
     if (!terms) break;
     const bool sets = sets_clock(entry_.terms, *terms);
-    const Consent consent = sets && entry_.terms.is_set() ? consent_.next(false, random_word()) : consent_;
+    const bool releases = release_asked_ && terms->model.epoch != entry_.terms.model.epoch;
+    const bool consented = (sets || releases) && entry_.terms.is_set();
+    const Consent consent = consented ? consent_.next(random_word()) : consent_;
     const Entry entry{.terms = *terms,
                       .files = entry_.files,
                       .claim = entry_.claim,
@@ -263,6 +263,7 @@ bool Writer::flip(bool settled, bool timed, Next next, Allowance allowed) {
     pair_->copy.generation.store(generation, std::memory_order_release);
     history_[generation % Page::kEntries] = entry;
     consent_ = consent;
+    if (releases) release_asked_ = false;
     if (settled && entry.witness != 0) pair_->page.bear_witness(generation, pair_->watched_status());
     before_ = std::exchange(entry_, entry).terms;
     update_copy();
@@ -305,7 +306,13 @@ void Writer::publish(const ClockModel& model) {
   ClockModel offered = model;
   if (!entry_.terms.is_set()) offered.epoch += pair_->page.header.epoch_offset;
   const auto next = [&](const View& view) {
-    return above_lost_clock(continued(entry_.terms, view, offered), view);
+    auto terms = above_lost_clock(continued(entry_.terms, view, offered), view);
+    // Applications know a step back by a change of epoch. The clock itself goes on as it would have.
+    if (release_asked_ && terms && entry_.terms.is_set() && terms->model.epoch == entry_.terms.model.epoch) {
+      terms->model.epoch += kNextSetting;
+      terms->model.by_consent = 0;
+    }
+    return terms;
   };
   const auto draft = next(recall());
   if (!draft) return;

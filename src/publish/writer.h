@@ -70,7 +70,8 @@ class Writer {
   // had to do any of that. Throws if it cannot, and may be called again.
   bool mend(const std::filesystem::path& region);
 
-  // With the operator's consent: lets any handle that stands ahead of the clock go back to it.
+  // With the operator's consent: the next model begins an epoch, in which any handle that stands ahead of the
+  // clock goes back to it.
   void release_handles();
 
  private:
@@ -117,6 +118,7 @@ class Writer {
   std::optional<Stretch> retracted_in_mending_;
   bool may_publish_ = true;  // False from the loss of the region, or a handover, until the next check().
   bool region_lost_ = false;
+  bool release_asked_ = false;
   bool wanted_mending_ = false;
 
   // The timing thread's own.

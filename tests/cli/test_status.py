@@ -121,10 +121,13 @@ def test_watch_follows_a_change(two_guests):
     wait_for(lambda: statuses(json.loads(watch.stdout.readline()))["press"] == "stale", 10, "stale row")
 
 
-def test_new_epoch_leaves_a_healthy_guest_alone(two_guests):
-    epoch = two_guests.in_guest("press", "now")["epoch"]
-    assert two_guests.in_guest("press", "new-epoch", expect=1) == {
-        "started": False, "epoch": epoch, "released": True}
+def test_new_epoch_in_a_healthy_guest_changes_only_its_epoch(two_guests):
+    before = two_guests.in_guest("press", "now")
+    result = two_guests.in_guest("press", "new-epoch")
+    after = two_guests.in_guest("press", "now")
+    assert result == {"started": True, "epoch": after["epoch"]} and after["epoch"] != before["epoch"]
+    assert after["disruptions"] == before["disruptions"] and after["time_ns"] > before["time_ns"]
+    two_guests.wait_until("press", "SYNCED")
 
 
 def test_consent_that_is_given_while_the_daemon_is_down_stands(plant):

@@ -129,6 +129,7 @@ class DrawnLosses {
       round(true);
     } else {
       rig_.writer->release_handles();
+      round();
     }
     busy_.may_fall = idle_.may_fall = true;
   }

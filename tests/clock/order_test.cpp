@@ -368,6 +368,7 @@ TEST_F(Order, TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain) {
 TEST_F(Order, OldCopiesOfBothFilesDoNotBringAConsentBack) {
   const fs::path copy = beside(rig.page, kCopySuffix);
   rig.writer->release_handles();
+  rig.resync();
   for (const fs::path& file : {rig.page, copy}) fs::copy_file(file, file.string() + ".old");
   rig.writer->release_handles();
   rig.steer(1s, times(2));
@@ -398,8 +399,12 @@ TEST_F(Order, ConsentReleasesAHandleFromALeapThatTheAgentNeverSaw) {
   leap_unseen([&] { now(clock); });
   rig.writer->release_handles();
   rig.resync();
-  EXPECT_TRUE(is_private(now(clock).epoch)) << "or it would go back within one epoch";
-  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+  const cotime_reading released = now(clock);
+  EXPECT_EQ(released.status, COTIME_SYNCED);
+  EXPECT_EQ(released.time_ns, ns(rig.truth()));
+  EXPECT_NE(released.epoch, before.epoch);
+  rig.resync();
+  EXPECT_EQ(now(rig.open()).epoch, released.epoch) << "one consent begins one epoch";
 }
 
 TEST_F(Order, TheEpochChangesWithThatStepBackWhicheverCallComesFirst) {
@@ -410,7 +415,7 @@ TEST_F(Order, TheEpochChangesWithThatStepBackWhicheverCallComesFirst) {
   cotime_synced_until(clock.get());
   const cotime_reading next = now(clock);
   ASSERT_LT(next.time_ns, held.time_ns);
-  known_bug("release-steps-back-within-an-epoch", next.epoch != held.epoch);
+  EXPECT_NE(next.epoch, held.epoch);
 }
 
 TEST_F(Order, AnAgentThatStatesNoConsentReleasesNoHandleByTakingOver) {
