@@ -14,6 +14,8 @@ Consent is now stated. The synchronizer flags the one model that may go back. Th
 Random ids would let an old copy of the page pass for a new consent, so they count up from a random start. A page that is begun after a loss with no agent does not inherit the id.
 A handle that slept through a handover, a consent and then such a loss therefore stands until a second consent. That errs on the side of order.
 
+Every consent [begins an epoch](bugs/release-steps-back-within-an-epoch.md), since that is how applications learn of a step. The page also notes the id beside its epoch, [for a return to 0.4.0's agent](bugs/downgrade-passes-for-consent.md).
+
 ## Drawn histories
 
 `Histories.*` now also draw a timescale that is ahead, just behind or far behind, consent, and a page lost between two agents. Rounds choose their epoch by the synchronizer's own rule, and a handle reads during each publication.

@@ -12,12 +12,8 @@ struct Consent {
 
   std::uint64_t id = kNone;
 
-  // Such an agent gives no sign of a consent but a new epoch.
-  [[nodiscard]] static constexpr Consent stated(std::uint64_t word, std::uint64_t epoch,
-                                                std::uint64_t epoch_at_opening) {
-    if (word != kUnstated) return {word};
-    return {epoch == epoch_at_opening ? kNone : epoch << 1U};
-  }
+  // Such an agent gives no sign of a consent but an epoch that it has begun.
+  [[nodiscard]] static constexpr Consent implied_by(std::uint64_t epoch) { return {epoch << 1U}; }
 
   [[nodiscard]] constexpr Consent next(std::uint64_t random) const {
     return {id <= kNone ? random >> 2U | std::uint64_t{1} << 62 : id + 1};

@@ -76,6 +76,9 @@ void Page::store(std::uint64_t generation, const Entry& entry, Consent consent) 
   const Summary first = summary_of(model.trusted_until > model.slew.anchor ? model : lapsed(model));
   const bool hands_over = first.shortcut.span > Nanos::zero() &&
                           first.shortcut.start + first.shortcut.span == model.trusted_until;
+  EpochNote& note = epoch_notes[generation % 2];
+  note.consent.store(first.consent.id, std::memory_order_release);
+  note.epoch.store(model.epoch, std::memory_order_release);
   entries[generation % kEntries].store(entry);
   summaries[generation % 2].store(first);
   summaries[generation % 2 + kToLapsed].store(hands_over ? summary_of(lapsed(model)) : Summary{});

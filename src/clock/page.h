@@ -160,6 +160,12 @@ struct alignas(64) Slot {
   }
 };
 
+// What an agent of release 0.4.0 neither writes nor erases. It is still true while the clock is in `epoch`.
+struct EpochNote {
+  std::atomic<std::uint64_t> epoch;  // Stored last.
+  std::atomic<std::uint64_t> consent;
+};
+
 struct Page {
   static constexpr std::size_t kEntries = 2048;  // Two seconds of history at the highest rate of rounds.
   // This far past a summary lies the one that takes over when its trust has lapsed.
@@ -174,6 +180,7 @@ struct Page {
       ending;  // 1 from just before the head says "moved" until the clock has been stopped.
   std::uint64_t spare;
   std::atomic<std::uint64_t> region_device;  // The file system that the region is on, or 0.
+  std::array<EpochNote, 2> epoch_notes;  // As the summaries, so that one is of the entry in force.
   alignas(128) std::atomic<std::uint64_t> head_word;
   alignas(128) std::array<Slot<Summary>, 2 + kToLapsed> summaries;
   alignas(4096) std::array<std::byte, 8192> agent_area;  // Readers never look at it.
@@ -184,6 +191,13 @@ struct Page {
 
   [[nodiscard]] const Slot<Summary>& summary(std::uint64_t generation) const {
     return summaries[generation % 2];
+  }
+  // Null if there is none.
+  [[nodiscard, gnu::always_inline]] const EpochNote* note_on(std::uint64_t epoch) const {
+    for (const EpochNote& note : epoch_notes) {
+      if (note.epoch.load(std::memory_order_acquire) == epoch) return &note;
+    }
+    return nullptr;
   }
   [[nodiscard]] Entry load(std::uint64_t generation) const { return entries[generation % kEntries].load(); }
 
@@ -244,7 +258,7 @@ constexpr const char* kDraftSuffix = ".next";
 // The file beside the page whose name ends in `suffix`.
 [[nodiscard]] std::filesystem::path beside(const std::filesystem::path& page, const char* suffix);
 
-static_assert(offsetof(EntryCopy, slots) == 64);
+static_assert(offsetof(EntryCopy, slots) == 64 && offsetof(Page, epoch_notes) == 3232);
 static_assert(sizeof(Entry) == 256 && sizeof(Summary) == 128 && sizeof(PageHeader) == 1152);
 static_assert(offsetof(Page, head_word) == 3328 && offsetof(Page, summaries) == 3456 &&
               offsetof(Page, agent_area) == 4096 && offsetof(Page, entries) == 12288);

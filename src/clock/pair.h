@@ -103,7 +103,10 @@ struct Pair {
 
   // What a summary's `word` says, beside an entry in `epoch`.
   [[nodiscard, gnu::always_inline]] Consent consent(std::uint64_t word, std::uint64_t epoch) const {
-    return Consent::stated(word, epoch, notes.at_opening.terms.model.epoch);
+    if (word != Consent::kUnstated) return {word};
+    if (epoch == notes.at_opening.terms.model.epoch) return {};
+    const EpochNote* const note = page.note_on(epoch);
+    return note != nullptr ? Consent{note->consent.load()} : Consent::implied_by(epoch);
   }
 
   // Lets go of the files. Other threads may still be reading here, and find zeros.

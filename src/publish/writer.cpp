@@ -317,7 +317,7 @@ void Writer::publish(const ClockModel& model) {
   const auto draft = next(recall());
   if (!draft) return;
   // Fetches the spare's cache lines, so that the write that counts is quick.
-  pair_->page.store(head_.generation() + 1, {.terms = *draft, .files = entry_.files});
+  pair_->page.store(head_.generation() + 1, {.terms = *draft, .files = entry_.files}, consent_);
   faults_.at(Point::kPublishWritten);
   const bool sets = sets_clock(entry_.terms, *draft);
   const bool timed = !sets && lateness_matters(entry_.terms.model, draft->model);

@@ -47,6 +47,16 @@ struct Order : testing::Test {
 
   void consent() { rig.set(rig.truth(), rig.writer->current().epoch + kNextSetting); }
 
+  // The summaries as release 0.4.0 writes them.
+  void unstate_consent() const {
+    std::fstream page(rig.page, std::ios::in | std::ios::out | std::ios::binary);
+    for (std::size_t i = 0; i < 2 + Page::kToLapsed; ++i) {
+      const std::size_t at = offsetof(Page, summaries) + i * sizeof(Summary) + offsetof(Summary, consent);
+      page.seekp(static_cast<std::streamoff>(at)) << std::string(sizeof(Consent), '\0');
+    }
+    ASSERT_TRUE(page.flush());
+  }
+
   void hand_over() {
     fs::remove(rig.page);
     rig.mend();
@@ -424,14 +434,15 @@ TEST_F(Order, AnAgentThatStatesNoConsentReleasesNoHandleByTakingOver) {
   leap_unseen([&] { now(clock); });
   const cotime_reading held = now(clock);
   ASSERT_GT(held.time_ns, ns(rig.truth() + 99s));
-  // The summaries as release 0.4.0 writes them.
-  std::fstream page(rig.page, std::ios::in | std::ios::out | std::ios::binary);
-  for (std::size_t i = 0; i < 2 + Page::kToLapsed; ++i) {
-    const std::size_t at = offsetof(Page, summaries) + i * sizeof(Summary) + offsetof(Summary, consent);
-    page.seekp(static_cast<std::streamoff>(at)) << std::string(sizeof(Consent), '\0');
-  }
-  ASSERT_TRUE(page.flush());
-  known_bug("downgrade-passes-for-consent", now(clock).time_ns >= held.time_ns);
+  unstate_consent();
+  EXPECT_GE(now(clock).time_ns, held.time_ns);
+}
+
+TEST_F(Order, NorDoesItUndoAConsentThatAHandleSleptThrough) {
+  rig.freeze(-100s);
+  consent();
+  unstate_consent();
+  expect_synced();
 }
 
 TEST_F(Order, AnOldStampIsNotAheadOfLaterReadingsInItsEpoch) {
