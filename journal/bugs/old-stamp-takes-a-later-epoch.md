@@ -7,6 +7,11 @@ The promises are that an older stamp keeps its time, and that stamps and reading
 
 **Cause.** A bounded stamp has no room for its epoch. Once its entry is gone, `reading_of_stamp` takes the time from the stamp and the epoch from the entry in force.
 
-**Suggested fix.** Give such a reading a private epoch, unless the present epoch is known to have begun before the stamp's generation.
+**Fix.** The page notes since which generation the clock has been in its epoch. An old stamp from that stretch keeps the epoch. Any other gets a private id that is made from its generation, so every handle converts it alike.
+The same goes for a handle that cannot touch its files at all, which gave all stamps one id.
 
-**Test.** `Order.AnOldStampIsNotAheadOfLaterReadingsInItsEpoch`. Open.
+Comparing the stamp's time with the present would not do: the clock passes it in the end. The epoch would fit in the stamp's last word only in part, and 0.4.0 reads that word whole.
+
+**Cost.** In an epoch that an agent of release 0.4.0 began, and while the page is cut short, every stamp whose entry is gone is in a private epoch. Such stamps have no bound anyway.
+
+**Test.** `Order.AnOldStampIsNotAheadOfLaterReadingsInItsEpoch`.

@@ -43,6 +43,12 @@ Entry Page::entry() const {
   }
 }
 
+bool Page::was_in(std::uint64_t epoch, std::uint64_t generation) const {
+  const std::uint64_t latest = head().generation();
+  const EpochNote* const note = note_on(epoch);
+  return note != nullptr && note->since <= generation && generation <= latest && intact();
+}
+
 void Page::bear_witness(std::uint64_t generation, const records::HostStatus& status) {
   void* to = &entries[generation % kEntries].words[offsetof(Entry, witness) / 8];
   const void* from = &status.signal_word;
@@ -77,6 +83,8 @@ void Page::store(std::uint64_t generation, const Entry& entry, Consent consent) 
   const bool hands_over = first.shortcut.span > Nanos::zero() &&
                           first.shortcut.start + first.shortcut.span == model.trusted_until;
   EpochNote& note = epoch_notes[generation % 2];
+  const EpochNote& last = epoch_notes[(generation - 1) % 2];
+  note.since.store(last.epoch == model.epoch ? last.since.load() : generation, std::memory_order_release);
   note.consent.store(first.consent.id, std::memory_order_release);
   note.epoch.store(model.epoch, std::memory_order_release);
   entries[generation % kEntries].store(entry);

@@ -164,6 +164,7 @@ struct alignas(64) Slot {
 struct EpochNote {
   std::atomic<std::uint64_t> epoch;  // Stored last.
   std::atomic<std::uint64_t> consent;
+  std::atomic<std::uint64_t> since;  // Every generation from this one on is in the epoch.
 };
 
 struct Page {
@@ -208,6 +209,9 @@ struct Page {
   [[nodiscard]] bool holds(std::uint64_t generation) const {
     return head().generation() - generation < kEntries - 1;
   }
+
+  // Of a generation that it need no longer hold. False if that is not known.
+  [[nodiscard]] bool was_in(std::uint64_t epoch, std::uint64_t generation) const;
 
   // The one in force.
   [[nodiscard]] Entry entry() const;

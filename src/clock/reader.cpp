@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "clock/epoch.h"
 #include "clock/margin.h"
 #include "clock/settling.h"
 
@@ -18,6 +19,17 @@ cotime_reading to_c(const Reading& reading, const Terms& terms, std::uint32_t di
           terms.model.epoch};
 }
 
+// For stamps whose epoch is forgotten. Those of one generation are in order, so they may share one.
+std::uint64_t private_epoch_of(std::uint64_t generation) {
+  return kPrivateEpochs | (generation * 0x9E37'79B9'7F4A'7C15U) >> 16U;
+}
+
+// All that a stamp tells of its epoch with no page.
+std::uint64_t epoch_by_itself(const Stamp& stamp) {
+  return stamp.kind == Stamp::Kind::kBounded ? private_epoch_of(stamp.head.generation())
+                                             : std::bit_cast<std::uint64_t>(stamp.counter);
+}
+
 // `then` is the stamp's own entry if that has been `kept`, and otherwise the one in force.
 cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept, std::uint32_t extra) {
   const Terms& terms = then.terms;
@@ -32,7 +44,7 @@ cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept
     if (disrupted || then.retracted != 0) distrust(reading);
   }
   cotime_reading result = to_c(reading, terms, terms.disruptions + extra + (disrupted ? 1 : 0));
-  if (stamp.kind != Stamp::Kind::kBounded) result.epoch = std::bit_cast<std::uint64_t>(stamp.counter);
+  if (stamp.kind != Stamp::Kind::kBounded) result.epoch = epoch_by_itself(stamp);
   return result;
 }
 
@@ -339,6 +351,7 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
     for (std::size_t i = 0; i < stamps.size(); ++i) {
       readings[i] = last;
       readings[i].time_ns = ns(std::bit_cast<Stamp>(stamps[i]).time);
+      readings[i].epoch = epoch_by_itself(std::bit_cast<Stamp>(stamps[i]));
     }
     return true;
   };
@@ -362,7 +375,12 @@ void Reader::convert_by_entries(std::span<const cotime_stamp> stamps, cotime_rea
       static_cast<void>(read_carefully());
       continue;
     }
-    if (!kept) then = entry();
+    if (!kept) {
+      then = entry();
+      std::uint64_t& epoch = then.terms.model.epoch;
+      if (then.terms.is_set() && !pair.page.was_in(epoch, generation))
+        epoch = private_epoch_of(generation);
+    }
     for (; next != stamps.end() && generation_of(*next) == generation; ++next)
       *readings++ = reading_of_stamp(std::bit_cast<Stamp>(*next), then, kept, extra);
   }

@@ -450,10 +450,14 @@ TEST_F(Order, AnOldStampIsNotAheadOfLaterReadingsInItsEpoch) {
   rig.freeze(-100s);
   consent();
   ASSERT_EQ(converted(clock, stamp).epoch, before.epoch);
+  const cotime_stamp in_new_epoch = cotime_stamp_now(clock.get());
   for (std::size_t i = 0; i < Page::kEntries; ++i, rig.advance(1ms)) rig.resync();
   const cotime_reading then = converted(clock, stamp);
   const cotime_reading later = now(clock);
-  known_bug("old-stamp-takes-a-later-epoch", then.epoch != later.epoch || then.time_ns <= later.time_ns);
+  EXPECT_EQ(then.time_ns, before.time_ns);
+  EXPECT_TRUE(is_private(then.epoch));
+  EXPECT_TRUE(distrusted(converted(clock, in_new_epoch)));
+  EXPECT_EQ(converted(clock, in_new_epoch).epoch, later.epoch) << "it is as old, but its epoch has lasted";
 }
 
 TEST_F(Order, ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent) {
