@@ -7,6 +7,17 @@ It had none with the daemon alive, with no mount, after a `chroot`, or on 0.4.0.
 
 **Cause.** The [look for lost files](synced-on-lost-files.md) takes `ENOENT` for a loss if the root is the same as at the opening. A new mount namespace has the same root.
 
-**Suggested fix.** Also compare the mount namespace, or ask a descriptor of the file for its count of links. The first misses a real loss in such a program, as after a `chroot`.
+**Fix.** A name counts as lost only if the nearest folder that exists on its path is on the same file system as at the opening, and so is any file that has taken its place. A deletion leaves that so, and a cover does not.
 
-**Test.** `Order.AHandleThatHidesItsRegionStaysSyncedInADoubleOutage`. Open.
+| option | outcome |
+|---|---|
+| Compare the mount namespace | Not built. It misses every real loss in such a program, and a mount by one that had its namespace before it opened |
+| Ask a descriptor for its count of links | Not built. A handle holds no descriptor |
+| The mount's id, from `statx` | Not built. The manual does not ask filters to allow that call |
+
+**Cost.** A file system that is mounted over the folder for everybody, in a double outage, is no longer seen. A cover from the same file system looks like a folder that was deleted and made again, and so still drops the bound.
+
+**The same tester's filter.** A filter that kills for `stat` now ends a program after 0.5 s of a double outage, where 0.4.0 ended it once SYNCED had lapsed. We weighed undoing the look, and kept it.
+0.4.0's manual already tells every filter to allow `newfstatat` or fail it without killing, so no program that follows it dies. And the old bug can give a wrong time.
+
+**Tests.** `Order.AHandleThatHidesItsRegionStaysSyncedInADoubleOutage`, and `Order.AFolderThatIsDeletedWholeIsLostAndNotHidden` for the other side.

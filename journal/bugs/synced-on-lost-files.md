@@ -9,7 +9,7 @@
 We first gave up there, because a SYNCED read made no system call. That was a cost, not a proof.
 
 **What was closed.** Once both programs have been silent for half a second, a handle asks four times a second whether its region still has its name. If not, it drops its bound. So 30 s became 0.75 s.
-A handle that cannot see the region asks about the page. One that has changed its root, or whose filter refuses `stat`, learns nothing, and keeps its bound as before.
+A handle that cannot see the region asks about the page. One that has changed its root or [covered the folder](hidden-region-passes-for-lost.md), or whose filter refuses `stat`, learns nothing, and keeps its bound as before.
 We first took the page for lost. The audit showed that an agent which had only been paused then lent the deleted region again, and the handle came back from a private epoch. It is now a plain disruption.
 
 **Cost.** Those four calls a second. The test and the audit that forbade every system call now allow them.

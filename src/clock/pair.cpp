@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <cstring>
 #include <new>
 #include <utility>
 
@@ -103,6 +104,18 @@ BootId this_boot() noexcept {
   return ::read(file.get(), boot.data(), boot.size()) > 0 ? boot : BootId{};
 }
 
+[[gnu::noinline]] dev_t device_above(const char* path) noexcept {
+  PathText folder{};
+  std::memcpy(folder.data(), path, ::strnlen(path, folder.size() - 1));
+  while (char* const slash = std::strrchr(folder.data(), '/')) {
+    *slash = '\0';
+    struct stat facts{};
+    if (::stat(slash == folder.data() ? "/" : folder.data(), &facts) == 0) return facts.st_dev;
+    if (errno != ENOENT) break;
+  }
+  return 0;
+}
+
 std::uint64_t draw_private_epoch() { return kPrivateEpochs | platform::nonce() >> 16U; }
 
 void Unmap::operator()(Pair* pair) const noexcept {
@@ -163,6 +176,7 @@ int Pair::attach(const Entry& entry, const char* vmclock_path, const char* regio
   }
   if (::stat(region_path, &notes.region_file) != 0 || !platform::is_same_file(notes.region_file, facts))
     notes.region_file = {};
+  notes.above_region = device_above(region_path);
   notes.files = entry.files;
   notes.files_digest = entry.files.digest();
   // Locking memory does not map a device's pages.

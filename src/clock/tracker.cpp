@@ -116,12 +116,14 @@ Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry&
 bool Tracker::has_lost_its_name(const Pair& pair) const noexcept {
   const Unobtrusive unobtrusive;
   const bool hidden = pair.notes.region_file.st_nlink == 0;
+  const char* const path = hidden ? path_.c_str() : pair.page.region.c_str();
+  const struct stat& file = hidden ? pair.notes.page_file : pair.notes.region_file;
   struct stat named{};
-  if (::stat(hidden ? path_.c_str() : pair.page.region.c_str(), &named) == 0
-          ? platform::is_same_file(named, hidden ? pair.notes.page_file : pair.notes.region_file)
-          : errno != ENOENT)
+  if (::stat(path, &named) == 0 ? platform::is_same_file(named, file) || named.st_dev != file.st_dev
+                                : errno != ENOENT)
     return false;
-  return ::stat("/", &named) == 0 && platform::id_of(named) == root_;
+  return device_above(path) == (hidden ? above_page_ : pair.notes.above_region) &&
+         ::stat("/", &named) == 0 && platform::id_of(named) == root_;
 }
 
 MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept {

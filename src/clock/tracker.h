@@ -50,7 +50,7 @@ class Tracker {
   }
 
   // True if the region has lost its name, so that no marker may reach it. Where that is hidden, the page's
-  // stands in for it.
+  // stands in for it. A name that another root or another file system has covered is not lost.
   [[nodiscard]] bool has_lost_its_name(const Pair& pair) const noexcept;
 
   // True if the page has lost its name, and a later agent has a new one that is not yet set.
@@ -72,6 +72,7 @@ class Tracker {
   std::string draft_;
   std::string lender_;
   platform::FileId root_ = platform::id_of("/");  // Under which those paths hold.
+  dev_t above_page_ = device_above(path_.c_str());
   SocketLeave socket_leave_;
 };
 

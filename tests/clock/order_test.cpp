@@ -498,7 +498,14 @@ TEST_F(Order, AHandleThatHidesItsRegionStaysSyncedInADoubleOutage) {
       [&] { return cover(rig.sources.region.parent_path(), "") ? now(clock).status : kNoNamespace; });
   if (status == kNoNamespace) GTEST_SKIP() << "this system allows no user namespace";
   ASSERT_EQ(now(clock).status, COTIME_SYNCED);
-  known_bug("hidden-region-passes-for-lost", status == COTIME_SYNCED);
+  EXPECT_EQ(status, COTIME_SYNCED);
+}
+
+TEST_F(Order, AFolderThatIsDeletedWholeIsLostAndNotHidden) {
+  rig.writer.reset();
+  fs::remove_all(rig.sources.region.parent_path());
+  rig.advance(600ms);
+  EXPECT_TRUE(distrusted(now(clock)));
 }
 
 TEST_F(Order, ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp) {
