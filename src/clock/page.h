@@ -181,7 +181,7 @@ struct Page {
       ending;  // 1 from just before the head says "moved" until the clock has been stopped.
   std::uint64_t spare;
   std::atomic<std::uint64_t> region_device;  // The file system that the region is on, or 0.
-  std::array<EpochNote, 2> epoch_notes;  // As the summaries, so that one is of the entry in force.
+  std::array<EpochNote, 2> epoch_notes;      // As the summaries, so that one is of the entry in force.
   alignas(128) std::atomic<std::uint64_t> head_word;
   alignas(128) std::array<Slot<Summary>, 2 + kToLapsed> summaries;
   alignas(4096) std::array<std::byte, 8192> agent_area;  // Readers never look at it.

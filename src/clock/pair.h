@@ -39,8 +39,8 @@ bool wait_out(const platform::Counter& counter, Pending pending) {
 // The id of a new private epoch. It makes no system call.
 [[nodiscard]] std::uint64_t draw_private_epoch();
 
-// The file system of the nearest folder that exists on the way to `path`, which is absolute. 0 if it cannot be
-// found. Deleting files and folders leaves it as it is, and a mount that hides them does not.
+// The file system of the nearest folder that exists on the way to `path`, which is absolute. 0 if it cannot
+// be found. Deleting files and folders leaves it as it is, and a mount that hides them does not.
 [[nodiscard]] dev_t device_above(const char* path) noexcept;
 
 struct Pair;

@@ -378,8 +378,7 @@ void Reader::convert_by_entries(std::span<const cotime_stamp> stamps, cotime_rea
     if (!kept) {
       then = entry();
       std::uint64_t& epoch = then.terms.model.epoch;
-      if (then.terms.is_set() && !pair.page.was_in(epoch, generation))
-        epoch = private_epoch_of(generation);
+      if (then.terms.is_set() && !pair.page.was_in(epoch, generation)) epoch = private_epoch_of(generation);
     }
     for (; next != stamps.end() && generation_of(*next) == generation; ++next)
       *readings++ = reading_of_stamp(std::bit_cast<Stamp>(*next), then, kept, extra);

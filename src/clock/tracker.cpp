@@ -122,8 +122,8 @@ bool Tracker::has_lost_its_name(const Pair& pair) const noexcept {
   if (::stat(path, &named) == 0 ? platform::is_same_file(named, file) || named.st_dev != file.st_dev
                                 : errno != ENOENT)
     return false;
-  return device_above(path) == (hidden ? above_page_ : pair.notes.above_region) &&
-         ::stat("/", &named) == 0 && platform::id_of(named) == root_;
+  return device_above(path) == (hidden ? above_page_ : pair.notes.above_region) && ::stat("/", &named) == 0 &&
+         platform::id_of(named) == root_;
 }
 
 MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept {

@@ -82,15 +82,21 @@ TEST_P(InAnOutage, ReadsAndStampsMakeNoOtherSystemCallAndNoPageFault) {
     rig.advance(0ns);
     rig.publish_host_time();
     std::vector<unsigned> allowed{SYS_exit_group, SYS_getrusage};
-    if (GetParam()) allowed.push_back(SYS_newfstatat);
+    if (GetParam()) allowed.insert(allowed.end(), {SYS_newfstatat, SYS_prctl});
+    const std::vector<unsigned> looks{SYS_newfstatat};
     filter_calls(allowed, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS);
     const auto faults = [] {
       rusage usage{};
       ::getrusage(RUSAGE_THREAD, &usage);
       return usage.ru_minflt + usage.ru_majflt;
     };
-    const long before = faults();
+    long before = faults();
     for (Nanos outage{}; outage < 30s; outage += 1ms, rig.advance(1ms)) {
+      if (GetParam() && outage == 20s + 1ms) {
+        before -= faults();  // The filter's own do not count.
+        filter_calls(looks, SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_ALLOW);
+        before += faults();
+      }
       if (!GetParam() || outage > 20s) rig.publish_host_time();
       const bool synced = now(clock).status == COTIME_SYNCED && cotime_synced_until(clock.get()) != 0 &&
                           converted(clock, cotime_stamp_now(clock.get())).status == COTIME_SYNCED;
