@@ -3,6 +3,7 @@
 import itertools
 import mmap
 import os
+import shutil
 import struct
 import subprocess
 import time
@@ -174,3 +175,30 @@ def test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back(plant
     time.sleep(1)
     _, took_ns = reader.read()
     assert took_ns < 100_000_000
+
+
+LOADER = r"""
+#include <dlfcn.h>
+#include <stdio.h>
+
+// Loads the other libraries until one finds no room, and then the first.
+int main(int count, char** words) {
+  int next = 2;
+  while (next < count && dlopen(words[next], RTLD_NOW)) ++next;
+  if (count > 2 && next == count) return 2;
+  puts(dlopen(words[1], RTLD_NOW) ? "loaded" : dlerror());
+}
+"""
+
+
+@known_bug("library-needs-static-tls")
+def test_the_library_loads_after_others_have_used_up_static_tls(tmp_path):
+    run("cc", "-x", "c", "-", "-o", tmp_path / "loader", input=LOADER)
+    run("cc", "-x", "c", "-", "-o", tmp_path / "filler", "-shared", "-fPIC", "-ftls-model=initial-exec",
+        input="static __thread char room[32]; char* use(void) { return room; }")
+    fillers = [shutil.copy(tmp_path / "filler", tmp_path / f"filler{n}") for n in range(300)]
+    load = [tmp_path / "loader", PREFIX / "lib/libcotime.so"]
+    assert subprocess.check_output(load, text=True) == "loaded\n"
+    result = subprocess.check_output(load + fillers, text=True)
+    with the_bug():
+        assert result == "loaded\n"
