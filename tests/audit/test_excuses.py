@@ -429,12 +429,13 @@ def test_an_undated_leap_excuses_no_more_than_itself_and_a_second(judge, lead_ms
     assert ("no_leap_ahead" in broken) == caught
 
 
-@pytest.mark.parametrize("kind, lead_ms, caught", [
-    ("truncate", 42, False), ("truncate", 43, True), ("replace", 3, True),
+@pytest.mark.parametrize("kind, what, lead_ms, caught", [
+    ("truncate", "page", 42, False), ("truncate", "page", 43, True), ("replace", "page", 3, True),
+    ("truncate", "last", 3, True),
 ])
-def test_a_copy_that_is_written_over_the_page_adds_the_drift_of_its_age(judge, kind, lead_ms, caught):
+def test_a_copy_that_is_written_over_the_page_adds_the_drift_of_its_age(judge, kind, what, lead_ms, caught):
     records = [reading(5), unbounded(5.1, lead_ms * MS, disruptions=1)]
-    assert ("no_leap_ahead" in judge([event(kind, 5, what="page", stale_s=4)], {"first": records})) == caught
+    assert ("no_leap_ahead" in judge([event(kind, 5, what=what, stale_s=4)], {"first": records})) == caught
 
 
 ALARM = event("alarm", 5, 6, held=5.1, lifting=5.9)
@@ -487,17 +488,25 @@ def test_such_an_upset_does_not_put_off_the_recovery(judge, fault, until, caught
 
 @pytest.mark.parametrize("events, caught", [
     ([NEW_TIMESCALE], False), ([ALARM], True), ([event("delete", 2, what="page"), NEW_TIMESCALE], True),
+    *(([event("truncate", 2, what=what), NEW_TIMESCALE], what == "page") for what in ("page", "last", "region")),
 ])
 def test_only_a_new_timescale_begins_an_epoch_on_the_same_page(judge, events, caught):
     assert ("left_behind" in judge(events, {"sealed": [reading(4.9), reading(5.6, epoch=8)]})) == caught
 
 
 @pytest.mark.parametrize("orphaned, back_at, caught", [(True, 9, False), (True, 6, True), (False, 9, True)])
-def test_a_handle_that_is_stranded_may_stand_until_the_daemon_is_back(judge, orphaned, back_at, caught):
+def test_a_stranded_handle_is_a_known_bug_only_until_the_daemon_is_back(judge, orphaned, back_at, caught):
     events = [event("delete", 4.9, what="page"), event("kill", 5, 5.2, process="agent")]
     events += [event("kill", 5, back_at, process="host"), *[event("delete", 5.1, what="page")] * orphaned]
     records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(35)]
     assert ("runs_on" in judge(events, {"first": records})) == caught
+
+
+@pytest.mark.parametrize("cut_at, caught", [(5.3, False), (8, True)])
+def test_a_sealed_reader_may_go_on_standing_only_once_it_is_cut_off(judge, cut_at, caught):
+    events = [event("kill", cut_at - 0.2, cut_at + 0.3, process="agent"), event("delete", cut_at, what="page")]
+    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(50)]
+    assert ("runs_on" in judge(events, {"sealed": records})) == caught
 
 
 def test_what_a_run_could_not_judge_is_counted(judge, tmp_path):
@@ -513,15 +522,18 @@ DATED, OUTAGE = event("mark", 6.5, marked=[0]), event("kill", 4, 8, process="hos
 @pytest.mark.parametrize("events, lead_ms, caught", [
     ([OUTAGE, UNDATED, DATED], 1100, False), ([OUTAGE, UNDATED, DATED], 1200, True),
     ([UNDATED, DATED], 100, True), ([OUTAGE, UNDATED], 100, True), ([OUTAGE, DATED], 100, True),
+    ([event("kill", 4, 6.2, process="host"), UNDATED, DATED], 100, True),
+    ([OUTAGE, event("mark", 4.95, marked=[0]), UNDATED], 100, True),
 ])
 def test_only_an_undated_and_a_dated_marker_in_one_outage_make_the_known_lead(judge, events, lead_ms, caught):
     records = [reading(4.9), unbounded(6.6, lead_ms * MS, disruptions=1)]
     assert ("no_leap_ahead" in judge(events, {"first": records}, group=[{"vmclock": True}])) == caught
 
 
-@pytest.mark.parametrize("kind, away, caught", [
-    ("truncate", PRIVATE, False), ("truncate", 8, True), ("delete", PRIVATE, True),
+@pytest.mark.parametrize("kind, what, away, caught", [
+    ("truncate", "region", PRIVATE, False), ("truncate", "region", 8, True),
+    ("delete", "region", PRIVATE, True), ("truncate", "page", PRIVATE, True),
 ])
-def test_a_handle_comes_back_only_from_a_private_epoch_after_a_cut(judge, kind, away, caught):
+def test_a_handle_comes_back_only_from_a_private_epoch_after_a_cut_region(judge, kind, what, away, caught):
     records = [reading(4.9), unbounded(5.01, epoch=away), reading(5.02), reading(5.03)]
-    assert ("fields" in judge([event(kind, 5, what="region")], {"first": records})) == caught
+    assert ("fields" in judge([event(kind, 5, what=what)], {"first": records})) == caught

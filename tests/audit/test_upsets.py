@@ -3,6 +3,7 @@
 import audit
 import draws
 import verdict
+from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from test_audit import assert_held, run
 
@@ -15,6 +16,27 @@ def test_each_kind_lands_and_breaks_no_promise(tmp_path):
     checked = result["checked"]
     assert checked["alarm_holds"] == 3 and checked["disruptions_rise"] == 3
     assert checked["epoch_stays"] >= 6  # For each guest, the timescale and the stale copy.
+
+
+@known_bug("stranded-handle-stands", race=True)
+def test_a_handle_runs_on_after_a_second_loss_in_an_outage(tmp_path):
+    scenario = tmp_path / "stranded.toml"
+    scenario.write_text("""seconds = 12
+guests = 1
+event = [
+  {kind = "hang", process = "agent", at = 2, until = 3},
+  {kind = "truncate", what = "page", at = 2.3},
+  {kind = "hang", process = "agent", at = 3.03, until = 4.4},
+  {kind = "mark", at = 3.25},
+  {kind = "truncate", what = "region", share = 0.6, at = 3.35},
+  {kind = "kill", process = "host", at = 3.6, until = 8},
+  {kind = "kill", process = "agent", at = 3.65, until = 3.95},
+  {kind = "delete", what = "page", at = 3.75},
+]""")
+    result = run(scenario, tmp_path / "run", True)
+    assert_held(result)
+    with the_bug():
+        assert "stranded-handle-stands" not in result["known_bugs"]
 
 
 def test_random_faults_draw_each_kind():

@@ -197,8 +197,18 @@ class Timeline:
 
     def stale_page(self, at):
         """The age of a copy that was written over the page. Its last round is all that readers know."""
-        ages = {e["at"]: e.get("stale_s", 0) for e in self.events if e["kind"] == "truncate"}
-        return max((ages[cut.at] for cut in self.cuts("page") if cut.touches(at - SLACK, at)), default=0)
+        ages = {event["at"]: event.get("stale_s", 0) for event in self._truncations("page")}
+        cuts = (cut for cut in self.cuts("page") if cut.touches(at - SLACK, at))
+        return max((ages.get(cut.at, 0) for cut in cuts), default=0)
+
+    def cuts_of_last(self):
+        """Of PATH.last, which otherwise counts as the page."""
+        starts = {event["at"] for event in self._truncations("last")}
+        return [cut for cut in self.cuts("page") if cut.at in starts]
+
+    def _truncations(self, file):
+        mine = (event for event in self.all_events if selects(event, self.guest))
+        return [event for event in mine if event["kind"] == "truncate" and event["what"] == file]
 
     def silence_before_undated(self, at):
         """If a dated marker has followed an undated one in an outage of the daemon that has only just ended,
@@ -206,15 +216,16 @@ class Timeline:
         raised = [event for event in self.events if event["kind"] == "mark" or event.get("mark")]
         away = merged(span for span in self.outages if span.what == "host")
         stops = merged(self._agent_stops())
-        silences = [
-            first["until"] - min(span.at for span in stops if span.touches(first["at"], first["until"]))
+        dated = [event for event in raised if event.get("tools", 1) and event["at"] <= at]
+        silences = merged(
+            Span(min(span.at for span in stops if span.touches(first["at"], first["until"])), first["until"])
             for first in raised
             if first.get("vmclock") and self.setup.get("vmclock")
-            if any(span.touches(first["at"] - SLACK, first["until"]) for span in away + self.alarms)
             if first["at"] <= at <= self.after_free(first["until"], MENDED)
-            if any(e.get("tools", 1) and first["at"] <= e["until"] and e["at"] <= at for e in raised)
-        ]
-        return sum(silences) if silences else None
+            if any(outage.at <= first["until"] <= event["until"] and event["at"] <= outage.until + SLACK
+                   for event in dated for outage in away)
+        )
+        return sum(span.until - span.at for span in silences) if silences else None
 
     def fresh_starts(self):
         """An agent that finds no page, no region and no state folder cannot tell that from a boot."""

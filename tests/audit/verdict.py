@@ -155,7 +155,7 @@ class Hearing:
         """Only a new timescale begins an epoch on the same page."""
         timeline = self.timeline
         booted = max(boot.until for boot in timeline.boots if boot.until <= at)
-        cuts = timeline.cuts("page") + timeline.cuts("region")  # Such a file may live on.
+        cuts = timeline.cuts("region") + timeline.cuts_of_last()  # The page may live on after those.
         same_page = not any(booted < s.at and s.until < at and s not in cuts for s in timeline.lost_files)
         moved = any(span.at <= at <= timeline.after_free(span.until, 3) for span in timeline.new_timescales)
         said = "sealed: a bound in a later epoch, though it cannot have opened a new page"
@@ -181,9 +181,13 @@ class Hearing:
         end = min(end, raised_until) if sealed else end  # It may be cut off while it stands.
         # A handle that had yet to follow as the agent died has nowhere to go until the next page is set.
         stranded = any(lost.touches(at, at) and lost.touches(*other[:2]) and other.at > lost.at
+                       and all(span.at != lost.at for span in timeline.surely_orphaned)
                        for lost in timeline.lost_files for other in timeline.orphaned)
-        ran = timeline.agent_ran(at + SLACK, end, with_daemon=stranded)
-        self.check("runs_on", ran <= most, at, f"{self.thread}: one time for {until - at:.2f} s")
+        ran = timeline.agent_ran(at + SLACK, end, with_daemon=False)
+        if stranded and ran > most >= timeline.agent_ran(at + SLACK, end, with_daemon=True):
+            self.known["stranded-handle-stands"] += 1
+        else:
+            self.check("runs_on", ran <= most, at, f"{self.thread}: one time for {until - at:.2f} s")
 
     def take_breach(self, promise, at, until, count, worst_ns):
         timeline = self.timeline
@@ -208,8 +212,8 @@ class Hearing:
                 return
         if promise == "no_system_call" and self.looked_for_its_files(at, until, count):
             return
-        if promise == "comes_back":  # From a private epoch, to a file that was made whole again.
-            cuts = timeline.cuts("page") + timeline.cuts("region")
+        if promise == "comes_back":  # From a private epoch, to a region that was made whole again.
+            cuts = timeline.cuts("region")
             if any(cut.at <= at and until <= timeline.after_free(cut.until, 3) for cut in cuts):
                 return
             promise = "fields"
@@ -299,8 +303,10 @@ class Hearing:
             if recovered < free.until or took > 3:
                 since = max((each.at for each in gaps if each.touches(free.at, free.at)), default=free.at)
                 lead = max((s for at, s in self.known_leads if since - SLACK <= at <= recovered), default=0)
-                said = f"no lasting SYNCED for {took:.2f} s"
-                self.check("recovery_3s", took <= 3 + 2 * lead, free.at, said)
+                if 3 < took <= 2 * lead + 1:
+                    self.known["undated-pause-becomes-a-lead"] += 1
+                else:
+                    self.check("recovery_3s", took <= 3, free.at, f"no lasting SYNCED for {took:.2f} s")
                 self.recoveries.append((round(took, 3), round(free.at, 2)))
 
     def judge_dropouts(self):
