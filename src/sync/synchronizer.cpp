@@ -220,12 +220,12 @@ void Synchronizer::estimate_from(const ptp::Sample& sample, const Bracket& brack
 void Synchronizer::measure_frequency() {
   const Proved& proved = evidence_.latest();
   if (proved.frequency.width() > kMeasuredWidth) return;
-  const bool mature =
-      proved.frequency.width() <= kMatureFrequencyWidth || proved.at - evidence_.since() > kMatureAge;
+  const bool narrow = proved.frequency.width() <= kMatureFrequencyWidth;
+  // Old evidence may be just two stalled exchanges. That is better than a guess, but settles nothing.
+  const bool mature = narrow || (!memory_.settled && proved.at - evidence_.since() > kMatureAge);
   const double best = mature ? estimator_.state().frequency : known_frequency();
   memory_.frequency = proved.frequency.clamp(best);
-  memory_.settled =
-      (mature && proved.offset.width() <= kVagueNs) || (memory_.settled && memory_.frequency == best);
+  memory_.settled = narrow || (memory_.settled && memory_.frequency == best);
   memory_.measured_on = timescale_.id;
 }
 

@@ -346,6 +346,33 @@ TEST(Holdover, AfterTheFirstRoundOfARecoveryKeepsToTheKnownFrequency) {
   }
 }
 
+// The clock stands `lead` ahead at a marker, and each round is one exchange that proves only +-5 ms.
+void stand_ahead_on_a_crowded_host(Rig& rig, Nanos lead) {
+  rig.run(3);
+  rig.freeze(0);
+  rig.world.jump_reference(-lead);
+  rig.world.to_host = rig.world.to_guest = [](World&, Path) { return 5e6; };
+  rig.exchanges = 1;
+}
+
+TEST(StandingClock, RunsOnAtTheKnownFrequencyIfItIsWithinItsFirstProof) {
+  Rig rig(1);
+  stand_ahead_on_a_crowded_host(rig, 13ms);
+  rig.run(0.001);
+  ASSERT_GT(rig.error(), 1'000'000);
+  EXPECT_LE(rig.run_without_agent(0.8).most_behind, 250);
+}
+
+TEST(StandingClock, IsNotTakenToBeAheadOnceTheTruthMayHavePassedIt) {
+  Rig rig(1);
+  stand_ahead_on_a_crowded_host(rig, 24ms);
+  rig.drops_publications = true;
+  rig.run(0.001);
+  rig.drops_publications = false;
+  rig.run(0.001);
+  EXPECT_LE(rig.run_without_agent(0.1).most_ahead, 250);
+}
+
 // On a crowded host the first exchanges stall, and the next round may be a long time in coming.
 TEST(Boot, ACatchUpAtAGuessedFrequencyDoesNotOvershoot) {
   for (const double ppm : {-90.0, 90.0, 400.0}) {

@@ -133,6 +133,10 @@ void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verd
       continue;
     }
     if (*now <= 2 * std::max(*usual, 1.0)) continue;
+    // Among so few rounds that a span had to be widened, chance pairs double the crowding.
+    const double followers = *now * rounds_per_s(evidence, after) * in_seconds(kHeels);
+    const bool widened = std::max(before.length(), after.length()) > kSpreadSpan;
+    if (widened && 2 * followers + 1 < static_cast<double>(kLeastHerd)) continue;
     // Fewer rounds in bunches of the same size are more crowded by that measure, and no herd.
     if (*now * rounds_per_s(evidence, after) <= 2 * *usual * rounds_per_s(evidence, before)) continue;
     // Guests that add rounds fill the gaps between the others', so the second before may be the odd one.

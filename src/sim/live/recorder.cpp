@@ -29,11 +29,11 @@ Recorder::Recorder(const Setting& setting, Cast& cast, Evidence& evidence)
       inquiries_(cast.guests.size()) {
   evidence.guests.resize(cast.guests.size());
   evidence.host = setting.placement.facts();
-  evidence.host->start = setting.board.start;
   evidence.hits.resize(setting.scenario.events.size());
 }
 
 void Recorder::look() {
+  if (evidence_.host) evidence_.host->start = setting_.board.start;  // Not known until second 0.
   const Nanos now = setting_.board.now();
   const bool samples_paths = now >= next_path_sample_;
   if (samples_paths)

@@ -40,6 +40,7 @@ def drawn_runs(tmp_path_factory):
 def test_every_promise_holds(drawn_runs, draw):
     run = drawn_runs[draw].result()
     assert run.code == 0, run.output
+    assert run.report["host"]["start_ns"] > 0  # Stolen time is placed by it.
     # A drawn fault may come to nothing, as a rare stall in a short span does, so not each is asked for.
     assert run.report["promises"]["synced_within_1us"]["checked"] > 0, run.output
     assert any(fault["landed"] for fault in run.report["faults"]), run.output

@@ -147,3 +147,34 @@ event = [{kind = "pause", counter = "frozen", step_ppm = 26, at = 3, until = 4},
          {kind = "gaps", process = "guest", ms = [10, 300], share = 0.5, at = 2}]"""
     report = run_virtual(written(tmp_path, text), tmp_path, "--hosts", 4, "--seed", 1)
     assert report["worst"]["overshoot_ns"]["value"] <= 250
+
+
+CROWDED = """seconds = 8
+guests = 8
+group = [{oscillator = "shared", sync_hz = "auto"}]
+event = [
+  {kind = "gaps", process = "agent", share = 0.6},
+  {kind = "gaps", process = "host", share = 0.3, ms = [2, 30]},
+  {kind = "stall", scope = "agent", share = 0.3, ms = [1, 12]},
+  {kind = "stall", scope = "host", share = 0.3, ms = [1, 12]},
+  {kind = "pause", counter = "frozen", at = 5, until = 5.5},
+]"""
+
+
+def promises_of_crowded_hosts(folder):
+    """Too few exchanges get through there for SYNCED in 3 s."""
+    sim(written(folder, CROWDED), "--virtual", "--hosts", 200, "--seed", 1, "--out", folder)
+    return json.loads((folder / "report.json").read_text())["promises"]
+
+
+def test_a_frequency_from_stalled_exchanges_makes_no_overshoot(tmp_path):
+    promises = promises_of_crowded_hosts(tmp_path)
+    assert promises["no_overshoot"]["held"] and promises["no_overshoot"]["checked"]
+    assert promises["never_backwards"]["held"] and promises["holdover_honest"]["held"]
+
+
+@known_bug("vague-clock-steps-forward")
+def test_a_clock_that_was_set_from_a_long_stall_only_slews(tmp_path):
+    promises = promises_of_crowded_hosts(tmp_path)
+    with the_bug():
+        assert promises["slews_only"]["held"]
