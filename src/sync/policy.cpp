@@ -138,11 +138,10 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   const bool stands = current.target.rate.scaled == 0;
   if (stands) acquisition_.forget_side();
   const double own_frequency = stands ? round.known.value : frequency_of(current.target);
-  const StateEstimate target =
-      acquisition_
-          .aim(round.proved, round.estimate.frequency,
-               {round.clock, own_frequency, round.known, round.sampled(), fit})
-          .value_or(StateEstimate{now, aim, round.estimate.frequency});
+  const StateEstimate target = acquisition_
+                                   .aim(round.proved, round.estimate.frequency,
+                                        {round.clock, own_frequency, round.known, round.sampled(), fit})
+                                   .value_or(StateEstimate{now, aim, round.estimate.frequency});
   // A new model starts on a whole nanosecond. Round after round, that would drag a clock that is coasting.
   const bool coasts = !round.sampled() && current.ceiling == Status::kHoldover &&
                       current.bound.initial != kUnbounded && current.epoch == round.epoch &&

@@ -488,7 +488,8 @@ def test_such_an_upset_does_not_put_off_the_recovery(judge, fault, until, caught
 
 @pytest.mark.parametrize("events, caught", [
     ([NEW_TIMESCALE], False), ([ALARM], True), ([event("delete", 2, what="page"), NEW_TIMESCALE], True),
-    *(([event("truncate", 2, what=what), NEW_TIMESCALE], what == "page") for what in ("page", "last", "region")),
+    *(([event("truncate", 2, what=file), NEW_TIMESCALE], file == "page")
+      for file in ("page", "last", "region")),
 ])
 def test_only_a_new_timescale_begins_an_epoch_on_the_same_page(judge, events, caught):
     assert ("left_behind" in judge(events, {"sealed": [reading(4.9), reading(5.6, epoch=8)]})) == caught
@@ -504,7 +505,8 @@ def test_a_stranded_handle_is_a_known_bug_only_until_the_daemon_is_back(judge, o
 
 @pytest.mark.parametrize("cut_at, caught", [(5.3, False), (8, True)])
 def test_a_sealed_reader_may_go_on_standing_only_once_it_is_cut_off(judge, cut_at, caught):
-    events = [event("kill", cut_at - 0.2, cut_at + 0.3, process="agent"), event("delete", cut_at, what="page")]
+    events = [event("kill", cut_at - 0.2, cut_at + 0.3, process="agent")]
+    events.append(event("delete", cut_at, what="page"))
     records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(50)]
     assert ("runs_on" in judge(events, {"sealed": records})) == caught
 
