@@ -9,4 +9,4 @@ Two handles gave one time for 4.7 s, with no bound, until the daemon was back, a
 
 **Open.** No fix has been tried. The audit counts the case under this name.
 
-**Test.** `test_a_handle_runs_on_after_a_second_loss_in_an_outage`, in tests/audit/test_upsets.py, plays that part of the schedule. The bug is a race.
+**Test.** `test_a_handle_runs_on_after_a_second_loss_in_an_outage`, in tests/audit/test_upsets.py, plays that part of the schedule. The bug is a race, and that test has not yet been seen to show it.
