@@ -22,4 +22,6 @@ We first took the page for lost. The audit showed that an agent which had only b
 | A thread in the library | Not built. It is no sooner, and does not outlast a fork |
 | inotify, with its news in a ring of io_uring or AIO that the read can see | Not tried. It needs no call in a read. But containers often forbid io_uring, a user has 128 inotify instances by default, and neither ring is a forked child's own |
 
+By reading, the look also misses a file system that is mounted over the regions, or taken from under them. A handle cannot tell that from [a sandbox that hides them](hidden-region-passes-for-lost.md). No test shows that case.
+
 **Tests.** `Order.ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp`, `Order.ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond`, and `Order.AHandleIsNotSyncedOnFilesThatNobodyCanMark`, which is expected to fail.

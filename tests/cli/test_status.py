@@ -7,6 +7,7 @@ import threading
 import time
 
 import pytest
+from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
@@ -128,6 +129,15 @@ def test_new_epoch_in_a_healthy_guest_changes_only_its_epoch(two_guests):
     assert result == {"started": True, "epoch": after["epoch"]} and after["epoch"] != before["epoch"]
     assert after["disruptions"] == before["disruptions"] and after["time_ns"] > before["time_ns"]
     two_guests.wait_until("press", "SYNCED")
+
+
+@known_bug("needless-new-epoch-is-not-refused")
+def test_new_epoch_leaves_a_guest_alone_that_needs_none(two_guests):
+    before = two_guests.in_guest("press", "now")
+    subprocess.run([PREFIX / "bin/cotime", "new-epoch", "--clock", two_guests.clock("press")], check=False)
+    after = two_guests.in_guest("press", "now")
+    with the_bug():
+        assert after["epoch"] == before["epoch"]
 
 
 def test_consent_that_is_given_while_the_daemon_is_down_stands(plant):
