@@ -1,5 +1,6 @@
 """Each link is broken in turn, and it alone must be named. The chrony feed's turn is in test_chrony.py."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -101,8 +102,9 @@ def test_an_agent_that_is_starved(plant):
     loops = [plant.start("sh", "-c", "while kill -0 $PPID; do :; done", preexec_fn=on_one_core)
              for _ in range(24)]
     for thread in map(int, os.listdir(f"/proc/{plant.agents['press'].pid}/task")):
-        os.sched_setaffinity(thread, {core})
-        os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
+        with contextlib.suppress(ProcessLookupError):  # One for disk work has ended.
+            os.sched_setaffinity(thread, {core})
+            os.sched_setscheduler(thread, os.SCHED_IDLE, os.sched_param(0))
     wait_for(lambda: all("does not get a CPU" in verdict for verdict in verdicts(plant)), 20, "verdict")
     for loop in loops:  # The agent needs a CPU to die on.
         loop.kill()

@@ -7,11 +7,10 @@ import subprocess
 import sys
 import time
 import urllib.request
-from pathlib import Path
 
 import pytest
 from known_bug import known_bug, the_bug
-from rig import PREFIX, wait_for
+from rig import PREFIX, of_each_thread, wait_for
 from stolen_time import require_quiet_machine, stolen_seconds, unless_time_was_stolen
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -32,8 +31,8 @@ def on(cores, priority=0):
 
 
 def priorities(process):
-    return {(thread / "comm").read_text().strip(): os.sched_getparam(int(thread.name)).sched_priority
-            for thread in Path(f"/proc/{process.pid}/task").iterdir()}
+    stats = (stat.split() for stat in of_each_thread(process.pid, "stat").values())
+    return {stat[1].strip("()"): int(stat[39]) for stat in stats}
 
 
 @needs_real_time
@@ -122,7 +121,7 @@ def test_the_watchdog_spares_an_agent_that_is_often_frozen_or_has_few_rounds(pla
 def test_no_responder_stays_under_a_task_that_never_yields(plant):
     """It could not even end there, and a crashed daemon would keep its lock."""
     def responders_cores():
-        stats = [(thread / "stat").read_text().split() for thread in Path(f"/proc/{daemon}/task").iterdir()]
+        stats = [stat.split() for stat in of_each_thread(daemon, "stat").values()]
         return {int(stat[38]) for stat in stats if "timing" in stat[1]}
 
     free, taken = CORES[0], CORES[-1]

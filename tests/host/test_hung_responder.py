@@ -4,10 +4,9 @@ import ctypes
 import os
 import socket
 import time
-from pathlib import Path
 
 from prerequisites import require
-from rig import wait_for
+from rig import responders_of, wait_for
 
 PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 WAIT_FOR_THREADS = 0x40000000
@@ -33,8 +32,7 @@ def test_one_hung_responder_among_four_silences_the_watchdog(plant):
         supervisor.settimeout(2)
         assert not falls_silent(supervisor, 4)
 
-        threads = Path(f"/proc/{plant.daemon.pid}/task").iterdir()
-        responder = max(int(thread.name) for thread in threads if "timing" in (thread / "comm").read_text())
+        responder = responders_of(plant.daemon)[-1]
         require(ptrace(PTRACE_SEIZE, responder, None, None) == 0, "ptrace")
         try:
             assert ptrace(PTRACE_INTERRUPT, responder, None, None) == 0

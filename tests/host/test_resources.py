@@ -14,7 +14,7 @@ import time
 import urllib.request
 
 import pytest
-from rig import PREFIX, cotime, run, wait_for
+from rig import PREFIX, cotime, of_each_thread, run, wait_for
 
 MIB = 1 << 20
 READER = """
@@ -217,10 +217,9 @@ def test_idle_clients_keep_nobody_from_the_metrics(plant):
 def wake_ups(process, counts):
     """Of those of its threads whose names it counts."""
     total = 0
-    for task in os.scandir(f"/proc/{process.pid}/task"):
-        with contextlib.suppress(FileNotFoundError), open(f"{task.path}/status") as status:
-            fields = dict(line.rstrip("\n").split(":\t", 1) for line in status)
-            total += int(fields["voluntary_ctxt_switches"]) if counts(fields["Name"]) else 0
+    for status in of_each_thread(process.pid, "status").values():
+        fields = dict(line.split(":\t", 1) for line in status.splitlines())
+        total += int(fields["voluntary_ctxt_switches"]) if counts(fields["Name"]) else 0
     return total
 
 

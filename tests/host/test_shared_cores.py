@@ -9,7 +9,7 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
-from rig import cotime, wait_for
+from rig import cotime, responders_of, wait_for
 from stopped_thread import stopped
 
 
@@ -41,11 +41,6 @@ def test_an_unpinned_daemon_serves_a_guest_that_is_tied_to_each_of_its_cores(pla
     time.sleep(3)
     guests = plant.on_host("status")["guests"]
     assert [(guest["status"], guest["dropouts"]) for guest in guests] == [("SYNCED", n) for n in before]
-
-
-def responders_of(daemon):
-    threads = Path(f"/proc/{daemon.pid}/task").iterdir()
-    return sorted(int(thread.name) for thread in threads if "timing" in (thread / "comm").read_text())
 
 
 @pytest.mark.parametrize("mode", ["poll", "windows"])

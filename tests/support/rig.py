@@ -1,5 +1,6 @@
 """Runs the built programs by hand."""
 
+import contextlib
 import json
 import os
 import signal
@@ -37,6 +38,19 @@ def wait_for(condition, seconds, what):
         assert time.monotonic() < deadline, f"no {what} within {seconds} s"
         time.sleep(0.02)
     return result
+
+
+def of_each_thread(pid, name):
+    """That file of /proc, by thread id. Threads for disk work come and go, so some may be missing."""
+    texts = {}
+    for thread in Path(f"/proc/{pid}").glob("task/*"):
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            texts[int(thread.name)] = (thread / name).read_text()
+    return texts
+
+
+def responders_of(daemon):
+    return sorted(thread for thread, name in of_each_thread(daemon.pid, "comm").items() if "timing" in name)
 
 
 def daemon_command(regions, folder):

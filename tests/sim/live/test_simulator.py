@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from lab import PREFIX
+from rig import of_each_thread
 
 COTIME = PREFIX / "bin/cotime"
 
@@ -63,8 +64,7 @@ def wait_for(condition):
 
 
 def children_of(pid):
-    files = Path(f"/proc/{pid}/task").glob("*/children")
-    return [int(child) for file in files for child in file.read_text().split()]
+    return [int(child) for text in of_each_thread(pid, "children").values() for child in text.split()]
 
 
 def tree_of(pid):
