@@ -200,7 +200,8 @@ bool Reader::stays_on_page(CarefulRead& found) {
                                          : tracker_.liveness_of(pair, found.head, found.entry, found.view);
   if (liveness == Tracker::Liveness::kSound) return true;
   if (liveness != Tracker::Liveness::kLost && verdict.reading.status == Status::kSynced) {
-    if (liveness == Tracker::Liveness::kDoubtful || !tracker_.has_lost_its_name(pair)) return true;
+    if (liveness == Tracker::Liveness::kDoubtful || !tracker_.is_found_nameless(pair, found.view.counter))
+      return true;
     verdict.disruption = Disruption::kAlarm;  // Until an agent shows that it still holds these files.
   }
   found.called_kernel = true;

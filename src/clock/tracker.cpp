@@ -13,7 +13,6 @@ namespace {
 
 constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
 constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
-constexpr Nanos kRetry = std::chrono::milliseconds{20};
 
 // A handle that has had a time does not go back to having none, or to a guess that is lower.
 bool is_no_worse(const Pair& next, const Pair& from, HostTime reached) {
@@ -124,6 +123,13 @@ bool Tracker::has_lost_its_name(const Pair& pair) const noexcept {
     return false;
   return device_above(path) == (hidden ? above_page_ : pair.notes.above_region) && ::stat("/", &named) == 0 &&
          platform::id_of(named) == root_;
+}
+
+bool Tracker::is_found_nameless(const Pair& pair, RawTime now) noexcept {
+  if (!has_passed(kSilence / 2, named_at_.load(), now)) return false;
+  if (has_lost_its_name(pair)) return true;
+  named_at_.store(now);
+  return false;
 }
 
 MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept {

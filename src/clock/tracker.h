@@ -10,6 +10,9 @@
 
 namespace cotime::clock {
 
+// Between two looks for a new page. It is well under the time that a new agent takes to be SYNCED.
+constexpr Nanos kRetry = std::chrono::milliseconds{20};
+
 class Tracker {
  public:
   // Throws std::system_error, with the errors of cotime_open().
@@ -23,8 +26,7 @@ class Tracker {
 
   // A silent agent may have come back on another page, so a read then takes a closer look now and then.
   [[nodiscard]] bool look_is_due(RawTime now) const {
-    return static_cast<std::uint64_t>((now - looked_.load(std::memory_order_relaxed)).count()) >=
-           kSilence.count() / 2;
+    return has_passed(kRetry, looked_.load(std::memory_order_relaxed), now);
   }
 
   enum class Liveness : std::uint8_t {
@@ -53,16 +55,25 @@ class Tracker {
   // stands in for it. A name that another root or another file system has covered is not lost.
   [[nodiscard]] bool has_lost_its_name(const Pair& pair) const noexcept;
 
+  // The same for a SYNCED handle, which asks only four times a second for as long as the answer is no.
+  [[nodiscard]] bool is_found_nameless(const Pair& pair, RawTime now) noexcept;
+
   // True if the page has lost its name, and a later agent has a new one that is not yet set.
   [[nodiscard]] bool is_superseded() const noexcept;
 
  private:
+  // Also if the counter has gone back.
+  [[nodiscard]] static bool has_passed(Nanos span, RawTime since, RawTime now) {
+    return static_cast<std::uint64_t>((now - since).count()) >= static_cast<std::uint64_t>(span.count());
+  }
+
   [[nodiscard]] int open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept;
   [[nodiscard]] MappedPair find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept;
   void adopt(const Pair& from, MappedPair next) noexcept;
 
   std::atomic<const Pair*> pair_{nullptr};
   std::atomic<RawTime> looked_{};
+  std::atomic<RawTime> named_at_{};
   std::atomic<RawTime> retry_at_{RawTime::min()};
   std::atomic<std::uint64_t> failed_on_{0};
   std::atomic<HostTime> host_seen_{};  // The host's published time,

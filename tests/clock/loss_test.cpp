@@ -140,6 +140,17 @@ TEST_P(AnyLoss, WhileNoAgentRunsEndsInAnotherEpoch) {
   expect_followed();
 }
 
+// Or the host would show a guest as SYNCED whose applications are not.
+TEST_P(AnyLoss, WhileNoAgentRunsIsFollowedAsSoonAsTheNextIsSynced) {
+  rig.writer.reset();
+  GetParam().deal(rig);
+  rig.advance(1min);
+  ASSERT_NE(seen(now(clock)).status, COTIME_SYNCED);
+  rig.start_agent();
+  seen(now(clock));  // It has just looked, and found nothing.
+  expect_followed();
+}
+
 INSTANTIATE_TEST_SUITE_P(Of, AnyLoss, testing::ValuesIn(kHarms),
                          [](const auto& test) { return test.param.name; });
 

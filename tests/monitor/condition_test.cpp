@@ -53,7 +53,9 @@ TEST_F(ConditionTest, AnAgentIsItsStatusOnlyWhileItWrites) {
   EXPECT_EQ(look().state, State::kSynced);
   agent = {};
   EXPECT_EQ(look().state, State::kStale);
-  agent = fake_agent(*region, synced_report());
+  GuestReport successors = synced_report();
+  ++successors.agent_id;  // As every agent has its own, none repeats the report that was seen to stand still.
+  agent = fake_agent(*region, successors);
   EXPECT_EQ(look().state, State::kSynced);
 }
 
