@@ -4,11 +4,14 @@ import ctypes
 import functools
 import mmap
 import struct
+import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
+from stopped_thread import stopped
 
 SECOND = 10**9
 SYNCED = 2
@@ -132,6 +135,44 @@ def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart
     plant.start_daemon()
     wait_for(lambda: guest.now().error_ns != UNBOUNDED, 20, "bound")
     assert guest.now().epoch != before.epoch
+
+
+@known_bug("hosts-consent-is-dropped-at-a-resume", race=True)
+def test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_last(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press", "--max-unchecked-s", 1)
+    threads = Path(f"/proc/{plant.agents['press'].pid}/task").iterdir()
+    [timing] = [thread for thread in threads if (thread / "comm").read_text() == "cotime-timing\n"]
+    with stopped(int(timing.name)):
+        time.sleep(1.5)  # The host leaves a guest alone that may be SYNCED.
+        guest.jump(1000 * SECOND)
+        asked = subprocess.run([PREFIX / "bin/cotime", "new-epoch", "press", "--regions", plant.regions],
+                               check=False)
+    with the_bug():
+        assert asked.returncode == 3
+    wait_for(lambda: guest.now().status == SYNCED, 20, "SYNCED")
+
+
+@pytest.mark.parametrize("in_outage",
+                         [False, pytest.param(True, marks=known_bug("standing-consent-releases-no-handle"))])
+def test_consent_releases_a_handle_that_read_during_a_leap(plant, in_outage):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.kill_agent()
+    if in_outage:
+        plant.kill(plant.daemon)
+    guest.jump(1000 * SECOND)
+    ahead = guest.now().time_ns
+    guest.mark()
+    guest.jump(-1000 * SECOND)
+    guest.start_agent("HOLDOVER" if in_outage else "SYNCED")
+    assert guest.now().time_ns == ahead
+    cotime("new-epoch", "--clock", plant.clock("press"), expect=3 if in_outage else 0)
+    if in_outage:
+        plant.start_daemon()
+    plant.wait_until("press", "SYNCED")
+    with the_bug():
+        assert guest.now().time_ns < ahead
 
 
 def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
