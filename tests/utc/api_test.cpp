@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -44,6 +45,16 @@ TEST_F(Api, NeedsAPublishedTranslationButNoAgent) {
   ASSERT_EQ(cotime_host_standing(clock.get(), &standing), 0);
   EXPECT_EQ(standing.max_error_ns, 250'000);
   EXPECT_EQ(standing.tai_offset_s, 37);
+}
+
+TEST_F(Api, AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  rig.mark();
+  rig.advance(60s);
+  ASSERT_EQ(now(clock).error_ns, COTIME_UNBOUNDED);
+  cotime_standing standing{};
+  ASSERT_EQ(cotime_host_standing(clock.get(), &standing), 0);
+  known_bug("standing-is-dated-by-a-clock-without-a-bound", Nanos{standing.age_ns} > 59s);
 }
 
 TEST_F(Api, AGuestThatHasNotFollowedTheHostsEpochGetsNoTranslation) {

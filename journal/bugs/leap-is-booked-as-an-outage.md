@@ -1,0 +1,23 @@
+# A leap of the counter is booked as an outage of its own length
+
+**Found by** the tester of the clients and connectors.
+
+**Promise.** `cotime_guest_outside_synced_seconds_total` leaves out a jump of the counter. A line of `cotime events` runs from the last moment known to be SYNCED to the next. The doctor warns of an unplanned dropout within the last hour.
+
+**How it showed.** A guest's counter leapt 2 h ahead with no marker, and `cotime new-epoch` followed 2 s later. The guest was out of SYNCED for 2.3 s.
+
+| what | said |
+|---|---|
+| the time outside SYNCED | 7,200 s |
+| `cotime events` | a dropout of 2.00 h, which began 2 h before the leap |
+| `cotime doctor` | "none unplanned lately" |
+| `cotime_guest_since_dropout_seconds`, for an earlier dropout | too old by the leap |
+
+With a dated marker at the same leap, all were right.
+
+**Cause.** Only the exchanges show such a leap, so the round has no disruption, and `Statistics::time_passed` goes by the counter. The dropout's start is a time from before the leap.
+At the new epoch, `follow_epoch` moves every date back by the clock's step, which is right only for dates from after the leap.
+
+**Open.** A suggested fix: on one timescale, a date that was SYNCED is the reference's own and needs no moving. The time between two rounds can be capped by how far the host's published time has moved.
+
+**Test.** `test_a_leap_with_no_marker_is_not_booked_as_an_outage`, in tests/monitor/test_counts_and_panels.py, is expected to fail.
