@@ -3,6 +3,8 @@
 import ctypes
 import functools
 import mmap
+import os
+import signal
 import struct
 import subprocess
 import time
@@ -96,6 +98,14 @@ class Guest:
         wait_for(lambda: self.status()["rounds"] > rounds + 4, 20, "rounds")
 
 
+def stays_in(epoch, guest):
+    """For three seconds."""
+    end = time.monotonic() + 3
+    while time.monotonic() < end and guest.now().epoch == epoch:
+        time.sleep(0.01)
+    return guest.now().epoch == epoch
+
+
 def begin_another_timescale(plant):
     plant.start_daemon("off", "--identity", "another host")
     plant.boot("bystander")  # Once it is SYNCED, every region has the new timescale and its time.
@@ -173,6 +183,39 @@ def test_consent_releases_a_handle_that_read_during_a_leap(plant, in_outage):
     plant.wait_until("press", "SYNCED")
     with the_bug():
         assert guest.now().time_ns < ahead
+
+
+@known_bug("spent-consent-is-used-again", race=True)
+def test_the_hosts_consent_in_an_outage_sets_the_clock_back_only_once(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.jump(1000 * SECOND)
+    wait_for(lambda: guest.status()["needs_new_epoch"], 20, "wait for a new epoch")
+    plant.kill(plant.daemon)
+    wait_for(lambda: guest.status()["since_last_sample_ns"] > SECOND, 20, "outage")
+    assert plant.on_host("new-epoch", "press")["started"]
+    time.sleep(0.5)  # Any repeat of that consent has been dealt with.
+    guest.jump(1000 * SECOND)
+    before = guest.now()
+    plant.start_daemon()
+    wait_for(lambda: guest.status()["since_last_sample_ns"] < SECOND, 20, "exchange")
+    with the_bug():
+        assert stays_in(before.epoch, guest)
+
+
+@known_bug("refused-consent-takes-effect", race=True)
+def test_a_consent_that_is_said_not_to_stand_sets_no_clock_back(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.jump(1000 * SECOND)
+    wait_for(lambda: guest.status()["needs_new_epoch"], 20, "wait for a new epoch")
+    before = guest.now()
+    plant.agents["press"].send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, plant.agents["press"].pid, os.WSTOPPED)
+    assert "no consent stands" in cotime("new-epoch", "--clock", plant.clock("press"), expect=2).stderr
+    plant.agents["press"].send_signal(signal.SIGCONT)
+    with the_bug():
+        assert stays_in(before.epoch, guest)
 
 
 def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
