@@ -128,21 +128,27 @@ void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verd
     const Span after = enough_rounds(evidence, resumed, std::max(calm_until, resumed));
     const auto usual = crowding(evidence, before);
     const auto now = crowding(evidence, after);
-    if (!usual || !now) {
+    const auto leave_unjudged = [&] {
       for (GuestVerdict& guest : verdict.guests) ++guest.spreads_not_judged;
+    };
+    if (!usual || !now) {
+      leave_unjudged();
       continue;
     }
     if (*now <= 2 * std::max(*usual, 1.0)) continue;
-    // Among so few rounds that a span had to be widened, chance pairs double the crowding.
-    const double followers = *now * rounds_per_s(evidence, after) * in_seconds(kHeels);
-    const bool widened = std::max(before.length(), after.length()) > kSpreadSpan;
-    if (widened && 2 * followers + 1 < static_cast<double>(kLeastHerd)) continue;
     // Fewer rounds in bunches of the same size are more crowded by that measure, and no herd.
     if (*now * rounds_per_s(evidence, after) <= 2 * *usual * rounds_per_s(evidence, before)) continue;
     // Guests that add rounds fill the gaps between the others', so the second before may be the odd one.
     if (*now <= 2 * resting_crowding(evidence, fault.at)) continue;
     // Places lie side by side, so guests that had different rates and now have one meet more often in them.
     if (guests_that_moved(scenario, evidence, before, after) < kLeastHerd) continue;
+    // Among so few rounds that a span had to be widened, chance pairs double the crowding.
+    const double followers = *now * rounds_per_s(evidence, after) * in_seconds(kHeels);
+    const bool widened = std::max(before.length(), after.length()) > kSpreadSpan;
+    if (widened && 2 * followers + 1 < static_cast<double>(kLeastHerd)) {
+      leave_unjudged();
+      continue;
+    }
     verdict.breaches.push_back(
         {.promise = Promise::kHerd,
          .at = after.at,

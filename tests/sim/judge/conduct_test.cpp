@@ -73,6 +73,7 @@ TEST(Herd, GuestsAtTheSlowestRateAreJudgedToo) {
   EXPECT_THAT(falling_into_step(24, 125ms).broken(), ElementsAre(Promise::kHerd));
   EXPECT_THAT(falling_into_step(9, 125ms).broken(), ElementsAre(Promise::kHerd));
   EXPECT_THAT(falling_into_step(5, 125ms).broken(), IsEmpty());
+  EXPECT_EQ(falling_into_step(7, 125ms).findings().spreads_not_judged, 1) << "it may be chance";
   EXPECT_EQ(falling_into_step(0, 125ms).findings().spreads_not_judged, 0);
 }
 
