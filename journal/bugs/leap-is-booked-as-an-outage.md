@@ -18,6 +18,14 @@ With a dated marker at the same leap, all were right.
 **Cause.** Only the exchanges show such a leap, so the round has no disruption, and `Statistics::time_passed` goes by the counter. The dropout's start is a time from before the leap.
 At the new epoch, `follow_epoch` moves every date back by the clock's step, which is right only for dates from after the leap.
 
-**Open.** A suggested fix: on one timescale, a date that was SYNCED is the reference's own and needs no moving. The time between two rounds can be capped by how far the host's published time has moved.
+**Fix.** Dates move only when the timescale changes. A round counts no more time than the host's clock has shown since the last exchange.
+A total cannot be taken back, so a gap of over 3 s with no fresh exchange is added only when the next exchange confirms it. The same leap now books 2.1 to 2.3 s.
 
-**Test.** `test_a_leap_with_no_marker_is_not_booked_as_an_outage`, in tests/monitor/test_counts_and_panels.py, is expected to fail.
+**What failed.**
+
+- Capping by the model's target. In the first round after the leap the target has leapt too, since one exchange does not yet overturn it. It booked 7,200 s.
+- Capping by the exchange, and deferring only a round with a disruption. The first round after a pause often misses its window, and has neither an exchange nor a disruption. That passed one run, and booked 7,200 s in the next.
+
+**What is still inexact.** If the round with the leap has no exchange, the dropout is dated at the end of the old margin, and not at the leap. The line `found_wrong` gives its stretch by the guest's clock, as the stamps do, so it includes the leap.
+
+**Tests.** `LeapTest`, in tests/guest/statistics_test.cpp, and `test_a_leap_with_no_marker_is_not_booked_as_an_outage`, in tests/monitor/test_counts_and_panels.py.

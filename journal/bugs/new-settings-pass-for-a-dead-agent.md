@@ -9,6 +9,8 @@ That label pages, and the runbook then has the operator look for why the agent e
 
 **Cause.** The new agent [withdraws the bound](wider-envelope-ignored.md) in its first round. `Statistics::cause_of_dropout` calls any dropout in a first round `agent_down`.
 
-**Open.** A suggested fix: a cause of its own for a withdrawn assumption. Or let `agent_down`, its text and its row in the runbook name this case too.
+**Fix.** The cause is rightly the change of agents, but its description was false. The text of `agent_down`, the manual and the runbook now name this case too. It still pages, since applications did leave SYNCED.
 
-**Test.** `test_a_restart_with_another_envelope_is_not_blamed_on_an_absent_agent`, in tests/monitor/test_counts_and_panels.py, is expected to fail.
+**The option that lost** was a cause of its own. That takes one of the report's last three spare words, and a host of 0.4.0 would show it as `unseen`.
+
+**Test.** `test_a_restart_with_another_envelope_is_named_among_the_causes`, in tests/monitor/test_counts_and_panels.py.

@@ -8,6 +8,6 @@
 
 **Cause.** `cotime_host_standing` takes the age from any reading on the host's timescale. One that stands at a marker does not move.
 
-**Open.** A suggested fix: give no age for a reading that has no bound.
+**Fix.** A reading that has no bound gives no age. The other fields still go by its time, which is the best guess of whether a leap second has passed.
 
-**Test.** `Api.AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh`, in tests/utc/api_test.cpp, is expected to fail.
+**Test.** `Api.AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh`, in tests/utc/api_test.cpp.

@@ -101,25 +101,59 @@ void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nan
   if ((!is_synced || first_round_) && since_marker_ > kRecovery) unplan_dropout(cause);
 }
 
+// By this round's exchange, unless the round has been held up since.
+std::optional<HostTime> Statistics::host_time_at(RawTime now) const {
+  const Nanos age = now - report_.paired_counter;
+  if (!is_answered() || std::chrono::abs(age) > report_.period) return std::nullopt;
+  return report_.paired_host + age;
+}
+
+// The counter may have leapt, so no more has passed than the host's time shows, from one answer to the next.
+Nanos Statistics::most_passed(const clock::ClockModel& next) const {
+  const auto time = host_time_at(next.slew.anchor);
+  if (!time || !answered_ || !clock::names_timescale(answered_->epoch, next.epoch)) return kUnbounded;
+  return std::max(*time - answered_->time, Nanos::zero());
+}
+
+// A total cannot be taken back, so the share of a round that may hold a leap waits for an answer.
+void Statistics::book(Nanos total_before, const clock::ClockModel& next, bool may_have_leapt) {
+  if (const auto time = host_time_at(next.slew.anchor)) {
+    const Nanos booked = answered_ ? report_.outside_synced - answered_->total : Nanos::zero();
+    report_.outside_synced +=
+        std::min(std::exchange(unbooked_, {}), std::max(most_passed(next) - booked, Nanos::zero()));
+    answered_ = {next.epoch, *time, report_.outside_synced};
+  } else if (may_have_leapt) {
+    unbooked_ += std::exchange(report_.outside_synced, total_before) - total_before;
+  }
+}
+
+bool Statistics::is_answered() const {
+  return std::min(quickest_in_round_.ring, quickest_in_round_.lane) != kUnbounded;
+}
+
 void Statistics::count_round(const clock::ClockModel& before, const clock::ClockModel& next,
                              const records::SyncReport& diagnostics, const Circumstances& circumstances) {
   const RawTime now = next.slew.anchor;
   const clock::Reading aged = clock::reading_at(before, now);
   const clock::Reading fresh = clock::reading_at(next, now);
-  const Nanos elapsed = time_passed(now, aged.time, circumstances.disruption);
+  const Nanos elapsed = std::min(time_passed(now, aged.time, circumstances.disruption), most_passed(next));
   const bool is_synced = fresh.status == Status::kSynced;
   Cause cause = cause_of_dropout(diagnostics, circumstances, elapsed);
   if (cause == Cause::kMarker && outlasts_any_marker(now)) cause = Cause::kAgentDown;
   if (cause == Cause::kMarker && had_left_before(circumstances.marked, now)) cause = Cause::kAgentHeldUp;
 
+  const Nanos total_before = report_.outside_synced;
   follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
+  book(total_before, next, elapsed > kRecovery);
   if (owes_dropout_ && fresh.status != Status::kUnsynced) {
     owes_dropout_ = false;
     const HostTime left = std::min(inherited_.value_or(report_).synced_until, fresh.time);
     report_.outside_synced += fresh.time - left;
     begin_dropout(left < fresh.time ? Cause::kAgentDown : Cause::kLostPage, left);
   }
-  if (ever_synced_ && next.epoch != before.epoch && before.ceiling != Status::kUnsynced)
+  // Dropouts are dated by a clock that was right, so a step within their timescale moves none.
+  if (ever_synced_ && !clock::names_timescale(before.epoch, next.epoch) &&
+      before.ceiling != Status::kUnsynced)
     follow_epoch(fresh.time - aged.time);
   if (is_synced) end_dropout(fresh.time);
   if (ever_synced_)
@@ -127,8 +161,7 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   ever_synced_ = ever_synced_ || is_synced;
   published_ = next;
   first_round_ = false;
-  const bool answered = std::min(quickest_in_round_.ring, quickest_in_round_.lane) != kUnbounded;
-  unanswered_rounds_ = answered ? 0 : unanswered_rounds_ + 1;
+  unanswered_rounds_ = is_answered() ? 0 : unanswered_rounds_ + 1;
   quickest_in_round_ = {kUnbounded, kUnbounded};
 
   note_discards();

@@ -62,6 +62,13 @@ class Statistics {
   void note_utc(const UtcOffset& utc);
 
  private:
+  // At the last round that had an answer.
+  struct Answered {
+    std::uint64_t epoch = 0;
+    HostTime time{};  // By its exchange.
+    Nanos total{};    // Outside SYNCED.
+  };
+
   [[nodiscard]] records::Cause cause_of_dropout(const records::SyncReport& diagnostics,
                                                 const Circumstances& circumstances, Nanos elapsed) const;
   [[nodiscard]] Nanos time_passed(RawTime now, HostTime time, clock::Disruption disruption) const;
@@ -69,6 +76,10 @@ class Statistics {
   [[nodiscard]] bool had_left_before(const records::Dated& marked, RawTime now) const;
   void follow_dropouts(const clock::Reading& aged, bool is_synced, Nanos elapsed, records::Cause cause,
                        const Circumstances& circumstances);
+  void book(Nanos total_before, const clock::ClockModel& next, bool may_have_leapt);
+  [[nodiscard]] bool is_answered() const;
+  [[nodiscard]] std::optional<HostTime> host_time_at(RawTime now) const;
+  [[nodiscard]] Nanos most_passed(const clock::ClockModel& next) const;
   void begin_dropout(records::Cause cause, HostTime began);
   void unplan_dropout(records::Cause cause);
   void end_dropout(HostTime ended);
@@ -83,6 +94,8 @@ class Statistics {
   bool ever_synced_ = false;
   bool first_round_ = true;
   bool owes_dropout_ = false;  // The last agent was SYNCED on a page that has been lost since.
+  std::optional<Answered> answered_;
+  Nanos unbooked_{};
   std::optional<RawTime> last_sample_;
   PerPath<Nanos> quickest_in_round_{kUnbounded, kUnbounded};
   std::uint64_t contested_until_ = 0;    // A count of rounds.

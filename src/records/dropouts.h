@@ -18,7 +18,7 @@ enum class Cause : std::uint64_t {
   kHostBehind,       // The host has another timescale, which the clock cannot slew back to.
   kContradiction,    // The exchanges proved an assumption false.
   kUnvouched,        // Nobody vouches for the counter any more.
-  kAgentDown,        // The bound aged out between two agents.
+  kAgentDown,        // The bound aged out between two agents, or did not hold under the new settings.
   kAgentHeldUp,      // It aged out between two rounds of one agent.
   kDaemonSilent,     // It aged out in rounds that had no answer.
   kNoCleanSample,    // It aged out in spite of answers.

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "clock/epoch.h"
+
 namespace cotime::guest {
 namespace {
 
@@ -33,10 +35,15 @@ class StatisticsTest : public testing::Test {
     statistics.count_round(std::exchange(model, next), next, diagnostics, circumstances);
   }
 
+  void exchange(RawTime now, HostTime host) {
+    for (const Nanos round_trip : {900ns, 300ns}) {
+      const HostTime left = host - round_trip / 2;
+      statistics.count_sample({.t1 = left, .t2 = now, .t3 = now - round_trip - 50ns, .t4 = left - 50ns});
+    }
+  }
+
   void answered(const ClockModel& next, const Statistics::Circumstances& circumstances = {}) {
-    const RawTime now = next.slew.anchor;
-    for (const Nanos round_trip : {900ns, 300ns})
-      statistics.count_sample({.t1 = HostTime{50ns}, .t2 = now, .t3 = now - round_trip - 50ns});
+    exchange(next.target.anchor, next.target.time);
     unanswered(next, circumstances);
   }
 
@@ -134,6 +141,41 @@ TEST_F(StatisticsTest, ANewEpochAddsNothingToADropoutsLength) {
   EXPECT_EQ(report.history.numbered(1).began, HostTime{-1h});
   EXPECT_EQ(report.wrong.from, HostTime{-1h});
   EXPECT_EQ(report.wrong.until, HostTime{100ms - 1h});
+}
+
+class LeapTest : public StatisticsTest {
+ protected:
+  // The counter has leapt by two hours. Exchanges show it at 800 ms, and an operator consents at 2 s.
+  void expect_booked_from(Nanos left, Nanos margin = 0s) {
+    ClockModel ahead = model_at(2h + 800ms, Status::kHoldover);
+    ahead.target.time -= 2h;
+    answered(ahead);
+    ClockModel afresh = model_at(2h + 2s, Status::kSynced, -2h);
+    afresh.epoch += clock::kNextSetting;
+    answered(afresh);
+
+    ASSERT_EQ(report.dropouts, 1U);
+    EXPECT_NEAR(ms(report.outside_synced), ms(2s - left), 0.01);
+    const records::Dropout& dropout = report.history.numbered(1);
+    EXPECT_NEAR(ms(dropout.began.time_since_epoch()), ms(left + margin), 1);
+    EXPECT_EQ(dropout.began + dropout.length, HostTime{2s});
+  }
+};
+
+TEST_F(LeapTest, UnderAMarkerWithNoDateIsNoOutageOfItsLength) {
+  unanswered(model_at(2h + 700ms, Status::kHoldover), {.disruption = Disruption::kMarker});
+  expect_booked_from(0s);
+}
+
+TEST_F(LeapTest, NorIsOneWithNoMarkerInARoundWithNoAnswer) {
+  unanswered(model_at(2h + 700ms, Status::kHoldover));
+  expect_booked_from(0s, 500ms);
+}
+
+TEST_F(LeapTest, NorIsOneWithNoMarkerThatTheModelHasYetToAccept) {
+  exchange(RawTime{2h + 100ms}, HostTime{100ms});
+  unanswered(model_at(2h + 100ms, Status::kHoldover));
+  expect_booked_from(100ms);
 }
 
 TEST(Statistics, DoesNotCountTheWayToTheFirstSynced) {

@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from counter_file import CounterFile
-from known_bug import known_bug, the_bug
 from prometheus import dashboard_panels, unpacked
 from rig import SOURCE, cotime, run, wait_for
 from test_metrics import press, scrape, scrape_synced
@@ -58,7 +57,6 @@ def test_a_jump_of_the_counter_is_not_time_outside_synced(plant, address):
     assert press(after, "outside_synced_seconds_total") < 600
 
 
-@known_bug("leap-is-booked-as-an-outage")
 def test_a_leap_with_no_marker_is_not_booked_as_an_outage(plant, address):
     plant.boot("lathe")
     counter = CounterFile(plant.folder / "counter", plant.clock("lathe"))
@@ -70,13 +68,11 @@ def test_a_leap_with_no_marker_is_not_booked_as_an_outage(plant, address):
     after = scrape_after_dropout(address, before)
     wait_for(lambda: not any(event["goes_on"] for event in plant.on_host("events")), 20, "end in the log")
     dropouts = [event for event in plant.on_host("events") if event["cause"] != "found_wrong"]
-    with the_bug():
-        assert press(after, "outside_synced_seconds_total") < 600
-        assert all((event["length_ns"] or 0) < 600 * 10**9 for event in dropouts)
+    assert press(after, "outside_synced_seconds_total") < 600
+    assert all((event["length_ns"] or 0) < 600 * 10**9 for event in dropouts)
 
 
-@known_bug("new-settings-pass-for-a-dead-agent")
-def test_a_restart_with_another_envelope_is_not_blamed_on_an_absent_agent(plant, address):
+def test_a_restart_with_another_envelope_is_named_among_the_causes(plant, address):
     plant.boot("press")
     wait_for(lambda: (press(scrape(address), "holdover_margin_seconds") or 0) > 3, 60, "margin")
     before = scrape_synced(address)
@@ -86,8 +82,7 @@ def test_a_restart_with_another_envelope_is_not_blamed_on_an_absent_agent(plant,
     dropouts = press(after, "dropouts_total")
     wait_for(lambda: len(plant.on_host("events")) >= dropouts, 20, "line in the log")
     log = cotime("events", "--regions", plant.regions).stdout
-    with the_bug():
-        assert "no agent ran until the bound had passed" not in log
+    assert "agent_down" in log and "other settings" in log
 
 
 def test_the_widest_bound_covers_the_unbounded_reading_at_a_lost_page(plant, address):

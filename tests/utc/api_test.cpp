@@ -6,7 +6,6 @@
 #include <vector>
 
 #include "clock/rig.h"
-#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -54,7 +53,7 @@ TEST_F(Api, AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh) {
   ASSERT_EQ(now(clock).error_ns, COTIME_UNBOUNDED);
   cotime_standing standing{};
   ASSERT_EQ(cotime_host_standing(clock.get(), &standing), 0);
-  known_bug("standing-is-dated-by-a-clock-without-a-bound", Nanos{standing.age_ns} > 59s);
+  EXPECT_EQ(standing.age_ns, COTIME_UNBOUNDED);
 }
 
 TEST_F(Api, AGuestThatHasNotFollowedTheHostsEpochGetsNoTranslation) {

@@ -114,6 +114,6 @@ int cotime_host_standing(cotime_clock* clock, cotime_standing* standing) {
                      cotime::clock::names_timescale(now.epoch, translation->segment.timescale);
   *standing = cotime::clock::standing_at(*translation,
                                          dated ? cotime::host_time(now.time_ns) : translation->segment.until);
-  if (!dated) standing->age_ns = COTIME_UNBOUNDED;
+  if (!dated || now.error_ns == COTIME_UNBOUNDED) standing->age_ns = COTIME_UNBOUNDED;
   return 0;
 }
