@@ -1,5 +1,6 @@
 """What the host's log says of a guest that boots again, or whose agent was held."""
 
+import json
 import shutil
 import signal
 import time
@@ -53,6 +54,28 @@ def test_a_dropout_just_before_a_new_launch_is_logged(plant):
     plant.boot("press")
     time.sleep(2.5)
     assert "marker" in [event["cause"] for event in logged(plant)]
+
+
+@known_bug("shared-log-invents-losses")
+def test_a_log_that_guests_share_says_that_nothing_was_lost(plant):
+    def lines():
+        return json.loads(cotime("events", "--state", plant.folder / "press", "--last", 0, "--json").stdout)
+
+    def markers():
+        return sum(event["cause"] == "marker" for event in lines())
+
+    (plant.folder / "press").mkdir()
+    (plant.folder / "lathe").symlink_to("press")
+    plant.boot("press")
+    plant.boot("lathe")
+    for name in "press", "lathe", "press":
+        before = markers()
+        plant.wait_until(name, "SYNCED")
+        plant.on_host("mark", name)
+        wait_for(lambda before=before: markers() > before, 20, "line for the marker")
+    events = lines()
+    with the_bug():
+        assert not any("lost" in event for event in events)
 
 
 def test_a_reboot_that_an_earlier_release_logged_is_not_logged_again(plant):

@@ -7,6 +7,7 @@
 #include "monitor/detached.h"
 #include "monitor/incident.h"
 #include "platform/descriptor.h"
+#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::monitor {
@@ -113,6 +114,30 @@ TEST(EventFiles, AFullDiskIsAnError) {
   }
   ::setrlimit(RLIMIT_FSIZE, &before);
   EXPECT_TRUE(failed);
+}
+
+TEST(EventFiles, ABatchThatFailsAgainAndAgainPushesNothingOut) {
+  constexpr std::size_t kFileBytes = 16'000;
+  const ScratchFolder state;
+  append_events(state.path(), {event(0)}, 4 * kFileBytes);
+  const std::vector batch{event(1), nlohmann::json{{"pad", std::string(kFileBytes, 'x')}}.dump()};
+  rlimit before{};
+  ::getrlimit(RLIMIT_FSIZE, &before);
+  const rlimit little{kFileBytes - 1, before.rlim_max};
+  ::setrlimit(RLIMIT_FSIZE, &little);
+  int failures = 0;
+  for (int attempt = 0; attempt < 10; ++attempt) {
+    try {
+      append_events(state.path(), batch, 4 * kFileBytes);
+    } catch (const std::system_error&) {
+      ++failures;
+    }
+  }
+  ::setrlimit(RLIMIT_FSIZE, &before);
+
+  ASSERT_EQ(failures, 10);
+  const auto events = read_events(state.path());
+  known_bug("failed-flushes-wipe-the-log", !events.empty() && events.front().at("n") == 0);
 }
 
 TEST(EventFiles, NoLinkIsWrittenThrough) {

@@ -10,6 +10,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -123,6 +124,32 @@ def test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it(plant):
     plant.start_daemon()
     plant.boot("press")
     assert save(plant, "press") > saved
+
+
+@known_bug("restore-is-lost-midway")
+def test_a_backup_that_arrives_slowly_is_merged(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    saved = max(save(plant, "press") for _ in range(5))
+    plant.kill(plant.agents["press"])
+    plant.kill(plant.daemon)
+    store = plant.folder / "host/calibration.db"
+    with contextlib.closing(sqlite3.connect(store)) as database:
+        database.execute("VACUUM INTO ?", [str(plant.folder / "backup")])
+    for folder in store.parent, plant.folder / "press", plant.regions:
+        shutil.rmtree(folder)
+    plant.start_daemon()
+    plant.boot("lathe")
+    save(plant, "lathe")
+
+    with store.open("wb") as file:  # As a shell's `>` does, before the first byte comes.
+        save(plant, "lathe")
+        file.write((plant.folder / "backup").read_bytes())
+    save(plant, "lathe")
+    plant.boot("press")
+    version = save(plant, "press")
+    with the_bug():
+        assert version > saved
 
 
 def test_a_guest_that_is_paused_in_a_save_holds_up_no_other(plant):
