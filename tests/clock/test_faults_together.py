@@ -218,6 +218,20 @@ def test_a_consent_that_is_said_not_to_stand_sets_no_clock_back(plant):
         assert stays_in(before.epoch, guest)
 
 
+@known_bug("hosts-consent-ends-with-the-timescale")
+def test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press", "--max-unchecked-s", 1)
+    plant.kill(plant.daemon)
+    wait_for(lambda: guest.status()["since_last_sample_ns"] > 2 * SECOND, 20, "outage")
+    cotime("new-epoch", "press", "--regions", plant.regions, expect=3)
+    guest.jump(1000 * SECOND)
+    before = guest.now()
+    begin_another_timescale(plant)
+    with the_bug():
+        assert not stays_in(before.epoch, guest)
+
+
 def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")

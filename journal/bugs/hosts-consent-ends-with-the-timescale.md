@@ -1,0 +1,14 @@
+# A consent that stands on the host does not hold for the daemon's next timescale
+
+**Found by** the third tester of the core, on the programs after 0.4.0.
+
+**Promise.** If `cotime new-epoch` exits 3, the consent stands, and takes effect when the guest and the daemon answer.
+
+**How it showed.** The daemon was down, and `cotime new-epoch NAME` exited 3 with "the guest has consent for when they do". The daemon came back on a timescale that was 100 s behind, as after a change of `reference`.
+The guest still waited for consent 5 s later, in 2 runs of 2. The same consent, given in the guest, had it SYNCED in 0.15 s.
+
+**Cause.** The command stores the id of the timescale that the region was last served from, and `Agent::follow_consent` ignores a consent for any other. That keeps a forgotten consent from setting a clock back on some later host, but neither the message nor the manual says so.
+
+**Open.** No fix has been tried. A daemon that begins a timescale could carry a consent over from its own last one.
+
+**Test.** `test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows`, in tests/clock/test_faults_together.py, is expected to fail.
