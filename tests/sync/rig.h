@@ -69,6 +69,7 @@ class Rig {
   [[nodiscard]] const clock::ClockModel& model() const { return page_.current(); }
   [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(view()); }
   [[nodiscard]] std::uint32_t disruptions() const { return page_.disruptions(); }
+  [[nodiscard]] std::optional<clock::Stretch> take_retracted() { return page_.take_retracted(); }
   [[nodiscard]] std::int64_t error() const { return (reading().time - world.reference()).count(); }
 
  private:

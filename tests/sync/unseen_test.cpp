@@ -16,6 +16,29 @@ TEST(Unseen, AJumpWithNoMarkerEndsSyncedAtOnce) {
   known_bug("unannounced-jump-is-synced-and-wrong", rig.reading().status != clock::Status::kSynced);
 }
 
+// The counter jumps in an outage, and the daemon's first answers take `delay` each way.
+bool takes_back_the_jump(Nanos delay) {
+  Rig rig(1);
+  rig.run(3);
+  rig.run_without_daemon(0.1);
+  rig.freeze(0, 3us, false);
+  const HostTime jumped = rig.reading().time;
+  EXPECT_GT(rig.run_without_daemon(0.3).synced_while_wrong, 250ms);
+  const World::Delay usual = rig.world.to_host;
+  rig.world.to_host = rig.world.to_guest = [delay](World&, Path) { return real(delay); };
+  rig.run(0.03);
+  rig.world.to_host = rig.world.to_guest = usual;
+  rig.run(0.1);
+  const auto stretch = rig.take_retracted();
+  EXPECT_TRUE(stretch);
+  return stretch && stretch->from <= jumped;
+}
+
+TEST(Unseen, ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong) {
+  EXPECT_TRUE(takes_back_the_jump(300ns));
+  known_bug("slow-exchange-shields-wrong-stamps", takes_back_the_jump(4us));
+}
+
 TEST(Unseen, AJumpBackWithNoDateKeepsOrder) {
   Rig rig(1);
   rig.run(3);

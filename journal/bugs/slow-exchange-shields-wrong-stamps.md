@@ -1,0 +1,18 @@
+# A slow exchange shields wrong stamps from being taken back
+
+**Found by** the tester of the clients and connectors.
+
+**Promise.** A stamp from a stretch that has since been found wrong converts as unbounded. That stretch goes into the event log, and the runbook has the operator distrust just its timestamps.
+
+**How it showed.** The daemon was killed, the counter jumped by 2 or 3 µs with no marker, and the daemon came back 0.6 s later. Each time, the agent found a contradiction and logged `found_wrong`.
+In 18 runs of 22 that stretch was the whole outage. In 4 it was the last 8 ms, and over 500 stamps from the outage still converted as SYNCED: 1.9 to 2.9 µs wrong, with bounds of 140 to 430 ns. A jump of 6 µs never showed it in 8 runs.
+
+**Cause.** The page takes back the entries since `checked_at`, and `Synchronizer::steer` moves that on at any exchange that the evidence accepts. One of up to 100 µs is accepted.
+A daemon that has just started answers slowly at first. Such an exchange fits the old bound and the truth alike, so it confirms nothing, yet it ends the stretch that the next round refutes.
+
+A restart with another envelope or other floors has a like effect, at any size of jump. The new agent drops the evidence, so its first exchange contradicts nothing. Stamps stayed SYNCED and 100 ms wrong, and nothing was logged.
+
+**Open.** A suggested fix: move `checked_at` only at an exchange that is about as narrow as the bound, or take back every entry whose bound the refuting exchange would not have fitted.
+An agent that withdraws a bound could still compare its first exchange with it.
+
+**Test.** `Unseen.ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong`, in tests/sync/unseen_test.cpp, is expected to fail.
