@@ -100,6 +100,47 @@ TEST(Alarms, OneThatWasHeldLeavesNoLeadAtTheNextMarker) {
   EXPECT_LT(lead_at_a_marker_after_the_sleep_hook(CLOCK_MONOTONIC_RAW, 3s), 200ms);
 }
 
+Nanos lead_after_a_pause_that_outlasts_a_hold(bool alarmed_again) {
+  Rig rig;
+  rig.host_status().serve(Rig::kTimescale, CLOCK_MONOTONIC_RAW);
+  rig.set();
+  rig.publish_host_time();
+  rig.host_status().hold_alarm();
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.run_free();
+  rig.advance(3s);
+  rig.run_free();
+  if (alarmed_again) rig.host_status().raise_alarm();
+  EXPECT_EQ(rig.writer->check(), alarmed_again ? Disruption::kAlarm : Disruption::kNone);
+  rig.run_free();
+  rig.host_status().lift_alarm({Rig::kTimescale, rig.truth()});
+  rig.mark();
+  return host_time(now(rig.open()).time_ns) - rig.truth();
+}
+
+TEST(Alarms, ASecondOneUnderAHoldLeavesNoLeadAtTheNextMarker) {
+  EXPECT_LT(lead_after_a_pause_that_outlasts_a_hold(false), 200ms);
+  known_bug("second-alarm-under-a-hold-leaves-a-lead", lead_after_a_pause_that_outlasts_a_hold(true) < 200ms);
+}
+
+Nanos lead_after_an_alarm_that_is_seen(Nanos into_an_outage) {
+  Rig rig;
+  rig.host_status().serve(Rig::kTimescale, CLOCK_MONOTONIC_RAW);
+  rig.set();
+  rig.host_status().raise_alarm();
+  rig.publish_host_time();
+  rig.advance(into_an_outage);
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.run_free();
+  rig.mark();
+  return host_time(now(rig.open()).time_ns) - rig.truth();
+}
+
+TEST(Alarms, OneThatTheAgentSeesLateInAnOutageLeavesNoLeadAtTheNextMarker) {
+  EXPECT_LT(lead_after_an_alarm_that_is_seen(10ms), 200ms);
+  known_bug("late-seen-alarm-leaves-a-lead", lead_after_an_alarm_that_is_seen(3s) < 200ms);
+}
+
 TEST(Alarms, EachAllowsForAStepBackIfTheHostHasPublishedBetweenThem) {
   EXPECT_GT(lead_at_a_marker_after(3, true), 2700ms);
 }
