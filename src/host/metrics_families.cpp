@@ -156,7 +156,7 @@ void add_measurements(Families& out, const records::GuestReport& report) {
   out.add("cotime_guest_since_last_exchange_seconds", "How long no exchange has completed.",
           report.since_last_sample);
   out.add("cotime_guest_oscillator", "What the bound rests on: 0 own, 1 shared, 2 shared but refuted.",
-          static_cast<std::uint64_t>(report.sync.oscillator));
+          static_cast<std::uint64_t>(oscillator_of(report)));
   const auto widened = std::ranges::count_if(monitor::widened_settings(report.sync),
                                              [](const auto& setting) { return setting.second > 0; });
   out.add("cotime_guest_failed_settings", "How many of its envelope's settings and floors were seen to fail.",

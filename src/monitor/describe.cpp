@@ -32,7 +32,7 @@ json assumptions(const records::GuestReport& report) {
   }
   return {{"has_marker", is_vouched(report.vouching.pauses)},
           {"pauses_vouched_by", monitor::name(report.vouching.pauses)},
-          {"oscillator", monitor::name(report.sync.oscillator)},
+          {"oscillator", monitor::name(oscillator_of(report))},
           {"oscillator_vouched_by", monitor::name(report.vouching.oscillator)},
           {"floors_dropped", report.sync.floors_dropped != 0},
           {"widened", widened}};

@@ -64,4 +64,10 @@ static_assert(sizeof(GuestReport) == 760);
                                    : report.history.by_cause[static_cast<std::size_t>(cause)];
 }
 
+// A refutation is kept in case the setting is taken back, but is no news to whoever has declared an own one.
+[[nodiscard]] inline Oscillator oscillator_of(const GuestReport& report) {
+  return report.vouching.oscillator == OscillatorVouching::kDeclaredOwn ? Oscillator::kOwn
+                                                                        : report.sync.oscillator;
+}
+
 }  // namespace cotime::records

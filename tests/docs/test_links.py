@@ -31,3 +31,9 @@ def test_no_link_is_broken():
     broken = [f"{document.relative_to(SOURCE)}: {link}" for document, link in links
               if not leads_somewhere(document, link)]
     assert not broken, "\n".join(broken)
+
+
+def test_the_guide_sends_an_upgrade_to_the_checks_of_this_release():
+    release = re.search(r"^## ([\d.]+)", prose(SOURCE / "CHANGELOG.md"), re.MULTILINE)[1]
+    upgrades = prose(SOURCE / "docs/rollout.md").partition("\n## Upgrades\n")[2]
+    assert re.search(r"CHANGELOG\.md#(\d+)", upgrades)[1] == release.replace(".", "")

@@ -152,6 +152,21 @@ TEST_F(ConditionTest, SyncedWithAWideBoundIsGarbled) {
   EXPECT_EQ(look().state, State::kGarbled);
 }
 
+TEST_F(ConditionTest, ARefutedOscillatorIsSettledByDeclaringItOwn) {
+  GuestReport report = synced_report();
+  report.sync.oscillator = records::Oscillator::kRefuted;
+  for (const auto& [vouching, shown, value] :
+       {std::tuple{records::OscillatorVouching::kLaunch, "refuted", "2\n"},
+        {records::OscillatorVouching::kDeclaredOwn, "own", "0\n"}}) {
+    report.vouching.oscillator = vouching;
+    region->report.write(report);
+    const Condition condition = condition_of(*region, true);
+    EXPECT_EQ(describe(condition).at("oscillator"), shown);
+    EXPECT_THAT(exposition(condition),
+                HasSubstr(std::string("cotime_guest_oscillator{guest=\"press\"} ") + value));
+  }
+}
+
 TEST_F(ConditionTest, AnUnboundedErrorIsInfinite) {
   GuestReport report = synced_report();
   report.status = 1;
