@@ -15,20 +15,18 @@ COTIME = PREFIX / "bin/cotime"
 
 # It leaves its process group, as a daemon would, and notes the true time until SIGTERM.
 TICKER = """
-import os, signal, sys, time
+import os, signal, time
 os.setsid()
 start = int(os.environ["COTIME_SIM_START_NS"])
 log = open(f"guest-{os.environ['COTIME_SIM_GUEST']}.txt", "a", buffering=1)
 def note(word):
     print(word, (time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW) - start) / 1e9, file=log)
-def end(*_):
-    note("term")
-    sys.exit()
-signal.signal(signal.SIGTERM, end)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])  # A handler could run in the middle of a note.
 note("start")
-while True:
+while signal.SIGTERM not in signal.sigpending():
     time.sleep(0.02)
     note("tick")
+note("term")
 """
 
 
