@@ -6,6 +6,7 @@ import signal
 
 import pytest
 from counter_file import CounterFile
+from known_bug import known_bug, the_bug
 from prometheus import dashboard_panels, unpacked
 from rig import SOURCE, cotime, run, wait_for
 from test_metrics import press, scrape, scrape_synced
@@ -83,6 +84,26 @@ def test_a_restart_with_another_envelope_is_named_among_the_causes(plant, addres
     wait_for(lambda: len(plant.on_host("events")) >= dropouts, 20, "line in the log")
     log = cotime("events", "--regions", plant.regions).stdout
     assert "agent_down" in log and "other settings" in log
+
+
+@known_bug("old-trouble-pages-for-good")
+def test_old_trouble_ages_after_a_lost_page_on_a_timescale_that_is_behind(plant):
+    address = plant.free_address()
+    plant.start_daemon(address, "--reference", "tai", "--steering-limit-ppm", 0.1)
+    plant.boot("press")
+    before = scrape_synced(address)
+    plant.kill(plant.daemon)
+    plant.start_daemon(address)
+    wait_for(lambda: press(scrape(address), "needs_new_epoch") == 1, 20, "wait for consent")
+    plant.kill(plant.agents["press"])
+    for name in ("press.clock", "press.clock.last"):
+        (plant.folder / name).unlink()
+    plant.boot("press")
+    rounds = press(scrape_after_dropout(address, before), "rounds_total")
+    wait_for(lambda: (press(scrape(address), "rounds_total") or 0) > rounds + 2, 20, "later rounds")
+    after = scrape_synced(address)
+    with the_bug():
+        assert press(after, "since_wrong_stretch_seconds") > press(after, "overdue_seconds") + 0.001
 
 
 def test_the_widest_bound_covers_the_unbounded_reading_at_a_lost_page(plant, address):
