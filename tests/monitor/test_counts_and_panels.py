@@ -106,6 +106,22 @@ def test_old_trouble_ages_after_a_lost_page_on_a_timescale_that_is_behind(plant)
         assert press(after, "since_wrong_stretch_seconds") > press(after, "overdue_seconds") + 0.001
 
 
+@known_bug("wrong-stretch-ends-in-the-future")
+def test_a_wrong_stretch_ages_after_a_leap_and_a_new_epoch(plant, address):
+    plant.boot("lathe")
+    counter = CounterFile(plant.folder / "counter", plant.clock("lathe"))
+    plant.boot("press", *counter.flags)
+    before = scrape_synced(address)
+    counter.jump(3600 * 10**9)
+    wait_for(lambda: press(scrape(address), "needs_new_epoch") == 1, 20, "wait for consent")
+    plant.in_guest("press", "new-epoch")
+    rounds = press(scrape_after_dropout(address, before), "rounds_total")
+    wait_for(lambda: (press(scrape(address), "rounds_total") or 0) > rounds + 2, 20, "later rounds")
+    after = scrape_synced(address)
+    with the_bug():
+        assert press(after, "since_wrong_stretch_seconds") > press(after, "overdue_seconds") + 0.001
+
+
 def test_the_widest_bound_covers_the_unbounded_reading_at_a_lost_page(plant, address):
     plant.boot("press")
     before = scrape_synced(address)
