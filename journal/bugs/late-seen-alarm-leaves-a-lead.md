@@ -7,6 +7,8 @@
 **How it showed.** The agent was killed, and the host's sleep hook ran `pre` and `post`. Nothing was suspended. A second later the daemon was killed too. The agent started 3 s after that, the guest was paused and marked with a date, and the daemon came back.
 The clock stood 2.9 to 3.0 s ahead, and SYNCED took 5.8 to 6.0 s, in two runs of two. With no hook there was no lead, and SYNCED took 0.21 s.
 
+A held alarm does in place of the outage, since the daemon publishes no time under it. A guest that resumed 3 s into a hold, and was paused again until after the lift, stood 3.1 s ahead. An agent that started 3 s into a hold, and whose region was then cut, gave 3.2 s.
+
 **Cause.** At an alarm, `retie` in src/clock/terms.cpp ties the present value of the counter to the host's last published time. Here that time is 3 s old, and the clock has run on since. `reach` counts those 3 s again.
 
 **Open.** No fix has been tried. The reference may have stood still under the alarm while the counter ran, so [the argument for undated markers](undated-pause-becomes-a-lead.md) may hold here too. The daemon does know whether the reference stood still, and could say so.
