@@ -6,6 +6,10 @@
 
 **Cause.** By the code: `retie` in src/clock/terms.cpp takes the copy for a new host, and ties the clock to its stale time. The marker is dated on the copy's timescale, so all the time since the copy counts as time for which readers may have run on.
 
-**Open.** No fix has been tried. A tie on a new timescale could wait until its time has been seen to advance. Until then a marker would count as undated.
+**Fix.** A copy gives itself away: the agent once wrote its timescale into `followed_timescale`. A host that has just begun a timescale still has the old one there, and a new region has none.
+The time in such a region ties the clock only when it has advanced. The next marker counts as undated, so the counter keeps order. Its date then ties the clock.
 
-**Test.** `Alarms.AnOldRegionOfAnotherTimescaleLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp, is expected to fail.
+Waiting so on every new timescale was not tried, since it would lose order at a marker on a new host whose daemon is down.
+The first form also waited if the region's last marker was later than its time. The tie could then be earlier than a date that was accounted for, and drawn history 21 went back by 4 s. Such a copy, like one that an agent of 0.4.0 used, is therefore still taken for a new host. It looks just like one whose daemon is down.
+
+**Test.** `Alarms.AnOldRegionOfAnotherTimescaleLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp. It now puts back a real copy, where it had begun a new timescale with an old time.

@@ -13,7 +13,7 @@
 
 **Cause.** The region had one place for a date and one for the host's last time, and each signal wrote over it. `judge` applied the lift only when nothing else had happened.
 
-**Fix.** One rule: until the agent publishes again, nothing that the host writes lowers a reading. The kept times only rise, and do not give way to another timescale's while the agent has yet to see it. The lift is applied whatever the disruption, and always once the bound is over 100 ms.
+**Fix.** One rule: until the agent publishes again, nothing that the host writes lowers a reading. The kept times only rise, and do not give way to another timescale's while the agent has yet to see it. The lift is applied whatever the disruption, and always once the bound is over 100 ms. That last part [made the clock step, and was replaced](vague-clock-steps-forward.md).
 
 That first form still failed one drawn history in 20,000. The agent had seen the new timescale, so the old one's last time could be written over, but the clock was still below that time. The agent now rises to it first. Then 240,000 fresh histories kept order.
 

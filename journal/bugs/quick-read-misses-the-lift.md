@@ -10,5 +10,6 @@ Under the same bound, a clock that was not behind kept order. docs/promises.md s
 With a silent agent, a handle reads carefully four times a second, and in each `cotime_synced_until`. Those readings are lifted, and the quick ones between them are not. A high-water mark in the handle hides the fall from that handle, but not from others.
 
 **Fix.** A quick read whose bound is over `kMostDrift` gives way to the careful one. That is one comparison, and also holds for a summary that an agent of 0.4.0 wrote.
+The lift itself [was later deleted](vague-clock-steps-forward.md), and this comparison with it.
 
 **Test.** `WideBound.QuickAndCarefulReadsKeepOrder` in tests/clock/wide_bound_test.cpp.

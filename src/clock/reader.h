@@ -122,7 +122,6 @@ class Reader {
     // A host's time that is ahead only because it was read after the counter is cleared by the careful read.
     const auto [digest, host] = pair.glance(elapsed);
     if (rarely(digest != word(offsetof(Summary, digest))) || rarely(host > time + error)) return false;
-    if (rarely(error > kMostDrift)) return false;  // judge() may lift so vague a clock.
     result.time_ns = ns(time);
     result.error_ns = error.count();
 

@@ -1,6 +1,7 @@
 #include "clock/terms.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "clock/epoch.h"
 #include "clock/margin.h"
@@ -12,6 +13,13 @@ constexpr Nanos kRounding{2};
 
 // One part in this many is the widest envelope of frequency that a counter can be given.
 constexpr int kWorstFrequency = 100;
+
+// The most that a marker allows for the clock having drifted ahead unknown to the agent. The bound alone
+// would put a guest that was saved for a day minutes ahead.
+constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
+
+// A tie follows a growing bound this far. With kMostDrift, that lead is paid back well within the 3 s.
+constexpr Nanos kWidestTie = std::chrono::milliseconds{600};
 
 // One part in this many spans the default envelope of frequency.
 constexpr int kUsualFrequency = 1000;
@@ -45,6 +53,17 @@ RawTime reach(const Terms& terms, HostTime time) {
                      bound_at(model, terms.tied_at + elapsed + 2 * drift) - bound_at(model, terms.tied_at));
   const Int128 span = Int128{(elapsed + std::min(drift, kMostDrift) + kRounding).count()} << Rate::kShift;
   return terms.tied_at + Nanos{static_cast<std::int64_t>(span / model.target.rate.scaled)} + kRounding;
+}
+
+// The counter's value at which a marker of that date holds the clock. One that may have drifted by more than
+// reach() allows is held that far beyond the agent's last round, too. Its lead is then its true drift, and
+// not the most that it might have had.
+RawTime held_at(const Terms& terms, HostTime date) {
+  const RawTime reached = std::max(reach(terms, date), terms.model.slew.anchor);
+  const RawTime soon = terms.published_at + kMostDrift;
+  const Nanos drift =
+      terms.is_bounded() ? bound_at(terms.model, soon) : (soon - terms.tied_at) / kWorstFrequency;
+  return drift > kMostDrift ? std::max(reached, soon) : reached;
 }
 
 HostTime on(std::uint64_t timescale, const records::Dated& date) {
@@ -111,6 +130,13 @@ void tighten_tie(Terms& terms, RawTime now, const records::Dated& passed) {
   terms.tie = passed;
 }
 
+// A time on another timescale than the tie's may be that of a stopped daemon, unless it has just been
+// published.
+void tie_to_host(Terms& next, const Terms& before, const View& view, RawTime now) {
+  if (view.host.timescale == next.tie.timescale || view.host.time != before.host_seen)
+    tighten_tie(next, now, view.host);
+}
+
 // A time that the host has passed at `now`, by the tie alone. It errs low by twice what reach() allows.
 HostTime carried(const Terms& terms, RawTime now) {
   const Rate rate = terms.model.target.rate.scaled > 0 ? terms.model.target.rate : Rate{Rate::kOne};
@@ -122,10 +148,10 @@ HostTime carried(const Terms& terms, RawTime now) {
 // tighter, and is kept unless the bound refutes it.
 void tie_by_bound(Terms& terms, const Terms& before, RawTime now) {
   const bool comparable = before.is_set() && before.tie.timescale == terms.timescale;
-  // A tie that was renewed in each round of an outage would gain a fresh allowance each time.
-  if (comparable && before.is_bounded() && before.model.target == terms.model.target) return;
   const HostTime aim = aim_at(terms.model, now);
   const Nanos bound = bound_at(proved_by(terms), now);
+  const bool coasts = comparable && before.is_bounded() && before.model.target == terms.model.target;
+  if (coasts && (bound <= kMostDrift || bound > kWidestTie)) return;
   terms.tied_at = now;
   terms.tie = {terms.timescale, aim - bound};
   if (!comparable) return;
@@ -161,7 +187,7 @@ void tie(Terms& next, const Terms& before, const View& view) {
   } else {
     tie_by_rate(next, start);
   }
-  tighten_tie(next, start, view.host);
+  tie_to_host(next, before, view, start);
 }
 
 // The latest time that the host had passed when the terms were published, and so before the disruption.
@@ -178,6 +204,14 @@ bool allows_for_a_step(const Terms& terms) {
   return ns(terms.host_seen) == 0 && terms.tied_at - terms.published_at > kLongestStep / 2;
 }
 
+// For a region on another timescale than the tie's. An agent has seen it there, so it may have been put back,
+// with a time that is long past. The tie waits for that time to advance, unless it might then still be
+// earlier than the last marker's date.
+bool may_be_old_copy(const Terms& before, const View& view) {
+  return view.followed == view.host.timescale && view.host.time != before.host_seen &&
+         last_date(view.host.timescale, view) <= view.host.time;
+}
+
 // The tie after a disruption. It gives up what the counter said of the time since the agent's last round.
 void retie(Terms& next, const Terms& before, const View& view, Disruption cause) {
   const records::Signal signal = view.markers.signal;
@@ -188,29 +222,41 @@ void retie(Terms& next, const Terms& before, const View& view, Disruption cause)
     next.tied_at = view.counter + std::max(before.tied_at - before.published_at, Nanos::zero());
     next.tie.time = passed_when_published(before);
   }
-  if (const std::uint64_t served = view.host.timescale; served != next.tie.timescale)
+  const std::uint64_t served = view.host.timescale;
+  if (served != next.tie.timescale && !may_be_old_copy(before, view))
     tighten_tie(next, view.counter, {served, std::max(view.host.time, last_date(served, view))});
   const std::uint64_t timescale = next.tie.timescale;
   const HostTime passed =
       std::max(last_date(timescale, view), broke ? on(timescale, view.before_alarm) : HostTime::min());
   const bool was_held = broke && before.markers.signal.held();
-  // The time that the daemon leaves as it lifts an alarm was read after any step.
-  const bool fresh = was_held && !signal.held() &&
-                     signal.alarms() == before.markers.signal.alarmed().alarms() && passed > next.tie.time;
+  // The time that the daemon leaves at the end of a held alarm was read after any step.
+  const bool fresh =
+      was_held && signal.alarms() == before.markers.signal.alarmed().alarms() && passed > next.tie.time;
   // The reference may have stood still under the alarm, while the tie went along with the counter.
   if (was_held && passed != HostTime::min()) next.tie.time = std::min(next.tie.time, passed);
   tighten_tie(next, view.counter, {timescale, passed});
   const bool allowed = allows_for_a_step(before) && next.tied_at > view.counter;
   if (broke && !view.never_steps_back && !fresh && !allowed) next.tied_at += kLongestStep;
-  tighten_tie(next, view.counter, view.host);
+  if (served == timescale) tighten_tie(next, view.counter, view.host);
+}
+
+// What the model shows just before it comes within its bound of `host`.
+HostTime last_left_behind(const ClockModel& model, HostTime host) {
+  const Nanos age = std::clamp(host - model.slew.time, Nanos::zero(), Nanos{std::int64_t{1} << 58});
+  RawTime last = model.slew.anchor;
+  for (Nanos step{std::bit_floor(4 * static_cast<std::uint64_t>(age.count()))}; step > Nanos::zero();
+       step /= 2) {
+    if (host_is_ahead(host, reading_at(model, last + step))) last += step;
+  }
+  return time_at(model, last);
 }
 
 // A time just below the host's, which a model that the host has left behind is lifted to. It depends on the
-// model and that time alone. A model that comes within its bound of the host again has passed it, unless that
-// bound is over kMostDrift.
+// model and that time alone, and a model that comes within its bound of the host again has passed it.
 HostTime just_below(const ClockModel& model, HostTime host) {
   const Nanos age = std::clamp(host - model.target.time, Nanos::zero(), Nanos{std::int64_t{1} << 60});
-  return host - 2 * std::min(bound_at(model, model.target.anchor + age), kMostDrift);
+  return std::min(host - 2 * std::min(bound_at(model, model.target.anchor + age), kMostDrift),
+                  last_left_behind(model, host));
 }
 
 // A model for a clock that was ahead may aim above the truth. Rising to that would overshoot.
@@ -253,18 +299,14 @@ Verdict judge(const Terms& terms, const View& view) {
   const RawTime now = std::max(view.counter, model.slew.anchor);
   verdict.stands = date || model.target.rate.scaled == 0;
   Reading& reading = verdict.reading;
-  reading = reading_at(model, date ? std::max(reach(terms, *date), model.slew.anchor) : now);
+  reading = reading_at(model, date ? held_at(terms, *date) : now);
 
   // The host's time lifts a clock that it has left behind, whatever signal has come since.
   const bool elsewhere = terms.timescale != 0 && is_elsewhere(terms, view);
   const HostTime host = last_published(terms, view, elsewhere);
   const ClockModel proved = proved_by(terms);
-  const Reading by_proof = reading_at(proved, now);
-  const bool left_behind = host_is_ahead(host, by_proof);
-  const bool vague =
-      by_proof.error > kMostDrift && by_proof.error != kUnbounded && bound_at(proved, now) > kMostDrift;
-  if (left_behind || (vague && host != HostTime{}))
-    reading.time = std::max(reading.time, just_below(proved, host));
+  const bool left_behind = host_is_ahead(host, reading_at(proved, now));
+  if (left_behind) reading.time = std::max(reading.time, just_below(proved, host));
 
   // A counter that nobody vouches for may well go below the model's start and pass it again, so both are
   // alike.
@@ -323,7 +365,7 @@ Handover handed_over(const Terms& before, const View& last, const Verdict& verdi
                      const std::optional<View>& new_region) {
   Handover next{before, verdict.disruption};
   next.terms.model = model_in_force(before, last);
-  tighten_tie(next.terms, last.counter, last.host);
+  tie_to_host(next.terms, before, last, last.counter);
   if (verdict.disruption != Disruption::kNone) next.terms = disrupted(before, last, verdict);
   next.terms.model.epoch += kNextSetting;
   if (verdict.disruption == Disruption::kNone) ++next.terms.disruptions;

@@ -16,11 +16,6 @@
 
 namespace cotime::clock {
 
-// The most that a marker allows for the clock having drifted ahead unknown to the agent. The bound alone
-// would put a guest that was saved for a day minutes ahead. A clock whose bound is wider than this may be
-// lifted by the host's time, so a quick read must leave it to judge().
-constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
-
 enum class Disruption : std::uint8_t {
   kNone,
   kMarker,     // The hypervisor says that the counter froze or jumped.
@@ -49,6 +44,7 @@ struct View {
   records::Dated marked_before;  // When an earlier marker was raised.
   bool marked_is_stale = false;  // `marked` is an earlier marker's too, as after the guest has marked itself.
   bool never_steps_back = false;  // The reference.
+  std::uint64_t followed = 0;     // The timescale that an agent last saw in the region.
 
   // Fills those in. They belong to `signal` if that is still in force afterwards.
   void look_behind(records::Signal signal, const records::HostStatus& status) {
@@ -57,6 +53,7 @@ struct View {
     marked_before = status.marked_before.load();
     marked_is_stale = status.dated_marker.load() != signal.marker();
     never_steps_back = status.reference_never_steps_back();
+    followed = status.followed_timescale.load();
   }
 };
 

@@ -69,9 +69,14 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   if (news.cpu_started) turn.emplace(suspend_notice_.parent_path(), kMarkingPatience);
   for (const Member& member : port_table.members) {
     tell(member, trouble);
+    // A marker may follow the lifting at once. By then the agent must know that the reference has not
+    // stepped.
+    records::HostStatus& host_status = member.region().host_status;
+    if (news.resumed && !news.suspending && reference_.settable())
+      host_status.date_alarm(records::ServedReference(host_status).now());
     if (is_process(member)) continue;
     serves_vms_ = true;
-    if (news.cpu_started) transport::raise_marker(member.region().host_status);
+    if (news.cpu_started) transport::raise_marker(host_status);
   }
   if (news.cpu_started) spdlog::warn("a CPU came online, which can move the TSCs of VMs; they are marked");
 }

@@ -101,11 +101,12 @@ void Writer::end_predecessor() {
 void Writer::hand_over(bool to_another_region) {
   MappedPair next = owner_.draft();
   const std::lock_guard mending(mending_);
-  const View last = look();
+  View last = look();
   const auto& reference = owner_.sources().reference;
   const bool was_cut = pair_->region_was_cut() && reference;
   const records::Dated date = was_cut ? reference(next->host_status()) : records::Dated{};
-  const RawTime dated_at = counter_.now();
+  // The clock is lifted to the date, and would be ahead if it ran on from an earlier value of the counter.
+  if (was_cut) last = look();
   const Verdict verdict = was_cut ? despite_cut(last, date) : verdict_on(last);
   Entry first = next->page.entry();
   const auto [terms, found] = handed_over(entry_.terms, last, verdict,
@@ -114,7 +115,7 @@ void Writer::hand_over(bool to_another_region) {
   // The old tie does not hold across a jump whose marker the cut erased.
   if (date.timescale != 0 && date.timescale == terms.tie.timescale) {
     first.terms.tie = date;
-    first.terms.tied_at = dated_at;
+    first.terms.tied_at = last.counter;
   }
   // The history comes along, for stamps.
   if (const auto stretch = retract(head_.generation(), entry_.terms, terms, verdict.disruption))

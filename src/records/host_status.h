@@ -148,11 +148,16 @@ struct alignas(64) HostStatus {
     change([](std::uint64_t word) { return word & ~Signal::kHeld; });
   }
 
-  // Ends a held alarm with another, since the reference may have stood still. It leaves the present time,
-  // which ties the guest's clock until the host publishes again.
-  void lift_alarm(const Dated& now) {
+  // Under a held alarm: another, which leaves the present time. That ties the guest's clock until the host
+  // publishes again.
+  void date_alarm(const Dated& now) {
     keep(before_alarm, now);
     raise_alarm();
+  }
+
+  // Ends a held alarm with a dated one, since the reference may have stood still.
+  void lift_alarm(const Dated& now) {
+    date_alarm(now);
     clear_alarm();
   }
 

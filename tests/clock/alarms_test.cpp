@@ -1,11 +1,16 @@
 // A marker that comes after alarms or an undated marker, before the daemon has published its time again.
 #include <gtest/gtest.h>
 
+#include <span>
+#include <vector>
+
 #include "clock/rig.h"
 #include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
+
+Nanos lead_of(const Rig& rig) { return host_time(now(rig.open()).time_ns) - rig.truth(); }
 
 // The hook holds an alarm, the lookout lifts it, and a responder raises one more.
 Nanos lead_at_a_marker_after_the_sleep_hook(clockid_t reference, Nanos held) {
@@ -155,28 +160,131 @@ TEST(Alarms, OneInAnOutageLeavesNoLeadAtTheNextMarker) {
   EXPECT_LT(lead_at_a_marker_in_an_outage_of(5s, [](Rig& rig) { rig.host_status().raise_alarm(); }), 5ms);
 }
 
-TEST(Alarms, AnOldRegionOfAnotherTimescaleLeavesNoLeadAtTheNextMarker) {
-  constexpr std::uint64_t kEarlier = Rig::kTimescale - 1;
+TEST(Alarms, AMarkerThatComesAsAHeldOneIsLiftedLeavesNoLead) {
   Rig rig;
+  rig.host_status().serve(Rig::kTimescale, CLOCK_TAI);
   rig.set();
-  rig.host_status().serve(kEarlier, CLOCK_MONOTONIC_RAW);
-  rig.host_status().host_time_ns = ns(rig.truth() - 6s);
-  ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
-  rig.run_free();
-  transport::raise_marker(rig.host_status(), [&] { return records::Dated{kEarlier, rig.truth()}; });
-  known_bug("copied-region-of-another-timescale-leaves-a-lead",
-            host_time(now(rig.open()).time_ns) - rig.truth() < 1400ms);
+  const auto heed = [&] {
+    EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+    rig.run_free();
+    rig.advance(50ms);
+  };
+  rig.publish_host_time();
+  rig.host_status().hold_alarm();
+  heed();
+  rig.host_status().date_alarm({Rig::kTimescale, rig.truth()});
+  heed();
+  rig.host_status().lift_alarm({Rig::kTimescale, rig.truth()});
+  rig.mark();
+  EXPECT_LT(lead_of(rig), 1ms);
 }
 
-TEST(Alarms, AMarkerKeepsOrderAmongHandlesAfterAnyDriftWithinTheBound) {
+TEST(Alarms, AStepBackUnderAHeldOneKeepsOrderAtAMarker) {
+  for (const Nanos step : {Nanos{20ms}, Nanos{900ms}}) {
+    Rig rig;
+    rig.host_status().serve(Rig::kTimescale, CLOCK_TAI);
+    rig.set();
+    rig.publish_host_time();
+    rig.host_status().hold_alarm();
+    ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
+    rig.advance(50ms);
+    rig.freeze(-step);
+    rig.host_status().date_alarm({Rig::kTimescale, rig.truth()});
+    ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
+    rig.run_free();
+    rig.advance(50ms);
+    const std::int64_t last = now(rig.open()).time_ns;
+    rig.host_status().lift_alarm({Rig::kTimescale, rig.truth()});
+    rig.jump(-1h);
+    rig.mark();
+    EXPECT_GE(now(rig.open()).time_ns, last);
+  }
+}
+
+TEST(Alarms, AnOldRegionOfAnotherTimescaleLeavesNoLeadAtTheNextMarker) {
+  Rig rig;
+  records::HostStatus& status = rig.host_status();
+  const auto bytes = std::as_writable_bytes(std::span{&status, 1});
+  rig.set();
+  rig.publish_host_time();
+  status.followed_timescale = rig.timescale;
+  const std::vector copy(bytes.begin(), bytes.end());
+  status.serve(Rig::kTimescale + 1, CLOCK_MONOTONIC_RAW);
+  rig.advance(6s);
+  rig.publish_host_time();
+  ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.resync();
+  status.followed_timescale = Rig::kTimescale + 1;
+  std::ranges::copy(copy, bytes.begin());
+  ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.run_free();
+  rig.mark();
+  EXPECT_LT(lead_of(rig), 1ms);
+}
+
+// The bound grows by 1 ppm, and the counter gains nine tenths of that. The agent runs until the last
+// `silence`.
+Nanos fall_at_a_marker_after(std::chrono::hours outage, Nanos silence) {
   Rig rig;
   rig.set();
-  rig.advance(100h);
-  rig.jump(300ms);
+  for (int hour = 0; hour < outage.count(); ++hour) {
+    rig.advance(1h);
+    rig.jump(3240us);
+    const RawTime from = rig.writer->next_switch();
+    rig.writer->publish(restarted(rig.writer->current(), from, time_at(rig.writer->current(), from)));
+  }
+  rig.advance(silence);
   const cotime_reading last = now(rig.open());
-  ASSERT_LE(host_time(last.time_ns) - rig.truth(), Nanos{last.error_ns});
+  EXPECT_LE(host_time(last.time_ns) - rig.truth(), Nanos{last.error_ns});
+  rig.jump(-1h);
   rig.mark();
-  known_bug("marker-after-long-drift-loses-order", now(rig.open()).time_ns >= last.time_ns);
+  EXPECT_LT(lead_of(rig), host_time(last.time_ns) - rig.truth() + 200ms);
+  return Nanos{last.time_ns - now(rig.open()).time_ns};
+}
+
+TEST(Drift, OfAnySizeKeepsOrderAtAMarkerWhileTheAgentRuns) {
+  for (const auto outage : {1h, 100h, 1000h}) EXPECT_LE(fall_at_a_marker_after(outage, 50ms), 0ns);
+}
+
+TEST(Drift, OfHalfASecondKeepsOrderAtAMarkerThoughTheAgentHasStopped) {
+  EXPECT_LE(fall_at_a_marker_after(160h, 1s), 0ns);
+}
+
+TEST(Drift, OfAnySizeKeepsOrderAtAMarkerThoughTheAgentHasStopped) {
+  known_bug("marker-after-long-drift-loses-order", fall_at_a_marker_after(1000h, 1s) <= 0ns);
+}
+
+// The agent is kept from publishing while it makes the new page.
+TEST(Handover, ToARegionThatWasMarkedInTheSamePauseLeavesNoLeadAtTheNextMarker) {
+  Rig rig;
+  rig.set();
+  rig.freeze(400ms);
+  rig.mark();
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  rig.run_free();
+  rig.replace_region();
+  rig.mark();
+  rig.advance(30ms);
+  ASSERT_EQ(rig.follow_region(), Disruption::kMarker);
+  rig.run_free();
+  rig.mark();
+  ASSERT_LT(lead_of(rig), 31ms);
+  known_bug("lead-after-two-pauses-and-lost-files", lead_of(rig) < 1ms);
+}
+
+TEST(Handover, AfterACutLeavesNoLeadThoughTheAgentIsHeldUpAsItReadsTheReference) {
+  Rig rig;
+  rig.sources.reference = [&](const records::HostStatus& status) {
+    rig.advance(5ms);
+    return records::Dated{status.timescale, rig.truth()};
+  };
+  rig.start_agent();
+  rig.set();
+  std::filesystem::resize_file(rig.sources.region, 0);
+  ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.replace_region();
+  ASSERT_TRUE(rig.mend());
+  EXPECT_LT(lead_of(rig), 1ms);
 }
 
 }  // namespace

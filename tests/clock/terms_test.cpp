@@ -1,5 +1,5 @@
 // The page's rules alone, on drawn histories. Nothing here remembers a reading, so order cannot hold by
-// construction.
+// construction. --gtest_random_seed=N draws other histories.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -115,7 +115,9 @@ class History {
   }
 
   void alarm() {
-    if (host_.signal().held()) {
+    if (host_.signal().held() && any(0, 2) == 0) {
+      host_.date_alarm({host_.timescale, truth_});
+    } else if (host_.signal().held()) {
       // A daemon of release 0.4.0 leaves no time.
       host_.lift_alarm(ns(truth_) % 2 == 0 ? records::Dated{host_.timescale, truth_} : records::Dated{});
     } else if (any(0, 1) == 0) {
@@ -198,7 +200,8 @@ class History {
 };
 
 void draw_histories(std::uint64_t count, const Faults& faults, bool recovers) {
-  for (std::uint64_t seed = 0; seed < count && !testing::Test::HasFailure(); ++seed) {
+  const std::uint64_t first = count * static_cast<std::uint64_t>(GTEST_FLAG_GET(random_seed));
+  for (std::uint64_t seed = first; seed < first + count && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     History history(seed, faults);
     for (int step = 0; step < 200 && !testing::Test::HasFailure(); ++step) history.step();

@@ -34,5 +34,31 @@ TEST(WideBound, QuickAndCarefulReadsKeepOrder) {
   EXPECT_LE(fall_when_behind_by(300ms), 0);
 }
 
+// The host's time first shows the lag, and then the bound grows to cover it.
+TEST(WideBound, TheClockNeitherFallsNorStepsOnceItHasABoundAgain) {
+  Rig rig;
+  rig.set();
+  const RawTime from = rig.writer->next_switch();
+  const Line line{from, time_at(rig.writer->current(), from), ppm(0)};
+  rig.writer->publish({line, line, {100ns, times(0.01), 0}, Status::kHoldover, Rig::kEpoch});
+  rig.writer.reset();
+  rig.freeze(700ms);
+  rig.advance(69s);
+  rig.publish_host_time();
+  cotime_reading last = now(rig.open());
+  ASSERT_TRUE(distrusted(last));
+  for (int tick = 0; tick < 200; ++tick) {
+    rig.advance(10ms);
+    const cotime_reading before = now(rig.open());
+    rig.publish_host_time();
+    const cotime_reading after = now(rig.open());
+    ASSERT_GE(before.time_ns, last.time_ns);
+    ASSERT_GE(after.time_ns, before.time_ns);
+    ASSERT_TRUE(distrusted(after) || after.time_ns == before.time_ns);
+    last = after;
+  }
+  EXPECT_FALSE(distrusted(last));
+}
+
 }  // namespace
 }  // namespace cotime::clock

@@ -80,6 +80,21 @@ def test_chronyd_follows_the_feed_only_while_synced(plant):
     wait_for(lambda: feed(plant)["state"] == "feeding", 10, "feed to the new chronyd")
 
 
+@known_bug("chrony-once-got-no-sample", race=True)
+def test_chronyd_gets_a_sample_after_each_restart_of_the_daemon(plant):
+    plant.start_daemon()
+    plant.boot("press", "--chrony-socket", plant.folder / "feed.sock", "--max-unchecked-s", 1)
+    start_chronyd(plant)
+    wait_for(lambda: raw_offsets(plant), 60, "first sample")
+    for _ in range(3):
+        plant.kill(plant.daemon)
+        plant.wait_until("press", "HOLDOVER")
+        samples = len(raw_offsets(plant))
+        plant.start_daemon()
+        with the_bug():
+            wait_for(lambda: len(raw_offsets(plant)) > samples, 20, "sample after the outage")
+
+
 def start_shipped_chronyd(plant, *left_out):
     shipped = (SOURCE / "packaging/chrony/chrony.conf").read_text().replace("/run/", f"{plant.folder}/")
     start_chronyd(plant, "\n".join(line for line in shipped.splitlines() if not line.startswith(left_out)))

@@ -160,6 +160,20 @@ def test_the_sleep_hook_keeps_guests_unbounded_until_the_suspend_is_over(plant, 
     wait_until_synced(plant)
 
 
+def test_a_reference_that_can_step_is_dated_before_the_hooks_alarm_is_lifted(plant):
+    def alarms():
+        return int.from_bytes((plant.regions / "guest-press").read_bytes()[133:135], "little")
+
+    plant.start_daemon("off", *TAI)
+    plant.boot("press")
+    sleep_hook(plant, "pre")
+    assert stays_unbounded(plant)
+    before = alarms()
+    sleep_hook(plant, "post")
+    wait_until_synced(plant)
+    assert alarms() >= before + 2  # One leaves the time, and the next lifts the hold.
+
+
 def test_the_sleep_hook_needs_no_daemon_and_outlasts_its_start(plant):
     plant.start_daemon()
     plant.boot("press")

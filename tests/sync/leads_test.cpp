@@ -37,7 +37,7 @@ TEST(Leads, DoNotPileUpOverManyMarkers) {
   expect_recovery(rig);
 }
 
-TEST(Leads, DoNotGrowWithTheBoundInALongOutage) {
+TEST(Leads, StopGrowingWithTheBoundInALongOutage) {
   for (const bool agent_returns_late : {false, true}) {
     Rig rig(1, {.envelope = {.ramp_ppm_per_s = 5}});
     rig.run(3);
@@ -48,8 +48,9 @@ TEST(Leads, DoNotGrowWithTheBoundInALongOutage) {
     rig.run_without_daemon(agent_returns_late ? 200 : 1200);
     ASSERT_GT(rig.reading().error, 2s);
     rig.freeze(0);
-    EXPECT_LT(rig.error(), kMostLeadNs);
-    rig.run(1);
+    // Order needs the bound as a lead, for as long as that can be paid back in time.
+    EXPECT_LT(rig.error(), agent_returns_late ? kMostLeadNs : 701'000'000);
+    rig.run(agent_returns_late ? 1 : 2);
     EXPECT_LT(std::abs(rig.error()), 1000);
   }
 }
@@ -152,6 +153,15 @@ TEST(ShortMargin, IsSyncedWithinThreeSecondsOfEachCrashOnAHostThatLeavesGaps) {
     ASSERT_TRUE(synced) << crash;
     rig.run_without_daemon(crash % 2 == 0 ? 0.1 : 1);
   }
+}
+
+TEST(ShortMargin, IsSyncedWithinThreeSecondsUnderAWideEnvelope) {
+  const auto is_synced = [](double step_ppm) {
+    Rig rig(1, {.envelope = {.step_ppm = step_ppm}});
+    return rig.run(3).synced_after.has_value();
+  };
+  EXPECT_TRUE(is_synced(50));
+  known_bug("wide-envelope-is-never-synced", is_synced(80));
 }
 
 }  // namespace

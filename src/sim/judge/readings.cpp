@@ -116,6 +116,17 @@ Nanos drift_since_loss(const Hearing& hearing, const Episode& episode) {
   return by_counter + (marked ? since.length() * 11 / 1000 : Nanos{0});
 }
 
+// A marker in a new region may be for a leap since the agent's last round, so that time becomes a lead at the
+// next marker. A cut counts as one.
+bool is_known_lead(const Hearing& hearing, const Episode& episode) {
+  const Timeline& timeline = hearing.timeline;
+  const Span before{episode.read_before, episode.span.at};
+  const std::size_t markers =
+      timeline.of(Cause::kPause).touching(before).size() + (timeline.after_cuts().touches(before) ? 1 : 0);
+  return timeline.after_losses().touches(before) && markers >= 2 &&
+         episode.worst <= std::min(before.length(), kMostExcusedLead);
+}
+
 bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
   const Timeline& timeline = hearing.timeline;
   if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
@@ -154,6 +165,11 @@ void judge_episode(const Hearing& hearing, const ReaderLog& log, Check check, co
     std::optional<Nanos>& disorder = hearing.findings().disorder_after_loss;
     if (check >= Check::kEpochOrder && !hearing.timeline.of(Cause::kRogue).covers(episode.span))
       disorder = std::max(disorder.value_or(Nanos{0}), episode.worst);
+    return;
+  }
+  if (check == Check::kHolding && is_known_lead(hearing, episode)) {
+    std::optional<Nanos>& lead = hearing.findings().lead_after_loss;
+    lead = std::max(lead.value_or(Nanos{0}), episode.worst);
     return;
   }
   const Charge& charge = kCharges.at(static_cast<std::size_t>(check));

@@ -103,6 +103,8 @@ struct GuestVerdict {
   // The furthest that a handle read below another after a loss:
   // journal/bugs/handles-disagree-after-a-loss.md.
   std::optional<Nanos> disorder_after_loss;
+  // The furthest that the clock stood past its limit: journal/bugs/lead-after-two-pauses-and-lost-files.md.
+  std::optional<Nanos> lead_after_loss;
   std::vector<Recovery> recoveries;
   std::optional<Nanos> boot_recovery;   // The slowest.
   std::optional<Nanos> fault_recovery;  // The slowest after a pause or a daemon outage.

@@ -78,6 +78,12 @@ std::string promises(const Json& report) {
                 fmt::format("handles-disagree-after-a-loss, by {} for {}", span_of(disorder["value"]),
                             who(disorder)));
   }
+  if (report["worst"].contains("lead_after_loss_ns")) {
+    const Json& lead = report["worst"]["lead_after_loss_ns"];
+    text += row(
+        "the lead after a loss", "KNOWN BUG",
+        fmt::format("lead-after-two-pauses-and-lost-files, by {} for {}", span_of(lead["value"]), who(lead)));
+  }
   return text;
 }
 

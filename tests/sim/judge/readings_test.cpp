@@ -455,6 +455,26 @@ TEST(Readings, AClockThatALostFileLeftUnboundedMayDriftButNotLeap) {
   EXPECT_THAT(broken(marker, 490us), Contains(Promise::kSlewing));
 }
 
+TEST(Readings, ALeadAtASecondMarkerAfterALossIsReportedAsTheKnownBug) {
+  const auto read = [](Trial& trial, Nanos lead) {
+    const auto spoil = [=](Nanos time, Observation& seen) {
+      seen.disruptions = time >= 5s ? 1 : 0;
+      if (time >= 5s) Trial::hold_over(seen, time >= 6s ? lead : 0ns, kUnbounded);
+    };
+    return trial.read(spoil, 1ms, 6010ms).broken();
+  };
+  const std::string pauses = outage(4, 20) + event("pause", 4.9, 5, "counter = 'frozen'") +
+                             event("pause", 5.9, 6, "counter = 'frozen'");
+  const std::string loss = event("file", 4.95, 4.96, "file = 'region'\nfault = 'remounted'");
+  Trial known(pauses + loss);
+  EXPECT_THAT(read(known, 30ms), Not(Contains(Promise::kSlewing)));
+  EXPECT_TRUE(known.verdict().guests[0].lead_after_loss);
+  Trial too_far(pauses + loss);
+  EXPECT_THAT(read(too_far, 300ms), Contains(Promise::kSlewing));
+  Trial no_loss(pauses);
+  EXPECT_THAT(read(no_loss, 30ms), Contains(Promise::kSlewing));
+}
+
 // The floors in its epoch, and in earlier ones.
 std::pair<std::int64_t, std::int64_t> read(SharedMaxima::View& view, std::uint64_t epoch, std::int64_t time) {
   view.look();

@@ -62,6 +62,6 @@ event = [{kind = "pause", counter = "frozen", at = 3.5754, until = 3.9685},
          {kind = "file", file = "page", fault = "truncated", at = 4.2448, until = 4.2548}]""")
     with Lab(tmp_path, cores_for_a_run=2) as lab:
         run = lab.start("out", tmp_path / "in.toml").result()
-    assert all("ran ahead of the host's time" in each["what"] for each in run.report["breaches"]), run.output
+    assert run.code == 0, run.output
     with the_bug():
-        assert run.code == 0, run.output
+        assert run.report["promises"]["slews_only"]["held"], run.output

@@ -173,8 +173,6 @@ def test_a_frequency_from_stalled_exchanges_makes_no_overshoot(tmp_path):
     assert promises["never_backwards"]["held"] and promises["holdover_honest"]["held"]
 
 
-@known_bug("vague-clock-steps-forward")
 def test_a_clock_that_was_set_from_a_long_stall_only_slews(tmp_path):
     promises = promises_of_crowded_hosts(tmp_path)
-    with the_bug():
-        assert promises["slews_only"]["held"]
+    assert promises["slews_only"]["held"]
