@@ -11,6 +11,7 @@ A held alarm does in place of the outage, since the daemon publishes no time und
 
 **Cause.** At an alarm, `retie` in src/clock/terms.cpp ties the present value of the counter to the host's last published time. Here that time is 3 s old, and the clock has run on since. `reach` counts those 3 s again.
 
-**Open.** No fix has been tried. The reference may have stood still under the alarm while the counter ran, so [the argument for undated markers](undated-pause-becomes-a-lead.md) may hold here too. The daemon does know whether the reference stood still, and could say so.
+**Open.** No fix has been tried. [The argument for undated markers](../unseen-counters.md#a-pause-without-a-date-counts-twice) holds here too, with what the region says today. The reference may have stood still for those 3 s while the counter ran, which looks like a leap.
+The daemon does know whether it stood still. To say so it needs a word that the region's status does not have.
 
 **Test.** `Alarms.OneThatTheAgentSeesLateInAnOutageLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp, is expected to fail.

@@ -21,6 +21,7 @@ A cut of the region under the hold does in place of the pause and the marker.
 **Cause.** At any alarm that comes under a held one, `retie` in src/clock/terms.cpp takes the tie's time back to the host's last time, and leaves `tied_at` in the present. [The time that the daemon leaves at the lift](held-alarm-counts-twice.md) mends that, but only if the agent sees it before the marker.
 A paused agent does not, so `reach` counts the hold as time that the counter may have run since.
 
-**Open.** No fix has been tried. The reference may really have stood still under the hold, so the tie needs a fresh time. The hook and a starting daemon could leave one with their alarm, as the lift does.
+**Fix.** The tie is taken back only by the alarm that ends the hold. A second alarm says nothing new about whether the reference stood still, so the tie is now as it would be without one.
+On a reference that can step back, each such alarm still [adds its second](markers-between-alarms-pile-up-a-lead.md).
 
-**Test.** `Alarms.ASecondOneUnderAHoldLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp, is expected to fail.
+**Test.** `Alarms.ASecondOneUnderAHoldLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp.

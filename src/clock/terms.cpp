@@ -232,8 +232,10 @@ void retie(Terms& next, const Terms& before, const View& view, Disruption cause)
   // The time that the daemon leaves at the end of a held alarm was read after any step.
   const bool fresh =
       was_held && signal.alarms() == before.markers.signal.alarmed().alarms() && passed > next.tie.time;
-  // The reference may have stood still under the alarm, while the tie went along with the counter.
-  if (was_held && passed != HostTime::min()) next.tie.time = std::min(next.tie.time, passed);
+  // The reference may have stood still under the alarm, while the tie went along with the counter. Only its
+  // lifting says how far the reference has got.
+  if (was_held && !signal.held() && passed != HostTime::min())
+    next.tie.time = std::min(next.tie.time, passed);
   tighten_tie(next, view.counter, {timescale, passed});
   const bool allowed = allows_for_a_step(before) && next.tied_at > view.counter;
   if (broke && !view.never_steps_back && !fresh && !allowed) next.tied_at += kLongestStep;

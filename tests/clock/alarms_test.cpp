@@ -125,7 +125,7 @@ Nanos lead_after_a_pause_that_outlasts_a_hold(bool alarmed_again) {
 
 TEST(Alarms, ASecondOneUnderAHoldLeavesNoLeadAtTheNextMarker) {
   EXPECT_LT(lead_after_a_pause_that_outlasts_a_hold(false), 200ms);
-  known_bug("second-alarm-under-a-hold-leaves-a-lead", lead_after_a_pause_that_outlasts_a_hold(true) < 200ms);
+  EXPECT_LT(lead_after_a_pause_that_outlasts_a_hold(true), 200ms);
 }
 
 Nanos lead_after_an_alarm_that_is_seen(Nanos into_an_outage) {
