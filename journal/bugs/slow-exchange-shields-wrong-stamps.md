@@ -12,7 +12,12 @@ A daemon that has just started answers slowly at first. Such an exchange fits th
 
 A restart with another envelope or other floors has a like effect, at any size of jump. The new agent drops the evidence, so its first exchange contradicts nothing. Stamps stayed SYNCED and 100 ms wrong, and nothing was logged.
 
-**Open.** A suggested fix: move `checked_at` only at an exchange that is about as narrow as the bound, or take back every entry whose bound the refuting exchange would not have fitted.
-An agent that withdraws a bound could still compare its first exchange with it.
+**Fix.** A model is flagged as inconclusive if its round's best exchange was over 1 µs wider than the bound before it. The page takes entries back through every such round, to the last exchange that was quick enough.
+The flag is in a byte that was padding. A model that withdraws an assumption is also compared with the one before it, and refutes it if the two bounds exclude each other. [One case of that is left](withdrawn-bound-is-never-checked.md).
 
-**Test.** `Unseen.ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong`, in tests/sync/unseen_test.cpp, is expected to fail.
+**Options that lost.**
+
+- Moving `checked_at` only at a quick exchange. The lead at a marker is reckoned from it too, so a slow path would have stood further ahead.
+- Taking back every entry whose exchange was wider than the error that was found. A slow wander is found at some 100 ns, which is under any round trip, so the whole history would go.
+
+**Test.** `Unseen.ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong`, in tests/sync/unseen_test.cpp, and `Stamps.AreNotShieldedByExchangesThatWereTooSlowToConfirmThem`, in tests/clock/stamp_test.cpp.

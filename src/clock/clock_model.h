@@ -60,7 +60,7 @@ struct ClockModel {
   // The counter at the last exchange that agreed with the evidence before it, or began it. A model with no
   // bound has none until its rate has been measured.
   RawTime checked_at = RawTime::min();
-  // Rises when evidence is found false. The page then takes back the bounds since the last `checked_at`.
+  // Rises when evidence is found false. The page then takes back the bounds since the last conclusive exchange.
   std::uint32_t contradictions = 0;
   // It rests on no evidence, and only runs on from the model before. It does not end the stairs after a
   // marker.
@@ -69,6 +69,8 @@ struct ClockModel {
   std::uint8_t withdraws = 0;
   // The operator lets it set the clock back. It counts only in the first model of an epoch.
   std::uint8_t by_consent = 0;
+  // The exchanges at `checked_at` were too slow to confirm the bounds before them.
+  std::uint8_t inconclusive = 0;
 };
 
 struct Reading {

@@ -54,7 +54,8 @@ class PageModel {
 
  private:
   void replace(const Terms& next, Disruption cause) {
-    if (const auto stretch = found_wrong(terms_, next, cause)) retracted_ = stretch;
+    if (is_found_wrong(terms_, next, cause)) retracted_ = stretch_of(unconfirmed_, terms_, next);
+    if (!fall_together(terms_, next)) unconfirmed_ = next;
     if (std::exchange(doubted_, false)) ++faded_;
     terms_ = next;
     current_ = next.model;
@@ -62,6 +63,7 @@ class PageModel {
   }
 
   Terms terms_;
+  Terms unconfirmed_;  // The first that would fall with them.
   ClockModel current_;
   HostTime synced_until_{};
   std::optional<Stretch> retracted_;

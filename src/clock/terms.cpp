@@ -455,15 +455,27 @@ bool sets_clock(const Terms& before, const Terms& next) {
   return !before.is_set() || (next.model.epoch != before.model.epoch && next.model.by_consent != 0);
 }
 
-std::optional<Stretch> found_wrong(const Terms& before, const Terms& next, Disruption cause) {
-  const bool contradicted = next.model.contradictions > before.model.contradictions;
+bool is_found_wrong(const Terms& before, const Terms& next, Disruption cause) {
+  if (!before.is_bounded()) return false;
+  if (next.model.contradictions > before.model.contradictions) return true;
   // Whatever came after a marker was never given a bound.
-  const bool unannounced = cause != Disruption::kNone && cause != Disruption::kMarker;
-  if (!before.is_bounded() || !(contradicted || unannounced)) return std::nullopt;
-  const ClockModel& model = before.model;
-  const RawTime since = model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at;
-  const HostTime from = aim_at(model, since);
-  return Stretch{from, std::max(from, held_time(model, next.published_at))};
+  if (cause != Disruption::kNone) return cause != Disruption::kMarker;
+  // An agent with other settings has no evidence to contradict, but its first bound can exclude the last one.
+  if (next.model.withdraws == 0 || !next.is_bounded() || next.model.epoch != before.model.epoch) return false;
+  const RawTime now = next.model.slew.anchor;
+  const Nanos apart = std::chrono::abs(aim_at(before.model, now) - aim_at(next.model, now));
+  return apart - bound_at(before.model, now) > bound_at(next.model, now);
+}
+
+bool fall_together(const Terms& earlier, const Terms& later) {
+  return later.model.checked_at != RawTime::min() &&
+         (earlier.model.checked_at == later.model.checked_at || (later.model.inconclusive != 0 && earlier.is_bounded() && earlier.model.contradictions == later.model.contradictions));
+}
+
+Stretch stretch_of(const Terms& first, const Terms& last, const Terms& next) {
+  const ClockModel& model = first.model;
+  const HostTime from = aim_at(model, model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at);
+  return {from, std::max(from, held_time(last.model, next.published_at))};
 }
 
 }  // namespace cotime::clock

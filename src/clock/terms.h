@@ -121,7 +121,13 @@ struct Handover {
 // Whether `next` owes no order to `before`: it is the first setting, or begins an epoch by consent.
 [[nodiscard]] bool sets_clock(const Terms& before, const Terms& next);
 
-// The stretch since the last exchange that agreed, if `next` or its cause shows that it was wrong.
-[[nodiscard]] std::optional<Stretch> found_wrong(const Terms& before, const Terms& next, Disruption cause);
+// Whether `next` or its cause shows that `before` was wrong.
+[[nodiscard]] bool is_found_wrong(const Terms& before, const Terms& next, Disruption cause);
+
+// Whether what refutes `later` also refutes the terms just before it, as no exchange has confirmed those.
+[[nodiscard]] bool fall_together(const Terms& earlier, const Terms& later);
+
+// From the last exchange of `first` until `next` took over from `last`.
+[[nodiscard]] Stretch stretch_of(const Terms& first, const Terms& last, const Terms& next);
 
 }  // namespace cotime::clock

@@ -356,20 +356,18 @@ void Writer::note_retraction(Disruption cause) {
     retracted_ = stretch;
 }
 
-// If `next` shows `before` to be wrong, takes back every entry up to that `generation` that rested on the
-// same last exchange.
+// If `next` shows `before` to be wrong, takes back every entry up to that `generation` that no exchange has
+// confirmed.
 std::optional<Stretch> Writer::retract(std::uint64_t generation, const Terms& before, const Terms& next,
                                        Disruption cause) {
-  const auto stretch = found_wrong(before, next, cause);
-  if (!stretch) return std::nullopt;
-  const RawTime checked = before.model.checked_at;
+  if (!is_found_wrong(before, next, cause)) return std::nullopt;
   const auto kept = [this](std::uint64_t each) -> Entry& { return history_[each % Page::kEntries]; };
-  do {
+  for (const Terms* first = &before;; first = &kept(generation).terms) {
     kept(generation).retracted = 1;
     pair_->page.retract(generation--);
-  } while (checked != RawTime::min() && head_.generation() - generation < Page::kEntries - 1 &&
-           kept(generation).terms.model.checked_at == checked);
-  return stretch;
+    if (head_.generation() - generation >= Page::kEntries - 1 || !fall_together(kept(generation).terms, *first))
+      return stretch_of(*first, before, next);
+  }
 }
 
 }  // namespace cotime::clock

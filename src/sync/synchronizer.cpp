@@ -171,6 +171,9 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
   if (!assurances_.pauses_are_marked) next = unvouched(next);
   next.checked_at = memory_.measured_on != 0 ? current.checked_at : RawTime::min();
   if (!evidence_.empty()) next.checked_at = evidence_.latest().at;
+  // An exchange fits any error up to its round trip, so a slow one confirms nothing.
+  const double round_trip = std::exchange(narrowest_, HUGE_VAL);
+  next.inconclusive = round_trip > 2 * real(current.bound.initial) + real(kSyncedLimit) ? 1 : 0;
   if (std::exchange(contradicted_, false)) counted_ = current.contradictions + 1;
   next.contradictions = std::max(current.contradictions, counted_);
   const bool synced = next.ceiling == Status::kSynced;
@@ -211,6 +214,7 @@ void Synchronizer::estimate_from(const ptp::Sample& sample, const Bracket& brack
   const Delays delays = estimator_.delays_of(bracket);
   const Interval& proved = evidence_.latest().offset;
   excess_ = least_of(excess_, {bracket.offset.high - proved.high, proved.low - bracket.offset.low});
+  narrowest_ = std::min(narrowest_, bracket.offset.width());
   if (sample.hurried) return;
   estimator_.add(delays);
   round_by_path_[sample.path] = least_of(round_by_path_[sample.path], delays);

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cmath>
 #include <optional>
 
 #include "base/calibration.h"
@@ -112,6 +113,7 @@ class Synchronizer {
   bool needs_new_epoch_ = false;
 
   std::optional<Delays> excess_;  // In this round: see UsefulRounds.
+  double narrowest_ = HUGE_VAL;  // The width of its best bracket.
   // The least delays of each path's unhurried samples.
   PerPath<std::optional<Delays>> round_by_path_;
   PerPath<std::optional<Delays>> last_by_path_;

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -12,12 +13,32 @@ struct Stamps : testing::Test {
   Stamps() { rig.set(); }
 
   // A round in which the last exchange that agreed was at `checked_at`.
-  void publish(RawTime checked_at, std::uint32_t contradictions = 0) {
+  void publish(RawTime checked_at, std::uint32_t contradictions = 0, bool inconclusive = false) {
     ClockModel model = rig.writer->current();
     const RawTime from = rig.writer->next_switch();
     model.target = model.slew = {from, time_at(model, from), ppm(0)};
     model.checked_at = checked_at;
     model.contradictions = contradictions;
+    model.inconclusive = inconclusive ? 1 : 0;
+    rig.writer->publish(model);
+  }
+
+  // The first round of an agent with other settings, whose exchange finds the clock `error` behind.
+  void withdraw(Nanos error, bool answered = true) {
+    ClockModel model = rig.writer->current();
+    const RawTime from = rig.writer->next_switch();
+    const Bound bound = model.bound;
+    model.slew = {from, time_at(model, from), ppm(answered ? 100 : 0)};
+    model.target = {from, model.slew.time + (answered ? error : 0ns), ppm(0)};
+    model.ceiling = Status::kHoldover;
+    model.withdraws = 1;
+    if (!answered) model.bound = {};
+    rig.writer->publish(model);
+    if (answered) return;
+    model.slew = {rig.writer->next_switch(), time_at(model, rig.writer->next_switch()), ppm(100)};
+    model.target.time += error;
+    model.bound = bound;
+    model.withdraws = 0;
     rig.writer->publish(model);
   }
 
@@ -117,6 +138,40 @@ TEST_F(Stamps, FromAStretchThatIsLaterFoundWrongAreUnbounded) {
     EXPECT_EQ(stretch.until, ended);
     EXPECT_FALSE(rig.writer->take_retracted());
   }
+}
+
+TEST_F(Stamps, AreNotShieldedByExchangesThatWereTooSlowToConfirmThem) {
+  publish(rig.counter());
+  const cotime_stamp confirmed = stamp();
+  rig.advance(8ms);
+  const HostTime began = rig.truth();
+  publish(rig.counter());
+  const cotime_stamp doubtful = stamp();
+  for (int round = 0; round < 3; ++round) {
+    rig.advance(8ms);
+    publish(rig.counter(), 0, true);
+  }
+  rig.advance(8ms);
+  publish(rig.counter(), 1);
+  EXPECT_EQ(converted(clock, confirmed).status, COTIME_SYNCED);
+  EXPECT_TRUE(distrusted(converted(clock, doubtful)));
+  EXPECT_EQ(rig.writer->take_retracted().value_or(Stretch{}).from, began);
+}
+
+TEST_F(Stamps, LoseTheirBoundIfAnAgentWithOtherSettingsFindsThemWrong) {
+  const auto keeps_bound = [&](Nanos error, bool answered) {
+    rig.resync();
+    rig.advance(1s);
+    publish(rig.counter());
+    const cotime_stamp taken = stamp();
+    EXPECT_EQ(converted(clock, taken).status, COTIME_SYNCED);
+    rig.advance(8ms);
+    withdraw(error, answered);
+    return !distrusted(converted(clock, taken));
+  };
+  EXPECT_TRUE(keeps_bound(0ns, true));
+  EXPECT_FALSE(keeps_bound(50us, true));
+  known_bug("withdrawn-bound-is-never-checked", !keeps_bound(50us, false));
 }
 
 }  // namespace

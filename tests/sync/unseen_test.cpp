@@ -36,7 +36,7 @@ bool takes_back_the_jump(Nanos delay) {
 
 TEST(Unseen, ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong) {
   EXPECT_TRUE(takes_back_the_jump(300ns));
-  known_bug("slow-exchange-shields-wrong-stamps", takes_back_the_jump(4us));
+  EXPECT_TRUE(takes_back_the_jump(4us));
 }
 
 TEST(Unseen, AJumpBackWithNoDateKeepsOrder) {
