@@ -10,6 +10,6 @@
 **Cause.** The new agent goes on from the region's report, whose dates are on the old timescale. `Statistics::count_round` carries them to a new epoch only if the clock was set before.
 They stay decades ahead, and `add_ages` takes a date in the future for the present.
 
-**Open.** A suggested fix: when an unset clock is set in another timescale than the inherited report's, move the dates by the difference between the first reading and that report's `time`. An age could also be left out if its date lies ahead.
+**Fix.** An agent that sets its clock on another timescale than that of the report it inherits moves the dates, as if that report were of just now. With the page lost, nothing shows how long ago it really was, so the alerts last their full 5 minutes.
 
-**Test.** `test_old_trouble_ages_after_a_lost_page_on_a_timescale_that_is_behind`, in tests/monitor/test_counts_and_panels.py, is expected to fail.
+**Test.** `test_old_trouble_ages_after_a_lost_page_on_a_timescale_that_is_behind`, in tests/monitor/test_counts_and_panels.py.

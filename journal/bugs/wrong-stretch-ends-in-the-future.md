@@ -11,6 +11,6 @@ If the leap came while no agent ran, the time outside SYNCED also still rose by 
 **Cause.** Dates no longer move at a new epoch on the same timescale. But the end of a wrong stretch is dated by the clock that leapt.
 A new agent has had no answer to measure from, so it caps nothing.
 
-**Open.** A suggested fix: at a new epoch, let no date lie after the clock's new time. A new agent could measure from the inherited report's `paired_host`.
+**Fix.** No date in the report may lie after the clock. A new agent measures from the last exchange in the report that it inherits. A dropout that ends within the old margin is still logged as 0 ns long, since it is [dated at that margin's end](leap-is-booked-as-an-outage.md).
 
-**Test.** `test_a_wrong_stretch_ages_after_a_leap_and_a_new_epoch`, in tests/monitor/test_counts_and_panels.py, is expected to fail.
+**Test.** `test_a_wrong_stretch_ages_after_a_leap_and_a_new_epoch`, in tests/monitor/test_counts_and_panels.py.

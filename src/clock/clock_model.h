@@ -60,7 +60,8 @@ struct ClockModel {
   // The counter at the last exchange that agreed with the evidence before it, or began it. A model with no
   // bound has none until its rate has been measured.
   RawTime checked_at = RawTime::min();
-  // Rises when evidence is found false. The page then takes back the bounds since the last conclusive exchange.
+  // Rises when evidence is found false. The page then takes back the bounds since the last conclusive
+  // exchange.
   std::uint32_t contradictions = 0;
   // It rests on no evidence, and only runs on from the model before. It does not end the stairs after a
   // marker.

@@ -469,12 +469,15 @@ bool is_found_wrong(const Terms& before, const Terms& next, Disruption cause) {
 
 bool fall_together(const Terms& earlier, const Terms& later) {
   return later.model.checked_at != RawTime::min() &&
-         (earlier.model.checked_at == later.model.checked_at || (later.model.inconclusive != 0 && earlier.is_bounded() && earlier.model.contradictions == later.model.contradictions));
+         (earlier.model.checked_at == later.model.checked_at ||
+          (later.model.inconclusive != 0 && earlier.is_bounded() &&
+           earlier.model.contradictions == later.model.contradictions));
 }
 
 Stretch stretch_of(const Terms& first, const Terms& last, const Terms& next) {
   const ClockModel& model = first.model;
-  const HostTime from = aim_at(model, model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at);
+  const HostTime from =
+      aim_at(model, model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at);
   return {from, std::max(from, held_time(last.model, next.published_at))};
 }
 

@@ -34,6 +34,8 @@ Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::Gues
                     earlier->status == static_cast<std::int64_t>(Status::kSynced)),
       discards_before_(report_.discards),
       widest_before_(report_.widest_recent_error) {
+  if (report_.paired_host != HostTime{})
+    answered_ = {report_.epoch, report_.paired_host, report_.outside_synced};
   report_.agent_id = agent_id;
   report_.spare = {};  // A later release's words would stay as it left them.
 }
@@ -112,7 +114,7 @@ std::optional<HostTime> Statistics::host_time_at(RawTime now) const {
 Nanos Statistics::most_passed(const clock::ClockModel& next) const {
   const auto time = host_time_at(next.slew.anchor);
   if (!time || !answered_ || !clock::names_timescale(answered_->epoch, next.epoch)) return kUnbounded;
-  return std::max(*time - answered_->time, Nanos::zero());
+  return *time < answered_->time ? kUnbounded : *time - answered_->time;  // Or it is on another timescale.
 }
 
 // A total cannot be taken back, so the share of a round that may hold a leap waits for an answer.
@@ -145,9 +147,15 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   const Nanos total_before = report_.outside_synced;
   follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
   book(total_before, next, elapsed > kRecovery);
+  // With the page lost, nothing ties two timescales. The last report is taken to be of just now.
+  const bool untied = inherited_ && before.ceiling == Status::kUnsynced &&
+                      fresh.status != Status::kUnsynced &&
+                      !clock::names_timescale(inherited_->epoch, next.epoch);
+  if (untied) follow_epoch(fresh.time - inherited_->time);
   if (owes_dropout_ && fresh.status != Status::kUnsynced) {
     owes_dropout_ = false;
-    const HostTime left = std::min(inherited_.value_or(report_).synced_until, fresh.time);
+    const HostTime left =
+        untied ? fresh.time : std::min(inherited_.value_or(report_).synced_until, fresh.time);
     report_.outside_synced += fresh.time - left;
     begin_dropout(left < fresh.time ? Cause::kAgentDown : Cause::kLostPage, left);
   }
@@ -155,6 +163,7 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   if (ever_synced_ && !clock::names_timescale(before.epoch, next.epoch) &&
       before.ceiling != Status::kUnsynced)
     follow_epoch(fresh.time - aged.time);
+  if (fresh.status != Status::kUnsynced) keep_dates_before(fresh.time);
   if (is_synced) end_dropout(fresh.time);
   if (ever_synced_)
     note_error(circumstances.handed_over ? kUnbounded : std::max(aged.error, fresh.error), elapsed);
@@ -253,6 +262,13 @@ void Statistics::follow_epoch(Nanos step) {
   report_.wrong.from += step;
   report_.wrong.until += step;
   moved_since_utc_ += step;
+}
+
+// A clock that had leapt gave dates that lie ahead once it has been set back.
+void Statistics::keep_dates_before(HostTime now) {
+  for (records::Dropout& dropout : report_.history.recent) dropout.began = std::min(dropout.began, now);
+  report_.wrong.from = std::min(report_.wrong.from, now);
+  report_.wrong.until = std::min(report_.wrong.until, now);
 }
 
 void Statistics::note_discards() {

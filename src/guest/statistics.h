@@ -84,6 +84,7 @@ class Statistics {
   void unplan_dropout(records::Cause cause);
   void end_dropout(HostTime ended);
   void follow_epoch(Nanos step);
+  void keep_dates_before(HostTime now);
   void note_discards();
   void note_error(Nanos error, Nanos elapsed);
 

@@ -365,7 +365,8 @@ std::optional<Stretch> Writer::retract(std::uint64_t generation, const Terms& be
   for (const Terms* first = &before;; first = &kept(generation).terms) {
     kept(generation).retracted = 1;
     pair_->page.retract(generation--);
-    if (head_.generation() - generation >= Page::kEntries - 1 || !fall_together(kept(generation).terms, *first))
+    if (head_.generation() - generation >= Page::kEntries - 1 ||
+        !fall_together(kept(generation).terms, *first))
       return stretch_of(*first, before, next);
   }
 }

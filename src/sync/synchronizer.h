@@ -4,8 +4,8 @@
 //   each round:  [disrupt]  observe x N (in time order; N may be 0)  steer
 #pragma once
 
-#include <cstdint>
 #include <cmath>
+#include <cstdint>
 #include <optional>
 
 #include "base/calibration.h"
@@ -113,7 +113,7 @@ class Synchronizer {
   bool needs_new_epoch_ = false;
 
   std::optional<Delays> excess_;  // In this round: see UsefulRounds.
-  double narrowest_ = HUGE_VAL;  // The width of its best bracket.
+  double narrowest_ = HUGE_VAL;   // The width of its best bracket.
   // The least delays of each path's unhurried samples.
   PerPath<std::optional<Delays>> round_by_path_;
   PerPath<std::optional<Delays>> last_by_path_;

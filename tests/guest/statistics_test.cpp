@@ -167,6 +167,13 @@ TEST_F(LeapTest, UnderAMarkerWithNoDateIsNoOutageOfItsLength) {
   expect_booked_from(0s);
 }
 
+TEST_F(LeapTest, NorIsOneWhileNoAgentRuns) {
+  answered(model_at(10ms));
+  statistics = Statistics(2, report, model);
+  unanswered(model_at(2h + 700ms, Status::kHoldover), {.disruption = Disruption::kMarker});
+  expect_booked_from(10ms);
+}
+
 TEST_F(LeapTest, NorIsOneWithNoMarkerInARoundWithNoAnswer) {
   unanswered(model_at(2h + 700ms, Status::kHoldover));
   expect_booked_from(0s, 500ms);

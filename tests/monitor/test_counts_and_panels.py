@@ -6,7 +6,6 @@ import signal
 
 import pytest
 from counter_file import CounterFile
-from known_bug import known_bug, the_bug
 from prometheus import dashboard_panels, unpacked
 from rig import SOURCE, cotime, run, wait_for
 from test_metrics import press, scrape, scrape_synced
@@ -86,7 +85,6 @@ def test_a_restart_with_another_envelope_is_named_among_the_causes(plant, addres
     assert "agent_down" in log and "other settings" in log
 
 
-@known_bug("old-trouble-pages-for-good")
 def test_old_trouble_ages_after_a_lost_page_on_a_timescale_that_is_behind(plant):
     address = plant.free_address()
     plant.start_daemon(address, "--reference", "tai", "--steering-limit-ppm", 0.1)
@@ -102,11 +100,9 @@ def test_old_trouble_ages_after_a_lost_page_on_a_timescale_that_is_behind(plant)
     rounds = press(scrape_after_dropout(address, before), "rounds_total")
     wait_for(lambda: (press(scrape(address), "rounds_total") or 0) > rounds + 2, 20, "later rounds")
     after = scrape_synced(address)
-    with the_bug():
-        assert press(after, "since_wrong_stretch_seconds") > press(after, "overdue_seconds") + 0.001
+    assert press(after, "since_wrong_stretch_seconds") > press(after, "overdue_seconds") + 0.001
 
 
-@known_bug("wrong-stretch-ends-in-the-future")
 def test_a_wrong_stretch_ages_after_a_leap_and_a_new_epoch(plant, address):
     plant.boot("lathe")
     counter = CounterFile(plant.folder / "counter", plant.clock("lathe"))
@@ -118,8 +114,7 @@ def test_a_wrong_stretch_ages_after_a_leap_and_a_new_epoch(plant, address):
     rounds = press(scrape_after_dropout(address, before), "rounds_total")
     wait_for(lambda: (press(scrape(address), "rounds_total") or 0) > rounds + 2, 20, "later rounds")
     after = scrape_synced(address)
-    with the_bug():
-        assert press(after, "since_wrong_stretch_seconds") > press(after, "overdue_seconds") + 0.001
+    assert press(after, "since_wrong_stretch_seconds") > press(after, "overdue_seconds") + 0.001
 
 
 @known_bug("lost-page-books-the-uptime")
