@@ -10,6 +10,7 @@ The time outside SYNCED went from 0.34 s to 30,700 s, in 6 runs of 6. `cotime_gu
 **Cause.** The new agent [goes on from the region's report](lost-page-is-logged-as-a-reboot.md), but its page has no model yet. `Statistics::time_passed` measures the first round from that model's anchor, which is 0.
 The count of disruptions is copied from the new page.
 
-**Open.** A suggested fix: no time passes while the last published model is unset, since the owed dropout already covers the gap. Add the inherited count of disruptions, as is done for contradictions.
+**Fix.** No time is counted while the clock is unset. Once it is set, one function bridges the gap from the inherited report, whether that was SYNCED or not. It books nothing across two timescales, where it had booked 1.8 billion seconds.
+The count of disruptions goes on from the inherited one.
 
-**Test.** `test_a_page_lost_with_no_agent_does_not_book_the_uptime`, in tests/monitor/test_counts_and_panels.py, is expected to fail.
+**Test.** `test_a_page_lost_with_no_agent_does_not_book_the_uptime`, in tests/monitor/test_counts_and_panels.py.

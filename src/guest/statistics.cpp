@@ -30,8 +30,6 @@ Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::Gues
       earlier_contradictions_(report_.sync.contradictions),
       published_(model),
       ever_synced_(model.ceiling == Status::kSynced || report_.dropouts > 0),
-      owes_dropout_(model.ceiling == Status::kUnsynced && earlier &&
-                    earlier->status == static_cast<std::int64_t>(Status::kSynced)),
       discards_before_(report_.discards),
       widest_before_(report_.widest_recent_error) {
   if (report_.paired_host != HostTime{})
@@ -60,6 +58,7 @@ void Statistics::count_sample(const ptp::Sample& sample) {
 
 // Across a disruption the counter may have jumped either way, and the clock has kept to the host's time.
 Nanos Statistics::time_passed(RawTime now, HostTime time, Disruption disruption) const {
+  if (published_.ceiling == Status::kUnsynced) return {};
   const Nanos by_counter = now - published_.slew.anchor;
   const Nanos by_clock = std::max(time - clock::time_at(published_, published_.slew.anchor), Nanos::zero());
   if (by_counter < Nanos::zero()) return by_clock;
@@ -133,6 +132,21 @@ bool Statistics::is_answered() const {
   return std::min(quickest_in_round_.ring, quickest_in_round_.lane) != kUnbounded;
 }
 
+// The page was lost with no agent, and the clock has just been set again.
+void Statistics::bridge_lost_page(const records::GuestReport& last, std::uint64_t epoch, HostTime now) {
+  const bool was_synced = last.status == static_cast<std::int64_t>(Status::kSynced);
+  HostTime left = std::min(was_synced ? last.synced_until : last.time, now);
+  if (!clock::names_timescale(last.epoch, epoch)) {
+    // Nothing ties the two timescales, so the last report is taken to be of just now.
+    follow_epoch(now - last.time);
+    left = now;
+  }
+  ever_synced_ = ever_synced_ || was_synced;
+  if (ever_synced_ && last.status != static_cast<std::int64_t>(Status::kUnsynced))
+    report_.outside_synced += now - left;
+  if (was_synced) begin_dropout(left < now ? Cause::kAgentDown : Cause::kLostPage, left);
+}
+
 void Statistics::count_round(const clock::ClockModel& before, const clock::ClockModel& next,
                              const records::SyncReport& diagnostics, const Circumstances& circumstances) {
   const RawTime now = next.slew.anchor;
@@ -147,18 +161,8 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   const Nanos total_before = report_.outside_synced;
   follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
   book(total_before, next, elapsed > kRecovery);
-  // With the page lost, nothing ties two timescales. The last report is taken to be of just now.
-  const bool untied = inherited_ && before.ceiling == Status::kUnsynced &&
-                      fresh.status != Status::kUnsynced &&
-                      !clock::names_timescale(inherited_->epoch, next.epoch);
-  if (untied) follow_epoch(fresh.time - inherited_->time);
-  if (owes_dropout_ && fresh.status != Status::kUnsynced) {
-    owes_dropout_ = false;
-    const HostTime left =
-        untied ? fresh.time : std::min(inherited_.value_or(report_).synced_until, fresh.time);
-    report_.outside_synced += fresh.time - left;
-    begin_dropout(left < fresh.time ? Cause::kAgentDown : Cause::kLostPage, left);
-  }
+  if (inherited_ && published_.ceiling == Status::kUnsynced && fresh.status != Status::kUnsynced)
+    bridge_lost_page(*inherited_, next.epoch, fresh.time);
   // Dropouts are dated by a clock that was right, so a step within their timescale moves none.
   if (ever_synced_ && !clock::names_timescale(before.epoch, next.epoch) &&
       before.ceiling != Status::kUnsynced)

@@ -80,6 +80,7 @@ class Statistics {
   [[nodiscard]] bool is_answered() const;
   [[nodiscard]] std::optional<HostTime> host_time_at(RawTime now) const;
   [[nodiscard]] Nanos most_passed(const clock::ClockModel& next) const;
+  void bridge_lost_page(const records::GuestReport& last, std::uint64_t epoch, HostTime now);
   void begin_dropout(records::Cause cause, HostTime began);
   void unplan_dropout(records::Cause cause);
   void end_dropout(HostTime ended);
@@ -94,7 +95,6 @@ class Statistics {
   clock::ClockModel published_;
   bool ever_synced_ = false;
   bool first_round_ = true;
-  bool owes_dropout_ = false;  // The last agent was SYNCED on a page that has been lost since.
   std::optional<Answered> answered_;
   Nanos unbooked_{};
   std::optional<RawTime> last_sample_;

@@ -58,6 +58,8 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       exchanger_(writer.counter(), faults, statistics_.report().discards),
       rounds_(backlog_for(options.sync.period)) {
   statistics_.report().period = options.sync.period;
+  if (const std::uint64_t counted = statistics_.report().disruptions; counted > writer.disruptions())
+    disruptions_on_lost_pages_ = counted - writer.disruptions();
   report_.write(statistics_.report());
   const EvidenceKeeper::Area area(writer.agent_area());
   const std::optional<sync::Evidence> kept = keeper_.recall(area);
@@ -169,7 +171,7 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   }
   records::GuestReport& report = statistics_.report();
   report.period = machine_.period();
-  report.disruptions = writer_.disruptions();
+  report.disruptions = writer_.disruptions() + disruptions_on_lost_pages_;
   report.page_lost = page_lost_.load() ? 1 : 0;
   if (plugged_in) write_report(report);
   report_.write(report);

@@ -110,6 +110,7 @@ class TimingLoop {
   platform::Doorbell doorbell_;
   std::atomic<bool> new_epoch_ = false;
   std::atomic<bool> page_lost_ = false;
+  std::uint64_t disruptions_on_lost_pages_ = 0;  // The report's count goes on where the page's starts again.
   boost::lockfree::spsc_queue<RoundRecord> rounds_;
 };
 

@@ -117,22 +117,22 @@ def test_a_wrong_stretch_ages_after_a_leap_and_a_new_epoch(plant, address):
     assert press(after, "since_wrong_stretch_seconds") > press(after, "overdue_seconds") + 0.001
 
 
-@known_bug("lost-page-books-the-uptime")
 def test_a_page_lost_with_no_agent_does_not_book_the_uptime(plant, address):
     plant.boot("lathe")
     counter = CounterFile(plant.folder / "counter", plant.clock("lathe"))
     counter.jump(3600 * 10**9)
     plant.boot("press", *counter.flags)
     before = scrape_synced(address)
-    cotime("mark", "press", "--regions", plant.regions)
-    before = scrape_after_dropout(address, before)
+    for _ in range(2):
+        cotime("mark", "press", "--regions", plant.regions)
+        before = scrape_after_dropout(address, before)
     plant.kill(plant.agents["press"])
     plant.clock("press").unlink()
     plant.boot("press", *counter.flags)
     after = scrape_synced(address)
     assert press(after, "boot_id") == press(before, "boot_id")
-    with the_bug():
-        assert press(after, "outside_synced_seconds_total") < 600
+    assert press(after, "outside_synced_seconds_total") < 600
+    assert press(after, "disruptions_total") >= press(before, "disruptions_total")
 
 
 def test_the_widest_bound_covers_the_unbounded_reading_at_a_lost_page(plant, address):
