@@ -6,7 +6,7 @@
 
 **How it showed.** Twelve guests were paused, and `cotime new-epoch --all` said of each that it "has consent for when they do". They resumed with counters that had leapt by 100 s.
 In two runs, 3 guests of 24 did not begin an epoch, and were still 98 s ahead after 3.5 s. Left alone they need 200 s. With the consent given just after the resume, 12 of 12 were SYNCED.
-A first try, with three paused agents and three dead ones, showed nothing.
+It is a race: in ten later runs it showed for 1 guest of 120. A first try, with three paused agents and three dead ones, showed nothing.
 
 **Cause.** `Agent::follow_consent` runs in the main thread. It drops a consent if the last report needs none, is on the host's timescale, and had a recent sample. After a pause, that report may be from before the pause: it is whenever the main thread wakes before the timing thread.
 `since_last_sample` was worked out in that same old round, so it is small. A guest on another timescale is not affected.
