@@ -136,7 +136,8 @@ class LibvirtHost:
         time.sleep(down_s)
         self.start_process([*self.enter, "env", f"LIBVIRT_DRIVER_DIR={self.folder}/drivers", "libvirtd"],
                            env=self.environment)
-        wait_for(lambda: self.run("sh", "-c", "virsh list || true").stdout, 60, "libvirtd")
+        # A virsh that fails prints an empty line.
+        wait_for(lambda: self.run("sh", "-c", "virsh list || true").stdout.strip(), 60, "libvirtd")
 
     def take_vms_for_kvm(self):
         """Tells the hook that each VM runs under KVM, so that it vouches. That is sound as long as a stopped
