@@ -9,6 +9,7 @@ The new metadata does not list the cell, so no later `attach` or `detach` remove
 
 **Cause.** `cell_is_as_added` compares the cell with the present `<memory>` and `<vcpu>`. It so takes an edit of those for an edit of the cell. That came with the fix of [attach-drops-later-edits](attach-drops-later-edits.md).
 
-**Suggested fix.** 0.4.0's `<maxMemory>` is the cell's size plus 32 MiB, which shows that the size is untouched. One bare cell with `cpus='0-N'` is cotime's for any N.
+**Fix.** The cell's size counts as untouched if the `<maxMemory>` that 0.4.0 added is still 32 MiB above it. Its CPUs do if they are `0-N`, for any N.
+An edit of both the cell and `<maxMemory>` by the same amount, but not of `<memory>`, cannot be told from an edit of `<memory>` alone. `<memory>` then wins, as it did at an `attach` of 0.4.0.
 
-**Open.** The test is `test_its_untouched_cell_goes_though_the_vm_was_resized`, in tests/packaging/test_attach_edits.py.
+**Test.** `test_its_untouched_cell_goes_though_the_vm_was_resized`, in tests/packaging/test_attach_edits.py.

@@ -10,6 +10,7 @@
 **Cause.** `end_abandoned_launches` takes a launch for abandoned if the libvirtd that began it is dead and no process has its region open. Both are true of such a VM.
 It was found while a device's name [still lasted](replugged-device-is-blank.md). The region is deleted all the same now.
 
-**Open.** Only a launch that never reached `started` can have been abandoned in that way, so the hook could note that step in the record.
+**Fix.** The hook notes in the record that the launch has reached `started`, and such a launch is never taken for abandoned: libvirt reports its end, even one that comes while libvirtd is down.
+A launch that an earlier release's hook began has no such note, and is judged by its open files as before.
 
-**Test.** `test_a_vm_keeps_its_region_while_its_device_is_unplugged`, in tests/packaging/test_libvirt.py.
+**Test.** `test_a_vm_keeps_its_region_while_its_device_is_unplugged`, in tests/packaging/test_libvirt.py, and `Hook.SoDoesOneThatHasClosedItsRegion`.

@@ -98,14 +98,17 @@ class Launcher {
 
   // QEMU has the file open. Without the name, no other QEMU can open it.
   void started() const {
+    remove_alias();
     attempt([&] {
-      unlock_alias(places_, devices_.region, uuid_);
-      fs::remove(blank());
+      auto record = launch_of(uuid_, places_);
+      if (!record) return;
+      record->ran = true;
+      write_launch(places_, uuid_, *record);
     });
   }
 
   void release() const {
-    started();
+    remove_alias();
     attempt([&] { end_launch(uuid_); });
     attempt([&] { remove_provisioned(); });  // The hook may not have seen the VM start.
   }
@@ -127,6 +130,13 @@ class Launcher {
   }
 
   [[nodiscard]] fs::path blank() const { return places_.lasting() / ("blank-" + uuid_); }
+
+  void remove_alias() const {
+    attempt([&] {
+      unlock_alias(places_, devices_.region, uuid_);
+      fs::remove(blank());
+    });
+  }
 
   [[nodiscard]] bool is_launched(const fs::path& region) const {
     return std::ranges::count(launches(places_), region, &LaunchRecord::region) != 0;
@@ -244,7 +254,8 @@ class Launcher {
   // A libvirt daemon that dies before QEMU has started tells no hook, and nor does its successor.
   void end_abandoned_launches() const {
     auto orphans = launches_by_uuid(places_);
-    std::erase_if(orphans, [](const auto& launch) { return is_alive(launch.second.starter); });
+    std::erase_if(orphans,
+                  [](const auto& launch) { return launch.second.ran || is_alive(launch.second.starter); });
     if (orphans.empty()) return;
     const RegionUsers users = users_of_regions();
     if (!users.unseen.empty()) return;

@@ -24,6 +24,7 @@ struct LaunchRecord {
   std::uint64_t device = 0;
   std::string vm;       // Its name in libvirt.
   std::string starter;  // The libvirt daemon that began the launch, as process_id() gives it.
+  bool ran = false;     // QEMU has started, so libvirt will tell the hook of its end.
 
   [[nodiscard]] platform::FileId file() const { return {device, inode}; }
 

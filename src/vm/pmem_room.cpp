@@ -96,15 +96,17 @@ std::int64_t room_above(const Definition& definition, std::int64_t memory) {
   return !is_narrow && has_addresses(definition, memory, kToGrowInto) ? kToGrowInto : kGibibyte;
 }
 
-bool cell_is_as_added(const Definition& definition) {
+// <memory> and <vcpu> may have been edited since. `most_agrees` if the added <maxMemory> still fits the cell.
+bool cell_is_as_added(const Definition& definition, bool most_agrees) {
   const auto cell = definition.find(
       "cpu/numa[count(* | comment()) = 1 and not(normalize-space())]/cell[count(@id | @cpus | @memory | "
       "@unit) "
       "= count(@*)]");
   const std::string cpus = cell.attribute("cpus").value();
-  const int vcpus = definition.find("vcpu").text().as_int(1);
-  return is_bare(cell) && (cpus == fmt::format("0-{}", vcpus - 1) || (vcpus == 1 && cpus == "0")) &&
-         memory_in_cells(definition) == amount_in(definition.find("memory"));
+  const bool from_first =
+      cpus == "0" || (cpus.starts_with("0-") && cpus.find_first_not_of("0123456789", 2) == std::string::npos);
+  return is_bare(cell) && from_first &&
+         (most_agrees || memory_in_cells(definition) == amount_in(definition.find("memory")));
 }
 
 }  // namespace
@@ -148,16 +150,16 @@ void remove_room_in_elements(Definition& definition, bool added_most, bool added
   const auto most = definition.find("maxMemory");
   const std::int64_t without_device = amount_in(most) - kDevice;
   const bool in_kibibytes = !most.select_node("@unit[. != 'KiB']");
+  const bool most_agrees = added_most && without_device == memory_of(definition);
   if (added_most) {
-    if (without_device == memory_of(definition) && most.attribute("slots").as_int() == 1 &&
-        definition.find("devices/memory").empty())
+    if (most_agrees && most.attribute("slots").as_int() == 1 && definition.find("devices/memory").empty())
       definition.remove(most);
   } else if (in_kibibytes && amount_in(most) % kGibibyte != 0 && without_device >= memory_of(definition)) {
     definition.set_content(most, std::to_string(without_device));
   }
   constexpr const char* kNeedsCell =
       "maxMemory | numatune/memnode | memoryBacking/hugepages/page[@nodeset] | devices/*/target/node";
-  if (added_cell && cell_is_as_added(definition) && definition.find(kNeedsCell).empty())
+  if (added_cell && cell_is_as_added(definition, most_agrees) && definition.find(kNeedsCell).empty())
     definition.remove(definition.find("cpu/numa"));
 }
 

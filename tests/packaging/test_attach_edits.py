@@ -11,7 +11,6 @@ from pathlib import Path
 
 import pytest
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime
 from test_attach import QEMU, TSC
 
@@ -157,13 +156,10 @@ def test_so_are_later_edits_of_its_cell_and_room_kept(file, pattern, edit, again
     assert edit in text and "<cell " in text and "cotime" not in text
 
 
-@known_bug("old-cell-outlives-a-resize")
 @pytest.mark.parametrize("old, new", [(">128</memory>", ">512</memory>"), (">4</vcpu>", ">2</vcpu>")])
 def test_its_untouched_cell_goes_though_the_vm_was_resized(file, old, new):
     text = after("attach", file, OLD.replace(old, new))
-    assert new in text
-    with the_bug():
-        assert "<cell " not in text
+    assert new in text and "<cell " not in text
 
 
 def test_the_room_that_0_4_0_added_to_the_users_own_is_taken_back(file):

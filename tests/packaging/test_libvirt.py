@@ -5,7 +5,6 @@ import threading
 
 import pytest
 
-from known_bug import known_bug, the_bug
 from libvirt_host import DAEMON_UID, IS_ROOT, LibvirtHost, domain
 from rig import wait_for
 
@@ -271,7 +270,6 @@ def test_a_clone_that_was_launched_unplugged_cannot_plug_in_its_originals_region
     assert "lathe" not in open_regions(host, "copy")
 
 
-@known_bug("unplugged-vm-passes-for-abandoned")
 def test_a_vm_keeps_its_region_while_its_device_is_unplugged(host):
     host.cotime("attach", "press")
     host.run("virsh", "define", "/dev/stdin", input=domain("lathe").replace("q35", "pc"))
@@ -283,5 +281,4 @@ def test_a_vm_keeps_its_region_while_its_device_is_unplugged(host):
     host.restart_libvirtd()
     assert guests(host) == ["lathe"]
     host.virsh("start", "press")
-    with the_bug():
-        assert guests(host) == ["lathe", "press"]
+    assert guests(host) == ["lathe", "press"]

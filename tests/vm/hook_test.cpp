@@ -191,6 +191,14 @@ TEST_F(Hook, AVmThatOutlivesItsLibvirtdKeepsItsRegion) {
   EXPECT_TRUE(platform::is_same_file(platform::facts_of(qemus), platform::facts_of(regions / "guest-press")));
 }
 
+TEST_F(Hook, SoDoesOneThatHasClosedItsRegion) {
+  run("prepare", attached(), 0);
+  run("started", attached(), 0);
+  const auto other = launch(with_another_uuid(attached()));
+  EXPECT_EQ(transport::guest_names(regions.path()).size(), 2U);
+  EXPECT_TRUE(launch_of(attached().uuid(), places));
+}
+
 TEST_F(Hook, ADamagedRecordCostsNoOtherVmItsRegion) {
   root.write("run/cotime-vms/other.json", "{");
   EXPECT_TRUE(signal(launch(attached())).sound());
