@@ -10,6 +10,8 @@ The guest had 25 dropouts, whose events take 200 kB. About a minute later all fo
 **Cause.** `EventWriter` hands a failed batch to `append_events` again every 2 s. Each attempt appends it whole and rotates by size, so the copies count against the log's 2 MiB. The host's logs are written by the same code.
 The fix of [event-logged-twice](event-logged-twice.md) only hides the copies from the reader.
 
-**Suggested fix.** Cut the file back to its flushed size when an attempt fails, and rotate only for lines that have been flushed.
+**Fix.** An attempt that fails cuts the file back to its size before. A batch that spans a rotation leaves out the lines that an earlier attempt flushed and rotated: without that, a disk with room for one file but not for the next would still rotate copies.
 
-**Open.** The test is `EventFiles.ABatchThatFailsAgainAndAgainPushesNothingOut`.
+**Cost.** While flushes fail, the new events are not listed, where the page cache used to show them. If two agents that share a folder write at the same moment, neither cuts the file, so that one attempt leaves a copy.
+
+**Test.** `EventFiles.ABatchThatFailsAgainAndAgainPushesNothingOut`.

@@ -8,6 +8,6 @@
 
 **Cause.** `note_lost_events` compares each line's tally with the line before it, and expects 0 if that is of another boot. Without `--state` the other guests' lines are dropped first, but that needs a running agent.
 
-**Suggested fix.** Keep the last tally of each boot. The text should also name the guest, if the log has several.
+**Fix.** Each line is compared with the last one of its own guest. `--json` names the guest of each line, and the text still does not.
 
-**Open.** The test is `test_a_log_that_guests_share_says_that_nothing_was_lost`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_a_log_that_guests_share_says_that_nothing_was_lost`, in tests/cli/test_gaps_in_the_record.py.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <utility>
 
 #include "base/time.h"
@@ -29,11 +30,17 @@ std::string exchanges_text(const json& exchanges) {
 }  // namespace
 
 void note_lost_events(std::vector<json>& events) {
-  const json* before = nullptr;
+  std::map<json, const json*> last_of_guest;  // Guests may share a log.
+  bool after_untallied = false;
   for (json& event : events) {
-    const json* const previous = std::exchange(before, &event);
-    const auto has_tally = [](const json& line) { return line.value("tally", json()).is_number_unsigned(); };
-    if (!has_tally(event) || (previous != nullptr && !has_tally(*previous))) continue;
+    // An earlier release wrote no tally, and named no guest.
+    if (!event.value("tally", json()).is_number_unsigned()) {
+      last_of_guest.clear();
+      after_untallied = true;
+      continue;
+    }
+    const json* const previous = std::exchange(last_of_guest[event.value("guest", json())], &event);
+    if (previous == nullptr && after_untallied) continue;
     const bool same_boot =
         previous != nullptr && previous->value("boot", json()) == event.value("boot", json());
     const std::uint64_t expected = (same_boot ? previous->at("tally").get<std::uint64_t>() : 0) +

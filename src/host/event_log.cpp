@@ -11,6 +11,7 @@
 #include <utility>
 
 #include "base/kernel_clocks.h"
+#include "host/backlog.h"
 #include "host/roll_call.h"
 #include "monitor/detached.h"
 #include "monitor/event_writer.h"
@@ -45,25 +46,34 @@ void forget_oldest_departed(const fs::path& logs, const std::set<std::string>& p
                              [](const fs::path& held) { fs::remove_all(held); });
 }
 
-// Whatever the disk does, each newcomer gets a watch. At worst it logs again what is logged already.
-Watches resume_watches(const fs::path& logs, const std::vector<std::string>& newcomers,
-                       const std::set<std::string>& present, const RollCall::Guests& seen_before) {
+struct Resumed {
   Watches watches;
-  for (const std::string& guest : newcomers) {
-    const auto seen = seen_before.find(guest);
-    watches[guest] =
-        IncidentWatch({}, seen == seen_before.end() ? std::nullopt : std::optional{seen->second});
-  }
+  Backlog::Guests unlogged;  // By the last daemon.
+};
+
+// Whatever the disk does, each newcomer gets a watch. At worst it logs again what is logged already.
+Resumed resume_watches(const fs::path& logs, const std::vector<std::string>& newcomers,
+                       const std::set<std::string>& present, const RollCall::Guests& seen_before,
+                       Backlog::Guests inherited) {
+  std::map<std::string, std::vector<monitor::Incident>> logged;
+  for (const std::string& guest : newcomers) logged.try_emplace(guest);
   try {
     transport::create_folder(logs);
     forget_oldest_departed(logs, present);
-    for (auto& [guest, watch] : watches)
-      watch =
-          IncidentWatch(monitor::read_incidents(monitor::log_folder(logs, guest), 0), watch.last_synced());
+    for (auto& [guest, lines] : logged)
+      lines = monitor::read_incidents(monitor::log_folder(logs, guest), inherited[guest].size());
   } catch (const std::exception& error) {
     spdlog::warn("cannot read the event log: {}", error.what());
   }
-  return watches;
+  Resumed resumed;
+  for (auto& [guest, lines] : logged) {
+    const auto& unlogged = resumed.unlogged[guest] = news_to(lines, inherited[guest]);
+    lines.insert(lines.end(), unlogged.begin(), unlogged.end());
+    const auto seen = seen_before.find(guest);
+    resumed.watches[guest] = IncidentWatch(
+        monitor::standing(lines), seen == seen_before.end() ? std::nullopt : std::optional{seen->second});
+  }
+  return resumed;
 }
 
 class EventLog final : public Service {
@@ -73,6 +83,8 @@ class EventLog final : public Service {
         logs_(monitor::logs_folder(fs::absolute(context.options.state))),
         roll_call_(context.options.regions),
         seen_before_(roll_call_.recall()),
+        backlog_(context.options.regions),
+        inherited_(backlog_.guests()),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
  private:
@@ -125,6 +137,13 @@ class EventLog final : public Service {
     for (const GuestView& guest : guests)
       look_at(guest, guest.deleted ? &IncidentWatch::observe_deleted : &IncidentWatch::observe);
 
+    // Before the roll call, which tells the next daemon that all up to now is accounted for.
+    backlog_.forget_if([&](const std::string& name) {
+      return !inherited_.contains(name) && !held_.contains(name) &&
+             !writer_.holds(monitor::log_folder(logs_, name));
+    });
+    backlog_.keep();
+
     RollCall::Guests synced;
     for (const auto& [name, watch] : watches_) {
       if (const auto& last = watch.last_synced()) synced[name] = *last;
@@ -134,6 +153,7 @@ class EventLog final : public Service {
 
   void log(const std::string& guest, const std::vector<monitor::Incident>& incidents) {
     for (const auto& incident : incidents) writer_.add(monitor::log_folder(logs_, guest), describe(incident));
+    backlog_.add(guest, incidents);
   }
 
   void look_at(const GuestView& guest, decltype(&IncidentWatch::observe) way) {
@@ -142,7 +162,7 @@ class EventLog final : public Service {
     const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
     const monitor::Look look{way, monitor::condition_of(region, false, now.reference), now};
     const auto watch = watches_.find(guest.name);
-    if (watch == watches_.end()) return held_[guest.name].add(look);
+    if (watch == watches_.end()) return backlog_.add(guest.name, held_[guest.name].add(look));
     log(guest.name, look.show_to(watch->second));
   }
 
@@ -156,15 +176,22 @@ class EventLog final : public Service {
     for (const auto& held : held_) {
       if (!present.contains(held.first)) newcomers.push_back(held.first);
     }
+    for (const auto& left : inherited_) newcomers.push_back(left.first);
     if (!resuming_.valid() && (!newcomers.empty() || !has_made_folder_)) {
       has_made_folder_ = true;
-      resuming_ = monitor::run_detached([logs = logs_, newcomers, present, seen = seen_before_] {
-        return resume_watches(logs, newcomers, present, seen);
-      });
+      resuming_ =
+          monitor::run_detached([logs = logs_, newcomers, present, seen = seen_before_, left = inherited_] {
+            return resume_watches(logs, newcomers, present, seen, left);
+          });
       constexpr auto kUsualDisk = std::chrono::milliseconds{20};  // Spares the newcomers a period's wait.
       if (resuming_.valid()) resuming_.wait_for(kUsualDisk);
     }
-    if (monitor::is_ready(resuming_)) watches_.merge(resuming_.get());
+    if (monitor::is_ready(resuming_)) {
+      Resumed resumed = resuming_.get();
+      watches_.merge(resumed.watches);
+      for (const auto& [name, incidents] : resumed.unlogged) log(name, incidents);
+      inherited_.clear();
+    }
     for (auto& [name, watch] : watches_) {
       if (const auto held = held_.extract(name)) {
         for (const monitor::Look& look : held.mapped().all()) log(name, look.show_to(watch));
@@ -175,12 +202,14 @@ class EventLog final : public Service {
   const ServiceContext& context_;
   fs::path logs_;
   RollCall roll_call_;
-  RollCall::Guests seen_before_;   // By the last daemon, and not yet by this one.
+  RollCall::Guests seen_before_;  // By the last daemon, and not yet by this one.
+  Backlog backlog_;
+  Backlog::Guests inherited_;      // From the last daemon, until the logs have been read.
   std::vector<GuestView> guests_;  // At the last look.
   Watches watches_;
   std::map<std::string, monitor::HeldLooks> held_;  // For guests that have no watch yet.
   bool has_made_folder_ = false;                    // The tool takes a missing one for lost logs.
-  std::future<Watches> resuming_;
+  std::future<Resumed> resuming_;
   monitor::EventWriter writer_{kMostBytesForAGuest};
   std::jthread thread_;
 };

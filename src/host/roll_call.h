@@ -8,8 +8,8 @@
 #include <map>
 #include <string>
 
+#include "host/kept_text.h"
 #include "monitor/incident_watch.h"
-#include "platform/mapping.h"
 
 namespace cotime::host {
 
@@ -17,15 +17,14 @@ class RollCall {
  public:
   using Guests = std::map<std::string, monitor::IncidentWatch::LastSynced>;
 
-  explicit RollCall(const std::filesystem::path& regions) : path_(regions / "last-seen") {}
+  explicit RollCall(const std::filesystem::path& regions) : file_(regions / "last-seen") {}
 
   // Neither throws: without the file, only those events go unlogged.
   [[nodiscard]] Guests recall() const;
   void keep(const Guests& guests, Nanos utc);
 
  private:
-  std::filesystem::path path_;
-  std::string kept_;
+  KeptText file_;
 };
 
 }  // namespace cotime::host

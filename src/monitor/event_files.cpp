@@ -7,6 +7,8 @@
 #include <algorithm>
 #include <fstream>
 #include <set>
+#include <tuple>
+#include <utility>
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
@@ -37,32 +39,6 @@ platform::Descriptor open_to_append(const fs::path& path) {
   return file;
 }
 
-void append_to(const fs::path& newest, const std::vector<std::string>& lines, std::size_t most_bytes) {
-  platform::Descriptor file = open_to_append(newest);
-  const auto flush = [&] {
-    if (::fdatasync(file.get()) != 0) throw_errno("cannot flush " + newest.string());
-  };
-  for (const std::string& line : lines) {
-    // The line break comes first, so that a line that was cut short cannot swallow the next one.
-    const std::string text = "\n" + line;
-    if (const auto size = static_cast<std::size_t>(platform::facts_of(file).st_size);
-        size > 0 && size + text.size() > most_bytes) {
-      flush();
-      for (std::size_t age = kOlderFiles; age > 0; --age) {
-        if (::rename(file_of(newest.parent_path(), age - 1).c_str(),
-                     file_of(newest.parent_path(), age).c_str()) != 0 &&
-            errno != ENOENT)
-          throw_errno("cannot rotate " + newest.string());
-      }
-      file = open_to_append(newest);
-    }
-    errno = ENOSPC;  // For a short write.
-    if (::write(file.get(), text.data(), text.size()) != std::ssize(text))
-      throw_errno("cannot write " + newest.string());
-  }
-  flush();
-}
-
 std::vector<std::string> lines_of(const std::string& path) {
   if (!exists(std::filesystem::symlink_status(path))) return {};
   // Root reads logs that the daemon's user can replace.
@@ -75,6 +51,60 @@ std::vector<std::string> lines_of(const std::string& path) {
   std::vector<std::string> lines;
   for (std::string line; std::getline(file, line);) lines.push_back(std::move(line));
   return lines;
+}
+
+std::size_t size_of(const platform::Descriptor& file) {
+  return static_cast<std::size_t>(platform::facts_of(file).st_size);
+}
+
+// A failed attempt is taken back, or its repeats would fill the log and push out what was flushed before.
+void write_and_flush(const platform::Descriptor& file, const fs::path& path, const std::string& text) {
+  const std::size_t before = size_of(file);
+  errno = ENOSPC;  // For a short write.
+  const ssize_t written = ::write(file.get(), text.data(), text.size());
+  if (written == std::ssize(text) && ::fdatasync(file.get()) == 0) return;
+  const int failure = errno;
+  // Not if another agent that shares the folder has written too.
+  if (written > 0 && size_of(file) == before + static_cast<std::size_t>(written))
+    std::ignore = ::ftruncate(file.get(), static_cast<off_t>(before));
+  errno = failure;
+  throw_errno((written == std::ssize(text) ? "cannot flush " : "cannot write ") + path.string());
+}
+
+// A file is rotated only after its flush, so an earlier attempt has made these lines safe.
+void drop_rotated(const fs::path& folder, std::vector<std::string>& lines) try {
+  for (std::size_t age = 1; age <= kOlderFiles; ++age) {
+    for (const std::string& line : lines_of(file_of(folder, age))) std::erase(lines, line);
+  }
+} catch (const std::runtime_error&) {
+  return;  // They are written again.
+}
+
+void rotate(const fs::path& folder) {
+  for (std::size_t age = kOlderFiles; age > 0; --age) {
+    if (::rename(file_of(folder, age - 1).c_str(), file_of(folder, age).c_str()) != 0 && errno != ENOENT)
+      throw_errno("cannot rotate " + file_of(folder, 0).string());
+  }
+}
+
+void append_to(const fs::path& newest, std::vector<std::string> lines, std::size_t most_bytes) {
+  platform::Descriptor file = open_to_append(newest);
+  std::size_t needed = size_of(file);
+  for (const std::string& line : lines) needed += 1 + line.size();
+  if (needed > most_bytes) drop_rotated(newest.parent_path(), lines);
+
+  std::string text;
+  for (const std::string& line : lines) {
+    if (const std::size_t size = size_of(file) + text.size();
+        size > 0 && size + 1 + line.size() > most_bytes) {
+      write_and_flush(file, newest, std::exchange(text, {}));
+      rotate(newest.parent_path());
+      file = open_to_append(newest);
+    }
+    // The line break comes first, so that a line that was cut short cannot swallow the next one.
+    text.append("\n").append(line);
+  }
+  write_and_flush(file, newest, text);
 }
 
 }  // namespace
@@ -101,7 +131,7 @@ std::vector<nlohmann::json> read_events(const std::filesystem::path& folder, con
     }
   }
   std::ranges::reverse(events);
-  // A batch that failed half-way was written again, whole.
+  // A batch that failed half-way may have been written again.
   std::set<nlohmann::json> seen;
   std::erase_if(events, [&](const nlohmann::json& event) { return !seen.insert(event).second; });
   return events;

@@ -59,11 +59,12 @@ void EventWriter::start_batch() {
     }
     return leftover;
   });
-  if (writing_.valid()) waiting_.clear();
+  if (writing_.valid()) batch_ = std::exchange(waiting_, {});
 }
 
 void EventWriter::finish_batch() {
   const Leftover leftover = writing_.get();
+  batch_.clear();
   for (const auto& [folder, lines] : leftover.lines) {
     std::vector<std::string>& waiting = waiting_[folder];
     waiting.insert(waiting.begin(), lines.begin(), lines.end());

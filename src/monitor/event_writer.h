@@ -26,6 +26,11 @@ class EventWriter {
   // Starts to write what waits. It never blocks.
   void tick();
 
+  // Whether that log may still lack an event that was added.
+  [[nodiscard]] bool holds(const std::filesystem::path& folder) const {
+    return waiting_.contains(folder) || batch_.contains(folder);
+  }
+
  private:
   using Lines = std::map<std::filesystem::path, std::vector<std::string>>;
   struct Leftover {
@@ -39,6 +44,7 @@ class EventWriter {
 
   std::size_t most_bytes_;
   Lines waiting_;
+  Lines batch_;  // What is being written.
   std::future<Leftover> writing_;
   std::chrono::steady_clock::time_point resting_until_;
   std::chrono::steady_clock::time_point hung_from_;

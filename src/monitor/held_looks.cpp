@@ -16,12 +16,14 @@ std::optional<Incident::Key> next_dropout(const IncidentWatch& watch) {
 
 }  // namespace
 
-void HeldLooks::add(const Look& look) {
+std::vector<Incident> HeldLooks::add(const Look& look) {
   const auto before = next_dropout(trial_);
-  const bool is_news = !look.show_to(trial_).empty() || next_dropout(trial_) != before;
+  std::vector<Incident> incidents = look.show_to(trial_);
+  const bool is_news = !incidents.empty() || next_dropout(trial_) != before;
   if (!std::exchange(last_was_news_, is_news) && !is_news) looks_.pop_back();
   looks_.push_back(look);
   if (looks_.size() > kMostLooks) looks_.pop_front();
+  return incidents;
 }
 
 }  // namespace cotime::monitor

@@ -21,7 +21,8 @@ struct Look {
 // Of looks that show nothing new, only the last in a row is held.
 class HeldLooks {
  public:
-  void add(const Look& look);
+  // Returns what it shows to a watch that knows no log.
+  std::vector<Incident> add(const Look& look);
   [[nodiscard]] const std::deque<Look>& all() const { return looks_; }
 
  private:

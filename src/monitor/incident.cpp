@@ -14,7 +14,9 @@ using nlohmann::json;
 
 constexpr std::string_view kPrefix = "guest-";
 
-std::optional<Incident> parse(const json& line) try {
+}  // namespace
+
+std::optional<Incident> incident_in(const json& line) try {
   const std::string cause = line.at("cause");
   const json& length = line.at("length_ns");
   return Incident{
@@ -28,8 +30,6 @@ std::optional<Incident> parse(const json& line) try {
 } catch (const json::exception&) {
   return std::nullopt;
 }
-
-}  // namespace
 
 json describe(const Incident& incident) {
   json line{{"boot", incident.key.boot},
@@ -66,7 +66,7 @@ void count_gaps(std::vector<Incident>& incidents) {
 std::vector<Incident> read_incidents(const std::filesystem::path& folder, std::size_t last, Nanos since) {
   std::set<Incident::Key> seen;
   const auto enough = [&](const json& line) {
-    const auto incident = parse(line);
+    const auto incident = incident_in(line);
     if (incident && incident->cause != kWithdrawn) seen.insert(incident->key);
     // Whatever was last written before `since` had ended by then.
     return seen.size() > kOpenToChange &&
@@ -74,7 +74,7 @@ std::vector<Incident> read_incidents(const std::filesystem::path& folder, std::s
   };
   std::vector<Incident> lines;
   for (const json& line : read_events(folder, enough)) {
-    if (auto incident = parse(line)) lines.push_back(std::move(*incident));
+    if (auto incident = incident_in(line)) lines.push_back(std::move(*incident));
   }
   return standing(lines);
 }

@@ -47,6 +47,7 @@ struct Incident {
 };
 
 [[nodiscard]] nlohmann::json describe(const Incident& incident);
+[[nodiscard]] std::optional<Incident> incident_in(const nlohmann::json& line);  // Empty if it is damaged.
 
 // Keeps what stands of these lines, oldest first.
 [[nodiscard]] std::vector<Incident> standing(const std::vector<Incident>& lines);

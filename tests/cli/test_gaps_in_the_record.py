@@ -56,7 +56,6 @@ def test_a_dropout_just_before_a_new_launch_is_logged(plant):
     assert "marker" in [event["cause"] for event in logged(plant)]
 
 
-@known_bug("shared-log-invents-losses")
 def test_a_log_that_guests_share_says_that_nothing_was_lost(plant):
     def lines():
         return json.loads(cotime("events", "--state", plant.folder / "press", "--last", 0, "--json").stdout)
@@ -73,9 +72,7 @@ def test_a_log_that_guests_share_says_that_nothing_was_lost(plant):
         plant.wait_until(name, "SYNCED")
         plant.on_host("mark", name)
         wait_for(lambda before=before: markers() > before, 20, "line for the marker")
-    events = lines()
-    with the_bug():
-        assert not any("lost" in event for event in events)
+    assert not any("lost" in event for event in lines())
 
 
 def test_a_reboot_that_an_earlier_release_logged_is_not_logged_again(plant):
@@ -191,3 +188,34 @@ def test_a_page_that_is_lost_while_no_agent_runs_is_no_reboot(plant):
     time.sleep(2.5)  # The daemon looks once a second.
     events = ended(plant)
     assert "guest_rebooted" not in [event["cause"] for event in events]
+
+
+@pytest.mark.parametrize("end", [signal.SIGKILL, signal.SIGTERM], ids=["killed", "stopped"])
+def test_the_next_daemon_logs_what_the_disk_never_took(plant, end):
+    """The guest has gone by then, so no report and no later number tells of its dropout."""
+    def end_daemon():
+        plant.daemon.send_signal(end)
+        plant.daemon.wait()
+
+    log = plant.folder / "host/events/guest-press/events.jsonl"
+    log.mkdir(parents=True)
+    plant.boot("press")
+    roll = plant.regions / "last-seen"
+    wait_for(lambda: roll.exists() and "press" in roll.read_text(), 20, "roll call")
+    before = roll.read_text()
+    plant.on_host("mark", "press")
+    wait_for(lambda: "press" in (now := roll.read_text()) and now != before, 20, "recovery")
+    switch_off(plant)
+    (plant.regions / "guest-press").unlink()
+    wait_for(lambda: roll.read_text() == "{}", 20, "stop")
+    end_daemon()
+    log.rmdir()
+    plant.start_daemon()
+    causes = wait_for(lambda: [event["cause"] for event in logged(plant)], 20, "log")
+    assert causes.count("marker") == 1 and causes[-1] == "guest_stopped"
+
+    lines = log.read_text()
+    end_daemon()
+    plant.start_daemon()
+    time.sleep(2)
+    assert log.read_text() == lines

@@ -38,16 +38,19 @@ inline int in_child(const std::function<int()>& body) {
   return WIFEXITED(status) ? WEXITSTATUS(status) : -WTERMSIG(status);
 }
 
-// Gives this process mounts of its own, and covers `folder` with an empty file system.
-inline bool cover(const fs::path& folder, const char* options) {
+inline bool get_own_mounts() {
   const std::string user = "0 " + std::to_string(::geteuid()) + " 1";
   const std::string group = "0 " + std::to_string(::getegid()) + " 1";
   if (::unshare(CLONE_NEWUSER | CLONE_NEWNS) != 0) return false;
   std::ofstream("/proc/self/setgroups") << "deny";
   std::ofstream("/proc/self/uid_map") << user;
   std::ofstream("/proc/self/gid_map") << group;
-  return ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
-         ::mount("none", folder.c_str(), "tmpfs", 0, options) == 0;
+  return ::mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0;
+}
+
+// Gives this process mounts of its own, and covers `folder` with an empty file system.
+inline bool cover(const fs::path& folder, const char* options) {
+  return get_own_mounts() && ::mount("none", folder.c_str(), "tmpfs", 0, options) == 0;
 }
 
 inline void use_up_descriptors(int spare = 0) {

@@ -501,6 +501,25 @@ TEST_F(Order, AHandleThatHidesItsRegionStaysSyncedInADoubleOutage) {
   EXPECT_EQ(status, COTIME_SYNCED);
 }
 
+TEST_F(Order, SoDoesOneThatBindsAnEmptyFolderOverIt) {
+  rig.writer.reset();
+  rig.advance(600ms);
+  ASSERT_EQ(now(clock).status, COTIME_SYNCED);
+  rig.advance(250ms);
+  const fs::path regions = rig.sources.region.parent_path();
+  const fs::path empty = regions / "empty";
+  fs::create_directory(empty);
+  constexpr int kNoNamespace = 9;
+  const int status = in_child([&] {
+    const bool bound =
+        get_own_mounts() && ::mount(empty.c_str(), regions.c_str(), nullptr, MS_BIND, nullptr) == 0;
+    return bound ? now(clock).status : kNoNamespace;
+  });
+  if (status == kNoNamespace) GTEST_SKIP() << "this system allows no user namespace";
+  ASSERT_EQ(now(clock).status, COTIME_SYNCED);
+  known_bug("bound-folder-passes-for-a-loss", status == COTIME_SYNCED);
+}
+
 TEST_F(Order, AFolderThatIsDeletedWholeIsLostAndNotHidden) {
   rig.writer.reset();
   fs::remove_all(rig.sources.region.parent_path());

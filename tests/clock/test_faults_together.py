@@ -367,3 +367,15 @@ def test_a_freeze_that_is_found_at_a_handover_takes_the_bound_from_wrong_stamps(
         reading = Reading()
         LIBRARY.cotime_convert(guest.handle, ctypes.byref(stamp), ctypes.c_size_t(1), ctypes.byref(reading))
         assert reading.error_ns == UNBOUNDED or before - reading.time_ns <= reading.error_ns
+
+
+@known_bug("lost-region-calls-right-readings-wrong")
+def test_a_lost_region_does_not_call_right_readings_wrong(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.region.write_bytes(b"")
+    events = wait_for(lambda: (events := plant.in_guest("press", "events"))
+                      and any(event.get("from") == "SYNCED" for event in events)
+                      and events[-1].get("to") == "SYNCED" and events, 20, "recovery")
+    with the_bug():
+        assert "found_wrong" not in [event["cause"] for event in events]

@@ -7,7 +7,6 @@
 #include "monitor/detached.h"
 #include "monitor/incident.h"
 #include "platform/descriptor.h"
-#include "support/known_bug.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::monitor {
@@ -137,7 +136,9 @@ TEST(EventFiles, ABatchThatFailsAgainAndAgainPushesNothingOut) {
 
   ASSERT_EQ(failures, 10);
   const auto events = read_events(state.path());
-  known_bug("failed-flushes-wipe-the-log", !events.empty() && events.front().at("n") == 0);
+  ASSERT_FALSE(events.empty());
+  EXPECT_EQ(events.front().at("n"), 0);
+  EXPECT_EQ(fs::file_size(state / "events.jsonl"), 0U);
 }
 
 TEST(EventFiles, NoLinkIsWrittenThrough) {
