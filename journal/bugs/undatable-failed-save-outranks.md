@@ -12,13 +12,26 @@ A draft is dated after every record that its agent knows. While the clock is beh
 
 ## Fix
 
-A save is [flushed twice](../calibration-order.md#two-flushes-for-a-save), which needs no clock while one disk stays. The first save on top of an undated record skips a million versions, and so passes the failed saves that an earlier release may have left.
+A save is [flushed twice](../calibration-order.md#two-flushes-for-a-save), which needs no clock while one disk stays.
+
+An earlier release passes on nothing of a record's rank but its version. So an agent's first version is the date in milliseconds, or, if that would be no higher than a known one, a million more than that.
 
 Two ways were weighed and dropped. Dating a draft `now + k × period` lets a failed draft win once the clock has caught up. Ranking by the last acknowledged version and then the true date fails if the clock is set back between the two saves.
 
-The tests are `FailedSaves` and `History.NorDo*` in tests/store/histories_test.cpp. They compare the values, in both copies.
+Three narrower rules for the version fall short:
 
-## Open
+| Rule | What it misses |
+|---|---|
+| A gap only on top of an undated record. This was built first | Failed saves of an earlier release that acknowledged none, at first or after the way back |
+| A gap at every agent's first save. Weighed on paper | A failed save of this release has the gap too, and an earlier daemon stores it without its date. The next agent's gap then ends at or below it |
+| Offer a draft to an earlier daemon only once the guest's disk has it. Weighed on paper | The same with the disks exchanged: the acknowledged record is the undated one |
 
-- A release before 0.5.0 made the failed saves, and no disk in reach has a record of that release: it acknowledged none. Its lone record at version 3 looks the same whether it failed before the save of version 1, or was acknowledged after it, on the way back. Only a gap at every agent's first save, even the very first, would tell the two apart. That is not built. The test is marked `undatable-failed-save-outranks`.
-- Both disks are away during a save, and the host's clock is behind their records. Nothing then links the two histories but the clock, so no fix is possible.
+The cost is that versions have 13 digits, and no longer count saves.
+
+The tests are `FailedSaves`, `UndatedFailedSaves` and `History.NorDo*` in tests/store/histories_test.cpp. They compare the values, in both copies.
+
+## What nothing can order
+
+Two histories that share no disk are linked only by the clock. So if the host's clock is behind their records, no rule can tell which came later when both disks were away during a save.
+The same holds with one disk away if an earlier daemon has dropped the mark that a save was unconfirmed: a failed save and an acknowledged one then leave the same bytes.
+And while an earlier release's agent makes the saves, its own numbering decides.

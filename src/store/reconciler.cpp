@@ -8,9 +8,14 @@
 namespace cotime::store {
 namespace {
 
-// An earlier release's records are ranked by version. Those of its saves that failed may be on a disk that is
-// away, each one higher than the last, and it saves by itself 144 times a day at most.
-constexpr std::uint64_t kGapAfterUndated = 1'000'000;
+// An earlier release drops a record's date, and a record without one is ranked by its version. So an agent's
+// first version must pass those of all failed saves on disks that are away. Nothing saves every millisecond,
+// so the date does. If the clock is behind, a gap must: an agent saves by itself 144 times a day at most.
+std::uint64_t first_version_after(std::uint64_t known, Date drafted) {
+  constexpr std::uint64_t kGap = 1'000'000;
+  const auto by_date = static_cast<std::uint64_t>(drafted / std::chrono::milliseconds{1});
+  return by_date > known ? by_date : known + kGap;
+}
 
 std::string describe(Health health, bool current) {
   if (health == Health::kFine) return current ? "ok" : "behind";
@@ -124,9 +129,10 @@ Record Reconciler::draft(const Calibration& calibration, Date now) {
     record.follows = std::max(record.follows, earlier.standing());
     now = std::max(now, earlier.drafted + Date{1});  // The host's clock may have been set back.
   }
-  record.version += newest_.version > 0 && newest_.drafted == Date{} ? kGapAfterUndated : 1;
   record.drafted = std::clamp(now, Date{2}, kLastDate);
+  record.version = has_drafted_ ? record.version + 1 : first_version_after(record.version, record.drafted);
   if (!plausible(record)) throw std::runtime_error("the calibration is out of range");
+  has_drafted_ = true;
   ++ticket_;
   drafts_.push_back(record);
   return newest_ = record;

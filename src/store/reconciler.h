@@ -82,6 +82,7 @@ class Reconciler {
   Record newest_;
   Record durable_;
   std::vector<Record> drafts_;  // Since both copies last had the newest record.
+  bool has_drafted_ = false;
   Offer earlier_offer_;
   std::vector<std::string> notes_;
 };

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "store/machine.h"
-#include "support/known_bug.h"
 
 namespace cotime::store {
 namespace {
@@ -125,7 +124,33 @@ TEST_F(History, NorDoThoseOfOneThatHasAcknowledgedNothing) {
   const Record saved = machine.save();
   disk::clone(machine.guest_state, old);
   machine.boot(kHost);
-  known_bug("undatable-failed-save-outranks", shown().calibration == saved.calibration);
+  EXPECT_EQ(shown().calibration, saved.calibration);
+}
+
+// On the way back, an earlier release saves on top of this one's record. The parameter sets the clock back.
+struct UndatedFailedSaves : History, testing::WithParamInterface<bool> {};
+
+TEST_P(UndatedFailedSaves, DoNotOutrankASaveOnTopOfTheRecordThatTheyFollowed) {
+  machine.date = std::chrono::years{1};
+  const Record first = machine.save();
+  LocalStore earlier{machine.guest_state};
+  put(earlier, sample(Machine::kRegion, first.version + 3));
+  if (GetParam()) machine.date = {};
+  expect_a_save_to_outlast_the_return_of(machine.guest_state);
+}
+
+INSTANTIATE_TEST_SUITE_P(AnyClock, UndatedFailedSaves, testing::Bool());
+
+TEST_F(History, NorDoThoseThatAnEarlierDaemonStoredWithoutTheirDates) {
+  machine.save();
+  machine.boot(kHost);
+  machine.settle();
+  machine.draft();
+  Record failed = machine.draft();
+  failed.drafted = failed.follows = {};
+  LocalStore earlier{machine.host_state};
+  put(earlier, failed);
+  expect_a_save_to_outlast_the_return_of(machine.host_state);
 }
 
 TEST_F(History, AFailedSaveIsNotShownAfterARestart) {
@@ -172,7 +197,7 @@ TEST_F(History, AnOwnerThatReturnsFindsItsRecordOnItsOwnDisk) {
   disk::wipe(machine.host_state);
   machine.boot(kHost);
   EXPECT_EQ(shown(), saved);
-  EXPECT_EQ(machine.save().version, saved.version + 1);
+  EXPECT_GT(machine.save().version, saved.version);
 }
 
 TEST_F(History, TheRecordForThisHostIsRepairedFromEitherDisk) {

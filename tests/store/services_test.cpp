@@ -147,17 +147,17 @@ using ServicesThatWait = Services;
 TEST_F(ServicesThatWait, ASaveIsUsedAtTheNextStartEvenWithoutTheDaemon) {
   EXPECT_EQ(show(), nullptr);
   const json saved = save();
-  EXPECT_EQ(saved.at("version"), 1);
+  EXPECT_GT(saved.at("version"), 0);
   EXPECT_EQ(saved.at("frequency_ppb"), kLearned.frequency_ppb);
   EXPECT_EQ(saved.at("asymmetry_ns"), kLearned.asymmetry_ns);
   EXPECT_THAT(adopted(), ElementsAre());
 
   stop_daemon();
   start_agent();
-  EXPECT_EQ(show().at("started_from"), 1);
+  EXPECT_EQ(show().at("started_from"), saved.at("version"));
   EXPECT_THAT(adopted(), ElementsAre(kLearned));
   expect_refusal("the daemon does not answer");
-  EXPECT_EQ(show().at("version"), 1);
+  EXPECT_EQ(show().at("version"), saved.at("version"));
   EXPECT_EQ(show().at("host_copy"), "unreachable");
 }
 
@@ -182,11 +182,11 @@ TEST_F(Services, AFailedSaveSaysWhyAndIsNotShown) {
 }
 
 TEST_F(Services, AGuestWhoseDiskIsDeadStartsFromTheHostsCopy) {
-  save();
+  const json saved = save();
   stop_agent();
   afflict(guest_state(), {.error = true});
   start_agent();
-  EXPECT_EQ(show().at("version"), 1);
+  EXPECT_EQ(show().at("version"), saved.at("version"));
   EXPECT_THAT(adopted(), ElementsAre(kLearned));
 }
 
@@ -207,7 +207,7 @@ TEST_F(Services, NoRecordIsDeniedWhileACopyCannotBeRead) {
 }
 
 TEST_F(ServicesThatWait, NeitherStartWaitsForADisk) {
-  save();
+  const json earlier = save();
   stop_agent();
   stop_daemon();
   std::promise<void> release;
@@ -221,15 +221,16 @@ TEST_F(ServicesThatWait, NeitherStartWaitsForADisk) {
   auto saved = std::async(std::launch::async, [this] { return save(); });
   EXPECT_EQ(saved.wait_for(3s), std::future_status::timeout);
   release.set_value();
-  EXPECT_EQ(saved.get().at("version"), 2);
+  EXPECT_GT(saved.get().at("version"), earlier.at("version"));
 }
 
 TEST_F(Services, SavesAtOnceEachGetTheirOwnVersion) {
   std::array<std::future<json>, 8> saves;
   for (auto& saved : saves) saved = std::async(std::launch::async, [this] { return save(); });
-  std::set<int> versions;
-  for (auto& saved : saves) versions.insert(saved.get().at("version").get<int>());
-  EXPECT_THAT(versions, ElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
+  std::set<std::uint64_t> versions;
+  for (auto& saved : saves) versions.insert(saved.get().at("version").get<std::uint64_t>());
+  ASSERT_EQ(versions.size(), 8);
+  EXPECT_EQ(*versions.rbegin() - *versions.begin(), 7);
 }
 
 TEST_F(ServicesThatWait, ItSavesByItselfButNeverReplacesKnowledgeWithAGuess) {

@@ -10,6 +10,14 @@ using testing::Contains;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+// They rise even if the clock has been set back, and after an agent's first save by one.
+void expect_versions_to_go_on(Machine& machine, const Record& earlier) {
+  machine.date = {};
+  const Record next = machine.save();
+  EXPECT_GT(next.version, earlier.version);
+  EXPECT_EQ(machine.save().version, next.version + 1);
+}
+
 using EitherDisk = testing::TestWithParam<std::tuple<bool, int, bool>>;
 
 TEST_P(EitherDisk, IsRepairedFromTheOtherAndSaysSo) {
@@ -31,7 +39,7 @@ TEST_P(EitherDisk, IsRepairedFromTheOtherAndSaysSo) {
               Contains(HasSubstr(on_host ? "the host's copy lacked" : "the guest's")));
   disk::lose_power(state);
   EXPECT_EQ(stored_in(state)[Machine::kRegion], saved);
-  EXPECT_EQ(machine.save().version, saved.version + 1);
+  expect_versions_to_go_on(machine, saved);
 }
 
 INSTANTIATE_TEST_SUITE_P(EveryDamage, EitherDisk,
@@ -47,7 +55,8 @@ TEST(TwoCopies, ANewcomerWithAClonedDiskInheritsNothing) {
   machine.settle();
   EXPECT_EQ(machine.reconciler->starting_guess(), std::nullopt);
   EXPECT_EQ(machine.reconciler->durable(), Record{});
-  EXPECT_EQ(machine.save().version, 1);
+  const Record first = machine.save();
+  EXPECT_EQ(first.version, machine.date / std::chrono::milliseconds{1});
 }
 
 TEST(TwoCopies, OnAnotherHostTheVersionsGoOnButTheValuesAreNotUsed) {
@@ -59,7 +68,7 @@ TEST(TwoCopies, OnAnotherHostTheVersionsGoOnButTheValuesAreNotUsed) {
   machine.settle();
   EXPECT_EQ(machine.reconciler->starting_guess(), std::nullopt);
   EXPECT_EQ(machine.reconciler->durable(), saved);
-  EXPECT_EQ(machine.save().version, saved.version + 1);
+  expect_versions_to_go_on(machine, saved);
 }
 
 TEST(TwoCopies, AnOwnerWithAnEmptyDiskFindsItsRecordAfterAnotherIdentityHadItsName) {
@@ -73,7 +82,7 @@ TEST(TwoCopies, AnOwnerWithAnEmptyDiskFindsItsRecordAfterAnotherIdentityHadItsNa
   machine.settle();
   EXPECT_EQ(machine.reconciler->durable(), saved);
   EXPECT_EQ(machine.reconciler->starting_guess(), saved);
-  EXPECT_EQ(machine.save().version, saved.version + 1);
+  expect_versions_to_go_on(machine, saved);
 }
 
 TEST(TwoCopies, EachHostsValuesSurviveAVisitToAnother) {
@@ -86,7 +95,7 @@ TEST(TwoCopies, EachHostsValuesSurviveAVisitToAnother) {
   machine.lose_power();
   machine.settle();
   EXPECT_EQ(machine.reconciler->starting_guess(), at_home);
-  EXPECT_EQ(machine.save().version, away.version + 1);
+  expect_versions_to_go_on(machine, away);
   machine.reconciler->locate(Machine::kRegion, kHost + 1);
   EXPECT_EQ(machine.reconciler->starting_guess(), away);
 }
