@@ -19,7 +19,7 @@ If the later record has the lower version, it is renumbered above the other, so 
 Dates alone fail if a host's clock is set back. So a draft is first stored as tentative, and ranks just above the record that it follows. Only when both disks have it is it stored again with its own rank, and only then acknowledged.
 A failed draft is thus either tentative, and below any later confirmed record, or known to both disks, so that the next draft is dated after it. It costs twice the flushes, and the daemon's budget for each guest is doubled to match.
 
-What is left is in [undatable-failed-save-outranks](bugs/undatable-failed-save-outranks.md).
+Records that have lost their dates are the subject of [undatable-failed-save-outranks](bugs/undatable-failed-save-outranks.md).
 
 ## One merge
 

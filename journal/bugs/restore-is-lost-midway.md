@@ -18,6 +18,11 @@ Every command exited 0, and nothing was set aside as damaged.
 **Cause.** The store repairs what it sees at once. `LocalStore::write` deletes a main file that holds no record, so the rest of the copy goes into a file with no name.
 A log that comes first is laid over the wrong main file, where only some of its pages can be reached. A later checkpoint empties it.
 
-**Suggested fix.** Rename such files instead of deleting or emptying them, and merge what they hold later. Records have checksums, so they can be picked out of a log without its main file.
+**Fix.** A store does not take its turn while anyone has either file open for writing. It learns that by asking the kernel for a lease, and its saves go to deposits meanwhile.
+It also picks records out of the log's bytes by their checksums, so a log needs no main file. All four restores above now lose nothing.
 
-**Open.** The test is `test_a_backup_that_arrives_slowly_is_merged`, in tests/store/test_state_folders.py.
+Renaming instead of deleting was weighed: the files would have to be kept for ever, since nothing says that their writer has finished.
+
+A lease tells nothing on NFS or SMB, or of another user's file unless the program is root. Of those, only another user's empty file is waited for. The manual says to copy under another name there, and rename.
+
+**Tests.** `test_a_backup_that_arrives_slowly_is_merged`, in tests/store/test_state_folders.py, and `ABackupWhoseLogComesFirstIsMerged`, in tests/store/local_store_test.cpp.

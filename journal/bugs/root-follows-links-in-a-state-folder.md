@@ -8,8 +8,12 @@
 
 **Cause.** `BootNote` writes with `std::ofstream`, and the store goes by plain paths. By reading, the same holds for `failed-assumptions.next`, and the store waits for `calibration.lock`, which the folder's owner can hold.
 
-**Fixed in part.** `last-page` and `failed-assumptions` are written in a held folder, through no link, and only if the file has one name.
+**The same mistake elsewhere,** by reading. The agent made, renamed and removed the clock's files by plain paths, and mapped `PATH.last` for writing through a link. So did the guest's sleep hook with its notice. The modes of the three sockets were set by name, after the bind.
 
-**Open.** The store still goes by plain paths, and nothing has been tried there. `SQLITE_OPEN_NOFOLLOW` would also refuse root's own links on the way to the folder, so its thread should work in a held folder instead.
+**Fix.** `HeldFolder` walks to a folder, and keeps it if a lesser user has a say in it or in the way to it. The store, the notes, the page's owner and the sockets then work through that descriptor, and use only plain files there. A socket's mode is set through a descriptor of the socket's own file. A folder that is root's alone keeps its plain path, so root's own links in it still work. Whoever holds `calibration.lock` only makes saves go to deposits.
 
-**Test.** `test_roots_agent_writes_through_no_link_in_its_state_folder`, in tests/host/test_lesser_users.py, shows the fix. The one after it is expected to fail.
+SQLite spells out `/proc/thread-self/fd/N` and opens the result by name, which would undo the holding. `SQLITE_OPEN_NOFOLLOW` refuses such a name altogether. So a copy of its driver takes the name as it is, and opens each file with `O_NOFOLLOW`.
+
+Taking the folder's owner as the thread's file system user was weighed. It would make every link harmless, but locks root out of its own earlier files there.
+
+**Tests.** Those named `test_roots_agent_*` and `test_roots_store_*` in tests/host/test_lesser_users.py. The swap between a socket's bind and its mode lasts microseconds, and no test hits it.

@@ -6,9 +6,10 @@
 
 **Cause.** The timing thread recovers from a marker by itself, but only the main thread finds the hook's notice. The timing thread went by the main thread's last look, from before the hook, until the main thread had its turn. Usually that came first.
 
-**Fix.** After a guest's own marker, or any disruption while the notice exists, the timing thread requests a look. Nobody vouches for the counter until a look that began after the request. The hook's command requests one too, so an answer never rests on an earlier look.
+**Fix.** After a guest's own marker, or a disruption that may hide one (several markers, or another region), the timing thread requests a look. Nobody vouches for the counter until a look that began after the request. The hook's command requests one too, so an answer never rests on an earlier look.
 
 Two options lost. Waiting for a look after every marker puts a second thread into each recovery. Having the timing thread look by itself makes it allocate, since it would list the CPUs.
+At first it asked with `access()` whether the notice exists, but that waits if the clock's folder is on a disk that hangs.
 
 **Test.** `test_a_hung_agent_whose_timing_thread_wakes_first_gives_no_bound_before_the_suspend`, in tests/host/test_machine.py, holds the main thread back, and fails every time without the fix.
 With five copies side by side on 2 cores, the test that CI ran failed 3 times in 50 before the fix, and never in 50 after it.

@@ -12,6 +12,7 @@
 #include "cli/survey.h"
 #include "cli/text.h"
 #include "control/control.h"
+#include "monitor/detached.h"
 #include "monitor/event_files.h"
 #include "monitor/incident.h"
 
@@ -56,11 +57,36 @@ std::size_t most_events(const Command& command, const EventsArguments& arguments
   return arguments.last == 0 || whole_period ? SIZE_MAX : static_cast<std::size_t>(arguments.last);
 }
 
+// Runs work that reads a state disk, and gives up on a disk that hangs. The work must own all that it uses.
+template <class Work>
+auto from_disk(Work work) {
+  constexpr int kPatienceSeconds = 10;
+  auto result = monitor::run_detached(std::move(work));
+  if (!result.valid()) throw std::runtime_error("cannot start a thread");
+  // Long logs may take any time, as long as the work goes on.
+  constexpr Nanos kLeastWork = std::chrono::milliseconds{1};
+  const auto worked = [] {
+    return read_clock(CLOCK_PROCESS_CPUTIME_ID) - read_clock(CLOCK_THREAD_CPUTIME_ID);
+  };
+  Nanos before = worked();
+  for (int idle = 0; result.wait_for(std::chrono::seconds{1}) != std::future_status::ready;) {
+    idle = worked() - before < kLeastWork ? idle + 1 : 0;
+    if (idle == 0) before = worked();
+    if (idle == kPatienceSeconds)
+      throw std::runtime_error(fmt::format("the disk that has the logs has not answered for {} s", idle));
+  }
+  return result.get();
+}
+
+bool is_folder(const fs::path& path) {
+  return from_disk([path] { return fs::is_directory(path); });
+}
+
 fs::path agents_state(const fs::path& clock) {
   try {
     return control::call(clock, {{"command", "state-folder"}}).get<std::string>();
   } catch (const control::Unreachable& error) {
-    if (clock == kDefaultClockPage && fs::is_directory(kDefaultGuestState)) return kDefaultGuestState;
+    if (clock == kDefaultClockPage && is_folder(kDefaultGuestState)) return kDefaultGuestState;
     throw std::runtime_error(std::string(error.what()) + "; name its state folder with --state");
   }
 }
@@ -76,8 +102,8 @@ void drop_other_guests(std::vector<json>& events, const fs::path& clock) try {
 void show_guests_log(const EventsArguments& arguments, const Period& period, std::size_t most) {
   if (!arguments.guest.empty())
     throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
-  std::vector<json> events = monitor::read_events(
-      arguments.state.empty() ? agents_state(arguments.subject.clock()) : arguments.state);
+  const fs::path state = arguments.state.empty() ? agents_state(arguments.subject.clock()) : arguments.state;
+  std::vector<json> events = from_disk([state] { return monitor::read_events(state); });
   if (arguments.state.empty()) drop_other_guests(events, arguments.subject.clock());
   note_lost_events(events);
   std::erase_if(events, [&](const json& event) {
@@ -104,10 +130,11 @@ void show_hosts_log(const Command& command, const EventsArguments& arguments, co
       arguments.state.empty() || command.given("--regions") ? arguments.subject.regions() : "";
   fs::path logs = monitor::logs_folder(arguments.state.empty() ? regions : arguments.state);
   // The daemon's link to its logs goes with the regions, at a reboot.
-  if (!fs::exists(logs) && arguments.state.empty() && !command.given("--regions"))
+  if (!is_folder(logs) && arguments.state.empty() && !command.given("--regions"))
     logs = monitor::logs_folder(kDefaultHostState);
-  const std::vector<json> events = host_events(logs, regions, arguments.guest, period, most);
-  const bool whole = fs::is_directory(logs);
+  const std::vector<json> events =
+      from_disk([=, guest = arguments.guest] { return host_events(logs, regions, guest, period, most); });
+  const bool whole = is_folder(logs);
   if (arguments.json) {
     print_json(events);
   } else if (whole || !events.empty()) {
@@ -121,10 +148,10 @@ void show_hosts_log(const Command& command, const EventsArguments& arguments, co
 int show_events(const Command& command, const EventsArguments& arguments) {
   const Period period = period_of(command, arguments);
   const std::size_t most = most_events(command, arguments);
-  if (!arguments.state.empty() && !fs::is_directory(arguments.state))
+  if (!arguments.state.empty() && !is_folder(arguments.state))
     throw BadInput(arguments.state.string() + " is not a folder");
   if (arguments.state.empty() ? arguments.subject.is_host(command)
-                              : fs::is_directory(monitor::logs_folder(arguments.state))) {
+                              : is_folder(monitor::logs_folder(arguments.state))) {
     show_hosts_log(command, arguments, period, most);
   } else {
     show_guests_log(arguments, period, most);

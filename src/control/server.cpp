@@ -14,6 +14,7 @@
 
 #include "control/control.h"
 #include "control/wire.h"
+#include "platform/held_folder.h"
 
 namespace cotime::control {
 namespace {
@@ -116,7 +117,7 @@ class Server::State {
 
   ~State() {
     commands_.ending = true;
-    if (in_place()) ::unlink(path_.c_str());
+    withdraw();
     stop_listening();
     for (const Connection& connection : connections_) ::shutdown(connection.socket, SHUT_RD);
   }
@@ -126,8 +127,9 @@ class Server::State {
 
   void open() {
     // Bound under a short name and then moved, so the socket appears listening and with its mode set.
-    fs::create_directories(fs::absolute(path_).parent_path());
-    const ShortName folder{fs::absolute(path_).parent_path()};
+    platform::create_folders(path_.parent_path());
+    const platform::HeldFolder held{fs::absolute(path_).parent_path()};
+    const ShortName folder{held.entry(fs::absolute(path_)).parent_path()};
     const std::string draft = folder.str() + "/.sock-" + std::to_string(::gettid());
     fs::remove(draft);
     stop_listening();
@@ -138,13 +140,20 @@ class Server::State {
       inode_.reset();
       throw std::runtime_error("cannot listen at " + path_.string() + ": " + error.code().message());
     }
-    fs::permissions(draft, mode_);
+    platform::set_socket_mode(draft, static_cast<mode_t>(mode_));
     inode_ = inode_of(draft);
-    fs::rename(draft, path_);
+    fs::rename(draft, held.entry(path_));
     listener_ = std::jthread([this](const std::stop_token& stop) { listen(stop); });
   }
 
  private:
+  void withdraw() const try {
+    const platform::HeldFolder held{fs::absolute(path_).parent_path()};
+    if (inode_of(held.entry(path_)) == inode_) ::unlink(held.entry(path_).c_str());
+  } catch (const std::runtime_error&) {
+    return;  // Its folder is gone.
+  }
+
   struct Connection {
     Protocol::iostream stream;
     int socket = -1;

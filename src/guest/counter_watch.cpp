@@ -9,6 +9,7 @@
 #include "control/control.h"
 #include "guest/devices.h"
 #include "platform/cpu_history.h"
+#include "platform/held_folder.h"
 #include "platform/lost_pages.h"
 #include "platform/machine.h"
 #include "platform/namesakes.h"
@@ -93,7 +94,7 @@ int for_each_agent(const Options& options, const std::filesystem::path& settings
 void before_suspend(const Options& options) {
   if (!has_had_agent(options)) return;
   try {
-    platform::announce_suspend(suspend_notice(options));
+    platform::in_held_folder(suspend_notice(options), platform::announce_suspend);
   } catch (const std::runtime_error&) {
     raise_own_marker(options);  // It holds only until a running agent's next rounds.
     throw;

@@ -1,12 +1,12 @@
 #include "guest/failure_note.h"
 
 #include <cerrno>
-#include <fstream>
 #include <optional>
 
 #include "monitor/detached.h"
 #include "platform/held_folder.h"
 #include "transport/checksummed.h"
+#include "transport/entries.h"
 
 namespace cotime::guest {
 namespace {
@@ -28,18 +28,20 @@ std::filesystem::path note_of(const Options& options) {
   return options.state / ((options.name.empty() ? "" : options.name + ".") + "failed-assumptions");
 }
 
-bool write_note(const std::filesystem::path& file, const Note& note) {
-  std::error_code error;
+bool write_note(const std::filesystem::path& file, const Note& note) try {
   if (note.failures.all == sync::Failures{} && !note.failures.floors_failed) {
-    std::filesystem::remove(file, error);
-    return !error;
+    transport::remove_entry(file);
+    return true;
   }
   const auto bytes = transport::Snapshot<Note>::of(note);
   const auto draft = std::filesystem::path{file} += ".next";
   if (!platform::write_in_held_folder(draft, {reinterpret_cast<const char*>(&bytes), sizeof bytes}))
     return false;
-  std::filesystem::rename(draft, file, error);
-  return !error;
+  const platform::HeldFolder folder{file.parent_path()};
+  std::filesystem::rename(folder.entry(draft), folder.entry(file));
+  return true;
+} catch (const std::runtime_error&) {
+  return false;
 }
 
 struct Answer {
@@ -50,10 +52,14 @@ struct Answer {
 
 std::future<Answer> ask_disk(const std::filesystem::path& file, std::uint64_t boot) {
   return monitor::run_detached([file, boot]() -> Answer {
-    std::ifstream stream{file};
-    if (!stream) return {.readable = errno == ENOENT || errno == ENOTDIR};
     transport::Snapshot<Note> bytes{};
-    if (stream.read(reinterpret_cast<char*>(&bytes), sizeof bytes).bad()) return {.readable = false};
+    try {
+      platform::read_in_held_folder(file, sizeof bytes).copy(reinterpret_cast<char*>(&bytes), sizeof bytes);
+    } catch (const std::system_error& error) {
+      return {.readable = error.code().value() == ENOENT || error.code().value() == ENOTDIR};
+    } catch (const std::runtime_error&) {
+      return {.readable = false};
+    }
     const std::optional<Note> note = bytes.value();
     if (!note) return {.damaged = true};
     return note->boot == boot ? Answer{.failures = note->failures} : Answer{};

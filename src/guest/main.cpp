@@ -9,6 +9,7 @@
 #include "platform/program.h"
 #include "platform/socket_address.h"
 #include "platform/supervisor.h"
+#include "transport/entries.h"
 #include "transport/regions.h"
 
 namespace cotime::guest {
@@ -140,7 +141,7 @@ int run(int argc, const char* const* argv) {
   if (!sleep_hook.empty() || checks_vcpus) {
     const int code = for_each_agent(options, origins->main_file, [&](const Options& agent) {
       if (sleep_hook == "pre") before_suspend(agent);
-      if (sleep_hook == "post") std::filesystem::remove(suspend_notice(agent));
+      if (sleep_hook == "post") transport::remove_entry(suspend_notice(agent));
       if (checks_vcpus) check_vcpus(agent);
     });
     return std::max(code, origins->report_faults("cotime-guest"));

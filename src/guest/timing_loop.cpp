@@ -52,7 +52,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       faults_(faults),
       pulse_(pulse),
       paths_(options.paths),
-      suspend_notice_(suspend_notice(options)),
+      last_disrupted_(region_),
       statistics_(random_word(), earlier_counts(*link_, writer, follows_an_agent), writer.current()),
       machine_(options.sync, statistics_.report().discards),
       exchanger_(writer.counter(), faults, statistics_.report().discards),
@@ -235,11 +235,12 @@ bool TimingLoop::disrupted() {
 }
 
 // A hook that gets no answer from the agent raises the guest's own marker. Only the main thread can find its
-// cause. The host may have marked over it since.
-bool TimingLoop::hook_may_have_run() const {
+// cause. The host may have marked over it since, or it may have been in the region before this one.
+bool TimingLoop::hook_may_have_run() {
   const records::HostStatus& status = region_->host_status;
-  return status.signal().marker() != status.dated_marker.load() ||
-         ::access(suspend_notice_.c_str(), F_OK) == 0;
+  const bool moved = std::exchange(last_disrupted_, region_) != region_;
+  return moved || status.signal().marker() != status.dated_marker.load() ||
+         status.marker.load() - statistics_.report().marker > 1;
 }
 
 HostTime TimingLoop::published_time() const {

@@ -74,7 +74,7 @@ class TimingLoop {
   void write_report(const records::GuestReport& report);
   [[nodiscard]] rounds::Action wake();
   [[nodiscard]] bool disrupted();
-  [[nodiscard]] bool hook_may_have_run() const;
+  [[nodiscard]] bool hook_may_have_run();
   [[nodiscard]] HostTime published_time() const;
 
   Handoff<Link>& links_;
@@ -84,7 +84,7 @@ class TimingLoop {
   platform::FaultPoints& faults_;
   Pulse& pulse_;
   PerPath<bool> paths_;
-  std::filesystem::path suspend_notice_;
+  const transport::GuestRegion* last_disrupted_;  // Or the first region.
   EvidenceKeeper keeper_;
   Statistics statistics_;
   Statistics::Circumstances circumstances_;

@@ -8,6 +8,7 @@
 #include <cstdint>
 #include <filesystem>
 #include <string>
+#include <string_view>
 #include <utility>
 
 #include "platform/descriptor.h"
@@ -40,10 +41,12 @@ namespace cotime::platform {
   return facts;
 }
 
+constexpr std::string_view kOwnDescriptors = "/proc/thread-self/fd/";
+
 // The calling thread's name for an open file, whatever becomes of its others. Threads that wait for a disk
 // have descriptors of their own.
 [[nodiscard]] inline std::filesystem::path path_of(const Descriptor& file) {
-  return "/proc/thread-self/fd/" + std::to_string(file.get());
+  return std::string{kOwnDescriptors} + std::to_string(file.get());
 }
 
 // Another file system may have the same inode.

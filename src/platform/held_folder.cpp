@@ -24,11 +24,18 @@ bool is_in_proc(const Descriptor& link) {
   return ::fstatfs(link.get(), &system) == 0 && system.f_type == PROC_SUPER_MAGIC;
 }
 
+bool is_open_to_others(const struct stat& folder) { return (folder.st_mode & (S_IWGRP | S_IWOTH)) != 0; }
+
 class Walk {
  public:
   explicit Walk(fs::path goal) : goal_(std::move(goal)) { follow(fs::absolute(goal_ / ".")); }
 
   [[nodiscard]] fs::path end() const { return path_of(place_); }
+
+  // The folder, if a lesser user has a say in it or in the way to it.
+  [[nodiscard]] Descriptor take_if_exposed() {
+    return exposed_ || is_open_to_others(facts_of(place_)) ? std::move(place_) : Descriptor{};
+  }
 
  private:
   [[nodiscard]] Descriptor open(const fs::path& name, int flags) const {
@@ -46,6 +53,8 @@ class Walk {
   void step(const fs::path& name) {
     Descriptor next = open(name, O_NOFOLLOW);
     const struct stat facts = facts_of(next);
+    exposed_ |= facts.st_uid != 0 ||
+                (S_ISDIR(facts.st_mode) && is_open_to_others(facts) && (facts.st_mode & S_ISVTX) == 0);
     if (!S_ISLNK(facts.st_mode)) {
       place_ = std::move(next);
     } else if (is_in_proc(next)) {
@@ -71,6 +80,7 @@ class Walk {
   fs::path goal_;
   Descriptor place_;
   int links_ = 0;
+  bool exposed_ = false;
 };
 
 }  // namespace
@@ -89,6 +99,50 @@ void in_held_folder(const fs::path& entry, const std::function<void(const fs::pa
   }
 }
 
+HeldFolder::HeldFolder(const fs::path& folder)
+    : folder_(folder), place_(needs_holding() ? Walk(folder).take_if_exposed() : Descriptor{}) {}
+
+fs::path HeldFolder::entry(const fs::path& path) const {
+  return exposed() ? path_of(place_) / "." / path.filename() : path;
+}
+
+fs::path HeldFolder::plain_file(const fs::path& path) {
+  if (!exposed()) return entry(path);
+  Descriptor file{::open(entry(path).c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)};
+  if (file.get() < 0 && errno == ENOENT) return {};
+  if (file.get() < 0) throw_errno("cannot open " + path.string());
+  const struct stat facts = facts_of(file);
+  if (!S_ISREG(facts.st_mode) || (facts.st_nlink > 1 && facts.st_uid != facts_of(place_).st_uid)) return {};
+  return path_of(files_.emplace_back(std::move(file)));
+}
+
+std::string HeldFolder::explain(std::string message) const {
+  if (!exposed()) return message;
+  const std::string held = (path_of(place_) / ".").native();
+  if (const std::size_t at = message.find(held); at != std::string::npos)
+    message.replace(at, held.size(), folder_.native());
+  return message;
+}
+
+void set_socket_mode(const fs::path& socket, mode_t mode) {
+  if (!needs_holding()) return fs::permissions(socket, static_cast<fs::perms>(mode));
+  const auto found = Descriptor::open(socket, O_PATH | O_NOFOLLOW);
+  const struct stat facts = facts_of(found);
+  errno = ENOTSOCK;
+  if (!S_ISSOCK(facts.st_mode) || facts.st_nlink != 1 || ::chmod(path_of(found).c_str(), mode) != 0)
+    throw_errno("cannot set the mode of " + socket.string());
+}
+
+std::string read_in_held_folder(const fs::path& file, std::size_t most_bytes) {
+  HeldFolder folder{file.parent_path()};
+  const auto opened = Descriptor::open(folder.plain_file(file), O_RDONLY);
+  std::string bytes(most_bytes, '\0');
+  const ssize_t size = ::read(opened.get(), bytes.data(), bytes.size());
+  if (size < 0) throw_errno("cannot read " + file.string());
+  bytes.resize(static_cast<std::size_t>(size));
+  return bytes;
+}
+
 fs::path honest_path(const fs::path& folder) {
   const fs::path whole = (fs::absolute(folder) / "entry").parent_path();
   if (!needs_holding()) return weakly_canonical(whole / "entry").parent_path();
@@ -98,6 +152,16 @@ fs::path honest_path(const fs::path& folder) {
     if (!whole.has_relative_path()) throw;
     return ((honest_path(whole.parent_path()) / whole.filename() / "entry").lexically_normal()).parent_path();
   }
+}
+
+void create_folders(const fs::path& folder, const std::function<void(const fs::path&)>& made_in) {
+  if (folder.empty() || fs::exists(folder)) return;
+  create_folders(folder.parent_path(), made_in);
+  if (!folder.has_filename()) return;
+  in_held_folder(fs::absolute(folder), [&](const fs::path& held) {
+    if (::mkdir(held.c_str(), 0777) != 0 && errno != EEXIST) throw_errno("cannot create " + folder.string());
+    if (made_in) made_in(held.parent_path());
+  });
 }
 
 bool write_in_held_folder(const std::filesystem::path& file, std::string_view bytes) noexcept try {

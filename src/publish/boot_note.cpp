@@ -1,7 +1,7 @@
 #include "publish/boot_note.h"
 
 #include <algorithm>
-#include <fstream>
+#include <sstream>
 #include <string>
 #include <vector>
 
@@ -20,11 +20,14 @@ constexpr std::chrono::seconds kDiskPatience{1};
 // Guests that are processes may share a state folder, so the note names several boots, newest first.
 constexpr std::size_t kMostBoots = 256;
 
-std::vector<std::uint64_t> boots_in(const fs::path& file) {
+std::vector<std::uint64_t> boots_in(const fs::path& file) try {
+  constexpr std::size_t kLongestLine = 21;
   std::vector<std::uint64_t> boots;
-  std::ifstream note{file};
+  std::istringstream note{platform::read_in_held_folder(file, kMostBoots * kLongestLine)};
   for (std::uint64_t boot = 0; boots.size() < kMostBoots && note >> boot;) boots.push_back(boot);
   return boots;
+} catch (const std::runtime_error&) {
+  return {};
 }
 
 bool names(const fs::path& file, std::uint64_t boot) { return std::ranges::count(boots_in(file), boot) > 0; }

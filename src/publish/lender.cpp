@@ -15,7 +15,9 @@
 #include <vector>
 
 #include "base/blocked_signals.h"
+#include "base/errors.h"
 #include "base/random.h"
+#include "platform/held_folder.h"
 #include "platform/socket_address.h"
 
 namespace cotime::clock {
@@ -60,18 +62,23 @@ void lend(const MarkerDescriptors& files, const Descriptor& client) {
 Lender::Lender(const MarkerDescriptors& files, std::filesystem::path socket)
     : files_(files), path_(std::move(socket)) {
   // The path may be too long for an address, so the socket gets its name afterwards.
-  const auto folder = Descriptor::open(path_.parent_path(), O_PATH | O_DIRECTORY);
-  const std::string draft = ".new-" + std::to_string(random_word());
-  auto address = platform::SocketAddress::of((path_.parent_path() / draft).native());
+  const platform::HeldFolder held{path_.parent_path()};
+  const std::string name = ".new-" + std::to_string(random_word());
+  const std::filesystem::path draft = held.entry(path_.parent_path() / name);
+  const auto folder = Descriptor::open(draft.parent_path(), O_PATH | O_DIRECTORY);
+  auto address = platform::SocketAddress::of(draft.native());
   if (!address)
-    address = platform::SocketAddress::of(platform::path_of_descriptor(folder.get()).data() + ("/" + draft));
+    address = platform::SocketAddress::of(platform::path_of_descriptor(folder.get()).data() + ("/" + name));
   socket_ = Descriptor{::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0)};
-  if (socket_.get() < 0 || !address || ::bind(socket_.get(), address->get(), address->size()) != 0 ||
-      ::fchmodat(folder.get(), draft.c_str(), 0666, 0) != 0 || ::listen(socket_.get(), SOMAXCONN) != 0 ||
-      ::renameat(folder.get(), draft.c_str(), AT_FDCWD, path_.c_str()) != 0) {
-    const int cause = errno;
-    ::unlinkat(folder.get(), draft.c_str(), 0);
-    throw std::system_error(cause, std::generic_category(), "cannot listen on " + path_.string());
+  try {
+    if (socket_.get() < 0 || !address || ::bind(socket_.get(), address->get(), address->size()) != 0 ||
+        ::listen(socket_.get(), SOMAXCONN) != 0)
+      throw_errno(name);
+    platform::set_socket_mode(draft, 0666);
+    std::filesystem::rename(draft, held.entry(path_));
+  } catch (const std::system_error& error) {
+    ::unlink(draft.c_str());
+    throw std::system_error(error.code(), "cannot listen on " + path_.string());
   }
   // A descriptor counts against this limit until it is received, along with those of the user's other agents.
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {

@@ -12,6 +12,7 @@
 #include "base/shortfalls.h"
 #include "clock/epoch.h"
 #include "platform/counter_file.h"
+#include "platform/held_folder.h"
 #include "platform/owner_lock.h"
 #include "publish/read_only.h"
 #include "transport/identity.h"
@@ -24,14 +25,17 @@ using platform::Access;
 using platform::Descriptor;
 using platform::facts_of;
 using platform::file_number;
+using platform::HeldFolder;
 using platform::is_same_file;
 
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
 Descriptor lock_page(const fs::path& page) {
+  platform::create_folders(page.parent_path());
+  const HeldFolder folder{page.parent_path()};
   const auto lock = beside(page, ".lock");
-  fs::create_directories(lock.parent_path());
-  platform::create_whole(lock, {}, 0, 0600);
-  return platform::lock_as_owner(lock, "agent");
+  platform::create_whole(folder.entry(lock), {}, 0, 0600);
+  return platform::lock_as_owner(Descriptor::open(folder.entry(lock), O_RDWR | O_NOFOLLOW | O_NONBLOCK), lock,
+                                 "agent");
 }
 
 // What a cut leaves of a page that is then lengthened again.
@@ -65,7 +69,7 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
     : path_(fs::absolute(page)),
       draft_(fs::path{path_} += kDraftSuffix),
       sources_(std::move(sources)),
-      lock_(lock_page(page)),
+      lock_(lock_page(path_)),
       header_{.boot = this_boot(),
               .counter_file = file_number(facts_of(sources_.counter)),
               .counter = text_of(sources_.counter)},
@@ -82,9 +86,11 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
 void PageOwner::check_place() const {
   if (!fs::exists(path_) || is_same_file(facts_of(path_), named_)) return;
   std::array<std::uint64_t, 2> start{};  // The magic and the version.
-  if (!fs::is_regular_file(path_) ||
-      ::read(Descriptor::open(path_, O_RDONLY).get(), &start, sizeof start) < 0 ||
-      (start[0] != PageHeader::kMagic && !holds_only_zeros(path_)))
+  HeldFolder folder{path_.parent_path()};
+  const fs::path page = folder.plain_file(path_);
+  if (!fs::is_regular_file(page) ||
+      ::read(Descriptor::open(page, O_RDONLY).get(), &start, sizeof start) < 0 ||
+      (start[0] != PageHeader::kMagic && !holds_only_zeros(page)))
     throw BadInput(path_.string() + " exists and is not a clock page");
   // Its applications could not be told.
   if (start[1] != 0 && start[1] != PageHeader::kVersion) {
@@ -98,7 +104,8 @@ MappedPair PageOwner::take() {
   check_place();
   const MarkerFiles files = open_sources().files;
   MappedPair earlier;
-  const int failure = Pair::map(path_.c_str(), Access::kWrite, nullptr, earlier);
+  HeldFolder folder{path_.parent_path()};
+  const int failure = Pair::map(folder.plain_file(path_).c_str(), Access::kWrite, nullptr, earlier);
   // A page that is cut short while it is being mapped gives ENOSPC. A full file system fails the draft too.
   if (failure != ENOENT && failure != ESTALE && failure != EINVAL && failure != ENOSPC) check(failure, path_);
   const bool rebooted = failure == ESTALE && !earlier;
@@ -167,8 +174,10 @@ int PageOwner::attach(Pair& pair, const Entry& entry) const {
 // A page that has a claim has had its copy from the start, so none is made for it later.
 void PageOwner::attach_copy(Pair& pair) const {
   const fs::path copy = beside(path_, kCopySuffix);
-  if (pair.notes.at_opening.claim == 0) platform::create_whole(copy, {}, sizeof(EntryCopy), 0644);
-  pair.attach_copy(copy.c_str());
+  HeldFolder folder{path_.parent_path()};
+  if (pair.notes.at_opening.claim == 0)
+    platform::create_whole(folder.entry(copy), {}, sizeof(EntryCopy), 0644);
+  pair.attach_copy(folder.plain_file(copy).c_str());
   if (pair.copy.inode == 0 || pair.notes.at_opening.claim == 0) pair.copy.inode = pair.notes.copy_file.st_ino;
 }
 
@@ -181,9 +190,10 @@ void PageOwner::label_copy(Pair& pair) const {
 void PageOwner::recall_lost_clock(const Pair* earlier) {
   const std::uint64_t boot = boot_ + header_.counter_file;
   const fs::path kept = beside(path_, kLostSuffix);
-  if (const fs::path copy = beside(path_, kCopySuffix); LostClock::in_copy(copy, boot))
-    fs::rename(copy, kept);
-  lost_clock_ = LostClock::in_copy(kept, boot);
+  HeldFolder folder{path_.parent_path()};
+  if (const fs::path copy = beside(path_, kCopySuffix); LostClock::in_copy(folder.plain_file(copy), boot))
+    fs::rename(folder.entry(copy), folder.entry(kept));
+  lost_clock_ = LostClock::in_copy(folder.plain_file(kept), boot);
   if (!lost_clock_ && earlier != nullptr && earlier->notes.at_opening.terms.is_set())
     lost_clock_ = {earlier->notes.at_opening, earlier->page.header.tick_scale};
 }
@@ -191,12 +201,13 @@ void PageOwner::recall_lost_clock(const Pair* earlier) {
 MappedPair PageOwner::draft() {
   check_place();
   Entry first = open_sources();
-  fs::remove(draft_);
-  platform::create_whole(draft_, {reinterpret_cast<const char*>(&header_), sizeof header_}, sizeof(Page),
-                         0644, [&](ino_t inode) { header_.inode = inode; });
+  HeldFolder folder{path_.parent_path()};
+  fs::remove(folder.entry(draft_));
+  platform::create_whole(folder.entry(draft_), {reinterpret_cast<const char*>(&header_), sizeof header_},
+                         sizeof(Page), 0644, [&](ino_t inode) { header_.inode = inode; });
   MappedPair pair;
-  check(Pair::map(draft_.c_str(), Access::kWrite, nullptr, pair), draft_);
-  fs::remove(beside(path_, kCopySuffix));
+  check(Pair::map(folder.plain_file(draft_).c_str(), Access::kWrite, nullptr, pair), draft_);
+  fs::remove(folder.entry(beside(path_, kCopySuffix)));
   check(attach(*pair, first), sources_.region);
   attach_copy(*pair);
   label_copy(*pair);
@@ -225,12 +236,13 @@ void PageOwner::install() {
   lend();
   take_name();
   installed_ = true;
-  fs::remove(beside(path_, kLostSuffix));
+  fs::remove(HeldFolder{path_.parent_path()}.entry(beside(path_, kLostSuffix)));
 }
 
 void PageOwner::take_name() {
-  const struct stat page = facts_of(draft_);
-  fs::rename(draft_, path_);
+  const HeldFolder folder{path_.parent_path()};
+  const struct stat page = facts_of(folder.entry(draft_));
+  fs::rename(folder.entry(draft_), folder.entry(path_));
   named_ = page;
 }
 
@@ -275,7 +287,9 @@ bool PageOwner::mend() {
 // The clock is worth keeping for the applications that can open the files themselves.
 void PageOwner::lend() try {
   lender_.reset();
-  lender_ = std::make_unique<Lender>(files_, beside(path_, kLenderSuffix));
+  const bool exposed = HeldFolder{path_.parent_path()}.exposed();
+  lender_ = std::make_unique<Lender>(
+      files_, exposed ? fs::path{path_} += kLenderSuffix : beside(path_, kLenderSuffix));
   note_shortfall(Shortfall::kReadersSocket, 0);
 } catch (const std::system_error& error) {
   note_shortfall(Shortfall::kReadersSocket, error.code().value());

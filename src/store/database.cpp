@@ -2,17 +2,22 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <linux/magic.h>
 #include <sqlite3.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
+#include <csignal>
+#include <map>
 #include <mutex>
 #include <thread>
 
 #include "base/errors.h"
 #include "platform/descriptor.h"
 #include "platform/file_facts.h"
+#include "platform/held_folder.h"
 #include "platform/mapping.h"
 
 namespace cotime::store {
@@ -36,11 +41,54 @@ void check(sqlite3* database, int code) {
                       fmt::format("{}: {}", sqlite3_db_filename(database, "main"), sqlite3_errmsg(database)));
 }
 
-void create_folder(const fs::path& folder) {
-  if (fs::exists(folder)) return;
-  create_folder(folder.parent_path());
-  fs::create_directory(folder);
-  flush_folder(folder.parent_path());
+bool is_held(const fs::path& file) { return file.native().starts_with(platform::kOwnDescriptors); }
+
+int link_rule(const fs::path& file) { return is_held(file) ? O_NOFOLLOW | O_NONBLOCK : 0; }
+
+// SQLite would spell out a held folder's name, and then follow any link on that path. Given the name as it
+// is, it opens its files there with O_NOFOLLOW. A null `driver` is the default one.
+const char* driver_for(const fs::path& file, const char* driver) {
+  if (!is_held(file)) return driver;
+  static std::mutex mutex;
+  static auto& copies = *new std::map<std::string, sqlite3_vfs>;  // SQLite keeps pointing at them.
+  const std::scoped_lock lock{mutex};
+  const sqlite3_vfs& original = *sqlite3_vfs_find(driver);
+  const auto [place, is_new] = copies.try_emplace(std::string{"held-"} + original.zName, original);
+  auto& [name, copy] = *place;
+  if (is_new) {
+    copy.zName = name.c_str();
+    copy.xFullPathname = [](sqlite3_vfs*, const char* given, int room, char* whole) {
+      sqlite3_snprintf(room, whole, "%s", given);
+      return SQLITE_OK;
+    };
+    sqlite3_vfs_register(&copy, 0);
+  }
+  return name.c_str();
+}
+
+// Those refuse a lease whenever their server has not granted one.
+bool is_remote(const platform::Descriptor& file) {
+  struct statfs system{};
+  ::fstatfs(file.get(), &system);
+  return system.f_type == NFS_SUPER_MAGIC || system.f_type == CIFS_SUPER_MAGIC ||
+         system.f_type == SMB2_SUPER_MAGIC;
+}
+
+// The kernel grants a lease only on a file that nobody has open for writing, and only to its owner.
+bool is_being_written(const fs::path& file) {
+  const platform::Descriptor opened{
+      ::open(file.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC | link_rule(file))};
+  if (opened.get() < 0) return false;
+  ::fcntl(opened.get(), F_SETSIG, SIGURG);  // An open meanwhile would end this process with SIGIO.
+  if (::fcntl(opened.get(), F_SETLEASE, F_RDLCK) != 0) {
+    const bool refused = errno == EAGAIN;
+    // Where the kernel will not say, only another user's empty file is taken for one that is yet to be
+    // filled.
+    const struct stat facts = platform::facts_of(opened);
+    return (refused && !is_remote(opened)) || (facts.st_uid != ::geteuid() && facts.st_size == 0);
+  }
+  ::fcntl(opened.get(), F_SETLEASE, F_UNLCK);
+  return false;
 }
 
 // One that root makes goes to the folder's owner, who could not open it otherwise. Sets errno if it fails.
@@ -60,11 +108,19 @@ void flush_folder(const fs::path& folder) {
   }
 }
 
+void flush_folder_and_its_name(const fs::path& folder) {
+  flush_folder(folder);
+  // The folder above may be closed to this user, or on a file system that has nothing to flush.
+  const platform::Descriptor above{::open((folder / "..").c_str(), O_RDONLY | O_CLOEXEC)};
+  if (above.get() >= 0 && ::fsync(above.get()) != 0 && errno != EINVAL && errno != EROFS)
+    throw_errno(folder.parent_path().string());
+}
+
 // A second thread must not find the folder there, and use it, before the first has flushed its parent.
 void create_durable_folder(const fs::path& folder) {
   static std::mutex mutex;
   const std::scoped_lock lock{mutex};
-  create_folder(fs::absolute(folder));
+  platform::create_folders(fs::absolute(folder), flush_folder);
 }
 
 bool DatabaseError::full() const { return code_ == SQLITE_FULL; }
@@ -104,9 +160,9 @@ void Statement::bind(int place, Blob blob) {
         sqlite3_bind_blob64(handle_.get(), place, blob.bytes.data(), blob.bytes.size(), SQLITE_TRANSIENT));
 }
 
-void Database::open(const fs::path& file, const std::string& name, int flags) {
+void Database::open(const fs::path& file, const std::string& name, int flags, const char* driver) {
   sqlite3* opened = nullptr;
-  const int code = sqlite3_open_v2(name.c_str(), &opened, flags, nullptr);
+  const int code = sqlite3_open_v2(name.c_str(), &opened, flags, driver_for(file, driver));
   handle_.reset(opened);
   if (code != SQLITE_OK) {
     throw DatabaseError(code, fmt::format("{}: {}", file.string(),
@@ -114,21 +170,21 @@ void Database::open(const fs::path& file, const std::string& name, int flags) {
   }
 }
 
-void Database::open_to_read(const fs::path& file, const std::string& parameter) {
+void Database::open_to_read(const fs::path& file, const std::string& query, const char* driver) {
   std::string uri = "file:";
   for (const char each : fs::absolute(file).string())
     uri += fmt::format("%{:02x}", static_cast<unsigned char>(each));
-  open(file, uri + "?" + parameter, SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
+  open(file, uri + query, SQLITE_OPEN_READONLY | SQLITE_OPEN_URI, driver);
   sqlite3_db_config(handle_.get(), SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
   execute("PRAGMA locking_mode = EXCLUSIVE; PRAGMA cell_size_check = ON");
 }
 
 Database::Database(const fs::path& file, WithoutLog /*tag*/) : handle_(nullptr, sqlite3_close_v2) {
-  open_to_read(file, "immutable=1");
+  open_to_read(file, "?immutable=1", nullptr);
 }
 
 Database::Database(const fs::path& file, WithoutLocks /*tag*/) : handle_(nullptr, sqlite3_close_v2) {
-  open_to_read(file, "vfs=unix-none");
+  open_to_read(file, "", "unix-none");
 }
 
 platform::Descriptor Database::take_turn(const fs::path& file, std::chrono::milliseconds patience) {
@@ -136,23 +192,27 @@ platform::Descriptor Database::take_turn(const fs::path& file, std::chrono::mill
   const fs::path path = fs::path{file}.replace_extension(".lock");
   platform::Descriptor lock = open_lock(path);
   const auto deadline = std::chrono::steady_clock::now() + patience;
+  const auto wait_for_others = [deadline](const fs::path& held) {
+    if (std::chrono::steady_clock::now() >= deadline)
+      throw DatabaseError(SQLITE_BUSY, held.string() + ": another program holds it");
+    std::this_thread::sleep_for(std::chrono::milliseconds{5});
+  };
   while (lock.get() < 0 || ::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno == EWOULDBLOCK && lock.get() >= 0) {
-      if (std::chrono::steady_clock::now() >= deadline)
-        throw DatabaseError(SQLITE_BUSY, path.string() + ": another program holds it");
-      std::this_thread::sleep_for(std::chrono::milliseconds{5});
+      wait_for_others(path);
       continue;
     }
     const int code = errno == ENOSPC || errno == EDQUOT ? SQLITE_FULL : SQLITE_CANTOPEN;
     throw DatabaseError(code, fmt::format("{}: {}", path.string(), std::generic_category().message(errno)));
   }
+  while (is_being_written(file) || is_being_written(log_of(file))) wait_for_others(file);
   return lock;
 }
 
 Database::Database(const fs::path& file) : handle_(nullptr, sqlite3_close_v2) {
   const fs::path path = fs::absolute(file);
   create_durable_folder(path.parent_path());
-  open(path, path.string(), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
+  open(path, path.string(), SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE, nullptr);
   sqlite3* const opened = handle_.get();
   sqlite3_busy_timeout(opened, static_cast<int>(kPatience.count()));
   sqlite3_db_config(opened, SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, 1, nullptr);
@@ -195,15 +255,21 @@ Database::Imprint Database::imprint(const fs::path& file) {
 
 void Database::flush_whole(const fs::path& file) {
   for (const fs::path& each : {file, log_of(file)}) {
-    if (fs::exists(each) && ::fsync(platform::Descriptor::open(each, O_RDONLY).get()) != 0)
+    if (fs::exists(each) && ::fsync(platform::Descriptor::open(each, O_RDONLY | link_rule(each)).get()) != 0)
       throw_errno(each.string());
   }
-  const fs::path folder = fs::absolute(file).parent_path();
-  flush_folder(folder);
-  // The folder above may be closed to this user, or on a file system that has nothing to flush.
-  const platform::Descriptor above{::open((folder / "..").c_str(), O_RDONLY | O_CLOEXEC)};
-  if (above.get() >= 0 && ::fsync(above.get()) != 0 && errno != EINVAL && errno != EROFS)
-    throw_errno(folder.parent_path().string());
+  flush_folder_and_its_name(fs::absolute(file).parent_path());
+}
+
+std::string Database::bytes_of_log(const fs::path& file) {
+  constexpr off_t kMostBytes = off_t{16} << 20;  // Logs are emptied long before.
+  const fs::path path = log_of(file);
+  const platform::Descriptor log{::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC | link_rule(path))};
+  if (log.get() < 0 && errno == ENOENT) return {};
+  if (log.get() < 0) throw_errno(path.string());
+  std::string bytes(static_cast<std::size_t>(std::min(platform::facts_of(log).st_size, kMostBytes)), '\0');
+  if (::read(log.get(), bytes.data(), bytes.size()) < 0) throw_errno(path.string());
+  return bytes;
 }
 
 void Database::set_aside(const fs::path& file) {

@@ -21,6 +21,7 @@ class DatabaseError : public std::runtime_error {
  public:
   DatabaseError(int code, const std::string& what) : std::runtime_error(what), code_(code) {}
 
+  [[nodiscard]] int code() const { return code_; }
   [[nodiscard]] bool full() const;
   [[nodiscard]] bool busy() const;  // Another program holds the database.
   // The file's contents are at fault, so trying again cannot help.
@@ -31,6 +32,8 @@ class DatabaseError : public std::runtime_error {
 };
 
 void flush_folder(const std::filesystem::path& folder);
+
+void flush_folder_and_its_name(const std::filesystem::path& folder);  // Whoever made it may not have.
 
 // Unless it exists. A new folder lasts through a power cut only once its parent is flushed, which this does.
 void create_durable_folder(const std::filesystem::path& folder);
@@ -85,7 +88,8 @@ class Database {
   Database(const std::filesystem::path& file, WithoutLocks /*tag*/);
 
   // Keeps out all others who call this for the same database, for as long as the result is held. It spans
-  // connections, and the removal of the files. No other user can hold it.
+  // connections, and the removal of the files. No other user can hold it. It also waits while a file is
+  // open for writing, as in a restore.
   [[nodiscard]] static platform::Descriptor take_turn(const std::filesystem::path& file,
                                                       std::chrono::milliseconds patience);
 
@@ -94,6 +98,8 @@ class Database {
 
   // Moves the log into the main file, flushes that, and empties the log.
   void checkpoint();
+
+  [[nodiscard]] static std::string bytes_of_log(const std::filesystem::path& file);
 
   // Renames a closed database to FILE.damaged, in place of any earlier one.
   static void set_aside(const std::filesystem::path& file);
@@ -108,8 +114,8 @@ class Database {
   [[nodiscard]] static std::filesystem::path log_of(std::filesystem::path file) { return file += "-wal"; }
 
  private:
-  void open(const std::filesystem::path& file, const std::string& name, int flags);
-  void open_to_read(const std::filesystem::path& file, const std::string& parameter);
+  void open(const std::filesystem::path& file, const std::string& name, int flags, const char* driver);
+  void open_to_read(const std::filesystem::path& file, const std::string& query, const char* driver);
 
   std::unique_ptr<sqlite3, int (*)(sqlite3*)> handle_;
 };

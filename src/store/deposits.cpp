@@ -4,7 +4,6 @@
 #include <fmt/core.h>
 #include <unistd.h>
 
-#include <fstream>
 #include <string>
 
 #include "base/errors.h"
@@ -19,21 +18,32 @@ namespace fs = std::filesystem;
 
 constexpr std::string_view kPrefix = "calibration.deposit-";
 
+// False at the file's end.
+bool read_fully(const platform::Descriptor& file, void* bytes, unsigned char size, const fs::path& name) {
+  const ssize_t count = ::read(file.get(), bytes, size);
+  if (count < 0) throw_errno(name.string());
+  return count == size;
+}
+
 }  // namespace
 
 Deposits find_deposits(const fs::path& folder) {
   Deposits found;
   if (!fs::is_directory(folder)) return found;
   for (const fs::directory_entry& entry : fs::directory_iterator{folder}) {
-    if (!entry.path().filename().string().starts_with(kPrefix) || !entry.is_regular_file()) continue;
-    std::ifstream file{entry.path(), std::ios::binary};
-    if (!file) continue;
-    for (int size = 0; (size = file.get()) > 0;) {
-      std::string bytes(static_cast<std::size_t>(size), '\0');
-      file.read(bytes.data(), size);
+    if (!entry.path().filename().string().starts_with(kPrefix) || entry.is_symlink() ||
+        !entry.is_regular_file())
+      continue;
+    const platform::Descriptor opened{
+        ::open(entry.path().c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)};
+    if (opened.get() < 0 && errno == ENOENT) continue;  // It has just been taken in, or replaced.
+    if (opened.get() < 0) throw_errno(entry.path().string());
+    for (unsigned char size = 0; read_fully(opened, &size, 1, entry) && size > 0;) {
+      std::string bytes(size, '\0');
+      if (!read_fully(opened, bytes.data(), size, entry)) break;
       if (const auto record = decode(bytes)) found.records.push_back(*record);
     }
-    if (!file.bad()) found.files.push_back(entry.path());
+    found.files.push_back(entry.path());
   }
   return found;
 }
@@ -56,7 +66,7 @@ fs::path make_deposit(const fs::path& folder, std::span<const Record> records) {
     throw_errno(draft.string());
   }
   fs::rename(draft, path);
-  flush_folder(folder);
+  flush_folder_and_its_name(folder);
   return path;
 }
 

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "base/shortfalls.h"
+#include "platform/held_folder.h"
 #include "store/database.h"
 #include "store/deposits.h"
 
@@ -51,6 +52,26 @@ std::vector<Record> LocalStore::Contents::all() const {
   return all;
 }
 
+template <class Work>
+void LocalStore::in_folder(Work work) {
+  platform::HeldFolder folder{folder_};
+  file_ = folder.entry(folder_ / kStoreFile);
+  try {
+    for (const fs::path& file : {file_, Database::log_of(file_)}) {
+      // The second look keeps a file that another store has just made from passing for a link.
+      if (folder.plain_file(file).empty() && exists(fs::symlink_status(file)) &&
+          folder.plain_file(file).empty())
+        throw std::runtime_error(file.string() +
+                                 ": it is a link or no plain file, and another user may have put it there");
+    }
+    work();
+  } catch (const DatabaseError& error) {
+    throw DatabaseError(error.code(), folder.explain(error.what()));
+  } catch (const std::runtime_error& error) {
+    throw std::runtime_error(folder.explain(error.what()));
+  }
+}
+
 template <class Open>
 LocalStore::Contents LocalStore::read(Open open) const {
   Contents contents;
@@ -86,11 +107,15 @@ LocalStore::Contents LocalStore::read() const {
 }
 
 // SQLite lays any log over any main file, so a backup that is put beside another's log would go unseen.
+// So would part of a log whose own main file has yet to come, which is why the log's bytes are searched too.
 std::vector<Record> LocalStore::whole_folder(const Deposits& deposits, const Contents& shown) const {
   std::vector<Record> all = deposits.records;
   std::ranges::copy(read([this] { return Database{file_, Database::WithoutLog{}}; }).all(),
                     std::back_inserter(all));
   std::ranges::copy(shown.all(), std::back_inserter(all));
+  std::vector<Record> unseen = records_among(Database::bytes_of_log(file_));
+  std::erase_if(unseen, [seen = Ledger{all}](const Record& record) { return !seen.lacks(record); });
+  all.insert(all.begin(), unseen.begin(), unseen.end());
   return all;
 }
 
@@ -123,8 +148,12 @@ void LocalStore::write(const Contents& wanted, const Contents& present) const {
 bool LocalStore::load() {
   try {
     if (loaded_) return true;
-    const Deposits deposits = find_deposits(file_.parent_path());
-    ledger_ = Ledger{whole_folder(deposits, read())};
+    if (fs::is_directory(folder_)) {
+      in_folder([this] {
+        const Deposits deposits = find_deposits(file_.parent_path());
+        ledger_ = Ledger{whole_folder(deposits, read())};
+      });
+    }
     loaded_ = true;
   } catch (const std::runtime_error&) {
     return false;  // sync() says why.
@@ -209,8 +238,8 @@ void LocalStore::deposit(std::span<const Record> fresh) {
   std::vector<Record> all = ledger_.all();
   std::ranges::copy(fresh, std::back_inserter(all));
   Ledger merged{all};
-  if (!std::ranges::equal(merged.all(), ledger_.all(), identical) || !fs::exists(deposit_))
-    ::unlink(std::exchange(deposit_, make_deposit(folder, merged.all())).c_str());
+  if (!std::ranges::equal(merged.all(), ledger_.all(), identical) || !fs::is_regular_file(folder / deposit_))
+    ::unlink((folder / std::exchange(deposit_, make_deposit(folder, merged.all()).filename())).c_str());
   ledger_ = std::move(merged);
 }
 
@@ -225,9 +254,14 @@ void LocalStore::flush(std::span<const Record> fresh, SyncResult& result) try {
 
 SyncResult LocalStore::sync(std::span<const Record> fresh) {
   SyncResult result;
-  const Freshness before{file_};
+  const Freshness before{folder_ / kStoreFile};
   try {
-    flush(fresh, result);
+    if (!fresh.empty() || !ledger_.all().empty()) create_durable_folder(folder_);
+    if (fresh.empty() && ledger_.all().empty() && !fs::is_directory(folder_)) {
+      loaded_ = true;
+    } else {
+      in_folder([&] { flush(fresh, result); });
+    }
   } catch (const std::runtime_error& error) {
     const auto* from_database = dynamic_cast<const DatabaseError*>(&error);
     result.health = from_database != nullptr && from_database->full() ? Health::kFull : Health::kFailing;

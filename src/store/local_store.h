@@ -11,6 +11,7 @@
 #include <span>
 #include <string>
 #include <string_view>
+#include <utility>
 #include <vector>
 
 #include "store/database.h"
@@ -39,7 +40,7 @@ void log_change(const SyncResult& before, const SyncResult& after);
 
 class LocalStore {
  public:
-  explicit LocalStore(const std::filesystem::path& folder) : file_(folder / kStoreFile) {}
+  explicit LocalStore(std::filesystem::path folder) : folder_(std::move(folder)) {}
 
   // Reads the disk, unless that has been done. It never waits for a flush. False if it is unreadable.
   bool load();
@@ -64,6 +65,8 @@ class LocalStore {
     [[nodiscard]] std::vector<Record> all() const;
   };
 
+  template <class Work>
+  void in_folder(Work work);
   // `open` gives a Database.
   template <class Open>
   [[nodiscard]] Contents read(Open open) const;
@@ -75,11 +78,12 @@ class LocalStore {
   void deposit(std::span<const Record> fresh);
   void flush(std::span<const Record> fresh, SyncResult& result);
 
-  std::filesystem::path file_;
+  std::filesystem::path folder_;
+  std::filesystem::path file_;  // The database, while the folder is held.
   Ledger ledger_;
   Freshness freshness_;
   Database::Imprint flushed_{};
-  std::filesystem::path deposit_;  // The last that this store made.
+  std::filesystem::path deposit_;  // The name of the last that this store made.
   bool turned_away_ = false;       // Another program held the database at the last sync.
   bool loaded_ = false;
   // False at first and after a failure: what can be read may then be only in the kernel's cache.

@@ -85,4 +85,15 @@ std::optional<Record> decode(std::string_view bytes) {
   return record;
 }
 
+std::vector<Record> records_among(std::string_view bytes) {
+  std::vector<Record> records;
+  for (; bytes.size() >= kLeastBytes; bytes.remove_prefix(1)) {
+    const char format = bytes[offsetof(Stored, format)];
+    if (format < kUndated || format > kTentative) continue;
+    if (const auto record = decode(bytes.substr(0, format == kTentative ? sizeof(Stored) : kLeastBytes)))
+      records.push_back(*record);
+  }
+  return records;
+}
+
 }  // namespace cotime::store

@@ -6,6 +6,7 @@
 #include <optional>
 #include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/calibration.h"
 
@@ -51,5 +52,8 @@ struct Record {
 
 // Empty unless the bytes are whole and the record is plausible.
 [[nodiscard]] std::optional<Record> decode(std::string_view bytes);
+
+// All that are whole among any bytes.
+[[nodiscard]] std::vector<Record> records_among(std::string_view bytes);
 
 }  // namespace cotime::store

@@ -10,7 +10,6 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug, the_bug
 from prerequisites import require, require_root
 from rig import PREFIX, agent_command, cotime, daemon_command, run, wait_for
 
@@ -405,7 +404,6 @@ def test_roots_agent_writes_through_no_link_in_its_state_folder(host):
     assert victim.read_text() == "root's"
 
 
-@known_bug("root-follows-links-in-a-state-folder")
 def test_roots_agent_makes_no_store_behind_a_lesser_users_link(host):
     home, victim = host.folder / "home", host.folder / "victim"
     victim.mkdir(mode=0o700)
@@ -416,8 +414,58 @@ def test_roots_agent_makes_no_store_behind_a_lesser_users_link(host):
     host.start(*agent_command(host.regions, home))
     wait_for(lambda: any(guest["synced"] for guest in host.on_host("status")["guests"]), 20, "SYNCED")
     subprocess.call([PREFIX / "bin/cotime", "calibration", "save", "--clock", home / "clock"])
-    with the_bug():
-        assert not (victim / "calibration.db").exists()
+    assert not list(victim.iterdir())
+
+
+@pytest.mark.parametrize("name", ["calibration.db", "calibration.db-wal"])
+def test_roots_store_follows_no_link_among_its_files(host, name):
+    def save():
+        command = [PREFIX / "bin/cotime", "calibration", "save", "--clock", host.folder / "clock"]
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    state, victim = host.folder / "guest", host.folder / "victim"
+    victim.touch()
+    state.mkdir()
+    os.chown(state, DAEMON, DAEMON)
+    run("ln", "-s", victim, state / name, **as_user(DAEMON))
+    host.start_daemon()
+    host.start(*agent_command(host.regions, host.folder))
+    wait_for(lambda: f"{state / name}: it is a link" in save().stderr, 20, "refusal")
+    assert victim.stat().st_size == 0
+    (state / name).unlink()
+    wait_for(lambda: save().returncode == 0, 20, "save")
+
+
+def test_roots_agent_and_its_hook_make_nothing_behind_a_link_to_the_clocks_folder(host):
+    home, victim = host.folder / "home", host.folder / "victim"
+    victim.mkdir(mode=0o700)
+    (victim / "clock.suspending").touch()
+    home.mkdir()
+    os.chown(home, DAEMON, DAEMON)
+    run("ln", "-s", victim, home / "run", **as_user(DAEMON))
+    host.start_daemon()
+    command = agent_command(host.regions, home / "run")
+    assert host.start(*command).wait(20) == 2
+    assert subprocess.call([*command, "--sleep-hook", "post"]) != 0
+    assert [entry.name for entry in victim.iterdir()] == ["clock.suspending"]
+
+
+def test_roots_agent_writes_through_no_link_in_place_of_its_pages_copy(host):
+    def boot():
+        agent = host.start(*agent_command(host.regions, home))
+        status = [PREFIX / "bin/cotime", "status", "--clock", home / "clock"]
+        wait_for(lambda: subprocess.call(status, stdout=subprocess.DEVNULL) == 0, 20, "SYNCED")
+        return agent
+
+    home, victim = host.folder / "home", host.folder / "victim"
+    home.mkdir()
+    os.chown(home, DAEMON, DAEMON)
+    host.start_daemon()
+    host.kill(boot())
+    victim.write_bytes(bytes((home / "clock.last").stat().st_size))
+    run("ln", "-sf", victim, home / "clock.last", **as_user(DAEMON))
+    boot()
+    assert not any(victim.read_bytes())
 
 
 def test_the_daemons_user_saves_after_a_run_as_root(host):

@@ -95,4 +95,5 @@ def test_with_consent_a_drain_a_reboot_and_the_return_need_no_person(power_on, s
 
     # The same QEMU and region, with a new TSC and an empty disk.
     guest.reboot()
-    assert guest.calibration()["version"] > back_home["version"]
+    rebooted = guest.calibration()
+    assert rebooted["version"] > rebooted["started_from"] >= back_home["version"]

@@ -20,6 +20,14 @@ add_dependencies(unit_tests store_skipped_flush)
 cotime_check(store_skipped_flush unit COMMAND $<TARGET_FILE:store_skipped_flush> --gtest_filter=*EachStep*
   PROPERTIES PASS_REGULAR_EXPRESSION "an acknowledged record was lost")
 
+add_executable(store_deposit_power deposit_power.cpp)
+target_include_directories(store_deposit_power PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+target_link_libraries(store_deposit_power PRIVATE cotime_sim_disk GTest::gmock_main)
+target_link_options(store_deposit_power PRIVATE LINKER:--wrap=fsync)
+set_target_properties(store_deposit_power PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
+add_dependencies(unit_tests store_deposit_power)
+cotime_check(store_deposit_power long COMMAND $<TARGET_FILE:store_deposit_power>)
+
 cotime_pytest(calibration live)
 cotime_pytest(disks long PROCESSORS 4)
 cotime_pytest(state_folders long)

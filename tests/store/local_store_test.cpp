@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 #include <rapidcheck/gtest.h>
+#include <sys/fsuid.h>
+#include <unistd.h>
 
 #include <cmath>
 #include <thread>
@@ -192,6 +194,35 @@ TEST_F(LocalStoreTest, SavesGoOnWhileAnotherHoldsTheDatabase) {
   EXPECT_EQ(local.sync().error, "");
   EXPECT_THAT(find_deposits(state).files, IsEmpty());
   EXPECT_THAT(everything_in(state), ElementsAre(sample(1, 1), sample(2, 2)));
+}
+
+TEST_F(LocalStoreTest, ADepositThatCannotBeOpenedIsNotTakenForNone) {
+  fs::create_directories(state);
+  fs::permissions(make_deposit(state, std::array{sample(1, 1)}), fs::perms::none);
+  fs::permissions(folder / ".", fs::perms::owner_all | fs::perms::others_exec);
+  const auto user = static_cast<uid_t>(::setfsuid(::geteuid() == 0 ? 64001 : ::geteuid()));
+  const bool loaded = local.load();
+  ::setfsuid(user);
+  EXPECT_FALSE(loaded);
+}
+
+TEST_F(LocalStoreTest, ABackupWhoseLogComesFirstIsMerged) {
+  constexpr int kRegions = 40;  // They fill several pages.
+  LocalStore other{folder / "backup"};
+  for (int region = 1; region <= kRegions; ++region) put(other, sample(region, 1));
+  Database{folder / "backup" / kStoreFile}.checkpoint();
+  put(other, sample(kRegions, 2));
+  put(local, sample(kRegions + 1, 1));
+
+  const auto [main, log] = disk::store_files(state);
+  for (const fs::path& file : {log, main}) {
+    disk::write_file(file, disk::read_file(folder / "backup" / file.filename()));
+    EXPECT_EQ(put(local, sample(kRegions + 1, file == log ? 2 : 3)).error, "");
+  }
+  disk::lose_power(state);
+  Records found = stored_in(state);
+  EXPECT_EQ(found.size(), kRegions + 1);
+  EXPECT_EQ(found[kRegions], sample(kRegions, 2));
 }
 
 TEST_F(LocalStoreTest, ABackupThatIsPutBesideAnotherLogIsMerged) {

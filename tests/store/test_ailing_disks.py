@@ -48,6 +48,18 @@ def test_both_programs_start_are_killed_and_start_again(plant, ailment):
             plant.wait_until_readers_hold_over("press")
 
 
+def test_events_gives_up_on_a_disk_that_hangs(plant):
+    with hung(plant.folder / "host"), hung(plant.folder / "press"):
+        start_both(plant)
+        wait_for(lambda: is_synced(plant), 20, "SYNCED")
+        places = [("--clock", plant.clock("press")), ("--state", plant.folder / "host")]
+        commands = [plant.start(PREFIX / "bin/cotime", "events", *place, stderr=subprocess.PIPE, text=True)
+                    for place in places]
+        for command in commands:
+            assert "has not answered" in command.communicate(timeout=40)[1]
+            assert command.returncode == 3
+
+
 def test_a_disk_that_hangs_at_boot_refutes_nothing(plant):
     with hung(plant.folder / "press"):
         start_both(plant)

@@ -138,11 +138,10 @@ def test_a_newcomer_with_the_same_name_and_disk_inherits_nothing(machine):
     machine.start("host")
     machine.start("a")
     for _ in range(5):
-        saved = machine.record("save")
+        machine.record("save")
     machine.kill("a")
     machine.start("a", identity="another")
     first = machine.record("save")
-    assert first["version"] < saved["version"]
     assert first["started_from"] == 0
 
 

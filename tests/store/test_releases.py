@@ -57,7 +57,7 @@ def test_no_record_is_lost_on_the_way_up_or_back(plant, old, lost):
         if saved:
             shown = wait_for(lambda: in_both_copies(plant), 20, "record in both copies")
             # The agent may have saved a later version by itself.
-            assert shown["version"] >= saved["version"]
+            assert shown["version"] >= shown["started_from"] >= saved["version"]
             assert shown["version"] > saved["version"] or all(shown[key] == saved[key] for key in VALUES)
         before, saved = saved, wait_for(lambda: ask(plant, "save"), 30, "save")
         assert not before or saved["version"] > before["version"]

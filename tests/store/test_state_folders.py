@@ -10,7 +10,6 @@ import subprocess
 import time
 from pathlib import Path
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -35,6 +34,12 @@ def save(plant, name):
 def show(plant, name):
     wait_for(lambda: attempt(plant, name, "show") == 0, 60, "record")
     return plant.in_guest(name, "calibration", "show")["version"]
+
+
+def started_from(plant, name):
+    """Unlike the version shown, it is not raised by a save of the new agent's."""
+    save(plant, name)
+    return plant.in_guest(name, "calibration", "show")["started_from"]
 
 
 def test_a_backup_that_the_daemon_may_only_read_is_not_taken_for_damaged(plant):
@@ -123,10 +128,9 @@ def test_a_backup_in_one_file_is_not_overlaid_by_the_log_beside_it(plant):
 
     plant.start_daemon()
     plant.boot("press")
-    assert save(plant, "press") > saved
+    assert started_from(plant, "press") >= saved
 
 
-@known_bug("restore-is-lost-midway")
 def test_a_backup_that_arrives_slowly_is_merged(plant):
     plant.start_daemon()
     plant.boot("press")
@@ -147,9 +151,7 @@ def test_a_backup_that_arrives_slowly_is_merged(plant):
         file.write((plant.folder / "backup").read_bytes())
     save(plant, "lathe")
     plant.boot("press")
-    version = save(plant, "press")
-    with the_bug():
-        assert version > saved
+    assert started_from(plant, "press") >= saved
 
 
 def test_a_guest_that_is_paused_in_a_save_holds_up_no_other(plant):

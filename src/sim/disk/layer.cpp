@@ -6,6 +6,7 @@
 #include <new>
 #include <thread>
 
+#include "platform/file_facts.h"
 #include "sim/disk/disk.h"
 #include "sim/disk/platter.h"
 
@@ -38,11 +39,18 @@ Extra& extra_of(sqlite3_file* file) {
   return *reinterpret_cast<Extra*>(reinterpret_cast<char*>(file) + layer().real->szOsFile);
 }
 
+// The store may name a file by way of a folder that it holds.
+fs::path plain_name(const fs::path& file) {
+  if (!file.native().starts_with(platform::kOwnDescriptors)) return file;
+  std::error_code gone;
+  return fs::canonical(file.parent_path(), gone) / file.filename();
+}
+
 Faults faults_for(Operation operation, sqlite3_file* file) {
   std::unique_lock lock{layer().mutex};
   const Schedule schedule = layer().schedule;
   lock.unlock();
-  return schedule(operation, extra_of(file).name);
+  return schedule(operation, plain_name(extra_of(file).name));
 }
 
 int on_read(sqlite3_file* file, void* data, int size, sqlite3_int64 offset) {
