@@ -8,7 +8,7 @@ The promises are that consent releases a handle's mark, and that `cotime new-epo
 
 **Cause.** The agent never saw the leap, so it begins no epoch. `Writer::release_handles` reaches only marks from an earlier page: `CarefulRead::owes_order` holds for any mark in the present epoch.
 
-**Fix.** `cotime new-epoch` in a guest always gives a [consent](../consent.md), which releases any mark, in any epoch. It no longer claims that an application was set back, since it cannot know.
+**Fix.** `cotime new-epoch --force` in a guest ([at first, the plain command](needless-new-epoch-is-not-refused.md)) always gives a [consent](../consent.md), which releases any mark, in any epoch. It no longer claims that an application was set back, since it cannot know.
 
 At first such a consent began no epoch, so that a healthy guest kept the id that it shares with its host's other guests. That was [a mistake](release-steps-back-within-an-epoch.md).
 

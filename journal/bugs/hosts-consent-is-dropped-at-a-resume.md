@@ -11,6 +11,6 @@ It is a race: in ten later runs it showed for 1 guest of 120. A first try, with 
 **Cause.** `Agent::follow_consent` runs in the main thread. It drops a consent if the last report needs none, is on the host's timescale, and had a recent sample. After a pause, that report may be from before the pause: it is whenever the main thread wakes before the timing thread.
 `since_last_sample` was worked out in that same old round, so it is small. A guest on another timescale is not affected.
 
-**Open.** No fix has been tried. The agent could drop a consent only on a report from a round that began after it first saw the consent, and that had an exchange. The command in the guest waits for such a round already.
+**Fix.** The agent drops a consent as needless only on a report from a round that began after it first saw that consent.
 
-**Test.** `test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_last`, in tests/clock/test_faults_together.py, is expected to fail.
+**Test.** `test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_last`, in tests/clock/test_faults_together.py.

@@ -8,6 +8,7 @@
 
 **Cause.** The agent cannot see whether a handle stands ahead, so it takes every consent for one to release such handles. [That must begin an epoch](release-steps-back-within-an-epoch.md), or the handle would step back within one. We kept that fix, since a step back is the worse bug.
 
-**Open.** No fix has been tried. The plain command could refuse again, and a flag release the handles.
+**Fix.** The plain command leaves a sound guest alone again, and exits 1. `--force` releases the handles, in a new epoch, and `cotime doctor` names it.
+A guest that nobody vouches for never has a bound, and so exited 3, with a false word about the daemon. A recent exchange now counts as an answer too.
 
-**Test.** `test_new_epoch_leaves_a_guest_alone_that_needs_none`, in tests/cli/test_status.py, is expected to fail. The test before it shows the present behaviour, and would take the flag.
+**Tests.** `test_new_epoch_leaves_a_guest_alone_that_needs_none`, and the one before it, in tests/cli/test_status.py. `test_a_reference_that_is_set_far_back_begins_a_new_epoch` asks in the guest again, as it did in 0.4.0.

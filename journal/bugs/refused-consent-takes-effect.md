@@ -11,6 +11,7 @@ The agent went on 2 s later, and at once set the clock back by 100 s. By then th
 
 By the code, `start_new_epoch` has the same mistake when only the timing thread hangs. It answers "the agent makes no rounds, so no consent stands", and leaves set the flag that the next round takes. That was not run.
 
-**Open.** No fix has been tried. The agent could ask the client to confirm, or drop a request whose client has hung up, and take the flag back before it refuses. A timeout after the request may have been taken is exit code 3.
+**Fix.** The command first asks the agent for its status, and exits 2 if that fails, with no consent sent. Silence after the consent has been sent is exit code 3.
+An agent whose timing thread hangs takes the flag back before it refuses. Dropping a request whose client has hung up was not built: the agent may be stopped just after that check, and 0.4.0's agent would not make it.
 
-**Test.** `test_a_consent_that_is_said_not_to_stand_sets_no_clock_back`, in tests/clock/test_faults_together.py, is expected to fail.
+**Test.** `test_a_consent_that_is_said_not_to_stand_sets_no_clock_back`, in tests/clock/test_faults_together.py.

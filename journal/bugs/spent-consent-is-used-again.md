@@ -11,6 +11,6 @@ If the daemon died just after the consent instead, the clock ran at half speed a
 **Cause.** The consent is a word in the region. `Agent::follow_consent` acts on it whenever the report needs a new epoch, but clears it only if the last sample is under 900 ms old.
 The synchronizer needs no fresh sample to set the clock, since it still has its evidence. So a consent that is used in an outage stays for the rest of it.
 
-**Open.** No fix has been tried. The agent could clear the word once the page shows the epoch that it was used for, as the synchronizer does with its own note.
+**Fix.** The agent notes the epoch in which it passed the consent on, and clears the word once the epoch is another. It looks every 50 ms while a consent is needed.
 
-**Test.** `test_the_hosts_consent_in_an_outage_sets_the_clock_back_only_once`, in tests/clock/test_faults_together.py, is expected to fail.
+**Test.** `test_the_hosts_consent_in_an_outage_sets_the_clock_back_only_once`, in tests/clock/test_faults_together.py.

@@ -17,6 +17,6 @@ In the last case the command can never release the handle. Such a guest is the o
 **Cause.** `start_new_epoch` in src/guest/agent.cpp calls `Writer::release_handles` only after a report that has a bound. Without one it leaves the consent to the synchronizer, which forgets it if the clock itself is not over a second ahead.
 An unvouched guest's reports never have a bound, however well the daemon answers.
 
-**Open.** No fix has been tried. The command could release the handles in both branches, and take a fresh sample, in place of a bound, as the sign that the daemon answers.
+**Fix.** With [`--force`](needless-new-epoch-is-not-refused.md), the agent releases the handles in both branches. A recent exchange shows that the daemon answers, as a bound does.
 
-**Test.** `test_consent_releases_a_handle_that_read_during_a_leap[True]`, in tests/clock/test_faults_together.py, is expected to fail.
+**Test.** `test_consent_releases_a_handle_that_read_during_a_leap[True]`, in tests/clock/test_faults_together.py.

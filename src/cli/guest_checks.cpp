@@ -222,7 +222,8 @@ Finding check_application(const json& guest, bool excused) {
     // Only the application itself can see that its handle is ahead.
     const bool ours = guest.contains("reading");
     return {"application", kOk,
-            ours ? "reads SYNCED; if another's time stands still in HOLDOVER, `cotime new-epoch` sets it back"
+            ours ? "reads SYNCED; if another's time stands still in HOLDOVER, `cotime new-epoch --force` "
+                   "sets it back"
                  : "reads SYNCED"};
   }
   if (!reporting(guest) && !guest.contains("reading"))

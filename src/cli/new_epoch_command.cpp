@@ -26,6 +26,7 @@ struct NewEpochArguments {
   std::filesystem::path clock;
   std::filesystem::path regions;
   bool all = false;
+  bool force = false;
   bool json = false;
 };
 
@@ -114,21 +115,32 @@ int start_in_all(const NewEpochArguments& arguments) {
              : kExitCheckFailed;
 }
 
-// Scripts take the exit code of any other failure to mean that the consent stands.
-json ask_agent(const std::filesystem::path& clock) try {
-  return control::call(clock, {{"command", "new-epoch"}}, kPatience);
-} catch (const control::Unreachable& error) {
-  throw BadInput(fmt::format("{}; no consent stands, so run this again once the agent runs", error.what()));
+// Scripts take the exit code of any other failure to mean that the consent stands. A request that waits for
+// a stopped agent cannot be taken back, so a harmless one goes first.
+json ask_agent(const NewEpochArguments& arguments) {
+  try {
+    static_cast<void>(control::call(arguments.clock, {{"command", "status"}}, kPatience));
+  } catch (const std::runtime_error& error) {
+    throw BadInput(fmt::format("{}; no consent stands, so run this again once the agent runs", error.what()));
+  }
+  try {
+    return control::call(arguments.clock, {{"command", "new-epoch"}, {"force", arguments.force}}, kPatience);
+  } catch (const control::Unreachable& error) {
+    throw std::runtime_error(
+        fmt::format("{}; the consent was sent and may take effect, but run this again if the agent restarts",
+                    error.what()));
+  }
 }
 
 int start_new_epoch(const Command& command, const NewEpochArguments& arguments) {
   const bool named = !arguments.name.empty();
   if ((named && arguments.all) || command.given(named || arguments.all ? "--clock" : "--regions"))
     throw BadInput("on a host, give a guest's name or --all; in a guest, give at most --clock");
+  if (arguments.force && (named || arguments.all)) throw BadInput("--force works only in the guest");
   if (arguments.all) return start_in_all(arguments);
   Consents consents;
   if (named) consents.give(arguments.regions, arguments.name);
-  const json result = named ? consents.await().at(arguments.name) : ask_agent(arguments.clock);
+  const json result = named ? consents.await().at(arguments.name) : ask_agent(arguments);
   if (result.is_null()) throw std::runtime_error(result_text(result));
   arguments.json ? print_json(result) : fmt::print("{}\n", result_text(result));
   return result.at("started") == true ? kExitFine : kExitCheckFailed;
@@ -141,6 +153,7 @@ void add_new_epoch_command(Command& tool) {
   auto& arguments = command.arguments<NewEpochArguments>();
   command.option("name", arguments.name, "On a host: the guest")
       .flag("--all", arguments.all, "On a host: every guest that waits for it")
+      .flag("--force", arguments.force, "In a guest: also if only an application stands ahead")
       .clock(arguments.clock)
       .regions(arguments.regions)
       .json(arguments.json)

@@ -73,25 +73,39 @@ std::optional<records::GuestReport> await_report(TimingLoop& loop, Wanted wanted
   return std::nullopt;
 }
 
-json start_new_epoch(TimingLoop& loop, clock::Writer& writer) {
+// `forced` also releases the handles that stand ahead of a sound clock, which only their programs can see.
+json start_new_epoch(TimingLoop& loop, clock::Writer& writer, bool forced) {
   // Just after a disruption, the guest does not yet know whether it needs one, and only a round that began
   // after this command is sure to have seen the disruption.
-  const auto knows = [fresh = loop.report().rounds + 2](const records::GuestReport& report) {
+  const std::uint64_t fresh = loop.report().rounds + 2;
+  auto before = await_report(loop, [fresh](const records::GuestReport& report) {
     return report.sync.needs_new_epoch != 0 || (report.rounds >= fresh && report.error != kUnbounded);
-  };
-  const auto before = await_report(loop, knows);
-  if (before && before->sync.needs_new_epoch == 0) {
-    writer.release_handles();
-  } else {
-    loop.start_new_epoch();
-  }
+  });
+  // A guest that nobody vouches for never has a bound, but its exchanges tell it all the same.
+  if (const auto last = loop.report();
+      !before && last.rounds >= fresh && last.since_last_sample < kIdlePeriod)
+    before = last;
   if (!before) {
+    loop.start_new_epoch();
     // A whole round puts the consent on the page, where a successor finds it.
     const auto is_kept = [kept = loop.report().rounds + 2](const auto& report) {
       return report.rounds >= kept;
     };
-    if (!await_report(loop, is_kept)) throw BadInput("the agent makes no rounds, so no consent stands");
+    if (!await_report(loop, is_kept) && loop.take_back_new_epoch())
+      throw BadInput("the agent makes no rounds, so no consent stands");
+    if (forced) {
+      const std::uint64_t epoch = loop.report().epoch;
+      writer.release_handles();
+      await_report(loop, [epoch](const auto& report) { return report.epoch != epoch; });
+    }
     throw std::runtime_error("the daemon does not answer; if a new epoch is needed, it starts when it does");
+  }
+  if (before->sync.needs_new_epoch != 0) {
+    loop.start_new_epoch();
+  } else if (forced) {
+    writer.release_handles();
+  } else {
+    return {{"started", false}, {"epoch", before->epoch}};
   }
   const auto after = await_report(loop, [&](const auto& report) { return report.epoch != before->epoch; });
   if (!after) throw std::runtime_error("the daemon does not answer; the new epoch starts when it does");
@@ -190,11 +204,21 @@ class Agent {
     if (!link->plugged_in()) return;
     records::HostStatus& host_status = link->region().host_status;
     const std::uint64_t consent = host_status.consented_timescale;
-    if (consent == 0 || consent != host_status.timescale) return;
-    if (report.sync.needs_new_epoch != 0) {
+    if (consent == 0 || consent != host_status.timescale) {
+      hosts_consent_ = {};
+      return;
+    }
+    // A report from before the consent may also be from before a pause, and say nothing of its leap.
+    if (hosts_consent_.timescale != consent) hosts_consent_ = {consent, loop_.report().rounds + 2, {}};
+    const bool spent = hosts_consent_.asked_in && hosts_consent_.asked_in != report.epoch;
+    if (!spent && report.sync.needs_new_epoch != 0) {
       loop_.start_new_epoch();
-    } else if (sync::names_timescale(report.epoch, consent) && report.since_last_sample < kIdlePeriod) {
+      hosts_consent_.asked_in = report.epoch;
+    } else if (spent ||
+               (report.rounds >= hosts_consent_.fresh_round && sync::names_timescale(report.epoch, consent) &&
+                report.since_last_sample < kIdlePeriod)) {
       host_status.consented_timescale.store(0, std::memory_order_relaxed);
+      hosts_consent_ = {};
     }
   }
 
@@ -253,9 +277,10 @@ class Agent {
   TimingLoop loop_;
   CounterWatch counter_watch_;
   std::jthread timing_;
-  control::Commands commands_{
-      {{"new-epoch", {[this](const json&) { return start_new_epoch(loop_, writer_); }}},
-       {"suspend", {[this](const json&) { return prepare_for_suspend(loop_); }}}}};
+  control::Commands commands_{{{"new-epoch", {[this](const json& request) {
+                                  return start_new_epoch(loop_, writer_, request.value("force", false));
+                                }}},
+                               {"suspend", {[this](const json&) { return prepare_for_suspend(loop_); }}}}};
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;
   control::Server control_;
@@ -263,6 +288,11 @@ class Agent {
   monitor::Trouble control_trouble_{Shortfall::kControlSocket};
   monitor::Trouble page_trouble_;
   std::uint64_t lost_pages_ = 0;
+  struct {
+    std::uint64_t timescale = 0;
+    std::uint64_t fresh_round = 0;          // The first that surely began after it was given.
+    std::optional<std::uint64_t> asked_in;  // The epoch in which the timing thread was told of it.
+  } hosts_consent_;
 };
 
 }  // namespace

@@ -48,6 +48,8 @@ class TimingLoop {
   }
   void recall(const sync::FailureRecord& noted) { noted_.write(noted); }
   void start_new_epoch() { new_epoch_ = true; }
+  // False if a round has taken that request already.
+  [[nodiscard]] bool take_back_new_epoch() { return new_epoch_.exchange(false); }
   void set_page_lost(bool lost) { page_lost_ = lost; }
   // Rung after each disruption, which may have work for the services.
   [[nodiscard]] const platform::Doorbell& doorbell() const { return doorbell_; }

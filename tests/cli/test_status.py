@@ -7,7 +7,6 @@ import threading
 import time
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("short_holdover")
@@ -122,22 +121,20 @@ def test_watch_follows_a_change(two_guests):
     wait_for(lambda: statuses(json.loads(watch.stdout.readline()))["press"] == "stale", 10, "stale row")
 
 
-def test_new_epoch_in_a_healthy_guest_changes_only_its_epoch(two_guests):
+def test_a_forced_new_epoch_in_a_healthy_guest_changes_only_its_epoch(two_guests):
     before = two_guests.in_guest("press", "now")
-    result = two_guests.in_guest("press", "new-epoch")
+    result = two_guests.in_guest("press", "new-epoch", "--force")
     after = two_guests.in_guest("press", "now")
     assert result == {"started": True, "epoch": after["epoch"]} and after["epoch"] != before["epoch"]
     assert after["disruptions"] == before["disruptions"] and after["time_ns"] > before["time_ns"]
     two_guests.wait_until("press", "SYNCED")
 
 
-@known_bug("needless-new-epoch-is-not-refused")
 def test_new_epoch_leaves_a_guest_alone_that_needs_none(two_guests):
     before = two_guests.in_guest("press", "now")
-    subprocess.run([PREFIX / "bin/cotime", "new-epoch", "--clock", two_guests.clock("press")], check=False)
+    assert two_guests.in_guest("press", "new-epoch", expect=1) == {"started": False, "epoch": before["epoch"]}
     after = two_guests.in_guest("press", "now")
-    with the_bug():
-        assert after["epoch"] == before["epoch"]
+    assert after["epoch"] == before["epoch"]
 
 
 def test_consent_that_is_given_while_the_daemon_is_down_stands(plant):
@@ -230,6 +227,7 @@ def test_exit_codes(tmp_path):
         (2, ["new-epoch", "press", "--all", "--regions", tmp_path]),
         (3, ["now", "--clock", tmp_path / "missing"]),
         (3, ["status", "--clock", tmp_path / "missing"]),
+        (2, ["new-epoch", "--all", "--force", "--regions", tmp_path]),
         (2, ["new-epoch", "--clock", tmp_path / "missing"]),
         (3, ["capture", tmp_path / "out", "--clock", tmp_path / "missing"]),
     ]:

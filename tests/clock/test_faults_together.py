@@ -147,7 +147,6 @@ def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart
     assert guest.now().epoch != before.epoch
 
 
-@known_bug("hosts-consent-is-dropped-at-a-resume", race=True)
 def test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_last(plant):
     plant.start_daemon()
     guest = Guest(plant, "press", "--max-unchecked-s", 1)
@@ -158,13 +157,11 @@ def test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_
         guest.jump(1000 * SECOND)
         asked = subprocess.run([PREFIX / "bin/cotime", "new-epoch", "press", "--regions", plant.regions],
                                check=False)
-    with the_bug():
-        assert asked.returncode == 3
+    assert asked.returncode == 3
     wait_for(lambda: guest.now().status == SYNCED, 20, "SYNCED")
 
 
-@pytest.mark.parametrize("in_outage",
-                         [False, pytest.param(True, marks=known_bug("standing-consent-releases-no-handle"))])
+@pytest.mark.parametrize("in_outage", [False, True])
 def test_consent_releases_a_handle_that_read_during_a_leap(plant, in_outage):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -177,15 +174,13 @@ def test_consent_releases_a_handle_that_read_during_a_leap(plant, in_outage):
     guest.jump(-1000 * SECOND)
     guest.start_agent("HOLDOVER" if in_outage else "SYNCED")
     assert guest.now().time_ns == ahead
-    cotime("new-epoch", "--clock", plant.clock("press"), expect=3 if in_outage else 0)
+    cotime("new-epoch", "--force", "--clock", plant.clock("press"), expect=3 if in_outage else 0)
     if in_outage:
         plant.start_daemon()
     plant.wait_until("press", "SYNCED")
-    with the_bug():
-        assert guest.now().time_ns < ahead
+    assert guest.now().time_ns < ahead
 
 
-@known_bug("spent-consent-is-used-again", race=True)
 def test_the_hosts_consent_in_an_outage_sets_the_clock_back_only_once(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -199,11 +194,9 @@ def test_the_hosts_consent_in_an_outage_sets_the_clock_back_only_once(plant):
     before = guest.now()
     plant.start_daemon()
     wait_for(lambda: guest.status()["since_last_sample_ns"] < SECOND, 20, "exchange")
-    with the_bug():
-        assert stays_in(before.epoch, guest)
+    assert stays_in(before.epoch, guest)
 
 
-@known_bug("refused-consent-takes-effect", race=True)
 def test_a_consent_that_is_said_not_to_stand_sets_no_clock_back(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -214,8 +207,7 @@ def test_a_consent_that_is_said_not_to_stand_sets_no_clock_back(plant):
     os.waitid(os.P_PID, plant.agents["press"].pid, os.WSTOPPED)
     assert "no consent stands" in cotime("new-epoch", "--clock", plant.clock("press"), expect=2).stderr
     plant.agents["press"].send_signal(signal.SIGCONT)
-    with the_bug():
-        assert stays_in(before.epoch, guest)
+    assert stays_in(before.epoch, guest)
 
 
 @known_bug("hosts-consent-ends-with-the-timescale")

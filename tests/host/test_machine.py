@@ -318,7 +318,7 @@ def test_a_reference_that_is_set_far_back_begins_a_new_epoch(plant, where, step_
     plant.start_daemon("off", *TAI, env=epochs.env)
     plant.boot("press")
     before = reading(plant)
-    assert new_epoch(plant, "host", expect=1) == {"started": False, "epoch": before["epoch"]}
+    assert new_epoch(plant, where, expect=1) == {"started": False, "epoch": before["epoch"]}
     epochs.offset[0] -= step_s * SECOND
     wait_for(lambda: plant.in_guest("press", "status")["needs_new_epoch"], 5, "wait for consent")
     assert new_epoch(plant, where)["started"]
