@@ -41,11 +41,17 @@ Range* find_range(Wanted wanted) {
   return nullptr;
 }
 
-[[noreturn]] void recover() { __builtin_longjmp(recovery_point->data(), 1); }
+RecoveryPoint* recovery_point() {
+  const RecoverySlot* const slot =
+      find_recovery_slot([](const RecoverySlot& each, const void* thread) { return each.thread == thread; });
+  return slot != nullptr ? slot->point.load() : nullptr;
+}
+
+[[noreturn]] void recover() { __builtin_longjmp(recovery_point()->data(), 1); }
 
 // The handler returns into recover(), so that the kernel puts the thread's signal mask back.
 bool abandon_attempt(ucontext_t& context) {
-  if (recovery_point == nullptr) return false;
+  if (recovery_point() == nullptr) return false;
   constexpr greg_t kRedZone = 128;
   greg_t* const registers = context.uc_mcontext.gregs;
   registers[REG_RSP] = ((registers[REG_RSP] - kRedZone) & ~greg_t{15}) - 8;  // As after a call.
@@ -84,6 +90,11 @@ void on_bus_error(int signal, siginfo_t* fault, void* context) {
 
 void install_handler() {
   if (installed.exchange(true)) return;
+  // Writes to each slot and changes none, so that no read takes the page fault.
+  for (RecoverySlot& slot : recovery_slots) {
+    const void* free = nullptr;
+    slot.thread.compare_exchange_strong(free, nullptr);
+  }
   struct sigaction action{};
   action.sa_sigaction = on_bus_error;
   // The earlier handler runs inside this one, and must find the mask that it asked for.

@@ -3,11 +3,13 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <latch>
 #include <thread>
 
 #include "clock/confinement.h"
 #include "clock/loan.h"
 #include "clock/rig.h"
+#include "platform/lost_pages.h"
 #include "platform/socket_address.h"
 #include "support/known_bug.h"
 
@@ -158,6 +160,36 @@ TEST_F(Sandbox, WhatIsLentCannotBeOpenedAgainForWriting) {
     return true;
   };
   known_bug("lent-region-can-be-reopened", reopening_under(forbid_mounts) == 0);
+}
+
+// More threads than there are slots come and go first, each with a thread pointer of its own.
+TEST_F(Sandbox, EachOfManyThreadsRecoversFromACutByItself) {
+  clock = rig.open();
+  const int result = in_child([&] {
+    const auto all_read = [&](std::ptrdiff_t count, const std::function<void()>& before, int status) {
+      std::atomic<int> wrong = 0;
+      std::latch started(count + 1);
+      std::latch may_read(1);
+      std::vector<std::jthread> threads;
+      while (std::ssize(threads) < count) {
+        threads.emplace_back([&] {
+          filter_calls({SYS_mmap}, SECCOMP_RET_ERRNO | EPERM, SECCOMP_RET_ALLOW);
+          started.count_down();
+          may_read.wait();
+          for (int i = 0; i < 20; ++i) wrong += now(clock).status != status ? 1 : 0;
+        });
+      }
+      started.arrive_and_wait();
+      before();
+      may_read.count_down();
+      threads.clear();
+      return wrong == 0;
+    };
+    if (!all_read(std::ssize(platform::recovery_slots) + 100, [] {}, COTIME_SYNCED)) return 1;
+    return all_read(64, [&] { fs::resize_file(rig.page, 0); }, COTIME_HOLDOVER) ? 0 : 2;
+  });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no filter";
+  EXPECT_EQ(result, 0);
 }
 
 TEST_F(Sandbox, ACutPageKillsNoApplication) {

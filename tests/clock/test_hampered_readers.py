@@ -191,7 +191,6 @@ int main(int count, char** words) {
 """
 
 
-@known_bug("library-needs-static-tls")
 def test_the_library_loads_after_others_have_used_up_static_tls(tmp_path):
     run("cc", "-x", "c", "-", "-o", tmp_path / "loader", input=LOADER)
     run("cc", "-x", "c", "-", "-o", tmp_path / "filler", "-shared", "-fPIC", "-ftls-model=initial-exec",
@@ -200,5 +199,4 @@ def test_the_library_loads_after_others_have_used_up_static_tls(tmp_path):
     load = [tmp_path / "loader", PREFIX / "lib/libcotime.so"]
     assert subprocess.check_output(load, text=True) == "loaded\n"
     result = subprocess.check_output(load + fillers, text=True)
-    with the_bug():
-        assert result == "loaded\n"
+    assert result == "loaded\n"
