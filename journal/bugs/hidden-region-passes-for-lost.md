@@ -11,11 +11,11 @@ It had none with the daemon alive, with no mount, after a `chroot`, or on 0.4.0.
 
 | option | outcome |
 |---|---|
-| Compare the mount namespace | Not built. It misses every real loss in such a program, and a mount by one that had its namespace before it opened |
+| Compare the mount namespace | Not by itself. It misses every real loss in such a program, and a mount by one that had its namespace before it opened |
 | Ask a descriptor for its count of links | Not built. A handle holds no descriptor |
 | The mount's id, from `statx` | Not built. The manual does not ask filters to allow that call |
 
-**Cost.** A file system that is mounted over the folder for everybody, in a double outage, is no longer seen. A cover from the same file system looks like a folder that was deleted and made again, and so still drops the bound.
+**Cost.** A file system that was mounted over the folder for everybody, in a double outage, was no longer seen, until [the namespace was compared as well](synced-on-lost-files.md). A cover from the same file system looks like a folder that was deleted and made again, and so still drops the bound.
 
 **The same tester's filter.** A filter that kills for `stat` now ends a program after 0.5 s of a double outage, where 0.4.0 ended it once SYNCED had lapsed. We weighed undoing the look, and kept it.
 0.4.0's manual already tells every filter to allow `newfstatat` or fail it without killing, so no program that follows it dies. And the old bug can give a wrong time.

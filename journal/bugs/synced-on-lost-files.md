@@ -22,6 +22,8 @@ We first took the page for lost. The audit showed that an agent which had only b
 | A thread in the library | Not built. It is no sooner, and does not outlast a fork |
 | inotify, with its news in a ring of io_uring or AIO that the read can see | Not tried. It needs no call in a read. But containers often forbid io_uring, a user has 128 inotify instances by default, and neither ring is a forked child's own |
 
-By reading, the look also misses a file system that is mounted over the regions, or taken from under them. A handle cannot tell that from [a sandbox that hides them](hidden-region-passes-for-lost.md). No test shows that case.
+**Mounts.** The look at first missed a file system that was mounted over the regions, or taken from under them, since it took each for [a sandbox that hides them](hidden-region-passes-for-lost.md).
+Now only a thread that has changed its mount namespace since the opening takes it so. A program that has its namespace first, opens, and then covers the regions loses its bound in a double outage. We chose that over a wrong time.
+One that has changed its namespace, or has no /proc, still misses such a mount. `Order.ARegionThatIsMountedOverOrUnmountedForEverybodyIsLost` shows both kinds.
 
 **Tests.** `Order.ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp`, `Order.ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond`, and `Order.AHandleIsNotSyncedOnFilesThatNobodyCanMark`, which is expected to fail.

@@ -118,11 +118,18 @@ bool Tracker::has_lost_its_name(const Pair& pair) const noexcept {
   const char* const path = hidden ? path_.c_str() : pair.page.region.c_str();
   const struct stat& file = hidden ? pair.notes.page_file : pair.notes.region_file;
   struct stat named{};
-  if (::stat(path, &named) == 0 ? platform::is_same_file(named, file) || named.st_dev != file.st_dev
-                                : errno != ENOENT)
-    return false;
-  return device_above(path) == (hidden ? above_page_ : pair.notes.above_region) && ::stat("/", &named) == 0 &&
-         platform::id_of(named) == root_;
+  const bool found = ::stat(path, &named) == 0;
+  if (found ? platform::is_same_file(named, file) : errno != ENOENT) return false;
+  const bool deleted = (!found || named.st_dev == file.st_dev) &&
+                       device_above(path) == (hidden ? above_page_ : pair.notes.above_region);
+  // A mount that came with a new namespace is this program's own sandbox. Any other may be everybody's.
+  if (!deleted && (mounts_ == 0 || mount_namespace() != mounts_)) return false;
+  return ::stat("/", &named) == 0 && platform::id_of(named) == root_;
+}
+
+ino_t Tracker::mount_namespace() noexcept {
+  struct stat facts{};
+  return ::stat("/proc/thread-self/ns/mnt", &facts) == 0 ? facts.st_ino : 0;
 }
 
 bool Tracker::is_found_nameless(const Pair& pair, RawTime now) noexcept {

@@ -52,7 +52,7 @@ class Tracker {
   }
 
   // True if the region has lost its name, so that no marker may reach it. Where that is hidden, the page's
-  // stands in for it. A name that another root or another file system has covered is not lost.
+  // stands in for it. A name that the program has hidden by another root or mount namespace is not lost.
   [[nodiscard]] bool has_lost_its_name(const Pair& pair) const noexcept;
 
   // The same for a SYNCED handle, which asks only four times a second for as long as the answer is no.
@@ -66,6 +66,9 @@ class Tracker {
   [[nodiscard]] static bool has_passed(Nanos span, RawTime since, RawTime now) {
     return static_cast<std::uint64_t>((now - since).count()) >= static_cast<std::uint64_t>(span.count());
   }
+
+  // 0 if /proc is hidden.
+  [[nodiscard]] static ino_t mount_namespace() noexcept;
 
   [[nodiscard]] int open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept;
   [[nodiscard]] MappedPair find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept;
@@ -83,6 +86,7 @@ class Tracker {
   std::string draft_;
   std::string lender_;
   platform::FileId root_ = platform::id_of("/");  // Under which those paths hold.
+  ino_t mounts_ = mount_namespace();
   dev_t above_page_ = device_above(path_.c_str());
   SocketLeave socket_leave_;
 };

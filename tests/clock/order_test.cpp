@@ -520,6 +520,34 @@ TEST_F(Order, SoDoesOneThatBindsAnEmptyFolderOverIt) {
   known_bug("bound-folder-passes-for-a-loss", status == COTIME_SYNCED);
 }
 
+// The child's namespace is the whole machine here: its agent and its handle start in it.
+TEST_F(Order, ARegionThatIsMountedOverOrUnmountedForEverybodyIsLost) {
+  const fs::path folder = rig.folder / "regions";
+  fs::create_directory(folder);
+  rig.writer.reset();
+  const auto status_after = [&](const std::function<int()>& change) {
+    return in_child([&]() -> int {
+      if (!cover(folder, "")) return kCannotIsolate;
+      Rig inner;
+      inner.sources.region = folder / "region";
+      inner.replace_region();
+      inner.start_agent();
+      inner.set();
+      const Handle handle = inner.open();
+      inner.writer.reset();
+      inner.advance(600ms);
+      if (now(handle).status != COTIME_SYNCED || change() != 0) return 9;
+      inner.advance(250ms);
+      return now(handle).status;
+    });
+  };
+  const int untouched = status_after([] { return 0; });
+  if (untouched == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+  EXPECT_EQ(untouched, COTIME_SYNCED);
+  EXPECT_EQ(status_after([&] { return ::mount("none", folder.c_str(), "tmpfs", 0, ""); }), COTIME_HOLDOVER);
+  EXPECT_EQ(status_after([&] { return ::umount2(folder.c_str(), MNT_DETACH); }), COTIME_HOLDOVER);
+}
+
 TEST_F(Order, AFolderThatIsDeletedWholeIsLostAndNotHidden) {
   rig.writer.reset();
   fs::remove_all(rig.sources.region.parent_path());
