@@ -110,6 +110,15 @@ def test_a_synced_read_calls_the_kernel_only_seldom_and_with_both_programs_away(
     assert ("no_system_call" in judge(events, {"first": records})) == caught
 
 
+@pytest.mark.parametrize("thread, second, caught", [
+    ("sealed", 20, False), ("sealed", 50, True), ("first", 20, True),
+])
+def test_only_a_handle_that_is_left_on_lost_files_looks_on_after_the_outage(judge, thread, second, caught):
+    events = [event("kill", 4, 7, process=process) for process in ("host", "agent")]
+    events.append(event("delete", 5, what="region"))
+    assert ("no_system_call" in judge(events, {thread: [reading(second, system_calls=1)]})) == caught
+
+
 def test_a_page_lost_with_no_agent_excuses_no_later_epoch(judge):
     records = [reading(5.6), reading(5.7, epoch=8)]
     records += [unbounded(30.1, 2 * MS, epoch=8), opening(30.1005), unbounded(30.101, epoch=9)]

@@ -15,6 +15,8 @@ SHARED_RIDE = 0.6
 MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
 LONGEST_PERIOD = 0.125
+# No bound outlasts its last exchange by more.
+LONGEST_HOLDOVER = 30
 MOST_LEAD_NS = 10**9  # That markers may add to a leap.
 # A running agent has this long to set a clock going that stands at a marker.
 STANDS = 0.5
@@ -239,16 +241,19 @@ class Hearing:
             longer = merged(Span(span.at, timeline.after_free(span.until, 1)) for span in spans)
             return any(span.at <= at and until <= span.until for span in longer)
 
-        def in_this_boot(spans):
-            return any(span.at <= at < span.until for span in timeline.since_boot(spans))
+        def left_on(losses):
+            """Only a handle that cannot follow stays on lost files, and only until their bound lapses."""
+            return self.thread == "sealed" and any(
+                lost.at <= at < boot.until and until <= lost.until + LONGEST_HOLDOVER
+                for lost, boot in zip(losses, timeline.since_boot(losses)))
 
         host, agent = ([span for span in timeline.outages if span.what == who] for who in ("host", "agent"))
         # One that may not look stays on a region that was lost while both were away.
         left = [lost for lost in timeline.lost_regions
                 if all(any(lost.touches(span.at, span.until) for span in away) for away in (host, agent))]
-        silent = in_this_boot(left) or (covers(host) and covers(agent + timeline.pauses))
+        silent = left_on(left) or (covers(host) and covers(agent + timeline.pauses))
         # A page that was lost with no agent is silent too, whatever the next agent does.
-        orphaned = covers(host) and in_this_boot(timeline.orphaned)
+        orphaned = covers(host) and left_on(timeline.orphaned)
         return (silent or orphaned) and count <= 4 * (until - at) + 2
 
     def unseen_steps(self):

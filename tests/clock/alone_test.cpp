@@ -62,6 +62,24 @@ TEST_F(Alone, AHandleThatOpensBeforeTheClockIsSetHasTheFiles) {
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
 }
 
+std::atomic<int> looks = 0;
+
+// From now on each newfstatat() is counted, and carried out by the older stat(), which libc never calls.
+void count_looks() {
+  struct sigaction trap{};
+  trap.sa_flags = SA_SIGINFO;
+  trap.sa_sigaction = [](int, siginfo_t*, void* context) {
+    greg_t* const registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+    ++looks;
+    registers[REG_RAX] = ::syscall(SYS_stat, registers[REG_RSI], registers[REG_RDX]) == 0 ? 0 : -errno;
+  };
+  ::sigaction(SIGSYS, &trap, nullptr);
+  filter_calls({SYS_newfstatat}, SECCOMP_RET_TRAP, SECCOMP_RET_ALLOW);
+  struct stat facts{};
+  ::stat("/", &facts);  // So that the handler takes its own page faults now.
+  looks = 0;
+}
+
 // Whether the daemon is away too, for the first 20 s. A handle may then ask whether its files are still
 // there.
 struct InAnOutage : Alone, testing::WithParamInterface<bool> {};
@@ -82,26 +100,26 @@ TEST_P(InAnOutage, ReadsAndStampsMakeNoOtherSystemCallAndNoPageFault) {
     rig.advance(0ns);
     rig.publish_host_time();
     std::vector<unsigned> allowed{SYS_exit_group, SYS_getrusage};
-    if (GetParam()) allowed.insert(allowed.end(), {SYS_newfstatat, SYS_prctl});
-    const std::vector<unsigned> looks{SYS_newfstatat};
+    if (GetParam()) {
+      count_looks();
+      allowed.insert(allowed.end(), {SYS_newfstatat, SYS_stat, SYS_rt_sigreturn});
+    }
     filter_calls(allowed, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS);
     const auto faults = [] {
       rusage usage{};
       ::getrusage(RUSAGE_THREAD, &usage);
       return usage.ru_minflt + usage.ru_majflt;
     };
-    long before = faults();
+    const long before = faults();
     for (Nanos outage{}; outage < 30s; outage += 1ms, rig.advance(1ms)) {
-      if (GetParam() && outage == 20s + 1ms) {
-        before -= faults();  // The filter's own do not count.
-        filter_calls(looks, SECCOMP_RET_KILL_PROCESS, SECCOMP_RET_ALLOW);
-        before += faults();
-      }
+      const int looks_before = looks;
       if (!GetParam() || outage > 20s) rig.publish_host_time();
       const bool synced = now(clock).status == COTIME_SYNCED && cotime_synced_until(clock.get()) != 0 &&
                           converted(clock, cotime_stamp_now(clock.get())).status == COTIME_SYNCED;
       if (synced != (outage < 25s) && std::chrono::abs(outage - 25s) > 500ms) ::_exit(1);
+      if (looks > outage / 250ms || (outage > 20s && looks != looks_before)) ::_exit(3);
     }
+    if (GetParam() && looks == 0) ::_exit(4);
     ::_exit(faults() == before || !locked ? 0 : 2);
   });
   if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no filter";
