@@ -15,8 +15,6 @@ SHARED_RIDE = 0.6
 MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
 LONGEST_PERIOD = 0.125
-# No bound outlasts its last exchange by more.
-LONGEST_HOLDOVER = 30
 MOST_LEAD_NS = 10**9  # That markers may add to a leap.
 # A running agent has this long to set a clock going that stands at a marker.
 STANDS = 0.5
@@ -244,7 +242,7 @@ class Hearing:
         def left_on(losses):
             """Only a handle that cannot follow stays on lost files, and only until their bound lapses."""
             return self.thread == "sealed" and any(
-                lost.at <= at < boot.until and until <= lost.until + LONGEST_HOLDOVER
+                lost.at <= at < boot.until and until <= lost.until + MAX_UNCHECKED
                 for lost, boot in zip(losses, timeline.since_boot(losses)))
 
         host, agent = ([span for span in timeline.outages if span.what == who] for who in ("host", "agent"))
