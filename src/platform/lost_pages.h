@@ -58,7 +58,8 @@ auto unless_unmendable(Attempt attempt, Instead instead) noexcept {
     return taken || holder == thread;
   });
   RecoveryPoint point;
-  RecoveryPoint* const volatile outer = slot != nullptr ? slot->point.load(std::memory_order_relaxed) : nullptr;
+  RecoveryPoint* const volatile outer =
+      slot != nullptr ? slot->point.load(std::memory_order_relaxed) : nullptr;
   const volatile bool outermost = taken;
   const auto leave = [&] {
     if (slot != nullptr) slot->point.store(outer, std::memory_order_relaxed);

@@ -45,7 +45,8 @@ bool reopen_on_own_mount(const char* file, const Descriptor& result) {
 bool is_in_group(gid_t group, const ucred& peer, const Descriptor& client) {
   std::array<gid_t, 1024> groups{};
   socklen_t size = sizeof groups;
-  return peer.gid == group || ::getsockopt(client.get(), SOL_SOCKET, SO_PEERGROUPS, groups.data(), &size) != 0 ||
+  return peer.gid == group ||
+         ::getsockopt(client.get(), SOL_SOCKET, SO_PEERGROUPS, groups.data(), &size) != 0 ||
          std::ranges::count(std::span{groups}.first(size / sizeof(gid_t)), group) != 0;
 }
 
@@ -61,7 +62,8 @@ bool could_reopen_for_writing(const Descriptor& file, const Descriptor& client) 
     return true;
   if ((mount.f_flag & (S_ISREG(facts.st_mode) ? ST_RDONLY : ST_NODEV)) != 0) return false;
   // The agent's own user may have its access by an access control list.
-  return peer.uid == 0 || peer.uid == facts.st_uid || peer.uid == ::geteuid() || (facts.st_mode & S_IWOTH) != 0 ||
+  return peer.uid == 0 || peer.uid == facts.st_uid || peer.uid == ::geteuid() ||
+         (facts.st_mode & S_IWOTH) != 0 ||
          ((facts.st_mode & S_IWGRP) != 0 && is_in_group(facts.st_gid, peer, client));
 }
 

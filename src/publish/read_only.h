@@ -14,6 +14,7 @@ namespace cotime::clock {
 [[nodiscard]] platform::Descriptor open_for_lending(const std::filesystem::path& file);
 
 // True if the process at the other end of `client` could open `file` again for writing, or may be able to.
-[[nodiscard]] bool could_reopen_for_writing(const platform::Descriptor& file, const platform::Descriptor& client);
+[[nodiscard]] bool could_reopen_for_writing(const platform::Descriptor& file,
+                                            const platform::Descriptor& client);
 
 }  // namespace cotime::clock

@@ -169,15 +169,16 @@ TEST_F(Sandbox, AnAgentThatMayMakeNoMountLendsOnlyToThoseWhoCannotWrite) {
   fs::permissions(rig.folder.path(), fs::perms::group_exec | fs::perms::others_exec, fs::perm_options::add);
   fs::permissions(rig.sources.region, fs::perms{0660});
   rig.writer.reset();
-  const Helper<int> agent([&] { return forbid_mounts() && (rig.start_agent(), true); }, [](char) { return 0; });
+  const Helper<int> agent([&] { return forbid_mounts() && (rig.start_agent(), true); },
+                          [](char) { return 0; });
   ASSERT_TRUE(agent.ready());
   const auto files_lent_to = [&](uid_t user, gid_t other_group) {
     return in_child([&] {
       fs::current_path(rig.folder.path());
       if (::setgroups(1, &other_group) != 0 || ::setgid(user) != 0 || ::setuid(user) != 0) return 9;
       const Loan loan = borrow(beside(rig.page, kLenderSuffix).filename().c_str(), 10s);
-      return static_cast<int>(
-          std::ranges::count_if(loan.files, [](const platform::Descriptor& file) { return file.get() >= 0; }));
+      return static_cast<int>(std::ranges::count_if(
+          loan.files, [](const platform::Descriptor& file) { return file.get() >= 0; }));
     });
   };
   EXPECT_EQ(files_lent_to(0, 65534), 0);
