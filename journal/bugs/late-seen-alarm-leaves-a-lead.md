@@ -15,3 +15,6 @@ A held alarm does in place of the outage, since the daemon publishes no time und
 The daemon does know whether it stood still. To say so it needs a word that the region's status does not have.
 
 **Test.** `Alarms.OneThatTheAgentSeesLateInAnOutageLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp, is expected to fail.
+
+**Perhaps the same, in the audit.** On drawn seed 613361618, run by hand, a sealed reader once stood 209 ms ahead. In one replay, the readers of one guest stood 110 ms ahead with no bound, whether sealed or not, which is 66 ms past the check's limit.
+There an alarm came while the daemon hung, the agent was killed under the hold, and a dated marker followed. The lead is about one period of rounds, which fits this cause. That is by reading alone, and the replay was made before [the fix for a second alarm](second-alarm-under-a-hold-leaves-a-lead.md).
