@@ -117,9 +117,8 @@ def test_the_watchdog_spares_an_agent_that_is_often_frozen_or_has_few_rounds(pla
     assert plant.agents["press"].wait(3) == -signal.SIGKILL
 
 
-@needs_real_time
-def test_no_responder_stays_under_a_task_that_never_yields(plant):
-    """It could not even end there, and a crashed daemon would keep its lock."""
+def responders_beside_a_task_that_never_yields(plant, busy):
+    """Their cores, and the time that was stolen. `busy` puts a niced loop on the core that the task leaves free."""
     def responders_cores():
         stats = [stat.split() for stat in of_each_thread(daemon, "stat").values()]
         return {int(stat[38]) for stat in stats if "timing" in stat[1]}
@@ -131,6 +130,8 @@ def test_no_responder_stays_under_a_task_that_never_yields(plant):
     os.sched_setaffinity(0, [free])
     try:
         loop = "import time\nend = time.monotonic() + 3\nwhile time.monotonic() < end: pass"
+        if busy:
+            plant.start("nice", sys.executable, "-c", loop, **on([free]))
         plant.start(sys.executable, "-c", loop, **on([taken], 10))
         for cores in [free], [free, taken]:  # Some kernels would leave the main thread under the loop too.
             os.sched_setaffinity(daemon, cores)
@@ -139,8 +140,23 @@ def test_no_responder_stays_under_a_task_that_never_yields(plant):
         found = responders_cores()
     finally:
         os.sched_setaffinity(0, CORES)
-    with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
-        assert found == {free}
+    return found, stolen_seconds(CORES) - stolen
+
+
+@needs_real_time
+def test_no_responder_stays_under_a_task_that_never_yields(plant):
+    """It could not even end there, and a crashed daemon would keep its lock."""
+    found, stolen = responders_beside_a_task_that_never_yields(plant, busy=False)
+    with unless_time_was_stolen(stolen):
+        assert found == {CORES[0]}
+
+
+@needs_real_time
+@known_bug("responder-returns-under-a-real-time-task", race=True)
+def test_nor_does_one_return_there_from_a_busy_core(plant):
+    found, _ = responders_beside_a_task_that_never_yields(plant, busy=True)
+    with the_bug():
+        assert found == {CORES[0]}
 
 
 def fill(plant, core):
