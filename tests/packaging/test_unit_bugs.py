@@ -139,6 +139,20 @@ def test_the_agents_unit_starts_beside_a_disk_that_fails_or_is_missing(vm_with_d
     assert beside_errors and without_device
 
 
+@known_bug("disk-that-fails-during-a-start-blocks-the-next")
+def test_the_agents_unit_starts_beside_a_disk_that_failed_after_a_refused_start(vm_with_disk):
+    vm = vm_with_disk
+    vm.sh("cp /etc/cotime/guest.toml /run/good; echo 'no_such_key = 1' >/etc/cotime/guest.toml")
+    assert vm.attempt("systemctl start cotime-guest")[1] != 0
+    vm.sh("systemctl stop cotime-guest.timer cotime-guest; cp /run/good /etc/cotime/guest.toml")
+    vm.sh("modprobe fuse && sleep 1 && exec 3<>/dev/fuse && "
+          "mount -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 broken /var/lib/cotime")
+    vm.attempt("timeout 3 systemctl start cotime-guest")
+    state = vm.show("cotime-guest", "ActiveState")
+    with the_bug():
+        assert state == "active"
+
+
 def test_the_agent_writes_to_a_disk_that_was_read_only_at_its_start(vm_with_disk):
     def writes(mode):
         vm.sh(f"systemctl stop cotime-guest; rm -f /var/lib/cotime/*; mount -o remount,{mode} /var")
