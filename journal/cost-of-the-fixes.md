@@ -29,3 +29,27 @@ In the second run with the fixes, the VM's CPUs waited 5.2 s in all for the clou
 
 The reads pay for [each handle's mark](../docs/clock-page.md#a-handles-mark), which is one compare-and-swap on a line that all the handle's threads share. We had guessed "much more" for 16 threads, and it is 28 times. They read without a pause, which no sampler does, but a real-time thread should not share its handle with such a loop.
 Boots and CPU did not change by more than the runs differ.
+
+## Again at e626ced
+
+The method was the same. By then a stamp was a whole read, and each call took a [recovery slot](bugs/library-needs-static-tls.md) by a second compare-and-swap.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| a read in one thread, ns | 32.5, 31.4, 31.6 | 42.5, 41.4, 42.1 |
+| a read in each of 16 threads on one handle, ns | 32.7, 32.6, 32.8 | 1,299, 1,129, 1,195 |
+| ... its p99.99, µs | 0.38, 0.35, 0.47 | 41, 28, 29 |
+| a stamp, ns | 13.9, 11.7, 12.0 | 49.2, 47.8, 48.4 |
+| full host of 24 on 8 cores: dropouts, and time outside SYNCED while they work | none | none |
+| ... SYNCED after a pause, shared oscillators, s | 0.165, 0.155, 0.145 | 0.210, 0.198, 0.214 |
+| ... the same, own oscillators | 0.156, 0.152, 0.147 | 0.211, 0.190, 0.202 |
+| ... after a daemon's restart, shared | 0.349, 0.262, 0.224 | 0.402, 0.318, 0.380 |
+| ... the same, own | 0.288, 0.309, 0.228 | 0.406, 0.470, 0.423 |
+| ... after a boot, shared | 0.292, 0.379, 0.254 | 0.404, 0.460, 0.279 |
+| ... the same, own | 0.245, 0.234, 0.302 | 0.453, 0.398, 0.414 |
+| ... CPU, shared, % of a core | 7.02, 6.77, 7.37 | 7.58, 7.00, 7.15 |
+| ... CPU, own | 24.3, 25.4, 22.1 | 25.4, 26.6, 24.4 |
+| idle host: SYNCED after an outage or a pause, own at 128 Hz, ms | 149, 162, 157 | 206, 198, 206 |
+| ... the same, shared at `auto` | 148, 157, 147 | 284, 279, 195 |
+
+In the first run with the fixes, the VM's CPUs waited 2.3 s for the cloud's. Boots and restarts on a full host are now about 0.1 s slower than in the first table. We have not traced that.

@@ -19,7 +19,6 @@
 #include "base/random.h"
 #include "platform/held_folder.h"
 #include "platform/socket_address.h"
-#include "publish/read_only.h"
 
 namespace cotime::clock {
 namespace {
@@ -46,7 +45,7 @@ void lend(const MarkerDescriptors& files, const Descriptor& client) {
   LoanMessage::Numbers numbers{};
   std::size_t count = 0;
   for (const Descriptor& file : files) {
-    if (file.get() >= 0 && !could_reopen_for_writing(file, client)) numbers[count++] = file.get();
+    if (file.get() >= 0) numbers[count++] = file.get();
   }
   LoanMessage message;
   cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);

@@ -9,7 +9,7 @@
 namespace cotime::clock {
 
 // Gives `files` to whoever connects. So whoever may reach the page can read the clock. It reads nothing from
-// them, and keeps back a file that they could turn into write access.
+// them.
 class Lender {
  public:
   // Throws if it cannot listen there.

@@ -3,17 +3,11 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
-#include <sys/socket.h>
-#include <sys/stat.h>
-#include <sys/statvfs.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <array>
 #include <cerrno>
-#include <span>
 
 #include "base/blocked_signals.h"
 #include "platform/socket_address.h"
@@ -41,31 +35,7 @@ bool reopen_on_own_mount(const char* file, const Descriptor& result) {
   return done;
 }
 
-// Also if it has too many groups to tell.
-bool is_in_group(gid_t group, const ucred& peer, const Descriptor& client) {
-  std::array<gid_t, 1024> groups{};
-  socklen_t size = sizeof groups;
-  return peer.gid == group ||
-         ::getsockopt(client.get(), SOL_SOCKET, SO_PEERGROUPS, groups.data(), &size) != 0 ||
-         std::ranges::count(std::span{groups}.first(size / sizeof(gid_t)), group) != 0;
-}
-
 }  // namespace
-
-bool could_reopen_for_writing(const Descriptor& file, const Descriptor& client) {
-  struct stat facts{};
-  struct statvfs mount{};
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  if (::fstat(file.get(), &facts) != 0 || ::fstatvfs(file.get(), &mount) != 0 ||
-      ::getsockopt(client.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) != 0)
-    return true;
-  if ((mount.f_flag & (S_ISREG(facts.st_mode) ? ST_RDONLY : ST_NODEV)) != 0) return false;
-  // The agent's own user may have its access by an access control list.
-  return peer.uid == 0 || peer.uid == facts.st_uid || peer.uid == ::geteuid() ||
-         (facts.st_mode & S_IWOTH) != 0 ||
-         ((facts.st_mode & S_IWGRP) != 0 && is_in_group(facts.st_gid, peer, client));
-}
 
 Descriptor open_for_lending(const std::filesystem::path& file) {
   Descriptor result = Descriptor::open(file, kReading);

@@ -13,8 +13,4 @@ namespace cotime::clock {
 // std::system_error if the file cannot be opened at all.
 [[nodiscard]] platform::Descriptor open_for_lending(const std::filesystem::path& file);
 
-// True if the process at the other end of `client` could open `file` again for writing, or may be able to.
-[[nodiscard]] bool could_reopen_for_writing(const platform::Descriptor& file,
-                                            const platform::Descriptor& client);
-
 }  // namespace cotime::clock
