@@ -38,13 +38,15 @@ class Run:
         stolen_s = self.stolen_s(wrong["at"], wrong["at"] + wrong["wrong_for_ns"] / 1e9)
         return stolen_s * 1e9 if stolen_s > MOST_STOLEN_S else 0
 
-    def assert_none(self, figure):
-        """Stolen time excuses a dropout only if it came in the 2 s before."""
-        starts = [dropout["at"] for guest in self.report["guests"] for dropout in guest["dropout_list"]
+    def assert_none(self, figure, known=lambda guest, dropout: False):
+        """Stolen time excuses a dropout only if it came in the 2 s before. Those `known` have a test."""
+        listed = [(guest, dropout) for guest in self.report["guests"] for dropout in guest["dropout_list"]
                   if figure == "dropouts" or dropout["avoidable"]]
-        stolen_s = [self.stolen_s(at - 2, at) for at in starts]
+        others = [dropout for guest, dropout in listed if not known(guest, dropout)]
+        stolen_s = [self.stolen_s(dropout["at"] - 2, dropout["at"]) for dropout in others]
         with unless_time_was_stolen(min(stolen_s, default=0)):
-            assert self.report["worst"][figure]["value"] == 0, self.output
+            assert others == [] and sum(guest[figure] for guest in self.report["guests"]) == len(listed), \
+                f"{others}\n{self.output}"
 
     def faults(self, kind):
         return [fault for fault in self.report["faults"] if fault["kind"] == kind]

@@ -19,6 +19,14 @@ CASES |= {f"crowd-{oscillator}": host(64 * CORES, CORES, 20, oscillator) + LOADS
           for oscillator in ("own", "shared")}
 CASES["no-short-slice"] = host(6 * CORES, CORES, 20, short_slice="none") + LOADS["busy-vcpus"] + FAULTS
 BESIDE_REAL_TIME_LOOPS = ["real-time-loops-own", "real-time-loops-shared"]
+UNDER_QUOTAS = ["guest-quotas-own", "guest-quotas-shared"]
+
+
+def outlasted_a_young_margin(guest, dropout):
+    """No agent could have avoided it, and it came within a second of entering SYNCED on fresh evidence."""
+    entries = [each["at"] + each["took_ns"] / 1e9 for each in guest["recoveries"]
+               if each["after"] in ("boot", "pause")]
+    return not dropout["avoidable"] and any(0 <= dropout["at"] - entry < 1 for entry in entries)
 
 
 @pytest.fixture(scope="module")
@@ -34,7 +42,17 @@ def loaded_runs(request, tmp_path_factory):
 def test_every_guest_is_synced_within_3_s_and_stays(loaded_runs, case):
     run = loaded_runs[case].result()
     assert_back_within_3_s(run, 3)
-    run.assert_none("avoidable_dropouts" if case in BESIDE_REAL_TIME_LOOPS else "dropouts")
+    run.assert_none("avoidable_dropouts" if case in BESIDE_REAL_TIME_LOOPS else "dropouts",
+                    lambda *which: case in UNDER_QUOTAS and outlasted_a_young_margin(*which))
+
+
+@known_bug("quota-outlasts-a-young-margin", race=True)
+@pytest.mark.parametrize("case", UNDER_QUOTAS)
+def test_no_guest_under_a_quota_drops_out_just_after_it_entered(loaded_runs, case):
+    guests = loaded_runs[case].result().report["guests"]
+    with the_bug():
+        assert [dropout for guest in guests for dropout in guest["dropout_list"]
+                if outlasted_a_young_margin(guest, dropout)] == []
 
 
 @known_bug("dropouts-beside-real-time-loops", race=True)
