@@ -142,9 +142,9 @@ def test_the_agents_unit_starts_beside_a_disk_that_fails_or_is_missing(vm_with_d
 @known_bug("disk-that-fails-during-a-start-blocks-the-next")
 def test_the_agents_unit_starts_beside_a_disk_that_failed_after_a_refused_start(vm_with_disk):
     vm = vm_with_disk
-    vm.sh("cp /etc/cotime/guest.toml /run/good; echo 'no_such_key = 1' >/etc/cotime/guest.toml")
+    vm.sh("echo 'no_such_key = 1' >/etc/cotime/guest.toml")
     assert vm.attempt("systemctl start cotime-guest")[1] != 0
-    vm.sh("systemctl stop cotime-guest.timer cotime-guest; cp /run/good /etc/cotime/guest.toml")
+    vm.sh("systemctl stop cotime-guest.timer cotime-guest; rm /etc/cotime/guest.toml")
     vm.sh("modprobe fuse && sleep 1 && exec 3<>/dev/fuse && "
           "mount -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 broken /var/lib/cotime")
     vm.attempt("timeout 3 systemctl start cotime-guest")
