@@ -22,5 +22,6 @@ Putting the second rule into the tie would serve 0.4.0's library too, but that t
 - It was silent for a drift of over 100 ms. Release 0.4.0 loses order there too. A guest that was saved for a day looks the same, and would stand ahead by whatever is allowed.
 
 By the code, order can also be lost if an alarm or an undated marker comes between a drift of over 700 ms and the dated marker. The tie is then carried forward as if the drift had been less.
+A tester showed that on the programs with a first dated marker in its place: after a drift of 955 ms, with the agent running, a new handle read 2 ms low at a second one.
 
-**Test.** `Drift.*` in tests/clock/alarms_test.cpp. `Drift.OfAnySizeKeepsOrderAtAMarkerThoughTheAgentHasStopped` is expected to fail.
+**Test.** `Drift.*` in tests/clock/alarms_test.cpp. `Drift.OfAnySizeKeepsOrderAtAMarkerThoughTheAgentHasStopped` and `Drift.OfAnySizeKeepsOrderAtAMarkerThatFollowsAnAlarm` are expected to fail.

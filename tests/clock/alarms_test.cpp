@@ -224,14 +224,20 @@ TEST(Alarms, AnOldRegionOfAnotherTimescaleLeavesNoLeadAtTheNextMarker) {
 
 // The bound grows by 1 ppm, and the counter gains nine tenths of that. The agent runs until the last
 // `silence`.
-Nanos fall_at_a_marker_after(std::chrono::hours outage, Nanos silence) {
+Nanos fall_at_a_marker_after(std::chrono::hours outage, Nanos silence, bool alarmed = false) {
   Rig rig;
+  if (alarmed) rig.host_status().serve(Rig::kTimescale, CLOCK_MONOTONIC_RAW);
   rig.set();
   for (int hour = 0; hour < outage.count(); ++hour) {
     rig.advance(1h);
     rig.jump(3240us);
     const RawTime from = rig.writer->next_switch();
     rig.writer->publish(restarted(rig.writer->current(), from, time_at(rig.writer->current(), from)));
+  }
+  if (alarmed) {
+    rig.host_status().raise_alarm();
+    EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+    rig.run_free();
   }
   rig.advance(silence);
   const cotime_reading last = now(rig.open());
@@ -252,6 +258,43 @@ TEST(Drift, OfHalfASecondKeepsOrderAtAMarkerThoughTheAgentHasStopped) {
 
 TEST(Drift, OfAnySizeKeepsOrderAtAMarkerThoughTheAgentHasStopped) {
   known_bug("marker-after-long-drift-loses-order", fall_at_a_marker_after(1000h, 1s) <= 0ns);
+}
+
+TEST(Drift, OfAnySizeKeepsOrderAtAMarkerThatFollowsAnAlarm) {
+  known_bug("marker-after-long-drift-loses-order", fall_at_a_marker_after(1000h, 50ms, true) <= 0ns);
+}
+
+// A library of release 0.4.0 stands at the date plus the bound.
+TEST(Drift, LeavesTheClockAtAMarkerWhereAnEarlierLibraryStands) {
+  Rig rig;
+  rig.set();
+  rig.advance(40h);
+  rig.jump(130ms);
+  const RawTime from = rig.writer->next_switch();
+  rig.writer->publish(restarted(rig.writer->current(), from, time_at(rig.writer->current(), from)));
+  const Nanos bound{now(rig.open()).error_ns};
+  ASSERT_LT(lead_of(rig), bound);
+  ASSERT_LT(bound, 200ms);
+  rig.mark();
+  known_bug("earlier-library-stands-lower-at-a-marker", lead_of(rig) < bound + 1ms);
+}
+
+TEST(Alarms, AHeldOneLateInAnOutageLeavesALeadThatIsPaidBackInTime) {
+  Rig rig;
+  rig.host_status().serve(Rig::kTimescale, CLOCK_TAI);
+  rig.set();
+  for (int hour = 0; hour < 200; ++hour) {
+    rig.advance(1h);
+    const RawTime from = rig.writer->next_switch();
+    rig.writer->publish(restarted(rig.writer->current(), from, time_at(rig.writer->current(), from)));
+  }
+  rig.host_status().hold_alarm();
+  ASSERT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.advance(1s);
+  rig.host_status().lift_alarm({Rig::kTimescale, rig.truth()});
+  rig.mark();
+  ASSERT_LT(lead_of(rig), 1900ms);
+  known_bug("outage-and-alarm-add-their-leads", lead_of(rig) < 1400ms);
 }
 
 // The agent is kept from publishing while it makes the new page.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "clock/epoch.h"
+#include "support/known_bug.h"
 
 namespace cotime::guest {
 namespace {
@@ -65,6 +66,14 @@ TEST_F(StatisticsTest, SaysHowLongSyncedLastsAndNeverLonger) {
   EXPECT_EQ(report.round_trip, 300ns);
   unanswered(model_at(100ms, Status::kHoldover));
   EXPECT_EQ(report.synced_until, HostTime{});
+}
+
+TEST_F(StatisticsTest, BooksAGapThoughTheAgentRestartsBeforeAnExchangeConfirmsIt) {
+  unanswered(model_at(10s, Status::kHoldover));
+  statistics = Statistics{2, report, model};
+  answered(model_at(11s));
+  ASSERT_EQ(report.dropouts, 1U);
+  known_bug("restart-forgets-an-unconfirmed-gap", report.outside_synced > 10s);
 }
 
 TEST_F(StatisticsTest, CountsALapseThatBeganAndEndedBetweenTwoRounds) {
