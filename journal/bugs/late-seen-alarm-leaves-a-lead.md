@@ -18,3 +18,6 @@ The daemon does know whether it stood still. To say so it needs a word that the 
 
 **Perhaps the same, in the audit.** On drawn seed 613361618, run by hand, a sealed reader once stood 209 ms ahead. In one replay, the readers of one guest stood 110 ms ahead with no bound, whether sealed or not, which is 66 ms past the check's limit.
 There an alarm came while the daemon hung, the agent was killed under the hold, and a dated marker followed. The lead is about one period of rounds, which fits this cause. That is by reading alone, and the replay was made before [the fix for a second alarm](second-alarm-under-a-hold-leaves-a-lead.md).
+
+**A lost page does the same,** which 0.4.0 does not show. A guest had been marked once. Daemon and agent were down for 3 s, and the page was deleted. The agent returned, and a marked pause followed.
+The clock stood 3.03 s ahead and missed the 3 s, in 2 runs of 2. It did not without the earlier marker. By the code, `started_at_marker` ties the present counter to the host's stale time, while the clock goes on from the lost one. This case has no test of its own.

@@ -3,6 +3,7 @@
 **Found by** the simulator.
 
 **How it showed.** The counter leaps 2 s ahead under an undated marker or none. SYNCED returns after 4 s.
+A date on another timescale counts as none. A tester restarted the daemon with another `identity` in a pause, and resumed the guest 20 s ahead under a marker. The clock stood 18.7 s ahead, as with 0.4.0.
 
 **Cause.** The clock leaps with the counter, and is slewed back at half speed.
 
