@@ -35,3 +35,10 @@ The tests are `FailedSaves`, `UndatedFailedSaves` and `History.NorDo*` in tests/
 Two histories that share no disk are linked only by the clock. So if the host's clock is behind their records, no rule can tell which came later when both disks were away during a save.
 The same holds with one disk away if an earlier daemon has dropped the mark that a save was unconfirmed: a failed save and an acknowledged one then leave the same bytes.
 And while an earlier release's agent makes the saves, its own numbering decides.
+
+## Checks that the new versions had weakened
+
+A reviewer who had not written the fix found these. A new agent's first save now has a higher version even if every record was lost, so "the version did not fall" shows no loss after that save.
+The audit and the simulator's judge also excused `started_from` whenever the guest's own disk was harmed, which is just when the host's copy matters. Both now excuse it only if both disks were.
+`assert_kept`, the test of the carriers and `NeitherStartWaitsForADisk` now check `started_from` too, and a newcomer must not be shown its predecessor's record.
+The planted losses are in `test_a_new_agents_save_hides_no_loss` and `Calibration.OnlyTheLossOfBothCopiesExcusesIt`.

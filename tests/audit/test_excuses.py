@@ -431,6 +431,16 @@ def test_an_old_agent_may_answer_only_while_its_kill_lands(judge, back_at, asked
     assert ("calibration_used" in broken) == caught
 
 
+@pytest.mark.parametrize("sides, caught", [(["guest"], True), (["host"], True), (["guest", "host"], False)])
+def test_a_new_agents_save_hides_no_loss(judge, sides, caught):
+    saves = {reading(4)["before"]: 4000, reading(8)["before"]: 8000}
+    text = "".join(f"save {ns} {ns} 0 {json.dumps({'version': version, 'started_from': 0})}\n"
+                   for ns, version in saves.items())
+    wipes = [event("disk", 5.5, side=side, fault="wiped") for side in sides]
+    broken = judge([event("kill", 5, 6, process="agent"), *wipes], files={"calibration": text})
+    assert ("calibration_used" in broken) == caught
+
+
 @pytest.mark.parametrize("lead_ms, caught", [(2900, False), (3100, True)])
 def test_an_undated_leap_excuses_no_more_than_itself_and_a_second(judge, lead_ms, caught):
     records = [reading(5), unbounded(5.2, lead_ms * MS, disruptions=1)]

@@ -404,6 +404,9 @@ class Hearing:
                 self.check("disruptions_rise", rose, until, "the count of disruptions did not rise")
 
     def judge_calibration(self):
+        def both_harmed(at, until):
+            return all(timeline.harmed(side, at, until) for side in ("guest", "host"))
+
         timeline = self.timeline
         kills = merged(timeline.boots + timeline.agent_ends)
         lives = outside(kills, timeline.end + 1)
@@ -420,7 +423,7 @@ class Hearing:
                 saved, last = acknowledged[-1]
                 least = last + (verb == "save")
                 kept = version >= least and values.get(version, value) == value
-                if not kept and all(timeline.harmed(side, saved.at, until) for side in ("guest", "host")):
+                if not kept and both_harmed(saved.at, until):
                     acknowledged, values, kept = [], {}, True
                 self.check("calibration_durable", kept, at, f"after version {last}, {verb} gave {output}")
             values[version] = value
@@ -429,7 +432,8 @@ class Hearing:
             late = any(kill.at <= at <= kill.at + SLACK for kill in kills)
             life = next((life for life in lives if life.at < at and until < life.until and not late), None)
             earlier = [each for each in acknowledged if life and each[0].until < life.at]
-            if earlier and code == 0 and not timeline.harmed("guest", earlier[-1][0].at, until):
+            # A new agent's first save has a higher version whatever it found, so only this may show a loss.
+            if earlier and code == 0 and not both_harmed(earlier[-1][0].at, until):
                 used = record["started_from"] >= earlier[-1][1]
                 self.check("calibration_used", used, at, f"after version {earlier[-1][1]}: {output}")
             if verb == "save":

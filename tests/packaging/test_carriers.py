@@ -139,7 +139,8 @@ def test_a_guest_keeps_an_honest_clock_through_stops_and_restarts(guest, carrier
 
     vm.sh("systemctl restart cotime-guest")
     judge.recovers(vm, "after the agent's restart")
-    assert json.loads(vm.sh("cotime calibration show --json"))["version"] >= saved["version"]
+    shown = json.loads(vm.sh("cotime calibration show --json"))
+    assert shown["version"] >= shown["started_from"] >= saved["version"]
 
     guest.kill_daemon()
     vm.send("systemctl start suspend.target")

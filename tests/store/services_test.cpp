@@ -221,7 +221,9 @@ TEST_F(ServicesThatWait, NeitherStartWaitsForADisk) {
   auto saved = std::async(std::launch::async, [this] { return save(); });
   EXPECT_EQ(saved.wait_for(3s), std::future_status::timeout);
   release.set_value();
-  EXPECT_GT(saved.get().at("version"), earlier.at("version"));
+  const json later = saved.get();
+  EXPECT_GT(later.at("version"), earlier.at("version"));
+  EXPECT_EQ(later.at("started_from"), earlier.at("version"));
 }
 
 TEST_F(Services, SavesAtOnceEachGetTheirOwnVersion) {

@@ -64,7 +64,8 @@ def machine(tmp_path):
 
 
 def assert_kept(shown, saved):
-    """The agent may have saved a later version by itself."""
+    """The new agent may have saved by itself, which gives a later version whatever it found."""
+    assert shown["version"] >= shown["started_from"] >= saved["version"]
     assert shown["version"] > saved["version"] or all(shown[key] == saved[key] for key in VALUES)
 
 
@@ -79,7 +80,6 @@ def test_a_save_outlasts_kills_and_is_used(machine):
     machine.start("host")
     shown = machine.record("show")
     assert_kept(shown, saved)
-    assert shown["started_from"] >= saved["version"]
     assert machine.record("save")["version"] > shown["version"]
     assert "host's copy   ok" in machine.run("show", flags=()).stdout
 
@@ -138,9 +138,11 @@ def test_a_newcomer_with_the_same_name_and_disk_inherits_nothing(machine):
     machine.start("host")
     machine.start("a")
     for _ in range(5):
-        machine.record("save")
+        saved = machine.record("save")
     machine.kill("a")
     machine.start("a", identity="another")
+    shown = machine.run("show")
+    assert shown.returncode == 1 or json.loads(shown.stdout)["version"] > saved["version"]
     first = machine.record("save")
     assert first["started_from"] == 0
 

@@ -60,10 +60,10 @@ void judge_calibration(const Hearing& hearing) {
     if (call.version > saved->version ||
         (call.version == saved->version && call.calibration == saved->calibration))
       continue;
-    // Only harm to both copies may lose a record. An agent starts from its own without waiting for the
-    // host's.
+    // Only harm to both copies may lose a record. That holds for a start too: the agent has read both before
+    // it answers or saves, and its first save has a higher version whatever it found.
     const Span since{saved->span.at, call.span.until};
-    if (own_harm.touches(since) && (call.kind == Kind::kStarted || host_harm.touches(since))) continue;
+    if (own_harm.touches(since) && host_harm.touches(since)) continue;
     hearing.breach(Promise::kCalibration, call.span.at,
                    call.version == saved->version
                        ? fmt::format("version {} came back with other values", saved->version)

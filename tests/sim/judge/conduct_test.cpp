@@ -128,7 +128,9 @@ TEST(Calibration, OnlyTheLossOfBothCopiesExcusesIt) {
   EXPECT_THAT(broken_by_look(nothing, wiped("host")), ElementsAre(Promise::kCalibration));
   EXPECT_THAT(broken_by_look(nothing, wiped("guest") + wiped("host")), IsEmpty());
   EXPECT_THAT(broken_by_look(nothing, wiped("guest") + outage(4, 11)), ElementsAre(Promise::kCalibration));
-  EXPECT_THAT(broken_by_look({Kind::kStarted, {10s, 10s}, 0, {}}, wiped("guest")), IsEmpty());
+  const CalibrationCall afresh{Kind::kStarted, {10s, 10s}, 0, {}};
+  EXPECT_THAT(broken_by_look(afresh, wiped("guest")), ElementsAre(Promise::kCalibration));
+  EXPECT_THAT(broken_by_look(afresh, wiped("guest") + wiped("host")), IsEmpty());
 }
 
 TEST(Firings, MustNotBeEarlyRepeatedOrMisreported) {
