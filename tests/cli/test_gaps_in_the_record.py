@@ -219,3 +219,24 @@ def test_the_next_daemon_logs_what_the_disk_never_took(plant, end):
     plant.start_daemon()
     time.sleep(2)
     assert log.read_text() == lines
+
+
+@known_bug("stale-backlog-reopens-a-dropout")
+def test_an_old_backlog_reopens_no_dropout(plant):
+    """An earlier release's daemon leaves the file `unlogged` as it found it."""
+    plant.boot("press")
+    plant.on_host("mark", "press")
+    ended(plant)
+    plant.kill(plant.daemon)
+    log = plant.folder / "host/events/guest-press/events.jsonl"
+    line = {**json.loads(log.read_text().splitlines()[-1]), "boot": 1}
+    with log.open("a") as file:
+        file.writelines("\n" + json.dumps({**line, "number": number}) for number in range(1, 21))
+    backlog = plant.regions / "unlogged"
+    backlog.write_text(json.dumps({"press": [{**line, "number": 1, "length_ns": None}]}))
+    backlog.chmod(0o600)
+    plant.start_daemon()
+    wait_for(lambda: backlog.read_text() == "{}", 20, "end of the backlog")
+    [first] = [event for event in logged(plant) if (event["boot"], event["number"]) == (1, 1)]
+    with the_bug():
+        assert first["length_ns"] == line["length_ns"]

@@ -1,0 +1,15 @@
+# A running store deletes a deposit that is being restored
+
+Found by the tester of the fixes to restores.
+
+**The promise.** The programs may run during a restore, notice it within 2.5 s, and leave a file alone while it is open for writing. A deposit belongs in a backup.
+
+**How it showed.** A backup had an acknowledged save in a `calibration.deposit-*` file. It was copied back beside a running daemon, and each file's bytes came 1.5 s after its opening.
+Every command exited 0, but the guest then started from the record before. Copied at once, the backup lost nothing.
+A deposit that came 6 s after the other files was not lost, but was not read before the guest had started from the older record.
+
+**Cause.** `take_turn` asks for a lease only on the database and its log. `find_deposits` takes the empty file for a whole one, and `flush_what_others_wrote` deletes it. `Freshness` does not look at deposits.
+
+**Suggested fix.** Leave a deposit that is open for writing out of those to delete, and let `Freshness` see the folder change.
+
+**Open.** The test is `test_a_deposit_that_arrives_slowly_is_kept`, in tests/store/test_state_folders.py.
