@@ -10,6 +10,8 @@ A deposit that came 6 s after the other files was not lost, but was not read bef
 
 **Cause.** `take_turn` asks for a lease only on the database and its log. `find_deposits` takes the empty file for a whole one, and `flush_what_others_wrote` deletes it. `Freshness` does not look at deposits.
 
-**Suggested fix.** Leave a deposit that is open for writing out of those to delete, and let `Freshness` see the folder change.
+**Fix.** A deposit that is open for writing is not deleted.
 
-**Open.** The test is `test_a_deposit_that_arrives_slowly_is_kept`, in tests/store/test_state_folders.py.
+One that comes long after the database still waits for the next save, or for ten minutes. `Freshness` could watch the folder's date, but the store's own work changes that too, so it was left alone.
+
+**Test.** `test_a_deposit_that_arrives_slowly_is_kept`, in tests/store/test_state_folders.py.

@@ -10,6 +10,6 @@ After the next upgrade, the first had no end. It kept its end if the daemon was 
 **Cause.** An event stays in `unlogged` for up to 2 s after the disk has it, and a stop does not empty the file. 0.4.0 leaves it as it is.
 `resume_watches` reads only 16 more incidents than the file has, so `news_to` takes an older one for unlogged, and its old line is written over the newer.
 
-**Suggested fix.** Read the whole log of a guest that has a backlog.
+**Fix.** The daemon reads the whole log of a guest that has a backlog.
 
-**Open.** The test is `test_an_old_backlog_reopens_no_dropout`, in tests/cli/test_gaps_in_the_record.py.
+**Test.** `test_an_old_backlog_reopens_no_dropout`, in tests/cli/test_gaps_in_the_record.py.

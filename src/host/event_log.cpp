@@ -60,8 +60,10 @@ Resumed resume_watches(const fs::path& logs, const std::vector<std::string>& new
   try {
     transport::create_folder(logs);
     forget_oldest_departed(logs, present);
+    // A backlog may be of any age, since an earlier release's daemon leaves it as it is.
     for (auto& [guest, lines] : logged)
-      lines = monitor::read_incidents(monitor::log_folder(logs, guest), inherited[guest].size());
+      lines =
+          monitor::read_incidents(monitor::log_folder(logs, guest), inherited[guest].empty() ? 0 : SIZE_MAX);
   } catch (const std::exception& error) {
     spdlog::warn("cannot read the event log: {}", error.what());
   }

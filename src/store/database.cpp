@@ -74,6 +74,17 @@ bool is_remote(const platform::Descriptor& file) {
          system.f_type == SMB2_SUPER_MAGIC;
 }
 
+// One that root makes goes to the folder's owner, who could not open it otherwise. Sets errno if it fails.
+platform::Descriptor open_lock(const fs::path& path) {
+  constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW;
+  platform::Descriptor made{::open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0600)};
+  if (made.get() < 0) return platform::Descriptor{errno == EEXIST ? ::open(path.c_str(), kFlags) : -1};
+  platform::give_if_root(made, platform::facts_of(fs::absolute(path).parent_path()).st_uid);
+  return made;
+}
+
+}  // namespace
+
 // The kernel grants a lease only on a file that nobody has open for writing, and only to its owner.
 bool is_being_written(const fs::path& file) {
   const platform::Descriptor opened{
@@ -90,17 +101,6 @@ bool is_being_written(const fs::path& file) {
   ::fcntl(opened.get(), F_SETLEASE, F_UNLCK);
   return false;
 }
-
-// One that root makes goes to the folder's owner, who could not open it otherwise. Sets errno if it fails.
-platform::Descriptor open_lock(const fs::path& path) {
-  constexpr int kFlags = O_RDWR | O_CLOEXEC | O_NOFOLLOW;
-  platform::Descriptor made{::open(path.c_str(), kFlags | O_CREAT | O_EXCL, 0600)};
-  if (made.get() < 0) return platform::Descriptor{errno == EEXIST ? ::open(path.c_str(), kFlags) : -1};
-  platform::give_if_root(made, platform::facts_of(fs::absolute(path).parent_path()).st_uid);
-  return made;
-}
-
-}  // namespace
 
 void flush_folder(const fs::path& folder) {
   if (::fsync(platform::Descriptor::open(folder, O_RDONLY | O_DIRECTORY).get()) != 0) {

@@ -31,6 +31,9 @@ class DatabaseError : public std::runtime_error {
   int code_;
 };
 
+// Whether anyone has that file open for writing, as far as the kernel tells.
+[[nodiscard]] bool is_being_written(const std::filesystem::path& file);
+
 void flush_folder(const std::filesystem::path& folder);
 
 void flush_folder_and_its_name(const std::filesystem::path& folder);  // Whoever made it may not have.

@@ -34,6 +34,8 @@ Deposits find_deposits(const fs::path& folder) {
     if (!entry.path().filename().string().starts_with(kPrefix) || entry.is_symlink() ||
         !entry.is_regular_file())
       continue;
+    // Asked first, since a restore may end while the file is being read.
+    const bool whole = !is_being_written(entry.path());
     const platform::Descriptor opened{
         ::open(entry.path().c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC)};
     if (opened.get() < 0 && errno == ENOENT) continue;  // It has just been taken in, or replaced.
@@ -43,7 +45,7 @@ Deposits find_deposits(const fs::path& folder) {
       if (!read_fully(opened, bytes.data(), size, entry)) break;
       if (const auto record = decode(bytes)) found.records.push_back(*record);
     }
-    found.files.push_back(entry.path());
+    if (whole) found.files.push_back(entry.path());
   }
   return found;
 }

@@ -12,8 +12,8 @@
 namespace cotime::store {
 
 struct Deposits {
-  std::vector<std::filesystem::path> files;
-  std::vector<Record> records;  // Those that are whole.
+  std::vector<std::filesystem::path> files;  // Those that nobody is still writing.
+  std::vector<Record> records;               // Those that are whole.
 };
 
 // Call it before reading the database, into which a deposit may move at any moment.

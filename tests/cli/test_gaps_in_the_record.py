@@ -221,7 +221,6 @@ def test_the_next_daemon_logs_what_the_disk_never_took(plant, end):
     assert log.read_text() == lines
 
 
-@known_bug("stale-backlog-reopens-a-dropout")
 def test_an_old_backlog_reopens_no_dropout(plant):
     """An earlier release's daemon leaves the file `unlogged` as it found it."""
     plant.boot("press")
@@ -238,5 +237,4 @@ def test_an_old_backlog_reopens_no_dropout(plant):
     plant.start_daemon()
     wait_for(lambda: backlog.read_text() == "{}", 20, "end of the backlog")
     [first] = [event for event in logged(plant) if (event["boot"], event["number"]) == (1, 1)]
-    with the_bug():
-        assert first["length_ns"] == line["length_ns"]
+    assert first["length_ns"] == line["length_ns"]

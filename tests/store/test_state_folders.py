@@ -10,7 +10,6 @@ import subprocess
 import time
 from pathlib import Path
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -155,7 +154,6 @@ def test_a_backup_that_arrives_slowly_is_merged(plant):
     assert started_from(plant, "press") >= saved
 
 
-@known_bug("restore-loses-a-deposit")
 def test_a_deposit_that_arrives_slowly_is_kept(plant):
     plant.start_daemon()
     plant.boot("press")
@@ -163,8 +161,7 @@ def test_a_deposit_that_arrives_slowly_is_kept(plant):
     deposit = plant.folder / "host/calibration.deposit-0123456789abcdef"
     with deposit.open("wb"):
         save(plant, "press")
-        with the_bug():
-            assert deposit.exists()
+        assert deposit.exists()
 
 
 def test_a_guest_that_is_paused_in_a_save_holds_up_no_other(plant):
