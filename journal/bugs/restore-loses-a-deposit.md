@@ -6,12 +6,10 @@ Found by the tester of the fixes to restores.
 
 **How it showed.** A backup had an acknowledged save in a `calibration.deposit-*` file. It was copied back beside a running daemon, and each file's bytes came 1.5 s after its opening.
 Every command exited 0, but the guest then started from the record before. Copied at once, the backup lost nothing.
-A deposit that came 6 s after the other files was not lost, but was not read before the guest had started from the older record.
 
-**Cause.** `take_turn` asks for a lease only on the database and its log. `find_deposits` takes the empty file for a whole one, and `flush_what_others_wrote` deletes it. `Freshness` does not look at deposits.
+**Cause.** `take_turn` asks for a lease only on the database and its log. `find_deposits` takes the empty file for a whole one, and `flush_what_others_wrote` deletes it.
 
-**Fix.** A deposit that is open for writing is not deleted.
-
-One that comes long after the database still waits for the next save, or for ten minutes. `Freshness` could watch the folder's date, but the store's own work changes that too, so it was left alone.
+**Fix.** A deposit that is open for writing is not deleted. A store closes its own before it gives it its name: the first try did not, and tests/store/deposit_power.cpp failed.
+Such a deposit may still be [read late](restored-deposit-is-read-late.md).
 
 **Test.** `test_a_deposit_that_arrives_slowly_is_kept`, in tests/store/test_state_folders.py.

@@ -59,7 +59,7 @@ fs::path make_deposit(const fs::path& folder, std::span<const Record> records) {
   }
   fs::path path = folder / fmt::format("{}{:016x}", kPrefix, random_word());
   const fs::path draft = folder / fmt::format(".{}", path.filename().string());
-  const auto file = platform::Descriptor::open(draft, O_WRONLY | O_CREAT | O_EXCL, 0644);
+  auto file = platform::Descriptor::open(draft, O_WRONLY | O_CREAT | O_EXCL, 0644);
   errno = ENOSPC;  // What a short write means.
   if (::write(file.get(), bytes.data(), bytes.size()) != std::ssize(bytes) || ::fsync(file.get()) != 0) {
     const int error = errno;
@@ -67,6 +67,7 @@ fs::path make_deposit(const fs::path& folder, std::span<const Record> records) {
     errno = error;
     throw_errno(draft.string());
   }
+  file = {};  // Or it would pass for one that is still being written.
   fs::rename(draft, path);
   flush_folder_and_its_name(folder);
   return path;

@@ -223,14 +223,12 @@ def test_the_next_daemon_logs_what_the_disk_never_took(plant, end):
 
 def test_an_old_backlog_reopens_no_dropout(plant):
     """An earlier release's daemon leaves the file `unlogged` as it found it."""
-    plant.boot("press")
-    plant.on_host("mark", "press")
-    ended(plant)
+    wait_for((plant.regions / "events").exists, 20, "folder of logs")
     plant.kill(plant.daemon)
     log = plant.folder / "host/events/guest-press/events.jsonl"
-    line = {**json.loads(log.read_text().splitlines()[-1]), "boot": 1}
-    with log.open("a") as file:
-        file.writelines("\n" + json.dumps({**line, "number": number}) for number in range(1, 21))
+    log.parent.mkdir(parents=True, exist_ok=True)
+    line = {"boot": 1, "cause": "marker", "began_utc_ns": time.time_ns() - 10**10, "length_ns": 10**6}
+    log.write_text("".join("\n" + json.dumps({**line, "number": number}) for number in range(1, 21)))
     backlog = plant.regions / "unlogged"
     backlog.write_text(json.dumps({"press": [{**line, "number": 1, "length_ns": None}]}))
     backlog.chmod(0o600)
