@@ -227,7 +227,9 @@ def test_an_old_backlog_reopens_no_dropout(plant):
     plant.kill(plant.daemon)
     log = plant.folder / "host/events/guest-press/events.jsonl"
     log.parent.mkdir(parents=True, exist_ok=True)
-    line = {"boot": 1, "cause": "marker", "began_utc_ns": time.time_ns() - 10**10, "length_ns": 10**6}
+    now = time.time_ns()
+    line = {"boot": 1, "cause": "marker", "began_utc_ns": now - 10**9, "length_ns": 10**6,
+            "logged_utc_ns": now}
     log.write_text("".join("\n" + json.dumps({**line, "number": number}) for number in range(1, 21)))
     backlog = plant.regions / "unlogged"
     backlog.write_text(json.dumps({"press": [{**line, "number": 1, "length_ns": None}]}))
