@@ -9,6 +9,7 @@ The metrics and `cotime status` said so, while the application read HOLDOVER for
 
 **Fix.** Unless they are SYNCED they look every 20 ms, as a handle already did that knew its page to be lost. A new page appears with its first exchange, about 100 ms before it is SYNCED.
 The cost is 50 calls of `stat` a second for 4, in readings that are not SYNCED, while both the agent and the daemon are silent.
+Under a silent agent, SYNCED reads too take the careful path every 20 ms, with four loads from the region for one. The test of those loads waited 100 ms after a look, and now waits 19.
 
 **Options that lost.**
 

@@ -13,4 +13,4 @@ Each of those came within 0.35 s of entering SYNCED after a boot or a pause.
 
 **Open.** A cap of more than 400 ms on the margin that is asked after gaps would cover those, but it adds to recoveries on crowded hosts, which are the nearest to 3 s. That has not been tried.
 
-**Test.** `test_no_guest_under_a_quota_drops_out_just_after_it_entered`, in tests/sim/live/test_full_hosts_long.py, may fail. Any other dropout under a quota still fails the test beside it, which now prints each one.
+**Test.** `test_no_guest_under_a_quota_drops_out_just_after_it_entered`, in tests/sim/live/test_full_hosts_long.py, may fail. A second such dropout in a run, or any other under a quota, still fails the test beside it, which now prints each one.

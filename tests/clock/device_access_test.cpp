@@ -43,7 +43,7 @@ TEST_F(DeviceAccess, SoItStaysForAnHourWithoutTheAgent) {
   for (const Nanos silence : {Nanos{1s}, Nanos{30s}, Nanos{1h}}) {
     rig.advance(silence);
     EXPECT_EQ(loads_in([&] { return reader.now(); }), 4) << "it looks at the region's claim too";
-    rig.advance(kRetry - 1ms);  // Until just before its next look.
+    rig.advance(19ms);  // Until just before its next look.
     EXPECT_EQ(loads_in([&] { return reader.now(); }), 1);
     EXPECT_EQ(loads_in([&] { return reader.stamp(); }), 1);
   }

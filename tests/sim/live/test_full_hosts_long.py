@@ -23,10 +23,10 @@ UNDER_QUOTAS = ["guest-quotas-own", "guest-quotas-shared"]
 
 
 def outlasted_a_young_margin(guest, dropout):
-    """No agent could have avoided it, and it came within a second of entering SYNCED on fresh evidence."""
+    """No agent could have avoided it, and it came within 0.5 s of entering SYNCED on fresh evidence."""
     entries = [each["at"] + each["took_ns"] / 1e9 for each in guest["recoveries"]
                if each["after"] in ("boot", "pause")]
-    return not dropout["avoidable"] and any(0 <= dropout["at"] - entry < 1 for entry in entries)
+    return not dropout["avoidable"] and any(0 <= dropout["at"] - entry < 0.5 for entry in entries)
 
 
 @pytest.fixture(scope="module")
@@ -44,6 +44,9 @@ def test_every_guest_is_synced_within_3_s_and_stays(loaded_runs, case):
     assert_back_within_3_s(run, 3)
     run.assert_none("avoidable_dropouts" if case in BESIDE_REAL_TIME_LOOPS else "dropouts",
                     lambda *which: case in UNDER_QUOTAS and outlasted_a_young_margin(*which))
+    assert case not in UNDER_QUOTAS or sum(outlasted_a_young_margin(guest, dropout)
+                                           for guest in run.report["guests"]
+                                           for dropout in guest["dropout_list"]) <= 1, run.output
 
 
 @known_bug("quota-outlasts-a-young-margin", race=True)
