@@ -13,4 +13,6 @@
 | Compare the mount's id, from `statx` | A filter that follows the manual of 0.4.0 may kill for that call |
 | Take any other folder for a cover | A folder that is deleted and made again would leave the handle SYNCED on files that nobody marks. That can give a wrong time, which is worse |
 
-**Test.** `Order.SoDoesOneThatBindsAnEmptyFolderOverIt`, which is expected to fail.
+**Any other mount** does the same in a program that had its namespace before it opened the clock, as under a systemd sandbox. That is the cost of [seeing a mount for everybody](synced-on-lost-files.md). The tester of that fix showed it with a tmpfs: SYNCED ended within 2 s, with a margin of 22 s.
+
+**Tests.** `Order.SoDoesOneThatBindsAnEmptyFolderOverIt` and `Order.SoDoesOneThatHadItsNamespaceBeforeItOpened`, which are expected to fail.

@@ -520,6 +520,23 @@ TEST_F(Order, SoDoesOneThatBindsAnEmptyFolderOverIt) {
   known_bug("bound-folder-passes-for-a-loss", status == COTIME_SYNCED);
 }
 
+TEST_F(Order, SoDoesOneThatHadItsNamespaceBeforeItOpened) {
+  rig.writer.reset();
+  rig.advance(600ms);
+  const fs::path regions = rig.sources.region.parent_path();
+  const int status = in_child([&]() -> int {
+    if (!get_own_mounts()) return kCannotIsolate;
+    const Handle handle = rig.open();
+    if (now(handle).status != COTIME_SYNCED || ::mount("none", regions.c_str(), "tmpfs", 0, "") != 0)
+      return COTIME_UNSYNCED;
+    rig.advance(250ms);
+    return now(handle).status;
+  });
+  if (status == kCannotIsolate) GTEST_SKIP() << "this system allows no user namespace";
+  ASSERT_TRUE(status == COTIME_SYNCED || status == COTIME_HOLDOVER) << status;
+  known_bug("bound-folder-passes-for-a-loss", status == COTIME_SYNCED);
+}
+
 // The child's namespace is the whole machine here: its agent and its handle start in it.
 TEST_F(Order, ARegionThatIsMountedOverOrUnmountedForEverybodyIsLost) {
   const fs::path folder = rig.folder / "regions";

@@ -224,6 +224,64 @@ def test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows(pla
         assert not stays_in(before.epoch, guest)
 
 
+@known_bug("restart-keeps-a-spent-consent", race=True)
+def test_the_hosts_consent_is_spent_though_the_agent_restarts_at_once(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.jump(1000 * SECOND)
+    wait_for(lambda: guest.status()["needs_new_epoch"], 20, "wait for a new epoch")
+    plant.kill(plant.daemon)
+    wait_for(lambda: guest.status()["since_last_sample_ns"] > SECOND, 20, "outage")
+    assert plant.on_host("new-epoch", "press")["started"]
+    guest.kill_agent()
+    plant.start_agent("press", *guest.flags)
+    time.sleep(1)
+    guest.jump(1000 * SECOND)
+    before = guest.now()
+    plant.start_daemon()
+    with the_bug():
+        assert stays_in(before.epoch, guest)
+
+
+@known_bug("forced-consent-is-lost-at-the-first-sync")
+def test_a_forced_consent_before_the_first_sync_releases_a_handle(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.kill_agent()
+    plant.kill(plant.daemon)
+    guest.jump(1000 * SECOND)
+    ahead = guest.now().time_ns
+    guest.jump(-1000 * SECOND)
+    plant.clock("press").unlink()
+    Path(f"{plant.clock('press')}.last").unlink()
+    plant.start_agent("press", *guest.flags)
+    command = [PREFIX / "bin/cotime", "new-epoch", "--force", "--clock", plant.clock("press")]
+    wait_for(lambda: subprocess.run(command, check=False).returncode == 3, 20, "standing consent")
+    plant.start_daemon()
+    wait_for(plant.clock("press").exists, 20, "page")
+    plant.wait_until("press", "SYNCED")
+    with the_bug():
+        assert guest.now().time_ns < ahead
+
+
+@known_bug("unvouched-guest-drops-a-standing-consent")
+def test_consent_in_an_outage_stands_in_a_guest_that_nobody_vouches_for(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.kill_agent()
+    guest.flags.remove("--pauses-are-marked")
+    guest.start_agent("HOLDOVER")
+    wait_for(lambda: guest.status()["since_last_sample_ns"] < SECOND, 20, "exchange")
+    plant.kill(plant.daemon)
+    wait_for(lambda: guest.status()["since_last_sample_ns"] > SECOND, 20, "outage")
+    cotime("new-epoch", "--clock", plant.clock("press"), expect=3)
+    guest.jump(1000 * SECOND)
+    before = guest.now()
+    plant.start_daemon()
+    with the_bug():
+        assert not stays_in(before.epoch, guest)
+
+
 def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
