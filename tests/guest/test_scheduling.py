@@ -118,7 +118,7 @@ def test_the_watchdog_spares_an_agent_that_is_often_frozen_or_has_few_rounds(pla
 
 
 def responders_beside_a_task_that_never_yields(plant, busy):
-    """Their cores, and the time that was stolen. `busy` puts a niced loop on the core that the task leaves free."""
+    """Their cores, and the time that was stolen. `busy` puts a niced loop on the free core."""
     def responders_cores():
         stats = [stat.split() for stat in of_each_thread(daemon, "stat").values()]
         return {int(stat[38]) for stat in stats if "timing" in stat[1]}
