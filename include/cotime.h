@@ -1,10 +1,10 @@
 /* libcotime: a guest's clock, with a proved bound on its error.
  *
  * An open handle keeps working when the agent or the host daemon restarts. A read that returns SYNCED needs
- * neither of them to run. It makes no system call, but for four a second once both are silent. In a sandbox,
- * cotime_open waits for the agent for 1 s at most. A read may wait for it too, if it finds its files lost or
- * an update half done, but gives up each such wait after 50 ms. Every call but cotime_close may be made by
- * many threads at once on one handle. */
+ * neither of them to run. It makes no system call, but to look for lost files once both are silent. In a
+ * sandbox, cotime_open waits for the agent for 1 s at most. A read may wait for it too, if it finds its files
+ * lost or an update half done, but gives up each such wait after 50 ms. Every call but cotime_close may be
+ * made by many threads at once on one handle. */
 #ifndef COTIME_H
 #define COTIME_H
 

@@ -16,6 +16,21 @@ A handle that slept through a handover, a consent and then such a loss therefore
 
 Every consent [begins an epoch](bugs/release-steps-back-within-an-epoch.md), since that is how applications learn of a step. The page also notes the id beside its epoch, [for a return to 0.4.0's agent](bugs/downgrade-passes-for-consent.md).
 
+## How long a consent stands
+
+A consent was held in four places, each with its own idea of when it was spent: the word in the region, a flag for the timing thread, the synchronizer's memory, and the writer's request to release handles. Bugs kept turning up between them.
+Now `ConsentKeeper` holds it, wherever it was given, and it ends in only two ways: the page names a new consent, or an exchange shows that it is needless.
+
+| how to know that it is spent | outcome |
+|---|---|
+| The epoch in which it was given has ended | A handover or a lost page ends an epoch too, and would drop a consent that was said to stand |
+| The page has the epoch that was offered for it | A handover between two rounds hides that epoch, or takes the same id |
+| Clear the host's word just before the publication | The command, also 0.4.0's, takes a cleared word with the old epoch for "nothing was done" |
+| The page names a later consent than when it was given | Taken. That id changes in the same store as the clock, and outlasts a handover |
+
+The record is on the page, in the region and [in `PATH.last`](bugs/two-lost-files-lose-a-consent.md), and the newest copy counts. It costs each round one more load from the region.
+The host's word is one flag, so [its seal](bugs/second-consent-ends-with-the-first.md) tells a second command from the first. Consents that stand together are used together.
+
 ## Drawn histories
 
 `Histories.*` now also draw a timescale that is ahead, just behind or far behind, consent, and a page lost between two agents. Rounds choose their epoch by the synchronizer's own rule, and a handle reads during each publication.

@@ -53,3 +53,28 @@ The method was the same. By then a stamp was a whole read, and each call took a 
 | ... the same, shared at `auto` | 148, 157, 147 | 284, 279, 195 |
 
 In the first run with the fixes, the VM's CPUs waited 2.3 s for the cloud's. Boots and restarts on a full host are now about 0.1 s slower than in the first table. We have not traced that.
+
+## Again at ceb5545
+
+The method was the same, and these are the figures that the manual gives.
+
+| | 0.4.0 | with the fixes |
+|---|---|---|
+| a read in one thread, ns | 31.7, 31.7, 31.8 | 51.9, 49.6, 41.7 |
+| a read in each of 16 threads on one handle, ns | 33.0, 32.6, 32.8 | 1,125, 1,125, 1,187 |
+| ... its p99.99, µs | 0.67, 0.49, 0.33 | 48, 54, 40 |
+| a stamp, ns | 11.4, 12.9, 12.2 | 54.5, 52.7, 49.2 |
+| full host of 24 on 8 cores: dropouts, and time outside SYNCED while they work | none | none |
+| ... SYNCED after a pause, shared oscillators, s | 0.163, 0.166, 0.152 | 0.200, 0.203, 0.210 |
+| ... the same, own oscillators | 0.155, 0.149, 0.137 | 0.202, 0.185, 0.210 |
+| ... after a daemon's restart, shared | 0.237, 0.219, 0.216 | 0.322, 0.364, 0.343 |
+| ... the same, own | 0.268, 0.283, 0.235 | 0.366, 0.391, 0.349 |
+| ... after a boot, shared | 0.340, 0.299, 0.270 | 0.391, 0.352, 0.411 |
+| ... the same, own | 0.260, 0.244, 0.262 | 0.493, 0.355, 0.476 |
+| ... CPU, shared, % of a core | 7.93, 7.39, 8.13 | 8.16, 7.96, 7.79 |
+| ... CPU, own | 24.8, 26.4, 24.5 | 27.8, 27.2, 26.2 |
+| idle host: SYNCED after an outage or a pause, own at 128 Hz, ms | 164, 151, 159 | 196, 213, 203 |
+| ... the same, shared at `auto` | 176, 258, 146 | 262, 234, 292 |
+
+In the runs with the fixes, the VM's CPUs waited 12, 24 and 6 s for the cloud's, and in the others 1 to 6 s. The two slow reads came in the first two of those, so they may be the machine's.
+A boot of 256 guests [was measured apart](bugs/crowd-boots-late.md).

@@ -565,7 +565,7 @@ No reading was outside its bound, and none ran backwards but by `handles-disagre
 | `no_leap_ahead` by 60 ms, on a page that a copy 11 s old was written over | 1 | Readers allow 1% from the last round that they know of. The check now does too, up to 100 ms |
 | `no_leap_ahead` by 84 ms, for a sealed reader on a page that no agent could reach | 1 | **Not traced.** It stood 209 ms ahead, with no bound. Seed 613361618 |
 | `left_behind` | 7 | The check: a new timescale begins an epoch on the same page, and a cut file may live on |
-| `runs_on` | 2 | The check, for a handle that was cut off while it stood. The other is [a bug, still open](bugs/stranded-handle-stands.md) |
+| `runs_on` | 2 | The check, for a handle that was cut off while it stood. The other was [a bug](bugs/stranded-handle-stands.md) |
 
 **No test runs a drawn schedule.** One of those bugs is open and one breach is untraced, so such a test would fail now and then. Only 13 seeds ran on the final check.
 `audit_upsets` deals each kind once instead, on a fixed schedule. It leaves out the copies that are written over a file in place.

@@ -37,11 +37,35 @@ A reading of the manual of 0.4.0 found 44 places where it promised less. This fi
 |---|---|
 | 3 to 6 | A handle's own readings never go back. See [handle-reads-below-itself](bugs/handle-reads-below-itself.md) |
 | 7 | [Private epochs](bugs/private-epochs-collide.md) do not collide, and no handle returns from one |
+| 9 | [Stamps are in order](bugs/stamps-out-of-order.md) |
 | 20 | UTC no longer [stays wrong while the daemon is down](bugs/utc-wrong-while-the-daemon-is-down.md) |
 | 21 | The host does not [count a stale guest as SYNCED](bugs/stale-guest-counted-as-synced.md) |
 | 26 | A stop in the only exchange after a marker no longer doubles the recovery |
 | 38 | A real-time guest switches itself off after a restore, and goes on through a quiesced snapshot |
 | 44 | A stored asymmetry changes only on evidence from the path |
+
+## Two sentences of 0.4.0 that could not be kept
+
+Its page of promises said that the clock "does not step", and that acknowledged calibration "is used at the next start". Its other pages gave exceptions to both. The promises now state them, and the product did not change in either respect.
+
+**No forward step at all.** The customer asked for no *backward* step. A forward one cannot be ruled out where readers only read:
+
+1. Each reader computes the time from the counter and the newest entry that it sees. An entry names the counter value at which its slew begins, and the agent makes it visible with one store.
+2. The hypervisor can stop the agent between its last look at the counter and that store, for any time, while readers on other CPUs go on. No instruction makes a store depend on the counter. A timer shortens the window, but arrives through the same hypervisor.
+3. So whatever start the entry names, the store may come later. One reading is then by the old entry, and the next by the new one, which has been slewing since its start. The difference is a step.
+4. A reader cannot drop a late entry, since memory does not say when a word changed. Nor can each handle smooth the step alone: a handle that was opened just afterwards reads the new entry, and order obliges the others to follow it.
+
+A later start makes the step rarer, and delays every correction by as much. Readers that wrote to the page could agree on the start, but then any application could mislead the others.
+
+After a marker, the counter is not trusted and the host's published time moves once in each of the daemon's wake-ups. A clock that may not go back and must not get ahead can then only stand, or follow that time in steps.
+
+**Calibration that is always used.**
+
+| case | why it is not used |
+|---|---|
+| Neither disk answers before the guest is SYNCED | The guest could wait for the record, or be SYNCED within 3 s, but not both. By then it has measured better values. The record is kept |
+| Another host, name or identity | The values describe one crystal and one path. The record is kept, and is used when its owner returns |
+| Over 16 later records have displaced it | This one is a choice. Some limit is needed, or a guest that keeps changing its identity fills the host's disk |
 
 ## Bugs that remain
 
@@ -51,7 +75,6 @@ Each is in the README's known issues, with a test that is expected to fail.
 |---|---|
 | 3, 4 | Two handles can be out of order after a [jump back with no date](bugs/jump-back-without-a-date.md) |
 | 5, 6 | So they can [after a loss](bugs/handles-disagree-after-a-loss.md), and the [first epoch can come back](bugs/first-epoch-is-used-again.md) |
-| 9 | [Converted stamps](bugs/stamps-out-of-order.md) can be out of order |
 | 13, 14 | [An unannounced failure](bugs/unannounced-jump-is-synced-and-wrong.md) is SYNCED and wrong for a while |
 | 17 | [A moved TSC](bugs/moved-tsc-is-seen-only-afterwards.md) is seen only afterwards |
 | 26 | [An undated leap](bugs/undated-leap-takes-twice-its-length.md) takes twice its length |

@@ -74,12 +74,13 @@ groups:
   - name: cotime-guests
     rules:
       # A guest's counts outlast its agent, and start again only when it boots. The second line bridges a host's
-      # outage, and the third is for a daemon of release 0.3.0, which has no boot id.
+      # outage, and the third is for a daemon of release 0.3.0, which has no boot id. A revert to a snapshot lowers
+      # the counts too, and `increase` would take all that is left for new. So the alerts ask for a change upward.
       - record: guest:cotime_rebooted:5m
         expr: >-
           changes(cotime_guest_boot_id[5m]) > 0
           or cotime_guest_boot_id != last_over_time(cotime_guest_boot_id[1h] offset 5m)
-          or resets(cotime_guest_rounds_total[5m]) > 0
+          or resets(cotime_guest_rounds_total[5m]) > 0 unless last_over_time(cotime_guest_boot_id[5m])
       - record: instance:cotime_scraped:timestamp
         expr: max by (instance) (timestamp(up{job="cotime"}) and up{job="cotime"} == 1)
       # What is younger than this is news: 5 minutes, or back to the last scrape before a longer gap.
@@ -91,7 +92,8 @@ groups:
       # After a reboot the whole count is new, even if it is the same as before. The age needs no earlier scrape.
       - alert: CotimeGuestDroppedOut
         expr: >-
-          increase(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m]) > 0
+          changes(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m])
+          > resets(cotime_guest_dropouts_by_cause_total{cause!="marker"}[5m])
           or cotime_guest_dropouts_by_cause_total{cause!="marker"} > 0 and on (instance, guest) guest:cotime_rebooted:5m
           or cotime_guest_since_dropout_seconds{cause!="marker"} < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: critical}
@@ -109,7 +111,7 @@ groups:
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestplanneddropout
       - alert: CotimeGuestFoundWrong
         expr: >-
-          increase(cotime_guest_wrong_stretches_total[5m]) > 0
+          changes(cotime_guest_wrong_stretches_total[5m]) > resets(cotime_guest_wrong_stretches_total[5m])
           or cotime_guest_wrong_stretches_total > 0 and on (instance, guest) guest:cotime_rebooted:5m
           or cotime_guest_since_wrong_stretch_seconds < on (instance) group_left instance:cotime_news:seconds
         labels: {severity: critical}
@@ -172,7 +174,7 @@ groups:
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted
       - alert: CotimeGuestAssumptionFalse
         expr: >-
-          increase(cotime_guest_contradictions_total[5m]) > 0
+          changes(cotime_guest_contradictions_total[5m]) > resets(cotime_guest_contradictions_total[5m])
           or cotime_guest_contradictions_total > 0 and on (instance, guest) guest:cotime_rebooted:5m
           or cotime_guest_contradictions_total > last_over_time(cotime_guest_contradictions_total[1h] offset 5m)
         labels: {severity: warning}

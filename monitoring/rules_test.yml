@@ -207,6 +207,26 @@ tests:
             exp_annotations: {summary: "press on north booted again", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestrebooted"}
       - {eval_time: 2m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
 
+  - name: a revert to a snapshot lowers the counts, and is neither a reboot nor a new fault
+    interval: 15s
+    input_series:
+      - {series: 'cotime_guest_boot_id{job="cotime",instance="north",guest="press"}', values: 7x3 stale 7x40}
+      - {series: 'cotime_guest_rounds_total{job="cotime",instance="north",guest="press"}', values: 90000+1920x3 stale 50000+1920x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="agent_down"}', values: 3x3 stale 2x40}
+      - {series: 'cotime_guest_dropouts_by_cause_total{job="cotime",instance="north",guest="press",cause="daemon_silent"}', values: 3x3 stale 1x8 2x30}
+      - {series: 'cotime_guest_wrong_stretches_total{job="cotime",instance="north",guest="press"}', values: 2x3 stale 1x40}
+      - {series: 'cotime_guest_contradictions_total{job="cotime",instance="north",guest="press"}', values: 1x3 stale 1x40}
+    alert_rule_test:
+      - {eval_time: 2m, alertname: CotimeGuestRebooted, exp_alerts: []}
+      - {eval_time: 2m, alertname: CotimeGuestDroppedOut, exp_alerts: []}
+      - {eval_time: 2m, alertname: CotimeGuestFoundWrong, exp_alerts: []}
+      - {eval_time: 2m, alertname: CotimeGuestAssumptionFalse, exp_alerts: []}
+      - eval_time: 4m
+        alertname: CotimeGuestDroppedOut
+        exp_alerts:
+          - exp_labels: {job: cotime, instance: north, guest: press, cause: daemon_silent, severity: critical}
+            exp_annotations: {summary: "press on north left SYNCED: daemon_silent", runbook_url: "file:///usr/share/cotime/docs/runbook.md#cotimeguestdroppedout"}
+
   - name: a power cut after which no count is lower than before, and a neighbour that stayed up
     interval: 15s
     input_series:

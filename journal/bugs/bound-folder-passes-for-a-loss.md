@@ -1,18 +1,18 @@
-# A folder that is bound over the regions passes for their loss
+# A program that hides its region after opening takes it for lost
 
-**Found by** the author of the fix for [hidden regions](hidden-region-passes-for-lost.md), as the case that it leaves.
+**Found by** the author of the fix for [hidden regions](hidden-region-passes-for-lost.md), as the case that it leaves, and by the tester of that fix.
 
-**How it showed.** A program opens the clock. In a mount namespace of its own, it then binds an empty folder of the same file system over the regions. With agent and daemon both silent, its readings lose their bound before the margin ends. No reading is wrong.
+**How it shows.** A program opens the clock. It then mounts something over the regions in a namespace of its own, or changes its root. With agent and daemon both silent, its readings lose their bound before the margin ends: within 2 s, with a margin of 22 s. No reading is wrong.
 
-**Cause.** The [look for lost files](synced-on-lost-files.md) tells a cover from a deletion by the device of the folder. A bind mount within one file system keeps the device, so `stat` shows just what it shows for a folder that was deleted and made again.
+**Cause.** The [look for lost files](synced-on-lost-files.md) finds that the region's path no longer leads to it. A mount for everybody shows the same, and then no marker reaches the region.
 
-**Open.** Neither option has been built.
+**Open.** The two cases differ only in what other namespaces see, which the handle may not look at. Each guess that we tried left some handle SYNCED on a lost region, and a wrong time is worse.
 
-| option | why not |
+| option | outcome |
 |---|---|
-| Compare the mount's id, from `statx` | A filter that follows the manual of 0.4.0 may kill for that call |
-| Take any other folder for a cover | A folder that is deleted and made again would leave the handle SYNCED on files that nobody marks. That can give a wrong time, which is worse |
+| A folder on another file system is a cover | Tried. It missed every mount for everybody, and still failed for a bind within one file system |
+| So is any mount, if the thread has another namespace or root than at the opening | Tried. It missed a mount for everybody that such a thread inherits or is sent, and any in a program with no /proc |
+| Ask the kernel only whether the file is deleted | Not built. It misses every mount for everybody |
+| Compare the mount's id, from `statx` | Not built. It shows a mount, but not whose. And a filter that follows the manual of 0.4.0 may kill for that call |
 
-**Any other mount** does the same in a program that had its namespace before it opened the clock, as under a systemd sandbox. That is the cost of [seeing a mount for everybody](synced-on-lost-files.md). The tester of that fix showed it with a tmpfs: SYNCED ended within 2 s, with a margin of 22 s.
-
-**Tests.** `Order.SoDoesOneThatBindsAnEmptyFolderOverIt` and `Order.SoDoesOneThatHadItsNamespaceBeforeItOpened`, which are expected to fail.
+**Tests.** `Order.AHandleThatHidesItsRegionStaysSyncedInADoubleOutage`, `Order.SoDoesOneThatBindsAnEmptyFolderOverIt` and `Order.SoDoesOneThatHadItsNamespaceBeforeItOpened`, which are expected to fail.

@@ -10,6 +10,9 @@
 The time in such a region ties the clock only when it has advanced. The next marker counts as undated, so the counter keeps order. Its date then ties the clock.
 
 Waiting so on every new timescale was not tried, since it would lose order at a marker on a new host whose daemon is down.
-The first form also waited if the region's last marker was later than its time. The tie could then be earlier than a date that was accounted for, and drawn history 21 went back by 4 s. Such a copy, like one that an agent of 0.4.0 used, is therefore still taken for a new host. It looks just like one whose daemon is down.
+The first form also waited if the region's last marker was later than its time. The tie could then be earlier than a date that was accounted for, and drawn history 21 went back by 4 s.
+
+**Open.** Such a copy, like one that an agent of 0.4.0 used, is therefore still taken for a new host. It looks just like one whose daemon is down.
 
 **Test.** `Alarms.AnOldRegionOfAnotherTimescaleLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp. It now puts back a real copy, where it had begun a new timescale with an old time.
+`CopiedRegion.LeavesNoLeadAtTheNextMarker`, in tests/clock/copied_region_test.cpp, is expected to fail for the two copies that are left.

@@ -8,4 +8,4 @@
 That is a guess. To provoke it, 18 guests on three such cores were paused 16 times in 45 s. None of those recoveries was followed by a dropout, so a young margin alone does not seem to be enough.
 
 **Test.** `test_no_guest_drops_out_beside_real_time_loops`, in tests/sim/live/test_full_hosts_long.py, is expected to fail now and then. It prints each dropout's gap between exchanges, and the margin that ran out in it.
-Those runs must still keep every promise, return within 3 s, and have no dropout that a better agent could have avoided. The other loads allow no dropout at all.
+Those runs must still keep every promise, but for [a late return](late-beside-real-time-loops.md), and have no dropout that a better agent could have avoided. The other loads allow no dropout at all.

@@ -23,6 +23,6 @@ We first held that no fix was possible. But 0.4.0's `detach` removes whatever th
 | Hide the device or the metadata from it | Its hook reads them by the same functions, so the VM would get no region on a host that has gone back |
 | Add 32 MiB at `attach`, as 0.4.0 did | That rewrites a line of the user's, [which was a bug](attach-drops-later-edits.md), and does nothing for a `<maxMemory>` that comes or changes later |
 
-The VM still starts. The changelog and the manual's way back detach such a VM first.
+The VM still starts, unless that leaves `<maxMemory>` below its memory. The changelog and the manual's way back detach such a VM first.
 
 The tests are `test_and_leaves_nothing_of_it_behind` and, marked `earlier-release-detaches-by-half`, `test_and_leaves_the_users_own_room_as_it_was`, in tests/packaging/test_release_upgrade.py.

@@ -15,8 +15,8 @@ The `-` of `ReadWritePaths=` excuses only a folder that does not exist. `Require
 
 ## Fix
 
-`ReadWritePaths=` names a link in /run, which the command before the start makes only if the folder answers. Otherwise the program starts with nothing to write to, and [restarts when the disk is mended](mended-disk-stays-read-only.md). The link is deleted once the program runs: left in place, it failed that command too, since systemd 252 follows it even for a `+` command. A disk that begins to fail during a start, or after a refused one, still meets the link.
+`ReadWritePaths=` names a link in /run, which the command before the start makes only if the folder answers. Otherwise the program starts with nothing to write to, and [restarts when the disk is mended](mended-disk-stays-read-only.md). Left in place, the link failed that command too, since systemd 252 follows it even for a `+` command. So it is [deleted before each start](disk-that-fails-during-a-start-blocks-the-next.md).
 
-The units are only ordered after the mounts that may hold the folder. So at a boot with no device they start, [though late](missing-disk-delays-a-boot.md).
+The units do not require the folder's mount, [nor wait for it](missing-disk-delays-a-boot.md).
 
 The test is `test_the_agents_unit_starts_beside_a_disk_that_fails_or_is_missing` in tests/packaging/test_unit_bugs.py.

@@ -7,6 +7,8 @@ The same command after that return released it.
 
 **Cause.** In `Writer::flip`, the first setting of a page changes the epoch, which clears `release_asked_`. But it names no consent, since the entry before it was not set. By reading, a restart of the agent before then loses the request too.
 
-**Open.** No fix has been tried. The request could stay until a publication has named a consent.
+**Fix.** By the [one rule for consent](../consent.md#how-long-a-consent-stands): the request stands, on the page and in the region, until the page names a new consent. A page that is not yet set is only a draft, which a successor throws away, so the page alone would not do.
 
-**Test.** `test_a_forced_consent_before_the_first_sync_releases_a_handle`, in tests/clock/test_faults_together.py, is expected to fail.
+**Cost.** After exit code 3, handles are released when the daemon answers, and no longer at once. Otherwise one command could set them back twice: at once, and again with the clock.
+
+**Tests.** `test_a_forced_consent_before_the_first_sync_releases_a_handle`, in tests/clock/test_faults_together.py, with and without a restart, and `KeptConsents.HandlesWaitForTheClockAndAreReleasedOnce`.

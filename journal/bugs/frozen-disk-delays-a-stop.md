@@ -27,4 +27,12 @@ The daemon's herald hears its signs of life too. After three quarters of `Watchd
 
 A stop needs the herald to be the main process before it begins, or an `ExecStop=` that waits for the herald with a much shorter `TimeoutStopSec=`.
 
+**Tried, and undone.** A second unit was `PartOf=` the program's and ordered after it, so systemd stopped it first. Its `ExecStop=` ended the program while the herald was still heard, and the herald held the daemon's watchdog off for 2 s.
+Beside a frozen disk, `systemctl restart` then took 1.6 to 1.7 s. On a sound one it cost 15 ms, with the program found through its control group. Asking `systemctl` for it cost 100 ms.
+
+But in an emulated VM that runs in real time, the agent was often running again after `systemctl stop`. A test in tests/packaging/test_vcpus.py showed it. The cause was not traced.
+One trace has the herald's `WATCHDOG=trigger` in a healthy stop, since systemd took over 0.2 s to reap the program. The guess is that one which comes after the stop has ended starts the unit again.
+
+A short `TimeoutStopSec=` was weighed. A healthy program on a busy machine would be killed for a late extension.
+
 The test is marked `frozen-disk-delays-a-stop` in tests/packaging/test_unit_bugs.py.

@@ -17,4 +17,8 @@ If the region is lost and the copy is not, take a leap under a dated marker, at 
 
 One case is left that this does not cover. The page alone is deleted while the clock is ahead, and the new clock starts level and is slewed back. A handle on the old page runs on at full speed until it follows, since no agent can reach that page. It then stands until it is passed.
 
+**The same, as far as can be told, in a record of the programs under dense faults.** After an alarm and markers in an outage, the page was deleted. The agent was stopped 27 ms later and then killed, and `PATH.last` was deleted too.
+In the next epoch one handle read 614 ms below another's last reading, once in 829 faults. A tester of the core then ran those losses by themselves, under a clock that stood 0.6 s ahead.
+With the agent stopped before it had replaced the page, a new handle read 0.8 s lower, in 2 runs of 2. None did if the agent had a second to replace it, or if `PATH.last` was kept.
+
 **Test.** `Order.ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent`, expected to fail. Both checkers report this bug by name, for the one epoch that such a loss began.

@@ -16,6 +16,6 @@ The first guess was wrong because the places of up to 32 guests lie side by side
 
 The soak had been in virtual time only. The first full CI then failed live, with 24 settled guests on a full host: crowding rose from 1.5 to 4.9, which at that rate is a mean bunch of about 2. There rounds start when a core comes free, so every guest has "moved". In a span that had to be widened, the mean bunch must now have 4 rounds. Spans of one second, which are all that were judged before, have no such floor.
 
-**What it cannot see.** For the same reason it does not notice guests of one group that close up from 16 µs apart to none. Nor does it notice 10 of 24 evenly spread guests in step at 128 Hz, which are 1.84 times as crowded as random phases. A live wake-up is not exact enough to tell. The tests of the timetable cover the places themselves.
+**What it cannot see.** It does not notice 10 of 24 evenly spread guests in step at 128 Hz, which are 1.84 times as crowded as random phases. That holds only while they keep 8 µs apart: the judge [now reads when rounds are due](rounds-bunched-once-after-an-outage.md).
 
 **Test.** The `Herd` tests in tests/sim/judge/conduct_test.cpp, with a planted herd of 11 guests and one at 8 Hz.

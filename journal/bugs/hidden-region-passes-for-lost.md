@@ -7,6 +7,8 @@ It had none with the daemon alive, with no mount, after a `chroot`, or on 0.4.0.
 
 **Cause.** The [look for lost files](synced-on-lost-files.md) takes `ENOENT` for a loss if the root is the same as at the opening. A new mount namespace has the same root.
 
+**This fix was undone,** since it left handles SYNCED on lost files. The bug is [open again](bound-folder-passes-for-a-loss.md), and its test is expected to fail.
+
 **Fix.** A name counts as lost only if the nearest folder that exists on its path is on the same file system as at the opening, and so is any file that has taken its place. A deletion leaves that so, and a cover does not.
 
 | option | outcome |

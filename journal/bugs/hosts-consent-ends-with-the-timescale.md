@@ -9,6 +9,9 @@ The guest still waited for consent 5 s later, in 2 runs of 2. The same consent, 
 
 **Cause.** The command stores the id of the timescale that the region was last served from, and `Agent::follow_consent` ignores a consent for any other. That keeps a forgotten consent from setting a clock back on some later host, but neither the message nor the manual says so.
 
-**Open.** No fix has been tried. A daemon that begins a timescale could carry a consent over from its own last one.
+**Fix.** By the [one rule for consent](../consent.md#how-long-a-consent-stands): the agent takes the word in its next round, and then holds the consent as it does one that was given in the guest. The first exchange ends it, so none lies forgotten.
+An agent that was down takes a word of an earlier timescale too, if the command has sealed it with its complement. Without that, rubbish in the region would pass for consent. The command of 0.4.0 leaves no seal, so its consent holds only if the agent has run at some time on the timescale that it names.
 
-**Test.** `test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows`, in tests/clock/test_faults_together.py, is expected to fail.
+The daemon could have carried the word over instead. But an agent of 0.4.0 [leaves a used word there](spent-consent-is-used-again.md) during an outage, and would then use it again on the next timescale. So such an agent still has this bug.
+
+**Tests.** `test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows`, in tests/clock/test_faults_together.py, with the agent up and down, and `KeptConsents.*`.

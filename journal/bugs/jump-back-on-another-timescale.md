@@ -11,4 +11,6 @@ docs/clock-page.md says that a running daemon's time holds the clock up.
 **Open.** Such a marker is an undated one, and the new host's time says nothing about the old epoch. No fix is possible between handles: see [unseen-counters.md](../unseen-counters.md). Each handle keeps its own order, and docs/clock-page.md no longer says that any running daemon holds the clock up.
 Another epoch for a counter that is below the model's start would only rename the step back, and would miss every smaller jump.
 
+A timescale that was [taken under a held alarm](timescale-taken-under-a-hold-has-no-tie.md) used to count as another.
+
 **Test.** `test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale` in tests/clock/test_faults_together.py.

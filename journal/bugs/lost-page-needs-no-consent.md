@@ -12,7 +12,7 @@ One open handle fell by 57 years, and was SYNCED. It did not fall if nothing was
 - [Only consent lowers a mark](../consent.md). So the handle stands even if every file is lost.
 - `LostClock` takes the last entry from `PATH.last`, or else from the old page, and the new clock starts no lower. So the guest still waits for consent, and says so. The copy is renamed to `PATH.lost` until the new page has its name, or a second death would lose it.
 
-The copy had nothing that tied it to a boot or a counter, so it gained both. One that 0.4.0 wrote is not used.
+The copy had nothing that tied it to a boot or a counter, so it gained both. One that 0.4.0 wrote [needs other proof](upgrade-after-a-lost-page-starts-afresh.md).
 
 **Cost.** A first setting that is a few nanoseconds below the old clock now takes a round more. To boot a process guest afresh, `PATH.last` must go too.
 

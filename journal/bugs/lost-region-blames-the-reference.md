@@ -7,7 +7,7 @@
 **How it showed.** A SYNCED guest's region was deleted or cut short, with daemon and agent running. In 4 of 4 runs `cotime events` gave `reference_broke`, for which the runbook sends the operator to the host's clock.
 A deleted page gave `lost_page`.
 
-The stamps since the last exchange, 76 to 120 of them at 1 kHz, also lose their bound, and the stretch is logged as `found_wrong`. The runbook says so, and that is not counted as a bug.
+The stamps since the last exchange, 76 to 120 of them at 1 kHz, also lose their bound, and the stretch was logged as `found_wrong`, which is [a bug of its own](lost-region-calls-right-readings-wrong.md).
 
 **Cause.** A void or absent signal is `Disruption::kAlarm`, and `Statistics::cause_of_dropout` takes every alarm for the reference's.
 

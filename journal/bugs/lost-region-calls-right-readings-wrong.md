@@ -4,14 +4,15 @@
 
 **How it showed.** A SYNCED guest's region was cut short. The logs then listed the time since the last exchange as `found_wrong`, which is a critical alert. The counter had not moved.
 
-**Cause.** A lost region counts as an alarm. `found_wrong` in src/clock/terms.cpp takes back the stretch before any alarm, and one result serves both for the stamps and for the report.
+**Cause.** A lost region counts as an alarm. The stretch before any alarm was taken back, and one result served both for the stamps and for the report.
 The stamps must be taken back, since the loss may have erased a marker or an alarm. But nothing has been *found* wrong by then.
 
-**Open.** Neither option has been built.
+**Fix.** The stamps lose their bound at once, and the report waits. The last bound [stays in question](withdrawn-bound-is-never-checked.md), and is reported unless exchanges on the new region confirm it.
+If the page is lost too while no agent runs, [the next page inherits the question](lost-page-hides-a-wrong-stretch.md).
 
-| option | why not |
-|---|---|
-| Report no stretch for a lost region | If the loss did erase an alarm, or the counter jumped unmarked, wrong readings would go unreported. That is worse than a needless page |
-| Report it unless the first exchanges on the new region agree with the old line | The agent drops its evidence at an alarm, and would have to keep the question across a restart. This is the fix to try |
+**Cost.** In an outage, a stretch that was wrong is logged only once the daemon is back, as after any other jump with no marker.
 
-**Test.** `test_a_lost_region_does_not_call_right_readings_wrong` in tests/clock/test_faults_together.py, which is expected to fail.
+**Option that lost.** Reporting no stretch for a lost region. If the loss did erase an alarm, or the counter jumped unmarked, wrong readings would go unreported.
+
+**Test.** `test_a_lost_region_does_not_call_right_readings_wrong` in tests/clock/test_faults_together.py.
+`test_a_region_that_is_lost_in_an_outage_is_judged_after_it`, in tests/clock/test_questioned_bounds.py, adds an outage, a restart and a true jump.

@@ -21,6 +21,22 @@ A trace of the agent's terms showed more. The daemon lifts the hook's alarm with
 | A flag in the signal says that the reference did not step, and readers drop the allowance | A loaded library of 0.4.0 would stand 1 s above the others |
 | The allowance shrinks by the lead that the clock already has | It loses order if the reference really steps |
 
-**Open** for alarms that the reference itself causes. Each may be a step back of 1 s. The guest sees the same things whether it was or not, if the counter may have jumped, so order needs the second each time. A daemon that stated each step could narrow that to the steps' real size. That needs a word which the region's status does not have, and has not been tried.
+**Open** for alarms that the reference itself causes. Each may be a step back of 1 s. The guest sees the same things whether it was or not, if the counter may have jumped, so order needs the second each time.
+On the real programs, four steps back of 1 ms, each with a marker, leave a lead of 1.8 s, and SYNCED takes 3.6 s.
+
+**Tried: the steps' real size.** The daemon's [account](late-seen-alarm-leaves-a-lead.md) states each step, so the agent could allow for that and not for the second. This ran on the page's rules, with a daemon that states each step the moment it happens.
+The lead is that of the same four steps. The histories are those of `Terms.KeepOrderThroughSetbacks`, with no other faults.
+
+| the agent allows for | lead | of 20,000 histories, newly out of order |
+|---|---|---|
+| 1 s, as it does | 1.98 s | 0 |
+| The stated steps | 4 ms | 91 |
+| The same, and each step in the hold-down raises an alarm of its own | | 37 |
+| The stated steps and 100 ms | 105 ms | 49 |
+| Both | | 26 |
+
+So it ends the lead and loses order, and we keep order. The daemon can state only the past. The second also covers a step that comes later in the hold-down, after the agent has stopped.
+Readers could add that step themselves, but a loaded library of 0.4.0 would then stand below them.
 
 **Test.** `Alarms.AMarkerThatComesAsAHeldOneIsLiftedLeavesNoLead` and `Alarms.AStepBackUnderAHeldOneKeepsOrderAtAMarker`. `Alarms.DoNotAddUpWithAMarkerAfterEach` is expected to fail. Nothing slews there, so its lead is the whole 4 s.
+`Account.LeavesTheAllowanceForALaterStepInTheDaemonsHoldDown` is the history that needs the second.

@@ -8,4 +8,8 @@
 
 **Fix.** An entry of the roll call is dropped if the log already has its next dropout, with an end.
 
-**Test.** `test_a_reboot_that_an_earlier_release_logged_is_not_logged_again`, in tests/cli/test_gaps_in_the_record.py.
+That left guests whose next dropout was not among the log's last 16, or not in it at all. Their stop or reboot was dated back to the day of going back.
+So the roll call also names the inode of the file `timescale`, which each daemon of any release makes afresh. A daemon that finds another one there clears the roll.
+That [brought a bug of its own](killed-start-clears-the-roll-call.md).
+
+**Tests.** `test_a_reboot_that_an_earlier_release_logged_is_not_logged_again`, in tests/cli/test_gaps_in_the_record.py, and `test_a_roll_call_from_before_an_earlier_release_ran_dates_nothing`, in tests/cli/test_true_causes.py.

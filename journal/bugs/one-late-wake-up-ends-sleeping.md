@@ -16,3 +16,7 @@ A wait of under 45 µs still never sleeps, since a third of it is less than a sl
 
 **Tests.** `WakeUps.OneLateWakeUpDecidesNothing` and `WakeUps.AThreadThatHasOnlyWokenLateStillTriesAgain`, in tests/clock/wait_test.cpp.
 An older test demanded that a thread which had never woken soon enough should not try again. That is the bug, so the second of these replaces that assertion.
+
+**The test failed again,** with 180 sleeps of 400, and this time it was wrong. It ran on the machine's own timer, and asked for over 200.
+A dozen late wake-ups in a row rightly make a thread spin for 50 ms, which is 200 of those waits. `Wait.OnlySpinsFor50MsAfterABurstOfLateWakeUps` shows that.
+`Wait.SleepsAgainSoonAfterWakeUpsWereLate` replaces it. It traps the library's `ppoll`, chooses each wake-up's lateness, and asks for all 400.

@@ -15,6 +15,13 @@
 
 **Cause.** The tie follows the bound up to 600 ms, and an alarm loosens it by 1 s more if the reference can step back. The paused agent never sees the time that would take that second back. The lead is paid back at half speed.
 
-**Open.** A fix to try: a lower `kWidestTie` where the reference can step back, so that the sum stays under 1.4 s.
+**Open.** Order and the 3 s cannot both hold here, and we keep order. In another history the clock has drifted 650 ms ahead, within its bound, and the reference steps back by 950 ms under the alarm.
+The page and the region then look the same, if the counter may have jumped. An application has read 1.6 s ahead of the date, so a new handle must too. Release 0.4.0 drops its tie at an alarm, and so loses order at any jump back that follows.
 
-**Test.** `Alarms.AHeldOneLateInAnOutageLeavesALeadThatIsPaidBackInTime`, in tests/clock/alarms_test.cpp, is expected to fail.
+| option | why not |
+|---|---|
+| Where the reference can step back, the tie follows a bound of only 300 ms | Tried. The lead falls to 1.41 s, and in that other history a new handle reads 192 ms low |
+| The daemon says that the reference did not step | It now does, in its [account](late-seen-alarm-leaves-a-lead.md), which changes nothing here. It was down at the alarm, and the paused agent cannot hear it. Readers could, but a loaded library of 0.4.0 would stand 1 s above the others |
+| The clock stands still until its lead is down to 1.2 s | A clock that is ahead is promised to run at half speed or more. It would stop for 0.5 s to be SYNCED 0.5 s sooner |
+
+**Test.** `Alarms.AHeldOneLateInAnOutageLeavesALeadThatIsPaidBackInTime`, in tests/clock/alarms_test.cpp, is expected to fail. `Alarms.AStepBackUnderAHeldOneLateInAnOutageKeepsOrderAtAMarker` is the other history.

@@ -7,6 +7,7 @@ With the restart 1 s later, it did not.
 
 **Cause.** [The earlier fix](spent-consent-is-used-again.md) clears the word in the region at the main thread's next turn, up to 50 ms after its use. Only that agent's memory says that it was used, so a successor takes it for a new consent.
 
-**Open.** No fix has been tried. The consent could name the epoch in which it was given. Or the command could clear the word once it sees the new epoch.
+**Fix.** By the [one rule for consent](../consent.md#how-long-a-consent-stands): the agent notes that it has taken the word, and which consent the page named then. The publication that sets the clock back names another, so it spends the consent in the same store. A successor only clears the word.
+The command waits until the word is cleared. For an agent of 0.4.0, it clears the word itself once the epoch has changed.
 
-**Test.** `test_the_hosts_consent_is_spent_though_the_agent_restarts_at_once`, in tests/clock/test_faults_together.py, is expected to fail.
+**Tests.** `test_the_hosts_consent_is_spent_though_the_agent_restarts_at_once`, in tests/clock/test_faults_together.py, and `KeptConsents.TheHostsIsSpentThoughTheAgentDiesAsItPublishes`.

@@ -6,7 +6,7 @@
 
 **How it showed.** An agent ran as root with a `--state` that another user owned. That user had made `last-page` a link to a file of root's, and the agent wrote its note over that file. With such a user's link in place of the folder itself, agent and daemon each made their database in a folder that only root could enter. With no links nothing outside changed.
 
-**Cause.** `BootNote` writes with `std::ofstream`, and the store goes by plain paths. By reading, the same holds for `failed-assumptions.next`, and the store waits for `calibration.lock`, which the folder's owner can hold.
+**Cause.** `DiskNote` writes with `std::ofstream`, and the store goes by plain paths. By reading, the same holds for `failed-assumptions.next`, and the store waits for `calibration.lock`, which the folder's owner can hold.
 
 **The same mistake elsewhere,** by reading. The agent made, renamed and removed the clock's files by plain paths, and mapped `PATH.last` for writing through a link. So did the guest's sleep hook with its notice. The modes of the three sockets were set by name, after the bind.
 

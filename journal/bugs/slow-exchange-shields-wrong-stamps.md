@@ -13,7 +13,7 @@ A daemon that has just started answers slowly at first. Such an exchange fits th
 A restart with another envelope or other floors has a like effect, at any size of jump. The new agent drops the evidence, so its first exchange contradicts nothing. Stamps stayed SYNCED and 100 ms wrong, and nothing was logged.
 
 **Fix.** A model is flagged as inconclusive if its round's best exchange was over 1 µs wider than the bound before it. The page takes entries back through every such round, to the last exchange that was quick enough.
-The flag is in a byte that was padding. A model that withdraws an assumption is also compared with the one before it, and refutes it if the two bounds exclude each other. [One case of that is left](withdrawn-bound-is-never-checked.md).
+The flag is in a byte that was padding. A model that withdraws an assumption is also compared with the one before it, and refutes it if the two bounds exclude each other. [That comparison now waits](withdrawn-bound-is-never-checked.md) for an exchange that can decide it.
 
 **Options that lost.**
 

@@ -9,10 +9,16 @@ With the page deleted instead, it had its bound both times. In the soak, one bat
 
 **Cause.** After a cut, the history is only in the agent's memory until it has made the next page. With no agent, nobody carries it over. This is what is left of [calls-stay-on-a-lost-page.md](calls-stay-on-a-lost-page.md).
 
-**Suggested fix.** Keep the history in `PATH.last` too, and convert from there, or from the handle's earlier mapping, if the page does not hold a stamp's entry.
+**No fix can be whole.** Any handle may convert a stamp, even one that is opened later. So the entry must be in a file, and every file that has a name can be cut or deleted with the page.
+A stamp cannot carry its own bound: its four words are taken, in a layout that 0.4.0 reads, and it could not then learn that its stretch was found wrong.
 
-**Test.** `Order.AStampKeepsItsBoundBetweenACutAndTheHandover`.
+**Open.** These would narrow it. They were weighed against the code, and none was built. The answer that they would replace is a true one.
 
-**Weighed.** A stamp could carry its own bound. But its four words are taken, in a layout that 0.4.0 reads, and it could not then learn that its stretch was found wrong. The suggested fix is left to try.
+| option | why not |
+|---|---|
+| Map a second history, in `PATH.last` | A handle would need 1,072 KiB of locked memory where the manual says 560, so programs that set their limit by it would fail to open the clock. An agent of 0.4.0 would not flag wrong entries there |
+| Read that history by its path, only after a cut | A handover deletes `PATH.last` before it fills the next, so the gap would only be shorter |
+| Use the rest of that file's one page of memory | It has room for 11 entries: 86 ms at the default rate of an own oscillator |
+| Carry the history over a loss with no agent | The young stamps are then all of a stretch that no exchange has confirmed, and a marker may have been lost. The new page may scale the counter differently, so its exchanges could not [check that bound](withdrawn-bound-is-never-checked.md). Stamps that are now unbounded could become SYNCED and wrong |
 
-Open.
+**Test.** `Order.AStampKeepsItsBoundBetweenACutAndTheHandover`, which is expected to fail.

@@ -12,6 +12,9 @@ The rescuer lends a priority to the timing thread and the main thread, and to th
 
 ## Open
 
+Tried: lend to every thread in every rescue. Beside a loop at priority 10, the slowest `cotime status` in 3 s took 0.63, 0.96 and 0.95 s, against 0.97, 0.96 and 0.94 s before.
+By reading, that is because each command gets a new thread, which inherits no loan, and because a rescue comes only when a round is late, which may take a second.
+
 Untried: give the disk threads and the owners' listener a pulse each, so that the rescuer sees when they are overdue. That puts SQLite's work above the controller. The restart is out of the agent's reach, since systemd itself is starved.
 
 The test is marked `starved-agent-answers-no-command` in tests/guest/test_scheduling.py.

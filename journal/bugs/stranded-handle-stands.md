@@ -5,8 +5,16 @@
 **How it showed.** A page was cut while the agent hung. The agent ran for 0.1 s, and hung again. The guest was marked, its region was cut, the daemon and the agent were killed, and the new page was deleted.
 Two handles gave one time for 4.7 s, with no bound, until the daemon was back, although a new agent ran. The manual says that open handles read on meanwhile. Order held.
 
-**Likely cause.** Those handles had not yet followed to the second page. The next agent knows nothing of the first, and shows no page of its own until it has a time.
+**Cause.** The agent stops the clock of a page that it ends, and raises it by hand. The next agent knows nothing of that page, and shows none of its own until it has a time. So a handle that had yet to follow had nowhere to go, and nobody raised its clock.
+It takes no race: a handle that reads nothing between the two losses shows it every time. The audit's readers never rest, which is why its replay did not.
 
-**Open.** No fix has been tried. The audit counts the case under this name.
+**Fix.** A handle that stands on a lost page runs on in its private epoch, for as long as it finds `PATH.next`. It waits 50 ms first, so that a living agent's handover changes nothing. At each marker that it sees, it starts afresh from its mark.
 
-**Test.** `test_a_handle_runs_on_after_a_second_loss_in_an_outage`, in tests/audit/test_upsets.py, plays that part of the schedule. The bug is a race, and that test has not yet been seen to show it.
+| option | outcome |
+|---|---|
+| Run on whenever the page has not been raised for half a second | Not built. A handle that can never follow would run on for good, through leaps whose markers it cannot see |
+| Let the next agent raise the page | Not possible. It has no name any more |
+
+**Cost.** One more `stat` in each failed try to follow. A leap that is marked only in a newer region puts such a handle ahead, [as it does the others](handles-disagree-after-a-loss.md).
+
+**Tests.** `AnyLoss.AfterAnotherLeavesNoHandleStandingForWantOfADaemon`, `Loss.AHandleThatRunsOnAloneTakesNoMarkedLeap`, and `test_a_handle_that_slept_through_a_page_runs_on_while_the_next_has_no_time` on the real programs. The audit excuses the case no longer.

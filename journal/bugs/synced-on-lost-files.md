@@ -9,7 +9,7 @@
 We first gave up there, because a SYNCED read made no system call. That was a cost, not a proof.
 
 **What was closed.** Once both programs have been silent for half a second, a handle asks four times a second whether its region still has its name. If not, it drops its bound. So 30 s became 0.75 s.
-A handle that cannot see the region asks about the page. One that has changed its root or [covered the folder](hidden-region-passes-for-lost.md), or whose filter refuses `stat`, learns nothing, and keeps its bound as before.
+A handle that cannot see the region asks about the page, and looks in `/proc/thread-self/maps`, where the kernel says whether a mapped file has been deleted. One whose filter refuses the look learns nothing, and keeps its bound as before.
 We first took the page for lost. The audit showed that an agent which had only been paused then lent the deleted region again, and the handle came back from a private epoch. It is now a plain disruption.
 
 **Cost.** Those four calls a second. The test and the audit that forbade every system call now allow them.
@@ -22,8 +22,16 @@ We first took the page for lost. The audit showed that an agent which had only b
 | A thread in the library | Not built. It is no sooner, and does not outlast a fork |
 | inotify, with its news in a ring of io_uring or AIO that the read can see | Not tried. It needs no call in a read. But containers often forbid io_uring, a user has 128 inotify instances by default, and neither ring is a forked child's own |
 
-**Mounts.** The look at first missed a file system that was mounted over the regions, or taken from under them, since it took each for [a sandbox that hides them](hidden-region-passes-for-lost.md).
-Now only a thread that has changed its mount namespace since the opening takes it so. A program that has its namespace first, opens, and then covers the regions loses its bound in a double outage. We chose that over a wrong time.
-One that has changed its namespace, or has no /proc, still misses such a mount. `Order.ARegionThatIsMountedOverOrUnmountedForEverybodyIsLost` shows both kinds.
+**Mounts.** The look at first tried to tell a loss from [a sandbox that hides the regions](hidden-region-passes-for-lost.md): by the root, the folder's file system, and then the mount namespace.
+The tester of those fixes showed handles that stayed SYNCED if the program had unshared its mounts after opening, had no /proc, or had the region hidden.
+All three comparisons are gone. One rule is left: a path that led to the file at the opening must lead to it still, and the file must have a link. That [costs a bound](bound-folder-passes-for-a-loss.md) to a program that hides the files afterwards. A device is never looked for, since the host marks it with no name.
 
-**Tests.** `Order.ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp`, `Order.ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond`, and `Order.AHandleIsNotSyncedOnFilesThatNobodyCanMark`, which is expected to fail.
+**Also open.** A handle cannot see a mount that its namespace does not get, or a hidden region that is moved or mounted over. With no /proc it cannot see a hidden region's deletion either.
+
+| option | outcome |
+|---|---|
+| Drop the bound of every handle that cannot see its region | Not built. Every container and every filtered program would lose SYNCED in a plain double outage, which the promises and the audit forbid |
+| Keep a descriptor of the root, and look from there | Not built. It sees the mounts of the opening's namespace, but is a way out of any later `chroot` |
+| `readlink` in `/proc/self/map_files`, in place of reading the maps | Not built. It is quicker, but a filter that follows the manual may kill for it |
+
+**Tests.** `Order.ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp`, `Order.ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond`, `Order.ARegionThatIsMountedOverOrUnmountedForEverybodyIsLost`, `HiddenRegion.*`, and `Order.AHandleIsNotSyncedOnFilesThatNobodyCanMark`, which is expected to fail.

@@ -34,7 +34,7 @@ The tests are `FailedSaves`, `UndatedFailedSaves` and `History.NorDo*` in tests/
 
 Two histories that share no disk are linked only by the clock. So if the host's clock is behind their records, no rule can tell which came later when both disks were away during a save.
 The same holds with one disk away if an earlier daemon has dropped the mark that a save was unconfirmed: a failed save and an acknowledged one then leave the same bytes.
-And while an earlier release's agent makes the saves, its own numbering decides.
+And while an earlier release's agent makes the saves, [its own numbering decides](earlier-agents-save-is-outranked.md).
 
 ## Checks that the new versions had weakened
 

@@ -7,6 +7,6 @@ A guest that was vouched for, and had lost its bound to a marker, began the epoc
 
 **Cause.** The agent takes the lack of a bound to mean that the synchronizer has no evidence, and will keep the request until it has. This guest has evidence but no bound. `Synchronizer::choose_model` finds by that old evidence that no epoch is needed, and forgets the request in the next round.
 
-**Open.** No fix has been tried. The request could be kept until a round that had an exchange.
+**Fix.** By the [one rule for consent](../consent.md#how-long-a-consent-stands): only a round that had an exchange finds a consent needless, and only if the clock is surely less than a second ahead. A stalled exchange may leave that open.
 
-**Test.** `test_consent_in_an_outage_stands_in_a_guest_that_nobody_vouches_for`, in tests/clock/test_faults_together.py, is expected to fail.
+**Tests.** `test_consent_in_an_outage_stands_in_a_guest_that_nobody_vouches_for`, in tests/clock/test_faults_together.py, `Epochs.OnlyAnExchangeShowsThatConsentIsNeedless` and `Epochs.AStalledExchangeDoesNotShowIt`.

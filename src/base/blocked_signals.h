@@ -7,13 +7,18 @@
 
 namespace cotime {
 
+// If a signal is blocked when the thread's own fault raises it, the kernel kills the process.
+[[nodiscard]] inline sigset_t all_signals_but_faults() {
+  sigset_t all;
+  ::sigfillset(&all);
+  for (const int fault : {SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP}) ::sigdelset(&all, fault);
+  return all;
+}
+
 class BlockedSignals {
  public:
   BlockedSignals() {
-    sigset_t all;
-    ::sigfillset(&all);
-    // If one of these is blocked when the thread's own fault raises it, the kernel kills the process.
-    for (const int fault : {SIGBUS, SIGFPE, SIGILL, SIGSEGV, SIGSYS, SIGTRAP}) ::sigdelset(&all, fault);
+    const sigset_t all = all_signals_but_faults();
     ::pthread_sigmask(SIG_BLOCK, &all, &usual_);
   }
   BlockedSignals(const BlockedSignals&) = delete;

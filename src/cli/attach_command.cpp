@@ -28,6 +28,7 @@ struct AttachArguments {
   std::int64_t tsc_hz = 0;
   std::string uri;
   std::filesystem::path regions;
+  bool regions_given = false;
   bool json = false;
 };
 
@@ -136,6 +137,7 @@ int attach(const AttachArguments& arguments) {
     // Nobody who attaches the rest of a host means to take away what was chosen for single VMs.
     if (const auto devices = definition.devices(); devices && arguments.all) {
       if (arguments.carrier.empty()) attachment.carrier = devices->carrier;
+      if (!arguments.regions_given) attachment.regions = definition.regions();
       attachment.may_change_epoch |= definition.may_change_epoch();
     }
     const std::string before = definition.xml();
@@ -179,7 +181,10 @@ void add_attach_commands(Command& tool) {
             "Let its clock be set back when it is resumed on another host, or after this one's reboot")
       .option("--tsc-hz", arguments.tsc_hz, "Its TSC frequency, unless it has one; by default this host's")
       .regions(arguments.regions)
-      .runs([&arguments] { return attach(arguments); });
+      .runs([&arguments, attaching] {
+        arguments.regions_given = attaching.given("--regions");
+        return attach(arguments);
+      });
 
   auto detaching =
       tool.subcommand("detach", "On a host: take cotime's devices and settings out of a libvirt VM");

@@ -13,7 +13,7 @@ constexpr auto kAdvice = std::to_array<Advice>({
     {"new_epoch", "a new epoch began", ""},
     {"marker", "the hypervisor marked a frozen or jumped counter", ""},
     {"guest_stopped", "the guest was shut down, saved or moved", ""},
-    {"region_deleted", "the guest runs on, but its region was deleted on the host",
+    {"region_deleted", "the guest has not stopped, but its region was deleted, or the daemon cannot use it",
      "Shut the VM down and start it, and keep clean-up jobs away from the folder of regions."},
     {"guest_rebooted", "the guest booted again",
      "If nobody meant it to, read the guest's log of its last boot."},

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <chrono>
+#include <map>
+#include <utility>
 
 #include "base/default_paths.h"
 #include "base/errors.h"
@@ -40,7 +42,7 @@ Period period_of(const Command& command, const EventsArguments& arguments) {
   Period period;
   if (command.given("--at")) {
     const Nanos moment = parse_moment(arguments.at, now);
-    period = {moment - kAround, moment + kAround};
+    period = {moment - kAround, std::max(moment + kAround, parse_moment(arguments.at, now, End::kLast))};
   }
   if (command.given("--since")) period.since = parse_moment(arguments.since, now);
   if (command.given("--until")) period.until = parse_moment(arguments.until, now, End::kLast);
@@ -82,11 +84,16 @@ bool is_folder(const fs::path& path) {
   return from_disk([path] { return fs::is_directory(path); });
 }
 
+bool has_log(const fs::path& state) {
+  return from_disk(
+      [state] { return fs::exists(state / "events.jsonl") || fs::exists(state / "events.1.jsonl"); });
+}
+
 fs::path agents_state(const fs::path& clock) {
   try {
     return control::call(clock, {{"command", "state-folder"}}).get<std::string>();
   } catch (const control::Unreachable& error) {
-    if (clock == kDefaultClockPage && is_folder(kDefaultGuestState)) return kDefaultGuestState;
+    if (clock == kDefaultClockPage && has_log(kDefaultGuestState)) return kDefaultGuestState;
     throw std::runtime_error(std::string(error.what()) + "; name its state folder with --state");
   }
 }
@@ -99,17 +106,33 @@ void drop_other_guests(std::vector<json>& events, const fs::path& clock) try {
   return;
 }
 
+// An event that tells of lost ones stands for all the time since the one before it.
+std::vector<json> events_in(const Period& period, std::vector<json> events) {
+  std::vector<json> kept;
+  std::map<json, json> last_of_guest;  // Null is less than any number.
+  for (json& event : events) {
+    const json logged = event.value("logged_utc_ns", json());
+    const json before = std::exchange(last_of_guest[event.value("guest", json())], logged);
+    const json& from = event.contains("lost") ? std::min(before, logged) : logged;
+    if (!logged.is_number() || (logged >= period.since.count() && from <= period.until.count()))
+      kept.push_back(std::move(event));
+  }
+  return kept;
+}
+
 void show_guests_log(const EventsArguments& arguments, const Period& period, std::size_t most) {
   if (!arguments.guest.empty())
     throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
   const fs::path state = arguments.state.empty() ? agents_state(arguments.subject.clock()) : arguments.state;
+  if (!arguments.state.empty() && !has_log(state))
+    throw std::runtime_error(state.string() +
+                             " has no event log, or none yet; name the daemon's or the agent's state folder");
   std::vector<json> events = from_disk([state] { return monitor::read_events(state); });
+  if (std::ranges::any_of(events, [](const json& line) { return monitor::incident_in(line).has_value(); }))
+    throw std::runtime_error(state.string() + " has one of the daemon's logs; name its state folder");
   if (arguments.state.empty()) drop_other_guests(events, arguments.subject.clock());
   note_lost_events(events);
-  std::erase_if(events, [&](const json& event) {
-    const json logged = event.value("logged_utc_ns", json());
-    return logged.is_number() && (logged < period.since.count() || logged > period.until.count());
-  });
+  events = events_in(period, std::move(events));
   if (most < events.size()) events.erase(events.begin(), events.end() - static_cast<std::ptrdiff_t>(most));
 
   if (arguments.json) return print_json(events);

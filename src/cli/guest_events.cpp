@@ -45,8 +45,9 @@ void note_lost_events(std::vector<json>& events) {
         previous != nullptr && previous->value("boot", json()) == event.value("boot", json());
     const std::uint64_t expected = (same_boot ? previous->at("tally").get<std::uint64_t>() : 0) +
                                    (event.contains("began_ns") || event.contains("length_ns") ? 1 : 0);
-    if (const std::uint64_t tally = event.at("tally"); tally > expected)
-      event.emplace("lost", tally - expected);
+    if (const std::uint64_t tally = event.at("tally");
+        tally > expected && event.value("lost", json(0)) < tally - expected)
+      event["lost"] = tally - expected;
   }
 }
 

@@ -67,15 +67,44 @@ Logs read_logs(const fs::path& folder, const fs::path& regions, const std::strin
 struct Listed {
   const std::string* guest;
   const Incident* incident;
-  bool goes_on;  // Its end is unknown, and the guest has had no dropout since.
+  Nanos earliest_start;  // Its own, or that of any that are missing before it.
+  Int128 latest_end;
+  bool goes_on;
 };
 
+// The one before it in its own count, or else the last of another boot, is the latest that is known to be
+// older.
+Nanos earliest_start(std::span<const Incident> earlier, const Incident& incident) {
+  if (incident.missed == 0) return incident.began_utc;
+  for (std::size_t i = earlier.size(); i-- > 0;) {
+    if (earlier[i].key.boot != incident.key.boot || earlier[i].key.is_dropout == incident.key.is_dropout)
+      return std::min(earlier[i].began_utc, incident.began_utc);
+  }
+  return Nanos::min();
+}
+
+// `has_left` is known from the regions, whether or not a daemon has logged it.
+void list(std::vector<Listed>& entries, const std::string& guest, const std::vector<Incident>& incidents,
+          bool has_left) {
+  for (auto incident = incidents.begin(); incident != incidents.end(); ++incident) {
+    const auto next = std::find_if(incident + 1, incidents.end(),
+                                   [](const Incident& later) { return later.key.is_dropout; });
+    const bool is_last = next == incidents.end();
+    const Nanos next_began = is_last ? Nanos::max() : std::max(next->began_utc, incident->began_utc);
+    const bool needs_a_region =
+        incident->cause != monitor::kGuestStopped && incident->cause != monitor::kRegionDeleted;
+    entries.push_back({.guest = &guest,
+                       .incident = &*incident,
+                       .earliest_start = earliest_start({incidents.begin(), incident}, *incident),
+                       .latest_end = incident->length
+                                         ? Int128{incident->began_utc.count()} + incident->length->count()
+                                         : next_began.count(),
+                       .goes_on = !incident->length && is_last && !(has_left && needs_a_region)});
+  }
+}
+
 bool overlaps(const Listed& entry, const Period& period) {
-  const Incident& incident = *entry.incident;
-  return incident.began_utc <= period.until &&
-         (entry.goes_on ||
-          Int128{incident.began_utc.count()} + incident.length.value_or(Nanos::zero()).count() >=
-              period.since.count());
+  return entry.earliest_start <= period.until && entry.latest_end >= period.since.count();
 }
 
 std::string length_text(const json& event) {
@@ -91,15 +120,12 @@ std::vector<json> host_events(const fs::path& logs, const fs::path& regions, con
       read_logs(logs, regions, guest, period.until == Nanos::max() ? last : SIZE_MAX, period.since);
   std::vector<Listed> entries;
   for (const auto& [name, incidents] : read) {
-    const Incident* newest = nullptr;
-    for (const Incident& incident : incidents) {
-      if (incident.key.is_dropout) newest = &incident;
-    }
-    for (const Incident& incident : incidents) {
-      const Listed entry{&name, &incident, !incident.length && &incident == newest};
-      if (overlaps(entry, period)) entries.push_back(entry);
-    }
+    std::error_code no_access;
+    list(entries, name, incidents,
+         !regions.empty() && fs::symlink_status(transport::guest_path(regions, name), no_access).type() ==
+                                 fs::file_type::not_found);
   }
+  std::erase_if(entries, [&](const Listed& entry) { return !overlaps(entry, period); });
   std::ranges::stable_sort(entries, {}, [](const Listed& entry) { return entry.incident->began_utc; });
 
   std::vector<json> events;

@@ -7,13 +7,13 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/region_paths.h"
-#include "cli/sought_guests.h"
 #include "cli/text.h"
-#include "records/claim.h"
-#include "transport/marking.h"
+#include "config/command_line.h"
 #include "transport/regions.h"
 #include "transport/regrowth.h"
 #include "transport/telling.h"
+#include "vm/marked_region.h"
+#include "vm/sought_guests.h"
 
 namespace cotime::cli {
 namespace {
@@ -25,21 +25,8 @@ struct MarkArguments {
   bool json = false;
 };
 
-// No daemon has had a time to give it, and no agent has used it, so a date would tell nobody anything.
-bool is_unused(const transport::GuestRegion& region) {
-  const auto* const claim = reinterpret_cast<const records::Claim*>(
-      reinterpret_cast<const std::byte*>(&region) + records::kClaimOffset);
-  return region.host_status.timescale == 0 && claim->page == 0;
-}
-
-std::string why_undated(const records::HostStatus& host_status) {
-  if (host_status.signal().held()) return "the host is being suspended, or its clock is not to be trusted";
-  if (host_status.timescale == 0) return "no daemon has served this region. Start the daemon, and mark again";
-  return "the host's reference cannot be read, or the region is being written over";
-}
-
 // Only root sees a VM's QEMU, but anybody may read its launch's record.
-void note_hidden_vms(const SoughtGuests& guests, transport::Told& told) {
+void note_hidden_vms(const vm::SoughtGuests& guests, transport::Told& told) {
   for (const vm::LaunchRecord& launch : guests.launches()) {
     if (::geteuid() != 0 && launch.has_lost_region() && !told.earlier_files.contains(launch.file()))
       told.fail(kExitCheckFailed,
@@ -47,22 +34,43 @@ void note_hidden_vms(const SoughtGuests& guests, transport::Told& told) {
   }
 }
 
-int mark(const MarkArguments& arguments) {
+// The packaged daemon runs in the root folder. The regions' folder may have been deleted.
+bool names_folder(const std::filesystem::path& setting, const std::filesystem::path& folder) {
+  const std::filesystem::path whole = "/" / setting;
+  std::error_code absent;
+  return equivalent(whole, folder, absent) ||
+         weakly_canonical(whole / "entry", absent).parent_path() == folder;
+}
+
+// The package makes the default folder at every boot, and regions stay in it when the daemon moves away.
+void note_other_folder(const std::filesystem::path& folder, bool found_nobody, transport::Told& told) {
+  constexpr const char* kSettings = "/etc/cotime/host.toml";
+  const auto served = config::path_in_settings(kSettings, "regions");
+  if (!served.empty() && !names_folder(served, folder)) {
+    told.fail(kExitBadInput, fmt::format("the daemon's settings put the regions in {}, where no guest was "
+                                         "marked; name the folder with --regions",
+                                         served.string()));
+  } else if (found_nobody) {
+    told.fail(kExitBadInput, folder.string() + " has no guests; name the daemon's folder with --regions");
+  }
+}
+
+int mark(const Command& command, const MarkArguments& arguments) {
   if (arguments.all == !arguments.name.empty()) throw BadInput("give either a guest's name or --all");
   const auto folder = canonical_folder(arguments.regions);
-  const SoughtGuests guests(folder, arguments.all ? std::nullopt : std::optional{arguments.name});
+  const vm::SoughtGuests guests(folder, arguments.all ? std::nullopt : std::optional{arguments.name});
   std::map<std::string, std::uint64_t> markers;
   const auto raise = [&](const std::string& guest, transport::GuestRegion& region) -> std::string {
-    transport::inherit_reference(region.host_status, region.host_status, folder);
-    const transport::Raised raised = transport::raise_marker(region.host_status);
-    markers[guest] = raised.marks;
-    if (raised.dated || is_unused(region)) return "";
-    return "the marker has no date, so a jump of the counter will show: " + why_undated(region.host_status);
+    const vm::Marked marked = vm::mark_region(region, folder);
+    markers[guest] = marked.marks;
+    return marked.shortfall;
   };
   transport::Told told = transport::tell_guests(guests.sought(), raise);
   note_hidden_vms(guests, told);
   if (arguments.all && markers.empty() && !is_directory(folder))
     told.fail(kExitBadInput, arguments.regions.string() + " is not a folder of regions");
+  if (!command.given("--regions"))
+    note_other_folder(folder, markers.empty() && told.exit_code == kExitFine, told);
 
   const int exit_code = told.report("cotime");
   if (arguments.json) {
@@ -83,7 +91,7 @@ void add_mark_command(Command& tool) {
       .flag("--all", arguments.all, "Every guest")
       .regions(arguments.regions)
       .json(arguments.json)
-      .runs([&arguments] { return mark(arguments); });
+      .runs([command, &arguments] { return mark(command, arguments); });
 }
 
 }  // namespace cotime::cli

@@ -30,8 +30,8 @@ struct NewEpochArguments {
   bool json = false;
 };
 
-std::uint64_t epoch_in(const GuestRegion& region) {
-  return region.report.read().value_or(records::GuestReport{}).epoch;
+records::GuestReport report_in(const GuestRegion& region) {
+  return region.report.read().value_or(records::GuestReport{});
 }
 
 // A consent stays in the region until the agent has acted on it, or found that it does not need it.
@@ -57,7 +57,7 @@ class Consents {
 void Consents::give(const std::filesystem::path& folder, const std::string& name) {
   auto mapping = transport::map_region<GuestRegion>(existing_region(folder, name), platform::Access::kWrite);
   auto& region = mapping.as<GuestRegion>();
-  const std::uint64_t epoch = epoch_in(region);
+  const std::uint64_t epoch = report_in(region).epoch;
   const monitor::Condition condition = monitor::condition_of(region, false, monitor::reference_now(region));
   if (condition.may_be_synced() || condition.state == monitor::State::kAbsent) {
     results_[name] = {{"started", false}, {"epoch", epoch}};
@@ -65,6 +65,7 @@ void Consents::give(const std::filesystem::path& folder, const std::string& name
   }
   const std::uint64_t timescale = region.host_status.timescale;
   if (timescale == 0) throw std::runtime_error("no daemon has served " + name + " yet");
+  region.consent_seal = ~timescale;
   region.host_status.consented_timescale = timescale;
   results_[name] = nullptr;
   asked_.push_back({name, std::move(mapping), timescale, epoch});
@@ -75,10 +76,16 @@ json Consents::await() {
        !asked_.empty() && std::chrono::steady_clock::now() < give_up;) {
     std::this_thread::sleep_for(2ms);
     asked_.remove_if([&](const Asked& guest) {
-      const auto& region = guest.mapping.as<GuestRegion>();
-      const bool answered = region.host_status.consented_timescale != guest.timescale;
-      const std::uint64_t epoch = epoch_in(region);
-      if (epoch == 0 || (!answered && epoch == guest.epoch)) return false;
+      auto& region = guest.mapping.as<GuestRegion>();
+      records::HostStatus& status = region.host_status;
+      const bool answered = status.consented_timescale != guest.timescale;
+      const records::GuestReport report = report_in(region);
+      const std::uint64_t epoch = report.epoch;
+      // An agent before release 0.5.0 leaves a consent that it has used for as long as the daemon is down.
+      const bool left_over = report.consent_keeper != report.agent_id && epoch != guest.epoch &&
+                             report.sync.needs_new_epoch == 0;
+      if (epoch == 0 || (!answered && !left_over)) return false;
+      if (!answered) status.consented_timescale = 0;
       results_[guest.name] = {{"started", epoch != guest.epoch}, {"epoch", epoch}};
       return true;
     });
@@ -118,13 +125,19 @@ int start_in_all(const NewEpochArguments& arguments) {
 // Scripts take the exit code of any other failure to mean that the consent stands. A request that waits for
 // a stopped agent cannot be taken back, so a harmless one goes first.
 json ask_agent(const NewEpochArguments& arguments) {
+  const auto not_given = [](const std::runtime_error& error) {
+    return BadInput(
+        fmt::format("{}; no consent stands, so run this again once the agent runs", error.what()));
+  };
   try {
     static_cast<void>(control::call(arguments.clock, {{"command", "status"}}, kPatience));
   } catch (const std::runtime_error& error) {
-    throw BadInput(fmt::format("{}; no consent stands, so run this again once the agent runs", error.what()));
+    throw not_given(error);
   }
   try {
     return control::call(arguments.clock, {{"command", "new-epoch"}, {"force", arguments.force}}, kPatience);
+  } catch (const control::Undelivered& error) {
+    throw not_given(error);
   } catch (const control::Unreachable& error) {
     throw std::runtime_error(
         fmt::format("{}; the consent was sent and may take effect, but run this again if the agent restarts",

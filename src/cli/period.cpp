@@ -41,20 +41,22 @@ std::optional<Nanos> parse_as(const std::string& text, const std::string& format
 Nanos parse_moment(const std::string& text, Nanos now, End end) {
   constexpr std::size_t kLongest = 64;
   std::string whole = text.substr(0, kLongest);
-  Nanos fraction{};
+  // A time is printed and typed cut short, so as an end it takes in all that would be written alike.
+  const auto rest_of = [end](Nanos unit) { return end == End::kLast ? unit - 1ns : 0ns; };
+  Nanos fraction = rest_of(1s);
   if (std::smatch decimals; std::regex_search(whole, decimals, std::regex(R"((:\d\d:\d\d)[.,](\d+))"))) {
-    // A time is printed cut short, so as an end it takes in all that would be printed alike.
     fraction =
         Nanos{std::stol((decimals.str(2) + std::string(9, end == End::kLast ? '9' : '0')).substr(0, 9))};
     whole = decimals.format("$`$1$'");
   }
   if (const auto span = parse_span(whole)) return now - *span;
-  if (const auto date = parse_as(whole, " %F ")) return *date;
+  if (const auto date = parse_as(whole, " %F ")) return *date + rest_of(24h);
   for (const std::string time : {"%R ", "%T ", "%R %z ", "%T %z ", "%R UTC", "%T UTC"}) {
+    const Nanos rest = time.starts_with("%R") ? rest_of(1min) : fraction;
     for (const char* date : {" %F ", " %FT"}) {
-      if (const auto moment = parse_as(whole, date + time)) return *moment + fraction;
+      if (const auto moment = parse_as(whole, date + time)) return *moment + rest;
     }
-    if (const auto moment = parse_as(whole, time)) return now - (now - *moment) % 24h + fraction;
+    if (const auto moment = parse_as(whole, time)) return now - (now - *moment) % 24h + rest;
   }
   throw BadInput(
       "\"" + text +

@@ -15,8 +15,8 @@ struct Period {
 enum class End : bool { kFirst, kLast };
 
 // Takes "2027-01-05 03:12:00+01:00", of which the seconds, the zone (UTC), and the time (midnight) or the
-// date (the last such time before `now`) may be left out; or a span before `now`, such as "90m". Throws
-// BadInput.
+// date (the last such time before `now`) may be left out; or a span before `now`, such as "90m". The last
+// end of a date, a minute or a second is its last nanosecond. Throws BadInput.
 [[nodiscard]] Nanos parse_moment(const std::string& text, Nanos now, End end = End::kFirst);
 
 }  // namespace cotime::cli

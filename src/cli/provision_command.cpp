@@ -8,13 +8,13 @@
 #include "base/errors.h"
 #include "cli/commands.h"
 #include "cli/region_paths.h"
-#include "cli/sought_guests.h"
 #include "cli/text.h"
 #include "transport/replacement.h"
 #include "transport/telling.h"
 #include "vm/alias.h"
 #include "vm/definition.h"
 #include "vm/region_files.h"
+#include "vm/sought_guests.h"
 
 namespace cotime::cli {
 namespace {
@@ -94,7 +94,7 @@ int provision(const ProvisionArguments& arguments) {
   const auto ring_group = arguments.ring_group.empty() ? group : group_named(arguments.ring_group);
   vm::make_region(region, devices.carrier);
   const int result =
-      transport::void_predecessors(SoughtGuests(folder, arguments.name).sought()).report("cotime");
+      transport::void_predecessors(vm::SoughtGuests(folder, arguments.name).sought()).report("cotime");
   devices.region = share(region, group);
   if (devices.carrier == transport::Carrier::kIvshmem) {
     const fs::path ring = transport::ring_path(region.parent_path());

@@ -1,13 +1,9 @@
 #include "clock/filters.h"
 
-#include <fcntl.h>
-#include <unistd.h>
-
-#include <array>
 #include <charconv>
 #include <string_view>
 
-#include "platform/descriptor.h"
+#include "clock/proc_text.h"
 
 namespace cotime::clock {
 namespace {
@@ -18,13 +14,11 @@ struct ThreadStatus {
   int threads = 0;
 };
 
-// In small pieces, since a signal handler's stack may be small.
 [[gnu::noinline]] ThreadStatus this_threads_status() noexcept {
-  const platform::Descriptor file{::open("/proc/thread-self/status", O_RDONLY | O_CLOEXEC)};
   ThreadStatus status;
   int mode = 0;  // A kernel without seccomp names none.
   int count = 0;
-  const auto take = [&](std::string_view line) {
+  const auto take = [&](std::string_view line, std::string_view /*end*/) {
     const auto field = [line](std::string_view label, int& value) {
       if (line.starts_with(label)) std::from_chars(line.data() + label.size(), line.end(), value);
     };
@@ -32,21 +26,10 @@ struct ThreadStatus {
     field("Threads:\t", status.threads);
     field("Seccomp:\t", mode);
     field("Seccomp_filters:\t", count);
+    return true;
   };
-  std::array<char, 256> piece{};
-  std::array<char, 32> line{};  // Its start.
-  std::size_t length = 0;
-  ssize_t size = 0;
-  while ((size = ::read(file.get(), piece.data(), piece.size())) > 0) {
-    for (const char each : std::string_view(piece.data(), static_cast<std::size_t>(size))) {
-      if (each == '\n') {
-        take({line.data(), std::exchange(length, 0)});
-      } else if (length < line.size()) {
-        line[length++] = each;
-      }
-    }
-  }
-  if (size == 0 && status.thread != 0 && (mode == 0 || count != 0)) status.filters = count;
+  const bool whole = for_each_line<256>("/proc/thread-self/status", take);
+  if (whole && status.thread != 0 && (mode == 0 || count != 0)) status.filters = count;
   return status;
 }
 

@@ -26,6 +26,7 @@ std::filesystem::path beside(const std::filesystem::path& page, const char* suff
 void EntryCopy::store(const Entry& entry) {
   const std::uint64_t next = turn.load() + 1;
   slots[next % 2].store(entry);
+  own_turn.store(next, std::memory_order_release);
   turn.store(next, std::memory_order_release);
 }
 
@@ -44,9 +45,10 @@ Entry Page::entry() const {
 }
 
 bool Page::was_in(std::uint64_t epoch, std::uint64_t generation) const {
-  const std::uint64_t latest = head().generation();
+  const Head latest = head();
+  if (latest.moved()) return false;  // Its head has leapt over the generations of the pages after it.
   const EpochNote* const note = note_on(epoch);
-  return note != nullptr && note->since <= generation && generation <= latest && intact();
+  return note != nullptr && note->since <= generation && generation <= latest.generation() && intact();
 }
 
 void Page::bear_witness(std::uint64_t generation, const records::HostStatus& status) {

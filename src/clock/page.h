@@ -249,10 +249,24 @@ struct EntryCopy {
   // For an agent that finds no page: a name for the boot and the counter, and the header's scale.
   std::atomic<std::uint64_t> boot;
   std::atomic<std::uint64_t> tick_scale;
+  std::atomic<std::uint64_t> own_turn;  // As `turn`, but an agent of release 0.4.0 leaves it behind.
   std::array<Slot<Entry>, 2> slots;
 
   void store(const Entry& entry);
   [[nodiscard]] Entry load() const;
+};
+
+// All of that file. Readers ask only for its first part, and earlier releases make no more.
+struct CopyFile {
+  EntryCopy copy;
+  alignas(128) std::array<std::byte, 512> inquest;  // See KeptInquest.
+  alignas(128) std::array<std::byte, 128> consent;  // See guest::ConsentKeeper.
+
+  // False if an agent has run since that kept nothing beside the entry, so that what lies there is stale.
+  [[nodiscard]] bool is_kept_up() const { return copy.own_turn >= copy.turn; }
+
+  // `copy` begins a page of memory, all of which shows the file.
+  [[nodiscard]] static CopyFile& around(EntryCopy& copy) { return *reinterpret_cast<CopyFile*>(&copy); }
 };
 
 constexpr const char* kCopySuffix = ".last";
@@ -263,6 +277,7 @@ constexpr const char* kDraftSuffix = ".next";
 [[nodiscard]] std::filesystem::path beside(const std::filesystem::path& page, const char* suffix);
 
 static_assert(offsetof(EntryCopy, slots) == 64 && offsetof(Page, epoch_notes) == 3232);
+static_assert(offsetof(CopyFile, inquest) == 640 && sizeof(CopyFile) <= 4096);
 static_assert(sizeof(Entry) == 256 && sizeof(Summary) == 128 && sizeof(PageHeader) == 1152);
 static_assert(offsetof(Page, head_word) == 3328 && offsetof(Page, summaries) == 3456 &&
               offsetof(Page, agent_area) == 4096 && offsetof(Page, entries) == 12288);

@@ -6,6 +6,7 @@
 #include <optional>
 #include <utility>
 
+#include "clock/inquest.h"
 #include "clock/margin.h"
 #include "clock/terms.h"
 
@@ -54,7 +55,9 @@ class PageModel {
 
  private:
   void replace(const Terms& next, Disruption cause) {
-    if (is_found_wrong(terms_, next, cause)) retracted_ = stretch_of(unconfirmed_, terms_, next);
+    const Inquest::Change change{terms_, next, cause, shows_a_loss(next.markers.signal)};
+    if (inquest_.is_called_for(change)) inquest_.open(unconfirmed_, 0, terms_);
+    if (const auto wrong = inquest_.hear(change).wrong) retracted_ = wrong;
     if (!fall_together(terms_, next)) unconfirmed_ = next;
     if (std::exchange(doubted_, false)) ++faded_;
     terms_ = next;
@@ -64,6 +67,7 @@ class PageModel {
 
   Terms terms_;
   Terms unconfirmed_;  // The first that would fall with them.
+  Inquest inquest_;
   ClockModel current_;
   HostTime synced_until_{};
   std::optional<Stretch> retracted_;

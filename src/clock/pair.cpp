@@ -8,13 +8,14 @@
 #include <unistd.h>
 
 #include <cerrno>
-#include <cstring>
 #include <new>
 #include <utility>
 
 #include "clock/epoch.h"
 #include "platform/lost_pages.h"
 #include "platform/nonce.h"
+#include "records/host_info.h"
+#include "transport/checksummed.h"
 
 namespace cotime::clock {
 namespace {
@@ -96,24 +97,20 @@ Pair* reserve(const Pair* earlier) {
   return nullptr;
 }
 
+records::Account account_beside(const records::HostStatus& status) {
+  const auto* const region = reinterpret_cast<const std::byte*>(&status) - records::kHostStatusOffset;
+  const auto info =
+      reinterpret_cast<const transport::Checksummed<records::HostInfo>*>(region + records::kHostInfoOffset)
+          ->read();
+  return info ? info->account : records::Account{};
+}
+
 }  // namespace
 
 BootId this_boot() noexcept {
   BootId boot{};
   const Descriptor file = open_file("/proc/sys/kernel/random/boot_id", Access::kRead);
   return ::read(file.get(), boot.data(), boot.size()) > 0 ? boot : BootId{};
-}
-
-[[gnu::noinline]] dev_t device_above(const char* path) noexcept {
-  PathText folder{};
-  std::memcpy(folder.data(), path, ::strnlen(path, folder.size() - 1));
-  while (char* const slash = std::strrchr(folder.data(), '/')) {
-    *slash = '\0';
-    struct stat facts{};
-    if (::stat(slash == folder.data() ? "/" : folder.data(), &facts) == 0) return facts.st_dev;
-    if (errno != ENOENT) break;
-  }
-  return 0;
 }
 
 std::uint64_t draw_private_epoch() { return kPrivateEpochs | platform::nonce() >> 16U; }
@@ -176,7 +173,7 @@ int Pair::attach(const Entry& entry, const char* vmclock_path, const char* regio
   }
   if (::stat(region_path, &notes.region_file) != 0 || !platform::is_same_file(notes.region_file, facts))
     notes.region_file = {};
-  notes.above_region = device_above(region_path);
+  notes.region_is_device = S_ISCHR(facts.st_mode);
   notes.files = entry.files;
   notes.files_digest = entry.files.digest();
   // Locking memory does not map a device's pages.
@@ -238,6 +235,7 @@ View Pair::look(records::Signal known) const {
     // Before the counter, or it may be later than the reading for no fault of the clock's.
     view.host = {status.timescale.load(), host_time(status.host_time_ns.load())};
     if (seen.signal != known) view.look_behind(seen.signal, status);
+    if (seen.signal != known && notes.access == Access::kWrite) view.account = account_beside(status);
     view.counter = notes.counter.now();
     _mm_lfence();
     view.markers = markers(status);

@@ -39,10 +39,6 @@ bool wait_out(const platform::Counter& counter, Pending pending) {
 // The id of a new private epoch. It makes no system call.
 [[nodiscard]] std::uint64_t draw_private_epoch();
 
-// The file system of the nearest folder that exists on the way to `path`, which is absolute. 0 if it cannot
-// be found. Deleting files and folders leaves it as it is, and a mount that hides them does not.
-[[nodiscard]] dev_t device_above(const char* path) noexcept;
-
 struct Pair;
 struct Unmap {
   void operator()(Pair* pair) const noexcept;
@@ -61,7 +57,7 @@ struct Pair {
     struct stat page_file{};
     struct stat copy_file{};
     struct stat region_file{};  // Zeros if its path did not lead to it.
-    dev_t above_region = 0;
+    bool region_is_device = false;
     BootId boot{};
     std::uint64_t consent_word = 0;  // As the page had it just before `at_opening`.
     Entry at_opening;

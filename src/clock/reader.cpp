@@ -48,6 +48,13 @@ cotime_reading reading_of_stamp(const Stamp& stamp, const Entry& then, bool kept
   return result;
 }
 
+// The handle has had to stay on a page whose region has gone to another. No agent flags its wrong entries.
+bool is_forsaken(const Pair& pair) {
+  if (pair.notes.own_epoch == 0) return false;
+  const std::uint64_t claimed = pair.claim().page;
+  return claimed != 0 && claimed != records::Claim::kCutShort && claimed != pair.notes.at_opening.claim;
+}
+
 // The clock has shown at least its model's first time.
 HighWater::Mark first_mark(const Pair& pair) {
   const Terms& terms = pair.notes.at_opening.terms;
@@ -179,7 +186,8 @@ void Reader::wait_for_model(const CarefulRead& found, HostTime highest) {
   });
   if (!unchanged()) return;
   if (!patient && held_time(terms.model, pair.notes.counter.now()) < highest) {
-    gave_up_in_.store(found.head.generation());
+    for (HostTime seen = gave_up_at_; seen < highest && !gave_up_at_.compare_exchange_weak(seen, highest);) {
+    }
     wary_.store(true);
     const bool is_higher = found.is_released() || highest > found.mark.time;
     if (is_higher && !high_water_.raise(found.mark, found.mark_at(highest))) return;
@@ -195,18 +203,20 @@ bool Reader::stays_on_page(CarefulRead& found) {
     stood_ = verdict.reading.time - found.view.counter.time_since_epoch();
     stood_in_ = found.head.generation();
   }
-  const Tracker::Liveness liveness = found.salvaged
-                                         ? Tracker::Liveness::kLost
-                                         : tracker_.liveness_of(pair, found.head, found.entry, found.view);
+  const Tracker::Liveness liveness =
+      found.salvaged ? Tracker::Liveness::kLost
+                     : tracker_.liveness_of(pair, found.head, found.entry, found.view, verdict.reading);
   if (liveness == Tracker::Liveness::kSound) return true;
   if (liveness != Tracker::Liveness::kLost && verdict.reading.status == Status::kSynced) {
-    if (liveness == Tracker::Liveness::kDoubtful || !tracker_.is_found_nameless(pair, found.view.counter))
-      return true;
+    if (liveness == Tracker::Liveness::kDoubtful || !tracker_.name_is_due(found.view.counter)) return true;
+    // The look may take milliseconds, and a wait must not be on time by a reading from before it.
+    if (!tracker_.is_found_nameless(pair)) return false;
     verdict.disruption = Disruption::kAlarm;  // Until an agent shows that it still holds these files.
   }
   found.called_kernel = true;
   const bool goes_on = found.entry.claim != 0 && !found.entry.is_stopped();
   if (goes_on) run_on(found);
+  if (verdict.stands && pair.notes.own_epoch != 0) run_on_alone(found);
   if (tracker_.follow(pair, liveness, verdict.reading.time, [&](Pair& next) { leave(found, next); }))
     return false;
   if (liveness == Tracker::Liveness::kLost) return stay_behind(found);
@@ -275,9 +285,22 @@ void Reader::run_on(CarefulRead& found) {
   verdict.stands = false;
 }
 
+// Nobody raises a lost page while the next one waits for its time, so the handle runs on in its private
+// epoch. It starts afresh from its mark at each marker, and so takes no leap that it is told of.
+void Reader::run_on_alone(CarefulRead& found) {
+  const std::optional<RawTime> since = tracker_.next_page_waits_since(found.view.counter);
+  if (!since) return;
+  Reading& reading = found.verdict.reading;
+  const Nanos counted = found.view.counter.time_since_epoch();
+  const std::uint64_t spell = digest_of(found.view.markers, static_cast<std::uint64_t>(ns(*since)));
+  const HostTime start = found.is_released() ? reading.time : std::max(reading.time, found.mark.time);
+  reading.time = running_on_.highest_with({spell, start - counted}) + counted;
+  found.verdict.stands = false;
+}
+
 // Of a handle that stands at its mark: true if that is because a new page or model has yet to pass it.
 bool Reader::is_ahead_of_others(const CarefulRead& found) const {
-  return (found.behind_mark && found.entry.claim != 0) || gave_up_in_.load() == found.head.generation();
+  return (found.behind_mark && found.entry.claim != 0) || found.mark.time <= gave_up_at_.load();
 }
 
 // Makes doubt last until the agent has published again.
@@ -361,6 +384,8 @@ void Reader::convert(std::span<const cotime_stamp> stamps, cotime_reading* readi
 
 // Stamps in a row mostly share an entry, so it is fetched once for them.
 void Reader::convert_by_entries(std::span<const cotime_stamp> stamps, cotime_reading* readings) {
+  // A page that still has the entry may be lost all the same, and only a read finds that out.
+  static_cast<void>(read());
   const std::uint32_t extra = count_.load(std::memory_order_relaxed).extra;
   bool has_read = false;
   for (auto next = stamps.begin(); next != stamps.end();) {
@@ -370,7 +395,8 @@ void Reader::convert_by_entries(std::span<const cotime_stamp> stamps, cotime_rea
     const std::uint64_t generation = generation_of(*next);
     const Pair& pair = tracker_.pair();
     Entry then = pair.page.load(generation);
-    const bool kept = pair.page.holds(generation) && !then.is_blank() && pair.page.intact();
+    const bool kept =
+        pair.page.holds(generation) && !then.is_blank() && pair.page.intact() && !is_forsaken(pair);
     // The entry may be on a later page, which a read follows to.
     if (!kept && !std::exchange(has_read, true)) {
       static_cast<void>(read_carefully());

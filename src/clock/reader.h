@@ -185,6 +185,7 @@ class Reader {
   void leave(const CarefulRead& found, Pair& next);
   [[nodiscard]] static bool stay_behind(CarefulRead& found);
   void run_on(CarefulRead& found);
+  void run_on_alone(CarefulRead& found);
   [[nodiscard]] bool is_ahead_of_others(const CarefulRead& found) const;
   void keep_doubt(CarefulRead& found);
   [[nodiscard]] bool keep_order(CarefulRead& found);
@@ -199,7 +200,7 @@ class Reader {
   std::atomic<std::uint64_t> doubted_{UINT64_MAX};
   // The unsettled generation whose model was seen to have passed every earlier reading.
   std::atomic<std::uint64_t> outwaited_{UINT64_MAX};
-  std::atomic<std::uint64_t> gave_up_in_{UINT64_MAX};  // One in which the mark was raised instead.
+  std::atomic<HostTime> gave_up_at_{HostTime::min()};  // The highest that the mark was raised to instead.
   // The time less the counter when this handle last stood at a marker, and the generation then.
   std::atomic<HostTime> stood_{};
   std::atomic<std::uint64_t> stood_in_{UINT64_MAX};

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <utility>
 
 #include "clock/epoch.h"
 #include "clock/margin.h"
@@ -18,6 +19,9 @@ constexpr int kWorstFrequency = 100;
 // would put a guest that was saved for a day minutes ahead.
 constexpr Nanos kMostDrift = std::chrono::milliseconds{100};
 
+// From this age of its tie on, a clock with no bound may have drifted by more than that.
+constexpr Nanos kOldTie = kWorstFrequency * kMostDrift;
+
 // A tie follows a growing bound this far. With kMostDrift, that lead is paid back well within the 3 s.
 constexpr Nanos kWidestTie = std::chrono::milliseconds{600};
 
@@ -26,6 +30,8 @@ constexpr int kUsualFrequency = 1000;
 
 // A reference that steps back by more than this begins a new timescale.
 constexpr Nanos kLongestStep = std::chrono::seconds{1};
+
+}  // namespace
 
 HostTime aim_at(const ClockModel& model, RawTime now) {
   return host_time(static_cast<std::int64_t>(model.target.at(now)));
@@ -37,8 +43,9 @@ Nanos bound_at(const ClockModel& model, RawTime now) {
   return reading_at(target, std::max(now, model.target.anchor)).error;
 }
 
-// The model with the bound that its evidence gives it, shown or not. See unvouched().
 ClockModel proved_by(const Terms& terms) { return terms.is_bounded() ? terms.model : lapsed(terms.model); }
+
+namespace {
 
 // The furthest that the counter can have got, had it neither frozen nor jumped, when the host's time was
 // `time`.
@@ -55,15 +62,21 @@ RawTime reach(const Terms& terms, HostTime time) {
   return terms.tied_at + Nanos{static_cast<std::int64_t>(span / model.target.rate.scaled)} + kRounding;
 }
 
-// The counter's value at which a marker of that date holds the clock. One that may have drifted by more than
-// reach() allows is held that far beyond the agent's last round, too. Its lead is then its true drift, and
-// not the most that it might have had.
+bool has_old_tie(const Terms& terms) { return terms.published_at + kMostDrift - terms.tied_at > kOldTie; }
+
+// Whether the clock may have drifted by more than its tie allows.
+bool outruns_tie(const Terms& terms) {
+  if (!terms.is_bounded()) return has_old_tie(terms);
+  const Nanos allowed = aim_at(terms.model, terms.tied_at) - terms.tie.time;
+  return bound_at(terms.model, terms.published_at) > std::max(allowed, kWidestTie);
+}
+
+// The counter's value at which a marker of that date holds the clock. One that outruns its tie is held beyond
+// the agent's last round, too. Its lead is then its true drift, and not the most that it might have had. No
+// other clock is, because a library of release 0.4.0 goes by the tie alone.
 RawTime held_at(const Terms& terms, HostTime date) {
   const RawTime reached = std::max(reach(terms, date), terms.model.slew.anchor);
-  const RawTime soon = terms.published_at + kMostDrift;
-  const Nanos drift =
-      terms.is_bounded() ? bound_at(terms.model, soon) : (soon - terms.tied_at) / kWorstFrequency;
-  return drift > kMostDrift ? std::max(reached, soon) : reached;
+  return outruns_tie(terms) ? std::max(reached, terms.published_at + kMostDrift) : reached;
 }
 
 HostTime on(std::uint64_t timescale, const records::Dated& date) {
@@ -92,15 +105,6 @@ HostTime vouched(const Terms& terms, const View& view, bool with_dates) {
   // After an alarm, the host's time may have stepped.
   const HostTime host = on(terms.timescale, alarmed(terms, view) ? view.before_alarm : view.host);
   return with_dates ? std::max(host, last_date(terms.timescale, view)) : host;
-}
-
-// The date at which the clock stands. If the last marker has none that the tie can place, the one before
-// holds, unless the terms have taken it into account. The tie is then no earlier than it.
-std::optional<HostTime> date_in_force(const Terms& terms, const View& view) {
-  if (!marked(terms, view) || terms.tie.timescale == 0) return std::nullopt;
-  const bool own = !view.marked_is_stale && view.marked.timescale == terms.tie.timescale;
-  const HostTime date = last_date(terms.tie.timescale, view);
-  return own || date > terms.tie.time ? std::optional{date} : std::nullopt;
 }
 
 // The same lines, moved so that they have begun by `now` and show at least `value` there.
@@ -137,11 +141,65 @@ void tie_to_host(Terms& next, const Terms& before, const View& view, RawTime now
     tighten_tie(next, now, view.host);
 }
 
+// How far the reference gets between two values of the counter, by the model's rate.
+Nanos time_between(const ClockModel& model, RawTime from, RawTime to) {
+  const Rate rate = model.target.rate.scaled > 0 ? model.target.rate : Rate{Rate::kOne};
+  return Nanos{static_cast<std::int64_t>(Line{from, {}, rate}.at(to))};
+}
+
 // A time that the host has passed at `now`, by the tie alone. It errs low by twice what reach() allows.
 HostTime carried(const Terms& terms, RawTime now) {
-  const Rate rate = terms.model.target.rate.scaled > 0 ? terms.model.target.rate : Rate{Rate::kOne};
-  const Nanos elapsed{static_cast<std::int64_t>(Line{terms.tied_at, {}, rate}.at(now))};
+  const Nanos elapsed = time_between(terms.model, terms.tied_at, now);
   return terms.tie.time + elapsed - std::min(2 * std::chrono::abs(elapsed) / kWorstFrequency, kMostDrift);
+}
+
+// Never 0.
+std::uint32_t tag_of(std::uint64_t name) { return static_cast<std::uint32_t>(name % Terms::kTags) + 1; }
+
+void take_signal(Terms& terms, const View& view) {
+  if (view.markers.signal == terms.markers.signal) return;
+  terms.markers.signal = view.markers.signal;
+  terms.date_tag = tag_of(view.last_with_a_date) & Terms::kTags;
+}
+
+bool can_compare_tags(const Terms& terms, const View& view) {
+  return terms.date_tag != 0 && view.last_with_a_date != 0;
+}
+
+bool has_met_last_date(const Terms& terms, const View& view) {
+  return can_compare_tags(terms, view) && terms.date_tag == tag_of(view.last_with_a_date);
+}
+
+// Whether the last date may have come since the terms were published. After a step back, a new date can be
+// earlier than the tie, and an old one later.
+bool may_be_new(const Terms& terms, const View& view, HostTime date) {
+  if (has_met_last_date(terms, view)) return false;
+  return date > terms.tie.time ||
+         (view.followed == terms.tie.timescale && date > carried(terms, terms.published_at));
+}
+
+// The value of the counter at which the clock is read. `by_date` if a date holds it there.
+struct Position {
+  RawTime counter;
+  bool by_date = false;
+};
+
+// If the last marker has no date that the tie can place, the one before holds, unless the terms have taken it
+// into account. Where that is not known, the clock is no lower than either.
+Position position(const Terms& terms, const View& view) {
+  const RawTime now = std::max(view.counter, terms.model.slew.anchor);
+  if (!marked(terms, view) || terms.tie.timescale == 0) return {now};
+  const bool own = !view.marked_is_stale && view.marked.timescale == terms.tie.timescale;
+  const HostTime date = last_date(terms.tie.timescale, view);
+  if (!own && !may_be_new(terms, view, date)) return {now};
+  const bool later = date > terms.tie.time;
+  const RawTime held = held_at(terms, own || later ? date : HostTime::min());
+  // Once the host has left the tie's timescale, another tag may be that of a date on its new one.
+  const bool named = can_compare_tags(terms, view) && view.host.timescale == terms.tie.timescale;
+  // Terms with no tag have met no alarm.
+  const bool may_have_stepped = terms.date_tag != 0 && !view.never_steps_back;
+  const bool is_new = own || named || (later && (!may_have_stepped || date - terms.tie.time > kLongestStep));
+  return {is_new ? held : std::max(now, held), is_new};
 }
 
 // The near edge of the bound is a tie. After a stalled exchange or a long silence, the old one is far
@@ -151,11 +209,15 @@ void tie_by_bound(Terms& terms, const Terms& before, RawTime now) {
   const HostTime aim = aim_at(terms.model, now);
   const Nanos bound = bound_at(proved_by(terms), now);
   const bool coasts = comparable && before.is_bounded() && before.model.target == terms.model.target;
-  if (coasts && (bound <= kMostDrift || bound > kWidestTie)) return;
+  // Here order rests on the tie alone, and carried() may allow too little.
+  const bool follows = bound > kMostDrift && bound <= kWidestTie;
+  if (coasts && !follows) return;
   terms.tied_at = now;
   terms.tie = {terms.timescale, aim - bound};
   if (!comparable) return;
-  for (const HostTime kept : {before.tie.time, carried(before, now)}) {
+  // A reference that stepped back may have yet to pass the old tie's time again.
+  const HostTime passed = before.tied_at <= now ? before.tie.time : carried(before, now);
+  for (const HostTime kept : {passed, follows ? passed : carried(before, now)}) {
     if (kept - aim <= bound) terms.tie.time = std::max(terms.tie.time, kept);
   }
 }
@@ -190,6 +252,19 @@ void tie(Terms& next, const Terms& before, const View& view) {
   tie_to_host(next, before, view, start);
 }
 
+// The daemon answers for a moment after a hold has begun.
+bool is_on_hosts_timescale(const ClockModel& model, const View& view) {
+  const records::Signal signal = view.markers.signal;
+  return (signal.sound() || signal.held()) && !model.free_running && view.host.timescale != 0;
+}
+
+// A hold takes away the bound of `model`, and the host's time. A new timescale needs a tie all the same.
+void tie_under_hold(Terms& next, const Terms& before, const ClockModel& model, RawTime now) {
+  if (next.timescale == before.timescale || next.timescale == next.tie.timescale) return;
+  const Nanos bound = bound_at(proved_by({.model = model}), now);
+  if (bound != kUnbounded) tighten_tie(next, now, {next.timescale, aim_at(model, now) - bound});
+}
+
 // The latest time that the host had passed when the terms were published, and so before the disruption.
 HostTime passed_when_published(const Terms& terms) {
   const RawTime then = terms.published_at;
@@ -212,23 +287,60 @@ bool may_be_old_copy(const Terms& before, const View& view) {
          last_date(view.host.timescale, view) <= view.host.time;
 }
 
+// A time that the host has passed by now, if the daemon has accounted for every alarm since the terms were
+// published, and the counter has not been marked. The daemon publishes no time after an alarm until its
+// account is complete.
+std::optional<HostTime> passed_by_account(const Terms& before, const View& view) {
+  const HostTime seen = std::min(before.host_seen, passed_when_published(before));
+  const std::optional<Nanos> lost = view.account.lost_after(seen);
+  const Nanos elapsed = time_between(before.model, before.published_at, view.counter);
+  if (!lost || !view.markers.signal.sound() || ns(view.host.time) == 0 || view.account.time < seen - *lost ||
+      view.account.timescale != before.tie.timescale || elapsed < Nanos::zero())
+    return std::nullopt;
+  // The alarm may have been for a new rate of a steered reference, which no earlier bound covers.
+  Nanos drift = 2 * elapsed / kWorstFrequency;
+  if (const Nanos bound = bound_at(proved_by(before), view.counter);
+      view.account.steered == 0 && bound < drift)
+    drift = std::min(drift, 2 * bound + kMostDrift);
+  return seen + elapsed - drift - *lost;
+}
+
+// The host's published time may be long past, in an outage or under a held alarm. The account does better.
+void tie_by_account(Terms& next, const Terms& before, const View& view, Disruption cause) {
+  const std::uint64_t timescale = view.account.timescale;
+  if (timescale != next.tie.timescale || timescale != view.host.timescale) return;
+  const Nanos step = view.never_steps_back ? Nanos::zero() : kLongestStep;
+  tighten_tie(next, view.counter, {timescale, view.account.time - step});
+  if (const auto passed = cause == Disruption::kAlarm ? passed_by_account(before, view) : std::nullopt)
+    tighten_tie(next, view.counter, {timescale, *passed});
+}
+
 // The tie after a disruption. It gives up what the counter said of the time since the agent's last round.
 void retie(Terms& next, const Terms& before, const View& view, Disruption cause) {
   const records::Signal signal = view.markers.signal;
   const bool broke =
       signal.present() && !signal.voided() && before.markers.signal.present() && alarmed(before, view);
-  // It lies ahead while a reference that stepped back has yet to pass it again.
+  const bool was_held = broke && before.markers.signal.held();
+  const bool may_have_stepped = broke && !view.never_steps_back;
   if (broke || cause == Disruption::kMarker || cause == Disruption::kWentBack) {
-    next.tied_at = view.counter + std::max(before.tied_at - before.published_at, Nanos::zero());
-    next.tie.time = passed_when_published(before);
+    // Carrying a tie that the clock outruns would make it false. A date takes its place, or it keeps its age.
+    const bool dated = position(before, view).by_date;
+    const bool stays_old = outruns_tie(before) && has_old_tie(before) && !was_held && !may_have_stepped &&
+                           !dated && last_date(before.tie.timescale, view) <= before.tie.time;
+    // It lies ahead while a reference that stepped back has yet to pass it again.
+    const Nanos ahead = before.tied_at - before.published_at;
+    next.tied_at = view.counter + (stays_old ? ahead : std::max(ahead, Nanos::zero()));
+    if (!dated && !stays_old) next.tie.time = passed_when_published(before);
   }
   const std::uint64_t served = view.host.timescale;
   if (served != next.tie.timescale && !may_be_old_copy(before, view))
     tighten_tie(next, view.counter, {served, std::max(view.host.time, last_date(served, view))});
   const std::uint64_t timescale = next.tie.timescale;
-  const HostTime passed =
-      std::max(last_date(timescale, view), broke ? on(timescale, view.before_alarm) : HostTime::min());
-  const bool was_held = broke && before.markers.signal.held();
+  // The reference may have stepped back below an old date. A handover has only just taken its region's.
+  const bool old_date = !view.never_steps_back && !broke && view.markers != before.markers &&
+                        timescale == before.tie.timescale && has_met_last_date(before, view);
+  const HostTime passed = std::max(old_date ? HostTime::min() : last_date(timescale, view),
+                                   broke ? on(timescale, view.before_alarm) : HostTime::min());
   // The time that the daemon leaves at the end of a held alarm was read after any step.
   const bool fresh =
       was_held && signal.alarms() == before.markers.signal.alarmed().alarms() && passed > next.tie.time;
@@ -238,8 +350,9 @@ void retie(Terms& next, const Terms& before, const View& view, Disruption cause)
     next.tie.time = std::min(next.tie.time, passed);
   tighten_tie(next, view.counter, {timescale, passed});
   const bool allowed = allows_for_a_step(before) && next.tied_at > view.counter;
-  if (broke && !view.never_steps_back && !fresh && !allowed) next.tied_at += kLongestStep;
+  if (may_have_stepped && !fresh && !allowed) next.tied_at += kLongestStep;
   if (served == timescale) tighten_tie(next, view.counter, view.host);
+  tie_by_account(next, before, view, cause);
 }
 
 // What the model shows just before it comes within its bound of `host`.
@@ -278,6 +391,12 @@ bool is_too_late(const ClockModel& next, const ClockModel& before, RawTime now) 
          synced_until(next) >= synced_until(before);
 }
 
+// Where a file has been lost, a marker may have been too, and the counter may have leapt under it.
+View without_account(View view) {
+  view.account = {};
+  return view;
+}
+
 // The host's last time on the clock's timescale, whatever signal has come since. 0 if there is none.
 HostTime last_published(const Terms& terms, const View& view, bool elsewhere) {
   if (alarmed(terms, view)) return std::max(on(terms.timescale, view.before_alarm), HostTime{});
@@ -296,12 +415,12 @@ Verdict judge(const Terms& terms, const View& view) {
   }
   if (!terms.is_set()) return verdict;
 
-  const std::optional<HostTime> date = date_in_force(terms, view);
+  const Position at = position(terms, view);
   const bool went_back = view.counter < model.slew.anchor;
   const RawTime now = std::max(view.counter, model.slew.anchor);
-  verdict.stands = date || model.target.rate.scaled == 0;
+  verdict.stands = at.by_date || model.target.rate.scaled == 0;
   Reading& reading = verdict.reading;
-  reading = reading_at(model, date ? held_at(terms, *date) : now);
+  reading = reading_at(model, at.counter);
 
   // The host's time lifts a clock that it has left behind, whatever signal has come since.
   const bool elsewhere = terms.timescale != 0 && is_elsewhere(terms, view);
@@ -338,7 +457,8 @@ ClockModel model_in_force(const Terms& terms, const View& view) {
 
 Terms disrupted(const Terms& before, const View& view, const Verdict& verdict) {
   Terms next = before;
-  next.markers = view.markers;
+  take_signal(next, view);
+  next.markers.vmclock = view.markers.vmclock;
   next.host_seen = view.host.time;
   next.published_at = view.counter;
   ++next.disruptions;
@@ -354,7 +474,7 @@ Terms disrupted(const Terms& before, const View& view, const Verdict& verdict) {
   if (verdict.stands) {
     // The date shows how far ahead the clock stands. It aims at the date, so that it pays that lead back.
     HostTime aim = before.model.target.rate.scaled == 0 ? model.target.time : time;
-    if (date_in_force(before, view) && before.tie.timescale == before.timescale)
+    if (position(before, view).by_date && before.tie.timescale == before.timescale)
       aim = vouched(before, view, true);
     model.slew = {view.counter, time, {}};
     model.target = {view.counter, std::min(aim, time), {}};
@@ -368,7 +488,7 @@ Handover handed_over(const Terms& before, const View& last, const Verdict& verdi
   Handover next{before, verdict.disruption};
   next.terms.model = model_in_force(before, last);
   tie_to_host(next.terms, before, last, last.counter);
-  if (verdict.disruption != Disruption::kNone) next.terms = disrupted(before, last, verdict);
+  if (verdict.disruption != Disruption::kNone) next.terms = disrupted(before, without_account(last), verdict);
   next.terms.model.epoch += kNextSetting;
   if (verdict.disruption == Disruption::kNone) ++next.terms.disruptions;
   if (!new_region) return next;
@@ -376,14 +496,14 @@ Handover handed_over(const Terms& before, const View& last, const Verdict& verdi
   // The old region's readers may have missed the new one's marker, so its date may lift the clock, but not
   // lower it.
   const records::Signal signal = new_region->markers.signal;
-  next.terms.markers.signal = signal;
+  take_signal(next.terms, *new_region);
   if (signal == records::Signal{}) return next;
   Verdict lift = judge(next.terms, *new_region);
   const bool marked = signal.marker() != 0 && signal.marker() != last.markers.signal.marker();
   lift.disruption = marked ? Disruption::kMarker : Disruption::kAlarm;
   if (next.terms.is_set())
     lift.reading.time = std::max(lift.reading.time, vouched(next.terms, *new_region, true));
-  return {disrupted(next.terms, *new_region, lift),
+  return {disrupted(next.terms, without_account(*new_region), lift),
           next.found == Disruption::kMarker ? next.found : lift.disruption};
 }
 
@@ -406,6 +526,19 @@ std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_off
                .follows_host = true};
 }
 
+void inherit_tie(Terms& first, const Terms& lost, const View& last, RawTime now) {
+  if (lost.tie.timescale != first.tie.timescale || judge(lost, last).disruption != Disruption::kNone) return;
+  Terms renewed = lost;
+  tie(renewed, lost, last);
+  // The new clock may run at another rate, so its tie keeps only the age that held_at() must see.
+  const Nanos age = outruns_tie(renewed) && has_old_tie(renewed) ? kOldTie : Nanos::zero();
+  const HostTime passed = std::max(lost.tie.time, passed_when_published(renewed) - age);
+  const Nanos ahead = std::max(renewed.tied_at - last.counter, Nanos::zero());
+  const records::Dated own = std::exchange(first.tie, {lost.tie.timescale, passed});
+  const RawTime own_at = std::exchange(first.tied_at, now - age + ahead);
+  tighten_tie(first, own_at, own);
+}
+
 std::optional<Terms> continued(const Terms& before, const View& view, const ClockModel& model) {
   const Verdict verdict = judge(before, view);
   if (verdict.disruption != Disruption::kNone) return std::nullopt;
@@ -422,7 +555,7 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
   next.model = sound ? model : unbounded(model);
   // On another timescale the host's time is of no use to follow.
   next.follows_host = before.follows_host && !steered && sound && !is_elsewhere(before, view);
-  if (steered && view.host.timescale != 0) next.timescale = view.host.timescale;
+  if (is_on_hosts_timescale(model, view)) next.timescale = view.host.timescale;
 
   if (!sets_clock(before, next)) {
     HostTime present = std::max(verdict.reading.time, least_start(before.model, model, now));
@@ -448,37 +581,12 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
                          synced_until(next.model) < synced_until(before.model);
   if (withdrawn || next.model.contradictions > before.model.contradictions) ++next.disruptions;
   tie(next, before, view);
+  if (!sound) tie_under_hold(next, before, model, now);
   return next;
 }
 
 bool sets_clock(const Terms& before, const Terms& next) {
   return !before.is_set() || (next.model.epoch != before.model.epoch && next.model.by_consent != 0);
-}
-
-bool is_found_wrong(const Terms& before, const Terms& next, Disruption cause) {
-  if (!before.is_bounded()) return false;
-  if (next.model.contradictions > before.model.contradictions) return true;
-  // Whatever came after a marker was never given a bound.
-  if (cause != Disruption::kNone) return cause != Disruption::kMarker;
-  // An agent with other settings has no evidence to contradict, but its first bound can exclude the last one.
-  if (next.model.withdraws == 0 || !next.is_bounded() || next.model.epoch != before.model.epoch) return false;
-  const RawTime now = next.model.slew.anchor;
-  const Nanos apart = std::chrono::abs(aim_at(before.model, now) - aim_at(next.model, now));
-  return apart - bound_at(before.model, now) > bound_at(next.model, now);
-}
-
-bool fall_together(const Terms& earlier, const Terms& later) {
-  return later.model.checked_at != RawTime::min() &&
-         (earlier.model.checked_at == later.model.checked_at ||
-          (later.model.inconclusive != 0 && earlier.is_bounded() &&
-           earlier.model.contradictions == later.model.contradictions));
-}
-
-Stretch stretch_of(const Terms& first, const Terms& last, const Terms& next) {
-  const ClockModel& model = first.model;
-  const HostTime from =
-      aim_at(model, model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at);
-  return {from, std::max(from, held_time(last.model, next.published_at))};
 }
 
 }  // namespace cotime::clock

@@ -12,6 +12,7 @@
 #include <optional>
 
 #include "clock/clock_model.h"
+#include "records/account.h"
 #include "records/host_status.h"
 
 namespace cotime::clock {
@@ -43,8 +44,10 @@ struct View {
   records::Dated before_alarm;   // The latest of the host's times that an alarm has taken away.
   records::Dated marked_before;  // When an earlier marker was raised.
   bool marked_is_stale = false;  // `marked` is an earlier marker's too, as after the guest has marked itself.
-  bool never_steps_back = false;  // The reference.
-  std::uint64_t followed = 0;     // The timescale that an agent last saw in the region.
+  std::uint64_t last_with_a_date = 0;  // Names that marker, if it is known.
+  bool never_steps_back = false;       // The reference.
+  std::uint64_t followed = 0;          // The timescale that an agent last saw in the region.
+  records::Account account{};          // Only the agent fetches this, and only its tie goes by it.
 
   // Fills those in. They belong to `signal` if that is still in force afterwards.
   void look_behind(records::Signal signal, const records::HostStatus& status) {
@@ -52,6 +55,7 @@ struct View {
     before_alarm = status.before_alarm.load();
     marked_before = status.marked_before.load();
     marked_is_stale = status.dated_marker.load() != signal.marker();
+    last_with_a_date = status.last_with_a_date();
     never_steps_back = status.reference_never_steps_back();
     followed = status.followed_timescale.load();
   }
@@ -69,6 +73,11 @@ struct Terms {
   HostTime host_seen{};  // The host's published time then.
   std::uint32_t disruptions = 0;
   bool follows_host = false;  // From a pause or jump until fresh evidence, it is never below the host's time.
+  // Names the last marker with a date that these terms account for, or is 0. To release 0.4.0 it is padding,
+  // so its agent may leave anything here. That names no marker, and its ties allow for no step.
+  std::uint32_t date_tag : 24 = 0;
+
+  static constexpr std::uint32_t kTags = (1U << 24U) - 1;
 
   [[nodiscard]] bool is_set() const { return model.ceiling != Status::kUnsynced; }
   [[nodiscard]] bool is_bounded() const { return is_set() && model.bound.initial != kUnbounded; }
@@ -80,11 +89,12 @@ struct Verdict {
   bool stands = false;                        // The counter does not move the clock.
 };
 
-// A stretch of the clock whose bounds were later found to be false.
-struct Stretch {
-  HostTime from{};
-  HostTime until{};
-};
+// A model's best estimate of the reference, and the bound of that, whatever is still to be slewed.
+[[nodiscard]] HostTime aim_at(const ClockModel& model, RawTime now);
+[[nodiscard]] Nanos bound_at(const ClockModel& model, RawTime now);
+
+// The model with the bound that its evidence gives it, shown or not. See unvouched().
+[[nodiscard]] ClockModel proved_by(const Terms& terms);
 
 // True if the reference had passed the far edge of the bound before the reading was taken.
 [[nodiscard]] constexpr bool host_is_ahead(HostTime host, const Reading& reading) {
@@ -114,20 +124,16 @@ struct Handover {
 // region has a dated marker, at which the lost page's readers may be standing.
 [[nodiscard]] std::optional<Terms> started_at_marker(const View& view, std::uint64_t epoch_offset);
 
+// For the `first` terms of a clock that goes on from a `lost` one in the same region. The host's last time
+// may be stale, so they take the lost one's tie, unless that is looser or `last` shows a disruption since.
+// `now` is the new page's counter, just after `last`.
+void inherit_tie(Terms& first, const Terms& lost, const View& last, RawTime now);
+
 // The terms that publish `model` at this moment. Empty if a disruption has come, or if the model was made for
 // a clock that stood ahead of it and has since been passed.
 [[nodiscard]] std::optional<Terms> continued(const Terms& before, const View& view, const ClockModel& model);
 
 // Whether `next` owes no order to `before`: it is the first setting, or begins an epoch by consent.
 [[nodiscard]] bool sets_clock(const Terms& before, const Terms& next);
-
-// Whether `next` or its cause shows that `before` was wrong.
-[[nodiscard]] bool is_found_wrong(const Terms& before, const Terms& next, Disruption cause);
-
-// Whether what refutes `later` also refutes the terms just before it, as no exchange has confirmed those.
-[[nodiscard]] bool fall_together(const Terms& earlier, const Terms& later);
-
-// From the last exchange of `first` until `next` took over from `last`.
-[[nodiscard]] Stretch stretch_of(const Terms& first, const Terms& last, const Terms& next);
 
 }  // namespace cotime::clock

@@ -4,9 +4,11 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <charconv>
 #include <system_error>
 
 #include "clock/loan.h"
+#include "clock/proc_text.h"
 
 namespace cotime::clock {
 namespace {
@@ -19,6 +21,19 @@ bool is_no_worse(const Pair& next, const Pair& from, HostTime reached) {
   const Terms& terms = next.notes.at_opening.terms;
   if (!terms.is_set()) return !from.was_set();
   return !terms.model.free_running || judge(terms, next.look(terms.markers.signal)).reading.time >= reached;
+}
+
+// The kernel knows that with no path to the file. False if /proc is hidden.
+[[gnu::noinline]] bool is_mapped_from_deleted_file(const void* mapping) {
+  const auto wanted = reinterpret_cast<std::uintptr_t>(mapping);
+  bool deleted = false;
+  for_each_line<1024>("/proc/thread-self/maps", [&](std::string_view start, std::string_view end) {
+    std::uintptr_t address = 0;
+    std::from_chars(start.begin(), start.end(), address, 16);
+    deleted = address == wanted && end.ends_with(" (deleted)");
+    return address < wanted;
+  });
+  return deleted;
 }
 
 }  // namespace
@@ -84,7 +99,8 @@ int Tracker::open(const Pair* earlier, Nanos patience, MappedPair& result) noexc
   return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ? ENODEV : failure;
 }
 
-Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view) {
+Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view,
+                                       const Reading& reading) {
   if (head.moved() || entry.files != pair.notes.files || pair.notes.cut_short || pair.notes.superseded ||
       pair.notes.own_epoch != 0)
     return Liveness::kLost;
@@ -105,6 +121,10 @@ Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry&
     if (due) return Liveness::kDoubtful;
   }
   if (!due || !silent) return Liveness::kSound;
+  // A SYNCED clock can tell how old the daemon's last word is, even if this handle has only now seen it.
+  if (reading.status == Status::kSynced && view.host.timescale == entry.terms.timescale &&
+      ns(view.host.time) != 0 && view.host.time <= reading.time - kSilence)
+    return Liveness::kUnattended;
   if (host_seen_.exchange(view.host.time) != view.host.time) host_since_.store(now);
   const RawTime since =
       view.host.time == entry.terms.host_seen ? entry.terms.published_at : host_since_.load();
@@ -113,29 +133,23 @@ Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry&
 }
 
 bool Tracker::has_lost_its_name(const Pair& pair) const noexcept {
+  if (pair.notes.region_is_device) return false;  // The host needs no name for it.
   const Unobtrusive unobtrusive;
   const bool hidden = pair.notes.region_file.st_nlink == 0;
-  const char* const path = hidden ? path_.c_str() : pair.page.region.c_str();
-  const struct stat& file = hidden ? pair.notes.page_file : pair.notes.region_file;
   struct stat named{};
-  const bool found = ::stat(path, &named) == 0;
-  if (found ? platform::is_same_file(named, file) : errno != ENOENT) return false;
-  const bool deleted = (!found || named.st_dev == file.st_dev) &&
-                       device_above(path) == (hidden ? above_page_ : pair.notes.above_region);
-  // A mount that came with a new namespace is this program's own sandbox. Any other may be everybody's.
-  if (!deleted && (mounts_ == 0 || mount_namespace() != mounts_)) return false;
-  return ::stat("/", &named) == 0 && platform::id_of(named) == root_;
+  if (::stat(hidden ? path_.c_str() : pair.page.region.c_str(), &named) != 0) {
+    if (errno == ENOENT || errno == ENOTDIR) return true;
+    return (hidden || errno == EACCES) && is_mapped_from_deleted_file(&pair.region_again);
+  }
+  // A file that is bound into a sandbox by itself stays there when it is deleted.
+  const struct stat& file = hidden ? pair.notes.page_file : pair.notes.region_file;
+  return !platform::is_same_file(named, file) || named.st_nlink == 0 ||
+         (hidden && is_mapped_from_deleted_file(&pair.region_again));
 }
 
-ino_t Tracker::mount_namespace() noexcept {
-  struct stat facts{};
-  return ::stat("/proc/thread-self/ns/mnt", &facts) == 0 ? facts.st_ino : 0;
-}
-
-bool Tracker::is_found_nameless(const Pair& pair, RawTime now) noexcept {
-  if (!has_passed(kSilence / 2, named_at_.load(), now)) return false;
+bool Tracker::is_found_nameless(const Pair& pair) noexcept {
   if (has_lost_its_name(pair)) return true;
-  named_at_.store(now);
+  named_at_.store(pair.notes.counter.now());  // From its end, so that a slow look is not due again at once.
   return false;
 }
 
@@ -156,6 +170,12 @@ MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime
         (!same || next->host_status().signal().present() || next->notes.files != from.notes.files))
       return next;
   }
+  if (liveness != Liveness::kLost || ::stat(draft_.c_str(), &named) != 0) {
+    drafted_since_.store(RawTime::min());
+  } else {
+    RawTime none = RawTime::min();
+    drafted_since_.compare_exchange_strong(none, now);
+  }
   failed_on_.store(news);
   retry_at_.store(liveness == Liveness::kLost ? from.notes.counter.now() + kRetry : RawTime::min());
   return nullptr;
@@ -173,6 +193,7 @@ void Tracker::adopt(const Pair& from, MappedPair next) noexcept {
   if (const Pair* expected = &from; pair_.compare_exchange_strong(expected, next.get())) {
     static_cast<void>(next.release());  // NOLINT(bugprone-unused-return-value): `pair_` owns it.
     retry_at_.store(RawTime::min());
+    drafted_since_.store(RawTime::min());
     from.release();
   }
   next.reset();

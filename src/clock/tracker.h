@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <filesystem>
+#include <optional>
 #include <string>
 
 #include "clock/filters.h"
@@ -36,8 +37,9 @@ class Tracker {
     kLost,
   };
 
-  // Makes no system call. `entry` and `view` are of one moment of `pair`, whose head was `head`.
-  [[nodiscard]] Liveness liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view);
+  // Makes no system call. `entry`, `view` and `reading` are of one moment of `pair`, whose head was `head`.
+  [[nodiscard]] Liveness liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view,
+                                     const Reading& reading);
 
   // Opens the page's path again, unless that has only just failed. True if `from` is no longer the pair.
   // `reached` is its clock's time. `before_moving` gets the new one before any other thread can see it.
@@ -51,24 +53,31 @@ class Tracker {
     return &pair() != &from;
   }
 
-  // True if the region has lost its name, so that no marker may reach it. Where that is hidden, the page's
-  // stands in for it. A name that the program has hidden by another root or mount namespace is not lost.
+  // True if the region may have lost its name, so that no marker would reach it. The path that led to it at
+  // the opening must lead to it still. If none did, the page's must, and the region must not be deleted.
   [[nodiscard]] bool has_lost_its_name(const Pair& pair) const noexcept;
 
   // The same for a SYNCED handle, which asks only four times a second for as long as the answer is no.
-  [[nodiscard]] bool is_found_nameless(const Pair& pair, RawTime now) noexcept;
+  [[nodiscard]] bool name_is_due(RawTime now) const {
+    return has_passed(kSilence / 2, named_at_.load(), now);
+  }
+  [[nodiscard]] bool is_found_nameless(const Pair& pair) noexcept;
 
   // True if the page has lost its name, and a later agent has a new one that is not yet set.
   [[nodiscard]] bool is_superseded() const noexcept;
+
+  // Since when this handle has found a later agent's page waiting for its time. Empty if it has not, or only
+  // for as long as a handover takes.
+  [[nodiscard]] std::optional<RawTime> next_page_waits_since(RawTime now) const {
+    const RawTime since = drafted_since_.load();
+    return since != RawTime::min() && has_passed(kPatience, since, now) ? std::optional{since} : std::nullopt;
+  }
 
  private:
   // Also if the counter has gone back.
   [[nodiscard]] static bool has_passed(Nanos span, RawTime since, RawTime now) {
     return static_cast<std::uint64_t>((now - since).count()) >= static_cast<std::uint64_t>(span.count());
   }
-
-  // 0 if /proc is hidden.
-  [[nodiscard]] static ino_t mount_namespace() noexcept;
 
   [[nodiscard]] int open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept;
   [[nodiscard]] MappedPair find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept;
@@ -78,6 +87,7 @@ class Tracker {
   std::atomic<RawTime> looked_{};
   std::atomic<RawTime> named_at_{};
   std::atomic<RawTime> retry_at_{RawTime::min()};
+  std::atomic<RawTime> drafted_since_{RawTime::min()};
   std::atomic<std::uint64_t> failed_on_{0};
   std::atomic<HostTime> host_seen_{};  // The host's published time,
   std::atomic<RawTime> host_since_{};  // and when this handle first saw it.
@@ -85,9 +95,6 @@ class Tracker {
   std::string copy_;
   std::string draft_;
   std::string lender_;
-  platform::FileId root_ = platform::id_of("/");  // Under which those paths hold.
-  ino_t mounts_ = mount_namespace();
-  dev_t above_page_ = device_above(path_.c_str());
   SocketLeave socket_leave_;
 };
 

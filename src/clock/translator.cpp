@@ -24,6 +24,9 @@ constexpr std::int64_t kFarthest = std::int64_t{1} << 62;
 // and counts leap seconds from there.
 constexpr auto kLeastTaiOffset = 10s;
 
+// A kernel can be told of a leap second only on its day, and time daemons take up to half of that to tell it.
+constexpr Nanos kLeastLeapNotice = 1h;
+
 constexpr bool in_range(Int128 time) { return time > -kFarthest && time < kFarthest; }
 constexpr bool knows_tai(const Calendar& calendar) { return calendar.tai_offset >= kLeastTaiOffset; }
 
@@ -47,6 +50,19 @@ Int128 off_scale(Scale scale, const Calendar& calendar, Int128 time) {
   if (scale == Scale::kTai) return time - calendar.tai_offset.count() * kSecond;
   if (!has_leapt(calendar, time)) return time;
   return std::max<Int128>(time + calendar.leap.count() * kSecond, calendar.instant().count());
+}
+
+// True if a month ends before `utc` whose leap second, if it has one, may not have been announced yet.
+bool may_leap_unannounced(const Segment& segment, std::int64_t utc) {
+  const Int128 known = std::max<Int128>(even_time(segment, segment.until) + kLeastLeapNotice.count(),
+                                        segment.calendar.leap_at.count());
+  if (utc <= known) return false;
+  const auto month_of = [](std::int64_t time) {
+    using namespace std::chrono;
+    const year_month_day date{floor<days>(sys_time<Nanos>{Nanos{time}})};
+    return date.year() / date.month();
+  };
+  return month_of(static_cast<std::int64_t>(known)) != month_of(utc + kSecond);  // It may be a deleted one.
 }
 
 double bound_after(const Segment& segment, double age) {
@@ -163,7 +179,10 @@ int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, co
   // The line is off by so much at the true moment, which is itself that uncertain.
   const HostTime moment = host_time(static_cast<std::int64_t>(time));
   const double slowest = 1 - std::abs(segment.rate) - segment.rate_error;
-  const double error = slowest > 0 ? bound(place, moment, 0) / slowest : kNoBound;
+  const bool may_leap = scale_ == Scale::kUtc && may_leap_unannounced(open_.segment, time_ns);
+  // The result is in the epoch of `now`, and a private one need not be on this timescale.
+  const bool comparable = names_timescale(now.epoch, open_.segment.timescale);
+  const double error = comparable && slowest > 0 && !may_leap ? bound(place, moment, 0) / slowest : kNoBound;
   cotime_reading exact = now;
   exact.status = COTIME_SYNCED;
   result = bounded(exact, time, error);

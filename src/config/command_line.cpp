@@ -29,7 +29,7 @@ Keys keys_of(CLI::App& app) {
   for (CLI::Option* option : app.get_options()) {
     std::string key = option->get_single_name();
     if (key == "help" || key == "version" || key == "config" || key == "sleep-hook" || key == "check-vcpus" ||
-        key.starts_with("fault-"))
+        key == "mark-guests" || key.starts_with("fault-"))
       continue;
     std::ranges::replace(key, '-', '_');
     keys.emplace(key, option);
@@ -67,11 +67,6 @@ std::string text_of(const fs::path& file, const Origins& origins) {
 void apply_text(const Keys& keys, const std::string& text, const fs::path& file, Origins& origins) {
   const toml::table document = parse_toml(text, file);
   const Table table(document);
-  std::vector<std::string_view> names;
-  names.reserve(keys.size());
-  for (const auto& entry : keys) names.emplace_back(entry.first);
-  table.allow_only(names);
-
   for (const auto& [key, option] : keys) {
     std::optional<std::string> value;
     if (option->get_expected_max() == 0) {
@@ -91,6 +86,12 @@ void apply_text(const Keys& keys, const std::string& text, const fs::path& file,
       throw BadInput(fmt::format("{} {}", origins.by_key.extract(key).mapped(), cause));
     }
   }
+
+  // Last, so that whoever salvages the file has had every key that it knows.
+  std::vector<std::string_view> names;
+  names.reserve(keys.size());
+  for (const auto& entry : keys) names.emplace_back(entry.first);
+  table.allow_only(names);
 }
 
 // Returns whether the work was done.
@@ -120,7 +121,8 @@ void salvage_files(const Keys& keys, Origins& origins) {
 }
 
 bool runs_as_hook(const CLI::App& app) {
-  return std::ranges::any_of(std::array{"--sleep-hook", "--check-vcpus"}, [&app](const char* flag) {
+  constexpr std::array kFlags{"--sleep-hook", "--check-vcpus", "--mark-guests"};
+  return std::ranges::any_of(kFlags, [&app](const char* flag) {
     const CLI::Option* option = app.get_option_no_throw(flag);
     return option != nullptr && option->count() > 0;
   });
@@ -170,6 +172,14 @@ std::optional<Origins> parse_settings(CLI::App& app, int argc, const char* const
     for (const fs::path& each : files_of(file)) apply_text(keys, text_of(each, origins), each, origins);
   }
   return origins;
+}
+
+fs::path path_in_settings(const fs::path& file, const std::string& key) {
+  CLI::App app;
+  fs::path path;
+  Origins origins{.main_file = file};
+  salvage_files({{key, add_path(app, "--" + key, path, "")}}, origins);
+  return path;
 }
 
 CLI::Option* add_path(CLI::App& app, const std::string& flag, fs::path& path, const std::string& help) {

@@ -34,6 +34,10 @@ struct Origins {
 // faults.
 [[nodiscard]] std::optional<Origins> parse_settings(CLI::App& app, int argc, const char* const* argv);
 
+// The path that these settings give for `key`, read as a hook reads it. Empty if they give none.
+[[nodiscard]] std::filesystem::path path_in_settings(const std::filesystem::path& file,
+                                                     const std::string& key);
+
 // A file or a folder. It may be empty only if its default is.
 CLI::Option* add_path(CLI::App& app, const std::string& flag, std::filesystem::path& path,
                       const std::string& help);

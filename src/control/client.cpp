@@ -31,22 +31,26 @@ std::error_code dial(Protocol::iostream& stream, const std::filesystem::path& pa
 nlohmann::json call(const std::filesystem::path& clock, const nlohmann::json& request,
                     std::chrono::milliseconds timeout) {
   const std::filesystem::path path = socket_path(clock);
-  const auto unreachable = [&](const std::string& why) {
-    return Unreachable("no answer from the agent at " + path.string() + ": " + why);
-  };
+  const std::string no_answer = "no answer from the agent at " + path.string() + ": ";
 
   Protocol::iostream stream;
   stream.expires_after(timeout);
   // Root must not miss that everybody else's socket is gone.
   if (std::error_code ignored;
       !is_socket(path, ignored) || dial(stream, owners_socket_path(clock), timeout)) {
-    if (const std::error_code error = dial(stream, path, timeout)) throw unreachable(error.message());
+    if (const std::error_code error = dial(stream, path, timeout))
+      throw Undelivered(no_answer + error.message());
   }
 
   send(stream, request);
   std::string line;
   if (!std::getline(stream, line) || stream.eof()) {
-    throw unreachable(stream.expiry() <= Protocol::iostream::clock_type::now() ? "timed out" : "it hung up");
+    // A local socket is reset only if its peer closes with something unread.
+    if (stream.error() == boost::asio::error::broken_pipe ||
+        stream.error() == boost::asio::error::connection_reset)
+      throw Undelivered(no_answer + "it hung up");
+    const bool timed_out = stream.expiry() <= Protocol::iostream::clock_type::now();
+    throw Unreachable(no_answer + (timed_out ? "timed out" : "it hung up"));
   }
 
   const auto reply = nlohmann::json::parse(line);

@@ -60,6 +60,11 @@ struct Unreachable : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// It has not even read the request, and never will.
+struct Undelivered : Unreachable {
+  using Unreachable::Unreachable;
+};
+
 // The agent answered that the command failed.
 struct Failed : std::runtime_error {
   using std::runtime_error::runtime_error;

@@ -26,7 +26,6 @@
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
 #include "records/marking.h"
-#include "sync/epochs.h"
 #include "transport/replacement.h"
 
 namespace cotime::guest {
@@ -36,6 +35,8 @@ using namespace std::chrono_literals;
 using nlohmann::json;
 
 constexpr Nanos kGlance = 10ms;
+
+constexpr Nanos kWaitForARound = 1500ms;
 
 // Half of what the timing thread can queue.
 constexpr int kRoundsPerTick = 128;
@@ -63,59 +64,51 @@ clock::Sources sources_of(const Options& options, const Link& link) {
   return sources;
 }
 
-// The first report that is `wanted`, if one comes within a second and a half.
+// The first report that is `wanted`, if one comes in time. An agent that is `ending` makes no more, and its
+// successor must not be kept waiting.
 template <class Wanted>
-std::optional<records::GuestReport> await_report(TimingLoop& loop, Wanted wanted) {
-  for (Nanos waited{}; waited < 1500ms; waited += kGlance) {
+std::optional<records::GuestReport> await_report(TimingLoop& loop, const std::atomic<bool>& ending,
+                                                 Wanted wanted) {
+  for (Nanos waited{}; waited < kWaitForARound; waited += kGlance) {
     if (const records::GuestReport report = loop.report(); wanted(report)) return report;
+    if (ending) break;
     platform::sleep_for(kGlance);
   }
   return std::nullopt;
 }
 
 // `forced` also releases the handles that stand ahead of a sound clock, which only their programs can see.
-json start_new_epoch(TimingLoop& loop, clock::Writer& writer, bool forced) {
+json start_new_epoch(TimingLoop& loop, const std::atomic<bool>& ending, bool forced) {
   // Just after a disruption, the guest does not yet know whether it needs one, and only a round that began
   // after this command is sure to have seen the disruption.
   const std::uint64_t fresh = loop.report().rounds + 2;
-  auto before = await_report(loop, [fresh](const records::GuestReport& report) {
+  auto before = await_report(loop, ending, [fresh](const records::GuestReport& report) {
     return report.sync.needs_new_epoch != 0 || (report.rounds >= fresh && report.error != kUnbounded);
   });
+  if (ending) throw BadInput("the agent is stopping; no consent stands, so run this again once it runs");
   // A guest that nobody vouches for never has a bound, but its exchanges tell it all the same.
   if (const auto last = loop.report();
       !before && last.rounds >= fresh && last.since_last_sample < kIdlePeriod)
     before = last;
-  if (!before) {
-    loop.start_new_epoch();
-    // A whole round puts the consent on the page, where a successor finds it.
-    const auto is_kept = [kept = loop.report().rounds + 2](const auto& report) {
-      return report.rounds >= kept;
-    };
-    if (!await_report(loop, is_kept) && loop.take_back_new_epoch())
-      throw BadInput("the agent makes no rounds, so no consent stands");
-    if (forced) {
-      const std::uint64_t epoch = loop.report().epoch;
-      writer.release_handles();
-      await_report(loop, [epoch](const auto& report) { return report.epoch != epoch; });
-    }
+  const bool clock = !before || before->sync.needs_new_epoch != 0;
+  if (!clock && !forced) return {{"started", false}, {"epoch", before->epoch}};
+  loop.consent_slot().give({.clock = clock, .handles = forced}, kWaitForARound, ending);
+  if (!before)
     throw std::runtime_error("the daemon does not answer; if a new epoch is needed, it starts when it does");
-  }
-  if (before->sync.needs_new_epoch != 0) {
-    loop.start_new_epoch();
-  } else if (forced) {
-    writer.release_handles();
-  } else {
-    return {{"started", false}, {"epoch", before->epoch}};
-  }
-  const auto after = await_report(loop, [&](const auto& report) { return report.epoch != before->epoch; });
-  if (!after) throw std::runtime_error("the daemon does not answer; the new epoch starts when it does");
-  return {{"started", true}, {"epoch", after->epoch}};
+  // A lost page begins an epoch too, and leaves the consent standing.
+  const auto begun = [&](const auto& report) {
+    return report.epoch != before->epoch && !loop.consent_stands();
+  };
+  if (!await_report(loop, ending, begun))
+    throw std::runtime_error(ending ? "the agent is stopping; the consent stands for the next one"
+                                    : "the daemon does not answer; the new epoch starts when it does");
+  return {{"started", true}, {"epoch", loop.report().epoch}};
 }
 
-json prepare_for_suspend(TimingLoop& loop) {
+json prepare_for_suspend(TimingLoop& loop, const std::atomic<bool>& ending) {
   loop.request_look();
   loop.doorbell().ring();
-  if (!await_report(loop, [](const auto& report) {
+  if (!await_report(loop, ending, [](const auto& report) {
         return !is_vouched(report.vouching.pauses) && report.error == kUnbounded;
       }))
     throw std::runtime_error("the clock still has a bound");
@@ -162,7 +155,6 @@ class Agent {
       hand_out_rounds();
       for (const auto& service : services_) service->tick();
       const records::GuestReport report = loop_.report();
-      follow_consent(report);
       if (report.rounds != rounds) platform::send_sign_of_life();
       rounds = report.rounds;
     }
@@ -173,6 +165,7 @@ class Agent {
 
  private:
   void hand_out_rounds() {
+    loop_.note_ended_consent();
     loop_.drain_rounds([this](const RoundRecord& round) {
       for (const auto& service : services_) service->on_round(round);
     });
@@ -197,29 +190,6 @@ class Agent {
     const auto link = links_.latest();
     loop_.look_at_own_counter(
         [&] { return counter_watch_.look(link->plugged_in() ? &link->region().host_status : nullptr); });
-  }
-
-  void follow_consent(const records::GuestReport& report) {
-    const auto link = links_.latest();
-    if (!link->plugged_in()) return;
-    records::HostStatus& host_status = link->region().host_status;
-    const std::uint64_t consent = host_status.consented_timescale;
-    if (consent == 0 || consent != host_status.timescale) {
-      hosts_consent_ = {};
-      return;
-    }
-    // A report from before the consent may also be from before a pause, and say nothing of its leap.
-    if (hosts_consent_.timescale != consent) hosts_consent_ = {consent, loop_.report().rounds + 2, {}};
-    const bool spent = hosts_consent_.asked_in && hosts_consent_.asked_in != report.epoch;
-    if (!spent && report.sync.needs_new_epoch != 0) {
-      loop_.start_new_epoch();
-      hosts_consent_.asked_in = report.epoch;
-    } else if (spent ||
-               (report.rounds >= hosts_consent_.fresh_round && sync::names_timescale(report.epoch, consent) &&
-                report.since_last_sample < kIdlePeriod)) {
-      host_status.consented_timescale.store(0, std::memory_order_relaxed);
-      hosts_consent_ = {};
-    }
   }
 
   // Each is tried whatever became of the other, and again at the next tick.
@@ -260,7 +230,6 @@ class Agent {
     Nanos period =
         std::min(platform::supervisor_period().value_or(kIdlePeriod), report.period * kRoundsPerTick);
     for (const auto& service : services_) period = std::min(period, service->period());
-    if (report.sync.needs_new_epoch != 0) period = std::min(period, 5 * kGlance);  // For the consent.
     // A daemon that has fallen silent may come back with new regions, and the bound grows until they are
     // found. Looking at this pace lengthens the outage by an eighth at most.
     if (!options_.regions.empty() && report.since_last_sample > 2 * report.period)
@@ -277,10 +246,11 @@ class Agent {
   TimingLoop loop_;
   CounterWatch counter_watch_;
   std::jthread timing_;
-  control::Commands commands_{{{"new-epoch", {[this](const json& request) {
-                                  return start_new_epoch(loop_, writer_, request.value("force", false));
-                                }}},
-                               {"suspend", {[this](const json&) { return prepare_for_suspend(loop_); }}}}};
+  control::Commands commands_{
+      {{"new-epoch", {[this](const json& request) {
+          return start_new_epoch(loop_, commands_.ending, request.value("force", false));
+        }}},
+       {"suspend", {[this](const json&) { return prepare_for_suspend(loop_, commands_.ending); }}}}};
   ServiceContext context_;
   std::vector<std::unique_ptr<Service>> services_;
   control::Server control_;
@@ -288,11 +258,6 @@ class Agent {
   monitor::Trouble control_trouble_{Shortfall::kControlSocket};
   monitor::Trouble page_trouble_;
   std::uint64_t lost_pages_ = 0;
-  struct {
-    std::uint64_t timescale = 0;
-    std::uint64_t fresh_round = 0;          // The first that surely began after it was given.
-    std::optional<std::uint64_t> asked_in;  // The epoch in which the timing thread was told of it.
-  } hosts_consent_;
 };
 
 }  // namespace

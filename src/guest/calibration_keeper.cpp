@@ -324,7 +324,7 @@ class CalibrationKeeper final : public Service {
   bool drafted_ = false;
   bool saving_ = false;
   std::deque<std::string> notes_;
-  store::DiskThread disk_;
+  store::DiskThread disk_{context_.options.state};
   std::jthread thread_;
 };
 

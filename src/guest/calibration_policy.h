@@ -16,7 +16,10 @@ namespace cotime::guest {
 
 [[nodiscard]] inline bool frequency_is_proved(const records::GuestReport& report) {
   constexpr double kProvedPpb = 2000;
-  return report.sync.frequency_bound_ppb <= kProvedPpb;
+  // A narrow envelope gives such a bound with no exchange at all, and may be wrong. So the exchanges must
+  // span enough time to have shown that.
+  const auto drift = report.sync.evidence_span * (kProvedPpb / 1e9);
+  return report.sync.frequency_bound_ppb <= kProvedPpb && drift > report.round_trip / 2;
 }
 
 // Whether the report's calibration rests on enough samples to replace a stored one when asked.

@@ -32,7 +32,7 @@ constexpr std::string_view kEvidenceLayout = "0.3.0";
 constexpr std::string_view kMemoryLayout = "0.5.0";
 
 Kept& kept_in(EvidenceKeeper::Area area) {
-  static_assert(sizeof(Kept) <= EvidenceKeeper::Area::extent);
+  static_assert(sizeof(Kept) + ConsentKeeper::Area::extent <= EvidenceKeeper::Area::extent);
   return *reinterpret_cast<Kept*>(area.data());
 }
 

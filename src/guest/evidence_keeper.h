@@ -6,6 +6,7 @@
 #include <optional>
 #include <span>
 
+#include "guest/consent_keeper.h"
 #include "sync/evidence.h"
 #include "sync/memory.h"
 
@@ -26,6 +27,11 @@ class EvidenceKeeper {
   // After recall(): whether an agent that keeps no memory has run since this one was kept.
   [[nodiscard]] bool is_stale(const sync::Memory& memory) const {
     return evidence_serial_ > memory.evidence_serial;
+  }
+
+  // The part of `area` that is left to the ConsentKeeper.
+  [[nodiscard]] static ConsentKeeper::Area consents_part(Area area) {
+    return area.last<ConsentKeeper::Area::extent>();
   }
 
   // The `first_agent_id` of the reports that went with this page.

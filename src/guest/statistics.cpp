@@ -21,21 +21,26 @@ bool synced_at(const clock::ClockModel& model, RawTime now) {
   return clock::reading_at(model, now).status == Status::kSynced;
 }
 
+records::LastStanding last_set(const records::GuestReport& report) {
+  if (report.status == static_cast<std::int64_t>(Status::kUnsynced)) return report.sync.before_loss;
+  return {report.time, report.status, report.synced_until, report.epoch};
+}
+
 }  // namespace
 
 Statistics::Statistics(std::uint64_t agent_id, const std::optional<records::GuestReport>& earlier,
                        const clock::ClockModel& model)
     : inherited_(earlier),
       report_(earlier.value_or(records::GuestReport{.first_agent_id = agent_id})),
+      last_set_(last_set(report_)),
       earlier_contradictions_(report_.sync.contradictions),
       published_(model),
       ever_synced_(model.ceiling == Status::kSynced || report_.dropouts > 0),
       discards_before_(report_.discards),
       widest_before_(report_.widest_recent_error) {
-  if (report_.paired_host != HostTime{})
-    answered_ = {report_.epoch, report_.paired_host, report_.outside_synced};
-  report_.agent_id = agent_id;
-  report_.spare = {};  // A later release's words would stay as it left them.
+  if (report_.paired_host != HostTime{}) answered_ = {last_set_.epoch, report_.paired_host};
+  report_.agent_id = report_.consent_keeper = agent_id;
+  since_marker_ = std::clamp(report_.sync.since_marker, Nanos::zero(), kRecovery);
 }
 
 void Statistics::count_sample(const ptp::Sample& sample) {
@@ -97,8 +102,9 @@ void Statistics::follow_dropouts(const clock::Reading& aged, bool is_synced, Nan
   } else if (!was_synced && ever_synced_) {
     report_.outside_synced += elapsed;
   }
-  const bool fresh_marker = circumstances.disruption == Disruption::kMarker && !first_round_;
-  since_marker_ = fresh_marker ? Nanos::zero() : since_marker_ + elapsed;
+  const bool marked = circumstances.disruption == Disruption::kMarker;
+  if (marked) since_marker_ = {};
+  if (!marked || first_round_) since_marker_ += elapsed;
   if ((!is_synced || first_round_) && since_marker_ > kRecovery) unplan_dropout(cause);
 }
 
@@ -118,13 +124,17 @@ Nanos Statistics::most_passed(const clock::ClockModel& next) const {
 
 // A total cannot be taken back, so the share of a round that may hold a leap waits for an answer.
 void Statistics::book(Nanos total_before, const clock::ClockModel& next, bool may_have_leapt) {
+  const Nanos share = report_.outside_synced - total_before;
   if (const auto time = host_time_at(next.slew.anchor)) {
-    const Nanos booked = answered_ ? report_.outside_synced - answered_->total : Nanos::zero();
-    report_.outside_synced +=
-        std::min(std::exchange(unbooked_, {}), std::max(most_passed(next) - booked, Nanos::zero()));
-    answered_ = {next.epoch, *time, report_.outside_synced};
+    const Nanos booked = std::exchange(report_.booked_since_paired, {}) + share;
+    const Nanos room = std::max(most_passed(next) - booked, Nanos::zero());
+    report_.outside_synced += std::min(std::exchange(report_.unbooked, {}), room);
+    answered_ = {next.epoch, *time};
   } else if (may_have_leapt) {
-    unbooked_ += std::exchange(report_.outside_synced, total_before) - total_before;
+    report_.outside_synced = total_before;
+    report_.unbooked += share;
+  } else {
+    report_.booked_since_paired += share;
   }
 }
 
@@ -133,15 +143,23 @@ bool Statistics::is_answered() const {
 }
 
 // The page was lost with no agent, and the clock has just been set again.
-void Statistics::bridge_lost_page(const records::GuestReport& last, std::uint64_t epoch, HostTime now) {
+void Statistics::bridge_lost_page(const clock::ClockModel& next, HostTime now) {
+  const records::LastStanding& last = last_set_;
   const bool was_synced = last.status == static_cast<std::int64_t>(Status::kSynced);
-  HostTime left = std::min(was_synced ? last.synced_until : last.time, now);
-  if (!clock::names_timescale(last.epoch, epoch)) {
+  const HostTime known_until = was_synced ? last.synced_until : last.time;
+  HostTime left = std::min(known_until, now);
+  ever_synced_ = ever_synced_ || was_synced;
+  if (!clock::names_timescale(last.epoch, next.epoch)) {
     // Nothing ties the two timescales, so the last report is taken to be of just now.
     follow_epoch(now - last.time);
     left = now;
+  } else if (ever_synced_ && answered_ && !is_answered()) {
+    // `now` is only a guess, and may be far behind. What the counter has seen beyond it waits for an answer.
+    const HostTime counted_until = std::max(known_until, now);
+    const HostTime by_counter = report_.paired_host + (next.slew.anchor - report_.paired_counter);
+    report_.booked_since_paired += counted_until - last.time;
+    report_.unbooked += std::max(by_counter - counted_until, Nanos::zero());
   }
-  ever_synced_ = ever_synced_ || was_synced;
   if (ever_synced_ && last.status != static_cast<std::int64_t>(Status::kUnsynced))
     report_.outside_synced += now - left;
   if (was_synced) begin_dropout(left < now ? Cause::kAgentDown : Cause::kLostPage, left);
@@ -153,6 +171,9 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   const clock::Reading aged = clock::reading_at(before, now);
   const clock::Reading fresh = clock::reading_at(next, now);
   const Nanos elapsed = std::min(time_passed(now, aged.time, circumstances.disruption), most_passed(next));
+  // A counter that has gone back brings the last exchange no nearer.
+  if (last_sample_ && !is_answered() && now < published_.slew.anchor)
+    *last_sample_ -= published_.slew.anchor - now + elapsed;
   const bool is_synced = fresh.status == Status::kSynced;
   Cause cause = cause_of_dropout(diagnostics, circumstances, elapsed);
   if (cause == Cause::kMarker && outlasts_any_marker(now)) cause = Cause::kAgentDown;
@@ -162,7 +183,7 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   follow_dropouts(aged, is_synced, elapsed, cause, circumstances);
   book(total_before, next, elapsed > kRecovery);
   if (inherited_ && published_.ceiling == Status::kUnsynced && fresh.status != Status::kUnsynced)
-    bridge_lost_page(*inherited_, next.epoch, fresh.time);
+    bridge_lost_page(next, fresh.time);
   // Dropouts are dated by a clock that was right, so a step within their timescale moves none.
   if (ever_synced_ && !clock::names_timescale(before.epoch, next.epoch) &&
       before.ceiling != Status::kUnsynced)
@@ -174,6 +195,7 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   ever_synced_ = ever_synced_ || is_synced;
   published_ = next;
   first_round_ = false;
+  steering_limit_ppm_ = circumstances.steering_limit_ppm;
   unanswered_rounds_ = is_answered() ? 0 : unanswered_rounds_ + 1;
   quickest_in_round_ = {kUnbounded, kUnbounded};
 
@@ -192,6 +214,8 @@ void Statistics::count_round(const clock::ClockModel& before, const clock::Clock
   report_.shortfalls = shortfall_bits();
   report_.sync = diagnostics;
   report_.sync.contradictions += earlier_contradictions_;
+  report_.sync.since_marker = since_marker_;
+  if (fresh.status == Status::kUnsynced) report_.sync.before_loss = last_set_;
 }
 
 void Statistics::note_rival() {
@@ -236,6 +260,7 @@ Cause Statistics::cause_of_dropout(const records::SyncReport& diagnostics, const
   if (!is_vouched(report_.vouching.pauses) && report_.vouching.pauses != records::PauseVouching::kNoDaemon)
     return Cause::kUnvouched;
   if (first_round_) return Cause::kAgentDown;
+  if (circumstances.steering_limit_ppm != steering_limit_ppm_) return Cause::kReferenceBroke;
   // One round without an answer, or one that is late by less than a period, is everyday luck.
   if (unanswered_rounds_ > 1) return Cause::kDaemonSilent;
   return elapsed > 2 * report_.period ? Cause::kAgentHeldUp : Cause::kNoCleanSample;

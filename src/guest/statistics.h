@@ -20,7 +20,8 @@ class Statistics {
   struct Circumstances {
     clock::Disruption disruption = clock::Disruption::kNone;
     bool reference_is_fine = true;
-    bool region_lost = false;  // At the disruption, its signal was void or absent.
+    double steering_limit_ppm = 0;  // The reference's. Any change withdraws the bound.
+    bool region_lost = false;       // At the disruption, its signal was void or absent.
     bool handed_over = false;  // To a new page. Following it costs each handle a reading that is not SYNCED.
     // The HostStatus's words, loaded before the round's last check for a disruption.
     std::uint64_t marker = 0;
@@ -66,7 +67,6 @@ class Statistics {
   struct Answered {
     std::uint64_t epoch = 0;
     HostTime time{};  // By its exchange.
-    Nanos total{};    // Outside SYNCED.
   };
 
   [[nodiscard]] records::Cause cause_of_dropout(const records::SyncReport& diagnostics,
@@ -80,7 +80,7 @@ class Statistics {
   [[nodiscard]] bool is_answered() const;
   [[nodiscard]] std::optional<HostTime> host_time_at(RawTime now) const;
   [[nodiscard]] Nanos most_passed(const clock::ClockModel& next) const;
-  void bridge_lost_page(const records::GuestReport& last, std::uint64_t epoch, HostTime now);
+  void bridge_lost_page(const clock::ClockModel& next, HostTime now);
   void begin_dropout(records::Cause cause, HostTime began);
   void unplan_dropout(records::Cause cause);
   void end_dropout(HostTime ended);
@@ -91,12 +91,13 @@ class Statistics {
 
   std::optional<records::GuestReport> inherited_;
   records::GuestReport report_;
+  records::LastStanding last_set_;  // Under an earlier agent.
   std::uint64_t earlier_contradictions_ = 0;
   clock::ClockModel published_;
   bool ever_synced_ = false;
   bool first_round_ = true;
+  double steering_limit_ppm_ = 0;  // In the last round.
   std::optional<Answered> answered_;
-  Nanos unbooked_{};
   std::optional<RawTime> last_sample_;
   PerPath<Nanos> quickest_in_round_{kUnbounded, kUnbounded};
   std::uint64_t contested_until_ = 0;    // A count of rounds.

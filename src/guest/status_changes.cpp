@@ -25,6 +25,18 @@ std::uint64_t edges_of_dropouts(const records::GuestReport& report) {
   return 2 * report.dropouts - (open ? 1 : 0);
 }
 
+// The inherited status says nothing of a clock that is unset, as after a lost page.
+State state_at_start(const records::GuestReport& inherited, State now) {
+  return now == State::kUnsynced ? now : static_cast<State>(inherited.status);
+}
+
+// Whether the next dropout ended a SYNCED that the log does not show. That of a page which was lost with no
+// agent ended the SYNCED from before the loss.
+bool missed_a_return(std::optional<State> logged, const records::GuestReport& last) {
+  if (logged == State::kUnsynced) return static_cast<State>(last.sync.before_loss.status) != State::kSynced;
+  return logged != State::kSynced;
+}
+
 }  // namespace
 
 std::vector<json> StatusChanges::observe(const RoundRecord& round) {
@@ -56,12 +68,12 @@ std::vector<json> StatusChanges::observe(const RoundRecord& round) {
     if (ends) events.back()["length_ns"] = report.history.numbered(number).length.count();
   };
 
-  if (!state_) change(static_cast<State>(last.status), "agent_started");
+  if (!state_) change(state_at_start(last, now), "agent_started");
   if (report.dropouts > last.dropouts) {
     // There may be several, in rounds that the services fell too far behind to see.
     const std::uint64_t unlogged = std::min(report.dropouts - last.dropouts, report.history.recent.size());
     for (std::uint64_t number = report.dropouts - unlogged + 1; number <= report.dropouts; ++number) {
-      if (state_ != State::kSynced) settle(State::kSynced, "bound_proved", number - 1);
+      if (missed_a_return(state_, last)) settle(State::kSynced, "bound_proved", number - 1);
       leave(number);
     }
   } else if (state_ == State::kHoldover && report.epoch != last.epoch) {

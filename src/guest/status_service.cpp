@@ -35,12 +35,15 @@ json status_of(const ServiceContext& context) {
   const auto mapping = context.region();
   const auto& region = mapping->as<GuestRegion>();
   const std::vector<monitor::NamedRegion> self{{"", &region}};
-  const bool served = monitor::are_served(self)[0];
+  const auto on_wait = [&context] {
+    if (context.commands.ending) throw std::runtime_error("the agent is stopping");
+  };
+  const bool served = monitor::are_served(self, on_wait)[0];
   const auto published = [served](const GuestRegion& own) {
     const std::int64_t time = own.host_status.host_time_ns.load(std::memory_order_relaxed);
     return served && time != 0 ? std::optional{host_time(time)} : std::nullopt;
   };
-  json status = monitor::describe(monitor::Heartbeats{}.conditions(self, published)[0]);
+  json status = monitor::describe(monitor::Heartbeats{}.conditions(self, published, on_wait)[0]);
   status["pid"] = ::getpid();
   status["state_folder"] = state_folder(context);
   status["region"] = describe_region(*mapping);

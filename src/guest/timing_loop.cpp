@@ -41,6 +41,12 @@ std::optional<records::GuestReport> earlier_counts(const Link& link, const clock
   return ours ? std::optional{torn} : std::nullopt;
 }
 
+// A torn report tells that too.
+bool follows_an_earlier_release(const transport::GuestRegion& region) {
+  const auto report = std::bit_cast<records::GuestReport>(region.report.load().words);
+  return report.consent_keeper != report.agent_id;
+}
+
 }  // namespace
 
 TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writer& writer,
@@ -55,7 +61,9 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       last_disrupted_(region_),
       statistics_(random_word(), earlier_counts(*link_, writer, follows_an_agent), writer.current()),
       machine_(options.sync, statistics_.report().discards),
+      consents_(machine_.synchronizer(), writer.boot()),
       exchanger_(writer.counter(), faults, statistics_.report().discards),
+      ended_consents_(options.state, "ended-consents"),
       rounds_(backlog_for(options.sync.period)) {
   statistics_.report().period = options.sync.period;
   if (const std::uint64_t counted = statistics_.report().disruptions; counted > writer.disruptions())
@@ -67,8 +75,14 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   if (!memory && !kept && writer.had_earlier_page())
     memory = {.failures = noted_failures(options, *region_, writer.boot())};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
-  if ((!memory || keeper_.is_stale(*memory)) && writer.current().ceiling != Status::kUnsynced &&
-      writer.disruptions() != 0)
+  const bool unremembered = !memory || keeper_.is_stale(*memory);
+  const bool page_is_new = writer.current().ceiling == Status::kUnsynced;
+  // After a loss, it is better to be asked again than to trust the last copy with no word from the disk.
+  consents_.recall(consent_places(), writer.consent(), page_is_new,
+                   [&](std::uint64_t id) { return ended_consents_.lists(id).value_or(page_is_new); });
+  if ((kept && unremembered) || follows_an_earlier_release(*region_))
+    consents_.forget(consent_places(), writer.current().epoch);
+  if (unremembered && writer.current().ceiling != Status::kUnsynced && writer.disruptions() != 0)
     machine_.synchronizer().allow_for_unlisted_stays();
   if (const auto earlier = earlier_report(*link_, writer);
       earlier && earlier->epoch == writer.current().epoch)
@@ -85,6 +99,10 @@ void TimingLoop::run(const std::stop_token& stop) {
   }
   // They end with this process, and the next agent inherits the report.
   if (std::exchange(round_.report.shortfalls, 0) != 0 && link_->plugged_in()) write_report(round_.report);
+}
+
+void TimingLoop::note_ended_consent() {
+  if (const std::uint64_t id = ended_consent_.load(); id != 0) ended_consents_.keep(id);
 }
 
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
@@ -112,14 +130,11 @@ rounds::Action TimingLoop::perform(const rounds::Exchange& exchange) {
 rounds::Action TimingLoop::perform(const rounds::Check& /*check*/) {
   // Not before this round has read the host's timescale, since a new one would void the calibration.
   if (offer_is_new_) machine_.synchronizer().adopt(offered_.value().calibration);
-  // Before the look, so that the synchronizer never sees a value from beyond a marker that it has not heard
-  // of.
-  const RawTime now = writer_.next_switch();
   const bool found = disrupted();
+  // The round's samples may be from beyond a marker too, and there is no page to publish on.
+  if (!writer_.has_looked()) return machine_.on(rounds::Published{published_time(), writer_.counter().now()});
   faults_.looked(platform::Look::kBeforeSteering);
-  const clock::ClockModel& current = writer_.current();
-  const RawTime from = found ? writer_.next_switch() : std::max(now, current.slew.anchor);
-  return machine_.on(rounds::Checked{found, current, from});
+  return machine_.on(rounds::Checked{found, writer_.current(), writer_.next_switch()});
 }
 
 rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
@@ -127,12 +142,17 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   const EvidenceKeeper::Area area(writer_.agent_area());
   keeper_.keep(area, machine_.synchronizer().memory());
   keeper_.keep(area, machine_.synchronizer().evidence());
+  const bool releases = consents_.releases_handles(writer_.consent());
+  if (releases) writer_.release_handles();
+  if (releases || (publish.model->by_consent != 0 && publish.model->epoch != before.epoch))
+    consents_.stake(consent_places());
   writer_.publish(*publish.model);
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);
   circumstances_.disruption = round_.disruption;
   circumstances_.handed_over = writer_.take_handover();
   circumstances_.reference_is_fine = round_.host.reference == records::ReferenceState::kFine;
+  circumstances_.steering_limit_ppm = round_.host.steering_limit_ppm;
   if (const auto wrong = writer_.take_retracted()) statistics_.count_wrong_stretch(wrong->from, wrong->until);
   if (statistics_.wants_utc() && link_->plugged_in()) {
     if (const auto translation = region_->translations.latest())
@@ -150,14 +170,18 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
 
 void TimingLoop::begin_round() {
   faults_.at(platform::Point::kRoundBegin);
-  round_.disruption = Disruption::kNone;
+  if (writer_.has_looked()) round_.disruption = Disruption::kNone;  // Otherwise it has yet to be counted.
   round_.exchanges_before += std::exchange(round_.exchange_count, 0);
   nonces_left_ = 0;  // A guest that is restored from a saved state must not use them a second time.
 
   link_ = &links_.acquire();
   region_ = &link_->region();
   offer_is_new_ = offered_.follow(offer_);
-  if (new_epoch_.load() && new_epoch_.exchange(false)) machine_.synchronizer().start_new_epoch();
+  consents_.begin_round(consent_places(), writer_.consent());
+  consent_slot_.take([this](ConsentScope scope) {
+    consents_.give(consent_places(), scope);
+    consent_stands_ = true;
+  });
   own_.follow(own_counter_);
   if (recalled_.follow(noted_)) machine_.synchronizer().recall(recalled_.value());
 }
@@ -175,11 +199,16 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   report.page_lost = page_lost_.load() ? 1 : 0;
   if (plugged_in) write_report(report);
   report_.write(report);
+  consents_.end_round(consent_places(), writer_.consent());
+  consent_stands_ = consents_.stands();
+  const bool ended = ended_consent_.load() != consents_.ended();
+  if (ended) ended_consent_ = consents_.ended();
   round_.report = report;
   const sync::FailureRecord& failures = machine_.synchronizer().memory().failures;
   const bool failed = std::exchange(round_.failures, failures) != failures;
   rounds_.push(round_);  // If the services have fallen behind, they miss a round.
-  if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone || failed) doorbell_.ring();
+  if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone || failed || ended)
+    doorbell_.ring();
 }
 
 void TimingLoop::write_report(const records::GuestReport& report) {
@@ -241,6 +270,11 @@ bool TimingLoop::hook_may_have_run() {
   const bool moved = std::exchange(last_disrupted_, region_) != region_;
   return moved || status.signal().marker() != status.dated_marker.load() ||
          status.marker.load() - statistics_.report().marker > 1;
+}
+
+ConsentKeeper::Places TimingLoop::consent_places() const {
+  return {EvidenceKeeper::consents_part(EvidenceKeeper::Area(writer_.agent_area())),
+          ConsentKeeper::Area(writer_.copys_area()), link_->plugged_in() ? region_ : nullptr};
 }
 
 HostTime TimingLoop::published_time() const {

@@ -7,6 +7,8 @@
 #include <stop_token>
 
 #include "base/handoff.h"
+#include "guest/consent_keeper.h"
+#include "guest/consent_slot.h"
 #include "guest/evidence_keeper.h"
 #include "guest/exchanger.h"
 #include "guest/link.h"
@@ -16,6 +18,7 @@
 #include "guest/statistics.h"
 #include "guest/vouching.h"
 #include "platform/stop_signal.h"
+#include "publish/disk_note.h"
 #include "publish/writer.h"
 #include "rounds/agent_machine.h"
 #include "transport/follower.h"
@@ -47,9 +50,11 @@ class TimingLoop {
     own_counter_.write(counter);
   }
   void recall(const sync::FailureRecord& noted) { noted_.write(noted); }
-  void start_new_epoch() { new_epoch_ = true; }
-  // False if a round has taken that request already.
-  [[nodiscard]] bool take_back_new_epoch() { return new_epoch_.exchange(false); }
+  [[nodiscard]] ConsentSlot& consent_slot() { return consent_slot_; }
+  // True from the moment that the slot has given one, until the report shows what became of it.
+  [[nodiscard]] bool consent_stands() const { return consent_stands_.load(); }
+  // Starts to write the last consent that has ended to the state folder. For one other thread.
+  void note_ended_consent();
   void set_page_lost(bool lost) { page_lost_ = lost; }
   // Rung after each disruption, which may have work for the services.
   [[nodiscard]] const platform::Doorbell& doorbell() const { return doorbell_; }
@@ -78,6 +83,7 @@ class TimingLoop {
   [[nodiscard]] bool disrupted();
   [[nodiscard]] bool hook_may_have_run();
   [[nodiscard]] HostTime published_time() const;
+  [[nodiscard]] ConsentKeeper::Places consent_places() const;
 
   Handoff<Link>& links_;
   const Link* link_;
@@ -91,6 +97,7 @@ class TimingLoop {
   Statistics statistics_;
   Statistics::Circumstances circumstances_;
   rounds::AgentMachine machine_;
+  ConsentKeeper consents_;
   Exchanger exchanger_;
   std::array<std::uint64_t, rounds::Burst::kExchanges> nonces_{};
   std::size_t nonces_left_ = 0;
@@ -110,7 +117,10 @@ class TimingLoop {
   std::atomic<std::uint64_t> look_requests_ = 0;
   transport::Checksummed<sync::FailureRecord> noted_{};
   platform::Doorbell doorbell_;
-  std::atomic<bool> new_epoch_ = false;
+  ConsentSlot consent_slot_;
+  std::atomic<bool> consent_stands_ = false;
+  std::atomic<std::uint64_t> ended_consent_ = 0;
+  clock::DiskNote ended_consents_;
   std::atomic<bool> page_lost_ = false;
   std::uint64_t disruptions_on_lost_pages_ = 0;  // The report's count goes on where the page's starts again.
   boost::lockfree::spsc_queue<RoundRecord> rounds_;

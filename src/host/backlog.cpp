@@ -60,7 +60,9 @@ void Backlog::keep() try {
 std::vector<Incident> news_to(const std::vector<Incident>& logged, std::vector<Incident> waiting) {
   std::erase_if(waiting, [&](const Incident& incident) {
     const auto known = std::ranges::find(logged, incident.key, &Incident::key);
-    if (known == logged.end()) return incident.cause == monitor::kWithdrawn;
+    if (incident.cause == monitor::kWithdrawn)
+      return known == logged.end() || known->length != incident.length;
+    if (known == logged.end()) return false;
     return known->length || (!incident.length && known->cause == incident.cause);
   });
   return waiting;

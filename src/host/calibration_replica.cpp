@@ -43,7 +43,7 @@ class CalibrationReplica final : public Service {
   }
 
   const ServiceContext& context_;
-  store::DiskThread disk_;
+  store::DiskThread disk_{context_.options.state};
   std::jthread thread_;
 };
 

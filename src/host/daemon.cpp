@@ -1,6 +1,7 @@
 #include "host/daemon.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include "host/calibration_replica.h"
 #include "host/event_log.h"
@@ -8,6 +9,7 @@
 #include "host/metrics.h"
 #include "host/region_folder.h"
 #include "host/responders.h"
+#include "host/roll_call.h"
 #include "host/service.h"
 #include "host/sleep_hook.h"
 #include "host/strays.h"
@@ -20,6 +22,7 @@
 #include "platform/supervisor.h"
 #include "rounds/timetable.h"
 #include "transport/identity.h"
+#include "transport/ownership.h"
 
 namespace cotime::host {
 namespace {
@@ -86,6 +89,12 @@ bool follow_folder(RegionFolder& folder, Responders& responders, monitor::Troubl
   return trouble.attempt(refresh) && changed;
 }
 
+// If the lock is deleted while this daemon is held up, another can start.
+void require_no_rival(const std::filesystem::path& regions) {
+  if (const auto owner = transport::daemon_of(regions); owner && *owner != ::getpid())
+    throw std::runtime_error(fmt::format("another cotime-host, pid {}, owns {}", *owner, regions.string()));
+}
+
 std::vector<GuestView> views_of(const PortTable& port_table) {
   std::vector<GuestView> views;
   views.reserve(port_table.members.size());
@@ -109,6 +118,7 @@ void run_daemon(const Options& options) {
       .host_id = transport::identity_of(options.identity.empty() ? platform::machine_id() : options.identity),
       .steering_limit_ppm = reference.steered() ? options.steering_limit_ppm : 0,
       .boot_id = transport::identity_of(platform::boot_id())};
+  RollCall(options.regions).clear_if_overtaken();
   Lookout lookout(options, reference, info.host_id);
   lookout.look(info, folder.port_table());
   folder.note_reference(info.timescale, reference.code());
@@ -117,8 +127,8 @@ void run_daemon(const Options& options) {
   announce(folder.port_table(), info);
   Responders responders(options, reference, folder.port_table(), faults);
 
-  Strays strays;
-  strays.follow(views_of(folder.port_table()));
+  Strays strays(options.regions);
+  strays.follow(views_of(folder.port_table()), folder.refused());
   const ServiceContext context{
       .options = options,
       .guests = [&] { return views_of(*responders.port_table()); },
@@ -137,7 +147,8 @@ void run_daemon(const Options& options) {
     if (follow_folder(folder, responders, folder_trouble)) {
       for (const auto& service : services) service->guests_changed();
     }
-    strays.follow(views_of(*responders.port_table()));
+    if (folder_trouble.stands()) require_no_rival(options.regions);
+    strays.follow(views_of(*responders.port_table()), folder.refused());
     const ReferenceState state = responders.report().reference;
     if (info.reference != state) log_reference(state);
     info.reference = state;

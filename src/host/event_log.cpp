@@ -46,29 +46,39 @@ void forget_oldest_departed(const fs::path& logs, const std::set<std::string>& p
                              [](const fs::path& held) { fs::remove_all(held); });
 }
 
+std::vector<monitor::Incident> end_of_log(const fs::path& logs, const std::string& guest,
+                                          std::size_t last) try {
+  return monitor::read_incidents(monitor::log_folder(logs, guest), last);
+} catch (const std::exception& error) {
+  spdlog::warn("cannot read the event log: {}", error.what());
+  return {};
+}
+
 struct Resumed {
   Watches watches;
   Backlog::Guests unlogged;  // By the last daemon.
 };
 
 // Whatever the disk does, each newcomer gets a watch. At worst it logs again what is logged already.
+// So does every guest that has a log, at a daemon's `first` look, since it may have left in a dropout.
 Resumed resume_watches(const fs::path& logs, const std::vector<std::string>& newcomers,
                        const std::set<std::string>& present, const RollCall::Guests& seen_before,
-                       Backlog::Guests inherited) {
+                       Backlog::Guests inherited, bool first) {
   std::map<std::string, std::vector<monitor::Incident>> logged;
   for (const std::string& guest : newcomers) logged.try_emplace(guest);
   try {
     transport::create_folder(logs);
     forget_oldest_departed(logs, present);
-    // A backlog may be of any age, since an earlier release's daemon leaves it as it is.
-    for (auto& [guest, lines] : logged)
-      lines =
-          monitor::read_incidents(monitor::log_folder(logs, guest), inherited[guest].empty() ? 0 : SIZE_MAX);
+    if (first) {
+      for (const std::string& guest : monitor::logged_guests(logs)) logged.try_emplace(guest);
+    }
   } catch (const std::exception& error) {
     spdlog::warn("cannot read the event log: {}", error.what());
   }
   Resumed resumed;
   for (auto& [guest, lines] : logged) {
+    // A backlog may be of any age, since an earlier release's daemon leaves it as it is.
+    lines = end_of_log(logs, guest, inherited[guest].empty() ? 0 : SIZE_MAX);
     const auto& unlogged = resumed.unlogged[guest] = news_to(lines, inherited[guest]);
     lines.insert(lines.end(), unlogged.begin(), unlogged.end());
     const auto seen = seen_before.find(guest);
@@ -132,10 +142,13 @@ class EventLog final : public Service {
                 present.contains(left.name) ? &IncidentWatch::region_replaced : &IncidentWatch::region_gone);
     }
     for (auto& [name, watch] : watches_) {
-      if (seen_before_.erase(name) > 0 && !present.contains(name))
-        log(name, watch.region_gone({}, {watch.last_synced().value_or(IncidentWatch::LastSynced{}).utc}));
+      seen_before_.erase(name);
+      if (!present.contains(name)) log(name, watch.found_gone(utc_now()));
     }
-    std::erase_if(watches_, [&](const auto& watch) { return !present.contains(watch.first); });
+    // If the guest comes back, a new watch would know only what the disk has taken.
+    std::erase_if(watches_, [&](const auto& watch) {
+      return !present.contains(watch.first) && !writer_.holds(monitor::log_folder(logs_, watch.first));
+    });
     for (const GuestView& guest : guests)
       look_at(guest, guest.deleted ? &IncidentWatch::observe_deleted : &IncidentWatch::observe);
 
@@ -150,7 +163,9 @@ class EventLog final : public Service {
     for (const auto& [name, watch] : watches_) {
       if (const auto& last = watch.last_synced()) synced[name] = *last;
     }
-    if (seen_before_.empty()) roll_call_.keep(synced, utc_now());
+    // The last daemon's stands until the logs have been read.
+    roll_call_.keep(seen_before_.empty() ? synced : seen_before_,
+                    seen_before_.empty() ? utc_now() : seen_before_.begin()->second.utc);
   }
 
   void log(const std::string& guest, const std::vector<monitor::Incident>& incidents) {
@@ -180,11 +195,11 @@ class EventLog final : public Service {
     }
     for (const auto& left : inherited_) newcomers.push_back(left.first);
     if (!resuming_.valid() && (!newcomers.empty() || !has_made_folder_)) {
-      has_made_folder_ = true;
-      resuming_ =
-          monitor::run_detached([logs = logs_, newcomers, present, seen = seen_before_, left = inherited_] {
-            return resume_watches(logs, newcomers, present, seen, left);
-          });
+      resuming_ = monitor::run_detached([logs = logs_, newcomers, present, seen = seen_before_,
+                                         left = inherited_, first = !has_made_folder_] {
+        return resume_watches(logs, newcomers, present, seen, left, first);
+      });
+      has_made_folder_ |= resuming_.valid();
       constexpr auto kUsualDisk = std::chrono::milliseconds{20};  // Spares the newcomers a period's wait.
       if (resuming_.valid()) resuming_.wait_for(kUsualDisk);
     }

@@ -39,7 +39,9 @@ Lookout::Lookout(const Options& options, Reference& reference, std::uint64_t hos
     : suspend_notice_(suspend_notice(options.regions)),
       reference_(reference),
       machine_(suspend_notice_),
-      timescale_(options, reference, host_id) {}
+      timescale_(options, reference, host_id),
+      counter_(options),
+      accountant_(reference.steered(), reference.settable()) {}
 
 bool Lookout::wait(const platform::StopSignal& stop, Nanos time, int also) const {
   const Nanos glance = serves_vms_ ? kGlancePeriod : time;
@@ -64,6 +66,10 @@ void Lookout::look(records::HostInfo& info, const PortTable& port_table) {
   }
   told.timescale = info.timescale = timescale_.id();
   info.reference_on_tsc = !reference_.steered() && news.sources.current == "tsc" ? 1 : 0;
+  const bool counters_moved =
+      news.slept || news.cpu_started || news.source_changed || news.sources.tsc_withdrawn();
+  info.account =
+      accountant_.note(timescale_.id(), {counter_.now(), reference_.now(), counter_.now()}, counters_moved);
   serves_vms_ = false;
   std::optional<transport::FolderLock> turn;
   if (news.cpu_started) turn.emplace(suspend_notice_.parent_path(), kMarkingPatience);

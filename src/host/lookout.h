@@ -1,11 +1,14 @@
 // The main thread's watch on the reference, for what the responders cannot see or cannot name: the
-// kernel's clock source, a suspend, a CPU that comes online, and whether the timescale is still the same.
+// kernel's clock source, a suspend, a CPU that comes online, whether the timescale is still the same, and
+// how much the reference has lost.
 #pragma once
 
 #include <filesystem>
 
+#include "host/accountant.h"
 #include "host/port_table.h"
 #include "host/reference.h"
+#include "host/reference_watch.h"
 #include "host/timescale.h"
 #include "platform/machine_watch.h"
 #include "platform/stop_signal.h"
@@ -30,6 +33,8 @@ class Lookout {
   Reference& reference_;
   platform::MachineWatch machine_;
   TimescaleKeeper timescale_;
+  HostCounter counter_;
+  Accountant accountant_;
   bool serves_vms_ = false;
 };
 

@@ -60,10 +60,14 @@ int run(int argc, const char* const* argv) {
   declare(app, options);
   std::string sleep_hook;
   config::add_sleep_hook(app, sleep_hook);
+  bool marks_guests = false;
+  app.add_flag("--mark-guests", marks_guests, "For udev: say that the guests' TSCs may have moved, and exit");
   const auto origins = config::parse_settings(app, argc, argv);
   if (!origins) return kExitFine;
-  if (!sleep_hook.empty()) {
-    const int code = run_sleep_hook(sleep_hook == "pre", options.regions, origins->main_file);
+  if (!sleep_hook.empty() || marks_guests) {
+    const int code = sleep_hook.empty()
+                         ? mark_guests(options.regions)
+                         : run_sleep_hook(sleep_hook == "pre", options.regions, origins->main_file);
     return std::max(code, origins->report_faults("cotime-host"));
   }
   check(*origins, options);

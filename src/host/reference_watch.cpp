@@ -28,15 +28,18 @@ std::uint64_t tick_scale() {
 
 }  // namespace
 
+HostCounter::HostCounter(const Options& options)
+    : file_(counter_file_of(options)),
+      counter_(file_ ? platform::Counter(file_->as<platform::CounterHeader>())
+                     : platform::Counter(tick_scale())) {}
+
 ReferenceWatch::ReferenceWatch(const Options& options, const Reference& reference,
                                platform::FaultPoints& faults, ReferenceStanding& standing)
     : reference_(reference),
       faults_(faults),
       standing_(standing),
       steering_limit_ppm_(reference.steered() ? options.steering_limit_ppm : 0),
-      counter_file_(counter_file_of(options)),
-      counter_(counter_file_ ? platform::Counter(counter_file_->as<platform::CounterHeader>())
-                             : platform::Counter(tick_scale())) {
+      counter_(options) {
   proof_.restart(kEnvelope, steering_limit_ppm_);
 }
 

@@ -24,6 +24,18 @@
 
 namespace cotime::host {
 
+// The host's TSC, or the counter file that takes its place.
+class HostCounter {
+ public:
+  explicit HostCounter(const Options& options);
+
+  [[nodiscard]] RawTime now() const { return counter_.now(); }
+
+ private:
+  std::optional<platform::Mapping> file_;
+  platform::Counter counter_;
+};
+
 // What the responders' watches have found between them. Each has its own proof, so none waits for another.
 class ReferenceStanding {
  public:
@@ -71,8 +83,7 @@ class ReferenceWatch {
   platform::FaultPoints& faults_;
   ReferenceStanding& standing_;
   double steering_limit_ppm_;
-  std::optional<platform::Mapping> counter_file_;
-  platform::Counter counter_;
+  HostCounter counter_;
   sync::Proof proof_;
   RawTime last_check_ = RawTime::min();
   std::uint32_t troubles_seen_ = 0;

@@ -125,6 +125,12 @@ void RegionFolder::note_reference(std::uint64_t timescale, std::int64_t referenc
   transport::note_reference(notes_, timescale, reference);
 }
 
+std::set<std::string> RegionFolder::refused() const {
+  std::set<std::string> names;
+  for (const auto& refusal : refusals_) names.insert(refusal.first);
+  return names;
+}
+
 bool RegionFolder::has_left(const Member& member) {
   if (!member.mapping->replaced()) return false;
   transport::void_region(member.region());

@@ -6,6 +6,7 @@
 #include <filesystem>
 #include <map>
 #include <memory>
+#include <set>
 #include <string>
 
 #include "host/port_table.h"
@@ -31,6 +32,9 @@ class RegionFolder {
   void note_reference(std::uint64_t timescale, std::int64_t reference) const;
 
   [[nodiscard]] const PortTable& port_table() const { return port_table_; }
+
+  // The guests that have an entry in the folder, and are not served.
+  [[nodiscard]] std::set<std::string> refused() const;
 
  private:
   void own();

@@ -4,6 +4,7 @@
 // It is a file among the regions, since it is dated every second and no disk may be waited for.
 #pragma once
 
+#include <cstdint>
 #include <filesystem>
 #include <map>
 #include <string>
@@ -17,13 +18,20 @@ class RollCall {
  public:
   using Guests = std::map<std::string, monitor::IncidentWatch::LastSynced>;
 
-  explicit RollCall(const std::filesystem::path& regions) : file_(regions / "last-seen") {}
+  explicit RollCall(const std::filesystem::path& regions) : regions_(regions), file_(regions / "last-seen") {}
 
-  // Neither throws: without the file, only those events go unlogged.
+  // None of these throws: without the file, only those events go unlogged.
+  // A daemon of an earlier release keeps no roll call, and leaves the last one as it is. Call this before
+  // the file `timescale` is made afresh, as it is by each daemon, which is how such a one shows.
+  void clear_if_overtaken();
   [[nodiscard]] Guests recall() const;
   void keep(const Guests& guests, Nanos utc);
 
  private:
+  [[nodiscard]] std::uint64_t last_daemon() const;
+  void write(const Guests& guests, Nanos utc, std::uint64_t keeper);
+
+  std::filesystem::path regions_;
   KeptText file_;
 };
 

@@ -22,7 +22,7 @@ struct GuestView {
   std::string name;
   std::uint64_t id = 0;                             // HostInfo::guest_id, from the daemon's own record.
   std::shared_ptr<const platform::Mapping> region;  // A transport::GuestRegion.
-  bool deleted = false;                             // The region has left the folder, but its guest runs on.
+  bool deleted = false;                             // The region is gone or refused, but its guest runs on.
 };
 
 // Counts start with the daemon.

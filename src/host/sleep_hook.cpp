@@ -9,17 +9,35 @@
 #include "platform/machine_watch.h"
 #include "platform/namesakes.h"
 #include "transport/regions.h"
+#include "transport/regrowth.h"
 #include "transport/telling.h"
+#include "vm/marked_region.h"
+#include "vm/sought_guests.h"
 
 namespace cotime::host {
+namespace {
+
+int tell_all(const std::filesystem::path& regions, const transport::Tell& tell) {
+  platform::survive_lost_pages();
+  const vm::SoughtGuests all(platform::honest_path(regions), std::nullopt);
+  return transport::tell_guests(all.sought(), tell).report("cotime-host");
+}
+
+}  // namespace
 
 int hold_alarms(const std::filesystem::path& regions) {
-  platform::survive_lost_pages();
   const auto hold = [](const std::string& /*guest*/, transport::GuestRegion& region) {
     region.host_status.hold_alarm();
     return std::string{};
   };
-  return transport::tell_guests({.folder = regions}, hold).report("cotime-host");
+  return tell_all(regions, hold);
+}
+
+int mark_guests(const std::filesystem::path& regions) {
+  const auto raise = [&regions](const std::string& /*guest*/, transport::GuestRegion& region) {
+    return vm::mark_region(region, regions).shortfall;
+  };
+  return tell_all(regions, raise);
 }
 
 int run_sleep_hook(bool before, const std::filesystem::path& regions, const std::filesystem::path& settings) {

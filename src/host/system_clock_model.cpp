@@ -56,6 +56,19 @@ SystemClockModel::SystemClockModel(std::optional<double> steering_limit_ppm)
   translation_.steering_limit_ppm = limit_ppm_.value_or(0);
 }
 
+void SystemClockModel::note(platform::SystemClock::Setting setting) {
+  // Such a reading was held up, and its offset of TAI may be wrong.
+  if (setting.most - setting.least > kLookPeriod) return;
+  const auto agrees = [&](Nanos leap) {
+    return std::max(setting.least + leap - setting_->most, setting_->least - setting.most - leap).count() <=
+           std::lround(2 * kResolutionNs);
+  };
+  // A leap second moves UTC alone, and a correction of the offset moves TAI alone.
+  just_set_ = setting_ && !agrees(0s) && !agrees(setting.tai_offset - setting_->tai_offset);
+  translation_.steps += just_set_ ? 1 : 0;
+  setting_ = setting;
+}
+
 bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::uint64_t timescale) {
   records::Segment& segment = translation_.segment;
   const Nanos half = (look.after - look.before) / 2;
@@ -77,6 +90,7 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
   const bool first = !last_;
 
   bool joined = false;
+  const double hidden = first ? 0 : hidden_step(point);
   if (first) {
     restart_proof(point);
   } else {
@@ -86,17 +100,16 @@ bool SystemClockModel::add(const Look& look, const KernelReport& kernel, std::ui
                          kKernelSteering * real(gap) + point.error + last_->error;
     const bool broken = !keeps_limit(point) && relied_on;
     if (broken) note_breach(at);
-    translation_.steps += stepped ? 1 : 0;
-    translation_.breaches += broken && !stepped ? 1 : 0;
+    translation_.breaches += broken && !stepped && !just_set_ ? 1 : 0;
     joined = tai_is_continuous && !stepped && !broken && gap <= records::kLongestUnwatched;
   }
 
   if (!joined) {
     segment.unbroken_since = std::max(at, passed_twice_);
     open_segment(point);
-  } else if (segment.calendar != calendar_ || !extend_segment(point)) {
+  } else if (segment.calendar != calendar_ || !extend_segment(point, hidden)) {
     open_segment(*last_);
-    static_cast<void>(extend_segment(point));  // Any two points lie on a line.
+    static_cast<void>(extend_segment(point, hidden));  // Any two points lie on a line.
   }
   if (look.settable) segment.flags |= records::Segment::kSettable;
   last_ = point;
@@ -174,6 +187,14 @@ bool SystemClockModel::keeps_limit(const OffsetAt& point) {
   return false;
 }
 
+// The largest step since the last look that would pass for steering. Call it before the proof takes `point`.
+double SystemClockModel::hidden_step(const OffsetAt& point) const {
+  if (!limit_in_force()) return 0;  // The kernel's limit covers it.
+  const double gap = real(point.at - last_->at);
+  const sync::Interval rates = proof_.at(raw_time(ns(point.at))).frequency;
+  return rates.farthest_from(real(point.offset - last_->offset) / gap) * gap;
+}
+
 // Each breach doubles the time for which the limit must be kept before it is relied on again. So a limit that
 // is simply wrong misleads readers ever more rarely.
 void SystemClockModel::note_breach(HostTime now) {
@@ -198,7 +219,7 @@ void SystemClockModel::open_segment(const OffsetAt& start) {
 
 // The line may miss a look by one look's error. Allowing for the start's as well would double the true error
 // under gentle steering, and is not needed: the system clock is read near the middle of its bracket.
-bool SystemClockModel::extend_segment(const OffsetAt& point) {
+bool SystemClockModel::extend_segment(const OffsetAt& point, double hidden_step) {
   records::Segment& segment = translation_.segment;
   const double span = real(point.at - start_.at);
   const double rise = real(point.offset - start_.offset);
@@ -210,7 +231,7 @@ bool SystemClockModel::extend_segment(const OffsetAt& point) {
   const double gap = real(std::max(point.at - segment.until, kLookPeriod));
   const double stray = limit_in_force() ? *limit_ppm_ * sync::kPpm * (1 + gap / real(kLimitSpan)) * gap / 2
                                         : kKernelSteering * gap;
-  const Nanos error = rounded_up(2 * std::max(miss, last_->error) + stray);
+  const Nanos error = rounded_up(std::max(2 * std::max(miss, last_->error) + stray, hidden_step));
 
   // One bound serves the whole segment, so a much better or worse stretch of time gets one of its own.
   const bool alike =

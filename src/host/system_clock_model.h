@@ -41,6 +41,10 @@ class SystemClockModel {
   // How far the system clock's rate against the reference may change within kLimitSpan, if anyone knows.
   explicit SystemClockModel(std::optional<double> steering_limit_ppm);
 
+  // Counts a step if the clock has been set since the last call. That needs no reference, which may step with
+  // the clock or be in doubt. Call it before each add() and break_off().
+  void note(platform::SystemClock::Setting setting);
+
   // False until there are two looks on this timescale, since one gives no rate; and for a look that tells
   // nothing.
   [[nodiscard]] bool add(const Look& look, const KernelReport& kernel, std::uint64_t timescale);
@@ -66,12 +70,13 @@ class SystemClockModel {
   [[nodiscard]] bool has_leapt(const Look& look) const;
   [[nodiscard]] bool follow_calendar(const Look& look, const records::Calendar& announced);
   [[nodiscard]] bool keeps_limit(const OffsetAt& point);
+  [[nodiscard]] double hidden_step(const OffsetAt& point) const;
   void restart_proof(const OffsetAt& point);
   [[nodiscard]] sync::Bracket bracket_of(const OffsetAt& point) const;
   void note_breach(HostTime now);
   [[nodiscard]] bool limit_in_force() const;
   void open_segment(const OffsetAt& start);
-  [[nodiscard]] bool extend_segment(const OffsetAt& point);
+  [[nodiscard]] bool extend_segment(const OffsetAt& point, double hidden_step);
   void bound_future(const OffsetAt& point);
 
   std::optional<double> limit_ppm_;
@@ -80,6 +85,8 @@ class SystemClockModel {
   HostTime passed_twice_{};  // Up to here, since the reference was set back.
   bool leap_cancelled_ = false;
   std::optional<OffsetAt> last_;
+  std::optional<platform::SystemClock::Setting> setting_;
+  bool just_set_ = false;
 
   sync::Proof proof_;
   Nanos proof_origin_{};

@@ -53,6 +53,7 @@ void SystemClockWatch::keep(HostTime now, const PortTable& port_table) {
 
 void SystemClockWatch::break_off(const PortTable& port_table) {
   if (keeping_.test_and_set(std::memory_order_acquire)) return;
+  model_.note(clock_.setting());
   if (model_.break_off()) publish(port_table);
   keeping_.clear(std::memory_order_release);
 }
@@ -61,6 +62,7 @@ void SystemClockWatch::update(HostTime now, const PortTable& port_table) {
   if (std::chrono::abs(now - looked_) < kLookPeriod / 2) return;
   looked_ = now;
   const auto seen = look();
+  model_.note(clock_.setting());
   kernel_ = kernel_news_.read().value_or(kernel_);
   if (seen && model_.add(*seen, kernel_, reference_.timescale())) publish(port_table);
 }

@@ -32,8 +32,7 @@ EventWriter::~EventWriter() {
 
 void EventWriter::add(const std::filesystem::path& folder, nlohmann::json event) {
   event["logged_utc_ns"] = utc_now().count();
-  if (lost_ > 0) event["lost"] = lost_;
-  waiting_[folder].push_back(event.dump());
+  waiting_[folder].push_back({event.dump()});
   keep_newest(waiting_[folder]);
 }
 
@@ -51,7 +50,7 @@ void EventWriter::start_batch() {
     Leftover leftover;
     for (const auto& [folder, lines] : batch) {
       try {
-        append_events(folder, lines, most_bytes);
+        append_events(folder, texts_of(lines), most_bytes);
       } catch (const std::exception& error) {
         leftover.lines.emplace(folder, lines);
         leftover.error = error.what();
@@ -66,7 +65,7 @@ void EventWriter::finish_batch() {
   const Leftover leftover = writing_.get();
   batch_.clear();
   for (const auto& [folder, lines] : leftover.lines) {
-    std::vector<std::string>& waiting = waiting_[folder];
+    std::vector<Line>& waiting = waiting_[folder];
     waiting.insert(waiting.begin(), lines.begin(), lines.end());
     keep_newest(waiting);
   }
@@ -77,10 +76,22 @@ void EventWriter::finish_batch() {
     spdlog::warn("cannot write the event log: {}", leftover.error);
 }
 
-void EventWriter::keep_newest(std::vector<std::string>& lines) {
+void EventWriter::keep_newest(std::vector<Line>& lines) {
   if (std::ssize(lines) <= kMostWaiting) return;
-  lost_ += lines.size() - kMostWaiting;
-  lines.erase(lines.begin(), lines.end() - kMostWaiting);
+  const auto kept = lines.end() - kMostWaiting;
+  for (auto line = lines.begin(); line != kept; ++line) kept->lost += 1 + line->lost;
+  lines.erase(lines.begin(), kept);
+}
+
+std::vector<std::string> EventWriter::texts_of(const std::vector<Line>& lines) {
+  std::vector<std::string> texts;
+  texts.reserve(lines.size());
+  for (const Line& line : lines) {
+    nlohmann::json event = nlohmann::json::parse(line.event);
+    if (line.lost > 0) event["lost"] = line.lost;
+    texts.push_back(event.dump());
+  }
+  return texts;
 }
 
 }  // namespace cotime::monitor

@@ -20,7 +20,7 @@ class EventWriter {
   EventWriter& operator=(const EventWriter&) = delete;
   ~EventWriter();
 
-  // Adds "logged_utc_ns", and "lost" once any event has been lost.
+  // Adds "logged_utc_ns". The first event after a gap gets "lost", the number that are missing there.
   void add(const std::filesystem::path& folder, nlohmann::json event);
 
   // Starts to write what waits. It never blocks.
@@ -32,7 +32,11 @@ class EventWriter {
   }
 
  private:
-  using Lines = std::map<std::filesystem::path, std::vector<std::string>>;
+  struct Line {
+    std::string event;
+    std::uint64_t lost = 0;  // Just before it.
+  };
+  using Lines = std::map<std::filesystem::path, std::vector<Line>>;
   struct Leftover {
     Lines lines;
     std::string error;
@@ -40,7 +44,8 @@ class EventWriter {
 
   void start_batch();
   void finish_batch();
-  void keep_newest(std::vector<std::string>& lines);
+  static void keep_newest(std::vector<Line>& lines);
+  [[nodiscard]] static std::vector<std::string> texts_of(const std::vector<Line>& lines);
 
   std::size_t most_bytes_;
   Lines waiting_;
@@ -48,7 +53,6 @@ class EventWriter {
   std::future<Leftover> writing_;
   std::chrono::steady_clock::time_point resting_until_;
   std::chrono::steady_clock::time_point hung_from_;
-  std::uint64_t lost_ = 0;
   bool failing_ = false;
 };
 

@@ -22,7 +22,8 @@ struct Probe {
 };
 
 template <class Checksum>
-void watch(std::vector<Probe>& probes, Checksum checksum, Heartbeats::Stillness& still) {
+void watch(std::vector<Probe>& probes, Checksum checksum, Heartbeats::Stillness& still,
+           const Waiting& on_wait) {
   const auto start = std::chrono::steady_clock::now();
   Heartbeats::Stillness before;
   for (const Probe& probe : probes) {
@@ -33,6 +34,7 @@ void watch(std::vector<Probe>& probes, Checksum checksum, Heartbeats::Stillness&
                                     : std::pair{probe.checksum, start};
   }
   for (bool waiting = !before.empty(); std::exchange(waiting, false);) {
+    if (on_wait) on_wait();
     std::this_thread::sleep_for(kGlance);
     const auto now = std::chrono::steady_clock::now();
     for (Probe& probe : probes) {
@@ -62,20 +64,21 @@ std::uint64_t daemons_checksum(const GuestRegion& region) {
 
 }  // namespace
 
-std::vector<bool> are_served(const std::vector<NamedRegion>& regions) {
+std::vector<bool> are_served(const std::vector<NamedRegion>& regions, const Waiting& on_wait) {
   std::vector<Probe> probes;
   probes.reserve(regions.size());
   for (const NamedRegion& guest : regions)
     probes.push_back({&guest, daemons_checksum(*guest.region), kDaemonPeriod});
   Heartbeats::Stillness none;
-  watch(probes, daemons_checksum, none);
+  watch(probes, daemons_checksum, none, on_wait);
   std::vector<bool> served;
   served.reserve(probes.size());
   for (const Probe& probe : probes) served.push_back(probe.waited.has_value());
   return served;
 }
 
-std::vector<Condition> Heartbeats::conditions(const std::vector<NamedRegion>& regions, const HostClock& now) {
+std::vector<Condition> Heartbeats::conditions(const std::vector<NamedRegion>& regions, const HostClock& now,
+                                              const Waiting& on_wait) {
   std::vector<Probe> probes;
   std::vector<std::optional<Nanos>> late;
   for (const NamedRegion& guest : regions) {
@@ -88,7 +91,7 @@ std::vector<Condition> Heartbeats::conditions(const std::vector<NamedRegion>& re
     const bool not_due = late.back() && *late.back() < Nanos{} && *late.back() > -2 * period;
     probes.push_back({&guest, checksum, period, not_due ? std::optional{Nanos{}} : std::nullopt});
   }
-  watch(probes, [](const GuestRegion& region) { return region.report.checksum(); }, still_);
+  watch(probes, [](const GuestRegion& region) { return region.report.checksum(); }, still_, on_wait);
 
   std::vector<Condition> found;
   for (std::size_t i = 0; i < regions.size(); ++i) {

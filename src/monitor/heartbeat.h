@@ -21,8 +21,12 @@ struct NamedRegion {
   const transport::GuestRegion* region = nullptr;
 };
 
+// Is called before each pause of a wait, and may throw to end it.
+using Waiting = std::function<void()>;
+
 // For each region, whether the daemon publishes its time there.
-[[nodiscard]] std::vector<bool> are_served(const std::vector<NamedRegion>& regions);
+[[nodiscard]] std::vector<bool> are_served(const std::vector<NamedRegion>& regions,
+                                           const Waiting& on_wait = {});
 
 class Heartbeats {
  public:
@@ -30,7 +34,8 @@ class Heartbeats {
 
   // It waits for all the agents at once, and not at all for one that was already silent at the last call.
   [[nodiscard]] std::vector<Condition> conditions(const std::vector<NamedRegion>& regions,
-                                                  const HostClock& now = reference_now);
+                                                  const HostClock& now = reference_now,
+                                                  const Waiting& on_wait = {});
 
   // Since when each silent record has had its checksum, by its guest's name.
   using Stillness = std::map<std::string, std::pair<std::uint64_t, std::chrono::steady_clock::time_point>>;

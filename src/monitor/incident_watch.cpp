@@ -23,6 +23,10 @@ Incident::Key next_dropout(const GuestReport& report) {
   return {report.first_agent_id, true, report.dropouts + 1};
 }
 
+Nanos length_until(const Incident& incident, Nanos utc) {
+  return std::max(saturating_difference(HostTime{utc}, HostTime{incident.began_utc}), Nanos::zero());
+}
+
 }  // namespace
 
 IncidentWatch::IncidentWatch(const std::vector<Incident>& logged, std::optional<LastSynced> last_synced)
@@ -35,6 +39,10 @@ IncidentWatch::IncidentWatch(const std::vector<Incident>& logged, std::optional<
 }
 
 std::vector<Incident> IncidentWatch::observe(const Condition& condition, const HostMoment& now) {
+  // A blank region is not the one that it was SYNCED in. But one look may come just after a cut, or just
+  // before a running agent's first report in its next region.
+  const bool was_blank = std::exchange(is_blank_, condition.state == State::kAbsent);
+  if (was_blank && is_blank_ && last_synced_) return found_gone(now.utc);
   if (!condition.report || condition.report->contested != 0) return {};
   const GuestReport& report = *condition.report;
   if (const auto last = std::exchange(last_synced_, std::nullopt);
@@ -54,11 +62,18 @@ std::vector<Incident> IncidentWatch::observe(const Condition& condition, const H
 // The agent cannot tell a lost region from a lost page.
 std::vector<Incident> IncidentWatch::observe_deleted(const Condition& condition, const HostMoment& now) {
   const auto& report = condition.report;
-  if (report && report->contested == 0 && report->dropouts > 0) {
-    if (const records::Dropout& last = report->history.numbered(report->dropouts); last.length == kUnbounded)
-      note({{report->first_agent_id, true, report->dropouts},
-            std::string(kRegionDeleted),
-            utc_of(last.began, *report, now)});
+  if (!report || report->contested != 0) {
+    if (const auto last = std::exchange(last_synced_, std::nullopt))
+      presume(last->next, kRegionDeleted, last->utc);
+    return take_news();
+  }
+  if (const records::Dropout& last = report->history.numbered(report->dropouts);
+      report->dropouts > 0 && last.length == kUnbounded) {
+    note({{report->first_agent_id, true, report->dropouts},
+          std::string(kRegionDeleted),
+          utc_of(last.began, *report, now)});
+  } else if (static_cast<State>(report->status) == State::kSynced && !condition.may_be_synced()) {
+    note({next_dropout(*report), std::string(kRegionDeleted), utc_of(report->synced_until, *report, now)});
   }
   return observe(condition, now);
 }
@@ -72,7 +87,44 @@ std::vector<Incident> IncidentWatch::region_gone(const Condition& last_words, co
   follow_last_words(last_words, now);
   if (const auto last = std::exchange(last_synced_, std::nullopt))
     presume(last->next, kGuestStopped, now.utc);
+  if (Incident* const open = dropout_in_progress()) {
+    open->length = length_until(*open, now.utc);
+    news_.push_back(*open);
+    add_stop(open->key, now.utc);
+  }
   return take_news();
+}
+
+std::vector<Incident> IncidentWatch::found_gone(Nanos utc) {
+  if (const auto last = std::exchange(last_synced_, std::nullopt))
+    presume(last->next, kGuestStopped, last->utc);
+  if (const Incident* const open = dropout_in_progress()) add_stop(open->key, utc);
+  return take_news();
+}
+
+// Null also if that is a stop.
+Incident* IncidentWatch::dropout_in_progress() {
+  Incident* open = nullptr;
+  for (Incident& incident : known_) {
+    if (incident.key.is_dropout)
+      open = incident.length || incident.cause == kGuestStopped ? nullptr : &incident;
+  }
+  return open;
+}
+
+void IncidentWatch::add_stop(Incident::Key cut_short, Nanos began_utc) {
+  ++cut_short.repeat;
+  news_.push_back(known_.emplace_back(Incident{cut_short, std::string(kGuestStopped), began_utc}));
+}
+
+// An earlier repeat that had ended before the stop belongs to another history of the guest, and stays.
+void IncidentWatch::withdraw_what_it_cut_short(const Incident& stop) {
+  Incident::Key key = stop.key;
+  --key.repeat;
+  const auto part = std::ranges::find(known_, key, &Incident::key);
+  if (part == known_.end() || (part->length && part->length != length_until(*part, stop.began_utc))) return;
+  part->cause = kWithdrawn;
+  news_.push_back(*part);
 }
 
 // A region that is let go has been made void, so only its report still means anything.
@@ -123,18 +175,20 @@ void IncidentWatch::presume_dropout(const Condition& condition, const GuestRepor
 // The guest is SYNCED, and its agent has ended all the dropouts that it knows of.
 void IncidentWatch::end_what_is_open(const GuestReport& report, const HostMoment& now) {
   const Incident* const presumed = latest(next_dropout(report));
-  for (Incident& incident : known_) {
+  // What came before a stop had ended by then, even if nobody saw when.
+  bool before_a_stop = false;
+  for (auto older = known_.rbegin(); older != known_.rend() && !before_a_stop; ++older) {
+    Incident& incident = *older;
+    before_a_stop = incident.cause == kGuestStopped;
     if (incident.length) continue;
     if (&incident == presumed) {
       incident.cause = kWithdrawn;
       news_.push_back(incident);
     } else if (incident.key.boot != report.first_agent_id || incident.key.number > report.dropouts) {
-      incident.length =
-          std::max(saturating_difference(HostTime{now.utc}, HostTime{incident.began_utc}), Nanos::zero());
+      incident.length = length_until(incident, now.utc);
       news_.push_back(incident);
     }
   }
-  std::erase_if(known_, [](const Incident& incident) { return incident.cause == kWithdrawn; });
 }
 
 void IncidentWatch::presume(const Incident::Key& key, std::string_view cause, Nanos began_utc) {
@@ -151,6 +205,7 @@ void IncidentWatch::note(Incident incident) {
     return;
   if (known != nullptr &&
       (!known->length || (known->cause == records::kUnseen && known->length == incident.length))) {
+    if (known->cause == kGuestStopped) withdraw_what_it_cut_short(*known);
     incident.key = known->key;
     incident.missed = known->missed;
     *known = incident;
@@ -171,6 +226,7 @@ Incident* IncidentWatch::latest(Incident::Key key) {
 }
 
 std::vector<Incident> IncidentWatch::take_news() {
+  std::erase_if(known_, [](const Incident& incident) { return incident.cause == kWithdrawn; });
   if (std::ssize(known_) > kRemembered) known_.erase(known_.begin(), known_.end() - kRemembered);
   return std::exchange(news_, {});
 }

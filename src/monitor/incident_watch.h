@@ -3,6 +3,9 @@
 // An agent that is dead, or whose guest is paused, reports nothing. So once a report's SYNCED has run out,
 // the host presumes the next dropout, under the number that the agent would give it. If the agent comes back,
 // its own account then takes the place of the host's.
+//
+// A dropout ends when its guest leaves, and the stop follows as a repeat of the same number. If that boot
+// comes back, as after a save, its account takes the place of both.
 #pragma once
 
 #include <optional>
@@ -39,12 +42,16 @@ class IncidentWatch {
   [[nodiscard]] std::vector<Incident> observe_deleted(const Condition& condition, const HostMoment& now);
   [[nodiscard]] std::vector<Incident> region_replaced(const Condition& last_words, const HostMoment& now);
   [[nodiscard]] std::vector<Incident> region_gone(const Condition& last_words, const HostMoment& now);
+  [[nodiscard]] std::vector<Incident> found_gone(Nanos utc);  // Nobody saw when it left.
 
  private:
   void follow_last_words(const Condition& last_words, const HostMoment& now);
   void follow_report(const records::GuestReport& report, const HostMoment& now);
   void presume_dropout(const Condition& condition, const records::GuestReport& report, const HostMoment& now);
   void end_what_is_open(const records::GuestReport& report, const HostMoment& now);
+  [[nodiscard]] Incident* dropout_in_progress();
+  void add_stop(Incident::Key cut_short, Nanos began_utc);
+  void withdraw_what_it_cut_short(const Incident& stop);
   void presume(const Incident::Key& key, std::string_view cause, Nanos began_utc);
   void note(Incident incident);
   [[nodiscard]] Incident* latest(Incident::Key key);  // Of any repeat.
@@ -53,6 +60,7 @@ class IncidentWatch {
   std::vector<Incident> known_;  // The last few, oldest first.
   std::vector<Incident> news_;
   std::optional<LastSynced> last_synced_;
+  bool is_blank_ = false;  // At the last look, no agent had reported in the region.
 };
 
 }  // namespace cotime::monitor

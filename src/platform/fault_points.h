@@ -102,6 +102,9 @@ class FaultPoints {
 
   // The agent has just looked at its markers, and will act on what it saw.
   virtual void looked(Look /*look*/) {}
+
+  // It is about to look whether its clock has been disrupted.
+  virtual void checking() {}
 };
 
 // A module exports this function under the name kFaultModuleEntry. The result lives as long as the process.

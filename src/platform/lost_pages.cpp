@@ -8,6 +8,8 @@
 #include <cerrno>
 #include <csignal>
 
+#include "base/blocked_signals.h"
+
 namespace cotime::platform {
 namespace {
 
@@ -68,6 +70,14 @@ bool replace_page(std::byte* address, ucontext_t& context) {
   return map_zeros_over(address - number % kPageSize, kPageSize) || abandon_attempt(context);
 }
 
+// Blocks just what the kernel would have blocked for the handler `earlier`.
+void take_mask_of(const struct sigaction& earlier, const ucontext_t& context) {
+  sigset_t mask;
+  ::sigorset(&mask, &context.uc_sigmask, &earlier.sa_mask);
+  if ((earlier.sa_flags & SA_NODEFER) == 0) ::sigaddset(&mask, SIGBUS);
+  ::pthread_sigmask(SIG_SETMASK, &mask, nullptr);
+}
+
 void on_bus_error(int signal, siginfo_t* fault, void* context) {
   const int interrupted_errno = errno;
   const bool mended = fault->si_code == BUS_ADRERR && replace_page(static_cast<std::byte*>(fault->si_addr),
@@ -81,6 +91,7 @@ void on_bus_error(int signal, siginfo_t* fault, void* context) {
   }
   const struct sigaction earlier = earlier_action;
   if ((static_cast<unsigned>(earlier.sa_flags) & SA_RESETHAND) != 0) earlier_action.sa_handler = SIG_DFL;
+  take_mask_of(earlier, *static_cast<const ucontext_t*>(context));
   if ((earlier.sa_flags & SA_SIGINFO) != 0) {
     earlier.sa_sigaction(signal, fault, context);
   } else {
@@ -97,11 +108,10 @@ void install_handler() {
   }
   struct sigaction action{};
   action.sa_sigaction = on_bus_error;
-  // The earlier handler runs inside this one, and must find the mask that it asked for.
-  ::sigaction(SIGBUS, nullptr, &earlier_action);
-  action.sa_mask = earlier_action.sa_mask;
+  // A handler that ran inside this one would find SIGBUS blocked, and die of reading the clock.
+  action.sa_mask = all_signals_but_faults();
   action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;  // Go's threads have small stacks.
-  action.sa_flags |= earlier_action.sa_flags & SA_NODEFER;
+  ::sigaction(SIGBUS, nullptr, &earlier_action);           // First, since another thread may fault at once.
   ::sigaction(SIGBUS, &action, nullptr);
 }
 

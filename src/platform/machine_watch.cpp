@@ -58,6 +58,7 @@ MachineNews MachineWatch::look() {
   // A read that fails is no news.
   if (news.sources.current.empty() || news.sources.available.empty()) news.sources = last_.sources;
   news.source_changed = news.sources.current != last_.sources.current;
+  news.slept = slept;
   news.resumed = slept || (last_.suspending && !news.suspending);
   if (std::string events = words_of(device_events_); events != device_events_seen_) {
     device_events_seen_ = std::move(events);

@@ -17,6 +17,7 @@ struct MachineNews {
   bool source_changed = false;  // Since the last look.
   bool suspending = false;      // A suspend has been announced, and is not over.
   bool resumed = false;         // One has ended since the last look, announced or not.
+  bool slept = false;           // And the machine was really suspended.
   bool cpu_started = false;     // One has been brought online since the last look.
 };
 

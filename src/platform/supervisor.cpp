@@ -3,6 +3,7 @@
 #include <poll.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -57,8 +58,10 @@ void kill_if_hung(pid_t program, int line, Nanos patience) {
     if (period && word == Word::kAlive) kill_if_hung(program, line, 2 * *period);
   }
   const auto is_unreported = [program] { return ::kill(program, 0) == 0; };
+  // It is readable once every thread has ended. systemd needs no help then, however late it looks.
+  const Descriptor process{static_cast<int>(::syscall(SYS_pidfd_open, program, 0))};
   for (int look = 0; look < 100; ++look) {
-    if (!is_unreported()) ::_exit(0);
+    if (!is_unreported() || !stays_silent(process.get(), 0ms)) ::_exit(0);
     std::this_thread::sleep_for(2ms);
   }
   notify_supervisor(as_main_process());

@@ -15,6 +15,13 @@ class SystemClock {
     timex values;
   };
 
+  // UTC less CLOCK_BOOTTIME. The kernel steers the two together, so only a step or a leap second moves it.
+  struct Setting {
+    Nanos least{};
+    Nanos most{};
+    std::chrono::seconds tai_offset{};
+  };
+
   SystemClock() = default;
   SystemClock(const SystemClock&) = delete;
   SystemClock& operator=(const SystemClock&) = delete;
@@ -22,6 +29,7 @@ class SystemClock {
 
   [[nodiscard]] virtual Nanos utc() const;
   [[nodiscard]] virtual Nanos tai() const;
+  [[nodiscard]] virtual Setting setting() const;
 
   // A system call, which takes a lock in the kernel.
   [[nodiscard]] virtual Discipline discipline() const;

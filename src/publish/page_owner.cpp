@@ -14,6 +14,7 @@
 #include "platform/counter_file.h"
 #include "platform/held_folder.h"
 #include "platform/owner_lock.h"
+#include "publish/kept_inquest.h"
 #include "publish/read_only.h"
 #include "transport/identity.h"
 
@@ -74,7 +75,7 @@ PageOwner::PageOwner(const fs::path& page, Sources sources)
               .counter_file = file_number(facts_of(sources_.counter)),
               .counter = text_of(sources_.counter)},
       boot_(name_of_boot(header_.boot, path_, sources_.counter)),
-      note_(sources_.state, boot_) {
+      note_(sources_.state, "last-page") {
   if (!sources_.vmclock.empty()) {
     const platform::Mapping vmclock(sources_.vmclock, Access::kRead, sizeof(records::VmclockPage));
     if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
@@ -129,29 +130,45 @@ MappedPair PageOwner::take() {
     header_.tick_scale = platform::nominal_tick_scale();
     header_.plain_scale = platform::Counter(header_.tick_scale).plain().scale;
   }
-  if (!rebooted) recall_lost_clock(header.counter_file == header_.counter_file ? earlier.get() : nullptr);
+  const Pair* const lost = header.counter_file == header_.counter_file ? earlier.get() : nullptr;
+  MappedPair pair = rebooted ? draft() : draft_after_loss(lost, files);
+  // What is left of a page, or a copy of one, may have been set for all that can be told.
+  const bool had_time =
+      !rebooted && (lost_clock_ || pair->claim().boot == boot_ ||
+                    (earlier ? earlier->was_set() : failure != ENOENT) || note_.lists(boot_).value_or(true));
+  // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
+  if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
+  pair->page.header.epoch_offset = header_.epoch_offset;
+  if (had_time && lost != nullptr) pair->page.agent_area = lost->page.agent_area;
+  took_over_ = earlier != nullptr;
+  commit(*pair);
+  if (!had_time) install();
+  if (earlier) earlier->page.head_word |= Head::kMoved;
+  predecessor_ = std::move(earlier);
+  return pair;
+}
+
+// It takes over what the last copy holds, which the draft then replaces.
+MappedPair PageOwner::draft_after_loss(const Pair* earlier, const MarkerFiles& files) {
+  CopyFile left{};
+  const bool has_left = read_copy(left);
+  recall_lost_clock(earlier);
   MappedPair pair = draft();
-  if (lost_clock_) {
+  if (!lost_clock_) recall_unlabelled_clock(pair->claim());
+  if (has_left && left.is_kept_up()) CopyFile::around(pair->copy).consent = left.consent;
+  // Any other page that has had this region since has claimed it.
+  const Entry last = left.copy.load();
+  const bool is_heir = has_left && last.files == files && last.claim == pair->claim().page;
+  lost_inquest_ = is_heir ? KeptInquest::inherited_from(left, header_.tick_scale) : Inquest{};
+  // A scale that is measured afresh may be 1 kHz off, which is seconds after a year. Such a clock is held
+  // only to the time at which its entry began.
+  if (lost_clock_ && lost_clock_->tick_scale != LostClock::kUnknownScale) {
     // A restored VM finds a marked, unclaimed region behind the same device.
     const records::Claim& claim = pair->claim();
     lost_clock_->region_kept =
         lost_clock_->last.files == files &&
         (claim.boot == boot_ || (claim.page == 0 && pair->host_status().signal().marker() != 0));
   }
-  // What is left of a page, or a copy of one, may have been set for all that can be told.
-  const bool had_time =
-      !rebooted && (lost_clock_ || pair->claim().boot == boot_ ||
-                    (earlier ? earlier->was_set() : failure != ENOENT) || note_.may_name_this_boot());
-  // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
-  if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
-  pair->page.header.epoch_offset = header_.epoch_offset;
-  if (had_time && earlier && header.counter_file == header_.counter_file)
-    pair->page.agent_area = earlier->page.agent_area;
-  took_over_ = earlier != nullptr;
-  commit(*pair);
-  if (!had_time) install();
-  if (earlier) earlier->page.head_word |= Head::kMoved;
-  predecessor_ = std::move(earlier);
   return pair;
 }
 
@@ -176,9 +193,16 @@ void PageOwner::attach_copy(Pair& pair) const {
   const fs::path copy = beside(path_, kCopySuffix);
   HeldFolder folder{path_.parent_path()};
   if (pair.notes.at_opening.claim == 0)
-    platform::create_whole(folder.entry(copy), {}, sizeof(EntryCopy), 0644);
+    platform::create_whole(folder.entry(copy), {}, sizeof(CopyFile), 0644);
+  // If it has just been lost, mend() finds that.
+  if (std::error_code lost; facts_of(folder.plain_file(copy)).st_size == sizeof(EntryCopy))
+    fs::resize_file(folder.plain_file(copy), sizeof(CopyFile), lost);
   pair.attach_copy(folder.plain_file(copy).c_str());
   if (pair.copy.inode == 0 || pair.notes.at_opening.claim == 0) pair.copy.inode = pair.notes.copy_file.st_ino;
+  if (CopyFile& file = CopyFile::around(pair.copy); !file.is_kept_up() || !has_own_copy(pair)) {
+    file.inquest = {};
+    file.consent = {};
+  }
 }
 
 void PageOwner::label_copy(Pair& pair) const {
@@ -191,11 +215,39 @@ void PageOwner::recall_lost_clock(const Pair* earlier) {
   const std::uint64_t boot = boot_ + header_.counter_file;
   const fs::path kept = beside(path_, kLostSuffix);
   HeldFolder folder{path_.parent_path()};
-  if (const fs::path copy = beside(path_, kCopySuffix); LostClock::in_copy(folder.plain_file(copy), boot))
+  const fs::path copy = beside(path_, kCopySuffix);
+  if (LostClock::in_copy(folder.plain_file(copy), boot) ||
+      (earlier == nullptr && LostClock::in_copy(folder.plain_file(copy), 0)))
     fs::rename(folder.entry(copy), folder.entry(kept));
   lost_clock_ = LostClock::in_copy(folder.plain_file(kept), boot);
   if (!lost_clock_ && earlier != nullptr && earlier->notes.at_opening.terms.is_set())
     lost_clock_ = {earlier->notes.at_opening, earlier->page.header.tick_scale};
+}
+
+// Release 0.4.0's copy names no boot. It is of this one if the region is still claimed for its page. It is
+// also if the clock has been set in this boot, since the first page of a boot replaces the copy.
+// If the disk does not say, a needless wait for consent is better than a step back with none.
+void PageOwner::recall_unlabelled_clock(const records::Claim& claim) {
+  const fs::path kept = beside(path_, kLostSuffix);
+  HeldFolder folder{path_.parent_path()};
+  const auto found = LostClock::in_copy(folder.plain_file(kept), 0);
+  if (!found) return;
+  if (claim.boot == boot_ ? claim.page == found->last.claim : note_.lists(boot_).value_or(true)) {
+    LostClock::label(folder.plain_file(kept), boot_ + header_.counter_file);
+    lost_clock_ = {found->last, LostClock::kUnknownScale};
+  } else {
+    fs::remove(folder.entry(kept));
+  }
+}
+
+// False unless it is the very file that an agent of this boot wrote, for a page that it did not end.
+bool PageOwner::read_copy(CopyFile& into) const {
+  HeldFolder folder{path_.parent_path()};
+  const fs::path copy = folder.plain_file(beside(path_, kCopySuffix));
+  const Descriptor file{::open(copy.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
+  return file.get() >= 0 && ::pread(file.get(), &into, sizeof into, 0) == sizeof into &&
+         into.copy.boot == boot_ + header_.counter_file && into.copy.inode == facts_of(file).st_ino &&
+         !into.copy.load().is_stopped();
 }
 
 MappedPair PageOwner::draft() {
@@ -273,7 +325,7 @@ void PageOwner::claim(const Pair& pair, const Entry& entry) {
   if (!entry.terms.is_set()) return;
   keep(claim.boot, boot_);
   if (!entry.terms.model.free_running) keep(claim.serving, entry.claim);
-  note_.keep();
+  note_.keep(boot_);
 }
 
 bool PageOwner::mend() {

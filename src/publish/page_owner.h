@@ -5,8 +5,9 @@
 #include <functional>
 #include <memory>
 
+#include "clock/inquest.h"
 #include "clock/pair.h"
-#include "publish/boot_note.h"
+#include "publish/disk_note.h"
 #include "publish/lender.h"
 #include "publish/lost_clock.h"
 
@@ -37,6 +38,9 @@ class PageOwner {
   // The clock that take() could not continue, if anything is left of it.
   [[nodiscard]] const std::optional<LostClock>& lost_clock() const { return lost_clock_; }
 
+  // What that clock's page leaves in question. Closed, unless its readers have the new page's markers.
+  [[nodiscard]] const Inquest& lost_inquest() const { return lost_inquest_; }
+
   // A new page for the same counter, with an unset entry. It takes the place of the last one at commit().
   [[nodiscard]] MappedPair draft();
   void commit(const Pair& pair);
@@ -65,6 +69,9 @@ class PageOwner {
   void attach_copy(Pair& pair) const;
   void label_copy(Pair& pair) const;
   void recall_lost_clock(const Pair* earlier);
+  void recall_unlabelled_clock(const records::Claim& claim);
+  [[nodiscard]] bool read_copy(CopyFile& into) const;
+  [[nodiscard]] MappedPair draft_after_loss(const Pair* earlier, const MarkerFiles& files);
   void check_place() const;
   void take_name();
   void lend();
@@ -74,8 +81,8 @@ class PageOwner {
   Sources sources_;
   platform::Descriptor lock_;
   PageHeader header_;
-  std::uint64_t boot_;  // Names this boot of this guest.
-  BootNote note_;
+  std::uint64_t boot_;   // Names this boot of this guest.
+  DiskNote note_;        // Of the boots in which the clock was set.
   struct stat named_{};  // The last page of this agent's that had the path.
   bool installed_ = false;
   bool took_over_ = false;
@@ -83,6 +90,7 @@ class PageOwner {
   MarkerDescriptors opened_;  // Of the last draft.
   MappedPair predecessor_;
   std::optional<LostClock> lost_clock_;
+  Inquest lost_inquest_;
   std::unique_ptr<Lender> lender_;
 };
 

@@ -35,17 +35,41 @@ bool reopen_on_own_mount(const char* file, const Descriptor& result) {
   return done;
 }
 
+// The same before Linux 5.12, for a child in a mount namespace of its own. That mount ends with the child.
+bool reopen_on_bind_mount(const char* file, const Descriptor& result) {
+  const auto mount = [](const char* from, const char* to, unsigned long flags) {
+    return ::syscall(SYS_mount, from, to, nullptr, flags, nullptr) == 0;
+  };
+  if (!mount(nullptr, "/", MS_REC | MS_SLAVE) || !mount(file, file, MS_BIND)) return false;
+  const long opened = ::syscall(SYS_openat, AT_FDCWD, file, kReading);
+  // A remount may not drop a limit that the mount has inherited, so it names them all.
+  const bool done =
+      opened >= 0 &&
+      mount(nullptr, file, MS_REMOUNT | MS_BIND | MS_RDONLY | MS_NODEV | MS_NOSUID | MS_NOEXEC) &&
+      ::syscall(SYS_dup3, opened, result.get(), O_CLOEXEC) >= 0;
+  ::syscall(SYS_close, opened);
+  return done;
+}
+
+// A process with threads cannot enter a user namespace, so a child that shares its descriptors does.
+bool reopen_in_child(long namespaces, const char* file, const Descriptor& result) {
+  const BlockedSignals none_for_the_child;
+  const long child = ::syscall(SYS_clone, CLONE_FILES | namespaces, 0L, 0L, 0L, 0L);
+  if (child == 0)
+    ::syscall(SYS_exit, reopen_on_own_mount(file, result) || reopen_on_bind_mount(file, result) ? 0 : 1);
+  int status = -1;
+  while (child > 0 && ::waitpid(static_cast<pid_t>(child), &status, __WALL) < 0 && errno == EINTR) {
+  }
+  return status == 0;
+}
+
 }  // namespace
 
 Descriptor open_for_lending(const std::filesystem::path& file) {
   Descriptor result = Descriptor::open(file, kReading);
-  if (reopen_on_own_mount(file.c_str(), result)) return result;
-  // A process with threads cannot enter a user namespace, so a child that shares its descriptors does.
-  const BlockedSignals none_for_the_child;
-  const long child = ::syscall(SYS_clone, CLONE_FILES | CLONE_NEWUSER | CLONE_NEWNS, 0L, 0L, 0L, 0L);
-  if (child == 0) ::syscall(SYS_exit, reopen_on_own_mount(file.c_str(), result) ? 0 : 1);
-  while (child > 0 && ::waitpid(static_cast<pid_t>(child), nullptr, __WALL) < 0 && errno == EINTR) {
-  }
+  if (!reopen_on_own_mount(file.c_str(), result) &&
+      !reopen_in_child(CLONE_NEWUSER | CLONE_NEWNS, file.c_str(), result))
+    reopen_in_child(CLONE_NEWNS, file.c_str(), result);
   return result;
 }
 

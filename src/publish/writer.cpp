@@ -5,6 +5,7 @@
 #include "base/random.h"
 #include "clock/epoch.h"
 #include "clock/settling.h"
+#include "publish/kept_inquest.h"
 #include "transport/prompt_store.h"
 
 namespace cotime::clock {
@@ -19,6 +20,8 @@ using transport::PromptStore;
 constexpr Nanos kSlightStep{50};
 // Nor is one that falls behind the last by no more than this, which readers wait out.
 constexpr Nanos kSlightGap{2000};
+// A wider gap is not waited out in one go. It is more than a stair, so only a slew can leave one.
+constexpr Nanos kLongestSettling = 2 * kHighestStair;
 
 // Whether `next`, shown up to a second late, could be more than slightly ahead of `shown`, or behind it.
 bool lateness_matters(const ClockModel& shown, const ClockModel& next) {
@@ -47,6 +50,7 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
   static_cast<void>(PromptStore(kMostAllowed));  // So that a missing guard is known before it is needed.
   if (entry_.claim == 0) entry_.claim = random_word() | 1U;
   owner_.claim(*pair_, entry_);
+  resume_inquest();
   if (entry_.terms.is_set()) {
     look();
     settle();
@@ -57,6 +61,8 @@ Writer::Writer(const std::filesystem::path& page, const Sources& sources, platfo
       return Terms{
           .markers = view.markers, .published_at = view.counter, .disruptions = entry_.terms.disruptions};
     });
+    inquest_ = owner_.lost_inquest();
+    KeptInquest{head_.generation(), inquest_}.store(pair_->copy);
   }
   catch_up();
   calls_for_mending_ |= !owner_.has_page(*pair_);
@@ -78,11 +84,6 @@ bool Writer::mend(const std::filesystem::path& region) {
   if (entry.claim != 0) owner_.claim(*pair_, entry);
   if (owner_.predecessor() && entry.terms.is_set() && !entry.terms.model.free_running) end_predecessor();
   return mended || lost;
-}
-
-void Writer::release_handles() {
-  const std::lock_guard mending(mending_);
-  release_asked_ = true;
 }
 
 // An earlier agent's page may see no marker any more, so it too gets its time in stairs. Nobody knows what
@@ -109,8 +110,12 @@ void Writer::hand_over(bool to_another_region) {
   if (was_cut) last = look();
   const Verdict verdict = was_cut ? despite_cut(last, date) : verdict_on(last);
   Entry first = next->page.entry();
-  const auto [terms, found] = handed_over(entry_.terms, last, verdict,
-                                          to_another_region ? std::optional{next->look({})} : std::nullopt);
+  // The new page's first entry is settled, so it must have passed what the old one's had yet to.
+  Terms shown = entry_.terms;
+  if (owed_ && !verdict.stands && held_time(shown.model, last.counter) < *owed_)
+    shown.model = restarted(shown.model, std::max(last.counter, shown.model.slew.anchor), *owed_);
+  const auto [terms, found] =
+      handed_over(shown, last, verdict, to_another_region ? std::optional{next->look({})} : std::nullopt);
   first.terms = terms;
   // The old tie does not hold across a jump whose marker the cut erased.
   if (date.timescale != 0 && date.timescale == terms.tie.timescale) {
@@ -118,14 +123,20 @@ void Writer::hand_over(bool to_another_region) {
     first.terms.tied_at = last.counter;
   }
   // The history comes along, for stamps.
-  if (const auto stretch = retract(head_.generation(), entry_.terms, terms, verdict.disruption))
+  if (const auto stretch =
+          retract(head_.generation(), {entry_.terms, terms, verdict.disruption, has_lost_region()}))
     retracted_in_mending_ = stretch;
+  // The new region's marker excuses a jump, unless the old page's readers had a bound across it.
+  if (found == Disruption::kMarker && verdict.reading.error == kUnbounded)
+    static_cast<void>(inquest_.hear({terms, terms, found}));
+  KeptInquest{head_.generation() + 1, inquest_}.store(next->copy);
   for (std::size_t i = 0; i < Page::kEntries; ++i) next->page.entries[i].store(history_[i]);
   next->page.store(head_.generation() + 1, first, consent_);
   next->page.head_word = Head::of(head_.generation() + 1, true).word;
   next->page.agent_area = pair_->page.agent_area;
   next->page.is_set = terms.is_set() ? 1 : 0;
   next->copy.store(first);
+  next->copy.generation = head_.generation() + 1;
   next->copy.consent = consent_.id;
   owner_.commit(*next);
 
@@ -136,6 +147,7 @@ void Writer::hand_over(bool to_another_region) {
   pair_ = std::move(next);
 
   head_ = pair_->page.head();
+  owed_.reset();
   entry_ = history_[head_.generation() % Page::kEntries] = first;
   if (unreported_ == Disruption::kNone) unreported_ = found;
   may_publish_ = region_lost_ = wanted_mending_ = false;
@@ -173,6 +185,7 @@ Verdict Writer::verdict_on(const View& view) const {
   // The page may have been cut short, and readers of the copy are still on the entry before.
   if (verdict.stands && !head_.settled())
     verdict.reading.time = std::max(verdict.reading.time, judge(before_, view).reading.time);
+  if (owed_ && !verdict.stands) verdict.reading.time = std::max(verdict.reading.time, *owed_);
   return verdict;
 }
 
@@ -181,6 +194,7 @@ void Writer::catch_up() {
   current_ = entry_.terms.model;
   disruptions_ = entry_.terms.disruptions;
   agent_area_ = pair_->page.agent_area;
+  copys_area_ = CopyFile::around(pair_->copy).consent;
   const bool newly_set = entry_.terms.is_set() && pair_->page.is_set == 0;
   if (newly_set) pair_->page.is_set = 1;
   const bool wanted = newly_set || pair_->notes.cut_short || !pair_->page.intact();
@@ -195,15 +209,20 @@ void Writer::end_older_copy() {
 }
 
 Disruption Writer::check() {
+  faults_.checking();
   const std::unique_lock staying(mending_, std::try_to_lock);
-  if (!staying) return Disruption::kNone;
+  has_looked_ = staying.owns_lock();
+  if (!has_looked_) return Disruption::kNone;
   end_older_copy();
   if (retracted_in_mending_) retracted_ = std::exchange(retracted_in_mending_, std::nullopt);
   const Disruption found = account_for_disruption();
-  if (!entry_.terms.is_set() && pair_->page.header.epoch_offset != 0)
-    flip(true, false, [&](const View& view) { return started_without_evidence(view); });
+  checked_at_ = view_.counter;
+  if (!entry_.terms.is_set() && pair_->page.header.epoch_offset != 0 &&
+      flip(true, false, [&](const View& view) { return started_without_evidence(view); }))
+    note_retraction(Disruption::kNone);
   catch_up();
   if (found == Disruption::kNone) current_ = model_in_force(entry_.terms, view_);
+  if (owed_) current_ = unbounded(current_);
   may_publish_ = !region_lost_ && pair_->page.intact();
   const Disruption earlier = std::exchange(unreported_, Disruption::kNone);
   return earlier == Disruption::kNone ? found : earlier;
@@ -291,19 +310,20 @@ bool Writer::commit(Head head, const View& view, Nanos allowed) {
   const Nanos late = counter_.now() - view.counter;
   const bool done = pair_->markers(pair_->watched_status()) == view.markers && late >= Nanos::zero() &&
                     late <= allowed && PromptStore::commit(pair_->page.head_word, word);
-  if (done) head_ = head;
-  return done;
+  if (!done) return false;
+  head_ = head;
+  owed_.reset();
+  return true;
 }
 
 RawTime Writer::next_switch() const {
-  const RawTime now = counter_.now();
-  return current_.ceiling != Status::kUnsynced ? std::max(now, current_.slew.anchor) : now;
+  return current_.ceiling != Status::kUnsynced ? std::max(checked_at_, current_.slew.anchor) : checked_at_;
 }
 
 void Writer::publish(const ClockModel& model) {
   faults_.at(Point::kPublishBegin);
   const std::unique_lock staying(mending_, std::try_to_lock);
-  if (!staying || !may_publish_ || !head_.settled()) return;
+  if (!staying || !may_publish_ || (!head_.settled() && !owed_)) return;
   ClockModel offered = model;
   if (!entry_.terms.is_set()) offered.epoch += pair_->page.header.epoch_offset;
   const auto next = [&](const View& view) {
@@ -316,7 +336,7 @@ void Writer::publish(const ClockModel& model) {
     return terms;
   };
   const auto draft = next(recall());
-  if (!draft) return;
+  if (!draft || (owed_ && !sets_clock(entry_.terms, *draft))) return;
   // Fetches the spare's cache lines, so that the write that counts is quick.
   pair_->page.store(head_.generation() + 1, {.terms = *draft, .files = entry_.files}, consent_);
   faults_.at(Point::kPublishWritten);
@@ -334,13 +354,20 @@ void Writer::publish(const ClockModel& model) {
 }
 
 // It leaves the entry unsettled if the clock stands. The entry that accounts for that replaces it.
+// It does so too if the wait is long, as after a death at the start of a slew back. Later checks then go on
+// with it, and only a disruption, a handover or a consent replaces the entry meanwhile.
 void Writer::settle() {
   for (; !head_.settled(); look()) {
     const View view = recall();
     faults_.at(Point::kPublishSettling);
     const Verdict verdict = judge(entry_.terms, view);
     if (verdict.stands && verdict.disruption != Disruption::kNone) return;
-    outwait(highest_shown(before_, entry_.terms, view), entry_.terms, view, counter_, [] { return true; });
+    const HostTime highest = owed_ ? *owed_ : highest_shown(before_, entry_.terms, view);
+    if (!verdict.stands && highest - held_time(entry_.terms.model, view.counter) > kLongestSettling) {
+      owed_ = highest;
+      return;
+    }
+    outwait(highest, entry_.terms, view, counter_, [] { return true; });
     pair_->page.bear_witness(head_.generation(), pair_->watched_status());
     const PromptStore attempt(std::nullopt);
     if (commit(Head::of(head_.generation(), true), {counter_.now(), view.markers}, kMostAllowed)) {
@@ -350,25 +377,56 @@ void Writer::settle() {
   }
 }
 
-// After a flip.
-void Writer::note_retraction(Disruption cause) {
-  if (const auto stretch = retract(head_.generation() - 1, before_, entry_.terms, cause))
+// The last agent may have died between a flip and its hearing.
+void Writer::resume_inquest() {
+  const std::uint64_t head = head_.generation();
+  const auto kept = KeptInquest::load(pair_->copy, head_);
+  if (kept) inquest_ = kept->inquest;
+  if (kept && kept->generation == head) return;
+  if (kept && kept->generation != head - 1) {
+    // Nobody knows what it has missed.
+    inquest_ = {};
+    KeptInquest{head, inquest_}.store(pair_->copy);
+  }
+  if (!inquest_.is_open() && history_[(head - 1) % Page::kEntries].retracted != 0) return;
+  const Terms& next = entry_.terms;
+  const Disruption cause = judge(before_, {next.published_at, next.markers}).disruption;
+  if (const auto stretch = retract(head - 1, {before_, next, cause, shows_a_loss(next.markers.signal)}))
     retracted_ = stretch;
 }
 
-// If `next` shows `before` to be wrong, takes back every entry up to that `generation` that no exchange has
-// confirmed.
-std::optional<Stretch> Writer::retract(std::uint64_t generation, const Terms& before, const Terms& next,
-                                       Disruption cause) {
-  if (!is_found_wrong(before, next, cause)) return std::nullopt;
+// As of the last look.
+bool Writer::has_lost_region() const {
+  return shows_a_loss(view_.markers.signal) || region_lost_ || pair_->region_was_cut() ||
+         pair_->claim().page == records::Claim::kCutShort;
+}
+
+// After a flip.
+void Writer::note_retraction(Disruption cause) {
+  const bool region_lost = cause == Disruption::kAlarm && has_lost_region();
+  if (const auto stretch = retract(head_.generation() - 1, {before_, entry_.terms, cause, region_lost}))
+    retracted_ = stretch;
+}
+
+// Hears the `change` from that `generation` to the next, and takes back the entries that it tells against.
+// Gives the stretch, if that is now found wrong.
+std::optional<Stretch> Writer::retract(std::uint64_t generation, const Inquest::Change& change) {
   const auto kept = [this](std::uint64_t each) -> Entry& { return history_[each % Page::kEntries]; };
-  for (const Terms* first = &before;; first = &kept(generation).terms) {
-    kept(generation).retracted = 1;
-    pair_->page.retract(generation--);
-    if (head_.generation() - generation >= Page::kEntries - 1 ||
-        !fall_together(kept(generation).terms, *first))
-      return stretch_of(*first, before, next);
+  const std::uint64_t oldest = generation - std::min<std::uint64_t>(generation, Page::kEntries - 3);
+  if (inquest_.is_called_for(change)) {
+    std::uint64_t first = generation;
+    while (first > oldest && fall_together(kept(first - 1).terms, kept(first).terms)) --first;
+    inquest_.open(kept(first).terms, first, change.before);
   }
+  if (!inquest_.is_open()) return std::nullopt;
+  const Inquest::Finding finding = inquest_.hear(change);
+  for (auto each = std::max(finding.takes_back_from.value_or(UINT64_MAX), oldest); each <= generation;
+       ++each) {
+    kept(each).retracted = 1;
+    pair_->page.retract(each);
+  }
+  KeptInquest{generation + 1, inquest_}.store(pair_->copy);
+  return finding.wrong;
 }
 
 }  // namespace cotime::clock

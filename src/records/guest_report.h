@@ -1,5 +1,5 @@
 // What an agent tells the daemon about itself. Every field is eight bytes wide, and any bit pattern may come
-// from a hostile guest. A new field takes the first spare word, and 0 must mean what held before it.
+// from a hostile guest. No word is spare any more.
 #pragma once
 
 #include <array>
@@ -53,7 +53,13 @@ struct GuestReport {
   std::uint64_t contested = 0;   // 1 while another agent's reports keep taking the place of this one's.
   std::uint64_t page_lost = 0;   // 1 while the clock page or a file beside it is gone, and cannot be remade.
   std::uint64_t lost_pages = 0;  // The dropouts of that cause, for which `history` has no room.
-  std::array<std::uint64_t, 3> spare{};
+  // For the next agent: how much `outside_synced` has risen since `paired_host`, and how much more it will
+  // once an exchange shows that the counter did not leap.
+  Nanos booked_since_paired{};
+  Nanos unbooked{};
+  // `agent_id` again, from an agent that clears the host's consent once it has used it. One before release
+  // 0.5.0 leaves this word as it found it.
+  std::uint64_t consent_keeper = 0;
   std::uint64_t shortfalls = 0;  // The agent's shortfall_bits().
 };
 static_assert(sizeof(GuestReport) == 760);

@@ -3,9 +3,11 @@
 #pragma once
 
 #include <array>
+#include <cstddef>
 #include <cstdint>
 
 #include "base/time.h"
+#include "records/account.h"
 
 namespace cotime::records {
 
@@ -32,9 +34,13 @@ struct HostInfo {
   std::uint64_t serial = 0;   // Rises with each write, so it shows life even without a reference.
   std::uint64_t boot_id = 0;  // The daemon's kernel. A process under the same one reads the same TSC.
   std::uint64_t reference_on_tsc = 0;  // 1: the reference is `raw`, and the kernel's clock source is `tsc`.
-  std::array<std::uint64_t, 19> spare{};
+  Account account{};
+  std::array<std::uint64_t, 7> spare{};
   std::uint64_t shortfalls = 0;  // The daemon's shortfall_bits().
 };
 static_assert(sizeof(HostInfo) == 248);
+
+// In a guest's region, behind a checksum.
+constexpr std::size_t kHostInfoOffset = 384;
 
 }  // namespace cotime::records

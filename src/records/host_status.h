@@ -89,7 +89,7 @@ struct alignas(64) HostStatus {
   // Which clock that is, so that a marker can be dated without the daemon: a clockid_t, or
   // kPtpDevice + N for /dev/ptpN.
   std::atomic<std::int64_t> reference;
-  SharedDate marked;                        // When the marker was raised.
+  SharedDate marked;                        // When the marker was raised. See last_with_a_date().
   std::atomic<std::uint64_t> dated_marker;  // The marker that `marked` belongs to.
   SharedDate before_alarm;                  // The latest host_time_ns that an alarm has taken away.
   // How often each was raised, for people. Clocks look at the signal alone.
@@ -114,6 +114,13 @@ struct alignas(64) HostStatus {
     return code == CLOCK_MONOTONIC_RAW || code == CLOCK_MONOTONIC;
   }
 
+  // The name of the last marker that had a date, which is that date, or 0 if it is not known. A marker with
+  // no date leaves the time in `marked`. Release 0.4.0 moves it to `marked_before`.
+  [[nodiscard]] std::uint64_t last_with_a_date() const {
+    const std::int64_t time = marked.time_ns.load();
+    return static_cast<std::uint64_t>(time != 0 ? time : marked_before.time_ns.load());
+  }
+
   // The first half of transport::raise_marker(): a new marker, which it returns, and then its date. Readers
   // wait until kMarking is cleared.
   template <class Date>
@@ -123,7 +130,9 @@ struct alignas(64) HostStatus {
     if (!signal().marking()) keep(marked_before, marked.load());
     change([&](std::uint64_t word) { return (word & ~Signal::kMarker) | drawn | Signal::kMarking; });
     // A held alarm says that the reference may have stood still.
-    marked.store(signal().held() ? Dated{} : date());
+    const Dated dated = signal().held() ? Dated{} : date();
+    const Dated none{0, host_time(static_cast<std::int64_t>(last_with_a_date()))};
+    marked.store(dated.timescale != 0 ? dated : none);
     dated_marker.store(drawn);
     return drawn;
   }

@@ -23,6 +23,14 @@ enum class Oscillator : std::uint64_t {
   kRefuted,  // It was vouched for as shared, but the exchanges fit no line. Own, until the guest reboots.
 };
 
+// The words of a GuestReport that say where its clock stood.
+struct LastStanding {
+  HostTime time{};
+  std::int64_t status = 0;
+  HostTime synced_until{};
+  std::uint64_t epoch = 0;
+};
+
 struct SyncReport {
   Calibration calibration;
   double frequency_bound_ppb = 0;    // The proved frequency lies within this of calibration.frequency_ppb.
@@ -40,7 +48,10 @@ struct SyncReport {
   std::uint64_t floors_dropped = 0;  // 1 once the declared floors have been seen to be too high.
   // The part of a stored asymmetry that is not in use, though the path has not refuted it.
   std::int64_t unused_asymmetry_ns = 0;
-  std::array<std::uint64_t, 6> spare{};
+  // For the next agent, while the clock is unset after a lost page. The rest of the GuestReport is full.
+  LastStanding before_loss;
+  Nanos since_marker{};  // Also for the next agent, so that its start does not lengthen a planned dropout.
+  std::array<std::uint64_t, 1> spare{};
 
   [[nodiscard]] Calibration to_store() const {
     return {calibration.frequency_ppb, calibration.asymmetry_ns + unused_asymmetry_ns};

@@ -1,6 +1,8 @@
 // What passes between the agent's state machine and whoever drives it. Each action is answered by one event:
 //
 //   Sleep -> Woke      Exchange -> Exchanged      Check -> Checked      Publish -> Published
+//
+// A Check that could not look is answered by Published, which leaves the round's samples unused.
 #pragma once
 
 #include <variant>

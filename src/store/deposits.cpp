@@ -27,13 +27,16 @@ bool read_fully(const platform::Descriptor& file, void* bytes, unsigned char siz
 
 }  // namespace
 
+bool is_deposit(const fs::directory_entry& entry) {
+  return entry.path().filename().string().starts_with(kPrefix) && !entry.is_symlink() &&
+         entry.is_regular_file();
+}
+
 Deposits find_deposits(const fs::path& folder) {
   Deposits found;
   if (!fs::is_directory(folder)) return found;
   for (const fs::directory_entry& entry : fs::directory_iterator{folder}) {
-    if (!entry.path().filename().string().starts_with(kPrefix) || entry.is_symlink() ||
-        !entry.is_regular_file())
-      continue;
+    if (!is_deposit(entry)) continue;
     // Asked first, since a restore may end while the file is being read.
     const bool whole = !is_being_written(entry.path());
     const platform::Descriptor opened{

@@ -16,6 +16,8 @@ struct Deposits {
   std::vector<Record> records;               // Those that are whole.
 };
 
+[[nodiscard]] bool is_deposit(const std::filesystem::directory_entry& entry);
+
 // Call it before reading the database, into which a deposit may move at any moment.
 [[nodiscard]] Deposits find_deposits(const std::filesystem::path& folder);
 

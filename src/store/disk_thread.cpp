@@ -27,15 +27,15 @@ struct DiskThread::Shared {
   bool interrupted = false;
   bool ending = false;
 
-  void serve() {
+  void serve(const std::filesystem::path& state) {
     platform::give_up_descriptors();
-    StateMount mount;
+    std::vector<StateMount> mounts = StateMount::of_unit(state);
     for (std::unique_lock lock{mutex};;) {
       changed.wait(lock, [this] { return ending || step; });
       if (ending) return;
       busy_since = Steady::now();
       lock.unlock();
-      mount.restart_if_lost();
+      for (StateMount& mount : mounts) mount.restart_if_lost();
       const Again again = step();
       lock.lock();
       busy_since.reset();
@@ -49,8 +49,8 @@ struct DiskThread::Shared {
   }
 };
 
-DiskThread::DiskThread()
-    : shared_(std::make_shared<Shared>()), thread_([shared = shared_] { shared->serve(); }) {}
+DiskThread::DiskThread(const std::filesystem::path& state)
+    : shared_(std::make_shared<Shared>()), thread_([shared = shared_, state] { shared->serve(state); }) {}
 
 DiskThread::~DiskThread() {
   std::unique_lock lock{shared_->mutex};

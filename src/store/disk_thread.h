@@ -3,6 +3,7 @@
 #pragma once
 
 #include <chrono>
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -16,7 +17,7 @@ class DiskThread {
   // How long until a step is to be taken again, if at all.
   using Again = std::optional<std::chrono::milliseconds>;
 
-  DiskThread();
+  explicit DiskThread(const std::filesystem::path& state);
   DiskThread(const DiskThread&) = delete;
   DiskThread& operator=(const DiskThread&) = delete;
   ~DiskThread();

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "store/database.h"
+#include "store/deposits.h"
 
 namespace cotime::store {
 namespace {
@@ -27,7 +28,15 @@ Freshness::Freshness(std::filesystem::path database) : database_(std::move(datab
 bool Freshness::stale() const { return steady_clock::now() >= expires_ || look() != files_; }
 
 Freshness::Files Freshness::look() const {
-  return {state_of(database_), state_of(Database::log_of(database_))};
+  Files files{state_of(database_), state_of(Database::log_of(database_))};
+  try {
+    for (const auto& entry : std::filesystem::directory_iterator{database_.parent_path()}) {
+      if (is_deposit(entry)) files.push_back(state_of(entry.path()));
+    }
+  } catch (const std::filesystem::filesystem_error&) {
+    files.emplace_back();  // As for a file that cannot be seen. A sync says why.
+  }
+  return files;
 }
 
 Freshness::FileState Freshness::state_of(const std::filesystem::path& file) {

@@ -1,10 +1,10 @@
-// Whether a database may have changed since it was read, judged without opening it.
+// Whether a database or its deposits may have changed since they were read, judged without opening them.
 #pragma once
 
-#include <array>
 #include <chrono>
 #include <cstdint>
 #include <filesystem>
+#include <vector>
 
 namespace cotime::store {
 
@@ -18,8 +18,7 @@ class Freshness {
   // Take it just before reading the database.
   explicit Freshness(std::filesystem::path database);
 
-  // Asks only the kernel's cache. Rot on the disk leaves no trace there, so anything is stale after some
-  // minutes.
+  // Reads no file. Rot on the disk changes no size or date, so anything is stale after some minutes.
   [[nodiscard]] bool stale() const;
 
  private:
@@ -30,13 +29,13 @@ class Freshness {
 
     friend bool operator==(const FileState&, const FileState&) = default;
   };
-  using Files = std::array<FileState, 2>;
+  using Files = std::vector<FileState>;
 
   [[nodiscard]] static FileState state_of(const std::filesystem::path& file);
   [[nodiscard]] Files look() const;
 
   std::filesystem::path database_;
-  Files files_{};
+  Files files_;
   std::chrono::steady_clock::time_point expires_;
 };
 

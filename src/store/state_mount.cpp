@@ -45,45 +45,53 @@ bool StateMount::has_been_mended(Obstacle found) {
   return found < *first_obstacle_ && found <= Obstacle::kMissing;
 }
 
-bool StateMount::has_come_to_rest(const struct stat& found) {
+bool StateMount::has_come_to_rest(const struct stat& found, bool exists) {
   const auto now = std::chrono::steady_clock::now();
   const auto last = std::exchange(last_found_, found);
   if (!last || !platform::is_same_file(found, *last) || found.st_ctim.tv_sec != last->st_ctim.tv_sec)
     found_since_ = now;
-  return now >= found_since_ + kRest;
+  return now >= found_since_ + kRest && (exists || made_at_start_);
+}
+
+std::vector<StateMount> StateMount::of_unit(const std::filesystem::path& state) {
+  std::vector<StateMount> mounts;
+  const char* const own = std::getenv("STATE_DIRECTORY");
+  if (own == nullptr) return mounts;
+  mounts.push_back({own, true});
+  // Without any slash at its end, which would make it its own parent.
+  const std::filesystem::path named = (state / "").lexically_normal().parent_path();
+  if (named != own) mounts.push_back({named, false});
+  return mounts;
 }
 
 void StateMount::restart_if_lost() {
-  const char* const variable = std::getenv("STATE_DIRECTORY");
-  if (variable == nullptr) return;
-  const std::filesystem::path folder = variable;
   struct stat found{};
-  const bool exists = ::stat(variable, &found) == 0;
+  const bool exists = ::stat(folder_.c_str(), &found) == 0;
   if (!exists && errno != ENOENT) {  // A restart mends no disk.
     if (!first_obstacle_) first_obstacle_ = Obstacle::kErrors;
     return;
   }
-  if (exists && !is_read_only(folder)) {
-    given_ = platform::Descriptor{::open(variable, O_PATH | O_CLOEXEC)};
+  if (exists && !is_read_only(folder_)) {
+    given_ = platform::Descriptor{::open(folder_.c_str(), O_PATH | O_CLOEXEC)};
     first_obstacle_ = Obstacle::kNone;
     last_found_.reset();
     return;
   }
   if (struct stat given{}; ::fstat(given_.get(), &given) == 0) {
-    if (!is_read_only(folder.parent_path())) return;
+    if (!is_read_only(folder_.parent_path())) return;
     // Whoever moved it aside will bring another, which `cp` or `mv` would put inside any that a start had
     // made.
     if (exists ? platform::is_same_file(found, given) : given.st_nlink > 0) return last_found_.reset();
   } else {
     Obstacle obstacle = exists ? Obstacle::kNone : Obstacle::kMissing;
-    if (is_on_read_only_disk(exists ? folder : folder.parent_path())) obstacle = Obstacle::kReadOnly;
-    if (!has_been_mended(obstacle) || !is_read_only(folder.parent_path())) return last_found_.reset();
+    if (is_on_read_only_disk(exists ? folder_ : folder_.parent_path())) obstacle = Obstacle::kReadOnly;
+    if (!has_been_mended(obstacle) || !is_read_only(folder_.parent_path())) return last_found_.reset();
   }
-  if (!has_come_to_rest(found)) return;
+  if (!has_come_to_rest(found, exists)) return;
   given_ = {};
   first_obstacle_ = Obstacle::kNone;
   spdlog::warn("{} was replaced, deleted or mended; stopping, so that systemd mounts it afresh",
-               folder.string());
+               folder_.string());
   ::kill(::getpid(), SIGTERM);
 }
 

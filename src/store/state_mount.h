@@ -5,7 +5,10 @@
 #include <sys/stat.h>
 
 #include <chrono>
+#include <filesystem>
 #include <optional>
+#include <utility>
+#include <vector>
 
 #include "platform/descriptor.h"
 
@@ -13,6 +16,9 @@ namespace cotime::store {
 
 class StateMount {
  public:
+  // The unit's own folder, and `state` if that is another. None, unless systemd runs this program.
+  [[nodiscard]] static std::vector<StateMount> of_unit(const std::filesystem::path& state);
+
   // Asks this process to stop, if systemd gave it the folder, that has been replaced, deleted or mended, and
   // nobody is still at work on it. It may wait for the disk. Call it from one thread.
   void restart_if_lost();
@@ -20,9 +26,14 @@ class StateMount {
  private:
   enum class Obstacle { kNone, kMissing, kReadOnly, kErrors };  // To writing, from the least.
 
-  [[nodiscard]] bool has_been_mended(Obstacle found);
-  [[nodiscard]] bool has_come_to_rest(const struct stat& found);
+  StateMount(std::filesystem::path folder, bool made_at_start)
+      : folder_(std::move(folder)), made_at_start_(made_at_start) {}
 
+  [[nodiscard]] bool has_been_mended(Obstacle found);
+  [[nodiscard]] bool has_come_to_rest(const struct stat& found, bool exists);
+
+  std::filesystem::path folder_;
+  bool made_at_start_;  // Otherwise systemd may refuse to start the program while the folder is missing.
   platform::Descriptor given_;
   std::optional<Obstacle> first_obstacle_;
   std::optional<struct stat> last_found_;

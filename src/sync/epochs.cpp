@@ -50,8 +50,10 @@ std::uint64_t EpochLedger::unused_on(std::uint64_t timescale) const {
   return timescale + first_offset_;
 }
 
+bool is_far_ahead(double ahead) { return ahead > real(kMostAhead); }
+
 EpochChoice choose_epoch(std::uint64_t epoch, std::uint64_t unused, double ahead, const Consent& consent) {
-  const bool far_ahead = ahead > real(kMostAhead);
+  const bool far_ahead = is_far_ahead(ahead);
   if (names_timescale(epoch, unused)) {
     if (far_ahead ? consent.now : -ahead > real(kMostBehind)) return {Move::kSet, epoch + kNextSetting};
     return {Move::kSlew, epoch, far_ahead};

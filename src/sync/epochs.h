@@ -58,6 +58,9 @@ class EpochLedger {
   std::uint64_t first_offset_ = 0;
 };
 
+// Whether a clock that is so many nanoseconds ahead takes consent to bring back in time.
+[[nodiscard]] bool is_far_ahead(double ahead);
+
 // `unused` is an id on the host's timescale. `ahead` is how far the clock is ahead of the proved interval, in
 // nanoseconds; negative if it is behind.
 [[nodiscard]] EpochChoice choose_epoch(std::uint64_t epoch, std::uint64_t unused, double ahead,

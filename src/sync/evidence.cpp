@@ -46,6 +46,12 @@ bool Evidence::shared() const {
   return claimed && steering_limit_ppm_ == 0 && !assumptions_.line_refuted();
 }
 
+bool Evidence::has_wide_envelope() const {
+  const Envelope& envelope = assumptions_.envelope();
+  return !shared() && (envelope.step_ppm + 2 * steering_limit_ppm_ > Envelope{}.step_ppm ||
+                       envelope.ramp_ppm_per_s > Envelope{}.ramp_ppm_per_s);
+}
+
 void Evidence::restart() {
   own_.restart(assumptions_.envelope(), steering_limit_ppm_);
   line_.restart(without_wander(assumptions_.envelope()), 0);

@@ -51,6 +51,7 @@ class Evidence {
 
   [[nodiscard]] bool empty() const { return !own_.has_evidence(); }
   [[nodiscard]] bool shared() const;
+  [[nodiscard]] bool has_wide_envelope() const;  // Wider than the default, with the reference's steering.
   [[nodiscard]] std::uint64_t contradictions() const { return contradictions_; }
   [[nodiscard]] const Assumptions& assumptions() const { return assumptions_; }
   [[nodiscard]] double steering_limit_ppm() const { return steering_limit_ppm_; }
@@ -64,6 +65,7 @@ class Evidence {
   [[nodiscard]] RawTime since() const { return since_; }
   [[nodiscard]] const Proved& latest() const { return in_force().latest(); }
   [[nodiscard]] Proved at(RawTime time) const { return in_force().at(time); }
+  [[nodiscard]] double least_growth(Nanos age) const { return in_force().least_growth(age); }
 
   // On a shared oscillator, the line through all rounds.
   [[nodiscard]] std::optional<StateEstimate> line_at(RawTime time) const;

@@ -32,12 +32,15 @@ bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth, bool samp
   // On a quick path only a wide envelope keeps the margin that short, and no waiting would lengthen it.
   const bool quick = margin.room() >= real(kSyncedLimit) / 2;
   const bool brittle = margin.length() < kPreemption && !quick;
-  if (brittle || margin.room() < kEntryRoomNs || worth < kLeastShare * kLockMargin) {
+  const bool slight = worth < kLeastShare * kLockMargin;
+  // Where the envelope rules out a better margin in time, any will do that outlasts every gap of its trial.
+  const bool capped = margin.is_capped_below(kPreemption, kTrial);
+  if (margin.room() < kEntryRoomNs || ((brittle || slight) && !capped)) {
     steady_since_.reset();
     return false;
   }
   const Nanos sought = now - seeking_since_.value_or(now);
-  if (quick && sought >= kLongestWait) return true;
+  if (quick && !slight && sought >= kLongestWait) return true;
   if (!steady_since_) steady_since_ = now;
   const bool last_chance = kLastChance <= sought && sought < kPromisedRecovery && hold_down_ == 0s;
   if (last_chance && steady_in_all_ >= 2 * kTrial) return true;

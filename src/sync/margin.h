@@ -21,6 +21,11 @@ class Margin {
 
   [[nodiscard]] Nanos length() const { return end_ - proved_.at; }
 
+  // Whether a wide envelope keeps the margin below `length` on this path, with evidence of that `age`.
+  [[nodiscard]] bool is_capped_below(Nanos length, Nanos age) const {
+    return evidence_.has_wide_envelope() && room() < evidence_.least_growth(age) * real(length);
+  }
+
   // From the middle's bound to the limit, in nanoseconds. Negative if the interval is too wide.
   [[nodiscard]] double room() const { return real(kSyncedLimit) - proved_.offset.width() / 2; }
 

@@ -17,7 +17,7 @@ struct Memory {
   double frequency = 0;
   bool settled = false;  // Otherwise `frequency` is a guess that the proof allows.
   EpochLedger epochs;
-  bool new_epoch_asked = false;  // The operator has been told that this consent stands.
+  bool new_epoch_asked = false;  // A consent that stands. Only an agent that had no ConsentKeeper sets it.
 };
 static_assert(std::is_trivially_copyable_v<Memory>);
 

@@ -86,6 +86,13 @@ Proved Proof::at(RawTime time) const {
       proved_.drift};
 }
 
+double Proof::least_growth(Nanos age) const {
+  const double width = std::max(proved_.offset.width(), 1.0);
+  const double span =
+      proved_.drift > 0 ? std::min(real(age), std::sqrt(2 * width / proved_.drift)) : real(age);
+  return step_ + proved_.drift * span / 2 + width / span;
+}
+
 // Any limit is true. The frequency only helps to guess which will be the more useful.
 void Proof::PastSample::absorb(const PastSample& other, double frequency) {
   if (other.low.offset - low.offset > frequency * real(other.low.at - low.at)) low = other.low;

@@ -45,6 +45,10 @@ class Proof {
   // Requires evidence, and a time no earlier than latest().at.
   [[nodiscard]] Proved at(RawTime time) const;
 
+  // About the least rate at which a bound grows under these assumptions, on this path, with evidence of that
+  // age.
+  [[nodiscard]] double least_growth(Nanos age) const;
+
  private:
   struct Limit {
     RawTime at{};

@@ -40,8 +40,10 @@ enum class OscillatorSetting : std::uint8_t { kAuto, kShared, kOwn };
 constexpr Nanos kDefaultPeriod{7'812'500};
 
 // No herd: however urgent, rounds come at most four times as often as at the default rate, or the guest's
-// own.
-[[nodiscard]] constexpr Nanos shortest_period(Nanos usual) { return std::min(usual, kDefaultPeriod) / 4; }
+// own. It rounds up, so that four of it are no less than the usual period.
+[[nodiscard]] constexpr Nanos shortest_period(Nanos usual) {
+  return (std::min(usual, kDefaultPeriod) + Nanos{3}) / 4;
+}
 
 struct Settings {
   Envelope envelope;

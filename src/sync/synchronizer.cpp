@@ -42,6 +42,7 @@ Synchronizer::Synchronizer(const Settings& settings)
 void Synchronizer::resume(const ClockModel& model, const Evidence* kept, const Memory* memory) {
   const bool bounded = model.ceiling != Status::kUnsynced && model.bound.initial != kUnbounded;
   if (memory != nullptr) memory_ = *memory;
+  has_consent_ = std::exchange(memory_.new_epoch_asked, false);
   if (kept != nullptr) {
     // Evidence is kept before its model is published. If it began after this one, it has refuted it.
     contradicted_ = bounded && (kept->empty() || kept->since() > model.target.anchor);
@@ -153,17 +154,14 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
     measure_frequency();
   }
   if (following_ && current.ceiling != Status::kUnsynced) memory_.epochs.note(current.epoch, timescale_.id);
-  // Consent is spent only once the page shows what it was used for.
-  if (epoch_by_consent_ == current.epoch) memory_.new_epoch_asked = false;
-  epoch_by_consent_.reset();
   for (const Path path : kPaths) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
   }
   round_by_path_ = {};
   const bool unshared = policy_.rests_on_shared(current) && !evidence_.shared() && !contradicted_;
   ClockModel next = choose_model(current, from);
-  // The page may drop a model, and would then still hold the promise that it withdrew.
-  const bool dropped = offered_withdrawal_ && current.withdraws == 0 && current.ceiling == Status::kSynced;
+  // The page may drop a model, and would then still hold the bound that it withdrew.
+  const bool dropped = offered_withdrawal_ && current.withdraws == 0 && current.ceiling != Status::kUnsynced;
   offered_withdrawal_ =
       std::exchange(withdrawn_, false) || unshared || dropped || !assurances_.pauses_are_marked;
   next.withdraws = offered_withdrawal_ ? 1 : 0;
@@ -251,10 +249,10 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   if (!unset) {
     choice = choose_epoch(current.epoch, memory_.epochs.unused_on(timescale_.id),
                           clock - proved.offset.clamp(clock),
-                          {.now = memory_.new_epoch_asked, .in_advance = assurances_.may_change_epoch});
+                          {.now = has_consent_, .in_advance = assurances_.may_change_epoch});
+    // Old evidence says nothing of a leap since, and a stalled exchange may leave the question open.
+    if (excess_ && !is_far_ahead(clock - proved.offset.low)) end_consent();
   }
-  memory_.new_epoch_asked = memory_.new_epoch_asked && choice.move == EpochChoice::Move::kSet;
-  if (memory_.new_epoch_asked) epoch_by_consent_ = choice.epoch;
   needs_new_epoch_ = choice.needs_consent;
   if (choice.move == EpochChoice::Move::kRunFree) return free_running(current, from, estimate.frequency);
   if (choice.move == EpochChoice::Move::kSet) {

@@ -44,10 +44,7 @@ class Synchronizer {
   void resume(const clock::ClockModel& model, const Evidence* kept, const Memory* memory);
 
   // After resume, if that agent kept no memory and its clock has been disrupted, and so may have moved.
-  void allow_for_unlisted_stays() {
-    memory_.epochs.allow_for_unlisted_stays();
-    memory_.new_epoch_asked = false;
-  }
+  void allow_for_unlisted_stays() { memory_.epochs.allow_for_unlisted_stays(); }
 
   // After resume: the last report of that agent on the same epoch, for what it had learned.
   void take_over(const records::SyncReport& earlier);
@@ -73,8 +70,11 @@ class Synchronizer {
   // The counter froze or jumped, or the reference broke: voids the proved offset and frequency.
   void disrupt();
 
-  // Lets the clock be set afresh, once, if the next round that has evidence finds it too far ahead to slew.
-  void start_new_epoch() { memory_.new_epoch_asked = true; }
+  // Lets the clock be set afresh whenever it is found too far ahead to slew. That lasts until an exchange
+  // shows that it is not, or until end_consent(), which the caller owes once the page has taken such a model.
+  void start_new_epoch() { has_consent_ = true; }
+  void end_consent() { has_consent_ = false; }
+  [[nodiscard]] bool has_consent() const { return has_consent_; }
 
   // Says why, if the sample was of no use.
   std::optional<ptp::Discard> observe(const ptp::Sample& sample);
@@ -108,8 +108,8 @@ class Synchronizer {
   Estimator estimator_;
   Policy policy_;
   Memory memory_;
-  bool has_floors_;                                // As of the last contradiction.
-  std::optional<std::uint64_t> epoch_by_consent_;  // In the last model.
+  bool has_floors_;  // As of the last contradiction.
+  bool has_consent_ = false;
   bool needs_new_epoch_ = false;
 
   std::optional<Delays> excess_;  // In this round: see UsefulRounds.

@@ -11,6 +11,7 @@
 #include "records/guest_report.h"
 #include "records/host_info.h"
 #include "records/host_status.h"
+#include "records/kept_consent.h"
 #include "records/launch.h"
 #include "transport/frame.h"
 #include "transport/translation_page.h"
@@ -76,6 +77,10 @@ struct GuestRegion {
   // The guest's rounds::Booking.
   alignas(128) std::atomic<std::int64_t> next_round_ns;
   std::atomic<std::int64_t> unserved_since_ns;
+  Checksummed<records::KeptConsent> kept_consent;  // The agent's, for a successor that finds the page lost.
+  // The complement of HostStatus::consented_timescale, which then holds for later timescales too.
+  // The agent clears it as it takes that consent.
+  std::atomic<std::uint64_t> consent_seal;
   TranslationPage translations;
   // Each direction's timed frames have a page to themselves. Beside other writes, the CPU's prefetcher
   // sometimes takes the line early, and a message that is quick in one direction only shows as offset.
@@ -88,6 +93,7 @@ struct GuestRegion {
 };
 
 static_assert(offsetof(GuestRegion, host_status) == records::kHostStatusOffset);
+static_assert(offsetof(GuestRegion, host) == records::kHostInfoOffset);
 static_assert(offsetof(GuestRegion, translations) == kTranslationPageOffset);
 static_assert(sizeof(GuestRegion) == 20480);
 

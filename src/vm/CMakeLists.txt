@@ -3,6 +3,7 @@ pkg_check_modules(ACL REQUIRED IMPORTED_TARGET libacl)
 
 cotime_library(vm cotime_platform cotime_transport Boost::headers fmt::fmt nlohmann_json::nlohmann_json
                pugixml::pugixml PkgConfig::ACL ${CMAKE_DL_LIBS})
-cotime_unity(cotime_vm)
+# The daemon needs only those files, and so none of the libraries for XML.
+cotime_unity(cotime_vm EXCEPT launch_record.cpp marked_region.cpp sought_guests.cpp)
 
 add_subdirectory(libvirt)

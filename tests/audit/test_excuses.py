@@ -514,12 +514,12 @@ def test_only_a_new_timescale_begins_an_epoch_on_the_same_page(judge, events, ca
     assert ("left_behind" in judge(events, {"sealed": [reading(4.9), reading(5.6, epoch=8)]})) == caught
 
 
-@pytest.mark.parametrize("orphaned, back_at, caught", [(True, 9, False), (True, 6, True), (False, 9, True)])
-def test_a_stranded_handle_is_a_known_bug_only_until_the_daemon_is_back(judge, orphaned, back_at, caught):
+@pytest.mark.parametrize("orphaned, back_at", [(True, 9), (True, 6), (False, 9)])
+def test_a_stranded_handle_may_not_stand_with_or_without_a_daemon(judge, orphaned, back_at):
     events = [event("delete", 4.9, what="page"), event("kill", 5, 5.2, process="agent")]
     events += [event("kill", 5, back_at, process="host"), *[event("delete", 5.1, what="page")] * orphaned]
     records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(35)]
-    assert ("runs_on" in judge(events, {"first": records})) == caught
+    assert "runs_on" in judge(events, {"first": records})
 
 
 @pytest.mark.parametrize("cut_at, caught", [(5.3, False), (8, True)])

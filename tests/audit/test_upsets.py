@@ -3,7 +3,6 @@
 import audit
 import draws
 import verdict
-from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from test_audit import assert_held, run
 
@@ -18,7 +17,6 @@ def test_each_kind_lands_and_breaks_no_promise(tmp_path):
     assert checked["epoch_stays"] >= 6  # For each guest, the timescale and the stale copy.
 
 
-@known_bug("stranded-handle-stands", race=True)
 def test_a_handle_runs_on_after_a_second_loss_in_an_outage(tmp_path):
     scenario = tmp_path / "stranded.toml"
     scenario.write_text("""seconds = 12
@@ -33,10 +31,7 @@ event = [
   {kind = "kill", process = "agent", at = 3.65, until = 3.95},
   {kind = "delete", what = "page", at = 3.75},
 ]""")
-    result = run(scenario, tmp_path / "run", True)
-    assert_held(result)
-    with the_bug():
-        assert "stranded-handle-stands" not in result["known_bugs"]
+    assert_held(run(scenario, tmp_path / "run", True))
 
 
 def test_random_faults_draw_each_kind():

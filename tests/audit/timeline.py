@@ -255,11 +255,10 @@ class Timeline:
         boots = [boot.until for boot in self.boots]
         return [Span(at, min((b for b in boots if b > until), default=inf)) for at, until, _ in spans]
 
-    def agent_ran(self, at, until, with_daemon):
+    def agent_ran(self, at, until):
         """The longest that an agent of this release ran between the two, with no break or file to mend."""
         stops = self._agent_stops()
         stops += [Span(at, self._after_running(until, STARTED, stops)) for at, until, _ in self.agent_ends]
-        stops += self.outages * with_daemon
         frees = outside(stops + self.refusals + self.older_agents + self.lost_files, self.end)
         return max((min(until, free.until) - max(at, free.at) for free in frees), default=0)
 

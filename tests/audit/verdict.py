@@ -179,15 +179,8 @@ class Hearing:
         raised_until = timeline.raises_old_page_until(at) if sealed else at
         end, most = (min(until, raised_until), STANDS_BEHIND) if self.cut_off(at) else (until, STANDS)
         end = min(end, raised_until) if sealed else end  # It may be cut off while it stands.
-        # A handle that had yet to follow as the agent died has nowhere to go until the next page is set.
-        stranded = any(lost.touches(at, at) and lost.touches(*other[:2]) and other.at > lost.at
-                       and all(span.at != lost.at for span in timeline.surely_orphaned)
-                       for lost in timeline.lost_files for other in timeline.orphaned)
-        ran = timeline.agent_ran(at + SLACK, end, with_daemon=False)
-        if stranded and ran > most >= timeline.agent_ran(at + SLACK, end, with_daemon=True):
-            self.known["stranded-handle-stands"] += 1
-        else:
-            self.check("runs_on", ran <= most, at, f"{self.thread}: one time for {until - at:.2f} s")
+        ran = timeline.agent_ran(at + SLACK, end)
+        self.check("runs_on", ran <= most, at, f"{self.thread}: one time for {until - at:.2f} s")
 
     def take_breach(self, promise, at, until, count, worst_ns):
         timeline = self.timeline

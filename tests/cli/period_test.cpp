@@ -34,6 +34,16 @@ TEST(Period, AnEndTakesInAllOfItsLastDecimal) {
   EXPECT_EQ(parse_moment("2026-12-31T03:12:09,125Z", {}, End::kLast) - whole, Nanos{125'999'999});
 }
 
+TEST(Period, AnEndTakesInAllOfItsDayOrMinuteOrSecond) {
+  const Nanos now = parse_moment("2027-01-05T10:00:00Z", {});
+  const auto end = [now](const char* text) { return utc_text(parse_moment(text, now, End::kLast).count()); };
+  EXPECT_EQ(end("2026-12-31"), "2026-12-31T23:59:59.999999999Z");
+  EXPECT_EQ(end("2026-12-31 03:12"), "2026-12-31T03:12:59.999999999Z");
+  EXPECT_EQ(end("03:12+01:00"), "2027-01-05T02:12:59.999999999Z");
+  EXPECT_EQ(end("2026-12-31T03:12:09Z"), "2026-12-31T03:12:09.999999999Z");
+  EXPECT_EQ(end("90m"), "2027-01-05T08:30:00.000000000Z");
+}
+
 TEST(Period, RefusesWhatIsNoTime) {
   for (const char* text : {"", "soon", "25:00", "2027-02-30", "9999-01-01", "99999d", "03:12 press"})
     EXPECT_THROW(parsed(text), BadInput) << text;

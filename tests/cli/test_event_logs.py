@@ -60,6 +60,7 @@ def test_a_clean_stop_logs_all_that_has_happened(plant):
     plant.start_daemon()
     for _ in range(3):
         plant.boot("press")
+        wait_for((plant.folder / "press").exists, 20, "state folder")
         drop_out(plant)
         stop(plant.agents["press"])
     assert sum("length_ns" in event for event in listed(plant.folder / "press")) >= 3
@@ -74,6 +75,7 @@ def test_the_next_agent_tells_of_events_that_the_disk_never_took(plant):
     stop(plant.agents["press"])
     log.rmdir()
     plant.boot("press")
+    wait_for(log.exists, 20, "file")
     assert wait_for(lambda: listed(plant.folder / "press"), 20, "log")[0].get("lost", 0) >= 2
 
 

@@ -12,6 +12,7 @@ pytestmark = pytest.mark.usefixtures("short_holdover")
 
 
 def logged(plant):
+    wait_for((plant.folder / "press/events.jsonl").exists, 20, "log")
     return json.loads(cotime("events", "--state", plant.folder / "press", "--last", 0, "--json").stdout)
 
 
@@ -56,7 +57,7 @@ def test_each_loss_has_its_cause_and_outlives_the_agent(plant):
 
 def test_the_host_says_when_for_how_long_and_why(plant):
     def ended(cause, *flags):
-        return wait_for(lambda: [event for event in plant.on_host("events", "press", *flags)
+        return wait_for(lambda: [event for event in plant.hosts_log("press", *flags)
                                  if event["cause"] == cause and not event["goes_on"]], 20, cause)[-1]
 
     plant.start_daemon()
@@ -70,7 +71,7 @@ def test_the_host_says_when_for_how_long_and_why(plant):
     plant.kill(plant.agents["press"])
     killed = time.time_ns()
     plant.wait_until_readers_hold_over("press")
-    silent = plant.on_host("events", "press")[-1]
+    silent = plant.hosts_log("press")[-1]
     assert (silent["cause"], silent["goes_on"], silent["planned"]) == ("agent_silent", True, False)
     assert killed < silent["began_utc_ns"] < time.time_ns()
     plant.start_agent("press")
@@ -80,10 +81,10 @@ def test_the_host_says_when_for_how_long_and_why(plant):
     plant.kill(plant.daemon)
     plant.wait_until("press", "HOLDOVER")
     plant.wait_until("lathe", "HOLDOVER")
-    assert plant.on_host("events", "press")[-1]["cause"] == "daemon_silent"
+    assert plant.hosts_log("press")[-1]["cause"] == "daemon_silent"
     plant.start_daemon()
     ended("daemon_silent", "--at", down["utc"])
-    assert plant.on_host("events", "press", "--until", "1h") == []
+    assert plant.hosts_log("press", "--until", "1h") == []
 
     def on_disk():
         return json.loads(cotime("events", "--state", plant.folder / "host", "--json").stdout)
@@ -103,6 +104,7 @@ def test_a_stretch_that_turns_out_wrong_is_in_both_logs(plant):
     plant.start_daemon()
     plant.agent_flags = []
     plant.boot("press")
+    plant.wait_for_logs()
     plant.kill(plant.daemon)
     before = time.clock_gettime_ns(time.CLOCK_MONOTONIC_RAW)
     with open(plant.regions / "guest-press", "r+b", buffering=0) as region:
@@ -110,7 +112,7 @@ def test_a_stretch_that_turns_out_wrong_is_in_both_logs(plant):
     [stretch] = wait_for(lambda: [event for event in logged(plant) if event["cause"] == "found_wrong"],
                          10, "wrong stretch")
     assert stretch["began_ns"] < before < stretch["began_ns"] + stretch["length_ns"]
-    assert {event["cause"] for event in plant.on_host("events")} >= {"found_wrong", "unmarked_pause"}
+    assert {event["cause"] for event in plant.hosts_log()} >= {"found_wrong", "unmarked_pause"}
 
 
 def test_events_wait_for_a_failing_disk(plant):

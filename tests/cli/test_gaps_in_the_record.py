@@ -5,6 +5,7 @@ import shutil
 import signal
 import time
 import urllib.request
+from datetime import datetime, timezone
 
 import pytest
 from known_bug import known_bug, the_bug
@@ -12,7 +13,7 @@ from rig import PREFIX, cotime, wait_for
 
 
 def logged(plant):
-    return plant.on_host("events", "--last", 0)
+    return plant.hosts_log("--last", 0)
 
 
 def ended(plant):
@@ -20,6 +21,7 @@ def ended(plant):
 
 
 def switch_off(plant):
+    wait_for((plant.folder / "press").exists, 20, "state folder")
     plant.kill(plant.agents["press"])
     for file in plant.folder.glob("press.clock*"):
         file.unlink()
@@ -67,6 +69,7 @@ def test_a_log_that_guests_share_says_that_nothing_was_lost(plant):
     (plant.folder / "lathe").symlink_to("press")
     plant.boot("press")
     plant.boot("lathe")
+    wait_for((plant.folder / "press/events.jsonl").exists, 20, "log")
     for name in "press", "lathe", "press":
         before = markers()
         plant.wait_until(name, "SYNCED")
@@ -157,6 +160,65 @@ def test_a_region_that_is_deleted_under_a_running_guest_is_no_shutdown(plant):
     assert 'cotime_guest_since_dropout_seconds{guest="press",cause="lost_page"}' in metrics
 
 
+@pytest.mark.parametrize("daemon_is", ["running", "down"])
+def test_a_region_that_the_daemon_refuses_is_no_shutdown(plant, daemon_is):
+    def has_series():
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{plant.address}/metrics", timeout=10) as reply:
+            return 'cotime_guest_status{guest="press"} -3' in reply.read().decode()
+
+    boot_as_a_vm(plant)
+    plant.agents["press"].send_signal(signal.SIGSTOP)
+    if daemon_is == "down":
+        plant.kill(plant.daemon)
+    region = plant.regions / "guest-press"
+    region.write_bytes(b"")
+    if daemon_is == "down":
+        plant.start_daemon(plant.address)
+    assert [event["cause"] for event in wait_for(lambda: logged(plant), 20, "line")] == ["region_deleted"]
+    assert has_series()
+    region.unlink()
+    wait_for(lambda: not has_series(), 20, "end of the series")
+
+
+@pytest.mark.parametrize("side", ["host", "press"])
+def test_a_period_whose_lines_are_missing_is_not_called_quiet(plant, side):
+    """A restore has taken them. Rotation leaves the same gap, at the log's start."""
+    def listed(*period):
+        return json.loads(cotime("events", "--state", plant.folder / side, "--json", *period).stdout)
+
+    def moment():
+        time.sleep(0.5)
+        now = datetime.now(timezone.utc)
+        time.sleep(0.5)  # A dropout is dated at the round before its marker.
+        return now.strftime("%FT%T.%fZ")
+
+    def ends():
+        return sum(event.get("length_ns") is not None for event in listed("--last", 0))
+
+    def drop_out():
+        before = ends()
+        plant.on_host("mark", "press")
+        wait_for(lambda: ends() > before, 20, "line for its end")
+
+    plant.boot("press")
+    log = plant.folder / ("host/events/guest-press" if side == "host" else "press") / "events.jsonl"
+    wait_for((plant.folder / "press/events.jsonl").exists, 20, "log")
+    plant.wait_for_logs()
+    drop_out()
+    since = moment()
+    backup = log.read_bytes()
+    drop_out()
+    until = moment()
+    log.write_bytes(backup)
+    drop_out()
+    [teller] = listed("--since", since, "--until", until)
+    assert teller["missed" if side == "host" else "lost"] > 0
+    assert listed("--until", "1d") == []
+    log.write_bytes(log.read_bytes()[len(backup):])
+    assert len(listed("--until", "1d")) == 1
+
+
 @known_bug("deleted-region-passes-for-a-shutdown")
 def test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown(plant):
     boot_as_a_vm(plant)
@@ -170,7 +232,7 @@ def test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown(plant)
 
 
 def test_logs_that_have_gone_are_not_taken_for_no_dropouts(plant):
-    wait_for((plant.regions / "events").exists, 20, "folder of logs")
+    plant.wait_for_logs()
     assert logged(plant) == []
     plant.kill(plant.daemon)
     shutil.rmtree(plant.folder / "host")
@@ -223,7 +285,7 @@ def test_the_next_daemon_logs_what_the_disk_never_took(plant, end):
 
 def test_an_old_backlog_reopens_no_dropout(plant):
     """An earlier release's daemon leaves the file `unlogged` as it found it."""
-    wait_for((plant.regions / "events").exists, 20, "folder of logs")
+    plant.wait_for_logs()
     plant.kill(plant.daemon)
     log = plant.folder / "host/events/guest-press/events.jsonl"
     log.parent.mkdir(parents=True, exist_ok=True)
@@ -238,3 +300,65 @@ def test_an_old_backlog_reopens_no_dropout(plant):
     wait_for(lambda: backlog.read_text() == "{}", 20, "end of the backlog")
     [first] = [event for event in logged(plant) if (event["boot"], event["number"]) == (1, 1)]
     assert first["length_ns"] == line["length_ns"]
+
+
+def states(events):
+    return [(event["cause"], event["goes_on"]) for event in events]
+
+
+def on_disk(plant):
+    plant.wait_for_logs()
+    return json.loads(cotime("events", "--state", plant.folder / "host", "--json").stdout)
+
+
+def fall_silent(plant):
+    plant.boot("press", "--max-unchecked-s", 1)
+    switch_off(plant)
+    wait_for(lambda: states(on_disk(plant))[-1:] == [("agent_silent", True)], 20, "line for the agent")
+
+
+def has_stopped(plant):
+    wait_for(lambda: states(on_disk(plant))[-2:] == [("agent_silent", False), ("guest_stopped", True)], 20,
+             "line for the stop")
+    return logged(plant)[-2:]
+
+
+def test_a_dropout_ends_when_its_guest_leaves(plant):
+    fall_silent(plant)
+    before = time.time_ns()
+    (plant.regions / "guest-press").unlink()
+    silent, stop = has_stopped(plant)
+    assert before < silent["began_utc_ns"] + silent["length_ns"] == stop["began_utc_ns"] < time.time_ns()
+    plant.kill(plant.daemon)
+    plant.start_daemon()
+    plant.boot("press")
+    wait_for(lambda: states(on_disk(plant))[-1] == ("guest_stopped", False), 20, "end of the stop")
+    assert logged(plant)[-2] == silent
+
+
+def test_a_dropout_does_not_go_on_if_its_guest_leaves_while_the_daemon_is_down(plant):
+    fall_silent(plant)
+    plant.kill(plant.daemon)
+    (plant.regions / "guest-press").unlink()
+    (plant.regions / "last-seen").unlink(missing_ok=True)  # As at a reboot of the host.
+    assert states(logged(plant))[-1] == ("agent_silent", False)
+    meanwhile = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 1))
+    time.sleep(1)
+    plant.start_daemon()
+    silent, _ = has_stopped(plant)
+    assert silent["length_ns"] is None and silent in plant.hosts_log("--since", meanwhile)
+
+
+def test_a_stop_that_the_disk_has_yet_to_take_ends_when_the_guest_is_back(plant):
+    log = plant.folder / "host/events/guest-press/events.jsonl"
+    log.mkdir(parents=True)
+    plant.boot("press")
+    roll = plant.regions / "last-seen"
+    wait_for(lambda: roll.exists() and "press" in roll.read_text(), 20, "roll call")
+    switch_off(plant)
+    (plant.regions / "guest-press").unlink()
+    wait_for(lambda: roll.read_text() == "{}", 20, "stop")
+    plant.boot("press")
+    wait_for(lambda: "press" in roll.read_text(), 20, "return")
+    log.rmdir()
+    wait_for(lambda: states(on_disk(plant))[-1:] == [("guest_stopped", False)], 20, "end of the stop")

@@ -7,6 +7,8 @@ import signal
 import subprocess
 import time
 
+from known_bug import known_bug, the_bug
+from prerequisites import require_root
 from rig import PREFIX, cotime, wait_for
 
 
@@ -29,6 +31,22 @@ def test_until_keeps_its_decimals(plant):
     write_dropout(plant)
     assert plant.on_host("events", "--until", "2027-01-05T03:12:08Z")
     assert plant.on_host("events", "--until", "2027-01-05T03:12:07.500Z")
+
+
+def test_a_date_stands_for_its_whole_day(plant):
+    write_dropout(plant)
+    for day, count in ("2027-01-04", 0), ("2027-01-05", 1), ("2027-01-06", 0):
+        assert len(plant.on_host("events", "--at", day)) == count
+        assert len(plant.on_host("events", "--since", day, "--until", day)) == count
+
+
+def test_events_refuses_a_folder_that_is_no_state_folder(plant):
+    write_dropout(plant)
+    (plant.folder / "empty").mkdir()
+    for folder in plant.folder / "host/events", plant.folder, plant.folder / "empty":
+        assert "has no event log" in cotime("events", "--state", folder, expect=3).stderr
+    one_guests = plant.folder / "host/events/guest-press"
+    assert "state folder" in cotime("events", "--state", one_guests, expect=3).stderr
 
 
 def test_events_does_not_deny_dropouts_when_it_has_found_no_log(plant):
@@ -66,7 +84,7 @@ def test_a_stopped_daemon_with_no_guest_is_not_ok(plant):
 
 def test_a_reboot_while_the_daemon_is_down_is_logged(plant):
     def logged():
-        return plant.on_host("events", "--last", 0)
+        return plant.hosts_log("--last", 0)
 
     plant.start_daemon()
     plant.boot("press")
@@ -95,5 +113,21 @@ def test_a_guest_that_is_stopped_while_the_daemon_is_dead_is_logged_from_its_las
     (plant.regions / "guest-press").unlink()
     time.sleep(1)
     plant.start_daemon()
-    [event] = wait_for(lambda: plant.on_host("events"), 10, "line for the stop")
+    [event] = wait_for(plant.hosts_log, 10, "line for the stop")
     assert event["cause"] == "guest_stopped" and killed - 3e9 < event["began_utc_ns"] < killed
+
+
+@known_bug("doctor-blames-the-daemon-for-a-closed-region")
+def test_the_doctor_names_the_only_region_if_it_is_closed_to_the_daemon(plant):
+    require_root()
+    cotime("provision", "press", "--regions", plant.regions)
+    (plant.regions / "guest-press").chmod(0)
+    log = plant.folder / "daemon.log"
+    with log.open("w") as output:
+        plant.start("setpriv", "--bounding-set=-all", "--inh-caps=-all", PREFIX / "bin/cotime-host",
+                    "--regions", plant.regions, "--state", plant.folder / "host", "--metrics", "off",
+                    stderr=output)
+    wait_for(lambda: "guest press is not served" in log.read_text(), 20, "refusal")
+    links = plant.on_host("doctor", expect=1)["links"]
+    with the_bug():
+        assert [link["link"] for link in links if link["health"] == "BROKEN"] == ["region"]

@@ -184,7 +184,7 @@ def test_new_epoch_for_all_ends_an_outage_that_a_marker_began_and_that_is_not_lo
     cotime("provision", "spare", "--regions", plant.regions)
 
     def last_dropout():
-        event = plant.on_host("events", "press")[-1]
+        event = plant.hosts_log("press")[-1]
         return event["cause"], event["planned"], event["goes_on"]
 
     assert last_dropout() == ("marker", True, True)

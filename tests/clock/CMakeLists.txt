@@ -4,5 +4,7 @@ cotime_check(clock_rttime long COMMAND $<TARGET_FILE:clock_test> --gtest_also_ru
 
 cotime_pytest(hampered_readers long)
 cotime_pytest(faults_together long)
+cotime_pytest(questioned_bounds long)
+cotime_pytest(late_alarms long)
 
 add_subdirectory(library)

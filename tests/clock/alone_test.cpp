@@ -62,7 +62,13 @@ TEST_F(Alone, AHandleThatOpensBeforeTheClockIsSetHasTheFiles) {
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
 }
 
+bool is_synced_in_each_way(const Handle& clock) {
+  return now(clock).status == COTIME_SYNCED && cotime_synced_until(clock.get()) != 0 &&
+         converted(clock, cotime_stamp_now(clock.get())).status == COTIME_SYNCED;
+}
+
 std::atomic<int> looks = 0;
+std::function<void()> during_a_look = [] {};
 
 // From now on each newfstatat() is counted, and carried out by the older stat(), which libc never calls.
 void count_looks() {
@@ -71,6 +77,7 @@ void count_looks() {
   trap.sa_sigaction = [](int, siginfo_t*, void* context) {
     greg_t* const registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
     ++looks;
+    during_a_look();
     registers[REG_RAX] = ::syscall(SYS_stat, registers[REG_RSI], registers[REG_RDX]) == 0 ? 0 : -errno;
   };
   ::sigaction(SIGSYS, &trap, nullptr);
@@ -78,6 +85,11 @@ void count_looks() {
   struct stat facts{};
   ::stat("/", &facts);  // So that the handler takes its own page faults now.
   looks = 0;
+}
+
+// One look at a time, 250 ms apart, and none once the daemon is back.
+bool is_allowed(int made, Nanos outage, Nanos& may_look_from) {
+  return made == 0 || (made == 1 && outage <= 20s && outage >= std::exchange(may_look_from, outage + 250ms));
 }
 
 // Whether the daemon is away too, for the first 20 s. A handle may then ask whether its files are still
@@ -111,16 +123,50 @@ TEST_P(InAnOutage, ReadsAndStampsMakeNoOtherSystemCallAndNoPageFault) {
       return usage.ru_minflt + usage.ru_majflt;
     };
     const long before = faults();
+    Nanos may_look_from = 500ms;
     for (Nanos outage{}; outage < 30s; outage += 1ms, rig.advance(1ms)) {
       const int looks_before = looks;
       if (!GetParam() || outage > 20s) rig.publish_host_time();
-      const bool synced = now(clock).status == COTIME_SYNCED && cotime_synced_until(clock.get()) != 0 &&
-                          converted(clock, cotime_stamp_now(clock.get())).status == COTIME_SYNCED;
+      const bool synced = is_synced_in_each_way(clock);
       if (synced != (outage < 25s) && std::chrono::abs(outage - 25s) > 500ms) ::_exit(1);
-      if (looks > outage / 250ms || (outage > 20s && looks != looks_before)) ::_exit(3);
+      if (!is_allowed(looks - looks_before, outage, may_look_from)) ::_exit(3);
     }
     if (GetParam() && looks == 0) ::_exit(4);
     ::_exit(faults() == before || !locked ? 0 : 2);
+  });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no filter";
+  EXPECT_EQ(result, 0);
+}
+
+TEST_F(Alone, NorDoTheyMakeASystemCallWhileOnlyTheDaemonIsAway) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizer makes some";
+#endif
+  const Handle clock = rig.open();
+  const Helper<bool> application(
+      [] { return filter_calls({SYS_read, SYS_write}, SECCOMP_RET_ALLOW, SECCOMP_RET_KILL_PROCESS), true; },
+      [&](char) { return is_synced_in_each_way(clock); });
+  if (!application.ready()) GTEST_SKIP() << "this system allows no filter";
+  for (Nanos outage{}; outage < 5s; outage += 10ms, rig.advance(10ms)) {
+    if (outage % 400ms == 0ms) rig.steer();
+    ASSERT_TRUE(application.ask()) << outage;
+  }
+}
+
+// Or a wait would be on time by a reading that is long past. This look outlasts the span between two.
+TEST_F(Alone, ASyncedReadThatLooksForLostFilesGivesTheTimeAfterItsLook) {
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+  GTEST_SKIP() << "the sanitizer has handlers of its own";
+#endif
+  const Handle clock = rig.open();
+  rig.writer.reset();
+  rig.advance(500ms);
+  const int result = in_child([&] {
+    count_looks();
+    during_a_look = [&] { rig.advance(260ms); };
+    const cotime_reading reading = now(clock);
+    if (looks != 1 || reading.status != COTIME_SYNCED) return 1;
+    return std::abs(reading.time_ns - ns(rig.truth())) <= reading.error_ns ? 0 : 2;
   });
   if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no filter";
   EXPECT_EQ(result, 0);

@@ -7,6 +7,7 @@
 #include "base/errors.h"
 #include "clock/epoch.h"
 #include "clock/rig.h"
+#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -111,6 +112,64 @@ TEST_F(Damage, AHandleThatOnlyConvertsFollowsANewPage) {
   rig.advance(200ms);
   EXPECT_EQ(converted(clock, stamp).time_ns, ns(taken));
   EXPECT_EQ(converted(clock, stamp).status, COTIME_SYNCED);
+}
+
+// The next agent cannot flag the entries of a page that it cannot find.
+TEST_F(Damage, AHandleThatOnlyConvertsTakesNoBoundFromAPageThatWasLostWithNoAgent) {
+  const Handle stranded = rig.open();
+  rig.writer.reset();
+  rig.jump(1ms);
+  const cotime_stamp stamp = cotime_stamp_now(rig.open().get());
+  fs::remove(rig.page);
+  rig.advance(1s);
+  rig.start_agent();
+  static_cast<void>(rig.writer->check());
+  rig.set(rig.truth(), Rig::kTimescale);
+  rig.advance(2ms);
+  rig.resync();
+  rig.mend();
+  ASSERT_TRUE(distrusted(converted(rig.open(), stamp)));
+  EXPECT_TRUE(distrusted(converted(clock, stamp)));
+  fs::remove(rig.page);
+  EXPECT_TRUE(distrusted(converted(stranded, stamp))) << "it cannot follow";
+  EXPECT_TRUE(is_private(now(stranded).epoch));
+}
+
+TEST_F(Damage, AHandleTakesNoBoundFromALostPageOnceTheNextAgentHasOne) {
+  const Handle converter = rig.open();
+  rig.writer.reset();
+  rig.jump(1ms);
+  const cotime_stamp stamp = cotime_stamp_now(clock.get());
+  fs::remove(rig.page);
+  rig.start_agent();
+  static_cast<void>(rig.writer->check());
+  rig.set(rig.truth(), Rig::kTimescale);
+  rig.advance(2ms);
+  rig.resync();
+  rig.mend();
+  rig.advance(200ms);
+  ASSERT_TRUE(distrusted(converted(rig.open(), stamp)));
+  const cotime_reading reading = now(clock);
+  known_bug("lost-page-stays-wrong-for-half-a-second",
+            std::abs(reading.time_ns - ns(rig.truth())) <= reading.error_ns);
+  known_bug("lost-page-stays-wrong-for-half-a-second", distrusted(converted(converter, stamp)));
+  rig.advance(300ms);
+  EXPECT_TRUE(distrusted(now(clock)));
+  EXPECT_TRUE(distrusted(converted(converter, stamp)));
+}
+
+TEST_F(Damage, AHandleThatCannotFollowPutsNoLaterStampInItsOldEpoch) {
+  fs::remove(rig.page);
+  rig.mend();
+  rig.resync();
+  const Handle sampler = rig.open();
+  const cotime_stamp stamp = cotime_stamp_now(sampler.get());
+  ASSERT_EQ(converted(sampler, stamp).status, COTIME_SYNCED);
+  fs::remove(rig.page);
+  const cotime_reading reading = converted(clock, stamp);
+  EXPECT_EQ(reading.time_ns, converted(sampler, stamp).time_ns);
+  EXPECT_TRUE(distrusted(reading));
+  EXPECT_TRUE(is_private(reading.epoch));
 }
 
 TEST_F(Damage, EarlierStampsKeepTheirBoundThroughALostPage) {

@@ -119,7 +119,7 @@ TEST_F(Disrupted, AStaleHostsTimeGivesAnUnboundedClockNoLeap) {
 TEST_F(Disrupted, AnUnboundedClockIsTiedAfreshOnceEvidenceShowsAnUnmarkedLeap) {
   rig.run_free();
   rig.jump(5s);
-  const RawTime from = rig.writer->next_switch();
+  const RawTime from = rig.next_switch();
   const Line slew{from, time_at(rig.writer->current(), from), times(0.5)};
   ClockModel sampled{{from, rig.truth(), ppm(0)}, slew, {100ns}, Status::kHoldover, Rig::kEpoch};
   sampled.checked_at = from;

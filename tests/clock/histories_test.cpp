@@ -17,12 +17,22 @@ namespace fs = std::filesystem;
 
 enum class Jumps : bool { kAllDated, kAny };
 
+// A daemon raises these and gives its account of them, unless it is drawn to be of release 0.4.0.
+enum class Alarms : bool { kNone, kDrawn };
+
 class DrawnLosses {
  public:
-  DrawnLosses(std::uint32_t seed, Jumps jumps) : random_(seed), jumps_(jumps) {
+  DrawnLosses(std::uint32_t seed, Jumps jumps, Alarms alarms)
+      : random_(seed), jumps_(jumps), alarms_(alarms) {
     rig_.set(HostTime{5000s}, Rig::kTimescale);
     rig_.host_status().followed_timescale = rig_.timescale;
     rig_.advance(4ms);
+    if (alarms == Alarms::kDrawn) {
+      reference_ = random_() % 3 == 0 ? CLOCK_TAI : CLOCK_MONOTONIC_RAW;
+      start_daemon();
+      pass(1100ms);
+      round();
+    }
     busy_.clock = rig_.open();
     idle_.clock = rig_.open();
     // Applications read on while the agent is on its way to a publication.
@@ -39,7 +49,7 @@ class DrawnLosses {
       read(busy_);
     }
     // With both programs back, each handle is SYNCED once the clock has paid for its jumps.
-    daemon_ = true;
+    if (!daemon_) start_daemon();
     if (!rig_.writer) start_agent();
     for (int second = 0; second < 60; ++second) {
       if (second == 3 && changed_timescale_) consent();
@@ -56,13 +66,13 @@ class DrawnLosses {
   struct Application {
     Handle clock{nullptr, cotime_close};
     cotime_reading last{};
-    bool may_fall = false;  // Once, for a consent that it has yet to meet.
+    int may_fall = 0;  // Once for each consent that it has yet to meet.
   };
 
   void act() {
     const auto told = [this](const char* what) { told_ += std::string(what) + ", "; };
     const fs::path copy = beside(rig_.page, kCopySuffix);
-    switch (random_() % 17) {
+    switch (random_() % (alarms_ == Alarms::kDrawn ? 21 : 17)) {
       case 0:
       case 1:
         round();
@@ -79,7 +89,7 @@ class DrawnLosses {
         rig_.writer ? rig_.writer.reset() : start_agent();
         return told(rig_.writer ? "agent starts" : "agent dies");
       case 6:
-        daemon_ = !daemon_;
+        daemon_ ? static_cast<void>(daemon_ = false) : start_daemon();
         return told(daemon_ ? "daemon starts" : "daemon dies");
       case 7:
         lose(rig_.page);
@@ -104,6 +114,12 @@ class DrawnLosses {
         start_agent();
         round();
         return told("page lost between agents");
+      case 17:
+      case 18:
+        return told(alarm());
+      case 19:
+      case 20:
+        return told(miss_an_alarm());
       default:
         read(idle_);
         if (open_result(rig_.page) == 0) compare(now(rig_.open()));
@@ -111,12 +127,46 @@ class DrawnLosses {
     }
   }
 
+  void start_daemon() {
+    daemon_ = true;
+    if (alarms_ == Alarms::kNone) return;
+    accountant_.reset();
+    if (random_() % 5 != 0) accountant_.emplace(reference_ == CLOCK_TAI, reference_ == CLOCK_TAI);
+    pass(0ns);
+  }
+
+  // The sleep hook, with no suspend.
+  const char* alarm() {
+    if (!daemon_ || !region_is_whole()) return "no alarm";
+    rig_.host_status().hold_alarm();
+    const Nanos held = span();
+    pass(held);
+    has_seen_hold_ = held > 250ms;
+    if (random_() % 2 == 0) round();
+    if (!region_is_whole()) return "alarm held";
+    rig_.host_status().lift_alarm({rig_.timescale, rig_.truth()});
+    pass(8ms);
+    return "alarm";
+  }
+
+  const char* miss_an_alarm() {
+    rig_.writer.reset();
+    alarm();
+    daemon_ = false;
+    pass(span());
+    if (random_() % 2 == 0) start_daemon();
+    start_agent();
+    round();
+    return "alarm between agents";
+  }
+
   const char* change_timescale() {
     if (!region_is_whole()) rig_.replace_region();
     rig_.host_status().serve(++rig_.timescale, records::HostStatus::kUnknownReference);
     const auto kind = random_() % 3;
     rig_.freeze(kind == 0 ? span() : kind == 1 ? -span() / 4 : -200s);
-    daemon_ = changed_timescale_ = true;
+    if (!daemon_) start_daemon();
+    changed_timescale_ = true;
     pass(0ns);
     return kind == 0 ? "timescale ahead" : kind == 1 ? "timescale just behind" : "timescale far behind";
   }
@@ -131,12 +181,15 @@ class DrawnLosses {
       rig_.writer->release_handles();
       round();
     }
-    busy_.may_fall = idle_.may_fall = true;
+    busy_.may_fall = 1;  // It reads after each act, so it never has two to meet.
+    ++idle_.may_fall;
   }
 
   void disrupt() {
     if (!region_is_whole()) rig_.regrow_region();
-    rig_.freeze(span());
+    const Nanos pause = span();
+    rig_.freeze(pause);
+    hosts_counter_ += pause;
     // A date on another timescale than the clock's cannot place a jump.
     const bool placed = jumps_ == Jumps::kAny || steered_to_ == rig_.timescale;
     if (random_() % 2 == 0 && placed) rig_.jump(random_() % 2 == 0 ? span() : -span());
@@ -162,10 +215,12 @@ class DrawnLosses {
     rig_.mend();
     const ClockModel& model = rig_.writer->current();
     const bool set = model.ceiling != Status::kUnsynced;
-    if (daemon_) set ? steer(consent) : rig_.set(rig_.truth(), rig_.timescale);
-    if (!daemon_ && set && model.bound.initial == kUnbounded) rig_.run_free();
+    // The daemon answers under a hold until its next look.
+    const bool served = daemon_ && !(rig_.host_status().signal().held() && has_seen_hold_);
+    if (served) set ? steer(consent) : rig_.set(rig_.truth(), rig_.timescale);
+    if (!served && set && model.bound.initial == kUnbounded) rig_.run_free();
     const ClockModel& published = rig_.writer->current();
-    if (daemon_ && names_timescale(published.epoch, rig_.timescale)) steered_to_ = rig_.timescale;
+    if (served && names_timescale(published.epoch, rig_.timescale)) steered_to_ = rig_.timescale;
     rig_.host_status().followed_timescale = rig_.timescale;
     if (rig_.writer->take_call_for_mending()) rig_.mend();
   }
@@ -174,7 +229,7 @@ class DrawnLosses {
   void steer(bool consent) {
     using Move = sync::EpochChoice::Move;
     const ClockModel model = rig_.writer->current();
-    const RawTime from = rig_.writer->next_switch();
+    const RawTime from = rig_.next_switch();
     const HostTime time = time_at(model, from);
     ledger_.note(model.epoch, rig_.timescale);
     const auto choice = sync::choose_epoch(model.epoch, ledger_.unused_on(rig_.timescale),
@@ -191,17 +246,23 @@ class DrawnLosses {
 
   void pass(Nanos time) {
     rig_.advance(time);
-    if (daemon_ && region_is_whole()) rig_.publish_host_time();
+    hosts_counter_ += time;
+    if (!daemon_ || !region_is_whole()) return;
+    if (alarms_ == Alarms::kDrawn) {
+      rig_.host_status().reference = reference_;
+      accountant_ ? rig_.give_account(*accountant_, hosts_counter_) : rig_.write_host_info({});
+    }
+    if (!rig_.host_status().signal().held()) rig_.publish_host_time();
   }
 
   void read(Application& application) {
     const cotime_reading reading = now(application.clock);
     if (reading.time_ns < application.last.time_ns) {
-      EXPECT_TRUE(std::exchange(application.may_fall, false)) << told_;
+      EXPECT_GT(application.may_fall--, 0) << told_;
       EXPECT_NE(reading.epoch, application.last.epoch) << told_;
     }
     if (reading.status == COTIME_SYNCED && rig_.writer && reading.epoch == rig_.writer->current().epoch)
-      application.may_fall = false;
+      application.may_fall = 0;
     EXPECT_GE(reading.disruptions, application.last.disruptions) << told_;
     application.last = reading;
     compare(reading);
@@ -226,7 +287,12 @@ class DrawnLosses {
   Rig rig_;
   std::mt19937 random_;
   Jumps jumps_;
+  Alarms alarms_;
+  clockid_t reference_ = CLOCK_MONOTONIC_RAW;
+  std::optional<host::Accountant> accountant_;
+  RawTime hosts_counter_{};
   bool daemon_ = true;
+  bool has_seen_hold_ = false;
   bool changed_timescale_ = false;
   bool needs_consent_ = false;
   std::uint64_t steered_to_ = Rig::kTimescale;
@@ -237,18 +303,26 @@ class DrawnLosses {
   std::string told_;
 };
 
-void draw(Jumps jumps) {
+void draw(Jumps jumps, Alarms alarms = Alarms::kNone) {
   constexpr std::uint32_t kHistories = 250;
   const auto first = static_cast<std::uint32_t>(GTEST_FLAG_GET(random_seed)) * kHistories;
   for (std::uint32_t seed = first; seed < first + kHistories && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE("history " + std::to_string(seed));
-    DrawnLosses(seed, jumps).run();
+    DrawnLosses(seed, jumps, alarms).run();
   }
 }
 
 TEST(Histories, WithDatedMarkersAllHandlesOfAnEpochAreInOrder) { draw(Jumps::kAllDated); }
 
 TEST(Histories, WithAnyJumpsNoHandleReadsBelowItsOwnLastReading) { draw(Jumps::kAny); }
+
+TEST(Histories, WithAlarmsAndDatedMarkersAllHandlesOfAnEpochAreInOrder) {
+  draw(Jumps::kAllDated, Alarms::kDrawn);
+}
+
+TEST(Histories, AnIdleHandleMayMeetTwoConsentsOnTwoPages) {
+  DrawnLosses(500'431, Jumps::kAllDated, Alarms::kDrawn).run();
+}
 
 }  // namespace
 }  // namespace cotime::clock

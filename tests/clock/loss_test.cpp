@@ -154,6 +154,46 @@ TEST_P(AnyLoss, WhileNoAgentRunsIsFollowedAsSoonAsTheNextIsSynced) {
 INSTANTIATE_TEST_SUITE_P(Of, AnyLoss, testing::ValuesIn(kHarms),
                          [](const auto& test) { return test.param.name; });
 
+// The handle reads nothing between the two losses, so it never meets the second page.
+TEST_P(AnyLoss, AfterAnotherLeavesNoHandleStandingForWantOfADaemon) {
+  GetParam().deal(rig);
+  rig.mend();
+  recover();
+  rig.writer.reset();
+  fs::remove(rig.page);
+  rig.start_agent();
+  static_cast<void>(rig.writer->check());
+  ASSERT_FALSE(fs::exists(rig.page));
+  const auto read_after = [&](Nanos span) {
+    rig.advance(span);
+    const cotime_reading reading = seen(now(clock));
+    EXPECT_TRUE(distrusted(reading) && is_private(reading.epoch));
+    EXPECT_LE(reading.time_ns, ns(rig.truth()));
+    return Nanos{reading.time_ns};
+  };
+  read_after(0ms);
+  const Nanos first = read_after(kPatience);
+  EXPECT_EQ(read_after(1s) - first, 1s);
+  expect_followed();
+}
+
+TEST_F(Loss, AHandleThatRunsOnAloneTakesNoMarkedLeap) {
+  fs::remove(rig.page);
+  rig.mend();
+  rig.writer.reset();
+  fs::remove(rig.page);
+  rig.start_agent();
+  std::int64_t last = 0;
+  for (const Nanos span : {Nanos{}, kPatience, Nanos{1s}}) last = (rig.advance(span), now(clock).time_ns);
+  for (const Nanos leap : {100s, -100s}) {
+    rig.jump(leap);
+    rig.mark_undated();
+    EXPECT_EQ(now(clock).time_ns, last);
+    rig.advance(1s);
+    EXPECT_EQ(now(clock).time_ns, last += 1'000'000'000);
+  }
+}
+
 TEST_F(Loss, ARestartOfTheAgentAloneIsNone) {
   fs::remove(rig.page.string() + ".lock");
   fs::remove(rig.page.string() + ".markers");

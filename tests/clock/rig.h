@@ -9,6 +9,7 @@
 #include <optional>
 #include <system_error>
 
+#include "host/accountant.h"
 #include "publish/writer.h"
 #include "support/scratch_folder.h"
 #include "transport/marking.h"
@@ -104,6 +105,11 @@ class Rig {
   [[nodiscard]] RawTime counter() const {
     return platform::Counter(counter_->as<platform::CounterHeader>()).now();
   }
+  // Where a model that is made now takes over, whether or not the agent has looked since time last passed.
+  [[nodiscard]] RawTime next_switch() const {
+    const ClockModel& model = writer->current();
+    return model.ceiling != Status::kUnsynced ? std::max(counter(), model.slew.anchor) : counter();
+  }
   // The reference, which agrees with the clock as it was last set.
   [[nodiscard]] HostTime truth() const { return host_time(ns(counter())) + truth_less_counter_; }
 
@@ -116,6 +122,14 @@ class Rig {
   void freeze(Nanos span) { truth_less_counter_ += span; }
 
   void publish_host_time() const { host_status().host_time_ns = ns(truth()); }
+  // As the daemon does at each look. The counter is the host's too, unless that is given.
+  void give_account(host::Accountant& accountant, std::optional<RawTime> hosts = {}) const {
+    const RawTime at = hosts.value_or(counter());
+    write_host_info({.account = accountant.note(timescale, {at, truth(), at}, false)});
+  }
+  void write_host_info(const records::HostInfo& info) const {
+    region_->as<transport::Checksummed<records::HostInfo>>(records::kHostInfoOffset).write(info);
+  }
   void mark() const { mark(truth()); }
   // `date` is the host's time.
   void mark(HostTime date) const {
@@ -135,7 +149,7 @@ class Rig {
 
   // Sets the clock to `time`, good to 100 ns and ageing by 1 ppm. A new epoch that is not ahead has consent.
   void set(HostTime time = HostTime{5000s}, std::uint64_t epoch = kEpoch) {
-    const Line line{writer->next_switch(), time, ppm(0)};
+    const Line line{next_switch(), time, ppm(0)};
     truth_less_counter_ = time.time_since_epoch() - line.anchor.time_since_epoch();
     ClockModel model{line, line, kBound, Status::kSynced, epoch};
     model.by_consent = time <= held_time(writer->current(), line.anchor) ? 1 : 0;
@@ -145,13 +159,13 @@ class Rig {
 
   // As after an exchange: it aims at the reference.
   void resync() {
-    const Nanos offset = truth() - time_at(writer->current(), writer->next_switch());
+    const Nanos offset = truth() - time_at(writer->current(), next_switch());
     steer(offset, offset < 0ns ? times(0.5) : times(2));
   }
 
   // As a round without one.
   void run_free() {
-    const RawTime from = writer->next_switch();
+    const RawTime from = next_switch();
     const Line line{from, time_at(writer->current(), from), ppm(0)};
     writer->publish({.target = line,
                      .slew = line,
@@ -163,7 +177,7 @@ class Rig {
 
   // Aims `offset` from where the clock is, and gets there at `rate`.
   void steer(Nanos offset = {}, Rate rate = ppm(0), Status ceiling = Status::kSynced) {
-    const RawTime from = writer->next_switch();
+    const RawTime from = next_switch();
     const HostTime time = time_at(writer->current(), from);
     writer->publish(
         {{from, time + offset, ppm(0)}, {from, time, rate}, kBound, ceiling, writer->current().epoch});

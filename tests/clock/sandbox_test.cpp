@@ -1,4 +1,5 @@
 // Applications with seccomp filters, small stacks and other users' company, and what the agent lends them.
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
@@ -49,9 +50,15 @@ struct Sandbox : testing::Test {
     if (!agent.ready()) return kCannotIsolate;
     const Loan loan = borrow(beside(rig.page, kLenderSuffix).c_str(), 10s);
     EXPECT_EQ(loan.failure, 0);
-    return static_cast<int>(std::ranges::any_of(loan.files, [](const platform::Descriptor& file) {
-      return platform::Descriptor{::open(platform::path_of_descriptor(file.get()).data(), O_RDWR)}.get() >= 0;
-    }));
+    const auto reopened = [](const platform::Descriptor& file, int access) {
+      return platform::Descriptor{::open(platform::path_of_descriptor(file.get()).data(), access)};
+    };
+    EXPECT_EQ(platform::id_of(platform::facts_of(reopened(loan.files[0], O_RDONLY))),
+              platform::id_of(rig.sources.vmclock));
+    EXPECT_EQ(platform::id_of(platform::facts_of(reopened(loan.files[1], O_RDONLY))),
+              platform::id_of(rig.sources.region));
+    return static_cast<int>(std::ranges::any_of(
+        loan.files, [&](const platform::Descriptor& file) { return reopened(file, O_RDWR).get() >= 0; }));
   }
 
   Rig rig;
@@ -155,11 +162,19 @@ TEST_F(Sandbox, WhatIsLentCannotBeOpenedAgainForWriting) {
     return ::syscall(SYS_capset, header.data(), none.data()) == 0;
   };
   EXPECT_EQ(reopening_under(drop_capabilities), 0);
-  const auto forbid_mounts = [] {
-    filter_calls({SYS_open_tree}, SECCOMP_RET_ERRNO | EPERM, SECCOMP_RET_ALLOW);
+  const auto forbid = [](const std::vector<unsigned>& calls) {
+    filter_calls(calls, SECCOMP_RET_ERRNO | ENOSYS, SECCOMP_RET_ALLOW);
     return true;
   };
-  known_bug("lent-region-can-be-reopened", reopening_under(forbid_mounts) == 0);
+  // As on a kernel before 5.12: with no capability, and with all of them but no further user namespace.
+  EXPECT_EQ(reopening_under([&] { return drop_capabilities() && forbid({SYS_mount_setattr}); }), 0);
+  const auto forbid_user_namespaces = [] {
+    return get_own_mounts() && std::ofstream("/proc/sys/user/max_user_namespaces") << 0 << std::flush;
+  };
+  EXPECT_THAT(reopening_under([&] { return forbid_user_namespaces() && forbid({SYS_open_tree}); }),
+              testing::AnyOf(0, kCannotIsolate));
+  known_bug("lent-region-can-be-reopened",
+            reopening_under([&] { return forbid({SYS_open_tree, SYS_mount}); }) == 0);
 }
 
 // More threads than there are slots come and go first, each with a thread pointer of its own.
@@ -187,6 +202,30 @@ TEST_F(Sandbox, EachOfManyThreadsRecoversFromACutByItself) {
     };
     if (!all_read(std::ssize(platform::recovery_slots) + 100, [] {}, COTIME_SYNCED)) return 1;
     return all_read(64, [&] { fs::resize_file(rig.page, 0); }, COTIME_HOLDOVER) ? 0 : 2;
+  });
+  if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no filter";
+  EXPECT_EQ(result, 0);
+}
+
+// The filter's trap sends the signal at the worst moment: while the library is mending the cut.
+TEST_F(Sandbox, ASignalHandlerThatReadsDuringTheRecoveryFromACutLives) {
+  static const Handle* shared = nullptr;
+  static std::atomic<int> unbounded_reads = 0;
+  const int result = in_child([&] {
+    shared = &(clock = rig.open());
+    struct sigaction action{};
+    action.sa_handler = [](int) { unbounded_reads += distrusted(now(*shared)) ? 1 : 0; };
+    ::sigaction(SIGUSR1, &action, nullptr);
+    action.sa_flags = SA_SIGINFO;
+    ::sigaddset(&action.sa_mask, SIGUSR1);
+    action.sa_sigaction = [](int, siginfo_t*, void* context) {
+      static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RAX] = -EPERM;
+      if (static bool sent = false; !std::exchange(sent, true)) static_cast<void>(::raise(SIGUSR1));
+    };
+    ::sigaction(SIGSYS, &action, nullptr);
+    filter_calls({SYS_mmap}, SECCOMP_RET_TRAP, SECCOMP_RET_ALLOW);
+    fs::resize_file(rig.page, 0);
+    return distrusted(now(clock)) && unbounded_reads == 1 ? 0 : 1;
   });
   if (result == kCannotIsolate) GTEST_SKIP() << "this system allows no filter";
   EXPECT_EQ(result, 0);

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "clock/rig.h"
-#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -15,7 +14,7 @@ struct Stamps : testing::Test {
   // A round in which the last exchange that agreed was at `checked_at`.
   void publish(RawTime checked_at, std::uint32_t contradictions = 0, bool inconclusive = false) {
     ClockModel model = rig.writer->current();
-    const RawTime from = rig.writer->next_switch();
+    const RawTime from = rig.next_switch();
     model.target = model.slew = {from, time_at(model, from), ppm(0)};
     model.checked_at = checked_at;
     model.contradictions = contradictions;
@@ -26,7 +25,7 @@ struct Stamps : testing::Test {
   // The first round of an agent with other settings, whose exchange finds the clock `error` behind.
   void withdraw(Nanos error, bool answered = true) {
     ClockModel model = rig.writer->current();
-    const RawTime from = rig.writer->next_switch();
+    const RawTime from = rig.next_switch();
     const Bound bound = model.bound;
     model.slew = {from, time_at(model, from), ppm(answered ? 100 : 0)};
     model.target = {from, model.slew.time + (answered ? error : 0ns), ppm(0)};
@@ -35,7 +34,7 @@ struct Stamps : testing::Test {
     if (!answered) model.bound = {};
     rig.writer->publish(model);
     if (answered) return;
-    model.slew = {rig.writer->next_switch(), time_at(model, rig.writer->next_switch()), ppm(100)};
+    model.slew = {rig.next_switch(), time_at(model, rig.next_switch()), ppm(100)};
     model.target.time += error;
     model.bound = bound;
     model.withdraws = 0;
@@ -171,7 +170,224 @@ TEST_F(Stamps, LoseTheirBoundIfAnAgentWithOtherSettingsFindsThemWrong) {
   };
   EXPECT_TRUE(keeps_bound(0ns, true));
   EXPECT_FALSE(keeps_bound(50us, true));
-  known_bug("withdrawn-bound-is-never-checked", !keeps_bound(50us, false));
+  EXPECT_TRUE(keeps_bound(0ns, false));
+  EXPECT_FALSE(keeps_bound(50us, false));
+}
+
+// The counter has frozen unseen by `error`, and the next bounds come after the evidence has been dropped.
+struct Questions : Stamps, testing::WithParamInterface<Nanos> {
+  Questions() {
+    rig.advance(1s);
+    publish(rig.counter());
+    rig.freeze(GetParam());
+    taken = stamp();
+    rig.advance(8ms);
+  }
+
+  void drop_evidence() {
+    ClockModel model = unbounded(rig.writer->current());
+    model = restarted(model, rig.next_switch(), time_at(model, rig.next_switch()));
+    model.withdraws = 1;
+    rig.writer->publish(model);
+  }
+
+  // It aims as far from the truth as its bound allows, towards the clock.
+  void exchange(Nanos bound = 100ns) {
+    rig.advance(8ms);
+    static_cast<void>(rig.writer->check());
+    const RawTime from = rig.next_switch();
+    const HostTime time = time_at(rig.writer->current(), from);
+    rig.writer->publish({.target = {from, std::max(time, rig.truth() - bound), ppm(0)},
+                         .slew = {from, time, ppm(100)},
+                         .bound = {bound, {}, 0},
+                         .ceiling = Status::kHoldover,
+                         .epoch = rig.writer->current().epoch,
+                         .checked_at = from});
+  }
+
+  void expect_verdict() {
+    const bool wrong = GetParam() != 0ns;
+    EXPECT_EQ(rig.writer->take_retracted().has_value(), wrong);
+    EXPECT_EQ(distrusted(converted(clock, taken)), wrong);
+    rig.start_agent();
+    rig.freeze(1ms);
+    exchange();
+    EXPECT_FALSE(rig.writer->take_retracted()) << "the question is closed";
+  }
+
+  // The next agent finds no page, and has an exchange unless it dies first.
+  void lose_page() {
+    rig.writer.reset();
+    std::filesystem::remove(rig.page);
+    rig.start_agent();
+  }
+
+  [[nodiscard]] std::optional<Stretch> found_on_new_page(Nanos bound = 100ns) {
+    std::optional<Stretch> found;
+    for (int round = 0; round < 3 && !found; ++round) {
+      rig.advance(8ms);
+      static_cast<void>(rig.writer->check());
+      const RawTime from = rig.next_switch();
+      const ClockModel& current = rig.writer->current();
+      const bool is_set = current.ceiling != Status::kUnsynced;
+      const HostTime time = is_set ? time_at(current, from) : rig.truth();
+      rig.writer->publish({.target = {from, rig.truth(), ppm(0)},
+                           .slew = {from, time, ppm(time < rig.truth() ? 100 : -100)},
+                           .bound = {bound, {}, 0},
+                           .ceiling = Status::kHoldover,
+                           .epoch = is_set ? current.epoch : Rig::kEpoch,
+                           .checked_at = from});
+      found = rig.writer->take_retracted();
+    }
+    return found;
+  }
+
+  cotime_stamp taken{};
+};
+
+INSTANTIATE_TEST_SUITE_P(, Questions, testing::Values(0ns, 50us));
+
+TEST_P(Questions, OutlastSlowExchangesRestartsAndALostPage) {
+  drop_evidence();
+  rig.start_agent();
+  exchange(60us);
+  std::filesystem::remove(rig.page);
+  rig.mend();
+  rig.start_agent();
+  EXPECT_FALSE(rig.writer->take_retracted());
+  exchange();
+  expect_verdict();
+}
+
+TEST_P(Questions, OutlastAKillAtEachFlip) {
+  rig.hook.action = [](platform::Point point) {
+    if (point == platform::Point::kPublishFlipped) throw point;
+  };
+  EXPECT_THROW(drop_evidence(), platform::Point);
+  rig.start_agent();
+  EXPECT_THROW(exchange(), platform::Point);
+  rig.hook.action = {};
+  rig.start_agent();
+  expect_verdict();
+}
+
+TEST_P(Questions, AreOpenedOnTheLastBoundOfAPageThatIsLostWithNoAgent) {
+  const HostTime began = rig.truth() - 8ms - GetParam();
+  lose_page();
+  lose_page();
+  const HostTime restarted = rig.truth();
+  const auto found = found_on_new_page();
+  ASSERT_EQ(found.has_value(), GetParam() != 0ns);
+  if (found) {
+    EXPECT_EQ(found->from, began);
+    EXPECT_GT(found->until, restarted);
+  }
+  EXPECT_FALSE(found_on_new_page());
+}
+
+TEST_P(Questions, OutlastPagesThatAreLostWithNoAgent) {
+  drop_evidence();
+  lose_page();
+  EXPECT_FALSE(found_on_new_page(60us));
+  lose_page();
+  EXPECT_EQ(found_on_new_page().has_value(), GetParam() != 0ns);
+}
+
+TEST_P(Questions, OfALostRegionOutlastALostPageToo) {
+  std::filesystem::resize_file(rig.sources.region, 0);
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.replace_region();
+  rig.mend();
+  lose_page();
+  EXPECT_EQ(found_on_new_page().has_value(), GetParam() != 0ns);
+}
+
+TEST_P(Questions, OfALostPageEndInSilenceAtWhateverItsReadersMayHaveMet) {
+  const std::vector<std::function<void()>> upsets{
+      [&] { rig.mark(); }, [&] { rig.mark_undated(); }, [&] { rig.mark_by_vmclock(); },
+      [&] { rig.host_status().raise_alarm(); }, [&] { rig.replace_region(); }};
+  for (const bool before_the_agent : {true, false}) {
+    for (const auto& upset : upsets) {
+      if (!before_the_agent) lose_page();
+      upset();
+      rig.freeze(1ms);
+      if (before_the_agent) lose_page();
+      rig.mend();
+      EXPECT_FALSE(found_on_new_page());
+      EXPECT_NE(rig.writer->current().bound.initial, kUnbounded);
+    }
+  }
+}
+
+TEST_P(Questions, OfALostPageLeaveTheNewPagesOwnBoundsToBeJudged) {
+  lose_page();
+  EXPECT_FALSE(found_on_new_page(60us));
+  rig.freeze(1s);
+  rig.publish_host_time();
+  EXPECT_EQ(rig.writer->check(), Disruption::kHostAhead);
+  EXPECT_TRUE(rig.writer->take_retracted());
+}
+
+// Two measurements of a 3 GHz counter, after a year, that differ by 1 kHz.
+TEST_P(Questions, OfALostPageAllowForTheNewPagesScale) {
+  const auto terms_at = [](std::uint64_t kilohertz, Nanos time, Nanos error) {
+    const std::uint64_t scale = (Uint128{1'000'000} << platform::kTickShift) / kilohertz;
+    const RawTime now = raw_time(platform::ticks_to_ns(3 * static_cast<std::uint64_t>(time.count()), scale));
+    const Line line{now, HostTime{time + error}, times(static_cast<double>(kilohertz) / 3e6)};
+    const ClockModel model{line, line, {10ns, {}, 0}, Status::kSynced, Rig::kEpoch};
+    Terms terms{.model = model, .published_at = now};
+    terms.model.checked_at = now;
+    return std::pair{terms, scale};
+  };
+  const auto [lost, lost_scale] = terms_at(3'000'000, 8760h, 0ns);
+  const auto [next, next_scale] = terms_at(3'000'001, 8760h + 20s, GetParam());
+  Inquest inquest;
+  inquest.inherit(lost, lost_scale, next_scale);
+  EXPECT_EQ(inquest.hear({Terms{}, next}).wrong.has_value(), GetParam() != 0ns);
+  EXPECT_FALSE(inquest.is_open());
+}
+
+TEST_P(Questions, EndAtAMarker) {
+  drop_evidence();
+  rig.mark();
+  rig.freeze(1s);
+  exchange();
+  exchange();
+  EXPECT_FALSE(rig.writer->take_retracted());
+}
+
+TEST_P(Questions, OfALostRegionEndAtAMarkerToo) {
+  std::filesystem::resize_file(rig.sources.region, 0);
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.replace_region();
+  rig.mend();
+  static_cast<void>(rig.writer->check());
+  rig.mark();
+  rig.freeze(1s);
+  EXPECT_FALSE(found_on_new_page());
+  EXPECT_TRUE(distrusted(converted(clock, taken)));
+}
+
+TEST_P(Questions, OfALostRegionEndAtAMarkerThatComesBeforeTheHandover) {
+  std::filesystem::resize_file(rig.sources.region, 0);
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  rig.replace_region();
+  rig.mark();
+  rig.freeze(1s);
+  rig.mend();
+  EXPECT_FALSE(found_on_new_page());
+}
+
+TEST_P(Questions, OfALostRegionTakeStampsBackAtOnceAndReportOnlyWhatIsWrong) {
+  std::filesystem::resize_file(rig.sources.region, 0);
+  EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
+  EXPECT_TRUE(distrusted(converted(clock, taken)));
+  rig.replace_region();
+  rig.mend();
+  EXPECT_FALSE(rig.writer->take_retracted());
+  rig.start_agent();
+  exchange();
+  EXPECT_EQ(rig.writer->take_retracted().has_value(), GetParam() != 0ns);
 }
 
 }  // namespace

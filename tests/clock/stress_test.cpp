@@ -147,7 +147,7 @@ TEST_F(Stress, ReadingsStayHonestAndOrderedThroughFrozenPausesAndJumps) {
     rig.start_agent();
     for (;; ++tally.rounds) {
       static_cast<void>(rig.writer->check());
-      const RawTime from = rig.writer->next_switch();
+      const RawTime from = rig.next_switch();
       const HostTime first = reference();
       const RawTime seen = rig.counter();
       const Nanos width = reference() - first;
@@ -191,7 +191,7 @@ TEST_F(Stress, OrderHoldsWhenARunningGuestIsMarked) {
     if (round % 2 == 0) wait_for(tally.reads, 100);
     EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
     // Slower than the reference, so that the bound holds whatever the two nominal scales are.
-    const RawTime from = rig.writer->next_switch();
+    const RawTime from = rig.next_switch();
     const Line target{from, reference() - (rig.counter() - from) - 10us, ppm(-100)};
     rig.writer->publish({target,
                          {from, time_at(rig.writer->current(), from), times(1.5)},

@@ -17,6 +17,8 @@ struct Faults {
   bool unmarked_freezes = false;
   bool wide_bounds = false;  // From stalled exchanges, and a steep envelope.
   bool other_timescales = false;
+  bool long_drifts = false;  // Of up to 11 s. The agent has then always just run.
+  bool setbacks = false;     // The reference steps back or stands still, and most daemons give an account.
 };
 
 class History {
@@ -25,15 +27,21 @@ class History {
       : random_(seed), faults_(faults), frequency_(any(-80, 80)), vouched_(any(0, 3) != 0) {
     if (faults.wide_bounds && any(0, 1) == 0) curve_ = std::int64_t{1} << any(30, 38);
     host_.reference = any(0, 3) == 0 ? CLOCK_TAI : CLOCK_MONOTONIC_RAW;
+    if (faults.setbacks) start_daemon();
     pass(0ns);
     round(0ns);
   }
 
   void step() {
-    pass(span(33));
+    pass(span(faults_.long_drifts && !daemon_ ? 50 : 33));
+    if (faults_.long_drifts) {
+      round(0ns);
+      pass(span(25));
+    }
     switch (any(0, 15)) {
       case 0:
         daemon_ = !daemon_;
+        if (daemon_ && faults_.setbacks) start_daemon();
         pass(0ns);
         break;
       case 1:
@@ -56,6 +64,13 @@ class History {
       case 6:
         if (faults_.other_timescales && any(0, 3) == 0) host_.serve(host_.timescale + 1, host_.reference);
         break;
+      case 7:
+      case 8:
+        if (faults_.setbacks && daemon_) {
+          set_back();
+          break;
+        }
+        [[fallthrough]];
       default:
         if (agent_) round(faults_.wide_bounds && any(0, 9) == 0 ? span(32) : 0ns);
     }
@@ -79,17 +94,68 @@ class History {
 
   Nanos span(int most_bits) { return Nanos{any(1, std::int64_t{1} << any(0, most_bits))}; }
 
-  [[nodiscard]] bool serving() const { return daemon_ && !host_.signal().held(); }
+  [[nodiscard]] bool serving() const { return daemon_ && !host_.signal().held() && !troubled_at_; }
+
+  [[nodiscard]] bool can_step() const { return host_.reference == CLOCK_TAI; }
+  [[nodiscard]] RawTime hosts_counter() const { return raw_time(ns(truth_)) + lost_; }
+
+  // One of release 0.4.0 gives no account.
+  void start_daemon() {
+    accountant_.reset();
+    if (any(0, 4) != 0) accountant_.emplace(can_step(), can_step());
+    troubled_at_.reset();
+    look(false);
+  }
+
+  void look(bool counters_moved) {
+    const RawTime now = looked_at_ = hosts_counter();
+    account_ = accountant_ ? accountant_->note(host_.timescale, {now, truth_, now}, counters_moved)
+                           : records::Account{};
+    if (troubled_at_ && now - *troubled_at_ > 200ms) troubled_at_.reset();
+  }
+
+  // The clock gains by this, so order at a dated marker needs an agent that has seen the alarm. A step in the
+  // daemon's hold-down has no alarm of its own, and the allowance for the first must cover it.
+  void set_back() {
+    const bool is_covered = troubled_at_ && allowed_for_;
+    // See journal/bugs/second-step-in-a-hold-down-has-no-alarm.md.
+    if (can_step() && troubled_at_ && dated_since_step_) return;
+    dated_since_step_ = false;
+    if (can_step()) {
+      if (hosts_counter() - stepped_at_ > 1s) run_of_steps_ = 0ns;
+      const Nanos step = std::min<Nanos>(span(30), 990ms - run_of_steps_);
+      run_of_steps_ += step;
+      truth_ -= step;
+      lost_ += step;
+      stepped_at_ = hosts_counter();
+      if (!troubled_at_) host_.raise_alarm();
+      if (!troubled_at_) allowed_for_ = false;
+      awaits_allowance_ = awaits_allowance_ || !troubled_at_;
+    } else {
+      host_.hold_alarm();
+      const Nanos stood = span(33);
+      counter_ += stood;
+      lost_ += stood;
+      look(any(0, 1) == 0);
+      if (any(0, 3) != 0) host_.lift_alarm({host_.timescale, truth_});
+    }
+    troubled_at_ = hosts_counter();
+    unheeded_ = unheeded_ || !is_covered;
+    assumptions_hold_ = false;
+  }
 
   [[nodiscard]] View view() const {
     View view{counter_, {host_.signal(), vmclock_}, {host_.timescale, host_time(host_.host_time_ns)}};
     view.look_behind(host_.signal(), host_);
+    view.account = account_;
     return view;
   }
 
   void pass(Nanos span) {
     truth_ += span;
     counter_ += span + span * frequency_ / 1'000'000;
+    if (faults_.setbacks && daemon_ && hosts_counter() - looked_at_ > (troubled_at_ ? 50ms : 250ms))
+      look(false);
     if (serving())
       host_.host_time_ns = std::max<std::int64_t>(host_.host_time_ns, ns(truth_) - any(0, 8'000'000));
     read();
@@ -102,8 +168,10 @@ class History {
 
   // A marker that gets no date on the clock's timescale cannot keep order across a jump, so none is made.
   void mark() {
-    if (host_.signal().held() || host_.timescale != Rig::kTimescale) counter_ = last_counter_;
-    mark(host_.timescale);
+    if (unheeded_ || host_.signal().held() || host_.timescale != Rig::kTimescale) counter_ = last_counter_;
+    mark(unheeded_ ? 0 : host_.timescale.load());
+    dated_since_step_ = dated_since_step_ || host_.marked.timescale != 0;
+    allowed_for_ = awaits_allowance_ = false;
   }
 
   void mark_undated() {
@@ -115,6 +183,8 @@ class History {
   }
 
   void alarm() {
+    dated_since_step_ = dated_since_step_ || host_.signal().held();
+    allowed_for_ = awaits_allowance_ = false;
     if (host_.signal().held() && any(0, 2) == 0) {
       host_.date_alarm({host_.timescale, truth_});
     } else if (host_.signal().held()) {
@@ -140,6 +210,8 @@ class History {
     if (sampled) pass(stall);
     if (sampled && stall > 0ns && any(0, 1) == 0) daemon_ = false;
     static_cast<void>(page_.check(view()));
+    if (std::exchange(awaits_allowance_, false)) allowed_for_ = !host_.signal().held();
+    unheeded_ = unheeded_ && (troubled_at_ ? !allowed_for_ : host_.signal().held());
     read();
     const ClockModel& current = page_.current();
     const bool is_set = current.ceiling != Status::kUnsynced;
@@ -197,6 +269,17 @@ class History {
   std::uint64_t vmclock_ = 0;
   records::HostStatus host_{.signal_word = records::Signal::kFresh, .timescale = Rig::kTimescale};
   PageModel page_;
+  std::optional<host::Accountant> accountant_;
+  records::Account account_;
+  Nanos lost_{};
+  Nanos run_of_steps_{};
+  RawTime looked_at_{};
+  RawTime stepped_at_{};
+  std::optional<RawTime> troubled_at_;  // During the daemon's hold-down.
+  bool dated_since_step_ = false;       // By a marker, or under a hold. That ends the allowance.
+  bool awaits_allowance_ = false;       // A step's alarm is yet to be seen.
+  bool allowed_for_ = false;            // The agent has seen it.
+  bool unheeded_ = false;               // The tie cannot know of the last setback, so no marker gets a date.
 };
 
 void draw_histories(std::uint64_t count, const Faults& faults, bool recovers) {
@@ -236,7 +319,17 @@ TEST(Terms, KeepOrderWhileTheHostChangesItsTimescale) {
   draw_histories(2000, {.other_timescales = true}, false);
 }
 
+TEST(Terms, KeepOrderThroughLongDriftsWhileTheAgentRuns) {
+  draw_histories(2000, {.undated_markers = true, .long_drifts = true}, false);
+}
+
 TEST(Terms, KeepOrderThroughAllOfThese) { draw_histories(20'000, {true, true, true, true, true}, false); }
+
+TEST(Terms, KeepOrderThroughSetbacks) { draw_histories(10'000, {.setbacks = true}, false); }
+
+TEST(Terms, KeepOrderThroughSetbacksAndAllTheRest) {
+  draw_histories(10'000, {true, true, true, true, true, false, true}, false);
+}
 
 TEST(Terms, LeaveNoLiftOnATimescaleThatTheHostHasLeft) {
   History history(9'010'541, {true, true, true, true, true});

@@ -88,6 +88,11 @@ class Guest:
         self.words[self.START] += (now * old >> 56) - (now * new >> 56)
         self.words[self.SCALE] = new
 
+    def timing_thread(self):
+        threads = Path(f"/proc/{self.plant.agents[self.name].pid}/task").iterdir()
+        [timing] = [thread for thread in threads if (thread / "comm").read_text() == "cotime-timing\n"]
+        return int(timing.name)
+
     def kill_agent(self):
         self.plant.kill(self.plant.agents[self.name])
 
@@ -150,9 +155,7 @@ def test_consent_that_is_given_in_an_outage_takes_effect_after_it(plant, restart
 def test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_last(plant):
     plant.start_daemon()
     guest = Guest(plant, "press", "--max-unchecked-s", 1)
-    threads = Path(f"/proc/{plant.agents['press'].pid}/task").iterdir()
-    [timing] = [thread for thread in threads if (thread / "comm").read_text() == "cotime-timing\n"]
-    with stopped(int(timing.name)):
+    with stopped(guest.timing_thread()):
         time.sleep(1.5)  # The host leaves a guest alone that may be SYNCED.
         guest.jump(1000 * SECOND)
         asked = subprocess.run([PREFIX / "bin/cotime", "new-epoch", "press", "--regions", plant.regions],
@@ -210,21 +213,34 @@ def test_a_consent_that_is_said_not_to_stand_sets_no_clock_back(plant):
     assert stays_in(before.epoch, guest)
 
 
-@known_bug("hosts-consent-ends-with-the-timescale")
-def test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows(plant):
+def test_a_hung_timing_thread_takes_no_consent_that_a_restart_would_lose(plant):
+    plant.start_daemon()
+    guest = Guest(plant, "press")
+    guest.jump(1000 * SECOND)
+    wait_for(lambda: guest.status()["needs_new_epoch"], 20, "wait for a new epoch")
+    before = guest.now()
+    with stopped(guest.timing_thread()):
+        assert "no consent stands" in cotime("new-epoch", "--clock", plant.clock("press"), expect=2).stderr
+    assert stays_in(before.epoch, guest)
+
+
+@pytest.mark.parametrize("agent_down", [False, True])
+def test_the_hosts_consent_in_an_outage_holds_for_the_timescale_that_follows(plant, agent_down):
     plant.start_daemon()
     guest = Guest(plant, "press", "--max-unchecked-s", 1)
     plant.kill(plant.daemon)
     wait_for(lambda: guest.status()["since_last_sample_ns"] > 2 * SECOND, 20, "outage")
+    if agent_down:
+        guest.kill_agent()
     cotime("new-epoch", "press", "--regions", plant.regions, expect=3)
     guest.jump(1000 * SECOND)
     before = guest.now()
     begin_another_timescale(plant)
-    with the_bug():
-        assert not stays_in(before.epoch, guest)
+    if agent_down:
+        plant.start_agent("press", *guest.flags)
+    assert not stays_in(before.epoch, guest)
 
 
-@known_bug("restart-keeps-a-spent-consent", race=True)
 def test_the_hosts_consent_is_spent_though_the_agent_restarts_at_once(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -239,12 +255,11 @@ def test_the_hosts_consent_is_spent_though_the_agent_restarts_at_once(plant):
     guest.jump(1000 * SECOND)
     before = guest.now()
     plant.start_daemon()
-    with the_bug():
-        assert stays_in(before.epoch, guest)
+    assert stays_in(before.epoch, guest)
 
 
-@known_bug("forced-consent-is-lost-at-the-first-sync")
-def test_a_forced_consent_before_the_first_sync_releases_a_handle(plant):
+@pytest.mark.parametrize("restart", [False, True])
+def test_a_forced_consent_before_the_first_sync_releases_a_handle(plant, restart):
     plant.start_daemon()
     guest = Guest(plant, "press")
     guest.kill_agent()
@@ -257,14 +272,15 @@ def test_a_forced_consent_before_the_first_sync_releases_a_handle(plant):
     plant.start_agent("press", *guest.flags)
     command = [PREFIX / "bin/cotime", "new-epoch", "--force", "--clock", plant.clock("press")]
     wait_for(lambda: subprocess.run(command, check=False).returncode == 3, 20, "standing consent")
+    if restart:
+        guest.kill_agent()
+        plant.start_agent("press", *guest.flags)
     plant.start_daemon()
     wait_for(plant.clock("press").exists, 20, "page")
     plant.wait_until("press", "SYNCED")
-    with the_bug():
-        assert guest.now().time_ns < ahead
+    assert guest.now().time_ns < ahead
 
 
-@known_bug("unvouched-guest-drops-a-standing-consent")
 def test_consent_in_an_outage_stands_in_a_guest_that_nobody_vouches_for(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -278,8 +294,7 @@ def test_consent_in_an_outage_stands_in_a_guest_that_nobody_vouches_for(plant):
     guest.jump(1000 * SECOND)
     before = guest.now()
     plant.start_daemon()
-    with the_bug():
-        assert not stays_in(before.epoch, guest)
+    assert not stays_in(before.epoch, guest)
 
 
 def test_a_cut_region_is_not_logged_as_a_fault_of_the_reference(plant):
@@ -419,7 +434,6 @@ def test_a_freeze_that_is_found_at_a_handover_takes_the_bound_from_wrong_stamps(
         assert reading.error_ns == UNBOUNDED or before - reading.time_ns <= reading.error_ns
 
 
-@known_bug("lost-region-calls-right-readings-wrong")
 def test_a_lost_region_does_not_call_right_readings_wrong(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -427,5 +441,4 @@ def test_a_lost_region_does_not_call_right_readings_wrong(plant):
     events = wait_for(lambda: (events := plant.in_guest("press", "events"))
                       and any(event.get("from") == "SYNCED" for event in events)
                       and events[-1].get("to") == "SYNCED" and events, 20, "recovery")
-    with the_bug():
-        assert "found_wrong" not in [event["cause"] for event in events]
+    assert "found_wrong" not in [event["cause"] for event in events]

@@ -18,7 +18,7 @@ SYNCED = 2
 HEAD, ENTRIES, ENTRY_SIZE, HISTORY = 3328, 12288, 256, 2048
 UNSETTLED = 1
 
-# For each line of input it takes a reading, and prints its status and the nanoseconds that it took.
+# For each line of input it takes a reading, and prints its status, the nanoseconds it took and its time.
 READER = r"""
 #include <cotime.h>
 #include <linux/filter.h>
@@ -44,8 +44,8 @@ int main(int count, char** words) {
   if (cotime_open(NULL, &clock) || (count > 1 && (setgid(65534) || setuid(65534)))) return 2;
   while (getchar() != EOF) {
     const long long began = now();
-    const int status = cotime_now(clock).status;
-    printf("%d %lld\n", status, now() - began);
+    const cotime_reading reading = cotime_now(clock);
+    printf("%d %lld %lld\n", reading.status, now() - began, (long long)reading.time_ns);
     fflush(stdout);
   }
 }
@@ -65,13 +65,18 @@ static jmp_buf recovery;
 static void on_fault(int signal) {
   sigset_t blocked;
   sigprocmask(SIG_BLOCK, NULL, &blocked);
-  if (!sigismember(&blocked, SIGUSR1)) _exit(3);
+  if (!sigismember(&blocked, SIGUSR1) || !sigismember(&blocked, SIGHUP)) _exit(3);
+  if (sigismember(&blocked, SIGUSR2)) _exit(3);
   longjmp(recovery, signal);
 }
 
 int main(void) {
   struct sigaction action = {.sa_handler = on_fault, .sa_flags = SA_NODEFER};
   sigaddset(&action.sa_mask, SIGUSR1);
+  sigset_t usual;
+  sigemptyset(&usual);
+  sigaddset(&usual, SIGHUP);
+  sigprocmask(SIG_SETMASK, &usual, NULL);
   cotime_clock* clock;
   if (sigaction(SIGBUS, &action, NULL) || cotime_open(NULL, &clock)) return 2;
   volatile char* empty = mmap(NULL, 1, PROT_READ, MAP_SHARED, memfd_create("empty", 0), 0);
@@ -139,6 +144,25 @@ def test_so_does_one_under_its_own_filter(plant):
         wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
 
 
+def test_a_handle_that_slept_through_a_page_runs_on_while_the_next_has_no_time(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    reader, page = Reader(plant), plant.clock("press")
+    page.unlink()
+    wait_for(page.exists, 20, "second page")
+    plant.wait_until("press", "SYNCED")
+    plant.kill(plant.daemon)
+    plant.kill(plant.agents["press"])
+    page.unlink()
+    plant.start_agent("press")
+    wait_for(page.with_name(page.name + ".next").exists, 20, "third page")
+    stopped_at = reader.read()[2]
+    wait_for(lambda: reader.read()[2] > stopped_at + 10**9, 10, "second of running on")
+    assert not page.exists()
+    plant.start_daemon()
+    wait_for(reader.is_synced, 20, "SYNCED reading")
+
+
 def test_a_programs_own_handler_for_sigbus_keeps_its_mask_and_flags(plant):
     plant.start_daemon()
     plant.boot("press")
@@ -173,8 +197,22 @@ def test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back(plant
         # This is the head that a death just after that publication leaves.
         struct.pack_into("<Q", page, HEAD, generation << 2 | UNSETTLED)
     time.sleep(1)
-    _, took_ns = reader.read()
+    took_ns = reader.read()[1]
     assert took_ns < 100_000_000
+
+
+def test_the_next_agent_starts_at_once_though_the_last_died_as_it_published_a_slew_back(plant, counter):
+    counter.jump(60 * 10**9)
+    with plant.clock("press").open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
+        generation = wait_for(lambda: start_of_slew_back(page), 20, "slew back")
+        plant.kill(plant.agents["press"])
+        struct.pack_into("<Q", page, HEAD, generation << 2 | UNSETTLED)
+    (plant.folder / "press.clock.last").unlink()  # Such a death leaves no later entry there.
+    time.sleep(3)
+    began = time.monotonic()
+    plant.start_agent("press", *counter.flags)
+    plant.wait_until("press", "HOLDOVER")
+    assert time.monotonic() - began < 2
 
 
 LOADER = r"""

@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 #include <pthread.h>
-#include <sys/prctl.h>
-#include <sys/resource.h>
 
+#include <atomic>
+#include <bit>
 #include <csignal>
 #include <future>
 #include <random>
@@ -145,53 +145,75 @@ TEST(RunningWait, IsNeverEarlyAtAnyRate) {
   }
 }
 
-// Each wait is `span` long. Returns how many of them gave up the CPU.
-int waits_that_slept(const Handle& clock, Nanos span, int waits) {
-  const auto sleeps = [] {
-    rusage usage{};
-    ::getrusage(RUSAGE_THREAD, &usage);
-    return usage.ru_nvcsw;
-  };
-  int slept = 0;
-  for (int wait = 0; wait < waits; ++wait) {
-    const long before = sleeps();
-    cotime_wait_until(clock.get(), now(clock).time_ns + span.count(), 0, COTIME_UNBOUNDED, nullptr);
-    slept += static_cast<int>(sleeps() > before);
+// Stands in for the kernel's timer in the thread that makes it: a sleep only moves the rig's counter.
+class Timer {
+ public:
+  explicit Timer(Rig& rig) : rig_(rig) {
+    current_ = this;
+    struct sigaction action{};
+    action.sa_flags = SA_SIGINFO;
+    action.sa_sigaction = [](int, siginfo_t*, void* context) {
+      auto& registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+      const timespec& timeout = *std::bit_cast<const timespec*>(registers[REG_RDX]);
+      current_->rig_.advance(Nanos{timeout.tv_nsec} + current_->lateness_);
+      if (Nanos{timeout.tv_nsec} >= kShortestSleep) current_->slept_ = true;
+      registers[REG_RAX] = 0;
+    };
+    ::sigaction(SIGSYS, &action, &before_);
+    filter_calls({SYS_ppoll}, SECCOMP_RET_TRAP, SECCOMP_RET_ALLOW);
   }
-  return slept;
-}
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { ::sigaction(SIGSYS, &before_, nullptr); }
 
-// A wait is promised to sleep only where wake-ups allow it. This is `span`, unless the machine's own are too
-// late.
-Nanos allowing_sleep(Nanos span) {
-  std::array<Nanos, 41> lateness{};
-  for (Nanos& late : lateness) {
-    const auto due = std::chrono::steady_clock::now() + 100us;
-    std::this_thread::sleep_until(due);
-    late = std::chrono::steady_clock::now() - due;
+  // Each wait is `span` long, and each wake-up is late by `lateness`.
+  int waits_that_slept(const Handle& clock, Nanos span, std::int64_t waits, Nanos lateness) {
+    lateness_ = lateness;
+    int slept = 0;
+    for (std::int64_t each = 0; each < waits; ++each) {
+      cotime_reading reading = now(clock);
+      cotime_wait wait{reading.time_ns + span.count(), 0, COTIME_UNBOUNDED, {}};
+      for (; cotime_wait_step(clock.get(), &wait, &reading) == COTIME_WAITING; reading = now(clock))
+        rig_.advance(5us);
+      slept += static_cast<int>(slept_.exchange(false));
+    }
+    return slept;
   }
-  std::ranges::sort(lateness);
-  return std::max(span, 4 * lateness[lateness.size() / 2]);
-}
 
-// Timer slack makes the wake-ups late, as a busy machine would.
-TEST(RunningWait, SleepsAgainSoonAfterWakeUpsWereLate) {
-  Rig rig(Ticking::kRunning);
-  rig.set();
-  for (const Nanos slack : {500us, 2000us}) {
-    for (const Nanos shortest : {700us, 250us}) {
-      const Handle clock = rig.open();
-      std::jthread([&] {
-        ::prctl(PR_SET_TIMERSLACK, 1);
-        const Nanos span = allowing_sleep(shortest);
-        ::prctl(PR_SET_TIMERSLACK, slack.count());
-        waits_that_slept(clock, 1ms, 50);
-        ::prctl(PR_SET_TIMERSLACK, 1);
-        waits_that_slept(clock, span, static_cast<int>(60ms / span));
-        EXPECT_GT(waits_that_slept(clock, span, 400), 200) << span.count() << " after " << slack.count();
-      }).join();
+ private:
+  static inline Timer* current_ = nullptr;
+  Rig& rig_;
+  Nanos lateness_{};
+  std::atomic<bool> slept_ = false;
+  struct sigaction before_{};
+};
+
+TEST_F(Wait, SleepsAgainSoonAfterWakeUpsWereLate) {
+  for (const Nanos late : {500us, 2000us}) {
+    for (const Nanos span : {700us, 250us}) {
+      for (const Nanos usual : {Nanos{5us}, Nanos{50us}, span / 4}) {
+        std::jthread([&] {
+          Timer timer(rig);
+          timer.waits_that_slept(clock, 1ms, 50, late);
+          timer.waits_that_slept(clock, span, 60ms / span, usual);
+          EXPECT_EQ(timer.waits_that_slept(clock, span, 400, usual), 400)
+              << span.count() << " with " << usual.count() << " after " << late.count();
+        }).join();
+      }
     }
   }
+}
+
+// As the manual says. So a count of sleeps on the real timer would measure the machine.
+TEST_F(Wait, OnlySpinsFor50MsAfterABurstOfLateWakeUps) {
+  std::jthread([&] {
+    Timer timer(rig);
+    ASSERT_EQ(timer.waits_that_slept(clock, 250us, 100, 50us), 100);
+    timer.waits_that_slept(clock, 250us, 12, 200us);
+    EXPECT_EQ(timer.waits_that_slept(clock, 250us, 190, 50us), 0);
+    timer.waits_that_slept(clock, 250us, 11, 50us);
+    EXPECT_EQ(timer.waits_that_slept(clock, 250us, 200, 50us), 200);
+  }).join();
 }
 
 // Teaches it wake-ups that are spread evenly up to `latest`, but for `stalled` in a hundred, and returns how

@@ -10,7 +10,7 @@ namespace {
 std::int64_t fall_when_behind_by(Nanos lag) {
   Rig rig;
   rig.set();
-  const RawTime from = rig.writer->next_switch();
+  const RawTime from = rig.next_switch();
   const Line line{from, time_at(rig.writer->current(), from), ppm(0)};
   rig.writer->publish({line, line, {100ns, times(0.01), 0}, Status::kHoldover, Rig::kEpoch});
   rig.writer.reset();
@@ -38,7 +38,7 @@ TEST(WideBound, QuickAndCarefulReadsKeepOrder) {
 TEST(WideBound, TheClockNeitherFallsNorStepsOnceItHasABoundAgain) {
   Rig rig;
   rig.set();
-  const RawTime from = rig.writer->next_switch();
+  const RawTime from = rig.next_switch();
   const Line line{from, time_at(rig.writer->current(), from), ppm(0)};
   rig.writer->publish({line, line, {100ns, times(0.01), 0}, Status::kHoldover, Rig::kEpoch});
   rig.writer.reset();

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "clock/epoch.h"
-#include "support/known_bug.h"
 
 namespace cotime::guest {
 namespace {
@@ -73,7 +72,54 @@ TEST_F(StatisticsTest, BooksAGapThoughTheAgentRestartsBeforeAnExchangeConfirmsIt
   statistics = Statistics{2, report, model};
   answered(model_at(11s));
   ASSERT_EQ(report.dropouts, 1U);
-  known_bug("restart-forgets-an-unconfirmed-gap", report.outside_synced > 10s);
+  EXPECT_NEAR(ms(report.outside_synced), 10'500, 3);
+}
+
+TEST_F(StatisticsTest, BooksNoLeapThoughTheAgentRestartsInTheOutage) {
+  for (const Nanos now : {2s, 4s, 6s}) unanswered(model_at(now, Status::kHoldover));
+  unanswered(model_at(106s, Status::kHoldover));
+  statistics = Statistics{2, report, model};
+  answered(model_at(107s, Status::kSynced, -100s));
+  EXPECT_LE(report.outside_synced, 7001ms);
+}
+
+TEST_F(StatisticsTest, CountsALostPageThoughTheAgentRestartsBeforeItHasAClock) {
+  const records::GuestReport before_the_loss = report;
+  const auto dropouts_after = [&](int starts) {
+    report = before_the_loss;
+    model = {};
+    for (int start = 0; start < starts; ++start) {
+      statistics = Statistics{2, report, model};
+      unanswered({});
+    }
+    answered(model_at(8s));
+    return report.dropouts;
+  };
+  for (const int starts : {1, 2, 3}) {
+    EXPECT_EQ(dropouts_after(starts), 1U);
+    EXPECT_NEAR(ms(report.outside_synced), 7500, 3);
+  }
+}
+
+// With no PATH.last and no daemon, a clock starts from the host's last word, however old that is.
+TEST_F(StatisticsTest, BooksTheGapOfALostPageThoughTheNewClockStartsBehindOrTheCounterHasLeapt) {
+  const records::GuestReport before_the_loss = report;
+  for (const Nanos guess : {100ms, 3000ms, 8000ms}) {
+    for (const Nanos leap : {0s, 3600s}) {
+      for (const bool restarts : {false, true}) {
+        SCOPED_TRACE(testing::Message() << ms(guess) << " ms, " << ms(leap) << " ms, " << restarts);
+        model = {};
+        statistics = Statistics{2, before_the_loss, model};
+        unanswered({});
+        if (restarts) statistics = Statistics{3, report, model};
+        unanswered(model_at(8s + leap, Status::kHoldover, guess - 8s - leap));
+        if (restarts) statistics = Statistics{4, report, model};
+        answered(model_at(9s + leap, Status::kSynced, -leap));
+        EXPECT_EQ(report.dropouts, 1U);
+        EXPECT_NEAR(ms(report.outside_synced), 8500, 3);
+      }
+    }
+  }
 }
 
 TEST_F(StatisticsTest, CountsALapseThatBeganAndEndedBetweenTwoRounds) {
@@ -85,6 +131,12 @@ TEST_F(StatisticsTest, CountsALapseThatBeganAndEndedBetweenTwoRounds) {
   EXPECT_NEAR(ms(report.history.numbered(1).began.time_since_epoch()), 900, 3);
   EXPECT_EQ(report.history.numbered(1).length, report.outside_synced);
   EXPECT_GT(report.widest_recent_error, kSyncedLimit);
+}
+
+TEST_F(StatisticsTest, BlamesNoSilenceForANewSteeringLimit) {
+  for (const Nanos now : {100ms, 200ms, 300ms}) unanswered(model_at(now), {.steering_limit_ppm = 2});
+  answered(model_at(400ms, Status::kHoldover), {.steering_limit_ppm = 1});
+  expect_only(Cause::kReferenceBroke);
 }
 
 TEST_F(StatisticsTest, AnOutageIsOneDropoutHoweverLong) {
@@ -229,6 +281,23 @@ TEST_F(StatisticsTest, AnAgentThatDiesInTheRecoveryEndsAMarkersExcuse) {
   Statistics next(2, report, model);
   next.count_round(model, model_at(5s), {}, {});
   EXPECT_EQ(name(next.report().history.numbered(1).cause), "agent_down");
+}
+
+TEST_F(StatisticsTest, RestartsOfTheAgentDoNotLengthenAMarkersExcuse) {
+  unanswered(model_at(100ms, Status::kHoldover), {.disruption = Disruption::kMarker});
+  for (Nanos now = 200ms; now <= 4s; now += 100ms) {
+    if (now % 1s == 0s) statistics = Statistics{2, report, model};
+    unanswered(model_at(now, Status::kHoldover));
+    expect_only(now <= 3100ms ? Cause::kMarker : Cause::kDaemonSilent);
+  }
+}
+
+TEST_F(StatisticsTest, AMarkerThatANewAgentFindsHasAnExcuseOfItsOwn) {
+  for (Nanos now = 100ms; now <= 4s; now += 100ms) answered(model_at(now));
+  statistics = Statistics{2, report, model};
+  unanswered(model_at(4100ms, Status::kHoldover), {.disruption = Disruption::kMarker});
+  answered(model_at(4200ms));
+  expect_only(Cause::kMarker);
 }
 
 TEST_F(StatisticsTest, APauseStaysInItsDropoutOnANewTimescale) {

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <utility>
+
 #include "support/fake_agent.h"
 
 namespace cotime::guest {
@@ -70,6 +72,25 @@ TEST_F(StatusChangesTest, ANewAgentLogsWhatItsFirstRoundFinds) {
   round.report.wrong.count = 1;
   round.report.status = 1;
   EXPECT_THAT(step(), ElementsAre("SYNCED agent_started", "HOLDOVER unmarked_pause", "HOLDOVER found_wrong"));
+}
+
+TEST_F(StatusChangesTest, APageThatWasLostWithNoAgentIsOneDropoutAndNoReturnBeforeIt) {
+  changes = StatusChanges(round.report);
+  round.report.sync.before_loss.status = std::exchange(round.report.status, 0);
+  EXPECT_THAT(step(), ElementsAre("UNSYNCED agent_started"));
+  round.report.sync.before_loss = {};
+  round.report.status = 1;
+  drop_out(records::Cause::kLostPage);
+  EXPECT_THAT(step(), ElementsAre("HOLDOVER lost_page"));
+}
+
+TEST_F(StatusChangesTest, AFirstSyncInRoundsThatWereMissedIsLoggedBeforeItsDropout) {
+  changes = StatusChanges();
+  round.report.status = 0;
+  EXPECT_THAT(step(), ElementsAre("UNSYNCED agent_started"));
+  round.report.status = 1;
+  drop_out(records::Cause::kMarker);
+  EXPECT_THAT(step(), ElementsAre("SYNCED bound_proved", "HOLDOVER marker"));
 }
 
 TEST_F(StatusChangesTest, TheWaitForANewEpochIsLoggedThoughTheStatusStays) {

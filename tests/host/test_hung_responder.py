@@ -1,10 +1,17 @@
-"""The daemon stops telling systemd that it is well once any one of its responders has hung."""
+"""The daemon stops telling systemd that it is well once any one of its responders has hung.
 
+Its herald reports an end that systemd cannot see.
+"""
+
+import contextlib
 import ctypes
 import os
+import signal
 import socket
 import time
+from pathlib import Path
 
+import pytest
 from prerequisites import require
 from rig import responders_of, wait_for
 
@@ -41,3 +48,41 @@ def test_one_hung_responder_among_four_silences_the_watchdog(plant):
         finally:
             plant.daemon.kill()
             os.waitpid(responder, WAIT_FOR_THREADS)
+
+
+def heralds_of(supervisor):
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if ((process / "comm").read_text() == "cotime-herald\n"
+                    and f"={supervisor.getsockname()}\0".encode() in (process / "environ").read_bytes()):
+                yield int(process.name)
+
+
+@pytest.mark.parametrize("thread_stays", [False, True])
+def test_the_herald_reports_an_end_only_if_a_thread_hides_it(plant, thread_stays):
+    """The supervisor is slow to reap. A traced thread stays until its tracer has waited for it."""
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as supervisor:
+        supervisor.bind(str(plant.folder / "notify"))
+        supervisor.settimeout(20)
+        plant.start_daemon(env={**os.environ, "NOTIFY_SOCKET": str(plant.folder / "notify")})
+        wait_for(lambda: supervisor.recv(64).startswith(b"WATCHDOG=1\n"), 20, "sign of life")
+        if thread_stays:
+            responder = responders_of(plant.daemon)[-1]
+            require(ctypes.CDLL(None).ptrace(PTRACE_SEIZE, responder, None, None) == 0, "ptrace")
+            plant.daemon.kill()
+            try:
+                wait_for(lambda: supervisor.recv(64) == b"WATCHDOG=trigger", 20, "report")
+            finally:
+                os.waitpid(responder, WAIT_FOR_THREADS)
+        else:
+            # It is held until the end, so a daemon that is slow to end is no part of the case.
+            [herald] = wait_for(lambda: list(heralds_of(supervisor)), 20, "herald")
+            os.kill(herald, signal.SIGSTOP)
+            try:
+                plant.daemon.terminate()
+                assert os.waitid(os.P_PID, plant.daemon.pid, os.WEXITED | os.WNOWAIT).si_status == 0
+            finally:
+                os.kill(herald, signal.SIGCONT)
+            supervisor.settimeout(2)
+            with pytest.raises(TimeoutError):
+                wait_for(lambda: supervisor.recv(64) == b"WATCHDOG=trigger", 20, "silence")

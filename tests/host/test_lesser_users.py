@@ -207,6 +207,25 @@ def test_a_vm_is_marked_by_its_name_whatever_its_region_is_called(host):
     assert json.loads(marked.stdout) == {"markers": {vm.record()["guest"]: 2}}
 
 
+@pytest.mark.parametrize("flags", [["--mark-guests"], ["--sleep-hook", "pre"]], ids=["udev", "sleep"])
+@pytest.mark.parametrize("change", ['mv "$0" "$0-old"', 'mv "$0/guest-press" "$0/old"',
+                                    f'chown {QEMU} "$0/guest-press" && rm "$0/guest-press"'],
+                         ids=["folder moved", "region moved", "given away and deleted"])
+def test_the_hosts_hooks_reach_a_vm_whose_region_has_lost_its_name(host, change, flags):
+    vm = Vm(host, "press", 1, "ivshmem")
+    vm.hook("prepare", "start")
+    hold(host, QEMU, f"file = open('{vm.alias}', 'r+b'); kept = mmap.mmap(file.fileno(), 0)")
+    vm.hook("started")
+    with (host.regions / "guest-press").open("rb", 0) as region:
+        before = region.read(4096)
+        run("sh", "-c", change, host.regions)
+        host.regions.mkdir(exist_ok=True)
+        told = run("unshare", "--mount", "sh", "-c", f'mount -n --bind {host.folder}/run /run && exec "$@"',
+                   "sh", PREFIX / "bin/cotime-host", *flags, "--regions", host.regions)
+        assert os.pread(region.fileno(), 4096, 0) != before
+    assert "press: process" in told.stderr
+
+
 def test_a_hung_mount_holds_up_no_removal(host):
     require(os.path.exists("/dev/fuse"), "FUSE")
     host.on_host("provision", "press")

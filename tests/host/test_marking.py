@@ -150,6 +150,14 @@ def test_a_marker_without_a_date_is_a_failure(plant, press):
     assert press.signal() % 2**40 != 0
 
 
+def test_so_is_it_for_the_hook_of_a_cpu_that_comes_online(plant, press):
+    hook = [PREFIX / "bin/cotime-host", "--regions", plant.regions, "--mark-guests"]
+    run(*hook)
+    assert press.has_dated_marker()
+    sleep_hook(plant)
+    assert "press: the marker has no date" in run(*hook, expect=1).stderr
+
+
 def test_a_guest_does_not_choose_which_clock_is_read(plant, press):
     process_cpu_time = 2
     os.pwrite(press.file.fileno(), process_cpu_time.to_bytes(8, "little"), PMEM_OFFSET + 152)

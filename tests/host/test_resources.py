@@ -61,6 +61,18 @@ def test_a_lost_region_is_made_again(served, lost):
     assert is_served_afresh(served)
 
 
+def test_a_daemon_that_lost_its_lock_while_stopped_yields_to_the_next(served):
+    first = served.daemon
+    first.send_signal(signal.SIGSTOP)
+    os.waitpid(first.pid, os.WUNTRACED)
+    (served.regions / "daemon.lock").unlink()
+    served.start_daemon(stderr=subprocess.PIPE, text=True)
+    assert any("serving" in line for line in served.daemon.stderr)
+    first.send_signal(signal.SIGCONT)
+    assert first.wait(20) == 3
+    assert is_served_afresh(served) and served.daemon.poll() is None
+
+
 def test_a_lost_folder_of_the_clock_is_made_again(plant):
     clock = plant.folder / "run/clock"
     plant.clock = lambda name: clock

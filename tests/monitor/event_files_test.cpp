@@ -4,7 +4,10 @@
 #include <gtest/gtest.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "monitor/detached.h"
+#include "monitor/event_writer.h"
 #include "monitor/incident.h"
 #include "platform/descriptor.h"
 #include "support/scratch_folder.h"
@@ -139,6 +142,30 @@ TEST(EventFiles, ABatchThatFailsAgainAndAgainPushesNothingOut) {
   ASSERT_FALSE(events.empty());
   EXPECT_EQ(events.front().at("n"), 0);
   EXPECT_EQ(fs::file_size(state / "events.jsonl"), 0U);
+}
+
+TEST(EventFiles, ALossIsToldOnceAtItsGapAndInItsOwnLog) {
+  const ScratchFolder state;
+  EventWriter writer{kMostBytes};
+  const auto flush = [&] {
+    for (; writer.holds(state / "press") || writer.holds(state / "lathe"); std::this_thread::yield())
+      writer.tick();
+  };
+  for (int number = 0; number < 200; ++number) writer.add(state / "press", {{"n", number}});
+  flush();
+  writer.add(state / "press", {{"n", 200}});
+  writer.add(state / "lathe", {{"n", 0}});
+  flush();
+
+  for (const char* guest : {"press", "lathe"}) {
+    int next = 0;
+    for (const nlohmann::json& line : read_events(state / guest)) {
+      ASSERT_EQ(line.value("lost", 0), line.at("n").get<int>() - next) << guest << line;
+      next = line.at("n").get<int>() + 1;
+    }
+    EXPECT_GT(next, 0);
+  }
+  EXPECT_GT(read_events(state / "press").front().value("lost", 0), 0);
 }
 
 TEST(EventFiles, NoLinkIsWrittenThrough) {

@@ -26,6 +26,10 @@ class IncidentWatchTest : public testing::Test {
     return log(watch.observe(condition_of(*region, false, now.reference), now));
   }
 
+  std::vector<std::string> look_at_blank(Nanos time) {
+    return log(watch.observe({}, {time + kUtcOffset, HostTime{time}}));
+  }
+
   std::vector<std::string> log(const std::vector<Incident>& news) {
     lines.insert(lines.end(), news.begin(), news.end());
     std::vector<std::string> summaries;
@@ -102,6 +106,76 @@ TEST_F(IncidentWatchTest, AGuestThatIsSavedAndRestoredHasOneDropout) {
   watch = IncidentWatch(standing(lines));
   recover(Cause::kMarker, 1s, 100s);
   EXPECT_THAT(look(102s), ElementsAre("marker 1+100"));
+}
+
+TEST_F(IncidentWatchTest, AGuestWhoseNextRegionStaysBlankHasStopped) {
+  EXPECT_THAT(watch.region_replaced({.report = report}, {kUtcOffset + 2s, HostTime{2s}}), IsEmpty());
+  EXPECT_THAT(look_at_blank(2s), IsEmpty());
+  EXPECT_THAT(look_at_blank(3s), ElementsAre("guest_stopped 0+"));
+  look_at_blank(4s);
+  EXPECT_EQ(lines.size(), 1);
+  report.first_agent_id = 2;
+  EXPECT_THAT(look(20s), ElementsAre("guest_stopped 0+20"));
+}
+
+TEST_F(IncidentWatchTest, ANewDaemonLogsARelaunchBeforeAnyAgentReports) {
+  watch = IncidentWatch({}, watch.last_synced());
+  look_at_blank(5s);
+  EXPECT_THAT(look_at_blank(6s), ElementsAre("guest_stopped 0+"));
+  recover(Cause::kMarker, 1s, 10s);
+  EXPECT_THAT(look(12s), ElementsAre("marker 1+10"));
+}
+
+TEST_F(IncidentWatchTest, ARegionThatHasJustBeenCutShortIsNoStop) {
+  look_at_blank(2s);
+  look(3s);
+  EXPECT_THAT(look_at_blank(4s), IsEmpty());
+  EXPECT_THAT(log(watch.observe_deleted({}, {kUtcOffset + 5s})), ElementsAre("region_deleted 0+"));
+}
+
+TEST_F(IncidentWatchTest, ADropoutEndsWhenItsGuestLeaves) {
+  look(35s);
+  EXPECT_THAT(log(watch.region_gone({.report = report}, {kUtcOffset + 40s})),
+              ElementsAre("agent_silent 30+10", "guest_stopped 40+"));
+  watch = IncidentWatch(standing(lines));
+  EXPECT_THAT(watch.found_gone(kUtcOffset + 50s), IsEmpty());
+  report.first_agent_id = 2;
+  report.synced_until = HostTime{130s};
+  EXPECT_THAT(look(100s), ElementsAre("agent_silent 30+10", "guest_stopped 40+60"));
+}
+
+TEST_F(IncidentWatchTest, ADropoutWhoseGuestLeftUnseenGetsNoLengthFromTheNextBoot) {
+  look(35s);
+  watch = IncidentWatch(standing(lines));
+  EXPECT_THAT(log(watch.found_gone(kUtcOffset + 50s)), ElementsAre("agent_silent 30+", "guest_stopped 50+"));
+  report.first_agent_id = 2;
+  report.synced_until = HostTime{130s};
+  look(100s);
+  EXPECT_THAT(look(101s), ElementsAre("agent_silent 30+", "guest_stopped 50+50"));
+}
+
+TEST_F(IncidentWatchTest, AGuestThatIsSavedInADropoutAndRestoredHasOneDropout) {
+  look(35s);
+  log(watch.region_gone({.report = report}, {kUtcOffset + 40s}));
+  watch = IncidentWatch(standing(lines));
+  EXPECT_THAT(look(50s), ElementsAre("agent_silent 30+10", "guest_stopped 40+"));
+  report.status = 1;
+  report.history.numbered(++report.dropouts) = {Cause::kAgentHeldUp, HostTime{30s}, kUnbounded};
+  EXPECT_THAT(look(51s), ElementsAre("agent_held_up 30+"));
+  log(watch.found_gone(kUtcOffset + 60s));
+  report = synced_report();
+  recover(Cause::kAgentHeldUp, 30s, 70s);
+  EXPECT_THAT(look(102s), ElementsAre("agent_held_up 30+70"));
+}
+
+TEST_F(IncidentWatchTest, AStopAfterARevertTakesNoEarlierHistoryWithIt) {
+  const records::GuestReport saved = report;
+  recover(Cause::kContradiction, 5s, 2s);
+  look(10s);
+  report = saved;
+  log(watch.region_gone({.report = report}, {kUtcOffset + 12s}));
+  recover(Cause::kMarker, 11s, 10s);
+  EXPECT_THAT(look(22s), ElementsAre("contradiction 5+2", "marker 11+10"));
 }
 
 TEST_F(IncidentWatchTest, AFaultJustBeforeAStopIsNoPartOfThePlan) {

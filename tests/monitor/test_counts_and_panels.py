@@ -66,8 +66,8 @@ def test_a_leap_with_no_marker_is_not_booked_as_an_outage(plant, address):
     wait_for(lambda: press(scrape(address), "needs_new_epoch") == 1, 20, "wait for consent")
     plant.in_guest("press", "new-epoch")
     after = scrape_after_dropout(address, before)
-    wait_for(lambda: not any(event["goes_on"] for event in plant.on_host("events")), 20, "end in the log")
-    dropouts = [event for event in plant.on_host("events") if event["cause"] != "found_wrong"]
+    wait_for(lambda: not any(event["goes_on"] for event in plant.hosts_log()), 20, "end in the log")
+    dropouts = [event for event in plant.hosts_log() if event["cause"] != "found_wrong"]
     assert press(after, "outside_synced_seconds_total") < 600
     assert all((event["length_ns"] or 0) < 600 * 10**9 for event in dropouts)
 
@@ -80,7 +80,7 @@ def test_a_restart_with_another_envelope_is_named_among_the_causes(plant, addres
     plant.boot("press", "--envelope-step-ppm", 0.5)
     after = scrape_after_dropout(address, before)
     dropouts = press(after, "dropouts_total")
-    wait_for(lambda: len(plant.on_host("events")) >= dropouts, 20, "line in the log")
+    wait_for(lambda: len(plant.hosts_log()) >= dropouts, 20, "line in the log")
     log = cotime("events", "--regions", plant.regions).stdout
     assert "agent_down" in log and "other settings" in log
 

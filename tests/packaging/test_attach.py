@@ -144,3 +144,12 @@ def test_all_goes_on_past_a_vm_that_cannot_be_attached_and_leaves_attached_ones_
     assert "drill" in result.stderr and "--carrier ivshmem" in result.stderr
     assert [(vm["name"], vm["restart_needed"]) for vm in json.loads(result.stdout)["vms"]] == [
         ("lathe", True), ("mill", False)]
+
+
+@pytest.mark.parametrize("flags, moved", [((), False), (("--regions", "/dev/shm/cotime"), True)])
+def test_all_leaves_a_vm_in_its_folder_of_regions_unless_it_is_given_one(tmp_path, flags, moved):
+    text = PRESS.replace("</name>", f"</name><uuid>{1:032}</uuid>").replace("kvm", "test")
+    chosen = run(PREFIX / "bin/cotime", "attach", "--xml", "-", "--carrier", "ivshmem",
+                 "--regions", "/dev/shm/plant", input=text)
+    result = cotime("attach", "--all", "--json", *flags, *node(tmp_path, chosen.stdout))
+    assert [vm["restart_needed"] for vm in json.loads(result.stdout)["vms"]] == [moved]

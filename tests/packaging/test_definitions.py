@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from known_bug import known_bug, the_bug
 from libvirt_host import HOOK, LibvirtHost, domain
 from test_libvirt import open_regions, vms
 
@@ -198,6 +199,21 @@ def test_a_controller_that_came_for_cotime_stays_once_the_user_has_a_device_on_i
     host.cotime("detach", "press")
     assert place in host.virsh("dumpxml", "press")
     host.virsh("start", "press")
+
+
+@known_bug("detach-leaves-controllers")
+def test_detach_removes_the_controllers_that_came_with_0_4_0s_attach(host):
+    def controllers():
+        return host.virsh("dumpxml", "press").count("<controller type='pci'")
+
+    host.define("press")
+    before = controllers()
+    host.cotime("attach", "press", "--carrier", "ivshmem")
+    assert controllers() > before
+    edit(host, r"<cotime:controller>\d+</cotime:controller>", "")  # That release made no such note.
+    host.cotime("detach", "press")
+    with the_bug():
+        assert controllers() == before
 
 
 def test_a_saved_vm_is_said_to_resume_as_it_was(host):

@@ -14,13 +14,15 @@ BUSY_VMS = 6
 AS_IN_0_3_0 = "[Service]\\nSlice=system.slice\\nNice=-15\\n"
 
 
-def share_denied(host):
+def share_denied(host, in_slice):
     """Of the time for which the restarted daemon wants a CPU, the part that the kernel gives to others."""
     def totals():
         lines = host.sh(f"cat /proc/{host.show('cotime-host', 'MainPID')}/task/*/schedstat").splitlines()
         return [sum(int(line.split()[column]) for line in lines) for column in (0, 1)]
 
-    host.sh("systemctl daemon-reload; systemctl restart cotime-host; sleep 2")
+    # Stopped first, since systemd keeps a running unit in the slice that it has.
+    host.sh("systemctl stop cotime-host; systemctl daemon-reload; systemctl start cotime-host; sleep 2")
+    assert f"/{in_slice}/" in host.sh(f"cat /proc/{host.show('cotime-host', 'MainPID')}/cgroup")
     before = totals()
     host.sh("sleep 5")
     ran, waited = (later - earlier for later, earlier in zip(totals(), before))
@@ -47,10 +49,10 @@ def test_the_daemon_comes_before_busy_vms(start, tmp_path):
 
     # A polling daemon always wants its CPU, as any does when it has many guests to serve.
     host.sh("printf 'mode = \"poll\"\\ncpu = 0\\n' >/etc/cotime/host.conf.d/poll.toml")
-    packaged = share_denied(host)
+    packaged = share_denied(host, "cotime.slice")
     drop_ins = "/etc/systemd/system/cotime-host.service.d"
     host.sh(f"mkdir {drop_ins}; printf '{AS_IN_0_3_0}' >{drop_ins}/old.conf")
-    niced = share_denied(host)
+    niced = share_denied(host, "system.slice")
     print(f"denied: {packaged:.1%} in cotime.slice, {niced:.1%} at nice -15 in system.slice")
     assert packaged < 0.05 and packaged < niced / 4
 

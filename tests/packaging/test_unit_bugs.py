@@ -1,14 +1,20 @@
 """The packaged units' sandboxes and state folders, under Debian's systemd in an emulated VM."""
 
+import os
+import re
+import shlex
+
 import pytest
 
 from image import Image
 from known_bug import known_bug, the_bug
-from rig import daemon_command, run, wait_for
+from prerequisites import require_root
+from rig import SOURCE, daemon_command, run, wait_for
 from vm import Vm, provision
 
 REPAIR_S = 15
 COUNTED = ("-icount", "shift=0,sleep=off")
+UNITS = [("cotime-guest", "/var/lib/cotime"), ("cotime-host", "/var/lib/cotime-host")]
 
 
 @pytest.fixture(scope="module")
@@ -78,14 +84,12 @@ def test_both_units_restart_their_programs_while_the_disk_is_frozen(image, regio
             assert restarts(vm, unit, 2.5), vm.sh(f"journalctl -u {unit} -n 20")
 
 
-@known_bug("hung-mount-blocks-a-start-under-systemd")
 def test_the_agents_unit_restarts_it_while_its_folders_server_is_gone(image, regions, start, tmp_path):
     vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), *COUNTED)
     vm.sh("systemctl start cotime-guest && modprobe fuse && sleep 1")
     vm.sh("exec 3<>/dev/fuse && mount -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 hung "
           "/var/lib/cotime && { sleep 1000 & }")
-    with the_bug():
-        assert restarts(vm, "cotime-guest", 3)
+    assert restarts(vm, "cotime-guest", 3)
 
 
 @pytest.fixture
@@ -139,18 +143,45 @@ def test_the_agents_unit_starts_beside_a_disk_that_fails_or_is_missing(vm_with_d
     assert beside_errors and without_device
 
 
-@known_bug("disk-that-fails-during-a-start-blocks-the-next")
 def test_the_agents_unit_starts_beside_a_disk_that_failed_after_a_refused_start(vm_with_disk):
     vm = vm_with_disk
     vm.sh("echo 'no_such_key = 1' >/etc/cotime/guest.toml")
     assert vm.attempt("systemctl start cotime-guest")[1] != 0
-    vm.sh("systemctl stop cotime-guest.timer cotime-guest; rm /etc/cotime/guest.toml")
+    vm.sh("systemctl stop cotime-guest.timer")
+    wait_for(lambda: vm.show("cotime-guest", "ActiveState") == "failed", 60, "end of the last try")
+    vm.sh("systemctl stop cotime-guest; rm /etc/cotime/guest.toml")
     vm.sh("modprobe fuse && sleep 1 && exec 3<>/dev/fuse && "
           "mount -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 broken /var/lib/cotime")
     vm.attempt("timeout 3 systemctl start cotime-guest")
     state = vm.show("cotime-guest", "ActiveState")
-    with the_bug():
-        assert state == "active"
+    assert state == "active"
+
+    # As if the disk had begun to fail in mid-start.
+    vm.sh("systemctl stop cotime-guest; ln -sT /var/lib/cotime /run/cotime-guest.state")
+    vm.sh("timeout 3 systemctl start cotime-guest")
+
+
+@pytest.mark.parametrize("side, user", [("guest", "root"), ("host", "cotime")])
+def test_a_state_folder_that_is_moved_as_advised_may_fail_or_be_restored(vm_with_disk, side, user):
+    def writes():
+        return vm.attempt(f"for _ in $(seq {REPAIR_S}); do ls /var/moved | grep -q events && exit; "
+                          "sleep 1; done; false")[1] == 0
+
+    vm, unit = vm_with_disk, f"cotime-{side}"
+    sample = (SOURCE / f"packaging/config/{side}.toml").read_text()
+    advice = re.search(r"# +(.*)\n#state =", sample)[1].replace("FOLDER", "/var/moved")
+    vm.sh(f"echo 'state = \"/var/moved\"' >/etc/cotime/{side}.toml")
+    vm.sh(f"mkdir /var/moved && chown {user} /var/moved")
+    vm.sh(f"mkdir /etc/systemd/system/{unit}.service.d && cd /etc/systemd/system/{unit}.service.d && "
+          f"printf '[Service]\\n%s\\n' {shlex.quote(advice)} >moved.conf && systemctl daemon-reload")
+    vm.sh("modprobe fuse && sleep 1 && exec 3<>/dev/fuse && "
+          "mount -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 broken /var/moved")
+    vm.sh(f"timeout 3 systemctl start {unit} && sleep 1 && umount /var/moved")
+    assert writes()
+    pid = vm.show(unit, "MainPID")
+    vm.sh("mv /var/moved /var/old; cp -a /var/old /var/moved; sleep 8")
+    assert vm.show(unit, "MainPID") != pid
+    vm.sh(f"grep ' /var/moved rw' /proc/{vm.show(unit, 'MainPID')}/mountinfo")
 
 
 def test_the_agent_writes_to_a_disk_that_was_read_only_at_its_start(vm_with_disk):
@@ -166,7 +197,6 @@ def test_the_agent_writes_to_a_disk_that_was_read_only_at_its_start(vm_with_disk
     assert after_read_only
 
 
-@known_bug("missing-disk-delays-a-boot")
 def test_the_agents_unit_waits_for_no_device(vm_with_disk):
     def starts(*others):
         vm.sh("systemctl stop cotime-guest")
@@ -177,5 +207,74 @@ def test_the_agents_unit_waits_for_no_device(vm_with_disk):
     vm.sh("echo '/dev/vdz /var/lib/cotime ext4 nofail' >/etc/fstab && systemctl daemon-reload")
     assert starts()
     beside_mount = starts("var-lib-cotime.mount")
-    with the_bug():
-        assert beside_mount
+    assert beside_mount
+
+
+def logs(vm, folder):
+    return vm.attempt(f"for _ in $(seq {REPAIR_S}); do ls {folder} | grep -q events && exit; "
+                      "sleep 1; done; false")[1] == 0
+
+
+def may_write(vm, unit, folder):
+    root = f"/proc/{vm.show(unit, 'MainPID')}/root"
+    return vm.attempt(f"touch {root}{folder}/trial && rm {root}{folder}/trial")[1] == 0
+
+
+@pytest.mark.parametrize("unit, folder", UNITS)
+def test_nothing_is_stored_beneath_a_late_mount_and_it_is_used_when_it_comes(vm_with_disk, unit, folder):
+    vm = vm_with_disk
+    vm.sh(f"mkdir {folder} /var/disk && echo '/var/disk {folder} none bind,noauto' >/etc/fstab && "
+          "systemctl daemon-reload")
+    vm.sh(f"timeout 3 systemctl start {unit} && sleep 5")
+    assert not may_write(vm, unit, folder) and vm.sh(f"ls -A {folder}") == ""
+    pid = vm.show(unit, "MainPID")
+    vm.sh(f"mount --bind /var/disk {folder} && sleep 3")
+    successor = vm.show(unit, "MainPID")
+    assert successor != pid
+    assert logs(vm, "/var/disk") and not may_write(vm, unit, "/var/lib")
+    vm.sh("sleep 5")
+    assert vm.show(unit, "MainPID") == successor
+    if unit == "cotime-guest":
+        assert vm.sh("cotime events --last 0 --json").count("agent_started") == 2
+
+    vm.sh(f"systemctl restart cotime-unmount@{unit}")
+    assert vm.show(unit, "MainPID") == successor
+
+    # As at a shutdown. The program's open files would fail the unmounting.
+    mount = shlex.quote(vm.sh(f"systemd-escape --path --suffix=mount {folder}"))
+    vm.sh(f"printf '[Unit]\\nConflicts=%s\\n' {mount}' {unit}.service cotime-unmount@{unit}.service' "
+          ">/etc/systemd/system/end.target")
+    vm.sh(f"systemctl start end.target && sleep 3 && ! grep {folder} /proc/mounts")
+
+
+@pytest.mark.parametrize("unit, folder", UNITS)
+def test_a_unit_starts_beside_a_silent_server_and_uses_the_folder_afterwards(vm_with_disk, unit, folder):
+    vm = vm_with_disk
+    vm.sh(f"mkdir {folder} && modprobe fuse && sleep 1")
+    server = vm.sh("exec 3<>/dev/fuse && mount -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0,"
+                   f"allow_other hung {folder} && {{ sleep 1000 & echo $!; }}")
+    # As if it had fallen silent in the middle of the last start.
+    vm.sh(f"ln -sT {folder} /run/{unit}.state && timeout 3 systemctl start {unit}")
+    assert restarts(vm, unit, 3) and not may_write(vm, unit, "/var/lib")
+    vm.sh(f"umount -l {folder} && kill {server}")
+    assert logs(vm, folder)
+
+
+@pytest.mark.parametrize("mounted", [False, True])
+def test_a_folder_that_links_into_a_mount_is_given_only_once_that_has_come(tmp_path, mounted):
+    """The script alone, with a /run of its own and a stand-in for systemctl."""
+    require_root()
+    disk, folder, generated = tmp_path / "disk", tmp_path / "state", tmp_path / "run/systemd/generator"
+    disk.mkdir()
+    folder.symlink_to(disk)
+    generated.mkdir(parents=True)
+    (generated / "disk.mount").write_text(f"[Mount]\nWhere={disk.resolve()}\n")
+    systemctl = tmp_path / "systemctl"
+    systemctl.write_text('#!/bin/sh\ncase $* in show*) echo inactive ;; '
+                         f'*" disk.mount "*) exit {0 if mounted else 3} ;; esac\n')
+    systemctl.chmod(0o755)
+    (tmp_path / "run/trial.answered").write_text(f"{folder}\n")  # So a slow disk is no part of the case.
+    run("unshare", "--mount", "sh", "-c", 'mount -n --bind "$0" /run && exec "$@"', tmp_path / "run",
+        SOURCE / "packaging/systemd/state-folder", "trial", folder,
+        env=os.environ | {"PATH": f"{tmp_path}:{os.environ['PATH']}"}, timeout=60)
+    assert (tmp_path / "run/trial.state").is_symlink() == mounted

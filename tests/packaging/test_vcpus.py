@@ -71,6 +71,12 @@ def test_a_hosts_cpu_that_comes_online_marks_its_guests_with_no_daemon(image, st
     host.sh("for state in 0 1; do echo $state >/sys/devices/system/cpu/cpu1/online; done; udevadm settle")
     assert json.loads(host.sh("cotime mark press --json"))["markers"] == {"press": 2}
 
+    moved = "/dev/shm/plant"
+    host.sh(f"echo 'regions = \"{moved}\"' >/etc/cotime/host.toml")
+    host.sh(f"cotime provision lathe --regions {moved}")
+    host.sh("for state in 0 1; do echo $state >/sys/devices/system/cpu/cpu1/online; done; udevadm settle")
+    assert json.loads(host.sh(f"cotime mark lathe --regions {moved} --json"))["markers"] == {"lathe": 2}
+
 
 @known_bug("moved-tsc-is-seen-only-afterwards")
 def test_no_reading_has_a_bound_after_a_write_that_root_has_allowed(image, regions, start, tmp_path):

@@ -26,7 +26,7 @@ def pausing(plant):
 def test_a_guest_is_paused_and_marked_and_its_counter_runs_on(plant, pausing):
     pause = qualify(*pausing)["measured"]["pause"]
     assert pause["counter"] == "ran_on" and pause["paused_ns"] >= 2e9
-    assert plant.on_host("events", "press")[-1]["cause"] == "marker"
+    assert plant.hosts_log("press")[-1]["cause"] == "marker"
 
 
 def test_an_interrupt_does_not_leave_the_guest_paused(plant, pausing):

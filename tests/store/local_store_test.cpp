@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <cmath>
+#include <fstream>
 #include <thread>
 
 #include "sim/disk/platter.h"
@@ -111,6 +112,26 @@ TEST_F(LocalStoreTest, NeedsNoReadingUntilItsFilesChange) {
   EXPECT_FALSE(local.freshness().stale());
   ASSERT_TRUE(disk::flip_bit(state, 1));
   EXPECT_TRUE(local.freshness().stale());
+}
+
+TEST_F(LocalStoreTest, IsStaleOnceADepositComesOrGrows) {
+  const auto rest = [this] {
+    for (int i = 0; i < 2; ++i) {
+      std::this_thread::sleep_for(2 * Freshness::kTimestampGrain);
+      local.sync();
+    }
+    EXPECT_FALSE(local.freshness().stale());
+  };
+  put(local, sample(1, 1));
+  rest();
+  std::ofstream deposit{state / "calibration.deposit-0123456789abcdef"};
+  EXPECT_TRUE(local.freshness().stale());
+  rest();
+  const std::string bytes = encode(sample(1, 2));
+  deposit << static_cast<char>(bytes.size()) << bytes << std::flush;
+  EXPECT_TRUE(local.freshness().stale());
+  rest();
+  EXPECT_EQ(stored_in(state).at(1), sample(1, 2));
 }
 
 TEST_F(LocalStoreTest, StaysSmall) {

@@ -10,6 +10,7 @@ import time
 
 import pytest
 from ailing_disk import broken, frozen, full, hung, mounted, own_mounts  # noqa: F401
+from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("own_mounts", "short_holdover")
@@ -46,6 +47,17 @@ def test_both_programs_start_are_killed_and_start_again(plant, ailment):
                 assert program.poll() is None
                 program.kill()
             plant.wait_until_readers_hold_over("press")
+
+
+@known_bug("watchdog-kills-a-stop-beside-a-hung-disk", race=True)
+def test_an_agent_stops_cleanly_beside_a_disk_that_hangs(plant):
+    with hung(plant.folder / "press"):
+        start_both(plant)
+        plant.wait_until("press", "SYNCED")
+        plant.agents["press"].terminate()
+        status = plant.agents["press"].wait(20)
+    with the_bug():
+        assert status == 0
 
 
 def test_events_gives_up_on_a_disk_that_hangs(plant):
@@ -100,16 +112,17 @@ def test_a_disk_that_stops_answering_is_called_failing_until_it_answers(plant, s
 
 
 @contextlib.contextmanager
-def as_units(plant, side):
+def as_units(plant, side, moved=False):
     """systemd gives a writable mount in a read-only tree. Yields the program, and its folder as it sees it
-    and as others do."""
+    and as others do. A folder that a setting has `moved` is not the one that systemd names."""
     outside, inside = plant.folder / "outside", plant.folder / "inside"
     (outside / side).mkdir(parents=True)
     with mounted(inside, "--bind", "-o", "ro", outside), mounted(inside / side, "--bind", outside / side):
-        (plant.folder / side).symlink_to(inside / side)
-        units = {"host": None, "press": None, side: {**os.environ, "STATE_DIRECTORY": str(inside / side)}}
-        plant.start_daemon(env=units["host"])
-        plant.boot("press", env=units["press"])
+        named = plant.folder if moved else inside / side
+        units = {"host": None, "press": None, side: {**os.environ, "STATE_DIRECTORY": str(named)}}
+        states = {"host": plant.folder / "host", "press": plant.folder / "press", side: f"{inside / side}/"}
+        plant.start_daemon(env=units["host"], state=states["host"])
+        plant.boot("press", env=units["press"], state=states["press"])
         wait_for(lambda: ask(plant, "calibration", "save"), 20, "save")
         programs = {"press": plant.agents["press"], "host": plant.daemon}
         yield programs.pop(side), inside / side, outside / side
@@ -136,6 +149,17 @@ def test_a_program_whose_folder_is_moved_aside_waits_for_the_next(plant, side):
         time.sleep(LOOKS_S)
         assert program.poll() is None
         shutil.copytree(f"{outside}.old", outside)
+        assert program.wait(10) == 0
+
+
+@pytest.mark.parametrize("side, loss", [("press", 'mv "$1" "$1.old"'), ("host", 'rm -r "$1"')],
+                         ids=["replaced", "deleted"])
+def test_a_folder_that_a_setting_names_is_waited_for_since_no_start_makes_it(plant, side, loss):
+    with as_units(plant, side, moved=True) as (program, inside, outside):
+        from_outside(loss, inside, outside)
+        time.sleep(LOOKS_S + 2)
+        assert program.poll() is None
+        outside.mkdir()
         assert program.wait(10) == 0
 
 

@@ -10,7 +10,6 @@ import subprocess
 import time
 from pathlib import Path
 
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 PR_CAPBSET_DROP = 24
@@ -165,7 +164,6 @@ def test_a_deposit_that_arrives_slowly_is_kept(plant):
         assert deposit.exists()
 
 
-@known_bug("restored-deposit-is-read-late", race=True)
 def test_a_deposit_that_arrives_last_is_taken_in(plant):
     plant.start_daemon()
     plant.boot("press")
@@ -175,8 +173,7 @@ def test_a_deposit_that_arrives_last_is_taken_in(plant):
     deposit = plant.folder / "host/calibration.deposit-0123456789abcdef"
     deposit.write_bytes(b"\0")
     time.sleep(3)
-    with the_bug():
-        assert not deposit.exists()
+    assert not deposit.exists()
 
 
 def test_a_guest_that_is_paused_in_a_save_holds_up_no_other(plant):

@@ -59,8 +59,12 @@ class Run:
         values = plots["guests"][guest][series][math.ceil(start_s * per_second):int(end_s * per_second)]
         return [value for value in values if value not in (None, "0")]
 
-    def assert_held(self):
-        assert self.code == 0, self.output
+    def assert_held(self, but_for=None):
+        """`but_for` counts the breaches of each promise that the caller reports as a known bug."""
+        promises = self.report["promises"]
+        breaches = {name: each["breaches"] for name, each in promises.items() if each["breaches"]}
+        assert breaches == (but_for or {}) and self.report["failures"] == [], self.output
+        assert self.code == (1 if but_for else 0), self.output
         for promise in ("synced_within_1us", "synced_until_kept"):
             assert self.report["promises"][promise]["checked"] > 0, self.output
         assert all(fault["landed"] > 0 for fault in self.report["faults"]), self.output

@@ -28,13 +28,14 @@ class Plant:
         self.processes.append(subprocess.Popen([str(word) for word in command], **options))
         return self.processes[-1]
 
-    def start_daemon(self, metrics="off", *flags, **options):
+    def start_daemon(self, metrics="off", *flags, state=None, **options):
         self.daemon = self.start(PREFIX / "bin/cotime-host", "--regions", self.regions,
-                                 "--state", self.folder / "host", "--metrics", metrics, *flags, **options)
+                                 "--state", state or self.folder / "host", "--metrics", metrics, *flags,
+                                 **options)
 
-    def start_agent(self, name, *flags, **options):
+    def start_agent(self, name, *flags, state=None, **options):
         self.agents[name] = self.start(PREFIX / "bin/cotime-guest", "--regions", self.regions, "--name", name,
-                                       "--clock", self.clock(name), "--state", self.folder / name,
+                                       "--clock", self.clock(name), "--state", state or self.folder / name,
                                        *self.agent_flags, *flags, **options)
 
     def boot(self, name, *flags, **options):
@@ -54,6 +55,14 @@ class Plant:
 
     def on_host(self, *arguments, expect=0):
         return json.loads(cotime(*arguments, "--regions", self.regions, "--json", expect=expect).stdout)
+
+    def wait_for_logs(self):
+        """The daemon does not wait for its disk, so guests may be SYNCED before it has a folder of logs."""
+        wait_for((self.regions / "events").exists, 20, "folder of logs")
+
+    def hosts_log(self, *arguments):
+        self.wait_for_logs()
+        return self.on_host("events", *arguments)
 
     def wait_until(self, name, status):
         """Until the agent, through its control socket, gives that status."""

@@ -69,11 +69,26 @@ TEST_F(Epochs, ConsentWaitsForTheDaemon) {
   expect_synced_within(250ms);
 }
 
-TEST_F(Epochs, ConsentOutlastsARestartOfTheAgent) {
-  change_reference(-1h, 2);
+TEST_F(Epochs, OnlyAnExchangeShowsThatConsentIsNeedless) {
   rig.synchronizer().start_new_epoch();
-  rig.restart_agent();
-  expect_synced_within(250ms);
+  rig.run_without_daemon(1);
+  EXPECT_TRUE(rig.synchronizer().has_consent());
+  rig.run(0.1);
+  EXPECT_FALSE(rig.synchronizer().has_consent());
+}
+
+TEST_F(Epochs, AStalledExchangeDoesNotShowIt) {
+  const auto usual = rig.world.to_host;
+  rig.world.to_host = [](World&, Path) { return 5e9; };
+  rig.freeze(1, 3s, false);
+  rig.synchronizer().disrupt();
+  rig.synchronizer().start_new_epoch();
+  rig.run(0.001);
+  ASSERT_FALSE(rig.synchronizer().evidence().empty());
+  rig.world.to_host = usual;
+  const std::uint64_t epoch = rig.model().epoch;
+  rig.run(1);
+  EXPECT_NE(rig.model().epoch, epoch);
 }
 
 TEST_F(Epochs, ConsentMayBeGivenInAdvanceButOnlyForAnotherTimescale) {

@@ -161,7 +161,7 @@ TEST(ShortMargin, IsSyncedWithinThreeSecondsUnderAWideEnvelope) {
     return rig.run(3).synced_after.has_value();
   };
   EXPECT_TRUE(is_synced(50));
-  known_bug("wide-envelope-is-never-synced", is_synced(80));
+  EXPECT_TRUE(is_synced(80));
 }
 
 }  // namespace

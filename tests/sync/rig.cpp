@@ -89,7 +89,9 @@ Nanos Rig::round(bool daemon, Tally& tally, Nanos start) {
     } else if (const auto* publish = std::get_if<rounds::Publish>(&action)) {
       world.advance(publishing_stall);
       judge(tally, start);
+      const std::uint64_t epoch = model().epoch;
       if (!drops_publications) page_.publish(*publish->model, view());
+      if (model().epoch != epoch && model().by_consent != 0) synchronizer().end_consent();
       held_ = held_ && synchronizer().evidence().empty();
       judge(tally, start);
       action = machine.on(rounds::Published{published_, world.raw()});

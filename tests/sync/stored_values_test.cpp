@@ -102,6 +102,29 @@ TEST_P(StoredValues, DelayThatComesAndGoesGivesNoFrequencyThatTheCounterNeverHad
   EXPECT_GT(checks, 30'000);
 }
 
+TEST_P(StoredValues, ANarrowEnvelopeIsNoMeasurement) {
+  for (int seed = 0; seed < 20; ++seed) {
+    boot(seed, 0);
+    rig.run(2);
+    Settings narrow;
+    narrow.envelope.max_ppm = 1;
+    rig.restart_agent(narrow);
+    rig.freeze(0.1);
+    int checks = 0;
+    for (int step = 0; step < 300; ++step) {
+      step < 10 ? rig.run_without_daemon(0.01) : rig.run(0.01);
+      if (!guest::has_evidence({.status = static_cast<std::int64_t>(rig.reading().status),
+                                .since_last_sample = {},
+                                .sync = rig.synchronizer().diagnostics(),
+                                .round_trip = std::chrono::nanoseconds{600}}))
+        continue;
+      ++checks;
+      ASSERT_NEAR(to_store().frequency_ppb, 50'000, 10'000) << "seed " << seed << ", step " << step;
+    }
+    EXPECT_GT(checks, 100) << "seed " << seed;
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(EitherOscillator, StoredValues, testing::Bool());
 
 }  // namespace

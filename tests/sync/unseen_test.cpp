@@ -39,6 +39,22 @@ TEST(Unseen, ASlowExchangeDoesNotEndAStretchThatIsThenFoundWrong) {
   EXPECT_TRUE(takes_back_the_jump(4us));
 }
 
+TEST(Unseen, AJumpBeforeOtherSettingsIsFoundThoughThePageDropsTheirFirstModel) {
+  for (const Nanos jump : {0us, 100us}) {
+    Rig rig(1);
+    rig.run(3);
+    rig.run_without_daemon(5);
+    ASSERT_EQ(rig.reading().status, clock::Status::kHoldover);
+    rig.freeze(0, jump, false);
+    rig.restart_agent({.envelope = {.step_ppm = 0.5}});
+    rig.drops_publications = true;
+    rig.run(0.05);
+    rig.drops_publications = false;
+    rig.run(1);
+    EXPECT_EQ(rig.take_retracted().has_value(), jump != 0us);
+  }
+}
+
 TEST(Unseen, AJumpBackWithNoDateKeepsOrder) {
   Rig rig(1);
   rig.run(3);

@@ -5,6 +5,7 @@
 #include <thread>
 #include <vector>
 
+#include "clock/epoch.h"
 #include "clock/rig.h"
 
 namespace cotime::clock {
@@ -62,6 +63,23 @@ TEST_F(Api, AGuestThatHasNotFollowedTheHostsEpochGetsNoTranslation) {
   publish(rig.translations(), translation(HostTime{2s}, Rig::kEpoch + 1));
   EXPECT_EQ(cotime_to_utc(clock.get(), &reading, &result), -ESTALE);
   EXPECT_EQ(cotime_from_tai(clock.get(), kOffset.count(), &result), -ESTALE);
+}
+
+TEST_F(Api, APrivateEpochGetsNoBoundInEitherDirection) {
+  publish(rig.translations(), translation(HostTime{1s}));
+  rig.writer.reset();
+  std::filesystem::resize_file(rig.page, 0);
+  const cotime_reading reading = now(clock);
+  ASSERT_TRUE(is_private(reading.epoch));
+  for (const std::uint64_t timescale : {Rig::kEpoch, Rig::kEpoch + 1}) {
+    publish(rig.translations(), translation(HostTime{1s}, timescale));
+    ASSERT_EQ(cotime_to_utc(clock.get(), &reading, &result), 0);
+    EXPECT_TRUE(distrusted(result));
+    ASSERT_EQ(cotime_from_utc(clock.get(), (kOffset + 5s).count(), &result), 0);
+    EXPECT_TRUE(distrusted(result));
+    ASSERT_EQ(cotime_from_tai(clock.get(), (kOffset + 37s + 5s).count(), &result), 0);
+    EXPECT_TRUE(distrusted(result));
+  }
 }
 
 TEST_F(Api, AHandleThatOnlyTranslatesFollowsANewRegion) {

@@ -85,6 +85,42 @@ TEST_P(Leap, IsNotMistakenForACorrectionOfTheTaiOffsetBeforeIt) {
 
 INSTANTIATE_TEST_SUITE_P(Second, Leap, testing::Values(1, -1));
 
+// As against the reference tai, whose rate is the system clock's own. The rig's day ends a June.
+TEST(DistantDeadline, HasNoBoundInUtcBeyondALeapThatMayYetBeAnnounced) {
+  Rig rig("steering_limit_ppm = 0.001");
+  rig.run_until(1s);
+  const Nanos midnight = std::chrono::ceil<std::chrono::days>(rig.truth.utc(rig.now));
+  EXPECT_LT(rig.back(midnight - 2s).error_ns, 1e9);
+  for (const Nanos deadline : {midnight - 500ms, midnight + 1s, midnight + 24h}) {
+    EXPECT_EQ(rig.back(deadline).error_ns, COTIME_UNBOUNDED);
+    EXPECT_LT(rig.back(deadline, Scale::kTai).error_ns, 1e9);
+  }
+  rig.now = 11h + 1min;
+  rig.run_until(rig.now + 1s);
+  EXPECT_LT(rig.back(midnight + 24h).error_ns, 1e9);
+}
+
+// One translator serves a whole array.
+TEST(DistantDeadline, TakesNoBoundFromANearOneInTheSameArray) {
+  Rig rig("steering_limit_ppm = 0.001");
+  rig.run_until(1s);
+  clock::Translator translator(*rig.page, Scale::kUtc);
+  for (const Nanos ahead : {1h, 24h, 1h}) {
+    cotime_reading deadline{};
+    ASSERT_EQ(translator.to_reference(rig.truth.utc(ahead).count(), Rig::reading(rig.now), deadline), 0);
+    EXPECT_EQ(deadline.error_ns == COTIME_UNBOUNDED, ahead == 24h);
+  }
+}
+
+TEST(DistantDeadline, KeepsItsBoundBeyondALeapThatHasBeenAnnounced) {
+  Rig rig("steering_limit_ppm = 0.001\n" + event("at = 40000\nleap = 'insert'"));
+  rig.run_until(1s);
+  const cotime_reading deadline = rig.back(rig.truth.utc(50'000s));
+  EXPECT_LT(deadline.error_ns, 1e9);
+  EXPECT_LE(std::abs(deadline.time_ns - Nanos{50'000s}.count()), deadline.error_ns);
+  EXPECT_EQ(rig.back(rig.truth.utc(50'000s) + 31 * 24h).error_ns, COTIME_UNBOUNDED);
+}
+
 TEST(LastSecondOfADay, ADaemonThatStartsInItGivesABoundFromMidnight) {
   Rig rig{kDeclared + event("at = 0.503\nleap = 'insert'")};
   rig.run_until(1400ms);

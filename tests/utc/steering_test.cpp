@@ -17,11 +17,13 @@ TEST_P(Steady, AddsUnder100NsWhetherOrNotALimitIsDeclared) {
     rig.run_until(60s, [&] {
       for (const Nanos at : {rig.now, std::max(rig.now - 5s, 2 * Rig::kTick)}) {
         ASSERT_LE(rig.miss(at), 100);
-        ASSERT_EQ(rig.translate(at).status, declared ? COTIME_SYNCED : COTIME_HOLDOVER);
+        // Two looks cannot tell a rate from a step. The third begins a segment of its own.
+        const bool checked = declared && rig.now > 3 * Rig::kTick;
+        ASSERT_EQ(rig.translate(at).status, checked ? COTIME_SYNCED : COTIME_HOLDOVER);
         ASSERT_LE(std::abs(rig.back(rig.truth.tai(at), Scale::kTai).time_ns - at.count()), 100);
       }
     });
-    EXPECT_EQ(rig.page->closed(), 0);
+    EXPECT_EQ(rig.page->closed(), declared ? 1 : 0);
     EXPECT_NEAR(rig.standing().rate_ppm, GetParam(), 0.01);
   }
 }
@@ -106,6 +108,24 @@ TEST(Declared, ASmallStepInALongOutageLeavesNoWrongBound) {
   rig.restart_daemon();
   rig.run_until(31s);
   EXPECT_LE(rig.miss(20'300ms), rig.translate(20'300ms).error_ns);
+}
+
+// To a young proof, or under a wide limit, a small step looks like steering.
+TEST(Declared, AStepThatPassesForSteeringLeavesNoWrongBound) {
+  for (const int limit_ppm : {1, 100, 1000}) {
+    for (const int looks : {1, 2, 3, 200}) {
+      for (const int step_ns : {700, -700, 7000, 50'000, -50'000}) {
+        const Nanos step_at = looks * Rig::kTick + 100us;
+        Rig rig(fmt::format("steering_limit_ppm = {}\n", limit_ppm) +
+                event(fmt::format("at = {}\nstep_ns = {}", real(step_at) / 1e9, step_ns)));
+        rig.run_until(2s);
+        for (Nanos at = step_at - 20ms; at < step_at + 20ms; at += 50us) {
+          ASSERT_LE(rig.miss(at), rig.translate(Rig::reading(at, 0)).error_ns)
+              << limit_ppm << " ppm, " << looks << " looks, " << step_ns << " ns";
+        }
+      }
+    }
+  }
 }
 
 TEST(Step, VoidsTheStampsFromItsGapAndNoOthers) {
@@ -223,6 +243,48 @@ TEST(Reference, AnAlarmEndsEveryClaimAtTheLastLook) {
   EXPECT_EQ(rig.translate(5150ms).error_ns, COTIME_UNBOUNDED);
   EXPECT_EQ(rig.translate(6s).status, COTIME_SYNCED);
   EXPECT_LE(rig.miss(6s), 100);
+}
+
+// The reference tai steps with the system clock.
+TEST(Reference, AStepThatRaisesAnAlarmIsCounted) {
+  Rig rig(kDeclared + event("at = 5.001\nstep_ns = -5e7"));
+  rig.run_until(5s);
+  rig.set_back = 50ms;
+  rig.raise_alarm();
+  rig.now = 5200ms;
+  rig.run_until(6s);
+  EXPECT_EQ(rig.standing().steps, 1);
+}
+
+TEST(Reference, EachStepUnderAnAlarmIsCountedThoughTheyCancel) {
+  Rig rig(event("rate_ppm = 5000") + event("at = 5.05\nstep_ns = 1000") +
+          event("at = 5.15\nstep_ns = -1000"));
+  rig.run_until(5s);
+  for (; rig.now < 5300ms; rig.now += 20ms) rig.raise_alarm();
+  rig.run_until(6s);
+  EXPECT_EQ(rig.standing().steps, 2);
+}
+
+TEST(Reference, ItsOwnStepIsNoneOfTheSystemClock) {
+  Rig rig("");
+  rig.run_until(5s);
+  rig.set_back = -50ms;
+  rig.run_until(6s);
+  EXPECT_EQ(rig.standing().steps, 0);
+}
+
+TEST(Step, ASmallOneIsNoBreachAsWell) {
+  Rig rig(kDeclared + event("at = 5.003\nstep_ns = 5000"));
+  rig.run_until(6s);
+  EXPECT_EQ(rig.standing().limit, COTIME_LIMIT_SUSPENDED);
+  EXPECT_EQ(rig.standing().steps, 1);
+  EXPECT_EQ(rig.standing().breaches, 0);
+}
+
+TEST(Step, ACorrectionOfTheTaiOffsetIsNone) {
+  Rig rig(event("at = 1.003\ntai_offset_s = 36"));
+  rig.run_until(2s);
+  EXPECT_EQ(rig.standing().steps, 0);
 }
 
 // What docs/utc.md says of chrony's maxslewrate.

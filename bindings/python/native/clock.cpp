@@ -52,13 +52,18 @@ PyObject* wait_until(PyObject* self, PyObject* arguments, PyObject* keywords) {
   };
   int result = COTIME_WAITING;
   while (result == COTIME_WAITING) {
-    result = waiting(clock, [&](cotime_clock* handle) {
+    const auto waited = waiting(clock, [&](cotime_clock* handle) {
       int outcome = COTIME_WAITING;
       while (outcome == COTIME_WAITING) outcome = step(handle);
       return outcome;
     });
-    // Getting the interpreter back can take milliseconds, so the verdict is that of a reading after it.
-    if (result == COTIME_ON_TIME || result == COTIME_LATE) result = step(clock.get());
+    if (!waited) return nullptr;
+    result = *waited;
+    if (result != COTIME_ON_TIME && result != COTIME_LATE) break;
+    // Getting the interpreter back can take milliseconds, and so can the handler of a signal that came too
+    // late to end the wait. So the verdict is that of a reading after both.
+    if (!verdict.ready()) return nullptr;
+    result = step(clock.get());
   }
   return result >= 0 || result == -EINTR ? verdict.wake(result, reading) : raise(result);
 }

@@ -26,10 +26,17 @@ PyObject* wait(PyObject* self, PyObject* /*unused*/) {
   Verdict verdict = Verdict::for_tick();
   if (!verdict.ready()) return nullptr;
   cotime_tick tick{};
-  int result = waiting(open.clock, [&](cotime_clock* /*clock*/) { return kWait(open.cycle.get(), &tick); });
-  // Getting the interpreter back can take milliseconds, so the verdict is that of a reading after it. The
-  // first step only notes the tick's disruptions and epoch.
+  const auto waited =
+      waiting(open.clock, [&](cotime_clock* /*clock*/) { return kWait(open.cycle.get(), &tick); });
+  if (!waited) return nullptr;
+  int result = *waited;
+  // As in wait_until, the verdict is that of a reading after the interpreter is back and has run its
+  // handlers. The first step only notes the tick's disruptions and epoch.
   if (result == COTIME_ON_TIME || result == COTIME_LATE) {
+    if (!verdict.ready()) {
+      open.give_back();
+      return nullptr;
+    }
     cotime_wait last_look = open.limits;
     last_look.deadline_ns = tick.deadline_ns;
     cotime_wait_step(open.clock.get(), &last_look, &tick.woke);

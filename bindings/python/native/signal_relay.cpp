@@ -1,7 +1,6 @@
 #include "signal_relay.h"
 
 #include <fcntl.h>
-#include <sys/single_threaded.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -56,7 +55,13 @@ class Pipe {
 };
 
 Pipe signals;
-std::optional<int> replaced;  // During a wait, the program's own descriptor, such as asyncio's, or -1.
+
+// Stands during a wait.
+struct Loan {
+  int ours;
+  int programs;  // Such as asyncio's, or -1.
+};
+std::optional<Loan> loan;
 
 // Gives the descriptor that was set before, or nothing if Python refuses.
 std::optional<int> set_wakeup_fd(int descriptor) {
@@ -69,35 +74,63 @@ std::optional<int> set_wakeup_fd(int descriptor) {
   return std::nullopt;
 }
 
+// Makes the pipe the wake-up descriptor, if it can. True if another one was in its place.
+bool borrow() {
+  const auto before = set_wakeup_fd(signals.writing_end());
+  if (!before) return false;
+  const bool was_ours = *before == (loan ? loan->ours : signals.writing_end());
+  // Ours is there with no loan if a handler has kept it, and the program has put it back since.
+  const Loan last = loan.value_or(Loan{-1, -1});
+  loan = Loan{signals.writing_end(), was_ours ? last.programs : *before};
+  return *before != signals.writing_end();
+}
+
 // Gives the descriptor that is in place afterwards.
-int give_back() {
-  const int own_one = std::exchange(replaced, std::nullopt).value_or(-1);
-  if (set_wakeup_fd(own_one)) return own_one;
-  set_wakeup_fd(-1);  // Another thread has closed it.
-  return -1;
+int give_back(Loan ended) {
+  auto before = set_wakeup_fd(ended.programs);
+  if (!before) before = set_wakeup_fd(ended.programs = -1);  // The program has closed it.
+  if (!before || *before == ended.ours) return ended.programs;
+  return set_wakeup_fd(*before) ? *before : ended.programs;  // A handler has set another.
 }
 
 PyObject* in_forked_child(PyObject* /*self*/, PyObject* /*unused*/) {
-  if (replaced) give_back();
+  if (const auto ended = std::exchange(loan, std::nullopt)) give_back(*ended);
   signals.leave_to_parent();
   Py_RETURN_NONE;
 }
 
 }  // namespace
 
-SignalRelay::SignalRelay() {
-  if (__libc_single_threaded != 0 || ::gettid() != ::getpid() || !signals.ready()) return;
-  replaced = set_wakeup_fd(signals.writing_end());
-  if (!replaced) return;
-  relays_ = true;
-  signals.pass_on(*replaced);  // From a handler that was held up past the last wait's end.
-  cotime_interrupt_on(signals.reading_end());
+// Python cannot say whether a handler is due without running it. So they run with the pipe in place, which
+// leaves no moment at which a signal would be neither handled nor heard. A handler may displace the pipe, by
+// a wait, a fork or a descriptor of its own, and it then begins again.
+bool SignalRelay::listen() {
+  in_main_thread_ = ::gettid() == ::getpid();
+  if (!in_main_thread_ || !signals.ready()) return true;
+  borrow();
+  while (loan) {
+    signals.pass_on(loan->programs);  // From before this wait.
+    if (PyErr_CheckSignals() != 0) return false;
+    if (!loan && !signals.ready()) break;
+    if (borrow()) continue;
+    if (loan) cotime_interrupt_on(signals.reading_end());
+    break;
+  }
+  return true;
 }
 
 SignalRelay::~SignalRelay() {
-  if (!relays_) return;
+  if (!in_main_thread_) return;
   cotime_interrupt_on(-1);
-  signals.pass_on(give_back());
+  const auto ended = std::exchange(loan, std::nullopt);
+  if (!ended) return;
+  // Python takes no call while a handler's exception is set.
+  PyObject* type = nullptr;
+  PyObject* value = nullptr;
+  PyObject* traceback = nullptr;
+  PyErr_Fetch(&type, &value, &traceback);
+  signals.pass_on(give_back(*ended));
+  PyErr_Restore(type, value, traceback);
 }
 
 bool end_relays_at_fork() {

@@ -108,13 +108,14 @@ PyObject* to_python(const cotime_standing& standing) {
 Verdict::Verdict(PyObject* blank)
     : result_(hidden(blank)),
       reading_(
-          hidden(result_ ? named_tuple(classes.reading, none(), none(), none(), none(), none()) : nullptr)) {}
+          hidden(result_ ? named_tuple(classes.reading, none(), none(), none(), none(), none()) : nullptr)),
+      spare_(hidden(reading_ ? named_tuple(classes.wake, none(), none()) : nullptr)) {}
 
 Verdict Verdict::for_wake() { return Verdict(named_tuple(classes.wake, none(), none())); }
 Verdict Verdict::for_tick() { return Verdict(named_tuple(classes.tick, none(), none(), none(), none())); }
 
 // From Python 3.12 an allocation only schedules the collection, and this is the call that runs it.
-bool Verdict::ready() const { return reading_ && PyErr_CheckSignals() == 0; }
+bool Verdict::ready() const { return spare_ && PyErr_CheckSignals() == 0; }
 
 PyObject* Verdict::reading_of(const cotime_reading& reading) {
   return with_fields(reading, [this](auto... fields) { return filled(reading_, fields...); });

@@ -29,7 +29,8 @@ class Verdict {
   [[nodiscard]] static Verdict for_wake();
   [[nodiscard]] static Verdict for_tick();
 
-  // Call it before the wait. False means that Python has an exception set.
+  // Runs the signal handlers and the collection that are due. Call it before the wait, and again before the
+  // reading that decides. False means that Python has an exception set.
   [[nodiscard]] bool ready() const;
 
   [[nodiscard]] PyObject* wake(int outcome, const cotime_reading& reading);
@@ -41,6 +42,8 @@ class Verdict {
 
   Owned result_;
   Owned reading_;
+  // Unpacking a named tuple makes an iterator. This keeps its place in the collector's count until then.
+  Owned spare_;
 };
 
 // Sets the OSError for a negative result of libcotime, and returns null.

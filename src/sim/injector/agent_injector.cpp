@@ -2,6 +2,7 @@
 //
 // Everything is drawn when an exchange begins. What is left between a stamp and the queue is one table
 // look-up, the same in both directions, since any difference would show as clock error.
+#include <algorithm>
 #include <csignal>
 #include <thread>
 #include <utility>
@@ -65,6 +66,7 @@ class AgentInjector final : public platform::FaultPoints {
       frozen = board_.frozen_for;
       FaultPoints::sleep_for(due + frozen - stage_.board.now());
     }
+    board_.rounds_due.push(std::min(due + frozen, stage_.board.now()));
   }
 
   void exchanged(const ptp::Sample& sample) override {

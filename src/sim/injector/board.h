@@ -68,6 +68,7 @@ struct GuestBoard {
   std::atomic<bool> logs_begun;
   std::atomic<bool> ending;  // The applications have been told to end.
   Tape<Nanos, 2048> round_starts;
+  Tape<Nanos, 2048> rounds_due;
   Tape<Burst, 1024> bursts;
   std::array<Tape<Firing, 1024>, kMaxFireThreads> firings;
   std::atomic<std::uint64_t> ticks_given;

@@ -13,6 +13,7 @@ class SimulatedSystemClock final : public platform::SystemClock {
 
   [[nodiscard]] Nanos utc() const override { return clock_.utc(board_.now()); }
   [[nodiscard]] Nanos tai() const override { return clock_.tai(board_.now()); }
+  [[nodiscard]] Setting setting() const override { return clock_.setting(board_.now()); }
 
   [[nodiscard]] Discipline discipline() const override {
     using namespace std::chrono_literals;

@@ -83,6 +83,7 @@ struct GuestEvidence {
   Nanos booted{};  // The first launch of its agent.
   std::vector<ReaderLog> readers;
   std::vector<Nanos> round_starts;  // In time order.
+  std::vector<Nanos> rounds_due;    // When the agent asked to be woken for them, or woke if sooner.
   std::vector<Firing> firings;      // By turn.
   ExchangeLog exchanges;
   std::vector<PathSample> paths;

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <span>
 
+#include "rounds/timetable.h"
 #include "sim/judge/checks.h"
 
 namespace cotime::sim {
@@ -17,35 +18,45 @@ constexpr Nanos kSpreadSpan = 1s;
 constexpr Nanos kHeels = 500us;
 constexpr std::size_t kLeastRounds = 256;
 constexpr std::size_t kLeastHerd = 4;
+// A new daemon may deal out the adjacent places of a group in another order.
+constexpr Nanos kGroupOfPlaces = 32 * rounds::kPlace;
 
-std::span<const Nanos> starts_in(const GuestEvidence& guest, const Span& span) {
-  return {std::ranges::lower_bound(guest.round_starts, span.at),
-          std::ranges::lower_bound(guest.round_starts, span.until)};
+// The agent chooses when a round is due. How much later it starts is up to the machine.
+using Times = std::vector<Nanos> GuestEvidence::*;
+constexpr Times kStarts = &GuestEvidence::round_starts;
+constexpr Times kDue = &GuestEvidence::rounds_due;
+
+std::span<const Nanos> times_in(const std::vector<Nanos>& times, const Span& span) {
+  return {std::ranges::lower_bound(times, span.at), std::ranges::lower_bound(times, span.until)};
 }
 
-// How many rounds start on the heels of each round, over how many would if they were spread at random.
-// Even phases give less than 1; 24 guests in step give 6.
-std::optional<double> crowding(const Evidence& evidence, const Span& span) {
-  std::vector<Nanos> starts;
+// How many rounds come on the heels of each round, on average.
+double followers(const Evidence& evidence, Times which, const Span& span, Nanos heels = kHeels) {
+  std::vector<Nanos> times;
   for (const GuestEvidence& guest : evidence.guests)
-    std::ranges::copy(starts_in(guest, span), std::back_inserter(starts));
-  if (starts.size() < kLeastRounds || span.length() < kWindow) return std::nullopt;
-  std::ranges::sort(starts);
-  double followers = 0;
-  for (auto start = starts.begin(); start != starts.end(); ++start)
-    followers += static_cast<double>(std::lower_bound(start, starts.end(), *start + kHeels) - start - 1);
-  const auto count = static_cast<double>(starts.size());
-  return followers / count / (count * in_seconds(kHeels) / in_seconds(span.length()));
+    std::ranges::copy(times_in(guest.*which, span), std::back_inserter(times));
+  std::ranges::sort(times);
+  double sum = 0;
+  for (auto time = times.begin(); time != times.end(); ++time)
+    sum += static_cast<double>(std::lower_bound(time, times.end(), *time + heels) - time - 1);
+  return times.empty() ? 0 : sum / static_cast<double>(times.size());
 }
+
+double mean_bunch(double followers) { return 2 * followers + 1; }
 
 std::size_t rounds_in(const Evidence& evidence, const Span& span) {
   std::size_t count = 0;
-  for (const GuestEvidence& guest : evidence.guests) count += starts_in(guest, span).size();
+  for (const GuestEvidence& guest : evidence.guests) count += times_in(guest.round_starts, span).size();
   return count;
 }
 
-double rounds_per_s(const Evidence& evidence, const Span& span) {
-  return static_cast<double>(rounds_in(evidence, span)) / in_seconds(span.length());
+// The followers of each start, over how many there would be if rounds were spread at random.
+// Even phases give less than 1; 24 guests in step give 6.
+std::optional<double> crowding(const Evidence& evidence, const Span& span) {
+  const std::size_t count = rounds_in(evidence, span);
+  if (count < kLeastRounds || span.length() < kWindow) return std::nullopt;
+  return followers(evidence, kStarts, span) /
+         (static_cast<double>(count) * in_seconds(kHeels) / in_seconds(span.length()));
 }
 
 // From `from` toward `limit`, in whole seconds, until it has enough rounds to judge or reaches the limit.
@@ -68,20 +79,19 @@ double resting_crowding(const Evidence& evidence, Nanos until) {
   return each.empty() ? 0 : each[each.size() / 2];
 }
 
-// How many guests start half or more of their rounds away from the place that they had before.
-std::size_t guests_that_moved(const Scenario& scenario, const Evidence& evidence, const Span& before,
-                              const Span& after) {
+// How many guests have half or more of their rounds over `reach` from the place that they had before.
+std::size_t guests_that_moved(const Scenario& scenario, const Evidence& evidence, Times which,
+                              const Span& before, const Span& after, Nanos reach) {
   std::size_t moved = 0;
   for (std::size_t guest = 0; guest < evidence.guests.size(); ++guest) {
     Nanos period = scenario.guests.at(guest).agent_settings().period;
     while (period > sync::kDefaultPeriod) period /= 2;
-    const auto earlier = starts_in(evidence.guests[guest], before);
-    const auto later = starts_in(evidence.guests[guest], after);
+    const auto earlier = times_in(evidence.guests[guest].*which, before);
+    const auto later = times_in(evidence.guests[guest].*which, after);
     if (earlier.empty() || later.empty()) continue;
     const auto in_phase = [&](std::span<const Nanos> starts, Nanos with) {
-      return std::ranges::count_if(starts, [&](Nanos start) {
-        return (std::chrono::abs(start - with) + kHeels / 2) % period < kHeels;
-      });
+      return std::ranges::count_if(
+          starts, [&](Nanos start) { return (std::chrono::abs(start - with) + reach) % period < 2 * reach; });
     };
     // Rounds that were held up start anywhere, so the commonest phase is the guest's place.
     const Nanos place = std::ranges::max(earlier, {}, [&](Nanos start) { return in_phase(earlier, start); });
@@ -135,25 +145,34 @@ void judge_round_spread(const Scenario& scenario, const Evidence& evidence, Verd
       leave_unjudged();
       continue;
     }
-    if (*now <= 2 * std::max(*usual, 1.0)) continue;
-    // Fewer rounds in bunches of the same size are more crowded by that measure, and no herd.
-    if (*now * rounds_per_s(evidence, after) <= 2 * *usual * rounds_per_s(evidence, before)) continue;
+    const auto breach = [&](std::string what) {
+      verdict.breaches.push_back({.promise = Promise::kHerd, .at = after.at, .what = std::move(what)});
+    };
+    // Crowding cannot tell guests that share a place from those in adjacent ones.
+    const double sharing = followers(evidence, kDue, after, rounds::kPlace / 2);
+    if (mean_bunch(sharing) >= static_cast<double>(kLeastHerd) &&
+        sharing > 2 * followers(evidence, kDue, before, rounds::kPlace / 2)) {
+      breach(fmt::format("the guests fell into step: {:.1f} rounds were due at once", mean_bunch(sharing)));
+      continue;
+    }
+    // Fewer rounds in bunches of the same size are more crowded, and no herd.
+    // Places lie side by side, so guests that had different rates and now have one meet more often in them.
+    const auto gathered = [&](Times which, Nanos reach) {
+      return followers(evidence, which, after) > 2 * followers(evidence, which, before) &&
+             guests_that_moved(scenario, evidence, which, before, after, reach) >= kLeastHerd;
+    };
+    if (*now <= 2 * std::max(*usual, 1.0) || !gathered(kStarts, kHeels / 2)) continue;
+    // A machine that had been waking the guests late, and now wakes them on time, gathers them too.
+    if (!gathered(kDue, kHeels / 2 + kGroupOfPlaces)) continue;
     // Guests that add rounds fill the gaps between the others', so the second before may be the odd one.
     if (*now <= 2 * resting_crowding(evidence, fault.at)) continue;
-    // Places lie side by side, so guests that had different rates and now have one meet more often in them.
-    if (guests_that_moved(scenario, evidence, before, after) < kLeastHerd) continue;
     // Among so few rounds that a span had to be widened, chance pairs double the crowding.
-    const double followers = *now * rounds_per_s(evidence, after) * in_seconds(kHeels);
     const bool widened = std::max(before.length(), after.length()) > kSpreadSpan;
-    if (widened && 2 * followers + 1 < static_cast<double>(kLeastHerd)) {
+    if (widened && mean_bunch(followers(evidence, kStarts, after)) < static_cast<double>(kLeastHerd)) {
       leave_unjudged();
       continue;
     }
-    verdict.breaches.push_back(
-        {.promise = Promise::kHerd,
-         .at = after.at,
-         .what = fmt::format("the guests' rounds bunched up: crowding rose from {:.1f} to {:.1f}", *usual,
-                             *now)});
+    breach(fmt::format("the guests' rounds bunched up: crowding rose from {:.1f} to {:.1f}", *usual, *now));
   }
 }
 

@@ -117,14 +117,14 @@ Nanos drift_since_loss(const Hearing& hearing, const Episode& episode) {
 }
 
 // A marker in a new region may be for a leap since the agent's last round, so that time becomes a lead at the
-// next marker. A cut counts as one.
+// next marker, unless the daemon gives its time between them. A cut counts as one.
 bool is_known_lead(const Hearing& hearing, const Episode& episode) {
   const Timeline& timeline = hearing.timeline;
   const Span before{episode.read_before, episode.span.at};
   const std::size_t markers =
       timeline.of(Cause::kPause).touching(before).size() + (timeline.after_cuts().touches(before) ? 1 : 0);
-  return timeline.after_losses().touches(before) && markers >= 2 &&
-         episode.worst <= std::min(before.length(), kMostExcusedLead);
+  return timeline.after_lost_regions().touches(before) && timeline.hindered(Cause::kDaemonOutage, before) &&
+         markers >= 2 && episode.worst <= std::min(before.length(), kMostExcusedLead);
 }
 
 bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {

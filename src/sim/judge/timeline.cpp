@@ -200,6 +200,8 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
     const Span aftermath{loss.span.at, settled_after(loss.span.until)};
     after_losses_ = after_losses_ | SpanSet({aftermath});
     const auto* const file = scenario.events.at(loss.event).as<FileLoss>();
+    if (file == nullptr || file->file == FileLoss::File::kRegion)
+      after_lost_regions_ = after_lost_regions_ | SpanSet({aftermath});
     if (file != nullptr && file->fault == FileLoss::Fault::kTruncated)
       after_cuts_ = after_cuts_ | SpanSet({aftermath});
     // An agent that is launched at the instant of the loss takes a moment to find its page.

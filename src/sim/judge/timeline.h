@@ -70,6 +70,8 @@ class Timeline {
 
   // From each loss of its page or region until it has had kRecoveryLimit of freedom.
   [[nodiscard]] const SpanSet& after_losses() const { return after_losses_; }
+  // Those of them in which it was the region.
+  [[nodiscard]] const SpanSet& after_lost_regions() const { return after_lost_regions_; }
   // Those of them that were cuts, which may erase what some handles have already seen.
   [[nodiscard]] const SpanSet& after_cuts() const { return after_cuts_; }
   // From each such loss that no agent lived through, until the next boot.
@@ -105,6 +107,7 @@ class Timeline {
   SpanSet fresh_starts_;
   SpanSet in_doubt_;
   SpanSet after_losses_;
+  SpanSet after_lost_regions_;
   SpanSet after_cuts_;
   SpanSet since_orphaned_;
   SpanSet orphaned_;

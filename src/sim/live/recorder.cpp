@@ -64,6 +64,7 @@ void Recorder::inquire(std::size_t number, Nanos now) {
 void Recorder::collect(std::size_t guest) {
   GuestEvidence& evidence = evidence_.guests[guest];
   setting_.board.guest(guest).round_starts.drain_into(evidence.round_starts);
+  setting_.board.guest(guest).rounds_due.drain_into(evidence.rounds_due);
   setting_.board.guest(guest).bursts.drain_into(evidence.exchanges.bursts);
   for (auto& tape : setting_.board.guest(guest).firings) tape.drain_into(evidence.firings);
   cast_.guests[guest].calibration.collect(evidence.calibration);
@@ -105,7 +106,7 @@ void Recorder::shut_down() {
     add_hits(board.agent_hits);
     add_hits(board.sender_hits);
     std::ranges::sort(evidence.firings, {}, &Firing::turn);
-    std::uint64_t lost = board.round_starts.lost() + board.bursts.lost();
+    std::uint64_t lost = board.round_starts.lost() + board.rounds_due.lost() + board.bursts.lost();
     for (const auto& tape : board.firings) lost += tape.lost();
     if (lost > 0) {
       evidence_.failures.push_back(

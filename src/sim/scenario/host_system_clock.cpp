@@ -57,6 +57,7 @@ HostSystemClock::HostSystemClock(const Scenario& scenario) : limit_ppm_(scenario
     const auto tai_offset = change.tai_offset.value_or(piece.tai_offset);
     piece = {.from = at,
              .even = even(piece, at) + change.step,
+             .steps = piece.steps + change.step,
              .rate = piece.rate + change.rate_ppm * 1e-6,
              .stepped = at > 0s && (change.step != 0s || tai_offset != piece.tai_offset),
              .synchronized = unsynchronized == 0,
@@ -95,6 +96,12 @@ Nanos HostSystemClock::utc(Nanos time) const {
 Nanos HostSystemClock::tai(Nanos time) const {
   const Piece& piece = *piece_at(time);
   return even(piece, time) + piece.tai_offset;
+}
+
+platform::SystemClock::Setting HostSystemClock::setting(Nanos time) const {
+  const Piece& piece = *piece_at(time);
+  const Nanos set = piece.steps + utc(time) - even(piece, time);
+  return {set, set, std::chrono::round<std::chrono::seconds>(tai(time) - utc(time))};
 }
 
 records::Calendar HostSystemClock::calendar(Nanos time) const {

@@ -5,6 +5,7 @@
 #include <optional>
 #include <vector>
 
+#include "platform/system_clock.h"
 #include "records/translation.h"
 #include "sim/scenario/scenario.h"
 
@@ -19,6 +20,7 @@ class HostSystemClock {
 
   [[nodiscard]] Nanos utc(Nanos time) const;
   [[nodiscard]] Nanos tai(Nanos time) const;
+  [[nodiscard]] platform::SystemClock::Setting setting(Nanos time) const;
   [[nodiscard]] bool synchronized(Nanos time) const { return piece_at(time)->synchronized; }
   // As the kernel has it then: with the leap only while that is pending.
   [[nodiscard]] records::Calendar calendar(Nanos time) const;
@@ -30,7 +32,8 @@ class HostSystemClock {
  private:
   struct Piece {
     Nanos from{};
-    Nanos even{};  // UTC at `from`, as it would be without the leap.
+    Nanos even{};   // UTC at `from`, as it would be without the leap.
+    Nanos steps{};  // Their sum so far.
     double rate = 0;
     bool stepped = false;
     bool synchronized = true;

@@ -55,8 +55,10 @@ class GuestRun {
   rounds::Action perform(const rounds::Sleep& sleep) {
     daemon_.book(machine_.now(), sleep.booking);
     look_on();
+    const Nanos due = machine_.now() + sleep.time;
     machine_.sleep_for(sleep.time + wake_up_latency(random_));
     if (!lives()) return {};
+    evidence_.rounds_due.push_back(std::min(due, machine_.now()));
     evidence_.round_starts.push_back(machine_.now());
     return wake();
   }

@@ -1,6 +1,7 @@
 """The descriptor, with a daemon and an agent of its own, which the tests kill."""
 
 import asyncio
+import os
 import select
 import subprocess
 import time
@@ -8,6 +9,7 @@ import time
 import cotime
 import pytest
 from cotime import Reason
+from known_bug import known_bug, the_bug
 
 MS = 1_000_000
 HOUR = 3600 * 10**9
@@ -72,6 +74,20 @@ def test_the_actuator_stops_while_it_is_still_synced(plant, own_clock, prefix):
     promised = own_clock.synced_until()
     stopped = next(int(line.split()[1]) for line in actuator.stdout if line.startswith("safe"))
     assert promised - 100 * MS <= stopped < promised
+
+
+@known_bug("inherited-watch-takes-the-notice")
+def test_a_forked_childs_check_leaves_its_parent_the_wake_up(own_clock):
+    with own_clock.watch(0, HOUR) as watch:
+        assert select.select([watch], [], [], 10)[0]
+        if (child := os.fork()) == 0:
+            try:
+                watch.check()
+            finally:
+                os._exit(0)
+        os.waitpid(child, 0)
+        with the_bug():
+            assert select.select([watch], [], [], 0)[0]
 
 
 def test_bad_input_and_a_closed_watch_are_named(own_clock):

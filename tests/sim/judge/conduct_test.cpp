@@ -21,14 +21,19 @@ TEST(Herd, AGuestMayStartFourTimesTheRoundsOf128HzPlusEight) {
   EXPECT_THAT(burst_of(60), ElementsAre(Promise::kHerd));
 }
 
+void add_round(Trial& trial, int guest, Nanos due, Nanos late = {}) {
+  trial.evidence.guests[guest].rounds_due.push_back(due);
+  trial.evidence.guests[guest].round_starts.push_back(due + late);
+}
+
 TEST(Herd, GuestsMustSpreadOutAgain) {
   const auto in_step = [](Span span, Span apart = {}) {
     constexpr Nanos kPeriod = 8ms;
     Trial trial(outage(5, 7), 24);
     for (int guest = 0; guest < 24; ++guest) {
       for (Nanos at = 0s; at < 20s; at += kPeriod)
-        trial.evidence.guests[guest].round_starts.push_back(
-            at + guest * (span.contains(at) && !apart.contains(at) ? 10us : kPeriod / 24));
+        add_round(trial, guest,
+                  at + guest * (span.contains(at) && !apart.contains(at) ? 10us : kPeriod / 24));
     }
     return trial.broken();
   };
@@ -44,8 +49,7 @@ TEST(Herd, GuestsThatSlowDownInTheirPlacesAreNoneButThoseThatLeaveThemAre) {
     Trial trial(outage(5, 7), 24);
     for (int guest = 0; guest < 24; ++guest) {
       for (Nanos at = 0s; at < 20s; at += sync::kDefaultPeriod * (at < 7s ? 1 : 8))
-        trial.evidence.guests[guest].round_starts.push_back(at +
-                                                            guest * (at < 7s ? apart_before : apart_after));
+        add_round(trial, guest, at + guest * (at < 7s ? apart_before : apart_after));
     }
     return trial.broken();
   };
@@ -58,8 +62,7 @@ Trial falling_into_step(int guests, Nanos period, const std::string& events = ou
   Trial trial(events, 24);
   for (int guest = 0; guest < 24; ++guest) {
     for (Nanos at = 0s; at < 20s; at += period)
-      trial.evidence.guests[guest].round_starts.push_back(
-          at + guest * (at >= 7s && guest < guests ? 10us : period / 24));
+      add_round(trial, guest, at + guest * (at >= 7s && guest < guests ? 10us : period / 24));
   }
   return trial;
 }
@@ -86,9 +89,32 @@ TEST(Herd, NorAreGuestsThatSlowDownInBunchesOfTheSameSize) {
   Trial trial(outage(5, 7), 24);
   for (int guest = 0; guest < 24; ++guest) {
     for (Nanos at = 0s; at < 20s; at += sync::kDefaultPeriod * (at < 7s ? 2 : 8))
-      trial.evidence.guests[guest].round_starts.push_back(at + guest * 100us + (at < 7s ? 0ms : 3ms));
+      add_round(trial, guest, at + guest * 100us + (at < 7s ? 0ms : 3ms));
   }
   EXPECT_THAT(trial.broken(), IsEmpty());
+}
+
+// The guests' places are 16 us apart until the outage. Until then, each may also wait its turn for a core.
+std::set<Promise> broken_by_places(Nanos turn, const std::function<Nanos(int)>& place_after) {
+  Trial trial(outage(5, 7), 24);
+  for (int guest = 0; guest < 24; ++guest) {
+    for (Nanos at = 0s; at < 7s; at += 125ms) add_round(trial, guest, at + guest * 16us, guest * turn);
+    for (Nanos at = 7s; at < 20s; at += 125ms) add_round(trial, guest, at + place_after(guest));
+  }
+  return trial.broken();
+}
+
+TEST(Herd, NorAreGuestsThatTheMachineNoLongerWakesLate) {
+  EXPECT_THAT(broken_by_places(200us, [](int guest) { return guest * 16us; }), IsEmpty());
+  EXPECT_THAT(broken_by_places(200us, [](int guest) { return (23 - guest) * 16us; }), IsEmpty());
+}
+
+TEST(Herd, GuestsThatCloseUpFromAdjacentPlacesAreOne) {
+  for (const Nanos turn : {0us, 200us}) {
+    EXPECT_THAT(broken_by_places(turn, [](int) { return 0us; }), ElementsAre(Promise::kHerd));
+    EXPECT_THAT(broken_by_places(turn, [](int guest) { return guest < 9 ? 0us : guest * 16us; }),
+                ElementsAre(Promise::kHerd));
+  }
 }
 
 std::set<Promise> broken_by_look(CalibrationCall look, const std::string& events = "") {

@@ -463,8 +463,9 @@ TEST(Readings, ALeadAtASecondMarkerAfterALossIsReportedAsTheKnownBug) {
     };
     return trial.read(spoil, 1ms, 6010ms).broken();
   };
-  const std::string pauses = outage(4, 20) + event("pause", 4.9, 5, "counter = 'frozen'") +
-                             event("pause", 5.9, 6, "counter = 'frozen'");
+  const std::string markers =
+      event("pause", 4.9, 5, "counter = 'frozen'") + event("pause", 5.9, 6, "counter = 'frozen'");
+  const std::string pauses = outage(4, 20) + markers;
   const std::string loss = event("file", 4.95, 4.96, "file = 'region'\nfault = 'remounted'");
   Trial known(pauses + loss);
   EXPECT_THAT(read(known, 30ms), Not(Contains(Promise::kSlewing)));
@@ -473,6 +474,10 @@ TEST(Readings, ALeadAtASecondMarkerAfterALossIsReportedAsTheKnownBug) {
   EXPECT_THAT(read(too_far, 300ms), Contains(Promise::kSlewing));
   Trial no_loss(pauses);
   EXPECT_THAT(read(no_loss, 30ms), Contains(Promise::kSlewing));
+  Trial no_outage(markers + loss);
+  EXPECT_THAT(read(no_outage, 30ms), Contains(Promise::kSlewing));
+  Trial only_the_page(pauses + event("file", 4.95, 4.96, "file = 'page'\nfault = 'deleted'"));
+  EXPECT_THAT(read(only_the_page, 30ms), Contains(Promise::kSlewing));
 }
 
 // The floors in its epoch, and in earlier ones.

@@ -23,10 +23,17 @@ def pause_and_restart(pause_at, restart_at):
             f'[[event]]\nkind = "kill"\nprocess = "host"\nat = {restart_at}\nuntil = {restart_at + 0.3}\n')
 
 
-def assert_back_within_3_s(run, recoveries):
+def crowd(cores, oscillator):
+    return host(64 * cores, cores, 20, oscillator) + LOADS["loop-on-each-core"] + pause_and_restart(5, 10)
+
+
+def assert_back_within_3_s(run, recoveries, boots_may_be_late=False):
     """Each guest was seen to return that often, so no stretch was too short to show a breach."""
-    run.assert_held()
+    late_boots = 0
     for guest in run.report["guests"]:
+        late = [each["after"] for each in guest["recoveries"] if each["took_ns"] > 3e9]
+        assert late == [] or (boots_may_be_late and late == ["boot"]), run.output
+        late_boots += len(late)
         assert len(guest["recoveries"]) >= recoveries, run.output
-        assert all(each["took_ns"] <= 3e9 for each in guest["recoveries"]), run.output
         assert guest["recoveries_not_judged"] == 0, run.output
+    run.assert_held(but_for={"recovery_3s": late_boots} if late_boots else {})

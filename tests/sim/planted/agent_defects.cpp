@@ -58,6 +58,14 @@ class NaiveServo {
 
 NaiveServo naive_servo;
 
+bool had_long_silence(const rounds::Published& event) {
+  static HostTime last;
+  static bool had = false;
+  had = had || (last != HostTime{} && event.published - last > std::chrono::seconds{2});
+  last = event.published;
+  return had;
+}
+
 }  // namespace
 
 std::optional<ptp::Discard> planted_observe(sync::Synchronizer* self, const ptp::Sample& sample) {
@@ -85,11 +93,17 @@ clock::ClockModel planted_steer(sync::Synchronizer* self, const clock::ClockMode
   return model;
 }
 
-// It hardly sleeps between rounds.
 rounds::Action planted_published(rounds::AgentMachine* self, const rounds::Published& event) {
   rounds::Action action = real_published(self, event);
-  if (auto* sleep = std::get_if<rounds::Sleep>(&action); sleep != nullptr && planted("restless"))
-    sleep->time /= 16;
+  auto* const sleep = std::get_if<rounds::Sleep>(&action);
+  if (sleep == nullptr) return action;
+  if (planted("restless")) sleep->time /= 16;
+  // After a long silence of the daemon it gives up its place, for the next tick.
+  if (planted("falls_into_step") && had_long_silence(event)) {
+    const HostTime booked = sleep->booking.next_round;
+    sleep->booking.next_round = rounds::next_multiple(booked, rounds::kTick);
+    sleep->time += sleep->booking.next_round - booked;
+  }
   return action;
 }
 

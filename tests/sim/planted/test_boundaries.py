@@ -13,7 +13,7 @@ MACHINE_CLOCKS = re.compile(r"^(clock_gettime|gettimeofday|time|clock|(\w+_)?adj
 
 # The agent's services date logs, pace saves and feed chrony. Nothing that they read reaches the estimate.
 SERVICES = ("calibration_keeper", "capture", "chrony_feed", "clock_comparison", "event_log",
-            "status_service", "boot_note")
+            "status_service", "disk_note")
 SUPERVISORS = ("pulse", "rescuer", "watchdog")  # They time the agent's threads, and tell them nothing.
 
 

@@ -21,6 +21,7 @@ DEFECTS = {
     "fast_slew": ("quiet", "slews_only"),
     "aims_past_zero": ("ahead", "no_overshoot"),
     "restless": ("firing", "no_herd"),
+    "falls_into_step": ("outage", "no_herd"),
     "early_wake": ("firing", "firing_honest"),
     "tick_twice": ("firing", "firing_honest"),
     "tick_out_of_order": ("firing", "firing_honest"),
@@ -28,7 +29,7 @@ DEFECTS = {
     "skipped_flush": ("power", "calibration_durable"),
 }
 # What the checker must say, where several defects break one promise.
-WORDS = {"early_wake": "fired before the deadline had truly come",
+WORDS = {"early_wake": "fired before the deadline had truly come", "falls_into_step": "fell into step",
          "tick_twice": "fired twice for one deadline", "tick_out_of_order": "fired out of order"}
 
 

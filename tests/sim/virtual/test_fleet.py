@@ -140,6 +140,21 @@ def test_that_path_is_synced_within_3_s_whatever_its_luck(tmp_path):
         assert not report["breaches"]
 
 
+@known_bug("slow-path-and-absent-daemon-enter-late")
+def test_a_slow_path_is_synced_within_3_s_though_the_daemon_is_often_away(tmp_path):
+    text = """seconds = 12
+guests = 4
+event = [{kind = "delay", where = "hidden", direction = "to_host", ns = 700, jitter_ns = 37},
+         {kind = "delay", where = "hidden", direction = "to_guest", ns = 500, jitter_ns = 11},
+         {kind = "gaps", process = "host", ms = [10, 300], share = 0.3},
+         {kind = "pause", counter = "frozen", at = 5, until = 5.5}]"""
+    sim(written(tmp_path, text), "--virtual", "--seed", 1, "--hosts", 20, "--out", tmp_path)
+    promises = json.loads((tmp_path / "report.json").read_text())["promises"]
+    assert {name for name, promise in promises.items() if promise["breaches"]} <= {"recovery_3s"}
+    with the_bug():
+        assert promises["recovery_3s"]["held"]
+
+
 def test_a_change_of_rate_in_a_pause_causes_no_overshoot(tmp_path):
     text = """seconds = 6
 guests = 24

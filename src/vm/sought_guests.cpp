@@ -1,13 +1,13 @@
-#include "cli/sought_guests.h"
+#include "vm/sought_guests.h"
 
-#include "cli/region_paths.h"
+#include "transport/regions.h"
 
-namespace cotime::cli {
+namespace cotime::vm {
 
 SoughtGuests::SoughtGuests(const std::filesystem::path& folder, const std::optional<std::string>& name)
     : sought_{.folder = folder} {
   std::set<std::string> guests;
-  for (vm::LaunchRecord& launch : vm::launches()) {
+  for (LaunchRecord& launch : vm::launches()) {
     if (launch.guest.empty() || (name && launch.guest != *name && launch.vm != *name)) continue;
     if (std::error_code error; weakly_canonical(launch.region.parent_path(), error) != folder) continue;
     guests.insert(launch.guest);
@@ -23,4 +23,4 @@ SoughtGuests::SoughtGuests(const std::filesystem::path& folder, const std::optio
   sought_.guests = std::move(guests);
 }
 
-}  // namespace cotime::cli
+}  // namespace cotime::vm

@@ -1,4 +1,4 @@
-// Which regions `mark` and `provision` mean by a name, given what the libvirt hook has recorded.
+// Which regions a command or a hook means, given what the libvirt hook has recorded.
 #pragma once
 
 #include <filesystem>
@@ -9,7 +9,7 @@
 #include "transport/predecessors.h"
 #include "vm/launch_record.h"
 
-namespace cotime::cli {
+namespace cotime::vm {
 
 class SoughtGuests {
  public:
@@ -18,11 +18,11 @@ class SoughtGuests {
 
   [[nodiscard]] const transport::Sought& sought() const { return sought_; }
   // Of the VMs among them.
-  [[nodiscard]] const std::vector<vm::LaunchRecord>& launches() const { return launches_; }
+  [[nodiscard]] const std::vector<LaunchRecord>& launches() const { return launches_; }
 
  private:
   transport::Sought sought_;
-  std::vector<vm::LaunchRecord> launches_;
+  std::vector<LaunchRecord> launches_;
 };
 
-}  // namespace cotime::cli
+}  // namespace cotime::vm

@@ -1,0 +1,15 @@
+# A change from or to 0.4.0's agent can lose a consent that stands
+
+**Found by** the second tester of the fixes to consent, by trying each order of the two releases.
+
+**Promise.** If `cotime new-epoch` exits 3, the consent takes effect when the daemon answers.
+
+**How it showed.** With the daemon down, the command exited 3 in a guest. The guest went back to 0.4.0's agent, and still waited for consent after the daemon's return. It did so too if it was upgraded again before then.
+An upgrade loses the host's consent if 0.4.0's agent did not yet know that it needed one, or if its page is lost.
+
+**Cause.** 0.4.0's agent knows no consent but the host's word, and does not note when it has used that.
+
+**Open.** Each way to keep the consent lets another set the clock back twice, which is worse. This release could leave a guest's consent in the host's word, but 0.4.0's agent [uses that again](spent-consent-is-used-again.md) in an outage; that was not built.
+An upgrade did keep every word for the present timescale, and so [brought used ones back](upgrade-keeps-a-spent-consent.md).
+
+**Test.** `test_the_way_back_keeps_a_consent_that_was_given_in_the_guest`, in tests/packaging/test_mixed_consent.py, is expected to fail.

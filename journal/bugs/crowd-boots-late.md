@@ -1,0 +1,34 @@
+# A crowd that boots at once on a few cores can take over 3 s
+
+**Found by** the test of 256 guests on 4 busy cores, in the full test run.
+
+**Promise.** SYNCED returns within 3 s, on a host with no idle core too. The simulator counts a boot from the launch of the agent.
+
+**How it showed.** The last guest was SYNCED 3.6 and 3.9 s after its boot, in two runs side by side. Package builds and emulated VMs ran on the machine's other cores. No reading was wrong, and the recoveries from a pause took 2.1 s, twice as long as usual.
+
+| 256 guests on 4 cores, until the last is SYNCED | 0.4.0 | this release |
+|---|---|---|
+| on a VM that runs nothing else, 12 boots each, in turn | 1.33 s (1.21 to 1.42) | 1.76 s (1.45 to 1.96) |
+| beside builds, some of them on the same cores, 6 boots each | 1.7 to 2.4 s | 2.3 to 3.5 s |
+| 512 guests beside such builds, 1 and 2 boots | 5.3 s | 8.1 and 8.7 s |
+
+**Cause.** The boot is bound by CPU. For its first 2 s the cores do little but [start agents](../agent-start.md), and in a VM the work on other cores can halve their speed.
+The fixes since 0.4.0 made a start dearer, by 2 to 3 ms on 13 or 14. That is spread thinly: more threads, to keep a hung disk from the time, a walk of each path that root opens, and a read-only mount to lend the region through.
+
+**Tried.** Each figure is the median CPU of 192 starts, by `experiments/agent_start/measure.py` with a window of 80 ms.
+
+| option | ms |
+|---|---|
+| 0.4.0 | 14.1 |
+| this release | 17.2 |
+| All symbols bound at load, as in the packages | 16.7 |
+| One arena for `malloc`, in place of one for each thread | 17.1 |
+
+We had guessed that one new mechanism was to blame, and that removing it would do. `perf` showed none: the largest rises were 0.6 ms in page faults and 0.4 ms in `openat`.
+Ending the trial for SYNCED sooner could spare the last second at most, and [costs dropouts](lucky-path-enters-late.md). With 512 guests, hardly any was SYNCED at 3 s.
+
+**Open.** A plant's 24 guests are far from this, and VMs take much longer to boot than their agents to start.
+
+**Tests.** The case that showed it, in tests/sim/live/test_full_hosts_long.py, is now expected to fail at times. Only a late boot counts as this bug there, and all else must hold.
+tests/sim/live/test_crowds.py runs the same scenario with no other test beside it, and allows nothing. It also boots 512 guests, which is expected to fail, and does with 0.4.0 too.
+At first we only moved the case there. A second reader objected that its failure had been a true one, so it also stays where it was.

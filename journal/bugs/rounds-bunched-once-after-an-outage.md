@@ -1,0 +1,32 @@
+# The judge took a machine that woke the guests on time for a herd
+
+**Found by** two live runs in full test runs, while other tests ran on the machine's other cores.
+
+**How it showed.** After an outage of the daemon, [crowding](../../docs/report.md) rose from 8.0 to 23.6 in ferrowind-shared.toml, on seed 1411768155, and from 1.8 to 6.3 beside real-time loops, on seed 1907098789. No guest left SYNCED for it.
+
+**Cause.** The judge read when rounds started, which the machine decides, and not when they were due, which the agent does. The places of 24 guests lie within 400 µs, so they are as crowded as can be when they wake on time. Any delay scatters them.
+On a quiet machine the first seed gives a crowding of 41 before the outage and 43 after it. So the failed run's 23.6 was not high: its 8.0 was low.
+
+Neither failed run had kept its rounds. A load that ends at the outage gave the same failure at the first try, from 14.4 to 36.0, and we recorded both times:
+
+| rounds within 500 µs after each round | the second before the outage | the second after it |
+|---|---|---|
+| by when they started | 1.6 | 4.5 |
+| by when they were due | 11.5 | 10.8 |
+
+Beside real-time loops the first figure is 0.4 to 0.8, and the second 7 to 8.5, on both sides of the outage.
+
+**Fix.** The simulator records when each agent asked to be woken. Two conditions of a herd, that bunches have doubled and that four guests have moved, must now hold for those times too. A move within one group of places does not count there, since a new daemon deals out the places again.
+
+Those times are exact to a few microseconds, so the judge now also sees guests that give up their places for a common one. That was a herd which it had missed: 24 agents with such a planted defect passed the old judge.
+
+| other rounds due within 8 µs after each round, after a fault; the limit is 1.5 | |
+|---|---|
+| 24 or 256 guests under six kinds of load, live | 0.15 at most |
+| 2,598 faults in virtual time | 0.35 at most |
+| 12 agents with the planted defect, live | 5.5 |
+
+**What is left.** Guests that hurry at 512 Hz have four phases in a tick, and the judge takes one of them for their place. If they then slow down together, they seem to have moved and gathered.
+That, we think, is why 4 of 60 virtual hosts with both `--random-paths` and `--random-faults` are still accused, as the old judge would accuse them. Their rounds were not in step. We left it, since allowing all four phases would excuse most moves.
+
+**Tests.** `Herd.NorAreGuestsThatTheMachineNoLongerWakesLate` and `Herd.GuestsThatCloseUpFromAdjacentPlacesAreOne`, in tests/sim/judge/conduct_test.cpp, and the defect `falls_into_step` in tests/sim/planted.

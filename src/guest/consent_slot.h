@@ -1,0 +1,37 @@
+// Hands a consent from a command's thread to the timing thread, which never waits for it.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <mutex>
+
+#include "base/time.h"
+#include "guest/consent_keeper.h"
+
+namespace cotime::guest {
+
+class ConsentSlot {
+ public:
+  // Returns once the consent would outlast this agent. Throws BadInput if it will never take effect, and
+  // another error if that is not known. It waits no longer once the agent is `ending`.
+  void give(ConsentScope scope, Nanos patience, const std::atomic<bool>& ending);
+
+  // For the timing thread.
+  template <class Keep>
+  void take(Keep keep) {
+    if (state_.load() != State::kOffered || !moves(State::kOffered, State::kTaken)) return;
+    keep(scope_);
+    state_ = State::kEmpty;
+  }
+
+ private:
+  enum class State : std::uint8_t { kEmpty, kOffered, kTaken };
+
+  bool moves(State from, State to) { return state_.compare_exchange_strong(from, to); }
+
+  std::mutex giving_;
+  ConsentScope scope_;
+  std::atomic<State> state_ = State::kEmpty;
+};
+
+}  // namespace cotime::guest

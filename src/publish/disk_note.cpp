@@ -1,0 +1,74 @@
+#include "publish/disk_note.h"
+
+#include <algorithm>
+#include <sstream>
+#include <string>
+#include <vector>
+
+#include "monitor/detached.h"
+#include "platform/held_folder.h"
+
+namespace cotime::clock {
+namespace {
+
+namespace fs = std::filesystem;
+using std::chrono::steady_clock;
+
+// A third of the time in which a guest must be SYNCED.
+constexpr std::chrono::seconds kDiskPatience{1};
+
+// Guests that are processes may share a state folder, so the note lists several numbers, newest first.
+constexpr std::size_t kMostNumbers = 256;
+
+std::vector<std::uint64_t> numbers_in(const fs::path& file) try {
+  constexpr std::size_t kLongestLine = 21;
+  std::vector<std::uint64_t> numbers;
+  std::istringstream note{platform::read_in_held_folder(file, kMostNumbers * kLongestLine)};
+  for (std::uint64_t number = 0; numbers.size() < kMostNumbers && note >> number;) numbers.push_back(number);
+  return numbers;
+} catch (const std::runtime_error&) {
+  return {};
+}
+
+bool names(const fs::path& file, std::uint64_t number) {
+  return std::ranges::count(numbers_in(file), number) > 0;
+}
+
+// If two agents add at once and one is lost, its next look adds it again.
+bool add(const fs::path& file, std::uint64_t number) {
+  std::vector<std::uint64_t> numbers = numbers_in(file);
+  numbers.insert(numbers.begin(), number);
+  numbers.resize(std::min(numbers.size(), kMostNumbers));
+  std::string note;
+  for (const std::uint64_t each : numbers) note += std::to_string(each) + '\n';
+  return platform::write_in_held_folder(file, note);
+}
+
+}  // namespace
+
+DiskNote::DiskNote(const fs::path& folder, const std::string& name)
+    : file_(folder.empty() ? folder : folder / name) {}
+
+DiskNote::~DiskNote() {
+  if (writing_.valid()) writing_.wait_until(overdue_);
+}
+
+std::optional<bool> DiskNote::lists(std::uint64_t number) const {
+  if (file_.empty()) return false;
+  auto answer = monitor::run_detached([file = file_, number] { return names(file, number); });
+  if (!answer.valid() || answer.wait_for(kDiskPatience) != std::future_status::ready) return std::nullopt;
+  return answer.get();
+}
+
+// The calibration store makes the folder, and says what is wrong with the disk if this fails.
+void DiskNote::keep(std::uint64_t number) {
+  if (monitor::is_ready(writing_)) written_ = writing_.get();
+  const bool is_fresh = written_ && number == number_ && steady_clock::now() < overdue_;
+  if (file_.empty() || writing_.valid() || is_fresh) return;
+  number_ = number;
+  overdue_ = steady_clock::now() + kDiskPatience;
+  writing_ =
+      monitor::run_detached([file = file_, number] { return names(file, number) || add(file, number); });
+}
+
+}  // namespace cotime::clock

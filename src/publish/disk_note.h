@@ -1,0 +1,36 @@
+// A note in the state folder that lists the numbers last given to it, which name boots or consents. It speaks
+// when every other trace of them is lost. No call here waits long for a disk that hangs.
+#pragma once
+
+#include <chrono>
+#include <cstdint>
+#include <filesystem>
+#include <future>
+#include <optional>
+#include <string>
+
+namespace cotime::clock {
+
+class DiskNote {
+ public:
+  // With an empty `folder` there is no note.
+  DiskNote(const std::filesystem::path& folder, const std::string& name);
+  DiskNote(const DiskNote&) = delete;
+  DiskNote& operator=(const DiskNote&) = delete;
+  ~DiskNote();
+
+  // False also if the note is absent. Empty if the disk takes over a second to say.
+  [[nodiscard]] std::optional<bool> lists(std::uint64_t number) const;
+
+  // Starts to add `number`, unless it was there a moment ago or the last attempt is still under way.
+  void keep(std::uint64_t number);
+
+ private:
+  std::filesystem::path file_;
+  std::uint64_t number_ = 0;  // Of the last attempt.
+  std::future<bool> writing_;
+  std::chrono::steady_clock::time_point overdue_;  // For `writing_`.
+  bool written_ = false;
+};
+
+}  // namespace cotime::clock

@@ -1,0 +1,119 @@
+"""The host's log gives what really happened, and nothing that did not."""
+
+import json
+import shutil
+import signal
+import time
+import urllib.request
+
+import pytest
+from prerequisites import require_root
+from rig import PREFIX, wait_for
+from test_gaps_in_the_record import boot_as_a_vm, ended, logged, switch_off
+
+
+class Host:
+    """Its daemon has a /run of its own, with the hook's record of one VM's launch."""
+
+    def __init__(self, plant):
+        self.plant = plant
+        self.address = plant.free_address()
+        self.region = plant.regions / "guest-press"
+        self.record = plant.folder / "run/cotime-vms/0.json"
+        self.record.parent.mkdir(parents=True)
+        self.start_daemon()
+        boot_as_a_vm(plant)
+        self.record.write_text(json.dumps({"region": str(self.region), "guest": "press", "ran": True,
+                                           "inode": self.region.stat().st_ino}))
+
+    def start_daemon(self):
+        plant = self.plant
+        plant.daemon = plant.start("unshare", "--mount", "sh", "-c", 'mount -n --bind "$0" /run && exec "$@"',
+                                   plant.folder / "run", PREFIX / "bin/cotime-host", "--regions",
+                                   plant.regions, "--state", plant.folder / "host", "--metrics", self.address)
+
+    def causes(self):
+        return [event["cause"] for event in logged(self.plant)]
+
+    def has_series(self):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://{self.address}/metrics", timeout=10) as reply:
+            return 'cotime_guest_status{guest="press"}' in reply.read().decode()
+
+
+@pytest.fixture
+def host(plant):
+    require_root()
+    return Host(plant)
+
+
+@pytest.mark.parametrize("unseen", ["daemon down", "paused"])
+def test_a_launched_vm_whose_region_is_deleted_has_not_stopped(plant, host, unseen):
+    if unseen == "paused":
+        plant.agents["press"].send_signal(signal.SIGSTOP)
+        host.region.unlink()
+    else:
+        plant.kill(plant.daemon)
+        host.region.unlink()
+        host.start_daemon()
+    time.sleep(7)  # Longer than the daemon waits for a report.
+    assert host.causes() == ["region_deleted"]
+    assert host.has_series()
+    host.record.unlink()
+    wait_for(lambda: not host.has_series(), 20, "end of the series")
+    assert host.causes() == ["region_deleted"]
+
+
+def test_a_vm_that_was_launched_with_a_blank_device_has_a_series(plant, host):
+    plant.kill(plant.agents["press"])
+    host.record.unlink()
+    host.region.unlink()
+    wait_for(lambda: not host.has_series(), 20, "end of the series")
+    time.sleep(7)  # Longer than the daemon waits for a report.
+    host.record.write_text(json.dumps({"region": str(host.region), "guest": "", "ran": True,
+                                       "trouble": "No space left on device"}))
+    wait_for(host.has_series, 20, "series")
+    host.record.unlink()
+    wait_for(lambda: not host.has_series(), 20, "end of the series")
+
+
+def test_a_vm_that_the_hook_has_released_has_stopped(plant, host):
+    plant.kill(plant.agents["press"])
+    host.record.unlink()
+    host.region.unlink()
+    assert wait_for(host.causes, 20, "line") == ["guest_stopped"]
+    assert not host.has_series()
+
+
+def test_a_roll_call_from_before_an_earlier_release_ran_dates_nothing(plant):
+    plant.start_daemon()
+    plant.boot("press")
+    roll = plant.regions / "last-seen"
+    wait_for(lambda: roll.exists() and "press" in roll.read_text(), 20, "roll call")
+    plant.kill(plant.daemon)
+    # All that such a daemon changes here.
+    shutil.copy(plant.regions / "timescale", plant.regions / "new")
+    (plant.regions / "new").rename(plant.regions / "timescale")
+    switch_off(plant)
+    (plant.regions / "guest-press").unlink()
+    plant.start_daemon()
+    wait_for(lambda: "press" not in roll.read_text(), 20, "next roll call")
+    time.sleep(1.5)
+    assert logged(plant) == []
+
+
+def test_a_lower_steering_limit_is_a_change_of_the_reference(plant):
+    def start_daemon(limit):
+        plant.start_daemon("off", "--reference", "monotonic", "--steering-limit-ppm", limit)
+
+    def dropouts():
+        return plant.on_host("status")["guests"][0]["dropouts"]
+
+    start_daemon(0.002)
+    plant.boot("press", "--envelope-step-ppm", 0.01, "--envelope-ramp-ppm-per-s", 0.001)
+    wait_for(lambda: plant.in_guest("press", "now")["holdover_margin_ns"] > 3e9, 60, "margin")
+    before = dropouts()
+    plant.kill(plant.daemon)
+    start_daemon(0.001)
+    wait_for(lambda: dropouts() > before, 20, "dropout")
+    assert ended(plant)[-1]["cause"] == "reference_broke"
