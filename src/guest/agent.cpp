@@ -16,6 +16,7 @@
 #include "guest/link.h"
 #include "guest/rescuer.h"
 #include "guest/service.h"
+#include "guest/silence_watch.h"
 #include "guest/status_service.h"
 #include "guest/timing_loop.h"
 #include "monitor/trouble.h"
@@ -230,10 +231,10 @@ class Agent {
     Nanos period =
         std::min(platform::supervisor_period().value_or(kIdlePeriod), report.period * kRoundsPerTick);
     for (const auto& service : services_) period = std::min(period, service->period());
-    // A daemon that has fallen silent may come back with new regions, and the bound grows until they are
-    // found. Looking at this pace lengthens the outage by an eighth at most.
-    if (!options_.regions.empty() && report.since_last_sample > 2 * report.period)
-      period = std::min(period, report.since_last_sample / 8);
+    if (!options_.regions.empty()) {
+      const HostTime published = host_time(links_.latest()->region().host_status.host_time_ns.load());
+      period = std::min(period, silence_.look(report, published));
+    }
     return std::max(period, kGlance);
   }
 
@@ -257,6 +258,7 @@ class Agent {
   monitor::Trouble link_trouble_{Shortfall::kRegions};
   monitor::Trouble control_trouble_{Shortfall::kControlSocket};
   monitor::Trouble page_trouble_;
+  SilenceWatch silence_;
   std::uint64_t lost_pages_ = 0;
 };
 
