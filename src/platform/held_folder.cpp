@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <linux/openat2.h>
+#include <sys/syscall.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -30,7 +32,7 @@ class Walk {
  public:
   explicit Walk(fs::path goal) : goal_(std::move(goal)) { follow(fs::absolute(goal_ / ".")); }
 
-  [[nodiscard]] fs::path end() const { return path_of(place_); }
+  [[nodiscard]] Descriptor take() { return std::move(place_); }
 
   // The folder, if a lesser user has a say in it or in the way to it.
   [[nodiscard]] Descriptor take_if_exposed() {
@@ -83,17 +85,26 @@ class Walk {
   bool exposed_ = false;
 };
 
+// Only links need a walk, and the kernel can tell in one call that there are none.
+Descriptor hold(const fs::path& folder) {
+  const fs::path whole = fs::absolute(folder / ".");
+  const open_how how{.flags = O_PATH | O_DIRECTORY | O_CLOEXEC, .resolve = RESOLVE_NO_SYMLINKS};
+  Descriptor direct{static_cast<int>(::syscall(SYS_openat2, AT_FDCWD, whole.c_str(), &how, sizeof how))};
+  return direct.get() >= 0 ? std::move(direct) : Walk(folder).take();
+}
+
 }  // namespace
 
 void in_held_folder(const fs::path& entry, const std::function<void(const fs::path&)>& work) {
   if (!needs_holding()) return work(entry);
-  const Walk walk(entry.parent_path());
+  const Descriptor folder = hold(entry.parent_path());
+  const fs::path held = path_of(folder);
   try {
-    work(walk.end() / entry.filename());
+    work(held / entry.filename());
   } catch (const std::system_error& error) {
     // The message should have the name that the user knows. The error's own text is added again.
     std::string what = error.what();
-    const std::size_t name = what.find(walk.end().native());
+    const std::size_t name = what.find(held.native());
     if (name == std::string::npos) throw;
     throw std::system_error(error.code(), what.substr(0, name) + entry.string());
   }
@@ -147,7 +158,7 @@ fs::path honest_path(const fs::path& folder) {
   const fs::path whole = (fs::absolute(folder) / "entry").parent_path();
   if (!needs_holding()) return weakly_canonical(whole / "entry").parent_path();
   try {
-    return fs::read_symlink(Walk(whole).end());
+    return fs::read_symlink(path_of(hold(whole)));
   } catch (const std::system_error&) {
     if (!whole.has_relative_path()) throw;
     return ((honest_path(whole.parent_path()) / whole.filename() / "entry").lexically_normal()).parent_path();
