@@ -86,37 +86,57 @@ void RegionFolder::restore_lost_pages() {
   for (const Member& member : port_table_.members) member.mapping->restore();
 }
 
-bool RegionFolder::drain_changes() const {
-  std::array<char, 4096> events{};
-  bool any = false;
-  while (::read(watch_.get(), events.data(), events.size()) > 0) any = true;
-  return any;
+RegionFolder::Changes RegionFolder::drain_changes() const {
+  Changes changes;
+  alignas(inotify_event) std::array<char, 4096> events{};
+  for (ssize_t size = 0; (size = ::read(watch_.get(), events.data(), events.size())) > 0;) {
+    for (const char* at = events.data(); at < events.data() + size;) {
+      const auto* const event = reinterpret_cast<const inotify_event*>(at);
+      const std::string_view entry = event->len == 0 ? "" : at + sizeof *event;
+      at += sizeof *event + event->len;
+      changes.any = true;
+      // One with no name is about the folder itself, or says that events were lost.
+      changes.everything |= entry.empty();
+      if (!entry.starts_with(transport::kGuestPrefix)) continue;
+      const std::string_view guest = entry.substr(transport::kGuestPrefix.size());
+      if (transport::is_guest_name(guest)) changes.guests.emplace(guest);
+    }
+  }
+  return changes;
 }
 
+// It looks only at the files that events name, since a crowd that boots leaves the daemon little CPU time.
 bool RegionFolder::refresh() {
   const bool lost_pages = lost_pages_ != platform::lost_pages();
   const bool disowned = allow_list_->replaced();  // A mount over the folder gives no event.
-  if (!drain_changes() && !incomplete_ && !lost_pages && !disowned) return false;
+  Changes changes = drain_changes();
+  changes.everything |= incomplete_ || lost_pages || disowned;
+  if (!changes.everything && !changes.any) return false;
   incomplete_ = true;
   if (disowned) own();
   if (!watched_)
     watched_ = watch_refusal_.attempt([this] { watch(); }, "new guests wait for the next look: ");
 
   bool changed = follow_ring();
-  changed |=
-      std::erase_if(port_table_.members, [this](const Member& member) { return has_left(member); }) > 0;
+  const auto left = [&](const Member& member) {
+    return (changes.everything || changes.guests.contains(member.name)) && has_left(member);
+  };
+  changed |= std::erase_if(port_table_.members, left) > 0;
 
   if (lost_pages) restore_lost_pages();
 
-  std::set<std::string> members;
-  for (const Member& member : port_table_.members) members.insert(member.name);
-  const auto names = transport::guest_names(folder_);
-  std::erase_if(refusals_, [&](const auto& refusal) {
-    return !std::binary_search(names.begin(), names.end(), refusal.first);
-  });
-  for (const std::string& name : names) {
-    if (!members.contains(name)) changed |= try_to_admit(name);
+  std::set<std::string> newcomers = std::move(changes.guests);
+  if (changes.everything) {
+    const auto listed = transport::guest_names(folder_);
+    newcomers = {listed.begin(), listed.end()};
+  } else {
+    std::erase_if(newcomers, [this](const std::string& name) {
+      return !exists(std::filesystem::symlink_status(transport::guest_path(folder_, name)));
+    });
   }
+  std::erase_if(refusals_, [&](const auto& refusal) { return !newcomers.contains(refusal.first); });
+  for (const Member& member : port_table_.members) newcomers.erase(member.name);
+  for (const std::string& name : newcomers) changed |= try_to_admit(name);
   incomplete_ = !refusals_.empty() || ring_refusal_.stands() || !watched_;
   return changed;
 }

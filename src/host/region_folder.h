@@ -37,12 +37,18 @@ class RegionFolder {
   [[nodiscard]] std::set<std::string> refused() const;
 
  private:
+  struct Changes {
+    bool any = false;
+    bool everything = false;  // May have changed.
+    std::set<std::string> guests;
+  };
+
   void own();
   void watch();
   void open_ring();
   [[nodiscard]] bool follow_ring();
   void restore_lost_pages();
-  [[nodiscard]] bool drain_changes() const;
+  [[nodiscard]] Changes drain_changes() const;
   [[nodiscard]] bool has_left(const Member& member);
   [[nodiscard]] bool try_to_admit(const std::string& name);
   void admit(const std::string& name);
