@@ -12,11 +12,12 @@ from full_host import full_host, idle_host
 from libvirt_commands import libvirt_commands
 from outage import outage
 from harness import Rig
+from packaged_slice import packaged_slice
 from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, POLLING, RING, SHARED, Setup
 from soak import soak
 
 Case = Callable[[Rig], Outcome]
-ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand")
+ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice")
 # These have the machine to themselves, whatever --jobs says.
 ALONE = ("full-host", "thousand", "cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet")
 FAULTS = ("frequent-stalls", "saturated-ring", "preempted-daemon", "crash-loop", "short-outage")
@@ -60,7 +61,7 @@ def on_the_real_counter() -> dict[str, Case]:
         "cpu/1": partial(idle_host, guests=1),
         "cpu/256": partial(idle_host, guests=256, target=15),
         "reads": program_cases.reads, "python": program_cases.python, "actuator": program_cases.actuator,
-        "peers": program_cases.peers, "soak": soak}
+        "peers": program_cases.peers, "soak": soak, "slice": packaged_slice}
     cases |= {f"calls/{state}": partial(program_cases.calls, state)
               for state in ("synced", "outage", "holdover", "unbounded")}
     cases |= {f"commands/libvirt-{vms}": partial(libvirt_commands, vms) for vms in (1, 256)}

@@ -8,10 +8,11 @@ import shlex
 import signal
 import subprocess
 import time
-from collections.abc import Sequence
-from contextlib import ExitStack
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
+from pathlib import Path
 
-from by_hand import Host, cpu_seconds, running_host, with_children
+from by_hand import Host, Process, cpu_seconds, running_host, with_children
 from figures import Figure, Outcome
 from harness import Rig, on_cores
 from watch import now, watching
@@ -41,6 +42,27 @@ def cpu_over(host: Host, seconds: float, target: float | None) -> list[Figure]:
     daemon, *agents = (100 * (late - early) / took for early, late in zip(before, after))
     return [Figure("CPU in all, of one core", daemon + sum(agents), "%", target, column="CPU"),
             Figure("the daemon's part", daemon, "%", column="daemon")]
+
+
+def wake_ups(process: Process, threads: Callable[[str], bool]) -> int:
+    """Of those of its threads whose names are chosen. Threads for disk work come and go."""
+    total = 0
+    for status in Path(f"/proc/{process.pid}/task").glob("*/status"):
+        with suppress(FileNotFoundError, ProcessLookupError):
+            fields = dict(line.split(":\t", 1) for line in status.read_text().splitlines())
+            total += int(fields["voluntary_ctxt_switches"]) if threads(fields["Name"]) else 0
+    return total
+
+
+def background_wake_ups(host: Host, seconds: float) -> list[Figure]:
+    groups: list[tuple[str, int, Process, Callable[[str], bool]]] = [
+        ("an agent's rescuer", 2, host.agents[0], lambda name: name == "cotime-rescuer"),
+        ("its other threads", 2, host.agents[0], lambda name: name not in ("cotime-timing", "cotime-rescuer")),
+        ("the daemon's", 12, host.daemon, lambda name: name != "cotime-timing")]
+    before = [wake_ups(process, threads) for _, _, process, threads in groups]
+    time.sleep(seconds)
+    return [Figure(f"background wake-ups: {name}", (wake_ups(process, threads) - count) / seconds, "/s", most)
+            for (name, most, process, threads), count in zip(groups, before)]
 
 
 class FullHost(Host):
@@ -129,7 +151,7 @@ def idle_host(rig: Rig, guests: int, cores: int | None = None, oscillator: str =
     with on_cores(sorted(os.sched_getaffinity(0))[:cores]), \
             running_host(rig, guests, oscillator_options(rig, oscillator)) as host:
         time.sleep(SETTLING_S)
-        cpu = cpu_over(host, rig.seconds or SETTLING_S, target)
+        cpu = cpu_over(host, rig.seconds or SETTLING_S, target) + background_wake_ups(host, 3)
         with watching(rig, host.clocks, sorted(os.sched_getaffinity(0))) as watch:
             watch.wait_until_synced(now(), PATIENCE_S)
             start = now()

@@ -32,15 +32,18 @@ def hour(rig: Rig) -> Outcome:
 
 
 def events(rig: Rig) -> Outcome:
-    """The same ten minutes with ten times the events: short delays and pauses, at drawn times."""
+    """The same ten minutes with ten times the events: short faults of four kinds, at drawn times."""
     def took(count: int) -> tuple[Simulation, float]:
         lines = ["seconds = 600", "guests = 24"]
-        for _ in range(count):
-            at = round(random.uniform(1, 590), 3)
-            lines += ["[[event]]", f"at = {at}", f"until = {at + random.uniform(0.01, 0.3):.3f}",
-                      f'guests = "{random.randrange(24)}"', *random.choice([
-                          ['kind = "pause"', 'counter = "frozen"'],
-                          ['kind = "delay"', 'direction = "to_host"', 'where = "hidden"', "ns = 2000"]])]
+        for number in range(count):
+            # The host's faults may not overlap, so each event has a share of the run to itself.
+            at = round(1 + 590 * (number + random.random() / 2) / count, 3)
+            guest = f'guests = "{random.randrange(24)}"'
+            lines += ["[[event]]", f"at = {at}", f"until = {at + random.uniform(0.01, 0.07):.3f}",
+                      *random.choice([
+                          [guest, 'kind = "pause"', 'counter = "frozen"'],
+                          [guest, 'kind = "delay"', 'direction = "to_host"', 'where = "hidden"', "ns = 2000"],
+                          ['kind = "kill"', 'process = "host"'], ['kind = "neighbours"', "ns = 2000"]])]
         (rig.out / "events.toml").write_text("\n".join(lines))
         return timed(rig, str(rig.out / "events.toml"), AS_WRITTEN)
 

@@ -5,5 +5,5 @@ target_link_libraries(audit-inspector PRIVATE cotime::cotime)
 set_target_properties(audit-recorder audit-inspector PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
 
 cotime_pytest(audit live)
-cotime_pytest(upsets long)
+cotime_pytest(upsets "live;long")
 cotime_pytest(excuses model PROCESSORS 1)

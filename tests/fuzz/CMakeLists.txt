@@ -23,7 +23,7 @@ target_include_directories(fuzzer_sources PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzzer_sources PRIVATE cotime_host)
 
 set(tree ${CMAKE_CURRENT_BINARY_DIR}/tree)
-cotime_check(fuzz_build fuzz PROCESSORS 4
+cotime_check(fuzz_build build PROCESSORS 4
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/build ${tree} -DCMAKE_C_COMPILER=clang-19 -DCMAKE_CXX_COMPILER=clang++-19
           -DCOTIME_TESTS=ON -DCOTIME_SANITIZE=fuzzer-no-link,address,undefined -DCMAKE_BUILD_TYPE=Debug
           "-DCMAKE_CXX_FLAGS_DEBUG=-O1 -D_GLIBCXX_ASSERTIONS" ${targets}
@@ -31,6 +31,7 @@ cotime_check(fuzz_build fuzz PROCESSORS 4
 
 foreach(name IN LISTS fuzzers)
   cotime_check(fuzz_${name} fuzz
-    COMMAND setarch --addr-no-randomize ${tree}/bin/${name}_fuzzer -max_total_time=10 -max_len=2048 -timeout=20
+    COMMAND setarch --addr-no-randomize ${tree}/bin/${name}_fuzzer -seed=1 -max_total_time=10 -max_len=2048
+            -timeout=20
     PROPERTIES FIXTURES_REQUIRED fuzzers TIMEOUT 120)
 endforeach()

@@ -12,9 +12,10 @@ import subprocess
 import sys
 import time
 import urllib.request
+from pathlib import Path
 
 import pytest
-from rig import PREFIX, cotime, of_each_thread, run, wait_for
+from rig import PREFIX, cotime, run, wait_for
 
 MIB = 1 << 20
 READER = """
@@ -149,7 +150,8 @@ def test_a_region_that_is_removed_again_and_again_stops_neither_program(served):
 @pytest.mark.parametrize("file", ["guest-idle", "ring"])
 def test_a_file_that_is_cut_short_costs_no_other_guest_its_lane(served, file):
     cotime("provision", "idle", "--regions", served.regions)
-    time.sleep(0.3)
+    maps = Path(f"/proc/{served.daemon.pid}/maps")
+    wait_for(lambda: "guest-idle" in maps.read_text(), 20, "admission")
     os.truncate(served.regions / file, 0)
     time.sleep(1)
     assert served.daemon.poll() is None
@@ -224,24 +226,3 @@ def test_idle_clients_keep_nobody_from_the_metrics(plant):
             stack.enter_context(socket.create_connection((host, port))).send(b"GET /metr"[:number % 9])
         with urllib.request.urlopen(f"http://{address}/metrics", timeout=3) as page:
             assert b'guest="press"' in page.read()
-
-
-def wake_ups(process, counts):
-    """Of those of its threads whose names it counts."""
-    total = 0
-    for status in of_each_thread(process.pid, "status").values():
-        fields = dict(line.split(":\t", 1) for line in status.splitlines())
-        total += int(fields["voluntary_ctxt_switches"]) if counts(fields["Name"]) else 0
-    return total
-
-
-def test_background_threads_idle(served):
-    served.in_guest("press", "calibration", "save")
-    time.sleep(2.5)
-    groups = [(served.agents["press"], lambda name: name not in ("cotime-timing", "cotime-rescuer")),
-              (served.agents["press"], lambda name: name == "cotime-rescuer"),
-              (served.daemon, lambda name: name != "cotime-timing")]
-    before = [wake_ups(*group) for group in groups]
-    time.sleep(3)
-    agent, rescuer, daemon = [(wake_ups(*group) - count) / 3 for group, count in zip(groups, before)]
-    assert agent < 2 and rescuer < 2 and daemon < 12, (agent, rescuer, daemon)

@@ -20,14 +20,21 @@ using testing::Not;
 
 class ConditionTest : public testing::Test {
  protected:
+  // A living agent writes in each pause of the look, so no verdict depends on the scheduler.
   Condition look() {
-    return heartbeats.conditions({{"press", region.get()}}, [&](const auto&) { return now; })[0];
+    pauses = 0;
+    const auto pause = [&] {
+      ++pauses;
+      if (!living) return;
+      ++living->rounds;
+      region->report.write(*living);
+    };
+    return heartbeats.conditions({{"press", region.get()}}, [&](const auto&) { return now; }, pause)[0];
   }
 
-  Nanos time_to_look() {
-    const auto start = std::chrono::steady_clock::now();
-    look();
-    return std::chrono::steady_clock::now() - start;
+  void start_agent(const GuestReport& report) {
+    living = report;
+    region->report.write(report);
   }
 
   void book(Nanos from_now) {
@@ -44,18 +51,20 @@ class ConditionTest : public testing::Test {
   std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
   Heartbeats heartbeats;
   std::optional<HostTime> now;
+  std::optional<GuestReport> living;
+  int pauses = 0;  // In the last look. Each lasts a millisecond or more.
 };
 
 TEST_F(ConditionTest, AnUnusedRegionIsAbsent) { EXPECT_EQ(look().state, State::kAbsent); }
 
 TEST_F(ConditionTest, AnAgentIsItsStatusOnlyWhileItWrites) {
-  auto agent = fake_agent(*region, synced_report());
+  start_agent(synced_report());
   EXPECT_EQ(look().state, State::kSynced);
-  agent = {};
+  living.reset();
   EXPECT_EQ(look().state, State::kStale);
   GuestReport successors = synced_report();
   ++successors.agent_id;  // As every agent has its own, none repeats the report that was seen to stand still.
-  agent = fake_agent(*region, successors);
+  start_agent(successors);
   EXPECT_EQ(look().state, State::kSynced);
 }
 
@@ -116,13 +125,17 @@ TEST_F(ConditionTest, AForgedPeriodCannotHoldUpALook) {
   GuestReport report = synced_report();
   report.period = Nanos::max();
   region->report.write(report);
-  EXPECT_LT(time_to_look(), 2s);
+  look();
+  EXPECT_LT(pauses, 2000);
 }
 
 TEST_F(ConditionTest, AWriterThatIsKnownToBeSilentIsNotWaitedFor) {
   region->report.write(synced_report());
-  EXPECT_GE(time_to_look(), kRiddenOut);
-  EXPECT_LT(time_to_look(), kRiddenOut / 2);
+  const auto start = std::chrono::steady_clock::now();
+  look();
+  EXPECT_GE(std::chrono::steady_clock::now() - start, kRiddenOut);
+  look();
+  EXPECT_EQ(pauses, 1);
 }
 
 TEST_F(ConditionTest, OnlyABookingThatIsNearAndNotYetDueSpeaksForAnAgent) {
@@ -138,17 +151,22 @@ TEST_F(ConditionTest, OnlyABookingThatIsNearAndNotYetDueSpeaksForAnAgent) {
 }
 
 TEST_F(ConditionTest, TheWaitsForACpuAreMetrics) {
-  const auto agent = fake_agent(*region, synced_report());
+  start_agent(synced_report());
   book(-2s);
   region->unserved_since_ns = ns(*now - 3s);
-  EXPECT_THAT(exposition(look()), HasSubstr("cotime_guest_overdue_seconds{guest=\"press\"} 2."));
+  const auto start = std::chrono::steady_clock::now();
+  Condition condition = look();
+  EXPECT_GE(condition.overdue, 2s);
+  EXPECT_LE(condition.overdue, 2s + (std::chrono::steady_clock::now() - start));  // The look's own wait counts.
+  condition.overdue = 2500ms;
+  EXPECT_THAT(exposition(condition), HasSubstr("cotime_guest_overdue_seconds{guest=\"press\"} 2.5\n"));
   EXPECT_THAT(exposition(look()), HasSubstr("cotime_guest_unserved_seconds{guest=\"press\"} 3\n"));
 }
 
 TEST_F(ConditionTest, SyncedWithAWideBoundIsGarbled) {
   GuestReport report = synced_report();
   report.error = 1001ns;
-  const auto agent = fake_agent(*region, report);
+  start_agent(report);
   EXPECT_EQ(look().state, State::kGarbled);
 }
 

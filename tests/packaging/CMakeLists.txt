@@ -9,10 +9,10 @@ target_include_directories(posting PRIVATE ${PROJECT_SOURCE_DIR}/tests)
 
 cotime_test_module(held_flush held_flush.cpp)
 
-cotime_check(build_packages long PROCESSORS 8
+cotime_check(build_packages "build;long" PROCESSORS 12
   COMMAND ${PROJECT_SOURCE_DIR}/scripts/package ${PROJECT_BINARY_DIR}/packages
   PROPERTIES FIXTURES_SETUP packages)
-cotime_check(build_packages_0.4.0 long PROCESSORS 6
+cotime_check(build_packages_0.4.0 "build;long" PROCESSORS 10
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/package_release 5f774ca ${PROJECT_BINARY_DIR}/packages-0.4.0
   PROPERTIES FIXTURES_SETUP old_packages SKIP_RETURN_CODE 77)
 
@@ -32,7 +32,7 @@ foreach(name IN ITEMS carriers moves real_time vcpus release_upgrade operator)
   cotime_pytest(${name} long PROCESSORS 4 FIXTURES_REQUIRED packages)
 endforeach()
 set_property(TEST packaging_release_upgrade APPEND PROPERTY FIXTURES_REQUIRED old_packages)
-cotime_pytest(mixed_releases long PROCESSORS 4 FIXTURES_REQUIRED packages)
+cotime_pytest(mixed_releases "live;long" PROCESSORS 4 FIXTURES_REQUIRED packages)
 set_property(TEST packaging_mixed_releases APPEND PROPERTY FIXTURES_REQUIRED old_packages)
 cotime_pytest(mixed_readers long PROCESSORS 2 FIXTURES_REQUIRED packages)
 set_property(TEST packaging_mixed_readers APPEND PROPERTY FIXTURES_REQUIRED old_packages)

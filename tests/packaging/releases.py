@@ -10,7 +10,11 @@ needs_old_packages = pytest.mark.skipif(not (RELEASES["old"] / "complete").exist
                                         reason="0.4.0's packages need a git clone with its history")
 
 
+def assert_same_timescale(tally, before, step):
+    assert all(tally[key] == before[key] for key in ("epoch", "disruptions")), f"{step}: {before}, {tally}"
+
+
 def assert_undisturbed(tally, before, step):
     """Every reading was SYNCED, and on the timescale that it had before."""
     assert tally["synced"] == tally["readings"] > 0, f"{step}: {tally}"
-    assert all(tally[key] == before[key] for key in ("epoch", "disruptions")), f"{step}: {before}, {tally}"
+    assert_same_timescale(tally, before, step)

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from image import PACKAGE_NAMES
-from releases import RELEASES, assert_undisturbed, needs_old_packages
+from releases import RELEASES, assert_same_timescale, assert_undisturbed, needs_old_packages
 from rig import LIBRARIES, Witness, extract_packages, run, wait_for
 from stolen_time import require_quiet_machine, stolen_seconds
 
@@ -115,9 +115,11 @@ def test_no_step_there_or_back_is_noticed(first, then, there, back, roots, start
             plant.install(machine, release)
             for name, application in plant.applications.items():
                 tally = application.tally()
+                step = f"{name} in {plant.releases}"
+                assert_same_timescale(tally, plant.last[name], step)
                 if tally["synced"] < tally["readings"]:
                     require_quiet_machine(stolen_seconds(CORES) - stolen)
-                assert_undisturbed(tally, plant.last[name], f"{name} in {plant.releases}")
+                assert_undisturbed(tally, plant.last[name], step)
             rows = plant.cotime("host", "status")["guests"]
             assert {row["name"]: (row["status"], row["dropouts"]) for row in rows} \
                 == dict.fromkeys(GUESTS, ("SYNCED", 0)), plant.releases

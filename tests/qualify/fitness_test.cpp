@@ -59,7 +59,7 @@ class FitnessTest : public testing::Test {
     return links;
   }
 
-  std::minstd_rand random{std::random_device{}()};
+  std::minstd_rand random{1};
   double wander_ppm = 0;
   Nanos shift{};
 };

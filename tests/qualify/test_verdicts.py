@@ -4,7 +4,7 @@ import json
 import subprocess
 import time
 
-from rig import PREFIX, cotime, run
+from rig import PREFIX, cotime, run, wait_for
 from test_qualify import health
 
 
@@ -29,7 +29,8 @@ def test_a_guest_in_holdover_for_seconds_is_not_called_synced_throughout(plant):
 def test_an_agent_that_dies_in_the_watch_gets_at_least_a_warning(plant):
     plant.start_daemon()
     plant.boot("press")
-    time.sleep(4)  # For a margin that outlasts the watch.
+    wait_for(lambda: plant.in_guest("press", "status")["holdover_margin_ns"] > 8e9, 30,
+             "margin that outlasts the watch")
     tool = watch(plant, 3)
     time.sleep(1)
     plant.kill(plant.agents["press"])

@@ -1,6 +1,5 @@
-cotime_test(store cotime_guest cotime_host cotime_sim_disk cotime_store)
+cotime_test(store cotime_guest cotime_host cotime_sim_disk cotime_store FILTER -ServicesThatWait.*)
 target_compile_definitions(store_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
-set_tests_properties(store PROPERTIES ENVIRONMENT GTEST_FILTER=-ServicesThatWait.*)
 cotime_check(store_waits long COMMAND $<TARGET_FILE:store_test> --gtest_filter=ServicesThatWait.*)
 cotime_check(store_sweeps long
   COMMAND $<TARGET_FILE:store_test> --gtest_filter=DamagedLocalStore.*:TwoCopies.NoSchedule*:DrawnHistories.*

@@ -30,7 +30,7 @@ def could_not_judge(why):
     """For a claim about time, in a run whose own circumstances kept it from being put to the test."""
     if tally := os.environ.get("COTIME_SKIPPED_CHECKS"):
         with open(tally, "a") as lines:
-            print(os.environ["COTIME_TEST"], os.environ["PYTEST_CURRENT_TEST"], sep="\t", file=lines)
+            print(os.environ["PYTEST_CURRENT_TEST"], why, sep=": ", file=lines)
     pytest.skip(NOT_JUDGED + why)
 
 

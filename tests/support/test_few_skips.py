@@ -15,10 +15,9 @@ from pathlib import Path
 from stolen_time import require_quiet_machine
 
 with open(Path(__file__).with_suffix(".turns"), "a") as turns:
-    TURN = turns.tell()
     turns.write(".")
 
-@pytest.mark.parametrize("stolen_s", {}[TURN])
+@pytest.mark.parametrize("stolen_s", {})
 def test_a_claim_about_time(stolen_s):
     require_quiet_machine(stolen_s)
     assert stolen_s == 0
@@ -26,33 +25,19 @@ def test_a_claim_about_time(stolen_s):
 PASS, FAIL, SKIP = 0, 0.1, 1  # The stolen time that gives a check this outcome.
 
 
-def run(folder, tests, misnamed=None):
-    """A test is a list of turns, and a turn a list of outcomes. Gives the verdict and the turns taken."""
-    with (folder / "CTestTestfile.cmake").open("w") as listing:
-        for name, turns in tests.items():
-            (folder / f"test_{name}.py").write_text(CHECKS.format(turns))
+@pytest.mark.parametrize("a, b, passes", [
+    ([SKIP] * 2, [PASS, SKIP], True),
+    ([SKIP] * 2, [SKIP] * 2, False),
+    ([FAIL], [PASS], False),
+], ids=["three_skips", "four_skips", "fails"])
+def test_each_test_has_one_turn_and_few_may_skip(tmp_path, a, b, passes):
+    with (tmp_path / "CTestTestfile.cmake").open("w") as listing:
+        for name, outcomes in ("a", a), ("b", b):
+            (tmp_path / f"test_{name}.py").write_text(CHECKS.format(outcomes))
             print(f"add_test({name} {sys.executable} -B -m pytest test_{name}.py)", file=listing)
-            print(f"set_tests_properties({name} PROPERTIES ENVIRONMENT",
-                  f"COTIME_TEST={'unknown' if name == misnamed else name})", file=listing)
-    result = subprocess.run([FEW_SKIPS, "ctest", "--test-dir", folder, "--parallel", "2", "-R", "."])
-    return result.returncode == 0, [(folder / f"test_{name}.turns").stat().st_size for name in tests]
-
-
-@pytest.mark.parametrize("a, b, passes, turns", [
-    ([[SKIP] * 2], [[PASS, SKIP]], True, [1, 1]),
-    ([[SKIP] * 4, [PASS] * 4], [[PASS]], True, [2, 1]),
-    ([[SKIP] * 2] * 2, [[SKIP] * 2] * 2, False, [2, 2]),
-    ([[SKIP] * 2, [FAIL]], [[SKIP] * 2, [PASS]], False, [2, 2]),
-    ([[FAIL], [PASS]], [[PASS]], False, [1, 1]),
-    ([[FAIL] + [SKIP] * 4, [PASS]], [[PASS]], False, [1, 1]),
-], ids=["three_skips", "judged_alone", "skipped_again", "fails_alone", "fails", "fails_and_skips"])
-def test_only_unjudged_tests_get_another_turn(tmp_path, a, b, passes, turns):
-    assert run(tmp_path, {"a": a, "b": b}) == (passes, turns)
-
-
-def test_skips_are_not_forgotten_if_their_test_cannot_be_found_again(tmp_path):
-    tests = {"a": [[SKIP], [PASS]], "b": [[SKIP] * 4, [PASS]]}
-    assert run(tmp_path, tests, misnamed="b") == (False, [2, 1])
+    result = subprocess.run([FEW_SKIPS, "ctest", "--test-dir", tmp_path, "--parallel", "2"])
+    assert (result.returncode == 0) == passes
+    assert [turns.read_text() for turns in tmp_path.glob("*.turns")] == [".", "."]
 
 
 def test_stolen_time_counts_only_in_the_span_that_failed():

@@ -33,15 +33,23 @@ def test_the_sampler_stamps_at_50_khz(prefix, clock):
 
 def test_the_actuator_goes_safe_in_a_pause_and_fires_no_burst(prefix, clock, mark):
     with subprocess.Popen([prefix / "examples/actuator"], stdout=subprocess.PIPE, text=True) as actuator:
-        time.sleep(0.4)
+        def read_until(wanted, since=0):
+            for word, at in map(str.split, actuator.stdout):
+                events.append((word, int(at)))
+                if word == wanted and int(at) > since:
+                    return
+                assert time.monotonic() < deadline, events[-5:]
+
+        events, deadline = [], time.monotonic() + 20
+        read_until("fired")
         actuator.send_signal(signal.SIGSTOP)
         time.sleep(0.2)
         mark()
         resumed = clock.now().time_ns
         actuator.send_signal(signal.SIGCONT)
-        time.sleep(1)
+        read_until("fired", resumed + 1000 * MS)
         actuator.terminate()
-        events = [(word, int(at)) for word, at in map(str.split, actuator.stdout)]
+        read_until(None)
     assert actuator.returncode == 0
     fired = [at for word, at in events if word == "fired"]
     assert fired[0] < resumed < fired[-1]

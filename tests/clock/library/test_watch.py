@@ -69,7 +69,7 @@ def test_asyncio_hears_of_a_disruption_once(plant, own_clock):
 def test_the_actuator_stops_while_it_is_still_synced(plant, own_clock, prefix):
     actuator = plant.start(prefix / "examples/actuator", stdout=subprocess.PIPE, text=True,
                            env={"COTIME_CLOCK": str(plant.clock("press"))})
-    time.sleep(0.2)
+    assert actuator.stdout.readline().startswith("armed")
     plant.kill(plant.agents["press"])
     promised = own_clock.synced_until()
     stopped = next(int(line.split()[1]) for line in actuator.stdout if line.startswith("safe"))

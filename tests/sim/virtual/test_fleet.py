@@ -2,7 +2,6 @@
 
 import json
 import os
-import resource
 import subprocess
 from pathlib import Path
 
@@ -105,23 +104,6 @@ def test_recovers_from_a_pause_of_15_hours(tmp_path, counter):
     pause = f"[[event]]\nkind = 'pause'\ncounter = '{counter}'\nat = 10\nuntil = 54010\n"
     report = run_virtual(written(tmp_path, f"seconds = 54020\nguests = 2\n{pause}"), tmp_path, "--seed", 1)
     assert [recovery["after"] for recovery in report["guests"][0]["recoveries"]] == ["boot", "pause"]
-
-
-@pytest.mark.parametrize("keys", [
-    "kind = 'kill', process = 'host'",
-    "kind = 'delay', direction = 'to_host', where = 'hidden', ns = 300",
-    "kind = 'neighbours', ns = 2000",
-])
-def test_ten_times_the_events_cost_about_ten_times_as_much(tmp_path, keys):
-    def cpu_seconds(count):
-        starts = (n / 10 + 0.01 for n in range(count))
-        events = ",\n".join(f"{{{keys}, at = {at}, until = {at + 0.02}}}" for at in starts)
-        scenario = written(tmp_path, f"seconds = {count / 10}\nguests = 4\nevent = [{events}]")
-        before = resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime
-        run_virtual(scenario, tmp_path, "--seed", 1)
-        return resource.getrusage(resource.RUSAGE_CHILDREN).ru_utime - before
-
-    assert cpu_seconds(4000) < 1.6 * sum(cpu_seconds(400) for _ in range(10))
 
 
 def test_a_path_of_lucky_exchanges_is_synced_within_3_s(tmp_path):
