@@ -55,9 +55,10 @@ def wake_ups(process: Process, threads: Callable[[str], bool]) -> int:
 
 
 def background_wake_ups(host: Host, seconds: float) -> list[Figure]:
+    agent = host.agents[0]
     groups: list[tuple[str, int, Process, Callable[[str], bool]]] = [
-        ("an agent's rescuer", 2, host.agents[0], lambda name: name == "cotime-rescuer"),
-        ("its other threads", 2, host.agents[0], lambda name: name not in ("cotime-timing", "cotime-rescuer")),
+        ("an agent's rescuer", 2, agent, lambda name: name == "cotime-rescuer"),
+        ("its other threads", 2, agent, lambda name: name not in ("cotime-timing", "cotime-rescuer")),
         ("the daemon's", 12, host.daemon, lambda name: name != "cotime-timing")]
     before = [wake_ups(process, threads) for _, _, process, threads in groups]
     time.sleep(seconds)

@@ -157,7 +157,8 @@ TEST_F(ConditionTest, TheWaitsForACpuAreMetrics) {
   const auto start = std::chrono::steady_clock::now();
   Condition condition = look();
   EXPECT_GE(condition.overdue, 2s);
-  EXPECT_LE(condition.overdue, 2s + (std::chrono::steady_clock::now() - start));  // The look's own wait counts.
+  EXPECT_LE(condition.overdue,
+            2s + (std::chrono::steady_clock::now() - start));  // The look's own wait counts.
   condition.overdue = 2500ms;
   EXPECT_THAT(exposition(condition), HasSubstr("cotime_guest_overdue_seconds{guest=\"press\"} 2.5\n"));
   EXPECT_THAT(exposition(look()), HasSubstr("cotime_guest_unserved_seconds{guest=\"press\"} 3\n"));
