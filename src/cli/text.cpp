@@ -47,9 +47,11 @@ std::string utc_text(std::int64_t nanoseconds_since_1970, std::size_t decimals) 
 }
 
 std::string host_clock_text(const nlohmann::json& clock) {
+  const std::int64_t error = clock.at("max_error_ns");
+  const std::string within =
+      error == kUnbounded.count() ? "with no stated error" : "within " + span_text(error);
   std::vector<std::string> parts{
-      clock.at("synchronized") == true ? "synchronized within " + span_text(clock.at("max_error_ns"))
-                                       : "not synchronized",
+      clock.at("synchronized") == true ? "synchronized " + within : "not synchronized",
       clock.at("tai_offset_s") == 0 ? "TAI offset unset"
                                     : "TAI offset " + clock.at("tai_offset_s").dump() + " s"};
   if (clock.at("leap") != 0) parts.push_back(leap_text(clock));

@@ -64,7 +64,8 @@ Finding check_host_clock(const json& survey) {
   if (clock.at("synchronized") == false) {
     problems.push_back(
         {"the host's system clock follows nothing, so its UTC may be any amount off",
-         "On the host, run chronyd with rtcsync, or another time daemon that tells the kernel its state."});
+         "On the host, see that the time daemon runs and has its source or grandmaster. chronyd tells the "
+         "kernel its state only with rtcsync."});
   }
   if (clock.at("tai_offset_s") == 0) {
     problems.push_back(

@@ -27,15 +27,11 @@ bool ends_a_month(std::chrono::sys_days midnight) {
 
 }  // namespace
 
-KernelReport interpret(const platform::SystemClock::Discipline& discipline) {
+records::Calendar calendar_of(const platform::SystemClock::Discipline& discipline) {
   const timex& values = discipline.values;
-  KernelReport report;
-  if (discipline.state < 0) return report;
-  if (discipline.state != TIME_ERROR) {
-    report.standing = {1, std::chrono::microseconds{values.maxerror},
-                       std::chrono::microseconds{values.esterror}};
-  }
-  report.calendar.tai_offset = std::chrono::seconds{values.tai};
+  records::Calendar calendar;
+  if (discipline.state < 0) return calendar;
+  calendar.tai_offset = std::chrono::seconds{values.tai};
 
   // The flag stays up after the leap, until the time daemon lowers it. The state tells the two apart, but an
   // unsynchronized kernel hides its state.
@@ -44,10 +40,10 @@ KernelReport interpret(const platform::SystemClock::Discipline& discipline) {
   const bool over = discipline.state == TIME_OOP || discipline.state == TIME_WAIT ||
                     (discipline.state == TIME_ERROR && !ends_a_month(midnight));
   if ((values.status & (STA_INS | STA_DEL)) != 0 && !over) {
-    report.calendar.leap = (values.status & STA_INS) != 0 ? 1s : -1s;
-    report.calendar.leap_at = midnight.time_since_epoch();
+    calendar.leap = (values.status & STA_INS) != 0 ? 1s : -1s;
+    calendar.leap_at = midnight.time_since_epoch();
   }
-  return report;
+  return calendar;
 }
 
 SystemClockModel::SystemClockModel(std::optional<double> steering_limit_ppm)

@@ -34,7 +34,7 @@ struct KernelReport {
   records::Calendar calendar;
 };
 
-[[nodiscard]] KernelReport interpret(const platform::SystemClock::Discipline& discipline);
+[[nodiscard]] records::Calendar calendar_of(const platform::SystemClock::Discipline& discipline);
 
 class SystemClockModel {
  public:

@@ -2,6 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
+#include <utility>
+
+#include "base/kernel_clocks.h"
+
 namespace cotime::host {
 namespace {
 
@@ -77,7 +81,10 @@ void SystemClockWatch::publish(const PortTable& port_table) {
 }
 
 void SystemClockWatch::tend() {
-  kernel_news_.write(interpret(clock_.discipline()));
+  const Nanos last_asked = std::exchange(asked_, read_clock(CLOCK_MONOTONIC));
+  const auto discipline = clock_.discipline();
+  kernel_news_.write(
+      {time_daemon_.standing(discipline, read_clock(CLOCK_MONOTONIC) - last_asked), calendar_of(discipline)});
   const auto now = translation();
   if (!now) return;
   if (now->steps != logged_.steps) spdlog::warn("the system clock stepped, and UTC and TAI with it");

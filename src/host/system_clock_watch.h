@@ -8,6 +8,7 @@
 #include "host/port_table.h"
 #include "host/reference.h"
 #include "host/system_clock_model.h"
+#include "host/time_daemon.h"
 #include "platform/fault_points.h"
 #include "transport/checksummed.h"
 
@@ -45,6 +46,8 @@ class SystemClockWatch {
   transport::Checksummed<KernelReport> kernel_news_{};
   transport::Checksummed<records::Translation> translation_{};
   records::Translation logged_;
+  TimeDaemon time_daemon_;
+  Nanos asked_{};  // When tend() last began to ask the kernel.
 };
 
 }  // namespace cotime::host

@@ -158,30 +158,20 @@ TEST(TaiOffset, WhileItIsUnsetThereIsUtcButNoTai) {
   EXPECT_EQ(rig.translate(4s, Scale::kTai).time_ns, -ENODATA);
 }
 
-host::KernelReport report(int state, int status, std::chrono::year_month_day day = 2030y / 6 / 30) {
-  platform::SystemClock::Discipline discipline{state, {.maxerror = 250, .esterror = 3, .status = status}};
+records::Calendar announced(int state, int status, std::chrono::year_month_day day = 2030y / 6 / 30) {
+  platform::SystemClock::Discipline discipline{state, {.status = status}};
   discipline.values.time.tv_sec = (std::chrono::sys_days{day} + 23h).time_since_epoch() / 1s;
   discipline.values.tai = 37;
-  return host::interpret(discipline);
-}
-
-TEST(KernelReport, StatesAnErrorOnlyIfTheClockFollowsSomething) {
-  EXPECT_EQ(report(TIME_OK, 0).standing.synchronized, 1);
-  EXPECT_EQ(report(TIME_OK, 0).standing.max_error, 250us);
-  EXPECT_EQ(report(TIME_OK, 0).standing.estimated_error, 3us);
-  for (const int state : {TIME_ERROR, -1}) {
-    EXPECT_EQ(report(state, STA_UNSYNC).standing.synchronized, 0);
-    EXPECT_EQ(report(state, STA_UNSYNC).standing.max_error, kUnbounded);
-  }
+  return host::calendar_of(discipline);
 }
 
 TEST(KernelReport, AFlagThatIsLeftUpAnnouncesNoSecondLeap) {
   const Nanos midnight = std::chrono::sys_days{2030y / 7 / 1}.time_since_epoch();
-  EXPECT_EQ(report(TIME_INS, STA_INS).calendar, (records::Calendar{37s, 1s, midnight}));
-  EXPECT_EQ(report(TIME_ERROR, STA_DEL | STA_UNSYNC).calendar, (records::Calendar{37s, -1s, midnight}));
-  EXPECT_EQ(report(TIME_OOP, STA_INS).calendar.leap, 0s);
-  EXPECT_EQ(report(TIME_WAIT, STA_INS, 2030y / 7 / 1).calendar.leap, 0s);
-  EXPECT_EQ(report(TIME_ERROR, STA_INS | STA_UNSYNC, 2030y / 7 / 1).calendar.leap, 0s);
+  EXPECT_EQ(announced(TIME_INS, STA_INS), (records::Calendar{37s, 1s, midnight}));
+  EXPECT_EQ(announced(TIME_ERROR, STA_DEL | STA_UNSYNC), (records::Calendar{37s, -1s, midnight}));
+  EXPECT_EQ(announced(TIME_OOP, STA_INS).leap, 0s);
+  EXPECT_EQ(announced(TIME_WAIT, STA_INS, 2030y / 7 / 1).leap, 0s);
+  EXPECT_EQ(announced(TIME_ERROR, STA_INS | STA_UNSYNC, 2030y / 7 / 1).leap, 0s);
 }
 
 }  // namespace

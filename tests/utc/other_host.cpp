@@ -2,13 +2,15 @@
 //
 // Its TAI offset is 37 s. $OTHER_RAW and $OTHER_UTC, if set, are each "OFFSET_NS PPM": that clock is then
 // this line over the machine's CLOCK_MONOTONIC_RAW. With $OTHER_FREE, its system clock follows nothing. With
-// $OTHER_LEAP, it announces a leap second.
+// $OTHER_LEAP, it announces a leap second. $OTHER_MAXERROR names a file that holds the kernel's maximum
+// error.
 #include <dlfcn.h>
 #include <sys/timex.h>
 
 #include <cstdint>
 #include <cstdlib>
 #include <ctime>
+#include <fstream>
 #include <optional>
 
 namespace {
@@ -49,6 +51,7 @@ extern "C" int clock_gettime(clockid_t clock, timespec* time) noexcept {
 extern "C" int adjtimex(timex* values) noexcept {
   *values = {.maxerror = 250, .esterror = 3};
   values->time.tv_sec = std::time(nullptr);
+  if (const char* const file = std::getenv("OTHER_MAXERROR")) std::ifstream{file} >> values->maxerror;
   values->tai = kTaiOffset;
   if (std::getenv("OTHER_FREE") != nullptr) return TIME_ERROR;
   if (std::getenv("OTHER_LEAP") == nullptr) return TIME_OK;

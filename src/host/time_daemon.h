@@ -1,0 +1,27 @@
+// Tells what the host's time daemon has really said, from what it has left in the kernel.
+//
+// The kernel takes a maximum error from the time daemon, adds 500 us to it every second, and calls the clock
+// synchronized until the sum is 16 s, which is nine hours after the last word. A daemon that has no error to
+// state, such as linuxptp or systemd-timesyncd, writes 0. The sum is then no error, only the age of its word.
+// journal/bugs/unstated-error-passes-for-0.md has what each daemon writes.
+#pragma once
+
+#include <chrono>
+
+#include "platform/system_clock.h"
+#include "records/translation.h"
+
+namespace cotime::host {
+
+class TimeDaemon {
+ public:
+  // `since_last` is at least the time since the last call's `discipline` was read.
+  [[nodiscard]] records::Standing standing(const platform::SystemClock::Discipline& discipline,
+                                           Nanos since_last);
+
+ private:
+  // The most time that can have passed, at the last call, since a 0 was written that still stood then.
+  std::chrono::seconds oldest_zero_ = std::chrono::days{1};
+};
+
+}  // namespace cotime::host

@@ -1,0 +1,110 @@
+// What real time daemons leave in the kernel, and what the standing makes of it.
+#include "host/time_daemon.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace cotime::utc {
+namespace {
+
+using namespace std::chrono_literals;
+
+class TimeDaemonsWord : public testing::Test {
+ protected:
+  static constexpr long kNeverWritten = 16'000'000;
+
+  void write(long maximum, long estimate, int status = 0) {
+    kernel = {TIME_OK, {.maxerror = maximum, .esterror = estimate, .status = status}};
+  }
+
+  records::Standing after(std::chrono::seconds silence) {
+    kernel.values.maxerror += 500 * silence.count();
+    return daemon.standing(kernel, silence);
+  }
+
+  static bool states_no_error(const records::Standing& standing) {
+    return standing.max_error == kUnbounded && standing.estimated_error == kUnbounded;
+  }
+
+  static bool follows_nothing(const records::Standing& standing) {
+    return standing.synchronized == 0 && states_no_error(standing);
+  }
+
+  platform::SystemClock::Discipline kernel{};
+  host::TimeDaemon daemon;
+};
+
+TEST_F(TimeDaemonsWord, StatesAnErrorOnlyIfTheClockFollowsSomething) {
+  write(250, 3);
+  const records::Standing standing = after(0s);
+  EXPECT_EQ(standing.synchronized, 1);
+  EXPECT_EQ(standing.max_error, 251us) << "the time daemon has rounded down";
+  EXPECT_EQ(standing.estimated_error, 3us);
+  for (const int state : {TIME_ERROR, -1}) {
+    kernel.state = state;
+    EXPECT_TRUE(follows_nothing(after(0s)));
+  }
+}
+
+TEST_F(TimeDaemonsWord, OfLinuxptpHasNoErrorAndEndsSoonAfterItsGrandmaster) {
+  // It leaves the estimate as it finds it.
+  for (const long estimate : {kNeverWritten, 0L, 3L}) {
+    write(0, estimate);
+    for (int second = 1; second <= 8; ++second) {
+      const records::Standing standing = after(1s);
+      EXPECT_TRUE(standing.synchronized == 1 && states_no_error(standing)) << second;
+    }
+    for (int second = 9; second < 32'000; ++second) ASSERT_TRUE(follows_nothing(after(1s))) << second;
+  }
+}
+
+TEST_F(TimeDaemonsWord, IsKnownToBeOldAtTheFirstLook) {
+  write(55L * 500, kNeverWritten);
+  EXPECT_TRUE(follows_nothing(after(0s)));
+}
+
+TEST_F(TimeDaemonsWord, OfTimesyncdHasNoErrorAndLastsFromPollToPoll) {
+  write(0, 0, STA_PLL);
+  const records::Standing standing = after(2048s);
+  EXPECT_TRUE(standing.synchronized == 1 && states_no_error(standing));
+  EXPECT_TRUE(follows_nothing(after(2h)));
+}
+
+TEST_F(TimeDaemonsWord, OfAnNtpdThatHasHeardNoServerIsNone) {
+  write(16, 16, STA_PLL);
+  EXPECT_TRUE(follows_nothing(after(0s)));
+  EXPECT_TRUE(follows_nothing(after(100s)));
+}
+
+TEST_F(TimeDaemonsWord, OfChronydGrowsAndRunsOut) {
+  write(1234, 20);
+  EXPECT_EQ(after(1024s).max_error, 513'235us);
+  EXPECT_TRUE(follows_nothing(after(2h)));
+}
+
+TEST_F(TimeDaemonsWord, KeepsAnErrorThatHappensToBeAMultipleOfTheGrowth) {
+  write(12'345, 20);
+  EXPECT_EQ(after(0s).synchronized, 1);
+  write(12'000, 20);
+  for (int second = 1; second <= 1024; ++second)
+    ASSERT_EQ(after(1s).max_error, 12'001us + second * 500us) << second;
+}
+
+TEST_F(TimeDaemonsWord, OfZeroNeverBecomesAnErrorWhateverCameBeforeAndHoweverLateTheLooks) {
+  std::mt19937 random(1);
+  bool zero = false;
+  write(250, 3);
+  for (int look = 0; look < 100'000; ++look) {
+    if (random() % 4 == 0) {
+      zero = random() % 2 == 0;
+      write(zero ? 0 : static_cast<long>(random() % 100) * 250 + 250, 3);
+    }
+    kernel.state = random() % 10 == 0 ? -1 : TIME_OK;
+    const records::Standing standing = after(std::chrono::seconds{random() % 20});
+    ASSERT_TRUE(!zero || states_no_error(standing)) << look;
+  }
+}
+
+}  // namespace
+}  // namespace cotime::utc
