@@ -48,8 +48,12 @@ std::string words_of(const Descriptor& list) {
 }
 
 // It is called tsc-early for the first second or two of a boot, while its frequency is refined.
+//
+// A kernel with a periodic tick goes on listing a source that it has withdrawn. But it lists the best first,
+// and rates such a source below jiffies, which is the worst that it would use.
 bool ClockSources::tsc_withdrawn() const {
-  const std::string words = " " + available + " ";
+  const std::string listed = " " + available + " ";
+  const std::string words = listed.substr(0, listed.find(" jiffies ")) + " ";
   return !available.empty() && words.find(" tsc ") == std::string::npos &&
          words.find(" tsc-early ") == std::string::npos;
 }
@@ -66,7 +70,7 @@ void require_stable_counter(const std::filesystem::path& sysfs) {
   if (sources.available.empty() && !processor_declares_invariant_tsc())
     refuse("the processor does not declare it invariant");
   if (sources.tsc_withdrawn())
-    refuse("the kernel does not offer it as a clock source, only " + sources.available);
+    refuse("the kernel has withdrawn it as a clock source, and uses " + sources.current);
 }
 
 }  // namespace cotime::platform

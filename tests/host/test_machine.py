@@ -86,10 +86,11 @@ def test_readers_are_told_of_trouble_with_the_hosts_clocks_and_recover(plant, ke
     assert wait_until_synced(plant)["epoch"] == before["epoch"]
 
 
-def test_nothing_is_served_once_the_kernel_has_withdrawn_the_tsc(plant, kernel):
+@pytest.mark.parametrize("listed", ["hpet", "hpet refined-jiffies jiffies tsc"], ids=["tickless", "periodic"])
+def test_nothing_is_served_once_the_kernel_has_withdrawn_the_tsc(plant, kernel, listed):
     plant.start_daemon(env=kernel.env)
     plant.boot("press")
-    kernel.offer("hpet", "hpet")
+    kernel.offer("hpet", listed)
     wait_for(lambda: is_unbounded(plant), 2, "unbounded readings")
     assert stays_unbounded(plant)
     assert plant.in_guest("press", "status")["daemon"]["reference"] == "tsc_withdrawn"

@@ -42,7 +42,8 @@ TEST_F(Machine, NeedsABootId) {
 }
 
 TEST_F(Machine, CounterIsAcceptedWhileTheKernelOffersIt) {
-  for (const char* sources : {"tsc hpet \n", "kvm-clock tsc acpi_pm \n", "tsc-early hpet \n"}) {
+  for (const char* sources :
+       {"tsc hpet \n", "kvm-clock tsc acpi_pm \n", "tsc-early hpet \n", "tsc refined-jiffies jiffies \n"}) {
     offer_clock_sources(sources);
     EXPECT_NO_THROW(platform::require_stable_counter(scratch.path())) << sources;
   }
@@ -52,6 +53,14 @@ TEST_F(Machine, CounterIsRefusedOnceTheKernelWithdrawsIt) {
   offer_clock_sources("hyperv_clocksource_tsc_page acpi_pm \n");
   EXPECT_THAT([&] { platform::require_stable_counter(scratch.path()); },
               ThrowsMessage<std::runtime_error>(HasSubstr("invtsc")));
+}
+
+TEST_F(Machine, CounterIsRefusedThoughAKernelWithAPeriodicTickStillListsIt) {
+  for (const char* sources :
+       {"refined-jiffies jiffies tsc \n", "hpet jiffies tsc-early \n", "jiffies tsc \n"}) {
+    offer_clock_sources(sources);
+    EXPECT_THROW(platform::require_stable_counter(scratch.path()), std::runtime_error) << sources;
+  }
 }
 
 }  // namespace
