@@ -7,12 +7,16 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
+#include <charconv>
 #include <csignal>
 #include <cstdlib>
+#include <cstring>
 #include <string>
 #include <thread>
+#include <utility>
 
 #include "base/errors.h"
 #include "base/shortfalls.h"
@@ -25,6 +29,47 @@ namespace {
 using namespace std::chrono_literals;
 
 std::string as_main_process() { return "MAINPID=" + std::to_string(::getpid()); }
+
+// Empty unless the variable is set to a positive number, and nothing else.
+std::optional<std::int64_t> number_in(const char* variable) {
+  const char* const text = std::getenv(variable);
+  if (text == nullptr) return std::nullopt;
+  const char* const end = text + std::strlen(text);
+  std::int64_t number = 0;
+  const auto [stop, error] = std::from_chars(text, end, number);
+  return error == std::errc{} && stop == end && number > 0 ? std::optional{number} : std::nullopt;
+}
+
+// As when the unit's program has started this one. Our signs of life would then hide that program's hang.
+bool supervisor_watches_another() {
+  return std::getenv("WATCHDOG_PID") != nullptr && number_in("WATCHDOG_PID") != ::getpid();
+}
+
+// One datagram. systemd's queue can be full, as during a boot; this then waits for `patience` at most.
+// libsystemd would wait for ever, and loading it would slow every start: see journal/systemd-notify.md.
+bool send_to_supervisor(std::string_view state, std::chrono::seconds patience = {}) {
+  const char* const variable = std::getenv("NOTIFY_SOCKET");
+  std::string path = variable == nullptr ? "" : variable;
+  if (path.empty()) return true;
+  const auto ended_with = [](int error) {
+    note_shortfall(Shortfall::kSupervisor, error);
+    return error == 0;
+  };
+  if (path.front() != '/' && path.front() != '@') return ended_with(EAFNOSUPPORT);
+  if (path.front() == '@') path.front() = '\0';
+  const auto address = SocketAddress::of(path);
+  if (!address) return ended_with(ENAMETOOLONG);
+  const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)};
+  if (socket.get() < 0) return ended_with(errno);
+  const timeval limit{.tv_sec = patience.count(), .tv_usec = 0};
+  const bool waits =
+      patience > 0s && ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit) == 0;
+  const bool sent = ::sendto(socket.get(), state.data(), state.size(), waits ? 0 : MSG_DONTWAIT,
+                             address->get(), address->size()) >= 0;
+  return ended_with(sent ? 0 : errno);
+}
+
+std::string unsent;  // Only the main thread uses it.
 
 enum class Word : char { kAlive, kStopping };
 
@@ -42,7 +87,7 @@ bool stays_silent(int line, Nanos time) {
 // systemd listens to no herald once it has begun to kill, so the herald buys time and kills first.
 void kill_if_hung(pid_t program, int line, Nanos patience) {
   if (!stays_silent(line, patience * 3 / 4)) return;
-  notify_supervisor("WATCHDOG=1");
+  send_to_supervisor("WATCHDOG=1");
   if (!stays_silent(line, patience / 4)) return;
   ::kill(program, SIGKILL);
   constexpr std::string_view kReason = "cotime-herald: the program hung, and was killed\n";
@@ -64,17 +109,18 @@ void kill_if_hung(pid_t program, int line, Nanos patience) {
     if (!is_unreported() || !stays_silent(process.get(), 0ms)) ::_exit(0);
     std::this_thread::sleep_for(2ms);
   }
-  notify_supervisor(as_main_process());
+  constexpr auto kPatience = 2s;  // For systemd to take a message, and then to look up its sender.
+  send_to_supervisor(as_main_process(), kPatience);
   // Otherwise a successor may be running by now, whose next sign of life takes the place back.
-  if (is_unreported()) notify_supervisor("WATCHDOG=trigger");
-  std::this_thread::sleep_for(2s);
+  if (is_unreported()) send_to_supervisor("WATCHDOG=trigger", kPatience);
+  std::this_thread::sleep_for(kPatience);
   ::_exit(0);
 }
 
 }  // namespace
 
 void start_herald(std::optional<Nanos> period) {
-  if (std::getenv("NOTIFY_SOCKET") == nullptr) return;
+  if (std::getenv("NOTIFY_SOCKET") == nullptr || supervisor_watches_another()) return;
   const pid_t program = ::getpid();
   std::array<int, 2> ends{};
   if (::socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0)
@@ -92,18 +138,20 @@ void start_herald(std::optional<Nanos> period) {
 
 void send_sign_of_life() {
   tell_herald(Word::kAlive);
-  notify_supervisor("WATCHDOG=1\n" + as_main_process());
+  if (!unsent.empty()) notify_supervisor(std::exchange(unsent, {}));
+  if (!supervisor_watches_another()) send_to_supervisor("WATCHDOG=1\n" + as_main_process());
 }
 
+// systemd is not told "STOPPING=1", after which it would not let the herald become the main process.
 void end_signs_of_life() { tell_herald(Word::kStopping); }
 
 std::optional<Nanos> supervisor_period() {
-  const char* const variable = std::getenv("WATCHDOG_USEC");
-  const std::chrono::microseconds limit{variable == nullptr ? 0 : std::strtoll(variable, nullptr, 10)};
-  return limit > Nanos::zero() ? std::optional<Nanos>{limit / 2} : std::nullopt;
+  const std::chrono::microseconds limit{number_in("WATCHDOG_USEC").value_or(0)};
+  if (limit == 0us || supervisor_watches_another()) return std::nullopt;
+  // Any more would overflow the herald's waits. Signs of life that come too often do no harm.
+  return Nanos{std::min<std::chrono::microseconds>(limit, 24h)} / 2;
 }
 
-// One datagram. libsystemd would do no more, and would tie every build to systemd's packages.
 bool has_lost_runtime_folder(const std::filesystem::path& folder) {
   const char* const given = std::getenv("RUNTIME_DIRECTORY");
   return given != nullptr && folder == given && ::access(given, W_OK) != 0 &&
@@ -111,16 +159,7 @@ bool has_lost_runtime_folder(const std::filesystem::path& folder) {
 }
 
 void notify_supervisor(std::string_view state) {
-  const char* const variable = std::getenv("NOTIFY_SOCKET");
-  std::string path = variable == nullptr ? "" : variable;
-  if (path.starts_with('@')) path.front() = '\0';
-  if (path.empty()) return;
-  const auto address = SocketAddress::of(path);
-  if (!address) return note_shortfall(Shortfall::kSupervisor, ENAMETOOLONG);
-  const Descriptor socket{::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC | SOCK_NONBLOCK, 0)};
-  const bool sent = socket.get() >= 0 && ::sendto(socket.get(), state.data(), state.size(), 0, address->get(),
-                                                  address->size()) >= 0;
-  note_shortfall(Shortfall::kSupervisor, sent ? 0 : errno);
+  if (!send_to_supervisor(state)) unsent = state;
 }
 
 }  // namespace cotime::platform

@@ -12,7 +12,8 @@ namespace cotime::platform {
 // How often systemd's watchdog must hear from this process, if at all.
 [[nodiscard]] std::optional<Nanos> supervisor_period();
 
-// Sends a state such as "READY=1" to systemd, if that started this process.
+// Sends a state such as "READY=1" to systemd, if that started this process. It never waits: a state that
+// cannot be sent now is tried again with each sign of life.
 void notify_supervisor(std::string_view state);
 
 // For systemd's watchdog.
