@@ -7,13 +7,13 @@
 #include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 
 #include <boost/container/static_vector.hpp>
 #include <csignal>
 #include <cstdlib>
 
 #include "base/kernel_clocks.h"
+#include "platform/scheduling.h"
 
 namespace cotime::guest {
 namespace {
@@ -79,28 +79,10 @@ class Loans {
   boost::container::static_vector<Boosted, 64> boosted_;
 };
 
-bool may_take(int priority) {
-  bool granted = false;
-  std::jthread([&] {
-    const sched_param wanted{priority};
-    granted = ::sched_setscheduler(0, SCHED_FIFO, &wanted) == 0;
-  }).join();
-  return granted;
-}
-
-// CAP_SYS_NICE grants any priority, and RLIMIT_RTPRIO those up to itself.
-int granted_priority(int wanted) {
-  if (may_take(wanted)) return wanted;
-  rlimit limit{};
-  ::getrlimit(RLIMIT_RTPRIO, &limit);
-  const auto allowed = static_cast<int>(std::min(limit.rlim_cur, static_cast<rlim_t>(wanted)));
-  return allowed > 0 && may_take(allowed) ? allowed : 0;
-}
-
 }  // namespace
 
 Rescuer::Rescuer(const Pulses& pulses, int priority)
-    : pulses_(pulses), priority_(priority > 0 ? granted_priority(priority) : 0) {
+    : pulses_(pulses), priority_(platform::granted_priority(priority)) {
   if (priority_ < priority) {
     spdlog::info(
         "may use real-time priorities only up to {} (RLIMIT_RTPRIO), so a task that never yields can "

@@ -207,8 +207,8 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   const sync::FailureRecord& failures = machine_.synchronizer().memory().failures;
   const bool failed = std::exchange(round_.failures, failures) != failures;
   rounds_.push(round_);  // If the services have fallen behind, they miss a round.
-  if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone || failed || ended)
-    doorbell_.ring();
+  const bool news = std::exchange(timescale_is_new_, false) || failed || ended;
+  if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone || news) doorbell_.ring();
 }
 
 void TimingLoop::write_report(const records::GuestReport& report) {
@@ -227,6 +227,7 @@ rounds::Action TimingLoop::wake() {
   const bool plugged_in = link_->plugged_in();
   // A region that has been replaced says nothing until the daemon has found it.
   if (plugged_in && host_.follow(region_->host) && host_.value().timescale != 0) {
+    timescale_is_new_ |= round_.host.timescale != host_.value().timescale;
     round_.host = host_.value();
   }
   launch_.follow(region_->launch);

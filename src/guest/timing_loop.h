@@ -56,7 +56,7 @@ class TimingLoop {
   // Starts to write the last consent that has ended to the state folder. For one other thread.
   void note_ended_consent();
   void set_page_lost(bool lost) { page_lost_ = lost; }
-  // Rung after each disruption, which may have work for the services.
+  // Rung after each disruption or new timescale, which may have work for the services.
   [[nodiscard]] const platform::Doorbell& doorbell() const { return doorbell_; }
 
   // For one other thread.
@@ -109,6 +109,7 @@ class TimingLoop {
   transport::Follower<NumberedCalibration> offered_;
   transport::Follower<sync::FailureRecord> recalled_;
   bool offer_is_new_ = false;
+  bool timescale_is_new_ = false;
 
   transport::Latest<records::GuestReport> report_;
   transport::Checksummed<NumberedCalibration> offer_{};

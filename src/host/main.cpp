@@ -32,6 +32,10 @@ void declare(CLI::App& app, Options& options) {
   app.add_option("--cpu", options.cpu, "One CPU to answer guests on; -1 uses all that the daemon may")
       ->transform(config::decimal())
       ->check(config::between(-1, CPU_SETSIZE - 1));
+  app.add_option("--rescue-priority", options.rescue_priority,
+                 "The highest real-time priority to take while busy cores keep guests unserved; 0 for none")
+      ->transform(config::decimal())
+      ->check(config::between(0, 99));
   app.add_option("--reference", options.reference, "raw, monotonic, tai, or a PTP device such as /dev/ptp0");
   app.add_option("--steering-limit-ppm", options.steering_limit_ppm,
                  "The most by which the reference is steered, or with raw the system clock")

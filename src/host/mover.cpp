@@ -26,10 +26,13 @@ namespace {
   cpu_set_t here;
   CPU_ZERO(&here);
   CPU_SET(static_cast<std::size_t>(::sched_getcpu()), &here);
+  sched_param own{};
+  ::sched_getparam(0, &own);
   for (const auto& thread : platform::entries_of(platform::proc_folder(daemon) / "task")) {
     if (::getppid() != daemon) break;  // It has ended, and its number may be another's.
-    ::sched_setaffinity(static_cast<pid_t>(std::strtol(thread.filename().c_str(), nullptr, 10)), sizeof here,
-                        &here);
+    const auto id = static_cast<pid_t>(std::strtol(thread.filename().c_str(), nullptr, 10));
+    ::sched_setaffinity(id, sizeof here, &here);
+    ::sched_setscheduler(id, ::sched_getscheduler(0), &own);
   }
   ::_exit(0);
 }

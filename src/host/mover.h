@@ -2,7 +2,7 @@
 //
 // A killed thread has to run to end, and a responder may be pinned to a core that a real-time task fills. The
 // dead daemon cannot move it. So a second process sleeps until the daemon's main thread has gone, and then
-// moves the others to its own core, which is known to give turns.
+// moves the others to its own core and policy, which are known to give turns.
 #pragma once
 
 #include <sys/types.h>

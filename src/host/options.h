@@ -18,6 +18,7 @@ struct Options {
   std::string metrics = "127.0.0.1:9788";  // --metrics: an address and port, or "off".
   Mode mode = Mode::kWindows;              // --mode poll|windows
   int cpu = -1;                            // --cpu: one responder, pinned there.
+  int rescue_priority = 98;                // --rescue-priority
   std::string reference = "raw";           // --reference raw|monotonic|tai|/dev/ptpN
   double steering_limit_ppm = 0;           // --steering-limit-ppm
   std::filesystem::path counter;           // --counter

@@ -17,28 +17,67 @@ constexpr Nanos kStandBy{250'000};
 
 constexpr int kLatencySmoothing = 16;
 
+// Publishing to so many takes a few microseconds.
+constexpr int kPortsBetweenChecks = 16;
+
+// An idle core wakes sooner. A responder that comes this late has had to wait for another task.
+constexpr Nanos kKeptWaiting{200'000};
+
+// A guest makes up for a single missed round by itself.
+constexpr Nanos kUnservedTooLong = 2 * kTick;
+
+// The last word of a guest that is paused or dead says nothing of the present.
+constexpr Nanos kWordLasts = std::chrono::milliseconds{200};
+
+// A responder then tries normal priority again. Each waits a quarter longer than the one before, so that
+// they do not all try at once.
+constexpr Nanos kRaisedFor = std::chrono::seconds{2};
+
 // The reference may have stepped back, so time passes in either direction.
 bool due(HostTime now, HostTime last, Nanos period) { return std::chrono::abs(now - last) >= period; }
 
 }  // namespace
 
-Responder::Responder(Crew& crew, std::size_t number, std::shared_ptr<const PortTable> port_table,
-                     platform::FaultPoints& faults)
+// A guest's times are only compared, since they may be anything.
+bool goes_unserved(const transport::GuestRegion& region, HostTime now, Nanos time) {
+  const std::int64_t since = region.unserved_since_ns.load(std::memory_order_relaxed);
+  return since != 0 && since <= ns(now - time) &&
+         region.next_round_ns.load(std::memory_order_relaxed) > ns(now - kWordLasts);
+}
+
+Responder::Responder(Crew& crew, std::size_t number, int priority,
+                     std::shared_ptr<const PortTable> port_table, platform::FaultPoints& faults)
     : crew_(crew),
       number_(number),
       port_tables_(std::move(port_table)),
       server_(crew.reference, crew.standing, faults, crew.taken, number),
-      watch_(crew.options, crew.reference, faults, crew.standing) {}
+      watch_(crew.options, crew.reference, faults, crew.standing),
+      precedence_(priority) {}
 
 void Responder::run(const std::stop_token& stop) {
   Crew::Post& post = crew_.posts[number_];
   while (!stop.stop_requested()) {
-    const HostTime wakes = attend(stop);
+    const HostTime wanted = attend(stop);
+    const HostTime wakes = std::max(wanted, precedence_.end_turn(crew_.reference.now()));
     post.listened.store({}, std::memory_order_relaxed);
     post.wakes.store(wakes, std::memory_order_relaxed);
     platform::sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kResponders * kTick));
-    latency_ += (std::clamp<Nanos>(crew_.reference.now() - wakes, {}, kTick) - latency_) / kLatencySmoothing;
+    const HostTime now = crew_.reference.now();
+    precedence_.begin_turn(now);
+    heed_lateness(now, std::clamp<Nanos>(now - wakes, {}, kTick));
   }
+}
+
+// A priority helps only if another task is in the way, and is worth its cost only if a guest suffers.
+void Responder::heed_lateness(HostTime now, Nanos late) {
+  latency_ += (late - latency_) / kLatencySmoothing;
+  if (late < kKeptWaiting || !precedence_.may_be_raised() || !due(now, guests_asked_, kTick)) return;
+  guests_asked_ = now;
+  const auto suffers = [now](const Port* port) {
+    return goes_unserved(*port->region, now, kUnservedTooLong);
+  };
+  if (std::ranges::any_of(server_.ports().members(), suffers))
+    precedence_.raise(now, kRaisedFor + kRaisedFor * static_cast<int>(number_) / int{kResponders});
 }
 
 // From a wake-up to the next sleep. Gives the time to wake again.
@@ -60,6 +99,7 @@ HostTime Responder::attend(const std::stop_token& stop) {
     }
     const rounds::Schedule schedule = expect(now, !relieved);
     if (relieved) return next_turn(now + kStandBy, schedule, kStandBy);
+    if (!precedence_.goes_on(now)) return now;
     if (!server_.idle(now)) continue;
     if (polls ? schedule.guests == 0 : !schedule.listens(now))
       return next_turn(now, schedule, rounds::kShortestSleep);
@@ -104,6 +144,7 @@ bool Responder::keep_house() {
 // here while another publishes a later time or raises an alarm. Either makes the swap fail.
 void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
   for (const Port* port : server_.ports().members()) {
+    if (port->number % kPortsBetweenChecks == 0) precedence_.goes_on(crew_.reference.now());
     std::atomic<std::int64_t>& shown = port->region->host_status.host_time_ns;
     std::int64_t before = shown.load();
     if (crew_.standing.load() != vouched) return;
@@ -120,7 +161,7 @@ void Responder::publish(HostTime now, ReferenceStanding::Word vouched) {
 bool Responder::listen(Nanos at_least) {
   const HostTime began = crew_.reference.now();
   for (HostTime now = began; !due(now, house_kept_, kHousePeriod); now = crew_.reference.now()) {
-    if (due(now, began, at_least) && server_.idle(now)) break;
+    if ((due(now, began, at_least) && server_.idle(now)) || !precedence_.goes_on(now)) break;
     if (one_listens(number_, now) && !server_.holds_request()) return false;
     crew_.posts[number_].listened.store(now, std::memory_order_relaxed);
     server_.work(now);

@@ -8,6 +8,7 @@
 
 #include "base/handoff.h"
 #include "host/options.h"
+#include "host/precedence.h"
 #include "host/reference_watch.h"
 #include "host/server.h"
 #include "host/system_clock_watch.h"
@@ -33,9 +34,13 @@ struct Crew {
   std::atomic<bool> sweep_owed;     // Of every lane, once in each tick.
 };
 
+// Whether the guest's rounds have found no responder for at least `time`.
+[[nodiscard]] bool goes_unserved(const transport::GuestRegion& region, HostTime now, Nanos time);
+
 class Responder {
  public:
-  Responder(Crew& crew, std::size_t number, std::shared_ptr<const PortTable> port_table,
+  // `priority` is the highest that it may take: see Precedence.
+  Responder(Crew& crew, std::size_t number, int priority, std::shared_ptr<const PortTable> port_table,
             platform::FaultPoints& faults);
 
   void run(const std::stop_token& stop);
@@ -47,6 +52,7 @@ class Responder {
 
  private:
   [[nodiscard]] HostTime attend(const std::stop_token& stop);
+  void heed_lateness(HostTime now, Nanos late);
   [[nodiscard]] bool keep_house();
   void publish(HostTime now, ReferenceStanding::Word vouched);
   [[nodiscard]] bool listen(Nanos at_least);
@@ -60,6 +66,8 @@ class Responder {
   const PortTable* port_table_ = nullptr;
   Server server_;
   ReferenceWatch watch_;
+  Precedence precedence_;
+  HostTime guests_asked_{};  // Whether they go unserved.
   HostTime house_kept_{};
   HostTime last_fine_{};
   Nanos latency_{};  // See rounds::Schedule.

@@ -1,6 +1,7 @@
 #include "host/responders.h"
 
 #include <sched.h>
+#include <spdlog/spdlog.h>
 
 #include "base/shortfalls.h"
 #include "platform/placement.h"
@@ -21,23 +22,29 @@ constexpr std::chrono::minutes kRoamsFor{1};
 constexpr std::chrono::seconds kHungAfter{2};
 constexpr int kLooksUntilHung = 8;
 
-bool goes_unanswered(const Member& member) {
-  const transport::GuestRegion& region = member.region();
-  // The last word of a guest that is paused or dead says nothing of the present.
-  const std::int64_t lately =
-      std::max<std::int64_t>(region.host_status.host_time_ns, 0) - Nanos{kStarvedAfter}.count();
-  return region.unserved_since_ns != 0 && region.next_round_ns > lately;
+// A responder with a core of its own needs none. Nor does one whose policy the operator has chosen.
+int priority_for(const Options& options) {
+  if (options.cpu >= 0 || ::sched_getscheduler(0) != SCHED_OTHER) return 0;
+  const int granted = platform::granted_priority(options.rescue_priority);
+  if (granted < options.rescue_priority) {
+    spdlog::info(
+        "may use real-time priorities only up to {} (RLIMIT_RTPRIO), so busy cores can keep it from its "
+        "guests",
+        granted);
+  }
+  return granted;
 }
 
 }  // namespace
 
 Responders::Responders(const Options& options, const Reference& reference, const PortTable& port_table,
                        platform::FaultPoints& faults)
-    : crew_{options, reference, {options, reference, faults}} {
+    : crew_{options, reference, {options, reference, faults}}, priority_(priority_for(options)) {
   const auto first = std::make_shared<const PortTable>(port_table);
   const std::size_t count = options.cpu >= 0 ? 1 : kResponders;
   for (std::size_t number = 0; number < count; ++number) {
-    responders_.push_back(std::make_unique<Responder>(crew_, number, first,
+    const bool polls = options.mode == Mode::kPoll && number == 0;
+    responders_.push_back(std::make_unique<Responder>(crew_, number, polls ? 0 : priority_, first,
                                                       number == 0 ? faults : faults.for_another_thread()));
   }
   for (const auto& responder : responders_) {
@@ -62,7 +69,10 @@ void Responders::adopt(const PortTable& port_table) {
 }
 
 void Responders::supervise() {
-  if (std::ranges::any_of(port_table()->members, goes_unanswered)) {
+  const auto unserved = [now = crew_.reference.now()](const Member& member) {
+    return goes_unserved(member.region(), now, {});
+  };
+  if (std::ranges::any_of(port_table()->members, unserved)) {
     for (Progress& progress : progress_) progress.roams_until = {};
   }
   place();
@@ -92,6 +102,8 @@ void Responders::place() {
     progress.idle_looks = moved ? 0 : std::min(progress.idle_looks + 1, kLooksUntilHung);
     if (now - progress.moved > kStarvedAfter) {
       progress.roams_until = now + kRoamsFor;
+      // The kernel's throttle gives no turn to a real-time thread that another outranks.
+      if (priority_ > 0) platform::take_back_priority(threads_[number].native_handle());
       // More cores alone would leave it waiting where it is. This thread's own is known to give turns.
       if (const int here = ::sched_getcpu(); std::ranges::count(cores, here) > 0)
         static_cast<void>(platform::keep_on(threads_[number].native_handle(), {&here, 1}));

@@ -45,6 +45,7 @@ class Responders {
   void place();
 
   Crew crew_;
+  int priority_;  // The highest that they may take.
   std::vector<std::unique_ptr<Responder>> responders_;
   std::array<Progress, kResponders> progress_;
   std::vector<std::jthread> threads_;

@@ -2,9 +2,12 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <string>
+#include <thread>
 
 #include "base/errors.h"
 #include "base/kernel_clocks.h"
@@ -36,6 +39,29 @@ void require_cpu(int cpu) {
   if (keep_on(::pthread_self(), {&cpu, 1}) != 0)
     throw BadInput("CPU " + std::to_string(cpu) + " does not exist, or this process may not use it");
   static_cast<void>(keep_on(::pthread_self(), before));
+}
+
+// CAP_SYS_NICE grants any priority, and RLIMIT_RTPRIO those up to itself. A cgroup may still refuse them.
+int granted_priority(int wanted) {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_RTPRIO, &limit);
+  const auto within_limit = static_cast<int>(std::min(limit.rlim_cur, static_cast<rlim_t>(wanted)));
+  for (const int priority : {wanted, within_limit}) {
+    bool granted = false;
+    if (priority > 0) std::jthread([&] { granted = take_priority(priority); }).join();
+    if (granted) return priority;
+  }
+  return 0;
+}
+
+bool take_priority(int priority) {
+  const sched_param wanted{priority};
+  return ::sched_setscheduler(0, priority > 0 ? SCHED_FIFO : SCHED_OTHER, &wanted) == 0;
+}
+
+void take_back_priority(pthread_t thread) {
+  const sched_param none{};
+  ::pthread_setschedparam(thread, SCHED_OTHER, &none);
 }
 
 void give_way() {

@@ -1,6 +1,8 @@
 // Where a thread runs, and how punctually it wakes.
 #pragma once
 
+#include <pthread.h>
+
 #include <vector>
 
 #include "base/time.h"
@@ -15,6 +17,15 @@ void prepare_timing_thread(int cpu);
 
 // Throws BadInput unless this process may run on that CPU.
 void require_cpu(int cpu);
+
+// The highest real-time priority, up to `wanted`, that this process may take. It is 0 if there is none.
+[[nodiscard]] int granted_priority(int wanted);
+
+// Gives the calling thread that real-time priority, or with 0 the normal policy. False if it is refused.
+bool take_priority(int priority);
+
+// Gives another thread the normal policy.
+void take_back_priority(pthread_t thread);
 
 // For a thread that spins, every few milliseconds. Under a real-time policy nothing else would let the
 // program's other threads, which have the same priority, onto its core. Otherwise it does nothing.

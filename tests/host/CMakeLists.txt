@@ -4,6 +4,7 @@ cotime_test_module(steppable-tai steppable_tai.cpp)
 cotime_pytest(by_hand live)
 cotime_pytest(identity live)
 cotime_pytest(shared_cores live)
+cotime_pytest(real_time_loops live PROCESSORS 4)
 
 cotime_test_module(stand-in-kernel stand_in_kernel.cpp)
 cotime_pytest(machine live)

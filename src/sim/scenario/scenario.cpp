@@ -159,7 +159,7 @@ Scenario parse_scenario(std::string text, std::string origin, std::optional<std:
   const toml::table document = config::parse_toml(text, origin);
   const Table top(document);
   top.allow_only({"seconds", "guests", "seed", "transport", "host_mode", "steering_limit_ppm", "marker",
-                  "pin_daemon", "cores", "short_slice", "group", "event"});
+                  "pin_daemon", "cores", "short_slice", "real_time_daemon", "group", "event"});
   top.require("seconds");
   top.require("guests");
 
@@ -174,6 +174,7 @@ Scenario parse_scenario(std::string text, std::string origin, std::optional<std:
   scenario.marker = word_key<Marker>(top, "marker", {"region", "vmclock", "both"}).value_or(scenario.marker);
   scenario.pin_daemon = top.boolean("pin_daemon").value_or(scenario.pin_daemon);
   scenario.cores = top.integer("cores", 2, 1024);
+  scenario.real_time_daemon = top.boolean("real_time_daemon").value_or(scenario.real_time_daemon);
   scenario.short_slice =
       word_key<ShortSlice>(top, "short_slice", {"all", "daemon", "none"}).value_or(scenario.short_slice);
   for (const Table& group : top.tables("group")) apply_group(group, scenario);

@@ -247,6 +247,7 @@ struct Scenario {
   bool pin_daemon = false;
   std::optional<std::size_t> cores;  // The most that the host has.
   ShortSlice short_slice = ShortSlice::kAll;
+  bool real_time_daemon = true;  // It may raise its priority, if the simulator may.
   std::vector<GuestSetup> guests;
   std::vector<Event> events;
 

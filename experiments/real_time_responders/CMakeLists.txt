@@ -1,0 +1,3 @@
+add_executable(held_up_experiment held_up.cpp)
+target_link_libraries(held_up_experiment PRIVATE cotime_base fmt::fmt)
+set_target_properties(held_up_experiment PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/experiments)

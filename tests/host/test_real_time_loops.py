@@ -1,0 +1,69 @@
+"""Real-time loops leave each core some time, but never two cores at once."""
+
+import os
+import subprocess
+import sys
+
+import pytest
+from prerequisites import require
+from rig import PREFIX, cotime, responders_of, wait_for
+
+CORES = sorted(os.sched_getaffinity(0))[:4]
+
+# It takes 80% of each millisecond, from the given phase on, and ends by itself.
+LOOP = """
+import os, sys, time
+phase, end = int(sys.argv[1]), time.monotonic() + 30
+os.sched_setscheduler(0, os.SCHED_FIFO, os.sched_param(50))
+print(flush=True)
+while time.monotonic() < end:
+    time.sleep((phase - time.monotonic_ns()) % 1_000_000 / 1e9)
+    while (time.monotonic_ns() - phase) % 1_000_000 < 800_000:
+        pass
+"""
+
+
+def on(core):
+    return ["taskset", "-c", core]
+
+
+def start_loops(plant):
+    loops = [plant.start(*on(core), sys.executable, "-c", LOOP, 1_000_000 * number // len(CORES),
+                         stdout=subprocess.PIPE) for number, core in enumerate(CORES)]
+    assert all(loop.stdout.readline() for loop in loops)
+    return loops
+
+
+def priorities(daemon):
+    return {os.sched_getparam(responder).sched_priority for responder in responders_of(daemon)}
+
+
+@pytest.mark.parametrize("oscillator", ["auto", "own"])
+def test_marked_guests_are_back_within_3_s_and_the_daemon_then_gives_up_its_priority(plant, oscillator):
+    require(subprocess.call(["chrt", "-f", "98", "true"]) == 0, "real-time priority")
+    plant.start_daemon(preexec_fn=lambda: os.sched_setaffinity(0, CORES))
+    for core in CORES:  # No agent in a VM can raise or move its vCPU.
+        plant.boot(f"on{core}", "--oscillator", oscillator, "--rescue-priority", 0,
+                   preexec_fn=lambda core=core: os.sched_setaffinity(0, [core]))
+    loops = start_loops(plant)
+    cotime("mark", "--all", "--regions", plant.regions)
+    waiting = list(plant.agents)
+
+    def all_are_back():
+        waiting[:] = [name for name in waiting if plant.in_guest(name, "now")["status"] != "SYNCED"]
+        return not waiting
+
+    wait_for(all_are_back, 3, "return to SYNCED")
+    for loop in loops:
+        plant.kill(loop)
+    wait_for(lambda: priorities(plant.daemon) == {0}, 20, "return to normal priority")
+
+
+def test_a_daemon_that_may_not_be_real_time_says_so_and_serves(plant):
+    without = ["setpriv", "--bounding-set", "-sys_nice"] if os.geteuid() == 0 else []
+    daemon = plant.start("prlimit", "--rtprio=0", *without, PREFIX / "bin/cotime-host", "--regions",
+                         plant.regions, "--state", plant.folder / "host", "--metrics", "off",
+                         stderr=subprocess.PIPE)
+    plant.boot("press")
+    daemon.terminate()
+    assert b"RLIMIT_RTPRIO" in daemon.communicate()[1]
