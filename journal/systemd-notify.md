@@ -8,6 +8,7 @@ src/platform/supervisor.cpp sent systemd its datagrams by hand. Read beside sd_n
 |---|---|---|
 | `WATCHDOG_PID` was ignored | Started by another unit's program, cotime fed that program's watchdog and took its place as the main process | It sends neither, and starts no herald |
 | `READY=1` was sent once, without waiting | If systemd's queue was full, it was lost, and a healthy program was killed when its start timed out | It is sent again with each sign of life until it has gone. The herald waits up to 2 s for room |
+| The daemon gave a sign of life every 250 ms, whatever the limit | With a shorter `WatchdogSec`, it was killed after every start | It wakes at half the limit, if that is sooner |
 | `WATCHDOG_USEC` was read loosely | `1s` was 1 µs, and a huge value overflowed | Only a positive number counts |
 | Any `NOTIFY_SOCKET` was taken for a path | `vsock:2:9999` named a file in the working folder | An address that is neither absolute nor abstract is reported as a shortfall. Abstract names already worked, and now have a test |
 
@@ -26,4 +27,4 @@ sd_notify also waits for ever on a full queue. The agent's watchdog would then k
 
 We meant to send `STOPPING=1` too. It is optional, and systemd 252 ignores `MAINPID=` from a unit that is stopping, on which the [herald](bugs/frozen-disk-hides-a-crash-from-systemd.md) depends. So it is not sent.
 
-tests/platform/supervisor_test.cpp has the tests.
+tests/platform/supervisor_test.cpp and tests/host/test_hung_responder.py have the tests.

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "host/calibration_replica.h"
 #include "host/event_log.h"
 #include "host/lookout.h"
@@ -141,8 +143,10 @@ void run_daemon(const Options& options) {
 
   monitor::Trouble folder_trouble{Shortfall::kRegions};
   std::uint64_t heartbeats = 0;
-  while (!lookout.wait(stop, info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod,
-                       folder.changes())) {
+  const auto period = [&info, longest = platform::supervisor_period().value_or(kTickPeriod)] {
+    return std::min(info.reference == ReferenceState::kFine ? kTickPeriod : kTroubledTickPeriod, longest);
+  };
+  while (!lookout.wait(stop, period(), folder.changes())) {
     responders.supervise();
     if (follow_folder(folder, responders, folder_trouble)) {
       for (const auto& service : services) service->guests_changed();

@@ -29,6 +29,21 @@ def falls_silent(supervisor, within):
     return False
 
 
+def test_the_daemon_keeps_to_a_watchdog_that_is_quicker_than_its_own_looks(plant):
+    """Those come every 250 ms. A busy machine can stall a start for 200 ms, and the herald rightly ends it."""
+    def a_start_lasts():
+        with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as supervisor:
+            supervisor.bind("")  # The kernel picks an abstract name.
+            supervisor.settimeout(2)
+            name = "@" + supervisor.getsockname()[1:].decode()
+            plant.start_daemon(env={**os.environ, "NOTIFY_SOCKET": name, "WATCHDOG_USEC": "200000"})
+            lasted = not falls_silent(supervisor, 1) and plant.daemon.poll() is None
+            plant.kill(plant.daemon)
+            return lasted
+
+    wait_for(a_start_lasts, 20, "daemon that outlives its watchdog")
+
+
 def test_one_hung_responder_among_four_silences_the_watchdog(plant):
     ptrace = ctypes.CDLL(None).ptrace
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as supervisor:
