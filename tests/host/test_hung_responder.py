@@ -30,7 +30,7 @@ def falls_silent(supervisor, within):
 
 
 def test_the_daemon_keeps_to_a_watchdog_that_is_quicker_than_its_own_looks(plant):
-    """Those come every 250 ms. A busy machine can stall a start for 200 ms, and the herald rightly ends it."""
+    """Those come every 250 ms. The herald rightly ends a start that a busy machine stalls for 200 ms."""
     def a_start_lasts():
         with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as supervisor:
             supervisor.bind("")  # The kernel picks an abstract name.
