@@ -9,7 +9,7 @@ A period that the log had been rotated past gave the same answer. Without a peri
 
 **Fix.** A line that tells of missing ones stands for all the time since the line before it. So it is listed for any period in which they may lie.
 
-**What it cannot show.** The numbers start again at each boot. If all of a boot's last lines are gone, no later line tells of them.
+**What it cannot show.** The numbers start again at each boot. If all of a boot's last lines are gone, no later line tells of them. [The record of watches](events-clears-time-that-nobody-watched.md) has since closed that, and has brought the exit code that lost here.
 
 **Option that lost.** Exit code 3 for such a period. A guest that has been on another host has a gap too, and nothing is wrong then.
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <chrono>
-#include <map>
+#include <optional>
 #include <utility>
 
 #include "base/default_paths.h"
@@ -11,11 +11,11 @@
 #include "cli/commands.h"
 #include "cli/guest_events.h"
 #include "cli/host_events.h"
+#include "cli/period.h"
 #include "cli/survey.h"
 #include "cli/text.h"
 #include "control/control.h"
 #include "monitor/detached.h"
-#include "monitor/event_files.h"
 #include "monitor/incident.h"
 
 namespace cotime::cli {
@@ -36,9 +36,8 @@ struct EventsArguments {
   bool json = false;
 };
 
-Period period_of(const Command& command, const EventsArguments& arguments) {
+Period period_of(const Command& command, const EventsArguments& arguments, Nanos now) {
   constexpr Nanos kAround = std::chrono::minutes{5};
-  const Nanos now = utc_now();
   Period period;
   if (command.given("--at")) {
     const Nanos moment = parse_moment(arguments.at, now);
@@ -99,54 +98,31 @@ fs::path agents_state(const fs::path& clock) {
 }
 
 // Guests that are processes may share a state folder. An agent that cannot give its name gets the whole log.
-void drop_other_guests(std::vector<json>& events, const fs::path& clock) try {
-  const json name = control::call(clock, {{"command", "name"}});
-  std::erase_if(events, [&](const json& event) { return event.value("guest", name) != name; });
+std::optional<std::string> agents_name(const fs::path& clock) try {
+  return control::call(clock, {{"command", "name"}}).get<std::string>();
 } catch (const std::runtime_error&) {
-  return;
+  return std::nullopt;
 }
 
-// An event that tells of lost ones stands for all the time since the one before it.
-std::vector<json> events_in(const Period& period, std::vector<json> events) {
-  std::vector<json> kept;
-  std::map<json, json> last_of_guest;  // Null is less than any number.
-  for (json& event : events) {
-    const json logged = event.value("logged_utc_ns", json());
-    const json before = std::exchange(last_of_guest[event.value("guest", json())], logged);
-    const json& from = event.contains("lost") ? std::min(before, logged) : logged;
-    if (!logged.is_number() || (logged >= period.since.count() && from <= period.until.count()))
-      kept.push_back(std::move(event));
-  }
-  return kept;
-}
-
-void show_guests_log(const EventsArguments& arguments, const Period& period, std::size_t most) {
+void show_guests_log(const EventsArguments& arguments, const Question& question) {
   if (!arguments.guest.empty())
     throw BadInput("a guest is named only on a host; give --regions, or the daemon's --state");
   const fs::path state = arguments.state.empty() ? agents_state(arguments.subject.clock()) : arguments.state;
   if (!arguments.state.empty() && !has_log(state))
     throw std::runtime_error(state.string() +
                              " has no event log, or none yet; name the daemon's or the agent's state folder");
-  std::vector<json> events = from_disk([state] { return monitor::read_events(state); });
-  if (std::ranges::any_of(events, [](const json& line) { return monitor::incident_in(line).has_value(); }))
-    throw std::runtime_error(state.string() + " has one of the daemon's logs; name its state folder");
-  if (arguments.state.empty()) drop_other_guests(events, arguments.subject.clock());
-  note_lost_events(events);
-  events = events_in(period, std::move(events));
-  if (most < events.size()) events.erase(events.begin(), events.end() - static_cast<std::ptrdiff_t>(most));
-
-  if (arguments.json) return print_json(events);
-  for (const json& event : events) {
-    try {
+  const auto name = arguments.state.empty() ? agents_name(arguments.subject.clock()) : std::nullopt;
+  const Answer answer = from_disk([=] { return guest_events(state, name, question); });
+  if (arguments.json) {
+    print_json(answer.events);
+  } else {
+    for (const json& event : answer.events)
       fmt::print("{}", guest_event_text(printable(event), arguments.exchanges));
-    } catch (const json::exception&) {
-      fmt::print("(a damaged event)\n");
-    }
   }
+  require_watched(answer.unwatched);
 }
 
-void show_hosts_log(const Command& command, const EventsArguments& arguments, const Period& period,
-                    std::size_t most) {
+void show_hosts_log(const Command& command, const EventsArguments& arguments, const Question& question) {
   if (arguments.exchanges)
     throw BadInput("the exchanges are in the guest's own log; run `cotime events --exchanges` there");
   const fs::path regions =
@@ -155,29 +131,34 @@ void show_hosts_log(const Command& command, const EventsArguments& arguments, co
   // The daemon's link to its logs goes with the regions, at a reboot.
   if (!is_folder(logs) && arguments.state.empty() && !command.given("--regions"))
     logs = monitor::logs_folder(kDefaultHostState);
-  const std::vector<json> events =
-      from_disk([=, guest = arguments.guest] { return host_events(logs, regions, guest, period, most); });
+  const Answer answer =
+      from_disk([=, guest = arguments.guest] { return host_events(logs, regions, guest, question); });
   const bool whole = is_folder(logs);
   if (arguments.json) {
-    print_json(events);
-  } else if (whole || !events.empty()) {
-    fmt::print("{}", host_events_text(printable(events)));
+    print_json(answer.events);
+  } else if (!answer.events.empty()) {
+    fmt::print("{}", host_events_text(printable(answer.events)));
+  } else if (whole && answer.unwatched.empty()) {
+    fmt::print("{}\n", question.names_a_period()
+                           ? "No dropouts."
+                           : "The log is empty. To learn whether a period was watched, give --since.");
   }
   if (!whole)
     throw std::runtime_error("the daemon's logs are not at " + logs.string() +
                              ", so dropouts may be missing; name its state folder with --state");
+  require_watched(answer.unwatched);
 }
 
 int show_events(const Command& command, const EventsArguments& arguments) {
-  const Period period = period_of(command, arguments);
-  const std::size_t most = most_events(command, arguments);
+  const Nanos now = utc_now();
+  const Question question{period_of(command, arguments, now), most_events(command, arguments), now};
   if (!arguments.state.empty() && !is_folder(arguments.state))
     throw BadInput(arguments.state.string() + " is not a folder");
   if (arguments.state.empty() ? arguments.subject.is_host(command)
                               : is_folder(monitor::logs_folder(arguments.state))) {
-    show_hosts_log(command, arguments, period, most);
+    show_hosts_log(command, arguments, question);
   } else {
-    show_guests_log(arguments, period, most);
+    show_guests_log(arguments, question);
   }
   return kExitFine;
 }

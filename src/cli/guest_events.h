@@ -1,17 +1,20 @@
-// A guest's own event log, drawn for people.
+// A guest's own event log: its changes of status, by time.
 #pragma once
 
+#include <filesystem>
 #include <nlohmann/json.hpp>
+#include <optional>
 #include <string>
-#include <vector>
+
+#include "cli/unwatched.h"
 
 namespace cotime::cli {
 
-// Throws nlohmann::json::exception if the event is damaged.
-[[nodiscard]] std::string guest_event_text(const nlohmann::json& event, bool with_exchanges);
+// The lines that speak of the period, oldest first: those of the guest of that `name`, or else of all that
+// share the folder. Throws if it holds one of the daemon's logs.
+[[nodiscard]] Answer guest_events(const std::filesystem::path& state, const std::optional<std::string>& name,
+                                  const Question& question);
 
-// An event's `tally` counts the starts and ends of dropouts, and the wrong stretches, since the guest booted.
-// So a gap shows what is missing, whichever agent lost it. This gives the event after each gap a `lost`.
-void note_lost_events(std::vector<nlohmann::json>& events);
+[[nodiscard]] std::string guest_event_text(const nlohmann::json& event, bool with_exchanges);
 
 }  // namespace cotime::cli

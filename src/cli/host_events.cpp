@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <span>
 
@@ -36,16 +37,23 @@ void add_what_the_region_shows(std::vector<Incident>& logged, const fs::path& pa
   return;  // It has no region that can be read, so its log is all there is.
 }
 
-Logs read_logs(const fs::path& folder, const fs::path& regions, const std::string& wanted, std::size_t last,
+Records records_of(const fs::path& folder, const fs::path& regions, const std::string& wanted) {
+  std::vector<std::string> guests = monitor::logged_guests(folder);
+  if (!regions.empty()) std::ranges::copy(transport::guest_names(regions), std::back_inserter(guests));
+  Records records;
+  for (const std::string& guest : guests) {
+    if (wanted.empty() || guest == wanted)
+      records[guest] = monitor::coverage_file(monitor::log_folder(folder, guest));
+  }
+  if (!wanted.empty() && records.empty())
+    throw BadInput("no guest \"" + wanted + "\" has a region or an event log");
+  return records;
+}
+
+Logs read_logs(const fs::path& folder, const fs::path& regions, const Records& records, std::size_t last,
                Nanos since) {
   Logs logs;
-  for (const std::string& guest : monitor::logged_guests(folder)) logs[guest];
-  if (!regions.empty()) {
-    for (const std::string& guest : transport::guest_names(regions)) logs[guest];
-  }
-  if (!wanted.empty()) std::erase_if(logs, [&](const auto& log) { return log.first != wanted; });
-  if (!wanted.empty() && logs.empty())
-    throw BadInput("no guest \"" + wanted + "\" has a region or an event log");
+  for (const auto& record : records) logs[record.first];
   const auto read = [&](const std::string& guest, std::size_t most, Nanos from) {
     auto incidents = monitor::read_incidents(monitor::log_folder(folder, guest), most, from);
     if (!regions.empty()) add_what_the_region_shows(incidents, transport::guest_path(regions, guest));
@@ -114,33 +122,44 @@ std::string length_text(const json& event) {
 
 }  // namespace
 
-std::vector<json> host_events(const fs::path& logs, const fs::path& regions, const std::string& guest,
-                              const Period& period, std::size_t last) {
+Answer host_events(const fs::path& logs, const fs::path& regions, const std::string& guest,
+                   const Question& question) {
+  const Records records = records_of(logs, regions, guest);
+  await_records(records, question);
+  const Period& period = question.period;
   const Logs read =
-      read_logs(logs, regions, guest, period.until == Nanos::max() ? last : SIZE_MAX, period.since);
+      read_logs(logs, regions, records, question.names_a_period() ? SIZE_MAX : question.last, period.since);
   std::vector<Listed> entries;
+  Holes holes;
   for (const auto& [name, incidents] : read) {
     std::error_code no_access;
-    list(entries, name, incidents,
-         !regions.empty() && fs::symlink_status(transport::guest_path(regions, name), no_access).type() ==
-                                 fs::file_type::not_found);
+    const bool has_left =
+        !regions.empty() && fs::symlink_status(transport::guest_path(regions, name), no_access).type() ==
+                                fs::file_type::not_found;
+    list(entries, name, incidents, has_left);
+    // The host is not asked about a guest that was away all the time, unless by its name.
+    if (!guest.empty() || (!regions.empty() && !has_left) || was_watched(records.at(name), period))
+      holes[name];
   }
   std::erase_if(entries, [&](const Listed& entry) { return !overlaps(entry, period); });
+  for (const Listed& entry : entries) {
+    if (entry.incident->missed > 0)
+      holes[*entry.guest].push_back({entry.earliest_start, entry.incident->began_utc});
+  }
   std::ranges::stable_sort(entries, {}, [](const Listed& entry) { return entry.incident->began_utc; });
 
   std::vector<json> events;
-  for (const Listed& entry : std::span(entries).last(std::min(last, entries.size()))) {
+  for (const Listed& entry : std::span(entries).last(std::min(question.last, entries.size()))) {
     events.push_back(describe(*entry.incident));
     events.back().update({{"guest", *entry.guest},
                           {"utc", utc_text(entry.incident->began_utc.count())},
                           {"planned", monitor::is_planned(entry.incident->cause)},
                           {"goes_on", entry.goes_on}});
   }
-  return events;
+  return {events, find_unwatched(records, holes, question)};
 }
 
 std::string host_events_text(const std::vector<json>& events) {
-  if (events.empty()) return "No dropouts.\n";
   std::vector<Row> rows{{"UTC", "GUEST", "LENGTH", "CAUSE"}};
   for (const json& event : events) {
     const std::string cause = event.at("cause");

@@ -6,16 +6,14 @@
 #include <string>
 #include <vector>
 
-#include "cli/period.h"
+#include "cli/unwatched.h"
 
 namespace cotime::cli {
 
 // Those of `guest`, or of all if it is empty, that overlap the period; oldest first. If `regions` is given,
 // what they show is added to the logs. Throws BadInput for an unknown guest.
-[[nodiscard]] std::vector<nlohmann::json> host_events(const std::filesystem::path& logs,
-                                                      const std::filesystem::path& regions,
-                                                      const std::string& guest, const Period& period,
-                                                      std::size_t last);
+[[nodiscard]] Answer host_events(const std::filesystem::path& logs, const std::filesystem::path& regions,
+                                 const std::string& guest, const Question& question);
 
 [[nodiscard]] std::string host_events_text(const std::vector<nlohmann::json>& events);
 

@@ -4,13 +4,11 @@
 #include <string>
 
 #include "base/time.h"
+#include "monitor/coverage.h"
 
 namespace cotime::cli {
 
-struct Period {
-  Nanos since = Nanos::min();
-  Nanos until = Nanos::max();
-};
+using monitor::Period;
 
 enum class End : bool { kFirst, kLast };
 

@@ -38,7 +38,9 @@ void forget_oldest_departed(const fs::path& logs, const std::set<std::string>& p
     const fs::path folder = monitor::log_folder(logs, guest);
     std::error_code never_written;
     if (!present.contains(guest))
-      departed.emplace_back(fs::last_write_time(folder / "events.jsonl", never_written), folder);
+      departed.emplace_back(std::max(fs::last_write_time(folder / "events.jsonl", never_written),
+                                     fs::last_write_time(monitor::coverage_file(folder), never_written)),
+                            folder);
   }
   std::ranges::sort(departed);
   for (std::ptrdiff_t i = 0; i < std::ssize(departed) - kMostDepartedGuests; ++i)
@@ -169,7 +171,11 @@ class EventLog final : public Service {
   }
 
   void log(const std::string& guest, const std::vector<monitor::Incident>& incidents) {
-    for (const auto& incident : incidents) writer_.add(monitor::log_folder(logs_, guest), describe(incident));
+    for (const auto& incident : incidents) {
+      const Nanos logged = writer_.add(monitor::log_folder(logs_, guest), describe(incident));
+      if (const auto coverage = coverages_.find(guest); coverage != coverages_.end())
+        coverage->second.logged(logged);
+    }
     backlog_.add(guest, incidents);
   }
 
@@ -177,10 +183,23 @@ class EventLog final : public Service {
     // The report's own dates say all that is needed here, so no heartbeat is waited for.
     const auto& region = guest.region->as<transport::GuestRegion>();
     const monitor::HostMoment now{utc_now(), monitor::reference_now(region)};
+    const Nanos monotonic = read_clock(CLOCK_MONOTONIC);
     const monitor::Look look{way, monitor::condition_of(region, false, now.reference), now};
     const auto watch = watches_.find(guest.name);
     if (watch == watches_.end()) return backlog_.add(guest.name, held_[guest.name].add(look));
     log(guest.name, look.show_to(watch->second));
+    cover(guest.name, look, monotonic);
+  }
+
+  void cover(const std::string& guest, const monitor::Look& look, Nanos monotonic) {
+    const auto& report = look.condition.report;
+    if (look.way != &IncidentWatch::observe || (report && report->contested != 0)) {
+      coverages_.erase(guest);
+    } else if (report) {
+      const bool synced = look.condition.may_be_synced() && report->time <= look.now.reference;
+      if (const auto stretch = coverages_[guest].look({look.now.utc, monotonic}, *report, synced))
+        writer_.cover(monitor::coverage_file(monitor::log_folder(logs_, guest)), *stretch);
+    }
   }
 
   void admit(const std::set<std::string>& present) {
@@ -224,6 +243,7 @@ class EventLog final : public Service {
   Backlog::Guests inherited_;      // From the last daemon, until the logs have been read.
   std::vector<GuestView> guests_;  // At the last look.
   Watches watches_;
+  std::map<std::string, monitor::Coverage> coverages_;
   std::map<std::string, monitor::HeldLooks> held_;  // For guests that have no watch yet.
   bool has_made_folder_ = false;                    // The tool takes a missing one for lost logs.
   std::future<Resumed> resuming_;

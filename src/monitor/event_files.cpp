@@ -27,31 +27,7 @@ fs::path file_of(const fs::path& folder, std::size_t age) {
   return folder / (age == 0 ? "events.jsonl" : fmt::format("events.{}.jsonl", age));
 }
 
-// Root may write in a folder that another user owns, so no link is followed there.
-platform::Descriptor open_to_append(const fs::path& path) {
-  platform::Descriptor file{
-      ::open(path.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_NOFOLLOW | O_NOCTTY | O_CLOEXEC, 0644)};
-  if (file.get() < 0) throw_errno("cannot open " + path.string());
-  const struct stat facts = platform::facts_of(file);
-  errno = EMLINK;
-  if (facts.st_nlink > 1 && facts.st_uid != platform::facts_of(path.parent_path() / ".").st_uid)
-    throw_errno("cannot trust " + path.string());
-  return file;
-}
-
-std::vector<std::string> lines_of(const std::string& path) {
-  if (!exists(std::filesystem::symlink_status(path))) return {};
-  // Root reads logs that the daemon's user can replace.
-  const auto place = platform::Descriptor::open(path, O_PATH | O_NOFOLLOW);
-  const struct stat facts = platform::facts_of(place);
-  if (!S_ISREG(facts.st_mode)) throw std::runtime_error(path + " is not a plain file");
-  if (facts.st_size > kLargestFile) throw std::runtime_error(path + " is over 64 MiB, so it is no event log");
-  std::ifstream file(platform::path_of(place));
-  if (!file) throw_errno("cannot read " + path);
-  std::vector<std::string> lines;
-  for (std::string line; std::getline(file, line);) lines.push_back(std::move(line));
-  return lines;
-}
+platform::Descriptor open_to_append(const fs::path& path) { return open_log_file(path, O_WRONLY | O_APPEND); }
 
 std::size_t size_of(const platform::Descriptor& file) {
   return static_cast<std::size_t>(platform::facts_of(file).st_size);
@@ -108,6 +84,31 @@ void append_to(const fs::path& newest, std::vector<std::string> lines, std::size
 }
 
 }  // namespace
+
+// Root may write in a folder that another user owns, so no link is followed there.
+platform::Descriptor open_log_file(const fs::path& path, int flags) {
+  platform::Descriptor file{::open(path.c_str(), flags | O_CREAT | O_NOFOLLOW | O_NOCTTY | O_CLOEXEC, 0644)};
+  if (file.get() < 0) throw_errno("cannot open " + path.string());
+  const struct stat facts = platform::facts_of(file);
+  errno = EMLINK;
+  if (facts.st_nlink > 1 && facts.st_uid != platform::facts_of(path.parent_path() / ".").st_uid)
+    throw_errno("cannot trust " + path.string());
+  return file;
+}
+
+std::vector<std::string> lines_of(const std::string& path) {
+  if (!exists(std::filesystem::symlink_status(path))) return {};
+  // Root reads logs that the daemon's user can replace.
+  const auto place = platform::Descriptor::open(path, O_PATH | O_NOFOLLOW);
+  const struct stat facts = platform::facts_of(place);
+  if (!S_ISREG(facts.st_mode)) throw std::runtime_error(path + " is not a plain file");
+  if (facts.st_size > kLargestFile) throw std::runtime_error(path + " is over 64 MiB, so it is no event log");
+  std::ifstream file(platform::path_of(place));
+  if (!file) throw_errno("cannot read " + path);
+  std::vector<std::string> lines;
+  for (std::string line; std::getline(file, line);) lines.push_back(std::move(line));
+  return lines;
+}
 
 void append_events(const std::filesystem::path& folder, const std::vector<std::string>& lines,
                    std::size_t most_bytes) {

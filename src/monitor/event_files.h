@@ -7,7 +7,15 @@
 #include <string>
 #include <vector>
 
+#include "platform/descriptor.h"
+
 namespace cotime::monitor {
+
+// For the files of a log's folder, which a lesser user may own. Both throw for anything but a file of its
+// own.
+[[nodiscard]] platform::Descriptor open_log_file(const std::filesystem::path& path,
+                                                 int flags);               // Creates it.
+[[nodiscard]] std::vector<std::string> lines_of(const std::string& path);  // None if it is missing.
 
 // Appends and flushes, dropping the oldest events to stay within `most_bytes`. Throws if the disk fails.
 void append_events(const std::filesystem::path& folder, const std::vector<std::string>& lines,

@@ -30,23 +30,33 @@ EventWriter::~EventWriter() {
   if (writing_.valid()) writing_.wait_until(deadline);
 }
 
-void EventWriter::add(const std::filesystem::path& folder, nlohmann::json event) {
-  event["logged_utc_ns"] = utc_now().count();
+Nanos EventWriter::add(const std::filesystem::path& folder, nlohmann::json event) {
+  const Nanos now = utc_now();
+  event["logged_utc_ns"] = now.count();
   waiting_[folder].push_back({event.dump()});
   keep_newest(waiting_[folder]);
+  return now;
+}
+
+void EventWriter::cover(const std::filesystem::path& file, const Stretch& stretch) {
+  std::vector<Stretch>& waiting = stretches_[file];
+  if (!waiting.empty() && waiting.back().period.since == stretch.period.since) waiting.pop_back();
+  waiting.push_back(stretch);
+  if (std::ssize(waiting) > kMostWaiting) waiting.erase(waiting.begin());
 }
 
 void EventWriter::tick() {
   if (is_ready(writing_)) finish_batch();
-  if (writing_.valid() && std::chrono::steady_clock::now() > hung_from_)
-    note_shortfall(Shortfall::kEventLog, ETIMEDOUT);
-  if (!writing_.valid() && std::chrono::steady_clock::now() >= resting_until_) start_batch();
+  const auto now = std::chrono::steady_clock::now();
+  if (writing_.valid() && now > hung_from_) note_shortfall(Shortfall::kEventLog, ETIMEDOUT);
+  if (!writing_.valid() && now >= resting_until_ && (!waiting_.empty() || now >= stretches_due_))
+    start_batch();
 }
 
 void EventWriter::start_batch() {
-  if (waiting_.empty()) return;
+  if (waiting_.empty() && stretches_.empty()) return;
   hung_from_ = std::chrono::steady_clock::now() + kHung;
-  writing_ = run_detached([batch = waiting_, most_bytes = most_bytes_] {
+  writing_ = run_detached([batch = waiting_, stretches = stretches_, most_bytes = most_bytes_] {
     Leftover leftover;
     for (const auto& [folder, lines] : batch) {
       try {
@@ -56,9 +66,19 @@ void EventWriter::start_batch() {
         leftover.error = error.what();
       }
     }
+    for (const auto& [file, newest] : stretches) {
+      try {
+        record_stretches(file, newest);
+      } catch (const std::exception& error) {
+        leftover.stretches.emplace(file, newest);
+        leftover.error = error.what();
+      }
+    }
     return leftover;
   });
-  if (writing_.valid()) batch_ = std::exchange(waiting_, {});
+  if (!writing_.valid()) return;
+  batch_ = std::exchange(waiting_, {});
+  if (!std::exchange(stretches_, {}).empty()) stretches_due_ = std::chrono::steady_clock::now() + pace_;
 }
 
 void EventWriter::finish_batch() {
@@ -69,7 +89,10 @@ void EventWriter::finish_batch() {
     waiting.insert(waiting.begin(), lines.begin(), lines.end());
     keep_newest(waiting);
   }
-  const bool failed = !leftover.lines.empty();
+  for (const auto& [file, newer] : std::exchange(stretches_, leftover.stretches)) {
+    for (const Stretch& stretch : newer) cover(file, stretch);
+  }
+  const bool failed = !leftover.lines.empty() || !leftover.stretches.empty();
   if (failed) resting_until_ = std::chrono::steady_clock::now() + kRest;
   note_shortfall(Shortfall::kEventLog, failed ? kAlreadyLogged : 0);
   if (!std::exchange(failing_, failed) && failed)

@@ -56,8 +56,8 @@ def test_each_loss_has_its_cause_and_outlives_the_agent(plant):
 
 
 def test_the_host_says_when_for_how_long_and_why(plant):
-    def ended(cause, *flags):
-        return wait_for(lambda: [event for event in plant.hosts_log("press", *flags)
+    def ended(cause):
+        return wait_for(lambda: [event for event in plant.hosts_log("press")
                                  if event["cause"] == cause and not event["goes_on"]], 20, cause)[-1]
 
     plant.start_daemon()
@@ -83,8 +83,10 @@ def test_the_host_says_when_for_how_long_and_why(plant):
     plant.wait_until("lathe", "HOLDOVER")
     assert plant.hosts_log("press")[-1]["cause"] == "daemon_silent"
     plant.start_daemon()
-    ended("daemon_silent", "--at", down["utc"])
-    assert plant.hosts_log("press", "--until", "1h") == []
+    ended("daemon_silent")
+    around = plant.on_host("events", "press", "--at", down["utc"], expect=3)
+    assert "daemon_silent" in [event["cause"] for event in around if not event["goes_on"]]
+    assert plant.on_host("events", "press", "--until", "1h", expect=3) == []
 
     def on_disk():
         return json.loads(cotime("events", "--state", plant.folder / "host", "--json").stdout)

@@ -184,8 +184,9 @@ def test_a_region_that_the_daemon_refuses_is_no_shutdown(plant, daemon_is):
 @pytest.mark.parametrize("side", ["host", "press"])
 def test_a_period_whose_lines_are_missing_is_not_called_quiet(plant, side):
     """A restore has taken them. Rotation leaves the same gap, at the log's start."""
-    def listed(*period):
-        return json.loads(cotime("events", "--state", plant.folder / side, "--json", *period).stdout)
+    def listed(*period, expect=3):
+        result = cotime("events", "--state", plant.folder / side, "--json", *period, expect=expect)
+        return json.loads(result.stdout)
 
     def moment():
         time.sleep(0.5)
@@ -194,7 +195,7 @@ def test_a_period_whose_lines_are_missing_is_not_called_quiet(plant, side):
         return now.strftime("%FT%T.%fZ")
 
     def ends():
-        return sum(event.get("length_ns") is not None for event in listed("--last", 0))
+        return sum(event.get("length_ns") is not None for event in listed("--last", 0, expect=0))
 
     def drop_out():
         before = ends()
@@ -346,7 +347,7 @@ def test_a_dropout_does_not_go_on_if_its_guest_leaves_while_the_daemon_is_down(p
     time.sleep(1)
     plant.start_daemon()
     silent, _ = has_stopped(plant)
-    assert silent["length_ns"] is None and silent in plant.hosts_log("--since", meanwhile)
+    assert silent["length_ns"] is None and silent in plant.on_host("events", "--since", meanwhile, expect=3)
 
 
 def test_a_stop_that_the_disk_has_yet_to_take_ends_when_the_guest_is_back(plant):

@@ -29,15 +29,15 @@ def write_dropout(plant):
 
 def test_until_keeps_its_decimals(plant):
     write_dropout(plant)
-    assert plant.on_host("events", "--until", "2027-01-05T03:12:08Z")
-    assert plant.on_host("events", "--until", "2027-01-05T03:12:07.500Z")
+    assert plant.on_host("events", "--until", "2027-01-05T03:12:08Z", expect=3)
+    assert plant.on_host("events", "--until", "2027-01-05T03:12:07.500Z", expect=3)
 
 
 def test_a_date_stands_for_its_whole_day(plant):
     write_dropout(plant)
     for day, count in ("2027-01-04", 0), ("2027-01-05", 1), ("2027-01-06", 0):
-        assert len(plant.on_host("events", "--at", day)) == count
-        assert len(plant.on_host("events", "--since", day, "--until", day)) == count
+        assert len(plant.on_host("events", "--at", day, expect=3)) == count
+        assert len(plant.on_host("events", "--since", day, "--until", day, expect=3)) == count
 
 
 def test_events_refuses_a_folder_that_is_no_state_folder(plant):
