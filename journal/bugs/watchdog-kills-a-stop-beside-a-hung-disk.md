@@ -7,7 +7,9 @@ In the third it ended with status 0 after 1.3 s. Beside a full or read-only disk
 
 **Cause.** A stop gives the disk a second for the calibration and 200 ms for the log. Neither of the agent's pulses beats meanwhile, and the watchdog's patience is one second.
 
-**Not fixed.** These were weighed, and none was tried.
+**Fix.** Before it kills, the watchdog asks the kernel whether the timing thread still exists. If that has ended, the agent is stopping, and gets one more second. A stop that really hangs is still killed, and the pulses and the rescuer are as they were.
+
+These were weighed, and not tried.
 
 | option | why not |
 |---|---|
@@ -15,4 +17,4 @@ In the third it ended with status 0 after 1.3 s. Beside a full or read-only disk
 | Wait less for the disk | A slow disk would lose the last save |
 | Beat during those waits | It looks right, but changes every stop to mend a message and an exit status |
 
-**Test.** `test_an_agent_stops_cleanly_beside_a_disk_that_hangs`, in tests/store/test_ailing_disks.py, is expected to fail. It is a race.
+**Test.** `test_an_agent_stops_cleanly_beside_a_disk_that_hangs`, in tests/store/test_ailing_disks.py.

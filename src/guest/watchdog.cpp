@@ -32,12 +32,21 @@ bool has_stopped(const Pulse& pulse, Nanos patience) {
   return pulse.due() == due;
 }
 
+// At a stop, once the timing thread has ended, the disk is given over a second for the last calibration and
+// events. No pulse beats meanwhile, or the rescuer would leave a starved agent where it is.
+void allow_for_a_stop(pid_t agent, const Pulses& pulses, Nanos patience) {
+  const pid_t timing = pulses.timing.thread();
+  if (timing == 0 || ::tgkill(agent, timing, 0) == 0) return;
+  for (int step = 0; step < kSteps; ++step) platform::sleep_for(patience / kSteps);
+}
+
 [[noreturn]] void watch(pid_t agent, const Pulses& pulses, Nanos patience) {
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::prctl(PR_SET_NAME, "cotime-watchdog");
   // It looks seldom while the holdover margin would outlast a hang anyway.
   while (::getppid() == agent && !has_stopped(pulses.timing, patience) && !has_stopped(pulses.main, patience))
     platform::sleep_for(std::clamp(pulses.timing.slack(), patience / 4, patience));
+  allow_for_a_stop(agent, pulses, patience);
   if (::getppid() == agent) {
     // The message could block, and the agent's death ends this process, so the kill has to come first.
     ::prctl(PR_SET_PDEATHSIG, 0);

@@ -16,7 +16,8 @@ namespace cotime::guest {
 class Watchdog {
  public:
   // Kills this process once a thread has been overdue for `patience`. A frozen thread may begin its sleep
-  // again, so that must be no shorter than any sleep. Construct it before any other thread.
+  // again, so that must be no shorter than any sleep. A stop gets twice as long. Construct it before any
+  // other thread.
   explicit Watchdog(Nanos patience);
   Watchdog(const Watchdog&) = delete;
   Watchdog& operator=(const Watchdog&) = delete;

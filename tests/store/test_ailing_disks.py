@@ -10,7 +10,6 @@ import time
 
 import pytest
 from ailing_disk import broken, frozen, full, hung, mounted, own_mounts  # noqa: F401
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, run, wait_for
 
 pytestmark = pytest.mark.usefixtures("own_mounts", "short_holdover")
@@ -49,15 +48,13 @@ def test_both_programs_start_are_killed_and_start_again(plant, ailment):
             plant.wait_until_readers_hold_over("press")
 
 
-@known_bug("watchdog-kills-a-stop-beside-a-hung-disk", race=True)
 def test_an_agent_stops_cleanly_beside_a_disk_that_hangs(plant):
     with hung(plant.folder / "press"):
         start_both(plant)
         plant.wait_until("press", "SYNCED")
         plant.agents["press"].terminate()
         status = plant.agents["press"].wait(20)
-    with the_bug():
-        assert status == 0
+    assert status == 0
 
 
 def test_events_gives_up_on_a_disk_that_hangs(plant):
