@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <string>
+#include <utility>
 
 #include "base/errors.h"
 #include "platform/file_facts.h"
@@ -18,6 +19,35 @@ int open_flags(Access access) {
 }
 
 int protection(Access access) { return PROT_READ | (access == Access::kWrite ? PROT_WRITE : 0); }
+
+// A file with no name yet, which a kill cannot leave behind. Where the file system has no such files, or
+// /proc is missing, it has a hidden name meanwhile.
+class Draft {
+ public:
+  explicit Draft(const std::filesystem::path& folder)
+      : file_(::open((folder / ".").c_str(), O_TMPFILE | O_RDWR | O_CLOEXEC, 0600)) {
+    if (file_.get() >= 0 && ::access(path_of(file_).c_str(), F_OK) == 0) return;
+    std::string name = (folder / ".new-XXXXXX").string();
+    file_ = Descriptor{::mkostemp(name.data(), O_CLOEXEC)};
+    if (file_.get() >= 0) name_ = std::move(name);
+  }
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+  ~Draft() {
+    if (!name_.empty()) ::unlink(name_.c_str());
+  }
+
+  [[nodiscard]] const Descriptor& file() const { return file_; }  // Closed, with errno set, after a failure.
+
+  [[nodiscard]] bool link_as(const std::filesystem::path& path) const {
+    if (!name_.empty()) return ::link(name_.c_str(), path.c_str()) == 0;
+    return ::linkat(AT_FDCWD, path_of(file_).c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) == 0;
+  }
+
+ private:
+  Descriptor file_;
+  std::string name_;
+};
 
 }  // namespace
 
@@ -68,8 +98,8 @@ void give_if_root(const Descriptor& file, uid_t owner) {
 bool create_whole(const std::filesystem::path& path, std::string_view head, std::size_t size, mode_t mode,
                   const BeforeLinking& before_linking, Extent used, std::optional<uid_t> owner) {
   if (exists(std::filesystem::symlink_status(path))) return false;
-  std::string draft = (path.parent_path() / ".new-XXXXXX").string();
-  const Descriptor file{::mkostemp(draft.data(), O_CLOEXEC)};
+  const Draft draft(path.parent_path());
+  const Descriptor& file = draft.file();
   if (file.get() < 0) throw_errno("cannot create " + path.string());
   if (before_linking) before_linking(facts_of(file).st_ino);
   if (owner) give_if_root(file, *owner);
@@ -79,12 +109,8 @@ bool create_whole(const std::filesystem::path& path, std::string_view head, std:
               : ::posix_fallocate(file.get(), start, static_cast<off_t>(used.size == 0 ? size : used.size));
   const bool linked = errno == 0 && ::fchmod(file.get(), mode) == 0 &&
                       ::pwrite(file.get(), head.data(), head.size(), start) == std::ssize(head) &&
-                      ::ftruncate(file.get(), static_cast<off_t>(size)) == 0 &&
-                      ::link(draft.c_str(), path.c_str()) == 0;
-  const int cause = errno;
-  ::unlink(draft.c_str());
-  errno = cause;
-  if (!linked && cause != EEXIST) throw_errno("cannot create " + path.string());
+                      ::ftruncate(file.get(), static_cast<off_t>(size)) == 0 && draft.link_as(path);
+  if (!linked && errno != EEXIST) throw_errno("cannot create " + path.string());
   return linked;
 }
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <set>
 #include <vector>
 
 namespace cotime::store {
@@ -63,6 +64,17 @@ void HostReplica::serve(std::span<const Tenant> tenants, Time now) {
     next_check_ = now + kCheckPeriod;
   }
   for (const auto& [tenant, offer] : offers) answer(*tenant, offer, now);
+  if (accounts_.size() > tenants.size()) forget_departed(tenants, now);
+}
+
+// A guest cannot renew its budget by leaving and coming back.
+void HostReplica::forget_departed(std::span<const Tenant> tenants, Time now) {
+  std::set<std::uint64_t> present;
+  for (const Tenant& tenant : tenants) present.insert(tenant.region);
+  std::erase_if(accounts_, [&](const auto& entry) {
+    return !present.contains(entry.first) && entry.second.paid_until <= now &&
+           entry.second.repaired_version == 0;
+  });
 }
 
 void HostReplica::flush(std::span<const Record> fresh) {

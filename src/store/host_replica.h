@@ -60,6 +60,7 @@ class HostReplica {
 
   [[nodiscard]] std::vector<Record> news_in(const Offer& offer, std::uint64_t region) const;
   void flush(std::span<const Record> fresh);
+  void forget_departed(std::span<const Tenant> tenants, Time now);
   void answer(const Tenant& tenant, const Offer& offer, Time now);
 
   LocalStore local_;
