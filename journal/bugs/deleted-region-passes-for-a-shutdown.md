@@ -11,6 +11,16 @@
 No such reports come if the daemon was down at the deletion, or the VM is paused. So the daemon also reads the hook's records of libvirt's VMs, at its start and after a guest has left.
 The hook deletes a record before its region. A VM that has the one and not the other keeps its series until its end, and its line is `region_deleted`. If the daemon never had the region, the status is absent, which pages after 5 minutes.
 
-**Open** in those two cases, and from the daemon's next start, for a VM that libvirt did not launch. Its owner deletes the region after a shutdown too, and both leave the same folder. Only root could see, through /proc, that QEMU still has the file, and the daemon is not root.
+For a VM that libvirt did not launch, a daemon that was down at the deletion has no evidence either way. Its owner deletes the region after a shutdown too, and both leave the same folder. It used to log a planned stop all the same.
+It now logs `guest_missing`, which is not planned, whenever it did not see the guest leave. That also covers a `region_deleted` that goes on into the next daemon's time.
 
-**Tests.** `test_a_region_that_is_deleted_under_a_running_guest_is_no_shutdown`, in tests/cli/test_gaps_in_the_record.py, and `test_a_launched_vm_whose_region_is_deleted_has_not_stopped`, in tests/cli/test_true_causes.py. The one after the first is expected to fail.
+| option that lost | why |
+|---|---|
+| The agent says goodbye in its region | The region is what has gone, so the next daemon cannot read it. A save or a move has no goodbye either, and would turn unplanned |
+| Look through /proc for a process that still maps the file | Only root may, and the daemon is not root |
+| Keep the cause `guest_stopped`, and only clear `planned` | The line would still say that the guest was shut down |
+
+**What cannot be fixed.** A running daemon sees the region of a *paused* VM deleted, and libvirt did not launch that VM. The daemon finds a region that was SYNCED, fell silent and lost its name. A save followed by its owner's clean-up leaves the same bytes and the same folder, so no rule can tell them apart.
+It could hold the mapping until the VM resumes, but would then hold every saved VM's for good. So that is an assumption in docs/promises.md. The time after the line [counts as not watched](events-clears-time-that-nobody-watched.md) in either case.
+
+**Tests.** `test_a_region_that_is_deleted_under_a_running_guest_is_no_shutdown` and `test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown`, in tests/cli/test_gaps_in_the_record.py, and `test_a_launched_vm_whose_region_is_deleted_has_not_stopped`, in tests/cli/test_true_causes.py.

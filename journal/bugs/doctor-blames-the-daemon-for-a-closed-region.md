@@ -1,7 +1,5 @@
 # The doctor blames the daemon if every region is closed to it
 
-**Open.**
-
 **Found by** two testers of the operator's tools, on the programs after 0.4.0.
 
 **The promise.** The doctor names the link to mend first. `region` is broken if a file is not served, and `daemon` if it is dead, stopped, hung or starved (docs/cli.md).
@@ -10,9 +8,11 @@
 
 **Cause.** The only sign of a daemon's life that `survey_host` has is the time that it writes into the regions. If no whole region gets it, a daemon that has refused them all looks the same as one that has hung.
 
-**No fix was made.** Two were weighed, and neither was built:
+**Fix.** A daemon that has refused every region dates the empty file `all-refused` beside them at each of its ticks. While that date is fresh, the doctor takes the daemon for one with nobody to serve, and blames the region. A daemon that hangs stops dating it, and is blamed as before. So is one of an earlier release.
 
-- The doctor could look for the region among the daemon's mappings. But a daemon that hung before the region was made lacks it too, so the blame would then be wrong the other way.
-- The daemon could publish a sign of life outside the regions, as in `daemon.lock`. That tells the two apart, but it is a new record that the tool must also do without, for 0.4.0's daemon.
+| option that lost | why |
+|---|---|
+| Look for the region among the daemon's mappings | A daemon that hung before the region was made lacks it too, so the blame would be wrong the other way |
+| A sign of life in `daemon.lock`, always | It would come from the main thread, and so would excuse responders that hang. And every host would pay for it four times a second |
 
-**Test.** `test_the_doctor_names_the_only_region_if_it_is_closed_to_the_daemon`, in tests/cli/test_operator_bugs.py, is expected to fail.
+**Test.** `test_the_doctor_names_the_only_region_if_it_is_closed_to_the_daemon`, in tests/cli/test_operator_bugs.py.

@@ -100,7 +100,7 @@ void list(std::vector<Listed>& entries, const std::string& guest, const std::vec
     const bool is_last = next == incidents.end();
     const Nanos next_began = is_last ? Nanos::max() : std::max(next->began_utc, incident->began_utc);
     const bool needs_a_region =
-        incident->cause != monitor::kGuestStopped && incident->cause != monitor::kRegionDeleted;
+        !monitor::is_absence(incident->cause) && incident->cause != monitor::kRegionDeleted;
     entries.push_back({.guest = &guest,
                        .incident = &*incident,
                        .earliest_start = earliest_start({incidents.begin(), incident}, *incident),

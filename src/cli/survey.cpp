@@ -120,8 +120,9 @@ json survey_host(const fs::path& regions, monitor::Heartbeats& heartbeats) {
   const bool serves_one = std::ranges::count(served, true) > 0;
   const std::string activity = pid && !serves_one ? platform::activity_of(*pid, "cotime-host") : "";
   // With nobody to serve, a daemon that runs is all that can be asked.
+  const bool has_nobody = served.empty() || monitor::are_all_refused(regions);
   const bool serving =
-      serves_one || (pid && served.empty() && activity != "stopped" && activity != "waits_for_cpu");
+      serves_one || (pid && has_nobody && activity != "stopped" && activity != "waits_for_cpu");
   json& daemon = host["daemon"] = elect_daemon(serving, mapped);
   daemon["pid"] = pid ? json(*pid) : json();
   if (pid && !serving) daemon["activity"] = activity;

@@ -4,6 +4,7 @@
 #include <set>
 #include <utility>
 
+#include "monitor/heartbeat.h"
 #include "transport/identity.h"
 #include "transport/layout.h"
 #include "transport/regions.h"
@@ -59,6 +60,7 @@ std::shared_ptr<const platform::Mapping> blank_region() try {
 void Strays::follow(std::vector<GuestView> present, std::set<std::string> refused) {
   const auto now = std::chrono::steady_clock::now();
   const std::set<std::string> names = names_of(present);
+  if (present.empty() && !refused.empty()) monitor::note_all_refused(regions_);
   const std::scoped_lock lock(mutex_);
   const auto depart = [&](GuestView view) {
     view.deleted = true;

@@ -1,8 +1,13 @@
 #include "monitor/heartbeat.h"
 
+#include <sys/stat.h>
+
 #include <algorithm>
 #include <thread>
 #include <utility>
+
+#include "base/kernel_clocks.h"
+#include "transport/entries.h"
 
 namespace cotime::monitor {
 namespace {
@@ -13,6 +18,7 @@ using transport::GuestRegion;
 constexpr Nanos kLongestPeriod = 1s;    // Also limits how long a forged period can hold up a look.
 constexpr Nanos kDaemonPeriod = 250ms;  // The longest between its writes of either record.
 constexpr Nanos kGlance = 1ms;
+constexpr const char* kAllRefused = "all-refused";
 
 struct Probe {
   const NamedRegion* guest;
@@ -75,6 +81,20 @@ std::vector<bool> are_served(const std::vector<NamedRegion>& regions, const Wait
   served.reserve(probes.size());
   for (const Probe& probe : probes) served.push_back(probe.waited.has_value());
   return served;
+}
+
+void note_all_refused(const std::filesystem::path& regions) try {
+  transport::create_entry(regions / kAllRefused, {}, 0, S_IRUSR | S_IWUSR);
+  ::futimens(transport::open_entry(regions / kAllRefused, platform::Access::kWrite).get(), nullptr);
+} catch (const std::runtime_error&) {
+  return;
+}
+
+bool are_all_refused(const std::filesystem::path& regions) {
+  struct stat facts{};
+  if (::lstat((regions / kAllRefused).c_str(), &facts) != 0) return false;
+  const Nanos age = utc_now() - std::chrono::seconds{facts.st_mtim.tv_sec} - Nanos{facts.st_mtim.tv_nsec};
+  return std::chrono::abs(age) < kDaemonPeriod + kRiddenOut;
 }
 
 std::vector<Condition> Heartbeats::conditions(const std::vector<NamedRegion>& regions, const HostClock& now,

@@ -6,6 +6,7 @@
 
 #include <chrono>
 #include <cstdint>
+#include <filesystem>
 #include <functional>
 #include <map>
 #include <optional>
@@ -27,6 +28,11 @@ using Waiting = std::function<void()>;
 // For each region, whether the daemon publishes its time there.
 [[nodiscard]] std::vector<bool> are_served(const std::vector<NamedRegion>& regions,
                                            const Waiting& on_wait = {});
+
+// A daemon that has refused every region has none in which to show that it lives. It then dates a file beside
+// them, several times a second, if it can.
+void note_all_refused(const std::filesystem::path& regions);
+[[nodiscard]] bool are_all_refused(const std::filesystem::path& regions);
 
 class Heartbeats {
  public:

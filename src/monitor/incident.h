@@ -17,9 +17,10 @@
 
 namespace cotime::monitor {
 
-// Besides records::kCauseNames. The host gives the first four where no agent could speak.
+// Besides records::kCauseNames. The host gives the first five where no agent could speak.
 constexpr std::string_view kAgentSilent = "agent_silent";
 constexpr std::string_view kGuestStopped = "guest_stopped";
+constexpr std::string_view kGuestMissing = "guest_missing";  // Its region went while no daemon looked.
 constexpr std::string_view kGuestRebooted = "guest_rebooted";
 constexpr std::string_view kRegionDeleted = "region_deleted";
 constexpr std::string_view kFoundWrong = "found_wrong";
@@ -27,6 +28,11 @@ constexpr std::string_view kWithdrawn = "withdrawn";  // The host presumed a dro
 
 [[nodiscard]] constexpr bool is_planned(std::string_view cause) {
   return cause == "marker" || cause == kGuestStopped;
+}
+
+// Such a line lasts until the guest is back, and needs no region.
+[[nodiscard]] constexpr bool is_absence(std::string_view cause) {
+  return cause == kGuestStopped || cause == kGuestMissing;
 }
 
 struct Incident {

@@ -42,7 +42,7 @@ std::vector<Incident> IncidentWatch::observe(const Condition& condition, const H
   // A blank region is not the one that it was SYNCED in. But one look may come just after a cut, or just
   // before a running agent's first report in its next region.
   const bool was_blank = std::exchange(is_blank_, condition.state == State::kAbsent);
-  if (was_blank && is_blank_ && last_synced_) return found_gone(now.utc);
+  if (was_blank && is_blank_ && last_synced_) return found_gone(now.utc, kGuestStopped);
   if (!condition.report || condition.report->contested != 0) return {};
   const GuestReport& report = *condition.report;
   if (const auto last = std::exchange(last_synced_, std::nullopt);
@@ -90,15 +90,14 @@ std::vector<Incident> IncidentWatch::region_gone(const Condition& last_words, co
   if (Incident* const open = dropout_in_progress()) {
     open->length = length_until(*open, now.utc);
     news_.push_back(*open);
-    add_stop(open->key, now.utc);
+    add_stop(open->key, kGuestStopped, now.utc);
   }
   return take_news();
 }
 
-std::vector<Incident> IncidentWatch::found_gone(Nanos utc) {
-  if (const auto last = std::exchange(last_synced_, std::nullopt))
-    presume(last->next, kGuestStopped, last->utc);
-  if (const Incident* const open = dropout_in_progress()) add_stop(open->key, utc);
+std::vector<Incident> IncidentWatch::found_gone(Nanos utc, std::string_view cause) {
+  if (const auto last = std::exchange(last_synced_, std::nullopt)) presume(last->next, cause, last->utc);
+  if (const Incident* const open = dropout_in_progress()) add_stop(open->key, cause, utc);
   return take_news();
 }
 
@@ -106,15 +105,14 @@ std::vector<Incident> IncidentWatch::found_gone(Nanos utc) {
 Incident* IncidentWatch::dropout_in_progress() {
   Incident* open = nullptr;
   for (Incident& incident : known_) {
-    if (incident.key.is_dropout)
-      open = incident.length || incident.cause == kGuestStopped ? nullptr : &incident;
+    if (incident.key.is_dropout) open = incident.length || is_absence(incident.cause) ? nullptr : &incident;
   }
   return open;
 }
 
-void IncidentWatch::add_stop(Incident::Key cut_short, Nanos began_utc) {
+void IncidentWatch::add_stop(Incident::Key cut_short, std::string_view cause, Nanos began_utc) {
   ++cut_short.repeat;
-  news_.push_back(known_.emplace_back(Incident{cut_short, std::string(kGuestStopped), began_utc}));
+  news_.push_back(known_.emplace_back(Incident{cut_short, std::string(cause), began_utc}));
 }
 
 // An earlier repeat that had ended before the stop belongs to another history of the guest, and stays.
@@ -179,7 +177,7 @@ void IncidentWatch::end_what_is_open(const GuestReport& report, const HostMoment
   bool before_a_stop = false;
   for (auto older = known_.rbegin(); older != known_.rend() && !before_a_stop; ++older) {
     Incident& incident = *older;
-    before_a_stop = incident.cause == kGuestStopped;
+    before_a_stop = is_absence(incident.cause);
     if (incident.length) continue;
     if (&incident == presumed) {
       incident.cause = kWithdrawn;
@@ -205,7 +203,7 @@ void IncidentWatch::note(Incident incident) {
     return;
   if (known != nullptr &&
       (!known->length || (known->cause == records::kUnseen && known->length == incident.length))) {
-    if (known->cause == kGuestStopped) withdraw_what_it_cut_short(*known);
+    if (is_absence(known->cause)) withdraw_what_it_cut_short(*known);
     incident.key = known->key;
     incident.missed = known->missed;
     *known = incident;

@@ -42,7 +42,8 @@ class IncidentWatch {
   [[nodiscard]] std::vector<Incident> observe_deleted(const Condition& condition, const HostMoment& now);
   [[nodiscard]] std::vector<Incident> region_replaced(const Condition& last_words, const HostMoment& now);
   [[nodiscard]] std::vector<Incident> region_gone(const Condition& last_words, const HostMoment& now);
-  [[nodiscard]] std::vector<Incident> found_gone(Nanos utc);  // Nobody saw when it left.
+  // Nobody saw when it left, nor whether its agent went on reporting.
+  [[nodiscard]] std::vector<Incident> found_gone(Nanos utc, std::string_view cause = kGuestMissing);
 
  private:
   void follow_last_words(const Condition& last_words, const HostMoment& now);
@@ -50,7 +51,7 @@ class IncidentWatch {
   void presume_dropout(const Condition& condition, const records::GuestReport& report, const HostMoment& now);
   void end_what_is_open(const records::GuestReport& report, const HostMoment& now);
   [[nodiscard]] Incident* dropout_in_progress();
-  void add_stop(Incident::Key cut_short, Nanos began_utc);
+  void add_stop(Incident::Key cut_short, std::string_view cause, Nanos began_utc);
   void withdraw_what_it_cut_short(const Incident& stop);
   void presume(const Incident::Key& key, std::string_view cause, Nanos began_utc);
   void note(Incident incident);

@@ -8,7 +8,6 @@ import urllib.request
 from datetime import datetime, timezone
 
 import pytest
-from known_bug import known_bug, the_bug
 from rig import PREFIX, cotime, wait_for
 
 
@@ -220,16 +219,13 @@ def test_a_period_whose_lines_are_missing_is_not_called_quiet(plant, side):
     assert len(listed("--until", "1d")) == 1
 
 
-@known_bug("deleted-region-passes-for-a-shutdown")
 def test_a_region_that_is_deleted_while_the_daemon_is_down_is_no_shutdown(plant):
     boot_as_a_vm(plant)
     plant.kill(plant.daemon)
     (plant.regions / "guest-press").unlink()
     plant.start_daemon()
-    wait_for(lambda: (plant.folder / "host/events/guest-press/events.jsonl").exists(), 20, "log")
-    time.sleep(2)
-    with the_bug():
-        assert not logged(plant)[-1]["planned"]
+    wait_for(lambda: states(logged(plant))[-1:] == [("guest_missing", True)], 20, "line for the region")
+    assert not logged(plant)[-1]["planned"]
 
 
 def test_logs_that_have_gone_are_not_taken_for_no_dropouts(plant):
@@ -318,8 +314,8 @@ def fall_silent(plant):
     wait_for(lambda: states(on_disk(plant))[-1:] == [("agent_silent", True)], 20, "line for the agent")
 
 
-def has_stopped(plant):
-    wait_for(lambda: states(on_disk(plant))[-2:] == [("agent_silent", False), ("guest_stopped", True)], 20,
+def has_stopped(plant, cause="guest_stopped"):
+    wait_for(lambda: states(on_disk(plant))[-2:] == [("agent_silent", False), (cause, True)], 20,
              "line for the stop")
     return logged(plant)[-2:]
 
@@ -346,7 +342,7 @@ def test_a_dropout_does_not_go_on_if_its_guest_leaves_while_the_daemon_is_down(p
     meanwhile = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time() + 1))
     time.sleep(1)
     plant.start_daemon()
-    silent, _ = has_stopped(plant)
+    silent, _ = has_stopped(plant, "guest_missing")
     assert silent["length_ns"] is None and silent in plant.on_host("events", "--since", meanwhile, expect=3)
 
 

@@ -7,7 +7,6 @@ import signal
 import subprocess
 import time
 
-from known_bug import known_bug, the_bug
 from prerequisites import require_root
 from rig import PREFIX, cotime, wait_for
 
@@ -114,20 +113,24 @@ def test_a_guest_that_is_stopped_while_the_daemon_is_dead_is_logged_from_its_las
     time.sleep(1)
     plant.start_daemon()
     [event] = wait_for(plant.hosts_log, 10, "line for the stop")
-    assert event["cause"] == "guest_stopped" and killed - 3e9 < event["began_utc_ns"] < killed
+    assert event["cause"] == "guest_missing" and killed - 3e9 < event["began_utc_ns"] < killed
 
 
-@known_bug("doctor-blames-the-daemon-for-a-closed-region")
 def test_the_doctor_names_the_only_region_if_it_is_closed_to_the_daemon(plant):
+    def broken():
+        links = plant.on_host("doctor", expect=1)["links"]
+        return [link["link"] for link in links if link["health"] == "BROKEN"]
+
     require_root()
     cotime("provision", "press", "--regions", plant.regions)
     (plant.regions / "guest-press").chmod(0)
     log = plant.folder / "daemon.log"
     with log.open("w") as output:
-        plant.start("setpriv", "--bounding-set=-all", "--inh-caps=-all", PREFIX / "bin/cotime-host",
-                    "--regions", plant.regions, "--state", plant.folder / "host", "--metrics", "off",
-                    stderr=output)
+        daemon = plant.start("setpriv", "--bounding-set=-all", "--inh-caps=-all", PREFIX / "bin/cotime-host",
+                             "--regions", plant.regions, "--state", plant.folder / "host", "--metrics", "off",
+                             stderr=output)
     wait_for(lambda: "guest press is not served" in log.read_text(), 20, "refusal")
-    links = plant.on_host("doctor", expect=1)["links"]
-    with the_bug():
-        assert [link["link"] for link in links if link["health"] == "BROKEN"] == ["region"]
+    wait_for(lambda: broken() == ["region"], 20, "blame for the region")
+    daemon.send_signal(signal.SIGSTOP)
+    os.waitpid(daemon.pid, os.WUNTRACED)
+    assert broken()[0] == "daemon"

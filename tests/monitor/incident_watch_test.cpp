@@ -147,11 +147,11 @@ TEST_F(IncidentWatchTest, ADropoutEndsWhenItsGuestLeaves) {
 TEST_F(IncidentWatchTest, ADropoutWhoseGuestLeftUnseenGetsNoLengthFromTheNextBoot) {
   look(35s);
   watch = IncidentWatch(standing(lines));
-  EXPECT_THAT(log(watch.found_gone(kUtcOffset + 50s)), ElementsAre("agent_silent 30+", "guest_stopped 50+"));
+  EXPECT_THAT(log(watch.found_gone(kUtcOffset + 50s)), ElementsAre("agent_silent 30+", "guest_missing 50+"));
   report.first_agent_id = 2;
   report.synced_until = HostTime{130s};
   look(100s);
-  EXPECT_THAT(look(101s), ElementsAre("agent_silent 30+", "guest_stopped 50+50"));
+  EXPECT_THAT(look(101s), ElementsAre("agent_silent 30+", "guest_missing 50+50"));
 }
 
 TEST_F(IncidentWatchTest, AGuestThatIsSavedInADropoutAndRestoredHasOneDropout) {
