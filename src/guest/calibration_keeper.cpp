@@ -80,9 +80,11 @@ class CalibrationKeeper final : public Service {
 
   Nanos period() override {
     const Lock lock{mutex_};
-    const bool starting =
-        !reconciler_.located() || (!reconciler_.heard_both() && Steady::now() < arrived_ + kSilence);
-    return starting ? kStartingPoll : kIdlePeriod;
+    // The agent ticks when it finds a daemon. One that is slow to answer is short of CPU time, and polls by a
+    // whole crowd would take more.
+    const Nanos waited = Steady::now() - arrived_;
+    const bool starting = reconciler_.located() && !reconciler_.heard_both() && waited < kSilence;
+    return starting ? std::clamp<Nanos>(waited, kStartingPoll, kIdlePeriod) : kIdlePeriod;
   }
 
  private:
