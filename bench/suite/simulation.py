@@ -79,6 +79,7 @@ class Simulation:
         broken = [f"{each['promise']}, guest {each['guest']} at {each['at']:.3f} s "
                   f"with seed {each.get('seed', report['seed'])}: {each['what']}"
                   for each in report["breaches"][:5]]
+        broken += [f"known bug {name}" for name in report.get("known_bugs", [])]  # Old releases list none.
         summary = {key: value for key, value in report.items() if key != "guests"}
         return Outcome(list(figures), True, broken + report["failures"][:5], {"simulation": summary})
 

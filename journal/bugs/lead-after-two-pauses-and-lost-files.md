@@ -13,7 +13,7 @@ With five or six runs at once on three cores, that part of the schedule showed i
 **Fix for the second.** The agent reads the counter again after the reference.
 
 **Open** for the first. The agent cannot tell two markers of one pause from those of two, so the proof for [a pause without a date](../unseen-counters.md#a-pause-without-a-date-counts-twice) applies. The same marker in both regions would tell it, unless only the new one can be reached. That has not been tried.
-The simulator reports such a lead by this bug's name, up to 200 ms, and the promise then has not held. It first did so after any loss and two markers. A reviewer found that too wide, so it now asks for a lost region and an outage too.
-The size stays, since the judge cannot see how long the agent was silent: a guest on a shared oscillator may be 125 ms past its last round when the pause comes.
+The simulator reports such a lead by this bug's name, and [the run fails](../known-misses.md). It first did so after any loss and two markers. A reviewer found that too wide, so it now asks for a lost region and an outage too.
+It also allowed 200 ms, since a guest on a shared oscillator may be 125 ms past its last round when the pause comes. It now goes by that guest's own rounds.
 
-**Test.** `Handover.*` in tests/clock/alarms_test.cpp. `Handover.ToARegionThatWasMarkedInTheSamePauseLeavesNoLeadAtTheNextMarker` is expected to fail. So, on overloaded cores, is `test_two_pauses_with_lost_files_leave_no_more_than_the_allowed_lead` in tests/sim/live/test_random_faults.py.
+**Test.** `Handover.*` in tests/clock/alarms_test.cpp. `Handover.ToARegionThatWasMarkedInTheSamePauseLeavesNoLeadAtTheNextMarker` is expected to fail. `test_two_pauses_with_lost_files_leave_no_more_lead_than_the_handover_took`, in tests/sim/live/test_random_faults.py, runs the real programs, and accepts the lead up to that size.

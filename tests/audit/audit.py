@@ -218,7 +218,7 @@ def main():
         results = whole_check(options)
     print_totals(results)
     print(f"Records are in {options.out}")
-    return any(result["breaches"] for result in results)
+    return any(result["breaches"] or result["known_bugs"] for result in results)
 
 
 if __name__ == "__main__":

@@ -25,6 +25,8 @@ HOLDOVER, SYNCED = 1, 2
 UNBOUNDED = 2**63 - 1
 # A frozen core is an outage that the scenario does not know of. Only these promises feel one.
 ABOUT_TIME = {"recovery_3s", "ride_through", "shared_ride_through", "stays_synced"}
+# For the scenarios that lose a file while the agent is stopped or dead.
+AFTER_UNWATCHED_LOSS = ["handles-disagree-after-a-loss"]
 
 
 def run(scenario, out, *more):
@@ -37,11 +39,12 @@ def run(scenario, out, *more):
     return {**result, "stolen_s": min(spans, default=0)}
 
 
-def assert_held(result):
+def assert_held(result, known_bugs=()):
     broken = {breach["promise"] for breach in result["breaches"]}
     if broken and broken <= ABOUT_TIME:
         require_quiet_machine(result["stolen_s"])
     assert result["breaches"] == []
+    assert set(result["known_bugs"]) <= set(known_bugs)
 
 
 @pytest.fixture(scope="module")
@@ -78,7 +81,7 @@ event = [
   {kind = "disk", side = "guest", fault = "wiped", guests = "0", at = 4.5},
 ]""")
     result = run(scenario, tmp_path / "run", True)
-    assert_held(result)
+    assert_held(result, AFTER_UNWATCHED_LOSS)
     assert result["checked"]["holdover_honest"] and result["checked"]["calibration_used"]
     assert result["checked"]["no_herd"] == 3
     assert result["checked"]["keeps_to_cores"]
@@ -86,13 +89,13 @@ event = [
 
 def test_a_marker_does_not_put_an_unbounded_clock_ahead(tmp_path):
     result = run(audit.HERE / "stale-host-time.toml", tmp_path / "run", True)
-    assert_held(result)
+    assert_held(result, AFTER_UNWATCHED_LOSS)
     assert result["checked"]["no_leap_ahead"] and result["checked"]["disruptions_rise"]
 
 
 def test_a_marker_reaches_the_readers_of_a_region_that_a_copy_replaced(tmp_path):
     result = run(audit.HERE / "copied-region.toml", tmp_path / "run", True)
-    assert_held(result)
+    assert_held(result, AFTER_UNWATCHED_LOSS)
     assert result["checked"]["disruptions_rise"]
 
 

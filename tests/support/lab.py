@@ -14,6 +14,11 @@ from stolen_time import MOST_STOLEN_S, StolenTime, unless_time_was_stolen
 PREFIX = Path(os.environ["COTIME_PREFIX"])
 SCENARIOS = Path(__file__).parents[2] / "scenarios"
 
+# Open bugs that the judge knows by name. Each has a test of its own that always shows it.
+DISORDER_AFTER_LOSS = "handles-disagree-after-a-loss"
+LEAD_AFTER_LOSS = "lead-after-two-pauses-and-lost-files"
+SLOW_AFTER_LEAP = "undated-leap-takes-twice-its-length"
+
 
 @dataclass
 class Run:
@@ -24,7 +29,7 @@ class Run:
     stolen: StolenTime
 
     def broken(self):
-        return {name for name, promise in self.report["promises"].items() if promise["breaches"]}
+        return {name for name, promise in self.report["promises"].items() if not promise["held"]}
 
     def stolen_s(self, at, until):
         return self.stolen.during(at, until, self.report["host"]["start_ns"])
@@ -59,12 +64,21 @@ class Run:
         values = plots["guests"][guest][series][math.ceil(start_s * per_second):int(end_s * per_second)]
         return [value for value in values if value not in (None, "0")]
 
-    def assert_held(self, but_for=None):
-        """`but_for` counts the breaches of each promise that the caller reports as a known bug."""
+    def assert_nothing_failed(self, but_for=None, known_bugs=()):
+        """`but_for` counts the breaches of each promise that the caller reports as a known bug.
+
+        `known_bugs` names those that the scenario's faults may show by chance. The judge gives a breach such
+        a name only where the bug's cause was there: see docs/report.md.
+        """
         promises = self.report["promises"]
         breaches = {name: each["breaches"] for name, each in promises.items() if each["breaches"]}
         assert breaches == (but_for or {}) and self.report["failures"] == [], self.output
-        assert self.code == (1 if but_for else 0), self.output
+        assert set(self.report["known_bugs"]) <= set(known_bugs), self.output
+        assert self.code == (1 if but_for or self.report["known_bugs"] else 0), self.output
+
+    def assert_held(self, but_for=None, known_bugs=()):
+        """Likewise, and every fault landed."""
+        self.assert_nothing_failed(but_for, known_bugs)
         for promise in ("synced_within_1us", "synced_until_kept"):
             assert self.report["promises"][promise]["checked"] > 0, self.output
         assert all(fault["landed"] > 0 for fault in self.report["faults"]), self.output

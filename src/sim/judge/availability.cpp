@@ -105,6 +105,7 @@ class RecoveryJudge {
     const SpanSet owed =
         chances().without(stopped | timeline.of({Cause::kUnvouched, Cause::kClockAhead, Cause::kEnvelope,
                                                  Cause::kSharedOscillator}));
+    const SpanSet owed_but_for_leaps = owed | timeline.of(Cause::kClockAhead).without(stopped);
     const SpanSet accused(accused_);
     for (const Gap& gap : gaps_) {
       const Span span{gap.span.at, std::min(gap.span.until, hearing_.scenario.length)};
@@ -112,7 +113,7 @@ class RecoveryJudge {
       const Nanos missed = owed.overlap(span);
       if (missed <= kRecoveryLimit) {
         GuestVerdict& findings = hearing_.findings();
-        const bool after_leap = timeline.of(Cause::kClockAhead).touches(span);
+        const bool after_leap = owed_but_for_leaps.overlap(span) > kRecoveryLimit;
         (after_leap ? findings.missed_after_leaps : findings.not_judged).push_back(span);
         continue;
       }

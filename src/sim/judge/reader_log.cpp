@@ -68,7 +68,11 @@ void ReaderLog::observe(const Observation& observation) {
     check_bound(seen);
     if (seen.disruptions != memory_.previous.disruptions) memory_.peak_error = 0ns;
     if (seen.status == Status::kSynced) check_rate(seen);
-    if (was_set) check_slew(seen);
+    // From a disruption until there is a bound again, the clock may stand still or go in stairs.
+    const bool may_have_leapt =
+        !was_set || seen.disruptions != memory_.previous.disruptions || memory_.hold_limit;
+    if (!may_have_leapt) check_slew(seen);
+    note_correction(seen, may_have_leapt);
     if (was_set) check_hold(seen);
     // It began to read in the middle of a hold, so it knows no bound from before.
     if (!was_set && seen.bound == kUnbounded && seen.disruptions != 0)
@@ -91,6 +95,9 @@ void ReaderLog::check_order(const Seen& seen, const Observation& observation) {
   if (previous.status != Status::kUnsynced) floor = std::max(floor, previous.time);
   if (previous.status == Status::kUnsynced || previous.epoch != seen.epoch)
     memory_.epoch_entered = seen.after;
+  if (previous.status != Status::kUnsynced && previous.epoch != seen.epoch &&
+      !clock::is_private(seen.epoch) && !epoch_changes.full())
+    epoch_changes.push(seen.after);
   if (seen.time < floor) breach(Check::kOrder, seen, floor - seen.time);
   if (seen.time < earlier)
     breach(clock::is_private(seen.epoch) ? Check::kPartingOrder : Check::kEpochOrder, seen,
@@ -122,30 +129,36 @@ void ReaderLog::check_rate(const Seen& seen) {
       memory_.slowest = std::max(memory_.slowest, slowest);
       return;
     }
-    breach(Check::kSlewing, seen, excess / kRateDivisor);
+    breach(Check::kRate, seen, excess / kRateDivisor);
   }
   memory_.fastest = fastest;
   memory_.slowest = slowest;
 }
 
-// From a disruption until there is a bound again, and only there, the clock may stand still or go in stairs.
 void ReaderLog::check_slew(const Seen& seen) {
   const Seen& previous = memory_.previous;
-  const Nanos largest = memory_.largest_error;
-  memory_.largest_error = abs(seen.near_error) > kCorrection ? std::max(largest, abs(seen.near_error)) : 0ns;
-  if (seen.disruptions != previous.disruptions || memory_.hold_limit) return;
   const Nanos advance = seen.time - previous.time;
   const Nanos longest = seen.after - previous.before;
   const Nanos shortest = seen.before - previous.after;
-  if (longest < kStepTime && advance - longest > std::max(kStepTime, largest / 2))
-    breach(Check::kSlewing, seen, advance - longest);
+  if (longest < kStepTime && seen.after > memory_.size_unknown_until &&
+      advance - longest > std::max(kStepTime, memory_.largest_error / 2))
+    breach(Check::kStep, seen, advance - longest);
   // Half speed is by the guest's counter, which may itself be slow.
   const Nanos least_advance = shortest / 2 - shortest / kSlowestCounter - kRounding;
-  if (advance < least_advance) breach(Check::kSlewing, seen, least_advance - advance);
+  if (advance < least_advance) breach(Check::kRate, seen, least_advance - advance);
 }
 
-// Meanwhile it advances no further than the host has vouched for. To keep order it must still pass what an
-// earlier reading could have been, which is as far ahead as the old bound would have grown.
+// A reader that was away when the clock was set or let go may come in at the end of a slew. Once it has
+// watched for twice kStepTime, less than half of what it has seen of an even slew can pass in one.
+void ReaderLog::note_correction(const Seen& seen, bool may_have_leapt) {
+  if (may_have_leapt && seen.after - memory_.previous.before >= kStepTime)
+    memory_.size_unknown_until = seen.after + 2 * kStepTime;
+  const bool nearly_right = std::max(seen.most_error, -seen.least_error) <= kCorrection;
+  memory_.largest_error = nearly_right ? 0ns : std::max(memory_.largest_error, abs(seen.near_error));
+}
+
+// In a hold, the clock advances no further than the host has vouched for. To keep order it must still pass
+// what an earlier reading could have been, which is as far ahead as the old bound would have grown.
 void ReaderLog::check_hold(const Seen& seen) {
   const Seen& previous = memory_.previous;
   std::optional<Nanos>& limit = memory_.hold_limit;

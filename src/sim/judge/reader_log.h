@@ -34,7 +34,8 @@ struct Observation {
 
 enum class Check : std::uint8_t {
   kOrder,
-  kSlewing,
+  kRate,
+  kStep,
   kSynced,
   kHoldover,
   kOvershoot,
@@ -44,7 +45,7 @@ enum class Check : std::uint8_t {
   kPartingOrder,  // The same, for the first reading in a private epoch.
   kUnset,         // The handle has never had a time, though another has.
 };
-constexpr std::size_t kChecks = 10;
+constexpr std::size_t kChecks = 11;
 
 // Breaches of one check that came close together.
 struct Episode {
@@ -111,6 +112,7 @@ class ReaderLog {
   std::uint64_t promises = 0;               // Readings that came with an answer of cotime_synced_until.
   Span observed{.at = Nanos::max()};        // From the first reading to the last.
   std::array<BoundedList<Episode, 128>, kChecks> episodes;
+  BoundedList<Nanos, 128> epoch_changes;  // When it came into each shared epoch after its first.
   BoundedList<Gap, 2048> gaps;
   std::uint64_t unlisted_gaps = 0;  // Each counts as a dropout.
   Histogram synced_error;           // Narrow brackets only.
@@ -143,7 +145,9 @@ class ReaderLog {
     Nanos slowest{};
     Nanos peak_error{};  // Of the correction that is being watched; zero if none is.
     Nanos watch_until = Nanos::max();
-    Nanos largest_error{};  // Since the clock was last nearly right.
+    Nanos largest_error{};  // Since the clock was last seen to be nearly right.
+    // Until then, a correction may be the end of a larger one that began unseen.
+    Nanos size_unknown_until = Nanos::min();
     // From a disruption until the next bounded reading: how far ahead of the truth the clock may be.
     std::optional<Nanos> hold_limit;
     Nanos most_lead{};  // That limit never passes this.
@@ -155,6 +159,7 @@ class ReaderLog {
   void check_bound(const Seen& seen);
   void check_rate(const Seen& seen);
   void check_slew(const Seen& seen);
+  void note_correction(const Seen& seen, bool may_have_leapt);
   void check_hold(const Seen& seen);
   void check_promise(const Seen& seen, HostTime synced_until);
   void check_overshoot(const Seen& seen);

@@ -18,7 +18,8 @@ struct Charge {
 // In the order of Check.
 constexpr std::array<Charge, kChecks> kCharges{{
     {Promise::kOrder, "the clock went back by up to {}"},
-    {Promise::kSlewing, "the clock stepped or left its rate limits by up to {}"},
+    {Promise::kSlewing, "the clock left its rate limits by up to {}"},
+    {Promise::kSlewing, "the clock stepped ahead by up to {}"},
     {Promise::kSynced, "a SYNCED reading missed its bound, or the bound 1 us, by up to {}"},
     {Promise::kHoldover, "a HOLDOVER reading missed its bound by up to {}"},
     {Promise::kOvershoot, "a correction overshot the limit of 250 ns by up to {}"},
@@ -116,6 +117,29 @@ Nanos drift_since_loss(const Hearing& hearing, const Episode& episode) {
   return by_counter + (marked ? since.length() * 11 / 1000 : Nanos{0});
 }
 
+// From the agent's last whole round before a file was lost until a reader had come to the new page.
+Span handover_after(const Hearing& hearing, const Span& loss) {
+  const std::vector<Nanos>& rounds = hearing.evidence().round_starts;
+  const auto begun = std::ranges::upper_bound(rounds, loss.at) - rounds.begin();
+  Span handover{begun < 2 ? Nanos{0} : rounds[static_cast<std::size_t>(begun - 2)], hearing.scenario.length};
+  for (const ReaderLog& log : hearing.evidence().readers) {
+    const auto changes = log.epoch_changes.view();
+    if (const auto next = std::ranges::upper_bound(changes, loss.until); next != changes.end())
+      handover.until = std::min(handover.until, *next);
+  }
+  return handover;
+}
+
+// How far the counter ran in the span while the agent may have been unable to publish for a lost file.
+Nanos counted_in_handovers(const Hearing& hearing, const Span& span) {
+  std::vector<Span> handovers;
+  for (const Span& loss : hearing.timeline.losses()) {
+    if (const Span handover = handover_after(hearing, loss); handover.until >= span.at)
+      handovers.push_back(handover);
+  }
+  return SpanSet(std::move(handovers)).without(hearing.timeline.freezes()).overlap({Nanos{0}, span.until});
+}
+
 // A marker in a new region may be for a leap since the agent's last round, so that time becomes a lead at the
 // next marker, unless the daemon gives its time between them. A cut counts as one.
 bool is_known_lead(const Hearing& hearing, const Episode& episode) {
@@ -124,7 +148,9 @@ bool is_known_lead(const Hearing& hearing, const Episode& episode) {
   const std::size_t markers =
       timeline.of(Cause::kPause).touching(before).size() + (timeline.after_cuts().touches(before) ? 1 : 0);
   return timeline.after_lost_regions().touches(before) && timeline.hindered(Cause::kDaemonOutage, before) &&
-         markers >= 2 && episode.worst <= std::min(before.length(), kMostExcusedLead);
+         markers >= 2 &&
+         episode.worst <=
+             std::min({counted_in_handovers(hearing, before), before.length(), kMostExcusedLead});
 }
 
 bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
@@ -133,7 +159,8 @@ bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, 
   switch (check) {
     case Check::kOvershoot:
       return overshoot_is_not_promised(hearing, episode);
-    case Check::kSlewing:  // A clock that claims nothing does what its counter does.
+    case Check::kRate:  // A clock that claims nothing does what its counter does.
+    case Check::kStep:
       return !episode.bounded && episode.readings <= disruptions_in(hearing, episode);
     case Check::kHolding:  // It needs a marker that carries the host's time.
       return timeline.hindered(Cause::kUnvouched, episode.span) ||

@@ -88,11 +88,13 @@ void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, st
 
 void Timeline::add_disruptions(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
   std::vector<Span> disruptions;
+  std::vector<Span> freezes;
   std::vector<std::pair<Nanos, Nanos>> leaps;
   for (const LandedFault& fault : evidence.faults) {
     const auto* pause = scenario.events.at(fault.event).as<Pause>();
     if (pause == nullptr || !pause->disrupts() || !strikes(fault, scenario, guest)) continue;
     disruptions.push_back(fault.span);
+    if (pause->frozen) freezes.push_back(fault.span);
     if (!scenario.guests.at(guest).pauses_are_marked) continue;
     if (!pause->marker) add({fault.span}, Cause::kNoMarker);
     // A vmclock page has no room for the host's time, and a region that no daemon has served knows none.
@@ -101,6 +103,7 @@ void Timeline::add_disruptions(const Scenario& scenario, const Evidence& evidenc
     if (ahead > 0ns && !dated) leaps.emplace_back(fault.span.until, ahead);
   }
   disruptions_ = SpanSet(std::move(disruptions));
+  freezes_ = SpanSet(std::move(freezes));
   add_clocks_ahead(std::move(leaps));
 }
 
@@ -197,6 +200,7 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
     return scenario.events.at(fault.event).ends_epoch() && strikes(fault, scenario, guest);
   });
   for (const LandedFault& loss : losses) {
+    losses_.push_back(loss.span);
     const Span aftermath{loss.span.at, settled_after(loss.span.until)};
     after_losses_ = after_losses_ | SpanSet({aftermath});
     const auto* const file = scenario.events.at(loss.event).as<FileLoss>();

@@ -64,11 +64,15 @@ class Timeline {
   [[nodiscard]] const SpanSet& disruptions() const { return disruptions_; }
   // Those, its boots and the loss of its region: no earlier exchange says anything afterwards.
   [[nodiscard]] const SpanSet& fresh_starts() const { return fresh_starts_; }
+  // The pauses in which its counter froze.
+  [[nodiscard]] const SpanSet& freezes() const { return freezes_; }
   // From each broken assumption until it no longer tells: 3 s of freedom after an unmarked disruption, and
   // the next boot after a change of frequency, since the agent then keeps to a wider envelope.
   [[nodiscard]] const SpanSet& in_doubt() const { return in_doubt_; }
 
-  // From each loss of its page or region until it has had kRecoveryLimit of freedom.
+  // The faults that cost it its page or region.
+  [[nodiscard]] const std::vector<Span>& losses() const { return losses_; }
+  // From each until it has had kRecoveryLimit of freedom.
   [[nodiscard]] const SpanSet& after_losses() const { return after_losses_; }
   // Those of them in which it was the region.
   [[nodiscard]] const SpanSet& after_lost_regions() const { return after_lost_regions_; }
@@ -104,8 +108,10 @@ class Timeline {
   std::vector<std::pair<Span, Nanos>> debts_;  // Each leap, and the time for paying it back.
   SpanSet busy_;
   SpanSet disruptions_;
+  SpanSet freezes_;
   SpanSet fresh_starts_;
   SpanSet in_doubt_;
+  std::vector<Span> losses_;
   SpanSet after_losses_;
   SpanSet after_lost_regions_;
   SpanSet after_cuts_;

@@ -18,6 +18,14 @@ std::string spoken(Nanos span) {
   return fmt::format("{:.2f} s", count / 1e9);
 }
 
+std::vector<std::string_view> Verdict::known_bugs() const {
+  std::vector<std::string_view> names;
+  for (const KnownBug& bug : kKnownBugs) {
+    if (std::ranges::any_of(guests, bug.shows)) names.push_back(bug.name);
+  }
+  return names;
+}
+
 Verdict judge(const Scenario& scenario, const Evidence& evidence) {
   Verdict verdict{.guests = std::vector<GuestVerdict>(evidence.guests.size()), .failures = evidence.failures};
   std::vector<Hearing> hearings;

@@ -99,12 +99,9 @@ struct GuestVerdict {
   Quantiles bound;                       // Likewise.
   Nanos worst_holdover_bound{};
   Nanos worst_overshoot{};
-  std::optional<Nanos> excused_overshoot;  // The worst of those past the limit that were not promised.
-  // The furthest that a handle read below another after a loss:
-  // journal/bugs/handles-disagree-after-a-loss.md.
-  std::optional<Nanos> disorder_after_loss;
-  // The furthest that the clock stood past its limit: journal/bugs/lead-after-two-pauses-and-lost-files.md.
-  std::optional<Nanos> lead_after_loss;
+  std::optional<Nanos> excused_overshoot;    // The worst of those past the limit that were not promised.
+  std::optional<Nanos> disorder_after_loss;  // The furthest that a handle read below another: see kKnownBugs.
+  std::optional<Nanos> lead_after_loss;      // Likewise, that the clock stood past its limit.
   std::vector<Recovery> recoveries;
   std::optional<Nanos> boot_recovery;   // The slowest.
   std::optional<Nanos> fault_recovery;  // The slowest after a pause or a daemon outage.
@@ -113,6 +110,22 @@ struct GuestVerdict {
   Quantiles lateness;                      // Of firings, in truth.
   std::array<std::uint64_t, 3> firings{};  // By outcome.
 };
+
+// An open bug that the judge can tell from other breaches. It fails the run all the same.
+struct KnownBug {
+  std::string_view name;  // Of its file in journal/bugs.
+  Promise promise;
+  bool (*shows)(const GuestVerdict&);
+};
+
+constexpr std::array<KnownBug, 3> kKnownBugs{{
+    {"handles-disagree-after-a-loss", Promise::kOrder,
+     [](const GuestVerdict& guest) { return guest.disorder_after_loss.has_value(); }},
+    {"lead-after-two-pauses-and-lost-files", Promise::kSlewing,
+     [](const GuestVerdict& guest) { return guest.lead_after_loss.has_value(); }},
+    {"undated-leap-takes-twice-its-length", Promise::kRecovery,
+     [](const GuestVerdict& guest) { return !guest.missed_after_leaps.empty(); }},
+}};
 
 // The spread among the guests that fired for one deadline.
 struct Skew {
@@ -139,7 +152,8 @@ struct Verdict {
   std::array<FiringPairs, kMaxFireThreads> firing_pairs{};  // With one thread, and with two.
   std::vector<std::string> failures;
 
-  [[nodiscard]] bool held() const { return breaches.empty() && failures.empty(); }
+  [[nodiscard]] std::vector<std::string_view> known_bugs() const;  // Those that showed.
+  [[nodiscard]] bool held() const { return breaches.empty() && failures.empty() && known_bugs().empty(); }
 };
 
 [[nodiscard]] Verdict judge(const Scenario& scenario, const Evidence& evidence);

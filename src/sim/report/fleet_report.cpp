@@ -37,6 +37,9 @@ void merge(const Json& host, Json& fleet) {
     add_to(sum["known_misses"], promise["known_misses"]);
     sum["held"] = sum["breaches"] == 0 && sum["known_misses"] == 0;
   }
+  for (const Json& name : host["known_bugs"]) {
+    if (std::ranges::count(fleet["known_bugs"], name) == 0) fleet["known_bugs"].push_back(name);
+  }
   for (const auto& [name, figure] : host["worst"].items()) {
     Json& worst = fleet["worst"][name];
     if (worst.is_null() || figure["value"] > worst["value"]) worst = with_seed(figure, host);
@@ -72,7 +75,7 @@ Json FleetReport::report() const {
   fleet["hosts"] = hosts();
   fleet["seed"] = summaries_.begin()->first;
   fleet["worst_host_seed"] = worst_["seed"];
-  for (const char* key : {"promises", "worst", "breaches", "broken_assumptions", "faults",
+  for (const char* key : {"promises", "worst", "breaches", "known_bugs", "broken_assumptions", "faults",
                           "dropouts_by_cause", "avoidable_by_reason"})
     fleet[key].clear();
   for (const auto& [seed, host] : summaries_) merge(host, fleet);

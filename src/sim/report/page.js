@@ -200,8 +200,7 @@ function who({seed, guest}) {
 
 function writeVerdict() {
   const read = report.promises.never_backwards.checked > 0;
-  const known = Object.values(report.promises).some(promise => !promise.held);
-  const passed = known ? 'A known bug showed' : read ? 'Every promise held' : 'No reading was checked';
+  const passed = read ? 'Every promise held' : 'No reading was checked';
   byId('verdict').textContent = report.held ? passed : 'A promise or a check was broken';
   byId('verdict').className = report.held ? '' : 'broken';
   const dropouts = Object.values(report.dropouts_by_cause).reduce((sum, count) => sum + count, 0);

@@ -2,6 +2,7 @@
 #include "sim/report/report.h"
 
 #include <algorithm>
+#include <bitset>
 
 namespace cotime::sim {
 namespace {
@@ -88,13 +89,24 @@ Json listed(const std::vector<Item>& items) {
   return list;
 }
 
-// For how many guests an open bug broke the promise. That fails no run, but the promise has not held.
+// For how many guests an open bug broke the promise.
 std::ptrdiff_t known_misses_of(Promise promise, const Verdict& verdict) {
   return std::ranges::count_if(verdict.guests, [promise](const GuestVerdict& guest) {
-    return (promise == Promise::kRecovery && !guest.missed_after_leaps.empty()) ||
-           (promise == Promise::kOrder && guest.disorder_after_loss) ||
-           (promise == Promise::kSlewing && guest.lead_after_loss);
+    return std::ranges::any_of(
+        kKnownBugs, [&](const KnownBug& bug) { return bug.promise == promise && bug.shows(guest); });
   });
+}
+
+// The earliest, and after them each other promise's first, which a flood of one kind would hide.
+Json breaches_of(const Verdict& verdict) {
+  Json list = Json::array();
+  std::bitset<kPromiseNames.size()> seen;
+  for (const Breach& breach : verdict.breaches) {
+    const auto promise = static_cast<std::size_t>(breach.promise);
+    if (list.size() < kListed || !seen.test(promise)) list.push_back(json_of(breach));
+    seen.set(promise);
+  }
+  return list;
 }
 
 Json promises_of(const Verdict& verdict) {
@@ -338,7 +350,8 @@ Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict
       {"transport", paths.ring && paths.lane ? "both" : name(paths.ring ? Path::kRing : Path::kLane)},
       {"host", json_of(evidence.host)},
       {"promises", promises_of(verdict)},
-      {"breaches", listed(verdict.breaches)},
+      {"breaches", breaches_of(verdict)},
+      {"known_bugs", verdict.known_bugs()},
       {"failures", verdict.failures},
       {"broken_assumptions", assumptions_of(verdict)},
       {"worst", worst_of(guests)},

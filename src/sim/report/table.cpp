@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 
 #include "sim/report/report.h"
 
@@ -196,8 +197,10 @@ std::string assumptions(const Json& report) {
 
 std::string breaches(const Json& report) {
   std::string text;
-  for (std::size_t i = 0; i < std::min(report["breaches"].size(), kMostBreaches); ++i) {
-    const Json& breach = report["breaches"][i];
+  std::set<std::string> promises;
+  for (std::size_t count = 0; const Json& breach : report["breaches"]) {
+    const bool is_first = promises.insert(text_of(breach["promise"])).second;
+    if (++count > kMostBreaches && !is_first) continue;
     text +=
         fmt::format("  {:.3f} s, {}: {}\n", breach["at"].get<double>(), who(breach), text_of(breach["what"]));
     if (!breach["assumption"].is_null())
@@ -226,12 +229,11 @@ std::string machine(const Json& report) {
 }
 
 std::string last_word(const Json& report) {
-  if (report["held"] != true) return "FAILED: a promise or a check was broken.";
+  if (!report["breaches"].empty() || !report["failures"].empty())
+    return "FAILED: a promise or a check was broken.";
+  if (report["held"] != true) return "FAILED: a known bug broke a promise.";
   if (report["promises"]["never_backwards"]["checked"] == 0)
     return "No reading was checked, and nothing else failed.";
-  for (const Json& promise : report["promises"]) {
-    if (promise["held"] != true) return "A known bug showed, and nothing else failed.";
-  }
   return "Every promise held.";
 }
 

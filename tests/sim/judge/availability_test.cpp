@@ -33,6 +33,13 @@ TEST(Recovery, AMarkedJumpOfAnySizeGetsThreeSecondsAndAnUnmarkedOneTwiceItsLead)
               ElementsAre(Promise::kRecovery));
 }
 
+TEST(Recovery, ASmallLeapIsNotBlamedForAWaitOnASlowPath) {
+  Trial trial(event("pause", 4, 5, "counter = 'running'\njump_ns = 1e6\nmarker = false"));
+  const GuestVerdict findings = trial.exchange({0s, 20s}, 3us).lapse({{5s, 9s}}).findings();
+  EXPECT_THAT(findings.missed_after_leaps, IsEmpty());
+  EXPECT_EQ(findings.not_judged.size(), 1);
+}
+
 TEST(Recovery, FrequentFaultsDoNotHideAGuestThatNeverSyncs) {
   for (const std::string& fault :
        {event("hang", 2.9, 20, "process = 'host'"), event("pause", 2.9, 20, "counter = 'frozen'")}) {

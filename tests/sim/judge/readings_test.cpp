@@ -104,6 +104,57 @@ TEST(Readings, CorrectionsAreSlewsAtNoLessThanHalfSpeed) {
   EXPECT_THAT(broken_by_correction(5ms, 0.55, 0ns), ElementsAre(Promise::kSlewing));
 }
 
+// The clock is set, or leaves a hold, at 5 ms. It is 400 ms behind until 10 ms, and then catches up in
+// `length`. The reader looks every 10 us, but is away from 4 ms until `back`.
+std::set<Promise> broken_by_catch_up(bool was_held, Nanos length, Nanos back) {
+  Trial trial(outage(0.1, 20));
+  ReaderLog& log = trial.evidence.guests[0].readers.emplace_back(Trial::kStart, trial.scenario.length);
+  for (Nanos time = 0ns; time < 40ms; time = time == 4ms ? back : time + 10us) {
+    const HostTime truth = Trial::kStart + time;
+    const Nanos left = 400ms - std::clamp<Nanos>(time - 10ms, 0ns, length) * (400ms / length);
+    Observation seen{.before = truth - 20ns, .after = truth + 20ns, .disruptions = was_held ? 1U : 0U};
+    if (time >= 5ms) seen.reading = {truth - left, 1s, clock::Status::kHoldover};
+    if (time < 5ms && was_held) seen.reading = {truth - 400ms, kUnbounded, clock::Status::kHoldover};
+    log.observe(seen);
+  }
+  return trial.broken();
+}
+
+TEST(Readings, AReaderThatComesInDuringACatchUpSeesNoStep) {
+  for (const bool was_held : {false, true}) {
+    for (Nanos left = 20ms; left > 1us; left /= 2)
+      EXPECT_THAT(broken_by_catch_up(was_held, 20ms, 30ms - left), IsEmpty()) << left.count();
+  }
+}
+
+TEST(Readings, AStepIsCaughtOnceAReaderHasWatchedFor200Microseconds) {
+  for (const bool was_held : {false, true}) {
+    EXPECT_THAT(broken_by_catch_up(was_held, 10us, 4010us), ElementsAre(Promise::kSlewing));
+    EXPECT_THAT(broken_by_catch_up(was_held, 10us, 9800us), ElementsAre(Promise::kSlewing));
+  }
+}
+
+TEST(Readings, AStepJustAfterAClockWasSetIsCaughtByAReaderThatSawIt) {
+  const auto spoil = [](Nanos time, Observation& seen) {
+    Trial::hold_over(seen, time == 5ms ? -1ms : 0ns, 1s);
+    if (time < 5ms) seen.reading = {};
+  };
+  EXPECT_THAT(Trial(outage(0.1, 20)).read(spoil, 10us, 10ms).broken(), ElementsAre(Promise::kSlewing));
+}
+
+TEST(Readings, ABracketAroundTheTruthDoesNotEndACorrection) {
+  Trial trial(outage(0.1, 20));
+  ReaderLog& log = trial.evidence.guests[0].readers.emplace_back(Trial::kStart, trial.scenario.length);
+  // It catches up 400 ms in 20 ms. The third reading is held up until just before the end.
+  for (const Span call : {Span{0us, 0us}, {1ms, 1ms}, {2ms, 19990us}, {19990us, 19990us}, {20ms, 20ms}}) {
+    const HostTime truth = Trial::kStart + call.until;
+    log.observe({.before = Trial::kStart + call.at,
+                 .after = truth,
+                 .reading = {truth - (20ms - call.until) * 20, 1s, clock::Status::kHoldover}});
+  }
+  EXPECT_THAT(trial.broken(), IsEmpty());
+}
+
 TEST(Readings, OvershootIsCaughtUnlessHiddenDelayExplainsIt) {
   for (const Nanos error : {5ms, -5ms}) {
     EXPECT_THAT(broken_by_correction(error, 0.4, 270ns), IsEmpty());
@@ -470,6 +521,7 @@ TEST(Readings, ALeadAtASecondMarkerAfterALossIsReportedAsTheKnownBug) {
   Trial known(pauses + loss);
   EXPECT_THAT(read(known, 30ms), Not(Contains(Promise::kSlewing)));
   EXPECT_TRUE(known.verdict().guests[0].lead_after_loss);
+  EXPECT_FALSE(known.verdict().held());
   Trial too_far(pauses + loss);
   EXPECT_THAT(read(too_far, 300ms), Contains(Promise::kSlewing));
   Trial no_loss(pauses);
@@ -478,6 +530,23 @@ TEST(Readings, ALeadAtASecondMarkerAfterALossIsReportedAsTheKnownBug) {
   EXPECT_THAT(read(no_outage, 30ms), Contains(Promise::kSlewing));
   Trial only_the_page(pauses + event("file", 4.95, 4.96, "file = 'page'\nfault = 'deleted'"));
   EXPECT_THAT(read(only_the_page, 30ms), Contains(Promise::kSlewing));
+}
+
+TEST(Readings, ThatLeadIsNoMoreThanTheCounterRanUntilTheHandover) {
+  const auto broken = [](Nanos lead) {
+    Trial trial(outage(4, 20) + event("pause", 4.9, 5, "counter = 'frozen'") +
+                event("file", 4.95, 4.96, "file = 'region'\nfault = 'remounted'") +
+                event("pause", 5.9, 6, "counter = 'frozen'"));
+    trial.evidence.guests[0].round_starts = {4880ms, 4890ms, 4898ms, 5001ms};
+    const auto spoil = [=](Nanos time, Observation& seen) {
+      seen.disruptions = time >= 5s ? 1 : 0;
+      seen.epoch = time >= 5030ms ? 8 : 7;
+      if (time >= 5s) Trial::hold_over(seen, time >= 6s ? lead : 0ns, kUnbounded);
+    };
+    return trial.read(spoil, 1ms, 6010ms).broken();
+  };
+  EXPECT_THAT(broken(40ms), Not(Contains(Promise::kSlewing)));
+  EXPECT_THAT(broken(41ms), Contains(Promise::kSlewing));
 }
 
 // The floors in its epoch, and in earlier ones.

@@ -32,13 +32,28 @@ TEST(Report, NamesABreach) {
   EXPECT_THAT(table_of(report), HasSubstr("guest 1: a SYNCED reading missed its bound"));
 }
 
-TEST(Report, AKnownMissFailsNoRunButHasNotHeld) {
+TEST(Report, AKnownMissFailsTheRunByItsName) {
   Trial trial(event("pause", 4, 5, "counter = 'running'\njump_ns = 2e9\nmarker = false"));
   const Json report = report_on(trial.lapse({{5s, 9s}}));
-  EXPECT_EQ(report["held"], true);
+  EXPECT_EQ(report["held"], false);
+  EXPECT_EQ(report["known_bugs"], Json::array({"undated-leap-takes-twice-its-length"}));
   EXPECT_EQ(report["promises"]["recovery_3s"]["held"], false);
   EXPECT_EQ(report["promises"]["recovery_3s"]["known_misses"], 1);
-  EXPECT_THAT(table_of(report), HasSubstr("A known bug showed"));
+  EXPECT_THAT(table_of(report), HasSubstr("FAILED: a known bug"));
+
+  FleetReport fleet;
+  fleet.add(biased_report(trial.scenario.seed + 1, 0ns), [] { return Json(); });
+  fleet.add(report, [] { return Json(); });
+  EXPECT_EQ(fleet.report()["held"], false);
+  EXPECT_EQ(fleet.report()["known_bugs"], report["known_bugs"]);
+}
+
+TEST(Report, ShowsABreachOfEachPromiseBehindAFloodOfOthers) {
+  const Trial trial;
+  Verdict verdict = trial.verdict();
+  verdict.breaches.assign(512, {.promise = Promise::kRecovery, .what = "late"});
+  verdict.breaches.push_back({.promise = Promise::kSlewing, .at = 2s, .what = "a step"});
+  EXPECT_THAT(table_of(report_of(trial.scenario, trial.evidence, verdict)), HasSubstr("a step"));
 }
 
 TEST(Report, SaysHowLongAPauseReallyLasted) {

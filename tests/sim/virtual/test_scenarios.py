@@ -31,7 +31,7 @@ def worst(report, figure):
 
 @pytest.mark.parametrize("name", EVERY)
 def test_every_promise_holds_and_no_dropout_was_avoidable(report, name):
-    assert report["breaches"] == []
+    assert report["breaches"] == [] and report["held"]
     assert worst(report, "avoidable_dropouts") == 0
     assert report["promises"]["synced_until_kept"]["checked"] > 0
     if name in WITHOUT_DROPOUTS:
@@ -82,6 +82,6 @@ def test_nearly_every_guest_refutes_a_false_line_within_2_s(report):
 
 @pytest.mark.parametrize("name", ["gaps"])
 def test_nothing_needs_an_unbroken_run_of_rounds(report):
-    assert report["breaches"] == []
+    assert report["breaches"] == [] and report["held"]
     assert worst(report, "recoveries_not_judged") == 0
     assert report["promises"]["recovery_3s"]["checked"] == report["hosts"] * 8 * 3
