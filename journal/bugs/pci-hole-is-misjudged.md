@@ -14,4 +14,6 @@
 **Fix.** A hole may be 0. The room must fit both where Intel leaves the VM and where AMD moves it, each within the limit that the VM's start without cotime proves.
 Adding the tebibyte to the end alone would have refused holes that fit, such as 1,500 GiB.
 
+This computation has since given way to [a trial by QEMU](../pmem-room.md).
+
 **Tests.** `test_a_vm_whose_hole_for_pci_is_switched_off_can_be_attached` and `test_a_vm_that_qemu_has_moved_above_a_tebibyte_starts_or_is_refused`, in tests/packaging/test_definitions.py.

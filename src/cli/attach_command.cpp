@@ -130,6 +130,7 @@ int attach(const AttachArguments& arguments) {
                        .tsc_hz = arguments.tsc_hz};
   if (!arguments.carrier.empty()) asked.carrier = vm::carrier_named(arguments.carrier);
   Libvirt libvirt(arguments.uri);
+  asked.trial = [&libvirt](const std::string& xml) { return libvirt->try_start(xml); };
   const auto make = [&](vm::Definition& definition) {
     if (asked.tsc_hz == 0 && vm::lacks_tsc_hz(definition))
       asked.tsc_hz = vm::host_tsc_hz(libvirt->capabilities());
@@ -142,13 +143,8 @@ int attach(const AttachArguments& arguments) {
     }
     const std::string before = definition.xml();
     vm::attach(definition, attachment);
-    if (vm::has_pmem(definition) && !definition.find("maxMemory").empty()) {
-      fmt::print(
-          stderr,
-          "cotime: {:?} has <maxMemory>, but no memory can be plugged into it beside the pmem carrier, "
-          "since libvirt 9.0 would then end the VM. If it needs that, use --carrier ivshmem\n",
-          definition.name());
-    }
+    if (const std::string cost = vm::cost_of_room(definition); !cost.empty())
+      fmt::print(stderr, "cotime: {:?} {}\n", definition.name(), cost);
     return definition.xml() != before;
   };
   return run(arguments, libvirt, {"attached", make});

@@ -11,6 +11,7 @@
 #include "vm/definition.h"
 #include "vm/launch_record.h"
 #include "vm/machine_fit.h"
+#include "vm/own_arguments.h"
 #include "vm/pmem_room.h"
 #include "vm/region_files.h"
 
@@ -47,13 +48,14 @@ nlohmann::json agent_seen(const LaunchRecord& launch) try {
   return nullptr;
 }
 
-// What would end the VM, or keep it from its next start. Its definition may have been edited since `attach`.
+// What would end the VM, or spoil its next start. Its definition may have been edited since `attach`.
 std::string hazard_of(const Domain& domain) try {
   const Definition next(domain.next_xml);
   if (const auto devices = next.devices()) {
     require_fit(next, devices->carrier);
     require_sound_room(next);
     require_own_slot(next);
+    require_tsc_as_defined(next);
   }
   if (domain.running || domain.saved) require_sound_room(Definition(domain.xml));
   return "";

@@ -9,6 +9,7 @@
 #include "base/errors.h"
 #include "vm/amounts.h"
 #include "vm/machine_fit.h"
+#include "vm/own_arguments.h"
 #include "vm/pmem_room.h"
 
 namespace cotime::vm {
@@ -47,10 +48,11 @@ class Attacher {
 
   // libvirt has an element for virtio-pmem, but version 9.0 cannot start a VM that has one. So that device
   // goes on QEMU's command line, which every version takes.
-  void add_devices(const Devices& devices) {
+  void add_devices(const Devices& devices, const TrialStart& trial) {
     if (devices.carrier == Carrier::kIvshmem)
       return definition_.append(provide(plain_container("devices")), shmem_lines(devices));
-    auto lines = room_arguments(definition_);
+    auto lines = room_arguments(definition_, trial);
+    note("addresses", address_settings_digest(definition_));
     // 0.4.0's `detach` knows nothing of these, but removes whatever the metadata lists.
     for (const std::string& path : paths_to_room_arguments()) note("added", path);
     std::ranges::copy(qemu_arguments(devices), std::back_inserter(lines));
@@ -204,9 +206,10 @@ void attach(Definition& definition, const Attachment& attachment) {
   const std::int64_t earlier_hz = own_tsc_hz(definition);
   detach(definition);
   require_fit(definition, attachment.carrier);
+  require_tsc_as_defined(definition);
 
   Attacher attacher(definition);
-  attacher.add_devices({.carrier = attachment.carrier, .region = *region, .ring = *ring});
+  attacher.add_devices({.carrier = attachment.carrier, .region = *region, .ring = *ring}, attachment.trial);
   if (definition.is_kvm()) attacher.fix_tsc(earlier_hz != 0 ? earlier_hz : attachment.tsc_hz);
   attacher.write_metadata(attachment);
 }

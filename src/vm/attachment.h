@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <string>
 
+#include "vm/address_space.h"
 #include "vm/definition.h"
 
 namespace cotime::vm {
@@ -14,6 +15,7 @@ struct Attachment {
   std::filesystem::path regions;
   bool may_change_epoch = false;
   std::int64_t tsc_hz = 0;  // For a KVM guest that does not fix its own; 0 if it is unknown.
+  TrialStart trial;         // Needed only for a VM that may be short of addresses.
 };
 
 // Replaces any earlier attachment, also one made by hand. Throws BadInput if this VM cannot be attached so.

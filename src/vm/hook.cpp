@@ -21,6 +21,7 @@
 #include "vm/alias.h"
 #include "vm/alias_lock.h"
 #include "vm/launch_record.h"
+#include "vm/own_arguments.h"
 #include "vm/qualification.h"
 #include "vm/region_files.h"
 
@@ -73,9 +74,10 @@ class Launcher {
     // From here on, QEMU finds this launch's region or zeros, and a restored guest trusts neither unchecked.
     clear_alias(devices_.region);
     LaunchRecord record{.alias = devices_.region, .vm = definition_.name(), .starter = process_id(daemon)};
-    record.trouble = attempt([&] { provide_region(record); });
+    const std::string doubt = doubt_of_tsc();
+    record.trouble = attempt([&] { provide_region(record, doubt.empty()); });
     if (record.trouble.empty() && !record.vouched) {
-      record.trouble = definition_.is_kvm() ? kUnstable : kEmulated;
+      record.trouble = doubt;
       log(record.trouble);
     }
     if (record.guest.empty()) attempt([&] { provide_blank(); });
@@ -166,21 +168,27 @@ class Launcher {
     throw std::runtime_error("other guests have every name that its region could have");
   }
 
-  // Returns whether it vouched.
-  bool mark_and_vouch(transport::GuestRegion& region) const {
+  // Why the hook cannot vouch, if so. Under KVM only a new launch changes the TSC. An emulator stops it at
+  // each pause, and tells no hook.
+  [[nodiscard]] std::string doubt_of_tsc() const try {
+    if (!definition_.is_kvm()) return std::string{kEmulated};
+    require_tsc_as_defined(definition_);
+    return std::string{platform::ClockSourceFiles(places_.root / "sys").read().tsc_withdrawn() ? kUnstable
+                                                                                               : ""};
+  } catch (const std::exception& error) {
+    return error.what();
+  }
+
+  void mark_and_vouch(transport::GuestRegion& region, bool sound) const {
     await_daemon(region);
     transport::inherit_reference(region.host_status, region.host_status, definition_.regions());
     {
       const transport::FolderLock turn(definition_.regions());
       transport::raise_marker(region.host_status);
     }
-    // Under KVM only a new launch changes the TSC. An emulator stops it at each pause, and tells no hook.
-    const bool sound =
-        definition_.is_kvm() && !platform::ClockSourceFiles(places_.root / "sys").read().tsc_withdrawn();
     region.launch.write({.pauses_are_marked = sound ? 1U : 0U,
                          .shared_oscillator = sound && has_pass(places_) ? 1U : 0U,
                          .may_change_epoch = definition_.may_change_epoch() ? 1U : 0U});
-    return sound;
   }
 
   // A marker carries the host's time only in a region that a daemon has served. One without it is safe too.
@@ -210,19 +218,18 @@ class Launcher {
     return guest;
   }
 
-  void provide_region(LaunchRecord& record) const {
+  void provide_region(LaunchRecord& record, bool sound) const {
     transport::require_honest_path(definition_.regions());
     const std::string guest = claim_name(record);
     transport::remove_region(record.region);
     make_region(record.region, devices_.carrier);
     const auto file = transport::open_entry(record.region, platform::Access::kWrite);
     std::tie(record.device, record.inode) = platform::id_of(platform::facts_of(file));
-    bool vouched = false;
     transport::change_region(file, record.region,
-                             [&](transport::GuestRegion& region) { vouched = mark_and_vouch(region); });
+                             [&](transport::GuestRegion& region) { mark_and_vouch(region, sound); });
     give_alias(file, record.region, devices_.region);
     record.guest = guest;
-    record.vouched = vouched;
+    record.vouched = sound;
   }
 
   // A guest can do without the ring, but must not get another user's file for it.

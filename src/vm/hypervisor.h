@@ -27,6 +27,8 @@ class Hypervisor {
   [[nodiscard]] virtual std::vector<Domain> domains() = 0;  // By name.
   [[nodiscard]] virtual std::string capabilities() = 0;
   virtual void define(const std::string& xml) = 0;
+  // Starts a transient VM, paused, and ends it. Returns why it did not start, if so.
+  [[nodiscard]] virtual std::string try_start(const std::string& xml) = 0;
   virtual void suspend(const std::string& name) = 0;
   virtual void resume(const std::string& name) = 0;
 };

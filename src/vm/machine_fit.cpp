@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/errors.h"
+#include "vm/own_arguments.h"
 
 namespace cotime::vm {
 namespace {
@@ -41,6 +42,19 @@ struct RootBus {
   std::size_t unplaced = 0;
 };
 
+// Whatever follows "addr" is taken for a slot, on whichever bus or option: one too many costs nothing. As
+// text it is the slot in hexadecimal, and as a number of JSON it is the slot times 8, plus the function.
+std::set<long> slots_named(const std::string& text) {
+  static const std::regex address(
+      R"re(\baddr(?:["']\s{0,9}:\s{0,9}(\d{1,9})|(?:=|,value=|["'][\s:]{1,19}["'])((?:0x)?[0-9a-f]{1,9})))re",
+      std::regex::icase);
+  std::set<long> slots;
+  for (std::sregex_iterator match(text.begin(), text.end(), address); match != std::sregex_iterator{};
+       ++match)
+    slots.insert((*match)[1].matched ? std::stol((*match)[1]) / 8 : std::stol((*match)[2], nullptr, 16));
+  return slots;
+}
+
 RootBus root_bus_of(const Definition& definition) {
   RootBus bus{.unplaced = unplaced_devices(definition)};
   for (const auto& found : definition.root().select_nodes("devices/*/address[@type='pci']")) {
@@ -49,17 +63,21 @@ RootBus root_bus_of(const Definition& definition) {
     };
     if (number("bus") == 0) bus.taken.insert(number("slot"));
   }
-  const std::regex address(R"re(\baddr(=|" ?: ?")(0x)?([0-9a-f]{1,2})\b)re", std::regex::icase);
-  const auto arguments = definition.arguments();
-  for (std::size_t i = 1; i < arguments.size(); ++i) {
-    if (!arguments[i - 1].ends_with("-device")) continue;
-    if (std::smatch match; !std::regex_search(arguments[i], match, address)) {
-      ++bus.unplaced;
-    } else if (arguments[i].find(fmt::format(",memdev={},", kRegionBackend)) != std::string::npos) {
-      bus.ours = std::stol(match[3], nullptr, 16);
-    } else {
-      bus.taken.insert(std::stol(match[3], nullptr, 16));
+  for (const QemuOption& option : options_in(definition.arguments())) {
+    const std::set<long> slots = slots_named(option.value);
+    if (option.mentions({fmt::format(",memdev={},", kRegionBackend)})) {
+      if (!slots.empty()) bus.ours = *slots.begin();
+      continue;
     }
+    bus.taken.insert(slots.begin(), slots.end());
+    if (slots.empty() && option.is({"-device", "-net", "-nic", "-drive", "-audio", "-vga", "-usb"}))
+      ++bus.unplaced;
+  }
+  const std::string overrides = in_namespace(kQemuNamespace, "override") + "//*[@name='addr']";
+  for (const auto& property : definition.root().select_nodes(overrides.c_str())) {
+    const bool is_text = std::string_view{property.node().attribute("type").value()} == "string";
+    bus.taken.merge(slots_named(
+        fmt::format("addr{}{}", is_text ? "=" : "\":", property.node().attribute("value").value())));
   }
   return bus;
 }

@@ -3,14 +3,12 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <bit>
-#include <cmath>
 #include <optional>
-#include <utility>
 
 #include "base/errors.h"
 #include "transport/device.h"
 #include "vm/amounts.h"
+#include "vm/own_arguments.h"
 
 namespace cotime::vm {
 namespace {
@@ -24,8 +22,6 @@ constexpr std::int64_t kDevice = transport::kPmemFileSize >> 10U;
 constexpr std::string_view kNoSlots = "slots=0,maxmem=";
 constexpr std::string_view kNoVirtioMem = "virtio-mem.memaddr=1";
 constexpr std::size_t kRoomArguments = 4;
-
-constexpr const char* kOwnHole = "devices/controller/pcihole64";
 
 std::int64_t amount_in(pugi::xml_node element) {
   return element.empty() ? 0 : kibibytes(element, element.text().get());
@@ -60,40 +56,49 @@ void require_no_memory_device(const Definition& definition) {
   }
 }
 
-// Whether QEMU surely finds addresses for that much room, given that it starts the VM without any.
-bool has_addresses(const Definition& definition, std::int64_t memory, std::int64_t room) {
-  constexpr std::int64_t kUsualHole = 32 * kGibibyte;  // For PCI devices. It comes last.
-  constexpr std::int64_t kGaps = 4 * kGibibyte;        // Below 4 GiB, and for alignment.
-  constexpr int kFewestBits = 39;                      // Of a processor's physical addresses.
-  const auto own_hole = definition.find(kOwnHole);
-  const bool is_off = !own_hole.select_node("self::*[. = 0]").node().empty();
-  const std::int64_t own_size = is_off ? 0 : amount_in(own_hole);
-  const std::int64_t used = memory + (own_hole.empty() ? kUsualHole : own_size);
-  const int bits = definition.find("cpu/maxphysaddr").attribute("bits").as_int(kFewestBits);
-  const auto fits = [bits](std::int64_t end_with, std::int64_t end_without) {
-    return static_cast<double>(end_with) <= std::ldexp(1.0 / 1024, bits) ||
-           std::cmp_less_equal(end_with, std::bit_ceil(static_cast<std::uint64_t>(end_without)));
-  };
-  // AMD reserves the addresses from there to 1 TiB, so QEMU moves a VM that reaches them above that.
-  const auto on_amd = [](std::int64_t end) { return end > 1012 * kGibibyte ? end + 1024 * kGibibyte : end; };
-  const std::int64_t end = used + room + kGaps;
-  return fits(end, used) && fits(on_amd(end), on_amd(used));
-}
-
-void require_addresses(const Definition& definition, std::int64_t memory, std::int64_t room) {
-  if (!definition.find(kOwnHole).empty() && !has_addresses(definition, memory, room)) {
-    throw BadInput(
-        "the VM's <pcihole64> may leave no addresses for the pmem device, so that it cannot start. Make that "
-        "smaller and attach it, or use --carrier ivshmem");
+void require_no_memory_argument(const std::vector<std::string>& own_arguments) {
+  for (const QemuOption& option : options_in(own_arguments)) {
+    if (option.is({"-m"}) || option.mentions({"pc-dimm", "nvdimm", "virtio-mem"}) ||
+        (option.is({"-machine", "-M"}) && option.mentions({"memory."}))) {
+      throw BadInput(
+          fmt::format("the VM's own argument {} {:?} arranges its memory, as the pmem carrier must. Use "
+                      "--carrier ivshmem",
+                      option.name, option.value));
+    }
   }
 }
 
-// Room costs only addresses, so there is enough for the VM to grow into, unless it is short of those.
-std::int64_t room_above(const Definition& definition, std::int64_t memory) {
+std::vector<std::string> arguments_for(std::int64_t most) {
+  return {"-m", fmt::format("{}{}M", kNoSlots, most / kMebibyte), "-global", std::string{kNoVirtioMem}};
+}
+
+// QEMU's maxmem. It cannot be given relative to the memory, so there is room to grow into, where that fits.
+std::int64_t most_memory(const Definition& definition, const TrialStart& trial) {
   constexpr std::int64_t kToGrowInto = 16 * kGibibyte;
-  require_addresses(definition, memory, kGibibyte);
-  const bool is_narrow = !definition.find("os/type[@arch = 'i686'] | cpu/maxphysaddr[@bits < 36]").empty();
-  return !is_narrow && has_addresses(definition, memory, kToGrowInto) ? kToGrowInto : kGibibyte;
+  constexpr std::int64_t kLeast = kGibibyte;  // QEMU rounds up to this.
+  const std::int64_t memory = memory_of(definition);
+  const std::int64_t planned = std::max(memory, amount_in(definition.find("maxMemory")));
+  if (const std::int64_t sure = sure_maxmem(definition); planned + kLeast <= sure)
+    return std::min(planned + kToGrowInto, sure);
+
+  std::string refusal;
+  try {
+    for (const std::int64_t most : {planned + kToGrowInto, memory + kLeast}) {
+      refusal = trial(trial_definition(definition, memory, arguments_for(most)));
+      if (refusal.empty()) return most;
+    }
+  } catch (const std::runtime_error& error) {
+    throw BadInput(
+        fmt::format("only QEMU can tell whether this VM has addresses left for the pmem device. Attach it on "
+                    "its host, or "
+                    "use --carrier ivshmem. The trial failed: {}",
+                    error.what()));
+  }
+  throw BadInput(
+      fmt::format("QEMU does not start a VM like this one with room for the pmem device. If it is short of "
+                  "addresses, make "
+                  "its memory or its <pcihole64> smaller. Or use --carrier ivshmem. The trial failed: {}",
+                  refusal));
 }
 
 // <memory> and <vcpu> may have been edited since. `most_agrees` if the added <maxMemory> still fits the cell.
@@ -116,21 +121,25 @@ bool has_pmem(const Definition& definition) {
   return devices && devices->carrier == transport::Carrier::kPmem;
 }
 
-std::vector<std::string> room_arguments(const Definition& definition) {
+std::vector<std::string> room_arguments(const Definition& definition, const TrialStart& trial) {
+  require_no_hidden_options(definition);
   require_no_memory_device(definition);
-  for (const std::string& argument : definition.arguments()) {
-    const auto names = [&](const char* word) { return argument.find(word) != std::string::npos; };
-    if (argument == "-m" || argument == "--m" ||
-        std::ranges::any_of(std::array{"pc-dimm", "nvdimm", "virtio-mem", "memory.max-size"}, names)) {
-      throw BadInput(
-          fmt::format("the VM's own argument {:?} to QEMU arranges its memory, as the pmem carrier must. Use "
-                      "--carrier ivshmem",
-                      argument));
-    }
+  require_no_memory_argument(definition.arguments());
+  return arguments_for(most_memory(definition, trial));
+}
+
+std::string cost_of_room(const Definition& definition) {
+  if (!has_pmem(definition)) return "";
+  if (!definition.find("maxMemory").empty()) {
+    return "has <maxMemory>, but no memory can be plugged into it beside the pmem carrier, since libvirt 9.0 "
+           "would then end the VM. If it needs that, use --carrier ivshmem";
   }
-  const std::int64_t memory = std::max(memory_of(definition), amount_in(definition.find("maxMemory")));
-  return {"-m", fmt::format("{}{}M", kNoSlots, (memory + room_above(definition, memory)) / kMebibyte),
-          "-global", std::string{kNoVirtioMem}};
+  // A larger VM has memory above 4 GiB, and so has the buffer anyway. See journal/pmem-room.md.
+  constexpr std::int64_t kMostBelow4GiB = 3584 * kMebibyte;
+  if (memory_of(definition) >= kMostBelow4GiB) return "";
+  return "is small enough that the pmem carrier may cost it 64 MiB, which Linux sets aside as a bounce "
+         "buffer. "
+         "Unless it can spare that, give its kernel the argument numa=noacpi, or use --carrier ivshmem";
 }
 
 std::vector<std::string> paths_to_room_arguments() {
@@ -166,15 +175,17 @@ void remove_room_in_elements(Definition& definition, bool added_most, bool added
 void require_sound_room(const Definition& definition) {
   if (!has_pmem(definition)) return;
   require_no_memory_device(definition);
-  const auto arguments = definition.arguments();
+  auto arguments = definition.arguments();
   const std::int64_t needed = memory_of(definition) + kDevice;
   if (const auto first = find_room(arguments)) {
     const std::int64_t most = std::strtol(&arguments[*first + 1][kNoSlots.size()], nullptr, 10);
     if (most < (needed + kMebibyte - 1) / kMebibyte)
       throw BadInput(
           "its memory has outgrown the room for cotime's device, so it cannot start. Attach it again");
-    const std::int64_t room = std::min(most, INT64_MAX / kGibibyte) * kMebibyte - memory_of(definition);
-    require_addresses(definition, memory_of(definition), room);
+    if (most > sure_maxmem(definition) / kMebibyte) require_addresses_as_attached(definition);
+    const auto ours = arguments.begin() + static_cast<std::ptrdiff_t>(*first);
+    arguments.erase(ours, ours + kRoomArguments);
+    require_no_memory_argument(arguments);
   } else if (amount_in(definition.find("maxMemory")) > needed) {
     throw BadInput(
         "if memory is plugged into it, libvirt 9.0 ends it when libvirtd next starts. Attach it again, then "

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "vm/address_space.h"
 #include "vm/definition.h"
 
 namespace cotime::vm {
@@ -14,11 +15,14 @@ namespace cotime::vm {
 [[nodiscard]] bool has_pmem(const Definition& definition);
 
 // For QEMU. They also make it refuse a DIMM or a virtio-mem device: libvirt 9.0 ends a VM that has one beside
-// virtio-pmem, when libvirtd next starts. Throws BadInput if the VM needs such a device.
-[[nodiscard]] std::vector<std::string> room_arguments(const Definition& definition);
+// virtio-pmem, when libvirtd next starts. Throws BadInput if the VM needs such a device, or has no room.
+[[nodiscard]] std::vector<std::string> room_arguments(const Definition& definition, const TrialStart& trial);
 void remove_room_arguments(Definition& definition);
 // XPaths that select those arguments, if what each selects is removed before the next is tried.
 [[nodiscard]] std::vector<std::string> paths_to_room_arguments();
+
+// What an attached VM loses by the room, if anything, as the rest of a sentence about it.
+[[nodiscard]] std::string cost_of_room(const Definition& definition);
 
 // Undoes what 0.4.0 and earlier did instead: they raised or added <maxMemory>, and added a cell if need be.
 void remove_room_in_elements(Definition& definition, bool added_most, bool added_cell);

@@ -104,6 +104,24 @@ def test_memory_is_counted_in_its_own_unit(memory, kibibytes):
     assert memory in text and f"maxmem={(kibibytes >> 10) + 16384}M" in text
 
 
+@pytest.mark.parametrize("mebibytes, carrier, told", [
+    (128, "pmem", True), (3072, "pmem", True), (4096, "pmem", False), (128, "ivshmem", False)])
+def test_a_small_vm_is_told_of_the_memory_that_it_loses(file, mebibytes, carrier, told):
+    file.write_text(PRESS.replace('"GiB">2<', f'"MiB">{mebibytes}<'))
+    said = cotime("attach", "--xml", file, "--carrier", carrier, *TSC).stderr
+    assert ("64 MiB" in said and "numa=noacpi" in said) if told else said == ""
+
+
+def test_a_vm_that_only_qemu_can_judge_is_refused_where_there_is_no_libvirt(file):
+    nowhere = ("--connect", f"qemu+unix:///system?socket={file.parent}/absent")
+    file.write_text(text := PRESS.replace(">2</memory>", ">30</memory>"))
+    assert "on its host" in cotime("attach", "--xml", file, *TSC, *nowhere, expect=2).stderr
+    assert file.read_text() == text
+    file.write_text(PRESS.replace(">2</memory>", ">26</memory>"))
+    cotime("attach", "--xml", file, *TSC, *nowhere)
+    assert f"maxmem={27 << 10}M" in file.read_text()
+
+
 def test_a_uuid_may_be_spelled_as_libvirt_allows():
     uuid = "0f0e0d0c-0b0a-4908-8706-050403020100"
     for spelling in (uuid.upper(), f"\n {uuid.replace('-', '')}\n"):

@@ -14,7 +14,10 @@ import pytest
 from rig import PREFIX, cotime
 from test_attach import QEMU, TSC
 
-OLD = (Path(__file__).parent / "fixtures/attached-by-0.4.0.xml").read_text()
+# What each release made of BEFORE_OLD.
+EARLIER = {release: (Path(__file__).parent / f"fixtures/attached-by-{release}.xml").read_text()
+           for release in ("0.4.0", "0.5.0", "0.5.0-ivshmem")}
+OLD = EARLIER["0.4.0"]
 BEFORE_OLD = ("<domain type='kvm' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'><name>press</name>"
               "<memory unit='MiB'>128</memory><vcpu>4</vcpu><os><type>hvm</type></os>"
               "<cpu mode='host-passthrough'/><devices/></domain>")
@@ -131,17 +134,19 @@ def test_a_file_that_is_not_in_its_encoding_is_refused(file):
     assert file.read_bytes() == text
 
 
-@pytest.mark.parametrize("release", ["0.4.0", "this"])
+@pytest.mark.parametrize("release", ["0.4.0", "0.5.0", "this"])
 def test_an_attachment_is_known_under_any_namespace_prefixes(file, release):
-    text = OLD if release == "0.4.0" else after("attach", file, BEFORE_OLD)
+    text = EARLIER.get(release) or after("attach", file, BEFORE_OLD)
     renamed = ElementTree.tostring(ElementTree.fromstring(text), "unicode")
     assert "ns0:" in renamed
     assert meaning(after("detach", file, renamed)) == meaning(BEFORE_OLD)
     assert after("attach", file, renamed).count("virtio-pmem") == 1
 
 
-def test_an_attachment_of_0_4_0_is_replaced_whole(file):
-    assert meaning(after("attach", file, OLD)) == meaning(after("attach", file, BEFORE_OLD))
+@pytest.mark.parametrize("release", EARLIER)
+def test_an_attachment_of_an_earlier_release_is_replaced_or_removed_whole(file, release):
+    assert meaning(after("attach", file, EARLIER[release])) == meaning(after("attach", file, BEFORE_OLD))
+    assert meaning(after("detach", file, EARLIER[release])) == meaning(BEFORE_OLD)
 
 
 @pytest.mark.parametrize("again", [False, True])

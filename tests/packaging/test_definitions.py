@@ -8,6 +8,7 @@ import pytest
 
 from known_bug import known_bug, the_bug
 from libvirt_host import HOOK, LibvirtHost, domain
+from test_attach_edits import EARLIER
 from test_libvirt import open_regions, vms
 
 CELL = "<cpu><numa><cell cpus='0' memory='128' unit='MiB'/></numa></cpu>"
@@ -71,6 +72,63 @@ def test_a_definition_either_starts_or_is_refused_with_the_cause(host):
         host.virsh("create", "--validate", file)
         assert open_regions(host, "press") == ["press"], text
         host.virsh("destroy", "press")
+
+
+def test_a_vm_near_the_end_of_its_addresses_or_slots_starts_or_is_refused(host):
+    def hole(gibibytes):
+        return with_arguments("-global", f"q35-pcihost.pci-hole64-size={gibibytes}G")
+
+    def narrow(memory):
+        """Those 33 bits leave 2 GiB above a VM of 128 MiB, and nothing above one of 5 GiB."""
+        return on_machine("pc", mebibytes=memory, extra=with_arguments("-cpu", "qemu64,phys-bits=33"))
+
+    file = host.shared / "press.xml"
+    (settings := host.shared / "settings").write_text('[device]\ndriver = "pci-testdev"\naddr = "0x19"\n')
+    moved = ("<qemu:override><qemu:device alias='ua-rng'><qemu:frontend><qemu:property name='addr' "
+             "type='string' value='0x19'/></qemu:frontend></qemu:device></qemu:override>")
+    for text, cause in [
+        (domain("press", extra=hole(1000)), None), (domain("press", extra=hole(1008)), "Address space limit"),
+        (narrow(128), None), (narrow(5120), "Address space limit"),
+        (on_machine("pc", extra=with_arguments("-device", '{"driver":"pci-testdev","addr":200}')), None),
+        (on_machine("pc", extra=with_arguments("-device", "pci-testdev,id=a", "-set", "device.a.addr=19")),
+         None),
+        (on_machine("pc", extra=with_arguments("-net", "nic,model=virtio,addr=0x019")), None),
+        (on_machine("pc", extra=moved, devices=RNG.replace("</rng>", "<alias name='ua-rng'/></rng>")), None),
+        (on_machine("pc", extra=with_arguments("-readconfig", settings)), "cannot see"),
+    ]:
+        file.write_text(text)
+        host.virsh("create", "--paused", file)
+        host.virsh("destroy", "press")
+        said = host.run("cotime", "attach", "--xml", file, expect=2 if cause else 0).stderr
+        assert host.virsh("list", "--all", "--name").split() == [], "a trial is left"
+        if cause:
+            assert cause in said and file.read_text() == text
+            continue
+        host.virsh("create", "--paused", file)
+        assert open_regions(host, "press") == ["press"], text
+        host.virsh("destroy", "press")
+
+
+def test_what_earlier_releases_attached_starts_and_may_be_attached_again_while_it_runs(host):
+    vcpu = re.search("<vcpu[^>]*", domain("press"))[0]  # It keeps QEMU on the test's cores.
+    for release, text in EARLIER.items():
+        emulated = text.replace("'kvm'", "'qemu'").replace(" mode='host-passthrough'", "")
+        emulated = re.sub("<(feature|timer) .*/>", "", emulated).replace("<vcpu", vcpu)
+        identity = re.search("cotime-guest-([0-9a-f-]+)", text)[1]
+        emulated = emulated.replace("<os>", f"<uuid>{identity}</uuid><os>")
+        host.run("virsh", "define", "/dev/stdin", input=emulated)
+        host.virsh("start", "--paused", "press")
+        assert open_regions(host, "press") == ["press"] and vms(host)["press"]["hazard"] is None, release
+        carrier = vms(host)["press"]["carrier"]
+        assert not host.cotime("attach", "press", "--carrier", carrier)["restart_needed"], release
+        assert open_regions(host, "press") == ["press"] and vms(host)["press"]["hazard"] is None, release
+        host.virsh("destroy", "press")
+        host.virsh("start", "--paused", "press")
+        assert open_regions(host, "press") == ["press"], release
+        host.virsh("destroy", "press")
+        host.cotime("detach", "press")
+        assert not re.search("cotime|maxmem|maxMemory|numa", host.virsh("dumpxml", "press")), release
+        host.virsh("undefine", "press")
 
 
 def test_an_attached_vm_is_resized_like_any_other(host):
@@ -155,6 +213,14 @@ def test_a_vm_is_at_risk_if_another_device_has_the_slot_of_cotimes(host):
     host.cotime("attach", "press")
     assert vms(host)["press"]["hazard"] is None
     host.virsh("start", "press")
+
+
+def test_a_vm_is_at_risk_if_it_has_been_given_an_argument_for_its_memory(host):
+    host.define("press")
+    host.cotime("attach", "press")
+    edit(host, "</qemu:commandline>", "<qemu:arg value='-m'/><qemu:arg value='32G'/></qemu:commandline>")
+    host.virsh("start", "press", expect=1)
+    assert "arranges its memory" in vms(host)["press"]["hazard"]
 
 
 def test_a_vm_is_at_risk_if_its_hole_for_pci_has_grown_over_the_room(host):

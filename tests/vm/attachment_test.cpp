@@ -38,7 +38,11 @@ TEST(Attachment, GivesAKvmGuestAStableTscAndRoomForTheDevice) {
 }
 
 TEST(Attachment, TakesLittleRoomInAVmThatIsShortOfAddresses) {
-  EXPECT_THAT(attached({.cpu = "<maxphysaddr mode='emulate' bits='35'/>"}).arguments(),
+  Attachment attachment = usual();
+  attachment.trial = [](const std::string& xml) {
+    return xml.find("maxmem=2048M") == std::string::npos ? "no" : "";
+  };
+  EXPECT_THAT(attached({.cpu = "<maxphysaddr mode='emulate' bits='35'/>"}, attachment).arguments(),
               testing::Contains("slots=0,maxmem=2048M"));
 }
 
@@ -92,6 +96,16 @@ TEST(Attachment, NamesWhatIsInTheWay) {
   refused({}, {.regions = "/dev/shm/cotime"}, "--tsc-hz");
   refused({}, {.regions = "/run/cotime"}, "/dev/shm");
   refused({.uuid = "../../../../../../../../../../../etc"}, usual(), "UUID");
+}
+
+TEST(Attachment, RefusesArgumentsThatUndoWhatItAdds) {
+  for (const Carrier carrier : {Carrier::kPmem, Carrier::kIvshmem}) {
+    for (const auto& arguments : arguments_that_undo_the_tsc()) {
+      EXPECT_THAT([&] { return attached({.arguments = arguments}, usual(carrier)); },
+                  ThrowsMessage<BadInput>(HasSubstr("own argument")))
+          << arguments.back();
+    }
+  }
 }
 
 TEST(Attachment, FindsTheHostsFrequency) {

@@ -101,6 +101,28 @@ TEST_F(Hook, VouchesForNoGuestOfAHostThatHasWithdrawnItsTsc) {
               testing::HasSubstr("withdrawn"));
 }
 
+TEST_F(Hook, VouchesForNoGuestWhoseOwnArgumentsUndoItsTsc) {
+  record_pass(places);
+  for (const auto& arguments : arguments_that_undo_the_tsc()) {
+    Definition press = attached();
+    for (const std::string& argument : arguments)
+      press.append(press.find("qemu:commandline"), {fmt::format("<qemu:arg value='{}'/>", argument)});
+    const auto region = launch(press);
+    EXPECT_EQ(told(region).pauses_are_marked, 0U) << arguments.back();
+    EXPECT_EQ(told(region).shared_oscillator, 0U);
+    EXPECT_THAT(launch_of(press.uuid(), places).value_or(LaunchRecord{}).trouble,
+                testing::HasSubstr("own argument"));
+  }
+}
+
+TEST_F(Hook, VouchesForAGuestWhoseOwnArgumentsKeepItsTsc) {
+  for (const auto& arguments : std::vector<std::vector<std::string>>{
+           {"-cpu", "Penryn", "-cpu", "host,+invtsc,tsc_freq=2G"},
+           {"-cpu", "host,invtsc=on,tsc-frequency=2000000000"},
+           {"-accel", "kvm,kernel-irqchip=on", "-machine", "smm=off", "-global", "ICH9-LPC.disable_s3=1"}})
+    EXPECT_EQ(told(launch(attached({.arguments = arguments}))).pauses_are_marked, 1U) << arguments.back();
+}
+
 TEST_F(Hook, MarksEachLaunchAfreshAndVoidsOneWhoseEndItMissed) {
   const auto first = launch(attached());
   const auto second = launch(attached({.name = "renamed"}));

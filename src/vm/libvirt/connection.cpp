@@ -96,6 +96,15 @@ class Connection final : public Hypervisor {
     if (!DomainHandle(virDomainDefineXML(connection_.get(), xml.c_str()))) fail("change the VM");
   }
 
+  std::string try_start(const std::string& xml) override {
+    // libvirt also ends it if this program dies.
+    const DomainHandle trial(virDomainCreateXML(connection_.get(), xml.c_str(),
+                                                VIR_DOMAIN_START_PAUSED | VIR_DOMAIN_START_AUTODESTROY));
+    if (!trial) return virGetLastErrorMessage();
+    if (virDomainDestroy(trial.get()) < 0) fail("end the trial VM");
+    return "";
+  }
+
   void suspend(const std::string& name) override {
     if (virDomainSuspend(find(name).get()) < 0) fail("pause " + name);
   }
