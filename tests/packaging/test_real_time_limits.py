@@ -23,13 +23,20 @@ def test_a_restored_guest_ends(power_on, shared, command, last_words):
         wait_for(guest.is_off, 10, "end")
 
 
-@known_bug("restore-during-the-mount-hangs", race=True)
+@known_bug("restore-during-the-mount-hangs")
 def test_a_guest_that_is_restored_while_it_mounts_its_region_gets_a_clock(power_on, shared):
+    """A pipe in place of the file system's image holds the mount until the restore is over."""
+    def waits_for_the_queue():
+        return guest.shell.attempt("grep -qs virtio_pmem_flush /proc/[0-9]*/stack")[1] == 0
+
     guest = Guest(power_on, shared, REAL_TIME_KERNEL)
-    guest.shell.sh("udevadm settle; systemctl start --no-block cotime-guest; "
-                   "until set -- /run/cotime-region.*; [ -e $1 ] || [ -s /dev/cotime-region ]; "
-                   "do usleep 10000; done")
+    image = "/usr/share/cotime/region.img"
+    guest.shell.sh(f"udevadm settle; mv {image} /run/image; mkfifo {image} /run/held /run/restored")
+    guest.shell.sh(f"(mv /run/image {image}; echo >/run/held; cat /run/restored {image}) >{image} &")
+    guest.shell.sh("systemctl start --no-block cotime-guest; cat /run/held")
     guest.save_and_restore()
+    guest.shell.sh("true >/run/restored")
+    wait_for(lambda: waits_for_the_queue() or guest.has_bound(), 60, "bound, nor the known cause of none")
     with the_bug():
         wait_for(guest.has_bound, 30, "bound")
 
