@@ -170,8 +170,11 @@ Finding check_marker(const json& guest) {
        "Wait for it to wake. To keep it awake, run `systemctl mask sleep.target` in it."},
       {"vcpu_hot_plugged", "a vCPU was added since the guest booted, and its TSC may differ from the others'",
        "Reboot the guest."},
-      {"registers_written", "a program in the guest has written a CPU's registers, and may have set its TSC",
-       "Remove that program, or whatever allows such writes (msr.allow_writes), and reboot the guest."},
+      {"registers_written",
+       "a program in the guest may have set its TSC: the kernel has the taint S, which a write to a CPU's "
+       "registers leaves. So does clearcpuid=, which then hides any write that the kernel allows",
+       "Remove the program that writes to /dev/cpu/N/msr, if there is one, and reboot the guest with "
+       "msr.allow_writes=off."},
   });
   if (!reporting(guest)) return unseen_without_agent("marker");
   const Advice advice = advice_in(kVouching, guest.at("pauses_vouched_by").get<std::string>());

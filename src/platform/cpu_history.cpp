@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cstdlib>
+#include <fstream>
 
 #include "platform/file_facts.h"
 #include "platform/machine.h"
@@ -19,6 +20,15 @@ std::uint64_t newest_among_cpus(const fs::path& root, const char* folder) {
   for (const fs::path& cpu : entries_of(root / "sys/bus/cpu/devices"))
     newest = std::max(newest, number_of(cpu / folder));
   return newest;
+}
+
+// These options overrule what the processor says of itself.
+bool was_tainted_at_boot(const fs::path& root) {
+  std::ifstream options{root / "proc/cmdline"};
+  for (std::string option; options >> option;) {
+    if (option.starts_with("clearcpuid=") || option.starts_with("setcpuid=")) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -44,11 +54,17 @@ bool has_hot_plugged_cpu(const fs::path& root) {
 }
 
 bool registers_were_written(const fs::path& root) {
-  constexpr unsigned long kOutOfSpecification = 1U << 2;  // The taint "S", which has other causes too.
+  constexpr unsigned long kOutOfSpecification = 1U << 2;  // The taint "S".
   // The module that allows such writes may be gone again. The package's udev rule notes that it was there.
-  return (number_of(root / "sys/module/msr") != 0 || number_of(root / "run/cotime-msr-was-loaded") != 0) &&
-         (std::strtoul(first_word_of(root / "proc/sys/kernel/tainted").c_str(), nullptr, 10) &
-          kOutOfSpecification) != 0;
+  const bool loaded = number_of(root / "sys/module/msr") != 0;
+  if (!loaded && number_of(root / "run/cotime-msr-was-loaded") == 0) return false;
+  if ((std::strtoul(first_word_of(root / "proc/sys/kernel/tainted").c_str(), nullptr, 10) &
+       kOutOfSpecification) == 0)
+    return false;
+  // Otherwise a write is the only cause that we know of, even if the kernel refuses writes by now.
+  if (!was_tainted_at_boot(root)) return true;
+  return number_of(root / "run/cotime-msr-was-writable") != 0 ||
+         (loaded && first_word_of(root / "sys/module/msr/parameters/allow_writes") != "off");
 }
 
 }  // namespace cotime::platform

@@ -21,7 +21,8 @@ namespace cotime::platform {
 [[nodiscard]] bool has_hot_plugged_cpu(const std::filesystem::path& root = "/");
 
 // True once a program has written a model-specific register, such as one CPU's TSC or TSC_ADJUST. The kernel
-// records that one was written, but not which.
+// records that one was written, but not which. If a boot option has left the same record, it is true unless
+// the kernel has refused such writes all along.
 [[nodiscard]] bool registers_were_written(const std::filesystem::path& root = "/");
 
 }  // namespace cotime::platform

@@ -65,6 +65,32 @@ def test_a_new_vcpu_or_a_written_register_takes_the_bound_away(image, regions, s
     assert has_no_bound(judge) and cause(vm) == "registers_written"
 
 
+def test_a_taint_from_the_boot_costs_the_bound_only_once_writes_are_allowed(image, regions, start, tmp_path):
+    def has_bound():
+        said = vm.attempt("cotime now --json")[0]
+        return '"error_ns"' in said and json.loads(said)["error_ns"] < 2**63 - 1
+
+    def restart_agent_until(expected):
+        vm.sh("systemctl restart cotime-guest")
+        wait_for(lambda: f'"pauses_vouched_by":"{expected}"' in vm.attempt("cotime status --json")[0],
+                 60, expected)
+
+    start(daemon_command(regions, tmp_path))
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"), kernel_arguments="clearcpuid=umip")
+    assert int(vm.sh("cat /proc/sys/kernel/tainted")) & 4
+    vm.sh("/sbin/modprobe msr; udevadm settle")
+    restart_agent_until("operator")
+    wait_for(has_bound, 120, "bound")
+
+    # No agent sees that writes were allowed.
+    vm.sh(f"systemctl stop cotime-guest; echo on >/sys/module/msr/parameters/allow_writes; {WRITE_TSC}")
+    wait_for(lambda: vm.attempt("test -e /run/cotime-msr-was-writable")[1] == 0, 60, "note by udev")
+    vm.sh("udevadm settle; echo off >/sys/module/msr/parameters/allow_writes")
+    restart_agent_until("registers_written")
+    assert not has_bound()
+    assert "clearcpuid=" in vm.attempt("cotime doctor")[0]
+
+
 def test_a_hosts_cpu_that_comes_online_marks_its_guests_with_no_daemon(image, start, tmp_path):
     host = Vm(start, image, tmp_path, "-smp", "2")
     host.sh("cotime provision press; udevadm settle")
