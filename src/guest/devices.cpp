@@ -1,5 +1,6 @@
 #include "guest/devices.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include <string_view>
 #include <vector>
 
+#include "platform/descriptor.h"
 #include "platform/machine.h"
 #include "platform/mapping.h"
 #include "platform/procfs.h"
@@ -37,11 +39,23 @@ std::uint64_t magic_of(const fs::path& memory) {
   return head.as<const transport::RegionHeader>().magic.load(std::memory_order_acquire);
 }
 
+// A /dev/dax can be opened just before its driver is ready, and mapping that descriptor crashes the kernel.
+// Once it opens, the driver is ready or holds the device's lock. A write of the power setting takes that
+// lock.
+void await_driver(const fs::path& node, const fs::path& device) {
+  static_cast<void>(platform::Descriptor::open(node, O_RDONLY));
+  const fs::path setting = device / "power/control";
+  if (const std::string value = platform::first_word_of(setting); !value.empty())
+    std::ofstream{setting} << value;
+}
+
 struct Search {
   std::vector<fs::path> found;
   std::string obstacle;  // Why a device could not be examined.
 
-  void examine(const fs::path& memory, std::uint64_t magic, std::string_view hint) try {
+  void examine(const fs::path& memory, std::uint64_t magic, std::string_view hint,
+               const fs::path& dax_device = {}) try {
+    if (!dax_device.empty()) await_driver(memory, dax_device);
     if (magic_of(memory) == magic) found.push_back(memory);
   } catch (const std::system_error& error) {
     obstacle = fmt::format("{}. {}", error.what(), hint);
@@ -81,7 +95,8 @@ fs::path find_region(const fs::path& root) {
   Search search = search_ivshmem(root, transport::kPrivateDeviceSize, transport::GuestRegion::kMagic);
   const auto pmem = our_pmem_devices(root);
   for (const fs::path& node : pmem) {
-    search.examine(node, transport::GuestRegion::kMagic, "The agent must be root, and device_dax loaded");
+    search.examine(node, transport::GuestRegion::kMagic, "The agent must be root, and device_dax loaded",
+                   root / "sys/bus/dax/devices" / node.filename());
   }
   if (search.found.size() == 1) return search.found.front();
   if (!search.found.empty()) {

@@ -2,7 +2,10 @@
 #include "guest/devices.h"
 
 #include <gmock/gmock.h>
+#include <sys/inotify.h>
+#include <unistd.h>
 
+#include "platform/descriptor.h"
 #include "platform/machine.h"
 #include "support/scratch_folder.h"
 #include "transport/device.h"
@@ -96,6 +99,22 @@ TEST_F(Devices, ADaxDeviceIsKnownByItsNamespace) {
   EXPECT_EQ(devices.ring, "");
   EXPECT_EQ(mode(region), fs::perms{0644});
   EXPECT_EQ(mode(foreign), fs::perms{0600});
+}
+
+// Linux crashes if the descriptor that is mapped was opened before the driver let go of the device's lock.
+TEST_F(Devices, ADaxDeviceIsOpenedAfreshOnceItsLockHasBeenTaken) {
+  const auto node = plug_dax("dax0.0", transport::kNamespaceUuid);
+  const auto setting = scratch.write("sys/devices/dax0.0/dax0.0/power/control", "auto\n");
+  const platform::Descriptor watch{::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
+  const int opened = ::inotify_add_watch(watch.get(), node.c_str(), IN_OPEN);
+  const int locked = ::inotify_add_watch(watch.get(), setting.c_str(), IN_CLOSE_WRITE);
+  ASSERT_TRUE(opened >= 0 && locked >= 0);
+
+  EXPECT_EQ(guest::claim_devices(scratch.path()).region, node);
+  std::vector<int> order;
+  for (inotify_event event{}; ::read(watch.get(), &event, sizeof event) > 0;) order.push_back(event.wd);
+  EXPECT_THAT(order, testing::ElementsAre(opened, locked, opened));
+  EXPECT_EQ(platform::first_word_of(setting), "auto");
 }
 
 TEST_F(Devices, AKernelWithoutDaxHasAFileOnceItIsMounted) {
