@@ -13,9 +13,22 @@ Even at 20 ppm, the whole chain would have 50 ms.
 | option | verdict |
 |---|---|
 | No `maxjitter` | chronyd then follows a line across a pause, and overshoots. The samples are still 100 ms apart, which is 2 µs at 20 ppm |
-| Feed and poll at 100 Hz | It would move the limit from about 1 ppm to about 10, at ten times the wake-ups in every guest. Not tried, since it cures neither of the figures that were seen |
+| Feed and poll faster | It shortens the lag, at a price: see below |
 | The agent steers the system clock itself | It has the same 10 ms to wait for, and cotime never touches that clock |
 
-**Open.** docs/chrony.md states the condition. A program that needs a bound uses libcotime's UTC, whose bound covers a change of rate.
+**A faster feed.** experiments/feed_rate/compare.py sends a real chronyd the samples of a host that begins to slew. This is the largest error that chronyd then found, in µs, in each of three alternating runs.
+It leaves out the age of the daemon's look, which adds up to 10 ms times the slew.
+
+| feed, and `poll` | 2 ppm | 20 ppm | 500 ppm |
+|---|---|---|---|
+| 10 Hz, -3, as shipped | 0.39, 0.50, 0.42 | 7.5, 11.4, 11.3 | 386, 318, 318 |
+| 40 Hz, -5 | 0.32, 0.29, 0.28 | 0.86, 0.93, 1.12 | 92, 92, 95 |
+| 160 Hz, -7 | 0.12, 0.09, 0.10 | 0.41, 0.45, 0.61 | 19, 20, 21 |
+
+We had guessed that ten times the rate would be needed for 10 ppm. Four times nearly holds 20 ppm, probably because the bend then stays under `maxjitter`, and chronyd does not wait.
+But the shipped feed already takes an agent from 0.17 to 0.20% of a core to 0.40 to 0.48%, in three spans of 5 s on a busy VM. At 40 Hz the feed would cost about 1% in every guest, before chronyd's own share, and still not 1 µs at 20 ppm.
+A host that needs 1 µs in UTC must keep a steering limit of about 1 ppm anyway, and the shipped rate holds that. So it stays.
+
+**Open.** It is among the assumptions in docs/promises.md. A program that needs a bound uses libcotime's UTC, whose bound covers a change of rate.
 
 **Test.** `test_the_system_clock_stays_within_1us_when_the_host_begins_to_slew` in tests/guest/test_chrony.py.

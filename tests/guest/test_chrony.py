@@ -80,7 +80,6 @@ def test_chronyd_follows_the_feed_only_while_synced(plant):
     wait_for(lambda: feed(plant)["state"] == "feeding", 10, "feed to the new chronyd")
 
 
-@known_bug("chrony-once-got-no-sample", race=True)
 def test_chronyd_gets_a_sample_after_each_restart_of_the_daemon(plant):
     plant.start_daemon()
     plant.boot("press", "--chrony-socket", plant.folder / "feed.sock", "--max-unchecked-s", 1)
@@ -91,8 +90,7 @@ def test_chronyd_gets_a_sample_after_each_restart_of_the_daemon(plant):
         plant.wait_until("press", "HOLDOVER")
         samples = len(raw_offsets(plant))
         plant.start_daemon()
-        with the_bug():
-            wait_for(lambda: len(raw_offsets(plant)) > samples, 20, "sample after the outage")
+        wait_for(lambda: len(raw_offsets(plant)) > samples, 20, "sample after the outage")
 
 
 def start_shipped_chronyd(plant, *left_out):
