@@ -379,6 +379,19 @@ bool has_passed(const ClockModel& model, HostTime aim, HostTime clock) {
   return ns(model.slew.time) > model.target.at(model.slew.anchor) && clock < aim;
 }
 
+// One that aims at the clock's own time may be above the truth too, so it comes down to a clock that it has
+// passed. Dropping it would leave no bound for as long as exchanges are slow.
+ClockModel kept_level(ClockModel model, RawTime now, HostTime clock) {
+  if (model.slew.time != aim_at(model, model.slew.anchor)) return model;
+  const Nanos passed = std::max(aim_at(model, now) - clock, Nanos::zero());
+  model.target.time -= passed;
+  model.slew.time -= passed;
+  for (Bound* const bound : {&model.bound, &model.unchecked}) {
+    if (bound->initial != kUnbounded) bound->initial += passed;
+  }
+  return model;
+}
+
 // Only the first model of an epoch may step ahead of the one before.
 HostTime least_start(const ClockModel& before, const ClockModel& next, RawTime now) {
   const HostTime shown = held_time(before, now);
@@ -560,10 +573,11 @@ std::optional<Terms> continued(const Terms& before, const View& view, const Cloc
   if (!sets_clock(before, next)) {
     HostTime present = std::max(verdict.reading.time, least_start(before.model, model, now));
     // The last stair, which leaves the host's published time behind for good.
-    const bool last = before.follows_host && steered;
-    const HostTime aim = aim_at(model, now);
-    if (last && has_passed(model, aim, present)) return std::nullopt;
-    if (last) present = std::max(present, aim);
+    if (before.follows_host && steered) {
+      if (has_passed(model, aim_at(model, now), present)) return std::nullopt;
+      next.model = kept_level(next.model, now, present);
+      present = std::max(present, aim_at(next.model, now));
+    }
     if (const Nanos step = time_at(next.model, now) - present; step < Nanos::zero() || step > kRounding)
       next.model = restarted(next.model, now, present);
 

@@ -39,7 +39,7 @@ class Acquisition {
   // A clock that is still on its way keeps to its edge.
   void restart();
   void finish();
-  void forget_side() { side_ = Side::kInside; }
+  void forget_lead() { side_ = side_ == Side::kAhead ? Side::kInside : side_; }
   [[nodiscard]] bool done() const { return done_; }
 
   // Call in each round that has samples, before the rest.

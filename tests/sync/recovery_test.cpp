@@ -373,6 +373,37 @@ TEST(StandingClock, IsNotTakenToBeAheadOnceTheTruthMayHavePassedIt) {
   EXPECT_LE(rig.run_without_agent(0.1).most_ahead, 250);
 }
 
+TEST(StandingClock, IsNotLiftedPastTheTruthByALateModel) {
+  Rig rig(1);
+  stand_ahead_on_a_crowded_host(rig, 13ms);
+  rig.publishing_stall = 8ms;
+  rig.run(0.001);
+  ASSERT_NE(rig.reading().error, kUnbounded);
+  const Tally tally = rig.run_without_agent(0.1);
+  EXPECT_LE(tally.most_ahead, 250);
+  EXPECT_EQ(tally.broken(), 0);
+}
+
+// A clock within 10 us of its edge aims at its own time. The second round proves too little to say where it
+// is.
+TEST(StandingClock, ThatWasJustAheadStaysBehindOnceTheTruthHasPassedIt) {
+  for (Nanos lead = 2us; lead <= 30us; lead += 2us) {
+    Rig rig(1);
+    rig.run(3);
+    rig.freeze(0);
+    rig.world.jump_reference(-lead);
+    rig.publishing_stall = 1ms;
+    rig.run(0.001);
+    EXPECT_LE(rig.error(), 250) << lead.count();
+    rig.run_without_agent(0.2);
+    rig.world.to_host = rig.world.to_guest = [](World&, Path) { return 5e6; };
+    rig.exchanges = 1;
+    const Tally tally = rig.run(0.1);
+    EXPECT_LE(tally.most_ahead, 250) << lead.count();
+    EXPECT_EQ(tally.dishonest + tally.backwards, 0) << lead.count();
+  }
+}
+
 // On a crowded host the first exchanges stall, and the next round may be a long time in coming.
 TEST(Boot, ACatchUpAtAGuessedFrequencyDoesNotOvershoot) {
   for (const double ppm : {-90.0, 90.0, 400.0}) {

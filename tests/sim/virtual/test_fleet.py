@@ -146,6 +146,19 @@ event = [{kind = "pause", counter = "frozen", step_ppm = 26, at = 3, until = 4},
     assert report["worst"]["overshoot_ns"]["value"] <= 250
 
 
+def test_a_late_model_after_a_pause_with_a_lead_causes_no_overshoot(tmp_path):
+    """Each second pause meets a young proof, so the clock stands ahead. The truth passes it in a stall."""
+    text = """seconds = 30
+guests = 8
+group = [{oscillator = "shared", sync_hz = "auto"}]
+event = [{kind = "stall", scope = "agent", share = 0.6, ms = [0.01, 3]},
+         {kind = "gaps", process = "agent", share = 0.3, ms = [2, 100]},
+         {kind = "pause", counter = "frozen", at = 3, until = 27, every = 1.64, lasts = 0.3},
+         {kind = "pause", counter = "frozen", at = 3.34, until = 27, every = 1.64, lasts = 0.3}]"""
+    report = run_virtual(written(tmp_path, text), tmp_path, "--hosts", 100, "--seed", 1)
+    assert report["worst"]["overshoot_ns"]["value"] <= 250
+
+
 CROWDED = """seconds = 8
 guests = 8
 group = [{oscillator = "shared", sync_hz = "auto"}]
