@@ -27,4 +27,4 @@ None of these was built. They were weighed on paper.
 
 **A wrong first try.** A silence of over 5 s ended the stretch, and the next look began a new one at once, on the same stale report. A unit test showed it. A look that finds no new report now changes nothing.
 
-**Tests.** tests/cli/test_unwatched.py, of which every case fails on 0.5.0, and tests/monitor/coverage_test.cpp.
+**Tests.** tests/cli/test_unwatched.py, and tests/monitor/coverage_test.cpp.

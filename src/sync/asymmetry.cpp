@@ -104,7 +104,10 @@ void Asymmetry::learn(const Measurement& measurement, const Delays& best, double
   // Even if all the excess over the cleanest round trip lies in one direction, the asymmetry is only half of
   // it.
   const double most = (level_ - cleanest_ + least) / 2;
-  if (std::abs(seen) < most + doubt && believes(seen, measurement, least)) value_ = seen;
+  if (std::abs(seen) < most + doubt && believes(seen, measurement, least)) {
+    value_ = seen;
+    fading_ = 0;  // It is this agent's own now, and so follows the path back too.
+  }
   value_ = std::clamp(value_, -most, most);
   fade(measurement.at);
   if (std::abs(value_) < 2 * kFollowedShare * (stored() ? kLeastAsymmetry : least)) value_ = fading_ = 0;

@@ -56,6 +56,22 @@ TEST_P(StoredValues, AChangeOfThePathStillChangesTheAsymmetry) {
   }
 }
 
+TEST_P(StoredValues, ADelayThatPassesSoonAfterABootLeavesTheAsymmetryAsItWas) {
+  for (const double extra : {1000, 2000}) {
+    for (int seed = 0; seed < 10; ++seed) {
+      boot(seed, 1600);
+      rig.synchronizer().adopt({.frequency_ppb = 50'000, .asymmetry_ns = 800});
+      rig.run(4);
+      const auto usual = rig.world.to_host;
+      rig.world.to_host = [=](World& world, Path path) { return usual(world, path) + extra; };
+      rig.run(1);
+      rig.world.to_host = usual;
+      rig.run(5);
+      EXPECT_NEAR(to_store().asymmetry_ns, 800, 250) << extra << " ns, seed " << seed;
+    }
+  }
+}
+
 TEST_P(StoredValues, RestartsKeepWhatWasLearned) {
   for (int seed = 0; seed < 10; ++seed) {
     boot(seed, 0);
