@@ -47,7 +47,7 @@ def main(build: str, busy_us: str, daemons_priority: str, agents_priority: str) 
                 program.kill()
                 program.wait()
     seconds = SECONDS * len(cores)
-    shares = {share: held[int(share * (len(held) - 1))] for share in (0.5, 0.99, 0.999, 1) if held}
+    shares = {share: held[int(share * (len(held) - 1))] for share in (0.1, 0.5, 0.9, 0.99, 0.999, 1) if held}
     print(f"held up {len(held) / seconds:.0f} times a second, for {sum(held) / seconds / 1e4:.2f}%;",
           f"{sum(each > 50 for each in held)} of {len(held)} over 50 us; us by share: {shares};",
           f"{sum(guest['dropouts'] for guest in guests)} dropouts")

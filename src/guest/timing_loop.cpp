@@ -108,7 +108,7 @@ void TimingLoop::note_ended_consent() {
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
   const RawTime began = writer_.counter().now();
   end_round(sleep.booking);
-  pulse_.beat(sleep.time, slack_within(statistics_.report().sync.holdover_margin));
+  pulse_.beat(sleep.time, slack_within(statistics_.report().sync.holdover_margin, sleep.time));
   faults_.sleep_for(sleep.time - std::clamp(writer_.counter().now() - began, Nanos::zero(), sleep.time));
   begin_round();
   return wake();

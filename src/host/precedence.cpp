@@ -11,11 +11,12 @@
 namespace cotime::host {
 namespace {
 
-// The longest that a responder runs while a controller waits. It has room for a look and a burst.
-constexpr Nanos kLongestHold{25'000};
+// The longest that a responder runs while a controller waits. It has room for a look and a few exchanges.
+constexpr Nanos kLongestHold{15'000};
 
-// What a controller loses besides, to the timer's interrupt and two switches.
-constexpr Nanos kSwitches{15'000};
+// What a controller loses besides, to the timer's interrupt and two switches, on a host that is
+// itself a VM.
+constexpr Nanos kSwitches{25'000};
 
 // A responder sleeps this many times as long as it may have held a controller up, which so loses 5% at most.
 constexpr int kRestPerHold = 19;

@@ -1,6 +1,6 @@
 // A responder's real-time priority, for when guests go unserved because it is kept from its core.
 //
-// It then takes short turns. A turn begins above every controller, for about one guest's burst. The rest of
+// It then takes short turns. A turn begins above every controller, for a few exchanges. The rest of
 // it is below them all, but still ahead of normal tasks. After each turn the responder must sleep, whatever
 // the guests ask. journal/real-time-responders.md has the trials.
 #pragma once

@@ -64,6 +64,7 @@ void Responder::run(const std::stop_token& stop) {
     platform::sleep_for(std::min<Nanos>(wakes - crew_.reference.now(), kResponders * kTick));
     const HostTime now = crew_.reference.now();
     precedence_.begin_turn(now);
+    crew_.loan.tend(now);
     heed_lateness(now, std::clamp<Nanos>(now - wakes, {}, kTick));
   }
 }

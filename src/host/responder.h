@@ -7,6 +7,7 @@
 #include <stop_token>
 
 #include "base/handoff.h"
+#include "host/loan.h"
 #include "host/options.h"
 #include "host/precedence.h"
 #include "host/reference_watch.h"
@@ -27,6 +28,7 @@ struct Crew {
   const Options& options;
   const Reference& reference;
   SystemClockWatch system_clock;
+  Loan loan;
   ReferenceStanding standing;
   Taken taken;
   std::array<Post, kResponders> posts;

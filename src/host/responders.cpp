@@ -39,7 +39,8 @@ int priority_for(const Options& options) {
 
 Responders::Responders(const Options& options, const Reference& reference, const PortTable& port_table,
                        platform::FaultPoints& faults)
-    : crew_{options, reference, {options, reference, faults}}, priority_(priority_for(options)) {
+    : priority_(priority_for(options)),
+      crew_{options, reference, {options, reference, faults}, {priority_ > 0, reference.now()}} {
   const auto first = std::make_shared<const PortTable>(port_table);
   const std::size_t count = options.cpu >= 0 ? 1 : kResponders;
   for (std::size_t number = 0; number < count; ++number) {
@@ -69,9 +70,9 @@ void Responders::adopt(const PortTable& port_table) {
 }
 
 void Responders::supervise() {
-  const auto unserved = [now = crew_.reference.now()](const Member& member) {
-    return goes_unserved(member.region(), now, {});
-  };
+  const HostTime now = crew_.reference.now();
+  crew_.loan.note_pass(now);
+  const auto unserved = [now](const Member& member) { return goes_unserved(member.region(), now, {}); };
   if (std::ranges::any_of(port_table()->members, unserved)) {
     for (Progress& progress : progress_) progress.roams_until = {};
   }

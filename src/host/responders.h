@@ -44,8 +44,8 @@ class Responders {
 
   void place();
 
-  Crew crew_;
   int priority_;  // The highest that they may take.
+  Crew crew_;
   std::vector<std::unique_ptr<Responder>> responders_;
   std::array<Progress, kResponders> progress_;
   std::vector<std::jthread> threads_;

@@ -98,7 +98,7 @@ TEST_F(Rescue, LeavesAThreadAloneWhileItHasSlack) {
   const Rescuer rescuer(pulses, 99);
   std::atomic<bool> lent = false;
   const std::jthread timing = on_the_core([&] {
-    pulses.timing.beat({}, slack_within(30s));
+    pulses.timing.beat({}, slack_within(30s, {}));
     for (const auto end = Steady::now() + 200ms; Steady::now() < end;)
       lent = lent || ::sched_getscheduler(0) != SCHED_OTHER;
   });

@@ -1,5 +1,6 @@
 """The real programs beside real-time tasks, as real-time tasks, and on a machine that keeps freezing."""
 
+import itertools
 import os
 import signal
 import socket
@@ -10,7 +11,7 @@ import urllib.request
 
 import pytest
 from known_bug import known_bug, the_bug
-from rig import PREFIX, of_each_thread, wait_for
+from rig import PREFIX, of_each_thread, responders_of, wait_for
 from stolen_time import require_quiet_machine, stolen_seconds, unless_time_was_stolen
 
 CORES = sorted(os.sched_getaffinity(0))
@@ -117,8 +118,27 @@ def test_the_watchdog_spares_an_agent_that_is_often_frozen_or_has_few_rounds(pla
     assert plant.agents["press"].wait(3) == -signal.SIGKILL
 
 
-def responders_beside_a_task_that_never_yields(plant, busy):
-    """Their cores, and the time that was stolen. `busy` puts a niced loop on the free core."""
+def longest_wait_for_a_turn(daemon, seconds):
+    """Of any responder. An idle one wakes every 31 ms."""
+    responders = responders_of(daemon)
+    last_turns, longest = {}, 0
+    end = time.monotonic() + seconds
+    while (now := time.monotonic()) < end:
+        for thread, schedstat in of_each_thread(daemon.pid, "schedstat").items():
+            if thread in responders:
+                seen = last_turns.setdefault((thread, schedstat.split()[2]), now)
+                longest = max(longest, now - seen)
+        time.sleep(0.01)
+    return longest
+
+
+@needs_real_time
+@pytest.mark.parametrize("busy", [False, True], ids=["beside-an-idle-core", "beside-a-busy-core"])
+def test_no_responder_is_trapped_under_a_task_that_never_yields(plant, busy):
+    """It could not even end there, and a crashed daemon would keep its lock.
+
+    Its core alone says nothing, since from Linux 6.12 a filled core may give it turns for a while.
+    """
     def responders_cores():
         stats = [stat.split() for stat in of_each_thread(daemon, "stat").values()]
         return {int(stat[38]) for stat in stats if "timing" in stat[1]}
@@ -136,27 +156,12 @@ def responders_beside_a_task_that_never_yields(plant, busy):
         for cores in [free], [free, taken]:  # Some kernels would leave the main thread under the loop too.
             os.sched_setaffinity(daemon, cores)
         stolen = stolen_seconds(CORES)
-        time.sleep(0.8)  # The kernel's own throttle gives it a turn after 0.95 s.
-        found = responders_cores()
+        longest = longest_wait_for_a_turn(plant.daemon, 2)
     finally:
         os.sched_setaffinity(0, CORES)
-    return found, stolen_seconds(CORES) - stolen
-
-
-@needs_real_time
-def test_no_responder_stays_under_a_task_that_never_yields(plant):
-    """It could not even end there, and a crashed daemon would keep its lock."""
-    found, stolen = responders_beside_a_task_that_never_yields(plant, busy=False)
-    with unless_time_was_stolen(stolen):
-        assert found == {CORES[0]}
-
-
-@needs_real_time
-@known_bug("responder-returns-under-a-real-time-task", race=True)
-def test_nor_does_one_return_there_from_a_busy_core(plant):
-    found, _ = responders_beside_a_task_that_never_yields(plant, busy=True)
-    with the_bug():
-        assert found == {CORES[0]}
+    print(f"the longest wait was {longest:.2f} s")
+    with unless_time_was_stolen(stolen_seconds(CORES) - stolen):
+        assert longest < 0.8  # The kernel's own throttle gives it a turn after 0.95 s.
 
 
 def fill(plant, core):
@@ -179,16 +184,21 @@ def test_a_daemon_that_crashes_under_a_task_that_never_yields_ends_within_the_gu
 
 
 @needs_real_time
-@known_bug("starved-agent-answers-no-command", race=True)
+@known_bug("starved-agent-answers-no-command")
 def test_an_agent_under_a_task_that_never_yields_answers_as_promptly_as_it_is_rescued(plant):
     plant.start_daemon(**on(CORES[:1]))
     plant.boot("press", **on(CORES[-1:]))
     os.sched_setaffinity(0, CORES[:1])
     try:
         fill(plant, CORES[-1])
-        began = time.monotonic()
-        subprocess.run([PREFIX / "bin/cotime", "status", "--clock", plant.clock("press")], check=False)
+        # One command may come just before the throttle's turn. Not all can, for two of its periods.
+        ends = [time.monotonic()]
+        while ends[-1] < ends[0] + 2:
+            subprocess.run([PREFIX / "bin/cotime", "status", "--clock", plant.clock("press")], check=False)
+            ends.append(time.monotonic())
+        slowest = max(end - began for began, end in itertools.pairwise(ends))
+        print(f"the slowest took {slowest:.2f} s")
         with the_bug():
-            assert time.monotonic() - began < 0.4
+            assert slowest < 0.4
     finally:
         os.sched_setaffinity(0, CORES)
