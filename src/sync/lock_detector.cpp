@@ -8,9 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A guest has seen only a few gaps when it enters SYNCED, so the next may be this many times the longest.
-constexpr int kGapGrowth = 8;
-
 // A real round trip wanders by 100 ns and more, and half of that comes out of the room below the limit.
 constexpr double kEntryRoomNs = 60;
 
@@ -44,8 +41,10 @@ bool LockDetector::fit(RawTime now, const Margin& margin, Nanos worth, bool samp
   if (!steady_since_) steady_since_ = now;
   const bool last_chance = kLastChance <= sought && sought < kPromisedRecovery && hold_down_ == 0s;
   if (last_chance && steady_in_all_ >= 2 * kTrial) return true;
+  // A guest has seen only a few gaps when it enters, and short ones say little of the next. So if it has been
+  // kept waiting at all, it must ride out an outage that begins in the middle of its longest.
   const bool ample =
-      worth >= kLockMargin && margin.length() >= std::min(kGapGrowth * longest_gap_, kRideThrough);
+      worth >= kLockMargin && (longest_gap_ == 0s || margin.length() >= kRideThrough + longest_gap_ / 2);
   return now - *steady_since_ >= hold_down_ + (ample ? 0s : kTrial);
 }
 

@@ -32,7 +32,7 @@ class LockDetector {
   // No samples have come for a long while. That says nothing against the path.
   void outage();
 
-  // Samples came this long after the last. On a host that keeps a guest waiting, it needs a longer margin.
+  // Samples came this long after the last, on a host that keeps the guest waiting. It needs a longer margin.
   void waited(Nanos gap) { longest_gap_ = std::max(longest_gap_, gap); }
 
   // SYNCED was lost. If the last samples had left a short margin, the bound hovers at the limit.

@@ -109,7 +109,7 @@ void Policy::heed_gap(Nanos gap, bool sampled) {
     acquisition_.restart();
     lock_.outage();
     useful_ = {};  // The path may have changed meanwhile.
-  } else if (sampled && gap > period_ + kLate) {
+  } else if (sampled && (gap > period_ + kLate || jitter_ > kBusyJitter)) {
     lock_.waited(gap);
   }
 }

@@ -74,7 +74,7 @@ class Policy {
   std::optional<RawTime> last_sampled_;
   Nanos sampled_margin_ = kLockMargin;  // As that round left it.
   RawTime busy_until_{};
-  Nanos jitter_{};  // Of the spans between sampled rounds.
+  Nanos jitter_{};  // Of the spans between sampled rounds. It tells of the host, so a restart keeps it.
   Acquisition acquisition_;
   LockDetector lock_;
   UsefulRounds useful_;

@@ -116,6 +116,55 @@ TEST_P(Gaps, TheEstimateFollowsEvenIfEveryGapIsLong) {
 
 INSTANTIATE_TEST_SUITE_P(SharedAndHeld, Gaps, testing::Combine(testing::Bool(), testing::Bool()));
 
+// Runs lone rounds, with the agent held for `gap_s` before each, until the guest is SYNCED.
+void enter_with_gaps(Rig& rig, double gap_s) {
+  for (int round = 0; round < 100 && rig.reading().status != Status::kSynced; ++round) {
+    rig.run_without_agent(gap_s);
+    rig.run(1e-6);
+  }
+  ASSERT_EQ(rig.reading().status, Status::kSynced);
+}
+
+Rig on_a_wide_path(int seed) {
+  Rig rig(seed);
+  rig.world.to_host = rig.world.to_guest = [](World& world, Path) { return 250 + world.exponential(50); };
+  return rig;
+}
+
+// Rounds that are only a little late may be all the warning that a guest under a quota gets.
+TEST(Entering, AGuestThatIsKeptWaitingRidesOutAnOutageThatBeginsInTheMiddleOfItsNextGap) {
+  for (const double gap_s : {0.008, 0.02, 0.09, 0.2}) {
+    for (int seed = 0; seed < 20; ++seed) {
+      Rig rig = on_a_wide_path(seed);
+      enter_with_gaps(rig, gap_s);
+      EXPECT_EQ(rig.run_without_agent(0.39 + gap_s / 2).dropouts, 0) << gap_s << " s, seed " << seed;
+    }
+  }
+}
+
+TEST(Entering, AHostThatWasBusyBeforeAPauseIsTakenToBeBusyAfterIt) {
+  for (int seed = 0; seed < 20; ++seed) {
+    Rig rig = on_a_wide_path(seed);
+    for (int round = 0; round < 100; ++round) {
+      rig.run_without_agent(0.05);
+      rig.run(1e-6);
+    }
+    rig.freeze(1);
+    rig.run(1e-6);
+    enter_with_gaps(rig, 0);
+    EXPECT_EQ(rig.run_without_agent(0.39).dropouts, 0) << "seed " << seed;
+  }
+}
+
+TEST(Entering, OneOutageBeforeAPauseDoesNotSlowTheRecoveryFromIt) {
+  Rig rig = on_a_wide_path(1);
+  rig.run(3);
+  rig.run_without_daemon(0.3);
+  rig.run(0.05);
+  rig.freeze(1);
+  EXPECT_LE(rig.run(1).synced_after.value_or(kUnbounded), 250ms);
+}
+
 TEST(Overload, AGuestThatIsNotSyncedAndGetsNoAnswerAsksForFewerRounds) {
   Rig rig(1);
   rig.run(2);
