@@ -1,5 +1,5 @@
 """What 0.3.0 left behind. The fixture holds the state folders of its daemon and agent, after a marked pause
-and one `cotime calibration save`."""
+and one `cotime calibration save`. Those of 0.4.0 and 0.5.0 hold the event logs of the same history."""
 
 import json
 import re
@@ -33,13 +33,17 @@ def test_its_calibration_is_used_from_either_copy(kept, regions, start, tmp_path
         wait_for(lambda: shown()["started_from"] == SAVED["version"], 20, "use of the calibration")
 
 
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0", "0.5.0"])
 @pytest.mark.parametrize("machine, causes", [
     ("host", ["marker", "agent_silent"]),
     ("guest", ["agent_started", "clock_set", "bound_proved", "marker", "bound_proved"])])
-def test_its_event_logs_are_read_whole(machine, causes, tmp_path):
-    folder = shutil.copytree(STORED / machine, tmp_path / machine)
+def test_its_event_logs_are_read_whole(release, machine, causes, tmp_path):
+    folder = shutil.copytree(STORED.with_name(f"stored-by-{release}") / machine, tmp_path / machine)
     listed = json.loads(cotime("events", "--state", folder, "--last", 0, "--json").stdout)
     assert [event["cause"] for event in listed] == causes
+    period = cotime("events", "--state", folder, "--since", "2020-01-01", "--until", "2100-01-01", "--json",
+                    expect=3)
+    assert json.loads(period.stdout) == listed
 
 
 @pytest.mark.parametrize("machine", ["host", "guest"])
