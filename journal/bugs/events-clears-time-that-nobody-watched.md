@@ -27,4 +27,15 @@ None of these was built. They were weighed on paper.
 
 **A wrong first try.** A silence of over 5 s ended the stretch, and the next look began a new one at once, on the same stale report. A unit test showed it. A look that finds no new report now changes nothing.
 
+**After a first use.** `--at` added its five minutes to the future and to the day before, so a question just after a page always exited 3. Its margin now stops at the present, and a date has none. A future that the user names still exits 3.
+
+**Cost.** 128 idle guests on 3 cores, in % of a core over 9 s, alternating with a build that records nothing. The runs differ by as much as the cost.
+
+| | without | with |
+|---|---|---|
+| daemon, which writes each guest's record every second | 6.8, 6.6, 8.7 | 7.7, 8.8, 7.8 |
+| all agents, which write theirs every 4 to 5 s | 33.0, 32.3, 35.3 | 34.8, 37.6, 34.2 |
+
+A question about all 128 up to the present took 1.4 to 1.5 s, for which it waits on the record. A slower pace on the host would trade that for CPU, and is untried.
+
 **Tests.** tests/cli/test_unwatched.py, and tests/monitor/coverage_test.cpp.

@@ -41,7 +41,10 @@ Period period_of(const Command& command, const EventsArguments& arguments, Nanos
   Period period;
   if (command.given("--at")) {
     const Nanos moment = parse_moment(arguments.at, now);
-    period = {moment - kAround, std::max(moment + kAround, parse_moment(arguments.at, now, End::kLast))};
+    const Nanos last = parse_moment(arguments.at, now, End::kLast);
+    // The margin is not the user's choice, so it takes in neither the future nor another day than was named.
+    const Nanos margin = last - moment < kAround ? kAround : Nanos{};
+    period = {moment - margin, std::max(std::min(moment + margin, now), last)};
   }
   if (command.given("--since")) period.since = parse_moment(arguments.since, now);
   if (command.given("--until")) period.until = parse_moment(arguments.until, now, End::kLast);

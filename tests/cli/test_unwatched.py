@@ -86,6 +86,16 @@ def test_a_question_about_all_guests_or_the_running_agent_is_answered_alike(pres
     assert "lathe" in complaint and "press" not in complaint
 
 
+def test_at_asks_about_no_future_and_no_other_day(press):
+    def unwatched(at):
+        complaint = cotime("events", "--regions", press.regions, "--at", at, expect=3).stderr
+        return re.findall(r"^  (\S+)Z to (\S+)Z", complaint, re.M)
+
+    moment = text_of(watched_moment(press, "host"))
+    assert all(until <= moment for _, until in unwatched(moment))
+    assert unwatched("2020-02-02") == [("2020-02-02T00:00:00.000", "2020-02-02T23:59:59.999")]
+
+
 @pytest.mark.parametrize("side, victim", [("host", "daemon"), ("host", "agent"), ("guest", "agent")])
 def test_the_time_without_a_watcher_is_unknown_for_good(press, side, victim):
     before = watched_moment(press, side)
