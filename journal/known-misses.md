@@ -15,6 +15,6 @@ The live tests that list any are those of drawn faults and of lost files, and fo
 
 **A name must fit its bug,** now that it decides a verdict.
 
-- The lead was excused up to 200 ms. Its real size is how far the counter ran while the agent could not publish. The checker now takes that from the agent's rounds and from when a reader came to the new page. With six runs at once on three cores, 3 of 12 showed leads, of 9 to 15 ms, and all were within it.
+- The lead was excused up to 200 ms. Its real size is how far the counter ran while the agent could not publish. The checker now takes that from the agent's rounds and from when a reader came to the new page. With six runs at once on three cores, 10 of 48 showed leads, of 9 to 17 ms, and all were within it.
 - Any wait of over 3 s that touched an undated leap was named after the leap, even one of a millisecond on a path too slow for any proof. Now the leap must be what took the wait past 3 s.
 - Disorder among handles keeps its conditions and has no size, since it is as large as the lead that the lost clock had.

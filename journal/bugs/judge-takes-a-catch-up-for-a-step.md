@@ -30,7 +30,7 @@ We also suspected an agent that is held up between steering and publishing. The 
 - A reader may come in at the very end of a slew. If it was away when the clock was set or a hold ended, it judges steps from 200 µs later. By then it has seen so much of an even slew that half cannot pass in 100 µs. A reader that was watching judges at once, as before.
 - A reading whose wide bracket held the truth passed for the end of the correction. Now both ends of the bracket must be near.
 
-Steps and rates now have messages of their own, and the report lists the first breach of every promise.
+The last boot of the table then held in 5 runs of 5. Steps and rates now have messages of their own, and the report lists the first breach of every promise.
 
 | turned down | why |
 |---|---|
