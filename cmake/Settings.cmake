@@ -22,6 +22,7 @@ set(CMAKE_LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/lib)
 set(COTIME_LIBEXEC_DIRECTORY ${PROJECT_BINARY_DIR}/libexec/cotime)
 
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=) # Every clone then compiles to the same objects.
 if(COTIME_WERROR)
   add_compile_options(-Werror)
 endif()

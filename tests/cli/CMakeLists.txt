@@ -9,7 +9,7 @@ endforeach()
 cotime_test_module(failing_reference failing_reference.cpp)
 
 cotime_pytest(status live)
-cotime_pytest(doctor live)
+cotime_pytest(doctor system) # It runs `cotime qualify`, which visits every CPU.
 cotime_pytest(events live)
 cotime_pytest(capture system)
 cotime_pytest(operator_bugs long)
