@@ -1,5 +1,7 @@
 """Scenarios of hosts with no idle core, on default settings."""
 
+UNPRIVILEGED = "real_time_daemon = false\n"
+
 BUSY_VCPUS = '[[group]]\npinned = true\n[[event]]\nkind = "load"\n'
 
 LOADS = {

@@ -3,7 +3,7 @@
 import os
 
 import pytest
-from full_hosts import LOADS, assert_back_within_3_s, crowd, host, pause_and_restart
+from full_hosts import LOADS, UNPRIVILEGED, assert_back_within_3_s, crowd, host, pause_and_restart
 from lab import SCENARIOS, Lab, chosen
 
 # The host's four cores, and one for the readers.
@@ -15,6 +15,8 @@ FAULTS = pause_and_restart(5, 10)
 CASES = {f"{load}-{oscillator}": host(6 * CORES, CORES, 20, oscillator) + LOADS[load] + FAULTS
          for load in LOADS if load != "loop-on-each-core" for oscillator in ("own", "shared")}
 CASES["no-short-slice"] = host(6 * CORES, CORES, 20, short_slice="none") + LOADS["busy-vcpus"] + FAULTS
+# Only beside real-time loops does a host of this size need the priority that the packaged daemon may take.
+CASES = {case: text if "real-time" in case else UNPRIVILEGED + text for case, text in CASES.items()}
 CROWDS = {f"crowd-{oscillator}": crowd(CORES, oscillator) for oscillator in ("own", "shared")}
 
 
