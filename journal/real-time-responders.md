@@ -5,3 +5,86 @@
 An exchange needs an agent and a responder to run at the same moment, on two cores. Real-time loops can leave every core some time and still forbid that.
 With loops at 80% of each of four cores, a quarter period apart, up to all 24 guests stayed out of SYNCED after a pause, for as long as the loops ran. The same loops in step did no harm.
 A weight does nothing against them. And an agent in a VM cannot raise its vCPU, so it is the daemon that must outrank a loop.
+
+A crowd did the same by other means. 1,024 agents on four busy cores took over 340% of a core and left the daemon 1 to 11%.
+
+## Trials made beforehand
+
+At 0.5.0, with responders that were *always* real-time and had no limit. The figure is the median of three, in ms from a marked pause until the last guest is SYNCED.
+
+| | 24 on 8 cores | 256 on 4 | 1,024 on 8 |
+|---|---|---|---|
+| 0.5.0 | 194 | 758 | 2,836 |
+| with the packaged weight | 189 | 538 | 950 |
+| with real-time responders | 194 | 471 | 863 |
+| with a responder that polls while any guest is needy | 203 | 890 | 2,736 |
+| with no rests | 202 | 4,618, and 123 dropouts | |
+
+Beside real-time loops, the longest gap between good rounds fell from 235 to 317 ms to 93 to 138 ms. So priority was the thing to have. Polling and dropping the rests lost.
+
+## What we built
+
+- **On demand.** A responder raises itself when it wakes over 200 µs late *and* some guest has gone unserved for two ticks. Lateness alone would disturb controllers for nothing. A guest's word alone would keep
+  the daemon raised for good beside an emulated VM, none of whose exchanges is quick. So the priority also lapses by itself, after 2 to 3.5 s, and the evidence must come again.
+- **Two priorities in one turn.** It wakes at 98, and drops to 1 after 15 µs. A controller then gets its core back at once, and where there is none the responder goes on serving a crowd.
+  So the daemon need not know which of the two is in its way. Dropping to normal priority would have put it at the back of the crowd.
+- **The bound is a rest, not a trust in guests.** A turn ends after 180 µs, and the sleep that follows is 19 times what a controller may have lost.
+- **The main thread gets a loan,** since it admits guests. See below.
+
+We did not build a variant that is always at 98. It would interrupt every controller some hundreds of times a second on hosts that have no trouble.
+
+Two traps came from reading, and were not provoked. The kernel's throttle serves only normal threads, so one at priority 1 under a task that never yields could not even die. Whoever moves a starved responder therefore also takes its priority back.
+And a thread without CAP_SYS_NICE may not clear SCHED_RESET_ON_FORK, so the loan keeps that flag when it ends.
+
+**The simulator used to forbid the daemon any priority.** It now permits it, as the packaged unit does, and `real_time_daemon = false` gives the old set-up. Figures from before and after are comparable only with that key.
+
+## What it gains
+
+@GAINS@
+
+## What it costs a controller
+
+`experiments/real_time_responders/measure.py`: 24 guests on own oscillators, and staggered 1 kHz controllers at 80% on each of four cores, for 5 s. A figure is the time from the controller's last instruction to its next, where another thread ran between.
+The machine was a cloud VM whose other cores were compiling, which is where the milliseconds come from. One run each, with the rest reckoned for 15 µs of switches:
+
+| work above controllers, µs | times a second | 10%; median; 90%; 99%, µs | dropouts |
+|---|---|---|---|
+| none: the daemon stays normal | 0 | | 24 |
+| 25 | 479 | 29; 50; 70; 163 | 0 |
+| **15** | 477 | 34; 45; 65; 256 | 0 |
+| 8 | 1,039 | 29; 37; 52; 115 | 0 |
+| 1 | 996 | 21; 26; 33; 48 | 22 |
+
+@COSTS@
+
+**The aim of 50 µs at a time is met at the median only.** A turn that does nothing costs 26 µs here, and 48 at the 99th percentile: a timer's interrupt, two switches and a timer to set, all under a hypervisor and on cold caches.
+No turn that serves a guest fits in what is left. We had guessed 15 µs for that overhead, and the rest is now reckoned with 25. Bare metal was not measured.
+At 8 µs the turns are shorter but twice as many, so controllers lose more in all. And a look at the bookings grows with the guests, so we kept some room. With 256 guests, 15 µs did no worse than 25: back in 1.7 to 2.9 s, against 2.5 to 4.3.
+
+The agent's rescuer is a separate matter. It still holds a controller up for a whole round, but only one that has left it no turn for 40 ms.
+
+## The crowd
+
+1,024 agents boot by hand on four cores, each with an endless loop, and the daemon has no weight. One run each, in this order, so each row includes those above it.
+
+| | admitted after 10 s | last guest SYNCED, s after the last launch | what held it up |
+|---|---|---|---|
+| real-time responders | 49 to 61 | not in 10 | the daemon's main thread got under 1% of a core |
+| and the loan to the main thread, and rescues that wait four sleeps | | 8.6 and 10.2 | it waited for the region folder's lock, behind starved agents |
+| and agents that do not poll at 20 Hz for their calibration | all, by 4 s | 6.3 | |
+| and rests that grow with the crowd | all, by 2 s | 5.4 | |
+
+We had expected spinning to be the thief. But agents that are not yet admitted do not spin. Their main threads took 150 to 200%, and their rescuers 76 to 134%, since each poll was late and earned a rescue.
+
+Spinning is the thief where nobody has privilege. The rest was capped at 125 ms, which pays for a vain round of 350 µs only up to 357 guests. With 1,024:
+
+| no privilege | agents' timing threads, % | daemon's responders, % | outside SYNCED after 10 s | dropouts |
+|---|---|---|---|---|
+| capped at 125 ms | 209 to 242 | 6 to 8 | 207 | 7 |
+| a vain round is paid in full | 85 to 95 | 20 to 25 | 181 | 1 |
+
+A SYNCED guest still rests for a sixteenth of its margin at most, so it comes before those that wait to enter. Such a host is slow, and is not free of dropouts.
+
+## What is left
+
+@LEFT@

@@ -1,6 +1,6 @@
 # Beside real-time loops, one core's guests can take over 3 s to be SYNCED
 
-**Found by** the live test of full hosts, in one full test run of three on that machine. **Open.**
+**Found by** the live test of full hosts, in one full test run of three on that machine.
 
 **Promise.** SYNCED returns within 3 s on a host with no idle core.
 
@@ -27,5 +27,6 @@ We do not know what narrowed the overlap in the failed run. Its slow core was no
 None ends it, so none stayed. We took the first for a gain until the later runs.
 This release may be worse than 0.4.0 here: it was in 6 pairs of runs, and better in 2. But one variant's runs range from 0 to 14. In virtual time, with 1 to 3% of the exchanges quick, this release was outside SYNCED for less time than 0.4.0.
 
-**Test.** `test_beside_real_time_loops_every_guest_is_back_in_time`, in tests/sim/live/test_full_hosts_long.py, is expected to fail at times. Its limits are as they were.
-Any other breach, an avoidable dropout, or more late guests than one core has is still a plain failure.
+**Fix.** None of those could end it, since at some phases the gaps do not overlap at all. A responder now [outranks the loops for short turns](../real-time-responders.md). A daemon that may not do that is as it was.
+
+**Test.** `test_beside_real_time_loops_every_guest_is_back_in_time`, in tests/sim/live/test_full_hosts_long.py. tests/host/test_real_time_loops.py staggers the loops so that no gaps overlap, and fails every time at 0.5.0.

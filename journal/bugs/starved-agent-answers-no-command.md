@@ -17,4 +17,4 @@ By reading, that is because each command gets a new thread, which inherits no lo
 
 Untried: give the disk threads and the owners' listener a pulse each, so that the rescuer sees when they are overdue. That puts SQLite's work above the controller. The restart is out of the agent's reach, since systemd itself is starved.
 
-The test is marked `starved-agent-answers-no-command` in tests/guest/test_scheduling.py.
+The test is marked `starved-agent-answers-no-command` in tests/guest/test_scheduling.py. It used to send one command, which could come just before the throttle's turn and pass. It now sends them for 2 s, and the slowest took 0.94 or 0.95 s in six runs of six.
