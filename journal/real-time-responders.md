@@ -40,7 +40,19 @@ And a thread without CAP_SYS_NICE may not clear SCHED_RESET_ON_FORK, so the loan
 
 ## What it gains
 
-@GAINS@
+With 24 guests beside those staggered loops, the last is SYNCED 0.21 s after a pause at 80%, and 0.33 s at 90% (one run each).
+
+In the simulator, with own oscillators, in three alternating runs of 9 s. The pause begins at 3.2 s, so a boot that takes longer shows only as over that.
+
+| | the daemon's priority | last guest SYNCED after the boot; after a pause, s | dropouts |
+|---|---|---|---|
+| 24 busy guests on 4 cores, loops at 65% | forbidden | over 3.2 in all; 0.70 to 0.86 | 0, 0, 2 |
+| | permitted | 0.95 to 1.06; 0.41 to 0.59 | none |
+| 128 on 2 cores, beside a normal loop on each | forbidden | 1.46 to 2.46; 0.79 to 1.60 | none |
+| | permitted | 1.16 to 2.04; 0.67 to 0.69 | none |
+
+The two live tests beside loops at half duty passed 10 runs of 10, with no dropout. Their slowest recovery took 0.85 s.
+With two of eight guests flooding beside loops at 65%, all four responders stayed raised, and each took 3 to 5% of a core. No other guest dropped out.
 
 ## What it costs a controller
 
@@ -55,7 +67,8 @@ The machine was a cloud VM whose other cores were compiling, which is where the 
 | 8 | 1,039 | 29; 37; 52; 115 | 0 |
 | 1 | 996 | 21; 26; 33; 48 | 22 |
 
-@COSTS@
+As shipped, in three runs: about 520 times a second and 2.5% of the core, with a median of 44 to 47 µs, 63 to 65 at 90%, and 105 to 133 at 99%. A third of the stretches were over 50 µs.
+Beside controllers at 40%, one run gave 161 times a second and 0.7%.
 
 **The aim of 50 µs at a time is met at the median only.** A turn that does nothing costs 26 µs here, and 48 at the 99th percentile: a timer's interrupt, two switches and a timer to set, all under a hypervisor and on cold caches.
 No turn that serves a guest fits in what is left. We had guessed 15 µs for that overhead, and the rest is now reckoned with 25. Bare metal was not measured.
@@ -87,4 +100,17 @@ A SYNCED guest still rests for a sixteenth of its margin at most, so it comes be
 
 ## What is left
 
-@LEFT@
+**Busy guests beside loops of 80% or more.** In the simulator each guest also runs an endless loop, and the daemon has no weight. Six guests and the daemon then share a fifth of a core.
+The boot took over 3 s in every run. On own oscillators, two runs at 80% had 17 and 18 dropouts, and two at 90% had 1 and 13. In the run that we looked into, all came after the daemon's restart:
+the guests had no exchange for 1.5 s, though the daemon was down for only 0.3. A daemon starts at normal priority, so we take its start to be starved. The packaged weight should help, and was not measured there.
+
+| tried, at 80% | boot, s | dropouts |
+|---|---|---|
+| a guest counts only the time that it really spun (`experiments/responders/spin-time.patch`) | 1.8 and 3.2 | 24 and 24 |
+| the daemon starts at priority 1, with its responders raised (`experiments/real_time_responders/start.patch`) | 2.3 to 3.1 | 0, 3 and 10 |
+
+The second is the way to go on. It did not end the dropouts, and as written it would trap a start on a core that is never yielded.
+
+**A daemon with no right to a priority** is no better beside real-time loops than it was.
+
+**The hold is checked between steps.** A look at the bookings, or a new port table, is one step, and grows with the guests. Its cost to a controller was measured with 24 only.
