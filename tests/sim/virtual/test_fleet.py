@@ -159,6 +159,32 @@ event = [{kind = "stall", scope = "agent", share = 0.6, ms = [0.01, 3]},
     assert report["worst"]["overshoot_ns"]["value"] <= 250
 
 
+def only_a_known_bug_breaks(promise, text, folder):
+    sim(written(folder, text), "--virtual", "--seed", 1, "--hosts", 200, "--out", folder)
+    promises = json.loads((folder / "report.json").read_text())["promises"]
+    assert {name for name, judged in promises.items() if judged["breaches"]} <= {promise}
+    with the_bug():
+        assert promises[promise]["held"]
+
+
+@known_bug("young-clock-overshoots-in-stalls")
+def test_a_young_clock_whose_exchanges_stall_does_not_overshoot(tmp_path):
+    text = """seconds = 2
+guests = 8
+event = [{kind = "stall", scope = "agent", share = 0.9, ms = [0.05, 12]},
+         {kind = "pause", counter = "frozen", at = 0.1, until = 1.1}]"""
+    only_a_known_bug_breaks("no_overshoot", text, tmp_path)
+
+
+@known_bug("wide-bound-stands-further-ahead")
+def test_a_short_pause_under_a_wide_bound_leaves_no_more_lead_than_allowed(tmp_path):
+    text = """seconds = 0.25
+guests = 8
+event = [{kind = "stall", scope = "agent", share = 0.3, ms = [0.05, 100]},
+         {kind = "pause", counter = "frozen", at = 0.1, until = 0.12}]"""
+    only_a_known_bug_breaks("slews_only", text, tmp_path)
+
+
 CROWDED = """seconds = 8
 guests = 8
 group = [{oscillator = "shared", sync_hz = "auto"}]
