@@ -27,7 +27,8 @@ None of these was built. They were weighed on paper.
 
 **A wrong first try.** A silence of over 5 s ended the stretch, and the next look began a new one at once, on the same stale report. A unit test showed it. A look that finds no new report now changes nothing.
 
-**After a first use.** `--at` added its five minutes to the future and to the day before, so a question just after a page always exited 3. Its margin now stops at the present, and a date has none. A future that the user names still exits 3.
+**After a first use.** `--at` added its five minutes to the future and to the day before, so a question just after a page always exited 3. Its margin now stops at the present, and a date has none. Today's date and the present minute still exited 3 every time, for their rest, so a script could not tell a quiet day from a dead daemon.
+A day, minute or second that has begun now ends at the present too. One that has yet to begin exits 3.
 
 **Cost.** 128 idle guests on 3 cores, in % of a core over 9 s, alternating with a build that records nothing. The runs differ by as much as the cost.
 

@@ -38,16 +38,21 @@ struct EventsArguments {
 
 Period period_of(const Command& command, const EventsArguments& arguments, Nanos now) {
   constexpr Nanos kAround = std::chrono::minutes{5};
+  // Of a day, minute or second that has begun, only the part up to now is meant.
+  const auto end_of = [now](const std::string& text) {
+    const Nanos last = parse_moment(text, now, End::kLast);
+    return parse_moment(text, now) <= now ? std::min(last, now) : last;
+  };
   Period period;
   if (command.given("--at")) {
     const Nanos moment = parse_moment(arguments.at, now);
     const Nanos last = parse_moment(arguments.at, now, End::kLast);
     // The margin is not the user's choice, so it takes in neither the future nor another day than was named.
     const Nanos margin = last - moment < kAround ? kAround : Nanos{};
-    period = {moment - margin, std::max(std::min(moment + margin, now), last)};
+    period = {moment - margin, std::max(std::min(moment + margin, now), end_of(arguments.at))};
   }
   if (command.given("--since")) period.since = parse_moment(arguments.since, now);
-  if (command.given("--until")) period.until = parse_moment(arguments.until, now, End::kLast);
+  if (command.given("--until")) period.until = end_of(arguments.until);
   if (period.since > period.until)
     throw BadInput(fmt::format("the period would start at {}, after its end at {}",
                                utc_text(period.since.count(), 0), utc_text(period.until.count(), 0)));

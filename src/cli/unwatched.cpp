@@ -37,9 +37,8 @@ Period with_a_start(Period period, const fs::path& record) {
 }  // namespace
 
 void await_records(const Records& records, const Question& question) {
-  // A time without decimals takes in all of its second, which may be the present one.
   const Nanos end = end_of(question);
-  if (!question.names_a_period() || end > question.asked_at + std::chrono::seconds{1}) return;
+  if (!question.names_a_period() || end > question.asked_at) return;
   const auto deadline = std::chrono::steady_clock::now() + monitor::kLongestLag;
   for (const auto& record : records) {
     while (may_yet_reach(record.second, end) && std::chrono::steady_clock::now() < deadline)

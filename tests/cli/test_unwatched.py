@@ -11,6 +11,7 @@ import pytest
 from rig import PREFIX, cotime, wait_for
 
 SECOND = 10**9
+DAY = 86400 * SECOND
 SIDES = pytest.mark.parametrize("side", ["host", "guest"])
 
 
@@ -94,6 +95,19 @@ def test_at_asks_about_no_future_and_no_other_day(press):
     moment = text_of(watched_moment(press, "host"))
     assert all(until <= moment for _, until in unwatched(moment))
     assert unwatched("2020-02-02") == [("2020-02-02T00:00:00.000", "2020-02-02T23:59:59.999")]
+
+
+@SIDES
+def test_a_day_or_minute_that_has_begun_is_asked_about_up_to_now(press, side):
+    def events(*period, expect=0):
+        place = ["--regions", press.regions] if side == "host" else ["--clock", press.clock("press")]
+        return cotime("events", *place, "--since", since, *period, expect=expect)
+
+    since = text_of(watched_moment(press, side))
+    day, minute = since[:10], since[:16]
+    for period in ("--at", day), ("--until", day), ("--at", minute):
+        assert events(*period).stdout == ("No dropouts.\n" if side == "host" else "")
+    assert "nobody watched" in events("--until", text_of(time.time_ns() + 2 * DAY)[:10], expect=3).stderr
 
 
 @pytest.mark.parametrize("side, victim", [("host", "daemon"), ("host", "agent"), ("guest", "agent")])
