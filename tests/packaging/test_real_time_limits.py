@@ -1,5 +1,7 @@
 """What a guest on a real-time kernel still cannot do."""
 
+import time
+
 import pytest
 
 from image import REAL_TIME_KERNEL
@@ -36,9 +38,11 @@ def test_a_guest_that_is_restored_while_it_mounts_its_region_gets_a_clock(power_
     guest.shell.sh("systemctl start --no-block cotime-guest; cat /run/held")
     guest.save_and_restore()
     guest.shell.sh("true >/run/restored")
+    deadline = time.monotonic() + 30
     wait_for(lambda: waits_for_the_queue() or guest.has_bound(), 60, "bound, nor the known cause of none")
     with the_bug():
         wait_for(guest.has_bound, 30, "bound")
+        assert time.monotonic() < deadline
 
 
 def test_a_disk_that_is_plugged_in_during_the_rescan_stays(power_on, shared):
