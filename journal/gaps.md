@@ -12,7 +12,7 @@ We went through every part of `src/sync` for the same fault:
 | acquisition | started again after 58 ms | only after an outage: over 400 ms, and longer than the margin that the last round left |
 | ... | started again whenever the clock was far off, which after a long gap on a young frequency it always is | only if the rounds before were poor |
 | the lock detector's trial | started again after 58 ms | only if the margin ran out |
-| its margin of 200 ms | a gap of 300 ms just after entering was a dropout | eight times the longest gap seen, up to 400 ms |
+| its margin of 200 ms | a gap of 300 ms just after entering was a dropout | eight times the longest gap seen, up to 400 ms; [later more](crowds.md#the-margin-to-enter-with) |
 | useful rounds | forgotten after 58 ms | only after an outage |
 | blocks | a half-filled block was thrown away after 256 ms. With every gap that long, the filter never got a measurement | it is used |
 | a stored asymmetry | stayed tied to the first rounds until a whole block came, which might be never | a count of blocks |

@@ -27,8 +27,8 @@ The fixes since 0.4.0 made a start dearer, by 2 to 3 ms on 13 or 14. That is spr
 We had guessed that one new mechanism was to blame, and that removing it would do. `perf` showed none: the largest rises were 0.6 ms in page faults and 0.4 ms in `openat`.
 Ending the trial for SYNCED sooner could spare the last second at most, and [costs dropouts](lucky-path-enters-late.md). With 512 guests, hardly any was SYNCED at 3 s.
 
-**Open.** A plant's 24 guests are far from this, and VMs take much longer to boot than their agents to start.
+**Fixed for 256 guests.** The starts were only a part of it. Agents that waited also polled, and so starved the daemon. [The trials](../crowds.md) have the causes and the figures.
 
-**Tests.** The case that showed it, in tests/sim/live/test_full_hosts_long.py, is now expected to fail at times. Only a late boot counts as this bug there, and all else must hold.
-tests/sim/live/test_crowds.py runs the same scenario with no other test beside it, and allows nothing. It also boots 512 guests, which is expected to fail, and does with 0.4.0 too.
-At first we only moved the case there. A second reader objected that its failure had been a true one, so it also stays where it was.
+**Open for 512 on 4 cores.** Beside other work the last of them still takes 2.8 to 4.1 s. About half of that is the starts, and half [the rests between rounds](../crowds.md#what-limits-512-guests-now).
+
+**Tests.** tests/sim/live/test_full_hosts_long.py and tests/sim/live/test_crowds.py boot such crowds, and check every reading. How long a boot takes follows the speed of the cores, so it is a stated limit.

@@ -11,6 +11,7 @@ Each of those came within 0.35 s of entering SYNCED after a boot or a pause.
 
 **Tried, and failed.** Entering at once only with a margin of 400 ms, whatever gaps were seen. On an idle host SYNCED then took about 450 ms, and 17 tests hold that to 250 to 310 ms. It would not have covered the longest gaps either.
 
-**Open.** A cap of more than 400 ms on the margin that is asked after gaps would cover those, but it adds to recoveries on crowded hosts, which are the nearest to 3 s. That has not been tried.
+**Fixed.** A guest that is kept waiting at all, or was before a pause, now enters only with 400 ms and half its longest gap. [The trials](../crowds.md#the-margin-to-enter-with) have the rules that lost.
+A guest that shows no sign of a busy host before its first long stop still enters with 200 ms. We did not see that in any trace of a quota. The dropout itself never came again, with the old rule or the new, so the evidence is the margins and virtual time.
 
-**Test.** `test_no_guest_under_a_quota_drops_out_just_after_it_entered`, in tests/sim/live/test_full_hosts_long.py, may fail. A second such dropout in a run, or any other under a quota, still fails the test beside it, which now prints each one.
+**Tests.** `Entering.*`, in tests/sync/gaps_test.cpp; two of them fail with the old rule. The quota cases of tests/sim/live/test_full_hosts_long.py run it live.
