@@ -36,6 +36,8 @@ We did not build a variant that is always at 98. It would interrupt every contro
 Two traps came from reading, and were not provoked. The kernel's throttle serves only normal threads, so one at priority 1 under a task that never yields could not even die. Whoever moves a starved responder therefore also takes its priority back.
 And a thread without CAP_SYS_NICE may not clear SCHED_RESET_ON_FORK, so the loan keeps that flag when it ends.
 
+A third was found by the tester of loaded hosts. A reference that cannot be read gives the same time at every look. The jump to that time made the main thread seem overdue, and the loan then lasted as long as the failure. None is made now without a time to end it by.
+
 **The simulator used to forbid the daemon any priority.** It now permits it, as the packaged unit does, and `real_time_daemon = false` gives the old set-up. Figures from before and after are comparable only with that key.
 
 ## What it gains
@@ -113,4 +115,4 @@ The second is the way to go on. It did not end the dropouts, and as written it w
 
 **A daemon with no right to a priority** is no better beside real-time loops than it was.
 
-**The hold is checked between steps.** A look at the bookings, or a new port table, is one step, and grows with the guests. Its cost to a controller was measured with 24 only.
+**The hold is checked between steps.** A look at the bookings, or a new port table, is one step, and grows with the guests. With 128 and 512 guests, the median hold was still 38 to 53 µs, and each controller lost 4 to 5% of its core (two runs of 3 s each).

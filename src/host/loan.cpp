@@ -29,6 +29,8 @@ void Loan::tend(HostTime now) {
   const Nanos age = std::chrono::abs(now - lent_at);
   if (!permitted_ || age < kLentFor) return;
   if (lent_.exchange(false)) set(0);
+  // A reference that cannot be read stands still, so a loan would never end.
+  if (now < HostTime{}) return;
   if (age < 2 * kLentFor || std::chrono::abs(now - passed_.load()) < kOverdueAfter) return;
   if (!lent_at_.compare_exchange_strong(lent_at, now)) return;
   lent_ = true;

@@ -49,6 +49,18 @@ TEST(MainThreadsLoan, LastsHalfOfTheTimeForWhichItIsOverdueIfItIsPermitted) {
   }
 }
 
+TEST(MainThreadsLoan, DoesNotLastWhileTheReferenceCannotBeRead) {
+  constexpr HostTime kUnreadable{-1ns};
+  for (const Nanos last_look : {10ms, 1000ms}) {  // The second finds the thread overdue.
+    with_loan(true, [=](Loan& loan) {
+      loan.tend(kLastPass + last_look);
+      loan.tend(kUnreadable);
+      loan.note_pass(kUnreadable);
+      EXPECT_FALSE(is_real_time());
+    });
+  }
+}
+
 TEST(MainThreadsLoan, IsNotInheritedAndEndsThoughNoResponderRunsAgain) {
   with_loan(true, [](Loan& loan) {
     loan.tend(kLastPass + 1s);
