@@ -71,7 +71,8 @@ def on_the_real_counter() -> dict[str, Case]:
 def on_a_full_host() -> dict[str, Case]:
     cases: dict[str, Case] = {}
     for oscillator, cpu_target in (("shared", 8), ("own", 35)):
-        for guests, cores, synced_in_s in ((24, 8, 0.5), (24, 4, 1), (24, 2, 3), (256, 8, 1), (256, 4, 2)):
+        for guests, cores, synced_in_s in ((24, 8, 0.5), (24, 4, 1), (24, 2, 3), (256, 8, 1), (256, 4, 2),
+                                           (512, 4, 3)):
             cases[f"full-host/{guests}-on-{cores}/{oscillator}"] = partial(
                 full_host, guests=guests, cores=cores, oscillator=oscillator, synced_in_s=synced_in_s,
                 cpu_target=cpu_target if (guests, cores) == (24, 8) else None)
