@@ -78,9 +78,7 @@ Action AgentMachine::on(const Published& event) {
   const Nanos spun = sent_ ? burst_.spun() : Nanos::zero();
   // The wake-up and the work count too, unless the first knock was answered.
   const Nanos spent = spun + (sent_ && spun < Burst::kLeastPatience ? Nanos::zero() : kRoundCost);
-  // However large the crowd, a round that spun in vain is paid for in full.
-  const Nanos longest_rest = std::max(2 * kRest, (longest_spin(guests()) + kRoundCost) * guests());
-  rest_owed_ = std::min(std::max(rest_owed_ - rested, -kRest) + spent * guests(), longest_rest);
+  rest_owed_ = std::min(std::max(rest_owed_ - rested, -kRest) + spent * guests(), 2 * kRest);
   // But CPU time is never saved at the price of a dropout: the holdover margin must have room for many more
   // tries.
   if (const Nanos margin = synchronizer_.holdover_margin(); sent_ && margin > Nanos::zero())

@@ -20,8 +20,7 @@ namespace cotime::rounds {
 // wake-up.
 constexpr Nanos kTick = sync::kDefaultPeriod;
 
-// How long a guest rests after a round in which it spun in vain, on a crowded host. A larger crowd, whose
-// shares would be under the least spin, rests longer.
+// How long a guest rests after a round in which it spun in vain, on a crowded host. Twice this is the most.
 constexpr Nanos kRest = 8 * kTick;
 
 // The most that a guest spins for a responder in one round. It is its share of that rest, but always

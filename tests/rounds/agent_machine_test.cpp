@@ -235,17 +235,6 @@ TEST(AgentMachine, GuestsThatGoUnansweredAskLessOftenAndSpinOnAboutOneCoreInAll)
   }
 }
 
-TEST(AgentMachine, ACrowdOfAnySizeThatWaitsToEnterSpinsOnUnderOneCore) {
-  for (const std::size_t guests : {512, 1024, 1900}) {
-    World world;
-    world.host.least_period = least_period(guests);
-    world.answers = [] { return false; };
-    const Tally tally = world.run_for(20s);
-    EXPECT_LT(tally.spun * guests, 20s) << guests;
-    EXPECT_GT(tally.spun * guests, 10s) << guests;
-  }
-}
-
 TEST(AgentMachine, ASlowGuestMakesUpAMissedRoundAtOnce) {
   World world(kSlowPeriod);
   world.run_for(5s);
