@@ -71,3 +71,31 @@ On 2 cores `.ci/run` would take some three hours. We ran its live and packaging 
 
 With the linters beside the tests, and other work on the machine, five checks were skipped for stolen time, where three are allowed. The stages now run in turn. [Later](build-time.md#ci) the linters moved beside the sanitizers' builds.
 Tests that could not be judged get one more turn, alone. One that failed gets none. This costs the aim of 15 minutes: the emulated upgrade alone takes 11.
+
+## After 0.5.0: CI fails for bugs, and only for bugs
+
+CI refused four submissions of five, each on one to three of about 175 tests. Most of those were bugs of the product, in [crowds](crowds.md) and [beside real-time loops](real-time-responders.md). The last was [the judge's](bugs/judge-takes-a-catch-up-for-a-step.md).
+But the run also made its own luck, and had grown ways to forgive itself.
+
+| what was wrong | what we did |
+|---|---|
+| 18 cores of package builds ran beside the tightest live test. A core's speed varies twofold with work on the others, so cores of its own do not shield a test | Three stages: what only computes, the rest, and the live tests |
+| `cotime qualify` visits every CPU | The tests that run it are not in the live stage |
+| RapidCheck and the fuzzers drew a fresh seed | They have a fixed one. Fault tests keep fresh seeds, since a live run is not repeatable anyway. A fuzzer still runs for a time, so a quicker machine gets further |
+| Four speed figures were asserted: the slice's share, idle wake-ups, the simulator's CPU for ten times the events, and a crowd's boot | They are the benchmark's rows `slice`, `cpu`, `events` and `full-host`. The tests still check every reading, and the 3 s after a pause or a restart |
+| `ConditionTest` raced a thread against a deadline | Its agent writes in each pause of the look. It counts pauses, which a slow machine can only make fewer |
+| Tests that could not be judged got a second turn, with fresh seeds | One turn. More than three unjudged checks fail the run |
+| A skip for stolen time also dropped the check of the epoch | The epoch is checked first |
+| Twelve expected failures could also pass | None can. Their bugs are fixed, or their tests now show them every time. One mark came off after 335 clean runs, with its failure untraced |
+
+**How to make stages.** Three calls of `ctest` with labels were the obvious way. They lost, since a user's `-R` leaves some of them empty, and the second would build the packages again for its fixtures.
+A test that stands between the stages would assert nothing, and `-R` would drop it. So each test `DEPENDS` on all those of the earlier stages, which orders them and selects nothing. A test's properties can be set only in its own folder,
+so the lists are generator expressions, which CMake fills in at the end.
+
+**Cost.** We expected the stages to add five minutes. They added under one: the tests took 964 s, where the last run without them took 923 s with its build and five fewer tests.
+The sanitizers had waited five minutes for one program. With each program's cases dealt out to four processes they take 147 s, where they took 455. The whole run took 24 minutes, with a warm ccache for the main build.
+
+**ccache** at first missed a quarter of the files in a second clone, which then took 3.5 minutes of CPU. We took the unity files' absolute includes for the cause, but the misses went with the paths in `__FILE__`, which `-fmacro-prefix-map` removes.
+
+**What is left.** The simulator's daemon may now take a real-time priority, as the packaged one does, which makes a fault test easier. [A second reader](second-reading.md) objected, so the full hosts that held without it still run without it.
+Some set-ups still sleep, mostly to give a wrong line the time to appear in a log. A slow machine makes those weaker, and seldom red.

@@ -100,6 +100,26 @@ Spinning is the thief where nobody has privilege. The rest was capped at 125 ms,
 
 A SYNCED guest still rests for a sixteenth of its margin at most, so it comes before those that wait to enter. Such a host is slow, and is not free of dropouts.
 
+### The growing rests were taken out again
+
+They had been tried only on four cores. The first comparison with 0.5.0 on a large host showed what they cost there: every guest rests as if all of them had one core to spin on, whatever the host has.
+These are seconds until the last guest is SYNCED, with the priority permitted and no weight, as the median and range of three alternating runs. Each pair of rows is one comparison. In the last two, the machine lost more time to its hypervisor.
+
+| | rests | after a boot | after a pause | after a restart |
+|---|---|---|---|---|
+| 1,024 on 32 | 0.5.0 | 3.25 (3.22 to 3.61) | 1.82 (1.80 to 1.97) | 1.89 (1.71 to 2.01) |
+| | growing | 6.10 (5.76 to 6.11) | 3.06 (2.78 to 3.06) | 3.74 (3.60 to 4.25) |
+| 1,024 on 32, later | growing | 6.58 (5.95 to over 8) | 3.66 (3.23 to over 8) | 3.91 (3.74 to 5.89) |
+| | capped | 3.40 (3.40 to 3.81) | 2.52 (1.79 to 2.88) | 2.33 (1.97 to 2.41) |
+| 512 on 4 | growing | 4.49 (3.57 to 4.92) | 2.51 (2.06 to 3.08) | 2.58 (2.57 to 3.78) |
+| | capped | 3.77 (3.67 to 3.77) | 1.79 (1.45 to 2.12) | 2.02 (1.80 to 2.12) |
+
+So they broke the promise of 3 s where 0.5.0 kept it. With the cap, 1,024 agents on four cores were still all SYNCED within 10 s in three runs of three, and the daemon had 38 to 49% of a core. The priority does that work.
+What the growing rests gained is lost only to a daemon with no privilege, which is as it was in 0.5.0. They are in `experiments/real_time_responders/growing-rests.patch`.
+
+Two other ways were weighed, and not built. A rest that grows only with the time for which the guest has gone unserved would seldom grow where one round in five is served.
+A budget that is a share of the host's cores goes to the cause, but the daemon would have to tell its guests how many it has. That is the one to try.
+
 ## What is left
 
 **Busy guests beside loops of 80% or more.** In the simulator each guest also runs an endless loop, and the daemon has no weight. Six guests and the daemon then share a fifth of a core.

@@ -18,9 +18,9 @@ class BugShown(Exception):
     pass
 
 
-def known_bug(name, race=False):
-    """The test must fail inside `the_bug()`. That of a race may also pass."""
-    return pytest.mark.xfail(reason=f"known bug: {name}", raises=BugShown, strict=not race)
+def known_bug(name):
+    """The test must fail inside `the_bug()`, every time."""
+    return pytest.mark.xfail(reason=f"known bug: {name}", raises=BugShown, strict=True)
 
 
 @contextlib.contextmanager

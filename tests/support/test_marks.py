@@ -22,7 +22,6 @@ from prerequisites import could_not_judge, go_without, require
     ("@known_bug('some')", "with the_bug(): assert False", "xfailed", "xfailed"),
     ("@known_bug('some')", "assert False", "failed", "failed"),
     ("@known_bug('some')", "pass", "failed", "failed"),
-    ("@known_bug('some', race=True)", "pass", "xpassed", "xpassed"),
 ])
 def test_the_outcome(tmp_path, mark, body, by_hand, in_ci):
     (tmp_path / "test_it.py").write_text(f"{HEAD}{mark}\ndef test_it():\n    {body}\n")
