@@ -46,6 +46,9 @@ def test_the_daemon_outweighs_busy_vms_and_serves_them(start, tmp_path):
     wait_for(all_are_served, 120, "exchanges")
     weights = host.sh("cd /sys/fs/cgroup; cat cotime.slice/cpu.weight machine.slice/cpu.weight")
     assert weights.split() == ["10000", "100"]
+    # At its start the daemon tries the priority of its real-time turns, and says if that is refused.
+    logged = host.sh("journalctl --sync; journalctl -u cotime-host")
+    assert "serving" in logged and "RLIMIT_RTPRIO" not in logged, logged
 
     # A polling daemon always wants its CPU, as any does when it has many guests to serve.
     host.sh("printf 'mode = \"poll\"\\ncpu = 0\\n' >/etc/cotime/host.conf.d/poll.toml")
