@@ -99,3 +99,12 @@ The sanitizers had waited five minutes for one program. With each program's case
 
 **What is left.** The simulator's daemon may now take a real-time priority, as the packaged one does, which makes a fault test easier. [A second reader](second-reading.md) objected, so the full hosts that held without it still run without it.
 Some set-ups still sleep, mostly to give a wrong line the time to appear in a log. A slow machine makes those weaker, and seldom red.
+
+**The runs that were fixed beforehand,** at 630f847, on a machine that other work loaded too. None failed, and none was repeated.
+
+| | runs | dropouts of the worst guest | slowest recovery; boot, s | worst error, ns |
+|---|---|---|---|---|
+| 256 guests on 4 busy cores, each oscillator | 10 and 10 | 0 | 1.80; 2.39 | 478 |
+| 24 beside real-time loops at half duty, each oscillator | 10 and 10 | 0 | 0.51; 1.30 | 303 |
+| ferrowind.toml, half of them on two cores beside three loops | 10 | 1, not avoidable | 0.79; 1.70 | 325 |
+| ferrowind-shared.toml, likewise | 10 | 0 | 0.71; 1.64 | 301 |
