@@ -86,4 +86,4 @@ None showed in the reader's own runs.
 The author of the rules of entry saw that crowd [fail in 1 run of 6](crowds.md), with two dropouts and a recovery of 3.3 s. That is a true failure, which may show again on two cores. With 256 guests on four, 6 of 6 passed.
 
 So few runs rule out only frequent failures. The tests with emulated VMs were read and not run, and nothing was run under a sanitizer.
-Two open bugs of stalled exchanges, [an overshoot](bugs/young-clock-overshoots-in-stalls.md) and [a lead](bugs/wide-bound-stands-further-ahead.md), have no excuse in any live test, so a fresh seed may show one.
+Two open bugs of stalled exchanges, [an overshoot](bugs/clock-drifts-through-a-wide-proof.md) and [a lead](bugs/wide-bound-stands-further-ahead.md), have no excuse in any live test, so a fresh seed may show one.

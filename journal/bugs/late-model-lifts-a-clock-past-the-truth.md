@@ -31,7 +31,7 @@ Release 0.5.0 could also [see a lead that was not there](held-up-agent-steps-ahe
 
 **What a wider search then found.** We drew 60 mixes of stalls, gaps, kills and up to three pauses in a row, and ran each on 60 hosts in virtual time. None of these was changed.
 
-- Of the 3,600 hosts, [25 overshot](young-clock-overshoots-in-stalls.md), by up to 24 µs. We traced one, of 456 ns. Its clock happened to be right, inside a proof of ±75 µs, and drifted through the truth in 100 ms of stalled exchanges. No clock could have known where zero was.
+- Of the 3,600 hosts, [25 overshot](young-clock-overshoots-in-stalls.md), by up to 24 µs. We traced one, of 456 ns. Its clock happened to be right, inside a proof of ±75 µs, and drifted through the truth in 100 ms of stalled exchanges. We thought that no clock could have known where zero was, but it had come there from behind.
 - With a vmclock marker alone, a jump back [loses order](jump-back-without-a-date.md), as is known.
 - In 30 mixes the checker found a clock [further ahead at a marker](wide-bound-stands-further-ahead.md) than it allows. In the three that we counted, it does so as often without this fix. In each of three traces, the pause came while the bound was still over a millisecond.
   The page allows 1% of the time since its tie, which lies a bound before the last reading. The checker allows 1.1% of the time since that reading. So a short pause can exceed it by up to 1% of the bound: 2 and 17 µs in two traces.

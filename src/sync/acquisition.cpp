@@ -28,6 +28,9 @@ constexpr Nanos kLongest = 3s;
 // counter's frequency is likely to have changed at a disruption.
 constexpr double kMostOffKnown = 100 * kPpm;
 
+// Counters are made to run this close to their nominal frequency.
+constexpr double kFastestLikely = 100 * kPpm;
+
 // How a clock follows one edge of the interval.
 struct Edge {
   double pace = 0;
@@ -42,6 +45,16 @@ Edge edge_at(double frequency, double known) {
 Edge low_edge(const Interval& proved, const KnownFrequency& known) {
   const bool holds = known.settled && proved.clamp(known.value) == known.value;
   return edge_at(proved.low, holds ? known.value : proved.low);
+}
+
+Edge high_edge(const Interval& proved, const KnownFrequency& known) {
+  const double pace = known.settled ? known.value : std::max(known.value, kFastestLikely);
+  return edge_at(proved.high, proved.clamp(pace));
+}
+
+// The host's published time lifts an unsteered clock, so one that is far behind may just now be near.
+bool takes_a_side(const Acquisition::Round& round, double nearest) {
+  return std::abs(round.clock - nearest) > real(kSyncedLimit) || (round.unsteered && round.clock < nearest);
 }
 
 }  // namespace
@@ -76,10 +89,10 @@ StateEstimate Acquisition::first_aim(const Proved& proved, const StateEstimate& 
 std::optional<StateEstimate> Acquisition::aim(const Proved& proved, double frequency, const Round& round) {
   const double nearest = proved.offset.clamp(round.clock);
   const Edge low = low_edge(proved.frequency, round.known);
-  const Edge high = edge_at(proved.frequency.high, proved.frequency.clamp(round.known.value));
+  const Edge high = high_edge(proved.frequency, round.known);
   const Interval clear{proved.offset.low - low.leeway, proved.offset.high + high.leeway};
   const bool far_off = std::abs(round.clock - clear.clamp(round.clock)) > real(kSyncedLimit);
-  if (std::abs(round.clock - nearest) > real(kSyncedLimit)) {
+  if (takes_a_side(round, nearest)) {
     // After a narrow interval, only a young frequency or a long slew can be the cause. The rounds were good.
     if (was_wide_) since_.reset();
     done_ = false;

@@ -7,7 +7,7 @@
 // At first an edge moves at a frequency that may be 1% off, and any model may be the last for hours. So until
 // that is near the known frequency, a clock keeps to the known one, and stays a little short of the edge.
 // A guess is no such guide. A clock that is behind then takes its edge's frequency, since being slow never
-// costs it its order.
+// costs it its order. One that is ahead takes the fastest that is likely and that the proof allows.
 #pragma once
 
 #include <cstdint>
@@ -33,7 +33,8 @@ class Acquisition {
     double frequency = 0;  // And its own frequency.
     KnownFrequency known;
     bool sampled = false;
-    bool fit = false;  // The lock detector would allow SYNCED.
+    bool fit = false;        // The lock detector would allow SYNCED.
+    bool unsteered = false;  // The clock stands, or runs free.
   };
 
   // A clock that is still on its way keeps to its edge.

@@ -137,10 +137,12 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
   // A clock that stands at a marker has no frequency.
   const bool stands = current.target.rate.scaled == 0;
   const double own_frequency = stands ? round.known.value : frequency_of(current.target);
-  const StateEstimate target = acquisition_
-                                   .aim(round.proved, round.estimate.frequency,
-                                        {round.clock, own_frequency, round.known, round.sampled(), fit})
-                                   .value_or(StateEstimate{now, aim, round.estimate.frequency});
+  const bool unsteered = stands || current.free_running;
+  const StateEstimate target =
+      acquisition_
+          .aim(round.proved, round.estimate.frequency,
+               {round.clock, own_frequency, round.known, round.sampled(), fit, unsteered})
+          .value_or(StateEstimate{now, aim, round.estimate.frequency});
   // One with no bound may be standing or slewing back, and the truth may pass it before this model is shown.
   if (current.bound.initial == kUnbounded) acquisition_.forget_lead();
   // A new model starts on a whole nanosecond. Round after round, that would drag a clock that is coasting.

@@ -1,4 +1,5 @@
 // Outages, pauses, jumps and restarts.
+#include "support/known_bug.h"
 #include "sync/fixture.h"
 
 namespace cotime::sync::rig {
@@ -401,6 +402,46 @@ TEST(StandingClock, ThatWasJustAheadStaysBehindOnceTheTruthHasPassedIt) {
     const Tally tally = rig.run(0.1);
     EXPECT_LE(tally.most_ahead, 250) << lead.count();
     EXPECT_EQ(tally.dishonest + tally.backwards, 0) << lead.count();
+  }
+}
+
+TEST(StandingClock, DoesNotDriftThroughTheTruthInsideAWideProof) {
+  Rig rig(1);
+  stand_ahead_on_a_crowded_host(rig, 10'050us);
+  rig.world.ppm -= 50;
+  rig.run(0.001);
+  ASSERT_GT(rig.error(), 10'000);
+  const Tally tally = rig.run_without_agent(5);
+  EXPECT_EQ(tally.broken(), 0);
+  known_bug("clock-drifts-through-a-wide-proof", tally.most_behind <= kOvershoot);
+}
+
+// The host's published time leaves it there, if the daemon has published just before it answers.
+TEST(FreeClock, JustShortOfItsFirstProofStaysBehind) {
+  Rig rig(1);
+  rig.world.ppm = 90;
+  rig.run(0.001);
+  rig.freeze(1);
+  rig.run_without_daemon(0.1);
+  rig.world.jump_reference(Nanos{rig.error() + 900});
+  rig.run(0.001);
+  ASSERT_NE(rig.reading().error, kUnbounded);
+  EXPECT_LE(rig.run_without_agent(0.8).most_ahead, kOvershoot);
+}
+
+TEST(Boot, ALeadThatIsPaidBackAtAGuessedFrequencyDoesNotOvershoot) {
+  for (const double guess_ppm : {0.0, 400.0}) {
+    for (const double ppm : {-90.0, -20.0, 90.0}) {
+      Rig rig(1);
+      rig.world.ppm = ppm;
+      rig.synchronizer().adopt({.frequency_ppb = guess_ppm * 1000});
+      rig.run(0.001);
+      rig.dates_markers = false;
+      rig.freeze(0, 20ms);
+      rig.run(0.001);
+      ASSERT_GT(rig.error(), 1'000'000);
+      EXPECT_LE(rig.run_without_agent(0.8).most_behind, kOvershoot) << ppm << " ppm, guessed " << guess_ppm;
+    }
   }
 }
 

@@ -159,21 +159,31 @@ event = [{kind = "stall", scope = "agent", share = 0.6, ms = [0.01, 3]},
     assert report["worst"]["overshoot_ns"]["value"] <= 250
 
 
-def only_a_known_bug_breaks(promise, text, folder):
-    sim(written(folder, text), "--virtual", "--seed", 1, "--hosts", 200, "--out", folder)
+def only_a_known_bug_breaks(promise, text, folder, seed=1):
+    sim(written(folder, text), "--virtual", "--seed", seed, "--hosts", 200, "--out", folder)
     promises = json.loads((folder / "report.json").read_text())["promises"]
     assert {name for name, judged in promises.items() if judged["breaches"]} <= {promise}
     with the_bug():
         assert promises[promise]["held"]
 
 
-@known_bug("young-clock-overshoots-in-stalls")
-def test_a_young_clock_whose_exchanges_stall_does_not_overshoot(tmp_path):
-    text = """seconds = 2
+def young_and_stalled(share, longest_ms):
+    return f"""seconds = 2
 guests = 8
-event = [{kind = "stall", scope = "agent", share = 0.9, ms = [0.05, 12]},
-         {kind = "pause", counter = "frozen", at = 0.1, until = 1.1}]"""
-    only_a_known_bug_breaks("no_overshoot", text, tmp_path)
+event = [{{kind = "stall", scope = "agent", share = {share}, ms = [0.05, {longest_ms}]}},
+         {{kind = "pause", counter = "frozen", at = 0.1, until = 1.1}}]"""
+
+
+@pytest.mark.parametrize(("share", "longest_ms"), [(0.9, 12), (0.3, 100)])
+def test_a_young_clock_whose_exchanges_stall_does_not_overshoot(tmp_path, share, longest_ms):
+    scenario = written(tmp_path, young_and_stalled(share, longest_ms))
+    report = run_virtual(scenario, tmp_path, "--seed", 1, "--hosts", 200)
+    assert report["worst"]["overshoot_ns"]["value"] <= 250
+
+
+@known_bug("late-model-pulls-a-clock-back")
+def test_a_late_model_does_not_pull_a_young_clock_back_through_the_truth(tmp_path):
+    only_a_known_bug_breaks("no_overshoot", young_and_stalled(0.3, 100), tmp_path, seed=6900)
 
 
 @known_bug("wide-bound-stands-further-ahead")
