@@ -120,6 +120,12 @@ What the growing rests gained is lost only to a daemon with no privilege, which 
 Two other ways were weighed, and not built. A rest that grows only with the time for which the guest has gone unserved would seldom grow where one round in five is served.
 A budget that is a share of the host's cores goes to the cause, but the daemon would have to tell its guests how many it has. That is the one to try.
 
+## Beside 0.5.0
+
+[The manual](../docs/performance.md#with-the-daemons-real-time-priority) has the alternating runs. The priority pays where cores are few and guests are tied to them: 24 on 2 are back from a pause in a third of the time.
+Roaming crowds recover no sooner than in 0.5.0, and take 36 to 42% more CPU. With the priority forbidden, 256 on 4 took 57 to 58% of a core against 53 to 56%, so most of that comes with the turns. We have not traced why.
+An idle host went from 5.0 to 5.7%, also untraced. The record of when each guest was watched is one suspect.
+
 ## What is left
 
 **Busy guests beside loops of 80% or more.** In the simulator each guest also runs an endless loop, and the daemon has no weight. Six guests and the daemon then share a fifth of a core.
