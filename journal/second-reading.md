@@ -87,3 +87,15 @@ The author of the rules of entry saw that crowd [fail in 1 run of 6](crowds.md),
 
 So few runs rule out only frequent failures. The tests with emulated VMs were read and not run, and nothing was run under a sanitizer.
 Two open bugs of stalled exchanges, [an overshoot](bugs/clock-drifts-through-a-wide-proof.md) and [a lead](bugs/wide-bound-stands-further-ahead.md), have no excuse in any live test, so a fresh seed may show one.
+
+## The last changes
+
+Another reader, who ran nothing, judged what came after 1576a59, and two files that the first had not covered.
+
+| change | verdict |
+|---|---|
+| The tests that changed after 1576a59 | None that 0.5.0 had is looser. The new marks are on new tests |
+| An assumption that an exchange soon shows on which side of the truth a clock is | Taken out. Its proof shows only that a fix is costly, since the clock could first leave the wide proof. It would have excused preventable overshoots too. The bug stays a known issue |
+| An assumption that the agent may make a mount | Kept, and narrowed to the unprivileged owner that its proof covers |
+| `tests/clock/histories_test.cpp`: an idle handle may fall once for each consent that it has not met, where it could fall once in all | Looser, and accepted. The old rule was wrong, as history 500,431 shows. Each fall still needs a new epoch |
+| `tests/packaging/test_unit_bugs.py`: three marks are off, and the test of a refused start waits for `failed` before it stops the unit | Accepted. A new case checks what a stop in mid-try leaves |
