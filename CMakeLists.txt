@@ -11,6 +11,7 @@ add_subdirectory(src/records)
 add_subdirectory(src/platform)
 add_subdirectory(src/transport)
 add_subdirectory(src/clock)
+add_subdirectory(src/library)
 
 if(COTIME_PROGRAMS)
   foreach(part IN ITEMS publish ptp sync rounds store config control monitor host guest vm qualify cli sim)

@@ -40,8 +40,13 @@ void cotime_close(cotime_clock* clock);
 /* What a negative result of any of these calls means, in a few words. */
 const char* cotime_strerror(int result);
 
-/* Never earlier than a reading that any thread or process of this guest took before, in the same epoch. */
+/* Never earlier than this thread's last reading, or for a member than one that any member of this guest took
+ * before, in the same epoch. SYNCED readings are in order whoever takes them. */
 cotime_reading cotime_now(cotime_clock* clock);
+
+/* 1 if this handle raises the guest's ceiling, and so keeps order with every other member through any marked
+ * jump; 0 for an observer. A member is root, the agent's user, or in the group that the agent admits. */
+int cotime_is_member(cotime_clock* clock);
 
 /* ON_TIME: the clock reads between the deadline and tolerance_ns after it. LATE: it reads later.
  * UNTRUSTED outranks both, and returns early: error_ns passed max_error_ns, a disruption came, or the clock
@@ -161,9 +166,9 @@ typedef struct {
 
 cotime_stamp cotime_stamp_now(cotime_clock* clock);
 
-/* Each reading bounds the moment of its stamp, also across a disruption. A stamp that is older than the
- * page's history, was taken while the clock could not be trusted, or comes from a stretch that has since been
- * found wrong, is HOLDOVER and unbounded. */
+/* Each reading bounds the moment of its stamp, also across a disruption. A stamp that was taken while the
+ * clock could not be trusted, or comes from a stretch that has since been found wrong, or from a page that
+ * was lost with no agent, is HOLDOVER and unbounded. */
 void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t count, cotime_reading* readings);
 
 /* The same moment in nanoseconds since 1970, as the host's CLOCK_REALTIME or CLOCK_TAI has it. The error

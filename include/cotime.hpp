@@ -129,6 +129,8 @@ class Clock {
     std::unique_ptr<cotime_cycle, void (*)(cotime_cycle*)> cycle_{nullptr, cotime_cycle_close};
   };
 
+  [[nodiscard]] bool is_member() const noexcept { return cotime_is_member(handle()) != 0; }
+
   // Zero if the clock is not SYNCED.
   [[nodiscard]] time_point synced_until() const noexcept {
     return time_point{duration{cotime_synced_until(handle())}};

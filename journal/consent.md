@@ -36,3 +36,23 @@ The host's word is one flag, so [its seal](bugs/second-consent-ends-with-the-fir
 `Histories.*` now also draw a timescale that is ahead, just behind or far behind, consent, and a page lost between two agents. Rounds choose their epoch by the synchronizer's own rule, and a handle reads during each publication.
 Both kinds fail without the fix, within their first second. Over 20,000 fresh histories, no handle read below itself without consent, and no two were out of order in one epoch where every jump had a usable date.
 They found [one more bug](bugs/handle-stays-in-an-epoch-whose-dates-are-gone.md). Two other failures were the rig's: it did not write the followed timescale, as the agent does.
+
+## On the ceiling
+
+Most of the above went with the old page. It took 160 lines of keeper, three copies with serial numbers, a stake before each use, and an id on the page, all to answer one question: has this consent been used?
+
+The table above turned down the plain answer, that its epoch has ended, because a lost file ends an epoch too. But the agent is what replaces lost files, so it can carry the consent over in the same step.
+A consent is now a flag in a note that names the epoch in force. Using it begins another epoch, by the same swap that sets the clock. A note that names another epoch than the page's is void, so no death can come between the two.
+
+| choice | why |
+|---|---|
+| The note is in the page and in the ceiling's file, and not in the region | A consent matters only while the clock is held up, and just those two can hold the next clock up. Members could forge one, but they could already write the ceiling |
+| The host's command names the epoch of the guest's last report | An old copy of the region then names an epoch that has ended. The report used to give the epoch of the model that was offered, even if that was dropped, and now gives the page's |
+| The note also has the epoch before the last loss | The host may have named that one, with no agent there to read it |
+| The host's word and seal stay | Earlier agents and commands use them. A command that names no epoch is taken to mean the present one |
+| The state folder's list stays | We hoped to drop it. But an old copy of one file, with the other lost, cannot be told from the truth. The choice was between the list, and losing every consent at a loss with no agent |
+
+We missed one case until a test showed it. With both files lost, the new ones have no name until the first exchange. A consent that was given meanwhile died with that agent, so the next one now reads the draft's note.
+
+Ids of epochs used to count up, which a snapshot's revert undoes. A drawn step of up to 256 would repeat once in 256 reverts. Drawing the top 16 bits would repeat within one boot, with a chance of 7% in 100 settings.
+No program on the host takes an id apart, so the top 32 bits are drawn, from the host's time. The synchronizer has no other source of chance, and that one never repeats.

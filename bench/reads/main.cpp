@@ -1,4 +1,5 @@
-// The cost of a read through libcotime.so, beside clock_gettime and the bare counter, from 1 and 16 threads.
+// The cost of a read through libcotime.so, beside clock_gettime and the bare counter, from 1, 4 and 16
+// threads that share a handle, and from one that reads now and then.
 //
 //   bench/with-clock build build/bench/bench_reads
 //
@@ -70,6 +71,10 @@ void run_thread(cotime_clock* clock, std::barrier<>& together, Results& results)
       return ::clock_gettime(CLOCK_MONOTONIC, &time);
     });
     take_turn(results["cotime_now"], together, [clock] { return cotime_now(clock); });
+    take_turn(results["cotime_now_as_utc"], together, [clock] {
+      cotime_reading reading = cotime_now(clock);
+      return cotime_to_utc(clock, &reading, &reading);
+    });
     take_turn(results["cotime_stamp_now"], together, [clock] { return cotime_stamp_now(clock); });
     take_turn(results["cotime_convert"], together, [clock, stamp = cotime_stamp_now(clock)] {
       cotime_reading reading;
@@ -101,8 +106,47 @@ nlohmann::json measure(cotime_clock* clock, int thread_count, double ns_per_tick
   }
   const auto cost = [&](const char* name) { return row[name]["ns"].get<double>(); };
   row["now_over_clock_gettime"] = cost("cotime_now") / cost("clock_gettime");
+  row["utc_over_clock_gettime"] = cost("cotime_now_as_utc") / cost("clock_gettime");
   row["stamp_over_now"] = cost("cotime_stamp_now") / cost("cotime_now");
   return row;
+}
+
+// The median call of a reader that spins in between. It includes one ordered read of the counter.
+nlohmann::json measure_paced(cotime_clock* clock, int hertz, double ns_per_tick) {
+  std::array<std::vector<std::uint64_t>, 2> spans;
+  const auto period = static_cast<std::uint64_t>(1e9 / hertz / ns_per_tick);
+  const auto time = [&](std::vector<std::uint64_t>& own, auto call) {
+    for (const std::uint64_t due = platform::ordered_ticks() + period; platform::ordered_ticks() < due;) {
+    }
+    const std::uint64_t start = platform::ordered_ticks();
+    keep(call());
+    own.push_back(platform::ordered_ticks() - start);
+  };
+  for (int turn = 0; turn < 10; ++turn) {
+    timespec now;
+    for (int i = 0; i < hertz / 20; ++i)
+      time(spans[0], [&] { return ::clock_gettime(CLOCK_MONOTONIC, &now); });
+    for (int i = 0; i < hertz / 20; ++i) time(spans[1], [&] { return cotime_now(clock); });
+  }
+  const auto median = [&](std::size_t which) {
+    return static_cast<double>(quantile(spans[which], 0.5)) * ns_per_tick;
+  };
+  return {{"hertz", hertz}, {"clock_gettime_ns", median(0)}, {"cotime_now_ns", median(1)}};
+}
+
+// For each stamp, in batches of a thousand.
+double measure_conversion(cotime_clock* clock, double ns_per_tick) {
+  std::vector<cotime_stamp> stamps(1000);
+  std::vector<cotime_reading> readings(stamps.size());
+  std::vector<double> batches;
+  for (int turn = 0; turn < kTurns; ++turn) {
+    for (cotime_stamp& stamp : stamps) stamp = cotime_stamp_now(clock);
+    const std::uint64_t start = platform::ordered_ticks();
+    cotime_convert(clock, stamps.data(), stamps.size(), readings.data());
+    batches.push_back(static_cast<double>(platform::ordered_ticks() - start) /
+                      static_cast<double>(stamps.size()));
+  }
+  return quantile(batches, 0.5) * ns_per_tick;
 }
 
 int run() {
@@ -111,7 +155,12 @@ int run() {
       std::ldexp(static_cast<double>(platform::nominal_tick_scale()), -platform::kTickShift);
   const nlohmann::json report{
       {"cores", std::thread::hardware_concurrency()},
-      {"runs", {measure(clock.get(), 1, ns_per_tick), measure(clock.get(), 16, ns_per_tick)}}};
+      {"runs",
+       {measure(clock.get(), 1, ns_per_tick), measure(clock.get(), 4, ns_per_tick),
+        measure(clock.get(), 16, ns_per_tick)}},
+      {"paced",
+       {measure_paced(clock.get(), 1000, ns_per_tick), measure_paced(clock.get(), 50'000, ns_per_tick)}},
+      {"bulk_conversion_ns", measure_conversion(clock.get(), ns_per_tick)}};
   std::cout << report.dump(2) << '\n';
   return kExitFine;
 }

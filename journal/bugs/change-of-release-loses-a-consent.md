@@ -13,3 +13,5 @@ An upgrade loses the host's consent if 0.4.0's agent did not yet know that it ne
 An upgrade did keep every word for the present timescale, and so [brought used ones back](upgrade-keeps-a-spent-consent.md).
 
 **Test.** `test_the_way_back_keeps_a_consent_that_was_given_in_the_guest`, in tests/packaging/test_mixed_consent.py, is expected to fail.
+
+**With the [ceiling](../ceiling.md),** the page has another layout, and the new agent reads only the time from an earlier one. So a consent that was given in the guest ends at the upgrade. One from the host lies in the region, and stands.

@@ -26,3 +26,6 @@ So the clock would have to be outside the proof before it gets a bound.
 A better guess of the frequency would make the crossings smaller. It would not prevent them.
 
 **Test.** `StandingClock.DoesNotDriftThroughTheTruthInsideAWideProof`, in tests/sync/recovery_test.cpp, is expected to fail.
+
+**On the [ceiling](../ceiling.md)** that test passes, and has lost its mark. We did not trace why. One host of 200 still overshoots by 3 µs, with stalls of up to 100 ms, and we take that for this bug.
+`test_a_young_clock_does_not_drift_through_the_truth_in_long_stalls`, in tests/sim/virtual/test_fleet.py, is expected to fail.

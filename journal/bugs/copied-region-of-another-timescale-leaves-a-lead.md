@@ -16,3 +16,5 @@ The first form also waited if the region's last marker was later than its time. 
 
 **Test.** `Alarms.AnOldRegionOfAnotherTimescaleLeavesNoLeadAtTheNextMarker`, in tests/clock/alarms_test.cpp. It now puts back a real copy, where it had begun a new timescale with an old time.
 `CopiedRegion.LeavesNoLeadAtTheNextMarker`, in tests/clock/copied_region_test.cpp, is expected to fail for the two copies that are left.
+
+**Closed by the ceiling.** A marker now holds the clock at the [ceiling](../ceiling.md), or a quantum above its date. No tie is kept, so nothing can age into a lead. What is said above describes the page before it, and the tests that remain no longer have a mark.

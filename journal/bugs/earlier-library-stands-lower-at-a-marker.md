@@ -33,3 +33,5 @@ The older library stands at the tie's counter, plus the time from the tie to the
 | Keep the true tie in the agent's part of the page | Not built. The clock after a lost page goes by the tie in `PATH.last`, and 0.4.0's agent would take over the false one |
 
 **Test.** `Drift.LeavesTheClockAtAMarkerWhereAnEarlierLibraryStands` and `Drift.OfHalfASecondKeepsOrderAtAMarkerThoughTheAgentRanOnlyOnceAtItsEnd`, in tests/clock/alarms_test.cpp. `Drift.OfAnySizeLeavesTheClockAtAMarkerWhereAnEarlierLibraryStands` is expected to fail.
+
+**Closed by the ceiling.** No earlier library can read this release's page: see [the upgrade](../ceiling-upgrade.md). What is said above describes the page before it, and the tests that remain no longer have a mark.

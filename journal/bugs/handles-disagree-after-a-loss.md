@@ -22,3 +22,5 @@ In the next epoch one handle read 614 ms below another's last reading, once in 8
 With the agent stopped before it had replaced the page, a new handle read 0.8 s lower, in 2 runs of 2. None did if the agent had a second to replace it, or if `PATH.last` was kept.
 
 **Test.** `Order.ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent`, expected to fail. Both checkers report this bug by name, for the one epoch that such a loss began.
+
+**Narrowed by the [ceiling](../ceiling.md).** A new clock starts no lower than the old ceiling or the old page, whichever is left: see [lost-files.md](../lost-files.md).

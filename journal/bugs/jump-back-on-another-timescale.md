@@ -14,3 +14,5 @@ Another epoch for a counter that is below the model's start would only rename th
 A timescale that was [taken under a held alarm](timescale-taken-under-a-hold-has-no-tie.md) used to count as another.
 
 **Test.** `test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale` in tests/clock/test_faults_together.py.
+
+**Closed by the ceiling.** No member reads below another under any marker, since the clock stands at the [ceiling](../ceiling.md) and needs no date for that. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -14,7 +14,7 @@ A held alarm does in place of the outage, since the daemon publishes no time und
 No fix in the guest alone can keep order. [The argument for undated markers](../unseen-counters.md#a-pause-without-a-date-counts-twice) holds here too. The reference may have stood still for those 3 s while the counter ran, which looks like a leap.
 Applications may then have read on for 3 s with no agent, before the counter was set back under the marker. The page, the region and the date are the same in both histories, and order in this one needs the lead.
 
-**Fixed where a daemon watched the alarm.** The daemon gives [an account](../../docs/clock-page.md#an-alarm-that-is-seen-late) of the reference: its time at each look, and how far it has fallen behind the TSC. The agent gets about the tie that it would have had if it had seen the alarm at once.
+**Fixed where a daemon watched the alarm.** The daemon gives an account of the reference: its time at each look, and how far it has fallen behind the TSC. The agent gets about the tie that it would have had if it had seen the alarm at once.
 Readers do not look at the account, so a library of 0.4.0 stands where ours does. It is in `HostInfo`, which a daemon of 0.4.0 overwrites with zeros, so no change of release leaves it stale.
 
 These runs are of the real programs, one or two each. The steps are those of a preloaded stand-in for `CLOCK_TAI`. The counter was set back 60 s under the marker. Order held in every run, and a library of 0.4.0 read the same to the nanosecond.
@@ -62,3 +62,5 @@ In 120,000 drawn histories with setbacks, none lost order that kept it without t
 There an alarm came while the daemon hung, the agent was killed under the hold, and a dated marker followed. The lead is about one period of rounds, which fits this cause. That is by reading alone, and the replay was made before the account and [the fix for a second alarm](second-alarm-under-a-hold-leaves-a-lead.md).
 
 [A lost page did the same](lost-page-leaves-a-lead.md), which is fixed.
+
+**Closed by the ceiling.** A marker now holds the clock at the [ceiling](../ceiling.md), or a quantum above its date. No tie is kept, so nothing can age into a lead. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -37,3 +37,6 @@ A wrong stretch whose region was lost used to be reported if its question had to
 
 **Tests.** `test_a_jump_is_found_wrong_though_the_page_is_lost_with_no_agent` and the two after it, in tests/clock/test_questioned_bounds.py, and `Questions.*` in tests/clock/stamp_test.cpp.
 `test_a_jump_is_found_wrong_though_the_copy_is_lost_with_the_page` is expected to fail.
+
+**Changed by the [ceiling](../ceiling.md).** The question now lives in the page's entry. It outlasts a lost region or ceiling with no agent, which it did not before. But `PATH.last` is gone, so the loss of the page alone now hides the stretch.
+A copy beside the ceiling was turned down: members can write that file, and must have no say in a bound. The stamps still lose their bound.

@@ -24,3 +24,5 @@ Until then the handle is as wrong as if no agent had come. A marked jump is not 
 | Have the next agent raise a marker once its clock is set | That would reach every handle, 0.4.0's too, and looks like the way to a fix. But it also disrupts the new page, and ends the question by which the stretch is found wrong. There was no time to test the order of readings through that |
 
 **Test.** `Damage.AHandleTakesNoBoundFromALostPageOnceTheNextAgentHasOne`, in tests/clock/damage_test.cpp, is expected to fail. It also holds the handle to the half second.
+
+**Narrowed by the [ceiling](../ceiling.md).** The next agent ends the old ceiling, which every read looks at. So this now takes the loss of both files. `Damage.AHandleTakesNoBoundFromLostFilesOnceTheNextAgentHasOne`, in tests/publish, is expected to fail.

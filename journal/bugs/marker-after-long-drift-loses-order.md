@@ -26,3 +26,5 @@ Putting the second rule into the tie would serve 0.4.0's library too, but that t
 An old tie cannot show that it has that second already, so alarms would [add up again](alarms-pile-up-a-lead.md). Nor can it show that the reference stood still under a hold.
 
 **Test.** `Drift.*` in tests/clock/alarms_test.cpp, and `Terms.KeepOrderThroughLongDriftsWhileTheAgentRuns`. `Drift.OfAnySizeKeepsOrderAtAMarkerThoughTheAgentHasStopped` and `Drift.OfAnySizeKeepsOrderAtAMarkerThatFollowsAnAlarmThatMayBeAStep` are expected to fail.
+
+**Closed by the ceiling.** No member reads below another under any marker, since the clock stands at the [ceiling](../ceiling.md) and needs no date for that. What is said above describes the page before it, and the tests that remain no longer have a mark.

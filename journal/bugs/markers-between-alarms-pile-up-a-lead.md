@@ -40,3 +40,5 @@ Readers could add that step themselves, but a loaded library of 0.4.0 would then
 
 **Test.** `Alarms.AMarkerThatComesAsAHeldOneIsLiftedLeavesNoLead` and `Alarms.AStepBackUnderAHeldOneKeepsOrderAtAMarker`. `Alarms.DoNotAddUpWithAMarkerAfterEach` is expected to fail. Nothing slews there, so its lead is the whole 4 s.
 `Account.LeavesTheAllowanceForALaterStepInTheDaemonsHoldDown` is the history that needs the second.
+
+**Closed by the ceiling.** A marker now holds the clock at the [ceiling](../ceiling.md), or a quantum above its date. No tie is kept, so nothing can age into a lead. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -25,3 +25,5 @@ The page and the region then look the same, if the counter may have jumped. An a
 | The clock stands still until its lead is down to 1.2 s | A clock that is ahead is promised to run at half speed or more. It would stop for 0.5 s to be SYNCED 0.5 s sooner |
 
 **Test.** `Alarms.AHeldOneLateInAnOutageLeavesALeadThatIsPaidBackInTime`, in tests/clock/alarms_test.cpp, is expected to fail. `Alarms.AStepBackUnderAHeldOneLateInAnOutageKeepsOrderAtAMarker` is the other history.
+
+**Closed by the ceiling.** A marker now holds the clock at the [ceiling](../ceiling.md), or a quantum above its date. No tie is kept, so nothing can age into a lead. What is said above describes the page before it, and the tests that remain no longer have a mark.

@@ -42,3 +42,5 @@ A leap under a dated marker also came out at such a marker. But 0.4.0 does keep 
 No rule can do better with no name, since the region and the entry are then the same whether the date is old or new.
 
 **Test.** `Alarms.*UndatedMarker*` in tests/clock/alarms_test.cpp, and `Terms.KeepOrderThroughSetbacks*`. `Alarms.ASecondUndatedMarkerOfAnEarlierReleaseLeavesADateInForce` is expected to fail.
+
+**Closed by the ceiling.** No member reads below another under any marker, since the clock stands at the [ceiling](../ceiling.md) and needs no date for that. What is said above describes the page before it, and the tests that remain no longer have a mark.

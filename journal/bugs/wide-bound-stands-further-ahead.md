@@ -20,3 +20,5 @@ So the excess is at most 1% of the bound, and a long pause hides it. If a second
 **What was tried.** No fix yet. Widening the checker's limit by 1% of the bound would pass the test, but would only excuse the lead. A ceiling on the page, in place of the tie, should remove it.
 
 **Test.** `test_a_short_pause_under_a_wide_bound_leaves_no_more_lead_than_allowed`, in tests/sim/virtual/test_fleet.py, is expected to fail.
+
+**Closed by the [ceiling](../ceiling.md).** A marker's lead no longer depends on the bound. The test has no mark.

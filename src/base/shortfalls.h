@@ -24,8 +24,9 @@ enum class Shortfall : std::uint8_t {
   kCalibration,
   kEventLog,
   kMetrics,
+  kMembers,
 };
-constexpr std::size_t kShortfalls = static_cast<std::size_t>(Shortfall::kMetrics) + 1;
+constexpr std::size_t kShortfalls = static_cast<std::size_t>(Shortfall::kMembers) + 1;
 
 // In place of an errno, from a caller that has logged the reason itself.
 constexpr int kAlreadyLogged = -1;

@@ -216,12 +216,23 @@ Finding check_application(const json& guest, bool excused) {
             "the clock page or a file beside it is gone, and the agent cannot make it again",
             "In the guest, read the agent's log for why, and let it write the page's folder."};
   }
+  if (reporting(guest) && guest.contains("other_layout")) {
+    return {"application", kBroken,
+            "the agent is of another release. Running applications read on, but one that starts now cannot "
+            "open the clock",
+            "Finish the upgrade: reboot, or restart cotime-guest and then each application."};
+  }
   if (guest.contains("page_problem")) {
     return {"application", excused ? kAffected : kBroken, guest.at("page_problem"),
             excused ? "" : "Read the agent's log for why it cannot renew the page."};
   }
   if (guest.at("synced") == true) {
     if (!reporting(guest)) return {"application", kOk, "reads SYNCED until its holdover margin runs out"};
+    if (!guest.value("/reading/member"_json_pointer, true)) {
+      return {"application", kOk,
+              "reads SYNCED, as an observer. A controller should be a member: put its user in the group that "
+              "`members` names, by default cotime"};
+    }
     // Only the application itself can see that its handle is ahead.
     const bool ours = guest.contains("reading");
     return {"application", kOk,

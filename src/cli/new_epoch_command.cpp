@@ -65,6 +65,7 @@ void Consents::give(const std::filesystem::path& folder, const std::string& name
   }
   const std::uint64_t timescale = region.host_status.timescale;
   if (timescale == 0) throw std::runtime_error("no daemon has served " + name + " yet");
+  region.consented_epoch = epoch;
   region.consent_seal = ~timescale;
   region.host_status.consented_timescale = timescale;
   results_[name] = nullptr;

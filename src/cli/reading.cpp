@@ -27,7 +27,8 @@ nlohmann::json take_reading(const std::filesystem::path& page) {
                          {"error_ns", now.error_ns},
                          {"status", name(static_cast<monitor::State>(now.status))},
                          {"disruptions", now.disruptions},
-                         {"epoch", now.epoch}};
+                         {"epoch", now.epoch},
+                         {"member", cotime_is_member(clock.get()) != 0}};
   reading["holdover_margin_ns"] =
       now.status == COTIME_SYNCED ? std::max(cotime_synced_until(clock.get()), now.time_ns) - now.time_ns : 0;
   if (cotime_standing standing{}; cotime_host_standing(clock.get(), &standing) == 0)

@@ -93,6 +93,7 @@ std::string guest_text(const json& guest) {
                     fmt::format("{} s +/- {}, {}", seconds_text(reading.at("time_ns")),
                                 span(reading, "error_ns"), reading.at("status").get<std::string>())});
     rows.push_back({"epoch", count(reading, "epoch")});
+    rows.push_back({"this user is", reading.value("member", true) ? "a member" : "an observer"});
     rows.push_back({"holdover margin", margin(guest)});
   }
   if (guest.contains("host_clock"))

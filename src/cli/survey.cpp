@@ -1,5 +1,7 @@
 #include "cli/survey.h"
 
+#include <cotime.h>
+
 #include <algorithm>
 #include <map>
 #include <optional>
@@ -8,8 +10,8 @@
 #include "base/errors.h"
 #include "cli/reading.h"
 #include "cli/vm_listing.h"
-#include "clock/translator.h"
 #include "control/control.h"
+#include "library/translator.h"
 #include "monitor/describe.h"
 #include "platform/procfs.h"
 #include "transport/ownership.h"
@@ -143,6 +145,7 @@ json survey_guest(const fs::path& clock) {
     guest["reading"] = take_reading(clock);
   } catch (const std::runtime_error& error) {
     guest["page_problem"] = error.what();
+    if (std::string_view{error.what()}.ends_with(cotime_strerror(-EPROTO))) guest["other_layout"] = true;
   }
   defer_to_reading(guest);
   return guest;

@@ -1,20 +1,26 @@
-// An epoch's id is its timescale's. A guest that needs another epoch on one timescale counts up in the top
-// bits.
+// A guest's first epoch on a timescale has that timescale's id. Any other has its low half, and a top half
+// that is drawn. A count would repeat after a snapshot's revert, or after the files that kept it were lost.
 #pragma once
 
 #include <cstdint>
 
 namespace cotime::clock {
 
-constexpr std::uint64_t kNextSetting = std::uint64_t{1} << 48;
-
-[[nodiscard]] constexpr bool names_timescale(std::uint64_t epoch, std::uint64_t timescale) {
-  return (epoch - timescale) % kNextSetting == 0;
-}
-
 // A private epoch is one handle's own. Its id has these top bits, and the rest is random.
-constexpr std::uint64_t kPrivateEpochs = 0xFFFF * kNextSetting;
+constexpr std::uint64_t kPrivateEpochs = std::uint64_t{0xFFFF} << 48U;
 
 [[nodiscard]] constexpr bool is_private(std::uint64_t epoch) { return epoch >= kPrivateEpochs; }
+
+[[nodiscard]] constexpr bool names_timescale(std::uint64_t epoch, std::uint64_t timescale) {
+  return static_cast<std::uint32_t>(epoch - timescale) == 0;
+}
+
+// Another id on the timescale that `epoch` names. `seed` need not be random, but must not repeat.
+[[nodiscard]] constexpr std::uint64_t drawn_epoch(std::uint64_t epoch, std::uint64_t seed) {
+  std::uint64_t drawn = epoch;
+  while (drawn == epoch || is_private(drawn))
+    drawn += ((drawn + ++seed) * 0x9E37'79B9'7F4A'7C15U) & ~std::uint64_t{UINT32_MAX};
+  return drawn;
+}
 
 }  // namespace cotime::clock

@@ -9,62 +9,67 @@ bool has_exchange_since(const ClockModel& earlier, const ClockModel& later) {
   return later.checked_at != RawTime::min() && later.checked_at != earlier.checked_at;
 }
 
-}  // namespace
-
-bool fall_together(const Terms& earlier, const Terms& later) {
+// Whether what refutes `later` also refutes the leg just before it, as no exchange has confirmed that.
+bool fall_together(const Leg& earlier, const Leg& later) {
   return later.model.checked_at != RawTime::min() &&
          (earlier.model.checked_at == later.model.checked_at ||
           (later.model.inconclusive != 0 && earlier.is_bounded() &&
            earlier.model.contradictions == later.model.contradictions));
 }
 
-bool Inquest::is_called_for(const Change& change) const {
-  const ClockModel& next = change.next.model;
+bool raises_a_question(const Leg& before, const Leg& next, Disruption cause) {
   // Whatever came after a marker was never given a bound.
-  if (!change.before.is_bounded() || change.cause == Disruption::kMarker) return false;
-  // The page's own bounds come before a lost one's.
-  if (open_ && !inherited_) return false;
-  return next.contradictions > change.before.model.contradictions || next.withdraws != 0 ||
-         !change.next.is_bounded();
+  if (!before.is_bounded() || cause == Disruption::kMarker) return false;
+  return next.model.contradictions > before.model.contradictions || next.model.withdraws != 0 ||
+         !next.is_bounded();
 }
 
-void Inquest::open(const Terms& first, std::uint64_t generation, const Terms& last) {
-  const ClockModel& model = first.model;
-  const HostTime from =
-      aim_at(model, model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at);
-  *this = {};
-  model_ = last.model;
-  timescale_ = last.timescale;
-  since_ = generation;
-  stretch_ = {from, from};
-  open_ = true;
+}  // namespace
+
+void Retractions::add(std::uint64_t first, std::uint64_t last) {
+  if (first > runs_[0].end) {
+    if (runs_.back().end != 0) runs_[runs_.size() - 2].first = runs_.back().first;
+    std::ranges::rotate(runs_, runs_.end() - 1);
+    runs_[0].first = first;
+  }
+  runs_[0] = {std::min(first, runs_[0].first), last + 1};
 }
 
-void Inquest::inherit(const Terms& last, std::uint64_t lost_scale, std::uint64_t new_scale) {
-  if (!open_ && last.is_bounded()) open(last, 0, last);
-  if (!open_) return;
-  pages_scale_ = new_scale;
-  if (inherited_) return;
-  inherited_ = true;
-  still_shown_ = last.is_bounded();
-  markers_ = last.markers;
-  models_scale_ = lost_scale;
+bool Retractions::include(std::uint64_t generation) const {
+  return std::ranges::any_of(runs_, [&](Run run) { return run.first <= generation && generation < run.end; });
 }
 
-Inquest::Finding Inquest::hear(const Change& change) {
-  if (!open_) return {};
-  if (inherited_) return hear_inherited(change);
-  const auto& [before, next, cause, region_lost] = change;
+Inquest::Finding Inquest::hear(const Case& change) {
+  const Leg& before = change.before.next;
+  const Leg& next = change.next.next;
+  if (!open_ && raises_a_question(before, next, change.cause)) {
+    open_ = true;
+    questioned_ = before;
+    since_ = unconfirmed_;
+    stretch_ = {unconfirmed_from_, unconfirmed_from_};
+  }
+  if (!fall_together(before, next)) {
+    const ClockModel& model = next.model;
+    unconfirmed_ = change.next.generation;
+    unconfirmed_from_ =
+        aim_at(model, model.checked_at == RawTime::min() ? model.slew.anchor : model.checked_at);
+  }
+  return open_ ? decide(change) : Finding{};
+}
+
+Inquest::Finding Inquest::decide(const Case& change) {
+  const Leg& before = change.before.next;
+  const Leg& next = change.next.next;
   if (before.is_bounded())
-    stretch_.until = std::max(stretch_.from, held_time(before.model, next.published_at));
+    stretch_.until = std::max(stretch_.from, held_time(before.model, change.next.published_at));
   if (next.model.contradictions > before.model.contradictions) return convict();
-  if (cause == Disruption::kMarker) {
+  if (change.cause == Disruption::kMarker) {
     // The counter may rightly have jumped, so no later bound says anything of this one.
     open_ = false;
     return {};
   }
-  if (cause != Disruption::kNone) {
-    if (before.is_bounded() && !(cause == Disruption::kAlarm && region_lost)) return convict();
+  if (change.cause != Disruption::kNone) {
+    if (before.is_bounded() && !(change.cause == Disruption::kAlarm && change.region_lost)) return convict();
     // A marker or an alarm may have been lost with the region, so stamps cannot wait for the answer.
     return {since_, std::nullopt};
   }
@@ -74,38 +79,19 @@ Inquest::Finding Inquest::hear(const Change& change) {
   return fits(next) ? Finding{} : convict();
 }
 
-// The lost page's stamps have no bound to take back.
-Inquest::Finding Inquest::hear_inherited(const Change& change) {
-  const Terms& next = change.next;
-  const bool elsewhere = proved_by(next).bound.initial != kUnbounded && next.timescale != timescale_;
-  if (change.cause != Disruption::kNone || next.markers != markers_ || elsewhere) open_ = false;
-  if (!open_ || fits(next)) return {};
-  if (still_shown_)
-    stretch_.until = std::max(stretch_.from, held_time(model_, on_models_scale(next.published_at)));
-  return {std::nullopt, convict().wrong};
-}
-
-bool Inquest::fits(const Terms& next) {
-  const ClockModel proved = proved_by(next);
+bool Inquest::fits(const Leg& next) {
+  const ClockModel& old = questioned_.model;
+  const ClockModel proved = next.proved();
   if (proved.bound.initial == kUnbounded) return true;
   const RawTime now = proved.slew.anchor;
-  const RawTime models_now = on_models_scale(now);
-  if (next.timescale != timescale_ || models_now < model_.target.anchor) return false;
-  const Nanos old_bound = bound_at(model_, models_now);
+  if (next.timescale != questioned_.timescale || now < old.target.anchor) return false;
+  const Nanos old_bound = bound_at(old, now);
   const Nanos new_bound = bound_at(proved, now);
-  // Each scale rounds the ticks down, and so does the change from one to the other.
-  const Nanos rounding{models_scale_ == pages_scale_ ? 0 : 3};
-  const Nanos gap = std::chrono::abs(aim_at(model_, models_now) - aim_at(proved, now));
-  if (gap - rounding - old_bound > new_bound) return false;
+  if (std::chrono::abs(aim_at(old, now) - aim_at(proved, now)) - old_bound > new_bound) return false;
   // A bound that is much wider would fit an error too.
-  open_ = !has_exchange_since(model_, proved) || proved.inconclusive != 0 ||
+  open_ = !has_exchange_since(old, proved) || proved.inconclusive != 0 ||
           new_bound - kSyncedLimit / 2 > old_bound;
   return true;
-}
-
-RawTime Inquest::on_models_scale(RawTime counter) const {
-  if (models_scale_ == pages_scale_) return counter;
-  return raw_time(static_cast<std::int64_t>(Int128{ns(counter)} * models_scale_ / pages_scale_));
 }
 
 Inquest::Finding Inquest::convict() {

@@ -29,12 +29,12 @@ Loan borrow(const char* socket, Nanos patience) noexcept {
   LoanMessage message;
   if (::ppoll(&answer, 1, &timeout, &all) != 1) return {ETIMEDOUT};
   if (::recvmsg(agent.get(), &message.header, MSG_CMSG_CLOEXEC) != 1) return {};
-  LoanMessage::Numbers numbers{-1, -1};
+  LoanMessage::Numbers numbers{-1, -1, -1};
   if (const cmsghdr* const rights = CMSG_FIRSTHDR(&message.header);
       rights != nullptr && rights->cmsg_type == SCM_RIGHTS)
     std::memcpy(numbers.data(), CMSG_DATA(rights), rights->cmsg_len - CMSG_LEN(0));
   return {(message.header.msg_flags & MSG_CTRUNC) != 0 ? EMFILE : 0,
-          {Descriptor{numbers[0]}, Descriptor{numbers[1]}}};
+          {Descriptor{numbers[0]}, Descriptor{numbers[1]}, Descriptor{numbers[2]}}};
 }
 
 }  // namespace cotime::clock

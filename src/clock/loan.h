@@ -1,10 +1,12 @@
-// Descriptors of the marker files, for applications whose sandbox or container hides them. A device policy is
-// checked when a device is opened, so a descriptor that the agent opened gets through where no node would.
+// Descriptors for applications whose sandbox or container hides the marker files, or has the ceiling
+// read-only. A device policy is checked when a device is opened, so a descriptor that the agent opened gets
+// through where no node would.
 #pragma once
 
 #include <sys/socket.h>
 
 #include <array>
+#include <cstdint>
 
 #include "base/time.h"
 #include "platform/descriptor.h"
@@ -14,12 +16,14 @@ namespace cotime::clock {
 // The socket beside the page.
 constexpr const char* kLenderSuffix = ".markers";
 
-// Read-only, of the vmclock page and the region. They reach a file that has been deleted, as no path does.
-using MarkerDescriptors = std::array<platform::Descriptor, 2>;
+// They reach a file that has been deleted, as no path does. Only the ceiling's is writable, and only a member
+// gets it. A loan leaves no gaps.
+enum LentFile : std::uint8_t { kVmclock, kRegion, kCeiling };
+using LentFiles = std::array<platform::Descriptor, 3>;
 
 // One byte, with room for the descriptors.
 struct LoanMessage {
-  using Numbers = std::array<int, 2>;
+  using Numbers = std::array<int, 3>;
 
   char byte = 0;
   iovec part{&byte, 1};
@@ -30,7 +34,7 @@ struct LoanMessage {
 
 struct Loan {
   int failure = 0;  // EMFILE if this process is out of descriptors, or another errno if no agent answered.
-  MarkerDescriptors files;  // None if the agent has refused for now.
+  LentFiles files;  // None if the agent has refused for now.
 };
 
 // Waits for the agent's answer for at most `patience`. It does not allocate.

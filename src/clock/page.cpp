@@ -6,6 +6,18 @@
 #include "base/errors.h"
 
 namespace cotime::clock {
+namespace {
+
+Summary summary_of(const Terms& terms, const ClockModel& model, RawTime start, RawTime end) {
+  const Shortcut shortcut = shortcut_of(model, std::max(start, terms.published_at), end);
+  return {.shortcut = shortcut,
+          .fresh = std::clamp(terms.published_at + kSilence - shortcut.start, Nanos::zero(), shortcut.span),
+          .markers = terms.markers,
+          .epoch = model.epoch,
+          .caveats = std::uint64_t{terms.disruptions} << 32U | static_cast<std::uint32_t>(model.ceiling)};
+}
+
+}  // namespace
 
 PathText text_of(const std::filesystem::path& path) {
   const std::string name = path.empty() ? "" : std::filesystem::absolute(path).string();
@@ -23,75 +35,23 @@ std::filesystem::path beside(const std::filesystem::path& page, const char* suff
   return std::filesystem::weakly_canonical(std::filesystem::absolute(page)) += suffix;
 }
 
-void EntryCopy::store(const Entry& entry) {
-  const std::uint64_t next = turn.load() + 1;
-  slots[next % 2].store(entry);
-  own_turn.store(next, std::memory_order_release);
-  turn.store(next, std::memory_order_release);
-}
-
-Entry EntryCopy::load() const {
-  for (;;) {
-    const std::uint64_t seen = turn.load();
-    if (const Entry entry = slots[seen % 2].load(); turn.load() == seen) return entry;
+void Slot::write(const Entry& entry) {
+  const Terms& terms = entry.terms;
+  const ClockModel& next = terms.next.model;
+  const Publication publication{
+      {summary_of(terms, next, terms.from, RawTime::max()),
+       summary_of(terms, terms.last.model, terms.published_at, terms.from),
+       summary_of(terms, lapsed(next), std::max(terms.from, next.trusted_until), RawTime::max())},
+      std::max(terms.lineage, entry.retractions.end()),
+      entry};
+  const std::uint64_t writes = load(writes_) | 1U;
+  store(writes_, writes);
+  for (std::size_t i = 0; i < words_.size(); ++i) {
+    std::uint64_t value = 0;
+    std::memcpy(&value, reinterpret_cast<const std::byte*>(&publication) + i * sizeof value, sizeof value);
+    store(words_[i], value);
   }
-}
-
-Entry Page::entry() const {
-  for (;;) {
-    const std::uint64_t generation = head().generation();
-    if (const Entry found = load(generation); holds(generation)) return found;
-  }
-}
-
-bool Page::was_in(std::uint64_t epoch, std::uint64_t generation) const {
-  const Head latest = head();
-  if (latest.moved()) return false;  // Its head has leapt over the generations of the pages after it.
-  const EpochNote* const note = note_on(epoch);
-  return note != nullptr && note->since <= generation && generation <= latest.generation() && intact();
-}
-
-void Page::bear_witness(std::uint64_t generation, const records::HostStatus& status) {
-  void* to = &entries[generation % kEntries].words[offsetof(Entry, witness) / 8];
-  const void* from = &status.signal_word;
-  asm volatile("movsq" : "+D"(to), "+S"(from) : : "memory");
-}
-
-bool Page::leans_on_earlier(Head at) const {
-  const Entry entry = load(at.generation());
-  return entry.witness == 0 ? !at.settled() : entry.witness != entry.terms.markers.signal.word;
-}
-
-std::uint64_t Page::consent_word() const {
-  for (;;) {
-    const Head seen = head();
-    const auto word = summary(seen.generation()).load<std::uint64_t>(offsetof(Summary, consent));
-    if (head() == seen) return word;
-  }
-}
-
-void Page::store(std::uint64_t generation, const Entry& entry, Consent consent) {
-  const ClockModel& model = entry.terms.model;
-  const auto summary_of = [&](const ClockModel& part) {
-    const Shortcut shortcut = shortcut_of(part);
-    return Summary{.shortcut = shortcut,
-                   .fresh = std::min(shortcut.span, kSilence),
-                   .digest = entry.digest(),
-                   .epoch = part.epoch,
-                   .caveats = {entry.terms.disruptions, part.ceiling},
-                   .consent = {std::max(consent.id, Consent::kNone)}};
-  };
-  const Summary first = summary_of(model.trusted_until > model.slew.anchor ? model : lapsed(model));
-  const bool hands_over = first.shortcut.span > Nanos::zero() &&
-                          first.shortcut.start + first.shortcut.span == model.trusted_until;
-  EpochNote& note = epoch_notes[generation % 2];
-  const EpochNote& last = epoch_notes[(generation - 1) % 2];
-  note.since.store(last.epoch == model.epoch ? last.since.load() : generation, std::memory_order_release);
-  note.consent.store(first.consent.id, std::memory_order_release);
-  note.epoch.store(model.epoch, std::memory_order_release);
-  entries[generation % kEntries].store(entry);
-  summaries[generation % 2].store(first);
-  summaries[generation % 2 + kToLapsed].store(hands_over ? summary_of(lapsed(model)) : Summary{});
+  store(writes_, writes + 1);
 }
 
 }  // namespace cotime::clock

@@ -1,24 +1,23 @@
-// The clock page without its memory or its races, for virtual time and unit tests. It is the writer and its
-// readers in one, and goes by the same rules as they do.
+// The clock page without its memory or its races, for virtual time and unit tests. It is the writer and a
+// member in one, and goes by the same rules as they do.
 #pragma once
 
 #include <algorithm>
 #include <optional>
 #include <utility>
 
-#include "clock/inquest.h"
+#include "clock/entry.h"
 #include "clock/margin.h"
-#include "clock/terms.h"
 
 namespace cotime::clock {
 
 class PageModel {
  public:
-  // As cotime_now(). Doubt lasts until the next publication, even if its evidence fades.
+  // As cotime_now().
   [[nodiscard]] Reading read(const View& view) {
-    const Verdict verdict = judge(terms_, view);
-    doubted_ = doubted_ || (terms_.is_set() && verdict.disruption != Disruption::kNone);
-    return doubted_ ? Reading{verdict.reading.time, kUnbounded, Status::kHoldover} : verdict.reading;
+    const Verdict verdict = look(view);
+    doubted_ = entry_.terms.is_set() && verdict.disruption != Disruption::kNone;
+    return verdict.reading;
   }
 
   // As cotime_synced_until(), just after `reading`.
@@ -27,52 +26,56 @@ class PageModel {
   }
 
   // As a reading's count.
-  [[nodiscard]] std::uint32_t disruptions() const { return terms_.disruptions + faded_ + (doubted_ ? 1 : 0); }
+  [[nodiscard]] std::uint32_t disruptions() const { return entry_.terms.disruptions + (doubted_ ? 1 : 0); }
 
   // The rest are as Writer's.
   [[nodiscard]] Disruption check(const View& view) {
-    const Verdict verdict = judge(terms_, view);
+    const Verdict verdict = look(view);
     if (verdict.disruption != Disruption::kNone) {
-      doubted_ = false;
-      replace(disrupted(terms_, view, verdict), verdict.disruption);
+      commit(disrupted(entry_, view, verdict));
+    } else {
+      current_ = model_in_force(entry_.terms, view, verdict);
     }
-    current_ = model_in_force(terms_, view);
     return verdict.disruption;
   }
 
   [[nodiscard]] const ClockModel& current() const { return current_; }
 
   [[nodiscard]] RawTime next_switch(RawTime now) const {
-    return terms_.is_set() ? std::max(now, current_.slew.anchor) : now;
+    return entry_.terms.is_set() ? std::max(now, entry_.terms.from) : now;
   }
 
-  // `view` is of the moment of the flip, which may be later than the model's start.
+  // `view` is of the moment of the offer, which may be later than the model's start.
   void publish(const ClockModel& model, const View& view) {
-    if (const auto next = continued(terms_, view, model)) replace(*next, Disruption::kNone);
+    const Verdict verdict = look(view);
+    if (verdict.disruption != Disruption::kNone) return;
+    if (const auto next = continued(entry_, view, verdict, model)) commit(*next);
   }
 
   [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
 
  private:
-  void replace(const Terms& next, Disruption cause) {
-    const Inquest::Change change{terms_, next, cause, shows_a_loss(next.markers.signal)};
-    if (inquest_.is_called_for(change)) inquest_.open(unconfirmed_, 0, terms_);
-    if (const auto wrong = inquest_.hear(change).wrong) retracted_ = wrong;
-    if (!fall_together(terms_, next)) unconfirmed_ = next;
-    if (std::exchange(doubted_, false)) ++faded_;
-    terms_ = next;
-    current_ = next.model;
-    synced_until_ = clock::synced_until(current_);
+  Verdict look(const View& view) {
+    const Verdict verdict = judge(entry_.terms, ceiling_, view);
+    if (entry_.terms.is_set()) ceiling_ = cover_for(entry_.terms, verdict);
+    return verdict;
   }
 
-  Terms terms_;
-  Terms unconfirmed_;  // The first that would fall with them.
-  Inquest inquest_;
+  void commit(const Entry& next) {
+    entry_ = next;
+    ceiling_ = cover_under(next.terms, ceiling_);
+    current_ = next.terms.next.model;
+    synced_until_ = clock::synced_until(current_);
+    if (next.found_wrong) retracted_ = next.found_wrong;
+    doubted_ = false;
+  }
+
+  Entry entry_;
+  Cover ceiling_;
   ClockModel current_;
   HostTime synced_until_{};
   std::optional<Stretch> retracted_;
   bool doubted_ = false;
-  std::uint32_t faded_ = 0;
 };
 
 }  // namespace cotime::clock

@@ -24,23 +24,24 @@ Nanos meeting(const ClockModel& model) {
     closing = -closing;
   }
   if (gap <= 0) return Nanos{0};
-  if (closing == 0) return kSpan;
-  return Nanos{static_cast<std::int64_t>(std::min<Int128>((gap + closing - 1) / closing, kSpan.count()))};
+  if (closing == 0) return 2 * kSpan;
+  return Nanos{static_cast<std::int64_t>(std::min<Int128>((gap + closing - 1) / closing, 2 * kSpan.count()))};
 }
 
 std::uint64_t shifted(std::int64_t rate) { return static_cast<std::uint64_t>(rate) << Shortcut::kRateShift; }
 
 }  // namespace
 
-Shortcut shortcut_of(const ClockModel& model) {
-  const RawTime start = model.slew.anchor;
+Shortcut shortcut_of(const ClockModel& model, RawTime start, RawTime end) {
   const Bound& bound = model.bound;
-  const Nanos lead_in = start - model.target.anchor;
-  if (model.ceiling == Status::kUnsynced || bound.initial > kWidestError || model.trusted_until <= start ||
-      lead_in < Nanos::zero() || lead_in > kSpan) {
+  end = std::min(end, model.trusted_until);
+  if (model.ceiling == Status::kUnsynced || bound.initial > kWidestError || end <= start ||
+      start < model.slew.anchor || model.slew.anchor < model.target.anchor ||
+      start - model.target.anchor > kSpan) {
     return {};
   }
-  const Nanos span = std::min(start + kSpan, model.trusted_until) - start;
+  const Nanos lead_in = start - model.target.anchor;
+  const Nanos span = std::min(start + kSpan, end) - start;
   const Int128 last_slope =
       bound.growth.scaled + ((Int128{(lead_in + span).count()} * bound.curve) >> Rate::kShift) + 1;
   if (std::max({model.target.rate.scaled, model.slew.rate.scaled, bound.curve}) >= kRateLimit ||
@@ -48,13 +49,14 @@ Shortcut shortcut_of(const ClockModel& model) {
     return {};
   return {.start = start,
           .span = span,
-          .turn = meeting(model),
+          .turn = std::max(model.slew.anchor + meeting(model) - start, Nanos::zero()),
           .anchor = model.target.anchor,
           .time = model.target.time,
           .rate = shifted(model.target.rate.scaled),
           .error = bound.initial + Nanos{1},
           .growth = static_cast<std::uint64_t>(bound.growth.scaled + 1),
           .curve = shifted(bound.curve),
+          .slew_anchor = model.slew.anchor,
           .slew_time = model.slew.time,
           .slew_rate = shifted(model.slew.rate.scaled)};
 }

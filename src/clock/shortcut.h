@@ -25,6 +25,7 @@ struct Shortcut {
   Nanos error{};
   std::uint64_t growth = 0;
   std::uint64_t curve = 0;
+  RawTime slew_anchor{};
   HostTime slew_time{};
   std::uint64_t slew_rate = 0;
 
@@ -40,22 +41,24 @@ struct Shortcut {
                               << kAgeShift;
     const std::uint64_t slope =
         times(age, word(offsetof(Shortcut, curve))) + word(offsetof(Shortcut, growth));
-    auto time = static_cast<std::int64_t>(times(age, word(offsetof(Shortcut, rate))) +
-                                          word(offsetof(Shortcut, time)));
-    auto error = static_cast<std::int64_t>(times(age, slope << kRateShift) + word(offsetof(Shortcut, error)));
+    // The sums are unsigned, since the words may be torn or lost. The caller finds that out afterwards.
+    std::uint64_t time = times(age, word(offsetof(Shortcut, rate))) + word(offsetof(Shortcut, time));
+    std::uint64_t error = times(age, slope << kRateShift) + word(offsetof(Shortcut, error));
     // A branch, which is foreseen, so that nothing waits for the comparison.
     if (__builtin_expect_with_probability(static_cast<long>(elapsed < word(offsetof(Shortcut, turn))), 0,
                                           0.99) != 0) {
-      const auto slew =
-          static_cast<std::int64_t>(times(elapsed << kAgeShift, word(offsetof(Shortcut, slew_rate))) +
-                                    word(offsetof(Shortcut, slew_time)));
-      error += time > slew ? time - slew : slew - time;
+      const std::uint64_t slewed =
+          static_cast<std::uint64_t>(ns(now)) - word(offsetof(Shortcut, slew_anchor));
+      const std::uint64_t slew = times(slewed << kAgeShift, word(offsetof(Shortcut, slew_rate))) +
+                                 word(offsetof(Shortcut, slew_time));
+      error += static_cast<std::int64_t>(time - slew) > 0 ? time - slew : slew - time;
       time = slew;
     }
-    return {host_time(time), Nanos{error}};
+    return {host_time(static_cast<std::int64_t>(time)), Nanos{static_cast<std::int64_t>(error)}};
   }
 };
 
-[[nodiscard]] Shortcut shortcut_of(const ClockModel& model);
+// For the counter from `start` until before `end`, or as much of that as it can give.
+[[nodiscard]] Shortcut shortcut_of(const ClockModel& model, RawTime start, RawTime end);
 
 }  // namespace cotime::clock

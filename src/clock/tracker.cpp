@@ -3,6 +3,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <charconv>
 #include <system_error>
@@ -13,14 +14,31 @@
 namespace cotime::clock {
 namespace {
 
+using platform::Access;
+
 constexpr Nanos kPatienceAtOpening = std::chrono::seconds{1};
 constexpr Nanos kPatienceInARead = std::chrono::milliseconds{2};
+// An agent that has ended its files names the next ones at once, so the first looks come quickly.
+constexpr Nanos kFirstRetry = std::chrono::microseconds{100};
 
-// A handle that has had a time does not go back to having none, or to a guess that is lower.
-bool is_no_worse(const Pair& next, const Pair& from, HostTime reached) {
-  const Terms& terms = next.notes.at_opening.terms;
-  if (!terms.is_set()) return !from.was_set();
-  return !terms.model.free_running || judge(terms, next.look(terms.markers.signal)).reading.time >= reached;
+// Attaches what is still missing. `may_be_member` if only a read-only mount keeps this process from the
+// ceiling.
+int attach(Files& files, const char* ceiling, std::span<const platform::Descriptor> lent,
+           bool& may_be_member) {
+  const Shared& shared = files.notes.shared;
+  int failure = shared.member ? 0 : files.attach_ceiling(ceiling, Access::kWrite, lent);
+  may_be_member = failure == EROFS;
+  if (failure == EACCES || failure == EPERM || failure == EROFS)
+    failure = files.attach_ceiling(ceiling, Access::kRead);
+  if (failure != 0 || shared.status != nullptr) return failure;
+  return files.attach_markers(files.page.vmclock.c_str(), files.page.region.c_str(), lent);
+}
+
+// It writes nothing.
+void look_as_observer(const Files& files, Look& seen) {
+  Shared shared = files.notes.shared;
+  shared.member = false;
+  look(shared, seen);
 }
 
 // The kernel knows that with no path to the file. False if /proc is hidden.
@@ -49,43 +67,41 @@ Unobtrusive::~Unobtrusive() {
 
 Tracker::Tracker(const std::filesystem::path& page)
     : path_(std::filesystem::absolute(page)),
-      copy_(beside(page, kCopySuffix)),
-      draft_(path_ + kDraftSuffix),
+      ceiling_(beside(page, kCeilingSuffix)),
       lender_(beside(page, kLenderSuffix)) {
-  MappedPair first;
+  MappedFiles first;
   int failure = open(nullptr, kPatienceAtOpening / 2, first);
   // The agent answered, but is busy or between two pages.
   for (Nanos waited{}; failure == EBUSY && waited < kPatienceAtOpening / 2 - kRetry; waited += 2 * kRetry) {
     ::usleep(kRetry / std::chrono::microseconds{1});
     failure = open(nullptr, kRetry, first);
   }
-  // A handle without the region would miss its markers, unless that is an absent device, which has none.
-  if (failure == EBUSY || failure == ENODEV) {
-    const Terms& terms = first->notes.at_opening.terms;
-    failure = terms.is_set() && !terms.markers.signal.present() ? 0 : ENODEV;
+  if (failure == 0 || failure == EBUSY || failure == ENODEV) {
+    Look seen;
+    look_as_observer(*first, seen);
+    first->handle.begin(seen);
+    const Terms& terms = seen.terms;
+    // A handle without the region would miss its markers, unless that is an absent device, which has none.
+    const bool can_do_without = terms.is_set() && !terms.markers.signal.present();
+    const bool whole =
+        first->notes.ceiling_file.st_ino != 0 && (first->notes.shared.status || can_do_without);
+    failure = !whole ? ENODEV : seen.ceiling.present() ? 0 : ESTALE;
   }
   if (failure != 0) throw std::system_error(failure, std::generic_category());
-  pair_ = first.release();
+  files_ = first.release();
 }
 
 Tracker::~Tracker() {
-  for (const Pair* pair = pair_; pair != nullptr;)
-    Unmap{}(const_cast<Pair*>(std::exchange(pair, pair->notes.earlier)));
+  for (const Files* each = files_; each != nullptr;)
+    Unmap{}(const_cast<Files*>(std::exchange(each, each->notes.earlier)));
 }
 
-int Tracker::open(const Pair* earlier, Nanos patience, MappedPair& result) noexcept {
-  if (const int failure = Pair::map(path_.c_str(), platform::Access::kRead, earlier, result))
+int Tracker::open(const Files* earlier, Nanos patience, MappedFiles& result) noexcept {
+  if (const int failure = Files::map(path_.c_str(), Access::kRead, earlier, result))
     return failure == ENODEV ? EINVAL : failure;
-  result->attach_copy(copy_.c_str());
-  Pair& pair = *result;
-  if (pair.page.intact() && !pair.notes.at_opening.is_blank() &&
-      !pair.vouches_for(pair.page.head(), pair.notes.at_opening))
-    return ESTALE;
-  const auto attach = [&](std::span<const platform::Descriptor> lent) {
-    return pair.attach(pair.notes.at_opening, pair.page.vmclock.c_str(), pair.page.region.c_str(), lent);
-  };
-  int failure = attach({});
-  if (failure == 0) return 0;
+  bool may_be_member = false;
+  int failure = attach(*result, ceiling_.c_str(), {}, may_be_member);
+  if (failure == 0 && !may_be_member) return 0;
   // A filter may kill for a socket. Only the opening may find that out, unless it had rights that are gone.
   if (earlier == nullptr || socket_leave_.covers_this_thread() ||
       (failure == EACCES && SocketLeave::is_as_started())) {
@@ -93,110 +109,111 @@ int Tracker::open(const Pair* earlier, Nanos patience, MappedPair& result) noexc
     if (earlier == nullptr) socket_leave_.note_survival();
     if (loan.failure == EMFILE) return EMFILE;
     if (loan.failure == ETIMEDOUT) return EBUSY;
-    if (loan.failure == 0) failure = attach(loan.files);
-    if (loan.failure == 0 && failure != 0 && failure != EAGAIN) return EBUSY;
+    if (loan.failure == 0) {
+      failure = attach(*result, ceiling_.c_str(), loan.files, may_be_member);
+      const bool refused = std::ranges::all_of(loan.files, [](const auto& file) { return file.get() < 0; });
+      if (refused || (failure != 0 && failure != EAGAIN)) return EBUSY;
+    }
   }
   return failure == ENOENT || failure == EPERM || failure == ENXIO || failure == ESTALE ? ENODEV : failure;
 }
 
-Tracker::Liveness Tracker::liveness_of(const Pair& pair, Head head, const Entry& entry, const View& view,
-                                       const Reading& reading) {
-  if (head.moved() || entry.files != pair.notes.files || pair.notes.cut_short || pair.notes.superseded ||
-      pair.notes.own_epoch != 0)
-    return Liveness::kLost;
-  const RawTime now = view.counter;
-  const bool due = look_is_due(now);
-  if (due) looked_.store(now);
+Tracker::Advice Tracker::attend(const Files& from, const HandleState::Careful& read) noexcept {
+  const auto following = [&](bool lost) { return follow(from, lost) ? Advice::kFollowed : Advice::kKeep; };
+  if (read.lost || from.notes.shared.status == nullptr) return following(true);
+  const Terms& terms = read.seen.terms;
+  const View& view = read.seen.view;
+  const bool due = look_is_due(view.counter);
+  if (due) looked_.store(view.counter);
   // A marker may come with a jump of the counter, which hides the silence.
-  const bool silent = std::chrono::abs(now - entry.terms.published_at) >= kSilence;
-  if (!silent && view.markers == entry.terms.markers) return Liveness::kSound;
+  const bool silent = std::chrono::abs(view.counter - terms.published_at) >= kSilence;
+  if (!silent && view.markers == terms.markers) return Advice::kKeep;
 
-  // An agent that starts after the page was lost cannot reach it, but says so in the region.
-  if (const std::uint64_t claimed = pair.claim().page;
-      entry.claim != 0 && claimed != entry.claim && claimed != 0 && view.markers.signal.present()) {
-    // Nothing keeps this clock's dates in a region that was cut, or whose agent has seen another timescale.
-    if (claimed == pair.claim().serving || claimed == records::Claim::kCutShort ||
-        view.host.timescale != entry.terms.timescale)
-      return Liveness::kLost;
-    if (due) return Liveness::kDoubtful;
+  // An agent that starts after both its files were lost cannot reach them, but says so in the region.
+  if (const std::uint64_t claimed = from.claim().page;
+      claimed != from.notes.header.claim && claimed != 0 && view.markers.signal.present()) {
+    from.notes.lost = true;
+    return Advice::kRenew;
   }
-  if (!due || !silent) return Liveness::kSound;
-  // A SYNCED clock can tell how old the daemon's last word is, even if this handle has only now seen it.
-  if (reading.status == Status::kSynced && view.host.timescale == entry.terms.timescale &&
-      ns(view.host.time) != 0 && view.host.time <= reading.time - kSilence)
-    return Liveness::kUnattended;
-  if (host_seen_.exchange(view.host.time) != view.host.time) host_since_.store(now);
-  const RawTime since =
-      view.host.time == entry.terms.host_seen ? entry.terms.published_at : host_since_.load();
-  if (std::chrono::abs(now - since) >= kSilence) return Liveness::kUnattended;
-  return entry.claim == 0 ? Liveness::kDoubtful : Liveness::kSound;  // An agent of release 0.3.0 leaves none.
+  if (!due || !silent || !is_unattended(read)) return Advice::kKeep;
+  if (read.reading.status != COTIME_SYNCED) return following(false);
+
+  // A SYNCED handle asks only four times a second, for as long as its files have their names.
+  if (!has_passed(kSilence / 2, named_at_.load(), view.counter)) return Advice::kKeep;
+  if (has_lost_its_name(from)) return follow(from, false) ? Advice::kFollowed : Advice::kDoubt;
+  // The look may take milliseconds, and a wait must not be on time by a reading from before it.
+  named_at_.store(from.notes.shared.counter.now());
+  return Advice::kRenew;
 }
 
-bool Tracker::has_lost_its_name(const Pair& pair) const noexcept {
-  if (pair.notes.region_is_device) return false;  // The host needs no name for it.
+// Whether the daemon has been silent too.
+bool Tracker::is_unattended(const HandleState::Careful& read) {
+  const Terms& terms = read.seen.terms;
+  const View& view = read.seen.view;
+  // A SYNCED clock can tell how old the daemon's last word is, even if this handle has only now seen it.
+  if (read.reading.status == COTIME_SYNCED && view.host.timescale == terms.next.timescale &&
+      ns(view.host.time) != 0 && view.host.time <= host_time(read.reading.time_ns) - kSilence)
+    return true;
+  if (host_seen_.exchange(view.host.time) != view.host.time) host_since_.store(view.counter);
+  const RawTime since = view.host.time == terms.host_seen ? terms.published_at : host_since_.load();
+  return std::chrono::abs(view.counter - since) >= kSilence;
+}
+
+// True if no marker might reach the region. The path that led to it at the opening must lead to it still. If
+// none did, the page's must, and the region must not be deleted.
+bool Tracker::has_lost_its_name(const Files& mapped) const noexcept {
+  if (mapped.notes.region_is_device) return false;  // The host needs no name for it.
   const Unobtrusive unobtrusive;
-  const bool hidden = pair.notes.region_file.st_nlink == 0;
+  const bool hidden = mapped.notes.region_file.st_nlink == 0;
   struct stat named{};
-  if (::stat(hidden ? path_.c_str() : pair.page.region.c_str(), &named) != 0) {
+  if (::stat(hidden ? path_.c_str() : mapped.page.region.c_str(), &named) != 0) {
     if (errno == ENOENT || errno == ENOTDIR) return true;
-    return (hidden || errno == EACCES) && is_mapped_from_deleted_file(&pair.region_again);
+    return (hidden || errno == EACCES) && is_mapped_from_deleted_file(&mapped.region);
   }
   // A file that is bound into a sandbox by itself stays there when it is deleted.
-  const struct stat& file = hidden ? pair.notes.page_file : pair.notes.region_file;
+  const struct stat& file = hidden ? mapped.notes.page_file : mapped.notes.region_file;
   return !platform::is_same_file(named, file) || named.st_nlink == 0 ||
-         (hidden && is_mapped_from_deleted_file(&pair.region_again));
+         (hidden && is_mapped_from_deleted_file(&mapped.region));
 }
 
-bool Tracker::is_found_nameless(const Pair& pair) noexcept {
-  if (has_lost_its_name(pair)) return true;
-  named_at_.store(pair.notes.counter.now());  // From its end, so that a slow look is not due again at once.
-  return false;
-}
-
-MappedPair Tracker::find_successor(const Pair& from, Liveness liveness, HostTime reached) noexcept {
-  const RawTime now = from.notes.counter.now();
-  const RawTime retry_at = retry_at_.load();
-  const std::uint64_t news = from.page.head().word + from.copy.turn;  // Changes when the agent ends the page.
-  if (&pair() != &from || (now < retry_at && now + kRetry >= retry_at && news == failed_on_)) return nullptr;
+// Opens the page's path again, unless that has only just failed. True if `from` is no longer in use.
+bool Tracker::follow(const Files& from, bool lost) noexcept {
+  if (&files() != &from) return true;
+  const platform::Counter& counter = from.notes.shared.counter;
+  if (lost && !has_passed(pause_.load(), failed_at_.load(), counter.now())) return false;
   const Unobtrusive unobtrusive;
-  // The old file is still mapped, so no other can have its number.
+  // The old file is still mapped, so no other can have its number. But one that was cut may be whole again.
   struct stat named{};
   const bool found = ::stat(path_.c_str(), &named) == 0;
   const bool same = platform::is_same_file(named, from.notes.page_file);
-  if (found && (!same || (liveness == Liveness::kLost && !from.page.head().moved()))) {
-    MappedPair next;
+  if (found && (!same || lost)) {
+    MappedFiles next;
     // A region that is being made whole again has no signal yet, so its claim has not been checked.
-    if (open(&from, kPatienceInARead, next) == 0 && is_no_worse(*next, from, reached) &&
-        (!same || next->host_status().signal().present() || next->notes.files != from.notes.files))
-      return next;
+    if (open(&from, kPatienceInARead, next) == 0 &&
+        (!same || next->host_status().signal().present() || from.notes.shared.status == nullptr) &&
+        adopt(from, next))
+      return true;
   }
-  if (liveness != Liveness::kLost || ::stat(draft_.c_str(), &named) != 0) {
-    drafted_since_.store(RawTime::min());
-  } else {
-    RawTime none = RawTime::min();
-    drafted_since_.compare_exchange_strong(none, now);
+  if (lost) {
+    failed_at_.store(counter.now());
+    pause_.store(std::clamp(2 * pause_.load(), kFirstRetry, kRetry));
   }
-  failed_on_.store(news);
-  retry_at_.store(liveness == Liveness::kLost ? from.notes.counter.now() + kRetry : RawTime::min());
-  return nullptr;
+  return &files() != &from;
 }
 
-bool Tracker::is_superseded() const noexcept {
-  const Unobtrusive unobtrusive;
-  struct stat named{};
-  return ::stat(path_.c_str(), &named) != 0 && errno == ENOENT && ::stat(draft_.c_str(), &named) == 0;
-}
-
-void Tracker::adopt(const Pair& from, MappedPair next) noexcept {
-  const Unobtrusive unobtrusive;
+[[gnu::noinline]] bool Tracker::adopt(const Files& from, MappedFiles& next) noexcept {
+  Look first;
+  look_as_observer(*next, first);
+  // A handle that has had a time does not go back to having none.
+  if (first.ended || (!first.terms.is_set() && from.handle.has_had_a_time())) return false;
+  next->handle.take_over(from.handle, first.terms);
   next->notes.earlier = &from;
-  if (const Pair* expected = &from; pair_.compare_exchange_strong(expected, next.get())) {
-    static_cast<void>(next.release());  // NOLINT(bugprone-unused-return-value): `pair_` owns it.
-    retry_at_.store(RawTime::min());
-    drafted_since_.store(RawTime::min());
+  if (const Files* expected = &from; files_.compare_exchange_strong(expected, next.get())) {
+    static_cast<void>(next.release());  // NOLINT(bugprone-unused-return-value): `files_` owns it.
+    pause_.store({});
     from.release();
   }
-  next.reset();
+  return true;
 }
 
 }  // namespace cotime::clock

@@ -26,7 +26,6 @@
 #include "platform/stable_counter.h"
 #include "platform/stop_signal.h"
 #include "platform/supervisor.h"
-#include "records/marking.h"
 #include "transport/replacement.h"
 
 namespace cotime::guest {
@@ -56,13 +55,8 @@ clock::Sources sources_of(const Options& options, const Link& link) {
   const auto absolute = [](const std::filesystem::path& path) {
     return path.empty() ? path : std::filesystem::absolute(path);
   };
-  clock::Sources sources{absolute(options.counter), absolute(options.vmclock),
-                         absolute(link.region_mapping()->path()), options.state};
-  if (!options.regions.empty())
-    sources.reference = [](const records::HostStatus& status) {
-      return records::ServedReference(status).now();
-    };
-  return sources;
+  return {absolute(options.counter), absolute(options.vmclock), absolute(link.region_mapping()->path()),
+          options.state, options.members};
 }
 
 // The first report that is `wanted`, if one comes in time. An agent that is `ending` makes no more, and its
@@ -166,7 +160,6 @@ class Agent {
 
  private:
   void hand_out_rounds() {
-    loop_.note_ended_consent();
     loop_.drain_rounds([this](const RoundRecord& round) {
       for (const auto& service : services_) service->on_round(round);
     });
@@ -208,7 +201,7 @@ class Agent {
     control_trouble_.attempt([this] {
       if (control_.mend()) spdlog::warn("the control socket was deleted or replaced; it is back");
     });
-    // Whoever still reads by the old region, as a library of release 0.3.0 may, must have no bound.
+    // Whoever still reads by the old region, for want of a new page, must have no bound.
     if (!options_.regions.empty() && link->region_mapping() != before->region_mapping())
       transport::void_region(before->region());
     loop_.set_page_lost(page_trouble_.stands());
@@ -243,7 +236,7 @@ class Agent {
   platform::FaultPoints& faults_;
   DevicePaths devices_;
   Handoff<Link> links_;
-  clock::Writer writer_;
+  clock::Publisher writer_;
   TimingLoop loop_;
   CounterWatch counter_watch_;
   std::jthread timing_;

@@ -7,7 +7,7 @@
 
 namespace cotime::guest {
 
-void ConsentSlot::give(ConsentScope scope, Nanos patience, const std::atomic<bool>& ending) {
+void ConsentSlot::give(clock::Consent scope, Nanos patience, const std::atomic<bool>& ending) {
   constexpr Nanos kLook = std::chrono::milliseconds{2};
   const std::lock_guard turn(giving_);
   if (state_ == State::kEmpty) {

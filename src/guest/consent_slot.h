@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "base/time.h"
-#include "guest/consent_keeper.h"
+#include "publish/consent.h"
 
 namespace cotime::guest {
 
@@ -14,14 +14,13 @@ class ConsentSlot {
  public:
   // Returns once the consent would outlast this agent. Throws BadInput if it will never take effect, and
   // another error if that is not known. It waits no longer once the agent is `ending`.
-  void give(ConsentScope scope, Nanos patience, const std::atomic<bool>& ending);
+  void give(clock::Consent scope, Nanos patience, const std::atomic<bool>& ending);
 
-  // For the timing thread.
+  // For the timing thread. It is offered again if `keep` gives false.
   template <class Keep>
   void take(Keep keep) {
     if (state_.load() != State::kOffered || !moves(State::kOffered, State::kTaken)) return;
-    keep(scope_);
-    state_ = State::kEmpty;
+    state_ = keep(scope_) ? State::kEmpty : State::kOffered;
   }
 
  private:
@@ -30,7 +29,7 @@ class ConsentSlot {
   bool moves(State from, State to) { return state_.compare_exchange_strong(from, to); }
 
   std::mutex giving_;
-  ConsentScope scope_;
+  clock::Consent scope_;
   std::atomic<State> state_ = State::kEmpty;
 };
 

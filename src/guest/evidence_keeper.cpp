@@ -29,10 +29,10 @@ struct Kept {
 // Each is named after the first release that had it. An agent that finds another layout of the evidence must
 // gather that again, so a change costs every guest a dropout at the upgrade.
 constexpr std::string_view kEvidenceLayout = "0.3.0";
-constexpr std::string_view kMemoryLayout = "0.5.0";
+constexpr std::string_view kMemoryLayout = "0.6.0";
 
 Kept& kept_in(EvidenceKeeper::Area area) {
-  static_assert(sizeof(Kept) + ConsentKeeper::Area::extent <= EvidenceKeeper::Area::extent);
+  static_assert(sizeof(Kept) <= EvidenceKeeper::Area::extent);
   return *reinterpret_cast<Kept*>(area.data());
 }
 
@@ -68,8 +68,7 @@ void EvidenceKeeper::keep(Area area, const sync::Evidence& evidence) {
   add_to(kept_in(area).evidence, kEvidenceLayout, evidence_serial_, evidence);
 }
 
-void EvidenceKeeper::keep(Area area, sync::Memory memory) {
-  memory.evidence_serial = evidence_serial_ + 1;
+void EvidenceKeeper::keep(Area area, const sync::Memory& memory) {
   add_to(kept_in(area).memory, kMemoryLayout, memory_serial_, memory);
 }
 

@@ -6,7 +6,6 @@
 #include <optional>
 #include <span>
 
-#include "guest/consent_keeper.h"
 #include "sync/evidence.h"
 #include "sync/memory.h"
 
@@ -14,7 +13,7 @@ namespace cotime::guest {
 
 class EvidenceKeeper {
  public:
-  using Area = std::span<std::byte, 8192>;  // Aligned to 128 bytes.
+  using Area = std::span<std::byte, 8064>;  // Aligned to 128 bytes.
 
   // The newest whole copy in `area`, if it has the present layout.
   [[nodiscard]] std::optional<sync::Evidence> recall(Area area);
@@ -22,17 +21,7 @@ class EvidenceKeeper {
 
   // Call before publishing the model that rests on it, so that it is never older than the page.
   void keep(Area area, const sync::Evidence& evidence);
-  void keep(Area area, sync::Memory memory);  // Before the round's evidence.
-
-  // After recall(): whether an agent that keeps no memory has run since this one was kept.
-  [[nodiscard]] bool is_stale(const sync::Memory& memory) const {
-    return evidence_serial_ > memory.evidence_serial;
-  }
-
-  // The part of `area` that is left to the ConsentKeeper.
-  [[nodiscard]] static ConsentKeeper::Area consents_part(Area area) {
-    return area.last<ConsentKeeper::Area::extent>();
-  }
+  void keep(Area area, const sync::Memory& memory);
 
   // The `first_agent_id` of the reports that went with this page.
   [[nodiscard]] static std::optional<std::uint64_t> recall_boot(Area area);

@@ -136,6 +136,8 @@ int run(int argc, const char* const* argv) {
   bool checks_vcpus = false;
   app.add_flag("--check-vcpus", checks_vcpus,
                "For udev: tell readers if a vCPU's TSC may have moved, and exit");
+  std::string members = clock::kMembersGroup;
+  app.add_option("--members", members, "The group whose programs keep order with each other; may be empty");
   const auto origins = config::parse_settings(app, argc, argv);
   if (!origins) return kExitFine;
   if (!sleep_hook.empty() || checks_vcpus) {
@@ -153,6 +155,9 @@ int run(int argc, const char* const* argv) {
   if (options.sync.oscillator == sync::OscillatorSetting::kAuto && states_envelope(*origins))
     options.sync.oscillator = sync::OscillatorSetting::kOwn;
   check(*origins, options);
+  if (!members.empty()) options.members.group = clock::Members::group_named(members);
+  if (!options.members.group && !members.empty() && members != clock::kMembersGroup)
+    origins->refuse("members", "is no group on this machine");
   // It forks, so it comes before any thread.
   std::optional<Watchdog> watchdog;
   if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::seconds{1});

@@ -7,6 +7,7 @@
 
 #include "base/default_paths.h"
 #include "base/path.h"
+#include "publish/members.h"
 #include "sync/synchronizer.h"
 
 namespace cotime::guest {
@@ -20,6 +21,7 @@ struct Options {
   std::filesystem::path counter;                     // --counter
   std::filesystem::path vmclock;                     // --vmclock
   std::filesystem::path chrony_socket;               // --chrony-socket: empty for no feed.
+  clock::Members members;                            // --members
   PerPath<bool> paths{.ring = true, .lane = true};   // --transport ring|lane|both
   bool pauses_are_marked = false;                    // --pauses-are-marked
   // --sync-hz, --oscillator, --max-unchecked-s, --{ring,lane}-floor-to-{host,guest}-ns, --envelope-*

@@ -13,7 +13,7 @@
 #include "guest/options.h"
 #include "platform/mapping.h"
 #include "ptp/sample.h"
-#include "publish/writer.h"
+#include "publish/publisher.h"
 #include "records/guest_report.h"
 #include "records/host_info.h"
 #include "rounds/burst.h"

@@ -8,7 +8,7 @@
 
 #include "clock/clock_model.h"
 #include "ptp/sample.h"
-#include "publish/writer.h"
+#include "publish/publisher.h"
 #include "records/guest_report.h"
 #include "records/host_status.h"
 

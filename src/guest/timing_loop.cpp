@@ -24,32 +24,33 @@ std::size_t backlog_for(Nanos period) {
   return static_cast<std::size_t>(std::chrono::seconds{2} / std::min(period, rounds::kTick));
 }
 
-std::optional<records::GuestReport> earlier_report(const Link& link, const clock::Writer& writer) {
-  return writer.current().ceiling == Status::kUnsynced ? std::nullopt : link.region().report.read();
+std::optional<records::GuestReport> earlier_report(const Link& link, const clock::Publisher& writer) {
+  return writer.inherited().ceiling == Status::kUnsynced ? std::nullopt : link.region().report.read();
 }
 
 // A report that a death has torn has each word from one of the last two rounds, which is good enough for
 // counts.
-std::optional<records::GuestReport> earlier_counts(const Link& link, const clock::Writer& writer,
+std::optional<records::GuestReport> earlier_counts(const Link& link, const clock::Publisher& writer,
                                                    bool follows_an_agent) {
   if (auto whole = earlier_report(link, writer)) return whole;
-  if (follows_an_agent && writer.current().ceiling == Status::kUnsynced && writer.had_earlier_page())
+  if (follows_an_agent && writer.inherited().ceiling == Status::kUnsynced && writer.had_earlier_page())
     return link.region().report.read();
   const auto torn = std::bit_cast<records::GuestReport>(link.region().report.load().words);
   const auto boot = EvidenceKeeper::recall_boot(EvidenceKeeper::Area(writer.agent_area()));
-  const bool ours = writer.current().ceiling != Status::kUnsynced && torn.first_agent_id == boot;
+  const bool ours = writer.inherited().ceiling != Status::kUnsynced && torn.first_agent_id == boot;
   return ours ? std::optional{torn} : std::nullopt;
 }
 
-// A torn report tells that too.
-bool follows_an_earlier_release(const transport::GuestRegion& region) {
-  const auto report = std::bit_cast<records::GuestReport>(region.report.load().words);
-  return report.consent_keeper != report.agent_id;
+// An agent of release 0.5.0 leaves the host's word lying for a while after it has used it.
+void drop_spent_consent(transport::GuestRegion& region) {
+  const auto last = region.report.read();
+  if (last && last->consent_keeper != last->agent_id && last->sync.needs_new_epoch == 0)
+    region.host_status.consented_timescale.store(0, std::memory_order_relaxed);
 }
 
 }  // namespace
 
-TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writer& writer,
+TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publisher& writer,
                        platform::FaultPoints& faults, Pulse& pulse, bool follows_an_agent)
     : links_(links),
       link_(&links.acquire()),
@@ -59,11 +60,10 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
       pulse_(pulse),
       paths_(options.paths),
       last_disrupted_(region_),
-      statistics_(random_word(), earlier_counts(*link_, writer, follows_an_agent), writer.current()),
+      statistics_(random_word(), earlier_counts(*link_, writer, follows_an_agent), writer.inherited()),
       machine_(options.sync, statistics_.report().discards),
-      consents_(machine_.synchronizer(), writer.boot()),
+      consents_(machine_.synchronizer()),
       exchanger_(writer.counter(), faults, statistics_.report().discards),
-      ended_consents_(options.state, "ended-consents"),
       rounds_(backlog_for(options.sync.period)) {
   statistics_.report().period = options.sync.period;
   if (const std::uint64_t counted = statistics_.report().disruptions; counted > writer.disruptions())
@@ -75,17 +75,9 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Writ
   if (!memory && !kept && writer.had_earlier_page())
     memory = {.failures = noted_failures(options, *region_, writer.boot())};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
-  const bool unremembered = !memory || keeper_.is_stale(*memory);
-  const bool page_is_new = writer.current().ceiling == Status::kUnsynced;
-  // After a loss, it is better to be asked again than to trust the last copy with no word from the disk.
-  consents_.recall(consent_places(), writer.consent(), page_is_new,
-                   [&](std::uint64_t id) { return ended_consents_.lists(id).value_or(page_is_new); });
-  if ((kept && unremembered) || follows_an_earlier_release(*region_))
-    consents_.forget(consent_places(), writer.current().epoch);
-  if (unremembered && writer.current().ceiling != Status::kUnsynced && writer.disruptions() != 0)
-    machine_.synchronizer().allow_for_unlisted_stays();
+  drop_spent_consent(*region_);
   if (const auto earlier = earlier_report(*link_, writer);
-      earlier && earlier->epoch == writer.current().epoch)
+      earlier && earlier->epoch == writer.inherited().epoch)
     machine_.synchronizer().take_over(earlier->sync);
 }
 
@@ -99,10 +91,6 @@ void TimingLoop::run(const std::stop_token& stop) {
   }
   // They end with this process, and the next agent inherits the report.
   if (std::exchange(round_.report.shortfalls, 0) != 0 && link_->plugged_in()) write_report(round_.report);
-}
-
-void TimingLoop::note_ended_consent() {
-  if (const std::uint64_t id = ended_consent_.load(); id != 0) ended_consents_.keep(id);
 }
 
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
@@ -142,11 +130,10 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   const EvidenceKeeper::Area area(writer_.agent_area());
   keeper_.keep(area, machine_.synchronizer().memory());
   keeper_.keep(area, machine_.synchronizer().evidence());
-  const bool releases = consents_.releases_handles(writer_.consent());
-  if (releases) writer_.release_handles();
-  if (releases || (publish.model->by_consent != 0 && publish.model->epoch != before.epoch))
-    consents_.stake(consent_places());
-  writer_.publish(*publish.model);
+  clock::ClockModel model = *publish.model;
+  writer_.permit(consents_.apply(writer_.note().consent, before, model));
+  writer_.publish(model);
+  if (writer_.note().epoch != before.epoch) machine_.synchronizer().end_consent();
 
   for (const ptp::Sample& sample : machine_.samples()) statistics_.count_sample(sample);
   circumstances_.disruption = round_.disruption;
@@ -160,8 +147,8 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
   }
   // The page may know better than the synchronizer, as it does under an alarm that is held.
   const bool withheld = writer_.current().bound.initial == kUnbounded;
-  statistics_.count_round(before, withheld ? unbounded(*publish.model) : *publish.model,
-                          machine_.synchronizer().diagnostics(), circumstances_);
+  statistics_.count_round(before, withheld ? unbounded(model) : model, machine_.synchronizer().diagnostics(),
+                          circumstances_);
   const HostTime published = published_time();
   if (link_->plugged_in())
     region_->host_status.followed_timescale.store(round_.host.timescale, std::memory_order_relaxed);
@@ -177,11 +164,7 @@ void TimingLoop::begin_round() {
   link_ = &links_.acquire();
   region_ = &link_->region();
   offer_is_new_ = offered_.follow(offer_);
-  consents_.begin_round(consent_places(), writer_.consent());
-  consent_slot_.take([this](ConsentScope scope) {
-    consents_.give(consent_places(), scope);
-    consent_stands_ = true;
-  });
+  take_consents();
   own_.follow(own_counter_);
   if (recalled_.follow(noted_)) machine_.synchronizer().recall(recalled_.value());
 }
@@ -195,19 +178,19 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   }
   records::GuestReport& report = statistics_.report();
   report.period = machine_.period();
+  report.epoch =
+      writer_.note().epoch;  // The host's consent names it, so it is never that of a dropped model.
   report.disruptions = writer_.disruptions() + disruptions_on_lost_pages_;
   report.page_lost = page_lost_.load() ? 1 : 0;
   if (plugged_in) write_report(report);
   report_.write(report);
-  consents_.end_round(consent_places(), writer_.consent());
-  consent_stands_ = consents_.stands();
-  const bool ended = ended_consent_.load() != consents_.ended();
-  if (ended) ended_consent_ = consents_.ended();
+  consents_.end_round(writer_.note(), plugged_region());
+  consent_stands_ = writer_.note().consent.stands();
   round_.report = report;
   const sync::FailureRecord& failures = machine_.synchronizer().memory().failures;
   const bool failed = std::exchange(round_.failures, failures) != failures;
   rounds_.push(round_);  // If the services have fallen behind, they miss a round.
-  const bool news = std::exchange(timescale_is_new_, false) || failed || ended;
+  const bool news = std::exchange(timescale_is_new_, false) || failed;
   if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone || news) doorbell_.ring();
 }
 
@@ -273,10 +256,19 @@ bool TimingLoop::hook_may_have_run() {
          status.marker.load() - statistics_.report().marker > 1;
 }
 
-ConsentKeeper::Places TimingLoop::consent_places() const {
-  return {EvidenceKeeper::consents_part(EvidenceKeeper::Area(writer_.agent_area())),
-          ConsentKeeper::Area(writer_.copys_area()), link_->plugged_in() ? region_ : nullptr};
+void TimingLoop::take_consents() {
+  clock::Consent standing = consents_.begin_round(writer_.note(), plugged_region());
+  writer_.permit(standing);
+  consent_slot_.take([&](clock::Consent given) {
+    if (!writer_.permit(standing | given)) return false;
+    standing = standing | given;
+    consent_stands_ = true;
+    return true;
+  });
+  if (standing.clock) machine_.synchronizer().start_new_epoch();
 }
+
+transport::GuestRegion* TimingLoop::plugged_region() const { return link_->plugged_in() ? region_ : nullptr; }
 
 HostTime TimingLoop::published_time() const {
   return host_time(region_->host_status.host_time_ns.load(std::memory_order_acquire));

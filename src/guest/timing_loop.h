@@ -18,8 +18,7 @@
 #include "guest/statistics.h"
 #include "guest/vouching.h"
 #include "platform/stop_signal.h"
-#include "publish/disk_note.h"
-#include "publish/writer.h"
+#include "publish/publisher.h"
 #include "rounds/agent_machine.h"
 #include "transport/follower.h"
 #include "transport/latest.h"
@@ -29,7 +28,7 @@ namespace cotime::guest {
 class TimingLoop {
  public:
   // `follows_an_agent`: an earlier one had left files at the clock's path.
-  TimingLoop(const Options& options, Handoff<Link>& links, clock::Writer& writer,
+  TimingLoop(const Options& options, Handoff<Link>& links, clock::Publisher& writer,
              platform::FaultPoints& faults, Pulse& pulse, bool follows_an_agent = false);
 
   void run(const std::stop_token& stop);
@@ -53,8 +52,6 @@ class TimingLoop {
   [[nodiscard]] ConsentSlot& consent_slot() { return consent_slot_; }
   // True from the moment that the slot has given one, until the report shows what became of it.
   [[nodiscard]] bool consent_stands() const { return consent_stands_.load(); }
-  // Starts to write the last consent that has ended to the state folder. For one other thread.
-  void note_ended_consent();
   void set_page_lost(bool lost) { page_lost_ = lost; }
   // Rung after each disruption or new timescale, which may have work for the services.
   [[nodiscard]] const platform::Doorbell& doorbell() const { return doorbell_; }
@@ -83,12 +80,13 @@ class TimingLoop {
   [[nodiscard]] bool disrupted();
   [[nodiscard]] bool hook_may_have_run();
   [[nodiscard]] HostTime published_time() const;
-  [[nodiscard]] ConsentKeeper::Places consent_places() const;
+  void take_consents();
+  [[nodiscard]] transport::GuestRegion* plugged_region() const;
 
   Handoff<Link>& links_;
   const Link* link_;
   transport::GuestRegion* region_;
-  clock::Writer& writer_;
+  clock::Publisher& writer_;
   platform::FaultPoints& faults_;
   Pulse& pulse_;
   PerPath<bool> paths_;
@@ -120,8 +118,6 @@ class TimingLoop {
   platform::Doorbell doorbell_;
   ConsentSlot consent_slot_;
   std::atomic<bool> consent_stands_ = false;
-  std::atomic<std::uint64_t> ended_consent_ = 0;
-  clock::DiskNote ended_consents_;
   std::atomic<bool> page_lost_ = false;
   std::uint64_t disruptions_on_lost_pages_ = 0;  // The report's count goes on where the page's starts again.
   boost::lockfree::spsc_queue<RoundRecord> rounds_;

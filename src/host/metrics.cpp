@@ -7,9 +7,9 @@
 #include <regex>
 
 #include "base/errors.h"
-#include "clock/translator.h"
 #include "host/http_server.h"
 #include "host/metrics_families.h"
+#include "library/translator.h"
 #include "monitor/heartbeat.h"
 
 namespace cotime::host {

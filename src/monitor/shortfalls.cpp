@@ -32,6 +32,8 @@ const std::array<ShortfallText, kShortfalls> kShortfallTexts{{
     {"event_log", "cannot write its event log", "Let it write its `state` folder, and make room there."},
     {"metrics", "cannot listen on its `metrics` address",
      "Stop whatever holds that port, or set `metrics` to a free one on an address of this host."},
+    {"members", "cannot let the group that `members` names write the ceiling",
+     "Put its user in that group, or keep the clock on a file system that has access control lists."},
 }};
 
 void log_shortfalls() {

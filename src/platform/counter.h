@@ -22,12 +22,22 @@ namespace cotime::platform {
   return __rdtsc();
 }
 
-// The same object, but loads from it wait for `value`. This orders them after a read of the TSC at a small
-// part of a fence's cost: the processor does not treat `and` with zero as breaking the dependency.
+// Zero, but not until `value` is there. Loads from an object that is moved by it come after a read of the
+// TSC, at a small part of a fence's cost: the processor does not treat `and` with zero as breaking the
+// dependency.
+[[nodiscard]] inline std::uint64_t zero_after(std::uint64_t value) {
+  asm volatile("and $0, %0" : "+r"(value) : : "cc");
+  return value;
+}
+
+template <class T>
+[[nodiscard]] inline const T& moved_by(std::uint64_t zero, const T& object) {
+  return *reinterpret_cast<const T*>(reinterpret_cast<const char*>(&object) + zero);
+}
+
 template <class T>
 [[nodiscard]] inline const T& after(std::uint64_t value, const T& object) {
-  asm volatile("and $0, %0" : "+r"(value) : : "cc");
-  return *reinterpret_cast<const T*>(reinterpret_cast<const char*>(&object) + value);
+  return moved_by(zero_after(value), object);
 }
 
 // Nanoseconds per tick, in units of 2^-56.

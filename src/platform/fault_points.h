@@ -30,7 +30,6 @@ enum class Point : std::uint8_t {
   kPublishBegin,
   kPublishWritten,  // The spare copy is filled.
   kPublishFlipped,
-  kPublishSettling,
   kPublishEnd,
   // Each of the daemon's responders, in order.
   kBeforeArrivalStamp,  // A request is copied out.

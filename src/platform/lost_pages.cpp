@@ -10,6 +10,16 @@
 
 #include "base/blocked_signals.h"
 
+// What COTIME_SKIPPED_IF_LOST notes of an instruction. The linker marks both ends of the table.
+struct Skipped {
+  std::int32_t offset;  // From this field.
+  std::int32_t length;
+};
+[[gnu::visibility("hidden")]] extern const Skipped first_skipped asm("__start_cotime_skipped");
+[[gnu::visibility("hidden")]] extern const Skipped end_of_skipped asm("__stop_cotime_skipped");
+// So that a program with no such instruction has a table too.
+asm(".pushsection cotime_skipped, \"a\"\n.balign 4\n.long 0, 0\n.popsection");
+
 namespace cotime::platform {
 namespace {
 
@@ -61,13 +71,26 @@ bool abandon_attempt(ucontext_t& context) {
   return true;
 }
 
+bool skip_instruction(ucontext_t& context) {
+  greg_t& next = context.uc_mcontext.gregs[REG_RIP];
+  const auto end = reinterpret_cast<greg_t>(&end_of_skipped);
+  for (auto row = reinterpret_cast<greg_t>(&first_skipped); row != end; row += sizeof(Skipped)) {
+    const Skipped& skipped = *reinterpret_cast<const Skipped*>(row);  // NOLINT(performance-no-int-to-ptr)
+    if (row + skipped.offset != next) continue;
+    next += skipped.length;
+    return true;
+  }
+  return false;
+}
+
 bool replace_page(std::byte* address, ucontext_t& context) {
   const auto number = reinterpret_cast<std::uintptr_t>(address);
   const Range* const range = find_range([&](const Range& each) { return number - each.start < each.size; });
   if (range == nullptr && !guards_everything) return false;
   if (range != nullptr) range->lost.load()->store(true);
   ++losses;
-  return map_zeros_over(address - number % kPageSize, kPageSize) || abandon_attempt(context);
+  return map_zeros_over(address - number % kPageSize, kPageSize) || skip_instruction(context) ||
+         abandon_attempt(context);
 }
 
 // Blocks just what the kernel would have blocked for the handler `earlier`.

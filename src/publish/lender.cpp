@@ -11,6 +11,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -41,7 +42,7 @@ struct Borrower {
   }
 };
 
-void lend(const MarkerDescriptors& files, const Descriptor& client) {
+void lend(std::span<const Descriptor> files, const Descriptor& client) {
   LoanMessage::Numbers numbers{};
   std::size_t count = 0;
   for (const Descriptor& file : files) {
@@ -59,8 +60,8 @@ void lend(const MarkerDescriptors& files, const Descriptor& client) {
 
 }  // namespace
 
-Lender::Lender(const MarkerDescriptors& files, std::filesystem::path socket)
-    : files_(files), path_(std::move(socket)) {
+Lender::Lender(const LentFiles& files, Members members, std::filesystem::path socket)
+    : files_(files), members_(members), path_(std::move(socket)) {
   // The path may be too long for an address, so the socket gets its name afterwards.
   const platform::HeldFolder held{path_.parent_path()};
   const std::string name = ".new-" + std::to_string(random_word());
@@ -107,7 +108,7 @@ void Lender::serve() const {
       if (std::ranges::count(waiting, peer.uid, &Borrower::user) >= kMostForAUser ||
           (peer.pid != 0 && std::ranges::count(waiting, peer.pid, &Borrower::process) >= kMostForAProcess))
         continue;
-      lend(files_, client);
+      lend(std::span(files_).first(members_.include_peer_of(client) ? kCeiling + 1 : kCeiling), client);
       // Nothing is read, so a client that writes must not be kept waiting.
       ::shutdown(client.get(), SHUT_RDWR);
       waiting.push_back({peer.pid, peer.uid, std::move(client)});

@@ -5,15 +5,16 @@
 #include <thread>
 
 #include "clock/loan.h"
+#include "publish/members.h"
 
 namespace cotime::clock {
 
-// Gives `files` to whoever connects. So whoever may reach the page can read the clock. It reads nothing from
-// them.
+// Gives `files` to whoever connects, and the ceiling to members alone. So whoever may reach the page can read
+// the clock. It reads nothing from them.
 class Lender {
  public:
   // Throws if it cannot listen there.
-  Lender(const MarkerDescriptors& files, std::filesystem::path socket);
+  Lender(const LentFiles& files, Members members, std::filesystem::path socket);
   Lender(const Lender&) = delete;
   Lender& operator=(const Lender&) = delete;
   ~Lender();
@@ -24,7 +25,8 @@ class Lender {
  private:
   void serve() const;
 
-  const MarkerDescriptors& files_;
+  const LentFiles& files_;
+  Members members_;
   std::filesystem::path path_;
   platform::Descriptor socket_;
   std::thread thread_;

@@ -10,11 +10,10 @@
 #include "base/errors.h"
 #include "base/random.h"
 #include "base/shortfalls.h"
-#include "clock/epoch.h"
+#include "clock/writer.h"
 #include "platform/counter_file.h"
 #include "platform/held_folder.h"
 #include "platform/owner_lock.h"
-#include "publish/kept_inquest.h"
 #include "publish/read_only.h"
 #include "transport/identity.h"
 
@@ -28,6 +27,9 @@ using platform::facts_of;
 using platform::file_number;
 using platform::HeldFolder;
 using platform::is_same_file;
+
+constexpr const char* kDraftSuffix = ".next";
+constexpr const char* kDraftCeilingSuffix = ".ceiling.next";
 
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
 Descriptor lock_page(const fs::path& page) {
@@ -54,11 +56,12 @@ std::uint64_t name_of_boot(const BootId& kernels, const fs::path& page, const fs
   return transport::identity_of(boot);
 }
 
-// False if handles that are open on the page may have another copy, which nobody keeps up to date.
-bool has_own_copy(const Pair& pair) {
-  const std::uint64_t inode = pair.copy.inode;
-  return inode != 0 && inode == pair.notes.copy_file.st_ino;
+// Closed if it cannot be.
+Descriptor open_in(HeldFolder& folder, const fs::path& file) {
+  return Descriptor{::open(folder.plain_file(file).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC)};
 }
+
+std::uint64_t number_of(const Descriptor& file) { return file.get() < 0 ? 0 : file_number(facts_of(file)); }
 
 void check(int failure, const fs::path& path) {
   if (failure != 0) throw std::system_error(failure, std::generic_category(), "cannot map " + path.string());
@@ -68,14 +71,13 @@ void check(int failure, const fs::path& path) {
 
 PageOwner::PageOwner(const fs::path& page, Sources sources)
     : path_(fs::absolute(page)),
-      draft_(fs::path{path_} += kDraftSuffix),
       sources_(std::move(sources)),
       lock_(lock_page(path_)),
       header_{.boot = this_boot(),
               .counter_file = file_number(facts_of(sources_.counter)),
               .counter = text_of(sources_.counter)},
       boot_(name_of_boot(header_.boot, path_, sources_.counter)),
-      note_(sources_.state, "last-page") {
+      boots_(sources_.state, "last-page") {
   if (!sources_.vmclock.empty()) {
     const platform::Mapping vmclock(sources_.vmclock, Access::kRead, sizeof(records::VmclockPage));
     if (vmclock.as<records::VmclockPage>().magic != records::VmclockPage::kMagic)
@@ -94,245 +96,181 @@ void PageOwner::check_place() const {
       (start[0] != PageHeader::kMagic && !holds_only_zeros(page)))
     throw BadInput(path_.string() + " exists and is not a clock page");
   // Its applications could not be told.
-  if (start[1] != 0 && start[1] != PageHeader::kVersion) {
+  if (start[1] != 0 && start[1] != PageHeader::kVersion && start[1] != kEarlierVersion) {
     throw BadInput(path_.string() + " has layout version " + std::to_string(start[1]) +
                    "; go back to the release that made it, or stop the applications and delete it");
   }
 }
 
-MappedPair PageOwner::take() {
-  installed_ = false;
+PageOwner::Found PageOwner::find() {
   check_place();
-  const MarkerFiles files = open_sources().files;
-  MappedPair earlier;
+  open_markers();
+  Found found;
   HeldFolder folder{path_.parent_path()};
-  const int failure = Pair::map(folder.plain_file(path_).c_str(), Access::kWrite, nullptr, earlier);
+  CeilingFile draft{};
+  static_cast<void>(!::read(open_in(folder, beside(path_, kDraftCeilingSuffix)).get(), &draft, sizeof draft));
+  if (const auto note = note_in(draft).read(); note && note->boot == boot_) found.drafted = note->consent;
+  const int failure = Files::map(folder.plain_file(path_).c_str(), Access::kWrite, nullptr, found.files);
   // A page that is cut short while it is being mapped gives ENOSPC. A full file system fails the draft too.
-  if (failure != ENOENT && failure != ESTALE && failure != EINVAL && failure != ENOSPC) check(failure, path_);
-  const bool rebooted = failure == ESTALE && !earlier;
-  if (failure != 0) earlier.reset();
-  const PageHeader header = earlier ? earlier->page.header : PageHeader{};
-  if (earlier) attach_copy(*earlier);
-  // The header is whole if the page is still intact after it.
-  if (earlier && header.counter_file == header_.counter_file && !earlier->page.head().moved() &&
-      earlier->notes.at_opening.files == files && attach(*earlier, earlier->notes.at_opening) == 0 &&
-      earlier->vouches_for(earlier->page.head(), earlier->notes.at_opening)) {
-    header_ = header;
-    label_copy(*earlier);
-    named_ = earlier->notes.page_file;
-    files_ = std::move(opened_);
-    installed_ = true;
-    lend();
-    return earlier;
-  }
+  if (failure != ENOENT && failure != ESTALE && failure != EINVAL && failure != ENOSPC && failure != EPROTO)
+    check(failure, path_);
+  const bool rebooted = failure == ESTALE && !found.files;
+  if (failure != 0 || found.files->notes.header.counter_file != header_.counter_file)
+    return {.is_trace = failure != ENOENT && failure != EPROTO && !rebooted, .drafted = found.drafted};
 
-  if (sources_.counter.empty()) {
-    header_.tick_scale = platform::nominal_tick_scale();
-    header_.plain_scale = platform::Counter(header_.tick_scale).plain().scale;
-  }
-  const Pair* const lost = header.counter_file == header_.counter_file ? earlier.get() : nullptr;
-  MappedPair pair = rebooted ? draft() : draft_after_loss(lost, files);
-  // What is left of a page, or a copy of one, may have been set for all that can be told.
-  const bool had_time =
-      !rebooted && (lost_clock_ || pair->claim().boot == boot_ ||
-                    (earlier ? earlier->was_set() : failure != ENOENT) || note_.lists(boot_).value_or(true));
-  // Nobody can tell any more what the earlier page's readers have seen, so the new one has epochs of its own.
-  if (had_time) header_.epoch_offset = (random_word() % 0x8000 + 0x4000) * kNextSetting;
-  pair->page.header.epoch_offset = header_.epoch_offset;
-  if (had_time && lost != nullptr) pair->page.agent_area = lost->page.agent_area;
-  took_over_ = earlier != nullptr;
-  commit(*pair);
-  if (!had_time) install();
-  if (earlier) earlier->page.head_word |= Head::kMoved;
-  predecessor_ = std::move(earlier);
-  return pair;
+  Files& files = *found.files;
+  const PageHeader& header = files.notes.header;
+  header_.tick_scale = header.tick_scale;
+  const fs::path ceiling = folder.plain_file(beside(path_, kCeilingSuffix));
+  found.has_ceiling = facts_of(ceiling).st_size == sizeof(CeilingFile) &&
+                      files.attach_ceiling(ceiling.c_str(), Access::kWrite) == 0;
+  const struct stat region = facts_of(opened_[kRegion]);
+  found.has_region = (S_ISCHR(region.st_mode) || header.region_device == region.st_dev) &&
+                     header.vmclock_file == number_of(opened_[kVmclock]) && attach_markers(files) == 0 &&
+                     (files.claim().page == header.claim || files.claim().page == 0);
+  took_over_ = !found.has_region;
+  return found;
 }
 
-// It takes over what the last copy holds, which the draft then replaces.
-MappedPair PageOwner::draft_after_loss(const Pair* earlier, const MarkerFiles& files) {
-  CopyFile left{};
-  const bool has_left = read_copy(left);
-  recall_lost_clock(earlier);
-  MappedPair pair = draft();
-  if (!lost_clock_) recall_unlabelled_clock(pair->claim());
-  if (has_left && left.is_kept_up()) CopyFile::around(pair->copy).consent = left.consent;
-  // Any other page that has had this region since has claimed it.
-  const Entry last = left.copy.load();
-  const bool is_heir = has_left && last.files == files && last.claim == pair->claim().page;
-  lost_inquest_ = is_heir ? KeptInquest::inherited_from(left, header_.tick_scale) : Inquest{};
-  // A scale that is measured afresh may be 1 kHz off, which is seconds after a year. Such a clock is held
-  // only to the time at which its entry began.
-  if (lost_clock_ && lost_clock_->tick_scale != LostClock::kUnknownScale) {
-    // A restored VM finds a marked, unclaimed region behind the same device.
-    const records::Claim& claim = pair->claim();
-    lost_clock_->region_kept =
-        lost_clock_->last.files == files &&
-        (claim.boot == boot_ || (claim.page == 0 && pair->host_status().signal().marker() != 0));
-  }
-  return pair;
+void PageOwner::resume(Files& files) {
+  open_ceiling(HeldFolder{path_.parent_path()}.plain_file(beside(path_, kCeilingSuffix)));
+  named_ = files.notes.page_file;
+  take_descriptors();
+  lend();
 }
 
-Entry PageOwner::open_sources() {
-  opened_ = {sources_.vmclock.empty() ? Descriptor{} : open_for_lending(sources_.vmclock),
-             open_for_lending(sources_.region)};
-  return {.files = {file_number(facts_of(opened_[0])), file_number(facts_of(opened_[1]))}};
+std::optional<Reach> PageOwner::end_named(EpochNote& note) {
+  HeldFolder folder{path_.parent_path()};
+  std::optional<Reach> reach = end_earlier_page(open_in(folder, path_), header_);
+  took_over_ = took_over_ || reach;
+  const fs::path path = beside(path_, kCeilingSuffix);
+  const Descriptor file = open_in(folder, path);
+  if (file.get() < 0 || facts_of(file).st_size != sizeof(CeilingFile)) return reach;
+  const platform::Mapping mapping(file, path, Access::kWrite, sizeof(CeilingFile));
+  auto& named = mapping.as<CeilingFile>();
+  const auto found = note_in(named).read();
+  if (!found || found->boot != boot_) return reach;
+  const auto time = end_ceiling(named.word);
+  const Cover word{named.word};
+  if (!word.names(found->generation) && !word.names(found->generation + 1)) return reach;
+  // A page of the earlier layout beside it is the later, as after going back to that release.
+  if (reach || !time || found->epoch == 0) return reach;
+  note = *found;
+  return Reach{*time, note.epoch, note.timescale};
 }
 
-int PageOwner::attach(Pair& pair, const Entry& entry) const {
+bool PageOwner::recalls_a_time(const Files& files) const {
+  return files.claim().boot == boot_ || boots_.lists(boot_).value_or(true);
+}
+
+void PageOwner::open_markers() {
+  opened_[kVmclock] = sources_.vmclock.empty() ? Descriptor{} : open_for_lending(sources_.vmclock);
+  opened_[kRegion] = open_for_lending(sources_.region);
+}
+
+int PageOwner::attach_markers(Files& files) const {
   const PathText vmclock = text_of(sources_.vmclock);
   const PathText region = text_of(sources_.region);
-  if (const int failure = pair.attach(entry, vmclock.data(), region.data())) return failure;
-  pair.page.vmclock.set(vmclock);
-  pair.page.region.set(region);
-  pair.page.region_device = facts_of(opened_[1]).st_dev;
+  if (const int failure = files.attach_markers(vmclock.data(), region.data())) return failure;
+  files.page.vmclock.set(vmclock);
+  files.page.region.set(region);
   return 0;
 }
 
-// A page that has a claim has had its copy from the start, so none is made for it later.
-void PageOwner::attach_copy(Pair& pair) const {
-  const fs::path copy = beside(path_, kCopySuffix);
-  HeldFolder folder{path_.parent_path()};
-  if (pair.notes.at_opening.claim == 0)
-    platform::create_whole(folder.entry(copy), {}, sizeof(CopyFile), 0644);
-  // If it has just been lost, mend() finds that.
-  if (std::error_code lost; facts_of(folder.plain_file(copy)).st_size == sizeof(EntryCopy))
-    fs::resize_file(folder.plain_file(copy), sizeof(CopyFile), lost);
-  pair.attach_copy(folder.plain_file(copy).c_str());
-  if (pair.copy.inode == 0 || pair.notes.at_opening.claim == 0) pair.copy.inode = pair.notes.copy_file.st_ino;
-  if (CopyFile& file = CopyFile::around(pair.copy); !file.is_kept_up() || !has_own_copy(pair)) {
-    file.inquest = {};
-    file.consent = {};
-  }
+void PageOwner::open_ceiling(const fs::path& path) {
+  opened_[kCeiling] = Descriptor::open(path, O_RDWR | O_NONBLOCK);
+  note_shortfall(Shortfall::kMembers, sources_.members.admit_to(opened_[kCeiling]));
 }
 
-void PageOwner::label_copy(Pair& pair) const {
-  pair.copy.tick_scale = header_.tick_scale;
-  pair.copy.boot = boot_ + header_.counter_file;
-}
-
-// The copy gives way to the draft's, but must outlast this agent too until the new clock is set.
-void PageOwner::recall_lost_clock(const Pair* earlier) {
-  const std::uint64_t boot = boot_ + header_.counter_file;
-  const fs::path kept = beside(path_, kLostSuffix);
-  HeldFolder folder{path_.parent_path()};
-  const fs::path copy = beside(path_, kCopySuffix);
-  if (LostClock::in_copy(folder.plain_file(copy), boot) ||
-      (earlier == nullptr && LostClock::in_copy(folder.plain_file(copy), 0)))
-    fs::rename(folder.entry(copy), folder.entry(kept));
-  lost_clock_ = LostClock::in_copy(folder.plain_file(kept), boot);
-  if (!lost_clock_ && earlier != nullptr && earlier->notes.at_opening.terms.is_set())
-    lost_clock_ = {earlier->notes.at_opening, earlier->page.header.tick_scale};
-}
-
-// Release 0.4.0's copy names no boot. It is of this one if the region is still claimed for its page. It is
-// also if the clock has been set in this boot, since the first page of a boot replaces the copy.
-// If the disk does not say, a needless wait for consent is better than a step back with none.
-void PageOwner::recall_unlabelled_clock(const records::Claim& claim) {
-  const fs::path kept = beside(path_, kLostSuffix);
-  HeldFolder folder{path_.parent_path()};
-  const auto found = LostClock::in_copy(folder.plain_file(kept), 0);
-  if (!found) return;
-  if (claim.boot == boot_ ? claim.page == found->last.claim : note_.lists(boot_).value_or(true)) {
-    LostClock::label(folder.plain_file(kept), boot_ + header_.counter_file);
-    lost_clock_ = {found->last, LostClock::kUnknownScale};
-  } else {
-    fs::remove(folder.entry(kept));
-  }
-}
-
-// False unless it is the very file that an agent of this boot wrote, for a page that it did not end.
-bool PageOwner::read_copy(CopyFile& into) const {
-  HeldFolder folder{path_.parent_path()};
-  const fs::path copy = folder.plain_file(beside(path_, kCopySuffix));
-  const Descriptor file{::open(copy.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)};
-  return file.get() >= 0 && ::pread(file.get(), &into, sizeof into, 0) == sizeof into &&
-         into.copy.boot == boot_ + header_.counter_file && into.copy.inode == facts_of(file).st_ino &&
-         !into.copy.load().is_stopped();
-}
-
-MappedPair PageOwner::draft() {
+MappedFiles PageOwner::draft() {
   check_place();
-  Entry first = open_sources();
+  open_markers();
   HeldFolder folder{path_.parent_path()};
-  fs::remove(folder.entry(draft_));
-  platform::create_whole(folder.entry(draft_), {reinterpret_cast<const char*>(&header_), sizeof header_},
+  const fs::path page = fs::path{path_} += kDraftSuffix;
+  const fs::path ceiling = beside(path_, kDraftCeilingSuffix);
+  fs::remove(folder.entry(page));
+  fs::remove(folder.entry(ceiling));
+  platform::create_whole(folder.entry(ceiling), {}, sizeof(CeilingFile), 0644);
+  open_ceiling(folder.plain_file(ceiling));
+
+  if (sources_.counter.empty() && header_.tick_scale == 0)
+    header_.tick_scale = platform::nominal_tick_scale();
+  const struct stat region = facts_of(opened_[kRegion]);
+  header_.claim = random_word() | 1U;
+  header_.ceiling_file = number_of(opened_[kCeiling]);
+  header_.vmclock_file = number_of(opened_[kVmclock]);
+  header_.region_file = file_number(region);
+  header_.region_device = region.st_dev;
+  platform::create_whole(folder.entry(page), {reinterpret_cast<const char*>(&header_), sizeof header_},
                          sizeof(Page), 0644, [&](ino_t inode) { header_.inode = inode; });
-  MappedPair pair;
-  check(Pair::map(folder.plain_file(draft_).c_str(), Access::kWrite, nullptr, pair), draft_);
-  fs::remove(folder.entry(beside(path_, kCopySuffix)));
-  check(attach(*pair, first), sources_.region);
-  attach_copy(*pair);
-  label_copy(*pair);
-  first.claim = random_word() | 1U;
-  // Generations start anywhere, so that no stamp or note of a handle's fits two pages.
-  const std::uint64_t generation = (random_word() >> 32U | 1U) << 24U;
-  pair->page.store(generation, first);
-  pair->page.head_word = Head::of(generation, true).word;
-  return pair;
+  MappedFiles files;
+  check(Files::map(folder.plain_file(page).c_str(), Access::kWrite, nullptr, files), page);
+  check(files->attach_ceiling(folder.plain_file(ceiling).c_str(), Access::kWrite), ceiling);
+  check(attach_markers(*files), sources_.region);
+  return files;
 }
 
-void PageOwner::commit(const Pair& pair) {
-  claim(pair, pair.page.entry());
-  if (installed_) take_name();
-  if (files_[1].get() < 0) {
-    files_ = std::move(opened_);
-    return;
+// The ceiling goes first. It is already as high as the last, so a death in between loses nothing.
+void PageOwner::install(const Files& files) {
+  check_place();
+  claim(files, false);
+  take_descriptors();
+  if (!lender_) lend();
+  const HeldFolder folder{path_.parent_path()};
+  const auto ceiling = folder.entry(beside(path_, kCeilingSuffix));
+  if (!is_same_file(facts_of(ceiling), files.notes.ceiling_file))
+    fs::rename(folder.entry(beside(path_, kDraftCeilingSuffix)), ceiling);
+  fs::rename(folder.entry(fs::path{path_} += kDraftSuffix), folder.entry(path_));
+  named_ = files.notes.page_file;
+}
+
+bool PageOwner::installed(const Files& files) const { return is_same_file(named_, files.notes.page_file); }
+
+// The numbers stay, since the lender's thread uses them.
+void PageOwner::take_descriptors() {
+  for (std::size_t i = 0; i < lent_.size(); ++i) {
+    if (lent_[i].get() < 0) std::swap(lent_[i], opened_[i]);
+    if (opened_[i].get() >= 0) ::dup3(opened_[i].get(), lent_[i].get(), O_CLOEXEC);
   }
-  // The numbers stay, since the lender's thread uses them.
-  for (std::size_t i = 0; i < files_.size(); ++i) ::dup3(opened_[i].get(), files_[i].get(), O_CLOEXEC);
   opened_ = {};
 }
 
-void PageOwner::install() {
-  check_place();
-  lend();
-  take_name();
-  installed_ = true;
-  fs::remove(HeldFolder{path_.parent_path()}.entry(beside(path_, kLostSuffix)));
-}
-
-void PageOwner::take_name() {
-  const HeldFolder folder{path_.parent_path()};
-  const struct stat page = facts_of(folder.entry(draft_));
-  fs::rename(folder.entry(draft_), folder.entry(path_));
-  named_ = page;
-}
-
-bool PageOwner::moves_to(const fs::path& region) {
+bool PageOwner::moves_to(const Files& files, const fs::path& region) {
   const struct stat named = facts_of(region);
   if (named.st_nlink == 0) return false;
   sources_.region = fs::absolute(region);
-  if (is_same_file(named, facts_of(files_[1]))) return false;
+  if (is_same_file(named, files.notes.region_file)) return false;
   took_over_ = true;
   return true;
 }
 
-bool PageOwner::has_page(const Pair& pair) const {
-  const struct stat named = facts_of(installed_ ? path_ : draft_);
-  return is_same_file(named, pair.notes.page_file) && named.st_size == sizeof(Page) &&
-         pair.page.header == header_ && has_own_copy(pair) &&
-         is_same_file(facts_of(beside(path_, kCopySuffix)), pair.notes.copy_file);
+bool PageOwner::has(const Files& files) const {
+  const bool drafted = !installed(files);
+  const struct stat page = facts_of(drafted ? fs::path{path_} += kDraftSuffix : path_);
+  const struct stat ceiling = facts_of(beside(path_, drafted ? kDraftCeilingSuffix : kCeilingSuffix));
+  return is_same_file(page, files.notes.page_file) && page.st_size == sizeof(Page) &&
+         files.page.header == files.notes.header && is_same_file(ceiling, files.notes.ceiling_file) &&
+         ceiling.st_size == sizeof(CeilingFile) && Cover{files.ceiling_file.word}.present();
 }
 
-void PageOwner::claim(const Pair& pair, const Entry& entry) {
+void PageOwner::claim(const Files& files, bool is_set) {
   // Plain stores, since the region may be uncached.
   const auto keep = [](std::atomic<std::uint64_t>& word, std::uint64_t value) {
     if (word.load() != value) word.store(value, std::memory_order_release);
   };
-  records::Claim& claim = pair.claim();
-  keep(claim.page, entry.claim);
-  if (took_over_) keep(claim.took_over, entry.files.region);
-  if (!entry.terms.is_set()) return;
+  records::Claim& claim = files.claim();
+  keep(claim.page, files.notes.header.claim);
+  if (took_over_) keep(claim.took_over, files.notes.header.region_file);
+  if (!is_set) return;
   keep(claim.boot, boot_);
-  if (!entry.terms.model.free_running) keep(claim.serving, entry.claim);
-  note_.keep(boot_);
+  boots_.keep(boot_);
 }
 
 bool PageOwner::mend() {
   const bool unlocked = !is_same_file(facts_of(lock_), facts_of(beside(path_, ".lock")));
   if (unlocked) lock_ = lock_page(path_);
   const bool unreachable = lender_ && lender_->lost();
-  if (installed_ && (unreachable || !lender_)) lend();
+  if (named_.st_ino != 0 && (unreachable || !lender_)) lend();
   return unlocked || unreachable;
 }
 
@@ -341,7 +279,7 @@ void PageOwner::lend() try {
   lender_.reset();
   const bool exposed = HeldFolder{path_.parent_path()}.exposed();
   lender_ = std::make_unique<Lender>(
-      files_, exposed ? fs::path{path_} += kLenderSuffix : beside(path_, kLenderSuffix));
+      lent_, sources_.members, exposed ? fs::path{path_} += kLenderSuffix : beside(path_, kLenderSuffix));
   note_shortfall(Shortfall::kReadersSocket, 0);
 } catch (const std::system_error& error) {
   note_shortfall(Shortfall::kReadersSocket, error.code().value());

@@ -1,15 +1,16 @@
-// The agent's ownership of the clock page as files: the lock, the page, the copy and the socket.
+// The agent's ownership of the clock as files: the lock, the page, the ceiling and the socket.
 #pragma once
 
 #include <filesystem>
-#include <functional>
 #include <memory>
+#include <optional>
 
-#include "clock/inquest.h"
-#include "clock/pair.h"
+#include "clock/files.h"
+#include "publish/consent.h"
 #include "publish/disk_note.h"
+#include "publish/earlier_layout.h"
 #include "publish/lender.h"
-#include "publish/lost_clock.h"
+#include "transport/checksummed.h"
 
 namespace cotime::clock {
 
@@ -18,79 +19,84 @@ struct Sources {
   std::filesystem::path vmclock;  // Empty if there is none.
   std::filesystem::path region;   // The guest's private region, which holds the HostStatus.
   std::filesystem::path state;    // A folder that outlasts the page's and the region's; empty for none.
-  // Reads the reference that a region is served from. Only a guest that is a process of the host has this.
-  std::function<records::Dated(const records::HostStatus&)> reference;
+  Members members;
 };
+
+// The agent's parts of the two files.
+struct AgentArea {
+  std::array<std::byte, 8064> memory;
+  transport::Checksummed<EpochNote> note;
+
+  [[nodiscard]] static AgentArea& of(Page& page) { return *reinterpret_cast<AgentArea*>(&page.agent_area); }
+};
+static_assert(sizeof(AgentArea) == sizeof(Page::agent_area));
+[[nodiscard]] inline transport::Checksummed<EpochNote>& note_in(CeilingFile& file) {
+  return *reinterpret_cast<transport::Checksummed<EpochNote>*>(&file.agent_area);
+}
 
 // A call that throws may be made again.
 class PageOwner {
  public:
+  // What earlier agents have left in this boot.
+  struct Found {
+    MappedFiles files;  // Null if there is no page.
+    bool has_ceiling = false;
+    bool has_region = false;
+    bool is_trace = false;  // Something is at the page's path, and may have been a clock of this boot.
+    Consent drafted;        // On files that were still waiting for a time, and so for their names.
+  };
+
   // Throws if another agent owns the page.
   PageOwner(const std::filesystem::path& page, Sources sources);
 
-  // The page that an earlier agent left, if its files are all there. Otherwise a new one, whose clock is
-  // unset. Call it again if that page is cut short before it has been read.
-  [[nodiscard]] MappedPair take();
+  [[nodiscard]] Found find();
+  // Goes on with all that find() gave.
+  void resume(Files& files);
 
-  // The page that take() replaced, if it could be mapped. Handles that cannot follow are still on it.
-  [[nodiscard]] MappedPair& predecessor() { return predecessor_; }
+  // Ends the clock whose ceiling, or whose page of the earlier layout, is at the path. Says how far that had
+  // got, and gives the ceiling's `note`.
+  [[nodiscard]] std::optional<Reach> end_named(EpochNote& note);
 
-  // The clock that take() could not continue, if anything is left of it.
-  [[nodiscard]] const std::optional<LostClock>& lost_clock() const { return lost_clock_; }
+  // Whether the region or the state folder says that the clock has been set in this boot.
+  [[nodiscard]] bool recalls_a_time(const Files& files) const;
 
-  // What that clock's page leaves in question. Closed, unless its readers have the new page's markers.
-  [[nodiscard]] const Inquest& lost_inquest() const { return lost_inquest_; }
+  // A blank page and ceiling, for the same counter as the last that were found or made.
+  [[nodiscard]] MappedFiles draft();
+  // They take the place of the last, once they have an entry.
+  void install(const Files& files);
+  [[nodiscard]] bool installed(const Files& files) const;
 
-  // A new page for the same counter, with an unset entry. It takes the place of the last one at commit().
-  [[nodiscard]] MappedPair draft();
-  void commit(const Pair& pair);
+  // True if `region` is another file than theirs. The next draft is then for it.
+  [[nodiscard]] bool moves_to(const Files& files, const std::filesystem::path& region);
+  // False if the page or the ceiling is no longer whole at its path.
+  [[nodiscard]] bool has(const Files& files) const;
 
-  // Where a guest has had a time, a new page gets its name only once its clock is set. This gives it that.
-  void install();
-  [[nodiscard]] bool installed() const { return installed_; }
-
-  // True if `region` is another file than the pair's. The next draft is then for it.
-  [[nodiscard]] bool moves_to(const std::filesystem::path& region);
-  // False if the page or its copy is no longer at its path, or the page's header has changed.
-  [[nodiscard]] bool has_page(const Pair& pair) const;
-
-  [[nodiscard]] const Sources& sources() const { return sources_; }
-  [[nodiscard]] std::uint64_t boot() const { return boot_; }
-
-  // Writes a page's claim into its region, unless it is there. A VM's region is new after each restore.
-  void claim(const Pair& pair, const Entry& entry);
+  // Writes the page's claim into its region, unless it is there. A VM's region is new after each restore.
+  void claim(const Files& files, bool is_set);
 
   // Makes the folder, the lock and the socket again if they are gone. True if it had to.
   bool mend();
 
+  [[nodiscard]] std::uint64_t boot() const { return boot_; }
+
  private:
-  [[nodiscard]] Entry open_sources();
-  [[nodiscard]] int attach(Pair& pair, const Entry& entry) const;
-  void attach_copy(Pair& pair) const;
-  void label_copy(Pair& pair) const;
-  void recall_lost_clock(const Pair* earlier);
-  void recall_unlabelled_clock(const records::Claim& claim);
-  [[nodiscard]] bool read_copy(CopyFile& into) const;
-  [[nodiscard]] MappedPair draft_after_loss(const Pair* earlier, const MarkerFiles& files);
+  void open_markers();
+  [[nodiscard]] int attach_markers(Files& files) const;
+  void open_ceiling(const std::filesystem::path& path);
   void check_place() const;
-  void take_name();
+  void take_descriptors();
   void lend();
 
   std::filesystem::path path_;
-  std::filesystem::path draft_;
   Sources sources_;
   platform::Descriptor lock_;
   PageHeader header_;
   std::uint64_t boot_;   // Names this boot of this guest.
-  DiskNote note_;        // Of the boots in which the clock was set.
+  DiskNote boots_;       // Those in which the clock was set.
   struct stat named_{};  // The last page of this agent's that had the path.
-  bool installed_ = false;
   bool took_over_ = false;
-  MarkerDescriptors files_;   // Of the pair in use.
-  MarkerDescriptors opened_;  // Of the last draft.
-  MappedPair predecessor_;
-  std::optional<LostClock> lost_clock_;
-  Inquest lost_inquest_;
+  LentFiles lent_;    // Of the files that have the path.
+  LentFiles opened_;  // Of the last draft.
   std::unique_ptr<Lender> lender_;
 };
 

@@ -1,5 +1,6 @@
-// What the reference has done while the daemon watched it. An agent that sees an alarm late goes by this,
-// where it would otherwise have to allow for a reference that stood still for all of its absence.
+// What the reference has done while the daemon watched it. An agent with no ceiling that sees an alarm late
+// goes by this, where it would otherwise have to allow for a reference that stood still for all of its
+// absence.
 //
 // It is part of HostInfo, which a daemon of any release writes afresh before it serves. So no later daemon
 // serves beside an earlier one's account. Readers of the clock never look at it.

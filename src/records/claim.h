@@ -13,8 +13,8 @@ struct Claim {
   static constexpr std::uint64_t kCutShort = 2;
 
   std::atomic<std::uint64_t> page;     // The page's random identity.
-  std::atomic<std::uint64_t> serving;  // The identity of the last page here that had evidence.
-  std::atomic<std::uint64_t> boot;     // Names the boot of the guest in which that was.
+  std::atomic<std::uint64_t> serving;  // Only an agent with no ceiling uses it.
+  std::atomic<std::uint64_t> boot;     // Names the boot of the guest in which a page here was last set.
   // This file's own number, if the agent ended the page of the region before it. A copy has another.
   std::atomic<std::uint64_t> took_over;
 };

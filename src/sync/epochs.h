@@ -1,8 +1,4 @@
 // Decides when the clock is set afresh, in a new epoch, instead of being slewed.
-//
-// An epoch's id is its timescale's. If the clock must be set again within one timescale, the id's top bits
-// count up, so that no id is used twice and a restarted agent can still tell which timescale its page
-// follows. A guest that returns to a timescale counts on from where it left it.
 #pragma once
 
 #include <array>
@@ -33,29 +29,20 @@ struct Consent {
   bool in_advance = false;  // For any other timescale.
 };
 
-// The last id that the clock has had on each timescale.
+// The timescales whose own ids the clock has had as epochs.
 class EpochLedger {
  public:
   // The clock is in `epoch`, while the host serves `timescale`.
   void note(std::uint64_t epoch, std::uint64_t timescale);
 
-  // The clock may have been on other timescales under an agent that kept no ledger.
-  void allow_for_unlisted_stays();
-
-  // An id on that timescale that the clock has not had.
-  [[nodiscard]] std::uint64_t unused_on(std::uint64_t timescale) const;
+  // An id on that timescale that the clock has not had. `now` is the host's time, which no revert repeats.
+  [[nodiscard]] std::uint64_t unused_on(std::uint64_t timescale, HostTime now) const;
 
  private:
-  struct Stay {
-    std::uint64_t timescale = 0;
-    std::uint64_t last_epoch = 0;
-  };
+  [[nodiscard]] bool may_have_been_on(std::uint64_t timescale) const;
 
-  std::array<Stay, 64> stays_{};
-  std::size_t count_ = 0;     // Ever; the array holds the newest.
-  std::uint64_t served_ = 0;  // At the last note.
-  // For a timescale that is not listed. It is 0 for as long as the list is known to be whole.
-  std::uint64_t first_offset_ = 0;
+  std::array<std::uint64_t, 64> epochs_{};  // The first on each timescale.
+  std::size_t count_ = 0;                   // All of them, once the list may lack one.
 };
 
 // Whether a clock that is so many nanoseconds ahead takes consent to bring back in time.

@@ -11,13 +11,11 @@
 namespace cotime::sync {
 
 struct Memory {
-  std::uint64_t evidence_serial = 0;  // Of the evidence that was kept with it.
   FailureRecord failures;
   std::uint64_t measured_on = 0;  // The timescale against which `frequency` was measured, or 0.
   double frequency = 0;
   bool settled = false;  // Otherwise `frequency` is a guess that the proof allows.
   EpochLedger epochs;
-  bool new_epoch_asked = false;  // A consent that stands. Only an agent that had no ConsentKeeper sets it.
 };
 static_assert(std::is_trivially_copyable_v<Memory>);
 

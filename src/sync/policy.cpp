@@ -134,10 +134,10 @@ ClockModel Policy::seek_lock(const ClockModel& current, const Round& round, cons
       return *synced;
     }
   }
-  // A clock that stands at a marker has no frequency.
-  const bool stands = current.target.rate.scaled == 0;
-  const double own_frequency = stands ? round.known.value : frequency_of(current.target);
-  const bool unsteered = stands || current.free_running;
+  const double own_frequency = frequency_of(current.target);
+  // A clock that has restarted at a marker has no bound of either kind.
+  const bool unsteered = current.free_running ||
+                         (current.bound.initial == kUnbounded && current.unchecked.initial == kUnbounded);
   const StateEstimate target =
       acquisition_
           .aim(round.proved, round.estimate.frequency,

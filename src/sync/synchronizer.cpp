@@ -13,7 +13,7 @@ namespace {
 using clock::ClockModel;
 using clock::Status;
 
-// The page ages its tie by this much if a model's rate has been measured.
+// A wider interval says no more of the frequency than the default envelope does.
 constexpr double kMeasuredWidth = 1e-3;
 
 // Under a wide envelope the proved frequency stays wide, though the estimate has settled by now.
@@ -42,12 +42,9 @@ Synchronizer::Synchronizer(const Settings& settings)
 void Synchronizer::resume(const ClockModel& model, const Evidence* kept, const Memory* memory) {
   const bool bounded = model.ceiling != Status::kUnsynced && model.bound.initial != kUnbounded;
   if (memory != nullptr) memory_ = *memory;
-  has_consent_ = std::exchange(memory_.new_epoch_asked, false);
   if (kept != nullptr) {
     // Evidence is kept before its model is published. If it began after this one, it has refuted it.
     contradicted_ = bounded && (kept->empty() || kept->since() > model.target.anchor);
-    // An agent before release 0.5.0 kept them only there.
-    kept->assumptions().note_failures(memory_.failures, memory != nullptr);
   }
   evidence_.resume(kept, memory_.failures);
   has_floors_ = evidence_.assumptions().has_floors();
@@ -108,7 +105,6 @@ void Synchronizer::follow(const Timescale& timescale) {
     disrupt();
     withdrawn_ = true;
   }
-  following_ = true;
 }
 
 void Synchronizer::assure(const Assurances& assurances) {
@@ -153,7 +149,7 @@ ClockModel Synchronizer::steer(const ClockModel& current, RawTime from) {
     estimator_.end_round(evidence_.latest(), policy_.period(), evidence_.fit());
     measure_frequency();
   }
-  if (following_ && current.ceiling != Status::kUnsynced) memory_.epochs.note(current.epoch, timescale_.id);
+  if (current.ceiling != Status::kUnsynced) memory_.epochs.note(current.epoch, timescale_.id);
   for (const Path path : kPaths) {
     if (round_by_path_[path]) last_by_path_[path] = round_by_path_[path];
   }
@@ -247,7 +243,8 @@ ClockModel Synchronizer::choose_model(const ClockModel& current, RawTime from) {
   const double clock = unset ? 0 : evidence_.offset_of(time_at(current, from), from);
   EpochChoice choice{EpochChoice::Move::kSet, timescale_.id};
   if (!unset) {
-    choice = choose_epoch(current.epoch, memory_.epochs.unused_on(timescale_.id),
+    const HostTime host = host_time(ns(from)) + evidence_.origin();
+    choice = choose_epoch(current.epoch, memory_.epochs.unused_on(timescale_.id, host),
                           clock - proved.offset.clamp(clock),
                           {.now = has_consent_, .in_advance = assurances_.may_change_epoch});
     // Old evidence says nothing of a leap since, and a stalled exchange may leave the question open.

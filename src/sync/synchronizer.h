@@ -43,9 +43,6 @@ class Synchronizer {
   // missing or was gathered under other settings, the next model withdraws the page's bound.
   void resume(const clock::ClockModel& model, const Evidence* kept, const Memory* memory);
 
-  // After resume, if that agent kept no memory and its clock has been disrupted, and so may have moved.
-  void allow_for_unlisted_stays() { memory_.epochs.allow_for_unlisted_stays(); }
-
   // After resume: the last report of that agent on the same epoch, for what it had learned.
   void take_over(const records::SyncReport& earlier);
 
@@ -103,7 +100,6 @@ class Synchronizer {
   Assurances assurances_;
   bool wants_calibration_ = true;
   Timescale timescale_;
-  bool following_ = false;
   Evidence evidence_;
   Estimator estimator_;
   Policy policy_;

@@ -11,7 +11,6 @@
 #include "records/guest_report.h"
 #include "records/host_info.h"
 #include "records/host_status.h"
-#include "records/kept_consent.h"
 #include "records/launch.h"
 #include "transport/frame.h"
 #include "transport/translation_page.h"
@@ -77,10 +76,10 @@ struct GuestRegion {
   // The guest's rounds::Booking.
   alignas(128) std::atomic<std::int64_t> next_round_ns;
   std::atomic<std::int64_t> unserved_since_ns;
-  Checksummed<records::KeptConsent> kept_consent;  // The agent's, for a successor that finds the page lost.
-  // The complement of HostStatus::consented_timescale, which then holds for later timescales too.
-  // The agent clears it as it takes that consent.
+  alignas(128) std::array<std::byte, 128> reserved_for_agents;  // One with no ceiling keeps a consent here.
+  // With HostStatus::consented_timescale: its complement, and the epoch that may end. The agent clears them.
   std::atomic<std::uint64_t> consent_seal;
+  std::atomic<std::uint64_t> consented_epoch;
   TranslationPage translations;
   // Each direction's timed frames have a page to themselves. Beside other writes, the CPU's prefetcher
   // sometimes takes the line early, and a message that is quick in one direction only shows as offset.

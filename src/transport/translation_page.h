@@ -58,6 +58,9 @@ class alignas(4096) TranslationPage {
     }
   }
 
+  // It changes with each publication.
+  [[nodiscard]] const std::atomic<std::uint64_t>& turn() const { return turn_; }
+
   // How many segments have ever gone into the history.
   [[nodiscard]] std::uint64_t closed() const { return closed_.load(std::memory_order_acquire); }
 

@@ -23,6 +23,10 @@
 #include "confinement.h"
 #include "records.h"
 
+// An earlier release's library has no observers.
+#pragma weak cotime_is_member
+extern "C" int cotime_is_member(cotime_clock* clock);  // NOLINT(readability-redundant-declaration)
+
 namespace audit {
 
 // How far this process's time namespace puts its monotonic clocks ahead of the machine's.
@@ -202,7 +206,9 @@ class Application {
     if (level.time > known) record[kFloor] = level.time;
     if (level.earlier > known) record[kEarlierFloor] = level.earlier;
     last_ = reading;
-    highest_->raise(reading, level.earlier);
+    // No ceiling covers an observer, so under a marker with no date nobody can know how far it had got.
+    if (&cotime_is_member == nullptr || cotime_is_member(clock_) != 0)
+      highest_->raise(reading, level.earlier);
     return record;
   }
 

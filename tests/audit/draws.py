@@ -15,7 +15,7 @@ WIPES = [{"kind": "disk", "side": side, "fault": "wiped"} for side in ("guest", 
 FILLS = [{"kind": "full", "what": what} for what in ("memory", "disks")]
 REMOUNTS = [{"kind": "remount", "what": what} for what in FOLDERS]
 HUNG_DISKS = [{"kind": "disk", "side": side, "fault": "hung"} for side in ("guest", "host")]
-COPIED = ["region", "page", "last"]
+COPIED = ["region", "page", "ceiling"]
 STALE = [{"kind": kind, "what": what} for kind in ("replace", "truncate") for what in COPIED]
 STALE += [{"kind": "disk", "side": side, "fault": "rolled_back"} for side in ("guest", "host")]
 # Several tools at once, a marker with no date, and both kinds at once.

@@ -30,7 +30,7 @@ class Places(NamedTuple):
             "regions": self.regions,
             "ring": self.regions / "ring",
             "page": self.memory / f"{guest}/clock",
-            "last": self.memory / f"{guest}/clock.last",
+            "ceiling": self.memory / f"{guest}/clock.ceiling",
             "vmclock": self.memory / f"vmclock-{guest}",
             "page_folder": self.memory / str(guest),
             "guest": self.state / f"guest-{guest}",

@@ -205,8 +205,8 @@ class Inspector {
       const bool back = is_private(last_) && reading.epoch == parted_from_;
       comes_back_.check(reading.after, back ? 1 : 0);
       if (back) left_epochs_.erase(reading.epoch);
-      if (!is_private(last_)) parted_from_ = last_.epoch;
-      left_epochs_.insert(last_.epoch);
+      // An observer has the same private epoch after each marker.
+      if (!is_private(last_)) left_epochs_.insert(parted_from_ = last_.epoch);
     }
     const bool right = reading.status >= COTIME_UNSYNCED && reading.status <= COTIME_SYNCED &&
                        reading.error >= 0 && (reading.set() || reading.time == 0) &&
@@ -297,10 +297,10 @@ class Inspector {
   void check_lead(const Reading& reading, std::int64_t disruptions) {
     since_bounded_ = reading.bounded() ? 0 : since_bounded_ + disruptions;
     if (reading.set() && !reading.bounded() && last_bounded_.set()) {
-      const Ns drift = std::min((reading.after - last_bounded_.before) / 100,
-                                std::max<std::int64_t>(1, since_bounded_) * 100'000'000);
-      const Ns most = std::max<Ns>(last_bounded_.off(), 0) + 1'000'000'000;
-      lead_.check(reading.after, reading.off() - std::min(last_bounded_.error + 1000 + drift, most));
+      constexpr Ns kQuantum = 65'536;
+      const Ns drift = (reading.after - last_bounded_.before) / 2000;
+      const Ns lift = std::max<std::int64_t>(1, since_bounded_) * (kQuantum + 2000);
+      lead_.check(reading.after, reading.off() - std::max<Ns>(last_bounded_.off(), 0) - lift - drift);
     }
     if (reading.bounded()) last_bounded_ = reading;
     bounded_ += reading.bounded() ? 1 : 0;

@@ -229,13 +229,10 @@ def test_a_starved_reader_may_stand_only_until_it_can_follow(judge, since, caugh
 
 
 @pytest.mark.parametrize("events, caught", [
-    (NEW_REGION, True), (LOST_PAGE, False),
-    ([*NEW_REGION, event("kill", 19, 19.1, process="agent")], False),
-    ([*NEW_REGION, event("kill", 22.2, 22.3, process="agent")], True),
-    ([*LOST_PAGE, event("delete", 10, what="page")], False),
-    ([*LOST_PAGE, event("kill", 8, 8.1, process="guest"), event("delete", 10, what="page")], True),
+    ([], True), (NEW_REGION, False), (LOST_PAGE, False),
+    ([*LOST_PAGE, event("kill", 8, 8.1, process="guest")], True),
 ])
-def test_a_sealed_reader_may_stand_only_if_no_living_agent_ended_its_page(judge, events, caught):
+def test_a_sealed_reader_may_stand_only_once_a_file_is_lost(judge, events, caught):
     records = [unbounded(20 + step / 10, -100 * MS * step, disruptions=1) for step in range(23)]
     assert ("runs_on" in judge(events, {"sealed": records})) == caught
 
@@ -359,26 +356,23 @@ def test_a_reboot_in_a_pause_needs_memory_only_until_it_has_its_page(judge, page
 
 
 @pytest.mark.parametrize("after_s, lead_ms, caught", [
-    (1, 10, False), (1, 11, True), (1, 90, True), (30, 200, False), (30, 201, True),
+    (1, 0.6, False), (1, 0.7, True), (30, 15.1, False), (30, 15.2, True),
 ])
 def test_a_second_marker_may_add_only_drift(judge, after_s, lead_ms, caught):
-    records = [reading(5), unbounded(5.1, disruptions=1), unbounded(5 + after_s, lead_ms * MS, disruptions=2)]
+    records = [reading(5), unbounded(5.1, disruptions=1),
+               unbounded(5 + after_s, int(lead_ms * MS), disruptions=2)]
     assert ("no_leap_ahead" in judge(threads={"first": records})) == caught
 
 
-@pytest.mark.parametrize("lead_ms, caught", [(999, False), (1001, True)])
-def test_markers_add_a_second_at_most_whatever_the_bound(judge, lead_ms, caught):
+@pytest.mark.parametrize("lead_ms, caught", [(13, False), (14, True)])
+def test_markers_add_a_quantum_each_whatever_the_bound(judge, lead_ms, caught):
     records = [reading(5, status=HOLDOVER, error=2000 * MS), unbounded(30, lead_ms * MS, disruptions=20)]
     assert ("no_leap_ahead" in judge(threads={"first": records})) == caught
 
 
-@pytest.mark.parametrize("events, lead_us, caught", [
-    (NEW_REGION, 2200, False), (NEW_REGION, 2300, True), (NEW_REGION[1:], 1100, True),
-    ([*LOST_PAGE, event("kill", 4.1, 9, process="host")], 12200, False),
-    ([*LOST_PAGE, event("kill", 4.1, 9, process="host")], 12300, True),
-    ([*NEW_REGION, event("kill", 4.1, 9, process="host")], 2300, True),
-])
-def test_a_lost_file_adds_only_the_drift_since_the_host_was_last_heard(judge, events, lead_us, caught):
+@pytest.mark.parametrize("events", [NEW_REGION, [*LOST_PAGE, event("kill", 4.1, 9, process="host")]])
+@pytest.mark.parametrize("lead_us, caught", [(180, False), (190, True)])
+def test_a_lost_file_adds_no_more_than_a_marker(judge, events, lead_us, caught):
     records = [reading(5), unbounded(5.1, lead_us * 1000, disruptions=2)]
     assert ("no_leap_ahead" in judge(events, {"first": records})) == caught
 
@@ -448,15 +442,6 @@ def test_an_undated_leap_excuses_no_more_than_itself_and_a_second(judge, lead_ms
     assert ("no_leap_ahead" in broken) == caught
 
 
-@pytest.mark.parametrize("kind, what, lead_ms, caught", [
-    ("truncate", "page", 42, False), ("truncate", "page", 43, True), ("replace", "page", 3, True),
-    ("truncate", "last", 3, True),
-])
-def test_a_copy_that_is_written_over_the_page_adds_the_drift_of_its_age(judge, kind, what, lead_ms, caught):
-    records = [reading(5), unbounded(5.1, lead_ms * MS, disruptions=1)]
-    assert ("no_leap_ahead" in judge([event(kind, 5, what=what, stale_s=4)], {"first": records})) == caught
-
-
 ALARM = event("alarm", 5, 6, held=5.1, lifting=5.9)
 NEW_TIMESCALE = event("kill", 5, 5.2, process="host", new_timescale=True)
 
@@ -467,7 +452,7 @@ def restart(**settings):
 
 @pytest.mark.parametrize("fault", [
     ALARM, NEW_TIMESCALE, restart(oscillator="own"), event("disk", 5, 9, side="guest", fault="hung"),
-    event("mark", 5, vmclock=True, marked=[0]), event("truncate", 5, what="last", stale_s=2),
+    event("mark", 5, vmclock=True, marked=[0]), event("truncate", 5, what="ceiling", stale_s=2),
 ])
 @pytest.mark.parametrize("records, promise", [
     ([below_another_thread(5.3)], "never_backwards"),
@@ -507,8 +492,8 @@ def test_such_an_upset_does_not_put_off_the_recovery(judge, fault, until, caught
 
 @pytest.mark.parametrize("events, caught", [
     ([NEW_TIMESCALE], False), ([ALARM], True), ([event("delete", 2, what="page"), NEW_TIMESCALE], True),
-    *(([event("truncate", 2, what=file), NEW_TIMESCALE], file == "page")
-      for file in ("page", "last", "region")),
+    *(([event("truncate", 2, what=file), NEW_TIMESCALE], file != "region")
+      for file in ("page", "ceiling", "region")),
 ])
 def test_only_a_new_timescale_begins_an_epoch_on_the_same_page(judge, events, caught):
     assert ("left_behind" in judge(events, {"sealed": [reading(4.9), reading(5.6, epoch=8)]})) == caught
@@ -536,19 +521,14 @@ def test_what_a_run_could_not_judge_is_counted(judge, tmp_path):
     assert result["not_judged"] == {"no_herd": 1, "rounds_spread": 2}
 
 
-UNDATED = event("pause", 5, 6, mark=True, vmclock=True, tools=0, marked=[0])
-DATED, OUTAGE = event("mark", 6.5, marked=[0]), event("kill", 4, 8, process="host")
-
-
-@pytest.mark.parametrize("events, lead_ms, caught", [
-    ([OUTAGE, UNDATED, DATED], 1100, False), ([OUTAGE, UNDATED, DATED], 1200, True),
-    ([UNDATED, DATED], 100, True), ([OUTAGE, UNDATED], 100, True), ([OUTAGE, DATED], 100, True),
-    ([event("kill", 4, 6.2, process="host"), UNDATED, DATED], 100, True),
-    ([OUTAGE, event("mark", 4.95, marked=[0]), UNDATED], 100, True),
+@pytest.mark.parametrize("thread, marked_at, broken", [
+    ("nobody-a", 5, set()), ("first", 5, {"epoch_stays", "fields"}),
+    ("nobody-a", 20, {"epoch_stays", "fields"}),
 ])
-def test_only_an_undated_and_a_dated_marker_in_one_outage_make_the_known_lead(judge, events, lead_ms, caught):
-    records = [reading(4.9), unbounded(6.6, lead_ms * MS, disruptions=1)]
-    assert ("no_leap_ahead" in judge(events, {"first": records}, group=[{"vmclock": True}])) == caught
+def test_only_an_observer_leaves_its_epoch_at_a_marker(judge, thread, marked_at, broken):
+    records = [reading(4.9), unbounded(5.01, epoch=PRIVATE, disruptions=1), reading(5.1, disruptions=1)]
+    found = judge([event("mark", marked_at, marked=[0])], {thread: records}, {"confined": "unprivileged\n"})
+    assert found & {"epoch_stays", "fields"} == broken
 
 
 @pytest.mark.parametrize("kind, what, away, caught", [

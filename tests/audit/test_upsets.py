@@ -37,6 +37,7 @@ def test_random_faults_draw_each_kind():
     events = draws.random_faults(4000, 3, seed=1, kinds=draws.menu(may_fill=False, is_root=True, mixed=False))
     assert {verdict.fault_name(event) for event in events} >= {
         "kill agent settings", "alarm", "mark tools", "mark vmclock", "kill host new_timescale",
-        *(f"{way} {what} stale_s" for way in ("replace", "truncate") for what in ("page", "region", "last")),
+        *(f"{way} {what} stale_s" for way in ("replace", "truncate")
+          for what in ("page", "region", "ceiling")),
         *(f"disk {side} {fault}" for side in ("guest", "host") for fault in ("hung", "rolled_back stale_s")),
     }

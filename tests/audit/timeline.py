@@ -80,9 +80,10 @@ class Timeline:
         transport = scenario.get("transport", "both")
         self.paths = ["ring", "lane"] if transport == "both" else [transport]
         self.all_events = list(occurrences(scenario))
-        # The page is lost with PATH.last.
+        # The page is lost with PATH.ceiling.
         mine = (event for event in self.all_events if selects(event, guest))
-        self.events = [event | {"what": "page"} if event.get("what") == "last" else event for event in mine]
+        self.events = [event | {"what": "page"} if event.get("what") == "ceiling" else event
+                       for event in mine]
         self._hidden = [e for e in self.events if e["kind"] == "delay" and e["where"] == "hidden"]
 
         lives = scenario.get("older_agents", {}).values()
@@ -188,44 +189,9 @@ class Timeline:
         starts = {span.at for span in self.spans("truncate", what=file)}
         return [span for span in self.lost_files if span.at in starts]
 
-    def unserved_page(self, at):
-        """A page that a new agent made with no daemon starts from the host's last time. This is its age."""
-        daemon_away = merged(span for span in self.outages if span.what == "host")
-        losses = [loss for loss in self.orphaned if loss.touches(at - SLACK, at)]
-        away = (span for span in daemon_away for loss in losses if span.touches(loss.at, loss.until))
-        return max((min(at, span.until) - span.at for span in away), default=0)
-
-    def stale_page(self, at):
-        """The age of a copy that was written over the page. Its last round is all that readers know."""
-        ages = {event["at"]: event.get("stale_s", 0) for event in self._truncations("page")}
-        cuts = (cut for cut in self.cuts("page") if cut.touches(at - SLACK, at))
-        return max((ages.get(cut.at, 0) for cut in cuts), default=0)
-
-    def cuts_of_last(self):
-        """Of PATH.last, which otherwise counts as the page."""
-        starts = {event["at"] for event in self._truncations("last")}
-        return [cut for cut in self.cuts("page") if cut.at in starts]
-
     def _truncations(self, file):
         mine = (event for event in self.all_events if selects(event, self.guest))
         return [event for event in mine if event["kind"] == "truncate" and event["what"] == file]
-
-    def silence_before_undated(self, at):
-        """If a dated marker has followed an undated one in an outage of the daemon that has only just ended,
-        how long the agent may have been silent before the first. Otherwise None."""
-        raised = [event for event in self.events if event["kind"] == "mark" or event.get("mark")]
-        away = merged(span for span in self.outages if span.what == "host")
-        stops = merged(self._agent_stops())
-        dated = [event for event in raised if event.get("tools", 1) and event["at"] <= at]
-        silences = merged(
-            Span(min(span.at for span in stops if span.touches(first["at"], first["until"])), first["until"])
-            for first in raised
-            if first.get("vmclock") and self.setup.get("vmclock")
-            if first["at"] <= at <= self.after_free(first["until"], MENDED)
-            if any(outage.at <= first["until"] <= event["until"] and event["at"] <= outage.until + SLACK
-                   for event in dated for outage in away)
-        )
-        return sum(span.until - span.at for span in silences) if silences else None
 
     def fresh_starts(self):
         """An agent that finds no page, no region and no state folder cannot tell that from a boot."""
@@ -242,13 +208,6 @@ class Timeline:
         """Whether an agent may have refused to start, for want of memory."""
         starting = ended <= self._after_running(launched, STARTED, self._agent_stops())
         return starting and any(span.touches(ended - 1, ended) for span in self.refusals)
-
-    def raises_old_page_until(self, at):
-        """The agent that lived through a boot's first loss keeps the old page rising, until it ends."""
-        lost = min((span.at for span in self.since_boot(self.lost_files) if span.until >= at), default=inf)
-        if any(span.at == lost for span in self.orphaned):
-            return lost
-        return min((span.at for span in self.agent_ends + self.boots if span.until >= lost), default=inf)
 
     def since_boot(self, spans):
         """From each of them until the guest next boots."""

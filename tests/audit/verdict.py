@@ -17,6 +17,7 @@ WALL_STEP_NOTICED = 0.02
 LONGEST_PERIOD = 0.125
 MOST_LEAD_NS = 10**9  # That markers may add to a leap.
 # A running agent has this long to set a clock going that stands at a marker.
+OBSERVERS = ("nobody", "sandboxed", "chrooted")
 STANDS = 0.5
 # An ended page moves only in the agent's rounds, and a full host can keep a guest waiting for a second.
 STANDS_BEHIND = 2
@@ -40,7 +41,7 @@ class Hearing:
         self.breaches, self.dropouts, self.recoveries = [], [], []
         self.gaps, self.disrupted, self.crossings, self.bounded = [], [], [], []
         self.known = Counter()  # Breaches that are open bugs, by their names in journal/bugs.
-        self.not_judged, self.known_leads = Counter(), []
+        self.not_judged = Counter()
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
         self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
@@ -106,10 +107,12 @@ class Hearing:
             self.take_gap(*map(self.time, words[:3]), words[0] != "0")
         elif fact == "seen":
             self.seen_by[self.reader].append(Span(*map(self.time, words)))
-        elif fact == "disrupted":
+        elif fact == "disrupted" and not self.is_parted_observer(self.time(words[1])):
             self.disrupted.append(Span(*map(self.time, words)))
         elif fact == "epoch":
             change = Span(*map(self.time, words[1:]))
+            if self.is_parted_observer(change.until):
+                return  # The members tell of any epoch that has really begun.
             boots = sum(boot.until <= change.until for boot in self.timeline.boots)
             self.epochs[boots, words[0]].append(change)  # An id may come again after a reboot.
         elif fact == "overlooked":
@@ -124,6 +127,13 @@ class Hearing:
             self.errors[int(words[0])] += int(words[1])
         elif fact in ("certain", "leap", "bounded"):
             self.largest[fact] = max(self.largest[fact], int(words[0]))
+
+    def is_parted_observer(self, at):
+        """From a disruption until its clock has a bound again, an observer is in an epoch of its own."""
+        timeline = self.timeline
+        observes = self.thread.startswith(OBSERVERS) and "unprivileged" in self.lines("confined")
+        causes = timeline.disruptions + timeline.spans("mark")
+        return observes and any(s.at - SLACK <= at <= timeline.after_free(s.until, 3) for s in causes)
 
     def cut_off(self, at):
         """Whether a file has been lost, and this thread cannot have opened the new page yet."""
@@ -155,7 +165,7 @@ class Hearing:
         """Only a new timescale begins an epoch on the same page."""
         timeline = self.timeline
         booted = max(boot.until for boot in timeline.boots if boot.until <= at)
-        cuts = timeline.cuts("region") + timeline.cuts_of_last()  # The page may live on after those.
+        cuts = timeline.cuts("region")  # The page may live on after those.
         same_page = not any(booted < s.at and s.until < at and s not in cuts for s in timeline.lost_files)
         moved = any(span.at <= at <= timeline.after_free(span.until, 3) for span in timeline.new_timescales)
         said = "sealed: a bound in a later epoch, though it cannot have opened a new page"
@@ -175,10 +185,13 @@ class Hearing:
         self.check("waits", before_call, called, f"{self.thread}: a disruption during the wait was trusted")
 
     def take_stand(self, at, until):
-        timeline, sealed = self.timeline, self.thread == "sealed"
-        raised_until = timeline.raises_old_page_until(at) if sealed else at
-        end, most = (min(until, raised_until), STANDS_BEHIND) if self.cut_off(at) else (until, STANDS)
-        end = min(end, raised_until) if sealed else end  # It may be cut off while it stands.
+        """A handle that cannot follow stands until it can."""
+        timeline = self.timeline
+        if self.thread == "sealed":
+            lost = [span.at for span in timeline.since_boot(timeline.lost_files) if span.until >= at]
+            end, most = min([until, *lost]), STANDS
+        else:
+            end, most = until, STANDS_BEHIND if self.cut_off(at) else STANDS
         ran = timeline.agent_ran(at + SLACK, end)
         self.check("runs_on", ran <= most, at, f"{self.thread}: one time for {until - at:.2f} s")
 
@@ -188,16 +201,6 @@ class Hearing:
             if any(s.at <= at and until <= s.until + WALL_STEP_NOTICED for s in self.unseen_steps()):
                 return
         if promise == "no_leap_ahead":
-            # A lost file takes the bound first, so a marker's 1% then counts from the agent's last round.
-            lost = any(span.touches(at - SLACK, at) for span in timeline.lost_files)
-            age = LONGEST_PERIOD + timeline.unserved_page(at) + timeline.stale_page(at)
-            if lost and worst_ns <= min(age / 100, 0.1) * 1e9:
-                return
-            silence = timeline.silence_before_undated(at)
-            if silence is not None and worst_ns <= (silence + LONGEST_PERIOD) * 1e9:
-                self.known["undated-pause-becomes-a-lead"] += 1
-                self.known_leads.append((at, worst_ns / 1e9))
-                return
             now = [span for span in merged(timeline.hindrances) if span.touches(at - SLACK, at)]
             leaps = [e for e in timeline.undated() if any(span.touches(e["at"], e["until"]) for span in now)]
             leapt_ns = sum(max(event.get("jump_ns", 0), 0) for event in leaps)
@@ -207,6 +210,10 @@ class Hearing:
             return
         if promise == "comes_back":  # From a private epoch, to a region that was made whole again.
             cuts = timeline.cuts("region")
+            # A member that doubted its files stands with the others again, once a marker has reached them.
+            marked = any(event["at"] <= at and until <= event["until"] + 1 for event in self.markers)
+            if self.is_parted_observer(at) or marked and any(s.touches(at, at) for s in timeline.orphaned):
+                return
             if any(cut.at <= at and until <= timeline.after_free(cut.until, 3) for cut in cuts):
                 return
             promise = "fields"
@@ -297,12 +304,7 @@ class Hearing:
                     self.check("recovery_3s", False, gap.at, f"not SYNCED for {until - gap.at:.2f} s")
             took = recovered - free.at
             if recovered < free.until or took > 3:
-                since = max((each.at for each in gaps if each.touches(free.at, free.at)), default=free.at)
-                lead = max((s for at, s in self.known_leads if since - SLACK <= at <= recovered), default=0)
-                if 3 < took <= 2 * lead + 1:
-                    self.known["undated-pause-becomes-a-lead"] += 1
-                else:
-                    self.check("recovery_3s", took <= 3, free.at, f"no lasting SYNCED for {took:.2f} s")
+                self.check("recovery_3s", took <= 3, free.at, f"no lasting SYNCED for {took:.2f} s")
                 self.recoveries.append((round(took, 3), round(free.at, 2)))
 
     def judge_dropouts(self):

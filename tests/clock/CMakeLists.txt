@@ -1,4 +1,4 @@
-cotime_test(clock OPTIMISED cotime_publish cotime_sync cotime::cotime)
+cotime_test(clock OPTIMISED cotime_library cotime_publish cotime_sync cotime::cotime)
 cotime_check(clock_rttime long COMMAND $<TARGET_FILE:clock_test> --gtest_also_run_disabled_tests
                                        --gtest_filter=*UnderRttimeForAMinute)
 

@@ -166,8 +166,7 @@ TEST_F(Cycle, ReportsADisruptionThatCameAndWentBetweenTwoWaits) {
   start();
   rig.mark();
   ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
-  rig.resync();
-  rig.advance(5ms);
+  for (int round = 0; round < 2; ++round, rig.advance(2ms)) rig.resync();
   ASSERT_EQ(now(clock).status, COTIME_SYNCED);
   EXPECT_EQ(wait(), Given(COTIME_UNTRUSTED, 10'013, 0));
   EXPECT_EQ(wait_for(Nanos{10'023'000'000 - now(clock).time_ns}), Given(COTIME_ON_TIME, 10'023, 0));
@@ -227,7 +226,7 @@ TEST_F(Cycle, IsUntrustedWhileTheErrorIsTooLarge) {
   EXPECT_EQ(wait(), Given(COTIME_UNTRUSTED, 11'003, 99));
   EXPECT_EQ(wait_for(10ms), Given(COTIME_UNTRUSTED, 11'013, 0));
   rig.resync();
-  EXPECT_EQ(wait_for(10ms), Given(COTIME_ON_TIME, 11'023, 0));
+  EXPECT_EQ(wait_for(10ms - kLead), Given(COTIME_ON_TIME, 11'023, 0));
 }
 
 TEST_F(Cycle, GivesNoTickTwiceWhenThePaceOutrunsTheClock) {

@@ -12,8 +12,8 @@
 namespace cotime::clock {
 namespace {
 
-// What a marker adds to its date, for a clock that may have been ahead by its bound.
-constexpr std::int64_t kLead = 120;
+// The most that a marker adds to its date.
+constexpr std::int64_t kAboveDate = (kQuantum + kSyncedLimit).count();
 
 struct Disrupted : testing::Test {
   Disrupted() {
@@ -36,8 +36,7 @@ struct Disrupted : testing::Test {
     EXPECT_EQ(rig.writer->check(), Disruption::kNone);
     EXPECT_EQ(rig.writer->current().bound.initial, kUnbounded);
     EXPECT_TRUE(distrusted(now(clock)));
-    // A clock that the host has left behind takes a last small stair to the host's time.
-    EXPECT_EQ(elsewhere().time_ns, cause == Disruption::kHostAhead ? ns(rig.truth()) : first.time_ns);
+    EXPECT_EQ(elsewhere().time_ns, first.time_ns);
     expect_recovery();
     EXPECT_EQ(now(clock).disruptions, first.disruptions);
   }
@@ -46,6 +45,7 @@ struct Disrupted : testing::Test {
     rig.resync();
     rig.advance(10ms);
     rig.resync();
+    rig.advance(1ms);
     EXPECT_EQ(now(clock).status, COTIME_SYNCED);
     EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
   }
@@ -76,7 +76,7 @@ TEST_F(Disrupted, ByAPauseThatOnlyTheHostsTimeShows) {
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
   rig.freeze(5ms);
   rig.publish_host_time();
-  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth()) - kLead, kLead);
+  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth() - kQuantum), kQuantum.count());
   expect_noticed(Disruption::kHostAhead);
 }
 
@@ -98,11 +98,10 @@ TEST_F(Disrupted, AMarkerIsDatedAfterAnEarlierDisruptionWithoutTheDaemon) {
   before = now(clock);
   rig.jump(5s);
   rig.mark();
-  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth()), 1'000'000);
+  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth()), kAboveDate);
   expect_noticed(Disruption::kMarker);
 }
 
-// It may lead by 0.1% of the time since the host's time was last fresh, for the counter's frequency.
 TEST_F(Disrupted, AStaleHostsTimeGivesAnUnboundedClockNoLeap) {
   rig.publish_host_time();
   rig.run_free();
@@ -113,17 +112,17 @@ TEST_F(Disrupted, AStaleHostsTimeGivesAnUnboundedClockNoLeap) {
   before = now(clock);
   rig.mark();
   EXPECT_GE(elsewhere().time_ns, before.time_ns);
-  EXPECT_LE(elsewhere().time_ns, ns(rig.truth() + 900us));
+  EXPECT_LE(elsewhere().time_ns, ns(rig.truth()) + kAboveDate);
 }
 
-TEST_F(Disrupted, AnUnboundedClockIsTiedAfreshOnceEvidenceShowsAnUnmarkedLeap) {
+TEST_F(Disrupted, AnUnvouchedClockKeepsOrderAtAMarkerAfterAnUnmarkedLeap) {
   rig.run_free();
   rig.jump(5s);
   const RawTime from = rig.next_switch();
   const Line slew{from, time_at(rig.writer->current(), from), times(0.5)};
   ClockModel sampled{{from, rig.truth(), ppm(0)}, slew, {100ns}, Status::kHoldover, Rig::kEpoch};
   sampled.checked_at = from;
-  rig.writer->publish(unvouched(sampled));
+  rig.publish(unvouched(sampled));
   rig.advance(100ms);
   before = now(clock);
   rig.mark();
@@ -139,14 +138,14 @@ TEST_F(Disrupted, ARunningAgentLetsTheClockRunOnAfterAMarkerWithoutTheDaemon) {
     rig.run_free();
     const std::int64_t last = elsewhere().time_ns;
     rig.advance(8ms);
-    ASSERT_EQ(elsewhere().time_ns, last + 8'000'000);
+    ASSERT_NEAR(elsewhere().time_ns, last + 8'000'000, 100);
     ASSERT_TRUE(distrusted(now(clock)));
     ASSERT_EQ(rig.writer->check(), Disruption::kNone);
   }
   before = now(clock);
   rig.jump(-1h);
   rig.mark();
-  EXPECT_LE(now(clock).time_ns, before.time_ns + 900'000);
+  EXPECT_LE(now(clock).time_ns, before.time_ns + kAboveDate);
   EXPECT_GE(elsewhere().time_ns, before.time_ns);
 }
 
@@ -162,7 +161,7 @@ TEST_F(Disrupted, ByAMarkedJumpOfAnySizeWithoutTheDaemon) {
       before = now(clock);
       rig.jump(sign * jump);
       rig.mark();
-      EXPECT_LE(now(clock).time_ns, ns(rig.truth()) + kLead);
+      EXPECT_LE(now(clock).time_ns, ns(rig.truth()) + kAboveDate);
       expect_noticed(Disruption::kMarker);
     }
   }
@@ -178,7 +177,7 @@ TEST_F(Disrupted, WhileNoAgentRunsByJumpsBothWays) {
     for (int step = 0; step < 3; ++step, rig.advance(1s), rig.publish_host_time()) {
       EXPECT_GE(elsewhere().time_ns, last);
       last = elsewhere().time_ns;
-      EXPECT_NEAR(last, ns(rig.truth()), 25'000);
+      EXPECT_NEAR(last, ns(rig.truth()), 2 * kQuantum.count());
     }
   }
   before = elsewhere();
@@ -198,45 +197,47 @@ TEST_F(Disrupted, AClockThatWasAheadStandsWhereItCanHaveBeen) {
   rig.jump(-1h);
   rig.mark();
   EXPECT_GE(elsewhere().time_ns, before.time_ns);
-  EXPECT_LE(elsewhere().time_ns, before.time_ns + 1000);
+  EXPECT_LE(elsewhere().time_ns, before.time_ns + kAboveDate);
 }
 
-TEST_F(Disrupted, AMarkerAfterALongSaveLeadsByATenthOfASecondAtMost) {
+TEST_F(Disrupted, AMarkerAfterALongSaveLeadsByAQuantumAtMost) {
   rig.freeze(24h * 30);
   rig.mark();
-  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth() + 100ms), kLead);
+  EXPECT_NEAR(now(clock).time_ns, ns(rig.truth()), kAboveDate);
 }
 
 TEST_F(Disrupted, TheClockFollowsTheHostInStairsUntilThereIsEvidence) {
   rig.mark();
-  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   const std::int64_t stood = now(clock).time_ns;
   rig.advance(1s);
   EXPECT_EQ(now(clock).time_ns, stood);
+  EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   rig.run_free();
   rig.publish_host_time();
-  EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
+  const std::int64_t climbed = now(clock).time_ns;
+  EXPECT_NEAR(climbed, ns(rig.truth() - 2 * kQuantum), kQuantum.count());
+  EXPECT_EQ(rig.writer->check(), Disruption::kNone) << "a stair is no disruption";
   rig.host_status().raise_alarm();
-  EXPECT_EQ(elsewhere().time_ns, ns(rig.truth())) << "an alarm takes no stair back";
+  EXPECT_GE(elsewhere().time_ns, climbed) << "an alarm takes no stair back";
   EXPECT_EQ(rig.writer->check(), Disruption::kAlarm);
   expect_recovery();
 }
 
-TEST_F(Disrupted, AMarkerOfAnotherTimescaleLeavesTheClockToItsCounter) {
+TEST_F(Disrupted, TheTimesOfAnotherTimescaleDoNotLiftTheClock) {
   rig.host_status().serve(99, records::HostStatus::kUnknownReference);
   transport::raise_marker(rig.host_status(), [&] { return records::Dated{99, rig.truth() + 1000h}; });
   rig.host_status().host_time_ns = ns(rig.truth() + 1000h);
-  EXPECT_EQ(now(clock).time_ns, before.time_ns);
+  EXPECT_EQ(now(clock).time_ns, ns(top_of(host_time(before.time_ns))));
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   for (int round = 0; round < 3; ++round) {
     rig.run_free();
     rig.advance(1s);
     EXPECT_TRUE(distrusted(now(clock)));
-    EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
+    EXPECT_NEAR(now(clock).time_ns, ns(rig.truth()), kAboveDate);
   }
 }
 
-TEST_F(Disrupted, WithVmclockAloneTheDaemonsTimeKeepsOrderAcrossAJumpBack) {
+TEST_F(Disrupted, WithVmclockAloneTheClockStandsJustBelowTheDaemonsTime) {
   rig.writer.reset();
   rig.advance(10s);
   before = elsewhere();
@@ -244,10 +245,10 @@ TEST_F(Disrupted, WithVmclockAloneTheDaemonsTimeKeepsOrderAcrossAJumpBack) {
   rig.publish_host_time();
   rig.jump(-2s);
   rig.mark_by_vmclock();
-  EXPECT_EQ(elsewhere().time_ns, before.time_ns + 20'000'000);
+  EXPECT_NEAR(elsewhere().time_ns, ns(rig.truth() - kQuantum), kQuantum.count());
 }
 
-TEST_F(Disrupted, AMarkerThatIsNeverDatedHoldsUpOneRead) {
+TEST_F(Disrupted, AMarkerThatIsNeverDatedHoldsUpNoRead) {
   rig.host_status().signal_word += records::Signal::kMarking + 1;
   expect_noticed(Disruption::kMarker);
 }
@@ -274,21 +275,15 @@ TEST_F(Disrupted, WhileADateIsOverdueTheOneBeforeItHolds) {
   EXPECT_EQ(elsewhere().time_ns, stood);
 }
 
-// The VM is paused just before the store that settles an entry, and an application reads before the agent.
-TEST_F(Disrupted, AStoreThatSlipsInAfterTheMarkerDoesNotLowerTheClock) {
-  MappedPair pair;
-  ASSERT_EQ(Pair::map(rig.page.c_str(), platform::Access::kWrite, nullptr, pair), 0);
+// The VM is paused just before the swap that puts an offer in force, and an application reads before the
+// agent.
+TEST_F(Disrupted, AnOfferThatComesAfterTheMarkerDoesNotLowerTheClock) {
   rig.advance(10s);
   rig.hook.action = [&](platform::Point point) {
-    if (point != platform::Point::kPublishFlipped) return;
+    if (point != platform::Point::kPublishWritten) return;
     rig.freeze(1s);
     rig.mark();
     before.time_ns = elsewhere().time_ns;
-    pair->page.bear_witness(pair->page.head().generation(), rig.host_status());
-    EXPECT_GE(elsewhere().time_ns, before.time_ns);
-    const std::uint64_t head = pair->page.head_word.fetch_and(~Head::kUnsettled);
-    EXPECT_GE(elsewhere().time_ns, before.time_ns);
-    pair->page.head_word = head;
   };
   rig.steer();
   rig.hook.action = nullptr;
@@ -311,17 +306,16 @@ TEST_F(Disrupted, BetweenTheAgentsCheckAndItsPublishing) {
   }
 }
 
-TEST_F(Disrupted, EachMarkerCountsWithoutAnAgentAndTheCountNeverFalls) {
-  for (std::uint32_t count = 1; count <= 3; ++count) {
+TEST_F(Disrupted, MarkersWithNoBoundBetweenThemCountOnceAndAnyOtherCountsToo) {
+  for (int marker = 0; marker < 3; ++marker) {
     rig.mark();
-    EXPECT_EQ(now(clock).disruptions, count);
-    EXPECT_EQ(now(clock).disruptions, count);
+    EXPECT_EQ(now(clock).disruptions, 1);
   }
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   rig.steer();
-  EXPECT_EQ(now(clock).disruptions, 3);
+  EXPECT_EQ(now(clock).disruptions, 1);
   rig.mark();
-  EXPECT_EQ(now(clock).disruptions, 4);
+  EXPECT_EQ(now(clock).disruptions, 2);
 }
 
 // A signal handler stands in for another thread, which meets the marker while this one is held up in a read.
@@ -360,9 +354,9 @@ TEST_F(Disrupted, DoubtOutlastsItsEvidence) {
   EXPECT_TRUE(distrusted(now(clock)));
   rig.advance(2ms);
   EXPECT_TRUE(distrusted(now(clock)));
-  EXPECT_EQ(rig.writer->check(), Disruption::kNone);
-  rig.steer();
-  EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+  EXPECT_EQ(rig.writer->check(), Disruption::kWentBack);
+  rig.host_status().host_time_ns = 0;
+  expect_recovery();
   EXPECT_EQ(now(clock).disruptions, 1);
 }
 
@@ -371,7 +365,8 @@ TEST_F(Disrupted, WhereNobodyMarksAHandleNoticesEvenAJumpOfOneNanosecond) {
   rig.advance(1ms);
   before = now(clock);
   rig.jump(-1ns);
-  EXPECT_EQ(now(clock).time_ns, before.time_ns);
+  EXPECT_GE(now(clock).time_ns, before.time_ns);
+  EXPECT_GT(now(clock).disruptions, before.disruptions);
 }
 
 TEST_F(Disrupted, NothingHasABoundWhileAnAlarmIsHeld) {

@@ -15,9 +15,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-enum class Jumps : bool { kAllDated, kAny };
+enum class Jumps : bool { kAllMarked, kAny };
 
-// A daemon raises these and gives its account of them, unless it is drawn to be of release 0.4.0.
 enum class Alarms : bool { kNone, kDrawn };
 
 class DrawnLosses {
@@ -71,7 +70,6 @@ class DrawnLosses {
 
   void act() {
     const auto told = [this](const char* what) { told_ += std::string(what) + ", "; };
-    const fs::path copy = beside(rig_.page, kCopySuffix);
     switch (random_() % (alarms_ == Alarms::kDrawn ? 21 : 17)) {
       case 0:
       case 1:
@@ -95,8 +93,8 @@ class DrawnLosses {
         lose(rig_.page);
         return told("page lost");
       case 8:
-        lose(copy);
-        return told("copy lost");
+        lose(beside(rig_.page, kCeilingSuffix));
+        return told("ceiling lost");
       case 9:
         fs::resize_file(rig_.sources.region, 0);
         return told("region cut");
@@ -130,8 +128,6 @@ class DrawnLosses {
   void start_daemon() {
     daemon_ = true;
     if (alarms_ == Alarms::kNone) return;
-    accountant_.reset();
-    if (random_() % 5 != 0) accountant_.emplace(reference_ == CLOCK_TAI, reference_ == CLOCK_TAI);
     pass(0ns);
   }
 
@@ -177,9 +173,8 @@ class DrawnLosses {
     round();
     if (needs_consent_) {
       round(true);
-    } else {
-      rig_.writer->release_handles();
-      round();
+    } else if (!rig_.host_status().signal().held() && steered_to_ == rig_.timescale) {
+      rig_.set(rig_.truth(), drawn_epoch(rig_.writer->current().epoch, random_()));
     }
     busy_.may_fall = 1;  // It reads after each act, so it never has two to meet.
     ++idle_.may_fall;
@@ -189,11 +184,8 @@ class DrawnLosses {
     if (!region_is_whole()) rig_.regrow_region();
     const Nanos pause = span();
     rig_.freeze(pause);
-    hosts_counter_ += pause;
-    // A date on another timescale than the clock's cannot place a jump.
-    const bool placed = jumps_ == Jumps::kAny || steered_to_ == rig_.timescale;
-    if (random_() % 2 == 0 && placed) rig_.jump(random_() % 2 == 0 ? span() : -span());
-    const auto marker = jumps_ == Jumps::kAny ? random_() % 4 : 0;
+    if (random_() % 2 == 0) rig_.jump(random_() % 2 == 0 ? span() : -span());
+    const auto marker = jumps_ == Jumps::kAny ? random_() % 4 : random_() % 3;
     if (marker < 2) rig_.mark();
     if (marker == 2) rig_.mark_undated();
     pass(0ns);
@@ -232,25 +224,23 @@ class DrawnLosses {
     const RawTime from = rig_.next_switch();
     const HostTime time = time_at(model, from);
     ledger_.note(model.epoch, rig_.timescale);
-    const auto choice = sync::choose_epoch(model.epoch, ledger_.unused_on(rig_.timescale),
+    const auto choice = sync::choose_epoch(model.epoch, ledger_.unused_on(rig_.timescale, rig_.truth()),
                                            real(time - rig_.truth()), {.now = consent});
     needs_consent_ = choice.needs_consent;
     if (choice.move == Move::kRunFree) return rig_.run_free();
     if (choice.move == Move::kSet) return rig_.set(rig_.truth(), choice.epoch);
-    rig_.writer->publish({{from, rig_.truth(), ppm(0)},
-                          {from, time, times(time > rig_.truth() ? 0.5 : 2)},
-                          {100ns, {Rate::kOne / 1'000'000}},
-                          Status::kSynced,
-                          choice.epoch});
+    rig_.publish({{from, rig_.truth(), ppm(0)},
+                  {from, time, times(time > rig_.truth() ? 0.5 : 2)},
+                  {100ns, {Rate::kOne / 1'000'000}},
+                  Status::kSynced,
+                  choice.epoch});
   }
 
   void pass(Nanos time) {
     rig_.advance(time);
-    hosts_counter_ += time;
     if (!daemon_ || !region_is_whole()) return;
     if (alarms_ == Alarms::kDrawn) {
       rig_.host_status().reference = reference_;
-      accountant_ ? rig_.give_account(*accountant_, hosts_counter_) : rig_.write_host_info({});
     }
     if (!rig_.host_status().signal().held()) rig_.publish_host_time();
   }
@@ -268,9 +258,9 @@ class DrawnLosses {
     compare(reading);
   }
 
-  // Order among handles, and a true bound, need a date for every jump.
+  // Order among handles, and a true bound, need a marker for every jump.
   void compare(const cotime_reading& reading) {
-    if (jumps_ != Jumps::kAllDated || reading.status == COTIME_UNSYNCED) return;
+    if (jumps_ != Jumps::kAllMarked || reading.status == COTIME_UNSYNCED) return;
     std::int64_t& highest = highest_[reading.epoch];
     EXPECT_GE(reading.time_ns, highest) << told_;
     highest = std::max(highest, reading.time_ns);
@@ -289,8 +279,6 @@ class DrawnLosses {
   Jumps jumps_;
   Alarms alarms_;
   clockid_t reference_ = CLOCK_MONOTONIC_RAW;
-  std::optional<host::Accountant> accountant_;
-  RawTime hosts_counter_{};
   bool daemon_ = true;
   bool has_seen_hold_ = false;
   bool changed_timescale_ = false;
@@ -312,16 +300,16 @@ void draw(Jumps jumps, Alarms alarms = Alarms::kNone) {
   }
 }
 
-TEST(Histories, WithDatedMarkersAllHandlesOfAnEpochAreInOrder) { draw(Jumps::kAllDated); }
+TEST(DrawnLosses, WithMarkersAllHandlesOfAnEpochAreInOrder) { draw(Jumps::kAllMarked); }
 
-TEST(Histories, WithAnyJumpsNoHandleReadsBelowItsOwnLastReading) { draw(Jumps::kAny); }
+TEST(DrawnLosses, WithAnyJumpsNoHandleReadsBelowItsOwnLastReading) { draw(Jumps::kAny); }
 
-TEST(Histories, WithAlarmsAndDatedMarkersAllHandlesOfAnEpochAreInOrder) {
-  draw(Jumps::kAllDated, Alarms::kDrawn);
+TEST(DrawnLosses, WithAlarmsAndMarkersAllHandlesOfAnEpochAreInOrder) {
+  draw(Jumps::kAllMarked, Alarms::kDrawn);
 }
 
-TEST(Histories, AnIdleHandleMayMeetTwoConsentsOnTwoPages) {
-  DrawnLosses(500'431, Jumps::kAllDated, Alarms::kDrawn).run();
+TEST(DrawnLosses, AnIdleHandleMayMeetTwoConsentsOnTwoPages) {
+  DrawnLosses(500'431, Jumps::kAllMarked, Alarms::kDrawn).run();
 }
 
 }  // namespace

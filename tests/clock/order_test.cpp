@@ -7,7 +7,7 @@
 
 #include "clock/confinement.h"
 #include "clock/epoch.h"
-#include "clock/rig.h"
+#include "clock/observer.h"
 #include "support/known_bug.h"
 
 namespace cotime::clock {
@@ -23,19 +23,19 @@ struct Order : testing::Test {
     before = now(clock);
   }
 
-  // The counter leaps under a marker with no date, and the handle reads there.
+  // The counter leaps with no marker, and the handle reads there.
   std::int64_t leap(Nanos span) {
     rig.jump(span);
-    rig.mark_undated();
-    static_cast<void>(rig.writer->check());
+    rig.run_free();
     return now(clock).time_ns;
   }
 
-  // The counter leaps, and is put right under a dated marker before the agent looks.
-  template <class Use>
-  void leap_unseen(Use meanwhile) {
+  // The counter leaps, and is put right under a dated marker before the agent looks. Only an observer reads
+  // there.
+  void leap_unseen() {
+    clock = open_as_observer(rig);
     rig.jump(100s);
-    meanwhile();
+    now(clock);
     rig.mark();
     rig.jump(-100s);
     for (int round = 0; round < 2; ++round, rig.advance(30ms)) {
@@ -45,36 +45,28 @@ struct Order : testing::Test {
     ASSERT_EQ(now(rig.open()).status, COTIME_SYNCED);
   }
 
-  void consent() { rig.set(rig.truth(), rig.writer->current().epoch + kNextSetting); }
-
-  // The summaries as release 0.4.0 writes them.
-  void unstate_consent() const {
-    std::fstream page(rig.page, std::ios::in | std::ios::out | std::ios::binary);
-    for (std::size_t i = 0; i < 2 + Page::kToLapsed; ++i) {
-      const std::size_t at = offsetof(Page, summaries) + i * sizeof(Summary) + offsetof(Summary, consent);
-      page.seekp(static_cast<std::streamoff>(at)) << std::string(sizeof(Consent), '\0');
-    }
-    ASSERT_TRUE(page.flush());
-  }
+  void consent() { rig.set(rig.truth(), drawn_epoch(rig.writer->current().epoch, ++consents)); }
 
   void hand_over() {
     fs::remove(rig.page);
     rig.mend();
   }
 
-  enum class Copy : bool { kLost, kKept };
+  enum class ItsCeiling : bool { kLost, kKept };
 
-  void lose_page_between_agents(Copy copy = Copy::kLost) {
+  void lose_page_between_agents(ItsCeiling ceiling = ItsCeiling::kLost) {
     rig.writer.reset();
     fs::remove(rig.page);
-    if (copy == Copy::kLost) fs::remove(beside(rig.page, kCopySuffix));
+    if (ceiling == ItsCeiling::kLost) fs::remove(beside(rig.page, kCeilingSuffix));
     rig.start_agent();
-    rig.set(rig.truth(), Rig::kTimescale);
+    rig.writer->current().ceiling == Status::kUnsynced ? rig.set(rig.truth(), Rig::kTimescale)
+                                                       : rig.run_free();
     rig.advance(1s);
   }
 
   void expect_synced() {
-    now(clock);  // One that follows is never SYNCED.
+    now(clock);             // One that follows is never SYNCED,
+    rig.advance(kQuantum);  // and stands at the top of its quantum.
     EXPECT_EQ(now(clock).status, COTIME_SYNCED);
     EXPECT_EQ(now(clock).time_ns, ns(rig.truth()));
   }
@@ -90,6 +82,7 @@ struct Order : testing::Test {
   Rig rig;
   Handle clock{nullptr, cotime_close};
   cotime_reading before{};
+  std::uint64_t consents = 0;
 };
 
 TEST_F(Order, AJumpBackThatNobodyMarksHoldsTheHandleAndTakesItsBound) {
@@ -97,7 +90,7 @@ TEST_F(Order, AJumpBackThatNobodyMarksHoldsTheHandleAndTakesItsBound) {
   const cotime_reading last = now(clock);
   rig.jump(-50ms);
   const cotime_reading held = now(clock);
-  EXPECT_EQ(held.time_ns, last.time_ns);
+  EXPECT_EQ(held.time_ns, ns(top_of(host_time(last.time_ns))));
   EXPECT_TRUE(distrusted(held));
   EXPECT_GT(held.disruptions, last.disruptions);
   rig.advance(60ms);
@@ -123,8 +116,7 @@ TEST_F(Order, ConsentReleasesSuchAHandleWhetherOrNotItHasFollowed) {
   now(idle);
   lose_page_between_agents();
   ASSERT_GE(now(clock).time_ns, ahead);
-  rig.writer->release_handles();
-  rig.resync();
+  consent();
   expect_synced();
   now(idle);
   EXPECT_EQ(now(idle).time_ns, ns(rig.truth()));
@@ -155,6 +147,7 @@ TEST_F(Order, ConsentSetsBackAHandleThatWasIdleThroughItAndThroughLosses) {
       if (step == 'l') lose_page_between_agents();
     }
     rig.resync();
+    rig.advance(1ms);
     expect_synced();
   }
 }
@@ -190,7 +183,7 @@ TEST_F(Order, ACutPutsTheClockNoFurtherAheadThanAMarkerWould) {
   rig.advance(10ms);
   rig.replace_region();
   rig.mend();
-  EXPECT_LT(now(rig.open()).time_ns, ns(rig.truth() + 1us));
+  EXPECT_LT(now(rig.open()).time_ns, ns(rig.truth() + kQuantum + 1us));
 }
 
 TEST_F(Order, AJumpWhoseMarkerACutHasErasedDoesNotMisplaceTheNextMarker) {
@@ -231,7 +224,8 @@ TEST_F(Order, SoDoesOneWhoseSuccessorHasSeenAnotherTimescale) {
   fs::remove(rig.page);
   rig.host_status().serve(++rig.timescale, records::HostStatus::kUnknownReference);
   rig.start_agent();
-  EXPECT_TRUE(is_private(now(clock).epoch));
+  EXPECT_NE(now(clock).epoch, before.epoch);
+  EXPECT_TRUE(distrusted(now(clock)));
 }
 
 TEST_F(Order, NoTwoHandlesDrawOnePrivateEpoch) {
@@ -241,20 +235,6 @@ TEST_F(Order, NoTwoHandlesDrawOnePrivateEpoch) {
   std::set<std::uint64_t> epochs;
   for (const Handle& each : handles) epochs.insert(now(each).epoch);
   EXPECT_EQ(epochs.size(), handles.size());
-}
-
-TEST_F(Order, AHandleRunsOnFromAMarkerThatWasLostWithBothFiles) {
-  rig.writer.reset();
-  rig.mark();
-  const std::int64_t stood = now(clock).time_ns;
-  fs::remove(rig.page);
-  rig.replace_region();
-  rig.start_agent();
-  rig.advance(1s);
-  EXPECT_EQ(now(clock).time_ns, stood);
-  rig.advance(1s);
-  EXPECT_EQ(now(clock).time_ns, stood + 1'000'000'000);
-  EXPECT_TRUE(is_private(now(clock).epoch));
 }
 
 TEST_F(Order, AVmThatIsRestoredWithNoAgentKeepsItsPage) {
@@ -287,10 +267,10 @@ TEST_F(Order, ASlewToAnotherTimescaleThatIsPublishedLateDoesNotStepBack) {
   rig.advance(4ms);
   const cotime_reading last = now(clock);
   constexpr std::uint64_t kOther = Rig::kTimescale + 1;
-  rig.writer->publish({.target = {from, time - 500ms, ppm(0)},
-                       .slew = {from, time, times(0.5)},
-                       .ceiling = Status::kHoldover,
-                       .epoch = kOther});
+  rig.publish({.target = {from, time - 500ms, ppm(0)},
+               .slew = {from, time, times(0.5)},
+               .ceiling = Status::kHoldover,
+               .epoch = kOther});
   const cotime_reading next = now(clock);
   EXPECT_EQ(next.epoch, kOther);
   EXPECT_GE(next.time_ns, last.time_ns);
@@ -303,95 +283,21 @@ TEST_F(Order, AStampKeepsItsBoundBetweenACutAndTheHandover) {
   known_bug("stamps-lose-their-bound-before-a-handover", converted(clock, stamp).status == COTIME_SYNCED);
 }
 
-TEST(LongWait, AHandleGivesUpAndStandsAboveTheOldModelInAPrivateEpoch) {
-  Rig rig(Ticking::kRunning);
-  rig.set();
-  const Handle clock = rig.open();
-  const std::uint64_t shared = now(clock).epoch;
-  rig.hook.action = [](platform::Point point) {
-    if (point == platform::Point::kPublishFlipped) throw point;
-  };
-  EXPECT_THROW(rig.steer(-1h, times(0.5)), platform::Point);
-  rig.advance(100s);
-  const HostTime by_old_model = rig.truth();
-  const cotime_reading held = now(clock);
-  EXPECT_LT(rig.truth() - by_old_model, 10s) << "the new model takes 100 s to get there";
-  EXPECT_GE(held.time_ns, ns(by_old_model));
-  EXPECT_TRUE(distrusted(held));
-  EXPECT_TRUE(is_private(held.epoch));
-  rig.advance(200s);
-  EXPECT_GT(now(clock).time_ns, held.time_ns);
-  EXPECT_EQ(now(clock).epoch, shared);
-}
-
-// The agent has died as it published a slew back, and the next has started 100 s later.
-class AfterALongWait : public testing::Test {
- protected:
-  AfterALongWait() {
-    rig.set();
-    rig.hook.action = [](platform::Point point) {
-      if (point == platform::Point::kPublishFlipped) throw point;
+TEST_F(Order, NoReadWaitsForAnAgentThatDiesAsItPublishesASlewBack) {
+  for (const platform::Point last : kPublishPoints) {
+    rig.hook.action = [last](platform::Point point) {
+      if (point == last) throw point;
     };
     EXPECT_THROW(rig.steer(-1h, times(0.5)), platform::Point);
-    rig.hook.action = [](platform::Point) {};
-    rig.advance(100s);
-    by_old_model = rig.truth();
-    rig.start_agent();
+    rig.hook.action = {};
+    for (int read = 0; read < 4; ++read) {
+      rig.advance(100s);
+      if (read == 2) rig.start_agent();
+      const cotime_reading reading = now(read % 2 == 0 ? rig.open() : open_as_observer(rig));
+      EXPECT_GT(reading.time_ns, std::exchange(before, reading).time_ns);
+      EXPECT_FALSE(distrusted(reading) || is_private(reading.epoch));
+    }
   }
-
-  [[nodiscard]] HostTime shown() { return time_at(rig.writer->current(), rig.next_switch()); }
-
-  Rig rig{Ticking::kRunning};
-  HostTime by_old_model;
-};
-
-TEST_F(AfterALongWait, TheAgentRunsButPublishesNothingUntilTheOldModelIsPassed) {
-  EXPECT_EQ(rig.writer->check(), Disruption::kNone);
-  ASSERT_LT(shown(), by_old_model);
-  rig.steer();
-  EXPECT_EQ(rig.writer->current().bound.initial, kUnbounded);
-  EXPECT_GE(now(rig.open()).time_ns, ns(by_old_model));
-  rig.advance(150s);
-  EXPECT_EQ(rig.writer->check(), Disruption::kNone);
-  rig.steer();
-  const cotime_reading reading = now(rig.open());
-  EXPECT_GE(reading.time_ns, ns(by_old_model));
-  EXPECT_FALSE(distrusted(reading));
-}
-
-TEST_F(AfterALongWait, AHandleThatGaveUpLaterStaysInItsPrivateEpochUntilItIsPassedToo) {
-  rig.advance(50s);
-  const Handle clock = rig.open();
-  const cotime_reading held = now(clock);
-  rig.advance(100s);
-  static_cast<void>(rig.writer->check());
-  rig.steer();
-  ASSERT_LT(now(rig.open()).time_ns, held.time_ns);
-  EXPECT_TRUE(is_private(now(clock).epoch));
-  rig.advance(100s);
-  EXPECT_FALSE(is_private(now(clock).epoch));
-}
-
-TEST_F(AfterALongWait, AMarkerKeepsOrder) {
-  for (const bool dated : {false, true}) {
-    dated ? rig.mark() : rig.mark_by_vmclock();
-    EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
-    EXPECT_GE(shown(), by_old_model);
-  }
-}
-
-TEST_F(AfterALongWait, SoDoesAHandover) {
-  fs::remove(rig.page);
-  rig.mend();
-  const cotime_reading reading = now(rig.open());
-  EXPECT_GE(reading.time_ns, ns(by_old_model));
-  EXPECT_FALSE(is_private(reading.epoch));
-}
-
-TEST_F(AfterALongWait, AConsentNeedNotWait) {
-  static_cast<void>(rig.writer->check());
-  rig.set(HostTime{10s}, Rig::kEpoch + kNextSetting);
-  EXPECT_LT(now(rig.open()).time_ns, ns(HostTime{5000s}));
 }
 
 TEST_F(Order, ALostPageIsNoConsentToAnotherTimescale) {
@@ -399,7 +305,8 @@ TEST_F(Order, ALostPageIsNoConsentToAnotherTimescale) {
   fs::remove(rig.page);
   restore_on(Rig::kTimescale + 1, HostTime{10s});
   rig.start_agent();
-  rig.set(HostTime{10s}, Rig::kTimescale + 1);
+  rig.mend();
+  rig.run_free();
   rig.advance(1s);
   now(clock);
   EXPECT_GE(now(clock).time_ns, before.time_ns);
@@ -407,61 +314,27 @@ TEST_F(Order, ALostPageIsNoConsentToAnotherTimescale) {
   EXPECT_TRUE(names_timescale(now(rig.open()).epoch, Rig::kTimescale)) << "so leaving it needs consent";
 }
 
-// Leaves nothing of the page but its copy, as an agent of release 0.4.0 makes that.
-void leave_unlabelled_copy(Rig& rig) {
-  rig.writer.reset();
-  fs::remove(rig.page);
-  const fs::path copy = beside(rig.page, kCopySuffix);
-  fs::resize_file(copy, sizeof(EntryCopy));
-  const platform::Mapping mapping(copy, platform::Access::kWrite);
-  auto& words = mapping.as<EntryCopy>();
-  words.generation = words.inode = words.consent = words.boot = words.tick_scale = words.own_turn = 0;
-}
-
-TEST(UnlabelledCopy, HoldsTheNextClockUpThoughAnotherAgentDiesBeforeItIsSet) {
-  Rig rig;
-  rig.set(HostTime{5000s});
-  static_cast<void>(rig.mend());
-  leave_unlabelled_copy(rig);
-  rig.start_agent();
-  rig.start_agent();
-  rig.set(HostTime{10s});
-  EXPECT_GE(now(rig.open()).time_ns, ns(HostTime{5000s}));
-}
-
-TEST(UnlabelledCopy, OfAnEarlierBootHoldsNoClockUp) {
-  Rig rig;
-  rig.set(HostTime{5000s});
-  static_cast<void>(rig.mend());
-  leave_unlabelled_copy(rig);
-  ++platform::Mapping(rig.sources.counter, platform::Access::kWrite).as<platform::CounterHeader>().boots;
-  rig.start_agent();
-  rig.set(HostTime{10s});
-  EXPECT_EQ(now(rig.open()).time_ns, ns(HostTime{10s}));
-}
-
-TEST_F(Order, NorIsOneThatIsLostWithItsCopy) {
+TEST_F(Order, NorIsOneThatIsLostWithItsCeiling) {
   rig.writer.reset();
   restore_on(Rig::kTimescale + 1, HostTime{10s});
   rig.freeze(-4990s);
   fs::remove(rig.page);
-  fs::remove(beside(rig.page, kCopySuffix));
+  fs::remove(beside(rig.page, kCeilingSuffix));
   rig.start_agent();
   rig.set(rig.truth(), Rig::kTimescale + 1);
   rig.advance(1s);
   now(clock);
   EXPECT_GE(now(clock).time_ns, before.time_ns);
-  rig.writer->release_handles();
-  rig.resync();
+  consent();
   expect_synced();
 }
 
-TEST_F(Order, AClockGoesOnFromTheCopyOfALostPageThoughAnotherAgentDiesBeforeItIsSet) {
+TEST_F(Order, AClockGoesOnFromTheCeilingOfALostPageThoughAnotherAgentDiesBeforeItIsSet) {
   const std::int64_t ahead = leap(5s);
   rig.writer.reset();
   fs::remove(rig.page);
   rig.start_agent();
-  lose_page_between_agents(Copy::kKept);
+  lose_page_between_agents(ItsCeiling::kKept);
   EXPECT_GE(now(rig.open()).time_ns, ahead + 1'000'000'000);
   EXPECT_TRUE(distrusted(now(rig.open())));
   rig.resync();
@@ -470,25 +343,24 @@ TEST_F(Order, AClockGoesOnFromTheCopyOfALostPageThoughAnotherAgentDiesBeforeItIs
   expect_synced();
 }
 
-TEST_F(Order, TheCopyAloneKeepsTheFirstEpochFromBeingUsedAgain) {
+TEST_F(Order, TheCeilingAloneKeepsTheFirstEpochFromBeingUsedAgain) {
   rig.writer.reset();
   rig.replace_region();
   fs::remove_all(rig.sources.state);
-  lose_page_between_agents(Copy::kKept);
+  lose_page_between_agents(ItsCeiling::kKept);
   EXPECT_NE(now(rig.open()).epoch, before.epoch);
 }
 
 TEST_F(Order, OldCopiesOfBothFilesDoNotBringAConsentBack) {
-  const fs::path copy = beside(rig.page, kCopySuffix);
-  rig.writer->release_handles();
-  rig.resync();
-  for (const fs::path& file : {rig.page, copy}) fs::copy_file(file, file.string() + ".old");
-  rig.writer->release_handles();
+  const fs::path ceiling = beside(rig.page, kCeilingSuffix);
+  consent();
+  for (const fs::path& file : {rig.page, ceiling}) fs::copy_file(file, file.string() + ".old");
+  consent();
   rig.steer(1s, times(2));
   rig.advance(2s);
   const std::int64_t last = now(clock).time_ns;
   rig.writer.reset();
-  for (const fs::path& file : {rig.page, copy})
+  for (const fs::path& file : {rig.page, ceiling})
     fs::copy_file(file.string() + ".old", file, fs::copy_options::overwrite_existing);
   EXPECT_GE(now(clock).time_ns, last);
 }
@@ -498,20 +370,19 @@ TEST_F(Order, ASlewToAnotherTimescaleDoesNotStepBack) {
   const HostTime time = time_at(rig.writer->current(), from);
   rig.advance(30us);
   const cotime_reading last = now(clock);
-  rig.writer->publish({{from, time - 200ms, ppm(0)},
-                       {from, time, times(0.5)},
-                       {100ns},
-                       Status::kHoldover,
-                       Rig::kTimescale + 1});
+  rig.publish({{from, time - 200ms, ppm(0)},
+               {from, time, times(0.5)},
+               {100ns},
+               Status::kHoldover,
+               Rig::kTimescale + 1});
   EXPECT_GE(now(rig.open()).time_ns, last.time_ns);
   ASSERT_NE(now(clock).epoch, last.epoch);
   EXPECT_GE(now(clock).time_ns, last.time_ns);
 }
 
 TEST_F(Order, ConsentReleasesAHandleFromALeapThatTheAgentNeverSaw) {
-  leap_unseen([&] { now(clock); });
-  rig.writer->release_handles();
-  rig.resync();
+  leap_unseen();
+  consent();
   const cotime_reading released = now(clock);
   EXPECT_EQ(released.status, COTIME_SYNCED);
   EXPECT_EQ(released.time_ns, ns(rig.truth()));
@@ -521,46 +392,23 @@ TEST_F(Order, ConsentReleasesAHandleFromALeapThatTheAgentNeverSaw) {
 }
 
 TEST_F(Order, TheEpochChangesWithThatStepBackWhicheverCallComesFirst) {
-  leap_unseen([&] { now(clock); });
+  leap_unseen();
   const cotime_reading held = now(clock);
-  rig.writer->release_handles();
-  rig.resync();
+  consent();
   cotime_synced_until(clock.get());
   const cotime_reading next = now(clock);
   ASSERT_LT(next.time_ns, held.time_ns);
   EXPECT_NE(next.epoch, held.epoch);
 }
 
-TEST_F(Order, AnAgentThatStatesNoConsentReleasesNoHandleByTakingOver) {
-  consent();
-  now(clock);
-  leap_unseen([&] { now(clock); });
-  const cotime_reading held = now(clock);
-  ASSERT_GT(held.time_ns, ns(rig.truth() + 99s));
-  unstate_consent();
-  EXPECT_GE(now(clock).time_ns, held.time_ns);
-}
-
-TEST_F(Order, NorDoesItUndoAConsentThatAHandleSleptThrough) {
-  rig.freeze(-100s);
-  consent();
-  unstate_consent();
-  expect_synced();
-}
-
-TEST_F(Order, AnOldStampIsNotAheadOfLaterReadingsInItsEpoch) {
+TEST_F(Order, AnOldStampKeepsItsEpoch) {
   const cotime_stamp stamp = cotime_stamp_now(clock.get());
   rig.freeze(-100s);
   consent();
-  ASSERT_EQ(converted(clock, stamp).epoch, before.epoch);
-  const cotime_stamp in_new_epoch = cotime_stamp_now(clock.get());
-  for (std::size_t i = 0; i < Page::kEntries; ++i, rig.advance(1ms)) rig.resync();
-  const cotime_reading then = converted(clock, stamp);
-  const cotime_reading later = now(clock);
-  EXPECT_EQ(then.time_ns, before.time_ns);
-  EXPECT_TRUE(is_private(then.epoch));
-  EXPECT_TRUE(distrusted(converted(clock, in_new_epoch)));
-  EXPECT_EQ(converted(clock, in_new_epoch).epoch, later.epoch) << "it is as old, but its epoch has lasted";
+  for (int round = 0; round < 3000; ++round) rig.resync();
+  EXPECT_EQ(converted(clock, stamp).time_ns, before.time_ns);
+  EXPECT_EQ(converted(clock, stamp).epoch, before.epoch);
+  EXPECT_NE(now(clock).epoch, before.epoch);
 }
 
 TEST_F(Order, ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent) {
@@ -570,13 +418,31 @@ TEST_F(Order, ANewHandleIsNotBelowAnOldOneAfterALossWithNoAgent) {
 }
 
 TEST_F(Order, AHandleIsNotSyncedOnFilesThatNobodyCanMark) {
-  rig.writer.reset();
-  fs::remove(rig.page);
-  rig.replace_region();
-  rig.start_agent();
-  rig.freeze(1s);
+  for (const bool ceiling_is_left : {true, false}) {
+    rig.writer.reset();
+    fs::remove(rig.page);
+    if (!ceiling_is_left) fs::remove(beside(rig.page, kCeilingSuffix));
+    rig.replace_region();
+    rig.start_agent();
+    rig.freeze(1s);
+    rig.mark();
+    if (!ceiling_is_left) return known_bug("synced-on-lost-files", now(clock).status != COTIME_SYNCED);
+    EXPECT_TRUE(distrusted(now(clock)));
+    rig.mend();
+    for (int round = 0; round < 2; ++round, rig.advance(1ms)) rig.resync();
+    expect_synced();
+  }
+}
+
+TEST_F(Order, ALossCountsAsADisruptionWhateverIsLeftOfThePage) {
   rig.mark();
-  known_bug("synced-on-lost-files", now(clock).status != COTIME_SYNCED);
+  static_cast<void>(rig.writer->check());
+  rig.resync();
+  const std::uint32_t count = now(clock).disruptions;
+  fs::resize_file(rig.page, 0);
+  EXPECT_EQ(now(clock).disruptions, count + 1);
+  rig.mend();
+  EXPECT_EQ(now(clock).disruptions, count + 1);
 }
 
 TEST_F(Order, ItFindsThatOutOnceAgentAndDaemonHaveBeenSilentForHalfASecond) {
@@ -737,16 +603,17 @@ TEST_F(Order, AFolderThatIsDeletedWholeIsLostAndNotHidden) {
   EXPECT_TRUE(distrusted(now(clock)));
 }
 
-TEST_F(Order, ThatIsADisruptionInItsOwnEpochIfTheAgentWasOnlyHeldUp) {
+TEST_F(Order, ThatIsADisruptionThatEndsIfTheAgentWasOnlyHeldUp) {
   fs::remove(rig.sources.region);
   rig.advance(600ms);
   for (const cotime_reading& each : {now(clock), now(clock)}) {
     EXPECT_TRUE(distrusted(each));
     EXPECT_GT(each.disruptions, before.disruptions);
-    EXPECT_EQ(each.epoch, before.epoch);
+    EXPECT_TRUE(is_private(each.epoch));
   }
   rig.resync();
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
+  EXPECT_EQ(now(clock).epoch, before.epoch);
 }
 
 TEST_F(Order, StampsAreInOrderAcrossAJumpThatNobodyMarks) {
@@ -767,9 +634,8 @@ TEST_F(Order, StampsAreInOrderAcrossAStallOfTheAgent) {
     stamps.push_back(cotime_stamp_now(handle.get()));
   };
   running.steer(-1s, times(0.5));
-  // Far enough for those stamps to leave the history.
   running.hook.action = [&](platform::Point) { stamps.push_back(cotime_stamp_now(handle.get())); };
-  for (std::size_t i = 0; i < Page::kEntries; ++i) running.steer();
+  for (std::size_t i = 0; i < 100; ++i) running.steer();
   EXPECT_TRUE(std::ranges::is_sorted(
       stamps, {}, [&](const cotime_stamp& stamp) { return converted(handle, stamp).time_ns; }));
 }

@@ -42,7 +42,7 @@ TEST(Page, ADeadAgentBecomesHoldoverAndItsSlewEndsUnaided) {
   rig.writer.reset();
   const Handle clock = rig.open();
   EXPECT_GE(now(clock).error_ns, 500);
-  rig.advance(5s);
+  rig.advance(5s - kLead);
   EXPECT_EQ(now(clock).time_ns, 6'000'000'400);
   EXPECT_EQ(now(clock).status, COTIME_HOLDOVER);
   EXPECT_NEAR(now(clock).error_ns, 5100, 3);
@@ -55,7 +55,7 @@ TEST(Page, AnOrdinaryReadIsSyncedUpToExactlyOneMicrosecond) {
   Rig rig;
   rig.set();
   const Line line = rig.writer->current().target;
-  rig.writer->publish({line, line, {980ns, {Rate::kOne / 1'000'000}, 0}, Status::kSynced, Rig::kEpoch});
+  rig.publish({line, line, {980ns, {Rate::kOne / 1'000'000}, 0}, Status::kSynced, Rig::kEpoch});
   const Handle clock = rig.open();
   ASSERT_EQ(now(clock).status, COTIME_SYNCED);
   for (int step = 0; step < 100; ++step, rig.advance(500us))
@@ -70,10 +70,10 @@ TEST(Page, SyncedEndsOnceAndWhenItSaidItWould) {
       Rig rig;
       rig.set();
       const Line line = rig.writer->current().target;
-      rig.writer->publish({line, line, bound, Status::kSynced, Rig::kEpoch, line.anchor + trusted, {1ms}});
+      rig.publish({line, line, bound, Status::kSynced, Rig::kEpoch, line.anchor + trusted, {1ms}});
       const Handle clock = rig.open();
       const std::int64_t until = cotime_synced_until(clock.get());
-      ASSERT_GE(until - now(clock).time_ns, 999'999'999);
+      ASSERT_GE(until - now(clock).time_ns, 999'999'999 - kLead.count());
       rig.advance(Nanos{until - now(clock).time_ns} - 1ms);
       for (int step = -1000; step <= 1000; ++step, rig.advance(1us)) {
         const cotime_reading reading = now(clock);
@@ -85,14 +85,14 @@ TEST(Page, SyncedEndsOnceAndWhenItSaidItWould) {
   }
 }
 
-TEST(Page, LoweredTrustShowsAtOnce) {
+TEST(Page, ABoundThatIsWithdrawnGoesAtOnce) {
   Rig rig;
   rig.set();
   const Handle clock = rig.open();
   rig.hook.action = [&](Point point) {
     EXPECT_EQ(now(clock).status, point < Point::kPublishFlipped ? COTIME_SYNCED : COTIME_HOLDOVER);
   };
-  rig.steer(0ns, ppm(0), Status::kHoldover);
+  rig.run_free();
 }
 
 TEST(Page, ARestartedAgentContinuesUnderOpenHandles) {
@@ -103,7 +103,7 @@ TEST(Page, ARestartedAgentContinuesUnderOpenHandles) {
   rig.start_agent();
   EXPECT_EQ(rig.writer->check(), Disruption::kNone);
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
-  rig.advance(2s);
+  rig.advance(2s - kLead);
   rig.steer();
   EXPECT_EQ(now(clock).time_ns, 11'100'000'000);
   EXPECT_EQ(now(clock).status, COTIME_SYNCED);
@@ -116,6 +116,7 @@ TEST(Page, ANewEpochMaySetTheClockBackAndOldReadingsDoNotHoldIt) {
   const Handle idle = rig.open();
   rig.mark();
   EXPECT_EQ(now(clock).time_ns, now(idle).time_ns);
+  rig.host_status().serve(++rig.timescale, records::HostStatus::kUnknownReference);
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
   rig.set(HostTime{3s}, 8);
   EXPECT_EQ(now(clock).time_ns, 3'000'000'000);
@@ -123,13 +124,13 @@ TEST(Page, ANewEpochMaySetTheClockBackAndOldReadingsDoNotHoldIt) {
   EXPECT_EQ(now(clock).epoch, 8);
   rig.mark();
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
-  EXPECT_NEAR(now(idle).time_ns, 3'000'000'000, 200);
+  EXPECT_EQ(now(idle).time_ns, ns(top_of(HostTime{3s})));
 }
 
 TEST(Page, ASecondAgentIsRefusedByNameButAReadersLockStopsNone) {
   Rig rig;
   EXPECT_THAT(
-      [&] { Writer second(rig.page, rig.sources, rig.hook); },
+      [&] { Publisher second(rig.page, rig.sources, rig.hook); },
       ThrowsMessage<std::runtime_error>(HasSubstr("another agent, pid " + std::to_string(::getpid()))));
   rig.writer.reset();
   const auto file = platform::Descriptor::open(rig.page, O_RDONLY);
@@ -147,6 +148,7 @@ TEST(Page, OneFromAnotherBootIsRefusedAndNotContinued) {
   ASSERT_EQ(::statfs(rig.page.c_str(), &disk), 0);
   EXPECT_EQ(open_result(rig.page), disk.f_type == TMPFS_MAGIC ? 0 : -ESTALE)
       << "no file in memory outlasts a boot";
+  ++platform::Mapping(rig.sources.counter, platform::Access::kWrite).as<platform::CounterHeader>().boots;
   rig.start_agent();
   EXPECT_EQ(now(rig.open()).status, COTIME_UNSYNCED);
 }
@@ -168,9 +170,9 @@ TEST(Page, OtherFilesAreRefusedAndLeftAlone) {
   EXPECT_EQ(open_result(notes), -EINVAL);
   EXPECT_EQ(open_result(rig.folder / "pipe"), -EINVAL);
   EXPECT_EQ(open_result(rig.folder.path()), -EINVAL);
-  EXPECT_THROW(Writer(notes, rig.sources, rig.hook), BadInput);
-  EXPECT_THROW(Writer(rig.folder / "a", {.counter = notes}, rig.hook), BadInput);
-  EXPECT_THROW(Writer(rig.folder / "b", {.vmclock = notes}, rig.hook), BadInput);
+  EXPECT_THROW(Publisher(notes, rig.sources, rig.hook), BadInput);
+  EXPECT_THROW(Publisher(rig.folder / "a", {.counter = notes}, rig.hook), BadInput);
+  EXPECT_THROW(Publisher(rig.folder / "b", {.vmclock = notes}, rig.hook), BadInput);
   EXPECT_EQ(std::filesystem::file_size(notes), 29);
   rig.writer.reset();
   std::filesystem::resize_file(rig.page, 5000);
@@ -181,10 +183,10 @@ TEST(Page, TheRealCountersScaleIsNominalAndOutlastsTheAgent) {
   Rig rig;
   rig.sources.counter.clear();
   rig.start_agent();
+  rig.set();
   const auto scale = [&] { return header_of({rig.page, platform::Access::kRead}).tick_scale; };
   const std::uint64_t first = scale();
   EXPECT_NEAR(static_cast<double>(platform::nominal_tick_scale()) / static_cast<double>(first), 1, 100e-6);
-  rig.set();
   rig.start_agent();
   EXPECT_EQ(scale(), first);
   EXPECT_NE(now(rig.open()).status, COTIME_UNSYNCED);
@@ -209,8 +211,7 @@ void expect_order(const Change& before, const Change& after, Point stop, bool di
       const cotime_reading reading = now(clocks[turn++ % clocks.size()]);
       ASSERT_GE(reading.time_ns, last) << "at point " << static_cast<int>(stop) << ", dies " << dies;
       ASSERT_EQ(reading.disruptions, 0);
-      // A quick catch-up is not cut short. It goes on without a bound.
-      ASSERT_TRUE(reading.error_ns != COTIME_UNBOUNDED || before.rate > times(2));
+      ASSERT_NE(reading.error_ns, COTIME_UNBOUNDED);
       last = reading.time_ns;
       if (step % 2 == 1 && milliseconds > 0) rig.advance(1ms);
     }
@@ -243,7 +244,9 @@ TEST(Page, AStallBeforeTheFlipDoesNotTurnASlewIntoAStep) {
       before_flip = now(clock).time_ns;
     };
     rig.steer(30s, times(1000), Status::kHoldover);
-    EXPECT_EQ(now(clock).time_ns, before_flip);
+    EXPECT_EQ(now(clock).time_ns, before_flip + kLead.count());
+    rig.advance(1s);
+    EXPECT_EQ(now(clock).time_ns, ns(rig.truth() + 30s)) << "it is offered again";
   }
 }
 

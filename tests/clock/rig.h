@@ -9,8 +9,7 @@
 #include <optional>
 #include <system_error>
 
-#include "host/accountant.h"
-#include "publish/writer.h"
+#include "publish/publisher.h"
 #include "support/scratch_folder.h"
 #include "transport/marking.h"
 #include "transport/regions.h"
@@ -39,8 +38,7 @@ constexpr Rate ppm(double value) {
 constexpr Rate times(double factor) { return {static_cast<std::int64_t>(factor * Rate::kOne)}; }
 
 inline constexpr std::array kPublishPoints{platform::Point::kPublishBegin, platform::Point::kPublishWritten,
-                                           platform::Point::kPublishFlipped,
-                                           platform::Point::kPublishSettling, platform::Point::kPublishEnd};
+                                           platform::Point::kPublishFlipped, platform::Point::kPublishEnd};
 
 // The counter stands still between calls of advance(), unless it is made to run.
 enum class Ticking : bool { kByHand, kRunning };
@@ -66,7 +64,7 @@ class Rig {
 
   void start_agent() {
     writer.reset();
-    writer = std::make_unique<Writer>(page, sources, hook);
+    writer = std::make_unique<Publisher>(page, sources, hook);
   }
 
   void replace_region() {
@@ -86,6 +84,7 @@ class Rig {
   // As the agent's main thread does, and then its timing thread.
   bool mend() {
     const bool mended = writer->mend(sources.region);
+    if (mended) advance(kLead);
     found = writer->check();
     return mended;
   }
@@ -107,8 +106,8 @@ class Rig {
   }
   // Where a model that is made now takes over, whether or not the agent has looked since time last passed.
   [[nodiscard]] RawTime next_switch() const {
-    const ClockModel& model = writer->current();
-    return model.ceiling != Status::kUnsynced ? std::max(counter(), model.slew.anchor) : counter();
+    return writer->current().ceiling != Status::kUnsynced ? std::max(counter(), writer->next_switch())
+                                                          : counter();
   }
   // The reference, which agrees with the clock as it was last set.
   [[nodiscard]] HostTime truth() const { return host_time(ns(counter())) + truth_less_counter_; }
@@ -122,14 +121,6 @@ class Rig {
   void freeze(Nanos span) { truth_less_counter_ += span; }
 
   void publish_host_time() const { host_status().host_time_ns = ns(truth()); }
-  // As the daemon does at each look. The counter is the host's too, unless that is given.
-  void give_account(host::Accountant& accountant, std::optional<RawTime> hosts = {}) const {
-    const RawTime at = hosts.value_or(counter());
-    write_host_info({.account = accountant.note(timescale, {at, truth(), at}, false)});
-  }
-  void write_host_info(const records::HostInfo& info) const {
-    region_->as<transport::Checksummed<records::HostInfo>>(records::kHostInfoOffset).write(info);
-  }
   void mark() const { mark(truth()); }
   // `date` is the host's time.
   void mark(HostTime date) const {
@@ -153,8 +144,15 @@ class Rig {
     truth_less_counter_ = time.time_since_epoch() - line.anchor.time_since_epoch();
     ClockModel model{line, line, kBound, Status::kSynced, epoch};
     model.by_consent = time <= held_time(writer->current(), line.anchor) ? 1 : 0;
-    writer->publish(model);
+    const bool bends = writer->current().ceiling != Status::kUnsynced && model.by_consent == 0;
+    bends ? publish(model) : writer->publish(model);
     if (writer->take_call_for_mending()) mend();
+  }
+
+  // And waits for the model to take over.
+  void publish(const ClockModel& model) {
+    writer->publish(model);
+    advance(kLead);
   }
 
   // As after an exchange: it aims at the reference.
@@ -167,31 +165,28 @@ class Rig {
   void run_free() {
     const RawTime from = next_switch();
     const Line line{from, time_at(writer->current(), from), ppm(0)};
-    writer->publish({.target = line,
-                     .slew = line,
-                     .ceiling = Status::kHoldover,
-                     .epoch = writer->current().epoch,
-                     .checked_at = raw_time(kStart.count()),
-                     .free_running = true});
+    publish({.target = line,
+             .slew = line,
+             .ceiling = Status::kHoldover,
+             .epoch = writer->current().epoch,
+             .checked_at = raw_time(kStart.count()),
+             .free_running = true});
   }
 
   // Aims `offset` from where the clock is, and gets there at `rate`.
   void steer(Nanos offset = {}, Rate rate = ppm(0), Status ceiling = Status::kSynced) {
     const RawTime from = next_switch();
     const HostTime time = time_at(writer->current(), from);
-    writer->publish(
-        {{from, time + offset, ppm(0)}, {from, time, rate}, kBound, ceiling, writer->current().epoch});
+    publish({{from, time + offset, ppm(0)}, {from, time, rate}, kBound, ceiling, writer->current().epoch});
   }
 
   std::uint64_t timescale = kTimescale;  // The host's.
   ScratchFolder folder;
   std::filesystem::path page = folder / "clock";
-  Sources sources{
-      folder / "counter", folder / "vmclock", folder / "region", folder / "state",
-      [this](const records::HostStatus& status) { return records::Dated{status.timescale, truth()}; }};
+  Sources sources{folder / "counter", folder / "vmclock", folder / "region", folder / "state"};
   Disruption found = Disruption::kNone;  // By the last mend().
   Hook hook;
-  std::unique_ptr<Writer> writer;
+  std::unique_ptr<Publisher> writer;
 
  private:
   static constexpr Bound kBound{100ns, {Rate::kOne / 1'000'000}, 0};

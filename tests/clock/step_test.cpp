@@ -3,7 +3,6 @@
 #include <sys/time.h>
 
 #include <csignal>
-#include <thread>
 
 #include "clock/rig.h"
 #include "transport/prompt_store.h"
@@ -69,37 +68,35 @@ TEST(Step, NoneFromAStallAtAnyInstructionOfAPublication) {
   for (std::size_t round = 0; stalls < 20'000; ++round) {
     const auto [offset, rate] = slews[round % slews.size()];
     publishing = true;
-    rig.steer(offset, rate, Status::kHoldover);
+    const RawTime from = rig.next_switch();
+    const HostTime time = time_at(rig.writer->current(), from);
+    rig.writer->publish(
+        {{from, time + offset, ppm(0)}, {from, time, rate}, {100ns}, Status::kHoldover, Rig::kEpoch});
     publishing = false;
     look();
+    rig.advance(rig.next_switch() - rig.counter());
     rig.steer();
     last = now(clock).time_ns;
   }
   EXPECT_EQ(steps, 0) << "in " << stalls << " stalls";
 }
 
-// Without restartable sequences or a timer, nothing drops a late publication. This one is made by hand.
-TEST(Step, NoneBackWhenTheHeadMovesLateAtTheStartOfAHalfSpeedSlew) {
-  for (const Nanos late : {8ms, 100ms}) {
-    Rig rig(Ticking::kRunning);
-    rig.set();
-    rig.steer();
-    rig.writer.reset();
-    const Handle clock = rig.open();
-    const platform::Mapping file(rig.page, platform::Access::kWrite);
-    Page& page = file.as<Page>();
-    const std::uint64_t next = page.head().generation() + 1;
-    Entry entry = page.load(next - 1);
-    ClockModel& model = entry.terms.model;
-    const RawTime from = rig.counter();
-    model.slew = {from, time_at(model, from), times(0.5)};
-    model.target = {from, model.slew.time - 1s, ppm(0)};
-    page.store(next, entry);
-    std::this_thread::sleep_for(late);
-    const std::int64_t before = now(clock).time_ns;
-    page.head_word = Head::of(next, false).word;
-    EXPECT_GE(now(clock).time_ns, before);
-  }
+// A stall that the counter hides from the agent, since it is set back before the agent looks at it again.
+TEST(Step, AMemberThatHasPassedAnOfferMakesItVoid) {
+  Rig rig;
+  rig.set();
+  const Handle clock = rig.open();
+  std::int64_t before = 0;
+  rig.hook.action = [&](platform::Point point) {
+    if (point != platform::Point::kPublishWritten) return;
+    rig.advance(100ms);
+    before = now(clock).time_ns;
+    rig.advance(-100ms);
+  };
+  rig.steer(-1s, times(0.5));
+  rig.advance(100ms);
+  EXPECT_GE(now(rig.open()).time_ns, before);
+  EXPECT_EQ(rig.writer->current().slew.rate, ppm(0));
 }
 
 // Spinning stands in for the hypervisor: the kernel sees a thread that runs.

@@ -10,6 +10,7 @@
 #include <thread>
 #include <vector>
 
+#include "clock/epoch.h"
 #include "clock/rig.h"
 #include "support/quiet_fork.h"
 
@@ -71,14 +72,17 @@ struct Stress : testing::Test {
   }
 
   void read_for_ever(const Handle& clock, std::atomic<std::int64_t>& reads) {
+    std::int64_t last = 0;
     for (std::uint32_t disruptions = 0;; ++tally.reads, ++reads) {
       const std::int64_t highest = tally.highest;
       const std::int64_t earliest = ns(reference());
       const cotime_stamp stamp = cotime_stamp_now(clock.get());
       std::array readings{now(clock), cotime_reading{}};
       const std::int64_t latest = ns(reference());
-      if (readings[0].time_ns < highest) ++tally.backwards;
-      raise_to(tally.highest, readings[0].time_ns);
+      const bool alone = loses_files && is_private(readings[0].epoch);
+      if (readings[0].time_ns < (alone ? last : std::max(last, highest))) ++tally.backwards;
+      last = readings[0].time_ns;
+      if (!alone) raise_to(tally.highest, last);
       if (readings[0].disruptions < std::exchange(disruptions, readings[0].disruptions)) ++tally.count_fell;
       if (readings[0].status == COTIME_SYNCED) ++tally.synced;
       cotime_convert(clock.get(), &stamp, 1, &readings[1]);
@@ -109,6 +113,7 @@ struct Stress : testing::Test {
   Tally& tally = *static_cast<Tally*>(
       ::mmap(nullptr, sizeof(Tally), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
   std::vector<pid_t> children;
+  bool loses_files = false;  // A handle that has yet to follow is then in order only with itself.
 };
 
 TEST_F(Stress, SlewsFlipWhileTheAgentStallsAndIsKilledAtEachStep) {
@@ -205,6 +210,7 @@ TEST_F(Stress, OrderHoldsWhenARunningGuestIsMarked) {
 
 TEST_F(Stress, ReadersFollowAPageThatIsDeletedOrEmptiedAgainAndAgain) {
   rig.start_agent();
+  loses_files = true;
   start_readers();
   wait_for(tally.reads, 10'000);
   const std::jthread timing([&](const std::stop_token& stop) {

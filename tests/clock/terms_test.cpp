@@ -1,5 +1,5 @@
-// The page's rules alone, on drawn histories. Nothing here remembers a reading, so order cannot hold by
-// construction. --gtest_random_seed=N draws other histories.
+// The page's rules alone, on drawn histories with alarms, wide bounds and steps of the reference. Only the
+// ceiling remembers a reading. --gtest_random_seed=N draws other histories.
 #include <gtest/gtest.h>
 
 #include <random>
@@ -12,13 +12,13 @@ namespace {
 
 // Besides outages of the agent and the daemon, and jumps under dated markers.
 struct Faults {
-  bool undated_markers = false;  // The counter freezes under them, or runs on.
+  bool undated_markers = false;
   bool alarms = false;
   bool unmarked_freezes = false;
   bool wide_bounds = false;  // From stalled exchanges, and a steep envelope.
   bool other_timescales = false;
-  bool long_drifts = false;  // Of up to 11 s. The agent has then always just run.
-  bool setbacks = false;     // The reference steps back or stands still, and most daemons give an account.
+  bool long_drifts = false;  // Of up to 11 s.
+  bool setbacks = false;     // The reference steps back or stands still.
 };
 
 class History {
@@ -27,21 +27,15 @@ class History {
       : random_(seed), faults_(faults), frequency_(any(-80, 80)), vouched_(any(0, 3) != 0) {
     if (faults.wide_bounds && any(0, 1) == 0) curve_ = std::int64_t{1} << any(30, 38);
     host_.reference = any(0, 3) == 0 ? CLOCK_TAI : CLOCK_MONOTONIC_RAW;
-    if (faults.setbacks) start_daemon();
     pass(0ns);
     round(0ns);
   }
 
   void step() {
     pass(span(faults_.long_drifts && !daemon_ ? 50 : 33));
-    if (faults_.long_drifts) {
-      round(0ns);
-      pass(span(25));
-    }
     switch (any(0, 15)) {
       case 0:
         daemon_ = !daemon_;
-        if (daemon_ && faults_.setbacks) start_daemon();
         pass(0ns);
         break;
       case 1:
@@ -50,7 +44,7 @@ class History {
       case 2:
         truth_ += span(36);
         counter_ += any(-1, 1) * span(50);
-        mark();
+        mark(host_.timescale);
         break;
       case 3:
         if (faults_.undated_markers) mark_undated();
@@ -94,68 +88,34 @@ class History {
 
   Nanos span(int most_bits) { return Nanos{any(1, std::int64_t{1} << any(0, most_bits))}; }
 
-  [[nodiscard]] bool serving() const { return daemon_ && !host_.signal().held() && !troubled_at_; }
+  [[nodiscard]] bool serving() const { return daemon_ && !host_.signal().held(); }
 
   [[nodiscard]] bool can_step() const { return host_.reference == CLOCK_TAI; }
-  [[nodiscard]] RawTime hosts_counter() const { return raw_time(ns(truth_)) + lost_; }
 
-  // One of release 0.4.0 gives no account.
-  void start_daemon() {
-    accountant_.reset();
-    if (any(0, 4) != 0) accountant_.emplace(can_step(), can_step());
-    troubled_at_.reset();
-    look(false);
-  }
-
-  void look(bool counters_moved) {
-    const RawTime now = looked_at_ = hosts_counter();
-    account_ = accountant_ ? accountant_->note(host_.timescale, {now, truth_, now}, counters_moved)
-                           : records::Account{};
-    if (troubled_at_ && now - *troubled_at_ > 200ms) troubled_at_.reset();
-  }
-
-  // The clock gains by this, so order at a dated marker needs an agent that has seen the alarm. A step in the
-  // daemon's hold-down has no alarm of its own, and the allowance for the first must cover it.
+  // Some steps have no alarm of their own, as in the daemon's hold-down.
   void set_back() {
-    const bool is_covered = troubled_at_ && allowed_for_;
-    // See journal/bugs/second-step-in-a-hold-down-has-no-alarm.md.
-    if (can_step() && troubled_at_ && dated_since_step_) return;
-    dated_since_step_ = false;
     if (can_step()) {
-      if (hosts_counter() - stepped_at_ > 1s) run_of_steps_ = 0ns;
-      const Nanos step = std::min<Nanos>(span(30), 990ms - run_of_steps_);
-      run_of_steps_ += step;
-      truth_ -= step;
-      lost_ += step;
-      stepped_at_ = hosts_counter();
-      if (!troubled_at_) host_.raise_alarm();
-      if (!troubled_at_) allowed_for_ = false;
-      awaits_allowance_ = awaits_allowance_ || !troubled_at_;
+      truth_ -= span(30);
+      if (any(0, 3) != 0) host_.raise_alarm();
     } else {
       host_.hold_alarm();
-      const Nanos stood = span(33);
-      counter_ += stood;
-      lost_ += stood;
-      look(any(0, 1) == 0);
+      counter_ += span(33);
       if (any(0, 3) != 0) host_.lift_alarm({host_.timescale, truth_});
     }
-    troubled_at_ = hosts_counter();
-    unheeded_ = unheeded_ || !is_covered;
     assumptions_hold_ = false;
   }
 
   [[nodiscard]] View view() const {
     View view{counter_, {host_.signal(), vmclock_}, {host_.timescale, host_time(host_.host_time_ns)}};
-    view.look_behind(host_.signal(), host_);
-    view.account = account_;
+    view.marked = host_.marked.load();
+    view.marked_before = host_.marked_before.load();
+    view.dated_marker = host_.dated_marker;
     return view;
   }
 
   void pass(Nanos span) {
     truth_ += span;
     counter_ += span + span * frequency_ / 1'000'000;
-    if (faults_.setbacks && daemon_ && hosts_counter() - looked_at_ > (troubled_at_ ? 50ms : 250ms))
-      look(false);
     if (serving())
       host_.host_time_ns = std::max<std::int64_t>(host_.host_time_ns, ns(truth_) - any(0, 8'000'000));
     read();
@@ -166,16 +126,9 @@ class History {
     host_.signal_word &= ~records::Signal::kMarking;
   }
 
-  // A marker that gets no date on the clock's timescale cannot keep order across a jump, so none is made.
-  void mark() {
-    if (unheeded_ || host_.signal().held() || host_.timescale != Rig::kTimescale) counter_ = last_counter_;
-    mark(unheeded_ ? 0 : host_.timescale.load());
-    dated_since_step_ = dated_since_step_ || host_.marked.timescale != 0;
-    allowed_for_ = awaits_allowance_ = false;
-  }
-
   void mark_undated() {
     if (any(0, 1) == 0) truth_ += span(33);
+    counter_ += any(-1, 1) * span(50);
     const std::int64_t how = any(0, 2);
     if (how == 0) mark(0);
     if (how == 1) host_.raise_own_marker();
@@ -183,8 +136,6 @@ class History {
   }
 
   void alarm() {
-    dated_since_step_ = dated_since_step_ || host_.signal().held();
-    allowed_for_ = awaits_allowance_ = false;
     if (host_.signal().held() && any(0, 2) == 0) {
       host_.date_alarm({host_.timescale, truth_});
     } else if (host_.signal().held()) {
@@ -210,14 +161,13 @@ class History {
     if (sampled) pass(stall);
     if (sampled && stall > 0ns && any(0, 1) == 0) daemon_ = false;
     static_cast<void>(page_.check(view()));
-    if (std::exchange(awaits_allowance_, false)) allowed_for_ = !host_.signal().held();
-    unheeded_ = unheeded_ && (troubled_at_ ? !allowed_for_ : host_.signal().held());
     read();
     const ClockModel& current = page_.current();
     const bool is_set = current.ceiling != Status::kUnsynced;
     const RawTime from = page_.next_switch(counter_);
     const HostTime time = is_set ? time_at(current, from) : truth_;
     const Rate rate = ppm(static_cast<double>(any(-10, 10) - frequency_));
+    if (from > counter_) return;
     ClockModel model = restarted(current, from, time);
     if (sampled) {
       const Line target{from, truth_ + Nanos{any(-100, 100)}, rate};
@@ -240,7 +190,9 @@ class History {
                .free_running = true};
     }
     page_.publish(model, view());
-    assumptions_hold_ = assumptions_hold_ || (sampled && page_.current().target == model.target);
+    if (any(0, 1) == 0) pass(kLead);
+    assumptions_hold_ = assumptions_hold_ || (sampled && page_.current().target == model.target &&
+                                              page_.next_switch(counter_) == counter_);
     host_.followed_timescale = host_.timescale.load();
   }
 
@@ -251,7 +203,6 @@ class History {
       ASSERT_LE(std::chrono::abs(reading.time - truth_), reading.error);
     }
     last_ = reading.time;
-    last_counter_ = counter_;
   }
 
   std::mt19937_64 random_;
@@ -265,21 +216,9 @@ class History {
   HostTime truth_{5000s};
   HostTime last_{};
   RawTime counter_{};
-  RawTime last_counter_{};
   std::uint64_t vmclock_ = 0;
   records::HostStatus host_{.signal_word = records::Signal::kFresh, .timescale = Rig::kTimescale};
   PageModel page_;
-  std::optional<host::Accountant> accountant_;
-  records::Account account_;
-  Nanos lost_{};
-  Nanos run_of_steps_{};
-  RawTime looked_at_{};
-  RawTime stepped_at_{};
-  std::optional<RawTime> troubled_at_;  // During the daemon's hold-down.
-  bool dated_since_step_ = false;       // By a marker, or under a hold. That ends the allowance.
-  bool awaits_allowance_ = false;       // A step's alarm is yet to be seen.
-  bool allowed_for_ = false;            // The agent has seen it.
-  bool unheeded_ = false;               // The tie cannot know of the last setback, so no marker gets a date.
 };
 
 void draw_histories(std::uint64_t count, const Faults& faults, bool recovers) {
@@ -307,9 +246,11 @@ TEST(Terms, KeepOrderAndRecoverThroughMarkedJumpsWithOrWithoutAgentAndDaemon) {
 
 TEST(Terms, KeepOrderAndRecoverWithWideBounds) { draw_histories(2000, {.wide_bounds = true}, true); }
 
-TEST(Terms, KeepOrderThroughUndatedMarkers) { draw_histories(2000, {.undated_markers = true}, false); }
+TEST(Terms, KeepOrderAndRecoverThroughUndatedMarkers) {
+  draw_histories(2000, {.undated_markers = true}, true);
+}
 
-TEST(Terms, KeepOrderThroughAlarms) { draw_histories(2000, {.alarms = true}, false); }
+TEST(Terms, KeepOrderAndRecoverThroughAlarms) { draw_histories(2000, {.alarms = true}, true); }
 
 TEST(Terms, KeepOrderThroughUnmarkedFreezes) {
   draw_histories(2000, {.unmarked_freezes = true, .wide_bounds = true}, false);
@@ -319,7 +260,7 @@ TEST(Terms, KeepOrderWhileTheHostChangesItsTimescale) {
   draw_histories(2000, {.other_timescales = true}, false);
 }
 
-TEST(Terms, KeepOrderThroughLongDriftsWhileTheAgentRuns) {
+TEST(Terms, KeepOrderThroughLongDrifts) {
   draw_histories(2000, {.undated_markers = true, .long_drifts = true}, false);
 }
 
@@ -331,37 +272,36 @@ TEST(Terms, KeepOrderThroughSetbacksAndAllTheRest) {
   draw_histories(10'000, {true, true, true, true, true, false, true}, false);
 }
 
-TEST(Terms, LeaveNoLiftOnATimescaleThatTheHostHasLeft) {
-  History history(9'010'541, {true, true, true, true, true});
-  for (int step = 0; step < 200; ++step) history.step();
-}
-
-TEST(Terms, TheHostsTimeKeepsOrderAfterAJumpBackThatNobodyMarksOrVouchesAgainst) {
+TEST(Terms, KeepOrderAfterAJumpBackThatNobodyMarksOrVouchesAgainst) {
   const Line line{RawTime{1s}, HostTime{5s}, {Rate::kOne}};
-  const Terms terms{.model = unvouched({line, line, {200ns, times(1e-6)}, Status::kHoldover, Rig::kEpoch}),
-                    .timescale = Rig::kTimescale};
-  HostTime last = judge(terms, {RawTime{1100ms}, {}, {Rig::kTimescale, HostTime{5100ms}}}).reading.time;
+  PageModel page;
+  page.publish(unvouched({line, line, {200ns, times(1e-6)}, Status::kHoldover, Rig::kEpoch}),
+               {line.anchor, {}, {Rig::kTimescale, line.time}});
+  HostTime last = page.read({RawTime{1100ms}, {}, {Rig::kTimescale, HostTime{5100ms}}}).time;
   // The host's time stands between two publications, while the counter climbs past the model's start.
   for (RawTime counter{998ms}; counter < RawTime{1002ms}; counter += 1ms) {
-    const Reading reading = judge(terms, {counter, {}, {Rig::kTimescale, HostTime{5145ms}}}).reading;
+    const Reading reading = page.read({counter, {}, {Rig::kTimescale, HostTime{5145ms}}});
     EXPECT_GE(reading.time, last);
     EXPECT_EQ(reading.error, kUnbounded);
     last = reading.time;
   }
 }
 
-TEST(Terms, AModelForAClockThatStoodAheadIsDroppedOnceItHasPassedThatClock) {
-  const RawTime start = raw_time(1'000'000'000);
-  const Line standing{start, host_time(5'012'000'000), {}};
-  const Terms before{.model = {.target = standing, .slew = standing, .ceiling = Status::kHoldover},
-                     .markers = {records::Signal{}},
-                     .follows_host = true};
-  const ClockModel from_above{.target = {start, host_time(5'000'000'000), {Rate::kOne}},
-                              .slew = {start, standing.time, {Rate::kOne / 2}},
+// Such a model may aim above the truth, so a clock that it has meanwhile passed must not step up to it.
+TEST(Terms, ALateModelForAClockThatWasAheadMakesNoStep) {
+  const View start{RawTime{1s}};
+  const Entry before = adrift_entry(1, start, HostTime{5012ms}, Rig::kEpoch, 0);
+  const ClockModel& running = before.terms.next.model;
+  const ClockModel from_above{.target = {start.counter, running.slew.time - 1us, times(1.001)},
+                              .slew = {start.counter, running.slew.time, times(0.5)},
                               .bound = {300us},
-                              .ceiling = Status::kHoldover};
-  EXPECT_TRUE(continued(before, {start + 1ms, before.markers}, from_above));
-  EXPECT_FALSE(continued(before, {start + 22ms, before.markers}, from_above));
+                              .ceiling = Status::kHoldover,
+                              .epoch = Rig::kEpoch};
+  const View late{start.counter + 22ms};
+  const Verdict verdict = judge(before.terms, cover_under(before.terms, {}), late);
+  const Terms next = continued(before, late, verdict, from_above).value_or(Entry{}).terms;
+  ASSERT_GT(aim_at(from_above, next.from), time_at(running, next.from));
+  EXPECT_EQ(time_at(next.next.model, next.from), time_at(running, next.from));
 }
 
 }  // namespace

@@ -11,13 +11,14 @@ import time
 from pathlib import Path
 
 import pytest
-from known_bug import known_bug, the_bug
+from prerequisites import require_root
 from rig import PREFIX, cotime, wait_for
 from stopped_thread import stopped
 
 SECOND = 10**9
 SYNCED = 2
 UNBOUNDED = 2**63 - 1
+NOBODY = 65534
 MARKERS_DATE = 168  # In a region: see records/host_status.h.
 
 
@@ -103,6 +104,19 @@ class Guest:
         wait_for(lambda: self.status()["rounds"] > rounds + 4, 20, "rounds")
 
 
+def as_observer(guest):
+    """Its handle then leaves no trace in the ceiling."""
+    require_root()
+    guest.plant.folder.chmod(0o755)
+    os.seteuid(NOBODY)
+    try:
+        assert LIBRARY.cotime_open(bytes(guest.plant.clock(guest.name)), ctypes.byref(guest.handle)) == 0
+    finally:
+        os.seteuid(0)
+    assert not LIBRARY.cotime_is_member(guest.handle)
+    return guest
+
+
 def stays_in(epoch, guest):
     """For three seconds."""
     end = time.monotonic() + 3
@@ -116,7 +130,6 @@ def begin_another_timescale(plant):
     plant.boot("bystander")  # Once it is SYNCED, every region has the new timescale and its time.
 
 
-@known_bug("jump-back-on-another-timescale")
 def test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale(plant):
     plant.start_daemon()
     guest = Guest(plant, "press")
@@ -128,8 +141,7 @@ def test_a_running_daemon_keeps_order_under_a_marker_of_another_timescale(plant)
     guest.mark()
     guest.jump(-60 * SECOND)
     after = plant.in_guest("press", "now")
-    with the_bug():
-        assert after["epoch"] != before.epoch or after["time_ns"] >= before.time_ns
+    assert after["epoch"] != before.epoch or after["time_ns"] >= before.time_ns
 
 
 @pytest.mark.parametrize("restart", [False, True])
@@ -165,9 +177,9 @@ def test_the_hosts_consent_outlasts_a_pause_after_which_the_timing_thread_wakes_
 
 
 @pytest.mark.parametrize("in_outage", [False, True])
-def test_consent_releases_a_handle_that_read_during_a_leap(plant, in_outage):
+def test_consent_releases_an_observer_that_read_during_a_leap(plant, in_outage):
     plant.start_daemon()
-    guest = Guest(plant, "press")
+    guest = as_observer(Guest(plant, "press"))
     guest.kill_agent()
     if in_outage:
         plant.kill(plant.daemon)
@@ -176,7 +188,7 @@ def test_consent_releases_a_handle_that_read_during_a_leap(plant, in_outage):
     guest.mark()
     guest.jump(-1000 * SECOND)
     guest.start_agent("HOLDOVER" if in_outage else "SYNCED")
-    assert guest.now().time_ns == ahead
+    assert 0 <= guest.now().time_ns - ahead < 2**16, "it stands at the top of that quantum"
     cotime("new-epoch", "--force", "--clock", plant.clock("press"), expect=3 if in_outage else 0)
     if in_outage:
         plant.start_daemon()
@@ -268,7 +280,7 @@ def test_a_forced_consent_before_the_first_sync_releases_a_handle(plant, restart
     ahead = guest.now().time_ns
     guest.jump(-1000 * SECOND)
     plant.clock("press").unlink()
-    Path(f"{plant.clock('press')}.last").unlink()
+    Path(f"{plant.clock('press')}.ceiling").unlink()
     plant.start_agent("press", *guest.flags)
     command = [PREFIX / "bin/cotime", "new-epoch", "--force", "--clock", plant.clock("press")]
     wait_for(lambda: subprocess.run(command, check=False).returncode == 3, 20, "standing consent")
@@ -326,7 +338,7 @@ def test_a_guest_that_waits_for_consent_is_not_set_back_by_the_loss_of_its_page(
 
 
 @pytest.mark.parametrize("jump_s", [50, 200])
-def test_a_marker_in_an_outage_leads_by_a_thousandth_of_it(plant, jump_s):
+def test_a_marker_in_an_outage_leads_by_no_more_than_the_drift(plant, jump_s):
     plant.start_daemon()
     guest = Guest(plant, "press")
     guest.kill_agent()
@@ -337,18 +349,14 @@ def test_a_marker_in_an_outage_leads_by_a_thousandth_of_it(plant, jump_s):
         [date] = struct.unpack_from("<q", guest.region.read_bytes(), MARKERS_DATE)
         return guest.now().time_ns - date
 
-    began = reference()
     first_lead = lead_at_a_marker()
     guest.jump(jump_s * SECOND)
     guest.start_agent("HOLDOVER")
-    agent_ran = 4 * SECOND  # At least.
-    time.sleep(agent_ran / SECOND)
+    time.sleep(4)
     rounds = guest.status()["rounds"]
     wait_for(lambda: guest.status()["rounds"] > rounds + 2, 20, "rounds")
     guest.kill_agent()
-    lead = lead_at_a_marker() - first_lead
-    outage = reference() - began
-    assert lead <= outage / 1000 + (outage - agent_ran) / 100
+    assert lead_at_a_marker() - first_lead < SECOND / 1000
 
 
 def test_two_markers_on_a_new_host_whose_daemon_is_down_leave_the_clock_near_it(plant):

@@ -1,6 +1,5 @@
 """Real applications whose files, rights or agent are taken from them."""
 
-import itertools
 import mmap
 import os
 import shutil
@@ -15,8 +14,7 @@ from prerequisites import require_root
 from rig import PREFIX, SOURCE, run, wait_for
 
 SYNCED = 2
-HEAD, ENTRIES, ENTRY_SIZE, HISTORY = 3328, 12288, 256, 2048
-UNSETTLED = 1
+HEAD = 4096  # In the page: see clock/page.h.
 
 # For each line of input it takes a reading, and prints its status, the nanoseconds it took and its time.
 READER = r"""
@@ -144,7 +142,7 @@ def test_so_does_one_under_its_own_filter(plant):
         wait_for(filtered.is_synced, 3, "SYNCED reading under the filter")
 
 
-def test_a_handle_that_slept_through_a_page_runs_on_while_the_next_has_no_time(plant):
+def test_a_handle_that_slept_through_a_page_runs_on_while_the_next_has_no_daemon(plant):
     plant.start_daemon()
     plant.boot("press")
     reader, page = Reader(plant), plant.clock("press")
@@ -155,10 +153,9 @@ def test_a_handle_that_slept_through_a_page_runs_on_while_the_next_has_no_time(p
     plant.kill(plant.agents["press"])
     page.unlink()
     plant.start_agent("press")
-    wait_for(page.with_name(page.name + ".next").exists, 20, "third page")
+    wait_for(page.exists, 20, "third page")
     stopped_at = reader.read()[2]
     wait_for(lambda: reader.read()[2] > stopped_at + 10**9, 10, "second of running on")
-    assert not page.exists()
     plant.start_daemon()
     wait_for(reader.is_synced, 20, "SYNCED reading")
 
@@ -177,42 +174,34 @@ def test_a_program_survives_its_counter_file_being_cut_short(plant, counter):
     assert reader.read()
 
 
-def start_of_slew_back(page):
-    """The generation at which the clock's present spell at half speed began, or None."""
-    def is_slow(generation):
-        entry = ENTRIES + generation % HISTORY * ENTRY_SIZE
-        target_rate, slew_rate = struct.unpack_from("<16xq16xq", page, entry)
-        return 0 < slew_rate < 0.75 * target_rate
-
-    newest = struct.unpack_from("<Q", page, HEAD)[0] >> 2
-    return min(itertools.takewhile(is_slow, range(newest, newest - HISTORY, -1)), default=None)
+def die_while_publishing_a_slew_back(plant, counter):
+    """It leaves the head as a death just after the swap of the ceiling does."""
+    counter.jump(60 * 10**9)
+    wait_for(lambda: plant.in_guest("press", "status")["needs_new_epoch"], 20, "slew back")
+    plant.kill(plant.agents["press"])
+    [word] = struct.unpack_from("<Q", plant.clock("press").with_suffix(".clock.ceiling").read_bytes())
+    with plant.clock("press").open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
+        [head] = struct.unpack_from("<Q", page, HEAD)
+        struct.pack_into("<Q", page, HEAD, head - ((head - word) % 2 == 0))
 
 
 def test_a_read_is_quick_though_the_agent_died_as_it_published_a_slew_back(plant, counter):
     reader = Reader(plant)
-    counter.jump(60 * 10**9)
-    with plant.clock("press").open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
-        generation = wait_for(lambda: start_of_slew_back(page), 20, "slew back")
-        plant.kill(plant.agents["press"])
-        # This is the head that a death just after that publication leaves.
-        struct.pack_into("<Q", page, HEAD, generation << 2 | UNSETTLED)
+    die_while_publishing_a_slew_back(plant, counter)
     time.sleep(1)
     took_ns = reader.read()[1]
-    assert took_ns < 100_000_000
+    assert took_ns < 10_000_000
 
 
 def test_the_next_agent_starts_at_once_though_the_last_died_as_it_published_a_slew_back(plant, counter):
-    counter.jump(60 * 10**9)
-    with plant.clock("press").open("r+b") as file, mmap.mmap(file.fileno(), 0) as page:
-        generation = wait_for(lambda: start_of_slew_back(page), 20, "slew back")
-        plant.kill(plant.agents["press"])
-        struct.pack_into("<Q", page, HEAD, generation << 2 | UNSETTLED)
-    (plant.folder / "press.clock.last").unlink()  # Such a death leaves no later entry there.
+    die_while_publishing_a_slew_back(plant, counter)
+    epoch = plant.in_guest("press", "now")["epoch"]
     time.sleep(3)
     began = time.monotonic()
     plant.start_agent("press", *counter.flags)
     plant.wait_until("press", "HOLDOVER")
     assert time.monotonic() - began < 2
+    assert plant.in_guest("press", "now")["epoch"] == epoch
 
 
 LOADER = r"""

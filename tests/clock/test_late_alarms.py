@@ -5,7 +5,7 @@ import time
 
 from rig import PREFIX, run, wait_for
 
-SECOND = 10**9
+QUANTA = 2 * 2**16
 HELD = 2**57
 
 
@@ -44,7 +44,7 @@ def test_an_alarm_that_the_agent_sees_late_in_an_outage_leaves_no_lead(plant):
     plant.kill(plant.daemon)
     time.sleep(3)
     start_agent(plant)
-    assert lead_at_a_marker(plant) < SECOND
+    assert lead_at_a_marker(plant) < QUANTA
 
 
 def test_an_agent_that_starts_late_in_a_held_alarm_leaves_no_lead(plant):
@@ -57,4 +57,4 @@ def test_an_agent_that_starts_late_in_a_held_alarm_leaves_no_lead(plant):
     plant.kill(plant.agents["press"])
     sleep_hook(plant, "post")
     wait_for(lambda: is_served(plant), 20, "the host's time")
-    assert lead_at_a_marker(plant) < SECOND
+    assert lead_at_a_marker(plant) < QUANTA

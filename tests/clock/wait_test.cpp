@@ -10,7 +10,7 @@
 
 #include "clock/confinement.h"
 #include "clock/rig.h"
-#include "clock/sleeper.h"
+#include "library/sleeper.h"
 #include "support/known_bug.h"
 
 namespace cotime::clock {
@@ -76,7 +76,9 @@ TEST_F(Wait, NeverBlocksOnAClockThatStandsAtAMarker) {
   rig.mark();
   EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, 0, COTIME_UNBOUNDED, nullptr), COTIME_UNTRUSTED);
   EXPECT_EQ(rig.writer->check(), Disruption::kMarker);
-  EXPECT_EQ(cotime_wait_until(clock.get(), kDeadline, 0, COTIME_UNBOUNDED, nullptr), COTIME_UNTRUSTED);
+  const cotime_reading restarted = now(clock);
+  rig.advance(1ms);
+  EXPECT_GT(now(clock).time_ns, restarted.time_ns) << "the agent never leaves it standing";
 }
 
 TEST_F(Wait, IsUntrustedOnceTheBoundHasAged) {

@@ -12,7 +12,7 @@ std::int64_t fall_when_behind_by(Nanos lag) {
   rig.set();
   const RawTime from = rig.next_switch();
   const Line line{from, time_at(rig.writer->current(), from), ppm(0)};
-  rig.writer->publish({line, line, {100ns, times(0.01), 0}, Status::kHoldover, Rig::kEpoch});
+  rig.publish({line, line, {100ns, times(0.01), 0}, Status::kHoldover, Rig::kEpoch});
   rig.writer.reset();
   const Handle first = rig.open();
   const Handle second = rig.open();
@@ -35,12 +35,12 @@ TEST(WideBound, QuickAndCarefulReadsKeepOrder) {
 }
 
 // The host's time first shows the lag, and then the bound grows to cover it.
-TEST(WideBound, TheClockNeitherFallsNorStepsOnceItHasABoundAgain) {
+TEST(WideBound, TheClockStaysHeldThoughItsBoundGrowsToCoverTheHost) {
   Rig rig;
   rig.set();
   const RawTime from = rig.next_switch();
   const Line line{from, time_at(rig.writer->current(), from), ppm(0)};
-  rig.writer->publish({line, line, {100ns, times(0.01), 0}, Status::kHoldover, Rig::kEpoch});
+  rig.publish({line, line, {100ns, times(0.01), 0}, Status::kHoldover, Rig::kEpoch});
   rig.writer.reset();
   rig.freeze(700ms);
   rig.advance(69s);
@@ -54,10 +54,13 @@ TEST(WideBound, TheClockNeitherFallsNorStepsOnceItHasABoundAgain) {
     const cotime_reading after = now(rig.open());
     ASSERT_GE(before.time_ns, last.time_ns);
     ASSERT_GE(after.time_ns, before.time_ns);
-    ASSERT_TRUE(distrusted(after) || after.time_ns == before.time_ns);
+    ASSERT_TRUE(distrusted(after));
     last = after;
   }
-  EXPECT_FALSE(distrusted(last));
+  rig.start_agent();
+  EXPECT_NE(rig.writer->check(), Disruption::kNone);
+  rig.resync();
+  EXPECT_EQ(now(rig.open()).status, COTIME_SYNCED);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-cotime_test(guest cotime_guest)
+cotime_test(guest cotime_guest cotime::cotime)
 target_compile_definitions(guest_test PRIVATE FIXTURES="${CMAKE_CURRENT_SOURCE_DIR}/fixtures")
 
 cotime_pytest(chrony system)

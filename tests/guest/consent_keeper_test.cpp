@@ -1,14 +1,21 @@
-// An agent's life as far as consent goes, cut short at each step.
+// A consent through the real files, with the agent's life cut short at each step.
 #include "guest/consent_keeper.h"
 
 #include <gtest/gtest.h>
 
+#include <fstream>
 #include <memory>
 #include <optional>
-#include <set>
+
+#include "clock/epoch.h"
+#include "clock/rig.h"
 
 namespace cotime::guest {
 namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using clock::Consent;
 
 class KeptConsents : public testing::Test {
  protected:
@@ -16,211 +23,167 @@ class KeptConsents : public testing::Test {
 
   KeptConsents() {
     region->host_status.serve(kTimescale, 0);
+    rig.set();
     restart();
   }
 
-  [[nodiscard]] ConsentKeeper::Places places() { return {page, last, region.get()}; }
-
-  void restart(std::uint64_t boot = 1, bool page_is_new = false) {
+  void restart() {
+    rig.start_agent();
     synchronizer = std::make_unique<sync::Synchronizer>(sync::Settings{});
-    keeper.emplace(*synchronizer, boot);
-    keeper->recall(places(), named, page_is_new, [this](std::uint64_t id) { return on_disk.contains(id); });
+    keeper.emplace(*synchronizer);
   }
 
-  void consent_on_host(bool sealed = true) {
-    if (sealed) region->consent_seal = ~kTimescale;
+  [[nodiscard]] const clock::EpochNote& note() const { return rig.writer->note(); }
+
+  // A host of release 0.5.0 names no epoch.
+  void consent_on_host(bool names_epoch = true) {
+    if (names_epoch) region->consented_epoch = note().epoch;
+    region->consent_seal = ~kTimescale;
     region->host_status.consented_timescale = kTimescale;
   }
+  [[nodiscard]] bool host_is_answered() const { return region->host_status.consented_timescale == 0; }
 
-  // Whether a whole round finds that a consent stands.
+  Consent begin_round() {
+    const Consent standing = keeper->begin_round(note(), region.get());
+    EXPECT_TRUE(rig.writer->permit(standing));
+    if (standing.clock) synchronizer->start_new_epoch();
+    return standing;
+  }
+
+  // Whether a whole round with no exchange finds that a consent stands.
   bool stands() {
-    keeper->begin_round(places(), named);
-    const bool found = synchronizer->has_consent();
-    keeper->end_round(places(), named);
+    const bool found = begin_round().stands();
+    keeper->end_round(note(), region.get());
     return found;
   }
 
-  void take_effect() { named = named.next(1); }
+  void take_effect() { rig.set(HostTime{4000s}, clock::drawn_epoch(note().epoch, 1)); }
 
-  alignas(128) std::array<std::byte, ConsentKeeper::Area::extent> page{};
-  alignas(128) std::array<std::byte, ConsentKeeper::Area::extent> last{};
+  [[nodiscard]] static std::string contents(const fs::path& file) {
+    return {std::istreambuf_iterator<char>(std::ifstream(file).rdbuf()), {}};
+  }
+
+  clock::Rig rig;
+  const fs::path ceiling = clock::beside(rig.page, clock::kCeilingSuffix);
   std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
-  clock::Consent named;
-  std::set<std::uint64_t> on_disk;
   std::unique_ptr<sync::Synchronizer> synchronizer;
   std::optional<ConsentKeeper> keeper;
 };
 
-TEST_F(KeptConsents, OneOutlastsARestartAndTheLossOfEitherFile) {
-  keeper->give(places(), {.clock = true});
-  page = {};
+TEST_F(KeptConsents, OneOutlastsARestartAndTheLossOfEitherFileWithTheRegion) {
+  ASSERT_TRUE(rig.writer->permit({.clock = true}));
   restart();
   EXPECT_TRUE(stands());
-  region = std::make_unique<transport::GuestRegion>();
-  restart();
-  EXPECT_TRUE(stands());
-}
-
-TEST_F(KeptConsents, OneOutlastsAHandoverAndThenTheLossOfBoth) {
-  keeper->give(places(), {.clock = true});
-  last = {};
-  ASSERT_TRUE(stands());
-  page = {};
-  region = std::make_unique<transport::GuestRegion>();
-  restart(1, true);
-  EXPECT_TRUE(stands());
-}
-
-// A new page starts with what is left of the old one's area, and names no consent.
-TEST_F(KeptConsents, OneThatWasUsedNeverStandsOnANewPage) {
-  for (const bool round_ends : {false, true}) {
-    for (unsigned lost = 0; lost < 8; ++lost) {
-      keeper->give(places(), {.clock = true, .handles = true});
-      keeper->stake(places());
-      take_effect();
-      if (round_ends) keeper->end_round(places(), named);
-      if ((lost & 1U) != 0) page = {};
-      if ((lost & 2U) != 0) last = {};
-      if ((lost & 4U) != 0) region = std::make_unique<transport::GuestRegion>();
-      named = {};
-      restart(1, true);
-      EXPECT_FALSE(stands()) << lost;
-      restart();
-      EXPECT_FALSE(keeper->stands()) << lost;
+  for (const fs::path& lost : {rig.page, ceiling}) {
+    for (const bool agent_runs : {false, true}) {
+      const std::uint64_t epoch = note().epoch;
+      fs::remove(lost);
+      rig.replace_region();
+      agent_runs ? static_cast<void>(rig.mend()) : restart();
+      ASSERT_NE(note().epoch, epoch);
+      EXPECT_TRUE(stands()) << lost << agent_runs;
     }
   }
 }
 
-TEST_F(KeptConsents, AnEarlierReleasesIsKeptOnlyWhileItsGuestStillWaits) {
-  const auto is_kept = [&](std::uint64_t needs_new_epoch, std::uint64_t pages_epoch) {
-    region->report.write(
-        {.epoch = kTimescale, .since_last_sample = {}, .sync = {.needs_new_epoch = needs_new_epoch}});
-    consent_on_host(false);
-    restart();
-    keeper->forget(places(), pages_epoch);
-    return stands();
-  };
-  EXPECT_TRUE(is_kept(1, kTimescale));
-  EXPECT_TRUE(is_kept(1, kTimescale)) << "though this release had taken an earlier one";
-  EXPECT_FALSE(is_kept(0, kTimescale));
-  EXPECT_FALSE(is_kept(1, kTimescale + clock::kNextSetting)) << "it died between the step and its report";
-}
-
-TEST_F(KeptConsents, NoneOutlastsABoot) {
-  keeper->give(places(), {.clock = true, .handles = true});
-  restart(2);
-  EXPECT_FALSE(stands());
-  EXPECT_FALSE(keeper->releases_handles(named));
-}
-
-TEST_F(KeptConsents, TheHostsIsSpentThoughTheAgentDiesAsItPublishes) {
-  for (int each = 0; each < 2; ++each) {
-    consent_on_host();
-    keeper->begin_round(places(), named);
-    ASSERT_TRUE(synchronizer->has_consent());
-    take_effect();
-    restart();
-    EXPECT_FALSE(stands());
-    EXPECT_EQ(region->host_status.consented_timescale, 0U);
-  }
-}
-
-TEST_F(KeptConsents, NorDoesItStandAgainIfThePageIsLostToo) {
-  consent_on_host();
-  keeper->begin_round(places(), named);
-  keeper->give(places(), {.handles = true});
-  keeper->stake(places());
-  page = {};
-  restart();
-  EXPECT_FALSE(stands());
-  EXPECT_FALSE(keeper->releases_handles(named));
-  EXPECT_EQ(region->host_status.consented_timescale, 0U);
-}
-
-TEST_F(KeptConsents, OneThatThePageDidNotTakeStillStands) {
-  keeper->give(places(), {.clock = true});
-  keeper->stake(places());
-  restart();
-  ASSERT_TRUE(stands());
-  keeper->stake(places());
-  keeper->end_round(places(), named);
-  page = {};
+TEST_F(KeptConsents, OneOutlastsADeathThatTearsThePagesNote) {
+  ASSERT_TRUE(rig.writer->permit({.clock = true}));
+  rig.writer.reset();
+  const platform::Mapping page(rig.page, platform::Access::kWrite);
+  clock::AgentArea::of(page.as<clock::Page>()).note.take_line();
   restart();
   EXPECT_TRUE(stands());
 }
 
-TEST_F(KeptConsents, TheHostsSecondDoesNotEndWithItsFirst) {
-  for (const bool dies : {false, true}) {
-    consent_on_host();
-    keeper->begin_round(places(), named);
+TEST_F(KeptConsents, OneThatWasUsedNeverStandsAgain) {
+  for (unsigned lost = 0; lost < 8; ++lost) {
+    rig.set(HostTime{9000s}, clock::drawn_epoch(clock::Rig::kEpoch, lost));
+    consent_on_host(lost % 2 == 0);
+    ASSERT_TRUE(rig.writer->permit(begin_round() | Consent{.handles = true}));
     take_effect();
-    consent_on_host();
-    dies ? restart() : keeper->end_round(places(), named);
-    EXPECT_TRUE(stands());
-    take_effect();
-    EXPECT_FALSE(stands());
-    EXPECT_EQ(region->host_status.consented_timescale, 0U);
+    if ((lost & 1U) != 0) fs::remove(rig.page);
+    if ((lost & 2U) != 0) fs::remove(ceiling);
+    if ((lost & 4U) != 0) rig.replace_region();
+    restart();
+    EXPECT_FALSE(stands()) << lost;
+    EXPECT_TRUE(host_is_answered());
   }
+}
+
+TEST_F(KeptConsents, ADeathAtAnyStepLeavesItEitherUsedOrStanding) {
+  struct Death {};
+  for (const platform::Point fatal : clock::kPublishPoints) {
+    rig.set(HostTime{9000s}, clock::drawn_epoch(note().epoch, 2));
+    const std::uint64_t epoch = note().epoch;
+    consent_on_host();
+    ASSERT_TRUE(begin_round().clock);
+    rig.hook.action = [&](platform::Point point) {
+      if (point == fatal) throw Death{};
+    };
+    EXPECT_THROW(take_effect(), Death);
+    rig.hook.action = {};
+    restart();
+    EXPECT_EQ(stands(), note().epoch == epoch) << static_cast<int>(fatal);
+  }
+}
+
+TEST_F(KeptConsents, TheHostsOutlastsALossBeforeAnyAgentHasReadIt) {
+  consent_on_host();
+  fs::remove(rig.page);
+  restart();
+  EXPECT_TRUE(stands());
 }
 
 TEST_F(KeptConsents, TheHostsIsAnsweredOnlyWhenItEnds) {
-  consent_on_host(false);
-  ASSERT_TRUE(stands());
-  restart();
-  region->host_status.serve(kTimescale + 2, 0);
-  EXPECT_TRUE(stands());
-  EXPECT_EQ(region->host_status.consented_timescale, kTimescale);
-  synchronizer->end_consent();
-  EXPECT_FALSE(stands());
-  EXPECT_EQ(region->host_status.consented_timescale, 0U);
-}
-
-TEST_F(KeptConsents, AnOldCopyOfThePageBringsNoneBack) {
-  keeper->give(places(), {.clock = true});
-  const auto old = page;
-  synchronizer->end_consent();
-  ASSERT_FALSE(stands());
-  page = old;
-  restart();
-  EXPECT_FALSE(stands());
-}
-
-TEST_F(KeptConsents, NorDoOldCopiesOfEveryFile) {
-  keeper->give(places(), {.clock = true, .handles = true});
-  const auto old = page;
-  keeper->stake(places());
-  take_effect();
-  restart();  // Before the disk has heard of it.
-  on_disk.insert(keeper->ended());
-  for (const bool page_is_new : {false, true}) {
-    page = last = old;
-    region = std::make_unique<transport::GuestRegion>();
-    named = {};
-    restart(1, page_is_new);
-    EXPECT_FALSE(keeper->stands());
-  }
-  keeper->give(places(), {.clock = true});
-  restart();
-  EXPECT_TRUE(stands()) << "the next is another";
-}
-
-TEST_F(KeptConsents, NorDoesAnOldCopyOfTheRegionWithTheHostsWord) {
   consent_on_host();
-  ASSERT_TRUE(stands());
-  const auto old = region->kept_consent.load();
-  take_effect();
-  ASSERT_FALSE(stands());
-  region->kept_consent.store(old);
-  consent_on_host(false);
+  EXPECT_TRUE(stands());
+  EXPECT_FALSE(host_is_answered());
+
+  const Consent standing = begin_round();
+  synchronizer->end_consent();  // An exchange has shown it to be needless.
+  clock::ClockModel next = rig.writer->current();
+  ASSERT_TRUE(rig.writer->permit(keeper->apply(standing, rig.writer->current(), next)));
+  keeper->end_round(note(), region.get());
+  EXPECT_TRUE(host_is_answered());
+  restart();
   EXPECT_FALSE(stands());
-  EXPECT_EQ(region->host_status.consented_timescale, 0U);
 }
 
-TEST_F(KeptConsents, AnUnsealedOneHoldsIfItNamesTheTimescaleThatTheAgentLastSaw) {
-  region->host_status.followed_timescale = kTimescale;
-  consent_on_host(false);
-  region->host_status.serve(kTimescale + 2, 0);
+TEST_F(KeptConsents, TheHostsThatComesDuringARoundIsNotAnsweredByIt) {
+  static_cast<void>(begin_round());
+  consent_on_host();
+  keeper->end_round(note(), region.get());
   EXPECT_TRUE(stands());
+}
+
+TEST_F(KeptConsents, AnOldCopyOfTheRegionBringsNoneBack) {
+  const std::uint64_t epoch = note().epoch;
+  take_effect();
+  consent_on_host();
+  region->consented_epoch = epoch;
+  EXPECT_FALSE(stands());
+}
+
+TEST_F(KeptConsents, NorDoOldCopiesOfBothFiles) {
+  ASSERT_TRUE(rig.writer->permit({.clock = true}));
+  const std::string old_page = contents(rig.page);
+  const std::string old_ceiling = contents(ceiling);
+  take_effect();
+  rig.writer.reset();
+  std::fstream(rig.page) << old_page;
+  std::fstream(ceiling) << old_ceiling;
+  restart();
+  EXPECT_FALSE(stands());
+}
+
+TEST_F(KeptConsents, NoneOutlastsABoot) {
+  ASSERT_TRUE(rig.writer->permit({.clock = true, .handles = true}));
+  rig.writer.reset();
+  fs::copy_file(rig.sources.counter, rig.folder / "next");
+  ++platform::Mapping(rig.folder / "next", platform::Access::kWrite).as<platform::CounterHeader>().boots;
+  fs::rename(rig.folder / "next", rig.sources.counter);
+  restart();
+  EXPECT_FALSE(stands());
 }
 
 TEST_F(KeptConsents, RubbishIsNone) {
@@ -228,25 +191,18 @@ TEST_F(KeptConsents, RubbishIsNone) {
   EXPECT_FALSE(stands());
 }
 
-TEST_F(KeptConsents, NorIsWhatAnEarlierReleaseLeftLying) {
-  keeper->give(places(), {.clock = true});
-  consent_on_host();
-  region->host_status.serve(kTimescale + 2, 0);
-  restart();
-  keeper->forget(places(), 0);
-  EXPECT_FALSE(stands());
-}
+TEST_F(KeptConsents, HandlesWaitForTheClockAndAreThenReleasedInANewEpoch) {
+  const clock::ClockModel current = rig.writer->current();
+  clock::ClockModel next = current;
+  synchronizer->start_new_epoch();
+  EXPECT_EQ(keeper->apply({true, true}, current, next), (Consent{true, true}));
+  EXPECT_EQ(next.epoch, current.epoch);
 
-TEST_F(KeptConsents, HandlesWaitForTheClockAndAreReleasedOnce) {
-  keeper->give(places(), {.clock = true, .handles = true});
-  EXPECT_FALSE(keeper->releases_handles(named));
-  restart();
   synchronizer->end_consent();
-  EXPECT_TRUE(keeper->releases_handles(named));
-  take_effect();
-  restart();
+  ASSERT_TRUE(rig.writer->permit(keeper->apply({true, true}, current, next)));
+  EXPECT_TRUE(next.by_consent != 0 && next.epoch != current.epoch);
+  rig.writer->publish(next);
   EXPECT_FALSE(stands());
-  EXPECT_FALSE(keeper->releases_handles(named));
 }
 
 }  // namespace

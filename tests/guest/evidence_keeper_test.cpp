@@ -22,21 +22,6 @@ std::int64_t recalled_beginning(EvidenceKeeper::Area area) {
   return evidence ? ns(evidence->since()) - 200 : -1;
 }
 
-TEST(EvidenceKeeper, AMemoryIsStaleOnceEvidenceHasBeenKeptWithoutIt) {
-  alignas(128) std::array<std::byte, EvidenceKeeper::Area::extent> area{};
-  const auto is_stale = [&] {
-    EvidenceKeeper successor;
-    return successor.recall(area) &&
-           successor.is_stale(successor.recall_memory(area).value_or(sync::Memory{}));
-  };
-  EvidenceKeeper keeper;
-  keeper.keep(area, sync::Memory{});
-  keeper.keep(area, beginning_at(0));
-  EXPECT_FALSE(is_stale());
-  keeper.keep(area, beginning_at(1));
-  EXPECT_TRUE(is_stale());
-}
-
 TEST(EvidenceKeeper, AnAgentKilledAtAnyByteLeavesTheNewestOrTheOneBefore) {
   using Bytes = std::array<std::byte, EvidenceKeeper::Area::extent>;
   alignas(128) Bytes area{};

@@ -212,7 +212,7 @@ class LeapTest : public StatisticsTest {
     ahead.target.time -= 2h;
     answered(ahead);
     ClockModel afresh = model_at(2h + 2s, Status::kSynced, -2h);
-    afresh.epoch += clock::kNextSetting;
+    afresh.epoch = clock::drawn_epoch(afresh.epoch, 1);
     answered(afresh);
 
     ASSERT_EQ(report.dropouts, 1U);

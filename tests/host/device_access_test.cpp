@@ -94,7 +94,7 @@ TEST_F(DeviceAccess, AnExchangeMakesFewAndNoneThatLocks) {
 
 TEST_F(DeviceAccess, TheRestOfARoundMakesFewAndNoneThatLocks) {
   member().region().host.write({.timescale = reference_.timescale()});
-  clock::Writer writer(scratch_.path() / "clock", {.region = link_.region_mapping()->path()}, *this);
+  clock::Publisher writer(scratch_.path() / "clock", {.region = link_.region_mapping()->path()}, *this);
   guest::Pulse pulse;
   guest::TimingLoop loop({}, links_, writer, *this, pulse);
   const AccessTrap trapped = trap();

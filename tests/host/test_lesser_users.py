@@ -481,8 +481,8 @@ def test_roots_agent_writes_through_no_link_in_place_of_its_pages_copy(host):
     os.chown(home, DAEMON, DAEMON)
     host.start_daemon()
     host.kill(boot())
-    victim.write_bytes(bytes((home / "clock.last").stat().st_size))
-    run("ln", "-sf", victim, home / "clock.last", **as_user(DAEMON))
+    victim.write_bytes(bytes((home / "clock.ceiling").stat().st_size))
+    run("ln", "-sf", victim, home / "clock.ceiling", **as_user(DAEMON))
     boot()
     assert not any(victim.read_bytes())
 

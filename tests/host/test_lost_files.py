@@ -103,7 +103,7 @@ def test_a_marker_reaches_a_region_that_was_cut_short_with_its_date_and_no_daemo
     application.read()
     cotime("mark", "press", "--regions", served.regions)
     stands_at = application.read()["time"]
-    assert application.read()["time"] == idle.read()["time"] == stands_at
+    assert application.read()["time"] == stands_at < idle.read()["time"] == idle.read()["time"]
 
 
 def test_a_region_that_the_agent_makes_with_no_daemon_dates_its_markers(served):

@@ -1,6 +1,6 @@
 /* The dates of markers: HostStatus::begin_marker against Pair::look and last_date().
  *
- * A clock stands at the date of the last marker that has one. page.pml gives every marker a date. Here the
+ * A clock stands at the date of the last marker that has one. ceiling.pml takes the date as given. Here the
  * host may raise one without, and may be killed between any two stores. The guest may raise its own at any
  * time, and a reader may stop waiting for a date.
  * Checked: no reader finds an earlier date than one that had been found before it began.

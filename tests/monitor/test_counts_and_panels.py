@@ -94,7 +94,7 @@ def test_old_trouble_ages_after_a_lost_page_on_a_timescale_that_is_behind(plant)
     plant.start_daemon(address)
     wait_for(lambda: press(scrape(address), "needs_new_epoch") == 1, 20, "wait for consent")
     plant.kill(plant.agents["press"])
-    for name in ("press.clock", "press.clock.last"):
+    for name in ("press.clock", "press.clock.ceiling"):
         (plant.folder / name).unlink()
     plant.boot("press")
     rounds = press(scrape_after_dropout(address, before), "rounds_total")

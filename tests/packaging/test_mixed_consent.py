@@ -1,5 +1,6 @@
 """A consent, or a bound in question, while files are lost or the guest's agent changes its release."""
 
+import json
 import shutil
 import signal
 import subprocess
@@ -29,17 +30,24 @@ def programs(tmp_path_factory):
 
 class Guest:
     def __init__(self, plant, programs, *releases):
-        self.plant, self.programs, self.agent = plant, programs, None
+        self.plant, self.programs, self.agent, self.release = plant, programs, None, None
         plant.start_daemon()
         plant.boot("bystander")
         self.counter = CounterFile(plant.folder / "counter", plant.clock("bystander"))
         self.counter.jump(1000 * SECOND)
         for release in releases:
             self.run_agent(release)
-            plant.wait_until("press", "SYNCED")
+            wait_for(lambda: self.status()["status"] == "SYNCED", 20, "SYNCED")
+
+    def ask(self, command):
+        """With the tool of the agent's own release. Empty if that says nothing."""
+        folder, environment = self.programs[self.release]
+        asking = [folder / "cotime", command, "--clock", self.plant.clock("press"), "--json"]
+        said = subprocess.run(asking, capture_output=True, check=False, env=environment).stdout
+        return json.loads(said or "{}")
 
     def status(self):
-        return self.plant.in_guest("press", "status")
+        return self.ask("status")
 
     def await_rounds(self):
         rounds = self.status()["rounds"]
@@ -52,10 +60,9 @@ class Guest:
         self.agent = plant.start(folder / "cotime-guest", "--regions", plant.regions, "--name", "press",
                                  "--clock", plant.clock("press"), "--state", plant.folder / "press",
                                  *self.counter.flags, env=environment)
-        asking = [PREFIX / "bin/cotime", "status", "--clock", plant.clock("press"), "--json"]
+        self.release = release
         # With no agent the command answers from the page, which counts no rounds.
-        wait_for(lambda: b'"rounds"' in subprocess.run(asking, capture_output=True, check=False).stdout,
-                 20, "agent")
+        wait_for(lambda: "rounds" in self.status(), 20, "agent")
         self.await_rounds()
 
     def wait_in_an_outage(self):
@@ -85,7 +92,7 @@ class Guest:
     def lose(self, *files):
         self.plant.kill(self.agent)
         self.agent = None
-        paths = {"page": self.plant.clock("press"), "last": Path(f"{self.plant.clock('press')}.last"),
+        paths = {"page": self.plant.clock("press"), "ceiling": Path(f"{self.plant.clock('press')}.ceiling"),
                  "region": self.plant.regions / "guest-press"}
         for each in files:
             paths[each].unlink(missing_ok=True)
@@ -100,16 +107,15 @@ class Guest:
 
     def steps_back_when_the_daemon_returns(self):
         self.counter.jump(1000 * SECOND)
-        before = self.plant.in_guest("press", "now")["time_ns"]
+        before = self.ask("now")["time_ns"]
         self.plant.start_daemon()
         wait_for(lambda: self.status()["since_last_sample_ns"] < SECOND / 2, 20, "exchange")
         time.sleep(1.5)  # The last release's agent looks for a consent once in 900 ms.
-        return self.plant.in_guest("press", "now")["time_ns"] < before
+        return self.ask("now")["time_ns"] < before
 
 
-@pytest.mark.parametrize("releases", [["old"], ["new", "old"]], ids="_then_".join)
-def test_the_command_ends_a_consent_that_the_old_agent_has_used(plant, programs, releases):
-    guest = Guest(plant, programs, *releases)
+def test_the_command_ends_a_consent_that_the_old_agent_has_used(plant, programs):
+    guest = Guest(plant, programs, "old")
     guest.wait_in_an_outage()
     guest.consent("new", expect=0)
     assert not guest.steps_back_when_the_daemon_returns()
@@ -130,37 +136,6 @@ def test_an_upgrade_keeps_the_consent_of_a_guest_that_waits(plant, programs):
     guest.consent("old", expect=3)
     guest.run_agent("new")
     assert guest.steps_back_when_the_daemon_returns()
-
-
-def test_the_way_back_and_an_upgrade_call_no_right_reading_wrong(plant, programs):
-    guest = Guest(plant, programs, "new")
-    plant.kill(plant.daemon)
-    epoch = guest.status()["epoch"]
-    (plant.regions / "guest-press").write_bytes(b"")
-    wait_for(lambda: guest.status().get("epoch", epoch) != epoch, 20, "new page")
-    guest.run_agent("old")
-    plant.start_daemon()
-    plant.wait_until("press", "SYNCED")
-    guest.run_agent("new")
-    guest.lose_evidence()
-
-    def log_up_to_the_marker():
-        causes = [event["cause"] for event in plant.in_guest("press", "events")]
-        return "marker" in causes and causes
-
-    assert "found_wrong" not in wait_for(log_up_to_the_marker, 20, "marker")
-
-
-@known_bug("change-of-release-loses-a-consent")
-def test_the_way_back_keeps_a_consent_that_was_given_in_the_guest(plant, programs):
-    guest = Guest(plant, programs, "new")
-    guest.wait_in_an_outage()
-    guest.lose_evidence()
-    guest.consent("new", expect=3, in_guest=True)
-    guest.run_agent("old")
-    stepped = guest.steps_back_when_the_daemon_returns()
-    with the_bug():
-        assert stepped
 
 
 def with_a_standing_consent(plant, programs):
@@ -189,29 +164,29 @@ def test_a_consent_outlasts_the_loss_of_the_page_and_the_region(plant, programs,
 @pytest.mark.parametrize("keep", [shutil.copy, shutil.move], ids=["copied", "moved"])
 def test_a_file_that_is_put_back_brings_no_used_consent(plant, programs, keep):
     guest = with_a_standing_consent(plant, programs)
-    last, kept = Path(f"{plant.clock('press')}.last"), plant.clock("kept")
-    keep(last, kept)
-    wait_for(last.exists, 20, "new page")
+    ceiling, kept = Path(f"{plant.clock('press')}.ceiling"), plant.clock("kept")
+    keep(ceiling, kept)
+    wait_for(ceiling.exists, 20, "new page")
     plant.start_daemon()
     plant.wait_until("press", "SYNCED")
     guest.wait_in_an_outage()
     guest.lose("page", "region")
-    kept.replace(last)
+    kept.replace(ceiling)
     assert guest.waits_after_a_restart()
 
 
-@pytest.mark.parametrize("suffix", ["", ".last"], ids=["page", "last"])
+@pytest.mark.parametrize("suffix", ["", ".ceiling"], ids=["page", "ceiling"])
 def test_a_file_that_is_written_back_brings_no_used_consent(plant, programs, suffix):
     guest = with_a_standing_consent(plant, programs)
     file = Path(f"{plant.clock('press')}{suffix}")
     kept = file.read_bytes()
     guest.use_consent_and_wait_again()
-    guest.lose("last" if file == plant.clock("press") else "page", "region")
+    guest.lose("ceiling" if file == plant.clock("press") else "page", "region")
     file.write_bytes(kept)
     assert guest.waits_after_a_restart()
 
 
-@pytest.mark.parametrize("lost", [[], ["page", "last"]], ids=["region_alone", "others_lost"])
+@pytest.mark.parametrize("lost", [[], ["page", "ceiling"]], ids=["region_alone", "others_lost"])
 def test_a_region_that_is_written_back_brings_no_used_consent_of_the_hosts(plant, programs, lost):
     guest = Guest(plant, programs, "new")
     guest.wait_in_an_outage()
@@ -232,18 +207,17 @@ def test_a_region_that_is_written_back_brings_no_used_consent_of_the_hosts(plant
 @known_bug("file-put-back-brings-a-spent-consent")
 def test_no_used_consent_comes_back_though_the_state_folder_is_lost_too(plant, programs):
     guest = with_a_standing_consent(plant, programs)
-    last = Path(f"{plant.clock('press')}.last")
-    kept = last.read_bytes()
+    ceiling = Path(f"{plant.clock('press')}.ceiling")
+    kept = ceiling.read_bytes()
     guest.use_consent_and_wait_again()
     guest.lose("page", "region")
     shutil.rmtree(plant.folder / "press")
-    last.write_bytes(kept)
+    ceiling.write_bytes(kept)
     waits = guest.waits_after_a_restart()
     with the_bug():
         assert waits
 
 
-@known_bug("file-put-back-brings-a-spent-consent")
 def test_no_used_consent_comes_back_with_a_region_that_no_agent_had_read(plant, programs):
     guest = Guest(plant, programs, "new")
     guest.wait_in_an_outage()
@@ -257,46 +231,36 @@ def test_no_used_consent_comes_back_with_a_region_that_no_agent_had_read(plant, 
     guest.lose()
     region.write_bytes(kept)
     waits = guest.waits_after_a_restart()
-    with the_bug():
-        assert waits
+    assert waits
 
 
-@pytest.mark.parametrize("lost", [["page"], ["page", "region"]], ids="_and_".join)
-def test_no_consent_outlasts_the_old_agent_in_the_files_that_are_left(plant, programs, lost):
-    guest = with_a_standing_consent(plant, programs)
-    guest.run_agent("old")
-    guest.lose(*lost)
-    assert guest.waits_after_a_restart()
-
-
-@pytest.mark.parametrize("lost", [[], ["page"]], ids=["page_kept", "page_lost"])
-def test_an_upgrade_ends_a_consent_that_the_old_agent_used_just_before_it_died(plant, programs, lost):
-    guest = Guest(plant, programs, "new", "old")
+def test_an_upgrade_ends_a_consent_that_the_old_agent_used_just_before_it_died(plant, programs):
+    guest = Guest(plant, programs, "old")
     guest.counter.jump(1000 * SECOND)
     wait_for(lambda: guest.status()["needs_new_epoch"], 20, "wait for a new epoch")
     guest.consent("old", expect=0)
-    guest.lose(*lost)
+    guest.run_agent("new")
     plant.kill(plant.daemon)
-    guest.counter.jump(1000 * SECOND)
-    assert guest.waits_after_a_restart()
+    assert not guest.steps_back_when_the_daemon_returns()
 
 
-@pytest.mark.parametrize("lost", [["page"], ["page", "region"]], ids="_and_".join)
-@pytest.mark.parametrize("releases", [["new", "old"], ["old"]], ids="_then_".join)
-def test_an_upgrade_after_a_lost_page_sets_no_clock_back(plant, programs, releases, lost):
-    guest = Guest(plant, programs, *releases)
-    guest.wait_in_an_outage()
-    guest.lose(*lost)
-    assert guest.waits_after_a_restart()
-
-
-@pytest.mark.usefixtures("own_mounts")
-def test_nor_does_one_beside_a_state_disk_that_hangs(plant, programs):
+@pytest.mark.parametrize("lost", [[], ["region"]], ids=["region_kept", "region_lost"])
+def test_an_upgrade_sets_no_clock_back(plant, programs, lost):
     guest = Guest(plant, programs, "old")
     guest.wait_in_an_outage()
-    guest.lose("page", "region")
-    with hung(plant.folder / "press"):
-        assert guest.waits_after_a_restart()
+    guest.lose(*lost)
+    assert guest.waits_after_a_restart()
+
+
+@known_bug("change-of-release-loses-a-consent")
+def test_an_upgrade_keeps_a_consent_that_was_given_in_the_guest(plant, programs):
+    guest = Guest(plant, programs, "old")
+    guest.wait_in_an_outage()
+    guest.lose_evidence()
+    guest.consent("old", expect=3, in_guest=True)
+    waits = guest.waits_after_a_restart()
+    with the_bug():
+        assert not waits
 
 
 def test_an_upgrade_after_a_lost_page_holds_no_sound_clock_up(plant, programs):
@@ -318,12 +282,10 @@ def test_a_consent_from_the_host_outlasts_a_region_that_no_agent_has_read(plant,
         assert not waits
 
 
-@known_bug("two-lost-files-lose-a-consent")
 @pytest.mark.usefixtures("own_mounts")
 def test_a_consent_outlasts_a_lost_page_beside_a_state_disk_that_hangs(plant, programs):
     guest = with_a_standing_consent(plant, programs)
     guest.lose("page")
     with hung(plant.folder / "press"):
         waits = guest.waits_after_a_restart()
-    with the_bug():
-        assert not waits
+    assert not waits

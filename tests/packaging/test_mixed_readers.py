@@ -1,9 +1,7 @@
-"""The last release's library and this one's read in order with each other, whichever agent publishes."""
+"""An application that still has the earlier library, when this release's agent takes over."""
 
 import ctypes
-import itertools
 import signal
-import threading
 import time
 
 import pytest
@@ -15,7 +13,8 @@ from rig import LIBRARIES, extract_packages, run, wait_for
 
 pytestmark = needs_old_packages
 
-SYNCED = 2
+HOLDOVER, SYNCED = 1, 2
+UNBOUNDED = 2**63 - 1
 SECOND = 10**9
 
 
@@ -35,29 +34,6 @@ class Application:
         return self.library.cotime_now(self.handle)
 
 
-class Readers(threading.Thread):
-    """Reads each application in turn, but not while `paused` is held."""
-
-    def __init__(self, applications):
-        super().__init__(daemon=True)
-        self.applications = applications
-        self.paused, self.done = threading.Lock(), threading.Event()
-        self.falls, self.epochs = [], set()
-
-    def run(self):
-        last = 0
-        while not self.done.wait(0.0001):
-            with self.paused:
-                for reading in [application.now() for application in self.applications * 2]:
-                    if reading.time_ns < last:
-                        self.falls.append(last - reading.time_ns)
-                    last = reading.time_ns
-                    self.epochs.add(reading.epoch)
-
-    def await_synced(self):
-        wait_for(lambda: all(each.now().status == SYNCED for each in self.applications), 20, "SYNCED")
-
-
 @pytest.fixture(scope="module")
 def roots(tmp_path_factory):
     return {release: extract_packages(tmp_path_factory.mktemp(release), *PACKAGE_NAMES, packages=packages)
@@ -65,7 +41,8 @@ def roots(tmp_path_factory):
 
 
 @pytest.mark.parametrize("host", RELEASES)
-def test_both_keep_order_through_dated_markers_and_each_change_of_agent(host, roots, start, regions, shared):
+@pytest.mark.parametrize("stop", ["terminate", "kill"])
+def test_it_loses_its_bound_and_never_goes_back(host, stop, roots, start, regions, shared):
     def environment(release):
         return {"LD_LIBRARY_PATH": f"{roots[release]}/{LIBRARIES}"}
 
@@ -77,11 +54,8 @@ def test_both_keep_order_through_dated_markers_and_each_change_of_agent(host, ro
         return launch(release, "cotime-guest", name, "--name", name, "--clock", shared / f"{name}.clock",
                       *flags)
 
-    def jump(nanoseconds):
-        with readers.paused:
-            counter.jump(nanoseconds)
-            run(roots[host] / "usr/bin/cotime", "mark", "press", "--regions", regions, env=environment(host))
-        time.sleep(0.1)
+    def tool(release, *words, **options):
+        return run(roots[release] / "usr/bin/cotime", *words, env=environment(release), **options)
 
     launch(host, "cotime-host", "host", "--metrics", "off")
     launch_agent("new", "lathe")
@@ -89,25 +63,24 @@ def test_both_keep_order_through_dated_markers_and_each_change_of_agent(host, ro
     counter = CounterFile(shared / "counter", shared / "lathe.clock")
     counter.jump(1000 * SECOND)
     agent = launch_agent("old", "press", *counter.flags)
-    readers = Readers([Application(root, shared / "press.clock") for root in roots.values()])
-    assert len({ctypes.cast(each.library.cotime_now, ctypes.c_void_p).value
-                for each in readers.applications}) == 2
-    readers.await_synced()
-    readers.start()
-    for size, release in itertools.product((-5 * SECOND, 0, 5 * SECOND), ("new", "old")):
-        agent.kill()
-        agent.wait()
-        time.sleep(0.1)
-        jump(size)
-        jump(-size)
-        agent = launch_agent(release, "press", *counter.flags)
-        readers.await_synced()
+    page = shared / "press.clock"
+    old = Application(roots["old"], page)
+    wait_for(lambda: old.now().status == SYNCED, 20, "SYNCED")
+    assert "Finish the upgrade" in tool("new", "doctor", "--clock", page, expect=1).stdout
+    last = old.now()
+    getattr(agent, stop)()
+    agent.wait()
+    agent = launch_agent("new", "press", *counter.flags)
+    new = Application(roots["new"], page)
+    assert new.now().time_ns >= last.time_ns - SECOND // 4, "it goes on from the old agent's last round"
+    for size in (0, -5 * SECOND, 5 * SECOND):
+        wait_for(lambda: new.now().status == SYNCED, 20, "SYNCED")
+        for _ in range(50):
+            before, last = last, old.now()
+            assert (last.status, last.error_ns) == (HOLDOVER, UNBOUNDED) and last.time_ns >= before.time_ns
+            time.sleep(0.002)
         agent.send_signal(signal.SIGSTOP)
-        jump(size)
+        counter.jump(size)
+        tool(host, "mark", "press", "--regions", regions)
         agent.send_signal(signal.SIGCONT)
-        readers.await_synced()
-    assert readers.is_alive()
-    readers.done.set()
-    readers.join()
-    assert readers.falls == []
-    assert len(readers.epochs) == 1
+    assert new.now().epoch != last.epoch

@@ -29,7 +29,7 @@ def roots(tmp_path_factory):
 
 
 class MixedPlant:
-    """Each guest runs an application with each library that it has ever had, and none is restarted."""
+    """Each guest runs an application, which is restarted only when its own agent changes release."""
 
     def __init__(self, roots, start, regions, folder, release):
         self.roots, self.start, self.regions, self.folder = roots, start, regions, folder
@@ -51,6 +51,10 @@ class MixedPlant:
         if machine in self.programs:
             self.programs[machine].terminate()
             assert self.programs[machine].wait(5) == 0
+        if earlier := self.applications.pop((machine, self.releases.get(machine)), None):
+            earlier.process.kill()
+            if release == "old":  # Its agent refuses this release's page.
+                self.clock(machine).unlink()
         program, *own = (["cotime-host", "--metrics", "off"] if machine == "host" else
                          ["cotime-guest", "--name", machine, "--clock", self.clock(machine),
                           "--oscillator", GUESTS[machine]])
@@ -107,8 +111,9 @@ class MixedPlant:
 @pytest.mark.parametrize("there, back", [(HOST_FIRST, HOST_FIRST), (GUESTS_FIRST, GUESTS_FIRST),
                                          (HOST_FIRST, GUESTS_FIRST), (GUESTS_FIRST, HOST_FIRST)],
                          ids=["host_host", "guests_guests", "host_guests", "guests_host"])
-def test_no_step_there_or_back_is_noticed(first, then, there, back, roots, start, regions, shared):
+def test_no_step_is_noticed_by_another_machine(first, then, there, back, roots, start, regions, shared):
     plant = MixedPlant(roots, start, regions, shared, first)
+    dropouts = dict.fromkeys(GUESTS, 0)
     for release, order in ((then, there), (first, back)):
         for machine in order:
             stolen = stolen_seconds(CORES)
@@ -121,8 +126,9 @@ def test_no_step_there_or_back_is_noticed(first, then, there, back, roots, start
                     require_quiet_machine(stolen_seconds(CORES) - stolen)
                 assert_undisturbed(tally, plant.last[name], step)
             rows = plant.cotime("host", "status")["guests"]
-            assert {row["name"]: (row["status"], row["dropouts"]) for row in rows} \
-                == dict.fromkeys(GUESTS, ("SYNCED", 0)), plant.releases
+            assert {row["name"]: row["status"] for row in rows} == dict.fromkeys(GUESTS, "SYNCED")
+            assert all(row["dropouts"] == dropouts[row["name"]] for row in rows if row["name"] != machine)
+            dropouts = {row["name"]: row["dropouts"] for row in rows}
             # SYNCED could be coming from the margin alone.
             assert all(row["since_last_sample_ns"] < 0.5e9 for row in rows), plant.releases
 

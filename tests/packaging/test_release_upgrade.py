@@ -1,4 +1,4 @@
-"""From 0.4.0 to this release and back, with the packages and libvirt, under a running application."""
+"""From 0.4.0 to this release, with the packages and libvirt, under a running application."""
 
 import hashlib
 import json
@@ -44,7 +44,7 @@ def image_with_dpkg(folder):
 
 def install(vm, release):
     """The shell gives dpkg no terminal and no input, so a question would fail it."""
-    vm.sh(f"/usr/bin/dpkg --force-depends --install /{release}/*.deb")
+    return vm.sh(f"/usr/bin/dpkg --force-depends --install /{release}/*.deb 2>&1")
 
 
 class Plant:
@@ -78,16 +78,25 @@ class Plant:
 
     def install_in_guest(self, release):
         settings = self.vm.sh(HASH_SETTINGS)
+        agent = self.vm.show("cotime-guest", "MainPID")
+        assert "the earlier agent goes on serving" in install(self.vm, release)
+        assert self.vm.show("cotime-guest", "MainPID") == agent
+        self.assert_runs("host", release)
+        assert self.vm.sh(HASH_SETTINGS) == settings
+        self.vm.sh("wget -q -O /dev/null http://127.0.0.1:9789/metrics; grep ^cotime: /etc/group")
+
+    def assert_runs(self, role, release):
+        program = self.vm.show(f"cotime-{role}", "MainPID")
+        assert self.vm.sh(f"readlink /proc/{program}/exe") == f"/usr/bin/cotime-{role}"
+        assert self.hash_of(f"cotime-{role}", release) in self.vm.sh(f"md5sum /proc/{program}/exe")
+        assert self.vm.sh(f"cat /proc/{program}/cgroup") == f"0::/cotime.slice/cotime-{role}.service"
+
+    def finish_upgrade(self):
         saved = self.in_guest("calibration save")
         logged = self.in_guest("events --last 0")
-        install(self.vm, release)
-        for role in EDITS:
-            program = self.vm.show(f"cotime-{role}", "MainPID")
-            assert self.vm.sh(f"readlink /proc/{program}/exe") == f"/usr/bin/cotime-{role}"
-            assert self.hash_of(f"cotime-{role}", release) in self.vm.sh(f"md5sum /proc/{program}/exe")
-            assert self.vm.sh(f"cat /proc/{program}/cgroup") == f"0::/cotime.slice/cotime-{role}.service"
-        assert self.vm.sh(HASH_SETTINGS) == settings
-        self.vm.sh("wget -q -O /dev/null http://127.0.0.1:9789/metrics")
+        self.vm.sh("systemctl restart cotime-guest")
+        self.assert_runs("guest", "new")
+        self.await_margin()
         assert "chrony" in self.in_guest("status")
         assert self.in_guest("calibration show")["started_from"] >= saved["version"]
         found = self.in_guest("events --last 0")
@@ -116,23 +125,22 @@ class Plant:
 
 
 @pytest.mark.parametrize("order", [("host", "guest"), ("guest", "host")], ids="_then_".join)
-def test_an_application_notices_neither_the_upgrade_nor_the_way_back(order, start, shared):
+def test_an_application_notices_nothing_until_the_operator_restarts_the_agent(order, start, shared):
     plant = Plant(start, shared)
     steps = {"host": plant.install_on_host, "guest": plant.install_in_guest}
     note_if_synced_is_not_judged()
     plant.await_margin()
     before = plant.judge.watch(1)
-    for release in ("new", "old"):
-        for machine in order:
-            steps[machine](release)
-            plant.await_margin()
-            tally = plant.judge.tally()
-            print(f"{machine} is {release}: {tally}")
-            if not CAN_SYNC:
-                tally["synced"] = tally["bounded"]
-            assert_undisturbed(tally, before, f"{machine} is {release}")
-            [row] = plant.host.cotime("vms")["vms"]
-            assert (row["guest"], row["vouched"]) == ("press", True)
+    for machine, release in [*((machine, "new") for machine in order), ("host", "old")]:
+        steps[machine](release)
+        plant.await_margin()
+        tally = plant.judge.tally()
+        print(f"{machine} is {release}: {tally}")
+        if not CAN_SYNC:
+            tally["synced"] = tally["bounded"]
+        assert_undisturbed(tally, before, f"{machine} is {release}")
+        [row] = plant.host.cotime("vms")["vms"]
+        assert (row["guest"], row["vouched"]) == ("press", True)
 
     # The new hook takes a VM that the old release saved, and reads the pass that it stored.
     with plant.judge.between_readings():
@@ -144,7 +152,14 @@ def test_an_application_notices_neither_the_upgrade_nor_the_way_back(order, star
     assert plant.judge.recovers(plant.vm, "after a restore")["epoch"] == before["epoch"]
     assert plant.in_guest("status")["oscillator"] == "shared"
 
-    install(plant.vm, "new")
+    plant.finish_upgrade()
+    assert plant.judge.watch(1)["bounded"] == 0, "the application still has the earlier library"
+    assert plant.in_guest("now")["error_ns"] < 2**63 - 1
+
+    # From then on an upgrade restarts the agent, as no application notices that.
+    agent = plant.vm.show("cotime-guest", "MainPID")
+    assert "earlier agent" not in install(plant.vm, "new")
+    assert plant.vm.show("cotime-guest", "MainPID") not in (agent, "0")
     plant.vm.sh(f"grep -q cotime {APPARMOR_RULES}")
     plant.vm.sh(f"/usr/bin/dpkg --force-depends --purge cotime-host && ! grep cotime {APPARMOR_RULES}")
 

@@ -16,7 +16,6 @@ SCENARIOS = Path(__file__).parents[2] / "scenarios"
 
 # Open bugs that the judge knows by name. Each has a test of its own that always shows it.
 DISORDER_AFTER_LOSS = "handles-disagree-after-a-loss"
-LEAD_AFTER_LOSS = "lead-after-two-pauses-and-lost-files"
 SLOW_AFTER_LEAP = "undated-leap-takes-twice-its-length"
 
 

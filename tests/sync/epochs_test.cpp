@@ -130,32 +130,23 @@ TEST_F(Epochs, AGuestThatReturnsToATimescaleNeverRepeatsAnId) {
   }
 }
 
-TEST(EpochLedger, GivesNoIdThatAnAgentWithoutALedgerMayHaveUsed) {
-  EpochLedger ledger;
-  ledger.note(8, 8);
-  ledger.allow_for_unlisted_stays();
-  ledger.note(7, 7);
-  EXPECT_GT(ledger.unused_on(8), 8 + 1000 * clock::kNextSetting);
-  EXPECT_GT(ledger.unused_on(9), 9 + 1000 * clock::kNextSetting);
-}
-
 TEST(EpochLedger, GivesNoBareIdAfterAnEarlierPagesLedgerWasLost) {
   EpochLedger ledger;
-  ledger.note(7 + 0x5000 * clock::kNextSetting, 7);
-  EXPECT_EQ(ledger.unused_on(9), 9 + 0x5000 * clock::kNextSetting);
+  ledger.note(clock::drawn_epoch(7, 1), 7);
+  EXPECT_NE(ledger.unused_on(9, host_time(1)), 9U);
+  EXPECT_TRUE(names_timescale(ledger.unused_on(9, host_time(1)), 9));
 }
 
-// 0.4.0 leaves a clock with no ledger, though it may have been on other timescales.
-TEST_F(Epochs, NoIdIsRepeatedAfterAnUpgrade) {
-  const std::uint64_t first = rig.model().epoch;
-  const std::uint64_t home = rig.timescale.id;
-  change_reference(1h, home + 1);
-  rig.upgrade_agent();
-  rig.synchronizer().allow_for_unlisted_stays();
-  rig.run(1);
-  change_reference(1h, home);
-  ASSERT_TRUE(clock::names_timescale(rig.model().epoch, home));
-  EXPECT_NE(rig.model().epoch, first);
+// A revert brings back the ledger and the counter, but not the host's time.
+TEST(EpochLedger, RepeatsNoIdAfterASnapshotsRevert) {
+  EpochLedger snapshot;
+  snapshot.note(7, 7);
+  std::set<std::uint64_t> used{7};
+  for (int revert = 0; revert < 1000; ++revert) {
+    const std::uint64_t epoch = snapshot.unused_on(7, HostTime{revert * 1ms});
+    ASSERT_TRUE(names_timescale(epoch, 7) && !clock::is_private(epoch));
+    ASSERT_TRUE(used.insert(epoch).second);
+  }
 }
 
 TEST_F(Epochs, ConsentOutlastsAPublicationThatIsDropped) {

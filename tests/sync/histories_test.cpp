@@ -89,8 +89,7 @@ TEST(Histories, OfMarkersMovesAndRestartsWithOtherSettingsKeepThePromises) {
     const bool dated = seed % 2 == 0;
     Life life(seed, dated);
     for (int step = 0; step < 30; ++step) life.step();
-    // See journal/bugs/undated-pause-becomes-a-lead.md.
-    if (dated) life.expect_recovery();
+    life.expect_recovery();
   }
 }
 

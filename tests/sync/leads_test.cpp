@@ -9,7 +9,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::int64_t kMostLeadNs = 201'000'000;
+// The top of a quantum, and the drift of a few seconds.
+constexpr std::int64_t kMostLeadNs = 200'000;
 
 // The counter runs on through the pause, and the marker comes at its end.
 void pause(Rig& rig, double duration_s) {
@@ -33,11 +34,11 @@ TEST(Leads, DoNotPileUpOverManyMarkers) {
     ASSERT_LT(tally.most_ahead, kMostLeadNs) << marker;
   }
   rig.run_without_daemon(1);
-  EXPECT_LT(std::abs(rig.error()), 10'000'000);
+  EXPECT_LT(std::abs(rig.error()), kMostLeadNs);
   expect_recovery(rig);
 }
 
-TEST(Leads, StopGrowingWithTheBoundInALongOutage) {
+TEST(Leads, OweNothingToTheBoundInALongOutage) {
   for (const bool agent_returns_late : {false, true}) {
     Rig rig(1, {.envelope = {.ramp_ppm_per_s = 5}});
     rig.run(3);
@@ -47,10 +48,10 @@ TEST(Leads, StopGrowingWithTheBoundInALongOutage) {
     }
     rig.run_without_daemon(agent_returns_late ? 200 : 1200);
     ASSERT_GT(rig.reading().error, 2s);
+    const std::int64_t drift = std::max<std::int64_t>(rig.error(), 0);
     rig.freeze(0);
-    // Order needs the bound as a lead, for as long as that can be paid back in time.
-    EXPECT_LT(rig.error(), agent_returns_late ? kMostLeadNs : 701'000'000);
-    rig.run(agent_returns_late ? 1 : 2);
+    EXPECT_LT(rig.error() - drift, kMostLeadNs);
+    rig.run(1);
     EXPECT_LT(std::abs(rig.error()), 1000);
   }
 }
@@ -71,17 +72,18 @@ TEST(Leads, DoNotGrowWithAStallInTheOnlyExchangeAfterAMarker) {
   expect_recovery(rig);
 }
 
-TEST(Leads, AreAThousandthOfTheOutageWhateverTheCounterJumpedBy) {
+TEST(Leads, DoNotGrowWithTheOutageWhateverTheCounterJumpedBy) {
   for (const Nanos jump : {Nanos{1h}, Nanos{-1h}}) {
     Rig rig(1);
     rig.run(3);
     rig.freeze(0, jump);
     rig.run_without_daemon(8);
     rig.freeze(0);
-    EXPECT_LT(rig.error(), 9'000'000);
-    rig.run_without_daemon(400);
-    rig.freeze(0);
     EXPECT_LT(rig.error(), kMostLeadNs);
+    rig.run_without_daemon(400);
+    const std::int64_t drift = std::max<std::int64_t>(rig.error(), 0);
+    rig.freeze(0);
+    EXPECT_LT(rig.error() - drift, kMostLeadNs);
   }
 }
 
@@ -108,14 +110,14 @@ TEST(Leads, KeepOrderOnAFastCounterThatWasNeverMeasured) {
   EXPECT_EQ(rig.run_without_daemon(0.1).backwards, 0);
 }
 
-TEST(Leads, AreAThousandthOfTheOutageThoughTheRateWasNeverMeasured) {
+TEST(Leads, NorThoughTheRateWasNeverMeasured) {
   Rig rig(1);
   rig.run(0.001);
   rig.freeze(0);
   rig.run_without_daemon(8);
+  const std::int64_t drift = std::max<std::int64_t>(rig.error(), 0);
   rig.freeze(0);
-  ASSERT_LT(rig.error(), kMostLeadNs);
-  known_bug("unmeasured-clock-stands-one-percent-ahead", rig.error() < 9'000'000);
+  EXPECT_LT(rig.error() - drift, kMostLeadNs);
 }
 
 TEST(Leads, DoNotCountAPauseUnderAnUndatedMarker) {
@@ -124,19 +126,29 @@ TEST(Leads, DoNotCountAPauseUnderAnUndatedMarker) {
   rig.dates_markers = false;
   pause(rig, 5);
   rig.run_without_daemon(0.1);
-  ASSERT_LT(std::abs(rig.error()), 1'000'000);
+  ASSERT_LT(rig.error(), kMostLeadNs);
   rig.dates_markers = true;
   rig.freeze(0);
-  known_bug("undated-pause-becomes-a-lead", rig.error() < kMostLeadNs);
+  EXPECT_LT(std::abs(rig.error()), kMostLeadNs);
 }
 
-TEST(Leads, FromALeapUnderAnUndatedMarkerAreGoneWithinThreeSeconds) {
+TEST(Leads, DoNotComeFromALeapUnderAnUndatedMarker) {
   Rig rig(1);
   rig.run(3);
   rig.dates_markers = false;
   rig.freeze(0, 2s);
   const Tally tally = rig.run(5);
   EXPECT_EQ(tally.backwards + tally.dishonest, 0);
+  ASSERT_TRUE(tally.synced_after);
+  EXPECT_LT(tally.synced_after, 1s);
+}
+
+TEST(Leads, FromALeapWithNoMarkerAreGoneWithinThreeSeconds) {
+  Rig rig(1);
+  rig.run(3);
+  rig.freeze(0, 2s, false);
+  const Tally tally = rig.run(5);
+  EXPECT_EQ(tally.backwards, 0);
   ASSERT_TRUE(tally.synced_after);
   known_bug("undated-leap-takes-twice-its-length", tally.synced_after < 3s);
 }

@@ -237,18 +237,20 @@ TEST_F(Recovery, LastingShiftsOfTheReferenceNeedNoRestart) {
 }
 
 TEST_F(Recovery, AMarkedJumpOfAnySizeCostsNoMoreThanAFreeze) {
-  for (const Nanos jump : std::initializer_list<Nanos>{5s, -5s, 1000h, -20h}) {
+  for (const Nanos jump : std::initializer_list<Nanos>{5s, -5s, 1000h, -20h, 5s, -5s, 1000h, -20h}) {
     SCOPED_TRACE(jump.count());
     rig.freeze(0.1, jump);
+    if (jump == -20h) rig.dates_markers = false;
     const Tally tally = rig.run(1);
     expect_recovery(tally, kRecovery);
     EXPECT_LE(tally.most_ahead, kOvershoot);
   }
 }
 
-TEST_F(Recovery, ALeapAheadThatIsNotDatedIsSlewedAwayAtHalfSpeed) {
-  rig.dates_markers = false;
-  rig.freeze(0, 30s);
+TEST_F(Recovery, ALeapThatWasReadBeforeItsMarkerIsSlewedAwayAtHalfSpeed) {
+  rig.world.jump_counter(30s);
+  static_cast<void>(rig.reading());
+  rig.freeze(0);
   EXPECT_EQ(rig.run(1).broken(), 0);
   EXPECT_NEAR(real(rig.synchronizer().diagnostics().slew_left), 59e9, 0.2e9);
   const Tally tally = rig.run(61);
@@ -364,24 +366,27 @@ TEST(StandingClock, RunsOnAtTheKnownFrequencyIfItIsWithinItsFirstProof) {
   EXPECT_LE(rig.run_without_agent(0.8).most_behind, 250);
 }
 
-TEST(StandingClock, IsNotTakenToBeAheadOnceTheTruthMayHavePassedIt) {
+TEST(StandingClock, IsNotCarriedPastTheTruthByADroppedPublication) {
   Rig rig(1);
   stand_ahead_on_a_crowded_host(rig, 24ms);
   rig.drops_publications = true;
   rig.run(0.001);
   rig.drops_publications = false;
   rig.run(0.001);
-  EXPECT_LE(rig.run_without_agent(0.1).most_ahead, 250);
+  EXPECT_LE(rig.run_without_agent(0.1).most_behind, 250);
+  EXPECT_LT(rig.error(), 12'000'000) << "it slews back to the near edge";
 }
 
-TEST(StandingClock, IsNotLiftedPastTheTruthByALateModel) {
+TEST(StandingClock, IsNotLiftedByALateModel) {
   Rig rig(1);
   stand_ahead_on_a_crowded_host(rig, 13ms);
   rig.publishing_stall = 8ms;
   rig.run(0.001);
   ASSERT_NE(rig.reading().error, kUnbounded);
+  const std::int64_t lead = rig.error();
   const Tally tally = rig.run_without_agent(0.1);
-  EXPECT_LE(tally.most_ahead, 250);
+  EXPECT_LE(tally.most_ahead, lead);
+  EXPECT_LE(tally.most_behind, 250);
   EXPECT_EQ(tally.broken(), 0);
 }
 
@@ -413,7 +418,7 @@ TEST(StandingClock, DoesNotDriftThroughTheTruthInsideAWideProof) {
   ASSERT_GT(rig.error(), 10'000);
   const Tally tally = rig.run_without_agent(5);
   EXPECT_EQ(tally.broken(), 0);
-  known_bug("clock-drifts-through-a-wide-proof", tally.most_behind <= kOvershoot);
+  EXPECT_LE(tally.most_behind, kOvershoot);
 }
 
 // The host's published time leaves it there, if the daemon has published just before it answers.
@@ -436,8 +441,8 @@ TEST(Boot, ALeadThatIsPaidBackAtAGuessedFrequencyDoesNotOvershoot) {
       rig.world.ppm = ppm;
       rig.synchronizer().adopt({.frequency_ppb = guess_ppm * 1000});
       rig.run(0.001);
-      rig.dates_markers = false;
-      rig.freeze(0, 20ms);
+      rig.world.jump_reference(-20ms);
+      rig.freeze(0);
       rig.run(0.001);
       ASSERT_GT(rig.error(), 1'000'000);
       EXPECT_LE(rig.run_without_agent(0.8).most_behind, kOvershoot) << ppm << " ppm, guessed " << guess_ppm;

@@ -47,12 +47,6 @@ void Rig::restart_agent(const Settings& settings) {
   synchronizer().take_over(earlier);
 }
 
-void Rig::upgrade_agent() {
-  const Evidence kept = synchronizer().evidence();
-  agent_ = std::make_unique<Agent>(settings_);
-  synchronizer().resume(model(), &kept, nullptr);
-}
-
 Tally Rig::run(double duration_s, bool agent, bool daemon) {
   constexpr Nanos kMidSlew = 100us;
   Tally tally;

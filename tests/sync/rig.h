@@ -63,11 +63,10 @@ class Rig {
 
   void restart_agent() { restart_agent(settings_); }
   void restart_agent(const Settings& settings);
-  void upgrade_agent();  // From a release that kept no Memory.
 
   [[nodiscard]] Synchronizer& synchronizer() { return agent_->machine.synchronizer(); }
   [[nodiscard]] const clock::ClockModel& model() const { return page_.current(); }
-  [[nodiscard]] clock::Reading reading() const { return clock::PageModel(page_).read(view()); }
+  [[nodiscard]] clock::Reading reading() const { return page_.read(view()); }
   [[nodiscard]] std::uint32_t disruptions() const { return page_.disruptions(); }
   [[nodiscard]] std::optional<clock::Stretch> take_retracted() { return page_.take_retracted(); }
   [[nodiscard]] std::int64_t error() const { return (reading().time - world.reference()).count(); }
@@ -90,7 +89,7 @@ class Rig {
   };
 
   [[nodiscard]] clock::View view() const {
-    return {world.raw(), markers_, {timescale.id}, marked_, {}, marked_before_};
+    return {world.raw(), markers_, {timescale.id}, marked_, marked_before_, markers_.signal.marker()};
   }
   Tally run(double duration_s, bool agent, bool daemon);
   // Returns the time to the next one.
@@ -100,7 +99,7 @@ class Rig {
 
   Settings settings_;
   std::unique_ptr<Agent> agent_;
-  clock::PageModel page_;
+  mutable clock::PageModel page_;  // A read raises its ceiling.
   clock::Markers markers_;
   records::Dated marked_;
   records::Dated marked_before_;

@@ -63,17 +63,26 @@ TEST(Unseen, AJumpBackWithNoDateKeepsOrder) {
   rig.dates_markers = false;
   rig.freeze(0, -500ms);
   EXPECT_EQ(rig.reading().error, kUnbounded);
-  known_bug("jump-back-without-a-date", rig.reading().time >= before);
+  EXPECT_GE(rig.reading().time, before);
+}
+
+TEST(Unseen, AJumpBackWithNoMarkerCostsOrderAQuantumAtMost) {
+  const clock::Line line{RawTime{1s}, clock::foot_of(HostTime{5s}), {clock::Rate::kOne}};
+  clock::PageModel page;
+  page.publish({line, line, {500ns}, clock::Status::kSynced, 1}, {RawTime{1s}, {}, {1}});
+  const RawTime foot = line.anchor + 100 * clock::kQuantum;
+  const HostTime before = page.read({foot + 40us, {}, {1}}).time;
+  known_bug("jump-back-without-a-date", page.read({foot + 20us, {}, {1}}).time >= before);
+  EXPECT_GE(page.read({foot - 1ns, {}, {1}}).time, before);
 }
 
 TEST(Unseen, TheHostsTimeLeavesNoDipAfterAJumpBack) {
   const clock::Line line{RawTime{1s}, HostTime{5s}, {clock::Rate::kOne}};
-  const clock::Terms terms{.model = {line, line, {500ns}, clock::Status::kSynced, 1}, .timescale = 1};
   const records::Dated host{1, HostTime{6s}};
-  const Nanos dip = judge(terms, {RawTime{2s}, {}, host}).reading.time -
-                    judge(terms, {RawTime{1500ms}, {}, host}).reading.time;
-  EXPECT_LE(dip, 1010ns);
-  known_bug("jump-back-without-a-date", dip <= 0ns);
+  clock::PageModel page;
+  page.publish({line, line, {500ns}, clock::Status::kSynced, 1}, {RawTime{1s}, {}, {1}});
+  const HostTime before = page.read({RawTime{2s}, {}, host}).time;
+  EXPECT_GE(page.read({RawTime{1500ms}, {}, host}).time, before);
 }
 
 }  // namespace

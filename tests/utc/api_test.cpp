@@ -2,11 +2,14 @@
 #include <gtest/gtest.h>
 
 #include <cotime.hpp>
+#include <cstring>
+#include <random>
 #include <thread>
 #include <vector>
 
 #include "clock/epoch.h"
 #include "clock/rig.h"
+#include "library/translator.h"
 
 namespace cotime::clock {
 namespace {
@@ -55,6 +58,36 @@ TEST_F(Api, AClockThatStandsAtAMarkerDoesNotCallTheStandingFresh) {
   cotime_standing standing{};
   ASSERT_EQ(cotime_host_standing(clock.get(), &standing), 0);
   EXPECT_EQ(standing.age_ns, COTIME_UNBOUNDED);
+}
+
+// The first call after each publication takes the careful way, and the later ones the handle's copy.
+TEST_F(Api, ARepeatedCallGivesExactlyWhatATranslatorDoes) {
+  std::mt19937_64 dice(1);
+  const auto up_to = [&](Nanos most) { return Nanos{dice() % most.count() >> dice() % 20}; };
+  int bounded = 0;
+  for (int round = 0; round < 300; ++round) {
+    records::Translation published = translation(HostTime{10s} - up_to(1s));
+    records::Segment& segment = published.segment;
+    segment.unbroken_since += up_to(1s) - up_to(1s);
+    segment.rate = real(up_to(1ms) - up_to(1ms)) * 1e-9;
+    segment.edge_error = up_to(1us);
+    segment.rate_error = segment.drift = real(up_to(1ms)) * 1e-12;
+    if (round % 10 == 0) segment.calendar = {37s, 1s, kOffset + 10s};
+    if (round % 10 == 1) segment.calendar = {};
+    publish(rig.translations(), published);
+    for (int call = 0; call < 100; ++call) {
+      const Scale scale = call % 2 == 0 ? Scale::kUtc : Scale::kTai;
+      const cotime_reading reading{ns(segment.until + up_to(100ms) - up_to(2s)),
+                                   call % 25 == 0 ? COTIME_UNBOUNDED : up_to(50ms).count(), COTIME_SYNCED, 3,
+                                   Rig::kEpoch};
+      cotime_reading expected = result = {};
+      ASSERT_EQ((scale == Scale::kUtc ? cotime_to_utc : cotime_to_tai)(clock.get(), &reading, &result),
+                Translator(rig.translations(), scale).from_reference(reading, expected));
+      ASSERT_EQ(std::memcmp(&result, &expected, sizeof result), 0) << round << ' ' << call;
+      bounded += result.error_ns != COTIME_UNBOUNDED ? 1 : 0;
+    }
+  }
+  EXPECT_GT(bounded, 1000);
 }
 
 TEST_F(Api, AGuestThatHasNotFollowedTheHostsEpochGetsNoTranslation) {

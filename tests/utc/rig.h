@@ -5,8 +5,8 @@
 #include <random>
 #include <string>
 
-#include "clock/translator.h"
 #include "host/system_clock_model.h"
+#include "library/translator.h"
 #include "sim/scenario/host_system_clock.h"
 
 namespace cotime::utc {

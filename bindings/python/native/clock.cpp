@@ -29,6 +29,11 @@ PyObject* now(PyObject* self, PyObject* /*unused*/) {
   return clock != nullptr ? to_python(cotime_now(clock)) : nullptr;
 }
 
+PyObject* is_member(PyObject* self, PyObject* /*unused*/) {
+  cotime_clock* const clock = open_handle(self);
+  return clock != nullptr ? PyBool_FromLong(cotime_is_member(clock)) : nullptr;
+}
+
 PyObject* synced_until(PyObject* self, PyObject* /*unused*/) {
   cotime_clock* const clock = open_handle(self);
   return clock != nullptr ? PyLong_FromLong(cotime_synced_until(clock)) : nullptr;
@@ -106,6 +111,7 @@ PyObject* define_clock() {
       {"__enter__", Clock::enter, METH_NOARGS},
       {"__exit__", Clock::close, METH_VARARGS},
       {"now", now, METH_NOARGS, "now() -> Reading"},
+      {"is_member", is_member, METH_NOARGS, "is_member() -> bool; False for an observer"},
       {"synced_until", synced_until, METH_NOARGS, "synced_until() -> int; 0 if the clock is not SYNCED"},
       {"wait_until", method(wait_until), kNamed,
        "wait_until(deadline_ns, tolerance_ns, max_error_ns) -> Wake; other threads run meanwhile"},

@@ -1,2 +1,2 @@
-cotime_library(sim_judge cotime_sim_oscillator)
+cotime_library(sim_judge cotime_library cotime_sim_oscillator)
 cotime_unity(cotime_sim_judge EXCEPT reader_log.cpp translation_log.cpp translation_probe.cpp)

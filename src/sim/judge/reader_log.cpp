@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "clock/cover.h"
 #include "clock/epoch.h"
 #include "sync/settings.h"
 
@@ -23,8 +24,8 @@ constexpr Nanos kStepTime = 100us;
 constexpr Nanos kCorrection = 10us;
 constexpr Nanos kOvershootWatch = 100ms;
 
-// With the 200 ms that the judge may excuse, markers add a second at most. That takes 2 s to pay back.
-constexpr Nanos kMostLead = 800ms;
+// A disruption lifts the clock to the top of a quantum, which may be the one after its date's.
+constexpr Nanos kLift = clock::kQuantum + 2 * kSyncedLimit;
 // Keeps the arithmetic within 64 bits whatever a broken clock says.
 constexpr std::int64_t kWildTime = std::int64_t{1} << 61;
 
@@ -73,10 +74,7 @@ void ReaderLog::observe(const Observation& observation) {
         !was_set || seen.disruptions != memory_.previous.disruptions || memory_.hold_limit;
     if (!may_have_leapt) check_slew(seen);
     note_correction(seen, may_have_leapt);
-    if (was_set) check_hold(seen);
-    // It began to read in the middle of a hold, so it knows no bound from before.
-    if (!was_set && seen.bound == kUnbounded && seen.disruptions != 0)
-      memory_.hold_limit = memory_.most_lead = std::max(seen.most_error, 0ns) + kMostLead;
+    check_hold(seen);
     check_promise(seen, observation.synced_until);
     check_overshoot(seen);
   }
@@ -95,9 +93,6 @@ void ReaderLog::check_order(const Seen& seen, const Observation& observation) {
   if (previous.status != Status::kUnsynced) floor = std::max(floor, previous.time);
   if (previous.status == Status::kUnsynced || previous.epoch != seen.epoch)
     memory_.epoch_entered = seen.after;
-  if (previous.status != Status::kUnsynced && previous.epoch != seen.epoch &&
-      !clock::is_private(seen.epoch) && !epoch_changes.full())
-    epoch_changes.push(seen.after);
   if (seen.time < floor) breach(Check::kOrder, seen, floor - seen.time);
   if (seen.time < earlier)
     breach(clock::is_private(seen.epoch) ? Check::kPartingOrder : Check::kEpochOrder, seen,
@@ -157,10 +152,10 @@ void ReaderLog::note_correction(const Seen& seen, bool may_have_leapt) {
   memory_.largest_error = nearly_right ? 0ns : std::max(memory_.largest_error, abs(seen.near_error));
 }
 
-// In a hold, the clock advances no further than the host has vouched for. To keep order it must still pass
-// what an earlier reading could have been, which is as far ahead as the old bound would have grown.
+// Meanwhile it stands at the ceiling, and then runs on from there. So it gets no further ahead than it was.
 void ReaderLog::check_hold(const Seen& seen) {
-  const Seen& previous = memory_.previous;
+  const bool first = memory_.previous.status == Status::kUnsynced;
+  const Seen& previous = first ? seen : memory_.previous;
   std::optional<Nanos>& limit = memory_.hold_limit;
   if (seen.bound != kUnbounded) {
     // The truth has passed the value at which the clock was held. That is no correction, seen or unseen.
@@ -168,21 +163,13 @@ void ReaderLog::check_hold(const Seen& seen) {
     limit.reset();
     return;
   }
-  if (seen.disruptions != previous.disruptions) {
-    if (!limit) {
-      memory_.read_before_hold = previous.before;
-      memory_.most_lead = std::max(previous.most_error, 0ns) + kMostLead;
-    }
-    const Nanos lead = limit.value_or(previous.bound);
-    // With a wide bound a marker takes the whole allowance, and the clock's own drift comes on top.
-    const Nanos widest = (seen.after - previous.before) / kSlowestCounter;
-    const bool wide = previous.status == Status::kHoldover && previous.bound > kCorrection && !limit;
-    const Nanos growth = kSyncedLimit + (wide ? widest * 11 / 10 : widest);
-    limit = lead > Nanos{kWildTime}
-                ? memory_.most_lead
-                : std::min(std::max(lead, previous.most_error) + growth, memory_.most_lead);
+  if (seen.disruptions != memory_.previous.disruptions) {
+    if (!limit) memory_.read_before_hold = previous.before;
+    limit = limit.value_or(std::max(previous.most_error, 0ns)) + kLift;
   }
-  if (limit && seen.least_error > *limit) breach(Check::kHolding, seen, seen.least_error - *limit);
+  if (!limit) return;
+  const Nanos excess = seen.least_error - *limit - (seen.after - memory_.read_before_hold) / kRateDivisor;
+  if (excess > 0ns) breach(Check::kHolding, seen, excess);
 }
 
 void ReaderLog::check_promise(const Seen& seen, HostTime synced_until) {

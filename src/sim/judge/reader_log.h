@@ -112,7 +112,6 @@ class ReaderLog {
   std::uint64_t promises = 0;               // Readings that came with an answer of cotime_synced_until.
   Span observed{.at = Nanos::max()};        // From the first reading to the last.
   std::array<BoundedList<Episode, 128>, kChecks> episodes;
-  BoundedList<Nanos, 128> epoch_changes;  // When it came into each shared epoch after its first.
   BoundedList<Gap, 2048> gaps;
   std::uint64_t unlisted_gaps = 0;  // Each counts as a dropout.
   Histogram synced_error;           // Narrow brackets only.
@@ -150,7 +149,6 @@ class ReaderLog {
     Nanos size_unknown_until = Nanos::min();
     // From a disruption until the next bounded reading: how far ahead of the truth the clock may be.
     std::optional<Nanos> hold_limit;
-    Nanos most_lead{};  // That limit never passes this.
     Nanos read_before_hold{};
     Nanos promised = Nanos::min();  // The latest answer of cotime_synced_until since the last disruption.
   };

@@ -97,62 +97,6 @@ bool overshoot_is_not_promised(const Hearing& hearing, const Episode& episode) {
          episode.worst <= hidden_error_at(hearing.scenario, hearing.guest, episode.span.at);
 }
 
-constexpr Nanos kMostExcusedLead = std::chrono::milliseconds{200};
-
-// Each further marker in one hold lets an earlier reading have been further ahead. A reader cannot allow for
-// that, since markers count as one disruption until the agent has run.
-Nanos drift_between_markers(const Hearing& hearing, const Episode& episode) {
-  const auto pauses = hearing.timeline.disruptions().touching({episode.read_before, episode.span.until});
-  return pauses.empty() ? Nanos{0}
-                        : (pauses.back().until - pauses.front().until) / ReaderLog::kSlowestCounter;
-}
-
-// A lost file is no marker, so a clock that it leaves unbounded may run on its counter. A later marker then
-// puts it ahead by up to 1% of that time for want of an agent, and 0.1% for want of a daemon.
-Nanos drift_since_loss(const Hearing& hearing, const Episode& episode) {
-  if (!hearing.timeline.after_losses().touches({episode.read_before, episode.span.at})) return Nanos{0};
-  const Span since{episode.read_before, episode.span.until};
-  const bool marked = hearing.timeline.of(Cause::kPause).touches(since);
-  const Nanos by_counter = since.length() / 2000;  // 500 ppm.
-  return by_counter + (marked ? since.length() * 11 / 1000 : Nanos{0});
-}
-
-// From the agent's last whole round before a file was lost until a reader had come to the new page.
-Span handover_after(const Hearing& hearing, const Span& loss) {
-  const std::vector<Nanos>& rounds = hearing.evidence().round_starts;
-  const auto begun = std::ranges::upper_bound(rounds, loss.at) - rounds.begin();
-  Span handover{begun < 2 ? Nanos{0} : rounds[static_cast<std::size_t>(begun - 2)], hearing.scenario.length};
-  for (const ReaderLog& log : hearing.evidence().readers) {
-    const auto changes = log.epoch_changes.view();
-    if (const auto next = std::ranges::upper_bound(changes, loss.until); next != changes.end())
-      handover.until = std::min(handover.until, *next);
-  }
-  return handover;
-}
-
-// How far the counter ran in the span while the agent may have been unable to publish for a lost file.
-Nanos counted_in_handovers(const Hearing& hearing, const Span& span) {
-  std::vector<Span> handovers;
-  for (const Span& loss : hearing.timeline.losses()) {
-    if (const Span handover = handover_after(hearing, loss); handover.until >= span.at)
-      handovers.push_back(handover);
-  }
-  return SpanSet(std::move(handovers)).without(hearing.timeline.freezes()).overlap({Nanos{0}, span.until});
-}
-
-// A marker in a new region may be for a leap since the agent's last round, so that time becomes a lead at the
-// next marker, unless the daemon gives its time between them. A cut counts as one.
-bool is_known_lead(const Hearing& hearing, const Episode& episode) {
-  const Timeline& timeline = hearing.timeline;
-  const Span before{episode.read_before, episode.span.at};
-  const std::size_t markers =
-      timeline.of(Cause::kPause).touching(before).size() + (timeline.after_cuts().touches(before) ? 1 : 0);
-  return timeline.after_lost_regions().touches(before) && timeline.hindered(Cause::kDaemonOutage, before) &&
-         markers >= 2 &&
-         episode.worst <=
-             std::min({counted_in_handovers(hearing, before), before.length(), kMostExcusedLead});
-}
-
 bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, const Episode& episode) {
   const Timeline& timeline = hearing.timeline;
   if (timeline.of(Cause::kRogue).covers(episode.span)) return true;
@@ -162,14 +106,10 @@ bool is_not_promised(const Hearing& hearing, const ReaderLog& log, Check check, 
     case Check::kRate:  // A clock that claims nothing does what its counter does.
     case Check::kStep:
       return !episode.bounded && episode.readings <= disruptions_in(hearing, episode);
-    case Check::kHolding:  // It needs a marker that carries the host's time.
+    case Check::kHolding:  // It needs a marker.
       return timeline.hindered(Cause::kUnvouched, episode.span) ||
              (timeline.hindered(Cause::kClockAhead, episode.span) &&
-              episode.worst <=
-                  timeline.leapt({episode.read_before, episode.span.until}) + kMostExcusedLead) ||
-             episode.worst <= std::min(std::max(drift_between_markers(hearing, episode),
-                                                drift_since_loss(hearing, episode)),
-                                       kMostExcusedLead);
+              episode.worst <= timeline.leapt({episode.read_before, episode.span.until}));
     case Check::kSyncedUntil:  // A broken assumption must end SYNCED.
       return timeline.in_doubt().touches(episode.span);
     case Check::kEpochOrder:  // Only the other handle knew what it had read.
@@ -192,11 +132,6 @@ void judge_episode(const Hearing& hearing, const ReaderLog& log, Check check, co
     std::optional<Nanos>& disorder = hearing.findings().disorder_after_loss;
     if (check >= Check::kEpochOrder && !hearing.timeline.of(Cause::kRogue).covers(episode.span))
       disorder = std::max(disorder.value_or(Nanos{0}), episode.worst);
-    return;
-  }
-  if (check == Check::kHolding && is_known_lead(hearing, episode)) {
-    std::optional<Nanos>& lead = hearing.findings().lead_after_loss;
-    lead = std::max(lead.value_or(Nanos{0}), episode.worst);
     return;
   }
   const Charge& charge = kCharges.at(static_cast<std::size_t>(check));

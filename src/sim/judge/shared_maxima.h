@@ -53,24 +53,23 @@ class SharedMaxima {
       floors_.in_epoch = load(slot_);
       // Each epoch answers to the one before it alone, so that one breach is not charged to them all.
       std::optional<std::size_t> before;
-      for (std::size_t slot = 0; slot < kSlots && epoch_in(slot) != 0; ++slot) {
-        if (reached_[slot] && rank(slot) < rank(slot_) && (!before || rank(slot) > rank(*before)))
-          before = slot;
+      for (std::size_t slot = 0; slot < slot_; ++slot) {
+        if (reached_[slot]) before = slot;
       }
       if (before) floors_.in_earlier_epochs = load(*before);
     }
 
-    Floors raise(std::uint64_t epoch, HostTime time) {
+    // A reading that `binds` nobody, as some of an observer's do, is only held to the others.
+    Floors raise(std::uint64_t epoch, HostTime time, bool binds = true) {
       if (ns(time) == 0) return floors_;
       if (clock::is_private(epoch)) return raise_private(epoch, time);
       parted_ = nullptr;
       if (const std::size_t slot = slot_of(epoch); slot != slot_) {
-        floors_ = {.in_earlier_epochs =
-                       reached_[slot_] && rank(slot) > rank(slot_) ? floors_.in_epoch : HostTime{}};
+        floors_ = {.in_earlier_epochs = reached_[slot_] && slot > slot_ ? floors_.in_epoch : HostTime{}};
         slot_ = slot;
       }
       reached_.set(slot_);
-      lift(slots_.at(slot_), time);
+      if (binds) lift(slots_.at(slot_), time);
       return floors_;
     }
 
@@ -106,14 +105,6 @@ class SharedMaxima {
     }
 
     [[nodiscard]] std::uint64_t epoch_in(std::size_t slot) const { return slots_.at(slot).epoch.load(); }
-
-    // Epochs follow each other as they were first read, with one exception. A page that ends before its clock
-    // is set gets its time from its successor, and so may be read second. Its id is one step lower.
-    [[nodiscard]] std::size_t rank(std::size_t slot) const {
-      for (std::size_t other = 0; other < slot; ++other)
-        if (epoch_in(other) == epoch_in(slot) + clock::kNextSetting) return 2 * other;
-      return 2 * slot + 1;
-    }
 
     std::size_t slot_of(std::uint64_t epoch) {
       return epoch_in(slot_) == epoch ? slot_ : take(slots_, epoch);

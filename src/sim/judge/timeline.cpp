@@ -88,22 +88,19 @@ void Timeline::add_landed(const Scenario& scenario, const Evidence& evidence, st
 
 void Timeline::add_disruptions(const Scenario& scenario, const Evidence& evidence, std::size_t guest) {
   std::vector<Span> disruptions;
-  std::vector<Span> freezes;
   std::vector<std::pair<Nanos, Nanos>> leaps;
   for (const LandedFault& fault : evidence.faults) {
     const auto* pause = scenario.events.at(fault.event).as<Pause>();
     if (pause == nullptr || !pause->disrupts() || !strikes(fault, scenario, guest)) continue;
     disruptions.push_back(fault.span);
-    if (pause->frozen) freezes.push_back(fault.span);
     if (!scenario.guests.at(guest).pauses_are_marked) continue;
     if (!pause->marker) add({fault.span}, Cause::kNoMarker);
-    // A vmclock page has no room for the host's time, and a region that no daemon has served knows none.
-    const bool dated = pause->marker && scenario.marks_region() && !fresh_starts_.touches(fault.span);
+    // Readers miss a marker that reaches only a new region.
+    const bool seen = pause->marker && (scenario.has_vmclock() || !fresh_starts_.touches(fault.span));
     const Nanos ahead = pause->jump - (pause->frozen ? fault.span.length() : 0ns);
-    if (ahead > 0ns && !dated) leaps.emplace_back(fault.span.until, ahead);
+    if (ahead > 0ns && !seen) leaps.emplace_back(fault.span.until, ahead);
   }
   disruptions_ = SpanSet(std::move(disruptions));
-  freezes_ = SpanSet(std::move(freezes));
   add_clocks_ahead(std::move(leaps));
 }
 
@@ -200,12 +197,9 @@ void Timeline::follow_losses(const Scenario& scenario, const Evidence& evidence,
     return scenario.events.at(fault.event).ends_epoch() && strikes(fault, scenario, guest);
   });
   for (const LandedFault& loss : losses) {
-    losses_.push_back(loss.span);
     const Span aftermath{loss.span.at, settled_after(loss.span.until)};
     after_losses_ = after_losses_ | SpanSet({aftermath});
     const auto* const file = scenario.events.at(loss.event).as<FileLoss>();
-    if (file == nullptr || file->file == FileLoss::File::kRegion)
-      after_lost_regions_ = after_lost_regions_ | SpanSet({aftermath});
     if (file != nullptr && file->fault == FileLoss::Fault::kTruncated)
       after_cuts_ = after_cuts_ | SpanSet({aftermath});
     // An agent that is launched at the instant of the loss takes a moment to find its page.

@@ -24,7 +24,7 @@ enum class Cause : std::uint8_t {
   kLostFile,  // The instant at which its page or region was lost.
   kNoCleanSample,
   kUnvouched,
-  kClockAhead,  // By A, after a jump with no dated marker. At half speed it needs 2A.
+  kClockAhead,  // By A, after a jump with no marker. At half speed it needs 2A.
   // The broken assumptions.
   kEnvelope,
   kSharedOscillator,
@@ -64,18 +64,12 @@ class Timeline {
   [[nodiscard]] const SpanSet& disruptions() const { return disruptions_; }
   // Those, its boots and the loss of its region: no earlier exchange says anything afterwards.
   [[nodiscard]] const SpanSet& fresh_starts() const { return fresh_starts_; }
-  // The pauses in which its counter froze.
-  [[nodiscard]] const SpanSet& freezes() const { return freezes_; }
   // From each broken assumption until it no longer tells: 3 s of freedom after an unmarked disruption, and
   // the next boot after a change of frequency, since the agent then keeps to a wider envelope.
   [[nodiscard]] const SpanSet& in_doubt() const { return in_doubt_; }
 
-  // The faults that cost it its page or region.
-  [[nodiscard]] const std::vector<Span>& losses() const { return losses_; }
   // From each until it has had kRecoveryLimit of freedom.
   [[nodiscard]] const SpanSet& after_losses() const { return after_losses_; }
-  // Those of them in which it was the region.
-  [[nodiscard]] const SpanSet& after_lost_regions() const { return after_lost_regions_; }
   // Those of them that were cuts, which may erase what some handles have already seen.
   [[nodiscard]] const SpanSet& after_cuts() const { return after_cuts_; }
   // From each such loss that no agent lived through, until the next boot.
@@ -108,12 +102,9 @@ class Timeline {
   std::vector<std::pair<Span, Nanos>> debts_;  // Each leap, and the time for paying it back.
   SpanSet busy_;
   SpanSet disruptions_;
-  SpanSet freezes_;
   SpanSet fresh_starts_;
   SpanSet in_doubt_;
-  std::vector<Span> losses_;
   SpanSet after_losses_;
-  SpanSet after_lost_regions_;
   SpanSet after_cuts_;
   SpanSet since_orphaned_;
   SpanSet orphaned_;

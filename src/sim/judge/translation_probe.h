@@ -7,7 +7,7 @@
 #include <functional>
 #include <optional>
 
-#include "clock/translator.h"
+#include "library/translator.h"
 #include "sim/judge/translation_log.h"
 
 namespace cotime::sim {

@@ -101,7 +101,6 @@ struct GuestVerdict {
   Nanos worst_overshoot{};
   std::optional<Nanos> excused_overshoot;    // The worst of those past the limit that were not promised.
   std::optional<Nanos> disorder_after_loss;  // The furthest that a handle read below another: see kKnownBugs.
-  std::optional<Nanos> lead_after_loss;      // Likewise, that the clock stood past its limit.
   std::vector<Recovery> recoveries;
   std::optional<Nanos> boot_recovery;   // The slowest.
   std::optional<Nanos> fault_recovery;  // The slowest after a pause or a daemon outage.
@@ -118,11 +117,9 @@ struct KnownBug {
   bool (*shows)(const GuestVerdict&);
 };
 
-constexpr std::array<KnownBug, 3> kKnownBugs{{
+constexpr std::array<KnownBug, 2> kKnownBugs{{
     {"handles-disagree-after-a-loss", Promise::kOrder,
      [](const GuestVerdict& guest) { return guest.disorder_after_loss.has_value(); }},
-    {"lead-after-two-pauses-and-lost-files", Promise::kSlewing,
-     [](const GuestVerdict& guest) { return guest.lead_after_loss.has_value(); }},
     {"undated-leap-takes-twice-its-length", Promise::kRecovery,
      [](const GuestVerdict& guest) { return !guest.missed_after_leaps.empty(); }},
 }};

@@ -26,7 +26,8 @@ namespace {
 // cores with a load take no more either, or they would be a load themselves.
 constexpr double kWitnessReadsPerSecond = 2000;
 
-// Applications rarely run as the agent's user. Only root can act that out, and not in every container.
+// A reader that is not the agent's user is an observer. Only root can act that out, and not in every
+// container.
 void become_nobody() {
   constexpr uid_t kNobody = 65534;
   const pid_t parent = ::getppid();
@@ -56,7 +57,7 @@ void read_in_threads(const Setting& setting, std::size_t guest, std::span<Reader
       witnesses ? std::min(setup.reads_per_s, kWitnessReadsPerSecond) : setup.reads_per_s;
   // Inside the guest's group they would take a part of its weight, and read only in its turns.
   if (setting.scenario.has_scheduling_groups()) become_group(setting.placement.watchers_cores());
-  become_nobody();
+  if (logs.size() == 1) become_nobody();
   const OpenClock clock = open_clock(setting, guest);
   if (logs.front().confined) give_up_files();
   std::vector<std::jthread> threads;

@@ -23,13 +23,15 @@ Nanos gap_between_batches(const Setting& setting) {
 }
 
 clock::Status read_once(cotime_clock* clock, SharedMaxima::View& maxima, ReaderLog& log,
-                        TranslationProbe& probe, bool asks_promise) {
+                        TranslationProbe& probe, bool asks_promise, bool dated) {
   maxima.look();
   const HostTime before = true_now();
   const cotime_reading reading = cotime_now(clock);
   const HostTime after = true_now();
-  const auto [floor, earlier_epochs_floor] = maxima.raise(reading.epoch, host_time(reading.time_ns));
   const auto status = static_cast<clock::Status>(reading.status);
+  // No ceiling covers an observer, so only its bound and a marker's date tell how far it had got.
+  const bool binds = (dated && status == clock::Status::kSynced) || cotime_is_member(clock) != 0;
+  const auto [floor, earlier_epochs_floor] = maxima.raise(reading.epoch, host_time(reading.time_ns), binds);
   log.observe({.floor = floor,
                .earlier_epochs_floor = earlier_epochs_floor,
                .before = before,
@@ -80,7 +82,8 @@ void read_clock(const Setting& setting, std::size_t guest, cotime_clock* clock, 
     // However few reads were asked for, the judge needs one in each batch to date a recovery.
     const auto count = std::max(static_cast<std::int64_t>(owed), rung ? kReadsAtBell : 1);
     for (std::int64_t i = 0; i < count; ++i) {
-      const clock::Status status = read_once(clock, maxima, log, probe, i % kReadsForPromise == 0);
+      const clock::Status status =
+          read_once(clock, maxima, log, probe, i % kReadsForPromise == 0, setting.scenario.marks_region());
       if (i > 0) continue;
       board.bell.answer(heard);
       board.last_status.store(status, std::memory_order_relaxed);

@@ -178,7 +178,6 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
          {"overshoot_ns", guest.worst_overshoot.count()},
          {"excused_overshoot_ns", json_of(guest.excused_overshoot)},
          {"disorder_after_loss_ns", json_of(guest.disorder_after_loss)},
-         {"lead_after_loss_ns", json_of(guest.lead_after_loss)},
          {"boot_recovery_ns", json_of(guest.boot_recovery)},
          {"recovery_ns", json_of(guest.fault_recovery)},
          {"recoveries", listed(guest.recoveries)},
@@ -194,7 +193,7 @@ Json guests_of(const Scenario& scenario, const Evidence& evidence, const Verdict
 
 // Each figure comes from whichever guest was worst at it.
 Json worst_of(const Json& guests) {
-  constexpr std::array<std::pair<const char*, const char*>, 25> kFigures{{
+  constexpr std::array<std::pair<const char*, const char*>, 24> kFigures{{
       {"dropouts", "/dropouts"},
       {"avoidable_dropouts", "/avoidable_dropouts"},
       {"outside_synced_ns", "/outside_synced_ns"},
@@ -211,7 +210,6 @@ Json worst_of(const Json& guests) {
       {"overshoot_ns", "/overshoot_ns"},
       {"excused_overshoot_ns", "/excused_overshoot_ns"},
       {"disorder_after_loss_ns", "/disorder_after_loss_ns"},
-      {"lead_after_loss_ns", "/lead_after_loss_ns"},
       {"lateness_p50_ns", "/lateness_ns/p50"},
       {"lateness_p99_ns", "/lateness_ns/p99"},
       {"scheduler_delay_p50_ns", "/scheduler_delay_ns/p50"},

@@ -57,9 +57,8 @@ std::string promises(const Json& report) {
     if (promise["breaches"] != 0) {
       text += row(title, "BROKEN", fmt::format("{} of {}", promise["breaches"].dump(), checks));
     } else if (title == kRecoveryTitle && missed["value"] != 0) {
-      text += row(
-          title, "known miss",
-          fmt::format("{} times for {}: a leap with no dated marker", missed["value"].dump(), who(missed)));
+      text += row(title, "known miss",
+                  fmt::format("{} times for {}: a leap with no marker", missed["value"].dump(), who(missed)));
     } else if (promise["held"] != true) {
       text += row(title, "known miss", checks);
     } else {
@@ -78,12 +77,6 @@ std::string promises(const Json& report) {
     text += row("order among handles after a loss", "KNOWN BUG",
                 fmt::format("handles-disagree-after-a-loss, by {} for {}", span_of(disorder["value"]),
                             who(disorder)));
-  }
-  if (report["worst"].contains("lead_after_loss_ns")) {
-    const Json& lead = report["worst"]["lead_after_loss_ns"];
-    text += row(
-        "the lead after a loss", "KNOWN BUG",
-        fmt::format("lead-after-two-pauses-and-lost-files, by {} for {}", span_of(lead["value"]), who(lead)));
   }
   return text;
 }

@@ -30,7 +30,8 @@ class Machine {
 
   [[nodiscard]] RawTime counter() const { return counter_base_ + oscillator_.count_at(now_); }
   [[nodiscard]] clock::View view() const {
-    return {counter(), markers_, {kVirtualTimescale, daemon_.published(now_)}, marked_};
+    return {counter(), markers_, {kVirtualTimescale, daemon_.published(now_)},
+            marked_,   {},       markers_.signal.marker()};
   }
   [[nodiscard]] clock::PageModel& page() { return page_; }
 

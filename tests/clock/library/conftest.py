@@ -18,7 +18,7 @@ def prefix():
 def installed(prefix, tmp_path):
     """A prefix with the library alone."""
     folder = tmp_path / "prefix"
-    subprocess.run(["cmake", "--install", prefix / "src/clock/library", "--prefix", folder], check=True)
+    subprocess.run(["cmake", "--install", prefix / "src/library", "--prefix", folder], check=True)
     return folder
 
 

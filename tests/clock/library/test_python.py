@@ -25,6 +25,7 @@ def test_readings_and_stamps_bound_the_reference(clock):
             assert before - reading.error_ns <= reading.time_ns <= after + reading.error_ns
     assert any(reading.status is cotime.Status.SYNCED for reading in converted)
     assert clock.convert([]) == []
+    assert clock.is_member() is True
 
 
 def test_utc_bounds_this_machines_system_clock(clock):

@@ -298,22 +298,21 @@ TEST(Readings, OnlyAfterADisruptionMayTheClockStandStillOrGoInStairs) {
   EXPECT_THAT(broken_by_hold(false, stairs), ElementsAre(Promise::kSlewing));
 }
 
-TEST(Readings, AfterADatedMarkerTheClockDoesNotRunAheadOfTheHost) {
+TEST(Readings, AfterAnyMarkerTheClockLeadsByAQuantumAtMost) {
   const auto ahead_by = [](Nanos lead) { return [=](Nanos time) { return time + lead; }; };
-  EXPECT_THAT(broken_by_hold(true, ahead_by(1us)), IsEmpty());
-  EXPECT_THAT(broken_by_hold(true, ahead_by(2us)), ElementsAre(Promise::kSlewing));
-  EXPECT_THAT(broken_by_hold(true, ahead_by(1s), "marker = 'vmclock'\n"), IsEmpty());
-  EXPECT_THAT(broken_by_hold(true, ahead_by(1201ms), "marker = 'vmclock'\n"), ElementsAre(Promise::kSlewing));
+  for (const char* const marker : {"", "marker = 'vmclock'\n"}) {
+    EXPECT_THAT(broken_by_hold(true, ahead_by(67us), marker), IsEmpty());
+    EXPECT_THAT(broken_by_hold(true, ahead_by(75us), marker), ElementsAre(Promise::kSlewing));
+  }
 }
 
-TEST(Readings, ASecondMarkerInOneHoldAllowsOnePercentOfTheTimeBetweenThem) {
+TEST(Readings, ASecondMarkerInOneHoldAllowsNoMoreThanTheDrift) {
   const auto ahead_from_second = [](Nanos lead) {
     return [=](Nanos time) { return time + (time >= 5050ms ? lead : 0ns); };
   };
   const std::string second = event("pause", 5.0499, 5.05, "counter = 'frozen'");
-  EXPECT_THAT(broken_by_hold(true, ahead_from_second(500us), second), IsEmpty());
-  EXPECT_THAT(broken_by_hold(true, ahead_from_second(503us), second), ElementsAre(Promise::kSlewing));
-  EXPECT_THAT(broken_by_hold(true, ahead_from_second(500us)), ElementsAre(Promise::kSlewing));
+  EXPECT_THAT(broken_by_hold(true, ahead_from_second(90us), second), IsEmpty());
+  EXPECT_THAT(broken_by_hold(true, ahead_from_second(100us), second), ElementsAre(Promise::kSlewing));
 }
 
 // The clock has this bound from 4 s, and this lead from a marker at 15 s. It is read once a second.
@@ -330,13 +329,11 @@ bool leaps_at_a_late_marker(Nanos bound, Nanos lead) {
   return trial.read(spoil, 1s, 16500ms).broken().contains(Promise::kSlewing);
 }
 
-TEST(Readings, AWideBoundAllowsLittleMoreThanOnePercentAndNeverASecond) {
-  EXPECT_FALSE(leaps_at_a_late_marker(1ms, 11ms));
-  EXPECT_TRUE(leaps_at_a_late_marker(1ms, 15ms));
-  EXPECT_FALSE(leaps_at_a_late_marker(2s, 700ms));
-  EXPECT_TRUE(leaps_at_a_late_marker(2s, 1001ms));
-  EXPECT_FALSE(leaps_at_a_late_marker(kUnbounded, 700ms));
-  EXPECT_TRUE(leaps_at_a_late_marker(kUnbounded, 1001ms));
+TEST(Readings, AWideBoundAllowsNoLead) {
+  for (const Nanos bound : {Nanos{1ms}, Nanos{2s}, kUnbounded}) {
+    EXPECT_FALSE(leaps_at_a_late_marker(bound, 500us));
+    EXPECT_TRUE(leaps_at_a_late_marker(bound, 600us));
+  }
 }
 
 // Until 5 s the clock promises SYNCED for another second.
@@ -499,14 +496,13 @@ TEST(Readings, AClockThatALostFileLeftUnboundedMayDriftButNotLeap) {
   };
   const std::string loss = event("file", 4.99, 5, "file = 'page'\nfault = 'deleted'");
   const std::string marker = event("pause", 5.9, 6, "counter = 'frozen'");
-  EXPECT_THAT(broken(loss, 490us), Not(Contains(Promise::kSlewing)));
-  EXPECT_THAT(broken(loss, 520us), Contains(Promise::kSlewing));
-  EXPECT_THAT(broken(loss + marker, 11ms), Not(Contains(Promise::kSlewing)));
-  EXPECT_THAT(broken(loss + marker, 12ms), Contains(Promise::kSlewing));
-  EXPECT_THAT(broken(marker, 490us), Contains(Promise::kSlewing));
+  for (const std::string& events : {loss, loss + marker, marker}) {
+    EXPECT_THAT(broken(events, 560us), Not(Contains(Promise::kSlewing)));
+    EXPECT_THAT(broken(events, 580us), Contains(Promise::kSlewing));
+  }
 }
 
-TEST(Readings, ALeadAtASecondMarkerAfterALossIsReportedAsTheKnownBug) {
+TEST(Readings, NoLossExcusesALeadAtASecondMarker) {
   const auto read = [](Trial& trial, Nanos lead) {
     const auto spoil = [=](Nanos time, Observation& seen) {
       seen.disruptions = time >= 5s ? 1 : 0;
@@ -518,35 +514,14 @@ TEST(Readings, ALeadAtASecondMarkerAfterALossIsReportedAsTheKnownBug) {
       event("pause", 4.9, 5, "counter = 'frozen'") + event("pause", 5.9, 6, "counter = 'frozen'");
   const std::string pauses = outage(4, 20) + markers;
   const std::string loss = event("file", 4.95, 4.96, "file = 'region'\nfault = 'remounted'");
-  Trial known(pauses + loss);
-  EXPECT_THAT(read(known, 30ms), Not(Contains(Promise::kSlewing)));
-  EXPECT_TRUE(known.verdict().guests[0].lead_after_loss);
-  EXPECT_FALSE(known.verdict().held());
-  Trial too_far(pauses + loss);
-  EXPECT_THAT(read(too_far, 300ms), Contains(Promise::kSlewing));
+  Trial both(pauses + loss);
+  EXPECT_THAT(read(both, 30ms), Contains(Promise::kSlewing));
   Trial no_loss(pauses);
   EXPECT_THAT(read(no_loss, 30ms), Contains(Promise::kSlewing));
   Trial no_outage(markers + loss);
   EXPECT_THAT(read(no_outage, 30ms), Contains(Promise::kSlewing));
   Trial only_the_page(pauses + event("file", 4.95, 4.96, "file = 'page'\nfault = 'deleted'"));
   EXPECT_THAT(read(only_the_page, 30ms), Contains(Promise::kSlewing));
-}
-
-TEST(Readings, ThatLeadIsNoMoreThanTheCounterRanUntilTheHandover) {
-  const auto broken = [](Nanos lead) {
-    Trial trial(outage(4, 20) + event("pause", 4.9, 5, "counter = 'frozen'") +
-                event("file", 4.95, 4.96, "file = 'region'\nfault = 'remounted'") +
-                event("pause", 5.9, 6, "counter = 'frozen'"));
-    trial.evidence.guests[0].round_starts = {4880ms, 4890ms, 4898ms, 5001ms};
-    const auto spoil = [=](Nanos time, Observation& seen) {
-      seen.disruptions = time >= 5s ? 1 : 0;
-      seen.epoch = time >= 5030ms ? 8 : 7;
-      if (time >= 5s) Trial::hold_over(seen, time >= 6s ? lead : 0ns, kUnbounded);
-    };
-    return trial.read(spoil, 1ms, 6010ms).broken();
-  };
-  EXPECT_THAT(broken(40ms), Not(Contains(Promise::kSlewing)));
-  EXPECT_THAT(broken(41ms), Contains(Promise::kSlewing));
 }
 
 // The floors in its epoch, and in earlier ones.
@@ -593,14 +568,14 @@ TEST(Epochs, TwoReadersInOnePrivateOneAreComparedAndSoIsOneThatComesBack) {
   EXPECT_EQ(read(one, 7, 40), std::pair(60L, 0L));
 }
 
-TEST(Epochs, TheOldOneComesFirstThoughItIsReadSecond) {
+TEST(Epochs, AReadingThatBindsNobodyIsStillHeldToTheOthers) {
   SharedMaxima maxima{};
-  SharedMaxima::View stays(maxima);
-  SharedMaxima::View follows(maxima);
-  EXPECT_EQ(read(follows, 7 + clock::kNextSetting, 50), std::pair(0L, 0L));
-  EXPECT_EQ(read(stays, 7, 30), std::pair(0L, 0L));
-  EXPECT_EQ(read(stays, 7, 40), std::pair(30L, 0L));
-  EXPECT_EQ(read(follows, 7 + clock::kNextSetting, 60), std::pair(50L, 40L));
+  SharedMaxima::View member(maxima);
+  SharedMaxima::View observer(maxima);
+  EXPECT_EQ(read(member, 7, 30), std::pair(0L, 0L));
+  observer.look();
+  EXPECT_EQ(observer.raise(7, host_time(50), false).in_epoch, host_time(30));
+  EXPECT_EQ(read(member, 7, 40), std::pair(30L, 0L));
 }
 
 }  // namespace

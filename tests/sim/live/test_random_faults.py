@@ -4,7 +4,7 @@ import secrets
 import subprocess
 
 import pytest
-from lab import DISORDER_AFTER_LOSS, LEAD_AFTER_LOSS, PREFIX, SLOW_AFTER_LEAP, Lab
+from lab import DISORDER_AFTER_LOSS, PREFIX, SLOW_AFTER_LEAP, Lab
 
 HOST = """
 seconds = 30
@@ -38,8 +38,8 @@ def drawn_runs(tmp_path_factory):
 @pytest.mark.parametrize("draw", DRAWS)
 def test_every_promise_holds(drawn_runs, draw):
     run = drawn_runs[draw].result()
-    # A draw may lose files while no agent runs, between two markers, or in a pause with a leap.
-    run.assert_nothing_failed(known_bugs=[DISORDER_AFTER_LOSS, LEAD_AFTER_LOSS, SLOW_AFTER_LEAP])
+    # A draw may lose files while no agent runs, or in a pause with a leap.
+    run.assert_nothing_failed(known_bugs=[DISORDER_AFTER_LOSS, SLOW_AFTER_LEAP])
     assert run.report["host"]["start_ns"] > 0  # Stolen time is placed by it.
     # A drawn fault may come to nothing, as a rare stall in a short span does, so not each is asked for.
     assert run.report["promises"]["synced_within_1us"]["checked"] > 0, run.output
@@ -62,4 +62,4 @@ event = [{kind = "pause", counter = "frozen", at = 3.5754, until = 3.9685},
          {kind = "file", file = "page", fault = "truncated", at = 4.2448, until = 4.2548}]""")
     with Lab(tmp_path, cores_for_a_run=2) as lab:
         run = lab.start("out", tmp_path / "in.toml").result()
-    run.assert_held(known_bugs=[LEAD_AFTER_LOSS, DISORDER_AFTER_LOSS])
+    run.assert_held(known_bugs=[DISORDER_AFTER_LOSS])

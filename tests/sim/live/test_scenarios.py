@@ -1,14 +1,14 @@
 """What only real processes can show, with a fresh seed: no promise breaks, and each fault lands."""
 
 import pytest
-from lab import DISORDER_AFTER_LOSS, LEAD_AFTER_LOSS
+from lab import DISORDER_AFTER_LOSS
 
 WITHOUT_DROPOUTS = ["isolation/scribble", "isolation/flood", "dropouts/saturated-ring",
                     "dropouts/second-daemon", "cases/stalled-writer", "cases/best-setup"]
 OTHERS = ["cases/counter-jumps", "cases/recreated-regions", "cases/paused-actuator", "cases/power-loss",
           "cases/two-threads", "cases/lost-files"]
 # It loses files while the agent is dead, and cuts a region while the daemon is.
-KNOWN_BUGS = {"cases/lost-files": [DISORDER_AFTER_LOSS, LEAD_AFTER_LOSS]}
+KNOWN_BUGS = {"cases/lost-files": [DISORDER_AFTER_LOSS]}
 
 
 @pytest.mark.parametrize("name", WITHOUT_DROPOUTS + OTHERS)

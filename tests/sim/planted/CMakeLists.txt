@@ -16,7 +16,7 @@ foreach(wrap IN ITEMS
     OBSERVE=_ZN6cotime4sync12Synchronizer7observeERKNS_3ptp6SampleE
     PUBLISHED=_ZN6cotime6rounds12AgentMachine2onERKNS0_9PublishedE
     STEER=_ZN6cotime4sync12Synchronizer5steerERKNS_5clock10ClockModelENSt6chrono10time_pointINS_8RawClockENS6_8durationIlSt5ratioILl1ELl1000000000EEEEEE
-    WRITER=_ZN6cotime5clock6WriterC1ERKNSt10filesystem7__cxx114pathERKNS0_7SourcesERNS_8platform11FaultPointsE)
+    WRITER=_ZN6cotime5clock9PublisherC1ERKNSt10filesystem7__cxx114pathERKNS0_7SourcesERNS_8platform11FaultPointsE)
   string(REGEX MATCH "(.*)=(.*)" _ ${wrap})
   target_compile_definitions(defective-guest PRIVATE ${CMAKE_MATCH_1}="${CMAKE_MATCH_2}")
   target_link_options(defective-guest PRIVATE LINKER:--wrap=${CMAKE_MATCH_2})

@@ -2,7 +2,7 @@
 #include <cmath>
 
 #include "planted.h"
-#include "publish/writer.h"
+#include "publish/publisher.h"
 #include "rounds/events.h"
 #include "sync/synchronizer.h"
 
@@ -15,7 +15,7 @@ namespace cotime {
 using Observe = std::optional<ptp::Discard>(sync::Synchronizer*, const ptp::Sample&);
 using Steer = clock::ClockModel(sync::Synchronizer*, const clock::ClockModel&, RawTime);
 using OnPublished = rounds::Action(rounds::AgentMachine*, const rounds::Published&);
-using MakeWriter = void(clock::Writer*, const std::filesystem::path&, const clock::Sources&,
+using MakeWriter = void(clock::Publisher*, const std::filesystem::path&, const clock::Sources&,
                         platform::FaultPoints&);
 
 Observe real_observe asm("__real_" OBSERVE);
@@ -107,7 +107,7 @@ rounds::Action planted_published(rounds::AgentMachine* self, const rounds::Publi
   return action;
 }
 
-void planted_writer(clock::Writer* self, const std::filesystem::path& page, const clock::Sources& sources,
+void planted_writer(clock::Publisher* self, const std::filesystem::path& page, const clock::Sources& sources,
                     platform::FaultPoints& faults) {
   clock::Sources taken = sources;
   if (planted("ignored_marker")) taken.vmclock.clear();

@@ -167,6 +167,11 @@ def only_a_known_bug_breaks(promise, text, folder, seed=1):
         assert promises[promise]["held"]
 
 
+def assert_no_host_has_a_breach(text, folder, seed=1):
+    sim(written(folder, text), "--virtual", "--seed", seed, "--hosts", 200, "--out", folder)
+    assert json.loads((folder / "report.json").read_text())["breaches"] == []
+
+
 def young_and_stalled(share, longest_ms):
     return f"""seconds = 2
 guests = 8
@@ -181,18 +186,25 @@ def test_a_young_clock_whose_exchanges_stall_does_not_overshoot(tmp_path, share,
     assert report["worst"]["overshoot_ns"]["value"] <= 250
 
 
-@known_bug("late-model-pulls-a-clock-back")
 def test_a_late_model_does_not_pull_a_young_clock_back_through_the_truth(tmp_path):
-    only_a_known_bug_breaks("no_overshoot", young_and_stalled(0.3, 100), tmp_path, seed=6900)
+    assert_no_host_has_a_breach(young_and_stalled(0.3, 100), tmp_path, seed=6900)
 
 
-@known_bug("wide-bound-stands-further-ahead")
+@known_bug("clock-drifts-through-a-wide-proof")
+def test_a_young_clock_does_not_drift_through_the_truth_in_long_stalls(tmp_path):
+    text = """seconds = 2
+guests = 8
+event = [{kind = "stall", scope = "agent", share = 0.9, ms = [0.05, 100]},
+         {kind = "pause", counter = "frozen", at = 0.1, until = 0.4}]"""
+    only_a_known_bug_breaks("no_overshoot", text, tmp_path)
+
+
 def test_a_short_pause_under_a_wide_bound_leaves_no_more_lead_than_allowed(tmp_path):
     text = """seconds = 0.25
 guests = 8
 event = [{kind = "stall", scope = "agent", share = 0.3, ms = [0.05, 100]},
          {kind = "pause", counter = "frozen", at = 0.1, until = 0.12}]"""
-    only_a_known_bug_breaks("slews_only", text, tmp_path)
+    assert_no_host_has_a_breach(text, tmp_path)
 
 
 CROWDED = """seconds = 8

@@ -1,0 +1,35 @@
+# One rule for lost files
+
+## The problem
+
+The page before the ceiling had five mechanisms for a lost page or region: a copy of the last entry in `PATH.last`, a second in `PATH.lost`, a handover, old pages that the agent stopped and then raised in each round, and ties that were inherited.
+Each worked out how far readers might have got. With the writer, that was 1,700 lines in `src/publish`, and testers kept finding sequences that passed between them. See [page-and-region.md](page-and-region.md).
+
+## The rule
+
+The [ceiling](ceiling.md) says how far members have got. So the agent ends the old files, and makes new ones in a new epoch, no lower than any ceiling that it can still see. A handle follows, and brings its mark.
+
+These were tried beforehand, on a prototype or on paper:
+
+| option | why it lost |
+|---|---|
+| System V memory, which nobody can cut or delete by name | Containers would need the host's IPC namespace. An agent that is PID 1 takes it along, and killed programs leak segments |
+| A sealed memfd, held by a keeper process | The keeper dies with its container or unit, and every opening needs it |
+| A loss is final until the application opens the clock again | It breaks programs that follow the manual, and leaves a handle SYNCED on lost files for 30 s |
+
+## Details that were not obvious
+
+| question | answer |
+|---|---|
+| In which order do the new files get their names? | The ceiling first, once it holds its time. The next agent then finds a ceiling that is high enough, whenever this one dies. It ends whichever ceiling has the name, even if the page names another |
+| Whose time is a lone ceiling's? | Its file has a note of the boot, the epoch and the timescale. Without the boot, a folder on a disk would hold the next boot's clock up |
+| A whole page, beside a ceiling that names another generation: which is wrong? | Our first answer was the page. Eight random bytes pass for a ceiling once in four, and one such test put the clock 76 years ahead. The note now has the generation too, written after each publication. A word that names neither that nor the next is rubbish |
+| Which thread replaces the files? | The main one, under a mutex that the timing thread only tries. The timing thread could do it without one, but it may sleep for a second, and the main thread cannot end the old ceiling under a writer that would carry on |
+| What does a round do between the loss and the new files? | Nothing. We first let it steer, against a clock that was said to have no bound. The policy then left SYNCED, and the new page showed that with no disruption. The simulator found it twice in nine live runs, up to 7.9 s before the promised time |
+| Nothing is left but the region | The new page gets its name at the first exchange, and old handles read on meanwhile. If a marker came in an outage of the daemon they are standing, so the clock starts from its date at once. Starting from any older time would make running handles stand |
+
+## What it costs
+
+- A handle that cannot follow now stands, or climbs the host's stairs if it still has the region. 0.5.0's agent kept it moving, but only until that agent ended.
+- A page that is lost with no agent takes its open question along, so a [wrong stretch](bugs/lost-page-hides-a-wrong-stretch.md) is not logged.
+- A handle that follows has a private epoch for a moment, so an application sees more ids than before. A recorder with room for 32 in a guest ran out within a minute of drawn faults.

@@ -1,0 +1,79 @@
+// A clock's files, mapped side by side: the page, the ceiling, the region and vmclock. They belong together
+// for life. If one is lost, the agent makes a new page and ceiling, and each handle maps new Files.
+//
+// Nothing here throws, allocates or takes a lock, so a read in a signal handler may map them.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "clock/handle.h"
+#include "clock/look.h"
+#include "platform/file_facts.h"
+#include "platform/mapping.h"
+#include "records/claim.h"
+#include "transport/translation_page.h"
+
+namespace cotime::clock {
+
+// Zeros if it cannot be read.
+[[nodiscard]] BootId this_boot() noexcept;
+
+struct Files;
+struct Unmap {
+  void operator()(Files* files) const noexcept;
+};
+using MappedFiles = std::unique_ptr<Files, Unmap>;
+
+struct Files {
+  // This process's own, and fixed once the files are attached.
+  struct Notes {
+    Shared shared;                   // Its `lost` is the flag below.
+    mutable std::atomic<bool> lost;  // Zeros have taken the place of a file that was cut short, for one.
+    platform::Access access = platform::Access::kRead;
+    PageHeader header;  // As it was at the opening.
+    std::span<const std::byte> counter_file;
+    struct stat page_file{};
+    struct stat ceiling_file{};
+    struct stat region_file{};  // Zeros if its path did not lead to it.
+    bool region_is_device = false;
+    const Files* earlier = nullptr;  // Of the same handle.
+  };
+
+  // Maps the page at `path`, and its counter. Returns 0 or an errno, as cotime_open() does. With `earlier`
+  // files the page must be of the same boot, and their locked memory is given up if it is needed.
+  // Until the two calls below, the other files read as zeros.
+  [[nodiscard]] static int map(const char* path, platform::Access access, const Files* earlier,
+                               MappedFiles& result) noexcept;
+
+  // These map the files that the header names, from descriptors that were `lent` or else from their paths.
+  // They return 0 or an errno: ESTALE if there is only another file.
+  [[nodiscard]] int attach_markers(const char* vmclock_path, const char* region_path,
+                                   std::span<const platform::Descriptor> lent = {}) noexcept;
+  // With kWrite, this process becomes a member.
+  [[nodiscard]] int attach_ceiling(const char* path, platform::Access access,
+                                   std::span<const platform::Descriptor> lent = {}) noexcept;
+
+  // Lets go of the files. Other threads may still be reading here, and find zeros.
+  void release() const noexcept;
+
+  [[nodiscard]] const records::HostStatus& host_status() const {
+    return *reinterpret_cast<const records::HostStatus*>(&region[records::kHostStatusOffset]);
+  }
+  [[nodiscard]] const transport::TranslationPage& translations() const {
+    return *reinterpret_cast<const transport::TranslationPage*>(&region[transport::kTranslationPageOffset]);
+  }
+  [[nodiscard]] records::Claim& claim() const {
+    return *reinterpret_cast<records::Claim*>(const_cast<std::byte*>(&region[records::kClaimOffset]));
+  }
+
+  Page page;
+  alignas(4096) CeilingFile ceiling_file;
+  alignas(4096)
+      std::array<std::byte, transport::kTranslationPageOffset + sizeof(transport::TranslationPage)> region;
+  alignas(4096) records::VmclockPage vmclock;
+  alignas(4096) Notes notes;
+  mutable HandleState handle;  // What the library keeps for them. The agent leaves it alone.
+};
+
+}  // namespace cotime::clock

@@ -1,0 +1,35 @@
+// What the C API's handle holds, and how its objects are made.
+#pragma once
+
+#include <cerrno>
+#include <new>
+#include <system_error>
+
+#include "clock/reader.h"
+#include "library/open_segment.h"
+
+struct cotime_clock {
+  explicit cotime_clock(const char* path) : reader(path) {}
+
+  cotime::clock::Reader reader;
+  cotime::clock::OpenSegment open_segment;
+};
+
+namespace cotime::clock {
+
+// Runs `open`, and returns 0 or the negative errno of what it throws.
+template <class Open>
+[[nodiscard]] int result_of(Open open) {
+  try {
+    open();
+    return 0;
+  } catch (const std::system_error& error) {
+    return -error.code().value();
+  } catch (const std::bad_alloc&) {
+    return -ENOMEM;
+  } catch (const std::exception&) {
+    return -EINVAL;
+  }
+}
+
+}  // namespace cotime::clock

@@ -1,0 +1,106 @@
+// Turns readings into the host's UTC and TAI, and back, by the translation that was current when it was made.
+#pragma once
+
+#include <cotime.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+#include <cstdint>
+#include <optional>
+
+#include "records/translation.h"
+#include "transport/translation_page.h"
+
+namespace cotime::clock {
+
+enum class Scale : bool { kUtc, kTai };
+
+// Lapsed: the region is void or under an alarm, so a steering limit says nothing of the time since the last
+// look.
+enum class Watch : bool { kKept, kLapsed };
+
+// Times beyond this are refused, so that no difference of two overflows. It lies in the year 2116.
+constexpr std::int64_t kFarthest = std::int64_t{1} << 62;
+
+// TAI has been at least this far ahead since leap seconds began. A kernel that was never told starts at 0,
+// and counts leap seconds from there.
+constexpr auto kLeastTaiOffset = std::chrono::seconds{10};
+
+constexpr bool in_range(Int128 time) { return time > -kFarthest && time < kFarthest; }
+constexpr bool knows_tai(const records::Calendar& calendar) { return calendar.tai_offset >= kLeastTaiOffset; }
+
+// The arithmetic is done on "even" time: UTC as it would be without the calendar's leap second.
+inline Int128 even_time(const records::Segment& segment, HostTime time) {
+  return Int128{ns(time)} + segment.offset.count() +
+         static_cast<std::int64_t>(segment.rate * real(time - segment.from));
+}
+
+// Of the system clock against the segment's line, at a moment within `uncertainty` of `time`.
+inline double line_error(const records::Segment& segment, bool reaches_on, HostTime time,
+                         double uncertainty) {
+  const double age = real(time - segment.until) + uncertainty;
+  double error = real(segment.error);
+  if (reaches_on && age > 0)
+    error = std::max(error, real(segment.edge_error) + (segment.rate_error + segment.drift * age / 2) * age);
+  return error + uncertainty * (1 + std::abs(segment.rate) + segment.rate_error);
+}
+
+// The two nanoseconds cover the roundings of the time and of the bound.
+inline cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
+  reading.time_ns = static_cast<std::int64_t>(time);
+  reading.error_ns =
+      error < static_cast<double>(kFarthest) ? static_cast<std::int64_t>(error) + 2 : COTIME_UNBOUNDED;
+  if (reading.error_ns > kSyncedLimit.count()) reading.status = COTIME_HOLDOVER;
+  return reading;
+}
+
+// Meant for one call of the library. It reads each part of the page once at most, and only as much history as
+// it needs.
+class Translator {
+ public:
+  Translator(const transport::TranslationPage& page, Scale scale, Watch watch = Watch::kKept);
+
+  // Both return 0 or a negative errno, as cotime.h says, and leave `result` alone on failure.
+  [[nodiscard]] int from_reference(const cotime_reading& reading, cotime_reading& result);
+  [[nodiscard]] int to_reference(std::int64_t time_ns, const cotime_reading& now, cotime_reading& result);
+
+  [[nodiscard]] const std::optional<records::Translation>& latest() const { return latest_; }
+
+ private:
+  // A segment, and how far the ones after it carry on from it.
+  struct Position {
+    records::Segment segment;
+    HostTime unbroken_until = HostTime::max();  // No bound reaches past this.
+    bool reaches_on = true;                     // No segment starts where this one ends.
+  };
+
+  // Newest first.
+  struct History {
+    explicit History(std::uint64_t closed)
+        : unread(closed), oldest(closed - std::min<std::uint64_t>(closed, places.size())) {}
+
+    std::array<Position, transport::TranslationPage::kPastSegments> places;
+    std::size_t count = 0;
+    std::uint64_t unread;  // The page's count of closed segments, less those that were tried.
+    std::uint64_t oldest;
+  };
+
+  [[nodiscard]] int check(const cotime_reading& reading) const;
+  [[nodiscard]] bool predicts(const cotime_reading& now) const;
+  [[nodiscard]] bool read_older(History& history) const;
+  template <class StartsLater>
+  [[nodiscard]] const Position& seek(const StartsLater& starts_later);
+  [[nodiscard]] static double bound(const Position& place, HostTime time, double uncertainty);
+
+  const transport::TranslationPage& page_;
+  Scale scale_;
+  Watch watch_;
+  std::optional<records::Translation> latest_;
+  Position open_;
+  std::optional<History> history_;
+};
+
+[[nodiscard]] cotime_standing standing_at(const records::Translation& translation, HostTime now);
+
+}  // namespace cotime::clock

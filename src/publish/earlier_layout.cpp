@@ -1,0 +1,52 @@
+#include "publish/earlier_layout.h"
+
+#include <unistd.h>
+
+#include <array>
+
+#include "base/errors.h"
+
+namespace cotime::clock {
+namespace {
+
+struct Header {
+  std::uint64_t magic;
+  std::uint64_t version;
+  BootId boot;
+  std::array<std::uint64_t, 3> other;
+  std::uint64_t counter_file;
+};
+
+// The head is four times the generation in force, plus flags.
+constexpr off_t kHeadAt = 3328;
+constexpr std::uint64_t kMoved = 2;
+
+using EntryWords = std::array<std::uint64_t, 32>;
+constexpr off_t kEntriesAt = 12288;
+constexpr std::uint64_t kEntries = 2048;
+enum Word : std::uint8_t { kStart = 4, kEpoch = 10, kTimescale = 19 };
+
+template <class Part>
+bool read_at(const platform::Descriptor& file, off_t offset, Part& part) {
+  return ::pread(file.get(), &part, sizeof part, offset) == sizeof part;
+}
+
+}  // namespace
+
+std::optional<Reach> end_earlier_page(const platform::Descriptor& page, const PageHeader& ours) {
+  Header header{};
+  std::uint64_t head = 0;
+  if (!read_at(page, 0, header) || header.version != kEarlierVersion || header.boot != ours.boot ||
+      !read_at(page, kHeadAt, head))
+    return std::nullopt;
+  head |= kMoved;
+  if (::pwrite(page.get(), &head, sizeof head, kHeadAt) != sizeof head)
+    throw_errno("cannot end the earlier page");
+  EntryWords entry{};
+  if (!read_at(page, kEntriesAt + static_cast<off_t>(head / 4 % kEntries * sizeof entry), entry) ||
+      header.counter_file != ours.counter_file || entry[kEpoch] == 0)
+    return std::nullopt;
+  return Reach{host_time(static_cast<std::int64_t>(entry[kStart])), entry[kEpoch], entry[kTimescale]};
+}
+
+}  // namespace cotime::clock

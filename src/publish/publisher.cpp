@@ -1,0 +1,192 @@
+#include "publish/publisher.h"
+
+#include "base/random.h"
+#include "clock/epoch.h"
+#include "transport/prompt_store.h"
+
+namespace cotime::clock {
+namespace {
+
+std::uint64_t epoch_of(const Entry& entry) { return entry.terms.is_set() ? entry.terms.next.model.epoch : 0; }
+
+}  // namespace
+
+Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
+    : faults_(faults), owner_(page, sources), spent_consents_(sources.state, "ended-consents") {
+  // So that a missing guard is known before it is needed.
+  static_cast<void>(transport::PromptStore(transport::kMostAllowed));
+  PageOwner::Found found = owner_.find();
+  if (found.files) {
+    // Nothing more may be published on a page whose readers miss the markers.
+    if (!found.has_region) found.files->notes.lost = true;
+    writer_.emplace(found.files->notes.shared, faults_);
+    inherited_ = writer_->current();
+    auto note = AgentArea::of(found.files->page).note.read();
+    if (!note) note = note_in(found.files->ceiling_file).read();  // A death may have torn one of the two.
+    if (note && note->boot == boot() && note->epoch == epoch_of(writer_->entry())) note_ = *note;
+  }
+  if (found.files && found.has_ceiling && !writer_->lost()) {
+    owner_.resume(*found.files);
+    files_ = std::move(found.files);
+  } else {
+    replace(found);
+  }
+  had_time_ = had_time_ || writer_->entry().terms.is_set();
+  if (note_.consent.stands() && spent_consents_.lists(note_.given_in).value_or(false)) note_.consent = {};
+  keep_note();
+  // A handle that has had a time must not be told that there is none. Until then it reads on as it can.
+  if (!owner_.installed(*files_) && (!had_time_ || writer_->entry().terms.is_set())) owner_.install(*files_);
+  if (owner_.installed(*files_)) owner_.claim(*files_, writer_->entry().terms.is_set());
+  catch_up();
+  caught_up_ = true;
+  calls_for_mending_ |= !owner_.has(*files_);
+}
+
+// For an agent that finds the files lost.
+void Publisher::replace(PageOwner::Found& found) {
+  MappedFiles next = owner_.draft();
+  std::optional<Remains> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
+  EpochNote note;
+  std::optional<Reach> reach = owner_.end_named(note);
+  // The page is then an older copy, which has been written back.
+  const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
+  if (remains && !outdated) next->page.agent_area = found.files->page.agent_area;
+  if (remains && !outdated && remains->entry.terms.is_set()) {
+    if (reach && reach->time > remains->ceiling.top()) remains->ceiling = Cover::of(reach->time, 0);
+    if (!found.has_region) remains->view.markers.signal = {0};
+    return succeed(std::move(next), *remains, found.has_region);
+  }
+  inherited_ = {};
+  note_ = note;
+  if (!reach) note_.consent = found.drafted;
+  const View view = view_of(next->notes.shared, {{0}});
+  const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
+  had_time_ = reach || found.is_trace || destroyed || owner_.recalls_a_time(*next);
+  // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
+  const records::Dated& date = view.marked;
+  if (had_time_ && !reach && date.timescale != 0 && date.time >= view.host.time)
+    reach = {date.time, date.timescale, date.timescale};
+  begin(std::move(next), reach ? adrift_entry(random_word(), view, reach->time,
+                                              drawn_epoch(reach->epoch, random_word()), reach->timescale)
+                               : unset_entry(random_word(), view));
+}
+
+bool Publisher::mend(const std::filesystem::path& region) {
+  const bool moves = owner_.moves_to(*files_, region);
+  if (const std::uint64_t spent = last_spent_) spent_consents_.keep(spent);
+  std::unique_lock mending(mending_);
+  stranded_ = stranded_ || moves;
+  if (caught_up_) retired_.clear();
+  const bool broken = stranded_ || writer_->lost() || files_->notes.lost;
+  bool is_set = writer_->entry().terms.is_set();
+  mending.unlock();
+
+  const bool mended = owner_.mend();
+  if (region.empty()) return mended;
+  const bool lost = broken || !owner_.has(*files_) || files_->claim().page == records::Claim::kCutShort;
+  if (lost) {
+    MappedFiles next = owner_.draft();
+    mending.lock();
+    const bool region_kept = !stranded_ && files_->claim().page == files_->notes.header.claim;
+    next->page.agent_area = files_->page.agent_area;
+    Remains remains = writer_->end();
+    // Readers of a region that has only been replaced still see its markers.
+    if (!stranded_ && !region_kept) remains.view.markers.signal = {0};
+    succeed(std::move(next), remains, region_kept);
+    is_set = writer_->entry().terms.is_set();
+    mending.unlock();
+  }
+  if (!owner_.installed(*files_) && (is_set || !had_time_)) owner_.install(*files_);
+  if (owner_.installed(*files_)) owner_.claim(*files_, is_set);
+  return mended || lost;
+}
+
+void Publisher::succeed(MappedFiles next, const Remains& remains, bool region_kept) {
+  const auto new_region = region_kept ? std::nullopt : std::optional{view_of(next->notes.shared, {{0}})};
+  const std::uint64_t epoch = drawn_epoch(epoch_of(remains.entry), random_word());
+  const auto [first, found] = succeeded(remains, epoch, new_region);
+  if (unreported_ == Disruption::kNone) unreported_ = found;
+  if (first.found_wrong) retracted_in_mending_ = first.found_wrong;
+  note_.epoch = epoch_of(remains.entry);
+  begin(std::move(next), first);
+  handed_over_ = true;
+}
+
+void Publisher::begin(MappedFiles next, const Entry& first) {
+  Writer::begin(next->page, next->ceiling_file.word, first);
+  writer_.emplace(next->notes.shared, faults_);
+  if (files_) retired_.push_back(std::move(files_));
+  files_ = std::move(next);
+  // The host names the epoch of the last report, and no round may have come since the last loss.
+  if (caught_up_ || retired_.empty()) note_.former = note_.epoch;
+  note_.epoch = epoch_of(first);
+  keep_note();
+  caught_up_ = stranded_ = wanted_mending_ = false;
+}
+
+void Publisher::keep_note() {
+  note_.boot = owner_.boot();
+  note_.epoch = epoch_of(writer_->entry());
+  note_.generation = writer_->entry().terms.generation;
+  note_.timescale = writer_->entry().terms.next.timescale;
+  AgentArea::of(files_->page).note.write(note_);
+  note_in(files_->ceiling_file).write(note_);
+}
+
+bool Publisher::permit(Consent consent) {
+  if (consent == shown_note_.consent) return true;
+  const std::unique_lock staying(mending_, std::try_to_lock);
+  if (!staying) return false;
+  if (!note_.consent.stands()) note_.given_in = note_.epoch;
+  note_.consent = shown_note_.consent = consent;
+  keep_note();
+  return true;
+}
+
+// Brings the timing thread's own members up to date.
+void Publisher::catch_up() {
+  if (note_.generation != writer_->entry().terms.generation) keep_note();
+  const bool lost = stranded_ || writer_->lost();
+  counter_ = files_->notes.shared.counter;
+  current_ = writer_->current();
+  next_switch_ = writer_->next_switch();
+  disruptions_ = writer_->entry().terms.disruptions;
+  area_ = &AgentArea::of(files_->page);
+  shown_note_ = note_;
+  if (const auto wrong = std::exchange(retracted_in_mending_, std::nullopt)) retracted_ = wrong;
+  if (const auto wrong = writer_->take_retracted()) retracted_ = wrong;
+  calls_for_mending_ |= !std::exchange(wanted_mending_, lost) && lost;
+}
+
+Disruption Publisher::check() {
+  faults_.checking();
+  const std::unique_lock staying(mending_, std::try_to_lock);
+  has_looked_ = staying.owns_lock();
+  if (!has_looked_) return Disruption::kNone;
+  const Disruption found = writer_->check();
+  catch_up();
+  caught_up_ = true;
+  if (unreported_ == Disruption::kNone) unreported_ = found;
+  has_looked_ = !stranded_ && !writer_->lost();
+  return has_looked_ ? std::exchange(unreported_, Disruption::kNone) : Disruption::kNone;
+}
+
+void Publisher::publish(ClockModel model) {
+  const std::unique_lock staying(mending_, std::try_to_lock);
+  // A model that was made before the last new files is of the old ones' epoch.
+  if (!staying || !caught_up_ || stranded_) return;
+  // Nobody can tell any more what the lost files' readers have seen in the timescale's own epoch.
+  if (had_time_ && note_.epoch == 0) model.epoch = drawn_epoch(model.epoch, files_->notes.header.claim);
+  writer_->publish(model);
+  const Entry& entry = writer_->entry();
+  if (epoch_of(entry) != note_.epoch && note_.epoch != 0) {
+    if (note_.consent.stands()) last_spent_ = note_.given_in;
+    calls_for_mending_ |= note_.consent.stands();
+    note_ = {};
+  } else if (epoch_of(entry) != note_.epoch) {
+    calls_for_mending_ = true;  // The page may be waiting for its name.
+  }
+  catch_up();
+}
+
+}  // namespace cotime::clock

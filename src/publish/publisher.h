@@ -1,0 +1,110 @@
+// The agent's clock: a Writer, and the files that it writes. Lost files have one rule. The agent ends them,
+// and makes new ones in a new epoch, no lower than any ceiling that it can still see.
+//
+// One thread calls mend(), and another all the rest.
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "clock/writer.h"
+#include "publish/page_owner.h"
+
+namespace cotime::clock {
+
+class Publisher {
+ public:
+  using Area = std::span<std::byte, sizeof(AgentArea::memory)>;
+
+  // Creates the files, or takes over those that an earlier agent left in this boot.
+  // Throws if another agent owns them.
+  Publisher(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults);
+
+  // These are as Writer's, and as of the last check() or publish().
+  [[nodiscard]] Disruption check();
+  [[nodiscard]] const ClockModel& current() const { return current_; }
+  [[nodiscard]] RawTime next_switch() const { return next_switch_; }
+  void publish(ClockModel model);
+  [[nodiscard]] std::optional<Stretch> take_retracted() { return std::exchange(retracted_, std::nullopt); }
+  [[nodiscard]] std::uint32_t disruptions() const { return disruptions_; }
+  [[nodiscard]] const platform::Counter& counter() const { return counter_; }
+
+  // False if the last check() met mend() at work, or found the files lost. It then says nothing of a
+  // disruption, but a later one does.
+  [[nodiscard]] bool has_looked() const { return has_looked_; }
+
+  // Of the epoch in force. Its consent ends with that epoch, unless lost files end it.
+  [[nodiscard]] const EpochNote& note() const { return shown_note_; }
+  // Replaces that consent. False, with nothing done, if it met mend() at work.
+  bool permit(Consent consent);
+
+  // Memory for the agent's own use, which outlasts it as the page does. A new page starts with what is left
+  // of it.
+  [[nodiscard]] Area agent_area() const { return Area{area_->memory}; }
+
+  // Names this boot of this guest.
+  [[nodiscard]] std::uint64_t boot() const { return owner_.boot(); }
+
+  // Whether the clock had been set before this agent began, and the model that was then left, if any was.
+  [[nodiscard]] bool had_earlier_page() const { return had_time_; }
+  [[nodiscard]] const ClockModel& inherited() const { return inherited_; }
+
+  // True once after each new page that goes on from another.
+  [[nodiscard]] bool take_handover() { return handed_over_.exchange(false); }
+
+  // True once, when mend() has work that should not wait.
+  [[nodiscard]] bool take_call_for_mending() { return std::exchange(calls_for_mending_, false); }
+
+  // Makes new files if one is lost, or if `region` is another than theirs, and makes the lock and the socket
+  // again. `region` is empty while the guest has none. True if it had to do any of that. Throws if it cannot,
+  // and may be called again.
+  bool mend(const std::filesystem::path& region);
+
+ private:
+  void replace(PageOwner::Found& found);
+  void succeed(MappedFiles next, const Remains& remains, bool region_kept);
+  void begin(MappedFiles next, const Entry& first);
+  void keep_note();
+  void catch_up();
+
+  platform::FaultPoints& faults_;
+  PageOwner owner_;
+  DiskNote
+      spent_consents_;  // By the epochs that they were given in. It speaks against old copies of the files.
+  std::atomic<std::uint64_t> last_spent_{0};
+  std::atomic<bool> handed_over_{false};
+  bool had_time_ = false;
+  ClockModel inherited_;
+
+  // The timing thread never waits for this, but leaves out a publication. It guards the members below it.
+  std::mutex mending_;
+  MappedFiles files_;
+  std::vector<MappedFiles>
+      retired_;             // The timing thread uses their areas and counters until it has caught up.
+  bool caught_up_ = false;  // With the last new files.
+  std::optional<Writer> writer_;
+  EpochNote note_;
+  Disruption unreported_ = Disruption::kNone;
+  std::optional<Stretch> retracted_in_mending_;
+  bool stranded_ = false;  // The region is another, and there is no page for it yet.
+  bool wanted_mending_ = false;
+
+  // The timing thread's own.
+  platform::Counter counter_{0};
+  ClockModel current_;
+  RawTime next_switch_{};
+  AgentArea* area_ = nullptr;
+  EpochNote shown_note_;
+  std::uint32_t disruptions_ = 0;
+  std::optional<Stretch> retracted_;
+  bool has_looked_ = false;
+  bool calls_for_mending_ = false;
+};
+
+}  // namespace cotime::clock

@@ -1,0 +1,1 @@
+cotime_test(publish OPTIMISED cotime_publish cotime::cotime)
