@@ -1,6 +1,6 @@
 """Hosts with no idle core, and what an idle one costs. Any release can be measured, on its default settings.
 
-Each guest, each loop outside a guest and the daemon is a session, and so a scheduling group of equal weight.
+Each guest, each loop outside a guest and the daemon is a session, and so a scheduling group.
 """
 
 import os
@@ -21,6 +21,8 @@ PATIENCE_S = 8
 STEADY_S = 20
 PAUSE_S = 0.3
 SETTLING_S = 6
+# The most that a session can have: 87 times the usual weight, where cotime.slice has 100.
+WEIGHTY = ("sh", "-c", 'echo -20 >/proc/self/autogroup && exec "$@"', "sh")
 
 
 def loop() -> str:
@@ -66,34 +68,43 @@ def background_wake_ups(host: Host, seconds: float) -> list[Figure]:
             for (name, most, process, threads), count in zip(groups, before)]
 
 
+def require(privilege: str, *command: str) -> None:
+    if subprocess.run([*command, "true"], start_new_session=True, capture_output=True).returncode:
+        raise PermissionError(f"this user may not give {privilege}")
+
+
+def confined(cores: Sequence[int], real_time: bool = False) -> list[str]:
+    """With `real_time` a program keeps the suite's own privilege. Otherwise it has none."""
+    capability = "--bounding-set -sys_nice" if os.geteuid() == 0 else ""
+    limits = "" if real_time else f"{capability} prlimit --rtprio=0 --nice=0"
+    return shlex.split(f"setpriv --pdeathsig KILL {limits} taskset --cpu-list {','.join(map(str, cores))}")
+
+
 class FullHost(Host):
     """Its loops run at once. The daemon and the agents wait for boot()."""
 
     def __init__(self, rig: Rig, stack: ExitStack, guests: int, cores: Sequence[int], busy_guests: bool,
                  agent_options: Sequence[str]) -> None:
         super().__init__(rig, stack, guests, agent_options, "off")
+        if rig.packaged_weight:
+            require("the packaged weight", *WEIGHTY)
+        if rig.real_time != "none":
+            require("a real-time priority", "chrt", "--fifo", "99")
         self.cores = cores
         gate, self.gate = os.pipe()
         stack.callback(os.close, gate)
         self.agents = []
         for guest in range(guests):
             script = f"({loop()} &); " * busy_guests + 'read -r _; exec "$@"'
-            self.agents.append(self.launch_agent(
-                guest, [*self.confined([cores[guest % len(cores)]] if busy_guests else cores),
-                        "sh", "-c", script, "sh"], gate))
+            wrapper = confined([cores[guest % len(cores)]] if busy_guests else cores, rig.real_time == "all")
+            self.agents.append(self.launch_agent(guest, [*wrapper, "sh", "-c", script, "sh"], gate))
         for core in () if busy_guests else cores:
-            self.launch([*self.confined([core]), "sh", "-c", loop()], {})
-
-    @staticmethod
-    def confined(cores: Sequence[int]) -> list[str]:
-        """With no privilege, since an agent in a VM cannot raise its vCPU's priority either."""
-        capability = "--bounding-set -sys_nice" if os.geteuid() == 0 else ""
-        return shlex.split(f"setpriv --pdeathsig KILL {capability} prlimit --rtprio=0 --nice=0 "
-                           f"taskset --cpu-list {','.join(map(str, cores))}")
+            self.launch([*confined([core]), "sh", "-c", loop()], {})
 
     def start_daemon(self) -> float:
         start = now()
-        self.daemon = self.launch_daemon(self.confined(self.cores))
+        self.daemon = self.launch_daemon([*WEIGHTY * self.rig.packaged_weight,
+                                          *confined(self.cores, self.rig.real_time != "none")])
         return start
 
     def boot(self) -> float:

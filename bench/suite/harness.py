@@ -15,9 +15,16 @@ SOURCE = Path(__file__).resolve().parents[2]
 
 @dataclass(frozen=True)
 class Rig:
-    prefix: Path  # A build tree, made with -DCOTIME_TESTS=ON.
+    prefix: Path  # The build tree or installation that is measured.
     out: Path  # This case's own folder.
     seconds: float | None = None  # For the cases whose length may be chosen.
+    tools: Path = SOURCE / "build"  # This checkout's build, whose programs load and watch a host.
+    packaged_weight: bool = False  # Of a full host's daemon.
+    real_time: str = "none"  # Who on a full host may take a real-time priority: none, daemon or all.
+
+    def with_library(self) -> dict[str, str]:
+        """An environment in which one of the tools uses the measured release's library."""
+        return {"LD_PRELOAD": str(self.prefix / "lib/libcotime.so")}
 
 
 def scratch_address() -> str:

@@ -13,7 +13,7 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from functools import partial
 from multiprocessing import SimpleQueue
 from pathlib import Path
@@ -24,9 +24,9 @@ from figures import Outcome
 from harness import SOURCE, Rig
 
 
-def run_case(prefix: Path, out: Path, seconds: float | None, name: str) -> Outcome | str:
+def run_case(whole: Rig, name: str) -> Outcome | str:
     """A text says why it could not run."""
-    rig = Rig(prefix, out / name, seconds)
+    rig = replace(whole, out=whole.out / name)
     rig.out.mkdir(parents=True, exist_ok=True)
     try:
         return CASES[name](rig)
@@ -61,6 +61,12 @@ def main() -> int:
     parser.add_argument("--prefix", type=Path, default=SOURCE / "build",
                         help="the build tree to measure, made with -DCOTIME_TESTS=ON; "
                              "full-host, thousand and cpu take any build or installation, of any release")
+    parser.add_argument("--tools", type=Path, default=SOURCE / "build",
+                        help="this checkout's build tree, whose programs load and watch those hosts")
+    parser.add_argument("--packaged-weight", action="store_true",
+                        help="give a full host's daemon about the CPU weight of cotime.slice; needs root")
+    parser.add_argument("--real-time", choices=("none", "daemon", "all"), default="none",
+                        help="who on a full host may take a real-time priority; all means the agents too")
     parser.add_argument("--out", type=Path, default=SOURCE / "build/bench-out",
                         help="for bench.json, and each case's report and logs")
     parser.add_argument("--jobs", type=int, choices=range(1, max(cores // 2, 1) + 1), default=1, metavar="N",
@@ -83,12 +89,14 @@ def main() -> int:
 
     results: dict[str, object] = {}
     report = {"prefix": str(prefix), "cores": cores, "jobs": arguments.jobs,
+              "packaged_weight": arguments.packaged_weight, "real_time": arguments.real_time,
               "load_at_start": os.getloadavg()[0], "cases": results}
     outcomes: dict[str, Outcome] = {}
     if not arguments.brief:
         print(f"{prefix} on {cores} cores")
         table.print_heading()
-    run = partial(run_case, prefix, arguments.out.resolve(), arguments.seconds)
+    run = partial(run_case, Rig(prefix, arguments.out.resolve(), arguments.seconds, arguments.tools.resolve(),
+                                arguments.packaged_weight, arguments.real_time))
     for name, outcome in run_cases(run, [*dict.fromkeys(chosen)], arguments.jobs):
         if isinstance(outcome, str):
             results[name] = {"could_not_run": outcome}

@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import IO
 
 from figures import Figure, Outcome
-from harness import SOURCE, Rig
+from harness import Rig
 
 
 def now() -> float:
@@ -66,11 +66,8 @@ class Watch:
 @contextmanager
 def watching(rig: Rig, clocks: Sequence[Path], spare_cores: Sequence[int] = ()) -> Iterator[Watch]:
     """With no spare core the watcher asks for real-time priority, so that it sees changes at once."""
-    program = rig.prefix / "bench/bench_watcher"
-    environment = dict(os.environ)
-    if not program.exists():  # An older build, or an installation.
-        program = SOURCE / "build/bench/bench_watcher"
-        environment["LD_PRELOAD"] = str(rig.prefix / "lib/libcotime.so")
+    program = rig.tools / "bench/bench_watcher"
+    environment = os.environ | rig.with_library()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     changes, breaches = rig.out / "changes.log", rig.out / "breaches.log"
     with changes.open("w") as output, breaches.open("w") as errors, changes.open() as lines, subprocess.Popen(
