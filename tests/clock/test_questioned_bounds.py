@@ -71,15 +71,22 @@ def test_a_region_that_is_lost_in_an_outage_is_judged_after_it(plant, cut, jump)
 
 
 def is_found_wrong_on_the_next_page(plant, guest):
+    """A page that keeps the old bound is SYNCED before any exchange has judged that."""
     plant.start_daemon()
     guest.start_agent("SYNCED")
+    started = guest.status()["time_ns"]
 
-    def log_after_recovery():
+    def is_judged():
+        status = guest.status()
+        return status["status"] == "SYNCED" and status["time_ns"] - status["since_last_sample_ns"] > started
+
+    def log_with_marker():
         events = plant.in_guest(guest.name, "events")
-        return (events[-1].get("to"), events[-1].get("epoch")) == ("SYNCED", epoch) and events
+        return any(event["cause"] == "marker" and event["time_ns"] > started for event in events) and events
 
-    epoch = guest.status()["epoch"]
-    return "found_wrong" in [event["cause"] for event in wait_for(log_after_recovery, 20, "recovery")]
+    wait_for(is_judged, 20, "exchange")
+    guest.mark()  # Once that is in the log, so is all before it.
+    return "found_wrong" in [event["cause"] for event in wait_for(log_with_marker, 20, "marker")]
 
 
 @pytest.mark.parametrize("jump", [0, SECOND // 1000, -SECOND // 1000])

@@ -79,7 +79,7 @@ cotime_reading cotime_now(cotime_clock* clock) {
   // Up and down by 300 ns, at 2%.
   if (slews_fast && reading.status != COTIME_UNSYNCED)
     shift(reading, std::abs(reading.time_ns % 30'000 - 15'000) / 50);
-  if (aims_past_zero && reading.disruptions > 0) shift(reading, -2000);
+  if (aims_past_zero && reading.status != COTIME_UNSYNCED) shift(reading, -2000);
   if (caps_bound) reading.error_ns = std::min<std::int64_t>(reading.error_ns, 1001);
   // Once in each thread, and where two reads are so close that the time stays within its bound.
   if (steps_back && reading.status == COTIME_SYNCED && reading.time_ns - last_ns < 250 &&
