@@ -70,6 +70,29 @@ def end_session(process: Process) -> None:
         process.wait()
 
 
+def oscillator_options(rig: Rig, oscillator: str) -> list[str]:
+    """A process shares the host's oscillator by default. A release without the option knows own ones."""
+    usage = subprocess.run([rig.prefix / "bin/cotime-guest", "--help"], capture_output=True, text=True).stdout
+    return ["--oscillator", "own"] if oscillator == "own" and "--oscillator" in usage else []
+
+
+class Gate:
+    """Holds launches just before their last exec, so that they start together and no wrapper is timed."""
+
+    def __init__(self, stack: ExitStack) -> None:
+        reading, writing = os.pipe()
+        self.exit = reading  # A launch's standard input.
+        self.ends = [stack.enter_context(open(reading, "rb")), stack.enter_context(open(writing, "wb"))]
+
+    @staticmethod
+    def wrapper(outer: Sequence[str] = TIED, first: str = "") -> list[str]:
+        return [*outer, "sh", "-c", first + 'read -r _; exec "$@"', "sh"]
+
+    def open(self) -> None:
+        for end in self.ends:
+            end.close()
+
+
 class Host:
     daemon: Process
     agents: list[Process]
@@ -83,15 +106,25 @@ class Host:
         self.log = stack.enter_context((rig.out / "by-hand.log").open("w"))
         self.agent_options = agent_options
         self.metrics = metrics
-        # Each has its own folders, as a VM does. On a full host they would queue for a shared one's lock.
-        self.clocks = [self.shared / f"g{guest}" / "clock" for guest in range(guests)]
-        for clock in self.clocks:
-            clock.parent.mkdir()
-            (self.disk / clock.parent.name).mkdir()
+        self.clocks: list[Path] = []
+        for _ in range(guests):
+            self.add_guest()
+        self.dead_daemons_cpu_s = 0.0
         self.readings = self.disk / "readings"
         self.breaches = rig.out / "breaches.log"
 
         stack.enter_context(supervisor(self.shared / "notify"))
+
+    def add_guest(self) -> int:
+        """Each has its own folders, as a VM does. On a full host they would queue for a shared one's lock."""
+        guest = len(self.clocks)
+        self.clocks.append(self.shared / f"g{guest}/clock")
+        for folder in (self.shared, self.disk):
+            (folder / f"g{guest}").mkdir()
+        return guest
+
+    def gate(self) -> Gate:
+        return Gate(self.stack)
 
     def launch(self, command: Sequence[str | Path], environment: dict[str, str],
                stdin: int | None = None) -> Process:
@@ -104,10 +137,10 @@ class Host:
     def command(self, program: str, *options: str | Path) -> list[str | Path]:
         return [self.rig.prefix / "bin" / program, "--regions", self.shared / "regions", *options]
 
-    def launch_daemon(self, wrapper: Sequence[str] = TIED) -> Process:
+    def launch_daemon(self, wrapper: Sequence[str] = TIED, stdin: int | None = None) -> Process:
         watched = {"NOTIFY_SOCKET": str(self.shared / "notify")}
         return self.launch([*wrapper, *self.command("cotime-host", "--state", self.disk / "host",
-                                                    "--metrics", self.metrics)], watched)
+                                                    "--metrics", self.metrics)], watched, stdin)
 
     def launch_agent(self, guest: int, wrapper: Sequence[str] = TIED, stdin: int | None = None) -> Process:
         command = self.command("cotime-guest", "--name", f"g{guest}", "--identity", f"g{guest}", "--clock",

@@ -1,14 +1,18 @@
 """Every case of the suite, by name. The part before the first slash is its row."""
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 import host_cases
 import program_cases
 import virtual_cases
 from commands import commands
+from costs import agent_cost, idle_host
 from figures import Outcome
-from full_host import full_host, idle_host
+from full_host import Layout
+from goals import Goal, measure
+from host_faults import churn, crash_loop
 from libvirt_commands import libvirt_commands
 from outage import outage
 from harness import Rig
@@ -17,9 +21,10 @@ from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, POLLING, RING, SHARED,
 from soak import soak
 
 Case = Callable[[Rig], Outcome]
-ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice")
+ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice", "goal", "goal-own")
 # These have the machine to themselves, whatever --jobs says.
-ALONE = ("full-host", "thousand", "cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet")
+ALONE = ("full-host", "thousand", "cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet",
+         *(f"{row}/{case}" for row in ("goal", "goal-own") for case in ("512", "1024", "reads")))
 FAULTS = ("frequent-stalls", "saturated-ring", "preempted-daemon", "crash-loop", "short-outage")
 GUESTS = {"own-128": AS_WRITTEN, "own-auto": AUTO, "shared-128": SHARED, "shared-auto": SHARED | AUTO}
 WAYS = {"default": AS_WRITTEN, "ring": RING, "lane": LANE, "no-floors": NO_FLOORS,
@@ -68,17 +73,49 @@ def on_the_real_counter() -> dict[str, Case]:
     return cases | {f"commands/{guests}": partial(commands, guests) for guests in (1, 256)}
 
 
+def unprivileged(guests: int, cores: int) -> Layout:
+    return Layout(guests, cores, busy_guests=guests <= 24, packaged_weight=False, real_time="none")
+
+
 def on_a_full_host() -> dict[str, Case]:
     cases: dict[str, Case] = {}
     for oscillator, cpu_target in (("shared", 8), ("own", 35)):
         for guests, cores, synced_in_s in ((24, 8, 0.5), (24, 4, 1), (24, 2, 3), (256, 8, 1), (256, 4, 2),
                                            (512, 4, 3)):
-            cases[f"full-host/{guests}-on-{cores}/{oscillator}"] = partial(
-                full_host, guests=guests, cores=cores, oscillator=oscillator, synced_in_s=synced_in_s,
-                cpu_target=cpu_target if (guests, cores) == (24, 8) else None)
-        cases[f"thousand/{oscillator}"] = partial(full_host, guests=1024, cores=32, oscillator=oscillator,
-                                                  synced_in_s=3)
+            goal = Goal(unprivileged(guests, cores), synced_in_s, synced_in_s,
+                        cpu_target if (guests, cores) == (24, 8) else None)
+            cases[f"full-host/{guests}-on-{cores}/{oscillator}"] = partial(measure, goal, oscillator)
+        cases[f"thousand/{oscillator}"] = partial(measure, Goal(unprivileged(1024, 32)), oscillator)
     return cases
+
+
+def goals() -> dict[str, Case]:
+    """The main job's targets. `goal` has shared oscillators, and only it has targets for CPU."""
+    plant = Goal(Layout(512, 32, applications=True), 1, 0.3)
+    hosts = {
+        "512/boot": plant,
+        "512/crashes": replace(plant, meanwhile=crash_loop),
+        "512/churn": replace(plant, meanwhile=churn),
+        "loops/staggered": Goal(Layout(24, 4, controllers="staggered", real_time="all")),
+        "loops/drawn": Goal(Layout(24, 6, controllers="drawn", real_time="all")),
+        "loops/busy": Goal(Layout(24, 4, busy_guests=True, controllers="staggered", real_time="all")),
+        "128/on-2": Goal(Layout(128, 2, busy_machine=True)),
+        "24/on-8": Goal(Layout(24, 8, busy_guests=True), 0.15, 0.1, 7.5),
+        "24/on-4": Goal(Layout(24, 4, busy_guests=True)),
+        "24/on-2": Goal(Layout(24, 2, busy_guests=True)),
+        "256/on-4": Goal(Layout(256, 4), 0.5, 0.25, 25),
+        "256/bare": Goal(unprivileged(256, 4), 1.5, 1.5),
+        "1024/on-8": Goal(Layout(1024, 8), 1.2, 0.45, 65),
+        "1024/on-4": Goal(Layout(1024, 4))}
+    cases: dict[str, Case] = {}
+    for row, oscillator in (("goal", "shared"), ("goal-own", "own")):
+        for name, goal in hosts.items():
+            cases[f"{row}/{name}"] = partial(
+                measure, goal if oscillator == "shared" else replace(goal, cpu_percent=None), oscillator)
+        cases[f"{row}/agent"] = partial(agent_cost, oscillator=oscillator)
+        cases[f"{row}/ferrowind"] = partial(host_cases.true_error,
+                                            SHARED | AUTO if oscillator == "shared" else AS_WRITTEN)
+    return cases | {"goal/reads": program_cases.read_ratios}
 
 
 def in_virtual_time() -> dict[str, Case]:
@@ -88,8 +125,12 @@ def in_virtual_time() -> dict[str, Case]:
             "model": program_cases.model}
 
 
-CASES = on_a_full_host() | simulated() | on_the_real_counter() | in_virtual_time()
+CASES = goals() | on_a_full_host() | simulated() | on_the_real_counter() | in_virtual_time()
 
 
 def row_of(name: str) -> str:
     return name.partition("/")[0]
+
+
+def is_under(name: str, row: str) -> bool:
+    return f"{name}/".startswith(f"{row.rstrip('/')}/")

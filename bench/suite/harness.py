@@ -19,12 +19,13 @@ class Rig:
     out: Path  # This case's own folder.
     seconds: float | None = None  # For the cases whose length may be chosen.
     tools: Path = SOURCE / "build"  # This checkout's build, whose programs load and watch a host.
-    packaged_weight: bool = False  # Of a full host's daemon.
-    real_time: str = "none"  # Who on a full host may take a real-time priority: none, daemon or all.
+    # For a full host, in place of the case's own choice:
+    packaged_weight: bool | None = None
+    real_time: str | None = None  # Who may take a real-time priority: none, daemon or all.
 
-    def with_library(self) -> dict[str, str]:
-        """An environment in which one of the tools uses the measured release's library."""
-        return {"LD_PRELOAD": str(self.prefix / "lib/libcotime.so")}
+    def tool(self, name: str) -> list[str]:
+        """The command that runs one of the tools on the measured release's library."""
+        return ["env", f"LD_PRELOAD={self.prefix}/lib/libcotime.so", f"{self.tools}/bench/{name}"]
 
 
 def scratch_address() -> str:

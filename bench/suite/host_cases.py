@@ -2,6 +2,7 @@
 
 import json
 import shlex
+from dataclasses import replace
 from statistics import median
 
 from figures import Figure, Outcome
@@ -37,6 +38,14 @@ def ferrowind(setup: Setup, rig: Rig) -> Outcome:
         run.worst("recovery_ns", recovery_target_ms(setup)),
         Figure("wait in the saturated ring, median", max(waits, default=None), "ns"),
         run.faults_that_missed())
+
+
+def true_error(setup: Setup, rig: Rig) -> Outcome:
+    run = Simulation(rig, "scenarios/ferrowind.toml", setup)
+    columns = (("avoidable_dropouts", 0, "avoidable"), ("error_p99_ns", 100, "p99"),
+               ("error_worst_ns", 250, "error"))
+    return run.outcome(*(replace(run.worst(key, target), column=column) for key, target, column in columns),
+                       run.faults_that_missed())
 
 
 def hidden(direction: str, rig: Rig) -> Outcome:

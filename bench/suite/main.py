@@ -1,7 +1,8 @@
 """Measures each goal beside its floor or peer, prints a table, and writes OUT/bench.json.
 
 Name rows, such as `ferrowind`, or single cases, such as `ferrowind/own-128/ring`. With none it runs all but
-`long-outage`, `fleet`, `soak`, `thousand` and `slice`. It uses the cores that it inherits.
+`goal`, `goal-own`, `long-outage`, `fleet`, `soak`, `thousand` and `slice`.
+It uses the cores that it inherits.
 The exit code is 1 if a promise broke and 3 if a case could not run; a missed target is a figure, not a
 failure.
 """
@@ -19,7 +20,7 @@ from multiprocessing import SimpleQueue
 from pathlib import Path
 
 import table
-from cases import ALONE, CASES, ONLY_WHEN_NAMED, row_of
+from cases import ALONE, CASES, ONLY_WHEN_NAMED, is_under, row_of
 from figures import Outcome
 from harness import SOURCE, Rig
 
@@ -46,7 +47,7 @@ def run_cases(run: Callable[[str], Outcome | str], names: list[str],
     shares: SimpleQueue[list[int]] = SimpleQueue()
     for job in range(jobs):
         shares.put(cores[job * len(cores) // jobs:(job + 1) * len(cores) // jobs])
-    together = [name for name in names if row_of(name) not in ALONE]
+    together = [name for name in names if not any(is_under(name, row) for row in ALONE)]
     with ProcessPoolExecutor(jobs, initializer=take_cores, initargs=(shares,)) as pool:
         yield from zip(together, pool.map(run, together))
     yield from ((name, run(name)) for name in names if name not in together)
@@ -60,20 +61,22 @@ def main() -> int:
                         default=[row for row in rows if row not in ONLY_WHEN_NAMED])
     parser.add_argument("--prefix", type=Path, default=SOURCE / "build",
                         help="the build tree to measure, made with -DCOTIME_TESTS=ON; "
-                             "full-host, thousand and cpu take any build or installation, of any release")
+                             "goal, full-host, thousand and cpu take any release's build or installation")
     parser.add_argument("--tools", type=Path, default=SOURCE / "build",
                         help="this checkout's build tree, whose programs load and watch those hosts")
-    parser.add_argument("--packaged-weight", action="store_true",
-                        help="give a full host's daemon about the CPU weight of cotime.slice; needs root")
+    parser.add_argument("--packaged-weight", action=argparse.BooleanOptionalAction,
+                        help="give a full host's daemon about the CPU weight of cotime.slice, which needs "
+                             "root; by default the goals have it")
     parser.add_argument("--real-time", choices=("none", "daemon", "all"), default="none",
-                        help="who on a full host may take a real-time priority; all means the agents too")
+                        help="who on a full host may take a real-time priority; all means the agents too. "
+                             "By default the goals permit the daemon, and goal/loops all")
     parser.add_argument("--out", type=Path, default=SOURCE / "build/bench-out",
                         help="for bench.json, and each case's report and logs")
     parser.add_argument("--jobs", type=int, choices=range(1, max(cores // 2, 1) + 1), default=1, metavar="N",
                         help=f"cases at a time, each on its share of the cores, which is two or more; "
                              f"not {', '.join(ALONE)}")
-    parser.add_argument("--seconds", type=float, help="how long full-host and cpu measure a steady host; "
-                                                      "by default 20 and 6")
+    parser.add_argument("--seconds", type=float, help="how long a steady host is measured; by default 20, "
+                                                      "and 6 for cpu")
     parser.add_argument("--brief", action="store_true", help="print one line of bare figures for each case")
     arguments = parser.parse_args()
     if arguments.seconds is not None and not 0 < arguments.seconds <= 86_400:
@@ -81,7 +84,7 @@ def main() -> int:
 
     chosen: list[str] = []
     for row in arguments.rows:
-        found = [name for name in CASES if f"{name}/".startswith(f"{row.rstrip('/')}/")]
+        found = [name for name in CASES if is_under(name, row)]
         chosen += found or parser.error(f"there is no row {row}; the cases are {', '.join(CASES)}")
     prefix = arguments.prefix.resolve()
     if not (prefix / "bin/cotime").exists():
@@ -108,7 +111,7 @@ def main() -> int:
             (table.print_brief if arguments.brief else table.print_case)(name, outcome)
         (arguments.out / "bench.json").write_text(json.dumps(report, indent=1))
     table.print_totals(outcomes)
-    table.print_summary(outcomes)
+    table.print_summary({name: outcomes[name] for name in chosen if name in outcomes}, arguments.brief)
     return 1 if any(outcome.broken for outcome in outcomes.values()) else 3 * (len(outcomes) < len(results))
 
 

@@ -34,6 +34,15 @@ def reads(rig: Rig) -> Outcome:
     return Outcome(figures, raw={"reads": report})
 
 
+def read_ratios(rig: Rig) -> Outcome:
+    """Of any release, with 1, 4 and 16 threads on a handle."""
+    runs = json_from(SOURCE / "bench/with-clock", rig.prefix, *rig.tool("bench_reads"))["runs"]
+    return Outcome([Figure(f"{name} over clock_gettime, from {run['threads']}",
+                           run[f"{key}_over_clock_gettime"], "", target, column=f"{key}-{run['threads']}")
+                    for name, key, target in (("a read", "now", 1.25), ("a read with UTC", "utc", 1.7))
+                    for run in runs])
+
+
 def calls(state: str, rig: Rig) -> Outcome:
     """The program fails if an answer is wrong."""
     with running_host(rig, 1, ["--oscillator", "own"] * (state == "holdover")) as host:

@@ -1,5 +1,6 @@
 """Follows every guest's status with bench/watcher, through the measured build's own library."""
 
+import math
 import os
 import resource
 import subprocess
@@ -7,10 +8,13 @@ import time
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from statistics import median
 from typing import IO
 
 from figures import Figure, Outcome
 from harness import Rig
+
+PATIENCE_S = 8
 
 
 def now() -> float:
@@ -25,11 +29,14 @@ class Watch:
         # For each guest, the times at which it entered SYNCED and left it, in turn.
         self.changes: list[list[float]] = [[] for _ in range(guests)]
         self.worst_error_ns = 0
+        self.bounds: list[tuple[float, int]] = []  # While SYNCED, with their times.
 
     def catch_up(self) -> None:
         *whole, self.unfinished = (self.unfinished + self.lines.read()).split("\n")
         for line in whole:
-            guest, at_ns, synced, error_ns = map(int, line.split())
+            guest, at_ns, synced, error_ns, *bound_ns = map(int, line.split())
+            if synced and bound_ns:
+                self.bounds.append((at_ns / 1e9, bound_ns[0]))
             self.worst_error_ns = max(self.worst_error_ns, error_ns)
             if len(self.changes[guest]) % 2 != synced:
                 self.changes[guest].append(at_ns / 1e9)
@@ -43,17 +50,32 @@ class Watch:
                 return max(changes[-1] for changes in self.changes) - since
         return None
 
-    def availability(self, start: float, end: float) -> list[Figure]:
-        """The worst guest's. One that is not SYNCED at the start is outside from then on."""
+    def availability(self, start: float, end: float, own_faults: Sequence[float] = (),
+                     seen_by_others: int = 0) -> list[Figure]:
+        """The worst guest's. One that is not SYNCED at the start is outside from then on.
+
+        `own_faults` are when boots and pauses began. Each excuses the next spell outside, if that ends.
+        """
         self.catch_up()
-        dropouts = max(sum(start <= at <= end for at in changes[1::2]) for changes in self.changes)
-        outside = max(sum(max(0, min(back, end) - max(left, start))
-                          for left, back in zip([start, *changes[1::2]], [*changes[0::2], end]))
-                      for changes in self.changes)
+        dropouts, outside = seen_by_others, 0.0
+        for changes in self.changes:
+            spells = list(zip([start, *changes[1::2]], [*changes[0::2], math.inf]))
+            for began in own_faults:
+                left, back = next((spell for spell in spells if spell[1] > began), (began, math.inf))
+                if left >= began and back < math.inf:
+                    spells.remove((left, back))
+            dropouts = max(dropouts, sum(start < left <= end for left, _ in spells))
+            outside = max(outside, sum(max(0, min(back, end) - max(left, start)) for left, back in spells))
         never = sum(not changes or changes[0] > end for changes in self.changes)
         return [Figure("dropouts, worst guest", dropouts, target=0, column="dropouts"),
                 Figure("time outside SYNCED, worst guest", outside, "s", 0, column="outside"),
                 Figure("guests that never were SYNCED", never, target=0, column="never")]
+
+    def bound(self, start: float, end: float, target_ns: int | None = None) -> Figure:
+        self.catch_up()
+        bounds = [bound for at, bound in self.bounds if start <= at <= end]
+        return Figure("proved bound, median", median(bounds) if bounds else None, "ns", target_ns,
+                      column="bound")
 
     def outcome(self, error_target_ns: int | None = None) -> Outcome:
         self.catch_up()
@@ -66,13 +88,12 @@ class Watch:
 @contextmanager
 def watching(rig: Rig, clocks: Sequence[Path], spare_cores: Sequence[int] = ()) -> Iterator[Watch]:
     """With no spare core the watcher asks for real-time priority, so that it sees changes at once."""
-    program = rig.tools / "bench/bench_watcher"
-    environment = os.environ | rig.with_library()
     most_files = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     changes, breaches = rig.out / "changes.log", rig.out / "breaches.log"
     with changes.open("w") as output, breaches.open("w") as errors, changes.open() as lines, subprocess.Popen(
-            ["setpriv", "--pdeathsig", "KILL", "prlimit", f"--nofile={most_files}", program, *clocks],
-            stdout=output, stderr=errors, env=environment, start_new_session=True) as watcher:
+            ["setpriv", "--pdeathsig", "KILL", "prlimit", f"--nofile={most_files}",
+             *rig.tool("bench_watcher"), *clocks],
+            stdout=output, stderr=errors, start_new_session=True) as watcher:
         try:
             if spare_cores:
                 os.sched_setaffinity(watcher.pid, spare_cores)

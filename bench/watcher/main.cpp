@@ -1,5 +1,6 @@
-// Visits each guest's clock until it is killed, and prints a line only when something is new:
-// guest, the reference's time, 1 if SYNCED, and the worst true error so far while SYNCED, in ns.
+// Visits each guest's clock until it is killed. It prints a line when something is new, and now and then
+// otherwise: guest, the reference's time, 1 if SYNCED, and the worst true error so far while SYNCED, in ns.
+// The lines that come now and then end with the bound.
 // Every reading that breaks a promise is named on standard error.
 #include <chrono>
 #include <thread>
@@ -12,11 +13,13 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::int64_t kWidestBracketNs = 150;
+constexpr std::int64_t kBoundGapNs = 317'000'000;  // In step with no guest's rounds.
 
 struct Watched {
   cotime::bench::VisitedGuest clock;
   bool synced = false;
   std::int64_t worst_error_ns = 0;
+  std::int64_t next_bound_ns = 0;
 };
 
 void watch(std::size_t number, Watched& guest) {
@@ -27,10 +30,16 @@ void watch(std::size_t number, Watched& guest) {
       synced && seen.width() <= kWidestBracketNs
           ? std::max(seen.reading.time_ns - seen.before, seen.after - seen.reading.time_ns)
           : 0;
-  if (synced == guest.synced && error <= guest.worst_error_ns) return;
+  const bool due = seen.after >= guest.next_bound_ns;
+  if (!due && synced == guest.synced && error <= guest.worst_error_ns) return;
   guest.synced = synced;
   guest.worst_error_ns = std::max(guest.worst_error_ns, error);
-  std::printf("%zu %" PRId64 " %d %" PRId64 "\n", number, seen.after, synced ? 1 : 0, guest.worst_error_ns);
+  std::printf("%zu %" PRId64 " %d %" PRId64, number, seen.after, synced ? 1 : 0, guest.worst_error_ns);
+  if (due) {
+    guest.next_bound_ns = seen.after + kBoundGapNs;
+    std::printf(" %" PRId64, seen.reading.error_ns);
+  }
+  std::printf("\n");
 }
 
 }  // namespace

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import tomllib
 
+from applications import TALLY, Tally, plant_mix
 from figures import Figure
 from harness import SOURCE
 from samples import judge_samples
@@ -65,6 +66,32 @@ def test_a_watch_counts_a_guest_that_stays_out_as_well_as_one_that_leaves(tmp_pa
     for guests, expected in ((1, [2, 1.5, 0]), (2, [2, 8, 1])):
         watch = Watch(io.StringIO(lines + "0 95"), tmp_path, guests)
         assert [figure.value for figure in watch.availability(2, 10)] == expected
+
+
+def test_a_guests_own_boot_or_pause_excuses_one_spell_outside_and_only_if_it_ends(tmp_path):
+    for times, expected in (([1, 5.5, 6], [0, 0]), ([1, 2, 3, 5.5, 6], [1, 1]), ([1, 5.5, 6, 7, 9], [1, 2]),
+                            ([1, 4, 6], [1, 2]), ([1, 5.5], [1, 4.5]), ([], [0, 10])):
+        lines = "".join(f"0 {at * 1e9:.0f} {1 - turn % 2} 80\n" for turn, at in enumerate(times))
+        figures = Watch(io.StringIO(lines), tmp_path, 1).availability(0, 10, own_faults=[0, 5])
+        assert [figure.value for figure in figures[:2]] == expected, times
+
+
+def test_an_application_names_every_stamp_that_is_outside_its_bound(tmp_path):
+    prefix, tally = os.environ["COTIME_PREFIX"], tmp_path / "tally"
+    tally.write_bytes(bytes(TALLY.size))
+    application = f'{prefix}/bench/bench_application 7 "$COTIME_CLOCK" {tally} 10000 10 0 {os.getpid()}'
+    run = subprocess.run([SOURCE / "bench/with-clock", prefix, "sh", "-c",
+                          f"{application} 2>&1 | head -3000"],
+                         env={**os.environ, "HOST_OPTIONS": "--reference tai --steering-limit-ppm 0.1"},
+                         capture_output=True, text=True, timeout=60)
+    assert run.stdout.count(", guest 7: ") == 3000, run.stderr
+    assert Tally(*TALLY.unpack(tally.read_bytes())).stamps > 1000
+
+
+def test_a_plant_has_192_controllers_among_512_guests():
+    mix = plant_mix(512)
+    assert sum(work.fires_per_s >= 1000 for work in mix) == 192
+    assert 12e6 <= sum(work.stamps_per_s for work in mix) < 13e6
 
 
 def test_a_guest_that_never_syncs_is_caught():

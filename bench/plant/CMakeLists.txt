@@ -1,0 +1,6 @@
+foreach(program IN ITEMS application controller)
+  add_executable(bench_${program} ${program}.cpp)
+  target_include_directories(bench_${program} PRIVATE ${PROJECT_SOURCE_DIR}/bench)
+  target_link_libraries(bench_${program} PRIVATE cotime::cotime cotime_platform)
+  set_target_properties(bench_${program} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
+endforeach()
