@@ -24,9 +24,10 @@ void stop_guarding(const void* start) noexcept;
 
 // For an asm statement. If this one instruction meets a lost page and no zeros can be mapped, it is skipped,
 // and `lost` is set. That costs nothing until then, unlike a recovery point.
-#define COTIME_SKIPPED_IF_LOST(instruction)                                                     \
-  "1: " instruction "\n2:\n.pushsection cotime_skipped, \"a?\"\n.balign 4\n.long 1b - ., 2b - " \
-                    "1b\n.popsection"
+#define COTIME_SKIPPED_IF_LOST(instruction)                                   \
+  "1: " instruction                                                           \
+  "\n2:\n.pushsection cotime_skipped, \"a?\"\n.balign 4\n.long 1b - ., 2b - " \
+  "1b\n.popsection"
 
 // Where a thread goes on if a page is lost and no zeros can be mapped, as under a filter that fails mmap.
 using RecoveryPoint = std::array<void*, 5>;
