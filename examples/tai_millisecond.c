@@ -29,30 +29,14 @@ static int64_t raw_ns(void) {
   return now.tv_sec * INT64_C(1000000000) + now.tv_nsec;
 }
 
-/* The deadline is translated afresh each time, since the host's clock may be steered meanwhile. */
-static int fire_once(cotime_clock* clock, Firing* firing, cotime_reading* sample) {
-  const cotime_reading now = cotime_now(clock);
-  cotime_reading tai;
-  cotime_reading deadline;
-  int failure = cotime_to_tai(clock, &now, &tai);
-  if (failure != 0) return failure;
-  firing->millisecond = tai.time_ns / kPeriodNs + 1;
-  failure = cotime_from_tai(clock, firing->millisecond * kPeriodNs, &deadline);
-  if (failure != 0) return failure;
-
-  /* The translation's error comes out of the budget for the clock's. */
-  if (deadline.error_ns < kMaxErrorNs) {
-    firing->outcome =
-        cotime_wait_until(clock, deadline.time_ns, kToleranceNs, kMaxErrorNs - deadline.error_ns, NULL);
-  } else {
-    firing->outcome = COTIME_UNTRUSTED;
-  }
+static void fire_once(cotime_clock* clock, cotime_cycle* cycle, Firing* firing, cotime_reading* sample) {
+  cotime_tick tick;
+  firing->outcome = cotime_cycle_wait(cycle, &tick);
   /* A real actuator would fire here, if the outcome is COTIME_ON_TIME. */
   firing->before_ns = raw_ns();
   *sample = cotime_now(clock);
   firing->after_ns = raw_ns();
-  if (firing->outcome == COTIME_UNTRUSTED) nanosleep(&(struct timespec){0, kPeriodNs}, NULL);
-  return 0;
+  firing->millisecond = tick.deadline_ns / kPeriodNs;
 }
 
 int main(int argc, char** argv) {
@@ -64,14 +48,18 @@ int main(int argc, char** argv) {
   const size_t count = (size_t)(seconds * 1000);
   cotime_clock* clock = NULL;
   int failure = cotime_open(NULL, &clock);
+  cotime_cycle* cycle = NULL;
+  if (failure == 0)
+    failure = cotime_cycle_open_on(clock, COTIME_TAI, kPeriodNs, 0, kToleranceNs, kMaxErrorNs, &cycle);
 
   /* Samples become TAI a block at a time, while the host's history still holds them. */
   enum { kBlock = 100 };
   for (size_t first = 0; first < count && failure == 0; first += kBlock) {
     const size_t end = first + kBlock < count ? first + kBlock : count;
-    for (size_t i = first; i < end && failure == 0; ++i) failure = fire_once(clock, &firings[i], &samples[i]);
-    if (failure == 0) failure = cotime_to_tai_many(clock, &samples[first], end - first, &samples[first]);
+    for (size_t i = first; i < end; ++i) fire_once(clock, cycle, &firings[i], &samples[i]);
+    failure = cotime_to_tai_many(clock, &samples[first], end - first, &samples[first]);
   }
+  cotime_cycle_close(cycle);
   cotime_close(clock);
   if (failure != 0) {
     (void)fprintf(stderr, "tai_millisecond: %s\n", cotime_strerror(failure));

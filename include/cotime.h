@@ -103,6 +103,23 @@ int cotime_cycle_open(cotime_clock* clock, int64_t period_ns, int64_t phase_ns, 
                       int64_t max_error_ns, cotime_cycle** cycle);
 void cotime_cycle_close(cotime_cycle* cycle);
 
+/* A cycle whose ticks fall on the host's UTC or TAI, so that guests of different hosts agree. deadline_ns is
+ * on that timescale, and max_error_ns includes the translation's error; `woke` stays a reading of the
+ * reference. While the daemon is away, the cycle keeps to the line that the host's clock was on, with a bound
+ * that grows by the host's steering_limit_ppm. A step or a broken limit, once seen, is a disruption, and so
+ * is a leap second in UTC. Deadlines then start afresh, as in a new epoch. With no translation it is
+ * UNTRUSTED. */
+enum { COTIME_REFERENCE = 0, COTIME_UTC = 1, COTIME_TAI = 2 };
+int cotime_cycle_open_on(cotime_clock* clock, int timescale, int64_t period_ns, int64_t phase_ns,
+                         int64_t tolerance_ns, int64_t max_error_ns, cotime_cycle** cycle);
+
+/* The present on the cycle's timescale, with the bound and the disruptions that its waits go by. */
+cotime_reading cotime_cycle_now(cotime_cycle* cycle);
+
+/* On the cycle's timescale: up to when, with no more help from the agent or the daemon, the bound stays
+ * within max_error_ns, the clock stays SYNCED and no leap second disrupts it. 0 if that is not so now. */
+int64_t cotime_cycle_trusted_until(cotime_cycle* cycle);
+
 /* ON_TIME, LATE or UNTRUSTED, as for cotime_wait_until, or a negative errno. A disruption since the last tick
  * is UNTRUSTED too. While the clock cannot be trusted it still returns once a period, paced by the counter,
  * so that a loop can stop its axis. A caller that is behind gets the newest tick that is due, and never a
@@ -117,6 +134,16 @@ void cotime_cycle_done(cotime_cycle* cycle); /* Does nothing if this thread hold
 /* The same wait for a second thread, at less CPU. It hardly spins, and takes only a tick that is 10 us
  * overdue. */
 int cotime_cycle_back_up(cotime_cycle* cycle, cotime_tick* tick);
+
+/* For a caller that may have been held up since its wait: judges the tick that it holds again, by a fresh
+ * reading, which goes into `woke`. UNTRUSTED if it was so before, or if this thread does not hold that tick.
+ */
+int cotime_cycle_recheck(cotime_cycle* cycle, cotime_tick* tick);
+
+/* For event loops: a descriptor that is readable from shortly before each tick, or a negative errno. Then
+ * call cotime_cycle_wait, which spins for the rest and sets it again. Neither read it nor close it. The first
+ * call starts the schedule. */
+int cotime_cycle_fd(cotime_cycle* cycle);
 
 /* cotime_cycle_wait too is compiled as a loop in the caller's function. Nothing else should use these. */
 typedef struct {

@@ -90,20 +90,26 @@ class Clock {
     return {static_cast<Outcome>(result), typed(woke)};
   }
 
-  struct Tick {
+  template <class Scale>
+  struct TickOn {
     Outcome outcome;
-    time_point deadline;
+    std::chrono::time_point<Scale, duration> deadline;
     std::uint64_t missed;
     Reading reading;
   };
+  using Tick = TickOn<reference_clock>;
 
   // Threads may share it. It must not outlive its clock.
-  class Cycle {
+  template <class Scale, int kTimescale>
+  class CycleOn {
    public:
-    Cycle(const Clock& clock, duration period, duration phase, duration tolerance, duration max_error) {
+    using time_point = std::chrono::time_point<Scale, duration>;
+    using Tick = TickOn<Scale>;
+
+    CycleOn(const Clock& clock, duration period, duration phase, duration tolerance, duration max_error) {
       cotime_cycle* opened = nullptr;
-      check(cotime_cycle_open(clock.handle(), period.count(), phase.count(), tolerance.count(),
-                              max_error.count(), &opened));
+      check(cotime_cycle_open_on(clock.handle(), kTimescale, period.count(), phase.count(), tolerance.count(),
+                                 max_error.count(), &opened));
       cycle_.reset(opened);
     }
 
@@ -119,6 +125,27 @@ class Clock {
 
     void done() noexcept { cotime_cycle_done(cycle_.get()); }
 
+    [[nodiscard]] Tick recheck(const Tick& held) {
+      cotime_tick tick{plain(held.deadline), held.missed, plain(held.reading)};
+      return given(cotime_cycle_recheck(cycle_.get(), &tick), tick);
+    }
+
+    [[nodiscard]] int fd() {
+      const int descriptor = cotime_cycle_fd(cycle_.get());
+      check(descriptor);
+      return descriptor;
+    }
+
+    [[nodiscard]] Translated<Scale> now() const noexcept {
+      Translated<Scale> result{};
+      store(cotime_cycle_now(cycle_.get()), result);
+      return result;
+    }
+
+    [[nodiscard]] time_point trusted_until() const noexcept {
+      return time_point{duration{cotime_cycle_trusted_until(cycle_.get())}};
+    }
+
    private:
     [[gnu::always_inline]] static Tick given(int result, const cotime_tick& tick) {
       if (result < 0 && result != -EINTR) check(result);
@@ -128,6 +155,9 @@ class Clock {
 
     std::unique_ptr<cotime_cycle, void (*)(cotime_cycle*)> cycle_{nullptr, cotime_cycle_close};
   };
+  using Cycle = CycleOn<reference_clock, COTIME_REFERENCE>;
+  using UtcCycle = CycleOn<std::chrono::system_clock, COTIME_UTC>;
+  using TaiCycle = CycleOn<tai_scale, COTIME_TAI>;
 
   [[nodiscard]] bool is_member() const noexcept { return cotime_is_member(handle()) != 0; }
 

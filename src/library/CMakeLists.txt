@@ -1,5 +1,5 @@
 # What the daemon, the tools and the tests use too.
-add_library(cotime_library STATIC sleeper.cpp translator.cpp waiter.cpp)
+add_library(cotime_library STATIC course.cpp sleeper.cpp translator.cpp waiter.cpp)
 target_link_libraries(cotime_library PUBLIC cotime_clock)
 
 add_library(cotime SHARED api.cpp cycle.cpp hold.cpp translation_api.cpp watch.cpp)

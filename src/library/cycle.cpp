@@ -9,10 +9,13 @@
 #include <bit>
 #include <cerrno>
 #include <cstring>
+#include <memory>
 #include <utility>
 
+#include "library/bell.h"
 #include "library/hold.h"
 #include "library/opening.h"
+#include "library/scale_reader.h"
 #include "library/sleeper.h"
 #include "library/waiter.h"
 
@@ -43,7 +46,8 @@ struct Turn {
   Approach approach;
   std::int64_t aim;  // That of the approach.
   std::uint32_t refusals;
-  std::uint32_t begun;
+  std::uint16_t begun;
+  std::uint16_t rung_for;  // The descriptor called for this wait.
 };
 
 class Cycle {
@@ -55,16 +59,27 @@ class Cycle {
     std::int64_t max_error;
   };
 
-  Cycle(Reader& reader, const Parameters& parameters) : reader_(reader), parameters_(parameters) {}
+  Cycle(Reader& reader, std::optional<Scale> scale, const Parameters& parameters)
+      : reader_(reader),
+        parameters_(parameters),
+        scale_(scale ? std::make_unique<ScaleReader>(reader, *scale) : nullptr) {}
+  Cycle(const Cycle&) = delete;
+  Cycle& operator=(const Cycle&) = delete;
+  ~Cycle() { delete bell_.load(); }
 
   int step(Turn& turn, Punctuality punctuality, cotime_tick& tick) {
+    Bell* const bell = bell_.load(std::memory_order_acquire);  // Pairs with descriptor(), which makes it.
+    const bool exact = punctuality == Punctuality::kExact;
     if (std::exchange(turn.begun, 1) == 0) {
       done();
       if (const int failure = Hold::enrol()) return -failure;
+      turn.rung_for = bell != nullptr && exact && bell->answer() ? 1 : 0;
     }
     Prospect ahead = look(punctuality, tick);
     const auto next_sleep = [&] {
-      if (turn.aim != ahead.aim) turn = {.aim = ahead.aim, .begun = 1};
+      // An event loop has slept for most of the period already.
+      if (turn.aim != ahead.aim)
+        turn = {{turn.rung_for * parameters_.period}, ahead.aim, 0, 1, turn.rung_for};
       if (ahead.left > 0) return turn.approach.next_sleep(reader_, Nanos{ahead.left}, punctuality);
       return hold_.taken() ? back_off(turn.refusals) : Nanos::zero();
     };
@@ -74,14 +89,66 @@ class Cycle {
       tick = {.woke = reader_.now()};
       return -EINTR;
     }
-    if (ahead.left > 0 || !hold_.try_take()) return COTIME_WAITING;
-    ahead = look(punctuality, tick);
-    if (ahead.left <= 0) move_on(ahead, tick);
-    if (ahead.result == COTIME_WAITING) done();
-    return ahead.result;
+    // Before the spin, so that the system call comes neither between the tick and the caller, nor after it.
+    if (bell != nullptr && (exact || ahead.left <= 0)) set_for_following(*bell, ahead);
+    return ahead.left <= 0 && hold_.try_take() ? claim(turn, punctuality, bell, tick) : COTIME_WAITING;
   }
 
   void done() { hold_.release(); }
+
+  // Throws std::system_error or std::bad_alloc.
+  [[nodiscard]] int descriptor() {
+    Bell* bell = bell_.load();
+    if (bell != nullptr) return bell->descriptor();
+    auto made = std::make_unique<Bell>(reader_, Nanos{parameters_.period});
+    if (!bell_.compare_exchange_strong(bell, made.get())) return bell->descriptor();
+    bell = made.release();
+    const bool took = hold_.try_take();
+    set_for_next(*bell);
+    if (took) done();
+    return bell->descriptor();
+  }
+
+  // On the cycle's timescale. `woke` is the same moment on the reference.
+  [[nodiscard, gnu::always_inline]] cotime_reading read(cotime_reading& woke) const {
+    return scale_ ? read_on_scale(woke) : woke = reader_.now();
+  }
+
+  [[nodiscard]] int recheck(cotime_tick& tick) const {
+    if (!hold_.mine() || tick.deadline_ns != last_.get() || !fired_.get()) return COTIME_UNTRUSTED;
+    // A new look at the host's clock may put the present a little before the deadline again.
+    for (;;) {
+      const cotime_reading now = read(tick.woke);
+      if (is_disrupted(now, tick.woke) || !trusts(reader_, now, parameters_.max_error))
+        return COTIME_UNTRUSTED;
+      const std::int64_t late = now.time_ns - tick.deadline_ns;
+      if (late >= 0) return late <= parameters_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
+    }
+  }
+
+  // The clock's bound is convex in time, so it stays under the chord from now to the end of SYNCED.
+  [[nodiscard]] std::int64_t trusted_until() const {
+    const Course course = scale_ ? scale_->course() : Course{};
+    const Outlook outlook = reader_.outlook();
+    const std::int64_t synced = ns(outlook.synced_until) - outlook.reading.time_ns;
+    if (outlook.reading.status != COTIME_SYNCED || synced <= 0) return 0;
+    const auto after = [&](std::int64_t span) {
+      cotime_reading then = outlook.reading;
+      then.time_ns += span;
+      then.error_ns += static_cast<std::int64_t>(
+          (Int128{kSyncedLimit.count() - then.error_ns} * span + synced - 1) / synced);
+      return scale_ ? scale_->along(course, then) : then;
+    };
+    const cotime_reading now = after(0);
+    if (now.status == COTIME_UNSYNCED || now.error_ns > parameters_.max_error) return 0;
+    std::int64_t good = 0;
+    for (std::int64_t bad = synced + 1; bad - good > 1;) {
+      const std::int64_t middle = good + (bad - good) / 2;
+      const cotime_reading then = after(middle);
+      (then.error_ns <= parameters_.max_error && then.disruptions == now.disruptions ? good : bad) = middle;
+    }
+    return after(good).time_ns;
+  }
 
  private:
   // The next tick, as one reading sees it.
@@ -89,7 +156,60 @@ class Cycle {
     int result;        // COTIME_WAITING unless it is due.
     std::int64_t aim;  // On the clock if that is trusted, else on the counter.
     std::int64_t left;
+    std::uint32_t disruptions;  // On the cycle's timescale.
   };
+
+  [[nodiscard, gnu::noinline]] cotime_reading read_on_scale(cotime_reading& woke) const {
+    const Course course = scale_->course();
+    woke = reader_.now();
+    return scale_->along(course, woke);
+  }
+
+  // Under the hold, which it keeps unless the wait goes on.
+  int claim(const Turn& turn, Punctuality punctuality, Bell* bell, cotime_tick& tick) {
+    const bool was_paced = paced_.get() != kNone;
+    const Prospect ahead = look(punctuality, tick);
+    if (ahead.left <= 0) move_on(ahead, tick);
+    if (bell != nullptr && ahead.result == COTIME_UNTRUSTED) set_for_next(*bell);
+    if (ahead.result != COTIME_WAITING) return ahead.result;
+    // The bell rang at the pace of an untrusted clock. A loop must not be held up until a distant first tick.
+    if (bell != nullptr && was_paced && turn.rung_for != 0 && set_for_next(*bell) > kNotice) {
+      tick = {.woke = tick.woke};
+      return COTIME_UNTRUSTED;
+    }
+    done();
+    return COTIME_WAITING;
+  }
+
+  // Deadlines rise within a run. A new epoch ends one, and so does a break in UTC or TAI.
+  [[nodiscard]] static std::uint64_t run_of(std::uint32_t disruptions, const cotime_reading& woke) {
+    return woke.epoch + (disruptions - woke.disruptions);
+  }
+
+  [[nodiscard]] bool is_disrupted(const cotime_reading& now, const cotime_reading& woke) const {
+    return had_time_.get() &&
+           (run_of(now.disruptions, woke) != run_.get() || now.disruptions != disruptions_.get());
+  }
+
+  // For the tick after the one that is about to be given out.
+  void set_for_following(Bell& bell, const Prospect& ahead) const {
+    if (ahead.aim == kNone) return;
+    const std::int64_t on =
+        (std::max<std::int64_t>(-ahead.left, 0) / parameters_.period + 1) * parameters_.period;
+    bell.set(ahead.aim + on, Nanos{ahead.left + on});
+  }
+
+  // For the next return, and says how far off that is. The holder starts the schedule if it can.
+  Nanos set_for_next(Bell& bell) {
+    cotime_tick tick{};
+    Prospect ahead = look(Punctuality::kExact, tick);
+    if (ahead.result == COTIME_WAITING && ahead.aim == kNone && hold_.mine()) {
+      move_on(ahead, tick);
+      ahead = look(Punctuality::kExact, tick);
+    }
+    bell.set(ahead.aim, Nanos{ahead.left});
+    return Nanos{ahead.left};
+  }
 
   // The holder may need this very CPU, so only the end of a race is spun for.
   static Nanos back_off(std::uint32_t& refusals) {
@@ -99,13 +219,12 @@ class Cycle {
 
   // Fills in the tick that would be given now. The spin runs it too, which keeps it warm for the claim.
   [[nodiscard, gnu::noinline]] Prospect look(Punctuality punctuality, cotime_tick& tick) const {
-    const cotime_reading& now = tick.woke = reader_.now();
+    const cotime_reading now = read(tick.woke);
+    const Prospect at_once{COTIME_UNTRUSTED, kNone, 0, now.disruptions};
     const std::int64_t period = parameters_.period;
-    const bool same_epoch = now.epoch == epoch_.get();
-    const bool disrupted = had_time_.get() && (!same_epoch || now.disruptions != disruptions_.get());
     const bool good = trusts(reader_, now, parameters_.max_error);
-    const bool trusted = good && !disrupted;
-    const std::int64_t last = same_epoch ? last_.get() : kNone;
+    const bool trusted = good && !is_disrupted(now, tick.woke);
+    const std::int64_t last = run_of(now.disruptions, tick.woke) == run_.get() ? last_.get() : kNone;
     const std::int64_t past = (now.time_ns - parameters_.phase) % period;
     const std::int64_t newest = now.time_ns - past - (past < 0 ? period : 0);
     tick.deadline_ns = trusted ? newest : std::max(newest, (last == kNone ? newest : last) + period);
@@ -115,26 +234,27 @@ class Cycle {
       // Ticks that were used up further ahead of a slow clock would be lacking once it is trusted again.
       if (tick.deadline_ns > newest + period || now.status == COTIME_UNSYNCED) tick.deadline_ns = 0;
       const std::int64_t paced = paced_.get();
-      if (paced == kNone) return {COTIME_UNTRUSTED, kNone, 0};
+      if (paced == kNone) return at_once;
       if (good) {  // Only a clock that stays untrusted is paced. This one can fire at its next tick.
         tick = {.woke = now};
-        return {COTIME_UNTRUSTED, kNone, 0};
+        return at_once;
       }
       const std::int64_t left = paced - ns(reader_.counter().now());
-      if (left > period) return {COTIME_UNTRUSTED, kNone, 0};  // The counter has jumped back.
-      return {left > 0 ? int{COTIME_WAITING} : COTIME_UNTRUSTED, paced, left};
+      if (left > period) return at_once;  // The counter has jumped back.
+      return {left > 0 ? int{COTIME_WAITING} : COTIME_UNTRUSTED, paced, left, now.disruptions};
     }
     const std::int64_t next = next_.get();
-    if (next == kNone) return {COTIME_WAITING, next, 0};
+    if (next == kNone) return {COTIME_WAITING, next, 0, now.disruptions};
     const std::int64_t left = next - now.time_ns + (punctuality == Punctuality::kBackup ? kHeadStart : 0);
     const int result = now.time_ns - newest <= parameters_.tolerance ? COTIME_ON_TIME : COTIME_LATE;
-    return {left > 0 ? COTIME_WAITING : result, next, left};
+    return {left > 0 ? COTIME_WAITING : result, next, left, now.disruptions};
   }
 
   // Under the hold: notes that the tick is given out, or starts the schedule.
   void move_on(const Prospect& ahead, const cotime_tick& tick) {
     const std::int64_t period = parameters_.period;
-    if (tick.woke.epoch != epoch_.get()) last_.set(kNone);
+    const std::uint64_t run = run_of(ahead.disruptions, tick.woke);
+    if (run != run_.get()) last_.set(kNone);
     if (ahead.result == COTIME_UNTRUSTED) {
       const bool keeps_pace = ahead.aim != kNone && ahead.left > -period;
       paced_.set((keeps_pace ? ahead.aim : ns(reader_.counter().now())) + period);
@@ -145,21 +265,25 @@ class Cycle {
       next_.set(std::max(last_.get(), tick.deadline_ns) + period);
       if (ahead.result != COTIME_WAITING) last_.set(tick.deadline_ns);
     }
-    epoch_.set(tick.woke.epoch);
-    disruptions_.set(tick.woke.disruptions);
+    if (ahead.result != COTIME_WAITING) fired_.set(ahead.result != COTIME_UNTRUSTED);
+    run_.set(run);
+    disruptions_.set(ahead.disruptions);
     if (tick.woke.status != COTIME_UNSYNCED) had_time_.set(true);
   }
 
   Reader& reader_;
   const Parameters parameters_;
+  const std::unique_ptr<ScaleReader> scale_;  // Null on the reference.
+  std::atomic<Bell*> bell_{nullptr};          // Made when it is first asked for.
 
   // One cache line, so that a claim fetches no other.
   alignas(64) Hold hold_;
   Hint<std::int64_t> last_{kNone};   // The deadline of the last tick given out.
   Hint<std::int64_t> next_{kNone};   // kNone until a trusted reading starts the schedule, or starts it again.
   Hint<std::int64_t> paced_{kNone};  // On the counter: when a clock that stays untrusted is next told of.
-  Hint<std::uint64_t> epoch_;        // These two are as they were at the last tick or start.
+  Hint<std::uint64_t> run_;          // These two are as they were at the last tick or start.
   Hint<std::uint32_t> disruptions_;
+  Hint<bool> fired_;     // The last return was ON_TIME or LATE.
   Hint<bool> had_time_;  // The clock's first setting is no disruption.
 };
 
@@ -174,13 +298,25 @@ struct cotime_cycle : Cycle {
 
 int cotime_cycle_open(cotime_clock* clock, int64_t period_ns, int64_t phase_ns, int64_t tolerance_ns,
                       int64_t max_error_ns, cotime_cycle** cycle) {
+  return cotime_cycle_open_on(clock, COTIME_REFERENCE, period_ns, phase_ns, tolerance_ns, max_error_ns,
+                              cycle);
+}
+
+int cotime_cycle_open_on(cotime_clock* clock, int timescale, int64_t period_ns, int64_t phase_ns,
+                         int64_t tolerance_ns, int64_t max_error_ns, cotime_cycle** cycle) {
+  using cotime::clock::Scale;
   if (cycle == nullptr) return -EINVAL;
   *cycle = nullptr;
-  if (clock == nullptr || phase_ns < 0 || phase_ns >= period_ns ||
-      period_ns > cotime::clock::kLongestPeriod.count() || tolerance_ns < 0 || max_error_ns < 0)
+  std::optional<Scale> scale;
+  if (timescale == COTIME_UTC) scale = Scale::kUtc;
+  if (timescale == COTIME_TAI) scale = Scale::kTai;
+  if (clock == nullptr || (!scale && timescale != COTIME_REFERENCE) || phase_ns < 0 ||
+      phase_ns >= period_ns || period_ns > cotime::clock::kLongestPeriod.count() || tolerance_ns < 0 ||
+      max_error_ns < 0)
     return -EINVAL;
-  return cotime::clock::result_of(
-      [&] { *cycle = new cotime_cycle(clock->reader, {period_ns, phase_ns, tolerance_ns, max_error_ns}); });
+  return cotime::clock::result_of([&] {
+    *cycle = new cotime_cycle(clock->reader, scale, {period_ns, phase_ns, tolerance_ns, max_error_ns});
+  });
 }
 
 void cotime_cycle_close(cotime_cycle* cycle) { delete cycle; }
@@ -198,6 +334,24 @@ int cotime_cycle_step(cotime_cycle* cycle, cotime_cycle_turn* turn, cotime_tick*
 int(cotime_cycle_wait)(cotime_cycle* cycle, cotime_tick* tick) { return cotime_cycle_here(cycle, 0, tick); }
 
 int cotime_cycle_back_up(cotime_cycle* cycle, cotime_tick* tick) { return cotime_cycle_here(cycle, 1, tick); }
+
+int cotime_cycle_fd(cotime_cycle* cycle) {
+  if (cycle == nullptr) return -EINVAL;
+  int descriptor = -1;
+  const int failure = cotime::clock::result_of([&] { descriptor = cycle->descriptor(); });
+  return failure < 0 ? failure : descriptor;
+}
+
+cotime_reading cotime_cycle_now(cotime_cycle* cycle) {
+  cotime_reading on_reference{};
+  return cycle->read(on_reference);
+}
+
+int cotime_cycle_recheck(cotime_cycle* cycle, cotime_tick* tick) {
+  return cycle != nullptr && tick != nullptr ? cycle->recheck(*tick) : -EINVAL;
+}
+
+int64_t cotime_cycle_trusted_until(cotime_cycle* cycle) { return cycle->trusted_until(); }
 
 void cotime_cycle_done(cotime_cycle* cycle) {
   if (cycle != nullptr) cycle->done();

@@ -22,6 +22,7 @@ class Hold {
   [[nodiscard]] static int enrol();
 
   [[nodiscard]] bool taken() const { return holder_.load(std::memory_order_relaxed) != pthread_t{}; }
+  [[nodiscard]] bool mine() const { return holder_.load(std::memory_order_relaxed) == ::pthread_self(); }
 
   // Pairs with release(), so the taker sees all that earlier holders wrote, the application's data too.
   [[nodiscard]] bool try_take() {
@@ -37,7 +38,6 @@ class Hold {
  private:
   struct Registry;
   [[nodiscard]] static Registry& registry();
-  [[nodiscard]] bool mine() const { return holder_.load(std::memory_order_relaxed) == ::pthread_self(); }
 
   std::atomic<pthread_t> holder_{};
 };

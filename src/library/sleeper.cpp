@@ -12,8 +12,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// A wait that ends within this needs no slices to notice a marker in time.
-constexpr Nanos kNotice = 1ms;
 // A backup leaves it to the other thread to notice a marker soon.
 constexpr Nanos kBackupSlice = 10ms;
 // For the way from the wake-up back to the caller, while it is cold.

@@ -13,6 +13,8 @@ namespace cotime::clock {
 
 // Nothing can wake a sleeper when a marker changes. With a usual wake-up, this slice notices within 1 ms.
 constexpr Nanos kSlice = std::chrono::microseconds{600};
+// A wait that ends within this needs no slices to notice a marker in time.
+constexpr Nanos kNotice = std::chrono::milliseconds{1};
 // In a VM a shorter timer can expire before the thread has left the CPU, which the kernel counts as no sleep.
 constexpr Nanos kShortestSleep = std::chrono::microseconds{20};
 

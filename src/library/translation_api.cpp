@@ -122,9 +122,7 @@ int cotime_from_tai_many(cotime_clock* clock, const int64_t* tai_ns, size_t coun
 int cotime_host_standing(cotime_clock* clock, cotime_standing* standing) {
   if (clock == nullptr || standing == nullptr) return -EINVAL;
   const cotime_reading now = cotime_now(clock);
-  const auto translation =
-      cotime::platform::unless_unmendable([&] { return clock->reader.files().translations().latest(); },
-                                          [] { return std::optional<cotime::records::Translation>{}; });
+  const auto translation = cotime::clock::latest_of(clock->reader.files().translations());
   if (!translation) return -ENODATA;
   const bool dated = now.status != COTIME_UNSYNCED &&
                      cotime::clock::names_timescale(now.epoch, translation->segment.timescale);

@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <cerrno>
 #include <cmath>
-#include <limits>
 
-#include "clock/epoch.h"
+#include "platform/lost_pages.h"
 
 namespace cotime::clock {
 namespace {
@@ -13,21 +12,6 @@ namespace {
 using namespace std::chrono_literals;
 using records::Calendar;
 using records::Segment;
-
-constexpr double kNoBound = std::numeric_limits<double>::infinity();
-constexpr std::int64_t kSecond = Nanos{1s}.count();
-
-// A kernel can be told of a leap second only on its day, and time daemons take up to half of that to tell it.
-constexpr Nanos kLeastLeapNotice = 1h;
-
-bool has_leapt(const Calendar& calendar, Int128 even) {
-  return calendar.leap != 0s && even >= calendar.instant().count();
-}
-
-Int128 on_scale(Scale scale, const Calendar& calendar, Int128 even) {
-  if (scale == Scale::kTai) return even + calendar.tai_offset.count() * kSecond;
-  return has_leapt(calendar, even) ? even - calendar.leap.count() * kSecond : even;
-}
 
 // A repeated second gives the first, and a deleted one the moment at which it was passed over.
 Int128 off_scale(Scale scale, const Calendar& calendar, Int128 time) {
@@ -68,9 +52,7 @@ bool Translator::predicts(const cotime_reading& now) const {
 
 int Translator::check(const cotime_reading& reading) const {
   if (!latest_ || reading.status == COTIME_UNSYNCED) return -ENODATA;
-  // A private epoch names no timescale, but what it gives has no bound on any.
-  const bool unbounded = is_private(reading.epoch) && reading.error_ns == COTIME_UNBOUNDED;
-  if (!unbounded && !names_timescale(reading.epoch, latest_->segment.timescale)) return -ESTALE;
+  if (!is_translatable(reading, latest_->segment.timescale)) return -ESTALE;
   return scale_ == Scale::kTai && !knows_tai(latest_->segment.calendar) ? -ENODATA : 0;
 }
 
@@ -104,9 +86,9 @@ const Translator::Position& Translator::seek(const StartsLater& starts_later) {
 // As line_error(), where the segment claims anything.
 double Translator::bound(const Position& place, HostTime time, double uncertainty) {
   const Segment& segment = place.segment;
-  if (time < segment.from || real(time - segment.unbroken_since) < uncertainty) return kNoBound;
+  if (time < segment.from || real(time - segment.unbroken_since) < uncertainty) return kNoLineBound;
   if (place.unbroken_until != HostTime::max() && real(place.unbroken_until - time) < uncertainty)
-    return kNoBound;
+    return kNoLineBound;
   return line_error(segment, place.reaches_on, time, uncertainty);
 }
 
@@ -150,11 +132,17 @@ int Translator::to_reference(std::int64_t time_ns, const cotime_reading& now, co
   const bool may_leap = scale_ == Scale::kUtc && may_leap_unannounced(open_.segment, time_ns);
   // The result is in the epoch of `now`, and a private one need not be on this timescale.
   const bool comparable = names_timescale(now.epoch, open_.segment.timescale);
-  const double error = comparable && slowest > 0 && !may_leap ? bound(place, moment, 0) / slowest : kNoBound;
+  const double error =
+      comparable && slowest > 0 && !may_leap ? bound(place, moment, 0) / slowest : kNoLineBound;
   cotime_reading exact = now;
   exact.status = COTIME_SYNCED;
   result = bounded(exact, time, error);
   return 0;
+}
+
+std::optional<records::Translation> latest_of(const transport::TranslationPage& page) {
+  return platform::unless_unmendable([&] { return page.latest(); },
+                                     [] { return std::optional<records::Translation>{}; });
 }
 
 cotime_standing standing_at(const records::Translation& translation, HostTime now) {

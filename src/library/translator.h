@@ -7,8 +7,10 @@
 #include <array>
 #include <cmath>
 #include <cstdint>
+#include <limits>
 #include <optional>
 
+#include "clock/epoch.h"
 #include "records/translation.h"
 #include "transport/translation_page.h"
 
@@ -27,13 +29,35 @@ constexpr std::int64_t kFarthest = std::int64_t{1} << 62;
 // and counts leap seconds from there.
 constexpr auto kLeastTaiOffset = std::chrono::seconds{10};
 
+// A kernel can be told of a leap second only on its day, and time daemons take up to half of that to tell it.
+constexpr Nanos kLeastLeapNotice = std::chrono::hours{1};
+
+constexpr std::int64_t kSecond = 1'000'000'000;
+constexpr double kNoLineBound = std::numeric_limits<double>::infinity();
+constexpr int kRoundings = 2;  // In ns: of a time, and of its bound.
+
 constexpr bool in_range(Int128 time) { return time > -kFarthest && time < kFarthest; }
 constexpr bool knows_tai(const records::Calendar& calendar) { return calendar.tai_offset >= kLeastTaiOffset; }
+
+// A private epoch names no timescale, but what it gives has no bound on any.
+constexpr bool is_translatable(const cotime_reading& reading, std::uint64_t timescale) {
+  return names_timescale(reading.epoch, timescale) ||
+         (is_private(reading.epoch) && reading.error_ns == COTIME_UNBOUNDED);
+}
 
 // The arithmetic is done on "even" time: UTC as it would be without the calendar's leap second.
 inline Int128 even_time(const records::Segment& segment, HostTime time) {
   return Int128{ns(time)} + segment.offset.count() +
          static_cast<std::int64_t>(segment.rate * real(time - segment.from));
+}
+
+inline bool has_leapt(const records::Calendar& calendar, Int128 even) {
+  return calendar.leap.count() != 0 && even >= calendar.instant().count();
+}
+
+inline Int128 on_scale(Scale scale, const records::Calendar& calendar, Int128 even) {
+  if (scale == Scale::kTai) return even + calendar.tai_offset.count() * kSecond;
+  return has_leapt(calendar, even) ? even - calendar.leap.count() * kSecond : even;
 }
 
 // Of the system clock against the segment's line, at a moment within `uncertainty` of `time`.
@@ -46,11 +70,10 @@ inline double line_error(const records::Segment& segment, bool reaches_on, HostT
   return error + uncertainty * (1 + std::abs(segment.rate) + segment.rate_error);
 }
 
-// The two nanoseconds cover the roundings of the time and of the bound.
 inline cotime_reading bounded(cotime_reading reading, Int128 time, double error) {
   reading.time_ns = static_cast<std::int64_t>(time);
-  reading.error_ns =
-      error < static_cast<double>(kFarthest) ? static_cast<std::int64_t>(error) + 2 : COTIME_UNBOUNDED;
+  reading.error_ns = error < static_cast<double>(kFarthest) ? static_cast<std::int64_t>(error) + kRoundings
+                                                            : COTIME_UNBOUNDED;
   if (reading.error_ns > kSyncedLimit.count()) reading.status = COTIME_HOLDOVER;
   return reading;
 }
@@ -100,6 +123,9 @@ class Translator {
   Position open_;
   std::optional<History> history_;
 };
+
+// Empty too if the region has been cut short beyond mending.
+[[nodiscard]] std::optional<records::Translation> latest_of(const transport::TranslationPage& page);
 
 [[nodiscard]] cotime_standing standing_at(const records::Translation& translation, HostTime now);
 

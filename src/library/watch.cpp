@@ -1,30 +1,21 @@
 // A timer for event loops, set to ring before SYNCED would end. It needs only the public calls.
 #include <cotime.h>
-#include <sys/timerfd.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cerrno>
-#include <new>
 
-#include "base/kernel_clocks.h"
+#include "library/opening.h"
+#include "library/timer.h"
 
 struct cotime_watch {
   cotime_clock* clock;
   int64_t notice_ns;
   int64_t interval_ns;
-  int timer;
   cotime_reading last;
+  cotime::clock::Timer timer;
 };
 
 namespace {
-
-// Setting a timerfd also makes it unready.
-int arm(const cotime_watch& watch, int64_t after_ns) {
-  after_ns = std::max<int64_t>(after_ns, 1);  // Zero would disarm it.
-  const itimerspec once{.it_value = cotime::to_timespec(cotime::Nanos{after_ns})};
-  return ::timerfd_settime(watch.timer, 0, &once, nullptr) == 0 ? 0 : -errno;
-}
 
 // The timer runs on the system clock, which a time daemon may slow by a tenth. So it is set for that much
 // less, and set again for what is then left.
@@ -36,20 +27,17 @@ int cotime_watch_open(cotime_clock* clock, int64_t notice_ns, int64_t interval_n
   if (watch == nullptr) return -EINVAL;
   *watch = nullptr;
   if (clock == nullptr || notice_ns < 0 || interval_ns <= 0) return -EINVAL;
-  const int timer = ::timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC | TFD_NONBLOCK);
-  if (timer < 0) return -errno;
-  *watch = new (std::nothrow) cotime_watch{clock, notice_ns, interval_ns, timer, cotime_now(clock)};
-  if (*watch != nullptr) return arm(**watch, 0);
-  ::close(timer);
-  return -ENOMEM;
+  const int failure = cotime::clock::result_of([&] {
+    *watch = new cotime_watch{clock, notice_ns, interval_ns, cotime_now(clock), cotime::clock::Timer{}};
+  });
+  return failure < 0 ? failure : (*watch)->timer.set({});
 }
 
-void cotime_watch_close(cotime_watch* watch) {
-  if (watch != nullptr) ::close(watch->timer);
-  delete watch;
-}
+void cotime_watch_close(cotime_watch* watch) { delete watch; }
 
-int cotime_watch_fd(const cotime_watch* watch) { return watch != nullptr ? watch->timer : -EINVAL; }
+int cotime_watch_fd(const cotime_watch* watch) {
+  return watch != nullptr ? watch->timer.descriptor() : -EINVAL;
+}
 
 int cotime_watch_check(cotime_watch* watch, cotime_reading* reading, int64_t* synced_until_ns) {
   if (watch == nullptr) return -EINVAL;
@@ -69,7 +57,7 @@ int cotime_watch_check(cotime_watch* watch, cotime_reading* reading, int64_t* sy
     next = std::min(next, with_margin(reason == COTIME_WATCH_STEADY ? left - watch->notice_ns : left));
   }
   // The news of a disruption must not put off that of an end which is near.
-  if (const int failure = arm(*watch, disrupted ? 0 : next); failure < 0) return failure;
+  if (const int failure = watch->timer.set(cotime::Nanos{disrupted ? 0 : next}); failure < 0) return failure;
   watch->last = now;
   if (reading != nullptr) *reading = now;
   if (synced_until_ns != nullptr) *synced_until_ns = until;

@@ -1,6 +1,8 @@
 #include <gtest/gtest.h>
+#include <poll.h>
 #include <pthread.h>
 #include <sys/resource.h>
+#include <sys/timerfd.h>
 
 #include <csignal>
 #include <future>
@@ -103,6 +105,9 @@ TEST_F(Cycle, RefusesBadArguments) {
   }
   EXPECT_EQ(cotime_cycle_open(nullptr, 5, 0, 0, 0, &opened), -EINVAL);
   EXPECT_EQ(cotime_cycle_open(clock.get(), 5, 0, 0, 0, nullptr), -EINVAL);
+  EXPECT_EQ(cotime_cycle_open_on(clock.get(), COTIME_TAI + 1, 5, 0, 0, 0, &opened), -EINVAL);
+  EXPECT_EQ(cotime_cycle_fd(nullptr), -EINVAL);
+  EXPECT_EQ(cotime_cycle_recheck(cycle.get(), nullptr), -EINVAL);
   EXPECT_EQ(cotime_cycle_wait(nullptr, &tick), -EINVAL);
   EXPECT_EQ(cotime_cycle_back_up(nullptr, &tick), -EINVAL);
   cotime_cycle_done(nullptr);
@@ -315,6 +320,83 @@ TEST_F(Cycle, LosesNoTickToASignal) {
   });
   EXPECT_EQ(wait(), Given(-EINTR, 0, 0));
   EXPECT_EQ(wait_through([&] { rig.advance(10ms); }), Given(COTIME_ON_TIME, 10'023, 0));
+}
+
+TEST_F(Cycle, JudgesAHeldTickAgain) {
+  hold_second_tick();
+  EXPECT_EQ(cotime_cycle_recheck(cycle.get(), &tick), COTIME_ON_TIME);
+  rig.advance(2us);
+  EXPECT_EQ(cotime_cycle_recheck(cycle.get(), &tick), COTIME_LATE);
+  EXPECT_EQ(tick.woke.time_ns, tick.deadline_ns + 2000);
+  EXPECT_EQ(std::async(std::launch::async, cotime_cycle_recheck, cycle.get(), &tick).get(), COTIME_UNTRUSTED);
+  rig.mark();
+  EXPECT_EQ(cotime_cycle_recheck(cycle.get(), &tick), COTIME_UNTRUSTED);
+}
+
+TEST_F(Cycle, SaysHowLongItStaysTrusted) {
+  EXPECT_EQ(cotime_cycle_trusted_until(cycle.get()), cotime_synced_until(clock.get()));
+  cycle = open_cycle(clock, 10ms, 3ms, 1us, 500);
+  rig.advance(Nanos{cotime_cycle_trusted_until(cycle.get()) - now(clock).time_ns});
+  EXPECT_NEAR(cotime_cycle_now(cycle.get()).error_ns, 498, 2);
+  rig.advance(10ms);
+  EXPECT_EQ(cotime_cycle_trusted_until(cycle.get()), 0);
+}
+
+// The period is so long that the real time which a test takes does not count. Ticks fall on whole hours.
+struct CycleInALoop : Cycle {
+  CycleInALoop() {
+    rig.set(HostTime{1s}, 99);
+    advance_to(10h + 20min);
+    cycle = open_cycle(clock, 1h, 0h, 1us);
+  }
+
+  [[nodiscard]] std::int64_t minutes_to_ring() const {
+    itimerspec left{};
+    EXPECT_EQ(::timerfd_gettime(cotime_cycle_fd(cycle.get()), &left), 0);
+    return (left.it_value.tv_sec + 59) / 60;
+  }
+
+  void advance_to(Nanos time) { rig.advance(time - Nanos{now(clock).time_ns}); }
+};
+
+TEST_F(CycleInALoop, RingsBeforeEachTickWhoeverTookTheLast) {
+  EXPECT_EQ(minutes_to_ring(), 40);
+  advance_to(11h);
+  EXPECT_EQ(std::get<0>(wait()), COTIME_ON_TIME);
+  EXPECT_EQ(minutes_to_ring(), 60);
+  advance_to(13h + 45min);
+  EXPECT_EQ(cotime_cycle_back_up(cycle.get(), &tick), COTIME_LATE);
+  EXPECT_EQ(minutes_to_ring(), 15);
+}
+
+TEST_F(CycleInALoop, RingsOnceAPeriodWhileUntrustedAndHoldsUpNoLoopAfterwards) {
+  ASSERT_EQ(minutes_to_ring(), 40);
+  rig.mark();
+  EXPECT_EQ(std::get<0>(wait()), COTIME_UNTRUSTED);
+  EXPECT_EQ(minutes_to_ring(), 60);
+  ASSERT_EQ(rig.writer->check(), Disruption::kMarker);
+  for (int round = 0; round < 2; ++round, rig.advance(2ms)) rig.resync();
+  rig.advance(1h);
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_UNTRUSTED);
+  EXPECT_EQ(tick.deadline_ns, 0);
+  EXPECT_EQ(minutes_to_ring(), 40);
+  advance_to(12h);
+  EXPECT_EQ(step_or_sleep(cycle, tick), COTIME_ON_TIME);
+}
+
+TEST(RunningCycle, DrivesAnEventLoopFromAnUnsetClockOn) {
+  Rig rig(Ticking::kRunning);
+  const Handle clock = rig.open();
+  const OpenCycle cycle = open_cycle(clock, 1ms, 0ms, 50us);
+  pollfd bell{cotime_cycle_fd(cycle.get()), POLLIN, 0};
+  for (int turn = 0, on_time = 0; on_time < 100; ++turn) {
+    ASSERT_LT(turn, 20'000);
+    if (turn == 10) rig.set();
+    ASSERT_EQ(::poll(&bell, 1, 10'000), 1);
+    const int result = cotime_cycle_wait(cycle.get(), nullptr);
+    ASSERT_EQ(result == COTIME_UNTRUSTED, turn < 10);
+    on_time += result == COTIME_ON_TIME ? 1 : 0;
+  }
 }
 
 TEST(RunningCycle, ReturnsOnceAPeriodOnAnUnsetClock) {

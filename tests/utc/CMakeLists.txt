@@ -5,6 +5,7 @@ cotime_test_module(defective-translations translation_defects.cpp)
 target_include_directories(defective-translations PRIVATE ${PROJECT_SOURCE_DIR}/include ${PROJECT_SOURCE_DIR}/tests)
 
 cotime_pytest(hosts live)
+cotime_pytest(cycles "live;long")
 cotime_pytest(standing live)
 cotime_pytest(simulated live)
 cotime_pytest(cancelled_leap long)

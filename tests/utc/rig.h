@@ -1,6 +1,7 @@
 // A host in virtual time: a scenario's system clock, the daemon's model of it, and a guest's page.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <random>
 #include <string>
@@ -102,11 +103,13 @@ class Rig {
   Nanos set_back{};  // How far the reference is behind `now`.
   std::uint64_t timescale = kEpoch;
   std::unique_ptr<transport::TranslationPage> page = std::make_unique<transport::TranslationPage>();
+  std::function<void(const records::Translation&)> on_publication;
 
  private:
   void publish() {
     page->publish(transport::Snapshot<records::Translation>::of(model_->translation()),
                   model_->translation().segment);
+    if (on_publication) on_publication(model_->translation());
   }
 
   std::mt19937_64 random_;

@@ -2,7 +2,8 @@
 
 from cotime._native import Clock, Cycle, Stamp, Watch
 from cotime._values import (READING_DTYPE, READING_FORMAT, STAMP_SIZE, UNBOUNDED, Limit, Notice, Outcome,
-                            Reading, Reason, Standing, Status, Tick, Wake)
+                            Reading, Reason, Standing, Status, Tick, Timescale, Wake)
 
 __all__ = ["READING_DTYPE", "READING_FORMAT", "STAMP_SIZE", "UNBOUNDED", "Clock", "Cycle", "Limit", "Notice",
-           "Outcome", "Reading", "Reason", "Stamp", "Standing", "Status", "Tick", "Wake", "Watch"]
+           "Outcome", "Reading", "Reason", "Stamp", "Standing", "Status", "Tick", "Timescale", "Wake",
+           "Watch"]

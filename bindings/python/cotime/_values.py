@@ -33,6 +33,12 @@ class Reason(enum.IntEnum):
     DISRUPTED = 3
 
 
+class Timescale(enum.IntEnum):
+    REFERENCE = 0
+    UTC = 1
+    TAI = 2
+
+
 class Limit(enum.IntEnum):
     NONE = 0
     IN_FORCE = 1

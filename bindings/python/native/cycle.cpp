@@ -8,7 +8,6 @@ namespace {
 struct OpenCycle {
   Handle clock;
   std::shared_ptr<cotime_cycle> cycle;  // Shared, so that close() cannot pull it from under a wait.
-  cotime_wait limits{};
   // Outlasts close(), so that the threads which still wait are not left behind a tick that is held.
   std::weak_ptr<cotime_cycle> awaited = cycle;
 
@@ -18,11 +17,17 @@ using Cycle = Holder<OpenCycle>;
 
 PyTypeObject* cycle_type = nullptr;
 
+cotime_cycle* open_cycle(PyObject* self) {
+  cotime_cycle* const open = Cycle::of(self).cycle.get();
+  if (open == nullptr) PyErr_SetString(PyExc_ValueError, "the cycle is closed");
+  return open;
+}
+
 template <int (*kWait)(cotime_cycle*, cotime_tick*)>
 PyObject* wait(PyObject* self, PyObject* /*unused*/) {
   const OpenCycle open = Cycle::of(self);
   open.give_back();
-  if (!open.cycle) return PyErr_Format(PyExc_ValueError, "the cycle is closed");
+  if (open_cycle(self) == nullptr) return nullptr;
   Verdict verdict = Verdict::for_tick();
   if (!verdict.ready()) return nullptr;
   cotime_tick tick{};
@@ -31,21 +36,43 @@ PyObject* wait(PyObject* self, PyObject* /*unused*/) {
   if (!waited) return nullptr;
   int result = *waited;
   // As in wait_until, the verdict is that of a reading after the interpreter is back and has run its
-  // handlers. The first step only notes the tick's disruptions and epoch.
+  // handlers.
   if (result == COTIME_ON_TIME || result == COTIME_LATE) {
     if (!verdict.ready()) {
       open.give_back();
       return nullptr;
     }
-    cotime_wait last_look = open.limits;
-    last_look.deadline_ns = tick.deadline_ns;
-    cotime_wait_step(open.clock.get(), &last_look, &tick.woke);
-    for (result = COTIME_WAITING; result == COTIME_WAITING;) {
-      tick.woke = cotime_now(open.clock.get());
-      result = cotime_wait_step(open.clock.get(), &last_look, &tick.woke);
-    }
+    result = cotime_cycle_recheck(open.cycle.get(), &tick);
   }
   return result >= 0 || result == -EINTR ? verdict.tick(result, tick) : raise(result);
+}
+
+PyObject* recheck(PyObject* self, PyObject* arguments) {
+  int outcome = 0;
+  cotime_tick tick{};
+  cotime_reading& woke = tick.woke;
+  if (PyArg_ParseTuple(arguments, "(ilk(lliIk)):recheck", &outcome, &tick.deadline_ns, &tick.missed,
+                       &woke.time_ns, &woke.error_ns, &woke.status, &woke.disruptions, &woke.epoch) == 0)
+    return nullptr;
+  Verdict verdict = Verdict::for_tick();
+  if (!verdict.ready() || open_cycle(self) == nullptr) return nullptr;
+  return verdict.tick(cotime_cycle_recheck(open_cycle(self), &tick), tick);
+}
+
+PyObject* descriptor(PyObject* self, PyObject* /*unused*/) {
+  if (open_cycle(self) == nullptr) return nullptr;
+  const int result = cotime_cycle_fd(open_cycle(self));
+  return result < 0 ? raise(result) : PyLong_FromLong(result);
+}
+
+PyObject* now(PyObject* self, PyObject* /*unused*/) {
+  cotime_cycle* const open = open_cycle(self);
+  return open != nullptr ? to_python(cotime_cycle_now(open)) : nullptr;
+}
+
+PyObject* trusted_until(PyObject* self, PyObject* /*unused*/) {
+  cotime_cycle* const open = open_cycle(self);
+  return open != nullptr ? PyLong_FromLong(cotime_cycle_trusted_until(open)) : nullptr;
 }
 
 PyObject* done(PyObject* self, PyObject* /*unused*/) {
@@ -67,6 +94,11 @@ PyObject* define_cycle() {
   static auto methods = std::to_array<PyMethodDef>({
       {"wait", wait<cotime_cycle_wait>, METH_NOARGS, "wait() -> Tick; other threads run meanwhile"},
       {"back_up", wait<cotime_cycle_back_up>, METH_NOARGS, "back_up() -> Tick; the same for a second thread"},
+      {"recheck", recheck, METH_VARARGS,
+       "recheck(tick) -> Tick; judges the tick that this thread holds again"},
+      {"fileno", descriptor, METH_NOARGS, "fileno() -> int; readable when wait() is due"},
+      {"now", now, METH_NOARGS, "now() -> Reading; on the cycle's timescale"},
+      {"trusted_until", trusted_until, METH_NOARGS, "trusted_until() -> int; 0 if it is not trusted"},
       {"done", done, METH_NOARGS, "Gives back the tick that this thread holds, if any."},
       {"close", close, METH_NOARGS, "Waits that are under way go on."},
       {"__enter__", Cycle::enter, METH_NOARGS},
@@ -79,17 +111,19 @@ PyObject* define_cycle() {
 PyObject* cycle(PyObject* clock, PyObject* arguments, PyObject* keywords) {
   std::int64_t period_ns = 0;
   std::int64_t phase_ns = 0;
-  cotime_wait limits{};
-  if (!parse(arguments, keywords, "llll:cycle",
-             std::array{"period_ns", "phase_ns", "tolerance_ns", "max_error_ns"}, &period_ns, &phase_ns,
-             &limits.tolerance_ns, &limits.max_error_ns) ||
+  std::int64_t tolerance_ns = 0;
+  std::int64_t max_error_ns = 0;
+  int timescale = COTIME_REFERENCE;
+  if (!parse(arguments, keywords, "llll|i:cycle",
+             std::array{"period_ns", "phase_ns", "tolerance_ns", "max_error_ns", "timescale"}, &period_ns,
+             &phase_ns, &tolerance_ns, &max_error_ns, &timescale) ||
       open_handle(clock) == nullptr)
     return nullptr;
   cotime_cycle* opened = nullptr;
-  const int result = cotime_cycle_open(open_handle(clock), period_ns, phase_ns, limits.tolerance_ns,
-                                       limits.max_error_ns, &opened);
+  const int result = cotime_cycle_open_on(open_handle(clock), timescale, period_ns, phase_ns, tolerance_ns,
+                                          max_error_ns, &opened);
   if (result < 0) return raise(result);
-  OpenCycle open{Holder<Handle>::of(clock), {opened, cotime_cycle_close}, limits};
+  OpenCycle open{Holder<Handle>::of(clock), {opened, cotime_cycle_close}};
   PyObject* const self = Cycle::create(cycle_type);
   if (self != nullptr) Cycle::of(self) = std::move(open);
   return self;

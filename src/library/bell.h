@@ -1,0 +1,57 @@
+// A cycle's descriptor: a timer that rings so long before each tick as the event loop has lately needed to
+// answer it. Any thread may call; of those that come together, one acts.
+#pragma once
+
+#include <optional>
+
+#include "library/hold.h"
+#include "library/sleeper.h"
+#include "library/timer.h"
+
+namespace cotime::clock {
+
+class Bell {
+ public:
+  // Throws std::system_error.
+  Bell(const Reader& reader, Nanos period) : reader_(reader), period_(period) {}
+
+  [[nodiscard]] int descriptor() const { return timer_.descriptor(); }
+
+  // Call it as a wait begins. True if the bell has rung since the last one.
+  [[nodiscard]] bool answer() {
+    if (!hold_.try_take()) return false;
+    const RawTime now = reader_.counter().now();
+    const bool rang = due_ && now >= *due_;
+    if (rang) answers_.learn(now - *due_, now);
+    due_.reset();
+    aim_.store(kNoAim, std::memory_order_relaxed);
+    hold_.release();
+    return rang;
+  }
+
+  // For a tick that is `left` away. `aim` names it, so that a spin sets the timer only once.
+  void set(std::int64_t aim, Nanos left) {
+    if (aim_.load(std::memory_order_relaxed) == aim || !hold_.try_take()) return;
+    aim_.store(aim, std::memory_order_relaxed);
+    const RawTime now = reader_.counter().now();
+    const Nanos span = left - left / kSteering - answers_.lead(period_, Punctuality::kExact, now);
+    due_ = now + span;
+    static_cast<void>(timer_.set(span));  // It fails only if the program has closed the descriptor.
+    hold_.release();
+  }
+
+ private:
+  // The timer's clock may run slow by one part in this, by adjtimex's frequency and adjtime together.
+  static constexpr int kSteering = 1000;
+  static constexpr std::int64_t kNoAim = INT64_MAX;
+
+  const Reader& reader_;
+  Nanos period_;
+  Timer timer_;
+  Hold hold_;
+  std::atomic<std::int64_t> aim_{kNoAim};
+  std::optional<RawTime> due_;
+  WakeUps answers_;
+};
+
+}  // namespace cotime::clock
