@@ -33,21 +33,30 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   const std::uint64_t stale_before = count_of(discards_, ptp::Discard::kStale);
   Seen& seen = seen_[path];
   nonce = attempt.hurried ? nonce | transport::kHurriedBit : nonce & ~transport::kHurriedBit;
-  ptp::Exchange exchange(association, path, ++sequence_id_, nonce);
+  ptp::Exchange exchange(association, path, ++sequence_id_, nonce, attempt.streamed);
   record.delay_req = exchange.request();
+  const auto request = transport::snapshot_of(record.delay_req);
 
   // Counts a reply that came too late for the last exchange, and has the line in the cache before the next.
   take_sync(sync, path, exchange, record);
 
   faults_.at(Point::kExchangeBegin, path);
-  exchange.sent_at(send(link, path, record.delay_req));
+  if (attempt.streamed) {
+    faults_.streaming();
+    link.region().to_host.write(request.checksum, {});
+  }
+  const RawTime t3 = send(link, path, request);
+  exchange.sent_at(t3);
   const RawTime sent = counter_.now();
+  if (attempt.streamed) stream_request(link.region(), request.checksum, t3, exchange, record);
 
   // The last look comes after the time is up, so that the guest's own stall does not count as a loss.
+  Nanos newest{};
   for (bool last = false; !exchange.complete();) {
     for (int look = 0; look < kLooksPerCheck && !exchange.has_sync(); ++look)
       take_sync(sync, path, exchange, record);
     for (int look = 0; look < kLooksPerCheck && exchange.has_sync() && !exchange.complete(); ++look) {
+      if (attempt.streamed) take_refreshed_sync(link.region().to_guest, newest, exchange);
       take_general(replies.delay_resp, seen.delay_resp, exchange, record.delay_resp);
       take_general(replies.follow_up, seen.follow_up, exchange, record.follow_up);
     }
@@ -60,6 +69,8 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   if (exchange.complete()) {
     record.sample = exchange.sample();
     record.sample.hurried = attempt.hurried;
+    ptp::set_correction(record.delay_req, ptp::Correction::of(exchange.request_correction()));
+    ptp::set_correction(record.sync, ptp::Correction::of(exchange.sync_correction()));
     faults_.exchanged(record.sample);
     result.sample = &record.sample;
   } else {
@@ -72,18 +83,39 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
 
 // Stamp, then commit. The nonce is written only after the stamp, so a neighbour who copies it cannot make
 // the request arrive before it was sent.
-RawTime Exchanger::send(const Link& link, Path path, const Packet& request) {
-  const auto snapshot = transport::Snapshot<transport::EventPacket>::of(transport::EventPacket::of(request));
+RawTime Exchanger::send(const Link& link, Path path,
+                        const transport::Snapshot<transport::EventPacket>& request) {
   transport::EventFrame& frame =
       path == Path::kRing ? link.ring().slot(link.ring().claim()) : link.region().lane;
   faults_.at(Point::kBeforeSendStamp, path);
   _mm_mfence();  // Earlier stores would hold this one up.
-  transport::take_line_if_hurried(frame, request.nonce);
+  transport::take_line_if_hurried(frame, request.words[0]);
   const RawTime t3 = counter_.now();
   faults_.at(Point::kAfterSendStamp, path);
-  frame.store(snapshot);
+  frame.store(request);
   faults_.at(Point::kAfterCommit, path);
   return t3;
+}
+
+// Until the Sync shows that the host has looked. A send stamp that is taken early is still sound, so these
+// need no fence.
+void Exchanger::stream_request(transport::GuestRegion& region, std::uint64_t checksum, RawTime t3,
+                               ptp::Exchange& exchange, ExchangeRecord& record) {
+  for (int stamps = 0; stamps < kLooksPerCheck && !exchange.has_sync(); ++stamps) {
+    const Nanos correction = counter_.now_unordered() - t3;
+    faults_.at(Point::kAfterSendStamp, Path::kLane);
+    if (!region.to_host.write(checksum, correction)) break;
+    take_sync(region.sync.lane, Path::kLane, exchange, record);
+  }
+}
+
+// Requires the Sync. No other is looked at after it, so the checksum that was last seen is its own.
+void Exchanger::take_refreshed_sync(const transport::Stream& stream, Nanos& newest, ptp::Exchange& exchange) {
+  const Nanos correction = stream.read(seen_.lane.sync).value_or(newest);
+  if (correction == newest) return;
+  faults_.at(Point::kBeforeReceiveStamp, Path::kLane);
+  exchange.saw_sync_again({counter_.now(), correction});
+  newest = correction;
 }
 
 // The checksum alone shows that the Sync has been sent, so the stamp does not wait for the rest. That must

@@ -30,7 +30,10 @@ class Exchanger {
     std::uint64_t delay_resp = 0;
   };
 
-  RawTime send(const Link& link, Path path, const Packet& request);
+  RawTime send(const Link& link, Path path, const transport::Snapshot<transport::EventPacket>& request);
+  void stream_request(transport::GuestRegion& region, std::uint64_t checksum, RawTime t3,
+                      ptp::Exchange& exchange, ExchangeRecord& record);
+  void take_refreshed_sync(const transport::Stream& stream, Nanos& newest, ptp::Exchange& exchange);
   void take_sync(const transport::EventFrame& frame, Path path, ptp::Exchange& exchange,
                  ExchangeRecord& record);
   void take_general(const transport::GeneralFrame& frame, std::uint64_t& seen, ptp::Exchange& exchange,

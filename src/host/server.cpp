@@ -26,6 +26,9 @@ constexpr std::size_t kSweptInBurst = 16;
 // The ring counts as crowded for this long after a message that was not a guest's fair request.
 constexpr Nanos kCrowdedFor{20'000};
 
+// More reads of the reference than fit in ptp::kStreamSpan. It ends a stream if the reference stands still.
+constexpr int kMostInStream = 100;
+
 // Before validation, so only a hint. The first word is the nonce.
 bool looks_like_request(const EventSnapshot& snapshot) {
   return ptp::type_in(static_cast<std::uint8_t>(snapshot.words[1])) == ptp::MessageType::kDelayReq;
@@ -168,18 +171,40 @@ void Server::serve_released() {
 }
 
 void Server::answer(const Parcel& request) {
+  const auto delay_req = ptp::decode(request.packet.bytes);
+  const Port* const port = ports_.find(request.port);
+  if (!delay_req || port == nullptr) return;
+  const bool streamed = delay_req->streamed && request.path == Path::kLane;
+  const auto look = streamed ? quickest_sighting(request, *port) : ptp::Sighting<HostTime>{request.entered};
+
   faults_.at(Point::kBeforeServeStamp, request.path, request.port);
   const HostTime served = reference_.now();  // Both t4 and t1.
   faults_.at(Point::kAfterServeStamp, request.path, request.port);
-  const auto delay_req = ptp::decode(request.packet.bytes);
-  if (!delay_req || ns(request.entered) < 0 || served < request.entered) return;
+  if (ns(request.entered) < 0 || look.at < request.entered || served < look.at) return;
 
   const auto reply = [&](const ptp::Message& message) {
     send({ptp::encode(message, request.packet.nonce), served, request.port, request.path});
   };
   ++counts_.requests[request.path];
-  reply(ptp::delay_resp_for(*delay_req, reference_.timescale(), request.entered, served));
-  reply(ptp::sync_for({reference_.timescale(), request.port}, 0, served));
+  reply(look.correction > Nanos::zero()
+            ? ptp::delay_resp_for(*delay_req, reference_.timescale(), look)
+            : ptp::delay_resp_for(*delay_req, reference_.timescale(), request.entered, served));
+  reply(ptp::sync_for({reference_.timescale(), request.port}, 0, served, streamed));
+}
+
+ptp::Sighting<HostTime> Server::quickest_sighting(const Parcel& request, const Port& port) {
+  faults_.streaming();
+  const std::uint64_t checksum = transport::snapshot_of(request.packet).checksum;
+  ptp::Sighting<HostTime> quickest{request.entered};
+  const HostTime until = reference_.now() + ptp::kStreamSpan;
+  for (int looks = 0; looks < kMostInStream; ++looks) {
+    const std::optional<Nanos> correction = port.region->to_host.read(checksum);
+    faults_.at(Point::kBeforeArrivalStamp, Path::kLane, port.number);
+    const HostTime stamp = reference_.now();
+    if (correction) quickest.keep_quicker({stamp, *correction});
+    if (!correction || stamp > until) break;
+  }
+  return quickest;
 }
 
 void Server::send(const Parcel& reply) {
@@ -203,10 +228,12 @@ void Server::deliver(const Parcel& reply) {
 void Server::deliver_sync(const Parcel& parcel, Port& port) {
   // Two responders may answer one request. Their ids differ, so neither's Follow_Up fits the other's Sync.
   const auto id = static_cast<std::uint16_t>(++port.sync_id * kResponders + responder_);
-  const ptp::Message sync = ptp::sync_for({reference_.timescale(), port.number}, id, parcel.entered);
-  const auto snapshot = transport::Snapshot<transport::EventPacket>::of(
-      transport::EventPacket::of(ptp::encode(sync, parcel.packet.nonce)));
+  const bool streamed = ptp::decode(parcel.packet.bytes).value_or(ptp::Message{}).streamed;
+  const ptp::Message sync =
+      ptp::sync_for({reference_.timescale(), port.number}, id, parcel.entered, streamed);
+  const EventSnapshot snapshot = transport::snapshot_of(ptp::encode(sync, parcel.packet.nonce));
   transport::EventFrame& frame = port.region->sync[parcel.path];
+  if (streamed) port.region->to_guest.write(snapshot.checksum, {});
 
   faults_.at(Point::kBeforeDepartureStamp, parcel.path, port.number);
   // Stores leave in order. Draining the earlier ones now makes their wait residence, not hidden delay.
@@ -216,11 +243,21 @@ void Server::deliver_sync(const Parcel& parcel, Port& port) {
   faults_.at(Point::kAfterDepartureStamp, parcel.path, port.number);
   frame.store(snapshot);
   faults_.at(Point::kAfterSyncCommit, parcel.path, port.number);
+  if (streamed) stream_sync(port, snapshot.checksum, left);
 
   last_reply_ = left;
   // Another responder may have raised an alarm, after which no guest may build a bound.
   if (left < sync.timestamp || !standing_.load().fine()) return;
   send({ptp::encode(ptp::follow_up_for(sync, left), parcel.packet.nonce), left, port.number, parcel.path});
+}
+
+// The Follow_Up comes after the last of these stamps, so it vouches for them too, and ends the guest's looks.
+void Server::stream_sync(const Port& port, std::uint64_t checksum, HostTime left) {
+  for (int stamps = 0; stamps < kMostInStream; ++stamps) {
+    const Nanos correction = reference_.now() - left;
+    faults_.at(Point::kAfterDepartureStamp, Path::kLane, port.number);
+    if (!port.region->to_guest.write(checksum, correction) || correction > ptp::kStreamSpan) break;
+  }
 }
 
 }  // namespace cotime::host

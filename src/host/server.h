@@ -54,9 +54,11 @@ class Server {
   [[nodiscard]] bool pay_for_ring(Port& named);
   void serve(const platform::Parcel& request);
   void answer(const platform::Parcel& request);
+  [[nodiscard]] ptp::Sighting<HostTime> quickest_sighting(const platform::Parcel& request, const Port& port);
   void send(const platform::Parcel& reply);
   void deliver(const platform::Parcel& reply);
   void deliver_sync(const platform::Parcel& parcel, Port& port);
+  void stream_sync(const Port& port, std::uint64_t checksum, HostTime left);
   [[nodiscard]] HostTime stamp_arrival(Path path);
 
   const Reference& reference_;

@@ -104,6 +104,10 @@ class FaultPoints {
 
   // It is about to look whether its clock has been disrupted.
   virtual void checking() {}
+
+  // This exchange is streamed. Each refreshed stamp passes kAfterSendStamp or kAfterDepartureStamp again, and
+  // each look that finds one kBeforeReceiveStamp or kBeforeArrivalStamp.
+  virtual void streaming() {}
 };
 
 // A module exports this function under the name kFaultModuleEntry. The result lives as long as the process.

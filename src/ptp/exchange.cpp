@@ -11,11 +11,19 @@ bool paired(const Message& sync, const Message& follow_up) {
 
 }  // namespace
 
-Exchange::Exchange(const Association& association, Path path, std::uint16_t sequence_id, std::uint64_t nonce)
-    : association_(association), sequence_id_(sequence_id), nonce_(nonce), sample_{.path = path} {}
+Exchange::Exchange(const Association& association, Path path, std::uint16_t sequence_id, std::uint64_t nonce,
+                   bool streamed)
+    : association_(association),
+      sequence_id_(sequence_id),
+      nonce_(nonce),
+      streamed_(streamed),
+      sample_{.path = path} {}
 
 Packet Exchange::request() const {
-  return encode({.type = MessageType::kDelayReq, .source = association_.guest, .sequence_id = sequence_id_},
+  return encode({.type = MessageType::kDelayReq,
+                 .source = association_.guest,
+                 .sequence_id = sequence_id_,
+                 .streamed = streamed_},
                 nonce_);
 }
 
@@ -33,7 +41,7 @@ std::optional<Discard> Exchange::accept_sync(const Message& sync, RawTime seen) 
   if (has_sync_) return Discard::kStale;
   has_sync_ = true;
   sync_ = sync;
-  sample_.t2 = seen;
+  sync_seen_ = {seen};
   if (!has_follow_up_ || paired(sync_, follow_up_)) return std::nullopt;
   has_follow_up_ = false;
   return Discard::kUnpaired;
@@ -52,16 +60,20 @@ std::optional<Discard> Exchange::accept_delay_resp(const Message& delay_resp) {
       delay_resp.sequence_id != sequence_id_) {
     return Discard::kStale;
   }
+  if (delay_resp.streamed && !streamed_) return Discard::kMalformed;
   has_delay_resp_ = true;
   sample_.t4 = delay_resp.timestamp;
-  sample_.residence_to_host = delay_resp.correction.floor();
+  (delay_resp.streamed ? request_correction_ : sample_.residence_to_host) = delay_resp.correction.floor();
   return std::nullopt;
 }
 
 Sample Exchange::sample() const {
   Sample sample = sample_;
   sample.t1 = follow_up_.timestamp;
-  sample.residence_to_guest = sync_.correction.floor() + follow_up_.correction.floor();
+  sample.t2 = sync_seen_.at;
+  sample.t3 += request_correction_;
+  sample.residence_to_guest = sync_correction() + follow_up_.correction.floor();
+  sample.streamed = request_correction_ != Nanos::zero() || sync_seen_.correction != Nanos::zero();
   return sample;
 }
 

@@ -18,7 +18,8 @@ struct Association {
 
 class Exchange {
  public:
-  Exchange(const Association& association, Path path, std::uint16_t sequence_id, std::uint64_t nonce);
+  Exchange(const Association& association, Path path, std::uint16_t sequence_id, std::uint64_t nonce,
+           bool streamed = false);
 
   // The Delay_Req, which also asks for a Sync.
   [[nodiscard]] Packet request() const;
@@ -29,6 +30,13 @@ class Exchange {
   // Takes replies in any order, and says why if it refuses one. `seen` was stamped after the reply was
   // copied out; it matters for Sync only.
   std::optional<Discard> accept(const Packet& reply, RawTime seen);
+
+  // A later look at the Sync that was accepted.
+  void saw_sync_again(const Sighting<RawTime>& look) { sync_seen_.keep_quicker(look); }
+
+  // By how much the stamps that count were refreshed.
+  [[nodiscard]] Nanos request_correction() const { return request_correction_; }
+  [[nodiscard]] Nanos sync_correction() const { return sync_.correction.floor() + sync_seen_.correction; }
 
   [[nodiscard]] bool has_sync() const { return has_sync_; }
   [[nodiscard]] bool complete() const { return has_sync_ && has_follow_up_ && has_delay_resp_; }
@@ -44,7 +52,10 @@ class Exchange {
   Association association_;
   std::uint16_t sequence_id_;
   std::uint64_t nonce_;
+  bool streamed_;
   Sample sample_;
+  Nanos request_correction_{};
+  Sighting<RawTime> sync_seen_;
   Message sync_;
   Message follow_up_;
   bool has_sync_ = false;

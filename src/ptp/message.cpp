@@ -41,6 +41,7 @@ static_assert(sizeof(Wire) + sizeof(WirePort) == wire_size(MessageType::kDelayRe
 constexpr std::uint8_t kVersion = 2;
 constexpr std::uint16_t kTwoStepFlag = 0x0200;
 constexpr std::uint16_t kUnicastFlag = 0x0400;
+constexpr std::uint16_t kStreamedFlag = 0x2000;
 constexpr std::uint8_t kNoInterval = 0x7F;
 constexpr std::int64_t kSecond = 1'000'000'000;
 
@@ -81,7 +82,9 @@ Packet encode(const Message& message, std::uint64_t nonce) {
   wire.type = static_cast<std::uint8_t>(message.type);
   wire.version = kVersion;
   wire.length = static_cast<std::uint16_t>(wire_size(message.type));
-  wire.flags = message.type == MessageType::kSync ? kUnicastFlag | kTwoStepFlag : kUnicastFlag;
+  wire.flags =
+      static_cast<std::uint16_t>(kUnicastFlag | (message.type == MessageType::kSync ? kTwoStepFlag : 0U) |
+                                 (message.streamed ? kStreamedFlag : 0U));
   wire.correction = message.correction.scaled;
   put(wire.source, message.source);
   wire.sequence_id = message.sequence_id;
@@ -94,6 +97,10 @@ Packet encode(const Message& message, std::uint64_t nonce) {
   if (message.type == MessageType::kDelayResp)
     put(*new (packet.bytes.data() + sizeof wire) WirePort{}, message.requesting);
   return packet;
+}
+
+void set_correction(Packet& packet, Correction correction) {
+  reinterpret_cast<Wire*>(packet.bytes.data())->correction = correction.scaled;
 }
 
 std::optional<Message> decode(std::span<const std::uint8_t> bytes) {
@@ -113,6 +120,7 @@ std::optional<Message> decode(std::span<const std::uint8_t> bytes) {
       .timestamp = host_time(seconds * kSecond + wire.nanoseconds.value()),
       .requesting = type == MessageType::kDelayResp ? get(*reinterpret_cast<const WirePort*>(&wire + 1))
                                                     : PortIdentity{},
+      .streamed = (wire.flags.value() & kStreamedFlag) != 0,
   };
 }
 

@@ -44,8 +44,22 @@ struct Message {
   std::uint16_t sequence_id = 0;
   HostTime timestamp{};     // originTimestamp, preciseOriginTimestamp or receiveTimestamp; never negative.
   PortIdentity requesting;  // Delay_Resp only.
+  // The flag "PTP profile specific 1". The sender of such a Delay_Req or Sync keeps its correction fresh.
+  // Such a Delay_Resp returns the request's correction as it stood at t4, in the guest's own nanoseconds.
+  bool streamed = false;
 
   friend bool operator==(const Message&, const Message&) = default;
+};
+
+// One look at a timed message. Its sender's stamp, plus the correction, is earlier than `at`.
+template <class Time>
+struct Sighting {
+  Time at{};
+  Nanos correction{};
+
+  void keep_quicker(const Sighting& other) {
+    if (other.at - other.correction < at - correction) *this = other;
+  }
 };
 
 [[nodiscard]] constexpr std::size_t wire_size(MessageType type) {
@@ -53,6 +67,8 @@ struct Message {
 }
 
 [[nodiscard]] Packet encode(const Message& message, std::uint64_t nonce);
+
+void set_correction(Packet& packet, Correction correction);
 
 // Empty unless the bytes start with one of the four messages, in version 2, with a time that fits 62 bits.
 [[nodiscard]] std::optional<Message> decode(std::span<const std::uint8_t> bytes);

@@ -13,8 +13,21 @@ Message delay_resp_for(const Message& request, std::uint64_t timescale, HostTime
           .requesting = request.source};
 }
 
-Message sync_for(const PortIdentity& host, std::uint16_t sequence_id, HostTime t1) {
-  return {.type = MessageType::kSync, .source = host, .sequence_id = sequence_id, .timestamp = t1};
+// Only the lane is streamed, and no neighbour can write there. The two corrections are not added: they count
+// the nanoseconds of different clocks.
+Message delay_resp_for(const Message& request, std::uint64_t timescale, const Sighting<HostTime>& look) {
+  Message response = delay_resp_for(request, timescale, look.at, look.at);
+  response.correction = Correction::of(look.correction);
+  response.streamed = true;
+  return response;
+}
+
+Message sync_for(const PortIdentity& host, std::uint16_t sequence_id, HostTime t1, bool streamed) {
+  return {.type = MessageType::kSync,
+          .source = host,
+          .sequence_id = sequence_id,
+          .timestamp = t1,
+          .streamed = streamed};
 }
 
 Message follow_up_for(const Message& sync, HostTime left) {

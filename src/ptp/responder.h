@@ -7,12 +7,21 @@
 
 namespace cotime::ptp {
 
+// How long the host looks at a streamed request, and how long it keeps its Sync fresh. A look takes the cache
+// line from the sender, so between dies this is time for two or three.
+constexpr Nanos kStreamSpan{500};
+
 // `entered` is when the host first saw the request whole; t4 is when it served it.
 [[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale, HostTime entered,
                                      HostTime t4);
 
+// For a streamed request, from a look that found it refreshed.
+[[nodiscard]] Message delay_resp_for(const Message& request, std::uint64_t timescale,
+                                     const Sighting<HostTime>& look);
+
 // The sequence id is given as the Sync leaves the host, so each copy that leaves has its own Follow_Up.
-[[nodiscard]] Message sync_for(const PortIdentity& host, std::uint16_t sequence_id, HostTime t1);
+[[nodiscard]] Message sync_for(const PortIdentity& host, std::uint16_t sequence_id, HostTime t1,
+                               bool streamed = false);
 
 // Requires `left` to be stamped before any byte of the Sync became visible.
 [[nodiscard]] Message follow_up_for(const Message& sync, HostTime left);

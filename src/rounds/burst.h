@@ -12,8 +12,9 @@ namespace cotime::rounds {
 
 struct Attempt {
   Path path;
-  Nanos patience;        // How long to spin for the replies.
-  bool hurried = false;  // See ptp::Sample.
+  Nanos patience;         // How long to spin for the replies.
+  bool hurried = false;   // See ptp::Sample.
+  bool streamed = false;  // It is hurried too, which is all that a daemon of 0.5.0 makes of it.
 };
 
 // A burst first knocks until a responder is there, which a quick exchange shows. Each unanswered knock waits
@@ -52,7 +53,8 @@ class Burst {
       if (state.tried < state.share && left > Nanos::zero()) {
         // Only once the round has a sample for the estimate.
         const bool hurried = state.served && state.share > kHurried && state.share - state.tried <= kHurried;
-        return Attempt{path, std::min(std::max(usual, state.knocked), left), hurried};
+        const bool streamed = hurried && path == Path::kLane && state.share - state.tried == 1;
+        return Attempt{path, std::min(std::max(usual, state.knocked), left), hurried, streamed};
       }
       if (!served()) break;
     }

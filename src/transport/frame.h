@@ -30,6 +30,10 @@ struct EventPacket {
 };
 static_assert(sizeof(Snapshot<EventPacket>) == 64);
 
+[[nodiscard]] inline Snapshot<EventPacket> snapshot_of(const Packet& event) {
+  return Snapshot<EventPacket>::of(EventPacket::of(event));
+}
+
 // A nonce's lowest bit asks both senders to take their frame's line before they stamp: see Sample::hurried.
 constexpr std::uint64_t kHurriedBit = 1;
 

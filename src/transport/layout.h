@@ -13,6 +13,7 @@
 #include "records/host_status.h"
 #include "records/launch.h"
 #include "transport/frame.h"
+#include "transport/stream.h"
 #include "transport/translation_page.h"
 
 namespace cotime::transport {
@@ -80,6 +81,9 @@ struct GuestRegion {
   // With HostStatus::consented_timescale: its complement, and the epoch that may end. The agent clears them.
   std::atomic<std::uint64_t> consent_seal;
   std::atomic<std::uint64_t> consented_epoch;
+  // Of the lane's Delay_Req and its Sync.
+  alignas(1024) Stream to_host;
+  alignas(512) Stream to_guest;
   TranslationPage translations;
   // Each direction's timed frames have a page to themselves. Beside other writes, the CPU's prefetcher
   // sometimes takes the line early, and a message that is quick in one direction only shows as offset.
@@ -93,6 +97,7 @@ struct GuestRegion {
 
 static_assert(offsetof(GuestRegion, host_status) == records::kHostStatusOffset);
 static_assert(offsetof(GuestRegion, host) == records::kHostInfoOffset);
+static_assert(offsetof(GuestRegion, to_host) == 3072);
 static_assert(offsetof(GuestRegion, translations) == kTranslationPageOffset);
 static_assert(sizeof(GuestRegion) == 20480);
 

@@ -10,7 +10,7 @@ DELAY_REQ, SYNC, FOLLOW_UP, DELAY_RESP = 1, 0, 8, 9
 STAMPS = {SYNC: "ptp.v2.sdr.origintimestamp", FOLLOW_UP: "ptp.v2.fu.preciseorigintimestamp",
           DELAY_REQ: "ptp.v2.sdr.origintimestamp", DELAY_RESP: "ptp.v2.dr.receivetimestamp"}
 FIELDS = ["eth.src", "ptp.v2.versionptp", "ptp.v2.messagetype", "ptp.v2.sequenceid", "ptp.v2.correction.ns",
-          "ptp.v2.correction.subns", "_ws.expert", "_ws.malformed",
+          "ptp.v2.correction.subns", "ptp.v2.flags.specific1", "_ws.expert", "_ws.malformed",
           *(f"{stamp}.{unit}" for stamp in set(STAMPS.values()) for unit in ("seconds", "nanoseconds"))]
 
 
@@ -27,6 +27,7 @@ def decode(file):
         messages.append({
             "kind": kind, "source": fields["eth.src"], "sequence": int(fields["ptp.v2.sequenceid"]),
             "correction": whole + Decimal(fields["ptp.v2.correction.subns"]),
+            "streamed": fields["ptp.v2.flags.specific1"] in ("1", "True"),
             "time": int(fields[f"{stamp}.seconds"]) * 10**9 + int(fields[f"{stamp}.nanoseconds"])})
     return messages
 
@@ -57,6 +58,10 @@ def test_a_live_capture_holds_whole_exchanges_on_the_true_time(plant):
     assert len({request["sequence"] for request, *_ in exchanges}) == len(exchanges)
     assert {request["source"] for request, *_ in exchanges} == {"02:00:00:00:00:01", "02:00:00:00:00:02"}
     assert any(response["correction"] > 0 for *_, response in exchanges)
+    assert any(response["streamed"] for *_, response in exchanges)
+    for request, sync, _, response in exchanges:
+        assert request["correction"] == (response["correction"] if response["streamed"] else 0)
+        assert sync["streamed"] == request["streamed"] and (sync["streamed"] or sync["correction"] == 0)
 
 
 def test_a_reader_that_starts_late_gets_the_whole_second(plant):

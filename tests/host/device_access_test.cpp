@@ -90,6 +90,11 @@ TEST_F(DeviceAccess, AnExchangeMakesFewAndNoneThatLocks) {
       EXPECT_LE(counts.loads + counts.stores, path == Path::kLane ? 20 : 25) << name(path) << hurried;
     }
   }
+  const AccessTrap trapped = trap();
+  ASSERT_NE(exchanger.run(link_, association, {Path::kLane, Nanos{1000}, true, true}, 2, record).sample,
+            nullptr);
+  EXPECT_EQ(trapped.counts().locked, 0);
+  EXPECT_LE(trapped.counts().loads + trapped.counts().stores, 23);
 }
 
 TEST_F(DeviceAccess, TheRestOfARoundMakesFewAndNoneThatLocks) {

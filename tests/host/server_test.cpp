@@ -8,6 +8,7 @@
 #include <cstring>
 #include <fstream>
 #include <functional>
+#include <map>
 #include <random>
 #include <thread>
 
@@ -27,6 +28,7 @@ using transport::EventPacket;
 
 struct Hooks : platform::FaultPoints {
   void at(Point point, Path /*path*/, std::uint16_t /*port*/) override {
+    at_each(point);
     if (point == Point::kAfterCommit) after_commit();
     if (point == Point::kTrafficServed) traffic_served();
     if (point == stall_at && stalled) std::exchange(stalled, {})();
@@ -34,6 +36,7 @@ struct Hooks : platform::FaultPoints {
   bool reference_fails() override { return failing; }
   bool ring_occupied() override { return occupied; }
 
+  std::function<void(Point)> at_each = [](Point) {};
   std::function<void()> after_commit;
   std::function<void()> traffic_served = [] {};
   Point stall_at = Point::kRoundBegin;
@@ -124,6 +127,114 @@ TEST_F(Served, AResponderThatStallsAnywhereInAnExchangeGivesNoFalseSample) {
       EXPECT_EQ(ptp::decode(record_.sync.bytes).value_or(ptp::Message{}).sequence_id % host::kResponders, 0U);
     }
   }
+}
+
+// Each side is held up once its message has gone, so the refreshed stamps are far better than the first. The
+// server runs when the guest has written one.
+class Streamed : public Served {
+ protected:
+  struct Moment {
+    HostTime before;
+    RawTime counter;
+    HostTime after;
+  };
+
+  Streamed() {
+    hooks_.after_commit = [] {};
+    hooks_.at_each = [this](Point point) {
+      const int pass = ++passes_[point];
+      if (point == Point::kAfterCommit || point == Point::kAfterSyncCommit) {
+        for (const HostTime until = reference_.now() + kHeld; reference_.now() < until;) _mm_pause();
+      }
+      upset_(point, pass);
+      moments_.push_back({reference_.now(), counter_.now(), reference_.now()});
+      if (point == Point::kAfterSendStamp && pass == 3) server_->work(reference_.now());
+    };
+  }
+
+  // A preemption ends a stream, so this tries until `reached` holds. Every try must be sound.
+  void stream_until(const std::function<bool(const ptp::Sample*)>& reached) {
+    for (int tries = 0; tries < 10'000; ++tries) {
+      std::this_thread::sleep_for(std::chrono::microseconds{100});
+      passes_.clear();
+      moments_.clear();
+      const ptp::Sample* const sample =
+          streamer_.run(link_, association(), {Path::kLane, Nanos{1000}, true, true}, random_(), record_)
+              .sample;
+      for (const Moment& moment : sample != nullptr ? moments_ : std::vector<Moment>{}) {
+        ASSERT_TRUE(moment.counter >= sample->t3 || moment.before <= sample->t4 - sample->residence_to_host);
+        ASSERT_TRUE(moment.counter <= sample->t2 || moment.after >= sample->t1 + sample->residence_to_guest);
+      }
+      if (reached(sample)) return;
+    }
+    FAIL() << "no stream got that far";
+  }
+
+  static Nanos correction_of(const Packet& packet) {
+    return ptp::decode(packet.bytes).value_or(ptp::Message{}).correction.floor();
+  }
+
+  static constexpr Nanos kHeld{20'000};
+  platform::Counter counter_{platform::nominal_tick_scale()};
+  guest::Exchanger streamer_{counter_, hooks_, discards_};
+  std::function<void(Point, int)> upset_ = [](Point, int) {};
+  std::map<Point, int> passes_;
+  std::vector<Moment> moments_;
+};
+
+TEST_F(Streamed, BothLegsLoseTheirWaitAndTheirMessagesShowIt) {
+  stream_until([&](const ptp::Sample* sample) {
+    return sample != nullptr &&
+           std::min(correction_of(record_.delay_req), correction_of(record_.sync)) > kHeld / 2;
+  });
+  EXPECT_TRUE(record_.sample.streamed);
+  EXPECT_EQ(correction_of(record_.delay_resp), correction_of(record_.delay_req));
+}
+
+TEST_F(Streamed, AStallAtAnyStampOrLookGivesNoFalseSample) {
+  for (const Point stalled : {Point::kAfterSendStamp, Point::kBeforeArrivalStamp, Point::kAfterDepartureStamp,
+                              Point::kBeforeReceiveStamp}) {
+    const int in_stream = stalled == Point::kAfterSendStamp ? 3 : 2;
+    upset_ = [&](Point point, int pass) {
+      if (point == stalled && pass == in_stream) std::this_thread::sleep_for(std::chrono::milliseconds{2});
+    };
+    stream_until(
+        [&](const ptp::Sample* sample) { return sample != nullptr && passes_[stalled] >= in_stream; });
+  }
+}
+
+// As when a responder or an agent that had stalled in an earlier stream writes once more.
+TEST_F(Streamed, AStampOfAnotherMessageDoesNotCount) {
+  stream_until([](const ptp::Sample* sample) { return sample != nullptr; });
+  const guest::ExchangeRecord earlier = record_;
+  upset_ = [&](Point, int) {
+    link_.region().to_host.write(transport::snapshot_of(earlier.delay_req).checksum, 3 * kHeld);
+    link_.region().to_guest.write(transport::snapshot_of(earlier.sync).checksum, 3 * kHeld);
+  };
+  stream_until([](const ptp::Sample* sample) { return sample != nullptr; });
+  EXPECT_FALSE(record_.sample.streamed);
+}
+
+TEST_F(Streamed, AnAlarmInMidStreamLeavesTheExchangeUnfinished) {
+  host::ReferenceWatch other({}, reference_, hooks_, standing_);
+  upset_ = [&](Point point, int pass) {
+    if (point != Point::kAfterDepartureStamp || pass != 2) return;
+    hooks_.failing = true;
+    EXPECT_EQ(other.check().alarm_owed, 1);
+  };
+  stream_until([&](const ptp::Sample* sample) {
+    EXPECT_FALSE(hooks_.failing && sample != nullptr);
+    return hooks_.failing;
+  });
+}
+
+// A neighbour can set the flag in a request on the ring.
+TEST_F(Served, TheRingIsNeverStreamed) {
+  const ptp::Exchange forged(association(), Path::kRing, 1, random_(), true);
+  link_.ring().slot(link_.ring().claim()).write(EventPacket::of(forged.request()));
+  work();
+  const auto sync = ptp::decode(link_.region().sync.ring.read().value_or(EventPacket{}).bytes);
+  EXPECT_TRUE(sync && !sync->streamed);
 }
 
 TEST_F(Served, NoExchangeCompletesOnceAnotherResponderHasFoundTheReferenceInTrouble) {

@@ -79,6 +79,23 @@ TEST(Exchange, NamesWhyItRefuses) {
   EXPECT_EQ(exchange.accept(replies_to(exchange)[0], {}), Discard::kStale);
 }
 
+TEST(Exchange, CountsARefreshedStampOnItsSendersClockAndKeepsTheQuickestLook) {
+  Exchange exchange(kAssociation, Path::kLane, 9, kNonce, true);
+  exchange.sent_at(raw_time(10));
+  const Message request = decode(exchange.request().bytes).value_or(Message{});
+  const Packet response =
+      encode(delay_resp_for(request, kAssociation.timescale, {host_time(1500), Nanos{700}}), kNonce);
+  EXPECT_EQ(Exchange(kAssociation, Path::kLane, 9, kNonce).accept(response, {}), Discard::kMalformed);
+  for (const Packet& reply : {replies_to(exchange)[0], replies_to(exchange)[1], response})
+    EXPECT_FALSE(exchange.accept(reply, raw_time(6000)));
+  exchange.saw_sync_again({raw_time(6200), Nanos{400}});
+  exchange.saw_sync_again({raw_time(6400), Nanos{500}});
+  const Sample sample = exchange.sample();
+  EXPECT_TRUE(sample.streamed);
+  EXPECT_EQ(std::tuple(ns(sample.t3), ns(sample.t4 - sample.residence_to_host)), std::tuple(710, 1500));
+  EXPECT_EQ(std::tuple(ns(sample.t1 + sample.residence_to_guest), ns(sample.t2)), std::tuple(5700, 6200));
+}
+
 TEST(Responder, LeavesOutACorrectionThatANeighbourPutInTheRequest) {
   const Message forged{.type = MessageType::kDelayReq, .correction = Correction::of(Nanos{50'000})};
   EXPECT_EQ(delay_resp_for(forged, 1, host_time(100), host_time(130)).correction.floor(), Nanos{30});

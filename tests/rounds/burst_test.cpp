@@ -75,15 +75,20 @@ TEST(Burst, LearnsToWaitOutALongQueue) {
 
 // They give the proof its tightest limits. The estimate needs the others.
 TEST(Burst, EndsWithHurriedExchanges) {
-  Burst burst;
-  burst.begin_round({.lane = true}, longest_spin(24));
-  const ptp::Sample sample = queued_for(0ns);
-  std::string kinds;
-  while (const auto attempt = burst.next()) {
-    kinds += attempt->hurried ? 'h' : '.';
-    burst.finished(*attempt, &sample, 1us, {});
-  }
-  EXPECT_EQ(kinds, ".......hh");
+  const auto kinds_on = [](PerPath<bool> paths) {
+    Burst burst;
+    burst.begin_round(paths, 1ms);
+    const ptp::Sample sample = queued_for(0ns);
+    std::string kinds;
+    while (const auto attempt = burst.next()) {
+      kinds += ".h?s"[(attempt->hurried ? 1 : 0) + (attempt->streamed ? 2 : 0)];
+      burst.finished(*attempt, &sample, 1us, {});
+    }
+    return kinds;
+  };
+  EXPECT_EQ(kinds_on({.lane = true}), ".......hs");
+  EXPECT_EQ(kinds_on({.ring = true}), ".......hh");
+  EXPECT_EQ(kinds_on({.ring = true, .lane = true}), ".....hs..");
 }
 
 }  // namespace

@@ -1,7 +1,8 @@
 // Hidden delays and stalls in one guest. They pass on the agent's own thread, so they hold up no other guest.
 //
 // Everything is drawn when an exchange begins. What is left between a stamp and the queue is one table
-// look-up, the same in both directions, since any difference would show as clock error.
+// look-up, the same in both directions, since any difference would show as clock error. A refreshed stamp
+// takes as long as its message, so a stream gets no second draw.
 #include <algorithm>
 #include <csignal>
 #include <thread>
@@ -39,6 +40,7 @@ class AgentInjector final : public platform::FaultPoints {
   AgentInjector(Stage& stage, std::size_t guest, GuestBoard& board)
       : stage_(stage),
         board_(board),
+        setup_(stage.scenario.guests.at(guest)),
         draws_(stage.scenario, guest, stage.board.next_stream(), board_.agent_hits),
         traffic_(stage.board),
         ring_(transport::ring_path(stage.workspace.regions())) {}
@@ -69,8 +71,13 @@ class AgentInjector final : public platform::FaultPoints {
     board_.rounds_due.push(std::min(due + frozen, stage_.board.now()));
   }
 
+  void streaming() override {
+    for (const Point point : {Point::kAfterSendStamp, Point::kBeforeReceiveStamp})
+      spared_[index_of(point)] = stalls_[index_of(point)].spared_stamps();
+  }
+
   void exchanged(const ptp::Sample& sample) override {
-    const Burst next = Burst::of(stage_.board.now(), sample);
+    const Burst next = Burst::of(stage_.board.now(), sample, setup_);
     if (burst_ && burst_->absorb(next)) return;
     end_burst();
     burst_ = next;
@@ -93,6 +100,7 @@ class AgentInjector final : public platform::FaultPoints {
         draw(path);
         return;
       case Point::kExchangeEnd:
+        spared_ = {};
         land_stalls(Point::kBeforeSendStamp, point);
         return;
       case Point::kPublishEnd:
@@ -100,7 +108,7 @@ class AgentInjector final : public platform::FaultPoints {
         land_stalls(Point::kPublishBegin, point);
         return;
       default:
-        land_stalls(point, point);
+        if (spared_[index_of(point)]-- <= 0) land_stalls(point, point);
     }
   }
 
@@ -144,9 +152,11 @@ class AgentInjector final : public platform::FaultPoints {
 
   std::array<Plan, kPoints> plans_ = kIdle;
   std::array<DrawnStall, kPoints> stalls_{};
+  std::array<int, kPoints> spared_{};
   std::optional<Burst> burst_;
   Stage& stage_;
   GuestBoard& board_;
+  const GuestSetup& setup_;
   FaultDraws draws_;
   Traffic traffic_;
   FollowedRegion ring_;

@@ -83,11 +83,16 @@ class DaemonInjector final : public platform::FaultPoints {
       // for that, so the mean stays one service time.
       occupied_until_ =
           std::max<std::uint64_t>(occupied_until_, __rdtsc() - 2 * service_ticks_) + service_ticks_;
-    } else if (point == stall_point_) [[unlikely]] {
+    } else if (point == stall_point_ && spared_-- <= 0) [[unlikely]] {
       stall_point_ = kNoPoint;
-      daemon_->frozen_until = board_.now() + stall_length_;
-      std::this_thread::sleep_for(std::exchange(stall_length_, {}));
+      daemon_->frozen_until = board_.now() + stall_.length;
+      std::this_thread::sleep_for(std::exchange(stall_, {}).length);
     }
+  }
+
+  void streaming() override {
+    if (stall_point_ == Point::kBeforeArrivalStamp || stall_point_ == Point::kAfterDepartureStamp)
+      spared_ = stall_.spared_stamps();
   }
 
   FaultPoints& for_another_thread() override {
@@ -152,12 +157,13 @@ class DaemonInjector final : public platform::FaultPoints {
   void draw_stall(FaultDraws& draws, Nanos now) {
     if (const auto stall = draws.stall_in_host(now)) {
       stall_point_ = point_between(Point::kBeforeArrivalStamp, Point::kAfterSyncCommit, stall->place);
-      stall_length_ += stall->length;
+      stall_ = {stall->scope, stall_.length + stall->length, stall->place};
     }
   }
 
   Point stall_point_ = kNoPoint;
-  Nanos stall_length_{};
+  DrawnStall stall_;
+  int spared_ = 0;
   std::uint64_t occupied_until_ = 0;
   Nanos told_trim_{};
   Stage& stage_;

@@ -16,6 +16,10 @@ struct DrawnStall {
   Process scope = Process::kGuest;
   Nanos length{};
   double place = 0;  // From 0 up to 1: picks the point at which to freeze.
+
+  // In a stream, how many stamps pass that point before it freezes. These digits are too fine to pick a
+  // point.
+  [[nodiscard]] int spared_stamps() const { return static_cast<int>(place * 1e6) % 3; }
 };
 
 struct Fate {

@@ -22,7 +22,8 @@ class GuestRun {
                  evidence_.translations),
         wire_(scenario, guest, machine_, daemon_, all.hits),
         random_(scenario.seed, {kMachineStream, guest, 2}),
-        settings_(scenario.guests.at(guest).agent_settings()),
+        setup_(scenario.guests.at(guest)),
+        settings_(setup_.agent_settings()),
         paths_(scenario.paths_in_use()),
         host_{.timescale = kVirtualTimescale,
               .phase = rounds::phase_of(static_cast<std::uint16_t>(guest + 1)),
@@ -80,7 +81,7 @@ class GuestRun {
     const Wire::Carried outcome = wire_.exchange(exchange, cold);
     if (!lives()) return {};
     publishing_stall_ += outcome.publishing_stall;
-    if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample);
+    if (outcome.sample) evidence_.exchanges.add(machine_.now(), *outcome.sample, setup_);
     return agent_->on(
         rounds::Exchanged{outcome.sample ? &*outcome.sample : nullptr, outcome.took, outcome.late_residence});
   }
@@ -126,6 +127,7 @@ class GuestRun {
   Machine machine_;
   Wire wire_;
   Random random_;
+  const GuestSetup& setup_;
   sync::Settings settings_;
   PerPath<bool> paths_;
   records::HostInfo host_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "ptp/responder.h"
+#include "transport/stream.h"
 
 namespace cotime::sim {
 namespace {
@@ -16,6 +17,10 @@ constexpr double kColdJitterNs = 400;
 // A hurried sender often owns the line already, in each direction by itself.
 constexpr Nanos kLeastOwnedCrossing = 100ns;
 constexpr double kOwnedShare = 0.6;
+// A sender that streams always owns it, and writes a stamp this often. The receiver has time for a few looks.
+constexpr Nanos kRefresh = 30ns;
+constexpr int kLooks = 3;
+constexpr Nanos kBetweenLooks = ptp::kStreamSpan / kLooks;
 constexpr Nanos kWork = 60ns;  // To handle one message.
 // While it serves a backlog, the daemon looks at the ring only this often.
 constexpr double kLookAheadNs = 250;
@@ -60,19 +65,22 @@ Wire::Carried Wire::exchange(const rounds::Attempt& attempt, bool cold) {
   path_ = attempt.path;
   cold_ = cold;
   hurried_ = attempt.hurried;
-  ptp::Exchange exchange(association_, path_, ++sequence_id_, random_());
+  streamed_ = attempt.streamed;
+  ptp::Exchange exchange(association_, path_, ++sequence_id_, random_(), streamed_);
   const Packet request = exchange.request();
-  const Freeze freeze(draws_.stall_in_guest(machine_.now()), kAgentPoints);
+  const Freeze& freeze = agent_freeze_ = {draws_.stall_in_guest(machine_.now()), kAgentPoints, streamed_};
 
   machine_.run_for(kWork + freeze.at(kBeforeSendStamp));
-  exchange.sent_at(machine_.counter());
-  machine_.run_for(freeze.at(kAfterSendStamp) +
-                   draws_.delay(machine_.now(), Direction::kToHost, Where::kHidden, path_));
-  carry(request);
+  exchange.sent_at(t3_ = machine_.counter());
+  stream_ends_ = machine_.now() + transport::Stream::kLongest;
+  hidden_to_host_ = draws_.delay(machine_.now(), Direction::kToHost, Where::kHidden, path_);
+  machine_.run_for(freeze.at(kAfterSendStamp, 0) + hidden_to_host_);
+  const Nanos committed = machine_.now();
   machine_.run_for(freeze.at(kAfterCommit));
 
   const Nanos sent = machine_.now();
-  const Nanos late_residence = collect(exchange, request.nonce, sent + attempt.patience, freeze);
+  carry(request, committed);
+  const Nanos late_residence = collect(exchange, request.nonce, sent + attempt.patience);
   Carried outcome{{}, late_residence, machine_.now() - sent, freeze.at(kPublishing)};
   if (exchange.complete()) outcome.sample.emplace(exchange.sample()).hurried = hurried_;
   return outcome;
@@ -81,6 +89,11 @@ Wire::Carried Wire::exchange(const rounds::Attempt& attempt, bool cold) {
 Nanos Wire::crossing() {
   const Nanos least = hurried_ && random_.chance(kOwnedShare) ? kLeastOwnedCrossing : kLeastCrossing;
   return least + whole(random_.exponential(cold_ ? kColdJitterNs : kCrossingJitterNs));
+}
+
+// How old the newest stamp of a stream is when a look returns. A sender that is delayed writes fewer.
+Nanos Wire::age_at_look(Nanos senders_delay) {
+  return kLeastOwnedCrossing + senders_delay + whole(random_.fraction() * real(kRefresh + senders_delay));
 }
 
 // Calls `deliver` with the time at which each copy, if any, leaves one of the daemon's queues.
@@ -95,8 +108,7 @@ void Wire::through_queue(Nanos entered, Direction direction, Deliver deliver) {
   if (fate.duplicated) deliver(due + held());
 }
 
-void Wire::carry(const Packet& request) {
-  const Nanos now = machine_.now();
+void Wire::carry(const Packet& request, Nanos now) {
   Nanos arrives = now + crossing();
   Nanos backlog{};
   if (path_ == Path::kRing) {
@@ -108,8 +120,8 @@ void Wire::carry(const Packet& request) {
   }
   const auto seen = daemon_.sees(now, arrives);
   if (!seen) return;
-  const Freeze freeze(draws_.stall_in_host(now), kHostPoints);
-  const Nanos entered = *seen + freeze.at(kBeforeArrivalStamp);
+  const Freeze freeze(draws_.stall_in_host(now), kHostPoints, streamed_);
+  const Nanos entered = *seen + freeze.at(kBeforeArrivalStamp, 0);
   through_queue(entered + backlog + freeze.at(kAfterArrivalStamp), Direction::kToHost,
                 [&](Nanos served) { answer(request, entered, served, freeze); });
 }
@@ -120,27 +132,50 @@ void Wire::answer(const Packet& request, Nanos entered, Nanos served, const Free
   const auto send = [&](Nanos from, const ptp::Message& message) {
     through_queue(from, Direction::kToGuest, [&](Nanos left) { post(left, message, request.nonce); });
   };
+  const ptp::Sighting<HostTime> look = look_at_request(entered, served, freeze);
   const HostTime stamp = kVirtualStart + served;
   const Nanos queued = served + freeze.at(kAfterServeStamp);
-  send(queued, ptp::delay_resp_for(*delay_req, kVirtualTimescale, kVirtualStart + entered, stamp));
+  send(queued, look.correction > 0ns
+                   ? ptp::delay_resp_for(*delay_req, kVirtualTimescale, look)
+                   : ptp::delay_resp_for(*delay_req, kVirtualTimescale, kVirtualStart + entered, stamp));
   through_queue(queued, Direction::kToGuest, [&](Nanos left) {
-    const ptp::Message sync = ptp::sync_for({kVirtualTimescale, association_.guest.port}, ++sync_id_, stamp);
-    const Nanos committed = left + freeze.at(kAfterDepartureStamp);
-    post(committed, sync, request.nonce);
-    send(committed + freeze.at(kAfterSyncCommit), ptp::follow_up_for(sync, kVirtualStart + left));
+    const ptp::Message sync =
+        ptp::sync_for({kVirtualTimescale, association_.guest.port}, ++sync_id_, stamp, streamed_);
+    const Nanos committed = left + freeze.at(kAfterDepartureStamp, 0);
+    const Nanos stall = freeze.at(kAfterDepartureStamp) + freeze.at(kAfterSyncCommit);
+    const Nanos stream = streamed_ && stall == 0ns ? ptp::kStreamSpan : 0ns;
+    post(committed, sync, request.nonce).refreshed = {left, left + stream};
+    send(left + stall + stream, ptp::follow_up_for(sync, kVirtualStart + left));
   });
 }
 
-void Wire::post(Nanos left, const ptp::Message& message, std::uint64_t nonce) {
+// The guest runs on to each stamp that a look finds. If it is held up, the look finds an older one, which is
+// no better than those before. `time` is the daemon's, and moves past its looks.
+ptp::Sighting<HostTime> Wire::look_at_request(Nanos entered, Nanos& time, const Freeze& freeze) {
+  ptp::Sighting<HostTime> quickest{kVirtualStart + entered};
+  for (int look = 1; streamed_ && look <= kLooks; ++look) {
+    const Nanos looked = time + kBetweenLooks;
+    time = looked + freeze.at(kBeforeArrivalStamp, look);
+    const Nanos stamped = looked - age_at_look(hidden_to_host_);
+    if (stamped > stream_ends_) continue;
+    machine_.run_until(stamped);
+    const Nanos correction = machine_.counter() - t3_;
+    machine_.run_for(agent_freeze_.at(kAfterSendStamp, look));
+    if (machine_.now() == stamped) quickest.keep_quicker({kVirtualStart + time, correction});
+  }
+  return quickest;
+}
+
+Wire::Reply& Wire::post(Nanos left, const ptp::Message& message, std::uint64_t nonce) {
   std::vector<Reply>& replies = in_flight_[path_];
   if (replies.size() == kMostInFlight) replies.erase(replies.begin());
   daemon_.replies(left);
   const bool is_sync = message.type == ptp::MessageType::kSync;
-  replies.emplace_back(left + (is_sync ? crossing() : kLeastCrossing), message, nonce);
+  return replies.emplace_back(left + (is_sync ? crossing() : kLeastCrossing), message, nonce);
 }
 
 // Returns the residence in the replies to earlier exchanges.
-Nanos Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline, const Freeze& freeze) {
+Nanos Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline) {
   std::vector<Reply>& replies = in_flight_[path_];
   Nanos late_residence{};
   while (!exchange.complete()) {
@@ -148,18 +183,31 @@ Nanos Wire::collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline
     machine_.run_until(reply == replies.end() ? deadline : std::min(reply->visible, deadline));
     if (reply == replies.end() || reply->visible > machine_.now()) break;
     RawTime seen{};
+    Nanos hidden{};
     if (reply->is_sync && reply->packet.nonce == nonce) {
-      machine_.run_for(freeze.at(kBeforeReceiveStamp) +
-                       draws_.delay(machine_.now(), Direction::kToGuest, Where::kHidden, path_));
+      hidden = draws_.delay(machine_.now(), Direction::kToGuest, Where::kHidden, path_);
+      machine_.run_for(agent_freeze_.at(kBeforeReceiveStamp, 0) + hidden);
       seen = machine_.counter();
-      machine_.run_for(freeze.at(kAfterReceiveStamp));
+      machine_.run_for(agent_freeze_.at(kAfterReceiveStamp));
     }
-    if (exchange.accept(reply->packet, seen) == ptp::Discard::kStale)
+    const std::optional<ptp::Discard> refusal = exchange.accept(reply->packet, seen);
+    if (!refusal && reply->is_sync && streamed_) look_at_sync(exchange, reply->refreshed, hidden);
+    if (refusal == ptp::Discard::kStale)
       late_residence += ptp::decode(reply->packet.bytes).value_or(ptp::Message{}).correction.floor();
     *reply = replies.back();
     replies.pop_back();
   }
   return late_residence;
+}
+
+void Wire::look_at_sync(ptp::Exchange& exchange, const Span& refreshed, Nanos hidden) {
+  for (int look = 1; look <= kLooks; ++look) {
+    if (machine_.now() < refreshed.until) machine_.run_for(kBetweenLooks + hidden);
+    const Nanos stamped =
+        std::clamp(machine_.now() - hidden - age_at_look(0ns), refreshed.at, refreshed.until);
+    machine_.run_for(agent_freeze_.at(kBeforeReceiveStamp, look));
+    exchange.saw_sync_again({machine_.counter(), stamped - refreshed.at});
+  }
 }
 
 }  // namespace cotime::sim

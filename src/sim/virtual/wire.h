@@ -36,29 +36,36 @@ class Wire {
 
     Nanos visible;
     bool is_sync;
+    Span refreshed{};  // From a streamed Sync's own stamp to the last that was written in time.
     Packet packet;
   };
 
-  // One stall, spent at whichever of a side's points it was drawn for.
+  // One stall, spent at whichever of a side's points it was drawn for. A stream passes two of them again.
   class Freeze {
    public:
-    Freeze(const std::optional<DrawnStall>& stall, int points)
+    Freeze(const std::optional<DrawnStall>& stall, int points, bool streamed)
         : point_(stall ? static_cast<int>(stall->place * points) : -1),
+          stamp_(stall && streamed ? stall->spared_stamps() : 0),
           length_(stall ? stall->length : Nanos{}) {}
     [[nodiscard]] Nanos at(int point) const { return point == point_ ? length_ : Nanos{}; }
+    [[nodiscard]] Nanos at(int point, int stamp) const { return stamp == stamp_ ? at(point) : Nanos{}; }
 
    private:
     int point_;
+    int stamp_;
     Nanos length_;
   };
 
   [[nodiscard]] Nanos crossing();
+  [[nodiscard]] Nanos age_at_look(Nanos senders_delay);
   template <class Deliver>
   void through_queue(Nanos entered, Direction direction, Deliver deliver);
-  void carry(const Packet& request);
+  void carry(const Packet& request, Nanos now);
   void answer(const Packet& request, Nanos entered, Nanos served, const Freeze& freeze);
-  void post(Nanos left, const ptp::Message& message, std::uint64_t nonce);
-  Nanos collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline, const Freeze& freeze);
+  ptp::Sighting<HostTime> look_at_request(Nanos entered, Nanos& time, const Freeze& freeze);
+  Reply& post(Nanos left, const ptp::Message& message, std::uint64_t nonce);
+  Nanos collect(ptp::Exchange& exchange, std::uint64_t nonce, Nanos deadline);
+  void look_at_sync(ptp::Exchange& exchange, const Span& refreshed, Nanos hidden);
 
   Machine& machine_;
   Daemon& daemon_;
@@ -67,9 +74,15 @@ class Wire {
   ptp::Association association_;
   std::uint16_t sequence_id_ = 0;
   std::uint16_t sync_id_ = 0;
+  // Of the exchange that is under way.
   Path path_ = Path::kRing;
   bool cold_ = false;
   bool hurried_ = false;
+  bool streamed_ = false;
+  Freeze agent_freeze_{std::nullopt, 0, false};
+  RawTime t3_{};
+  Nanos hidden_to_host_{};
+  Nanos stream_ends_{};
   PerPath<std::vector<Reply>> in_flight_;
 };
 

@@ -1,0 +1,3 @@
+add_executable(streams_experiment main.cpp)
+target_link_libraries(streams_experiment PRIVATE cotime_guest)
+set_target_properties(streams_experiment PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/experiments)
