@@ -1,5 +1,7 @@
 #include "guest/exchanger.h"
 
+#include <cpuid.h>
+
 namespace cotime::guest {
 namespace {
 
@@ -22,7 +24,17 @@ Nanos residence_in(const transport::Replies& replies) {
   return residence;
 }
 
+bool under_qemus_emulator() {
+  std::array<unsigned, 4> leaf{};
+  __cpuid(0x4000'0000, leaf[0], leaf[1], leaf[2], leaf[3]);
+  return std::memcmp(&leaf[1], "TCGTCGTCGTCG", 12) == 0;
+}
+
 }  // namespace
+
+Exchanger::Exchanger(const platform::Counter& counter, platform::FaultPoints& faults,
+                     ptp::DiscardCounts& discards)
+    : counter_(counter), faults_(faults), discards_(discards), emulated_(under_qemus_emulator()) {}
 
 rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& association,
                                  const rounds::Attempt& attempt, std::uint64_t nonce,
@@ -32,6 +44,7 @@ rounds::Exchanged Exchanger::run(const Link& link, const ptp::Association& assoc
   const transport::EventFrame& sync = link.region().sync[path];
   const std::uint64_t stale_before = count_of(discards_, ptp::Discard::kStale);
   Seen& seen = seen_[path];
+  pauses_ = emulated_ && attempt.hurried;
   nonce = attempt.hurried ? nonce | transport::kHurriedBit : nonce & ~transport::kHurriedBit;
   ptp::Exchange exchange(association, path, ++sequence_id_, nonce, attempt.streamed);
   record.delay_req = exchange.request();
@@ -109,12 +122,19 @@ void Exchanger::stream_request(transport::GuestRegion& region, std::uint64_t che
   }
 }
 
+// The emulator drops the counter's fence, so the stamp could be taken while the look still misses the cache.
+// A plain message was sent even before that, but a hurried one may not have been. PAUSE holds the stamp back.
+inline RawTime Exchanger::stamp_arrival(Path path) {
+  faults_.at(Point::kBeforeReceiveStamp, path);
+  if (pauses_) _mm_pause();
+  return counter_.now();
+}
+
 // Requires the Sync. No other is looked at after it, so the checksum that was last seen is its own.
 void Exchanger::take_refreshed_sync(const transport::Stream& stream, Nanos& newest, ptp::Exchange& exchange) {
   const Nanos correction = stream.read(seen_.lane.sync).value_or(newest);
   if (correction == newest) return;
-  faults_.at(Point::kBeforeReceiveStamp, Path::kLane);
-  exchange.saw_sync_again({counter_.now(), correction});
+  exchange.saw_sync_again({stamp_arrival(Path::kLane), correction});
   newest = correction;
 }
 
@@ -126,8 +146,7 @@ inline void Exchanger::take_sync(const transport::EventFrame& frame, Path path, 
   if (front.checksum == seen_[path].sync) return;
   RawTime t2{};
   if (front.first_word == record.delay_req.nonce) {
-    faults_.at(Point::kBeforeReceiveStamp, path);
-    t2 = counter_.now();
+    t2 = stamp_arrival(path);
     faults_.at(Point::kAfterReceiveStamp, path);
   }
   seen_[path].sync = front.checksum;

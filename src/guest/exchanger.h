@@ -14,8 +14,7 @@ namespace cotime::guest {
 
 class Exchanger {
  public:
-  Exchanger(const platform::Counter& counter, platform::FaultPoints& faults, ptp::DiscardCounts& discards)
-      : counter_(counter), faults_(faults), discards_(discards) {}
+  Exchanger(const platform::Counter& counter, platform::FaultPoints& faults, ptp::DiscardCounts& discards);
 
   // Spins for at most the attempt's patience. Fills `record` if the exchange completes, and points to its
   // sample.
@@ -38,11 +37,14 @@ class Exchanger {
                  ExchangeRecord& record);
   void take_general(const transport::GeneralFrame& frame, std::uint64_t& seen, ptp::Exchange& exchange,
                     Packet& kept);
+  [[nodiscard]] RawTime stamp_arrival(Path path);
   void offer(ptp::Exchange& exchange, const Packet& reply, RawTime seen, Packet& kept);
 
   const platform::Counter& counter_;
   platform::FaultPoints& faults_;
   ptp::DiscardCounts& discards_;
+  bool emulated_;
+  bool pauses_ = false;  // Before each receive stamp of this exchange.
   PerPath<Seen> seen_;
   std::uint16_t sequence_id_ = 0;
 };
