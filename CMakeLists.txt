@@ -14,7 +14,7 @@ add_subdirectory(src/clock)
 add_subdirectory(src/library)
 
 if(COTIME_PROGRAMS)
-  foreach(part IN ITEMS publish ptp sync rounds store config control monitor host guest vm qualify cli sim)
+  foreach(part IN ITEMS publish ptp sync rounds store config control monitor host guest vm qualify run cli sim)
     add_subdirectory(src/${part})
   endforeach()
   cotime_enforce_layers()

@@ -19,6 +19,7 @@ from harness import Rig
 from packaged_slice import packaged_slice
 from simulation import AS_WRITTEN, AUTO, LANE, NO_FLOORS, POLLING, RING, SHARED, Setup
 from soak import soak
+from unchanged import unchanged
 
 Case = Callable[[Rig], Outcome]
 ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice", "goal", "goal-own")
@@ -50,6 +51,7 @@ def simulated() -> dict[str, Case]:
               for name in ("mixed", "bursts")}
     cases["uneven/busy-cores"] = host_cases.busy_cores
     cases["full-host/ferrowind"] = partial(host_cases.under_load, "scenarios/full-host.toml", AS_WRITTEN)
+    cases |= {f"unchanged/{program}": partial(unchanged, program) for program in ("cyclictest", "linuxcnc")}
     return cases | {"skew": host_cases.skew, "stalled-vcpus": host_cases.stalled_vcpus}
 
 

@@ -10,6 +10,7 @@ cotime_library(cli
   cotime_platform
   cotime_ptp
   cotime_qualify
+  cotime_run
   cotime_transport
   cotime_vm
   fmt::fmt

@@ -63,6 +63,18 @@ Command& Command::flag(const std::string& name, bool& value, const std::string& 
   return *this;
 }
 
+Command& Command::rest(const std::string& name, std::vector<std::string>& words, const std::string& help) {
+  // Unless the count is fixed, CLI11 takes "[a,b]" for two words, and ends a subcommand at "--".
+  const auto keep = [&words](const CLI::results_t& given) { return words = given, true; };
+  constexpr int kAll = CLI::detail::expected_max_vector_size;
+  app_->positionals_at_end()
+      ->add_option(name, keep, help)
+      ->expected(kAll, kAll)
+      ->allow_extra_args(false)
+      ->take_all();
+  return *this;
+}
+
 Command& Command::json(bool& value) { return flag("--json", value, "Print JSON"); }
 
 Command& Command::clock(std::filesystem::path& page) {

@@ -40,6 +40,8 @@ class Command {
   Command& seconds(const std::string& name, double& value, double least, double most,
                    const std::string& help);
   Command& flag(const std::string& name, bool& value, const std::string& help);
+  // Every word from the first that is no option, or from "--", exactly as it was typed.
+  Command& rest(const std::string& name, std::vector<std::string>& words, const std::string& help);
 
   // The options that many commands share.
   Command& json(bool& value);

@@ -13,6 +13,8 @@ void add_mark_command(Command& tool);
 void add_provision_command(Command& tool);
 void add_status_command(Command& tool);
 void add_now_command(Command& tool);
+void add_wait_command(Command& tool);
+void add_run_command(Command& tool);
 void add_doctor_command(Command& tool);
 void add_qualify_command(Command& tool);
 void add_events_command(Command& tool);

@@ -13,6 +13,8 @@ int main(int argc, char** argv) {
     return Command::main(argc, argv, [](Command& tool) {
       add_status_command(tool);
       add_now_command(tool);
+      add_wait_command(tool);
+      add_run_command(tool);
       add_doctor_command(tool);
       add_qualify_command(tool);
       add_events_command(tool);

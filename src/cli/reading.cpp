@@ -4,8 +4,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <chrono>
+#include <thread>
 
 #include "base/errors.h"
+#include "cli/text.h"
 #include "monitor/describe.h"
 
 namespace cotime::cli {
@@ -42,6 +45,31 @@ nlohmann::json take_reading(const std::filesystem::path& page) {
     reading[fmt::format("{}_status", scale)] = name(static_cast<monitor::State>(translated.status));
   }
   return reading;
+}
+
+std::string wait_until_synced(const std::filesystem::path& page, double margin_s, double timeout_s) {
+  OpenClock clock(nullptr, cotime_close);
+  const auto lacking = [&]() -> std::string {
+    if (cotime_clock* opened = nullptr; !clock) {
+      // An agent that starts will replace a page of another boot or release, but no other file.
+      const int result = cotime_open(page.c_str(), &opened);
+      if (result != 0 && result != -EINVAL) return page.string() + ": " + cotime_strerror(result);
+      clock = result == 0 ? OpenClock(opened, cotime_close) : open_clock(page);
+    }
+    const std::int64_t until = cotime_synced_until(clock.get());
+    const cotime_reading now = cotime_now(clock.get());
+    if (now.status != COTIME_SYNCED)
+      return fmt::format("the clock is {}", name(static_cast<monitor::State>(now.status)));
+    const std::int64_t margin = std::max(until, now.time_ns) - now.time_ns;
+    return static_cast<double>(margin) >= margin_s * 1e9 ? ""
+                                                         : "the holdover margin is only " + span_text(margin);
+  };
+  for (const auto start = std::chrono::steady_clock::now();;) {
+    std::string lack = lacking();
+    if (lack.empty() || std::chrono::steady_clock::now() - start >= std::chrono::duration<double>(timeout_s))
+      return lack;
+    std::this_thread::sleep_for(std::chrono::milliseconds{10});
+  }
 }
 
 }  // namespace cotime::cli

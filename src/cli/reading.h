@@ -18,4 +18,8 @@ using OpenClock = std::unique_ptr<cotime_clock, decltype(&cotime_close)>;
 // The fields of a cotime_reading, with its UTC and TAI and "host_clock" where the host has published them.
 [[nodiscard]] nlohmann::json take_reading(const std::filesystem::path& page);
 
+// Waits for the page too. Returns what was still lacking at the timeout, or nothing.
+[[nodiscard]] std::string wait_until_synced(const std::filesystem::path& page, double margin_s,
+                                            double timeout_s);
+
 }  // namespace cotime::cli

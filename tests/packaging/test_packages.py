@@ -107,6 +107,15 @@ def test_the_python_package_reads_the_clock(root, installed, check_application, 
     check_application(program, {**installed, "PYTHONPATH": root / "usr/lib/python3/dist-packages"})
 
 
+def test_an_unchanged_program_gets_the_packaged_library(root, installed, regions, start, tmp_path):
+    start(agent_command(regions, tmp_path))
+    wait_for((tmp_path / "clock.sock").exists, 10, "agent")
+    result = run("cotime", "run", "--clock", tmp_path / "clock", "--period", "1ms", "cat", "/proc/self/maps",
+                 env=installed)
+    assert f"{root}/{LIBRARIES}/cotime/libcotime-run.so" in result.stdout
+    assert str(tmp_path / "clock") in result.stdout
+
+
 @pytest.mark.parametrize("role", ["host", "guest"])
 def test_every_key_in_the_default_configuration_is_known(role, root, installed, regions, start, tmp_path):
     shipped = (root / f"usr/share/cotime/{role}.toml").read_text()

@@ -72,3 +72,17 @@ def test_what_the_packaged_agent_lends_cannot_be_opened_again_for_writing(image,
     outcomes = vm.sh(f"for fd in {folder}/*; do [ $fd -ef /dev/dax0.0 ] && [ $(stat -c %a $fd) = 500 ] &&"
                      " { (exec 3<>$fd) 2>/dev/null && echo opened || echo refused; }; done; true")
     assert outcomes.split() == ["refused"]
+
+
+def test_only_a_unit_that_asks_waits_for_the_clock(image, regions, start, tmp_path):
+    """No daemon serves this VM."""
+    vm = Vm(start, image, tmp_path, *provision(regions, "pmem"))
+    vm.sh("systemctl start cotime-guest")
+    assert vm.show("cotime-wait", "UnitFileState") == "static"
+    assert vm.show("cotime-wait", "ExecMainPID") == "0"
+    vm.sh("cd /etc/systemd/system; mkdir cotime-wait.service.d;"
+          r"printf '[Service]\nEnvironment=TIMEOUT=1\n' >cotime-wait.service.d/limit.conf;"
+          r"printf '[Unit]\nRequires=cotime-wait.service\nAfter=cotime-wait.service\n' >axis.service;"
+          r"printf '[Service]\nExecStart=/bin/touch /run/moved\n' >>axis.service;"
+          "systemctl daemon-reload; ! systemctl start axis && [ ! -e /run/moved ]")
+    assert vm.show("cotime-wait", "ExecMainStatus") == "1"

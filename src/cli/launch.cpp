@@ -1,0 +1,151 @@
+#include "cli/launch.h"
+
+#include <elf.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "base/blocked_signals.h"
+#include "base/errors.h"
+#include "base/kernel_clocks.h"
+
+namespace cotime::cli {
+namespace {
+
+std::filesystem::path find_program(const std::string& name) {
+  const char* const search = std::getenv("PATH");
+  std::istringstream folders(name.find('/') != std::string::npos
+                                 ? ":"
+                                 : fmt::format("{}:", search != nullptr ? search : "/bin:/usr/bin"));
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    auto path = std::filesystem::path(folder) / name;
+    if (::access(path.c_str(), X_OK) == 0 && std::filesystem::is_regular_file(path)) return path;
+  }
+  throw BadInput(name + ": no such program, or it may not be executed");
+}
+
+template <class Record>
+Record record_at(std::istream& file, std::uint64_t offset) {
+  Record record{};
+  file.clear();
+  file.seekg(static_cast<std::streamoff>(offset)).read(reinterpret_cast<char*>(&record), sizeof record);
+  return record;
+}
+
+// Null if nothing in the file stands in the way.
+const char* obstacle_in(std::istream& file) {
+  const auto header = record_at<Elf64_Ehdr>(file, 0);
+  if (std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0) return nullptr;
+  if (header.e_ident[EI_CLASS] != ELFCLASS64 || header.e_machine != EM_X86_64)
+    return "is not an x86-64 program";
+  const auto section = [&](std::size_t index) {
+    return record_at<Elf64_Shdr>(file, header.e_shoff + index * sizeof(Elf64_Shdr));
+  };
+  for (std::size_t i = 0; i < header.e_shnum; ++i) {
+    constexpr auto kOfGo = std::to_array(".go.buildinfo");
+    if (record_at<std::array<char, kOfGo.size()>>(
+            file, section(header.e_shstrndx).sh_offset + section(i).sh_name) == kOfGo)
+      return "is written in Go, which calls the kernel directly";
+  }
+  for (std::size_t i = 0; i < header.e_phnum; ++i) {
+    if (record_at<Elf64_Phdr>(file, header.e_phoff + i * sizeof(Elf64_Phdr)).p_type == PT_INTERP)
+      return nullptr;
+  }
+  return "is linked statically";
+}
+
+bool gains_rights(const std::filesystem::path& path) {
+  struct stat facts{};
+  if (::stat(path.c_str(), &facts) != 0) return false;
+  return ((facts.st_mode & S_ISUID) != 0 && facts.st_uid != ::getuid()) ||
+         ((facts.st_mode & S_ISGID) != 0 && facts.st_gid != ::getgid()) ||
+         (::getuid() != 0 && ::getxattr(path.c_str(), "security.capability", nullptr, 0) > 0);
+}
+
+[[noreturn]] void become(std::vector<std::string>& command, pid_t parent) {
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);  // The one deadly signal that cannot be passed on.
+  std::vector<char*> words(command.size() + 1);
+  for (std::size_t i = 0; i < command.size(); ++i) words[i] = command[i].data();
+  if (::getppid() == parent) ::execvp(command[0].c_str(), words.data());
+  ::dprintf(STDERR_FILENO, "cotime: cannot start %s: %m\n", words[0]);
+  ::_exit(kExitCannotRun);
+}
+
+}  // namespace
+
+void require_reachable(const std::string& program) {
+  constexpr int kMostInterpreters = 4;  // As in the kernel.
+  std::filesystem::path path = find_program(program);
+  std::ifstream file(path);
+  for (int i = 0; i < kMostInterpreters && file.get() == '#' && file.get() == '!'; ++i) {
+    file >> path;
+    file = std::ifstream(path);
+  }
+  const char* const obstacle = gains_rights(path) ? "gains rights as it starts (setuid, setgid or "
+                                                    "capabilities). Start it as a user who has them already"
+                                                  : obstacle_in(file);
+  if (obstacle != nullptr)
+    throw BadInput(
+        fmt::format("a preloaded library cannot put {} on the schedule: it {}", path.string(), obstacle));
+}
+
+int supervise(std::vector<std::string> command, Nanos delay, const std::function<void()>& look) {
+  sigset_t awaited = all_signals_but_faults();
+  for (const int stop : {SIGTSTP, SIGTTIN, SIGTTOU})
+    ::sigdelset(&awaited, stop);  // The shell must see us stop.
+  sigset_t usual_mask;
+  ::sigprocmask(SIG_BLOCK, &awaited, &usual_mask);
+  const auto usual_action = std::signal(SIGCHLD, SIG_DFL);  // If it is ignored, the status is lost.
+  const pid_t parent = ::getpid();
+  const pid_t child = ::fork();
+  if (child < 0) throw_errno("cannot start " + command[0]);
+  if (child == 0) {
+    static_cast<void>(std::signal(SIGCHLD, usual_action));
+    ::sigprocmask(SIG_SETMASK, &usual_mask, nullptr);
+    become(command, parent);
+  }
+
+  std::optional<Nanos> look_at = read_clock(CLOCK_MONOTONIC) + delay;
+  int status = 0;
+  while (::waitpid(child, &status, WNOHANG) == 0) {
+    siginfo_t sent{};
+    const timespec left =
+        to_timespec(std::max(look_at.value_or(Nanos{}) - read_clock(CLOCK_MONOTONIC), Nanos{}));
+    const int signal = ::sigtimedwait(&awaited, &sent, look_at ? &left : nullptr);
+    // A terminal signals the program itself, but for a hang-up, of which it tells the session's leader alone.
+    const bool ours_alone = sent.si_code <= 0 ? sent.si_pid != child && sent.si_pid != parent
+                                              : signal == SIGHUP && ::getsid(0) == parent;
+    if (signal > 0 && ours_alone) {
+      ::kill(child, signal);
+    } else if (signal < 0 && errno == EAGAIN) {
+      look_at.reset();
+      look();
+    }
+  }
+  return status;
+}
+
+int end_likewise(int status) {
+  if (WIFEXITED(status)) return WEXITSTATUS(status);
+  const int signal = WTERMSIG(status);
+  ::prctl(PR_SET_DUMPABLE, 0);  // Our core would replace the program's.
+  static_cast<void>(std::signal(signal, SIG_DFL));
+  sigset_t one;
+  ::sigemptyset(&one);
+  ::sigaddset(&one, signal);
+  ::sigprocmask(SIG_UNBLOCK, &one, nullptr);
+  static_cast<void>(std::raise(signal));
+  return 128 + signal;  // A container's first process survives that.
+}
+
+}  // namespace cotime::cli

@@ -1,0 +1,59 @@
+"""periodic.cpp under `cotime run`. The plant's reference is CLOCK_MONOTONIC_RAW, which gives true phases."""
+
+import json
+import subprocess
+import threading
+from collections import defaultdict, namedtuple
+
+from rig import PREFIX, wait_for
+
+PERIODIC = PREFIX / "tests/periodic"
+MS = 1_000_000
+Tick = namedtuple("Tick", "truth lateness")
+
+
+def under_run(plant, *words):
+    return [PREFIX / "bin/cotime", "run", "--clock", plant.clock("press"), *words]
+
+
+def soonest(values):
+    """What the best tenth reach. A busy machine delays any number of ticks, but brings none forward."""
+    return sorted(values)[len(values) // 10]
+
+
+def in_phase(ticks, period, phase=0):
+    """The clock may be 1 us off. A plain sleep that happened on the phase would be over 50 us late."""
+    return soonest([(tick.truth - phase + 1000) % period for tick in ticks]) < 10_000
+
+
+class Controller:
+    def __init__(self, plant, options, threads, wrapper=()):
+        self.process = plant.start(*under_run(plant, "--json", *options, "--", *wrapper, PERIODIC, *threads),
+                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.PIPE,
+                                   text=True)
+        self.ticks, self.signals = defaultdict(list), 0
+        self.reader = threading.Thread(target=self.read, daemon=True)
+        self.reader.start()
+
+    def read(self):
+        for line in self.process.stdout:
+            if line == "signal\n":
+                self.signals += 1
+            else:
+                thread, period, *tick = map(int, line.split())
+                self.ticks[thread, period].append(Tick(*tick))
+
+    def next_ticks(self, count, thread=1, period=MS):
+        ticks = self.ticks[thread, period]
+        first = len(ticks)
+        wait_for(lambda: len(ticks) >= first + count or self.process.poll() is not None, 60, "ticks")
+        assert self.process.poll() is None, self.process.stderr.read()
+        return ticks[first:first + count]
+
+    def finish(self):
+        """Returns the report."""
+        self.process.stdin.close()
+        self.log = self.process.stderr.read()
+        assert self.process.wait() == 0, self.log
+        self.reader.join()
+        return json.loads(self.log.splitlines()[-1])

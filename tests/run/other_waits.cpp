@@ -1,0 +1,137 @@
+// Under `cotime run`, tries every timed wait on a clock that has long drifted from the kernel's. It plays the
+// leading loop itself: the offset starts at ARGUMENT seconds, and falls by a fifth of the time that passes.
+// A deadline that reaches the kernel as it is makes this hang or exit 1.
+#include <pthread.h>
+#include <semaphore.h>
+#include <sys/mman.h>
+#include <sys/timerfd.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <cstdio>
+#include <functional>
+#include <future>
+#include <shared_mutex>
+#include <sstream>
+#include <thread>
+
+#include "base/kernel_clocks.h"
+#include "run/ledger.h"
+
+namespace {
+
+using namespace std::chrono_literals;
+using Clock = std::chrono::steady_clock;
+using cotime::to_timespec;
+
+constexpr auto kSpan = 20ms;
+
+void require(bool holds, const char* what) {
+  if (holds) return;
+  ::dprintf(STDERR_FILENO, "failed: %s\n", what);
+  ::_exit(1);
+}
+
+void start_drift(std::chrono::nanoseconds offset) {
+  const char* const words = std::getenv(cotime::run::kLedgerVariable);
+  int file = -1;
+  std::istringstream(words != nullptr ? words : "") >> file >> file;
+  void* memory = ::mmap(nullptr, sizeof(cotime::run::Ledger), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  require(memory != MAP_FAILED, "the ledger");
+  auto* const ledger = static_cast<cotime::run::Ledger*>(memory);
+  ledger->offset = offset.count();
+  std::thread([=] {
+    for (const auto start = cotime::read_clock(CLOCK_MONOTONIC_RAW);; ::usleep(200))
+      ledger->offset = (offset - (cotime::read_clock(CLOCK_MONOTONIC_RAW) - start) / 5).count();
+  }).detach();
+}
+
+void check_order_between_threads() {
+  std::atomic<Clock::time_point> posted = Clock::now();
+  const auto pass_on = [&, end = posted.load() + 200ms] {
+    for (Clock::time_point seen; (seen = posted) < end;) {
+      const auto now = Clock::now();
+      require(now >= seen, "order between threads");
+      posted = now;
+    }
+  };
+  const std::jthread other(pass_on);
+  pass_on();
+}
+
+}  // namespace
+
+int main(int /*argc*/, char** argv) {
+  sigset_t alarm;
+  ::sigemptyset(&alarm);
+  ::sigaddset(&alarm, SIGALRM);
+  ::sigprocmask(SIG_BLOCK, &alarm, nullptr);
+  start_drift(std::chrono::seconds{std::stol(argv[1])});
+  check_order_between_threads();
+
+  std::timed_mutex taken;
+  std::shared_timed_mutex written;
+  std::promise<void> held;
+  std::thread holder([&] {
+    const std::scoped_lock both(taken, written);
+    held.set_value();
+    for (;;) ::pause();
+  });
+  held.get_future().wait();
+
+  Clock::time_point due;
+  timespec at{};
+  const auto check = [&](const char* name, const std::function<void()>& wait) {
+    due = Clock::now() + kSpan;
+    at = to_timespec(due.time_since_epoch());
+    ::dprintf(STDOUT_FILENO, "%s\n", name);
+    wait();
+    require(Clock::now() >= due, name);
+  };
+  check("nanosleep", [] { std::this_thread::sleep_for(kSpan); });
+  check("usleep", [] { ::usleep(kSpan / 1us); });
+  check("clock_nanosleep",
+        [&] { require(::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &at, nullptr) == 0, "a sleep"); });
+  check("mutex", [&] { require(!taken.try_lock_until(due), "a taken mutex"); });
+  check("read lock", [&] { require(!written.try_lock_shared_until(due), "a taken lock"); });
+  check("write lock", [&] { require(!written.try_lock_until(due), "a taken lock"); });
+  check("join", [&] { ::pthread_clockjoin_np(holder.native_handle(), nullptr, CLOCK_MONOTONIC, &at); });
+  check("futex", [&] { std::promise<void>().get_future().wait_until(due); });
+  check("semaphore", [&] {
+    sem_t empty;
+    ::sem_init(&empty, 0, 0);
+    require(::sem_clockwait(&empty, CLOCK_MONOTONIC, &at) == -1 && errno == ETIMEDOUT, "a semaphore's errno");
+  });
+  for (const clockid_t clock : {CLOCK_MONOTONIC, CLOCK_REALTIME}) {
+    pthread_condattr_t kind;
+    ::pthread_condattr_init(&kind);
+    ::pthread_condattr_setclock(&kind, clock);
+    pthread_cond_t condition;
+    ::pthread_cond_init(&condition, &kind);
+    std::mutex mutex;
+    const std::scoped_lock lock(mutex);
+    const auto end = cotime::read_clock(clock) + kSpan;
+    at = to_timespec(end);
+    while (::pthread_cond_timedwait(&condition, mutex.native_handle(), &at) == 0) {
+    }
+    require(cotime::read_clock(clock) >= end, "condition");
+  }
+  // The kernel ends these by itself, at its own rate.
+  const auto later = [&] { return itimerspec{.it_value = to_timespec(due.time_since_epoch() + 1s)}; };
+  itimerspec setting = later();
+  const auto is_near = [&] {
+    return setting.it_value.tv_sec <= 1 && (setting.it_value.tv_nsec > 0 || Clock::now() > due);
+  };
+  const int file = ::timerfd_create(CLOCK_MONOTONIC, 0);
+  require(::timerfd_settime(file, TFD_TIMER_ABSTIME, &setting, nullptr) == 0 &&
+              ::timerfd_gettime(file, &setting) == 0 && is_near(),
+          "timerfd");
+  timer_t timer{};
+  require(::timer_create(CLOCK_MONOTONIC, nullptr, &timer) == 0, "a new timer");
+  setting = later();
+  require(::timer_settime(timer, TIMER_ABSTIME, &setting, nullptr) == 0 &&
+              ::timer_gettime(timer, &setting) == 0 && is_near(),
+          "timer");
+  ::_exit(0);
+}

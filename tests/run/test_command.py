@@ -1,0 +1,144 @@
+"""`cotime run` as a wrapper: what it takes, what it refuses, and how it stands in for its program."""
+
+import json
+import os
+import pty
+import shutil
+import signal
+import subprocess
+import sys
+
+import pytest
+from controller import MS, PERIODIC, Controller, under_run
+from prerequisites import require, require_root
+from rig import cotime, run
+
+
+def wrapped(plant, *program):
+    return under_run(plant, "--period", "1ms", "--", *program)
+
+
+@pytest.mark.parametrize("dashes", [["--"], []])
+def test_arguments_input_output_and_the_exit_code_are_the_programs(press, dashes):
+    words = ["", "a b", "[x,y]", "[]", "--json", "--", "-h", "now", "++", "--period=2ms", "-5", "run"]
+    result = run(*under_run(press, "--period", "1ms", *dashes, "sh", "-c", 'printf "%s\\n" "$@"; cat; exit 7',
+                            "sh", *words), input="typed", expect=7)
+    assert result.stdout.split("\n") == [*words, "typed"]
+    assert "no thread has locked" in result.stderr
+
+
+def test_a_period_may_be_typed_in_many_ways(press):
+    for period in ("1ms", "1 ms", "1000us", "1000µs", "0.001s", ".001s", "1e6ns", "1kHz", "1000 Hz"):
+        run(*under_run(press, "--period", period, "--phase", "999999ns", "true"))
+        run(*under_run(press, "--period", period, "--phase", "1000000ns", "true"), expect=2)
+
+
+@pytest.mark.parametrize("option, value", [
+    *(("--period", value) for value in ("1", "", "ms", "0", "-1ms", "nans", "0Hz", "3kHz", "1m", "1e30s")),
+    ("--on-untrusted", "TERMINATE"), ("--on-untrusted", "0"), ("--on-untrusted", ""), ("--phase", "-1us"),
+    ("--timescale", "gps")])
+def test_a_bad_value_is_refused_by_its_option(option, value):
+    options = {"--period": "1ms", option: value}
+    assert option in cotime("run", *sum(options.items(), ()), "--", "true", expect=2).stderr
+
+
+def test_nothing_is_started_without_a_period_a_program_or_a_clock(plant):
+    assert "usage" in cotime("run", "true", expect=2).stderr
+    assert "usage" in cotime("run", "--period", "1ms", expect=2).stderr
+    assert "no such program" in run(*wrapped(plant, "no-such-controller"), expect=2).stderr
+    result = run(*wrapped(plant, "echo", "started"), expect=3)
+    assert result.stdout == "" and "is cotime-guest running?" in result.stderr
+
+
+def test_a_library_that_is_preloaded_already_stays_first(press):
+    result = run(*wrapped(press, "printenv", "LD_PRELOAD"), env=os.environ | {"LD_PRELOAD": "libm.so.6"})
+    assert [os.path.basename(path) for path in result.stdout.strip().split(":")] == [
+        "libm.so.6", "libcotime-run.so"]
+
+
+def test_a_static_program_is_refused_and_behind_a_wrapper_reported_while_it_runs(press, tmp_path):
+    static, script = tmp_path / "static", tmp_path / "script"
+    run("cc", "-static", "-xc", "-", "-o", static, input="int pause(void); int main() { pause(); }")
+    script.write_text(f"#! {static} -x\n")
+    script.chmod(0o755)
+    for program in (static, script):
+        assert "linked statically" in run(*wrapped(press, program), expect=2, timeout=60).stderr
+    process = press.start(*wrapped(press, "env", static), stderr=subprocess.PIPE, text=True)
+    assert "no thread has locked" in process.stderr.readline()
+    assert process.poll() is None
+
+
+def test_a_go_program_is_refused_even_if_it_is_linked_dynamically(plant, tmp_path):
+    require(shutil.which("go"), "Go")
+    (tmp_path / "main.go").write_text("package main\nfunc main() {}\n")
+    run("go", "build", "-buildmode=pie", "main.go", cwd=tmp_path,
+        env=os.environ | {"GOCACHE": str(tmp_path / "cache")})
+    assert "written in Go" in run(*wrapped(plant, tmp_path / "main"), expect=2).stderr
+
+
+def test_a_setuid_program_is_refused_unless_its_owner_starts_it(press, tmp_path):
+    require_root()
+    program = shutil.copy("/bin/true", tmp_path)
+    os.chmod(program, 0o4700)
+    run(*wrapped(press, program))
+    os.chown(program, 65534, -1)
+    os.chmod(program, 0o4700)
+    assert "setuid" in run(*wrapped(press, program), expect=2).stderr
+
+
+LISTENER = """
+import signal
+wanted = {signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN}
+signal.pthread_sigmask(signal.SIG_BLOCK, wanted)
+print("ready", flush=True)
+while True:
+    print(int(signal.sigwait(wanted)), flush=True)
+"""
+
+
+def start_listener(plant, *before, **options):
+    process = plant.start(*before, *wrapped(plant, sys.executable, "-c", LISTENER), stdout=subprocess.PIPE,
+                          text=True, **options)
+    assert process.stdout.readline() == "ready\n"
+    return process
+
+
+@pytest.mark.parametrize("last", [signal.SIGTERM, signal.SIGKILL])
+def test_signals_reach_the_program_and_its_death_is_the_commands(press, last):
+    process = start_listener(press)
+    for number in (signal.SIGINT, signal.SIGHUP, signal.SIGUSR1, signal.SIGRTMIN):
+        process.send_signal(number)
+        assert int(process.stdout.readline()) == number
+    process.send_signal(last)
+    assert process.communicate(timeout=60)[0] == "" and process.returncode == -last
+
+
+def test_ctrl_c_reaches_the_program_once(press):
+    keyboard, terminal = pty.openpty()
+    process = start_listener(press, "setsid", "--ctty", stdin=terminal)
+    process.send_signal(signal.SIGSTOP)  # So that a second one could not merge with the first.
+    os.waitpid(process.pid, os.WUNTRACED)
+    os.write(keyboard, b"\x03")
+    assert int(process.stdout.readline()) == signal.SIGINT
+    process.send_signal(signal.SIGCONT)
+    process.send_signal(signal.SIGRTMIN)
+    assert int(process.stdout.readline()) == signal.SIGRTMIN
+    os.close(keyboard)
+    assert int(process.stdout.readline()) == signal.SIGHUP
+    os.close(terminal)
+
+
+def test_the_program_inherits_the_signals_that_are_ignored_or_blocked(press):
+    start = ["env", "--ignore-signal=CHLD,HUP", "--block-signal=USR2"]
+    show = ["grep", "-E", "^Sig(Ign|Blk)", "/proc/self/status"]
+    assert run(*start, *wrapped(press, *show), timeout=60).stdout == run(*start, *show).stdout
+
+
+def test_a_report_can_be_had_while_the_program_runs(press):
+    controller = Controller(press, ["--period", "1ms"], [f"sleep:{MS}"])
+    controller.next_ticks(50)
+    [loop] = json.loads(cotime("run", "--report", controller.process.pid, "--json").stdout)["loops"]
+    assert loop["name"] == PERIODIC.name and loop["on_time"] + loop["late"] + loop["untrusted"] >= 48
+    assert "ticks on time" in cotime("run", "--report", controller.process.pid).stdout
+    controller.finish()
+    assert "not a `cotime run`" in cotime("run", "--report", os.getpid(), expect=2).stderr
