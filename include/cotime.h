@@ -198,6 +198,23 @@ cotime_stamp cotime_stamp_now(cotime_clock* clock);
  * was lost with no agent, is HOLDOVER and unbounded. */
 void cotime_convert(cotime_clock* clock, const cotime_stamp* stamps, size_t count, cotime_reading* readings);
 
+/* Between the clock and one of the guest kernel's: CLOCK_REALTIME, _TAI, _MONOTONIC, _MONOTONIC_RAW or
+ * _BOOTTIME. limit_ppm is the caller's word on how far that clock's rate is from the reference's; 0 means the
+ * kernel's own limit. -EINVAL for any other clock, or unless 0 <= limit_ppm < 1000000. A bridge is for one
+ * thread at a time, and is closed before its clock. */
+typedef struct cotime_bridge cotime_bridge;
+int cotime_bridge_open(cotime_clock* clock, int kernel_clock, double limit_ppm, cotime_bridge** bridge);
+void cotime_bridge_close(cotime_bridge* bridge);
+
+/* Each call pairs the two clocks afresh, as opening does, and the last 1024 pairs are kept. A time that no
+ * two sound pairs enclose is only estimated, and is unbounded: a deadline yet to come, or a stamp from
+ * between two pairs that had a disruption between them. A step or a broken limit ends the bounds of all
+ * earlier times, and of those that come twice. While the clock is UNSYNCED, so are the results. Both return 0
+ * or -EINVAL. */
+int cotime_from_kernel(cotime_bridge* bridge, const int64_t* kernel_ns, size_t count,
+                       cotime_reading* readings);
+int cotime_to_kernel(cotime_bridge* bridge, int64_t time_ns, cotime_reading* on_kernel_clock);
+
 /* The same moment in nanoseconds since 1970, as the host's CLOCK_REALTIME or CLOCK_TAI has it. The error
  * grows by the translation's own, and the result is SYNCED only if that leaves 1 us or less, which needs the
  * host's steering_limit_ppm. Unlike the reference, these may step. The result may be `reading` itself.
@@ -207,7 +224,8 @@ int cotime_to_utc(cotime_clock* clock, const cotime_reading* reading, cotime_rea
 int cotime_to_tai(cotime_clock* clock, const cotime_reading* reading, cotime_reading* tai);
 
 /* The other way: the reference's time when the host's clock shows this, as a deadline for cotime_wait_until.
- * The error and the status are the translation's alone. A repeated leap second gives the first of the two. */
+ * The error and the status are the translation's alone. A repeated leap second gives the first of the two.
+ * Not for a time from the guest's own system clock, however right that seems: use a bridge. */
 int cotime_from_utc(cotime_clock* clock, int64_t utc_ns, cotime_reading* reading);
 int cotime_from_tai(cotime_clock* clock, int64_t tai_ns, cotime_reading* reading);
 

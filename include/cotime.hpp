@@ -7,6 +7,7 @@
 #include <array>
 #include <cerrno>
 #include <chrono>
+#include <cstddef>
 #include <cstdint>
 #include <memory>
 #include <string>
@@ -209,6 +210,46 @@ class Clock {
     cotime_convert(handle(), &stamp, 1, &reading);
     return typed(reading);
   }
+
+  // A time of one of the guest kernel's clocks, since that clock's start.
+  struct KernelTime {
+    duration time;
+    duration error;
+    Status status;
+  };
+
+  // For one thread at a time. It must not outlive its clock.
+  class Bridge {
+   public:
+    Bridge(const Clock& clock, int kernel_clock, double limit_ppm = 0) {
+      cotime_bridge* opened = nullptr;
+      check(cotime_bridge_open(clock.handle(), kernel_clock, limit_ppm, &opened));
+      bridge_.reset(opened);
+    }
+
+    // The library works on the caller's arrays. Copying them in pieces would use up a pair for each piece.
+    void from_kernel(const duration* times, std::size_t count, Reading* readings) noexcept {
+      static_assert(sizeof(duration) == sizeof(std::int64_t) && sizeof(Reading) == sizeof(cotime_reading) &&
+                    offsetof(Reading, status) == offsetof(cotime_reading, status));
+      cotime_from_kernel(bridge_.get(), reinterpret_cast<const std::int64_t*>(times), count,
+                         reinterpret_cast<cotime_reading*>(readings));
+    }
+
+    [[nodiscard]] Reading from_kernel(duration time) noexcept {
+      Reading reading{};
+      from_kernel(&time, 1, &reading);
+      return reading;
+    }
+
+    [[nodiscard]] KernelTime to_kernel(time_point time) noexcept {
+      cotime_reading result{};
+      cotime_to_kernel(bridge_.get(), plain(time), &result);
+      return {duration{result.time_ns}, duration{result.error_ns}, static_cast<Status>(result.status)};
+    }
+
+   private:
+    std::unique_ptr<cotime_bridge, void (*)(cotime_bridge*)> bridge_{nullptr, cotime_bridge_close};
+  };
 
   // These throw std::system_error where the C calls fail.
   [[nodiscard]] Utc to_utc(const Reading& reading) const { return one<Utc>(cotime_to_utc_many, reading); }

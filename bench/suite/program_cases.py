@@ -56,10 +56,21 @@ def calls(state: str, rig: Rig) -> Outcome:
     return Outcome([Figure(name, cost, "ns") for name, cost in costs.items()], True)
 
 
+def python_application(rig: Rig, program: str) -> Any:
+    return json_from(SOURCE / "bench/with-clock", rig.prefix, "env",
+                     f"PYTHONPATH={rig.prefix}/lib/python3/dist-packages", sys.executable, "-B",
+                     SOURCE / "bench/python" / program)
+
+
+def loops(rig: Rig) -> Outcome:
+    """Kernel stamps and event loops in each language. The programs fail if an answer is wrong."""
+    costs = application(rig, "bench_loops") | python_application(rig, "loops.py")
+    targets = {"C from_kernel of 50": 2000, "C++ epoll, median lateness": 1000}
+    return Outcome([Figure(name, cost, "ns", targets.get(name)) for name, cost in costs.items()], True)
+
+
 def python(rig: Rig) -> Outcome:
-    costs = json_from(SOURCE / "bench/with-clock", rig.prefix, "env",
-                      f"PYTHONPATH={rig.prefix}/lib/python3/dist-packages", sys.executable, "-B",
-                      SOURCE / "bench/python/calls.py")
+    costs = python_application(rig, "calls.py")
     targets = {name: 300 if name == "now" else 100 if "array" in name else None for name in costs}
     return Outcome([Figure(f"Python {name}", cost, "ns", targets[name]) for name, cost in costs.items()],
                    True, raw={"python": costs})

@@ -8,6 +8,10 @@
 
 namespace cotime {
 
+// The most that Linux lets a time daemon steer: 10% by the tick's length, 12.5% by the phase-locked loop,
+// which takes up a quarter of at most half a second in a second, and 500 ppm each by frequency and adjtime.
+constexpr double kKernelSteering = 0.226;
+
 [[nodiscard]] constexpr timespec to_timespec(Nanos span) {
   const auto whole = std::chrono::floor<std::chrono::seconds>(span);
   return {.tv_sec = whole.count(), .tv_nsec = (span - whole).count()};

@@ -8,15 +8,12 @@
 #include <chrono>
 #include <optional>
 
+#include "base/kernel_clocks.h"
 #include "platform/system_clock.h"
 #include "records/translation.h"
 #include "sync/proof.h"
 
 namespace cotime::host {
-
-// The most that Linux lets a time daemon steer: 10% by the tick's length, 12.5% by the phase-locked loop,
-// which takes up a quarter of at most half a second in a second, and 500 ppm each by frequency and adjtime.
-constexpr double kKernelSteering = 0.226;
 
 // The daemon looks at least this often when it runs.
 constexpr Nanos kLookPeriod = records::kLongestUnwatched / 2;

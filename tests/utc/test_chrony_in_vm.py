@@ -18,13 +18,13 @@ from vm import CAN_SYNC, Vm  # noqa: E402
 Comparison = namedtuple("Comparison", "utc offset bound disruptions")
 
 
-def make_image(folder):
+def make_image(folder, probe="system-clock-probe"):
     image = Image(folder, packages=())
     image.copy("usr/sbin/chronyd", "usr/bin/chronyc", source=unpack("chrony"))
     image.copy("usr/share/zoneinfo/right/UTC")
     for library in [*unpack("chrony").glob(f"{LIBRARIES}/*.so*"), *PREFIX.glob("lib/libcotime.so*")]:
         shutil.copy(library, image.root / LIBRARIES)
-    for program in ("bin/cotime-guest", "bin/cotime", "tests/system-clock-probe"):
+    for program in ("bin/cotime-guest", "bin/cotime", f"tests/{probe}"):
         shutil.copy(PREFIX / program, image.root / "usr/bin")
     image.write("etc/chrony/chrony.conf", (SOURCE / "packaging/chrony/chrony.conf").read_text())
     return image.pack()

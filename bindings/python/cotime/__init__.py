@@ -1,9 +1,9 @@
 """A guest's clock, with a proved bound on its error. cotime.h says what each call promises."""
 
-from cotime._native import Clock, Cycle, Stamp, Watch
+from cotime._native import Bridge, Clock, Cycle, Stamp, Watch
 from cotime._values import (READING_DTYPE, READING_FORMAT, STAMP_SIZE, UNBOUNDED, Limit, Notice, Outcome,
                             Reading, Reason, Standing, Status, Tick, Timescale, Wake)
 
-__all__ = ["READING_DTYPE", "READING_FORMAT", "STAMP_SIZE", "UNBOUNDED", "Clock", "Cycle", "Limit", "Notice",
-           "Outcome", "Reading", "Reason", "Stamp", "Standing", "Status", "Tick", "Timescale", "Wake",
-           "Watch"]
+__all__ = ["READING_DTYPE", "READING_FORMAT", "STAMP_SIZE", "UNBOUNDED", "Bridge", "Clock", "Cycle", "Limit",
+           "Notice", "Outcome", "Reading", "Reason", "Stamp", "Standing", "Status", "Tick", "Timescale",
+           "Wake", "Watch"]

@@ -1,4 +1,4 @@
-// The methods of Clock that work on whole arrays, through the buffer protocol.
+// The methods that work on whole arrays, through the buffer protocol.
 #include "objects.h"
 
 #include <span>
@@ -59,25 +59,27 @@ class Array {
   Py_buffer view_{};
 };
 
-template <class Given>
-PyObject* fill(PyObject* clock, PyObject* arguments,
-               int (*call)(cotime_clock*, const Given*, std::size_t, cotime_reading*)) {
+template <class Opened, class Given>
+PyObject* fill(PyObject* self, PyObject* arguments,
+               int (*call)(Opened*, const Given*, std::size_t, cotime_reading*)) {
   PyObject* first = nullptr;
   PyObject* second = nullptr;
   Array<const Given> given;
   Array<cotime_reading> results;
   if (PyArg_ParseTuple(arguments, "OO", &first, &second) == 0 || !given.borrow(first) ||
-      !results.borrow(second) || open_handle(clock) == nullptr)
+      !results.borrow(second) || open_one<Opened>(self) == nullptr)
     return nullptr;
   const std::size_t count = given.items().size();
   if (results.items().size() < count)
     return PyErr_Format(PyExc_ValueError, "there is room for %zu readings, not %zu", results.items().size(),
                         count);
-  const auto run = [&](cotime_clock* handle) {
+  const auto run = [&](Opened* handle) {
     return count > 0 ? call(handle, given.items().data(), count, results.items().data()) : 0;
   };
-  const Handle handle = Holder<Handle>::of(clock);
-  const int result = count < kWorthUnlocking ? run(handle.get()) : unlocked(handle, run);
+  const auto handle = Holder<std::shared_ptr<Opened>>::of(self);
+  // It is the interpreter that keeps a bridge to one thread at a time.
+  const bool unlocks = std::is_same_v<Opened, cotime_clock> && count >= kWorthUnlocking;
+  const int result = unlocks ? unlocked(handle, run) : run(handle.get());
   return result < 0 ? raise(result) : PyLong_FromSize_t(count);
 }
 
@@ -105,6 +107,9 @@ PyObject* stamp_into(PyObject* clock, PyObject* arguments) {
 }
 
 PyObject* convert_into(PyObject* clock, PyObject* arguments) { return fill(clock, arguments, convert_many); }
+PyObject* from_kernel_into(PyObject* bridge, PyObject* arguments) {
+  return fill(bridge, arguments, cotime_from_kernel);
+}
 PyObject* to_utc_into(PyObject* clock, PyObject* arguments) {
   return fill(clock, arguments, cotime_to_utc_many);
 }

@@ -51,24 +51,20 @@ PyObject* wait_until(PyObject* self, PyObject* arguments, PyObject* keywords) {
   Verdict verdict = Verdict::for_wake();
   if (!verdict.ready()) return nullptr;
   cotime_reading reading{};
-  const auto step = [&](cotime_clock* handle) {
-    reading = cotime_now(handle);
-    return cotime_wait_step(handle, &wait, &reading);
+  const auto step = [&] {
+    reading = cotime_now(clock.get());
+    return cotime_wait_step(clock.get(), &wait, &reading);
   };
   int result = COTIME_WAITING;
   while (result == COTIME_WAITING) {
-    const auto waited = waiting(clock, [&](cotime_clock* handle) {
-      int outcome = COTIME_WAITING;
-      while (outcome == COTIME_WAITING) outcome = step(handle);
-      return outcome;
-    });
+    const auto waited = waiting(clock, true, step);
     if (!waited) return nullptr;
     result = *waited;
     if (result != COTIME_ON_TIME && result != COTIME_LATE) break;
     // Getting the interpreter back can take milliseconds, and so can the handler of a signal that came too
     // late to end the wait. So the verdict is that of a reading after both.
     if (!verdict.ready()) return nullptr;
-    result = step(clock.get());
+    result = step();
   }
   return result >= 0 || result == -EINTR ? verdict.wake(result, reading) : raise(result);
 }
@@ -118,6 +114,7 @@ PyObject* define_clock() {
       {"cycle", method(cycle), kNamed,
        "cycle(period_ns, phase_ns, tolerance_ns, max_error_ns, timescale=Timescale.REFERENCE) -> Cycle"},
       {"watch", method(watch), kNamed, "watch(notice_ns, interval_ns) -> Watch"},
+      {"bridge", method(bridge), kNamed, "bridge(kernel_clock, limit_ppm=0) -> Bridge"},
       {"stamp", stamp, METH_NOARGS, "stamp() -> Stamp"},
       {"convert", method(convert), kNamed, "convert(stamps) -> list[Reading]"},
       {"to_utc", method(translate<cotime_to_utc>), kNamed, "to_utc(reading) -> Reading"},

@@ -2,6 +2,8 @@
 #include "objects.h"
 #include "signal_relay.h"
 
+#include <utility>
+
 namespace cotime::python {
 namespace {
 
@@ -10,7 +12,13 @@ struct OpenCycle {
   std::shared_ptr<cotime_cycle> cycle;  // Shared, so that close() cannot pull it from under a wait.
   // Outlasts close(), so that the threads which still wait are not left behind a tick that is held.
   std::weak_ptr<cotime_cycle> awaited = cycle;
+  unsigned long waiter = 0;  // The last thread that waited.
+  bool shared = false;       // More than one has.
 
+  void note_waiter() {
+    const unsigned long last = std::exchange(waiter, PyThread_get_thread_ident());
+    shared = shared || (last != 0 && last != waiter);
+  }
   void give_back() const { cotime_cycle_done(awaited.lock().get()); }
 };
 using Cycle = Holder<OpenCycle>;
@@ -23,16 +31,18 @@ cotime_cycle* open_cycle(PyObject* self) {
   return open;
 }
 
-template <int (*kWait)(cotime_cycle*, cotime_tick*)>
+template <bool kBackup>
 PyObject* wait(PyObject* self, PyObject* /*unused*/) {
+  Cycle::of(self).note_waiter();
   const OpenCycle open = Cycle::of(self);
   open.give_back();
   if (open_cycle(self) == nullptr) return nullptr;
   Verdict verdict = Verdict::for_tick();
   if (!verdict.ready()) return nullptr;
   cotime_tick tick{};
-  const auto waited =
-      waiting(open.clock, [&](cotime_clock* /*clock*/) { return kWait(open.cycle.get(), &tick); });
+  cotime_cycle_turn turn{.backup = kBackup ? 1U : 0U};
+  const auto waited = waiting(open.clock, !open.shared && !kBackup,
+                              [&] { return cotime_cycle_step(open.cycle.get(), &turn, &tick); });
   if (!waited) return nullptr;
   int result = *waited;
   // As in wait_until, the verdict is that of a reading after the interpreter is back and has run its
@@ -92,8 +102,8 @@ PyObject* close(PyObject* self, PyObject* /*arguments*/) {
 
 PyObject* define_cycle() {
   static auto methods = std::to_array<PyMethodDef>({
-      {"wait", wait<cotime_cycle_wait>, METH_NOARGS, "wait() -> Tick; other threads run meanwhile"},
-      {"back_up", wait<cotime_cycle_back_up>, METH_NOARGS, "back_up() -> Tick; the same for a second thread"},
+      {"wait", wait<false>, METH_NOARGS, "wait() -> Tick; other threads run meanwhile"},
+      {"back_up", wait<true>, METH_NOARGS, "back_up() -> Tick; the same for a second thread"},
       {"recheck", recheck, METH_VARARGS,
        "recheck(tick) -> Tick; judges the tick that this thread holds again"},
       {"fileno", descriptor, METH_NOARGS, "fileno() -> int; readable when wait() is due"},

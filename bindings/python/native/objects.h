@@ -43,16 +43,33 @@ struct Holder {
 // Shared, so that close() cannot pull it from under a watch or another thread's call.
 using Handle = std::shared_ptr<cotime_clock>;
 
-// Null, with ValueError set, if the clock is closed.
-[[nodiscard]] inline cotime_clock* open_handle(PyObject* clock) {
-  cotime_clock* const handle = Holder<Handle>::of(clock).get();
-  if (handle == nullptr) PyErr_SetString(PyExc_ValueError, "the clock is closed");
-  return handle;
+// What a Clock, a Watch or a Bridge holds. Null, with ValueError set, if it is closed.
+template <class Opened>
+[[nodiscard]] Opened* open_one(PyObject* object) {
+  Opened* const opened = Holder<std::shared_ptr<Opened>>::of(object).get();
+  const char* const other = std::is_same_v<Opened, cotime_watch> ? "watch" : "bridge";
+  if (opened == nullptr)
+    PyErr_Format(PyExc_ValueError, "the %s is closed",
+                 std::is_same_v<Opened, cotime_clock> ? "clock" : other);
+  return opened;
+}
+
+[[nodiscard]] inline cotime_clock* open_handle(PyObject* clock) { return open_one<cotime_clock>(clock); }
+
+// An object that owns `opened`, and keeps its clock open.
+template <class Opened>
+[[nodiscard]] PyObject* made_by(PyObject* clock, PyTypeObject* type, Opened* opened, void (*close)(Opened*)) {
+  using Object = Holder<std::shared_ptr<Opened>>;
+  std::shared_ptr<Opened> owned(opened,
+                                [kept = Holder<Handle>::of(clock), close](Opened* done) { close(done); });
+  PyObject* const self = Object::create(type);
+  if (self != nullptr) Object::of(self) = std::move(owned);
+  return self;
 }
 
 // Runs `call` while other threads have the interpreter. The handle must be a copy of the Clock's.
-template <class Call>
-auto unlocked(const Handle& clock, Call call) {
+template <class Opened, class Call>
+auto unlocked(const std::shared_ptr<Opened>& clock, Call call) {
   PyThreadState* const state = PyEval_SaveThread();
   const auto result = call(clock.get());
   try {
@@ -77,12 +94,17 @@ template <class Object>
 }
 
 // Each returns the class, as a new reference.
+[[nodiscard]] PyObject* define_bridge();
 [[nodiscard]] PyObject* define_cycle();
 [[nodiscard]] PyObject* define_clock();
 [[nodiscard]] PyObject* define_stamp();
 [[nodiscard]] PyObject* define_watch();
 
+// A method of Bridge.
+PyObject* from_kernel_into(PyObject* bridge, PyObject* arguments);
+
 // Methods of Clock.
+PyObject* bridge(PyObject* clock, PyObject* arguments, PyObject* keywords);
 PyObject* cycle(PyObject* clock, PyObject* arguments, PyObject* keywords);
 PyObject* watch(PyObject* clock, PyObject* arguments, PyObject* keywords);
 PyObject* stamp(PyObject* clock, PyObject* unused);

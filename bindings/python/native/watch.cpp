@@ -9,19 +9,13 @@ using Watch = Holder<OpenWatch>;
 
 PyTypeObject* watch_type = nullptr;
 
-cotime_watch* open_watch(PyObject* self) {
-  cotime_watch* const open = Watch::of(self).get();
-  if (open == nullptr) PyErr_SetString(PyExc_ValueError, "the watch is closed");
-  return open;
-}
-
 PyObject* descriptor(PyObject* self, PyObject* /*unused*/) {
-  const cotime_watch* const open = open_watch(self);
+  const cotime_watch* const open = open_one<cotime_watch>(self);
   return open != nullptr ? PyLong_FromLong(cotime_watch_fd(open)) : nullptr;
 }
 
 PyObject* check(PyObject* self, PyObject* /*unused*/) {
-  cotime_watch* const open = open_watch(self);
+  auto* const open = open_one<cotime_watch>(self);
   if (open == nullptr) return nullptr;
   cotime_reading reading{};
   std::int64_t synced_until = 0;
@@ -51,13 +45,8 @@ PyObject* watch(PyObject* clock, PyObject* arguments, PyObject* keywords) {
       open_handle(clock) == nullptr)
     return nullptr;
   cotime_watch* opened = nullptr;
-  if (const int result = cotime_watch_open(open_handle(clock), notice_ns, interval_ns, &opened); result < 0)
-    return raise(result);
-  OpenWatch open(opened,
-                 [kept = Holder<Handle>::of(clock)](cotime_watch* done) { cotime_watch_close(done); });
-  PyObject* const self = Watch::create(watch_type);
-  if (self != nullptr) Watch::of(self) = std::move(open);
-  return self;
+  const int result = cotime_watch_open(open_handle(clock), notice_ns, interval_ns, &opened);
+  return result < 0 ? raise(result) : made_by(clock, watch_type, opened, cotime_watch_close);
 }
 
 }  // namespace cotime::python

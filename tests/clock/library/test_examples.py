@@ -3,7 +3,7 @@ import signal
 import subprocess
 import sys
 import time
-from itertools import pairwise
+from itertools import islice, pairwise
 from pathlib import Path
 
 ROOT = Path(__file__).parents[3]
@@ -57,3 +57,15 @@ def test_the_actuator_goes_safe_in_a_pause_and_fires_no_burst(prefix, clock, mar
     assert len({at // MS for at in fired}) == len(fired)
     assert next(word for word, at in events if at >= resumed and word != "armed") == "safe"
     assert re.fullmatch("(a[fm]*s)+", "".join(word[0] for word, _ in events))
+
+
+def test_the_controller_dates_datagrams_and_fires(prefix, clock):
+    with subprocess.Popen([prefix / "examples/controller"], stdout=subprocess.PIPE, text=True) as controller:
+        seconds = (list(map(int, line.split())) for line in islice(controller.stdout, 20))
+        whole = next((second for second in seconds if all(second[:3])), None)
+        controller.terminate()
+        controller.wait()
+    _, datagrams, synced, widest, quickest = whole
+    assert controller.returncode == 0
+    assert synced <= datagrams and widest <= 1000
+    assert quickest >= -2000, "a datagram arrived before it was sent, by more than the two bounds"
