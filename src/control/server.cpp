@@ -1,6 +1,4 @@
-#include <poll.h>
 #include <sys/socket.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <array>
@@ -10,16 +8,17 @@
 #include <list>
 #include <map>
 #include <optional>
-#include <thread>
 
 #include "control/control.h"
 #include "control/wire.h"
 #include "platform/held_folder.h"
+#include "platform/listener.h"
 
 namespace cotime::control {
 namespace {
 
 using nlohmann::json;
+using platform::Caller;
 namespace fs = std::filesystem;
 
 // Counted apart for owners and for others, so that others cannot lock an owner out. One of the others
@@ -34,20 +33,15 @@ constexpr std::chrono::milliseconds kOthersSpacing{4};
 constexpr int kFetchedPerTurn = 16;
 constexpr std::size_t kMaxWaiting = 128;
 
-uid_t user_of(int socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  return ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 ? peer.uid : ~uid_t{0};
-}
-
 bool is_owner(uid_t user) { return user == 0 || user == ::geteuid(); }
 
 class WaitingRoom {
  public:
   [[nodiscard]] bool empty() const { return by_user_.empty(); }
 
-  void add(uid_t user, Protocol::socket socket) {
-    by_user_[user].push_back(std::move(socket));
+  void add(Caller caller) {
+    auto& queue = by_user_[caller.peer.uid];
+    queue.push_back(std::move(caller));
     if (++count_ <= kMaxWaiting) return;
     const auto most =
         std::ranges::max_element(by_user_, {}, [](const auto& each) { return each.second.size(); });
@@ -56,18 +50,18 @@ class WaitingRoom {
   }
 
   // The oldest connection of the user after the last one.
-  std::pair<uid_t, Protocol::socket> next() {
+  Caller next() {
     auto found = by_user_.upper_bound(last_);
     if (found == by_user_.end()) found = by_user_.begin();
     last_ = found->first;
-    Protocol::socket socket = std::move(found->second.front());
+    Caller caller = std::move(found->second.front());
     found->second.pop_front();
     leave(found);
-    return {last_, std::move(socket)};
+    return caller;
   }
 
  private:
-  using Queues = std::map<uid_t, std::deque<Protocol::socket>>;
+  using Queues = std::map<uid_t, std::deque<Caller>>;
 
   void leave(Queues::iterator queue) {
     --count_;
@@ -78,11 +72,6 @@ class WaitingRoom {
   std::size_t count_ = 0;
   uid_t last_ = 0;
 };
-
-ino_t inode_of(const fs::path& path) {
-  struct stat facts{};
-  return ::lstat(path.c_str(), &facts) == 0 ? facts.st_ino : 0;
-}
 
 json read_request(Protocol::iostream& stream, bool owner) {
   std::array<char, kMaxRequestBytes + 1> line{};
@@ -107,7 +96,7 @@ json read_request(Protocol::iostream& stream, bool owner) {
 
 class Server::State {
  public:
-  State(fs::path path, fs::perms mode, Commands& commands)
+  State(fs::path path, mode_t mode, Commands& commands)
       : path_(std::move(path)), mode_(mode), commands_(commands) {
     open();
   }
@@ -117,43 +106,21 @@ class Server::State {
 
   ~State() {
     commands_.ending = true;
-    withdraw();
-    stop_listening();
+    if (listener_) listener_->withdraw();
+    listener_.reset();
     for (const Connection& connection : connections_) ::shutdown(connection.socket, SHUT_RD);
   }
 
-  // A bound socket keeps its inode in use, so no other file can have the same number.
-  [[nodiscard]] bool in_place() const { return inode_of(path_) == inode_; }
+  [[nodiscard]] bool in_place() const { return listener_ && listener_->in_place(); }
 
   void open() {
-    // Bound under a short name and then moved, so the socket appears listening and with its mode set.
     platform::create_folders(path_.parent_path());
-    const platform::HeldFolder held{fs::absolute(path_).parent_path()};
-    const ShortName folder{held.entry(fs::absolute(path_)).parent_path()};
-    const std::string draft = folder.str() + "/.sock-" + std::to_string(::gettid());
-    fs::remove(draft);
-    stop_listening();
-    try {
-      acceptor_ = Protocol::acceptor{io_, Protocol::endpoint{draft}};
-      acceptor_.listen(kMaxWaiting);  // So that a flood is soon got through.
-    } catch (const boost::system::system_error& error) {
-      inode_.reset();
-      throw std::runtime_error("cannot listen at " + path_.string() + ": " + error.code().message());
-    }
-    platform::set_socket_mode(draft, static_cast<mode_t>(mode_));
-    inode_ = inode_of(draft);
-    fs::rename(draft, held.entry(path_));
-    listener_ = std::jthread([this](const std::stop_token& stop) { listen(stop); });
+    // The kernel's queue is short, so that a flood is soon got through.
+    listener_.emplace(path_, mode_, kMaxWaiting,
+                      [this](const platform::Listener& listener) { return take_a_turn(listener); });
   }
 
  private:
-  void withdraw() const try {
-    const platform::HeldFolder held{fs::absolute(path_).parent_path()};
-    if (inode_of(held.entry(path_)) == inode_) ::unlink(held.entry(path_).c_str());
-  } catch (const std::runtime_error&) {
-    return;  // Its folder is gone.
-  }
-
   struct Connection {
     Protocol::iostream stream;
     int socket = -1;
@@ -163,13 +130,6 @@ class Server::State {
     bool evicted = false;
     std::future<void> served;  // Last, so that it is waited for first.
   };
-
-  void stop_listening() {
-    if (!listener_.joinable()) return;
-    listener_.request_stop();
-    ::shutdown(acceptor_.native_handle(), SHUT_RDWR);
-    listener_.join();
-  }
 
   // The client that has been silent the longest makes way. False if all are being answered.
   template <class Counts>
@@ -184,52 +144,39 @@ class Server::State {
     return true;
   }
 
-  [[nodiscard]] bool is_called() {
-    pollfd acceptor{.fd = acceptor_.native_handle(), .events = POLLIN, .revents = 0};
-    return ::poll(&acceptor, 1, 0) > 0;
-  }
-
-  void take_a_turn(WaitingRoom& waiting) {
+  std::optional<Nanos> take_a_turn(const platform::Listener& listener) try {
     int fetched = 0;
-    for (; waiting.empty() || (fetched < kFetchedPerTurn && is_called()); ++fetched) {
-      Protocol::socket socket = acceptor_.accept();
-      const uid_t user = user_of(socket.native_handle());
-      if (is_owner(user)) return admit(user, std::move(socket));
-      waiting.add(user, std::move(socket));
-    }
-    std::this_thread::sleep_until(others_turn_);
-    // Fetching is work too.
-    others_turn_ = std::chrono::steady_clock::now() + kOthersSpacing * (fetched < kFetchedPerTurn ? 1 : 3);
-    auto [user, socket] = waiting.next();
-    admit(user, std::move(socket));
-  }
-
-  void listen(const std::stop_token& stop) {
-    for (WaitingRoom waiting; !stop.stop_requested();) {
-      try {
-        take_a_turn(waiting);
-      } catch (const std::exception&) {
-        // Out of descriptors or threads, unless this is the stop.
-        waiting = {};
-        if (!stop.stop_requested()) std::this_thread::sleep_for(std::chrono::milliseconds{100});
+    for (; fetched < kFetchedPerTurn; ++fetched) {
+      std::optional<Caller> caller = listener.accept();
+      if (!caller) break;
+      if (is_owner(caller->peer.uid)) {
+        admit(std::move(*caller));
+        return Nanos::zero();
       }
+      waiting_.add(std::move(*caller));
     }
+    if (waiting_.empty()) return std::nullopt;
+    admit(waiting_.next());
+    return kOthersSpacing * (fetched < kFetchedPerTurn ? 1 : 3);  // Fetching is work too.
+  } catch (const std::exception&) {
+    waiting_ = {};  // It is short of descriptors or threads.
+    throw;
   }
 
-  void admit(uid_t user, Protocol::socket socket) {
+  void admit(Caller caller) {
     connections_.remove_if([](const Connection& connection) {
       return !connection.served.valid() ||
              connection.served.wait_for(std::chrono::seconds{0}) == std::future_status::ready;
     });
-    const int descriptor = socket.native_handle();
+    const uid_t user = caller.peer.uid;
     const bool owner = is_owner(user);
     if (!owner &&
         !make_room(kMaxConnections / 2, [&](const Connection& other) { return other.user == user; }))
       return;
     if (!make_room(kMaxConnections, [&](const Connection& other) { return other.owner == owner; })) return;
     Connection& connection = connections_.emplace_back();
-    connection.stream.socket() = std::move(socket);
-    connection.socket = descriptor;
+    connection.stream.socket().assign(Protocol{}, caller.socket.get());
+    connection.socket = caller.socket.release();
     connection.user = user;
     connection.owner = owner;
     connection.served = std::async(std::launch::async, [this, &connection] { serve(connection); });
@@ -262,19 +209,16 @@ class Server::State {
   }
 
   fs::path path_;
-  fs::perms mode_;
+  mode_t mode_;
   Commands& commands_;
-  std::optional<ino_t> inode_;
-  boost::asio::io_context io_;
-  Protocol::acceptor acceptor_{io_};
-  std::list<Connection> connections_;  // The listener's alone, until it has stopped.
-  std::chrono::steady_clock::time_point others_turn_;
-  std::jthread listener_;
+  std::list<Connection> connections_;  // These two are the listener's alone, until it has stopped.
+  WaitingRoom waiting_;
+  std::optional<platform::Listener> listener_;
 };
 
 Server::Server(const fs::path& clock, Commands& commands)
-    : sockets_{std::make_unique<State>(owners_socket_path(clock), fs::perms{0600}, commands),
-               std::make_unique<State>(socket_path(clock), fs::perms{0666}, commands)} {}
+    : sockets_{std::make_unique<State>(owners_socket_path(clock), 0600, commands),
+               std::make_unique<State>(socket_path(clock), 0666, commands)} {}
 
 Server::~Server() = default;
 

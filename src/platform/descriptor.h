@@ -23,6 +23,7 @@ class Descriptor {
   static Descriptor open(const std::filesystem::path& path, int flags, mode_t mode = 0);
 
   [[nodiscard]] int get() const { return number_; }
+  [[nodiscard]] int release() { return std::exchange(number_, -1); }
 
  private:
   int number_ = -1;

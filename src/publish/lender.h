@@ -2,9 +2,10 @@
 #pragma once
 
 #include <filesystem>
-#include <thread>
+#include <vector>
 
 #include "clock/loan.h"
+#include "platform/listener.h"
 #include "publish/members.h"
 
 namespace cotime::clock {
@@ -14,22 +15,17 @@ namespace cotime::clock {
 class Lender {
  public:
   // Throws if it cannot listen there.
-  Lender(const LentFiles& files, Members members, std::filesystem::path socket);
-  Lender(const Lender&) = delete;
-  Lender& operator=(const Lender&) = delete;
-  ~Lender();
+  Lender(const LentFiles& files, Members members, const std::filesystem::path& socket);
 
-  // True if the socket has been deleted.
-  [[nodiscard]] bool lost() const;
+  [[nodiscard]] bool lost() const { return !listener_.in_place(); }
 
  private:
-  void serve() const;
+  void serve(platform::Caller caller);
 
   const LentFiles& files_;
   Members members_;
-  std::filesystem::path path_;
-  platform::Descriptor socket_;
-  std::thread thread_;
+  std::vector<platform::Caller> waiting_;  // Those who have yet to receive their loan.
+  platform::Listener listener_;
 };
 
 }  // namespace cotime::clock
