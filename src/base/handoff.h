@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <vector>
@@ -27,6 +28,13 @@ class Handoff {
     const std::scoped_lock lock(mutex_);
     collect();
     return kept_.back();
+  }
+
+  // The same for a part of it, for a thread that must free none.
+  template <class Part>
+  [[nodiscard]] auto latest(Part part) {
+    const std::scoped_lock lock(mutex_);
+    return std::invoke(part, *kept_.back());
   }
 
   // For the one timing thread. The result is valid until its next call.

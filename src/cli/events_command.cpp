@@ -15,8 +15,8 @@
 #include "cli/survey.h"
 #include "cli/text.h"
 #include "control/control.h"
-#include "monitor/detached.h"
 #include "monitor/incident.h"
+#include "platform/detached.h"
 
 namespace cotime::cli {
 namespace {
@@ -70,7 +70,7 @@ std::size_t most_events(const Command& command, const EventsArguments& arguments
 template <class Work>
 auto from_disk(Work work) {
   constexpr int kPatienceSeconds = 10;
-  auto result = monitor::run_detached(std::move(work));
+  auto result = platform::run_detached(std::move(work));
   if (!result.valid()) throw std::runtime_error("cannot start a thread");
   // Long logs may take any time, as long as the work goes on.
   constexpr Nanos kLeastWork = std::chrono::milliseconds{1};

@@ -4,7 +4,7 @@
 #include <cstdlib>
 
 #include "cli/region_paths.h"
-#include "monitor/detached.h"
+#include "platform/detached.h"
 #include "transport/regions.h"
 #include "vm/attached_vms.h"
 
@@ -24,7 +24,7 @@ VmListing::VmListing(const fs::path& regions) : regions_(regions) {
   if (!same_folder(regions, transport::kDefaultRegionFolder) &&
       ::secure_getenv("LIBVIRT_DEFAULT_URI") == nullptr)
     return;
-  vms_ = monitor::run_detached([] {
+  vms_ = platform::run_detached([] {
     try {
       return vm::attached_vms(*vm::connect());
     } catch (const std::exception&) {

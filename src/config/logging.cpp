@@ -1,45 +1,76 @@
 #include "config/logging.h"
 
-#include <spdlog/async.h>
+#include <spdlog/details/log_msg_buffer.h>
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
-#include <future>
-#include <thread>
+#include <list>
+#include <mutex>
 
 #include "base/blocked_signals.h"
+#include "platform/detached.h"
 
 namespace cotime::config {
 namespace {
 
 constexpr std::chrono::milliseconds kLastWait{200};  // Half of the outage that readers ride out.
-
-// Not through stdio, whose lock a blocked write would keep from exit().
-class StandardError final : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
-  void sink_it_(const spdlog::details::log_msg& message) override {
-    spdlog::memory_buf_t line;
-    formatter_->format(message, line);
-    [[maybe_unused]] const ssize_t written = ::write(STDERR_FILENO, line.data(), line.size());
-  }
-  void flush_() override {}
-};
+constexpr std::size_t kMostLines = 1024;
 
 }  // namespace
 
-Logging::Logging(const std::string& program, std::size_t queued_lines) {
-  const BlockedSignals left_to_the_program;
-  writer_ = std::make_shared<spdlog::details::thread_pool>(queued_lines, 1);
-  spdlog::set_default_logger(std::make_shared<spdlog::async_logger>(
-      program, std::make_shared<StandardError>(), writer_, spdlog::async_overflow_policy::overrun_oldest));
+// It has a thread only while lines are waiting.
+class Logging::Sink final : public spdlog::sinks::base_sink<std::mutex>,
+                            public std::enable_shared_from_this<Sink> {
+ public:
+  void drain() {
+    std::unique_lock lock{mutex_};
+    start_writer();
+    const std::future<void> writer = std::move(writer_);
+    lock.unlock();
+    static_cast<void>(platform::is_ready(writer, kLastWait));
+  }
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    if (lines_.size() == kMostLines) lines_.pop_front();
+    lines_.emplace_back(message);
+    start_writer();
+  }
+  void flush_() override {}
+
+  // If no thread can be had, the next line tries again.
+  void start_writer() {
+    if (writer_.valid() || lines_.empty()) return;
+    const BlockedSignals left_to_the_program;
+    writer_ = platform::run_detached([self = shared_from_this()] { self->write_lines(); });
+  }
+
+  // Not through stdio, whose lock a blocked write would keep from exit().
+  void write_lines() {
+    std::unique_lock lock{mutex_};
+    for (; !lines_.empty(); lock.lock()) {
+      const spdlog::details::log_msg_buffer message = std::move(lines_.front());
+      lines_.pop_front();
+      lock.unlock();
+      spdlog::memory_buf_t line;
+      formatter_->format(message, line);
+      static_cast<void>(!::write(STDERR_FILENO, line.data(), line.size()));
+    }
+    writer_ = {};
+  }
+
+  std::list<spdlog::details::log_msg_buffer> lines_;
+  std::future<void> writer_;
+};
+
+Logging::Logging(const std::string& program) : sink_(std::make_shared<Sink>()) {
+  spdlog::set_default_logger(std::make_shared<spdlog::logger>(program, sink_));
 }
 
 Logging::~Logging() {
   spdlog::set_level(spdlog::level::off);
-  std::packaged_task<void()> drain{[writer = std::move(writer_)]() mutable { writer.reset(); }};
-  const auto drained = drain.get_future();
-  std::thread(std::move(drain)).detach();
-  drained.wait_for(kLastWait);
+  sink_->drain();
 }
 
 }  // namespace cotime::config

@@ -1,21 +1,16 @@
-// The log of the daemon and the agent. A thread of its own writes it to the standard error, so a reader that
+// The log of the daemon and the agent. A detached thread writes it to the standard error, so a reader that
 // has stopped reading holds up nothing but the log, whose oldest lines are then lost.
 #pragma once
 
 #include <memory>
 #include <string>
 
-namespace spdlog::details {
-class thread_pool;
-}
-
 namespace cotime::config {
 
 class Logging {
  public:
   // Becomes spdlog's default logger.
-  // Each line of the queue costs 400 bytes, which are all touched at the start.
-  Logging(const std::string& program, std::size_t queued_lines);
+  explicit Logging(const std::string& program);
   Logging(const Logging&) = delete;
   Logging& operator=(const Logging&) = delete;
 
@@ -23,7 +18,8 @@ class Logging {
   ~Logging();
 
  private:
-  std::shared_ptr<spdlog::details::thread_pool> writer_;
+  class Sink;
+  std::shared_ptr<Sink> sink_;
 };
 
 }  // namespace cotime::config

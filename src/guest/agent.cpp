@@ -125,7 +125,8 @@ class Agent {
         timing_(start_timing()),  // The clock is kept first: after a restart, its bound is growing.
         context_{.options = options_,
                  .commands = commands_,
-                 .region = [this] { return links_.latest()->region_mapping(); },
+                 // A detached thread could not close an old link's lock.
+                 .region = [this] { return links_.latest(&Link::region_mapping); },
                  .report = [this] { return loop_.report(); },
                  .inherited = loop_.inherited(),
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },

@@ -5,7 +5,6 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
 
 #include "base/kernel_clocks.h"
 #include "base/random.h"
@@ -36,14 +35,6 @@ constexpr auto kStartingPoll = 50ms;  // For a starting guess, which is of no us
 constexpr auto kQuietCheck = 2500ms;  // Of files that have not changed lately.
 constexpr std::size_t kKeptNotes = 8;
 
-// The guest's copy. The keeper looks at it only between two pieces of disk work.
-struct OwnCopy {
-  explicit OwnCopy(const std::filesystem::path& folder) : local(folder) {}
-
-  store::LocalStore local;
-  std::optional<store::SyncResult> result;  // Empty if there was nothing to do.
-};
-
 // By the host's clock, since a guest's own goes back with a snapshot just when its disk does.
 store::Date date_in(const transport::GuestRegion& region) {
   const auto translation = region.translations.latest();
@@ -52,7 +43,7 @@ store::Date date_in(const transport::GuestRegion& region) {
 }
 
 // Three kinds of thread meet here under one mutex: the shared service thread, this service's own, and one for
-// each command. None of them touches the disk.
+// each command. None of them holds it while it waits for the disk.
 class CalibrationKeeper final : public Service {
  public:
   explicit CalibrationKeeper(const ServiceContext& context)
@@ -60,7 +51,7 @@ class CalibrationKeeper final : public Service {
     context.commands.by_name["calibration.save"] = {[this](const json&) { return save(); }};
     context.commands.by_name["calibration.show"] = {[this](const json&) { return show(); },
                                                     control::Allow::kAnyone};
-    thread_ = std::jthread([this](const std::stop_token& stop) { keep_own_copy(stop); });
+    disk_.start(context.options.state, [this](store::Disk& disk) { keep_own_copy(disk); });
   }
 
   void tick() override {
@@ -88,37 +79,36 @@ class CalibrationKeeper final : public Service {
   }
 
  private:
-  void keep_own_copy(const std::stop_token& stop) {
-    const auto copy = std::make_shared<OwnCopy>(context_.options.state);
-    while (!stop.stop_requested()) {
-      if (!copy->local.loaded() && !disk_.run(stop, [copy] { copy->local.load(); })) return;
+  void keep_own_copy(store::Disk& disk) {
+    for (store::LocalStore local{context_.options.state};;) {
+      if (!local.loaded() && !disk.visit([&] { local.load(); })) return;
       Lock lock{mutex_};
-      reconciler_.observe_own_disk(copy->local.ledger(), std::nullopt);
+      reconciler_.observe_own_disk(local.ledger(), std::nullopt);
       exchange();
       const std::vector<Record> wanted = reconciler_.for_own_disk();
       const bool changed = !is_tried(wanted);
       lock.unlock();
 
-      const bool done = disk_.run(stop, [copy, wanted, changed] {
-        copy->result.reset();
-        if (changed || copy->local.freshness().stale()) copy->result = copy->local.sync(wanted);
-      });
-      if (!done) return;
+      std::optional<store::SyncResult> result;
+      const auto sync = [&] {
+        if (changed || local.freshness().stale()) result = local.sync(wanted);
+      };
+      if (!disk.visit(sync)) return;
 
       lock.lock();
-      reconciler_.observe_own_disk(copy->local.ledger(), copy->result);
-      store::log_change(result_, copy->result.value_or(result_));
-      result_ = copy->result.value_or(result_);
+      reconciler_.observe_own_disk(local.ledger(), result);
+      store::log_change(result_, result.value_or(result_));
+      result_ = result.value_or(result_);
       tried_ = wanted;
       exchange();
       changed_.notify_all();
       lock.unlock();
 
-      const bool watched = disk_.repeat(stop, [copy, first = true]() mutable -> store::DiskThread::Again {
-        if (std::exchange(first, false)) return copy->result ? store::kCheckPeriod : kQuietCheck;
-        return copy->local.freshness().stale() ? store::DiskThread::Again{} : kQuietCheck;
-      });
-      if (!watched) return;
+      bool stale = false;
+      for (auto time = result ? store::kCheckPeriod : kQuietCheck; !stale && disk.rest(time);
+           time = kQuietCheck) {
+        if (!disk.visit([&] { stale = local.freshness().stale(); })) return;
+      }
     }
   }
 
@@ -326,8 +316,7 @@ class CalibrationKeeper final : public Service {
   bool drafted_ = false;
   bool saving_ = false;
   std::deque<std::string> notes_;
-  store::DiskThread disk_{context_.options.state};
-  std::jthread thread_;
+  store::DiskThread disk_;
 };
 
 }  // namespace

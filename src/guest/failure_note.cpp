@@ -3,7 +3,7 @@
 #include <cerrno>
 #include <optional>
 
-#include "monitor/detached.h"
+#include "platform/detached.h"
 #include "platform/held_folder.h"
 #include "transport/checksummed.h"
 #include "transport/entries.h"
@@ -51,7 +51,7 @@ struct Answer {
 };
 
 std::future<Answer> ask_disk(const std::filesystem::path& file, std::uint64_t boot) {
-  return monitor::run_detached([file, boot]() -> Answer {
+  return platform::run_detached([file, boot]() -> Answer {
     transport::Snapshot<Note> bytes{};
     try {
       platform::read_in_held_folder(file, sizeof bytes).copy(reinterpret_cast<char*>(&bytes), sizeof bytes);
@@ -91,7 +91,7 @@ class FailureNote final : public Service {
   // However late it answers, the file may know more than this agent, and is not written over before.
   void hear_disk() {
     if (!reading_.valid()) reading_ = ask_disk(file_, context_.boot);
-    if (!monitor::is_ready(reading_)) return;
+    if (!platform::is_ready(reading_)) return;
     const Answer answer = reading_.get();
     heard_ = answer.readable;
     if (!answer.failures) return;
@@ -101,9 +101,9 @@ class FailureNote final : public Service {
 
   // The calibration store makes the folder, and says what is wrong with the disk if a write fails.
   void keep_on_disk() {
-    if (monitor::is_ready(writing_) && !writing_.get()) written_.reset();
+    if (platform::is_ready(writing_) && !writing_.get()) written_.reset();
     if (!latest_ || latest_ == written_ || writing_.valid()) return;
-    writing_ = monitor::run_detached([file = file_, note = *latest_] { return write_note(file, note); });
+    writing_ = platform::run_detached([file = file_, note = *latest_] { return write_note(file, note); });
     if (writing_.valid()) written_ = latest_;
   }
 
@@ -126,8 +126,7 @@ sync::FailureRecord noted_failures(const Options& options, transport::GuestRegio
                                    std::uint64_t boot) {
   if (const auto note = note_in(region).read(); note && note->boot == boot) return note->failures;
   auto asked = ask_disk(note_of(options), boot);
-  if (!asked.valid() || asked.wait_for(std::chrono::milliseconds{500}) != std::future_status::ready)
-    return {};
+  if (!platform::is_ready(asked, std::chrono::milliseconds{500})) return {};
   const Answer answer = asked.get();
   // Only a failure is ever noted, and this one would cost the most.
   constexpr sync::Failures kInDoubt{.line_refuted = true};

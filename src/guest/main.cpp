@@ -162,7 +162,7 @@ int run(int argc, const char* const* argv) {
   std::optional<Watchdog> watchdog;
   if (std::getenv("COTIME_WATCHDOG") != nullptr) watchdog.emplace(std::chrono::seconds{1});
   platform::start_herald();
-  const config::Logging logging("cotime-guest", 64);
+  const config::Logging logging("cotime-guest");
   Pulses unwatched;
   run_agent(options, watchdog ? watchdog->pulses() : unwatched);
   return kExitFine;

@@ -1,7 +1,5 @@
 #include "host/calibration_replica.h"
 
-#include <thread>
-
 #include "store/disk_thread.h"
 #include "store/host_replica.h"
 
@@ -21,30 +19,26 @@ void serve(store::HostReplica& replica, const std::vector<GuestView>& guests) {
 
 class CalibrationReplica final : public Service {
  public:
-  explicit CalibrationReplica(const ServiceContext& context)
-      : context_(context), thread_([this](const std::stop_token& stop) { run(stop); }) {}
+  explicit CalibrationReplica(const ServiceContext& context) : context_(context) {
+    disk_.start(context.options.state, [this](store::Disk& disk) { run(disk); });
+  }
 
   void guests_changed() override { disk_.interrupt(); }
   void tick() override { disk_.note_if_hung(); }
 
  private:
-  void run(const std::stop_token& stop) {
-    const auto replica = std::make_shared<store::HostReplica>(context_.options.state);
-    while (!stop.stop_requested()) {
-      const store::SyncResult before = replica->last_result();
-      const bool done = disk_.repeat(stop, [replica, health = before.health, guests = context_.guests()] {
-        serve(*replica, guests);
-        if (replica->last_result().health != health) return store::DiskThread::Again{};
-        return store::DiskThread::Again{replica->poll_period(std::chrono::steady_clock::now())};
-      });
-      if (!done) return;
-      store::log_change(before, replica->last_result());
+  void run(store::Disk& disk) {
+    store::HostReplica replica{context_.options.state};
+    for (std::vector<GuestView> guests = context_.guests();;) {
+      const store::SyncResult before = replica.last_result();
+      if (!disk.visit([&] { serve(replica, guests); })) return;
+      store::log_change(before, replica.last_result());
+      if (!disk.rest(replica.poll_period(std::chrono::steady_clock::now()))) guests = context_.guests();
     }
   }
 
   const ServiceContext& context_;
-  store::DiskThread disk_{context_.options.state};
-  std::jthread thread_;
+  store::DiskThread disk_;
 };
 
 }  // namespace

@@ -13,10 +13,10 @@
 #include "base/kernel_clocks.h"
 #include "host/backlog.h"
 #include "host/roll_call.h"
-#include "monitor/detached.h"
 #include "monitor/event_writer.h"
 #include "monitor/held_looks.h"
 #include "monitor/incident_watch.h"
+#include "platform/detached.h"
 #include "platform/held_folder.h"
 #include "transport/entries.h"
 
@@ -214,15 +214,15 @@ class EventLog final : public Service {
     }
     for (const auto& left : inherited_) newcomers.push_back(left.first);
     if (!resuming_.valid() && (!newcomers.empty() || !has_made_folder_)) {
-      resuming_ = monitor::run_detached([logs = logs_, newcomers, present, seen = seen_before_,
-                                         left = inherited_, first = !has_made_folder_] {
+      resuming_ = platform::run_detached([logs = logs_, newcomers, present, seen = seen_before_,
+                                          left = inherited_, first = !has_made_folder_] {
         return resume_watches(logs, newcomers, present, seen, left, first);
       });
       has_made_folder_ |= resuming_.valid();
       constexpr auto kUsualDisk = std::chrono::milliseconds{20};  // Spares the newcomers a period's wait.
       if (resuming_.valid()) resuming_.wait_for(kUsualDisk);
     }
-    if (monitor::is_ready(resuming_)) {
+    if (platform::is_ready(resuming_)) {
       Resumed resumed = resuming_.get();
       watches_.merge(resumed.watches);
       for (const auto& [name, incidents] : resumed.unlogged) log(name, incidents);

@@ -77,7 +77,7 @@ int run(int argc, const char* const* argv) {
   check(*origins, options);
   const Mover mover;
   platform::start_herald(platform::supervisor_period());
-  const config::Logging logging("cotime-host", 1024);  // A line for each guest.
+  const config::Logging logging("cotime-host");
   run_daemon(options);
   return kExitFine;
 }

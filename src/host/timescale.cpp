@@ -9,7 +9,7 @@
 
 #include "base/kernel_clocks.h"
 #include "base/random.h"
-#include "monitor/detached.h"
+#include "platform/detached.h"
 #include "platform/machine.h"
 #include "store/database.h"
 #include "transport/entries.h"
@@ -51,10 +51,8 @@ std::optional<TimescaleRecord> read_from(const fs::path& folder) try {
 
 // If the disk hangs, a new timescale begins, which is always safe. The guests have 3 s to be SYNCED.
 std::optional<TimescaleRecord> read_from_disk(const fs::path& folder) {
-  auto reading = monitor::run_detached([folder] { return read_from(folder); });
-  if (!reading.valid() || reading.wait_for(std::chrono::seconds{1}) != std::future_status::ready)
-    return std::nullopt;
-  return reading.get();
+  auto reading = platform::run_detached([folder] { return read_from(folder); });
+  return platform::is_ready(reading, std::chrono::seconds{1}) ? reading.get() : std::nullopt;
 }
 
 platform::Mapping create_in(const fs::path& folder) {
@@ -138,9 +136,9 @@ void TimescaleKeeper::keep() {
   } catch (const std::runtime_error&) {
     in_folder_.reset();  // The folder is gone or full, which the admission of guests reports.
   }
-  if (monitor::is_ready(writing_) && !writing_.get()) id_on_disk_ = 0;
+  if (platform::is_ready(writing_) && !writing_.get()) id_on_disk_ = 0;
   if (writing_.valid() || id_on_disk_ == record_.id) return;
-  writing_ = monitor::run_detached(
+  writing_ = platform::run_detached(
       [folder = options_.state, record = record_] { return write_to_disk(folder, record); });
   if (writing_.valid()) id_on_disk_ = record_.id;
 }

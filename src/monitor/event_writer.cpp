@@ -7,8 +7,8 @@
 
 #include "base/kernel_clocks.h"
 #include "base/shortfalls.h"
-#include "monitor/detached.h"
 #include "monitor/event_files.h"
+#include "platform/detached.h"
 
 namespace cotime::monitor {
 namespace {
@@ -46,7 +46,7 @@ void EventWriter::cover(const std::filesystem::path& file, const Stretch& stretc
 }
 
 void EventWriter::tick() {
-  if (is_ready(writing_)) finish_batch();
+  if (platform::is_ready(writing_)) finish_batch();
   const auto now = std::chrono::steady_clock::now();
   if (writing_.valid() && now > hung_from_) note_shortfall(Shortfall::kEventLog, ETIMEDOUT);
   if (!writing_.valid() && now >= resting_until_ && (!waiting_.empty() || now >= stretches_due_))
@@ -56,7 +56,7 @@ void EventWriter::tick() {
 void EventWriter::start_batch() {
   if (waiting_.empty() && stretches_.empty()) return;
   hung_from_ = std::chrono::steady_clock::now() + kHung;
-  writing_ = run_detached([batch = waiting_, stretches = stretches_, most_bytes = most_bytes_] {
+  writing_ = platform::run_detached([batch = waiting_, stretches = stretches_, most_bytes = most_bytes_] {
     Leftover leftover;
     for (const auto& [folder, lines] : batch) {
       try {

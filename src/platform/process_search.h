@@ -12,7 +12,7 @@
 #include <memory>
 #include <vector>
 
-#include "platform/errands.h"
+#include "platform/detached.h"
 #include "platform/procfs.h"
 
 namespace cotime::platform {
@@ -29,24 +29,23 @@ struct ProcessSearch {
 template <class Find, class Look>
 [[nodiscard]] ProcessSearch<Find> search_processes(const std::map<uid_t, std::vector<pid_t>>& processes,
                                                    std::size_t most, const Look& look) {
-  const auto look_at = [look](const std::vector<pid_t>& some, std::vector<Find>& found) {
+  const auto look_at = [look](const std::vector<pid_t>& some) {
+    std::vector<Find> found;
     for (const pid_t process : some) std::ranges::move(look(process), std::back_inserter(found));
+    return found;
   };
+  const auto is_trusted = [](uid_t user) { return user == 0 || user == ::geteuid(); };
   ProcessSearch<Find> search;
-  std::vector<Errand> errands;
-  std::vector<std::pair<uid_t, std::shared_ptr<std::vector<Find>>>> others;
   for (const auto& [user, theirs] : processes) {
-    if (user == 0 || user == ::geteuid()) {
-      look_at(theirs, search.found);
-    } else {
-      const auto found = others.emplace_back(user, std::make_shared<std::vector<Find>>()).second;
-      errands.emplace_back([look_at, some = theirs, found] { look_at(some, *found); });
-    }
+    if (is_trusted(user)) std::ranges::move(look_at(theirs), std::back_inserter(search.found));
   }
-  const std::vector<bool> ended = run_errands(errands, kSearchPatience);
-  for (std::size_t i = 0; i < others.size(); ++i) {
-    const auto& [user, found] = others[i];
-    if (ended[i] && found->size() <= most) {
+  std::map<uid_t, std::future<std::vector<Find>>> others;
+  for (const auto& [user, theirs] : processes) {
+    if (!is_trusted(user)) others[user] = run_detached([look_at, some = theirs] { return look_at(some); });
+  }
+  Patience patience{kSearchPatience};
+  for (auto& [user, result] : others) {
+    if (auto found = patience.await(std::move(result)); found && found->size() <= most) {
       std::ranges::move(*found, std::back_inserter(search.found));
     } else {
       search.unseen[user] = processes.at(user);

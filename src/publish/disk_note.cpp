@@ -5,7 +5,7 @@
 #include <string>
 #include <vector>
 
-#include "monitor/detached.h"
+#include "platform/detached.h"
 #include "platform/held_folder.h"
 
 namespace cotime::clock {
@@ -55,20 +55,20 @@ DiskNote::~DiskNote() {
 
 std::optional<bool> DiskNote::lists(std::uint64_t number) const {
   if (file_.empty()) return false;
-  auto answer = monitor::run_detached([file = file_, number] { return names(file, number); });
-  if (!answer.valid() || answer.wait_for(kDiskPatience) != std::future_status::ready) return std::nullopt;
+  auto answer = platform::run_detached([file = file_, number] { return names(file, number); });
+  if (!platform::is_ready(answer, kDiskPatience)) return std::nullopt;
   return answer.get();
 }
 
 // The calibration store makes the folder, and says what is wrong with the disk if this fails.
 void DiskNote::keep(std::uint64_t number) {
-  if (monitor::is_ready(writing_)) written_ = writing_.get();
+  if (platform::is_ready(writing_)) written_ = writing_.get();
   const bool is_fresh = written_ && number == number_ && steady_clock::now() < overdue_;
   if (file_.empty() || writing_.valid() || is_fresh) return;
   number_ = number;
   overdue_ = steady_clock::now() + kDiskPatience;
   writing_ =
-      monitor::run_detached([file = file_, number] { return names(file, number) || add(file, number); });
+      platform::run_detached([file = file_, number] { return names(file, number) || add(file, number); });
 }
 
 }  // namespace cotime::clock

@@ -1,13 +1,11 @@
 #include "store/disk_thread.h"
 
 #include <cerrno>
-#include <condition_variable>
-#include <mutex>
+#include <stdexcept>
 #include <utility>
 
 #include "base/shortfalls.h"
-#include "platform/own_descriptors.h"
-#include "store/state_mount.h"
+#include "platform/detached.h"
 
 namespace cotime::store {
 namespace {
@@ -19,76 +17,56 @@ constexpr std::chrono::seconds kLastWait{1};  // Time is still served meanwhile.
 
 }  // namespace
 
-struct DiskThread::Shared {
-  std::mutex mutex;
-  std::condition_variable_any changed;
-  std::function<Again()> step;  // Until it is done.
-  std::optional<Steady::time_point> busy_since;
-  bool interrupted = false;
-  bool ending = false;
+bool Disk::visit(const std::function<void()>& work) {
+  std::unique_lock lock{mutex_};
+  if (ending_) return false;
+  busy_since_ = Steady::now();
+  lock.unlock();
+  for (StateMount& mount : mounts_) mount.restart_if_lost();
+  work();
+  lock.lock();
+  busy_since_.reset();
+  return !abandoned_;
+}
 
-  void serve(const std::filesystem::path& state) {
-    platform::give_up_descriptors();
-    std::vector<StateMount> mounts = StateMount::of_unit(state);
-    for (std::unique_lock lock{mutex};;) {
-      changed.wait(lock, [this] { return ending || step; });
-      if (ending) return;
-      busy_since = Steady::now();
-      lock.unlock();
-      for (StateMount& mount : mounts) mount.restart_if_lost();
-      const Again again = step();
-      lock.lock();
-      busy_since.reset();
-      if (again) {
-        if (!changed.wait_for(lock, *again, [this] { return interrupted; })) continue;
-        interrupted = false;
-      }
-      step = nullptr;
-      changed.notify_all();
-    }
-  }
-};
+bool Disk::rest(std::chrono::milliseconds time) {
+  std::unique_lock lock{mutex_};
+  return !changed_.wait_for(lock, time, [this] { return std::exchange(interrupted_, false) || ending_; });
+}
 
-DiskThread::DiskThread(const std::filesystem::path& state)
-    : shared_(std::make_shared<Shared>()), thread_([shared = shared_, state] { shared->serve(state); }) {}
+void DiskThread::start(const std::filesystem::path& state, std::function<void(Disk&)> loop) {
+  // NOLINTNEXTLINE(bugprone-exception-escape): a store must not stop unnoticed, so the program ends with it.
+  ended_ = platform::run_detached([disk = disk_, state, loop = std::move(loop)]() noexcept {
+    disk->mounts_ = StateMount::of_unit(state);
+    loop(*disk);
+    disk->mounts_.clear();
+  });
+  if (!ended_.valid()) throw std::runtime_error("cannot start a thread for calibration");
+}
 
 DiskThread::~DiskThread() {
-  std::unique_lock lock{shared_->mutex};
-  shared_->ending = true;
-  const bool idle = !shared_->step;
-  shared_->changed.notify_all();
+  std::unique_lock lock{disk_->mutex_};
+  disk_->ending_ = true;
+  disk_->changed_.notify_all();
   lock.unlock();
-  idle ? thread_.join() : thread_.detach();
-}
-
-bool DiskThread::run(const std::stop_token& stop, std::function<void()> work) {
-  return repeat(stop, [work = std::move(work)] {
-    work();
-    return Again{};
-  });
-}
-
-bool DiskThread::repeat(const std::stop_token& stop, std::function<Again()> step) {
-  std::unique_lock lock{shared_->mutex};
-  shared_->step = std::move(step);
-  shared_->changed.notify_all();
-  const auto done = [this] { return !shared_->step; };
-  if (shared_->changed.wait(lock, stop, done)) return true;
-  shared_->interrupted = true;
-  shared_->changed.notify_all();
-  return shared_->changed.wait_for(lock, kLastWait, done);
+  if (!ended_.valid() || platform::is_ready(ended_, kLastWait)) return;
+  lock.lock();
+  disk_->abandoned_ = true;
+  if (disk_->busy_since_) return;
+  lock.unlock();
+  ended_.wait();  // It is still using the owner, and will not go to the disk again.
 }
 
 void DiskThread::interrupt() {
-  const std::scoped_lock lock{shared_->mutex};
-  if (!std::exchange(shared_->interrupted, true)) shared_->changed.notify_all();
+  const std::scoped_lock lock{disk_->mutex_};
+  if (!std::exchange(disk_->interrupted_, true)) disk_->changed_.notify_all();
 }
 
 void DiskThread::note_if_hung() {
-  const std::scoped_lock lock{shared_->mutex};
-  if (!shared_->busy_since || Steady::now() < *shared_->busy_since + kHung) return;
+  const std::scoped_lock lock{disk_->mutex_};
+  if (!disk_->busy_since_ || Steady::now() < *disk_->busy_since_ + kHung) return;
   note_shortfall(Shortfall::kCalibration, ETIMEDOUT);
-  shared_->interrupted = true;
+  disk_->interrupted_ = true;
 }
 
 }  // namespace cotime::store

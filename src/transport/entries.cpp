@@ -13,7 +13,7 @@
 
 #include "base/default_paths.h"
 #include "base/errors.h"
-#include "platform/errands.h"
+#include "platform/detached.h"
 #include "platform/file_facts.h"
 #include "platform/held_folder.h"
 #include "transport/regions.h"
@@ -76,10 +76,10 @@ Descriptor open_plain(const fs::path& held, const fs::path& path, platform::Acce
 
 std::optional<uid_t> packaged_user() {
   // systemd gives that folder to whichever user the unit names.
-  const auto owner = std::make_shared<uid_t>();
-  const auto look = [owner] { *owner = platform::cached_facts_of(kDefaultHostState).st_uid; };
   constexpr Nanos kDiskPatience = std::chrono::milliseconds{200};
-  if (platform::run_errands({look}, kDiskPatience).front() && *owner != 0) return *owner;
+  const auto owner = platform::Patience{kDiskPatience}.await(
+      platform::run_detached([] { return platform::cached_facts_of(kDefaultHostState).st_uid; }));
+  if (owner.value_or(0) != 0) return owner;
   passwd entry{};
   passwd* found = nullptr;
   std::array<char, 4096> text{};

@@ -56,10 +56,9 @@ class Search {
 
   Predecessors run() {
     Predecessors result;
-    const auto aliases = std::make_shared<std::vector<Sighting>>();
-    const auto list = [spotter = spotter_, aliases] { *aliases = spotter->aliases(); };
-    if (platform::run_errands({list}, platform::kSearchPatience).front() &&
-        aliases->size() <= kMostFilesOfAUser) {
+    const auto aliases = platform::Patience{platform::kSearchPatience}.await(
+        platform::run_detached([spotter = spotter_] { return spotter->aliases(); }));
+    if (aliases && aliases->size() <= kMostFilesOfAUser) {
       for (const Sighting& sighting : *aliases) examine(sighting);
     } else {
       result.unsearched.push_back(folder_.parent_path());

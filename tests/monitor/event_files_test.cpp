@@ -6,10 +6,10 @@
 
 #include <thread>
 
-#include "monitor/detached.h"
 #include "monitor/event_writer.h"
 #include "monitor/incident.h"
 #include "platform/descriptor.h"
+#include "platform/detached.h"
 #include "support/scratch_folder.h"
 
 namespace cotime::monitor {
@@ -58,7 +58,7 @@ TEST(EventFiles, AreReadByAThreadWithDescriptorsOfItsOwn) {
   append_events(state.path(), {event(0)}, kMostBytes);
   const auto other = platform::Descriptor::open("/dev/null", O_RDONLY);  // Has the number that the log gets.
 
-  EXPECT_EQ(run_detached([&] { return read_events(state.path()); }).get().size(), 1);
+  EXPECT_EQ(platform::run_detached([&] { return read_events(state.path()); }).get().size(), 1);
 }
 
 TEST(EventFiles, AFileTooLargeToBeALogIsRefused) {

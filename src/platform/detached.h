@@ -1,0 +1,62 @@
+// Work that a disk, a reader of the log or another user can make last for ever. It gets a thread that nobody
+// joins, and so holds up neither its caller nor a stop.
+#pragma once
+
+#include <unistd.h>
+
+#include <chrono>
+#include <future>
+#include <optional>
+#include <system_error>
+#include <thread>
+#include <type_traits>
+
+#include "base/time.h"
+
+namespace cotime::platform {
+
+// `work` must own all that it uses, and no descriptor can pass in or out. The result is not valid() if no
+// thread can be had now.
+template <class Work>
+[[nodiscard]] std::future<std::invoke_result_t<Work>> run_detached(Work work) {
+  std::packaged_task<std::invoke_result_t<Work>()> task(std::move(work));
+  auto result = task.get_future();
+  try {
+    // A thread that waits for a disk outlives even SIGKILL, and would keep the process's locks and sockets
+    // from its successor. So it gives up all descriptors but the standard three, unless the kernel refuses.
+    std::thread([task = std::move(task)]() mutable {
+#ifndef __SANITIZE_THREAD__  // Which would take equal numbers in two threads for one descriptor.
+      ::close_range(STDERR_FILENO + 1, ~0U, CLOSE_RANGE_UNSHARE);
+#endif
+      task();
+    }).detach();
+  } catch (const std::system_error&) {
+    return {};
+  }
+  return result;
+}
+
+template <class T>
+[[nodiscard]] bool is_ready(const std::future<T>& result, Nanos within = {}) {
+  return result.valid() && result.wait_for(within) == std::future_status::ready;
+}
+
+// A time to wait for one result or several. Time in which the caller cannot run does not count.
+class Patience {
+ public:
+  explicit Patience(Nanos time) : step_(time / kSteps) {}
+
+  template <class T>
+  [[nodiscard]] std::optional<T> await(std::future<T> result) {
+    while (result.valid() && steps_left_ > 0 && !is_ready(result, step_)) --steps_left_;
+    return is_ready(result) ? std::optional<T>{result.get()} : std::nullopt;
+  }
+
+ private:
+  static constexpr int kSteps = 100;  // A freeze of any length counts as one.
+
+  Nanos step_;
+  int steps_left_ = kSteps;
+};
+
+}  // namespace cotime::platform
