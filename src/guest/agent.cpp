@@ -38,9 +38,6 @@ constexpr Nanos kGlance = 10ms;
 
 constexpr Nanos kWaitForARound = 1500ms;
 
-// Half of what the timing thread can queue.
-constexpr int kRoundsPerTick = 128;
-
 std::vector<std::unique_ptr<Service>> start_services(const ServiceContext& context) {
   std::vector<std::unique_ptr<Service>> services;
   for (const auto start : {start_calibration_keeper, start_status_service, start_event_log, start_capture,
@@ -132,7 +129,8 @@ class Agent {
                  .adopt = [this](const Calibration& calibration) { loop_.adopt(calibration); },
                  .wake = [this] { loop_.doorbell().ring(); },
                  .boot = writer_.boot(),
-                 .recall = [this](const sync::FailureRecord& noted) { loop_.recall(noted); }},
+                 .recall = [this](const sync::FailureRecord& noted) { loop_.recall(noted); },
+                 .tap = &loop_.tap()},
         services_(start_services(context_)),
         control_(options_.clock, commands_) {}
 
@@ -222,8 +220,7 @@ class Agent {
 
   Nanos period() {
     const records::GuestReport report = loop_.report();
-    Nanos period =
-        std::min(platform::supervisor_period().value_or(kIdlePeriod), report.period * kRoundsPerTick);
+    Nanos period = platform::supervisor_period().value_or(kIdlePeriod);
     for (const auto& service : services_) period = std::min(period, service->period());
     if (!options_.regions.empty()) {
       const HostTime published = host_time(links_.latest()->region().host_status.host_time_ns.load());

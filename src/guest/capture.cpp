@@ -30,22 +30,23 @@ json describe(const ExchangeRecord& exchange) {
 
 class Capture final : public Service {
  public:
-  explicit Capture(const ServiceContext& context) : wake_(context.wake), agent_(context.report().agent_id) {
+  explicit Capture(const ServiceContext& context)
+      : tap_(*context.tap), wake_(context.wake), agent_(context.report().agent_id) {
     context.commands.by_name["capture"] = {[this](const json& request) { return fetch(request); }};
-  }
-
-  void on_round(const RoundRecord& round) override {
-    const std::scoped_lock lock(mutex_);
-    if (round.exchanges_before != end_) kept_.clear();  // A round was missed, and the numbers must run on.
-    end_ = round.exchanges_before + round.exchange_count;
-    if (!lease_) return;
-    for (std::size_t i = 0; i < round.exchange_count; ++i) kept_.push_back(round.exchanges[i]);
-    while (kept_.size() > kKept) kept_.pop_front();
   }
 
   void tick() override {
     const std::scoped_lock lock(mutex_);
-    if (!lease_ || std::chrono::steady_clock::now() < *lease_) return;
+    if (!lease_) return;
+    tap_.queue.consume_all([this](const ExchangeTap::Numbered& each) {
+      if (each.number < end_) return;
+      if (each.number > end_) kept_.clear();  // Some were missed, and the numbers must run on.
+      kept_.push_back(each.exchange);
+      end_ = each.number + 1;
+    });
+    while (kept_.size() > kKept) kept_.pop_front();
+    if (std::chrono::steady_clock::now() < *lease_) return;
+    tap_.open = false;
     kept_ = {};
     lease_.reset();
   }
@@ -58,7 +59,11 @@ class Capture final : public Service {
  private:
   json fetch(const json& request) {
     std::unique_lock lock(mutex_);
-    if (!lease_) wake_();
+    if (!lease_) {
+      tap_.open = true;
+      end_ = tap_.count;
+      wake_();
+    }
     lease_ = std::chrono::steady_clock::now() + kLease;
     const std::uint64_t oldest = end_ - kept_.size();
     const std::uint64_t wanted = std::min(request.value("from", end_), end_);
@@ -78,6 +83,7 @@ class Capture final : public Service {
             {"exchanges", std::move(exchanges)}};
   }
 
+  ExchangeTap& tap_;
   std::function<void()> wake_;
   std::uint64_t agent_;
   std::mutex mutex_;

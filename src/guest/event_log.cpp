@@ -29,9 +29,7 @@ class EventLog final : public Service {
       event["age_ns"] = age_of(round.report).count();
       coverage_.logged(writer_.add(state_, std::move(event)));
     }
-    const monitor::Coverage::Moment now{utc_now(), read_clock(CLOCK_MONOTONIC)};
-    newest_.reset();
-    if (context_.report().rounds <= round.report.rounds) newest_ = {now, round.report};
+    logged_ = round.report;
   }
 
   void tick() override {
@@ -48,9 +46,10 @@ class EventLog final : public Service {
   }
 
   void cover() {
-    const auto newest = std::exchange(newest_, std::nullopt);
-    if (!newest) return;
-    const auto& [now, report] = *newest;
+    const auto logged = std::exchange(logged_, std::nullopt);
+    const monitor::Coverage::Moment now{utc_now(), read_clock(CLOCK_MONOTONIC)};
+    const records::GuestReport report = context_.report();
+    if (!logged || has_news(*logged, report)) return;
     const bool synced = static_cast<monitor::State>(report.status) == monitor::State::kSynced;
     if (const auto stretch = coverage_.look(now, report, synced))
       writer_.cover(monitor::coverage_file(state_, name_), *stretch);
@@ -60,8 +59,7 @@ class EventLog final : public Service {
   std::filesystem::path state_;
   std::string name_;
   StatusChanges changes_;
-  // The last round, and a moment at which it was the newest.
-  std::optional<std::pair<monitor::Coverage::Moment, records::GuestReport>> newest_;
+  std::optional<records::GuestReport> logged_;  // Of the last round that was shown since the last tick.
   monitor::Coverage coverage_;
   monitor::EventWriter writer_{kMostBytes, kPaceOfCoverage};
 };

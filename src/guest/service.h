@@ -3,6 +3,8 @@
 #pragma once
 
 #include <array>
+#include <atomic>
+#include <boost/lockfree/spsc_queue.hpp>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -33,17 +35,33 @@ struct ExchangeRecord {
   Packet follow_up;
 };
 
-// What the timing thread hands over after each round.
+// The way from the timing thread to a capture. Its memory is touched only once one has run.
+struct ExchangeTap {
+  struct Numbered {
+    std::uint64_t number = 0;
+    ExchangeRecord exchange;
+  };
+
+  // Whoever opens the tap and then reads the count gets every exchange from that number on.
+  void offer(const ExchangeRecord& exchange) {
+    if (const std::uint64_t number = count++; open) queue.push({number, exchange});
+  }
+
+  std::atomic<bool> open = false;
+  std::atomic<std::uint64_t> count = 0;
+  boost::lockfree::spsc_queue<Numbered> queue{4096};
+};
+
+// What the timing thread hands over after a round.
 struct RoundRecord {
-  static constexpr std::size_t kMaxExchanges = rounds::Burst::kExchanges;
+  void add(const ptp::Sample& sample) { recent[samples++ % recent.size()] = sample; }
 
   records::GuestReport report;
   records::HostInfo host;  // The last that was read; all zero until the daemon has been seen.
   clock::Disruption disruption = clock::Disruption::kNone;
   sync::FailureRecord failures;
-  std::uint64_t exchanges_before = 0;  // In all the earlier rounds of this agent.
-  std::size_t exchange_count = 0;      // Completed ones.
-  std::array<ExchangeRecord, kMaxExchanges> exchanges;
+  std::uint64_t samples = 0;           // In all the rounds of this agent.
+  std::array<ptp::Sample, 24> recent;  // The last of them, each at its number modulo the size.
 };
 
 // It outlives the services. Its functions may be called from any thread.
@@ -63,6 +81,7 @@ struct ServiceContext {
   std::uint64_t boot = 0;  // Names this boot of this guest.
   // Hands the timing thread what an earlier agent had seen fail.
   std::function<void(const sync::FailureRecord&)> recall = [](const sync::FailureRecord&) {};
+  ExchangeTap* tap = nullptr;
 };
 
 // A wake-up costs as much as a round, so an idle agent has few. A lost file is still found within a second.
@@ -75,7 +94,8 @@ class Service {
   Service& operator=(const Service&) = delete;
   virtual ~Service() = default;
 
-  // All three run on one thread that the services share: on_round for each new round, then tick, then period.
+  // All three run on one thread that the services share: on_round, then tick, then period. They are
+  // shown the first round after each tick, and each that has news for the event log or a new failure.
   // Work that may wait for a disk belongs on a service's own thread.
   virtual void on_round(const RoundRecord& /*round*/) {}
   virtual void tick() {}

@@ -1,5 +1,7 @@
 #include "guest/status_changes.h"
 
+#include <tuple>
+
 #include "monitor/describe.h"
 
 namespace cotime::guest {
@@ -39,9 +41,22 @@ bool missed_a_return(std::optional<State> logged, const records::GuestReport& la
 
 }  // namespace
 
-std::vector<json> StatusChanges::observe(const RoundRecord& round) {
-  for (std::size_t i = 0; i < round.exchange_count; ++i) recent_.push_back(round.exchanges[i].sample);
+bool has_news(const records::GuestReport& seen, const records::GuestReport& report) {
+  const auto gist = [](const records::GuestReport& of) {
+    const records::Dropout& last = of.history.numbered(of.dropouts);
+    return std::tuple{of.status,
+                      of.epoch,
+                      of.dropouts,
+                      last.cause,
+                      last.length,
+                      of.wrong.count,
+                      of.sync.needs_new_epoch,
+                      of.sync.before_loss.status};
+  };
+  return gist(seen) != gist(report);
+}
 
+std::vector<json> StatusChanges::observe(const RoundRecord& round) {
   const auto now = static_cast<State>(round.report.status);
   const records::GuestReport& report = round.report;
   const records::Dropout& newest = report.history.numbered(report.dropouts);
@@ -98,7 +113,8 @@ std::vector<json> StatusChanges::observe(const RoundRecord& round) {
 
 json StatusChanges::event(const RoundRecord& round, State to, std::string_view cause) const {
   json exchanges = json::array();
-  for (const ptp::Sample& sample : recent_) exchanges.push_back(describe(sample));
+  for (std::uint64_t age = std::min(round.samples, round.recent.size()); age > 0; --age)
+    exchanges.push_back(describe(round.recent[(round.samples - age) % round.recent.size()]));
   return {{"time_ns", ns(round.report.time)},
           {"epoch", round.report.epoch},
           {"from", state_ ? json(name(*state_)) : json()},

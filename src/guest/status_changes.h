@@ -1,7 +1,6 @@
 // Finds the changes of status in a guest's rounds, from the counts in their reports. It does no I/O.
 #pragma once
 
-#include <boost/circular_buffer.hpp>
 #include <nlohmann/json.hpp>
 #include <optional>
 #include <string_view>
@@ -12,6 +11,9 @@
 
 namespace cotime::guest {
 
+// False if StatusChanges, having seen the one report, could learn nothing from the other.
+[[nodiscard]] bool has_news(const records::GuestReport& seen, const records::GuestReport& report);
+
 class StatusChanges {
  public:
   // `inherited` is the report that this agent's counts go on from.
@@ -21,14 +23,11 @@ class StatusChanges {
   [[nodiscard]] std::vector<nlohmann::json> observe(const RoundRecord& round);
 
  private:
-  static constexpr std::size_t kExchangesKept = 24;  // Nearly three rounds.
-
   [[nodiscard]] nlohmann::json event(const RoundRecord& round, monitor::State to,
                                      std::string_view cause) const;
 
   std::optional<records::GuestReport> last_;
   std::optional<monitor::State> state_;
-  boost::circular_buffer<ptp::Sample> recent_{kExchangesKept};
 };
 
 }  // namespace cotime::guest

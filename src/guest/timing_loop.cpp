@@ -11,6 +11,7 @@
 #include "guest/counter_watch.h"
 #include "guest/failure_note.h"
 #include "guest/rescuer.h"
+#include "guest/status_changes.h"
 #include "platform/scheduling.h"
 
 namespace cotime::guest {
@@ -18,11 +19,6 @@ namespace {
 
 using clock::Disruption;
 using clock::Status;
-
-// Two seconds of usual rounds, which the services drain at least once a second.
-std::size_t backlog_for(Nanos period) {
-  return static_cast<std::size_t>(std::chrono::seconds{2} / std::min(period, rounds::kTick));
-}
 
 std::optional<records::GuestReport> earlier_report(const Link& link, const clock::Publisher& writer) {
   return writer.inherited().ceiling == Status::kUnsynced ? std::nullopt : link.region().report.read();
@@ -63,8 +59,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publ
       statistics_(random_word(), earlier_counts(*link_, writer, follows_an_agent), writer.inherited()),
       machine_(options.sync, statistics_.report().discards),
       consents_(machine_.synchronizer()),
-      exchanger_(writer.counter(), faults, statistics_.report().discards),
-      rounds_(backlog_for(options.sync.period)) {
+      exchanger_(writer.counter(), faults, statistics_.report().discards) {
   statistics_.report().period = options.sync.period;
   if (const std::uint64_t counted = statistics_.report().disruptions; counted > writer.disruptions())
     disruptions_on_lost_pages_ = counted - writer.disruptions();
@@ -90,7 +85,8 @@ void TimingLoop::run(const std::stop_token& stop) {
     action = std::visit([this](const auto& asked) { return perform(asked); }, action);
   }
   // They end with this process, and the next agent inherits the report.
-  if (std::exchange(round_.report.shortfalls, 0) != 0 && link_->plugged_in()) write_report(round_.report);
+  records::GuestReport last = report_.read();
+  if (std::exchange(last.shortfalls, 0) != 0 && link_->plugged_in()) write_report(last);
 }
 
 rounds::Action TimingLoop::perform(const rounds::Sleep& sleep) {
@@ -109,9 +105,12 @@ rounds::Action TimingLoop::perform(const rounds::Exchange& exchange) {
     ::arc4random_buf(nonces_.data(), sizeof nonces_);
     nonces_left_ = nonces_.size();
   }
-  const rounds::Exchanged event = exchanger_.run(*link_, association, exchange, nonces_[--nonces_left_],
-                                                 round_.exchanges[round_.exchange_count]);
-  if (event.sample != nullptr) ++round_.exchange_count;
+  const rounds::Exchanged event =
+      exchanger_.run(*link_, association, exchange, nonces_[--nonces_left_], exchange_);
+  if (event.sample != nullptr) {
+    round_.add(*event.sample);
+    tap_.offer(exchange_);
+  }
   return machine_.on(event);
 }
 
@@ -158,7 +157,6 @@ rounds::Action TimingLoop::perform(const rounds::Publish& publish) {
 void TimingLoop::begin_round() {
   faults_.at(platform::Point::kRoundBegin);
   if (writer_.has_looked()) round_.disruption = Disruption::kNone;  // Otherwise it has yet to be counted.
-  round_.exchanges_before += std::exchange(round_.exchange_count, 0);
   nonces_left_ = 0;  // A guest that is restored from a saved state must not use them a second time.
 
   link_ = &links_.acquire();
@@ -186,10 +184,12 @@ void TimingLoop::end_round(const rounds::Booking& booking) {
   report_.write(report);
   consents_.end_round(writer_.note(), plugged_region());
   consent_stands_ = writer_.note().consent.stands();
-  round_.report = report;
   const sync::FailureRecord& failures = machine_.synchronizer().memory().failures;
   const bool failed = std::exchange(round_.failures, failures) != failures;
-  rounds_.push(round_);  // If the services have fallen behind, they miss a round.
+  if (failed || has_news(round_.report, report) || rounds_.write_available() == kQueuedRounds) {
+    round_.report = report;
+    rounds_.push(round_);  // If the services have fallen behind, they miss a round.
+  }
   const bool news = std::exchange(timescale_is_new_, false) || failed;
   if (writer_.take_call_for_mending() || round_.disruption != Disruption::kNone || news) doorbell_.ring();
 }

@@ -56,6 +56,8 @@ class TimingLoop {
   // Rung after each disruption or new timescale, which may have work for the services.
   [[nodiscard]] const platform::Doorbell& doorbell() const { return doorbell_; }
 
+  [[nodiscard]] ExchangeTap& tap() { return tap_; }
+
   // For one other thread.
   template <class Visit>
   void drain_rounds(Visit visit) {
@@ -63,6 +65,9 @@ class TimingLoop {
   }
 
  private:
+  // Room for 16 dropouts and their ends between two ticks. A report itself holds the last four.
+  static constexpr std::size_t kQueuedRounds = 32;
+
   struct NumberedCalibration {
     std::uint64_t number = 0;  // The same calibration comes again, for another timescale.
     Calibration calibration;
@@ -99,6 +104,7 @@ class TimingLoop {
   Exchanger exchanger_;
   std::array<std::uint64_t, rounds::Burst::kExchanges> nonces_{};
   std::size_t nonces_left_ = 0;
+  ExchangeRecord exchange_;
   RoundRecord round_;
   std::uint64_t report_checksum_ = 0;  // Of the last that this agent wrote to the region.
   transport::Follower<records::HostInfo> host_;
@@ -120,7 +126,8 @@ class TimingLoop {
   std::atomic<bool> consent_stands_ = false;
   std::atomic<bool> page_lost_ = false;
   std::uint64_t disruptions_on_lost_pages_ = 0;  // The report's count goes on where the page's starts again.
-  boost::lockfree::spsc_queue<RoundRecord> rounds_;
+  boost::lockfree::spsc_queue<RoundRecord> rounds_{kQueuedRounds};
+  ExchangeTap tap_;
 };
 
 }  // namespace cotime::guest

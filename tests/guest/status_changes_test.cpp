@@ -17,7 +17,6 @@ class StatusChangesTest : public testing::Test {
  protected:
   void SetUp() override {
     round.report = synced_report();
-    round.exchange_count = 8;
     ASSERT_THAT(step(), ElementsAre("SYNCED agent_started"));
   }
 
@@ -107,14 +106,14 @@ TEST_F(StatusChangesTest, TheWaitForANewEpochIsLoggedThoughTheStatusStays) {
 
 TEST_F(StatusChangesTest, AnEventCarriesTheLastExchangesHoweverOld) {
   for (int i = 0; i < 5; ++i) {
-    round.exchanges[7].sample.t4 = host_time(i);
+    for (int exchange = 0; exchange < 8; ++exchange) round.add({.t4 = host_time(8 * i + exchange)});
     step();
   }
-  round.exchange_count = 0;
   round.report.status = 1;
   const nlohmann::json exchanges = changes.observe(round).at(0).at("exchanges");
   EXPECT_EQ(exchanges.size(), 24);
-  EXPECT_EQ(exchanges.back().at("t4"), 4);
+  EXPECT_EQ(exchanges.front().at("t4"), 16);
+  EXPECT_EQ(exchanges.back().at("t4"), 39);
 }
 
 }  // namespace
