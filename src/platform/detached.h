@@ -36,9 +36,12 @@ template <class Work>
   return result;
 }
 
+// Not inline, so that a test on symbols can show that those who only wait read no clock of the machine.
+[[nodiscard]] std::chrono::steady_clock::time_point deadline_in(Nanos time);
+
 template <class T>
 [[nodiscard]] bool is_ready(const std::future<T>& result, Nanos within = {}) {
-  return result.valid() && result.wait_for(within) == std::future_status::ready;
+  return result.valid() && result.wait_until(deadline_in(within)) == std::future_status::ready;
 }
 
 // A time to wait for one result or several. Time in which the caller cannot run does not count.
