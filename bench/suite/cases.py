@@ -22,10 +22,10 @@ from soak import soak
 from unchanged import unchanged
 
 Case = Callable[[Rig], Outcome]
-ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice", "goal", "goal-own")
+ONLY_WHEN_NAMED = ("long-outage", "fleet", "soak", "thousand", "slice", "goal", "goal-own", "plant")
 # These have the machine to themselves, whatever --jobs says.
 ALONE = ("full-host", "thousand", "cpu", "crowd", "reads", "calls", "commands", "peers", "paths", "fleet",
-         *(f"{row}/{case}" for row in ("goal", "goal-own") for case in ("512", "1024", "reads")))
+         "plant", *(f"{row}/{case}" for row in ("goal", "goal-own") for case in ("512", "1024", "reads")))
 FAULTS = ("frequent-stalls", "saturated-ring", "preempted-daemon", "crash-loop", "short-outage")
 GUESTS = {"own-128": AS_WRITTEN, "own-auto": AUTO, "shared-128": SHARED, "shared-auto": SHARED | AUTO}
 WAYS = {"default": AS_WRITTEN, "ring": RING, "lane": LANE, "no-floors": NO_FLOORS,
@@ -49,6 +49,8 @@ def simulated() -> dict[str, Case]:
                                         Setup({"guests": 24})) for name in FAULTS}
     cases |= {f"uneven/{name}": partial(host_cases.under_load, f"{host_cases.OWN}/{name}.toml", AS_WRITTEN)
               for name in ("mixed", "bursts")}
+    cases |= {f"plant/{name}": partial(host_cases.plant, name)
+              for name in ("boot", "crash-loop", "churn", "real-time-loops", "dense")}
     cases["uneven/busy-cores"] = host_cases.busy_cores
     cases["full-host/ferrowind"] = partial(host_cases.under_load, "scenarios/full-host.toml", AS_WRITTEN)
     cases |= {f"unchanged/{program}": partial(unchanged, program) for program in ("cyclictest", "linuxcnc")}

@@ -95,6 +95,24 @@ def under_load(scenario: str, setup: Setup, rig: Rig) -> Outcome:
     return run.outcome(*dropouts(run), *map(run.worst, (*ERRORS, "recovery_ns")), run.faults_that_missed())
 
 
+def plant(name: str, rig: Rig) -> Outcome:
+    run = Simulation(rig, f"scenarios/plant/{name}.toml",
+                     Setup({"packaged_weight": rig.packaged_weight is not False,
+                            "real_time_daemon": rig.real_time != "none"}))
+    readings, firings = (run.report["rates_per_s"][key] for key in ("readings", "firings"))
+    columns = {"dropouts": run.worst("dropouts", 0), "outside": run.worst("outside_synced_ns"),
+               "boot": run.worst("boot_recovery_ns"), "back": run.worst("recovery_ns"),
+               "worst": run.worst("error_worst_ns", 500),
+               "read": Figure("readings", readings["reached"] / 1e6, "M/s",
+                              beside=f"asked {readings['asked'] / 1e6:.3g}"),
+               "fired": Figure("firings", firings["reached"], "/s", beside=f"asked {firings['asked']:,.0f}")}
+    for edge in ("begin", "end"):
+        latest = max(fault["late_ns"][edge] for fault in run.report["faults"] if "late_ns" in fault)
+        columns[f"late {edge}"] = Figure(f"faults late to {edge}, worst", latest / 1e6, "ms")
+    return run.outcome(*(replace(figure, column=column) for column, figure in columns.items()),
+                       run.faults_that_missed())
+
+
 def busy_cores(rig: Rig) -> Outcome:
     """An endless loop competes for every core."""
     scenario = rig.out / "busy.toml"

@@ -1,7 +1,7 @@
 """Measures each goal beside its floor or peer, prints a table, and writes OUT/bench.json.
 
 Name rows, such as `ferrowind`, or single cases, such as `ferrowind/own-128/ring`. With none it runs all but
-`goal`, `goal-own`, `long-outage`, `fleet`, `soak`, `thousand` and `slice`.
+`goal`, `goal-own`, `plant`, `long-outage`, `fleet`, `soak`, `thousand` and `slice`.
 It uses the cores that it inherits.
 The exit code is 1 if a promise broke and 3 if a case could not run; a missed target is a figure, not a
 failure.

@@ -70,7 +70,7 @@ struct GuestBoard {
   Tape<Nanos, 2048> round_starts;
   Tape<Nanos, 2048> rounds_due;
   Tape<Burst, 1024> bursts;
-  std::array<Tape<Firing, 1024>, kMaxFireThreads> firings;
+  std::array<Tape<Firing, 8192>, kMaxFireThreads> firings;  // For a second at 8 kHz.
   std::atomic<std::uint64_t> ticks_given;
   // Each reader takes the next at its start.
   std::array<TranslationLog, 3> translations;

@@ -20,6 +20,8 @@ struct LandedFault {
   std::size_t event = 0;
   Span span;
   std::optional<std::size_t> guest;  // Empty for all that the event selects.
+  Nanos late_begin{};                // From when it was due until the last of its signals had been sent.
+  Nanos late_end{};                  // Likewise.
 };
 
 // One return from cotime_cycle_wait.
@@ -75,6 +77,7 @@ struct HostFacts {
   std::size_t cores = 0;
   std::size_t spare_cores = 0;  // Beside those, for the readers and the simulator.
   bool scheduling_groups = false;
+  bool packaged_weight = false;
   bool real_time = false;  // Otherwise real-time loads are emulated.
   HostTime start{};        // Second 0, on CLOCK_MONOTONIC_RAW.
 };

@@ -84,6 +84,7 @@ class Prepared {
   [[noreturn]] void execute() const {
     if (group_cores_) {
       ::setsid();
+      if (launch_.packaged_weight) take_packaged_weight();
       ::sched_setaffinity(0, sizeof *group_cores_, &*group_cores_);
     }
     if (!launch_.may_raise_priority) give_up_priority();
@@ -172,12 +173,16 @@ void Child::resume() {
   stopped_.clear();
 }
 
+// The root only stops, so that orphans stay in its tree.
+void Child::begin_to_kill_descendants() const {
+  signal(SIGSTOP);
+  signal_all(descendants_of(pid_), SIGKILL);
+}
+
 void Child::kill() {
   if (!started()) return;
-  // The root goes last, so that orphans stay in its tree.
   while (!descendants_ended(pid_)) {
-    signal(SIGSTOP);
-    signal_all(descendants_of(pid_), SIGKILL);
+    begin_to_kill_descendants();
     std::this_thread::sleep_for(kRetryGap);
   }
   const auto tree = process_tree(pid_);

@@ -18,6 +18,7 @@ struct Launch {
   std::vector<std::string> environment;  // NAME=value, in place of any inherited NAME.
   std::filesystem::path log;             // Output is appended here. If empty, it is inherited.
   std::vector<int> group_cores;          // If any, it becomes a scheduling group of its own, on these cores.
+  bool packaged_weight = false;          // For that group.
   bool may_raise_priority = true;        // If this process may.
   bool may_shorten_slice = true;
 
@@ -43,8 +44,9 @@ class Child {
 
   void signal(int signal) const;
 
-  // Lets many begin to stop at once, ahead of stop().
+  // Lets many begin to stop or die at once, ahead of stop() or kill().
   void begin_to_stop() const;
+  void begin_to_kill_descendants() const;
 
   // Returns once none of the threads of this process or its descendants can run.
   void stop();

@@ -83,9 +83,10 @@ void Conductor::begin(std::span<const Cue> cues) {
     if (!is_one_of<Rogue, Disk>(event)) fault.span.at = setting_.board.now();
     hold(event, 1);
   }
-  strike_machines();
+  const Nanos struck = strike_machines();
   for (const Cue& cue : cues) {
-    const LandedFault& fault = faults_[*cue.occurrence];
+    LandedFault& fault = faults_[*cue.occurrence];
+    fault.late_begin = struck - cue.time;
     // Whether an unmarked pause can be seen depends on its length, so a late start must not shorten it.
     const auto* const pause = setting_.scenario.events[fault.event].as<Pause>();
     if (pause != nullptr && !pause->marker)
@@ -105,13 +106,15 @@ void Conductor::end(std::span<const Cue> cues) {
       --cast_.guests[*cue.guest].machine.holds.off;
     }
   }
+  const Nanos until = setting_.board.now();
+  restore_machines();
   for (const Cue& cue : cues) {
     if (!cue.occurrence) continue;
     LandedFault& fault = faults_[*cue.occurrence];
-    fault.span.until = setting_.board.now();
+    fault.span.until = until;
+    fault.late_end = setting_.board.now() - cue.time;
     evidence_.faults.push_back(fault);
   }
-  restore_machines();
 }
 
 void Conductor::finish() {
@@ -158,11 +161,16 @@ void Conductor::hold(const Event& event, int change) {
   });
 }
 
-void Conductor::strike_machines() {
-  for (auto& guest : cast_.guests) guest.machine.begin_to_strike();
+// A process must get a core before it can stop or die, so all are signalled before any is waited for.
+// The result is the time of the last signal.
+Nanos Conductor::strike_machines() {
+  for (auto& guest : cast_.guests) guest.machine.begin_to_strike_agent();
   cast_.host.strike();
+  for (auto& guest : cast_.guests) guest.machine.begin_to_strike_applications();
+  const Nanos struck = setting_.board.now();
   for (auto& guest : cast_.guests) guest.machine.strike_agent();
   for (auto& guest : cast_.guests) guest.machine.strike_applications();
+  return struck;
 }
 
 void Conductor::restore_machines() {

@@ -41,7 +41,7 @@ class Conductor {
   void begin(std::span<const Cue> cues);
   void end(std::span<const Cue> cues);
   void hold(const Event& event, int change);
-  void strike_machines();
+  Nanos strike_machines();
   void restore_machines();
   void after_strike(std::size_t index);
   void before_restore(const Event& event);

@@ -104,8 +104,20 @@ void GuestMachine::withhold_cpu(Process process, int change) {
     ::kill(-applications_.pid(), applications_withheld_ > 0 ? SIGSTOP : SIGCONT);
 }
 
-void GuestMachine::begin_to_strike() const {
-  if (holds.paused > 0 || holds.agent_hung > 0) agent_.begin_to_stop();
+void GuestMachine::begin_to_strike_agent() {
+  if (holds.off > 0 || holds.agent_killed > 0) {
+    agent_.begin_to_kill();
+  } else if (holds.paused > 0 || holds.agent_hung > 0) {
+    agent_.begin_to_stop();
+  }
+}
+
+void GuestMachine::begin_to_strike_applications() const {
+  if (holds.off > 0) {
+    applications_.begin_to_kill_descendants();
+  } else if (holds.paused > 0 && !paused_) {
+    applications_.begin_to_stop();
+  }
 }
 
 // The agent goes first: in the middle of a stall it has stopped the applications, and would resume them.
@@ -113,11 +125,7 @@ void GuestMachine::strike_agent() {
   const bool was_running = agent_.running();
   if (holds.off > 0 || holds.agent_killed > 0) agent_.kill();
   if (holds.paused > 0 || holds.agent_hung > 0) agent_.set_stopped(true);
-  if (holds.off > 0 || holds.paused > 0) {
-    if (!paused_) applications_.begin_to_stop();
-  } else if (was_running && !agent_.running()) {
-    applications_.resume();
-  }
+  if (holds.off == 0 && holds.paused == 0 && was_running && !agent_.running()) applications_.resume();
 }
 
 void GuestMachine::strike_applications() {

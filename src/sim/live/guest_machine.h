@@ -28,7 +28,8 @@ class GuestMachine {
   void begin(std::uint64_t ticks) { counter_.begin(ticks); }
 
   // Doing each step for every guest before the next makes many guests stop, or resume, together.
-  void begin_to_strike() const;
+  void begin_to_strike_agent();
+  void begin_to_strike_applications() const;
   void strike_agent();
   void strike_applications();
   void end_pause(const Pause& pause);

@@ -39,6 +39,7 @@ Launch HostMachine::launch_of(const std::string& name) const {
   const auto machine = setting_.workspace.host();
   Launch launch{.command = {setting_.programs.daemon},
                 .log = setting_.logs() / (name + ".log"),
+                .packaged_weight = setting_.placement.facts().packaged_weight,
                 .may_raise_priority = setting_.scenario.real_time_daemon,
                 .may_shorten_slice = setting_.scenario.short_slice != ShortSlice::kNone};
   launch.add("--regions", setting_.workspace.regions());

@@ -43,6 +43,7 @@ void begin_second_zero(Board& board, Cast& cast) {
 void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& throttles,
           Recorder& recorder) {
   Progress progress(setting.scenario);
+  setting.placement.keep_time(true);
   begin_second_zero(setting.board, cast);
   for (Nanos next_look = Recorder::kPeriod;;) {
     throw_if_interrupted();
@@ -63,6 +64,7 @@ void play(const Setting& setting, Cast& cast, Conductor& conductor, Throttles& t
       break;
     }
   }
+  setting.placement.keep_time(false);
   throttles.finish();
   recorder.look();
   progress.finish();

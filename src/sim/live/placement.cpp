@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 #include <sched.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -74,6 +76,14 @@ bool may_run_in_real_time() {
   return allowed;
 }
 
+// A child tries, since this process shares its session with others.
+bool may_take_packaged_weight() {
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(::setsid() > 0 && take_packaged_weight() ? kExitFine : kExitCannotRun);
+  int status = 0;
+  return child > 0 && ::waitpid(child, &status, 0) == child && status == 0;
+}
+
 }  // namespace
 
 Placement::Placement(const Scenario& scenario)
@@ -85,10 +95,12 @@ Placement::Placement(const Scenario& scenario)
   const std::size_t cores = std::min(scenario.cores.value_or(shared_.size()), shared_.size());
   spare_.assign(shared_.begin() + static_cast<std::ptrdiff_t>(cores), shared_.end());
   shared_.resize(cores);
-  facts_ = {.cores = cores,
-            .spare_cores = spare_.size(),
-            .scheduling_groups = scenario.has_scheduling_groups() && sessions_are_groups(),
-            .real_time = may_run_in_real_time()};
+  facts_ = {
+      .cores = cores,
+      .spare_cores = spare_.size(),
+      .scheduling_groups = scenario.has_scheduling_groups() && sessions_are_groups(),
+      .packaged_weight = scenario.packaged_weight && sessions_are_groups() && may_take_packaged_weight(),
+      .real_time = may_run_in_real_time()};
 
   if (scenario.pin_daemon) daemon_core_ = reserve();
   if (!scenario.has_scheduling_groups()) {
@@ -136,6 +148,12 @@ std::vector<int> Placement::guest_cores(std::size_t guest) const {
   return scenario_.guests[guest].pinned ? std::vector{shared_[guest % shared_.size()]} : shared_;
 }
 
+void Placement::keep_time(bool on) const {
+  if (!scenario_.has_scheduling_groups() || !spare_.empty()) return;
+  const sched_param priority{.sched_priority = on ? 1 : 0};
+  ::sched_setscheduler(0, (on ? SCHED_FIFO : SCHED_OTHER) | SCHED_RESET_ON_FORK, &priority);
+}
+
 // Locks first and looks second, so two runs that start together cannot both keep one place.
 int Placement::reserve() {
   for (int turn = 0; turn < kTurnsForCore; ++turn) {
@@ -167,6 +185,14 @@ void confine_to(const std::vector<int>& cores) {
 bool take_real_time_priority() {
   const sched_param least{.sched_priority = 1};
   return ::sched_setscheduler(0, SCHED_FIFO, &least) == 0;
+}
+
+bool take_packaged_weight() {
+  constexpr std::string_view kLeastNice = "-20";
+  const int group = ::open("/proc/self/autogroup", O_WRONLY | O_CLOEXEC);
+  const bool taken = ::write(group, kLeastNice.data(), kLeastNice.size()) > 0;
+  ::close(group);
+  return taken;
 }
 
 void yield_to_agents() {

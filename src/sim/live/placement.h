@@ -37,6 +37,10 @@ class Placement {
   // Whether the readers have to run on cores that a load fills.
   [[nodiscard]] bool watchers_crowded() const { return spare_.empty() && loaded_; }
 
+  // Where the simulator shares a full host's cores, it would be one group among hundreds, and its faults
+  // would be late. This puts the calling thread, but not its children, above them if that is allowed.
+  void keep_time(bool on) const;
+
   [[nodiscard]] const HostFacts& facts() const { return facts_; }
 
  private:
@@ -62,6 +66,10 @@ void confine_to(const std::vector<int>& cores);
 
 // Gives the calling thread the least real-time priority. False if it may not have it.
 bool take_real_time_priority();
+
+// Gives the caller's session 87 times the usual weight, which is the most; cotime.slice has 100. False if it
+// may not have it. It is safe after vfork.
+bool take_packaged_weight();
 
 // The calling thread and its later children no longer preempt others when they wake.
 void yield_to_agents();

@@ -15,9 +15,15 @@ void Supervised::launch() {
   ++launches_;
 }
 
+void Supervised::begin_to_kill() {
+  if (!child_.started()) return;
+  usage_.peak_memory_bytes = std::max(usage_.peak_memory_bytes, child_.peak_memory_bytes());
+  child_.signal(SIGKILL);
+}
+
 void Supervised::kill() {
   usage_.cpu += child_.cpu_time();
-  usage_.peak_memory_bytes = std::max(usage_.peak_memory_bytes, child_.peak_memory_bytes());
+  begin_to_kill();
   child_.kill();
   launched_ = stopped_ = false;
 }

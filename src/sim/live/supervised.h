@@ -23,7 +23,8 @@ class Supervised {
   void kill();
   void set_stopped(bool stopped);
 
-  // Lets many begin to stop at once, ahead of set_stopped(). These programs have no children.
+  // Lets many begin to stop or die at once, ahead of set_stopped() or kill(). These have no children.
+  void begin_to_kill();
   void begin_to_stop() const;
 
   // Acts out a scheduler that does not run it. It does not wait, and yields to set_stopped().

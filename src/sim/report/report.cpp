@@ -52,6 +52,7 @@ Json json_of(const std::optional<HostFacts>& host) {
   return {{"cores", host->cores},
           {"spare_cores", host->spare_cores},
           {"scheduling_groups", host->scheduling_groups},
+          {"packaged_weight", host->packaged_weight},
           {"real_time", host->real_time},
           {"start_ns", ns(host->start)}};
 }
@@ -272,6 +273,31 @@ std::optional<Json> lengths_of(const Event& event, const std::vector<Span>& land
               {"longest", longest.length().count()}};
 }
 
+Json lateness_of(std::size_t event, const Evidence& evidence) {
+  Nanos begin{};
+  Nanos end{};
+  for (const LandedFault& fault : evidence.faults) {
+    if (fault.event != event) continue;
+    begin = std::max(begin, fault.late_begin);
+    end = std::max(end, fault.late_end);
+  }
+  return {{"begin", begin.count()}, {"end", end.count()}};
+}
+
+// Of all guests, over the whole run.
+Json rates_of(const Scenario& scenario, const Verdict& verdict) {
+  const auto rate = [&](double GuestSetup::* per_s, const auto& count) {
+    double asked = 0;
+    std::uint64_t done = 0;
+    for (const GuestSetup& guest : scenario.guests) asked += guest.*per_s;
+    for (const GuestVerdict& guest : verdict.guests) done += count(guest);
+    return Json{{"asked", asked}, {"reached", static_cast<double>(done) / in_seconds(scenario.length)}};
+  };
+  return {{"readings", rate(&GuestSetup::reads_per_s, [](const auto& guest) { return guest.readings; })},
+          {"firings", rate(&GuestSetup::fires_per_s,
+                           [](const auto& guest) { return guest.firings[0] + guest.firings[1]; })}};
+}
+
 Json faults_of(const Scenario& scenario, const Evidence& evidence) {
   const auto spans = landed_spans(scenario, evidence);
   Json faults = Json::array();
@@ -289,7 +315,10 @@ Json faults_of(const Scenario& scenario, const Evidence& evidence) {
                {"at", in_seconds(event.span.at)},
                {"until", in_seconds(event.span.until)},
                {"landed", landed}};
-    if (const auto lengths = lengths_of(event, spans[index])) fault["lasted_ns"] = *lengths;
+    if (const auto lengths = lengths_of(event, spans[index])) {
+      fault["lasted_ns"] = *lengths;
+      if (!evidence.is_virtual) fault["late_ns"] = lateness_of(index, evidence);
+    }
     if (event.as<Neighbours>() != nullptr)
       fault["ring_residence_ns"] = json_of(ring_residence_during(event, evidence));
     faults.push_back(std::move(fault));
@@ -359,6 +388,7 @@ Json report_of(const Scenario& scenario, const Evidence& evidence, const Verdict
       {"firings_apart",
        {{"one_thread", json_of(verdict.firing_pairs[0])}, {"two_threads", json_of(verdict.firing_pairs[1])}}},
       {"faults", faults_of(scenario, evidence)},
+      {"rates_per_s", evidence.is_virtual ? Json() : rates_of(scenario, verdict)},
       {"daemon", json_of(evidence.daemon, scenario.length)},
       {"agents", json_of(all_agents(evidence), scenario.length)},
       {"guests", std::move(guests)}};

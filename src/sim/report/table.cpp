@@ -150,6 +150,24 @@ std::string faults(const Json& report) {
   return text;
 }
 
+// How near a live run came to the load and the schedule that were asked for.
+std::string pace(const Json& report) {
+  std::string text;
+  for (const auto& [what, rate] : report["rates_per_s"].items()) {
+    if (rate["asked"] == 0) continue;
+    text += row(what + " a second", fmt::format("{:.0f}", rate["reached"].get<double>()),
+                fmt::format("of {:.0f}", rate["asked"].get<double>()));
+  }
+  for (const char* edge : {"begin", "end"}) {
+    Json latest;
+    for (const Json& fault : report["faults"]) {
+      if (fault.contains("late_ns")) latest = std::max(latest, fault["late_ns"][edge]);
+    }
+    if (!latest.is_null()) text += row(fmt::format("faults late to {}, worst", edge), span_of(latest), "");
+  }
+  return text.empty() ? text : "\nPace\n" + text;
+}
+
 std::string cost(const Json& report) {
   std::string text;
   for (const char* key : {"daemon", "agents"}) {
@@ -239,7 +257,7 @@ std::string table_of(const Json& report) {
                      report["seconds"].get<double>(), report["time"] == "live" ? "real" : "VIRTUAL",
                      text_of(report["transport"]), report["seed"].dump()) +
          machine(report) + promises(report) + worst(report) + firings_apart(report) + dropouts(report) +
-         faults(report) + cost(report) + assumptions(report) + breaches(report) +
+         faults(report) + pace(report) + cost(report) + assumptions(report) + breaches(report) +
          fmt::format("\n{}\n", last_word(report));
 }
 

@@ -151,7 +151,7 @@ bool Scenario::has_scheduling_groups() const {
   const auto needs_groups = [](const Event& event) {
     return event.as<Load>() != nullptr || event.as<Quota>() != nullptr;
   };
-  return cores || std::ranges::any_of(guests, &GuestSetup::pinned) ||
+  return cores || packaged_weight || std::ranges::any_of(guests, &GuestSetup::pinned) ||
          std::ranges::any_of(events, needs_groups);
 }
 
@@ -159,7 +159,8 @@ Scenario parse_scenario(std::string text, std::string origin, std::optional<std:
   const toml::table document = config::parse_toml(text, origin);
   const Table top(document);
   top.allow_only({"seconds", "guests", "seed", "transport", "host_mode", "steering_limit_ppm", "marker",
-                  "pin_daemon", "cores", "short_slice", "real_time_daemon", "group", "event"});
+                  "pin_daemon", "cores", "short_slice", "real_time_daemon", "packaged_weight", "group",
+                  "event"});
   top.require("seconds");
   top.require("guests");
 
@@ -175,6 +176,7 @@ Scenario parse_scenario(std::string text, std::string origin, std::optional<std:
   scenario.pin_daemon = top.boolean("pin_daemon").value_or(scenario.pin_daemon);
   scenario.cores = top.integer("cores", 2, 1024);
   scenario.real_time_daemon = top.boolean("real_time_daemon").value_or(scenario.real_time_daemon);
+  scenario.packaged_weight = top.boolean("packaged_weight").value_or(scenario.packaged_weight);
   scenario.short_slice =
       word_key<ShortSlice>(top, "short_slice", {"all", "daemon", "none"}).value_or(scenario.short_slice);
   for (const Table& group : top.tables("group")) apply_group(group, scenario);

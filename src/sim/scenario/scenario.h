@@ -248,6 +248,7 @@ struct Scenario {
   std::optional<std::size_t> cores;  // The most that the host has.
   ShortSlice short_slice = ShortSlice::kAll;
   bool real_time_daemon = true;  // It may raise its priority, if the simulator may.
+  bool packaged_weight = false;  // For the daemon, likewise.
   std::vector<GuestSetup> guests;
   std::vector<Event> events;
 
