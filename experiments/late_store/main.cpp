@@ -6,6 +6,7 @@
 #include <fmt/core.h>
 
 #include <array>
+#include <optional>
 #include <string>
 #include <thread>
 #include <utility>
@@ -33,7 +34,8 @@ struct Tally {
 };
 
 void store_once(Way way, const platform::Counter& counter, std::atomic<std::uint64_t>& word) {
-  const PromptStore attempt(way == kFused ? std::optional<Nanos>{20us} : std::nullopt);
+  std::optional<PromptStore> attempt;
+  if (way == kFused) attempt.emplace(20us);
   PromptStore::watch();
   const RawTime looked = counter.now();
   while (counter.now() - looked < kWindow) {

@@ -11,8 +11,11 @@ constexpr Nanos kWidestError = std::chrono::hours{24};
 // What still fits in a word once it is shifted.
 constexpr std::int64_t kRateLimit = std::int64_t{1} << (64 - Shortcut::kRateShift);
 
-// Whole nanoseconds from the slew's anchor until the unrounded lines have met. Rounding down keeps their
-// order, so the shortcut gives what the least or greatest of the rounded lines gives.
+std::uint64_t shifted(std::int64_t rate) { return static_cast<std::uint64_t>(rate) << Shortcut::kRateShift; }
+
+}  // namespace
+
+// Rounding down keeps the lines' order, so the shortcut gives the least or greatest of the rounded ones.
 Nanos meeting(const ClockModel& model) {
   const Line& slew = model.slew;
   const Line& target = model.target;
@@ -27,10 +30,6 @@ Nanos meeting(const ClockModel& model) {
   if (closing == 0) return 2 * kSpan;
   return Nanos{static_cast<std::int64_t>(std::min<Int128>((gap + closing - 1) / closing, 2 * kSpan.count()))};
 }
-
-std::uint64_t shifted(std::int64_t rate) { return static_cast<std::uint64_t>(rate) << Shortcut::kRateShift; }
-
-}  // namespace
 
 Shortcut shortcut_of(const ClockModel& model, RawTime start, RawTime end) {
   const Bound& bound = model.bound;

@@ -58,6 +58,9 @@ struct Shortcut {
   }
 };
 
+// Whole nanoseconds from the slew's anchor until the unrounded lines have met, or some hours if that is less.
+[[nodiscard]] Nanos meeting(const ClockModel& model);
+
 // For the counter from `start` until before `end`, or as much of that as it can give.
 [[nodiscard]] Shortcut shortcut_of(const ClockModel& model, RawTime start, RawTime end);
 

@@ -13,18 +13,30 @@ using transport::PromptStore;
 // Each has twice the lead of the last, so that the slowest machine gets through.
 constexpr int kAttempts = 8;
 
-// Two models that part by no more than this are not worth a timer. Few part by more while the clock is
-// SYNCED.
-constexpr Nanos kSlight{50};
+// A fall of this much breaks no order. More time passes between two readings on either side of a swap, since
+// the later one must fetch the ceiling, and then the whole of the new terms or a head that is swapped later.
+constexpr Nanos kUnseenFall{10};
+constexpr Nanos kSlightRise{50};
 
-// Whether a bend that came into force up to a second late could make the clock step.
-bool lateness_matters(const Terms& bend) {
-  for (Nanos late = std::chrono::seconds{1}; late > kSlight; late /= 8) {
-    const RawTime then = bend.from + late;
-    if (std::chrono::abs(time_at(bend.next.model, then) - time_at(bend.last.model, then)) > kSlight)
-      return true;
-  }
-  return false;
+// Whether the clock would step if the bend came into force up to so `late`. The gap between the two models
+// is straight, but where a slew ends.
+bool steps_within(const Terms& bend, Nanos late) {
+  const ClockModel& last = bend.last.model;
+  const ClockModel& next = bend.next.model;
+  const std::array corners{bend.from, last.slew.anchor + meeting(last), next.slew.anchor + meeting(next),
+                           bend.from + late};
+  return std::ranges::any_of(corners, [&](RawTime corner) {
+    const RawTime then = std::clamp(corner, bend.from, bend.from + late);
+    const Nanos gap = time_at(next, then) - time_at(last, then);
+    return gap < -kUnseenFall || gap > kSlightRise;
+  });
+}
+
+// As late as will do, since a timer is slow to set in a VM if it is the processor's next.
+Nanos deadline_for(const Terms& bend, Nanos least) {
+  Nanos late = transport::kMostAllowed;
+  while (late > least && steps_within(bend, late)) late /= 4;
+  return std::max(late, least);
 }
 
 }  // namespace
@@ -141,7 +153,7 @@ bool Writer::commit(const Entry& offer) {
 bool Writer::swap_in_time(const Terms& bend) {
   const Nanos allowed = (bend.from - bend.published_at) / 3;  // For the way to the last look, and after it.
   const HostTime start = time_at(bend.next.model, bend.from);
-  const PromptStore attempt(lateness_matters(bend) ? std::optional{allowed} : std::nullopt);
+  const PromptStore attempt(deadline_for(bend, allowed));
   for (int tries = 0; tries < kAttempts; ++tries) {
     PromptStore::watch();
     const Cover found{load(*shared_.ceiling)};

@@ -55,39 +55,68 @@ volatile auto& watched_sequence() {
 }
 
 void admit_timer_signal() {
-  struct sigaction action{};
-  action.sa_flags = SA_RESTART;
-  action.sa_handler = [](int /*signal*/) { expired = true; };
-  ::sigaction(timer_signal(), &action, nullptr);
   sigset_t only;
   ::sigemptyset(&only);
   ::sigaddset(&only, timer_signal());
   ::pthread_sigmask(SIG_UNBLOCK, &only, nullptr);
 }
 
+// A thread keeps its timer, since one that is deleted while it runs costs several times as much.
+class Timer {
+ public:
+  Timer() = default;
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() {
+    if (thread_ == ::gettid()) static_cast<void>(::timer_delete(timer_));
+  }
+
+  // Returns 0 or an errno.
+  [[nodiscard]] int start(Nanos deadline) {
+    // A forked child has none of its parent's timers.
+    if (thread_ != ::gettid() && !create()) return errno;
+    const itimerspec once{.it_value = to_timespec(deadline)};
+    return ::timer_settime(timer_, 0, &once, nullptr) == 0 ? 0 : errno;
+  }
+
+  void stop() const {
+    const itimerspec never{};
+    if (thread_ != 0) static_cast<void>(::timer_settime(timer_, 0, &never, nullptr));
+  }
+
+ private:
+  bool create() {
+    struct sigaction action{};
+    action.sa_flags = SA_RESTART;
+    action.sa_handler = [](int /*signal*/) { expired = true; };
+    ::sigaction(timer_signal(), &action, nullptr);
+    sigevent event{};
+    event.sigev_notify = SIGEV_THREAD_ID;
+    event.sigev_signo = timer_signal();
+    event._sigev_un._tid = ::gettid();
+    thread_ = ::timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0 ? event._sigev_un._tid : 0;
+    return thread_ != 0;
+  }
+
+  timer_t timer_{};
+  pid_t thread_ = 0;  // That made it.
+};
+
+thread_local Timer timer;
+
 }  // namespace
 
-PromptStore::PromptStore(std::optional<Nanos> deadline) {
-  expired = false;
-  if (!deadline) return;
+// A user who has run out of timers is better served by a store without a deadline than by none.
+PromptStore::PromptStore(Nanos deadline) {
   admit_timer_signal();
-  sigevent event{};
-  event.sigev_notify = SIGEV_THREAD_ID;
-  event.sigev_signo = timer_signal();
-  event._sigev_un._tid = ::gettid();
-  // A user who has run out of timers is better served by a store without a deadline than by none.
-  if (timer_t timer{}; ::timer_create(CLOCK_MONOTONIC, &event, &timer) == 0) {
-    timer_ = timer;
-    const itimerspec once{.it_value = to_timespec(*deadline)};
-    if (::timer_settime(timer, 0, &once, nullptr) == 0) errno = 0;
-  }
-  note_shortfall(Shortfall::kTimer, errno);
+  expired = false;
+  note_shortfall(Shortfall::kTimer, timer.start(deadline));
   note_shortfall(Shortfall::kRestartableSequences, __rseq_size == 0 ? ENOSYS : 0);
 }
 
 PromptStore::~PromptStore() {
   watched_sequence() = 0;
-  if (timer_) static_cast<void>(::timer_delete(*timer_));
+  timer.stop();
 }
 
 void PromptStore::watch() {

@@ -7,26 +7,20 @@
 
 #include <atomic>
 #include <cstdint>
-#include <ctime>
-#include <optional>
 
 #include "base/time.h"
 
 namespace cotime::transport {
 
-// At the pace of a SYNCED slew, this much lateness makes a step of under a nanosecond.
-constexpr Nanos kFreshFor{2000};
-// Leaves time to set the timer, which on a VM leaves the guest.
-constexpr int kTimerOverFreshness = 10;
-// Each attempt allows twice the lateness of the last, so that the slowest machine gets through.
+// A deadline that is further off is no cheaper.
 constexpr Nanos kMostAllowed = std::chrono::seconds{1};
 
 // The scope of one attempt, on one thread. The two calls belong inside it.
 class PromptStore {
  public:
-  // A deadline costs six system calls, and takes SIGRTMAX - 1 for its own. Setting one also notes as a
-  // shortfall whichever of the two guards this process lacks.
-  explicit PromptStore(std::optional<Nanos> deadline);
+  // It takes SIGRTMAX - 1 for its own, and notes as a shortfall whichever of the two guards this process
+  // lacks.
+  explicit PromptStore(Nanos deadline);
   PromptStore(const PromptStore&) = delete;
   PromptStore& operator=(const PromptStore&) = delete;
   ~PromptStore();
@@ -41,9 +35,6 @@ class PromptStore {
   [[nodiscard]] static bool commit(std::atomic<std::uint64_t>& word, std::uint64_t value) {
     return commit(word, word.load(), value);
   }
-
- private:
-  std::optional<timer_t> timer_;
 };
 
 }  // namespace cotime::transport

@@ -62,7 +62,7 @@ TEST(Step, NoneFromAStallAtAnyInstructionOfAPublication) {
     last = now(clock).time_ns;
     ++stalls;
   });
-  // From 1% to 1,000 times the speed, a gentle slew too small for a timer, and back to none.
+  // From 1% to 1,000 times the speed, a gentle slew, and back to none.
   const std::array<std::pair<Nanos, Rate>, 3> slews{
       {{12us, times(1.01)}, {30s, times(1000)}, {40ns, ppm(250)}}};
   for (std::size_t round = 0; stalls < 20'000; ++round) {

@@ -49,7 +49,8 @@ struct Guest {
   std::array<Attachment, kTeams> fresh;
   std::array<ucontext_t, kReaders + 1> contexts;
   std::array<std::array<std::byte, 32768>, kReaders + 1> stacks;
-  bool held_up;    // The agent, since it began to watch its swap.
+  bool held_up;  // The agent, since it began to watch its swap.
+  Nanos timer_rings;
   bool was_rough;  // The clock, when the agent last steered.
 };
 
@@ -425,6 +426,8 @@ void agent() {
   for (;;) {
     Writer writer(shared_of(guest.named, true), no_faults);
     for (; !writer.lost(); yield()) {
+      // No real round comes within a quantum of the last one's swap.
+      if (has(kStolen)) pass(kLead);
       static_cast<void>(writer.check());
       const auto proof = world.daemon ? std::optional{exchange()} : std::nullopt;
       if (writer.check() != Disruption::kNone || writer.lost()) continue;
@@ -621,12 +624,14 @@ void recover() {
   note(world.tally->recovery, (world.synced_since.value_or(world.elapsed) - calm).count());
 }
 
-// As the kernel does, it drops the swap if the agent has been held up.
+// As the kernel does, it drops the swap if it has held the agent up, or if the timer has rung.
 bool commit_promptly(Ceiling& ceiling, std::uint64_t expected, std::uint64_t value) {
   if (has(kLate) && world.running == kAgent && !world.calm && one_in(2)) {
-    pass(up_to(10ms));
+    const bool by_hypervisor = has(kStolen) && !guest.held_up;
+    pass(up_to(by_hypervisor && one_in(4) ? 30s : 10ms));
     world.wants_readers = true;
     yield();
+    if (by_hypervisor) guest.held_up = world.elapsed >= guest.timer_rings;
   }
   step(Step::kSwap, &ceiling);
   const Planted planted = world.plan.planted;
@@ -678,7 +683,9 @@ const void* clock::this_thread() {
   return std::bit_cast<const void*>(4096 + histories::world.running * spacing);
 }
 
-transport::PromptStore::PromptStore(std::optional<Nanos> /*deadline*/) {}
+transport::PromptStore::PromptStore(Nanos deadline) {
+  histories::guest.timer_rings = histories::world.elapsed + deadline;
+}
 transport::PromptStore::~PromptStore() { histories::guest.held_up = true; }
 void transport::PromptStore::watch() { histories::guest.held_up = false; }
 bool transport::PromptStore::commit(std::atomic<std::uint64_t>& word, std::uint64_t expected,

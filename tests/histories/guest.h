@@ -20,6 +20,7 @@ enum Upset : unsigned {
   kScribbles = 1U << 9U,  // A member writes any word into the ceiling.
   kOutages = 1U << 10U,   // Of the daemon.
   kLate = 1U << 11U,      // The agent is often held up just before it puts a bend in force.
+  kStolen = 1U << 12U,    // With kLate: by the hypervisor, of which only a timer tells the kernel.
   kAnnounced = kDated | kUndated | kRunning | kAlarms,
 };
 

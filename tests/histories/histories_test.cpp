@@ -41,10 +41,10 @@ std::string broken_promise(const Plan& plan, const Tally& tally) {
            {"a member below an earlier page", trusted, tally.pages_back, 0},
            {"SYNCED below SYNCED", trusted && prompt, tally.synced_back, 0},
            {"below SYNCED", trusted && prompt && without(kUndated | kMoves | kLosses), tally.below_synced, 0},
-           {"a step while SYNCED", trusted && prompt, tally.synced_step, 3},
+           {"a step while SYNCED", trusted && prompt, tally.synced_step, without(kStolen) ? 3 : 53},
            // Each marker may add a quantum, and here several come before the last is paid back.
            {"a lead", trusted && without(kMoves | kDrift), tally.lead, 16 * kQuantum},
-           {"a lost bound", without(~(kOutages | kLate)), tally.unbounded_reads, 0},
+           {"a lost bound", without(~(kOutages | kLate | kStolen)), tally.unbounded_reads, 0},
            {"a slow recovery", without(kDrift), tally.recovery, 100'000'000},
            {"no recovery", true, tally.recovery, 3'000'000'000},
        }) {
@@ -86,7 +86,7 @@ TEST_P(Histories, KeepEveryPromiseAmongObserversAlone) { keep_every_promise(fals
 INSTANTIATE_TEST_SUITE_P(
     , Histories,
     testing::Values(
-        Kind{"StallsAndKills", kOutages}, Kind{"LateBends", kLate},
+        Kind{"StallsAndKills", kOutages}, Kind{"LateBends", kLate}, Kind{"StolenTime", kLate | kStolen},
         Kind{"LateBendsThatNothingDrops", kLate | kAnnounced, Planted::kLateSwap},
         Kind{"Dated", kDated | kOutages}, Kind{"MarkedWhileRunning", kDated | kRunning | kOutages},
         Kind{"Reverts", kDated | kReverts | kOutages}, Kind{"Undated", kUndated | kOutages},
