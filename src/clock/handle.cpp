@@ -1,5 +1,7 @@
 #include "clock/handle.h"
 
+#include <pthread.h>
+
 #include <algorithm>
 
 #include "clock/epoch.h"
@@ -12,6 +14,11 @@ namespace {
 constexpr std::uint64_t kForeign = 1;
 // Names the private epoch of lost files, as a consent's generation names the others.
 constexpr std::uint64_t kLostSpell = 1;
+
+// A forked child has a mark of its own, so it must not share its parent's private epochs.
+std::uint64_t name_of_process = 0;
+[[maybe_unused]] const int kRenamesChildren =
+    ::pthread_atfork(nullptr, nullptr, [] { name_of_process = platform::nonce(); });
 
 // What a handle's mark says of the times that it has given in that quantum.
 enum class Past : std::uint8_t {
@@ -92,7 +99,7 @@ void note(std::atomic<HostTime>& last, HostTime seen, HostTime time) {
 std::uint64_t HandleState::draw_name() { return platform::nonce(); }
 
 std::uint64_t HandleState::private_epoch(std::uint64_t spell) const {
-  return kPrivateEpochs | ((name_ + spell) * 0x9E37'79B9'7F4A'7C15U) >> 16U;
+  return kPrivateEpochs | ((name_of_process + name_ + spell) * 0x9E37'79B9'7F4A'7C15U) >> 16U;
 }
 
 Mark HandleState::mark() const {

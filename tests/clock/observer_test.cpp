@@ -5,6 +5,7 @@
 
 #include <cotime.hpp>
 
+#include "clock/confinement.h"
 #include "clock/epoch.h"
 
 namespace cotime::clock {
@@ -63,6 +64,13 @@ TEST_F(Observer, IsInAPrivateEpochFromAJumpUntilAnExchange) {
   rig.resync();
   EXPECT_EQ(now(observer).status, COTIME_SYNCED);
   EXPECT_EQ(now(observer).epoch, before.epoch);
+}
+
+TEST_F(Observer, SharesNoPrivateEpochWithItsForkedChild) {
+  rig.mark_undated();
+  const Helper<cotime_reading> child([] { return true; }, [&](char) { return now(observer); });
+  EXPECT_TRUE(is_private(child.ask().epoch));
+  EXPECT_NE(child.ask().epoch, now(observer).epoch);
 }
 
 TEST_F(Observer, HasNobodyReadBelowItsSyncedReadingAfterADatedMarker) {
