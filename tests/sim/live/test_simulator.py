@@ -112,14 +112,16 @@ def test_an_app_that_fails_by_itself_fails_the_run_and_one_that_is_told_to_end_d
     finished(told_to_end, 0)
 
 
-def test_by_default_there_is_no_vmclock_no_pinning_and_no_privileged_reader(sim):
+def test_by_default_there_is_no_vmclock_no_pinning_and_an_unprivileged_reader(sim):
     process = sim("seconds = 600\nguests = 1\n")
     wait_for(lambda: "1 of 1 SYNCED" in process.stderr.readline())
     folders = [Path(f"/proc/{pid}") for pid in tree_of(process.pid)]
+    readers = [folder for folder in folders if (folder / "comm").read_text() == "cotime-reader\n"]
     folders = {(folder / "comm").read_text().strip(): folder for folder in folders}
     assert "--vmclock" not in (folders["cotime-guest"] / "cmdline").read_text()
     assert "--cpu" not in (folders["cotime-host"] / "cmdline").read_text()
-    assert "Uid:\t0\t" not in (folders["cotime-reader"] / "status").read_text()
+    # The others have the agent's user, and so are members.
+    assert any("Uid:\t0\t" not in (reader / "status").read_text() for reader in readers)
 
 
 def test_a_guest_that_seldom_reads_is_not_accused(sim):
