@@ -117,9 +117,46 @@ The prototype suggested AVX2 for converting stamps. A stamp that is already a re
 
 ## What it costs
 
-- A handle that cannot follow to new files now stands, or climbs the host's stairs. The agent used to keep its clock moving.
-- A wrong stretch is not logged if the page is lost while no agent runs, since `PATH.last` is gone. Its stamps still lose their bound.
+- A handle whose page is cut short stands if there is neither agent nor daemon. It used to run on alone.
 - A member that reads a leap which nobody marked now takes the whole guest along, where it used to stand alone. That is what order among members means.
 - A model takes over 262 µs after it is made, and a restart starts up to 67 µs ahead.
-- The agent set no timer in 5 s of steady running, with either kind of oscillator, as before.
 - The code shrank less than we hoped. `src/clock` and `src/publish` had 6,270 lines, and the aim was 3,000. They now have 4,430, and 1,260 more have moved to `src/library`. The reader, the writer and their rules went from 2,720 lines to 2,100. Opening, following, sandboxes and the care of the files hardly shrank.
+
+## After it was put in place
+
+Apart from those with packages and VMs, the first whole run of the tests had no failure that we could trace to the protocol. Four tests had leaned on the old page:
+
+| test | cause |
+|---|---|
+| The planted overshoot | It needs a clock that is ahead, and a marked leap no longer leaves one. The clocks now drift ahead in an outage |
+| A jump with the ceiling lost, in one run of two | The next page keeps the old bound, so it is SYNCED before any exchange, and the test read the log too soon. With the daemon held back it failed 2 times of 6, and the line came later in both |
+| A jump with the region cut, once | It waited for a line that an agent had to write in the 50 ms before it was killed. We infer that from the times, since the log was not kept. Both tests now raise a marker after the exchange, and wait for that line |
+| No reader of the simulator is root | Two of the three now are, so as to be members |
+
+| what was lost, or missing | what we did | what lost |
+|---|---|---|
+| A handle that cannot follow stood still | The agent raises each ended ceiling to a quantum below the one in force. Readers needed no change | Running on by the counter. The handle sees no marker, so it would take a leap of an hour, and stand for that long after following |
+| A wrong stretch on a lost page | [The question is kept beside the ceiling](bugs/lost-page-hides-a-wrong-stretch.md) | Reusing the lost page's scale for the TSC. A member could then make a bound false |
+| A forked child shared its parent's private epochs, but not its mark | A handler for `fork` renames them | |
+| `disruptions` does not rise as a handle leaves a private epoch | The manual says so | Counting it. An observer's first trusted wait after each marker would be UNTRUSTED |
+| With no timer, a stall in the hypervisor at the swap could put a clock back for observers, by 50 ns for each second | Every bend has a timer, set as late as is harmless | The same early timer for all: see below |
+
+This is the CPU time of a sleep of 1 ms and one timer, in µs, in three runs on a VM that was very busy.
+
+| no timer | made afresh, due in 87 µs | afresh, in 0.9 s | kept, in 87 µs | kept, in 0.9 s |
+|---|---|---|---|---|
+| 21, 30, 40 | 78, 60, 57 | 33, 28, 35 | 41, 37, 39 | 31, 33, 26 |
+
+So a thread now keeps its timer. We also looked for a way with no timer. An observer could read the lower of the two models while an offer is pending, but it cannot tell whether the offer was there in time, and would step back if it was not.
+The histories used to take every stall for one that the kernel sees. A new kind has stalls of up to 30 s that only the timer shows.
+
+## Tests that changed with the page
+
+The rig lets 262 µs pass after each publication, and a held clock stands at the top of a quantum. Many expected values moved by those amounts. These changes went further.
+
+| | tests |
+|---|---|
+| Stricter | Leads after alarms and markers: 67 µs to 0.2 ms, where up to 2.7 s was allowed. The counter jumps under every drawn marker. Order under undated markers. Stamps at any age. No read may wait for a dead agent |
+| Gone with their mechanisms | Those of stopped clocks, `PATH.last`, allowances, and an earlier agent on the same page. The models of the page and of handovers |
+| Weaker, and since made as strict again | Questions on a lost page. A handle that cannot follow, in the audit too. One disruption for threads that follow at once |
+| Still weaker | A reading in a private epoch is held only to its own handle's. An observer's binds others only if it is SYNCED. A handle with no agent need not run on alone. One that has met a cut of the region does not see a later marker's date. A hold after a SYNCED reading may lead by 68 µs, where it was 1 µs and 1% of the time since. An upgrade whose old page is lost holds nothing up |

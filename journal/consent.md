@@ -56,3 +56,25 @@ We missed one case until a test showed it. With both files lost, the new ones ha
 
 Ids of epochs used to count up, which a snapshot's revert undoes. A drawn step of up to 256 would repeat once in 256 reverts. Drawing the top 16 bits would repeat within one boot, with a chance of 7% in 100 settings.
 No program on the host takes an id apart, so the top 32 bits are drawn, from the host's time. The synchronizer has no other source of chance, and that one never repeats.
+
+## A file of its own
+
+Three known issues were left. [An old file brought a used consent back](bugs/file-put-back-brings-a-spent-consent.md), [lost files took one along](bugs/two-lost-files-lose-a-consent.md), and [so did an upgrade](bugs/change-of-release-loses-a-consent.md).
+The first two have one cause. A consent was part of the content of files that are there for something else, so it was lost and restored with them. Each further copy narrowed one issue and widened the other.
+
+**Now a consent stands only while a file of its own does.** In the guest that file is empty, and the note names it by its inode and its time of change, which no copy or move keeps. The list of used consents has gone from the state folder,
+with the second that a hung disk cost an agent's start, and so has the reading of a draft's note. On the host the file holds the message for the region, and whoever makes the next region delivers it. The message has an id and names the boot, so a second delivery does nothing.
+
+| option that lost, on paper | why |
+|---|---|
+| Store no consent: the command waits, and takes it back when it gives up | It needs the least code, and nothing could be lost or used twice. But the manual says that a consent stands after exit code 3 |
+| Let a consent stand only once the agent has it | That takes away consent for a guest that is paused |
+| The command leaves a process behind, which asks until it is answered | The end of a login kills it, and it cannot tell whether an agent used the consent before it died |
+| List the standing consent in the state folder, in place of the used ones | A disk that hangs or is full then loses it |
+| A hard link to the region, as the host's copy | A cut takes both, and readers tell a deleted region by its count of links |
+
+The upgrade needed no rule, only a look at the flag on 0.5.0's page. Our first version trusted that flag, and a test showed a second step back: that agent clears it a round after the use.
+So it counts only if the agent's last report still waits for consent in the page's epoch, as the host's word already did. A test also showed that a file from an earlier boot passed for a consent, where the folder outlasts a boot.
+
+What no rule can give: whoever deletes a consent's own file, or its whole folder, while no agent runs has taken the consent back. And a snapshot of a whole VM holds the consent that stood in it.
+A region that is copied before the agent has read a consent, and is put back with a ceiling of that time, is just what a second command writes.

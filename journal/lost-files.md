@@ -30,6 +30,5 @@ These were tried beforehand, on a prototype or on paper:
 
 ## What it costs
 
-- A handle that cannot follow now stands, or climbs the host's stairs if it still has the region. 0.5.0's agent kept it moving, but only until that agent ended.
-- A page that is lost with no agent takes its open question along, so a [wrong stretch](bugs/lost-page-hides-a-wrong-stretch.md) is not logged.
+- A handle that cannot follow goes in steps. At first it stood still, unless it saw the host. [The agent now raises its ceiling](ceiling.md#after-it-was-put-in-place).
 - A handle that follows has a private epoch for a moment, so an application sees more ids than before. A recorder with room for 32 in a guest ran out within a minute of drawn faults.

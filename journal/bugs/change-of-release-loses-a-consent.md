@@ -12,6 +12,7 @@ An upgrade loses the host's consent if 0.4.0's agent did not yet know that it ne
 **Open.** Each way to keep the consent lets another set the clock back twice, which is worse. This release could leave a guest's consent in the host's word, but 0.4.0's agent [uses that again](spent-consent-is-used-again.md) in an outage; that was not built.
 An upgrade did keep every word for the present timescale, and so [brought used ones back](upgrade-keeps-a-spent-consent.md).
 
-**Test.** `test_the_way_back_keeps_a_consent_that_was_given_in_the_guest`, in tests/packaging/test_mixed_consent.py, is expected to fail.
-
 **With the [ceiling](../ceiling.md),** the page has another layout, and the new agent reads only the time from an earlier one. So a consent that was given in the guest ends at the upgrade. One from the host lies in the region, and stands.
+
+**Closed** for a guest that waits under 0.5.0's agent: the new one [reads the consent from that page](../consent.md#a-file-of-its-own). See `test_an_upgrade_keeps_a_consent_that_was_given_in_the_guest`.
+One that the old agent did not yet know that it needed looks like a used one, and still ends at the upgrade.

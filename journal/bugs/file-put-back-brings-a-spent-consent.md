@@ -35,6 +35,7 @@ An old region had the same fault, for a consent from the host. Its word looked l
 | The region was copied before any agent had read the host's consent, and is put back | That is just what a second `cotime new-epoch` on the host writes |
 
 **Tests.** `test_a_file_that_is_written_back_brings_no_used_consent` and the one after it, in tests/packaging/test_mixed_consent.py. `KeptConsents.NorDoOldCopiesOfEveryFile` and `KeptConsents.NorDoesAnOldCopyOfTheRegionWithTheHostsWord`.
-`test_no_used_consent_comes_back_though_the_state_folder_is_lost_too` and the one after it are expected to fail.
 
 **Narrowed by the [ceiling](../ceiling.md).** A consent [names the epoch that may end](../consent.md#on-the-ceiling), so an old region brings none back, nor does one old file beside a true one. What is left needs the page and the ceiling both old or lost, and no word from the state folder. The guest then looks just as it did before the consent was used.
+
+**Closed** by giving a consent [a file of its own](../consent.md#a-file-of-its-own), which cannot be copied. `test_no_used_consent_comes_back_though_the_state_folder_is_lost_too` passes.

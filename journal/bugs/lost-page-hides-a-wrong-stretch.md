@@ -36,7 +36,10 @@ A wrong stretch whose region was lost used to be reported if its question had to
 | An agent dies between removing the old `PATH.last` and filling the new one | That takes milliseconds, and was not closed |
 
 **Tests.** `test_a_jump_is_found_wrong_though_the_page_is_lost_with_no_agent` and the two after it, in tests/clock/test_questioned_bounds.py, and `Questions.*` in tests/clock/stamp_test.cpp.
-`test_a_jump_is_found_wrong_though_the_copy_is_lost_with_the_page` is expected to fail.
 
 **Changed by the [ceiling](../ceiling.md).** The question now lives in the page's entry. It outlasts a lost region or ceiling with no agent, which it did not before. But `PATH.last` is gone, so the loss of the page alone now hides the stretch.
 A copy beside the ceiling was turned down: members can write that file, and must have no say in a bound. The stamps still lose their bound.
+
+**Won back.** That reason was wrong. An inherited question gives no bound and takes back no stamp, so a member that forges one gains only a line in the log. The agent now writes the question beside the ceiling after each publication,
+with the page's claim, its markers and its scale. The rules are those of the fix above. What is still open is as in the table, with the ceiling in the place of `PATH.last`, and without the last two rows.
+`test_a_jump_is_found_wrong_though_page_and_ceiling_are_lost_with_no_agent` is expected to fail.

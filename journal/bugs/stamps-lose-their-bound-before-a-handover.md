@@ -22,3 +22,6 @@ A stamp cannot carry its own bound: its four words are taken, in a layout that 0
 | Carry the history over a loss with no agent | The young stamps are then all of a stretch that no exchange has confirmed, and a marker may have been lost. The new page may scale the counter differently, so its exchanges could not [check that bound](withdrawn-bound-is-never-checked.md). Stamps that are now unbounded could become SYNCED and wrong |
 
 **Test.** `Order.AStampKeepsItsBoundBetweenACutAndTheHandover`, which is expected to fail.
+
+**A lost region** takes the bound from young stamps for good, since a marker may have gone with it. We thought of giving it back when an exchange confirms the stretch.
+But after a long outage that exchange only shows the clock to be within a bound that has grown wide, and a short pause would fit into that.

@@ -24,6 +24,7 @@ A handover leaves the new file blank until that round's end, because a handover 
 | The page is lost, and the state disk does not answer the next agent within a second | The copies that are left [may be old ones](file-put-back-brings-a-spent-consent.md) |
 
 **Tests.** `test_a_consent_outlasts_the_loss_of_the_page_and_the_region`, `test_a_file_that_is_put_back_brings_no_used_consent` and `test_no_consent_outlasts_the_old_agent_in_the_files_that_are_left`, in tests/packaging/test_mixed_consent.py, and `KeptConsents.OneOutlastsAHandoverAndThenTheLossOfBoth`.
-`test_a_consent_from_the_host_outlasts_a_region_that_no_agent_has_read` and the one after it are expected to fail.
 
 **Narrowed by the [ceiling](../ceiling.md).** The page and the ceiling's file [each hold the consent](../consent.md#on-the-ceiling). Only the first two cases above are left, with two files in place of three.
+
+**Closed** by giving a consent [a file of its own](../consent.md#a-file-of-its-own), on each side. See `test_a_consent_from_the_host_outlasts_a_region_that_no_agent_has_read` and `KeptConsents.OneOutlastsBothFilesAndThenReleasesTheHandles`.

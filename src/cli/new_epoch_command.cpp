@@ -5,11 +5,13 @@
 #include <thread>
 
 #include "base/errors.h"
+#include "base/random.h"
 #include "cli/commands.h"
 #include "cli/region_paths.h"
 #include "cli/text.h"
 #include "control/control.h"
 #include "monitor/condition.h"
+#include "records/claim.h"
 #include "transport/regions.h"
 
 namespace cotime::cli {
@@ -32,6 +34,16 @@ struct NewEpochArguments {
 
 records::GuestReport report_in(const GuestRegion& region) {
   return region.report.read().value_or(records::GuestReport{});
+}
+
+// The region may be lost before the agent has read it. A full folder must not keep the consent from that one.
+void leave_beside(const std::filesystem::path& region, const transport::HostConsent& consent) try {
+  const auto path = transport::consent_path(region);
+  transport::remove_entry(path);
+  transport::create_entry(path, {reinterpret_cast<const char*>(&consent), sizeof consent}, sizeof consent,
+                          0600);
+} catch (const std::system_error& error) {
+  fmt::print(stderr, "cotime: {}; the consent is in the region alone\n", error.what());
 }
 
 // A consent stays in the region until the agent has acted on it, or found that it does not need it.
@@ -65,8 +77,10 @@ void Consents::give(const std::filesystem::path& folder, const std::string& name
   }
   const std::uint64_t timescale = region.host_status.timescale;
   if (timescale == 0) throw std::runtime_error("no daemon has served " + name + " yet");
-  region.consented_epoch = epoch;
-  region.consent_seal = ~timescale;
+  const transport::HostConsent consent{random_word(), mapping.as<records::Claim>(records::kClaimOffset).boot,
+                                       epoch};
+  leave_beside(mapping.path(), consent);
+  region.consent.write(consent);
   region.host_status.consented_timescale = timescale;
   results_[name] = nullptr;
   asked_.push_back({name, std::move(mapping), timescale, epoch});
@@ -87,6 +101,7 @@ json Consents::await() {
                              report.sync.needs_new_epoch == 0;
       if (epoch == 0 || (!answered && !left_over)) return false;
       if (!answered) status.consented_timescale = 0;
+      transport::remove_entry(transport::consent_path(guest.mapping.path()));
       results_[guest.name] = {{"started", epoch != guest.epoch}, {"epoch", epoch}};
       return true;
     });

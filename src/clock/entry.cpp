@@ -220,7 +220,7 @@ Succession succeeded(const Remains& lost, std::uint64_t epoch, const std::option
       next.last.model = unbounded(next.last.model);
       next.last.model.target = next.last.model.slew = {view.counter, verdict.stand, {}};
     }
-    entry = heard(lost.entry, next, Disruption::kNone, false);
+    entry = heard(lost.entry, next, Disruption::kNone, new_region.has_value());
   }
   if (old.is_set()) entry.terms.last.model.epoch = entry.terms.next.model.epoch = epoch;
   return {entry, verdict.disruption};

@@ -24,6 +24,11 @@ bool raises_a_question(const Leg& before, const Leg& next, Disruption cause) {
          !next.is_bounded();
 }
 
+RawTime by_its_scale(const Question& question, RawTime now) {
+  if (question.our_scale == 0) return now;
+  return raw_time(static_cast<std::int64_t>(Int128{ns(now)} * question.its_scale / question.our_scale));
+}
+
 }  // namespace
 
 void Retractions::add(std::uint64_t first, std::uint64_t last) {
@@ -42,11 +47,14 @@ bool Retractions::include(std::uint64_t generation) const {
 Inquest::Finding Inquest::hear(const Case& change) {
   const Leg& before = change.before.next;
   const Leg& next = change.next.next;
-  if (!open_ && raises_a_question(before, next, change.cause)) {
+  const bool raises = raises_a_question(before, next, change.cause);
+  const bool upset = change.cause != Disruption::kNone || change.region_lost ||
+                     next.model.contradictions > before.model.contradictions;
+  // What goes wrong on this page says nothing of the lost one's readings.
+  if (question_.inherited && (raises || upset)) open_ = false;
+  if (!open_ && raises) {
     open_ = true;
-    questioned_ = before;
-    since_ = unconfirmed_;
-    stretch_ = {unconfirmed_from_, unconfirmed_from_};
+    question_ = {before, unconfirmed_, {unconfirmed_from_, unconfirmed_from_}};
   }
   if (!fall_together(before, next)) {
     const ClockModel& model = next.model;
@@ -57,11 +65,28 @@ Inquest::Finding Inquest::hear(const Case& change) {
   return open_ ? decide(change) : Finding{};
 }
 
+std::optional<Question> Inquest::bequest(const Terms& terms, std::uint64_t scale) const {
+  if (!open_ && !terms.next.is_bounded()) return std::nullopt;
+  Question question = open_ ? question_ : Question{terms.next, unconfirmed_, {unconfirmed_from_}};
+  if (question.inherited) return question;
+  question.its_scale = scale;
+  if (terms.next.is_bounded()) question.stretch.until = HostTime::max();
+  return question;
+}
+
+void Inquest::inherit(Question question, std::uint64_t scale, RawTime now) {
+  question.inherited = open_ = true;
+  question.our_scale = scale;
+  const HostTime reached = held_time(question.last.model, by_its_scale(question, now));
+  question.stretch.until = std::max(question.stretch.from, std::min(question.stretch.until, reached));
+  question_ = question;
+}
+
 Inquest::Finding Inquest::decide(const Case& change) {
   const Leg& before = change.before.next;
   const Leg& next = change.next.next;
-  if (before.is_bounded())
-    stretch_.until = std::max(stretch_.from, held_time(before.model, change.next.published_at));
+  if (Stretch& stretch = question_.stretch; before.is_bounded() && !question_.inherited)
+    stretch.until = std::max(stretch.from, held_time(before.model, change.next.published_at));
   if (next.model.contradictions > before.model.contradictions) return convict();
   if (change.cause == Disruption::kMarker) {
     // The counter may rightly have jumped, so no later bound says anything of this one.
@@ -71,7 +96,7 @@ Inquest::Finding Inquest::decide(const Case& change) {
   if (change.cause != Disruption::kNone) {
     if (before.is_bounded() && !(change.cause == Disruption::kAlarm && change.region_lost)) return convict();
     // A marker or an alarm may have been lost with the region, so stamps cannot wait for the answer.
-    return {since_, std::nullopt};
+    return {question_.since, std::nullopt};
   }
 
   // An exchange leaves the clock running free only if it is far ahead, or on a timescale that has ended.
@@ -80,14 +105,15 @@ Inquest::Finding Inquest::decide(const Case& change) {
 }
 
 bool Inquest::fits(const Leg& next) {
-  const ClockModel& old = questioned_.model;
+  const ClockModel& old = question_.last.model;
   const ClockModel proved = next.proved();
   if (proved.bound.initial == kUnbounded) return true;
   const RawTime now = proved.slew.anchor;
-  if (next.timescale != questioned_.timescale || now < old.target.anchor) return false;
-  const Nanos old_bound = bound_at(old, now);
+  const RawTime then = by_its_scale(question_, now);
+  if (next.timescale != question_.last.timescale || then < old.target.anchor) return false;
+  const Nanos old_bound = bound_at(old, then);
   const Nanos new_bound = bound_at(proved, now);
-  if (std::chrono::abs(aim_at(old, now) - aim_at(proved, now)) - old_bound > new_bound) return false;
+  if (std::chrono::abs(aim_at(old, then) - aim_at(proved, now)) - old_bound > new_bound) return false;
   // A bound that is much wider would fit an error too.
   open_ = !has_exchange_since(old, proved) || proved.inconclusive != 0 ||
           new_bound - kSyncedLimit / 2 > old_bound;
@@ -96,7 +122,7 @@ bool Inquest::fits(const Leg& next) {
 
 Inquest::Finding Inquest::convict() {
   open_ = false;
-  return {since_, stretch_};
+  return {question_.inherited ? std::nullopt : std::optional{question_.since}, question_.stretch};
 }
 
 }  // namespace cotime::clock

@@ -42,6 +42,17 @@ class Retractions {
   return !signal.present() || signal.voided();
 }
 
+// Bounds that no exchange has confirmed.
+struct Question {
+  Leg last;
+  std::uint64_t since = 0;  // The first generation that had them.
+  Stretch stretch;
+  // If they are a lost page's: its scale for the TSC and this page's, since each measures its own.
+  bool inherited = false;
+  std::uint64_t its_scale = 0;
+  std::uint64_t our_scale = 0;
+};
+
 class Inquest {
  public:
   struct Case {
@@ -59,6 +70,11 @@ class Inquest {
   // It must hear every change, in order.
   [[nodiscard]] Finding hear(const Case& change);
 
+  // What the next page should ask, if the one with these `terms` were lost.
+  [[nodiscard]] std::optional<Question> bequest(const Terms& terms, std::uint64_t scale) const;
+  // For that next page. It takes back no stamp and gives no bound, so it may come from a member's hands.
+  void inherit(Question question, std::uint64_t scale, RawTime now);
+
  private:
   [[nodiscard]] Finding decide(const Case& change);
   // False if `next` excludes the bound in question. It closes the question if it confirms that.
@@ -70,9 +86,7 @@ class Inquest {
   HostTime unconfirmed_from_{};
 
   bool open_ = false;
-  Leg questioned_;  // The last that rested on the evidence in question.
-  std::uint64_t since_ = 0;
-  Stretch stretch_;
+  Question question_;
 };
 
 }  // namespace cotime::clock

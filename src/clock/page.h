@@ -26,7 +26,7 @@ using Ceiling = std::atomic<std::uint64_t>;
 
 struct alignas(4096) CeilingFile {
   Ceiling word;
-  alignas(2048) std::array<std::byte, 128> agent_area;  // Readers never look at it, but members can write it.
+  alignas(2048) std::array<std::byte, 2048> agent_area;  // No reader looks at it, but members can write it.
 };
 
 using PathText = std::array<char, 1024>;

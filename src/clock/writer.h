@@ -40,6 +40,9 @@ class Writer {
   // The one in force, or the last that was. Its generation is 0 if the page never had one for this Writer.
   [[nodiscard]] const Entry& entry() const { return entry_; }
 
+  // The last that was sound.
+  [[nodiscard]] Cover ceiling() const { return ceiling_; }
+
   // True once a look has found the files ended, cut short or written over. Nothing more is published then.
   [[nodiscard]] bool lost() const { return lost_; }
 

@@ -1,32 +1,33 @@
 #include "guest/consent_keeper.h"
 
+#include "base/random.h"
 #include "clock/epoch.h"
 
 namespace cotime::guest {
 namespace {
 
-// Rubbish must not pass for one. Release 0.5.0 leaves no seal, so there it must name a known timescale.
-bool has_hosts_consent(const transport::GuestRegion& region) {
-  const records::HostStatus& status = region.host_status;
+// The command of release 0.5.0 leaves only a word. Rubbish must not pass for that.
+bool has_earlier_consent(const records::HostStatus& status) {
   const std::uint64_t word = status.consented_timescale.load();
   return word != 0 && status.signal().present() &&
-         (word == ~region.consent_seal.load() || word == status.timescale.load() ||
-          word == status.followed_timescale.load());
+         (word == status.timescale.load() || word == status.followed_timescale.load());
 }
 
 }  // namespace
 
 clock::Consent ConsentKeeper::begin_round(const clock::EpochNote& note, transport::GuestRegion* region) {
   clock::Consent standing = note.consent;
-  host_waits_ = region != nullptr && has_hosts_consent(*region);
-  if (host_waits_) {
-    // An earlier release's command names no epoch, and so means the present one.
-    const std::uint64_t named = region->consented_epoch.load();
-    if (named == 0 || named == note.former)
-      region->consented_epoch.store(note.epoch, std::memory_order_relaxed);
-    standing.clock = standing.clock || region->consented_epoch.load() == note.epoch;
-  }
-  return standing;
+  host_waits_ = 0;
+  if (region == nullptr) return standing;
+  if (has_earlier_consent(region->host_status) && !region->consent.read())
+    region->consent.write({random_word(), note.boot, note.epoch});
+  host_waits_ = region->consent.checksum();
+  const auto given = host_waits_ != 0 ? region->consent.read() : std::nullopt;
+  if (!given || given->id == standing.heard) return standing;
+  // A clock that has never been set has claimed no boot.
+  const bool is_ours = (given->boot == note.boot || given->boot == 0) &&
+                       (given->epoch == note.epoch || (given->epoch == note.former && note.former != 0));
+  return is_ours ? clock::Consent{true, standing.handles, given->id} : standing;
 }
 
 clock::Consent ConsentKeeper::apply(clock::Consent standing, const clock::ClockModel& current,
@@ -43,9 +44,11 @@ clock::Consent ConsentKeeper::apply(clock::Consent standing, const clock::ClockM
 }
 
 void ConsentKeeper::end_round(const clock::EpochNote& note, transport::GuestRegion* region) const {
-  if (!host_waits_ || note.consent.clock || synchronizer_.has_consent() || region == nullptr) return;
+  if (host_waits_ == 0 || note.consent.clock || synchronizer_.has_consent() || region == nullptr ||
+      region->consent.checksum() != host_waits_)
+    return;
   region->host_status.consented_timescale.store(0, std::memory_order_release);
-  region->consented_epoch.store(0, std::memory_order_release);
+  region->consent.store({});
 }
 
 }  // namespace cotime::guest

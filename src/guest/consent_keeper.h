@@ -30,7 +30,7 @@ class ConsentKeeper {
 
  private:
   sync::Synchronizer& synchronizer_;
-  bool host_waits_ = false;
+  std::uint64_t host_waits_ = 0;  // The checksum of the consent that this round found in the region.
 };
 
 }  // namespace cotime::guest

@@ -37,11 +37,17 @@ std::optional<records::GuestReport> earlier_counts(const Link& link, const clock
   return ours ? std::optional{torn} : std::nullopt;
 }
 
-// An agent of release 0.5.0 leaves the host's word lying for a while after it has used it.
-void drop_spent_consent(transport::GuestRegion& region) {
+// An agent of release 0.5.0 leaves a consent lying for a while after it has used it, in the region and on its
+// page. So one counts only if that agent was still waiting for it.
+void take_over_consent(transport::GuestRegion& region, clock::Publisher& writer) {
   const auto last = region.report.read();
-  if (last && last->consent_keeper != last->agent_id && last->sync.needs_new_epoch == 0)
+  if (!last || last->consent_keeper == last->agent_id) return;
+  region.consent.store({});  // It never clears this, so the host's word alone decides.
+  if (last->sync.needs_new_epoch == 0) {
     region.host_status.consented_timescale.store(0, std::memory_order_relaxed);
+  } else if (last->epoch == writer.earlier_consent()) {
+    writer.permit({.clock = true});
+  }
 }
 
 }  // namespace
@@ -70,7 +76,7 @@ TimingLoop::TimingLoop(const Options& options, Handoff<Link>& links, clock::Publ
   if (!memory && !kept && writer.had_earlier_page())
     memory = {.failures = noted_failures(options, *region_, writer.boot())};
   machine_.synchronizer().resume(writer.current(), kept ? &*kept : nullptr, memory ? &*memory : nullptr);
-  drop_spent_consent(*region_);
+  take_over_consent(*region_, writer);
   if (const auto earlier = earlier_report(*link_, writer);
       earlier && earlier->epoch == writer.inherited().epoch)
     machine_.synchronizer().take_over(earlier->sync);

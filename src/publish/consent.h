@@ -5,12 +5,15 @@
 
 namespace cotime::clock {
 
-struct alignas(8) Consent {
-  bool clock = false;    // It may be set back, if it is far ahead.
-  bool handles = false;  // They go back to the clock, even if that is sound.
+struct Consent {
+  bool clock = false;       // It may be set back, if it is far ahead.
+  bool handles = false;     // They go back to the clock, even if that is sound.
+  std::uint64_t heard = 0;  // The id of the last that came from the host. It stays when that has ended.
 
   [[nodiscard]] bool stands() const { return clock || handles; }
-  friend Consent operator|(Consent a, Consent b) { return {a.clock || b.clock, a.handles || b.handles}; }
+  friend Consent operator|(Consent a, Consent b) {
+    return {a.clock || b.clock, a.handles || b.handles, a.heard};
+  }
   friend bool operator==(const Consent&, const Consent&) = default;
 };
 
@@ -22,7 +25,7 @@ struct EpochNote {
   std::uint64_t generation = 0;  // A ceiling that names neither this nor the next is rubbish.
   std::uint64_t former = 0;      // The epoch of the lost files that this one goes on from, or 0.
   Consent consent;               // That `epoch` may end.
-  std::uint64_t given_in = 0;    // The epoch that it was given for, which lost files may have ended since.
+  std::uint64_t token = 0;       // Names the file without which that consent is void.
 
   friend bool operator==(const EpochNote&, const EpochNote&) = default;
 };

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "base/errors.h"
+#include "transport/identity.h"
 
 namespace cotime::clock {
 namespace {
@@ -31,6 +32,23 @@ bool read_at(const platform::Descriptor& file, off_t offset, Part& part) {
   return ::pread(file.get(), &part, sizeof part, offset) == sizeof part;
 }
 
+// Release 0.5.0 has it in its agent's memory, of which it writes two copies in turn.
+bool holds_a_consent(const platform::Descriptor& page) {
+  constexpr off_t kMemoryAt = 9472;
+  struct Memory {
+    std::uint64_t checksum;
+    std::uint64_t layout;
+    std::uint64_t serial;  // It is stored after the rest.
+    std::array<std::byte, 1184> before;
+    std::uint8_t consent;
+    std::array<std::byte, 71> after;
+  };
+  std::array<Memory, 2> copies{};
+  if (!read_at(page, kMemoryAt, copies)) return false;
+  const Memory& newest = copies[copies[1].serial > copies[0].serial ? 1 : 0];
+  return newest.layout == transport::identity_of("0.5.0") && newest.consent == 1;
+}
+
 }  // namespace
 
 std::optional<Reach> end_earlier_page(const platform::Descriptor& page, const PageHeader& ours) {
@@ -46,7 +64,8 @@ std::optional<Reach> end_earlier_page(const platform::Descriptor& page, const Pa
   if (!read_at(page, kEntriesAt + static_cast<off_t>(head / 4 % kEntries * sizeof entry), entry) ||
       header.counter_file != ours.counter_file || entry[kEpoch] == 0)
     return std::nullopt;
-  return Reach{host_time(static_cast<std::int64_t>(entry[kStart])), entry[kEpoch], entry[kTimescale]};
+  return Reach{host_time(static_cast<std::int64_t>(entry[kStart])), entry[kEpoch], entry[kTimescale],
+               holds_a_consent(page)};
 }
 
 }  // namespace cotime::clock

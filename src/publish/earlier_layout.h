@@ -16,6 +16,7 @@ struct Reach {
   HostTime time{};
   std::uint64_t epoch = 0;
   std::uint64_t timescale = 0;
+  bool consented = false;  // Its page, of the earlier layout, holds a consent.
 };
 
 // Takes the bound from that page's readers for good. Empty unless it is such a page, has the boot and the

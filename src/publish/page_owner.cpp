@@ -30,6 +30,7 @@ using platform::is_same_file;
 
 constexpr const char* kDraftSuffix = ".next";
 constexpr const char* kDraftCeilingSuffix = ".ceiling.next";
+constexpr const char* kTokenSuffix = ".consent";
 
 // Not the page itself, on which any application could hold a read lock and so keep an agent from starting.
 Descriptor lock_page(const fs::path& page) {
@@ -107,16 +108,13 @@ PageOwner::Found PageOwner::find() {
   open_markers();
   Found found;
   HeldFolder folder{path_.parent_path()};
-  CeilingFile draft{};
-  static_cast<void>(!::read(open_in(folder, beside(path_, kDraftCeilingSuffix)).get(), &draft, sizeof draft));
-  if (const auto note = note_in(draft).read(); note && note->boot == boot_) found.drafted = note->consent;
   const int failure = Files::map(folder.plain_file(path_).c_str(), Access::kWrite, nullptr, found.files);
   // A page that is cut short while it is being mapped gives ENOSPC. A full file system fails the draft too.
   if (failure != ENOENT && failure != ESTALE && failure != EINVAL && failure != ENOSPC && failure != EPROTO)
     check(failure, path_);
   const bool rebooted = failure == ESTALE && !found.files;
   if (failure != 0 || found.files->notes.header.counter_file != header_.counter_file)
-    return {.is_trace = failure != ENOENT && failure != EPROTO && !rebooted, .drafted = found.drafted};
+    return {.is_trace = failure != ENOENT && failure != EPROTO && !rebooted};
 
   Files& files = *found.files;
   const PageHeader& header = files.notes.header;
@@ -139,16 +137,16 @@ void PageOwner::resume(Files& files) {
   lend();
 }
 
-std::optional<Reach> PageOwner::end_named(EpochNote& note) {
+std::optional<Reach> PageOwner::end_named(EpochNote& note, Bequest& bequest) {
   HeldFolder folder{path_.parent_path()};
   std::optional<Reach> reach = end_earlier_page(open_in(folder, path_), header_);
   took_over_ = took_over_ || reach;
   const fs::path path = beside(path_, kCeilingSuffix);
-  const Descriptor file = open_in(folder, path);
+  Descriptor file = open_in(folder, path);
   if (file.get() < 0 || facts_of(file).st_size != sizeof(CeilingFile)) return reach;
   const platform::Mapping mapping(file, path, Access::kWrite, sizeof(CeilingFile));
   auto& named = mapping.as<CeilingFile>();
-  const auto found = note_in(named).read();
+  const auto found = CeilingArea::of(named).note.read();
   if (!found || found->boot != boot_) return reach;
   const auto time = end_ceiling(named.word);
   const Cover word{named.word};
@@ -156,7 +154,25 @@ std::optional<Reach> PageOwner::end_named(EpochNote& note) {
   // A page of the earlier layout beside it is the later, as after going back to that release.
   if (reach || !time || found->epoch == 0) return reach;
   note = *found;
+  bequest = CeilingArea::of(named).bequest.read().value_or(Bequest{});
+  lent_[kCeiling] = std::move(file);
   return Reach{*time, note.epoch, note.timescale};
+}
+
+std::uint64_t PageOwner::token() const {
+  const struct stat facts = facts_of(beside(path_, kTokenSuffix));
+  return facts.st_ino +
+         static_cast<std::uint64_t>(facts.st_ctim.tv_sec * 1'000'000'000 + facts.st_ctim.tv_nsec);
+}
+
+std::uint64_t PageOwner::keep_token(bool wanted) const try {
+  const HeldFolder folder{path_.parent_path()};
+  const fs::path file = folder.entry(beside(path_, kTokenSuffix));
+  if (!wanted) return ::unlink(file.c_str()), 0;
+  const Descriptor made{::open(file.c_str(), O_CREAT | O_EXCL | O_CLOEXEC, 0600)};
+  return token();
+} catch (const std::runtime_error&) {
+  return 0;  // The folder is gone, and mend() will make it again.
 }
 
 bool PageOwner::recalls_a_time(const Files& files) const {

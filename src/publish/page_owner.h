@@ -30,9 +30,23 @@ struct AgentArea {
   [[nodiscard]] static AgentArea& of(Page& page) { return *reinterpret_cast<AgentArea*>(&page.agent_area); }
 };
 static_assert(sizeof(AgentArea) == sizeof(Page::agent_area));
-[[nodiscard]] inline transport::Checksummed<EpochNote>& note_in(CeilingFile& file) {
-  return *reinterpret_cast<transport::Checksummed<EpochNote>*>(&file.agent_area);
-}
+
+// It counts only if the region still has that page's claim and those markers.
+struct Bequest {
+  std::uint64_t claim = 0;
+  Markers markers;
+  std::optional<Question> question;
+};
+
+struct CeilingArea {
+  transport::Checksummed<EpochNote> note;
+  transport::Checksummed<Bequest> bequest;
+
+  [[nodiscard]] static CeilingArea& of(CeilingFile& file) {
+    return *reinterpret_cast<CeilingArea*>(&file.agent_area);
+  }
+};
+static_assert(sizeof(CeilingArea) <= sizeof(CeilingFile::agent_area));
 
 // A call that throws may be made again.
 class PageOwner {
@@ -43,7 +57,6 @@ class PageOwner {
     bool has_ceiling = false;
     bool has_region = false;
     bool is_trace = false;  // Something is at the page's path, and may have been a clock of this boot.
-    Consent drafted;        // On files that were still waiting for a time, and so for their names.
   };
 
   // Throws if another agent owns the page.
@@ -54,8 +67,16 @@ class PageOwner {
   void resume(Files& files);
 
   // Ends the clock whose ceiling, or whose page of the earlier layout, is at the path. Says how far that had
-  // got, and gives the ceiling's `note`.
-  [[nodiscard]] std::optional<Reach> end_named(EpochNote& note);
+  // got, and gives the ceiling's `note` and `bequest`.
+  [[nodiscard]] std::optional<Reach> end_named(EpochNote& note, Bequest& bequest);
+
+  // The last that had the path.
+  [[nodiscard]] const platform::Descriptor& ceiling() const { return lent_[kCeiling]; }
+
+  // A consent stands only while an empty file does, its *token*. That is named by its inode and the time of
+  // its last change, which no copy or move keeps. These give that name, or 0 if there is no such file.
+  [[nodiscard]] std::uint64_t token() const;
+  [[nodiscard]] std::uint64_t keep_token(bool wanted) const;
 
   // Whether the region or the state folder says that the clock has been set in this boot.
   [[nodiscard]] bool recalls_a_time(const Files& files) const;

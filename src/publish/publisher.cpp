@@ -12,7 +12,7 @@ std::uint64_t epoch_of(const Entry& entry) { return entry.terms.is_set() ? entry
 }  // namespace
 
 Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, platform::FaultPoints& faults)
-    : faults_(faults), owner_(page, sources), spent_consents_(sources.state, "ended-consents") {
+    : faults_(faults), owner_(page, sources) {
   // So that a missing guard is known before it is needed.
   static_cast<void>(transport::PromptStore(transport::kMostAllowed));
   PageOwner::Found found = owner_.find();
@@ -22,8 +22,9 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     writer_.emplace(found.files->notes.shared, faults_);
     inherited_ = writer_->current();
     auto note = AgentArea::of(found.files->page).note.read();
-    if (!note) note = note_in(found.files->ceiling_file).read();  // A death may have torn one of the two.
-    if (note && note->boot == boot() && note->epoch == epoch_of(writer_->entry())) note_ = *note;
+    // A death may have torn one of the two.
+    if (!note) note = CeilingArea::of(found.files->ceiling_file).note.read();
+    if (note && note->boot == boot() && note->epoch == epoch_of(writer_->entry())) adopt(*note);
   }
   if (found.files && found.has_ceiling && !writer_->lost()) {
     owner_.resume(*found.files);
@@ -32,7 +33,7 @@ Publisher::Publisher(const std::filesystem::path& page, const Sources& sources, 
     replace(found);
   }
   had_time_ = had_time_ || writer_->entry().terms.is_set();
-  if (note_.consent.stands() && spent_consents_.lists(note_.given_in).value_or(false)) note_.consent = {};
+  note_.token = owner_.keep_token(note_.consent.stands());
   keep_note();
   // A handle that has had a time must not be told that there is none. Until then it reads on as it can.
   if (!owner_.installed(*files_) && (!had_time_ || writer_->entry().terms.is_set())) owner_.install(*files_);
@@ -47,7 +48,9 @@ void Publisher::replace(PageOwner::Found& found) {
   MappedFiles next = owner_.draft();
   std::optional<Remains> remains = found.files ? std::optional{writer_->end()} : std::nullopt;
   EpochNote note;
-  std::optional<Reach> reach = owner_.end_named(note);
+  Bequest bequest;
+  std::optional<Reach> reach = owner_.end_named(note, bequest);
+  ended_.add(owner_.ceiling());
   // The page is then an older copy, which has been written back.
   const bool outdated = remains && found.has_ceiling && note.generation > remains->entry.terms.generation;
   if (remains && !outdated) next->page.agent_area = found.files->page.agent_area;
@@ -57,26 +60,35 @@ void Publisher::replace(PageOwner::Found& found) {
     return succeed(std::move(next), *remains, found.has_region);
   }
   inherited_ = {};
-  note_ = note;
-  if (!reach) note_.consent = found.drafted;
+  adopt(note);
+  if (reach && reach->consented) earlier_consent_ = reach->epoch;
   const View view = view_of(next->notes.shared, {{0}});
   const bool destroyed = remains && (outdated || remains->entry.terms.generation == 0);
   had_time_ = reach || found.is_trace || destroyed || owner_.recalls_a_time(*next);
+  // Only the handles are left of the clock that a consent was given for.
+  if (!reach && owner_.token() != 0 && owner_.recalls_a_time(*next))
+    note_.consent = {.clock = true, .handles = true};
   // Handles may be standing at a marker that came in an outage of the daemon, and must not wait for that.
   const records::Dated& date = view.marked;
   if (had_time_ && !reach && date.timescale != 0 && date.time >= view.host.time)
     reach = {date.time, date.timescale, date.timescale};
-  begin(std::move(next), reach ? adrift_entry(random_word(), view, reach->time,
-                                              drawn_epoch(reach->epoch, random_word()), reach->timescale)
-                               : unset_entry(random_word(), view));
+  if (!reach) return begin(std::move(next), unset_entry(random_word(), view));
+  Entry first = adrift_entry(random_word(), view, reach->time, drawn_epoch(reach->epoch, random_word()),
+                             reach->timescale);
+  if (bequest.question && bequest.claim == next->claim().page && bequest.markers == view.markers)
+    first.inquest.inherit(*bequest.question, next->notes.header.tick_scale, view.counter);
+  begin(std::move(next), first);
 }
 
 bool Publisher::mend(const std::filesystem::path& region) {
   const bool moves = owner_.moves_to(*files_, region);
-  if (const std::uint64_t spent = last_spent_) spent_consents_.keep(spent);
   std::unique_lock mending(mending_);
   stranded_ = stranded_ || moves;
   if (caught_up_) retired_.clear();
+  if (note_.consent.stands()) {  // Its token may have been deleted.
+    note_.token = 0;
+    keep_note();
+  }
   const bool broken = stranded_ || writer_->lost() || files_->notes.lost;
   bool is_set = writer_->entry().terms.is_set();
   mending.unlock();
@@ -90,6 +102,8 @@ bool Publisher::mend(const std::filesystem::path& region) {
     const bool region_kept = !stranded_ && files_->claim().page == files_->notes.header.claim;
     next->page.agent_area = files_->page.agent_area;
     Remains remains = writer_->end();
+    if (owner_.installed(*files_)) ended_.add(owner_.ceiling());
+    note_.token = 0;  // It may have gone with them.
     // Readers of a region that has only been replaced still see its markers.
     if (!stranded_ && !region_kept) remains.view.markers.signal = {0};
     succeed(std::move(next), remains, region_kept);
@@ -124,20 +138,30 @@ void Publisher::begin(MappedFiles next, const Entry& first) {
   caught_up_ = stranded_ = wanted_mending_ = false;
 }
 
+void Publisher::adopt(const EpochNote& note) {
+  note_ = note;
+  if (note.token == 0 || note.token != owner_.token()) note_.consent = {.heard = note.consent.heard};
+}
+
 void Publisher::keep_note() {
+  if (note_.consent.stands() != (note_.token != 0)) note_.token = owner_.keep_token(note_.consent.stands());
+  const Entry& entry = writer_->entry();
   note_.boot = owner_.boot();
-  note_.epoch = epoch_of(writer_->entry());
-  note_.generation = writer_->entry().terms.generation;
-  note_.timescale = writer_->entry().terms.next.timescale;
+  note_.epoch = epoch_of(entry);
+  note_.generation = entry.terms.generation;
+  note_.timescale = entry.terms.next.timescale;
   AgentArea::of(files_->page).note.write(note_);
-  note_in(files_->ceiling_file).write(note_);
+  CeilingArea& area = CeilingArea::of(files_->ceiling_file);
+  area.note.write(note_);
+  const PageHeader& header = files_->notes.header;
+  area.bequest.write(
+      {header.claim, entry.terms.markers, entry.inquest.bequest(entry.terms, header.tick_scale)});
 }
 
 bool Publisher::permit(Consent consent) {
   if (consent == shown_note_.consent) return true;
   const std::unique_lock staying(mending_, std::try_to_lock);
   if (!staying) return false;
-  if (!note_.consent.stands()) note_.given_in = note_.epoch;
   note_.consent = shown_note_.consent = consent;
   keep_note();
   return true;
@@ -147,6 +171,7 @@ bool Publisher::permit(Consent consent) {
 void Publisher::catch_up() {
   if (note_.generation != writer_->entry().terms.generation) keep_note();
   const bool lost = stranded_ || writer_->lost();
+  if (!lost) ended_.raise_below(writer_->ceiling());
   counter_ = files_->notes.shared.counter;
   current_ = writer_->current();
   next_switch_ = writer_->next_switch();
@@ -180,9 +205,7 @@ void Publisher::publish(ClockModel model) {
   writer_->publish(model);
   const Entry& entry = writer_->entry();
   if (epoch_of(entry) != note_.epoch && note_.epoch != 0) {
-    if (note_.consent.stands()) last_spent_ = note_.given_in;
-    calls_for_mending_ |= note_.consent.stands();
-    note_ = {};
+    note_ = {.consent{.heard = note_.consent.heard}, .token = note_.token};
   } else if (epoch_of(entry) != note_.epoch) {
     calls_for_mending_ = true;  // The page may be waiting for its name.
   }

@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "clock/writer.h"
+#include "publish/ended_ceilings.h"
 #include "publish/page_owner.h"
 
 namespace cotime::clock {
@@ -43,6 +44,8 @@ class Publisher {
   [[nodiscard]] const EpochNote& note() const { return shown_note_; }
   // Replaces that consent. False, with nothing done, if it met mend() at work.
   bool permit(Consent consent);
+  // The epoch of a page of the earlier layout that held a consent, or 0. That may have been used already.
+  [[nodiscard]] std::uint64_t earlier_consent() const { return earlier_consent_; }
 
   // Memory for the agent's own use, which outlasts it as the page does. A new page starts with what is left
   // of it.
@@ -70,17 +73,16 @@ class Publisher {
   void replace(PageOwner::Found& found);
   void succeed(MappedFiles next, const Remains& remains, bool region_kept);
   void begin(MappedFiles next, const Entry& first);
+  void adopt(const EpochNote& note);
   void keep_note();
   void catch_up();
 
   platform::FaultPoints& faults_;
   PageOwner owner_;
-  DiskNote
-      spent_consents_;  // By the epochs that they were given in. It speaks against old copies of the files.
-  std::atomic<std::uint64_t> last_spent_{0};
   std::atomic<bool> handed_over_{false};
   bool had_time_ = false;
   ClockModel inherited_;
+  std::uint64_t earlier_consent_ = 0;
 
   // The timing thread never waits for this, but leaves out a publication. It guards the members below it.
   std::mutex mending_;
@@ -89,6 +91,7 @@ class Publisher {
       retired_;             // The timing thread uses their areas and counters until it has caught up.
   bool caught_up_ = false;  // With the last new files.
   std::optional<Writer> writer_;
+  EndedCeilings ended_;
   EpochNote note_;
   Disruption unreported_ = Disruption::kNone;
   std::optional<Stretch> retracted_in_mending_;

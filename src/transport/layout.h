@@ -62,6 +62,13 @@ struct Replies {
   GeneralFrame delay_resp;
 };
 
+// The host's operator lets one epoch of one boot end. An agent takes each id once, however often it is sent.
+struct HostConsent {
+  std::uint64_t id = 0;
+  std::uint64_t boot = 0;  // As in the region's claim.
+  std::uint64_t epoch = 0;
+};
+
 // What only one guest and the host map.
 struct GuestRegion {
   static constexpr std::uint64_t kMagic = 0x54'53'45'47'4D'54'4F'43;  // "COTMGEST"
@@ -77,10 +84,7 @@ struct GuestRegion {
   // The guest's rounds::Booking.
   alignas(128) std::atomic<std::int64_t> next_round_ns;
   std::atomic<std::int64_t> unserved_since_ns;
-  alignas(128) std::array<std::byte, 128> reserved_for_agents;  // One with no ceiling keeps a consent here.
-  // With HostStatus::consented_timescale: its complement, and the epoch that may end. The agent clears them.
-  std::atomic<std::uint64_t> consent_seal;
-  std::atomic<std::uint64_t> consented_epoch;
+  Checksummed<HostConsent> consent;  // With HostStatus::consented_timescale. The agent clears both.
   // Of the lane's Delay_Req and its Sync.
   alignas(1024) Stream to_host;
   alignas(512) Stream to_guest;

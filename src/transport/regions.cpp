@@ -24,7 +24,22 @@ std::uint64_t word_at(const platform::Descriptor& file, std::size_t offset, std:
   return ::pread(file.get(), &blank, sizeof blank, start) < 0 ? 0 : blank;
 }
 
+void deliver_consent(const std::filesystem::path& region) try {
+  HostConsent consent;
+  const auto waiting = consent_path(region);
+  if (!exists(waiting)) return;
+  if (::read(open_entry(waiting, platform::Access::kRead).get(), &consent, sizeof consent) == sizeof consent)
+    map_unchecked<GuestRegion>(region, platform::Access::kWrite).as<GuestRegion>().consent.write(consent);
+  remove_entry(waiting);
+} catch (const std::runtime_error&) {
+  return;  // The guest needs its region more, and says so if it still needs a consent.
+}
+
 }  // namespace
+
+std::filesystem::path consent_path(const std::filesystem::path& region) {
+  return region.parent_path() / ("consent-" + region.filename().string());
+}
 
 bool is_guest_name(std::string_view name) {
   return !name.empty() && name.size() <= kMaxNameLength &&
@@ -86,9 +101,11 @@ bool create_region(const std::filesystem::path& path, const platform::BeforeLink
   std::array<std::uint64_t, records::kHostStatusOffset / 8 + 1> head{Region::kMagic, kRegionVersion};
   if (std::is_same_v<Region, GuestRegion>) head.back() = records::Signal::kFresh;
   const bool pmem = carrier == Carrier::kPmem;
-  return create_entry(path, {reinterpret_cast<const char*>(head.data()), sizeof head},
-                      pmem ? kPmemFileSize : kRegionSize, pmem ? 0600 | S_ISVTX : 0600, before_linking,
-                      {pmem ? kPmemRegionOffset : 0, sizeof(Region)});
+  const bool created = create_entry(path, {reinterpret_cast<const char*>(head.data()), sizeof head},
+                                    pmem ? kPmemFileSize : kRegionSize, pmem ? 0600 | S_ISVTX : 0600,
+                                    before_linking, {pmem ? kPmemRegionOffset : 0, sizeof(Region)});
+  if (created && std::is_same_v<Region, GuestRegion>) deliver_consent(path);
+  return created;
 }
 
 template <class Region>

@@ -26,6 +26,9 @@ constexpr std::string_view kGuestPrefix = "guest-";
 // Throws BadInput unless it is one.
 [[nodiscard]] std::filesystem::path guest_path(const std::filesystem::path& folder, std::string_view name);
 
+// Where a HostConsent that has had no answer waits, to be put into the next region with that path.
+[[nodiscard]] std::filesystem::path consent_path(const std::filesystem::path& region);
+
 // The file that the daemon locks as its owner.
 [[nodiscard]] std::filesystem::path daemon_lock_path(const std::filesystem::path& folder);
 

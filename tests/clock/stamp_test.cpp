@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "clock/rig.h"
-#include "support/known_bug.h"
 
 namespace cotime::clock {
 namespace {
@@ -268,9 +267,10 @@ struct Questions : Stamps, testing::WithParamInterface<Nanos> {
   }
 
   void expect_finding_on_new_page() {
-    const bool found = found_on_new_page().has_value();
-    if (GetParam() != 0ns) known_bug("lost-page-hides-a-wrong-stretch", found);
-    EXPECT_FALSE(found);
+    const std::optional<Stretch> found = found_on_new_page();
+    EXPECT_EQ(found.has_value(), GetParam() != 0ns);
+    const HostTime read = host_time(converted(clock, taken).time_ns);
+    EXPECT_TRUE(!found || (found->from <= read && read <= found->until));
   }
 
   cotime_stamp taken{};
@@ -349,6 +349,25 @@ TEST_P(Questions, OfALostPageLeaveTheNewPagesOwnBoundsToBeJudged) {
   rig.publish_host_time();
   EXPECT_EQ(rig.writer->check(), Disruption::kHostAhead);
   EXPECT_TRUE(rig.writer->take_retracted());
+}
+
+// After a year, scales that differ by a millionth are half a minute apart.
+TEST_P(Questions, OfALostPageAreJudgedByItsOwnScale) {
+  constexpr std::uint64_t kScale = 1'000'000;
+  constexpr Nanos kYear = std::chrono::days{365};
+  const auto terms_at = [](Nanos counter, Nanos time) {
+    const Line line{RawTime{counter}, HostTime{time}, ppm(0)};
+    const ClockModel model{.target = line,
+                           .slew = line,
+                           .bound = {100ns},
+                           .ceiling = Status::kSynced,
+                           .checked_at = line.anchor};
+    return Terms{.next = {model, Rig::kTimescale}};
+  };
+  const Terms next = terms_at(kYear + 1s + (kYear + 1s) / std::int64_t{kScale}, 5001s + GetParam());
+  Inquest inquest;
+  inquest.inherit(Inquest{}.bequest(terms_at(kYear, 5000s), kScale).value_or(Question{}), kScale + 1, {});
+  EXPECT_EQ(inquest.hear({{}, next}).wrong.has_value(), GetParam() != 0ns);
 }
 
 TEST_P(Questions, EndAtAMarker) {

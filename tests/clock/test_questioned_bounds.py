@@ -15,12 +15,21 @@ def converted(guest, stamp):
 
 
 def is_found_wrong_after_recovery(plant, guest):
-    def log_after_recovery():
-        events = plant.in_guest(guest.name, "events")
-        has_left = any(event.get("from") == "SYNCED" for event in events)
-        return has_left and events[-1].get("to") == "SYNCED" and events
+    """A page that keeps the old bound is SYNCED before any exchange has judged that."""
+    started = guest.status()["time_ns"]
 
-    return "found_wrong" in [event["cause"] for event in wait_for(log_after_recovery, 20, "recovery")]
+    def last_exchange_if_synced():
+        status = guest.status()
+        exchanged = status["time_ns"] - status["since_last_sample_ns"]
+        return status["status"] == "SYNCED" and exchanged > started and exchanged
+
+    def log_with_marker():
+        events = plant.in_guest(guest.name, "events")
+        return any(event["cause"] == "marker" and event["time_ns"] > judged for event in events) and events
+
+    judged = wait_for(last_exchange_if_synced, 20, "exchange")
+    guest.mark()  # Once that is in the log, so is all before it.
+    return "found_wrong" in [event["cause"] for event in wait_for(log_with_marker, 20, "marker")]
 
 
 def in_an_outage(plant):
@@ -71,27 +80,14 @@ def test_a_region_that_is_lost_in_an_outage_is_judged_after_it(plant, cut, jump)
 
 
 def is_found_wrong_on_the_next_page(plant, guest):
-    """A page that keeps the old bound is SYNCED before any exchange has judged that."""
     plant.start_daemon()
     guest.start_agent("SYNCED")
-    started = guest.status()["time_ns"]
-
-    def is_judged():
-        status = guest.status()
-        return status["status"] == "SYNCED" and status["time_ns"] - status["since_last_sample_ns"] > started
-
-    def log_with_marker():
-        events = plant.in_guest(guest.name, "events")
-        return any(event["cause"] == "marker" and event["time_ns"] > started for event in events) and events
-
-    wait_for(is_judged, 20, "exchange")
-    guest.mark()  # Once that is in the log, so is all before it.
-    return "found_wrong" in [event["cause"] for event in wait_for(log_with_marker, 20, "marker")]
+    return is_found_wrong_after_recovery(plant, guest)
 
 
 @pytest.mark.parametrize("jump", [0, SECOND // 1000, -SECOND // 1000])
 @pytest.mark.parametrize("withdrawn", [False, True])
-@pytest.mark.parametrize("lost", ["ceiling", "region"])
+@pytest.mark.parametrize("lost", ["page", "ceiling", "region"])
 def test_a_jump_is_found_wrong_though_a_file_is_lost_with_no_agent(plant, lost, withdrawn, jump):
     guest = in_an_outage(plant)
     guest.kill_agent()
@@ -100,7 +96,8 @@ def test_a_jump_is_found_wrong_though_a_file_is_lost_with_no_agent(plant, lost, 
     if withdrawn:
         guest.start_agent("HOLDOVER", "--envelope-step-ppm", "0.5")
         guest.kill_agent()
-    (guest.region if lost == "region" else plant.clock(guest.name).with_suffix(".clock.ceiling")).unlink()
+    page = plant.clock(guest.name)
+    {"page": page, "ceiling": page.with_suffix(".clock.ceiling"), "region": guest.region}[lost].unlink()
     assert is_found_wrong_on_the_next_page(plant, guest) == (jump != 0)
 
 
@@ -124,11 +121,12 @@ def test_a_lost_region_and_then_a_lost_page_call_no_right_reading_wrong(plant):
 
 
 @known_bug("lost-page-hides-a-wrong-stretch")
-def test_a_jump_is_found_wrong_though_the_page_is_lost_with_no_agent(plant):
+def test_a_jump_is_found_wrong_though_page_and_ceiling_are_lost_with_no_agent(plant):
     guest = in_an_outage(plant)
     guest.kill_agent()
     guest.jump(SECOND // 1000)
     plant.clock(guest.name).unlink()
+    plant.clock(guest.name).with_suffix(".clock.ceiling").unlink()
     found = is_found_wrong_on_the_next_page(plant, guest)
     with the_bug():
         assert found

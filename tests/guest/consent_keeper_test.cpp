@@ -37,8 +37,7 @@ class KeptConsents : public testing::Test {
 
   // A host of release 0.5.0 names no epoch.
   void consent_on_host(bool names_epoch = true) {
-    if (names_epoch) region->consented_epoch = note().epoch;
-    region->consent_seal = ~kTimescale;
+    if (names_epoch) region->consent.write({random_word(), note().boot, note().epoch});
     region->host_status.consented_timescale = kTimescale;
   }
   [[nodiscard]] bool host_is_answered() const { return region->host_status.consented_timescale == 0; }
@@ -65,6 +64,7 @@ class KeptConsents : public testing::Test {
 
   clock::Rig rig;
   const fs::path ceiling = clock::beside(rig.page, clock::kCeilingSuffix);
+  const fs::path token = clock::beside(rig.page, ".consent");
   std::unique_ptr<transport::GuestRegion> region = std::make_unique<transport::GuestRegion>();
   std::unique_ptr<sync::Synchronizer> synchronizer;
   std::optional<ConsentKeeper> keeper;
@@ -160,16 +160,51 @@ TEST_F(KeptConsents, AnOldCopyOfTheRegionBringsNoneBack) {
   const std::uint64_t epoch = note().epoch;
   take_effect();
   consent_on_host();
-  region->consented_epoch = epoch;
+  region->consent.write({random_word(), note().boot, epoch});
   EXPECT_FALSE(stands());
 }
 
-TEST_F(KeptConsents, NorDoOldCopiesOfBothFiles) {
+TEST_F(KeptConsents, NorOneThatWasNeedlessOrOfAnotherBoot) {
+  consent_on_host();
+  const auto given = region->consent.load();
+  ASSERT_TRUE(stands());
+  ASSERT_TRUE(rig.writer->permit({.heard = note().consent.heard}));
+  restart();
+  EXPECT_FALSE(stands());
+  region->consent.store(given);
+  EXPECT_FALSE(stands());
+  region->consent.write({random_word(), note().boot + 1, note().epoch});
+  EXPECT_FALSE(stands());
+}
+
+TEST_F(KeptConsents, OneOutlastsBothFilesAndThenReleasesTheHandles) {
+  ASSERT_TRUE(rig.writer->permit({.clock = true}));
+  fs::remove(rig.page);
+  fs::remove(ceiling);
+  for (int starts = 0; starts < 2; ++starts) {
+    restart();
+    EXPECT_TRUE(begin_round().handles);
+  }
+}
+
+TEST_F(KeptConsents, ARunningAgentMakesItsTokenAgain) {
+  ASSERT_TRUE(rig.writer->permit({.clock = true}));
+  ASSERT_TRUE(fs::remove(token));
+  rig.mend();
+  restart();
+  EXPECT_TRUE(stands());
+}
+
+TEST_F(KeptConsents, NorDoOldCopiesOfEveryFile) {
   ASSERT_TRUE(rig.writer->permit({.clock = true}));
   const std::string old_page = contents(rig.page);
   const std::string old_ceiling = contents(ceiling);
+  const auto made = fs::last_write_time(token);
   take_effect();
   rig.writer.reset();
+  fs::remove_all(rig.sources.state);
+  // A file's times go in ticks, and no person is as quick as this test.
+  while (!fs::exists(token) || fs::last_write_time(token) == made) std::ofstream{token} << std::flush;
   std::fstream(rig.page) << old_page;
   std::fstream(ceiling) << old_ceiling;
   restart();

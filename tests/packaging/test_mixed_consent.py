@@ -12,7 +12,6 @@ import pytest
 from ailing_disk import hung, own_mounts  # noqa: F401
 from counter_file import CounterFile
 from image import PACKAGE_NAMES
-from known_bug import known_bug, the_bug
 from releases import RELEASES, needs_old_packages
 from rig import LIBRARIES, PREFIX, extract_packages, run, wait_for
 
@@ -75,8 +74,6 @@ class Guest:
         self.plant.start_daemon()
         self.plant.wait_until("press", "SYNCED")
         self.wait_in_an_outage()
-        note = self.plant.folder / "press/ended-consents"
-        wait_for(lambda: note.exists() and note.read_text(), 20, "note")
 
     def lose_evidence(self):
         """A consent then has to wait for the daemon."""
@@ -204,7 +201,6 @@ def test_a_region_that_is_written_back_brings_no_used_consent_of_the_hosts(plant
         assert guest.waits_after_a_restart()
 
 
-@known_bug("file-put-back-brings-a-spent-consent")
 def test_no_used_consent_comes_back_though_the_state_folder_is_lost_too(plant, programs):
     guest = with_a_standing_consent(plant, programs)
     ceiling = Path(f"{plant.clock('press')}.ceiling")
@@ -213,9 +209,7 @@ def test_no_used_consent_comes_back_though_the_state_folder_is_lost_too(plant, p
     guest.lose("page", "region")
     shutil.rmtree(plant.folder / "press")
     ceiling.write_bytes(kept)
-    waits = guest.waits_after_a_restart()
-    with the_bug():
-        assert waits
+    assert guest.waits_after_a_restart()
 
 
 def test_no_used_consent_comes_back_with_a_region_that_no_agent_had_read(plant, programs):
@@ -252,15 +246,12 @@ def test_an_upgrade_sets_no_clock_back(plant, programs, lost):
     assert guest.waits_after_a_restart()
 
 
-@known_bug("change-of-release-loses-a-consent")
 def test_an_upgrade_keeps_a_consent_that_was_given_in_the_guest(plant, programs):
     guest = Guest(plant, programs, "old")
     guest.wait_in_an_outage()
     guest.lose_evidence()
     guest.consent("old", expect=3, in_guest=True)
-    waits = guest.waits_after_a_restart()
-    with the_bug():
-        assert not waits
+    assert not guest.waits_after_a_restart()
 
 
 def test_an_upgrade_after_a_lost_page_holds_no_sound_clock_up(plant, programs):
@@ -270,16 +261,18 @@ def test_an_upgrade_after_a_lost_page_holds_no_sound_clock_up(plant, programs):
     assert not guest.waits_after_a_restart()
 
 
-@known_bug("two-lost-files-lose-a-consent")
-def test_a_consent_from_the_host_outlasts_a_region_that_no_agent_has_read(plant, programs):
+@pytest.mark.parametrize("cut", [False, True], ids=["deleted", "cut"])
+def test_a_consent_from_the_host_outlasts_a_region_that_no_agent_has_read(plant, programs, cut):
     guest = Guest(plant, programs, "new")
     guest.wait_in_an_outage()
     guest.agent.send_signal(signal.SIGSTOP)
     guest.consent("new", expect=3)
-    guest.lose("region")
-    waits = guest.waits_after_a_restart()
-    with the_bug():
-        assert not waits
+    if cut:
+        guest.lose()
+        (plant.regions / "guest-press").write_bytes(b"")
+    else:
+        guest.lose("region")
+    assert not guest.waits_after_a_restart()
 
 
 @pytest.mark.usefixtures("own_mounts")

@@ -74,6 +74,13 @@ struct Loss : testing::Test {
     EXPECT_TRUE(distrusted(seen(now(clock))));
   }
 
+  void expect_just_behind(const Application& stranded) {
+    static_cast<void>(rig.writer->check());
+    const Nanos behind{seen(now(rig.open())).time_ns - seen(stranded.ask()).time_ns};
+    EXPECT_TRUE(behind >= 0ns && behind <= kQuantum) << behind.count();
+    rig.advance(20ms);  // Until it tries to follow again.
+  }
+
   [[nodiscard]] Application application(const std::function<bool()>& confine) const {
     return {confine, [this](char) { return now(clock); }};
   }
@@ -399,14 +406,14 @@ TEST_F(Loss, ACutThatErasesAMarkerDoesNotBringItsJumpBack) {
   EXPECT_EQ(seen(now(clock)).time_ns, stood);
 }
 
-TEST_F(Loss, AHandleThatCannotFollowTheNextAgentTakesNoJump) {
+TEST_F(Loss, AHandleThatCannotFollowTheNextAgentKeepsUpAndTakesNoJump) {
   rig.writer.reset();
   const Application stranded = application([] {
     use_up_descriptors();
     return true;
   });
   fs::resize_file(rig.sources.region, 0);
-  const std::int64_t stood = seen(stranded.ask()).time_ns;
+  seen(stranded.ask());
   rig.replace_region();
   rig.start_agent();
   for (const Nanos jump : {0s, 3600s, -1s}) {
@@ -414,7 +421,7 @@ TEST_F(Loss, AHandleThatCannotFollowTheNextAgentTakesNoJump) {
     rig.mark();
     recover();
     rig.mend();
-    EXPECT_EQ(seen(stranded.ask()).time_ns, stood);
+    expect_just_behind(stranded);
     EXPECT_TRUE(is_private(stranded.ask().epoch));
   }
 }
@@ -462,7 +469,7 @@ TEST_F(Loss, ThreadsThatFollowAtOnceCountNoMoreThanOneWould) {
         });
       }
     }
-    EXPECT_LE(now(clock).disruptions, counted + 2) << "the end of the old files, and the move";
+    EXPECT_EQ(now(clock).disruptions, counted + 1);
   }
 }
 
@@ -559,6 +566,7 @@ struct Confined : Loss {
       EXPECT_GE(seen(now(clock)).time_ns, stranded.time_ns);
       rig.advance(1ms);
       recover();
+      expect_just_behind(confined);
     }
   }
 };
