@@ -90,19 +90,21 @@ class HighWater {
   struct Level {
     std::uint64_t epoch;
     std::int64_t time;
-    std::int64_t earlier;  // What the epoch before had reached when this one was first seen.
+    std::int64_t earlier;   // What the epoch before had reached when this one was first seen.
+    std::int64_t observed;  // As `time`, of the SYNCED readings of observers.
   };
 
   void copy_to(std::vector<Level>& levels) const {
     levels.clear();
     for (const Mark& mark : marks_) {
       if (mark.epoch == 0) return;
-      levels.push_back({mark.epoch, mark.time, mark.earlier});
+      levels.push_back({mark.epoch, mark.time, mark.earlier, mark.observed});
     }
   }
 
-  void raise(const cotime_reading& reading, std::int64_t earlier) {
-    if (reading.status == COTIME_UNSYNCED) return;
+  // No ceiling covers an observer, so only its SYNCED readings bind anybody.
+  void raise(const cotime_reading& reading, std::int64_t earlier, bool member) {
+    if (reading.status < (member ? COTIME_HOLDOVER : COTIME_SYNCED)) return;
     for (Mark& mark : marks_) {
       std::uint64_t found = mark.epoch;
       if (found == 0 && mark.epoch.compare_exchange_strong(found, reading.epoch)) {
@@ -110,8 +112,9 @@ class HighWater {
         mark.earlier = earlier;
       }
       if (found != reading.epoch) continue;
-      for (std::int64_t seen = mark.time; seen < reading.time_ns;)
-        mark.time.compare_exchange_weak(seen, reading.time_ns);
+      std::atomic<std::int64_t>& highest = member ? mark.time : mark.observed;
+      for (std::int64_t seen = highest; seen < reading.time_ns;)
+        highest.compare_exchange_weak(seen, reading.time_ns);
       return;
     }
     fail("too many epochs");
@@ -120,7 +123,7 @@ class HighWater {
  private:
   struct Mark {
     std::atomic<std::uint64_t> epoch;
-    std::atomic<std::int64_t> time, earlier;
+    std::atomic<std::int64_t> time, earlier, observed;
   };
 
   std::array<Mark, 1000> marks_;
@@ -205,10 +208,9 @@ class Application {
     const std::int64_t known = reading.epoch == last_.epoch ? last_.time_ns : 0;
     if (level.time > known) record[kFloor] = level.time;
     if (level.earlier > known) record[kEarlierFloor] = level.earlier;
+    if (level.observed > std::max(known, level.time)) record[kSyncedFloor] = level.observed;
     last_ = reading;
-    // No ceiling covers an observer, so under a marker with no date nobody can know how far it had got.
-    if (&cotime_is_member == nullptr || cotime_is_member(clock_) != 0)
-      highest_->raise(reading, level.earlier);
+    highest_->raise(reading, level.earlier, &cotime_is_member == nullptr || cotime_is_member(clock_) != 0);
     return record;
   }
 

@@ -192,6 +192,8 @@ class Inspector {
         .check(reading.after, !reading.set() && std::max(in_any, own_time_) > 0 ? 1 : 0);
     if (!reading.set()) return;
     order_.check(reading.after, in_epoch - reading.time);
+    if (record[kSyncedFloor] != 0)
+      (reading.synced() ? order_ : below_observer_).check(reading.after, record[kSyncedFloor] - reading.time);
     if (new_epoch(reading)) own_order_.check(reading.after, own_time_ - reading.time);
     own_time_ = reading.time;
     const Ns before_epoch = std::max(record[kEarlierFloor], new_epoch(reading) && opened ? last_.time : 0);
@@ -424,7 +426,7 @@ class Inspector {
   std::set<std::int64_t> left_epochs_;
   std::int64_t parted_from_ = 0;  // The last epoch that it left, but for private ones.
   std::size_t left_before_bound_ = 0;
-  Tally comes_back_{"comes_back"};
+  Tally comes_back_{"comes_back"}, below_observer_{"below_observer"};
   Reading last_, lowest_, highest_, last_bounded_;
   bool opened_ = false, stairs_ = false;
   Ns promised_ = 0, ring_within_ = 0, standing_from_ = 0, undisturbed_from_ = 0;

@@ -36,7 +36,8 @@ enum Field : std::uint8_t {
   kPrevious,             // The cycle's last deadline in this epoch, whoever got it; 0 if there is none.
   kPreviousDisruptions,  // At the tick before.
   kPreviousEpoch,
-  kPreviousAt,  // The truth at the last tick, of this cycle or the one before.
+  kPreviousAt,   // The truth at the last tick, of this cycle or the one before.
+  kSyncedFloor,  // Like kFloor, for what an observer had been given as SYNCED.
   kFieldCount
 };
 

@@ -20,6 +20,7 @@ PREFIX = Path(os.environ["COTIME_PREFIX"])
 FIELDS = "before width offset error floor kind status disruptions epoch".split()
 FIELDS += "deadline tolerance max_error result earlier_floor system_calls".split()
 FIELDS += "period phase missed holders previous previous_disruptions previous_epoch previous_at".split()
+FIELDS += ["synced_floor"]
 NOW, WAIT, STAMP, UTC, LATE_UTC, FROM_UTC, PROMISE, WATCH, TIMER, OPENED, TICK = range(11)
 HOLDOVER, SYNCED = 1, 2
 UNBOUNDED = 2**63 - 1

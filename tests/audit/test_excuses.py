@@ -229,10 +229,12 @@ def test_a_starved_reader_may_stand_only_until_it_can_follow(judge, since, caugh
 
 
 @pytest.mark.parametrize("events, caught", [
-    ([], True), (NEW_REGION, False), (LOST_PAGE, False),
-    ([*LOST_PAGE, event("kill", 8, 8.1, process="guest")], True),
+    ([], True), (NEW_REGION, True), (LOST_PAGE, False), ([event("truncate", 5, what="ceiling")], False),
+    ([*NEW_REGION, event("kill", 19, 19.1, process="agent")], False),
+    ([*NEW_REGION, event("kill", 22.2, 22.3, process="agent")], True),
+    ([*LOST_PAGE, event("kill", 8, 8.1, process="guest"), event("delete", 10, what="page")], True),
 ])
-def test_a_sealed_reader_may_stand_only_once_a_file_is_lost(judge, events, caught):
+def test_a_sealed_reader_may_stand_only_if_no_living_agent_raises_its_ceiling(judge, events, caught):
     records = [unbounded(20 + step / 10, -100 * MS * step, disruptions=1) for step in range(23)]
     assert ("runs_on" in judge(events, {"sealed": records})) == caught
 
@@ -435,11 +437,22 @@ def test_a_new_agents_save_hides_no_loss(judge, sides, caught):
     assert ("calibration_used" in broken) == caught
 
 
-@pytest.mark.parametrize("lead_ms, caught", [(2900, False), (3100, True)])
-def test_an_undated_leap_excuses_no_more_than_itself_and_a_second(judge, lead_ms, caught):
+@pytest.mark.parametrize("lost, lead_ms, caught", [([], 1, True), (NEW_REGION[:1], 2000, False),
+                                                   (NEW_REGION[:1], 2001, True)])
+def test_only_a_leap_whose_marker_may_have_missed_excuses_a_lead(judge, lost, lead_ms, caught):
     records = [reading(5), unbounded(5.2, lead_ms * MS, disruptions=1)]
-    broken = judge([event("pause", 5.1, 5.2, jump_ns=2e9)], {"first": records}, marker="vmclock")
+    broken = judge([*lost, event("pause", 5.1, 5.2, jump_ns=2e9)], {"first": records}, marker="vmclock")
     assert ("no_leap_ahead" in broken) == caught
+
+
+@pytest.mark.parametrize("read, second, marker, caught", [
+    (reading, 5.2, "vmclock", True), (unbounded, 5.2, "region", True),
+    (unbounded, 5.2, "vmclock", False), (unbounded, 9, "vmclock", True),
+])
+def test_only_an_undated_marker_excuses_a_reading_below_an_observers(judge, read, second, marker, caught):
+    below = read(second, synced_floor=reading(second)["before"] + 1)
+    broken = judge([event("pause", 5.1, 5.2)], {"first": [below]}, marker=marker)
+    assert ("never_backwards" in broken) == caught
 
 
 ALARM = event("alarm", 5, 6, held=5.1, lifting=5.9)

@@ -161,17 +161,36 @@ class Timeline:
                     return True
         return False
 
-    def undated(self):
-        """The pauses whose marker may carry no time: a vmclock's, or one in a region not yet served."""
+    def may_have_missed(self):
+        """The pauses whose marker may have reached no reader, since their region was not yet served."""
         unserved = [Span(at, until + MENDED) for at, until, _ in self.lost_regions + self.spans("power_loss")]
         return [
             event
             for event in self.events
             if event["kind"] in ("pause", "mark")
-            if self.marker == "vmclock"
-            or event.get("vmclock")
-            or any(span.touches(event["at"], event["until"]) for span in unserved)
+            if any(span.touches(event["at"], event["until"]) for span in unserved)
         ]
+
+    def undated(self):
+        """Those, and the markers that carry no time: a vmclock's, or one under an alarm."""
+        return self.may_have_missed() + [
+            event
+            for event in self.events
+            if event["kind"] in ("pause", "mark")
+            if self.marker != "region"
+            or event.get("vmclock")
+            or any(span.touches(event["at"], event["until"]) for span in self.spans("alarm"))
+        ]
+
+    def raises_old_ceiling_until(self, at):
+        """The agent that lived through a boot's first loss keeps the old ceiling rising, until it ends."""
+        lost = min((span.at for span in self.since_boot(self.lost_files) if span.until >= at), default=inf)
+        # The agent may not yet have mended the first loss when the ceiling is harmed.
+        first = next((span for span in merged(self.lost_files) if span.touches(lost, lost)), Span(inf, inf))
+        harmed = any(first.touches(event["at"], event["until"]) for event in self._truncations("ceiling"))
+        if harmed or any(span.at == lost for span in self.orphaned):
+            return lost
+        return min((span.at for span in self.agent_ends + self.boots if span.until >= lost), default=inf)
 
     def markers(self):
         """The events that raised a marker for this guest. A run by hand lists who got theirs."""
@@ -287,9 +306,9 @@ class Timeline:
         return merged(Span(time - 0.05, time + 0.05, "no clean sample") for time in bad)
 
     def _waits_after_jumps(self):
-        """Under a marker with no time, a jump ahead by A needs 2A, while nothing else is in the way."""
+        """With no marker, a jump ahead by A needs 2A, while nothing else is in the way."""
         waits = []
-        for event in sorted(self.undated(), key=lambda event: event["until"]):
+        for event in sorted(self.may_have_missed(), key=lambda event: event["until"]):
             left = 2 * event.get("jump_ns", 0) / 1e9
             for free in outside(self.hindrances + waits, self.end) if left > 0 else []:
                 if free.at >= event["until"] and left > 0:

@@ -15,9 +15,8 @@ SHARED_RIDE = 0.6
 MAX_UNCHECKED = 30
 WALL_STEP_NOTICED = 0.02
 LONGEST_PERIOD = 0.125
-MOST_LEAD_NS = 10**9  # That markers may add to a leap.
-# A running agent has this long to set a clock going that stands at a marker.
 OBSERVERS = ("nobody", "sandboxed", "chrooted")
+# A running agent has this long to set a clock going that stands at a marker.
 STANDS = 0.5
 # An ended page moves only in the agent's rounds, and a full host can keep a guest waiting for a second.
 STANDS_BEHIND = 2
@@ -185,11 +184,10 @@ class Hearing:
         self.check("waits", before_call, called, f"{self.thread}: a disruption during the wait was trusted")
 
     def take_stand(self, at, until):
-        """A handle that cannot follow stands until it can."""
         timeline = self.timeline
         if self.thread == "sealed":
-            lost = [span.at for span in timeline.since_boot(timeline.lost_files) if span.until >= at]
-            end, most = min([until, *lost]), STANDS
+            end = min(until, timeline.raises_old_ceiling_until(at))
+            most = STANDS_BEHIND if self.cut_off(at) or self.cut_off(end) else STANDS
         else:
             end, most = until, STANDS_BEHIND if self.cut_off(at) else STANDS
         ran = timeline.agent_ran(at + SLACK, end)
@@ -202,10 +200,15 @@ class Hearing:
                 return
         if promise == "no_leap_ahead":
             now = [span for span in merged(timeline.hindrances) if span.touches(at - SLACK, at)]
-            leaps = [e for e in timeline.undated() if any(span.touches(e["at"], e["until"]) for span in now)]
+            missed = timeline.may_have_missed()
+            leaps = [e for e in missed if any(span.touches(e["at"], e["until"]) for span in now)]
             leapt_ns = sum(max(event.get("jump_ns", 0), 0) for event in leaps)
-            if leapt_ns and worst_ns <= leapt_ns + MOST_LEAD_NS:
+            if leapt_ns and worst_ns <= leapt_ns:
                 return
+        if promise == "below_observer":
+            if any(e["at"] <= at and until <= timeline.after_free(e["until"], 3) for e in timeline.undated()):
+                return
+            promise = "never_backwards"
         if promise == "no_system_call" and self.looked_for_its_files(at, until, count):
             return
         if promise == "comes_back":  # From a private epoch, to a region that was made whole again.
