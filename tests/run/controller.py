@@ -9,7 +9,7 @@ from rig import PREFIX, wait_for
 
 PERIODIC = PREFIX / "tests/periodic"
 MS = 1_000_000
-Tick = namedtuple("Tick", "truth lateness")
+Tick = namedtuple("Tick", "truth lateness lead")
 
 
 def under_run(plant, *words):
@@ -19,6 +19,11 @@ def under_run(plant, *words):
 def soonest(values):
     """What the best tenth reach. A busy machine delays any number of ticks, but brings none forward."""
     return sorted(values)[len(values) // 10]
+
+
+def lead(ticks):
+    """A stall between the two reads can only add to it."""
+    return min(tick.lead for tick in ticks)
 
 
 def in_phase(ticks, period, phase=0):

@@ -3,8 +3,9 @@
 //   periodic WAY:PERIOD_NS[:PERIOD_NS]...
 //
 // Each argument is a thread. A way is sleep, skip, timerfd or epoll, and only epoll takes several periods.
-// Each tick prints "ARGUMENT PERIOD_NS CLOCK_MONOTONIC_RAW LATENESS_BY_OWN_CLOCK", and SIGUSR1 prints
-// "signal". It exits 1 if its clock goes back or a wait ends early, and 0 at the end of its input.
+// Each tick prints the argument's number, the period, CLOCK_MONOTONIC_RAW, the lateness by the thread's own
+// clock, and how far that clock leads the raw one. SIGUSR1 prints "signal".
+// It exits 1 if its clock goes back or a wait ends early, and 0 at the end of its input.
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
@@ -42,7 +43,8 @@ void fire(int argument, Nanos period, Nanos deadline) {
   const Nanos truth = read_clock(CLOCK_MONOTONIC_RAW);
   const Nanos lateness = now() - deadline;
   require(lateness >= Nanos{}, "a wait ended early");
-  ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld\n", argument, period.count(), truth.count(), lateness.count());
+  ::dprintf(STDOUT_FILENO, "%d %ld %ld %ld %ld\n", argument, period.count(), truth.count(), lateness.count(),
+            (deadline + lateness - truth).count());
 }
 
 // A loop that skips leaves out two ticks in every five, as if it had overrun twice running.

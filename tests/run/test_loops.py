@@ -6,7 +6,7 @@ import signal
 import sys
 
 import pytest
-from controller import MS, PERIODIC, Controller, Tick, in_phase, soonest, under_run
+from controller import MS, PERIODIC, Controller, Tick, in_phase, lead, soonest, under_run
 from prerequisites import require
 from rig import PREFIX, cotime, run, wait_for
 
@@ -44,9 +44,11 @@ def test_each_thread_gets_the_phase_and_a_clock_to_match(press):
 
 def test_one_thread_may_serve_several_timers(press):
     controller = Controller(press, ["--period", "1ms"], [f"epoll:{2 * MS}:{7 * MS}"])
-    lateness = [soonest([tick.lateness for tick in ticks_in_phase(controller, 1, period)])
-                for period in (2 * MS, 7 * MS)]
-    assert min(lateness) < 40_000
+    timers = [ticks_in_phase(controller, 1, period) for period in (2 * MS, 7 * MS)]
+    assert min(soonest([tick.lateness for tick in ticks]) for ticks in timers) < 40_000
+    slow = timers[1][40:50]
+    fast = [tick for tick in controller.ticks[1, 2 * MS][:] if slow[0].truth < tick.truth][:35]
+    assert abs(lead(fast) - lead(slow)) < 100_000, "the thread has one clock"
     controller.finish()
 
 
@@ -54,10 +56,8 @@ def test_a_slow_loop_steps_the_clock_by_less_than_the_given_period(press):
     controller = Controller(press, ["--period", "1ms"], [f"sleep:{101 * MS}"])
     ticks_in_phase(controller, 1, 101 * MS, grid=MS, count=9)
     controller.finish()
-    # Where the program's first deadline lies on the true clock, as each tick has it.
-    starts = [tick.truth - tick.lateness - number * 101 * MS
-              for number, tick in enumerate(controller.ticks[1, 101 * MS])]
-    assert -MS < max(starts[:2]) - max(starts[2:6]) < 2 * MS
+    ticks = controller.ticks[1, 101 * MS]
+    assert lead(ticks[2:6]) - lead(ticks[:2]) < 2 * MS
 
 
 @pytest.mark.parametrize("wrapper", [
@@ -110,8 +110,7 @@ def test_after_a_frozen_pause_a_loop_regains_its_phase_with_no_burst(tmp_path):
     cotime("sim", tmp_path / "pause.toml", "--out", tmp_path / "out", "--app",
            f"sleep 60 | {PREFIX}/bin/cotime run --period 1ms {PERIODIC} sleep:{MS} >{tmp_path}/ticks")
     ticks = [Tick(*map(int, line.split()[2:])) for line in (tmp_path / "ticks").read_text().splitlines()]
-    starts = [tick.truth - tick.lateness - number * MS for number, tick in enumerate(ticks)]
-    assert abs(max(starts[-100:]) - max(starts[:100])) < 50 * MS
+    assert abs(lead(ticks[-100:]) - lead(ticks[:100])) < 50 * MS
     assert any(in_phase(ticks[first:first + 100], MS) for first in range(2100, len(ticks) - 100, 100))
 
 
