@@ -71,7 +71,8 @@ Timer* add_timer(int file, std::unique_lock<std::mutex>& held) {
 std::int64_t common_lead() {
   std::int64_t lead = INT64_MAX;
   for (const Timer& timer : timers) {
-    if (timer.file >= 0) lead = std::min({lead, timer.period / 2, kLead + timer.period / kDriftPart});
+    if (timer.file >= 0)
+      lead = std::min({lead, timer.period - timer.period / 4, kLead + timer.period / kDriftPart});
   }
   return lead;
 }
