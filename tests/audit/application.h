@@ -23,10 +23,6 @@
 #include "confinement.h"
 #include "records.h"
 
-// An earlier release's library has no observers.
-#pragma weak cotime_is_member
-extern "C" int cotime_is_member(cotime_clock* clock);  // NOLINT(readability-redundant-declaration)
-
 namespace audit {
 
 // How far this process's time namespace puts its monotonic clocks ahead of the machine's.
@@ -210,7 +206,7 @@ class Application {
     if (level.earlier > known) record[kEarlierFloor] = level.earlier;
     if (level.observed > std::max(known, level.time)) record[kSyncedFloor] = level.observed;
     last_ = reading;
-    highest_->raise(reading, level.earlier, &cotime_is_member == nullptr || cotime_is_member(clock_) != 0);
+    highest_->raise(reading, level.earlier, cotime_is_member(clock_) != 0);
     return record;
   }
 

@@ -33,8 +33,6 @@ CORES_FOR_RUN = 6
 def build_tool(prefix, name, output):
     """Compiles against the installation alone, as a customer would."""
     compiler = ["c++", "-std=c++20", "-O2", "-pthread", f"-I{prefix}/include"]
-    if "cotime_cycle" not in (prefix / "include/cotime.h").read_text():
-        compiler.append("-DAUDIT_WITHOUT_CYCLES")
     library = [f"-L{prefix}/lib", f"-Wl,-rpath,{prefix}/lib", "-lcotime"]
     subprocess.run([*compiler, HERE / f"{name}.cpp", "-o", output, *library], check=True)
 
@@ -42,16 +40,13 @@ def build_tool(prefix, name, output):
 def build_tools(options):
     """Those that the folder lacks."""
     options.tools.mkdir(exist_ok=True)
-    wanted = [(options.prefix, name, f"audit-{name}") for name in ("recorder", "inspector")]
-    wanted += [(options.older, "recorder", "audit-older-recorder")] if options.older else []
-    for prefix, name, output in wanted:
-        if not (options.tools / output).exists():
-            build_tool(prefix, name, options.tools / output)
+    for name in ("recorder", "inspector"):
+        if not (output := options.tools / f"audit-{name}").exists():
+            build_tool(options.prefix, name, output)
 
 
-def recorder_command(options, mixed=False):
+def recorder_command(options):
     rest = [str(options.reads_per_s), str(options.calls_per_s)]
-    rest += [options.tools / "audit-older-recorder"] * mixed
     return lambda home: [options.tools / "audit-recorder", home, options.prefix / "bin/cotime", *rest]
 
 
@@ -100,7 +95,7 @@ def run_by_hand(options, file, seed, random_faults, folder):
     mixed, is_root = scenario.get("mixed", False), files.own_mounts()
     events = [{"process": "guest", **event} for event in occurrences(scenario)]
     size = scenario["seconds"], scenario["guests"], seed
-    events += draws.rollouts(*size) if mixed else []
+    events += draws.rollouts(scenario["seconds"]) if mixed else []
     if random_faults:
         shifts_s = draws.SHIFTS_S if is_root and not mixed else [0]
         kinds = draws.menu(options.may_fill, is_root, mixed)
@@ -115,7 +110,7 @@ def run_by_hand(options, file, seed, random_faults, folder):
         raise SystemExit(f"{file} needs {' and '.join(need for need in needs if needs[need])}")
     memory = options.memory or Path(tempfile.mkdtemp(prefix="cotime-audit-", dir="/dev/shm"))
     places = files.Places(folder, memory / "audit", options.state or folder / "state")
-    recorder = recorder_command(options, mixed)
+    recorder = recorder_command(options)
     recorder = with_capture(recorder) if options.capture else recorder
     releases = {"new": options.prefix} | ({"older": options.older} if mixed else {})
     memory.chmod(0o755)

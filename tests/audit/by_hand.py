@@ -29,7 +29,7 @@ def agent_flags(setup):
 
 class Machine:
     def __init__(self, releases, recorder, places, scenario, host_options=()):
-        """`releases` has the prefix that is "new", and perhaps an "older" one, on which the run then starts.
+        """`releases` has the prefix that is "new", and perhaps an "older" one, on which the host then starts.
         `recorder` gives the command for a guest's folder. What the scenario leaves out has its default."""
         self.releases, self.places, self.scenario = releases, places, scenario
         words = ["--regions", places.regions, "--state", places.file("host", None), "--identity", "host"]
@@ -61,12 +61,13 @@ class Machine:
                 loop = ["timeout", scenario["seconds"] + 600, "sh", "-c", "while :; do :; done"]
                 self.loops.append(Program(session, loop, mine, home / "loop.log"))
         self.programs = [self.host, *self.agents, *self.applications]
-        self.install([self.host, *self.agents], "older" if "older" in releases else "new")
+        self.install(self.agents, "new")
+        self.install([self.host], "older" if "older" in releases else "new")
         self.full, self.freezes = [], []
         self.disks, self.hung, self.alarms = files.HungDisks(), [], 0
         self.log = {**scenario, "group": [{"oscillator": "shared"}, *groups], "start_ns": now_ns()}
         self.log |= {"event": [], "crashes": [], "refusals": [], "strays": {}}
-        self.log |= {"alive": 0, "looks_at_cores": 0, "older_agents": {}}
+        self.log |= {"alive": 0, "looks_at_cores": 0}
 
     def install(self, programs, release):
         for program in programs:
@@ -80,10 +81,6 @@ class Machine:
         while self.freezes:
             self.log["event"].append(self.freezes.pop())
         self.log["alive"] = self.now()
-        for agent in self.agents if "older" in self.releases else []:
-            if agent.pid and self.releases["older"] / "bin/cotime-guest" in agent.launched_as:
-                life = [(agent.launched_ns - self.log["start_ns"]) / 1e9, self.now(), agent.guest]
-                self.log["older_agents"][f"{agent.launched_ns}"] = life
         (self.places.records / "faults.new").write_text(json.dumps(self.log))
         (self.places.records / "faults.new").replace(self.places.records / "faults.json")
 

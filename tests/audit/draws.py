@@ -66,15 +66,8 @@ def random_faults(seconds, guests, seed, kinds, shifts_s=(0,), every_s=4):
             yield fault(kind, at + bool(around) * draw.uniform(0, 0.5), lasts, some)
 
 
-def rollouts(seconds, guests, seed):
-    """To the new release and back, again and again: the host first, last or between, a guest at a time."""
-    draw, at, release = random.Random(seed), 5, "new"
-    while at < seconds - 20:
-        steps = [{"process": "agent", "guests": str(guest)} for guest in draw.sample(range(guests), guests)]
-        steps.insert(draw.choice([0, guests, draw.randrange(guests)]), {"process": "host"})
-        for step in steps:
-            # Two restarts in a row would make one long outage.
-            at += 2 if step["process"] == "host" else 8 / guests
-            yield {"kind": "swap", "release": release, "at": at, "until": at, **step}
-            at += 2 * (step["process"] == "host")
-        at, release = at + 3, {"new": "older", "older": "new"}[release]
+def rollouts(seconds):
+    """The host goes to the new release and back, again and again. A guest cannot, while it runs."""
+    for turn, at in enumerate(range(5, int(seconds) - 10, 5)):
+        release = ("new", "older")[turn % 2]
+        yield {"kind": "swap", "process": "host", "release": release, "at": at, "until": at}

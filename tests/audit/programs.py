@@ -43,7 +43,7 @@ class Program:
     def __init__(self, session, command, cores, log, guest=None):
         self.session, self.command, self.log, self.guest = session, command, log, guest
         self.pid, self.off, self.stopped = None, 0, 0
-        self.cores, self.launched_ns, self.launched_as = set(cores), None, []
+        self.cores, self.launched_ns = set(cores), None
 
     def send(self, number):
         with suppress(ProcessLookupError):
@@ -77,7 +77,7 @@ def follow(programs, ending=signal.SIGKILL):
             program.reap()
     due = [program for program in programs if not (program.pid or program.off or program.stopped)]
     for program in due:
-        program.launched_ns, program.launched_as = now_ns(), list(program.command)
+        program.launched_ns = now_ns()
         cores = ",".join(map(str, program.cores))
         program.session.launch(["taskset", "-c", cores, *program.command], program.log)
     for program in due:

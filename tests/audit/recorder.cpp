@@ -1,18 +1,15 @@
 // One guest's applications: processes, most of them confined, that use the clock in every way.
 //
-//   audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S [OLDER_RECORDER]
+//   audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S
 //
-// FOLDER's name ends in a dash and the guest's number. OLDER_RECORDER is this program, built against an older
-// release. It adds readers that use that library.
+// FOLDER's name ends in a dash and the guest's number.
 #include <sys/mman.h>
 #include <sys/wait.h>
 
 #include <functional>
 
 #include "application.h"
-#ifndef AUDIT_WITHOUT_CYCLES
 #include "cycles.h"
-#endif
 
 namespace audit {
 namespace {
@@ -37,20 +34,12 @@ namespace {
   }
 }
 
-// The descriptor of the memory that holds the HighWater, for the older recorder.
-constexpr const char* kInheritance = "AUDIT_HIGH_WATER";
-
 class Guest {
  public:
   Guest(std::string folder, double reads_per_s)
       : folder_(std::move(folder)), boot_(folder_ + "/" + std::to_string(truth())), each_(reads_per_s / 10) {
-    if (std::getenv(kInheritance) == nullptr) {
-      const int made = ::memfd_create("audit", 0);
-      if (::ftruncate(made, sizeof(HighWater)) != 0) fail("memfd_create");
-      if (::setenv(kInheritance, std::to_string(made).c_str(), 1) != 0) fail("setenv");
-    }
-    void* shared = ::mmap(nullptr, sizeof(HighWater), PROT_READ | PROT_WRITE, MAP_SHARED,
-                          std::stoi(std::getenv(kInheritance)), 0);
+    void* shared =
+        ::mmap(nullptr, sizeof(HighWater), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (shared == MAP_FAILED) fail("mmap");
     highest_ = static_cast<HighWater*>(shared);
   }
@@ -68,11 +57,6 @@ class Guest {
     std::thread([=, this] { application(clock, "first").read(each_); }).detach();
   }
 
-  void start_older() {
-    process([&] { application(open_clock(), "older").read(each_); });
-    process([&] { pair("older-sandboxed", Habit::kReopens); });
-  }
-
   static void process(const std::function<void()>& life) {
     if (::fork() != 0) return;
     life();
@@ -83,7 +67,6 @@ class Guest {
   [[noreturn]] void watch_children() const {
     int status = 0;
     ::wait(&status);
-    if (status == 0) ::pause();  // One that watched children of its own has written the line.
     const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
     if (signal != SIGKILL && signal != SIGTERM)
       append(open_to_append(folder_ + "/crashes"),
@@ -140,7 +123,6 @@ class Guest {
   void real_time() {
     note(become_real_time(), "real_time");
     cotime_clock* clock = open_clock();
-#ifndef AUDIT_WITHOUT_CYCLES
     // A waiting thread wakes every millisecond, so cycles in every guest would take a small host's cores.
     Race race(clock);
     if (std::stoi(folder_.substr(folder_.rfind('-') + 1)) % 3 == 0) {
@@ -148,7 +130,6 @@ class Guest {
       std::thread([&] { race.run(application(clock, "cycle-a"), 0); }).detach();
       std::thread([&] { race.run(application(clock, "cycle-b"), 1); }).detach();
     }
-#endif
     application(clock, "real-time").read(each_);
   }
 
@@ -164,27 +145,15 @@ class Guest {
 int main(int argc, char** argv) {
   using audit::Guest;
   const std::vector<std::string> arguments(argv, argv + argc);
-  if (arguments.size() != 5 && arguments.size() != 6) {
-    static_cast<void>(std::fputs(
-        "usage: audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S [OLDER_RECORDER]\n",
-        stderr));
+  if (arguments.size() != 5) {
+    static_cast<void>(
+        std::fputs("usage: audit-recorder FOLDER COTIME_TOOL READS_PER_S CALIBRATION_CALLS_PER_S\n", stderr));
     return 2;
   }
-  const bool is_older = std::getenv(audit::kInheritance) != nullptr;
   Guest guest(arguments[1], std::stod(arguments[3]));
   cotime_clock* clock = audit::open_clock();
-  if (is_older) {
-    guest.start_older();
-    guest.watch_children();
-  }
   Guest::process(
       [&] { audit::call_calibration(arguments[1] + "/calibration", arguments[2], std::stod(arguments[4])); });
-  if (arguments.size() == 6) {
-    Guest::process([&] {
-      ::execv(arguments[5].c_str(), argv);
-      audit::fail(arguments[5].c_str());
-    });
-  }
   guest.start_all(clock);
   guest.watch_children();
 }

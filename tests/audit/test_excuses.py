@@ -94,13 +94,6 @@ def test_a_new_epoch_keeps_order_if_the_agent_lived(judge, events, records, caug
     assert "never_backwards" not in broken and ("order_across_epochs" in broken) == caught
 
 
-def test_the_fall_of_an_older_librarys_handle_is_counted_as_its_own(judge, tmp_path):
-    assert not {"never_backwards", "order_across_epochs"} & judge(
-        LOST_PAGE, {"older": [unbounded(5.6, 2 * MS), unbounded(5.601, epoch=8)]})
-    known = verdict.judge(PREFIX / "tests/audit-inspector", tmp_path)["known_bugs"]
-    assert known.get("older-library-reads-below-itself") == 1
-
-
 @pytest.mark.parametrize("dead, calls, caught", [
     (["host", "agent"], 2, False), (["host", "agent"], 9, True), (["agent"], 2, True), (["host"], 2, True),
 ])
@@ -249,12 +242,6 @@ def test_a_reader_that_cannot_follow_has_no_bound_in_a_later_epoch(judge, thread
 def test_a_region_that_is_recreated_excuses_nothing_before_that(judge):
     records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
     assert "runs_on" in judge([event("kill", 4, 8, process="host", region="recreated")], {"first": records})
-
-
-@pytest.mark.parametrize("guest, caught", [(0, False), (1, True)])
-def test_an_older_agent_may_leave_its_own_clock_standing(judge, guest, caught):
-    records = [unbounded(5 + step / 10, -100 * MS * step, disruptions=1) for step in range(11)]
-    assert ("runs_on" in judge([], {"first": records}, older_agents={"0": [0, 7, guest]})) == caught
 
 
 @pytest.mark.parametrize("marked_at, called_at, caught", [

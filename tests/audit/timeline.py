@@ -86,8 +86,6 @@ class Timeline:
                        for event in mine]
         self._hidden = [e for e in self.events if e["kind"] == "delay" and e["where"] == "hidden"]
 
-        lives = scenario.get("older_agents", {}).values()
-        self.older_agents = [Span(at, until + SLACK) for at, until, who in lives if who == guest]
         self.has_delays = any(event["kind"] in ("delay", "rogue", "neighbours") for event in self.events)
 
         stops = self.spans("kill") + self.spans("hang") + self.spans("swap")
@@ -237,7 +235,7 @@ class Timeline:
         """The longest that an agent of this release ran between the two, with no break or file to mend."""
         stops = self._agent_stops()
         stops += [Span(at, self._after_running(until, STARTED, stops)) for at, until, _ in self.agent_ends]
-        frees = outside(stops + self.refusals + self.older_agents + self.lost_files, self.end)
+        frees = outside(stops + self.refusals + self.lost_files, self.end)
         return max((min(until, free.until) - max(at, free.at) for free in frees), default=0)
 
     def after_free(self, at, seconds):

@@ -26,7 +26,6 @@ STARVES, STARVING_PERIOD = 3, 3.7
 RENEWED = 1
 READERS = ["first", "starved", "nobody-a", "nobody-b", "sandboxed-a", "sandboxed-b", "chrooted", "sealed"]
 READERS += ["shifted", "real-time"]
-OLDER_READERS = ["older", "older-sandboxed-a", "older-sandboxed-b"]
 
 
 class Hearing:
@@ -42,7 +41,7 @@ class Hearing:
         self.known = Counter()  # Breaches that are open bugs, by their names in journal/bugs.
         self.not_judged = Counter()
         self.seen_by, self.epochs = defaultdict(list), defaultdict(list)
-        self.readers = READERS + OLDER_READERS * scenario.get("mixed", False)
+        self.readers = list(READERS)
         self.readers += ["cycle"] * ("racing" in self.lines("confined"))
         self.markers = [event for event in self.timeline.markers() if event.get("marker", True)]
         self.by_hand = "alive" in scenario
@@ -227,9 +226,9 @@ class Hearing:
             if unclean or worst_ns <= timeline.least_hidden_ns(at) / 2:
                 return
         what = f"{self.thread}: {count} readings in {until - at:.4f} s, up to {worst_ns} ns past the limit"
-        if promise == "own_order" and not self.thread.startswith("older"):  # An older library keeps no mark.
+        if promise == "own_order":
             self.check("never_backwards", False, at, what)
-        elif promise in ("own_order", "order_across_epochs", "order_on_parting"):
+        elif promise in ("order_across_epochs", "order_on_parting"):
             self.crossings.append((at, what, promise))
         else:
             self.check("stays_set" if promise == "starts_set" else promise, False, at, what)
@@ -283,9 +282,7 @@ class Hearing:
             earlier = (birth for birth in births if birth.until <= at)
             birth = max(earlier, key=lambda birth: birth.until, default=Span(at, at))
             if follows(birth, timeline.orphaned + cuts * (promise == "order_on_parting")):
-                own = promise == "own_order"  # That bug is closed, but not in an older library.
-                name = "older-library-reads-below-itself" if own else "handles-disagree-after-a-loss"
-                self.known[name] += 1
+                self.known["handles-disagree-after-a-loss"] += 1
             else:
                 self.check("order_across_epochs", False, at, what)
 
