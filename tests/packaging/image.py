@@ -17,7 +17,7 @@ MODULES = ("drivers/virtio", "drivers/nvdimm", "drivers/dax", "drivers/block/vir
            "crypto/crc32c_generic.ko")
 FILES = {
     "etc/passwd": "root:x:0:0::/:/bin/sh\nnobody:x:65534:65534::/:/bin/sh\n"
-                  "libvirt-qemu:x:64055:64055::/:/bin/false\n",
+                  "libvirt-qemu:x:64055:64055::/:/bin/false\nplc:x:1000:65534::/:/bin/sh\n",
     "etc/group": "root:x:0:\nnogroup:x:65534:\nlibvirt-qemu:x:64055:\nlibvirt:x:64056:\n",
     "etc/machine-id": "0123456789abcdef0123456789abcdef\n",
     "etc/os-release": "ID=debian\n",
@@ -50,6 +50,8 @@ class Image:
         shutil.copy(WITNESS, self.root / "usr/bin")
         for name, text in FILES.items():
             self.write(name, text)
+        if packages:
+            self.write("etc/group", FILES["etc/group"] + "cotime:x:900:plc\n")
         # Nobody logs in.
         shutil.rmtree(self.root / "usr/lib/systemd/system/multi-user.target.wants")
         self.enable("test")

@@ -33,6 +33,9 @@ def boot_press(host, shared):
     host.cotime("attach", "press")
     shell = host.boot("press")
     wait_for(lambda: any("pairing" in row for row in host.cotime("status")["guests"]), 120, "exchange")
+    # Exchanges begin while the VM still boots, and before the agent listens.
+    shell.attempt("systemctl is-system-running --wait; udevadm settle")
+    wait_for(lambda: '"chrony"' in shell.attempt("cotime status --json")[0], 60, "answer from the agent")
     return shell
 
 

@@ -118,10 +118,10 @@ def dax_post(vm):
 
 
 def start_relay(vm, post=None):
-    """An application without privileges, which posts every reading that it takes."""
+    """A controller, whose only privilege is the group `cotime`. It posts every reading that it takes."""
     post = post or dax_post(vm)
     wait_for(lambda: vm.attempt("test -e /run/cotime/clock")[1] == 0, 120, "clock page")
-    vm.sh(f"chmod 666 {post}; {as_nobody(f'witness relay {post}')} >/dev/null 2>&1 &")
+    vm.sh(f"chmod 666 {post}; su plc -c 'witness relay {post}' >/dev/null 2>&1 &")
 
 
 def note_if_synced_is_not_judged():

@@ -50,9 +50,12 @@ def in_both_copies(plant):
 
 @pytest.mark.parametrize("lost", [None, "press", "host"])
 def test_no_record_is_lost_on_the_way_up_or_back(plant, old, lost):
-    new, saved = PREFIX, None
+    new, saved, last_agent = PREFIX, None, None
     for daemon, agent in [(old, old), (new, old), (new, new), (old, new), (old, old), (old, new), (new, new),
                           (new, old), (old, old), (new, new), (old, old)]:
+        if (last_agent, agent) == (new, old):  # That takes a reboot, since it refuses this release's page.
+            plant.clock("press").unlink()
+        last_agent = agent
         start(plant, daemon, agent)
         if saved:
             shown = wait_for(lambda: in_both_copies(plant), 20, "record in both copies")
