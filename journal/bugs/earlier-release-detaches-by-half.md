@@ -14,7 +14,7 @@ A VM was attached, and then detached by 0.4.0, as on a host that has gone back o
 
 We first held that no fix was possible. But 0.4.0's `detach` removes whatever the XPaths under `added` in the metadata select. `attach` now lists the four arguments there.
 
-## Open: `<maxMemory>`
+## `<maxMemory>`
 
 0.4.0 takes 32 MiB off it whenever it sees the pmem device and the metadata.
 
@@ -25,4 +25,8 @@ We first held that no fix was possible. But 0.4.0's `detach` removes whatever th
 
 The VM still starts, unless that leaves `<maxMemory>` below its memory. The changelog and the manual's way back detach such a VM first.
 
-The tests are `test_and_leaves_nothing_of_it_behind` and, marked `earlier-release-detaches-by-half`, `test_and_leaves_the_users_own_room_as_it_was`, in tests/packaging/test_release_upgrade.py.
+## Closed
+
+The way back now leads only to 0.5.0, whose `detach` knows the arguments and leaves `<maxMemory>` alone. So `attach` no longer lists the arguments. 0.4.0's own `detach` is as it was.
+
+The tests are `test_and_leaves_nothing_of_it_behind` and `test_and_leaves_the_users_own_room_as_it_was`, in tests/packaging/test_release_upgrade.py.

@@ -1,14 +1,39 @@
 // cotime: the operator's tool.
+#include <unistd.h>
+
+#include <filesystem>
+#include <iostream>
 #include <string_view>
 
+#include "base/errors.h"
 #include "cli/commands.h"
 #include "platform/lost_pages.h"
 #include "platform/program.h"
+
+namespace {
+
+// Until a guest's upgrade is finished, only the release that serves can read its clock: see
+// debian/keep-release.
+void give_way_to_kept_release(char** argv) {
+  constexpr const char* kKept = "/run/cotime-kept/bin/cotime";
+  std::error_code unknown;
+  if (::access(kKept, X_OK) != 0 || std::filesystem::equivalent(kKept, "/proc/self/exe", unknown)) return;
+  if (::isatty(STDERR_FILENO) != 0) {
+    std::cerr
+        << "cotime: the earlier release still serves, and this is its tool. To finish the upgrade, reboot, "
+           "or restart cotime-guest and then each application.\n";
+  }
+  ::execv(kKept, argv);
+  cotime::throw_errno("cannot run the earlier release's tool");
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   using namespace cotime::cli;
   cotime::platform::survive_lost_pages();  // Any guest can cut its region short.
   return cotime::platform::run_program("cotime", [&] {
+    give_way_to_kept_release(argv);
     if (argc > 1 && std::string_view(argv[1]) == "sim") become_simulator(argv + 1);
     return Command::main(argc, argv, [](Command& tool) {
       add_status_command(tool);

@@ -2,13 +2,12 @@
 and one `cotime calibration save`. Those of 0.4.0 and 0.5.0 hold the event logs of the same history."""
 
 import json
-import re
 import shutil
 from pathlib import Path
 
 import pytest
 
-from rig import SOURCE, agent_command, cotime, daemon_command, run, wait_for
+from rig import agent_command, cotime, daemon_command, wait_for
 
 STORED = Path(__file__).parent / "fixtures/stored-by-0.3.0"
 SAVED = {"version": 2, "frequency_ppb": 55.62006370050894, "asymmetry_ns": 0}
@@ -44,36 +43,3 @@ def test_its_event_logs_are_read_whole(release, machine, causes, tmp_path):
     period = cotime("events", "--state", folder, "--since", "2020-01-01", "--until", "2100-01-01", "--json",
                     expect=3)
     assert json.loads(period.stdout) == listed
-
-
-@pytest.mark.parametrize("machine", ["host", "guest"])
-@pytest.mark.parametrize("by", ["the_manual", "the_package"])
-def test_the_way_back_restores_a_deleted_file_of_settings(tmp_path, machine, by):
-    """0.3.0 does not start without it. Later packages lack it, but dpkg goes on listing it as theirs."""
-    settings = f"etc/cotime/{machine}.toml"
-    root = tmp_path / "root"
-
-    def install(version, *options):
-        tree = tmp_path / version
-        (tree / "DEBIAN").mkdir(parents=True, exist_ok=True)
-        (tree / "DEBIAN").chmod(0o755)
-        (tree / settings).parent.mkdir(parents=True, exist_ok=True)
-        (tree / "DEBIAN/control").write_text(f"Package: cotime-host\nVersion: {version}\nArchitecture: all\n"
-                                             "Maintainer: none\nDescription: its settings alone\n")
-        if version == "0.3.0":
-            (tree / settings).touch()
-            (tree / "DEBIAN/conffiles").write_text(f"/{settings}\n")
-        elif by == "the_package":
-            shutil.copy(SOURCE / f"debian/cotime-{machine}.prerm", tree / "DEBIAN/prerm")
-        run("dpkg-deb", "-Znone", "--build", tree, tmp_path / "package.deb")
-        run("dpkg", f"--root={root}", "--log=/dev/null", "--force-not-root", "--force-bad-path", *options,
-            "--force-script-chrootless", "--install", tmp_path / "package.deb")
-
-    (root / "var/lib/dpkg").mkdir(parents=True)
-    install("0.3.0")
-    install("0.4.0")
-    (root / settings).unlink()
-    [command] = re.findall(r"apt install .*0\.3\.0.*", (SOURCE / "docs/rollout.md").read_text())
-    options = re.findall(r"Dpkg::Options::=(\S+)", command) if by == "the_manual" else ["--force-confold"]
-    install("0.3.0", *options)
-    assert (root / settings).exists()

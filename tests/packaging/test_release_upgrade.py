@@ -1,4 +1,4 @@
-"""From 0.4.0 to this release, with the packages and libvirt, under a running application."""
+"""From 0.5.0 to this release, with the packages and libvirt, under a running application."""
 
 import hashlib
 import json
@@ -8,10 +8,9 @@ import shutil
 import pytest
 
 from image import PACKAGE_NAMES, Image
-from known_bug import known_bug, the_bug
 from libvirt_host import LIBVIRT, LibvirtHost, domain
 from releases import RELEASES, assert_undisturbed, needs_old_packages
-from rig import LIBRARIES, cotime, extract_packages, run, unpack, wait_for
+from rig import LIBRARIES, WITH_BINDING, cotime, extract_packages, run, unpack, wait_for
 from test_libvirt import open_regions
 from test_definitions import with_arguments
 from vm import CAN_SYNC, Judge, make_post, note_if_synced_is_not_judged, start_relay
@@ -21,22 +20,29 @@ pytestmark = needs_old_packages
 APPARMOR_RULES = "/etc/apparmor.d/local/abstractions/libvirt-qemu"
 EDITS = {"guest": 'chrony_socket = "/run/chrony.cotime.sock"', "host": 'metrics = "127.0.0.1:9789"'}
 SETTINGS = {"guest": "guest.toml", "host": "host.conf.d/metrics.toml"}
-HASH_SETTINGS = "cd /etc/cotime; md5sum " + " ".join(SETTINGS.values())
+HASH_SETTINGS = "find /etc/cotime -type f | sort | xargs md5sum"
+TOOLS = ("dpkg", "dpkg-deb", "dpkg-query", "dpkg-split", "dpkg-trigger", "deb-systemd-helper",
+         "deb-systemd-invoke", "find", "perl", "sed", "sh", "tar", "xargs")
+LIST_MODULES = "import cotime, sys; print(*(vars(each).get('__file__') for each in sys.modules.values()))"
 
 
-def image_with_dpkg(folder):
+def image_with_dpkg(folder, names):
     image = Image(folder, packages=())
-    image.copy(*(f"usr/bin/{name}" for name in ("dpkg", "dpkg-deb", "dpkg-split", "dpkg-trigger", "tar",
-                                                "perl", "deb-systemd-helper", "deb-systemd-invoke")),
-               "sbin/ldconfig", "usr/share/dpkg", f"{LIBRARIES}/perl-base")
+    image.copy(*(f"usr/bin/{name}" for name in TOOLS),
+               "sbin/ldconfig", "etc/ld.so.conf", "etc/ld.so.conf.d", "usr/share/dpkg",
+               f"{LIBRARIES}/perl-base")
     image.write("var/lib/dpkg/status", "")
+    if "python3-cotime" in names:
+        files = run("/usr/bin/python3", "-c", LIST_MODULES, env=WITH_BINDING).stdout.split()
+        image.copy("usr/bin/python3", *(file[1:].replace("encodings/__init__.py", "encodings")
+                                        for file in files if file.startswith("/usr/lib/python3.")))
     for release, packages in RELEASES.items():
         # The libraries that apt would bring are those that the unpacked programs link to.
         unpacked = extract_packages(image.root / "usr/unpacked", *PACKAGE_NAMES, packages=packages)
         image.add_libraries()
         shutil.rmtree(unpacked)
         (image.root / release).mkdir()
-        for name in PACKAGE_NAMES:
+        for name in names:
             shutil.copy(*packages.glob(f"{name}_*.deb"), image.root / release)
     (image.root / LIBRARIES / "libcotime.so.0").unlink(missing_ok=True)
     return image.pack()
@@ -48,9 +54,9 @@ def install(vm, release):
 
 
 class Plant:
-    """Set up as 0.4.0's guide says. The VM has the host's package too, so that dpkg itself upgrades both."""
+    """Set up as 0.5.0's guide says. The VM has the host's package too, so that dpkg itself upgrades both."""
 
-    def __init__(self, start, shared):
+    def __init__(self, start, shared, names=PACKAGE_NAMES):
         self.files = {release: extract_packages(shared / release, *PACKAGE_NAMES, packages=packages)
                       for release, packages in RELEASES.items()}
         self.host = LibvirtHost(start, shared, "one", packages=RELEASES["old"])
@@ -58,34 +64,42 @@ class Plant:
         self.host.record_pass()
         self.host.start_daemon()
         post = make_post(shared / "post")
-        self.host.define_linux("press", image_with_dpkg(shared / "image"), post, mebibytes=1024)
+        self.host.define_linux("press", image_with_dpkg(shared / "image", names), post, mebibytes=1024)
         self.host.cotime("attach", "press")
         self.judge = Judge(self.host.start_on_its_clock, post)
         self.vm = self.host.boot("press")
-        install(self.vm, "old")
+        self.vm.sh("mkdir -p /etc/cotime/host.conf.d")
         for role, line in EDITS.items():
-            self.vm.sh(f"echo '{line}' >/etc/cotime/{SETTINGS[role]}; systemctl restart cotime-{role}")
+            self.vm.sh(f"echo '{line}' >/etc/cotime/{SETTINGS[role]}")
+        install(self.vm, "old")
+        self.start_application()
+
+    def start_application(self):
         start_relay(self.vm)
         # It spins, and would take half of the one vCPU from dpkg.
         wait_for(lambda: self.vm.attempt("renice -n 10 -p $(pidof witness)")[1] == 0, 60, "application")
-        self.judge.recovers(self.vm, "after boot", 60)
+        self.judge.recovers(self.vm, "after its start", 60)
 
     def hash_of(self, program, release):
         return hashlib.md5((self.files[release] / "usr/bin" / program).read_bytes()).hexdigest()
 
     def in_guest(self, command):
-        return json.loads(self.vm.sh(f"cotime {command} --json"))
+        return json.loads(self.vm.sh(f"cotime {command} --json 2>/dev/null"))
 
-    def install_in_guest(self, release):
-        settings = self.vm.sh(HASH_SETTINGS)
+    def install_beside_agent(self, release):
         agent = self.vm.show("cotime-guest", "MainPID")
         assert "the earlier agent goes on serving" in install(self.vm, release)
         assert self.vm.show("cotime-guest", "MainPID") == agent
+
+    def install_in_guest(self, release):
+        settings = self.vm.sh(HASH_SETTINGS)
+        self.install_beside_agent(release)
         self.assert_runs("host", release)
         assert self.vm.sh(HASH_SETTINGS) == settings
         self.vm.sh("wget -q -O /dev/null http://127.0.0.1:9789/metrics; grep ^cotime: /etc/group")
 
     def assert_runs(self, role, release):
+        wait_for(lambda: self.vm.show(f"cotime-{role}", "ActiveState") == "active", 60, f"cotime-{role}")
         program = self.vm.show(f"cotime-{role}", "MainPID")
         assert self.vm.sh(f"readlink /proc/{program}/exe") == f"/usr/bin/cotime-{role}"
         assert self.hash_of(f"cotime-{role}", release) in self.vm.sh(f"md5sum /proc/{program}/exe")
@@ -177,7 +191,7 @@ def test_the_old_release_starts_and_detaches_a_vm_that_this_one_attached(start, 
         host.virsh("destroy", "press")
 
 
-def detached_by_0_4_0(folder, extra, carrier="pmem"):
+def detached_by_the_old_release(folder, extra, carrier="pmem"):
     old = extract_packages(folder / "old", *PACKAGE_NAMES, packages=RELEASES["old"])
     (file := folder / "press.xml").write_text(domain("press", extra=extra))
     cotime("attach", "--xml", file, "--carrier", carrier)
@@ -188,12 +202,10 @@ def detached_by_0_4_0(folder, extra, carrier="pmem"):
 @pytest.mark.parametrize("carrier", ["pmem", "ivshmem"])
 @pytest.mark.parametrize("own", [[], ["-global", "a.b=1"]], ids=["alone", "beside_the_users"])
 def test_and_leaves_nothing_of_it_behind(tmp_path, own, carrier):
-    text = detached_by_0_4_0(tmp_path, with_arguments(*own) if own else "", carrier)
+    text = detached_by_the_old_release(tmp_path, with_arguments(*own) if own else "", carrier)
     assert re.findall("<qemu:arg value='(.*?)'", text) == own and "cotime" not in text
 
 
-@known_bug("earlier-release-detaches-by-half")
 def test_and_leaves_the_users_own_room_as_it_was(tmp_path):
-    text = detached_by_0_4_0(tmp_path, "<maxMemory slots='4'>8388608</maxMemory>")
-    with the_bug():
-        assert ">8388608<" in text
+    text = detached_by_the_old_release(tmp_path, "<maxMemory slots='4'>8388608</maxMemory>")
+    assert ">8388608<" in text
