@@ -126,12 +126,12 @@ groups:
           summary: "{{ $labels.guest }} on {{ $labels.instance }} is not SYNCED"
           runbook_url: file:///usr/share/cotime/docs/runbook.md#cotimeguestnotsynced
       # A marker excuses a silence unless that has paged already. A margin does so for 5 minutes, since it is only
-      # an upper limit. A daemon before release 0.5.0 gives a silent agent's margin under the other name.
+      # an upper limit.
       - alert: CotimeGuestSilent
         expr: >-
           cotime_guest_status > -3 < 0 and cotime_guest_status offset 30s > -3 < 0
           and max_over_time(cotime_guest_status[30s]) < 0
-          unless ((cotime_guest_coasting_seconds > 0 or cotime_guest_holdover_margin_seconds > 0)
+          unless (cotime_guest_coasting_seconds > 0
                   unless (cotime_guest_status offset 5m < 0 and max_over_time(cotime_guest_status[5m]) < 0))
           unless (cotime_guest_marked == 1 unless on (instance, guest) ALERTS{alertname="CotimeGuestSilent"})
         labels: {severity: critical}

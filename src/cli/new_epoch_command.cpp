@@ -92,15 +92,9 @@ json Consents::await() {
     std::this_thread::sleep_for(2ms);
     asked_.remove_if([&](const Asked& guest) {
       auto& region = guest.mapping.as<GuestRegion>();
-      records::HostStatus& status = region.host_status;
-      const bool answered = status.consented_timescale != guest.timescale;
-      const records::GuestReport report = report_in(region);
-      const std::uint64_t epoch = report.epoch;
-      // An agent before release 0.5.0 leaves a consent that it has used for as long as the daemon is down.
-      const bool left_over = report.consent_keeper != report.agent_id && epoch != guest.epoch &&
-                             report.sync.needs_new_epoch == 0;
-      if (epoch == 0 || (!answered && !left_over)) return false;
-      if (!answered) status.consented_timescale = 0;
+      if (region.host_status.consented_timescale == guest.timescale) return false;
+      const std::uint64_t epoch = report_in(region).epoch;
+      if (epoch == 0) return false;
       transport::remove_entry(transport::consent_path(guest.mapping.path()));
       results_[guest.name] = {{"started", epoch != guest.epoch}, {"epoch", epoch}};
       return true;

@@ -57,8 +57,7 @@ struct GuestReport {
   // once an exchange shows that the counter did not leap.
   Nanos booked_since_paired{};
   Nanos unbooked{};
-  // `agent_id` again, from an agent that clears the host's consent once it has used it. One before release
-  // 0.5.0 leaves this word as it found it.
+  // `agent_id` again. It tells 0.5.0's `new-epoch` that the agent clears a consent once it has used it.
   std::uint64_t consent_keeper = 0;
   std::uint64_t shortfalls = 0;  // The agent's shortfall_bits().
 };

@@ -23,8 +23,7 @@ using platform::Descriptor;
 bool is_followed(const fs::path& file) try {
   const platform::Mapping region = map_unchecked<GuestRegion>(file, Access::kRead);
   const auto& claim = region.as<records::Claim>(records::kClaimOffset);
-  // An agent of release 0.3.0 leaves no claim, and takes its readers along.
-  return claim.took_over == region.inode() || (claim.page == 0 && owner_of_entry(file));
+  return claim.took_over == region.inode();
 } catch (const std::runtime_error&) {
   return false;
 }

@@ -53,8 +53,6 @@ class Attacher {
       return definition_.append(provide(plain_container("devices")), shmem_lines(devices));
     auto lines = room_arguments(definition_, trial);
     note("addresses", address_settings_digest(definition_));
-    // 0.4.0's `detach` knows nothing of these, but removes whatever the metadata lists.
-    for (const std::string& path : paths_to_room_arguments()) note("added", path);
     std::ranges::copy(qemu_arguments(devices), std::back_inserter(lines));
     lines.back() += fmt::format(",addr={:#x}", free_slot(definition_));
     const auto parent = provide(command_line());

@@ -142,13 +142,6 @@ std::string cost_of_room(const Definition& definition) {
          "Unless it can spare that, give its kernel the argument numa=noacpi, or use --carrier ivshmem";
 }
 
-std::vector<std::string> paths_to_room_arguments() {
-  const std::string last = fmt::format("*/*[@value='{}']", kNoVirtioMem);
-  std::vector<std::string> paths(kRoomArguments - 1, last + "/preceding-sibling::*[@value][1]");
-  paths.push_back(last);
-  return paths;
-}
-
 void remove_room_arguments(Definition& definition) {
   if (const auto first = find_room(definition.arguments()))
     definition.remove_arguments(*first, kRoomArguments);

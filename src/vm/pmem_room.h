@@ -18,8 +18,6 @@ namespace cotime::vm {
 // virtio-pmem, when libvirtd next starts. Throws BadInput if the VM needs such a device, or has no room.
 [[nodiscard]] std::vector<std::string> room_arguments(const Definition& definition, const TrialStart& trial);
 void remove_room_arguments(Definition& definition);
-// XPaths that select those arguments, if what each selects is removed before the next is tried.
-[[nodiscard]] std::vector<std::string> paths_to_room_arguments();
 
 // What an attached VM loses by the room, if anything, as the rest of a sentence about it.
 [[nodiscard]] std::string cost_of_room(const Definition& definition);
