@@ -70,7 +70,7 @@ def on_the_real_counter() -> dict[str, Case]:
         "cpu/1": partial(idle_host, guests=1),
         "cpu/256": partial(idle_host, guests=256, target=15),
         "reads": program_cases.reads, "python": program_cases.python, "actuator": program_cases.actuator,
-        "peers": program_cases.peers, "soak": soak, "slice": packaged_slice}
+        "loops": program_cases.loops, "peers": program_cases.peers, "soak": soak, "slice": packaged_slice}
     cases |= {f"calls/{state}": partial(program_cases.calls, state)
               for state in ("synced", "outage", "holdover", "unbounded")}
     cases |= {f"commands/libvirt-{vms}": partial(libvirt_commands, vms) for vms in (1, 256)}

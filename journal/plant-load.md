@@ -1,0 +1,57 @@
+# A plant's load, in the benchmark and the simulator
+
+**Problem.** The target is 512 guests with 12 million stamps a second, and nothing measured that. The benchmark's guests had no applications, its daemon had neither its packaged weight nor its priority,
+and it counted dropouts only in a calm spell, though crowds lose SYNCED mostly as they boot. The tester of load found that the simulator's kills landed up to 1.9 s late with 512 guests.
+
+## The benchmark
+
+- **It runs the programs by hand.** The simulator's injector is tied to its own release, so it cannot put a new load on 0.5.0. The tools use only the public header, and preload the library that is measured.
+- **An application is inside its guest's scheduling group,** so it competes with its own agent. It reads the reference between every two stamps, and checks each one. Stamps wait for at most 100 ms, as in a sensor's buffer.
+- **Dropouts are counted twice.** A watcher visits 512 clocks only every 10 ms, so until the first pause each application counts them too, at every tick. The larger count stands.
+- **Every launch waits just before its last exec,** and the harness has the lowest real-time priority. The daemon's launch used to include its wrappers, so restarts do not compare with earlier tables.
+- **Each boot of the churn is a new guest,** which has to be admitted. A handle that outlived a reboot would have made it a lost page instead.
+- **A hold-up is a controller's time on the run queue,** from its `schedstat`. That counts a late start, which the [earlier method](real-time-responders.md) missed. It cannot say who took the core, so the same figure from before the boot stands beside it.
+  On a busy machine both showed about 50 ms, probably the kernel's throttle. It needs a quiet one.
+
+512 guests on 32 quiet vCPUs of an AMD EPYC, on shared oscillators, with the packaged weight and a real-time daemon. Each fault went on for 6 s. These are three alternating runs.
+*Now* has the ceiling, but none of the later work on full hosts. There was no dropout and no wrong reading.
+
+| | churn, 0.5.0 | churn, now | crashes, 0.5.0 | crashes, now |
+|---|---|---|---|---|
+| boot, s | 1.45, 1.31, 1.54 | 1.44, 1.29, 1.33 | 1.45, 1.34, 1.30 | 1.41, 1.51, 1.31 |
+| pause, s | 0.95, 0.99, 0.87 | 0.87, 0.87, 0.86 | 0.78, 0.72, 0.75 | 0.86, 1.15, 0.70 |
+| restart, s | 1.12, 1.01, 0.96 | 1.10, 1.25, 1.09 | 0.97, 0.79, 0.81 | 0.88, 0.92, 0.93 |
+| CPU, % of a core | 174, 183, 177 | 172, 170, 164 | 162, 162, 165 | 152, 151, 143 |
+| worst error, ns | 217, 375, 260 | 355, 284, 331 | 265, 178, 216 | 248, 226, 159 |
+| million stamps a second, of 12.8 | 12.0, 12.1, 11.8 | 12.5, 12.6, 12.6 | 12.2, 12.4, 12.3 | 12.6, 12.7, 12.7 |
+| ticks that fired, % | 56, 56, 57 | 57, 57, 58 | 60, 63, 61 | 61, 63, 65 |
+| the latest fault, ms | 81, 67, 71 | 0.7, 0.7, 0.7 | 27, 29, 28 | **1,025**, 31, 27 |
+
+Two ticks in five are missed: six controllers and an endless loop share each core, at normal priority.
+One crash of 36 took a second from its due time until the next launch. That is nearly all a wait for the killed daemon to be gone, unless the harness itself was held up. It was not traced.
+
+## The simulator's faults
+
+It killed one guest, waited until its processes were gone, and went on to the next. A process needs a core in order to die, so each wait was a turn of the scheduler.
+The first guess was that signalling all before waiting for any would be enough. It was the smaller part: the simulator itself was one scheduling group among hundreds.
+
+128 guests with 24 controllers, on 4 cores of a very busy machine. Milliseconds until the last signal, in three alternating runs. The first row includes the waits, which came between the signals.
+
+| | pause | resume | power loss | boot after it |
+|---|---|---|---|---|
+| one after another | 298, 166, 186 | 126, 246, 380 | 831, 1,007, 743 | 1,854, 2,207, 2,316 |
+| signal all, then wait | 59, 59, 270 | 303, 282, 430 | 470, 579, 780 | 2,285, 2,188, 2,397 |
+| **... at real-time priority** | 50, 39, 44 | 19, 19, 18 | 63, 27, 36 | 66, 44, 478 |
+
+The priority was not tried alone. It is taken only where the simulator has no spare core. Guests then really boot together, and the slowest boot grew from 2.0 to 2.4 s.
+Two of the first six runs lost firings of the 8 kHz controller, whose tape held 128 ms. It now holds a second.
+
+At full size, one run of each on the quiet machine held every promise, with no dropout:
+
+| `scenarios/plant/` | million readings a second | faults late to begin, ms | to end, ms |
+|---|---|---|---|
+| `boot` | 10.4, with 3 s of 18 paused or off | 141 | **621** |
+| `churn` | 12.6 | 10 | 54 |
+| `crash-loop` | 12.6 | 46 | 6 |
+
+So a fault that strikes all 512 is still late for the last of them. One thread walks every process tree, and prepares every boot.
